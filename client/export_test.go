@@ -8,7 +8,9 @@ import (
 // ConnectThrough gives a Bank that has just been opened another network.
 func ConnectThrough(b *Bank, network api.Wrap) *Bank {
 	patience := b.cluster.Patience
+	afterOutage := b.cluster.AfterOutage
 	b.cluster = remote.New(b.kit, network)
+	b.cluster.AfterOutage = afterOutage
 	b.cluster.Patience = patience
 	return b
 }

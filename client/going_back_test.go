@@ -127,6 +127,41 @@ func TestABankThatShowsALostRoundStopsTheCluster(t *testing.T) {
 	})
 }
 
+// A bank spends most of a round like this.
+func TestABankThatOnlyWaitsShowsItsReceiptAfterAnOutage(t *testing.T) {
+	inMemory(t, specOf(3, 6, 0), func(w *world) {
+		fetched := make(chan error, 1)
+		w.goingBack(func() {
+			w.submit(1, 0)
+			go func() {
+				_, err := w.bank(0).Fetch(w.Context(), 1, time.Hour)
+				fetched <- err
+			}()
+			time.Sleep(time.Second)
+			w.stop(nodeName(0), nodeName(1), nodeName(2))
+			time.Sleep(10 * time.Second)
+		})
+		time.Sleep(10 * time.Second) // for the bank's next attempt
+		w.expectStop()
+		w.expectRefusal("promise 2", "a lost receipt", <-fetched, client.ErrUnavailable, "the ledger has lost writes")
+	})
+}
+
+// An existing etcd cluster has no override, so abandoning must be enough.
+func TestAnOperatorCanEndAStopForARoundThatHasNotOpened(t *testing.T) {
+	inMemory(t, specOf(3, 6, 0), func(w *world) {
+		w.goingBack(func() { w.play(1, 0, 1, 2); w.play(2, 0, 1, 2) }, nodeName(0))
+		for n := round.Number(1); n <= 2; n++ {
+			w.within(wait, "it opens, and is stopped", func(s *rules.State) bool { return s.Newest == n && s.Stopped() != nil })
+			must.Do(operate.Abandon(w.Context(), w.operator, n, "the ledger lost it"))
+		}
+		w.within(wait, "round 3 opens", func(s *rules.State) bool { return s.Newest == 3 })
+		w.stop(nodeName(1)) // so that the node which knew better must take part
+		w.submit(3, 3, 4, 5)
+		w.within(wait, "round 3 publishes", func(s *rules.State) bool { return s.Latest == 3 && s.Stop == nil })
+	})
+}
+
 func TestOneStoreOfFiveThatIsAheadStopsEveryNode(t *testing.T) {
 	for name, do := range map[string]func(*world){
 		"a published round": func(w *world) { w.play(1, 0, 1, 2) },

@@ -421,3 +421,15 @@ func (p memoryPeers) Sketch(
 }
 
 func (memoryPeers) Trial(context.Context, round.Node, int) error { return nil }
+
+func (p memoryPeers) HeldResults(ctx context.Context, n round.Node, number round.Number) ([]round.Hash, error) {
+	return p.to(n).HeldResults(ctx, number)
+}
+
+func (p memoryPeers) FinalSums(ctx context.Context, n round.Node, r round.Number, i int) (map[int]round.Hash, error) {
+	return p.to(n).FinalSums(ctx, r, i)
+}
+
+func (p memoryPeers) Testimony(ctx context.Context, n round.Node, q *api.Inquiry) (*api.Testimony, error) {
+	return p.to(n).Testimony(ctx, q)
+}

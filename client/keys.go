@@ -20,6 +20,8 @@ type keyring []installedKey
 type installedKey struct {
 	*ckks.Key
 	fromRound round.Number // see [kit.KeyFile]
+	// wasOffered says that the key's file names no round, so that only nodes can.
+	wasOffered bool
 	// isInUse is set once the bank has a receipt or a result under a key that it was offered.
 	isInUse bool
 	// objection says how an offered key differs from what the bank has agreed to, or is nil.
@@ -53,7 +55,8 @@ func (b *Bank) readKeys() error {
 		if err != nil {
 			return err
 		}
-		if file.FromRound == kit.Offered && agreed != nil {
+		key.wasOffered = file.FromRound == kit.Offered
+		if key.wasOffered && agreed != nil {
 			key.objection = b.objectionTo(key.Key, agreed)
 		}
 		if key.objection == nil {
@@ -120,6 +123,19 @@ func (keys keyring) forUpload(n round.Number) *ckks.Key {
 		}
 	}
 	return keys[0].Key
+}
+
+// checkKeepsHolders refuses round n if its key has no holders, and the bank has accepted a later one that has.
+// Only nodes can say whether the rounds have moved to that one, and holders are there for when they all lie.
+func (keys keyring) checkKeepsHolders(n round.Number) error {
+	used := keys.forUpload(n)
+	for _, later := range keys[keys.index(used.ID())+1:] {
+		if used.Holders() == nil && later.Holders() != nil && later.wasOffered && later.objection == nil {
+			return refusal.New(refusal.Terms, "round %d is under a key without holders, and this bank has accepted key %x, "+
+				"which has them; have an operator publish that key, and then abandon this round", n, later.ID())
+		}
+	}
+	return nil
 }
 
 // keyOf returns the key that decrypts a published round. It refuses a key that

@@ -94,14 +94,19 @@ func TestABankTellsTheHoldersWhichRoundItBelievesMasked(t *testing.T) {
 		expect := func(n, base uint64, want round.Number) {
 			w.Helper()
 			got := ^want
-			w.changeShares(func(e *holders.Envelope) { got = e.Header.Masked })
-			bank := w.bank(0)
+			s, bank := w.newStage(), w.bank(0)
+			s.change(func() { s.info.Previous = 0 }) // Told of a later result, the bank would send nothing.
 			bank.SubmitAfter(w.Context(), n, base, 1, constant(bank, float32(n+base)))
+			w.intercept(nil)
+			for _, e := range s.envelopes(round.Number(n)) {
+				got = e.Header.Masked
+			}
 			if got != want {
 				w.Errorf("%s: in round %d after %d, it believes round %d masked, want %d", oneSumWithHolders, n, base, got, want)
 			}
 		}
 		expect(2, 0, 0) // an operator gave up the only round in between
+		must.Do(w.offer(0, 2, 2))
 		w.submit(2, 1, 2)
 		w.manifest(2)
 		expect(3, 0, 2)

@@ -8,7 +8,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -95,4 +97,26 @@ func TestCheckWarnsOfAWrongClock(t *testing.T) {
 		})
 		wantFinding(t, c.BankKit(0), test.want, nil)
 	}
+}
+
+// The node that is asked first lists only itself. A kit with that list would reach no other.
+func TestOneNodeCannotChooseTheNodesThatAKitNames(t *testing.T) {
+	inMemory(t, specOf(3, 3, 0), func(w *world) {
+		var liar atomic.Value
+		w.intercept(func(e *exchange) {
+			e.deliver()
+			var status api.Status
+			if e.URL.Path != "/v1/status" || json.Unmarshal(e.answer, &status) != nil {
+				return
+			}
+			if liar.CompareAndSwap(nil, e.URL.Hostname()); liar.Load() == e.URL.Hostname() {
+				isOther := func(n api.NodeStatus) bool { return string(n.Name) != e.URL.Hostname() }
+				status.Nodes = slices.DeleteFunc(status.Nodes, isOther)
+				e.answer = must.Get(json.Marshal(status))
+			}
+		})
+		if nodes, err := w.operator.AgreedNodes(w.Context()); len(nodes) != 3 {
+			w.Errorf("the kit would name %v: %v", nodes, err)
+		}
+	})
 }

@@ -33,15 +33,29 @@ func (b *Bank) prepareOffer(
 		l.Values = plaintextTag(oldest, values)
 	}
 	own := fmt.Sprintf("%d-%s-%s.json", l.Round, l.Key, l.Values)
-	offers, err := b.state.files(offersDir, ".json")
+	others := func() (map[string]round.Number, error) {
+		offers, err := b.state.files(offersDir, ".json")
+		maps.DeleteFunc(offers, func(name string, n round.Number) bool {
+			// A round has one sum, so the same values may go to it again. Holders may differ between its keys.
+			return name == own || n == l.Round && key.Holders() == nil ||
+				!strings.HasSuffix(name, l.Values.String()+".json")
+		})
+		return offers, err
+	}
+	offers, err := others()
 	if err != nil {
 		return nil, err
 	}
-	maps.DeleteFunc(offers, func(name string, n round.Number) bool {
-		// A round has one sum, so the same values may go to it again. Holders may differ between its keys.
-		return name == own || n == l.Round && key.Holders() == nil ||
-			!strings.HasSuffix(name, l.Values.String()+".json")
-	})
+	// A node can hold an upload up until a second call has begun.
+	checkNoNewer := func() error {
+		now, err := others()
+		for name, n := range now {
+			if _, wasChecked := offers[name]; !wasChecked {
+				return refusal.New(refusal.Stale, "another call has meanwhile sent these same values to round %d", n)
+			}
+		}
+		return err
+	}
 	if len(offers) > 0 { // If this round takes no update yet, or has one, the caller needs to hear that first.
 		if _, err := b.cluster.Begin(ctx, l.Round, api.Begin{Key: l.Key, Weight: l.Weight}); err != nil {
 			return nil, err
@@ -53,7 +67,14 @@ func (b *Bank) prepareOffer(
 		}
 	}
 	return func() error {
+		if err := checkNoNewer(); err != nil {
+			return err
+		}
 		if _, err := writeOnce(b.state.path(offersDir, own), sharing.ForNodes(key).Holders); err != nil {
+			return err
+		}
+		// Each call reads again after it has written, so at least one of the two sees the other.
+		if err := checkNoNewer(); err != nil {
 			return err
 		}
 		// The new note stands for the earlier ones, since a restore that loses their rounds loses this one too.
@@ -104,6 +125,14 @@ func (b *Bank) checkOffer(ctx context.Context, n round.Number, path string) erro
 		"values, and submit the result. Only if this bank accepts that risk, delete %s", n, path)
 	refused.SentTo = uint64(n)
 	return refused
+}
+
+// mayHaveClaimed is false only if the bank has no note of a claim, a receipt or a result for round n.
+func (d stateDir) mayHaveClaimed(n round.Number) bool {
+	return slices.ContainsFunc([]string{offersDir, receiptsDir, resultsDir}, func(folder string) bool {
+		notes, err := d.files(folder, ".json")
+		return err != nil || slices.Contains(slices.Collect(maps.Values(notes)), n)
+	})
 }
 
 // dropOffers forgets what was sent before the oldest result that the bank keeps, once it keeps as many as it may.

@@ -1,9 +1,12 @@
 package client_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -12,9 +15,12 @@ import (
 
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -116,6 +122,64 @@ func TestASecondNodeConfirmsAReceiptWhateverHasBecomeOfItsRound(t *testing.T) {
 	}
 }
 
+// The bank would otherwise wait out all its patience, and miss the rounds that follow. This clock is simulated.
+func TestABankDoesNotWaitToConfirmAReceiptWhoseRoundWasGivenUp(t *testing.T) {
+	for name, dies := range map[string]func(first string) []string{
+		"all nodes run":       func(string) []string { return nil },
+		"the first node dies": func(first string) []string { return []string{first} },
+		"another node dies": func(first string) []string {
+			return slices.DeleteFunc([]string{nodeName(0), nodeName(1)}, func(n string) bool { return n == first })[:1]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inMemory(t, specOf(3, 4, 0), func(w *world) {
+				var givenUpAt atomic.Int64
+				w.intercept(func(e *exchange) {
+					e.deliver()
+					if strings.HasSuffix(e.URL.Path, "/commit") && e.status == http.StatusOK {
+						w.intercept(nil)
+						must.Do(operate.Abandon(w.Context(), w.operator, 1, "test"))
+						w.stop(dies(e.URL.Hostname())...)
+						givenUpAt.Store(time.Now().UnixNano())
+					}
+				})
+				w.expectRefusal("a true answer", "a lost receipt", w.offer(0, 1, 1), client.ErrUnavailable, "round 1 is over")
+				if waited := time.Since(time.Unix(0, givenUpAt.Load())); waited > 10*time.Second {
+					w.Errorf("the bank waited for %v", waited)
+				}
+				w.expectRefusal("a true answer", "a repeat", w.offer(0, 1, 1), client.ErrRoundClosed, "")
+			})
+		})
+	}
+}
+
+// The round retires before the receipt arrives. One node then says again and again that the bank came too late, and the
+// last is out of reach for a while.
+func TestOneNodeThatCallsTheRoundOverEndsNoWaitToConfirmAReceipt(t *testing.T) {
+	inMemory(t, specOf(3, 3, 0), func(w *world) {
+		w.submit(1, 1, 2)
+		var first, liar atomic.Value
+		reachableAt := time.Now().Add(30 * time.Second)
+		late := must.Get(json.Marshal(api.ProblemOf(refusal.New(refusal.RoundClosed, "too late"))))
+		w.intercept(func(e *exchange) {
+			e.deliver()
+			switch node := e.URL.Hostname(); {
+			case strings.HasSuffix(e.URL.Path, "/commit") && e.status == http.StatusOK:
+				w.within(wait, "retirement", func(s *rules.State) bool { return s.Rounds[1].Phase == round.Retired })
+				first.Store(node)
+			case !strings.HasSuffix(e.URL.Path, "/begin") || first.Load() == nil || first.Load() == node:
+			case liar.CompareAndSwap(nil, node) || liar.Load() == node:
+				e.status, e.answer = http.StatusConflict, late
+			case time.Now().Before(reachableAt):
+				e.status = 0
+			}
+		})
+		if w.submit(1, 0); time.Now().Before(reachableAt) {
+			w.Error("the receipt was confirmed with no second honest node")
+		}
+	})
+}
+
 // Such a request kept its buffer for ever, also after the round was abandoned and the forger revoked.
 func TestAnUploadEndsThoughTheRecordNamesOneReplicaThreeTimes(t *testing.T) {
 	inMemory(t, specOf(3, 3, 0), func(w *world) {
@@ -134,4 +198,85 @@ func TestAnUploadEndsThoughTheRecordNamesOneReplicaThreeTimes(t *testing.T) {
 			w.Error("the node never answers the upload")
 		}
 	})
+}
+
+// With one of three nodes down, the round is on two disks.
+func TestABankKeepsItsCiphertextThroughAForgedRetirement(t *testing.T) {
+	inMemory(t, specOf(3, 4, 0), func(w *world) {
+		w.stop(nodeName(2))
+		w.submit(1, 0, 1, 2, 3)
+		must.Get(w.bank(0).Fetch(w.Context(), 1, wait))
+		time.Sleep(time.Minute) // in which the nodes store the manifest
+		w.forgeRound(1, func(r *round.Round) { r.Phase = round.Retired })
+		must.Get(w.bank(0).Fetch(w.Context(), 1, wait))
+		if kept, _ := os.ReadDir(w.stateOf(0, "outbox")); len(kept) == 0 {
+			t.Fatal("promise 4: the bank has deleted its ciphertext on one node's word")
+		}
+		w.start(nodeName(2))
+		time.Sleep(time.Minute)
+		must.Get(w.bank(0).Fetch(w.Context(), 1, wait))
+		if kept, _ := os.ReadDir(w.stateOf(0, "outbox")); len(kept) > 0 {
+			t.Errorf("the result has three copies, and the outbox still has %v", kept)
+		}
+	})
+}
+
+// The third node was down all along, so only the banks have the updates.
+func TestBanksMendARoundWhoseRetirementWasForged(t *testing.T) {
+	inMemory(t, specOf(3, 4, 0), func(w *world) { loseAfterAForgedRetirement(w, "rounds") })
+}
+
+// The retirement is a true one, but every sum is lost before the banks have heard of it.
+func TestBanksInGroupsMendARetiredRound(t *testing.T) {
+	spec := specOf(6, 4, 0)
+	spec.Federation.GroupBanks = 2
+	inMemory(t, spec, func(w *world) {
+		w.submit(1, 0, 1, 2, 3)
+		w.within(time.Minute, "retirement", func(s *rules.State) bool { return s.Rounds[1].Phase == round.Retired })
+		for i := range 6 {
+			w.stop(nodeName(i))
+			must.Do(os.RemoveAll(filepath.Join(w.diskOf(nodeName(i)), "rounds")))
+		}
+		for i := range 6 {
+			w.start(nodeName(i))
+		}
+		fetchInTurn(w)
+	})
+}
+
+// The receipts are gone from the ledger, so nothing is left from which to make the manifest again.
+func TestBanksMendARoundWhoseManifestIsLostAfterAForgedRetirement(t *testing.T) {
+	if knownbug.Stands(t, "bug 15", "the banks have their ciphertext, and round 1 cannot be fetched") {
+		return
+	}
+	inMemory(t, specOf(3, 4, 0), func(w *world) { loseAfterAForgedRetirement(w, "rounds", "manifests") })
+}
+
+func loseAfterAForgedRetirement(w *world, folders ...string) {
+	w.stop(nodeName(2))
+	w.submit(1, 0, 1, 2, 3)
+	must.Get(w.bank(0).Fetch(w.Context(), 1, wait))
+	time.Sleep(time.Minute)
+	w.forgeRound(1, func(r *round.Round) { r.Phase = round.Retired })
+	w.stop(nodeName(0), nodeName(1))
+	for i := range 3 {
+		for _, folder := range folders {
+			must.Do(os.RemoveAll(filepath.Join(w.diskOf(nodeName(i)), folder)))
+		}
+		w.start(nodeName(i))
+	}
+	fetchInTurn(w)
+}
+
+// fetchInTurn gives each bank the chance to mend round 1, which the first must then be able to fetch.
+func fetchInTurn(w *world) {
+	var err error
+	for _, i := range []int{0, 1, 2, 3, 0} {
+		ctx, cancel := context.WithTimeout(w.Context(), 30*time.Second)
+		_, err = w.bank(i).Fetch(ctx, 1, 0)
+		cancel()
+	}
+	if err != nil {
+		w.Errorf("the banks have their ciphertext, and round 1 cannot be fetched: %v", err)
+	}
 }

@@ -2,45 +2,136 @@ package client_test
 
 import (
 	"encoding/json"
+	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
-	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/bank/holder"
+	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// sumAmong has bank i send its numbers to round 1, for a sum among some banks and no others.
+const promiseOfSums = "promise 12, that no two sums differ by one bank's numbers"
+
+func summedSpec(banks, holders int) dealer.Spec {
+	spec := specOf(3, banks, holders)
+	spec.Federation.Model = model.Layout{{Name: "counts", Shape: []int{100}, Dtype: model.Int64}}
+	return spec
+}
+
+// sumAmong has bank i send its numbers to round 1, for a sum among some banks and no others, or with none among any.
 func (w *world) sumAmong(i int, banks ...string) error {
 	dir := dealer.BankDir(w.dir, bankName(i))
-	options := client.Options{Among: client.RosterDigest(banks), LeastQuorum: len(banks)}
+	options := client.Options{LeastQuorum: len(banks)}
+	if len(banks) > 0 {
+		options.Among = client.RosterDigest(banks)
+	}
 	bank := client.ConnectThrough(must.Get(client.Open(dir, options)), w.networkOf(must.Get(kit.Open(dir))))
 	_, err := bank.SubmitIntegers(w.Context(), 1, slices.Repeat([]int64{7}, 100))
 	return err
 }
 
+// editClaims has a function see, and change, each claim on its way to a node.
+func (w *world) editClaims(edit func(*record.Claim)) {
+	w.intercept(func(e *exchange) {
+		var claim record.Claim
+		if strings.HasSuffix(e.URL.Path, "/commit") && json.Unmarshal(e.body, &claim) == nil {
+			edit(&claim)
+			e.body = must.Get(json.Marshal(claim))
+		}
+		e.deliver()
+	})
+}
+
 func TestOneNodeCannotConfirmAFalseRoster(t *testing.T) {
-	const promise = "promise 12, that no two sums differ by one bank's numbers"
-	spec := specOf(3, 3, 0)
-	spec.Federation.Model = model.Layout{{Name: "counts", Shape: []int{100}, Dtype: model.Int64}}
-	inMemory(t, spec, func(w *world) {
-		others := []string{bankName(0), bankName(1), "a-bank-that-is-left-out"}
-		for liar := range 3 {
-			w.answerWith("/status", func(e *exchange) {
-				var status api.Status
-				if strings.HasPrefix(e.URL.Host, nodeName(liar)) && json.Unmarshal(e.answer, &status) == nil {
-					status.RosterDigest = client.RosterDigest(others)
-					e.answer = must.Get(json.Marshal(status))
+	inMemory(t, summedSpec(3, 0), func(w *world) {
+		others, all := []string{bankName(0), bankName(1), "left-out"}, []string{bankName(2), bankName(1), bankName(0)}
+		w.expectRefusal(promiseOfSums, "other banks", w.sumAmong(0, others...), client.ErrTerms, "not among just")
+		for _, lie := range []round.Hash{{}, round.Among(all)} {
+			w.editClaims(func(claim *record.Claim) { claim.Among = lie })
+			w.expectRefusal(promiseOfSums, "a changed claim", w.sumAmong(0, others...), client.ErrBadUpdate, "did not sign")
+		}
+		w.intercept(nil)
+		for i := range 3 {
+			must.Do(w.sumAmong(i, all...))
+		}
+		must.Get(w.bank(0).Fetch(w.Context(), 1, wait))
+	})
+}
+
+func TestASumAmongSomeBanksNeedsThemAll(t *testing.T) {
+	inMemory(t, summedSpec(4, 0), func(w *world) {
+		dir, all := dealer.BankDir(w.dir, bankName(0)), []string{bankName(0), bankName(1), bankName(2), bankName(3)}
+		bank := must.Get(client.Open(dir, client.Options{Among: client.RosterDigest(all)}))
+		_, err := client.ConnectThrough(bank, w.networkOf(must.Get(kit.Open(dir)))).
+			SubmitIntegers(w.Context(), 1, make([]int64, 100))
+		w.expectRefusal(promiseOfSums, "a quorum of three", err, client.ErrTerms, "a quorum of them all")
+	})
+}
+
+// A bank whose shares named other banks than its claim would keep the holders from unmasking the round.
+func TestANodeTakesNoSharesForOtherBanksThanTheClaimNames(t *testing.T) {
+	inMemory(t, summedSpec(3, 4), func(w *world) {
+		k := must.Get(kit.Open(dealer.BankDir(w.dir, bankName(0))))
+		w.editClaims(func(claim *record.Claim) {
+			claim.Among = round.Hash{}
+			must.Do(claim.Sign(k.Credentials, k.Federation.Genesis, 1, claim.Terms))
+		})
+		err := w.sumAmong(0, bankName(0), bankName(1), "left-out")
+		w.expectRefusal("promise 10, that a fault costs only time", "such shares", err, client.ErrBadUpdate, "not those")
+	})
+}
+
+// The first sum was among banks 0, 1 and 2. Every node now lies: they keep the shares that banks 0 and 1
+// send for the next sum, and ask each holder to add them to those of bank 3, which works with them.
+func TestHoldersOpenNoSumInWhichAnOutsiderTakesABanksPlace(t *testing.T) {
+	inMemory(t, summedSpec(4, 4), func(w *world) {
+		var mu sync.Mutex
+		kept := map[round.Bank]*holders.Envelope{}
+		w.editClaims(func(claim *record.Claim) {
+			mu.Lock()
+			defer mu.Unlock()
+			e := new(holders.Envelope)
+			must.Do(json.Unmarshal(claim.Envelope, e))
+			kept[e.Header.Bank], claim.Weight = e, 0 // No honest node gets the claim as it was.
+		})
+		for i := range 3 {
+			w.sumAmong(i, bankName(0), bankName(1), bankName(2))
+		}
+		w.sumAmong(3)
+		for seat := range 4 {
+			w.stop(holderName(seat))
+			k := must.Get(kit.Open(dealer.HolderDir(w.dir, holderName(seat))))
+			h := must.Get(holder.Open(holder.Config{
+				Dir: filepath.Join(k.Dir, holder.DataDir), Credentials: k.Credentials, Terms: k.Federation.Terms, Log: discard,
+			}))
+			unmask := func(banks ...int) *refusal.Error {
+				call := holders.Call{Unmask: &holders.Unmask{}}
+				for _, i := range banks {
+					e := kept[round.Bank(bankName(i))]
+					share := holders.Share{Header: e.Header, Sealed: e.Sealed[seat]}
+					call.Scope = e.Header.Scope
+					h.Answer(holders.Call{Scope: call.Scope, Check: &holders.Check{Charter: &e.Charter, Share: share}})
+					call.Unmask.Banks = append(call.Unmask.Banks, holders.Listed{Bank: e.Header.Bank, Nonce: e.Header.Nonce()})
 				}
-			})
-			w.expectRefusal(promise, "one node's word", w.sumAmong(0, others...), client.ErrTerms, "not among just")
-			// Nor can that node keep a bank from a round whose roster is right.
-			if liar > 0 {
-				must.Do(w.sumAmong(liar, bankName(2), bankName(1), bankName(0)))
+				return h.Answer(call).Refusal
+			}
+			for _, banks := range [][]int{{0, 1, 3}, {0, 1, 2, 3}} {
+				if refused := unmask(banks...); refused == nil || refused.Code != refusal.Terms {
+					t.Fatalf("promise 13, that no bank can read another's update: banks %v got %v", banks, refused)
+				}
+			}
+			if refused := unmask(0, 1, 2); refused != nil {
+				t.Errorf("the banks of the first sum got %v", refused)
 			}
 		}
 	})

@@ -9,6 +9,8 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [bugs](bugs/README.md) | one file for each bug that an independent check has found, and whether it is mended |
 | [checked-tests](checked-tests/README.md) | the tests that those mends changed, and an independent verdict on each |
 | [cost-of-the-mends](cost-of-the-mends.md) | what those mends cost together, in speed and in availability |
+| [tests-that-raced](tests-that-raced.md) | tests that a slow or paused machine could fail, and what took the race out of each |
+| [guides-as-tests](guides-as-tests.md) | the operators' guides, run as they are written, under load |
 | [own-calendar](own-calendar.md) | tests in which a certificate expires, without a race against the clock |
 | **The design** | |
 | [exactly-once](exactly-once.md) | why the sum is only a cache |
@@ -52,12 +54,15 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | **Faults** | |
 | [fault-injection](fault-injection.md) | harming real processes without root |
 | [fault-campaigns](fault-campaigns.md) | what an independent check of the promises found |
+| [calamities](calamities.md) | faults beyond what a cluster can survive, on real processes |
 | [changed-fault-tests](changed-fault-tests.md) | an independent check of every fault test that was changed for 0.1.0, with a planted bug for each new excuse |
 | [one-lab](one-lab.md) | one set of banks, faults and checks, outside the product |
 | [simulation](simulation.md) | the seeded simulation, and planted bugs |
 | [a-million-seeds](a-million-seeds.md) | what the simulation found only when it ran a hundred times longer |
 | [mutation-tests](mutation-tests.md) | breaking each check in turn, and checks that checked nothing |
+| [mixed-changes](mixed-changes.md) | random changes against real nodes, with every average and statistic held to exact arithmetic |
 | [liars](liars.md) | one party lies at random against the real client, and linear algebra says who is exposed |
+| [five-thousand-rounds](five-thousand-rounds.md) | memory, disk and health checks over 5,000 rounds with a slow key holder |
 | [simulated-holders](simulated-holders.md) | key holders in the simulation, and the bugs that it found |
 | **Speed** | |
 | [older-figures](older-figures.md) | every workload's runs from before 0.1.0 |
@@ -99,6 +104,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [fifth-attack](fifth-attack.md) | a third on the lag, which found its cause; and two things that a bank took from one node's receipt |
 | [sixth-attack](sixth-attack.md) | another, on the operators' commands, backups, joining and the screen: four more ways to stay on an expelled bank's key |
 | [seventh-attack](seventh-attack.md) | what one operator's new shape did to the Python package: initial weights again, and sums of different units |
+| [eighth-attack](eighth-attack.md) | promises 12 and 13 afresh, after the mends: six things that lying nodes could make a bank sign or send |
 | [letters](letters.md) | joining, renewal and new keys with no secret carried by hand; encrypted kits |
 | [models](models.md) | several models with the same kits, and new shapes |
 | [exact-sums](exact-sums.md) | whole numbers through the compact profile, with no error |

@@ -15,16 +15,23 @@ It has 300 banks, 5 million parameters, six nodes and a kill. Every run passed e
 | fsyncs in a round without a kill | about 8,050 | about 9,770 |
 
 So there are a fifth more fsyncs, and no change in time that shows above the noise. Both commits' slowest runs were those in which the host was busiest.
-Key holders, groups, `standard` and slow disks were not timed.
+Key holders, groups, `standard` and slow disks were not timed. Nor are the mends after da5dcf9 in these figures. Among those, each node that signs for a round now asks every other
+node first, which is up to 20,000 small calls at a close on 100 nodes ([bug 12](bugs/12-forged-summary.md)).
 
 ## Availability
 
 - After a full stop, the ledger waits for every node that may hold its last writes. If one is gone, an operator must override. Run five nodes or more.
+- With one of three nodes dead, a second that has an old or empty disk waits for it, or for an operator.
+- An override must be given on every node that is left. If one voter of three is gone, or two of five, it needs `--first-round` or `--disks-are-current`.
+- A dead or silent node can add 2 s to a close.
 - Three nodes that lose two disks need an operator, and lose the open round.
-- An expulsion and its new key cost the open round, unless that has its quorum.
+- A federation that first takes on key holders loses the rounds between the banks' consent and the new key's publication.
+- An expulsion and its new key cost the open round, unless that has its quorum and waits for no more weight.
+- No restore, and no override with a first round, can finish without a file from the authority.
 - Statistics about the same rows are summed only over the same banks, so one absent bank stops them.
 - With key holders, `max_lag` has no effect, and a holder needs about five times the disk.
 
 ## Formats
 
-The protocol is now 6, kits are 4, and data folders and backups are 3. Nothing converts older ones.
+The protocol is now 8, and kits, data folders and backups are 4. Nothing converts older ones.
+A framework's metrics take twice the cells, in a part of their own, so all banks must upgrade together.

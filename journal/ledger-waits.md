@@ -29,6 +29,7 @@ within its power to stop the service.
 | --- | --- | --- |
 | a power cut after which one of five voters stays dead | went on after 5 s | an override, which loses nothing |
 | a power cut while one of three, four or five nodes is dead, and not yet drained | went on | an override |
+| one of three nodes is dead, and another comes back with an old or empty disk | went on | an override on that node, which loses nothing |
 | two of three voters lose their disks | went on, perhaps without their last writes | an override that gives up the open round |
 | a power cut while one of six or more nodes is dead, and its vote has moved | went on | goes on |
 
@@ -38,7 +39,23 @@ So promise 11 holds on three nodes for the updates, but not for the round: that 
 
 `TestDisasters`, in `lab/simulation/voters`, has the faults that the earlier tests withheld: disks from any earlier time, two of them at once with late voters, a lost majority,
 overrides that are needless, lossless and lossy, restores with first rounds up to 2^40, and a leader that loses its links one by one. The ledger may stop, but may lose no write
-that an operator has not given up. `TestPlantedBugsAreCaught` takes out the fixes of bugs 2 to 6, and each is found.
-10,000 new seeds of `TestDisasters`, and 6,800 each of `TestSeeds` and `TestOutages`, had no violation.
+that an operator has not given up. It also has an override beside a silently old disk, and a revoked voter that keeps running and overrides, while one or two honest nodes start on bad disks.
+Every simulated node waits for its witnesses by the real rule. `TestPlantedBugsAreCaught` takes out the fixes of bugs 1 to 6, and each is found within 250 seeds.
 
-The simulation has its own model of the leader's probes, of the override's files and of the list of nodes, which there never changes. It has no revoked nodes.
+With these faults, seed 7002722 showed [bug 104](bugs/104-two-overrides-at-once.md). After its mend and the last change to the rules, 20,000 new seeds had no violation:
+
+| test | first seed | seeds |
+| --- | --- | --- |
+| `TestDisasters` | 7020001 | 8,000, of which 2,839 had a revoked node's override |
+| `TestSeeds` | 7100001 | 7,000 |
+| `TestOutages` | 7200001 | 5,000 |
+
+The simulation has its own model of the leader's probes, of the override's files and of the list of nodes, to which none is ever added. It puts a revocation on the honest disks at once.
+It does not have what nodes do after they have been misled ([bug 1](bugs/01-revoked-node-replaces-the-ledger.md)), which only unit tests and real processes check.
+
+## With packets really dropped
+
+The scripts that found bugs [8](bugs/08-a-fading-leader.md) and [69](bugs/69-a-frozen-removal.md) to [71](bugs/71-marks-by-unreachable-nodes.md) were run again, with each node in its own network namespace.
+They played 20 faults on three and five nodes before the lone witness of bug 1 was deleted, and 12 after. Banks checked every value of 377 rounds. None was wrong, no node exited,
+and a new round came within 12 s of each healing. The figures in those bugs' files are from the first 20. The longest gap between rounds of 5 s was 26 s, when the leader's packets to the others were dropped.
+That leaves out the fading leader, during which the script stops the banks. The scripts needed one more line in their cluster file, `allow_waiting_for_weight`.

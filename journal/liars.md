@@ -29,7 +29,7 @@ is told to some parties in some calls. Its victims may meanwhile reach no other 
 | invent calls | any method of `api.Conn` with made-up arguments, or an old request to another node |
 | answer from a twin | a second real node with the liar's kit and a private copy of the ledger, as it is or was |
 | forge a file | alters a stored file, and names the new hash wherever the old one stood |
-| forge the ledger, change its own writes | changes, deletes, brings back or renumbers any record |
+| forge the ledger, change its own writes | changes, deletes, brings back, renumbers or misfiles any record; or puts a round in another phase, gives its groups to other nodes and deletes some receipts, all at once |
 | mislead its own client | a bank changes a field of its kit or an argument of its upload |
 
 The oracle checks the following.
@@ -44,6 +44,9 @@ The oracle checks the following.
 - **No client panics, hangs or grows.** A call must return within 20 s of being cancelled, and may keep 24 MB of what it
   is sent. No honest node may panic either.
 - **Nothing that was confirmed is deleted from an honest disk**, and no bank is told of a receipt that the ledger never had.
+  A node deletes a round's last sums, or lets a bank delete its ciphertext, only once two honest disks have each result.
+- **No receipt is left out, and there is no fork.** Both are excused only if a node lies and an honest one was down during those rounds
+  ([why](bugs/13-invented-or-deleted-receipt.md#what-is-left)). A fork is also excused if an operator gave up a round that two nodes had vouched for, since nobody can take a signature back.
 
 ## Decisions
 
@@ -132,6 +135,16 @@ Two things were seen that the promises allow, and we left them.
   That was a mistake: it is [bug 59](bugs/59-malformed-record.md), and the oracle no longer excuses it.
 - **In 9 runs a lying node had banks accept two histories.** No bank with its state accepted both, and none of those forks
   isolated a bank. The oracle counts such an exposure and does not fail on it, since `SECURITY.md` admits it.
+  That excuse was too wide. With the narrower one, 2 runs of about 500 in which a node lied showed [bug 109](bugs/109-round-passed-over.md).
+  After its mend, seeds 200,000 to 200,329 broke no promise. With the nodes' memory of receipts and their asking switched off, two short runs did not find that hole.
+  So the liar got one more lie: it deletes a single receipt just after its confirmation. It now finds the hole at seed 58, after 37 in which a node lies.
+  Each new lie makes a seed play another run, so the older seeds on this page no longer show what they did.
+
+## Plots
+
+[The eighth attack](eighth-attack.md) found holes that need two nodes' keys, or a program that is less careful than the training loop. So the seeds from 400,000,000 on have key holders with their screen, a liar
+that makes up rounds with a second node's key or asks for pieces, and banks that name no base, overlap their calls or tighten their terms (`plots.go`). These two lies are written down, and not generated.
+The oracle judges what a bank signs and sends: the base and the terms in each header, how often an update is shared, and each piece. It checks the headers in the other seeds too.
 
 ## What it does not cover
 

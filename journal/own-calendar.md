@@ -15,8 +15,8 @@ of seconds from a file which all the processes map. The certificates now last 20
 end, and then calls `SkipTo`. The simulation already patches Go's runtime in the same way.
 
 The tests are `TestTwoYearsOfAFederation`, `TestRenewalWithoutDowntime`, `TestANodeWhoseCertificateHasExpiredIsNotReady` and `expired-nodes.txtar`.
-They demand the same outcomes as before. They no longer demand that a renewal is picked up within a minute. The guide says that a node does so at once, and
-[a delay of a few minutes would now pass](checked-tests/ci.md).
-The last two have left `make test`, and still run in CI.
+They demand the same outcomes as before. The last two have left `make test`, and still run in CI.
 
-**Still at risk.** `holders.txtar` gives a key holder 100 s to pick up a renewal, because it tests how often the holder asks.
+They no longer demand that a renewal is picked up within a minute. Two tests on a simulated clock do that instead. `TestANodePicksUpARenewalAtOnce` gives a node
+0.1 s, and failed with a planted delay of a second. `TestHowSoonAHolderLooksForARenewal` gives a key holder a second after an order, 5 s if its certificate has 100 s left, and otherwise an hour.
+So `holders.txtar` no longer needs a certificate of 100 s.

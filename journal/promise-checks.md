@@ -416,3 +416,414 @@ Until the script learns that step, other seeds can stall in the same way.
 | §V3 | held (answers: 20, cases: 1) |
 | §V4 | held in part: only what these scripts use (occasions: 18,874) |
 | §V5 | not checked |
+
+## A third check, which began at 1833c2a
+
+Somebody who wrote none of the product made this check, in an hour, on four cores of a busy machine. **It is a small check, and not of the final code.**
+Mends were arriving meanwhile, so it spans three commits. No sum was wrong, no receipt was lost, no published round changed, and it found no new bug.
+
+| commit | what was played |
+| --- | --- |
+| 1833c2a | seeds 640107, 715201 to 715206 and 715210; 29 of the 31 older cases; most new cases |
+| fbdea67 | seeds 715301 to 715303, after the runbook's override had changed; the other two older cases; Harrowgate at 350,000 parameters; the new cases of §S9, §M4 and §H8, and FLARE |
+| 7750192 | seeds 715402 and 715403; two campaigns of a minute, with seed 715401; Harrowgate at 100,000 parameters; the training loops and five other new cases |
+
+**Seed 640107 no longer stalls.** It again lost a node and restarted the rest before the drain. This time the script gave the override that the nodes asked for,
+[within narrow limits](../lab/promises/README.md#what-is-excused), and the cluster went on and lost nothing. A new kind of episode, `lost-before-drain`, does that on purpose. Three nodes needed
+the override all three times, and five nodes, in one try, did not.
+
+**Harrowgate** had five nodes, and 300 banks in `standard`, each a process of its own. The model had 350,000 parameters, so a round had 4.2 GB of uploads. That is 7% of the real size.
+
+| round | what happened | in the round | closed after | largest error |
+| --- | --- | --- | --- | --- |
+| 1 | 20 stragglers, and the busiest node was killed half way | all but the ten stragglers whose links were too slow | 180.1 s of 180 | 3.4e-6 |
+| 2 | all banks came at once, and the nodes ran for a fifth of the time; they said `overloaded` 479 times | a quorum of 20, with all five stragglers | 33.4 s of 32, on reaching its quorum | 3.5e-6 |
+
+Each of the others got `round_closed`, all 300 fetched the same bytes, and the largest node took 285 MB.
+
+**New cases** cover 34 of the 35 promises that no check had reached, many of them only in part, and also wrong clocks, weights 10^8 apart, and the Python loops.
+[The README](../lab/promises/README.md#what-it-cannot-see) says what cannot be seen from outside, and why. Only §V5 is still unchecked:
+`--release` checks it, but had built one platform of five when the time ran out.
+
+The table counts each case's last try. These failed before that, and the script was changed, not the product:
+
+- **Harrowgate, twice.** First one straggler of ten was left out. Its link took megabytes at once into the kernel's buffers, and the bank was not told its speed as the guide asks. Then the
+  other banks were so slow that the quorum came only after 237 s, while no node was overloaded: 300 clients had starved the script's proxy of processor time. The round was right both times. Both
+  causes are inferred. With real back pressure, the speed declared, and the clients at a lower priority, both later tries passed.
+  [A later check](checked-tests/steady.md#two-cases-of-the-promises) found that the first may well have been the product: [bug 115](bugs/115-a-link-that-freezes.md).
+- **The training loops, once.** An update had been trained from neither the last average nor an abandoned round's update. A bank that restarts also trains on from its own unpublished update, by design, and
+  the check now allows that, from the same base only. The failed record was not kept, so it is not proven that this was what happened.
+- **A deleted order** was not put back while the ledger was idle. The nodes went on showing it, and raised the alert and put it back at the next write. The case now plays a round first.
+- **`submit --after 1`** got `stale` from a bank that had a receipt for round 1, and had never fetched it. That is deliberate, since it cannot have trained from that round. The case now fetches first.
+- **Plain mistakes of the script**: a flag given twice, a wrong pattern, a record that was not in the ledger, a metric of the wrong model, a liar that gave away the other nodes' addresses, and the like.
+  Two older cases could not find the documents, because they ran from a copy.
+
+A promise is shown as broken if a bug in the README's known issues broke it when the table was made, although no run met that bug.
+
+| seed | cluster | rounds | receipts | faults | calls | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 640107 | `--nodes 3 --edges 0 --drills 0 --disasters 0.3` | 88 | 380 | 45 | 7,176 | 0 |
+| 715201 | `--nodes 5 --edges 0.6` | 38 | 169 | 6 | 3,117 | 0 |
+| 715202 | `--nodes 3 --edges 0.6` | 43 | 196 | 7 | 3,086 | 0 |
+| 715203 | `--nodes 7 --groups 2 --disasters 0.3` | 23 | 104 | 5 | 2,639 | 0 |
+| 715204 | `--nodes 3 --holders 4 --disasters 0.3` | 28 | 130 | 8 | 2,576 | 0 |
+| 715205 | `--nodes 5 --models cards counts --disasters 0.3` | 144 | 632 | 6 | 11,231 | 0 |
+| 715206 | `--nodes 5 --profile standard --lifetime 240 --drills 0.5` | 27 | 114 | 12 | 2,051 | 0 |
+| 715210 | `--nodes 3 --only lost-before-drain` | 31 | 136 | 4 | 3,051 | 0 |
+| 715301 | `--nodes 3 --only override` | 17 | 83 | 2 | 1,845 | 0 |
+| 715302 | `--nodes 3 --only lossy-override lost-before-drain wrong-clock` | 38 | 173 | 7 | 3,281 | 0 |
+| 715303 | `--nodes 5 --only lossy-override lost-before-drain wrong-clock` | 39 | 178 | 7 | 3,083 | 0 |
+| 715402 | `--nodes 3 --holders 4 --only holder-shifts old-holder bank-state impatient` | 35 | 160 | 33 | 2,782 | 0 |
+| 715403 | `--nodes 3 --models cards --only reshape kill` | 90 | 387 | 8 | 5,917 | 0 |
+| all | | 641 | 2,842 | 150 | 51,835 | 0 |
+
+68 of 68 cases passed. Overrides that a cluster asked for: 0, and 4 for a node that was lost for good.
+
+| promise | result |
+| --- | --- |
+| §S1 | held in part: only the campaign sees an fsync (answers: 2,802, cases: 1) |
+| §S2 | held in part: only the campaign cuts the power (occasions: 8, cases: 1) |
+| §S3 | held in part: given up on fewer than five nodes (cases: 2) |
+| §S4 | **broken** by open bug 7, 15; otherwise held (answers: 3,863, cases: 3) |
+| §S5 | held (occasions: 52) |
+| §S6 | held (cases: 1) |
+| §S7 | held in part: only the campaign fails an fsync (occasions: 5, cases: 1) |
+| §S8 | held (cases: 1) |
+| §S9 | held (cases: 1) |
+| §C1 | **broken** by open bug 13, 14; otherwise held (answers: 7,677, cases: 2) |
+| §C2 | held (answers: 5,480, cases: 1) |
+| §C3 | held (answers: 2,842) |
+| §C4 | held (answers: 5,516, cases: 1) |
+| §C5 | **broken** by open bug 1, 7; otherwise held (answers: 11,480, cases: 3) |
+| §C6 | held (answers: 4,875, cases: 7) |
+| §C7 | held (occasions: 293) |
+| §C8 | held (occasions: 1,557, cases: 1) |
+| §C9 | held (answers: 153, cases: 2) |
+| §C10 | held (cases: 1) |
+| §R1 | **broken** by open bug 1, 7; otherwise held (answers: 11,480, cases: 4) |
+| §R2 | held (answers: 4,875, cases: 1) |
+| §R3 | held (answers: 17,987, cases: 3) |
+| §R4 | held (answers: 506) |
+| §R5 | held (answers: 638, cases: 1) |
+| §R6 | held (answers: 49,101) |
+| §R7 | held (answers: 5,550, cases: 1) |
+| §R8 | held (cases: 1) |
+| §Q1 | held (answers: 641, cases: 1) |
+| §Q2 | held (answers: 493, occasions: 6, cases: 3) |
+| §Q3 | held (answers: 1,309, cases: 1) |
+| §Q4 | held (answers: 1,309) |
+| §Q5 | held (occasions: 1,253) |
+| §Q6 | held (answers: 321, cases: 1) |
+| §Q7 | held (answers: 1,435, cases: 1) |
+| §Q8 | held (answers: 370, cases: 1) |
+| §Q9 | held (answers: 288) |
+| §Q10 | held (cases: 2) |
+| §F1 | held (answers: 69, cases: 1) |
+| §F2 | **broken** by open bug 7; otherwise held (occasions: 12, cases: 4) |
+| §F3 | held in part: given up where lost disks may be a majority, or a small cluster has lost a node (answers: 680) |
+| §F4 | held (cases: 1) |
+| §F5 | held (occasions: 8, cases: 2) |
+| §F6 | **given up** for §F2 |
+| §F7 | held (occasions: 44) |
+| §F8 | held (occasions: 5, cases: 1) |
+| §F9 | held in part: only the campaign fails or hangs a disk (occasions: 5, cases: 1) |
+| §F10 | held in part: only the campaign slows a link (occasions: 20, cases: 1) |
+| §F11 | held (answers: 8, cases: 1) |
+| §F12 | held (occasions: 1,253, cases: 1) |
+| §F13 | held (occasions: 5) |
+| §F14 | held (occasions: 17) |
+| §F15 | held in part: the ledger's size is not followed (cases: 3) |
+| §F16 | held in part: only the limit of a minute (cases: 1) |
+| §F17 | held in part: one member, and only kills and lost disks (cases: 1) |
+| §A1 | held (occasions: 3) |
+| §A2 | held (occasions: 9, cases: 1) |
+| §A3 | held (occasions: 10, cases: 1) |
+| §A4 | held (occasions: 4) |
+| §A5 | **broken** by open bug 1; otherwise held (answers: 51, cases: 2) |
+| §A6 | held (occasions: 2, cases: 1) |
+| §A7 | held (answers: 2) |
+| §A8 | held (occasions: 8, cases: 1) |
+| §A9 | held (occasions: 1, cases: 4) |
+| §A10 | held (occasions: 1, cases: 4) |
+| §A11 | held (answers: 153, cases: 1) |
+| §A12 | held in part: a round is given up after an expulsion (occasions: 31, cases: 1) |
+| §A13 | held (occasions: 2) |
+| §A14 | held (cases: 2) |
+| §A15 | held (cases: 1) |
+| §K1 | held in part: only letters (cases: 1) |
+| §K2 | **broken** by open bug 101; otherwise held (occasions: 7) |
+| §K3 | held (cases: 1) |
+| §K4 | held in part: a round is given up after an expulsion (occasions: 5, cases: 2) |
+| §K5 | held (answers: 288) |
+| §K6 | held (cases: 1) |
+| §K7 | held in part: only another bound (cases: 1) |
+| §K8 | held (cases: 1) |
+| §K9 | held in part: no expired certificate (cases: 1) |
+| §K10 | held (cases: 1) |
+| §M1 | held (occasions: 132, cases: 1) |
+| §M2 | held (occasions: 4, cases: 1) |
+| §M3 | held (cases: 1) |
+| §M4 | held in part: only memory (cases: 1) |
+| §X1 | held in part: only the key is searched for (occasions: 26) |
+| §X2 | held in part: only a fixed list of lies (cases: 3) |
+| §X3 | **broken** by open bug 55; otherwise held in part: only one operator's orders (cases: 1) |
+| §X4 | held in part: only a fixed list of lies (cases: 1) |
+| §X5 | held in part: no derived values (answers: 5,550, cases: 1) |
+| §X6 | held (answers: 641, cases: 3) |
+| §X7 | held in part: only a revoked node, and a deleted order (cases: 2) |
+| §X8 | held (cases: 1) |
+| §X9 | held in part: a flood and nonsense, but no signed lie (cases: 1) |
+| §X10 | held in part: no attack on decrypted output (cases: 1) |
+| §X11 | held in part: requests are seen, but not timed (cases: 1) |
+| §X12 | held in part: only from loopback (cases: 1) |
+| §X13 | held (cases: 1) |
+| §X14 | held (cases: 1) |
+| §X15 | held in part: only a fixed list of lies (cases: 3) |
+| §H1 | **broken** by open bug 20, 47, 55; otherwise held in part: only that one set is unmasked (cases: 1) |
+| §H2 | held (occasions: 6, cases: 1) |
+| §H3 | held in part: what holders learn cannot be seen (cases: 1) |
+| §H4 | held (occasions: 4) |
+| §H5 | **broken** by open bug 20; otherwise held in part: no power is cut (occasions: 1) |
+| §H6 | held in part: one holder of four, whose shares were spoilt (cases: 1) |
+| §H7 | held (cases: 2) |
+| §H8 | held (cases: 1) |
+| §B1 | held (answers: 49,101, cases: 1) |
+| §B2 | held (cases: 1) |
+| §B3 | held (occasions: 25) |
+| §B4 | held (cases: 3) |
+| §B5 | held (cases: 4) |
+| §B6 | held (cases: 2) |
+| §B7 | held (cases: 1) |
+| §B8 | held (cases: 1) |
+| §B9 | held in part: not FLARE's server (cases: 2) |
+| §B10 | held (cases: 1) |
+| §B11 | held (cases: 1) |
+| §B12 | held in part: no bank has heard of another bound (cases: 1) |
+| §B13 | held (cases: 1) |
+| §V1 | held in part: there is no earlier release (cases: 1) |
+| §V2 | held (cases: 1) |
+| §V3 | held (answers: 7, cases: 1) |
+| §V4 | held in part: only what these scripts use (occasions: 10,121) |
+| §V5 | not checked |
+
+Afterwards, at 7750192, two more runs on three nodes played what the changed override and restore could touch. Seed 715411 had `needless-override`, `old-disks` and `revoked-runs`, and
+seed 715412 had two restores. They had 70 rounds, 8 faults and no violation. Four of the older cases of that kind passed there too.
+
+## The whole check, at 2054542
+
+This was `make check-promises ARGS='--jobs 13 --seconds 150'`, once, in twelve minutes on 14 cores of a busy machine. Somebody who wrote none of the product followed it, and ran a few Go tests on the same cores, but not during Harrowgate.
+Every job finished, and none was repeated. **The 13 runs and the two campaigns had no violation. One case failed, so the check as a whole failed.** No sum was wrong, no receipt was lost, and no published round changed.
+
+**The case that failed** was Harrowgate, with 300 banks and 100,000 parameters: "the cluster never said that it was overloaded".
+
+| round | what happened | in the round | closed after | largest error |
+| --- | --- | --- | --- | --- |
+| 1 | 20 stragglers, and the busiest node was killed half way | all but the ten stragglers whose links were too slow | 80.0 s of 80 | 3.5e-6 |
+| 2 | all banks came at once, and the nodes ran for a fifth of the time | 144, with all five stragglers | 20.1 s of 20 | 3.4e-6 |
+
+The other banks got `round_closed`. In both rounds the receipts matched the manifest, all 300 banks fetched the same bytes, and the audit passed. The largest node took 236 MB.
+The case stopped before its last four assertions. Its printed figures meet three of them, and the fourth, that no node exited, was not judged. The table blames all eleven promises of the case, but the assertion that failed is about §Q10 alone.
+
+**The cause is not established, and the product is not cleared.** A node says `overloaded` when a call has waited for 4 s in its queue. The case had passed on four cores, at 7750192, and the product's code in `internal/node/admission` is the same in both commits.
+With 14 cores the same load may not have kept any call waiting for so long. But 156 banks missed the round, and the case keeps neither the nodes' logs nor the waits, so that is only a guess.
+So this check did not show that overload is an explicit answer. [A later check](#why-harrowgate-never-said-overloaded) followed this up.
+
+**What it did not cover:**
+
+- It is not of the final code. Later commits changed the transport (bug 115), the ledger's watch, the bank's resending, the key holders and restores.
+- It is small. The runs had 115 faults, so many kinds came once or never.
+- §V5 was not checked, and nor was Harrowgate at a larger size.
+
+The one override that a cluster asked for was in run 166147, on three nodes, after several disks were lost or old. The two for a lost node were in run 166155, on three nodes. All are [excused](../lab/promises/README.md#what-is-excused).
+
+No run met an open bug. The table names those that were open when it was written.
+Bugs are now counted against more promises than in the tables above, because that list was read again and not because the bugs grew.
+
+`sealedsum version 0.1.0+2054542 (protocol 8, kit 4, data 4, backup 4)`
+
+| seed | cluster | rounds | receipts | faults | calls | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 166146 | `--nodes 5 --edges 0.6` | 31 | 147 | 5 | 2,654 | 0 |
+| 166147 | `--nodes 3 --edges 0.6` | 21 | 107 | 5 | 3,380 | 0 |
+| 166148 | `--nodes 7 --groups 2 --disasters 0.3` | 25 | 119 | 5 | 3,471 | 0 |
+| 166149 | `--nodes 3 --holders 4 --disasters 0.3` | 31 | 155 | 7 | 4,075 | 0 |
+| 166150 | `--nodes 5 --models cards counts --disasters 0.3` | 125 | 554 | 5 | 10,493 | 0 |
+| 166151 | `--nodes 5 --profile standard --lifetime 240 --drills 0.5` | 25 | 118 | 7 | 2,669 | 0 |
+| 166152 | `--nodes 3 --edges 0 --drills 0 --disasters 0.3` | 33 | 153 | 12 | 3,000 | 0 |
+| 166153 | `--nodes 5 --holders 4 --models cards --drills 0.4` | 85 | 401 | 3 | 9,610 | 0 |
+| 166154 | `--nodes 7 --edges 0.6` | 29 | 134 | 6 | 2,424 | 0 |
+| 166155 | `--nodes 3 --only lost-before-drain wrong-clock` | 34 | 152 | 7 | 3,781 | 0 |
+| 166156 | `--nodes 5 --only lost-before-drain wrong-clock standby rolling impatient` | 30 | 151 | 11 | 3,038 | 0 |
+| 166157 | `--nodes 3 --holders 4 --only holder-shifts old-holder bank-state impatient` | 31 | 167 | 33 | 3,814 | 0 |
+| 166158 | `--nodes 3 --models cards --only reshape kill` | 89 | 408 | 9 | 7,018 | 0 |
+| all | | 589 | 2,766 | 115 | 59,427 | 0 |
+
+67 of 68 cases passed. Overrides that a cluster asked for: 1, and 2 for a node that was lost for good.
+
+| promise | result |
+| --- | --- |
+| §S1 | **broken** by open bug 13; otherwise held in part: only the campaign sees an fsync (answers: 2,752, cases: 1) |
+| §S2 | held in part: only the campaign cuts the power (occasions: 4, cases: 1) |
+| §S3 | held in part: given up on fewer than five nodes (occasions: 2, cases: 2) |
+| §S4 | **broken** by open bug 1, 7, 13, 14, 15; otherwise held (answers: 3,803, cases: 3) |
+| §S5 | held (occasions: 45) |
+| §S6 | held (cases: 1) |
+| §S7 | held in part: only the campaign fails an fsync (occasions: 3, cases: 1) |
+| §S8 | held (cases: 1) |
+| §S9 | held (cases: 1) |
+| §C1 | **broken** by open bug 7, 13, 14; otherwise **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-overload` |
+| §C2 | held (answers: 5,046, cases: 1) |
+| §C3 | held (answers: 2,766) |
+| §C4 | **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-overload` |
+| §C5 | **broken** by open bug 1, 7; otherwise held (answers: 15,248, cases: 3) |
+| §C6 | **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-overload` |
+| §C7 | held (occasions: 286) |
+| §C8 | held (occasions: 1,573, cases: 1) |
+| §C9 | **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-overload` |
+| §C10 | held (cases: 1) |
+| §R1 | **broken** by open bug 1, 7; otherwise **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-overload` |
+| §R2 | held (answers: 4,728, cases: 1) |
+| §R3 | **broken** by open bug 1, 7; otherwise held (answers: 25,791, cases: 3) |
+| §R4 | held (answers: 465) |
+| §R5 | **broken** by open bug 15; otherwise held (answers: 669, cases: 1) |
+| §R6 | held (answers: 55,781) |
+| §R7 | held (answers: 6,378, cases: 1) |
+| §R8 | held (cases: 1) |
+| §Q1 | **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-overload` |
+| §Q2 | **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-overload` |
+| §Q3 | **broken** by open bug 14; otherwise **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-overload` |
+| §Q4 | held (answers: 1,253) |
+| §Q5 | held (occasions: 1,086) |
+| §Q6 | held (answers: 282, cases: 1) |
+| §Q7 | held (answers: 451, cases: 1) |
+| §Q8 | held (answers: 382, cases: 1) |
+| §Q9 | held (answers: 292) |
+| §Q10 | **broken** by open bug 115; otherwise **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-overload` |
+| §F1 | held (answers: 56, cases: 1) |
+| §F2 | **broken** by open bug 1, 7, 20; otherwise held (occasions: 6, cases: 4) |
+| §F3 | held in part: given up where lost disks may be a majority, or a small cluster has lost a node (answers: 689) |
+| §F4 | **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-overload` |
+| §F5 | held (occasions: 3, cases: 2) |
+| §F6 | **given up** for §F2 |
+| §F7 | held (occasions: 33) |
+| §F8 | held (occasions: 4, cases: 1) |
+| §F9 | held in part: only the campaign fails or hangs a disk (occasions: 4, cases: 1) |
+| §F10 | held in part: only the campaign slows a link (occasions: 6, cases: 1) |
+| §F11 | held (answers: 4, cases: 1) |
+| §F12 | held (occasions: 1,086, cases: 1) |
+| §F13 | held (occasions: 5) |
+| §F14 | held (occasions: 16) |
+| §F15 | **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-overload` |
+| §F16 | held in part: only the limit of a minute (cases: 1) |
+| §F17 | held in part: one member, and only kills and lost disks (cases: 1) |
+| §A1 | held (occasions: 8) |
+| §A2 | held (occasions: 8, cases: 1) |
+| §A3 | held (occasions: 11, cases: 1) |
+| §A4 | held (occasions: 3) |
+| §A5 | **broken** by open bug 1; otherwise held (answers: 137, cases: 2) |
+| §A6 | held (occasions: 4, cases: 1) |
+| §A7 | held (answers: 1) |
+| §A8 | held (occasions: 5, cases: 1) |
+| §A9 | held (occasions: 1, cases: 4) |
+| §A10 | **broken** by open bug 45; otherwise held (occasions: 1, cases: 4) |
+| §A11 | held (answers: 144, cases: 1) |
+| §A12 | held in part: a round is given up after an expulsion (occasions: 32, cases: 1) |
+| §A13 | held (occasions: 3) |
+| §A14 | held (cases: 2) |
+| §A15 | held (cases: 1) |
+| §K1 | held in part: only letters (cases: 1) |
+| §K2 | held (occasions: 9) |
+| §K3 | held (cases: 1) |
+| §K4 | **broken** by open bug 45; otherwise held in part: a round is given up after an expulsion (occasions: 3, cases: 2) |
+| §K5 | held (answers: 292) |
+| §K6 | held (cases: 1) |
+| §K7 | held in part: only another bound (cases: 1) |
+| §K8 | held (cases: 1) |
+| §K9 | held in part: no expired certificate (cases: 1) |
+| §K10 | held (cases: 1) |
+| §M1 | held (occasions: 166, cases: 1) |
+| §M2 | held (occasions: 5, cases: 1) |
+| §M3 | held (cases: 1) |
+| §M4 | held in part: only memory (cases: 1) |
+| §X1 | held in part: only the key is searched for (occasions: 26) |
+| §X2 | held in part: only a fixed list of lies (cases: 3) |
+| §X3 | **broken** by open bug 55; otherwise held in part: only one operator's orders (cases: 1) |
+| §X4 | held in part: only a fixed list of lies (cases: 1) |
+| §X5 | held in part: no derived values (answers: 6,378, cases: 1) |
+| §X6 | held (answers: 589, cases: 3) |
+| §X7 | **broken** by open bug 45; otherwise held in part: only a revoked node, and a deleted order (cases: 2) |
+| §X8 | held (cases: 1) |
+| §X9 | held in part: a flood and nonsense, but no signed lie (cases: 1) |
+| §X10 | held in part: no attack on decrypted output (cases: 1) |
+| §X11 | held in part: requests are seen, but not timed (cases: 1) |
+| §X12 | held in part: only from loopback (cases: 1) |
+| §X13 | held (cases: 1) |
+| §X14 | held (cases: 1) |
+| §X15 | held in part: only a fixed list of lies (cases: 3) |
+| §H1 | **broken** by open bug 20, 47, 55; otherwise held in part: only that one set is unmasked (cases: 1) |
+| §H2 | held (occasions: 20, cases: 1) |
+| §H3 | held in part: what holders learn cannot be seen (cases: 1) |
+| §H4 | held (occasions: 4) |
+| §H5 | **broken** by open bug 20; otherwise held in part: no power is cut (occasions: 1) |
+| §H6 | held in part: one holder of four, whose shares were spoilt (cases: 1) |
+| §H7 | held (cases: 2) |
+| §H8 | held (cases: 1) |
+| §B1 | held (answers: 55,781, cases: 1) |
+| §B2 | held (cases: 1) |
+| §B3 | held (occasions: 25) |
+| §B4 | held (cases: 3) |
+| §B5 | held (cases: 4) |
+| §B6 | held (cases: 2) |
+| §B7 | held (cases: 1) |
+| §B8 | held (cases: 1) |
+| §B9 | **broken** by open bug 118; otherwise held in part: not FLARE's server (cases: 2) |
+| §B10 | held (cases: 1) |
+| §B11 | held (cases: 1) |
+| §B12 | held in part: no bank has heard of another bound (cases: 1) |
+| §B13 | held (cases: 1) |
+| §V1 | held in part: there is no earlier release (cases: 1) |
+| §V2 | held (cases: 1) |
+| §V3 | held (answers: 9, cases: 1) |
+| §V4 | held in part: only what these scripts use (occasions: 10,528) |
+| §V5 | not checked |
+
+## Why Harrowgate never said `overloaded`
+
+An independent check followed up the failure at 2054542, with that commit's programs. It changed no product code, and did not play the 300 banks again.
+**The assertion that failed was wrong, since the case's load need not overload a node. A load that does has shown a new bug, [120](bugs/120-a-rush-holds-a-straggler-back.md), which is open.**
+
+**What the record and the code say.** A node counts a call as `overloaded` if it has waited for 4 s at the gate, for a turn or for memory. It also does if the caller gives up during such a wait, or if a piece with no ticket meets a shut gate.
+The count was 0. So the 156 banks that missed the round were not kept waiting in those queues. The stragglers, whose links needed 7 s, had their receipts at 8 s, and the round closed on time. Nodes that were really behind looked quite different, as below.
+
+**The experiments** had five nodes, 60 banks, 50,000 parameters and a deadline of 17 s, on six cores of a heavily loaded machine. The script stopped and continued the nodes as Harrowgate does. Each row is one run.
+
+| load | `overloaded` | the five stragglers | receipts | closed after |
+| --- | --- | --- | --- | --- |
+| as in Harrowgate | 0 | in at 8 s | 60 | 8.0 s |
+| the nodes were to run for 4% of the time, and not 20%; what they got was not measured | 0 | in at 11 s | 60 | 10.0 s |
+| the other banks shared a narrow link in the script's proxy | 0 | in at 7 s | 20 | 30.9 s |
+| the nodes shared one core | 126 | three in, at 18 to 19 s | 24 | 18.7 s |
+| the links between nodes were narrow | 379 | none in | 20 | 19.7 s |
+
+So a fifth of the time is a different load on every machine. When the nodes are what is slow, they say so, and the stragglers are late. When something before them is slow, banks miss the round, the stragglers are prompt, and no node has cause to refuse anything.
+The failed run looks like the latter. **What held its 156 banks up is still not known**, as it kept no times for them. They were 300 processes at the lowest priority, behind one Python proxy.
+A wait inside a node but before its queues, such as for a handshake, is not ruled out either.
+
+**The replacement.** The 300 banks keep their load and every other assertion, in `harrowgate-with-stragglers-a-kill-and-a-burst`. The demand for `overloaded` has moved to a new case,
+`nodes-that-cannot-keep-up-say-so-and-hold-no-straggler-back`. There the links between nodes carry a fixed number of bytes a second, which is too few for its 60 banks, so no machine is too fast for it.
+In that one round it demands all that the old second round did: the refusal, the close, the stragglers, the memory, no exit, and the right sum.
+
+The new case was run once as it stands. The nodes said `overloaded` 412 times, and **it failed on its last assertion: all five stragglers were left out.** That is bug 120, and the case was not eased. Two variants are in the bug's file.
+So the whole check is expected to fail until that bug is mended.
+
+What this leaves:
+
+- The 300-bank case was not run after its code was rearranged, and the replacement is [only partly as strict](checked-tests/further-changes.md), as a second reader found.
+  So the 300-bank case demands `overloaded` again, beside the new one, until it has a load that is sure to overload its nodes. What held up its banks in the failed run is still not known.
+- Overload is now certain only with 60 banks, which is a lighter test of a node's memory than 300. A machine too slow to send about 5 MB/s would fail the case.
+- As before, the case reads the nodes' count, which includes callers that had gone. It does not see a bank receive the refusal.
+
+## The runs again, at 7cb2e89
+
+The new rule for a node's start, the mend of bug 115 and the attacks' further mends came after the check of 2054542. So the 13 runs under faults were played again on 7cb2e89, unchanged, with the new seeds 289218 to 289230 and 120 s each.
+They had 652 rounds, 2,878 receipts, 142 faults and 47,373 calls, and no violation. The cases and the campaigns were not played again.

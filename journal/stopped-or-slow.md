@@ -24,6 +24,8 @@ A pause costs about 2 s, once, for each bank. On 30 virtual machines with a repl
 A ping needs a TLS handshake, and with thousands of banks the handshakes were themselves the overload: clients took a
 busy node for a dead one, and their pings leaked sockets. [scale.md](scale.md) has that story.
 
+A bank whose own link froze for 2 s took every node for stopped. It now pings two others before it gives one up ([bug 115](bugs/115-a-link-that-freezes.md)).
+
 After a replica is replaced, a straggler's acks from it are void. It asked the *replacement* for new ones, which did not have
 the pieces yet, and so sent them again over its 1.6 MB/s link. That put the p99 receipt wait of a round with a kill at 4.85 s.
 It now asks a replica that acked before.

@@ -18,12 +18,12 @@ $(VENV)/pyvenv.cfg:
 	$(PYTHON) -m venv $(VENV)
 
 $(VENV)/requirements-%.txt: python/requirements-%.txt | $(VENV)/pyvenv.cfg
-	$(PIP) install -r $<
+	.ci/fetch $(PIP) install -r $<
 	cp $< $@
 
 # The tests run against the installed wheel, as a bank would get it.
 python-package: $(VENV)/requirements-test.txt
-	GO=$(GO) $(PIP) install ./python
+	GO=$(GO) .ci/fetch $(PIP) install ./python
 
 python-frameworks: python-package $(VENV)/requirements-frameworks.txt
 

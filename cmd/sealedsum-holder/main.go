@@ -144,28 +144,36 @@ func run(ctx context.Context, dir string) error {
 	return nil
 }
 
-// renewCertificate looks for the authority's letter from time to time, and after any order, which may announce one.
+// renewCertificate takes in the authority's letter whenever there may be one.
 func renewCertificate(ctx context.Context, k *kit.Kit, h *holder.Holder, server *holder.Server) {
-	log, orders := h.Log, -1
-	for due := (time.Time{}); clock.Sleep(ctx, time.Second); {
-		if h.Orders() == orders && time.Now().Before(due) {
-			continue
-		}
-		orders = h.Orders()
+	keepLooking(ctx, k, h.Orders, func() error {
 		// The nodes in the kit may all have been replaced.
 		present := *k
 		present.Federation.Nodes = server.Addresses()
 		cluster, before := remote.New(&present, nil), k.Credentials.Certificate()
 		err := inbox.Collect(ctx, k, cluster)
 		cluster.CloseIdle()
+		if cert := k.Credentials.Certificate(); !cert.Equal(before) {
+			h.Log.Info("took in the authority's letter", "certificate_expires", cert.NotAfter)
+		} else if err != nil && k.Credentials.ExpiryWarning() != "" && ctx.Err() == nil {
+			h.Log.Warn("cannot pick up a renewed certificate", "error", err)
+		}
+		return err
+	})
+}
+
+// keepLooking looks for a letter from time to time, and after any order, which may announce one.
+func keepLooking(ctx context.Context, k *kit.Kit, countOrders func() int, look func() error) {
+	orders := -1
+	for due := (time.Time{}); clock.Sleep(ctx, time.Second); {
+		if countOrders() == orders && time.Now().Before(due) {
+			continue
+		}
+		orders = countOrders()
+		err := look()
 		due = time.Now().Add(inbox.Interval(k))
 		if err != nil {
 			due = time.Now().Add(min(inbox.Interval(k), timing.Idle))
-		}
-		if cert := k.Credentials.Certificate(); !cert.Equal(before) {
-			log.Info("took in the authority's letter", "certificate_expires", cert.NotAfter)
-		} else if err != nil && k.Credentials.ExpiryWarning() != "" && ctx.Err() == nil {
-			log.Warn("cannot pick up a renewed certificate", "error", err)
 		}
 	}
 }

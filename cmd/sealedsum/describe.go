@@ -2,24 +2,19 @@ package main
 
 import (
 	"cmp"
-	"crypto/hkdf"
-	"crypto/sha256"
-	"encoding/hex"
 	"fmt"
 	"io"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/sealedsum/sealedsum/client"
-	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 )
 
 func newDescribeCommand() *cobra.Command {
 	var dir string
 	var options client.Options
-	var refresh, wantsKey bool
+	var refresh bool
 	var number uint64
 	cmd := &cobra.Command{
 		Use:   "describe --kit KIT",
@@ -31,7 +26,9 @@ func newDescribeCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			bank, err := client.OpenContext(cmd.Context(), dir, options)
-			if err == nil && refresh {
+			if err == nil && refresh && number != 0 {
+				err = prepareFor(cmd.Context(), bank, number)
+			} else if err == nil && refresh {
 				_, err = bank.Refresh(cmd.Context())
 			}
 			if err != nil {
@@ -47,11 +44,6 @@ func newDescribeCommand() *cobra.Command {
 			}
 			if digest != "" {
 				result["initial_digest"] = digest
-			}
-			if wantsKey {
-				if result["state_key"], err = stateKey(dir); err != nil {
-					return err
-				}
 			}
 			return printResult(cmd, result, func(w io.Writer) {
 				if bank.Summed() {
@@ -80,21 +72,9 @@ func newDescribeCommand() *cobra.Command {
 	cmd.Flags().StringVar(&dir, "kit", "", "your kit")
 	addModelFlag(cmd, &options.Model)
 	cmd.Flags().StringVar(&options.StateDir, "state-dir", "", "as for submit")
-	cmd.Flags().BoolVar(&refresh, "refresh", false, "first ask the cluster whether the model has a new shape")
+	cmd.Flags().BoolVar(&refresh, "refresh", false,
+		"first ask the cluster for any new shape, and with --round for that round's key")
 	cmd.Flags().Uint64Var(&number, "round", 0, "describe this round (default: the newest shape)")
-	cmd.Flags().BoolVar(&wantsKey, "state-key", false,
-		"with --json, also print the secret with which the Python package encrypts its last update")
-	cmd.Flags().MarkHidden("state-key")
 	require(cmd, "kit")
 	return cmd
-}
-
-// stateKey is derived from the bank's own private key, so it is as safe as the kit, and no other bank has it.
-func stateKey(dir string) (string, error) {
-	secret, err := identity.ReadSecret(dir, filepath.Join(dir, identity.KeyFile))
-	if err != nil {
-		return "", err
-	}
-	key, err := hkdf.Key(sha256.New, secret, nil, "sealedsum state key 1", sha256.Size)
-	return hex.EncodeToString(key), err
 }

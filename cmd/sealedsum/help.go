@@ -28,7 +28,7 @@ var audiences = []audience{
 		"log", "audit", "export", "backup",
 	}},
 	{"authority", "the authority, which founds a federation and keeps its keys", []string{
-		"plan", "deal", "cert renew", "key rotate", "key new", "key show", "kit encrypt", "",
+		"plan", "deal", "cert renew", "key rotate", "key confirm", "key new", "key show", "kit encrypt", "",
 		"cert rotate", "cert trust", "cert retire",
 	}},
 	{"testing", "whoever tries, tests or measures SealedSum", []string{

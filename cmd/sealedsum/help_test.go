@@ -8,12 +8,12 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// leaves returns the paths of the commands that do something, such as "node drain".
+// leaves returns the paths of the commands that people run, such as "node drain".
 func leaves(cmd *cobra.Command) (paths []string) {
 	for _, sub := range cmd.Commands() {
 		if sub.HasSubCommands() {
 			paths = append(paths, leaves(sub)...)
-		} else if sub.Runnable() {
+		} else if sub.Runnable() && !sub.Hidden {
 			paths = append(paths, strings.TrimPrefix(sub.CommandPath(), "sealedsum "))
 		}
 	}

@@ -42,7 +42,7 @@ func newRootCommand() *cobra.Command {
 		newFetchCommand(), newStatusCommand(), newPlanCommand(), newDealCommand(), newCertCommand(), newKeyCommand(),
 		newRoundCommand(), newModelCommand(), newSettingsCommand(), newTermsCommand(), newBankCommand(),
 		newNodeCommand(), newRevokeCommand(), newPublishCommand(), newLogCommand(), newAuditCommand(),
-		newExportCommand(), newBackupCommand(), newDevCommand(),
+		newExportCommand(), newBackupCommand(), newDevCommand(), newStateCipherCommand(),
 	)
 	root.AddCommand(newLabCommands()...)
 	addHelp(root)

@@ -56,21 +56,28 @@ func newRoundAbandonCommand() *cobra.Command {
 
 func newRoundResumeCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "resume --kit KIT --first-round N", Args: cobra.NoArgs,
+		Use: "resume --kit KIT --first-round N --confirmation FILE", Args: cobra.NoArgs,
 		Short: "Confirm that the cluster was restored from a backup, and let rounds open again",
 		Long: "Confirm that the cluster was restored from a backup, or overridden with a first round,\n" +
 			"and let rounds open again.\n\n" +
 			"Banks take this order as proof that the rounds since the backup are lost, so give it only\n" +
-			"after a restore that you know of. First repeat every order that came after the backup.",
-		Example: "  sealedsum round resume --kit olga --first-round 5000",
+			"after a restore that you know of. First repeat every order that came after the backup.\n\n" +
+			"The authority must confirm the banks' newest key, with 'sealedsum key confirm'. In a trial, where\n" +
+			"the kit still lies beside the authority's folder, this command does that by itself.",
+		Example: "  sealedsum round resume --kit olga --first-round 5000 --confirmation confirmation.json",
 	}
 	first := cmd.Flags().Uint64("first-round", 0, "the number that 'sealedsumd restore' or 'override' was given")
+	file := cmd.Flags().String("confirmation", "", "the `file` that the authority wrote with 'sealedsum key confirm'")
 	require(cmd, "first-round")
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
 		if err := checkPublishedKey(ctx, c, cmd.Flag("kit").Value.String()); err != nil {
 			return err
 		}
-		outcome, err := operate.Resume(ctx, c, round.Number(*first))
+		confirmation, err := confirmationFor(round.Number(*first), *file, cmd.Flag("kit").Value.String(), c.Credentials())
+		if err != nil {
+			return err
+		}
+		outcome, err := operate.Resume(ctx, c, confirmation)
 		if err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"hash/fnv"
@@ -24,6 +25,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/patience"
 )
 
 // TestScripts runs testdata/*.txtar against the real programs. A cluster in any
@@ -233,11 +235,13 @@ func expandFile(ts *testscript.TestScript, _ bool, args []string) {
 //
 // Runs a program until its standard output matches, whether it fails or not.
 func runUntil(ts *testscript.TestScript, _ bool, args []string) {
-	for start := time.Now(); ; time.Sleep(200 * time.Millisecond) {
+	ctx, cancel := patience.WithLimit(context.Background(), clustertest.Patience)
+	defer cancel()
+	for ; ; time.Sleep(200 * time.Millisecond) {
 		err := ts.Exec(args[1], args[2:]...)
 		if regexp.MustCompile(args[0]).MatchString(ts.ReadFile("stdout")) {
 			return
-		} else if time.Since(start) > clustertest.Patience {
+		} else if ctx.Err() != nil {
 			ts.Fatalf("the output never matched; the last run ended with %v", err)
 		}
 	}

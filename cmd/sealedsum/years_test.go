@@ -133,21 +133,22 @@ func (c *consortium) start(ctx context.Context, bank string, first uint64) {
 	})
 }
 
-// pass skips to a moment, and then waits for two more rounds. It returns the later of them.
+// pass skips to a moment, and then waits for two more rounds to publish. It returns the later of them.
+// Every bank begins its upload to that one after the call. An abandoned round is not one of the two.
 func (c *consortium) pass(moment time.Time) uint64 {
 	clustertest.SkipTo(c, moment)
-	latest := func() uint64 {
+	published := func() []uint64 {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		return slices.Max(append(slices.Collect(maps.Keys(c.inIt)), 0))
+		return slices.Sorted(maps.Keys(c.inIt))
 	}
-	target := latest() + 2
-	for ; latest() < target; time.Sleep(100 * time.Millisecond) {
+	want := len(published()) + 2
+	for ; len(published()) < want; time.Sleep(100 * time.Millisecond) {
 		if c.Failed() || c.ctx.Err() != nil {
-			c.Fatalf("round %d never published", target)
+			c.Fatalf("only the rounds %v published, and the test waits for %d of them", published(), want)
 		}
 	}
-	return target
+	return published()[want-1]
 }
 
 // hold returns a round once it is open, and no loop has submitted to it or will.

@@ -16,5 +16,5 @@ docs-serve: build $(DOCS_VENV)/requirements.txt
 
 $(DOCS_VENV)/requirements.txt: docs/site/requirements.txt
 	$(PYTHON) -m venv $(DOCS_VENV)
-	$(DOCS_VENV)/bin/python -m pip --quiet --disable-pip-version-check install -r $<
+	.ci/fetch $(DOCS_VENV)/bin/python -m pip --quiet --disable-pip-version-check install -r $<
 	cp $< $@

@@ -46,7 +46,8 @@ def main() -> None:
         statistics = sealedsum.Statistics(bank, round=1, wait=600)
         return boost(statistics, x[rows], y[rows], trees=args.trees, depth=args.depth, rate=RATE)
 
-    layout = sealedsum.Statistics.layout(max(16_000, 2 * 2**args.depth * x.shape[1] * (BINS + 1) + 2))
+    cells = 2 * 2**args.depth * x.shape[1] * (BINS + 1) + 2
+    layout = sealedsum.Statistics.layout(max(16_000, cells * 16 // 15 + 1))  # A sixteenth is for metrics.
     with sealedsum.local_cluster(layout, banks=args.banks) as cluster, ThreadPoolExecutor(args.banks) as pool:
         models = list(pool.map(at_a_bank, cluster.banks(), books))
     assert all(model == models[0] for model in models)

@@ -14,34 +14,65 @@ Revocations were only in memory, and came from the ledger. A node opened its por
 ## The fix
 
 - Each node keeps the signed orders on its disk, and loads them before it opens a port. It puts back those that the ledger has lost or that were overwritten.
-- A disk may be old or empty, so a node that starts swaps the signed revocations with other nodes, on the ledger's peer port. That needs no quorum. It believes nobody until two have answered.
-- One other node may be all that is left, and waiting for a second would stop a cluster that is sound. So after 2 s it believes that one alone, and notes so on its disk. If the next to answer shows
-  that the first was revoked, the node starts again and sets its ledger aside, before any honest node has heard of that ledger. It does the same if a later greeting shows that both of two were revoked.
+- A disk may be old or empty, so a node that starts swaps the signed revocations with other nodes, on the ledger's peer port. That needs no quorum. It believes nobody until two have answered that remember the cluster and wait for no
+  witnesses themselves, or all the voters that its disk knows of (`recovery.Unheard`). If those are fewer than five, and most of them are starting or silent, it waits for the other nodes too. An empty disk knows of all the nodes in its kit. Revoked nodes are not waited for, nor those that an operator has told this node to be gone.
+  An earlier mend believed a lone witness after 2 s. That is deleted.
+- Nodes can still be misled if all that they know of have missed a revocation. So a node notes its witnesses before it takes a log, and through which nodes word of an override came to it, and when.
+  It passes that on with the word. If a greeting shows that one of them had been revoked by then, and its own orders lack that, it starts again and sets its ledger aside.
+- A node that has the revocation does not follow an override that came that way, whatever that ledger now holds. It keeps its own log, greets those nodes, and names them in its `/readyz`.
+  So does one that has only been shown the revocation, if they lack it.
 - A node gives up its log only when a second running member confirms that its vote has moved. A report counts only under the name in its certificate.
 - A revoked node exits when two others refuse it. When one does, its `/readyz` says that, in place of the advice to override.
 - Orders from before a restore give way only to a restore that an operator has signed for. The node's note of what it has vouched for follows, so it goes back to work.
 
 ## What is left
 
-A node cannot hold to a revocation of which none that it hears has heard. It takes a revoked node that still runs, and an honest one that lacks the order because its disk is old or empty, or because it was down.
-If that one hears only the revoked node, or that and another like itself, it follows the revoked node's ledger and answers from it. `TestANodeThatHearsOnlyARevokedOneAnswersNothingFromItsLedger` shows this, and is expected to fail.
+**Nodes that know of no node with the revocation** follow the revoked node's ledger, and answer from it. All the nodes that they must hear have then missed it too, or are revoked.
+`TestOldDisksThatKnowOfNoNodeWithARevocationAnswerNothingFromTheThiefsLedger` shows this with two disks from before the cluster grew, and is expected to fail.
+They have the same disks, and get the same messages, as in a cluster that never grew and revoked nobody, so no rule can make them wait in only one of the two. That also covers two cases without a test of their own:
 
-Such a node sees exactly what it would see if nothing had been revoked and the other machines were lost, as when new nodes join the one survivor of an override. Waiting for more witnesses would stop that cluster for good.
-So the 2 s decide only when the node goes on, and no longer wait would tell the two cases apart. We found no fix for that time, short of an operator's signature at every such start.
+- One node whose disk has gone back to a time when the revoked node was the only other voter. It looks like a restart of one of two voters while the third node is dead.
+- Nodes with empty disks whose kit names no node that knows, and is not revoked.
 
-When a node that knows better comes back, the misled ones usually set the ledger aside. These cases are not caught, by reading: the thief has filed its own revocation in its ledger, the misled node was given no vote
-and so took no log, or it took the log while both its witnesses were honest nodes that had been misled themselves. The true ledger can then give way, and is kept only in `ledger/contradicted-*` or `ledger/previous`.
+**A witness does not pass on a revocation that it has only been shown.** So of two nodes with old disks, one can hear a node that knows, stop waiting, and be the other's second witness beside the revoked node.
+If that other cannot reach a node that knows, it believes the revoked one. `TestAWitnessThatHasOnlyHeardOfARevocationMisleadsNobody` shows this with the nodes' greetings, and is expected to fail.
+
+A fix was built: a node is no witness while its own orders lack a revocation that it has been shown. That test and the other quick tests of the greeting passed with it. It was not run on real processes, and is not in the program.
+By reading, it has a cost. A revocation that is shown and never carried out, as from an old disk just after a restore, would keep every node that saw it from being a witness until it restarts.
+A narrower one to try: the greeting names those that the node has only heard to be revoked, and none of them counts as a second witness beside it.
+
+**A node that keeps running** while it is cut off from all that know has heard its witnesses long ago. By reading, it follows the revoked node too, and is a second witness for one that starts.
+No fix has been tried. One to try: a node that hears of an override asks for its witnesses again.
+
+**A thief with a changed program can then destroy the true ledger.** To misled nodes it is like [any node that lies](../../SECURITY.md#orders-that-a-node-has-not-seen). It can hand them a forged ledger that shows no override, and that has
+its own revocation. A node with the true ledger that starts beside them takes theirs. Its own is in `ledger/previous`, but only until it next takes a log.
+`TestTheTrueLedgerOutlivesAForgedOneThatShowsNoOverride` shows this, and is expected to fail.
+
+One fix for that was built and rejected. Nodes passed on the witnesses by which they had taken a log, and a node refused any newer ledger that rested on one that had been revoked by then. The test passed with it.
+But a node also refused a sound ledger, if its holder had heard the revoked node between the signing of the order and its taking effect, and went on refusing it after restarts.
+An operator's slow clock widens that gap, and the advice would be to wipe sound nodes. By reading, it also misses a forgery that reaches a running node through Raft.
+
+A fix that needs no clock is left to try. Once a revoked node is shut out, the leader writes a random value to the ledger, and no node gives up a log that has it for one that lacks it.
+That must hold for copies, Raft's snapshots and the loss of a vote, and a lying node that deletes the value must not stop restarts for good.
+
+The checks of witnesses and sources compare an operator's clock with a node's, so a revocation that is dated later than the misleading is missed.
 
 ## The tests
 
-In `lab/fault`: `TestARemovedNodeCannotReplaceTheLedger`, `TestARemovedNodeThatStartsAgainExitsAndAdvisesNoOverride` and `TestADiskWithOrdersFromBeforeARestoreGoesBackToWork`.
+In `lab/fault`: `TestARemovedNodeCannotReplaceTheLedger`, `TestANodeThatHearsOnlyARevokedOneAnswersNothingFromItsLedger`, `TestTheTrueLedgerOutlivesAThiefsThatHasTheRevocationToo`,
+`TestTwoNodesThatMissedARevocationAnswerNothingFromTheThiefsLedger`, `TestARemovedNodeThatStartsAgainExitsAndAdvisesNoOverride` and `TestADiskWithOrdersFromBeforeARestoreGoesBackToWork`.
 In `lab/liar`: `TestARevokedNodeCannotHarmTheLedgerWhenAnotherRestarts`, `TestNodeCannotUndoAnOrderByDeletingIt` and four in `after_revocation_test.go`.
-Quick ones: `TestWhomANodeThatStartsBelieves`, `TestOneNodesWordDoesNotTakeALogAway`, `TestOrdersThatTheLedgerHasLostArePutBack` and `TestKeptOrdersGiveWayOnlyToARestoreThatAnOperatorHasSigned`.
+Quick ones: `TestTheLogSaysWhichWitnessesANodeWaitsFor`, `TestWhomANodeThatStartsBelieves`, `TestOneNodesWordDoesNotTakeALogAway`, `TestOrdersThatTheLedgerHasLostArePutBack` and `TestKeptOrdersGiveWayOnlyToARestoreThatAnOperatorHasSigned`.
+`TestTheTrueLedgerDoesNotGiveWayToMisledNodes` has three routes that were found by reading: the thief has filed its own revocation, the misled node took no log, and it heard only other misled nodes.
+The voters' simulation has a revoked node that overrides, in `TestDisasters`.
 
 ## The cost
 
-One file is written for each order. A start takes one more call to each of up to eight nodes, and 2 s more if only one other node is up. The peer port has a new call, without which a node cannot join,
-and the data folder has `orders/`, `ledger/witness` and `ledger/relied`. The last is written each time that a node takes another's log.
+One file is written for each order, and a start takes one more call to each of up to eight nodes. The peer port has a new call, without which a node cannot join. Greetings and reports name the sources of an override, and a greeting says whether its node still waits.
+The data folder has `orders/`, `ledger/relied` and, for a moment, `ledger/misled`.
+
+With one node of three dead, a second that comes back with an old or empty disk waits for the dead one, or for an operator. It used to go on (`TestAnEmptyDiskBesideADeadNodeWaitsAndLosesNothing`).
+An override must be given on every node that is left, and on new nodes that join a lone survivor. While a node is missing after a full stop, the others say which flags an override needs only once they have been given `--gone`.
 
 ## The attack
 
@@ -63,3 +94,19 @@ By reading only:
   and a running node that has the other needs a restart.
 - A node takes a leader's copy on that one node's word. A revoked leader is the case above. One that is not revoked can [write to the ledger](../../SECURITY.md#orders-that-a-node-has-not-seen) anyway, so a second word would add nothing.
 - A node that has kept back a signed revocation, which was never carried out, can show it. That shuts its subject out of another node's ledger ports until a restart, and can make that node set its log aside.
+
+A third check attacked the rule that replaced the lone witness, and the sources of an override.
+
+- **The argument that two nodes which missed a revocation cannot be saved was wrong.** It said that they could only wait for every node at every start. But a ledger that runs has nodes that are long past their start, and one that
+  does not waits for all its voters anyway. So a node that still waits for its own witnesses is now none. `TestTwoNodesThatMissedARevocationAnswerNothingFromTheThiefsLedger` was a known bug, and passes.
+  By reading, one old disk beside one empty one had been enough too. The simulation had left both cases out, and now has them.
+- **The forged ledger had only been argued.** It was run on real processes, and the true ledger gave way. See above.
+- **A waiting node's log advised founding a new ledger**, though it had heard a node that runs one. It now says what `/readyz` says. The [fault campaign](../calamities.md) had seen this in two empty nodes whose kits named a dead node that was only draining.
+  They still wait for that node, on purpose: it may be alive and know of a revocation, and only their one witness says that it is down.
+- By reading, the rule adds no wait to a first start, to growth from one node whose kit lists only nodes that run, to a rolling restart, or to a node that joins two running ones. A node that joins a single one waits for every node in its kit, and names them.
+
+A fourth check attacked the rule that a node which still waits is no witness.
+
+- **It got round it, by running the greetings in memory.** The second old disk need only have finished waiting. See "What is left". The check changed none of the program.
+- By reading, it found no start at which the rule waits for good while the comparison of logs would go on, but for the old lists of [bug 117](117-waiting-for-a-removed-node.md). It went through one to five voters,
+  with and without a dead node that has no vote, at a first start, a restart of one, two or all, a restore and an override.

@@ -1,6 +1,6 @@
 # Bug 06: An override that loses writes publishes the round without them, or a second time
 
-Status: partly mended.
+Status: mended.
 
 ## How it showed
 
@@ -20,21 +20,23 @@ which is the runbook's answer when they are all old copies. Nothing is deleted b
 
 The nodes cannot know the highest round that was opened, so that number is the operator's word, as in a restore.
 
-## What is left
-
-An override without `--first-round` takes the survivors' disks for what they say. If one voter of three is gone, one has a disk that went back without a trace, and the third was behind, a published round opens again.
-`TestAnOverrideBesideASilentlyOldDiskLosesNothing` shows this, and is expected to fail. It is [bug 7](07-evidence-of-a-loss.md) with a missing disk in place of an old one: the survivors are just as they would be if the round had never happened.
-
-We considered demanding a first round at every override. That would drop the confirmed receipts of the open round each time, also in the usual case in which nothing is lost. So it is the operator's choice, and the runbook says when to make it.
+A disk can also go back without a trace. With one voter of three gone, one such disk and a third voter that was behind, the survivors are just as they would be if a round had never happened, and
+the override used to open it again. So it now does nothing either when the voters that are gone or have lost their logs, and any one more, could have been a majority.
+The same holds if as many nodes are gone, with or without a vote, as make a majority. Then `--first-round` is always safe. But it drops the confirmed receipts of the open round, also in the usual case in which nothing is lost. Only the operator can know that no disk was put back,
+and may say so with `--disks-are-current`, which keeps them all. Like the first round, that is taken on trust. Two silently old disks beside one gone voter of five are [bug 7](07-evidence-of-a-loss.md).
 
 ## The tests
 
 `TestAnOverrideDoesNotPublishARoundASecondTime`, `TestAnOverrideThatMayLoseWritesGivesUpTheRoundsInDoubt` and the runbook's three scripts for an override in `lab/fault`, and `TestOverrideLeadsToNoSecondSumOfARound` in `lab/liar`.
+For the old disk: `TestAnOverrideBesideASilentlyOldDiskLosesNothing`, `TestWhenANodeOverrides` and the simulation's `TestDisasters`.
 
 ## The cost
 
-The round under way is lost in every model, even if it happened to be whole, and the operator has one more command for each model.
+The round under way is lost in every model, even if it happened to be whole, and the operator has one more command for each model. With three voters, an override needs one of the two flags.
 
 ## The attack
 
-An independent check ran the case under "What is left", which had been stated and not tested. It read how rounds are skipped in added models, in a model without a head, and after two overrides with no resumption between, and found nothing more.
+An independent check ran the case of the old disk, which had been stated and not tested. It read how rounds are skipped in added models, in a model without a head, and after two overrides with no resumption between, and found nothing more.
+
+A second check read the rule for the old disk with one to five voters, with votes that were moving, with gone nodes that had no vote, and with the flag on only some of the nodes. It found no override that loses a write
+through one old disk without an operator's word. It ran the overrides of `lab/fault` again, and tried no new attack on running nodes.

@@ -17,6 +17,7 @@ A node saved its place in the log only when the voters changed, and counted only
 - If that round could close anew, or a receipt that the node has seen is gone from an open round, the node puts a signed *stop* in the ledger's head (`rules/stop.go`). No node then closes or publishes a round,
   or serves a bank, until an operator has given up the lost round or revoked the signer.
 - A bank shows two nodes its newest manifest and its receipt when the cluster denies a round that it has fetched, offers it one again, or says that its round is not open.
+  So does one that only waits in `fetch`, when it gets through again after its wait was cut off twice in a row.
   A node that finds them sound and missing from the ledger signs a stop too. A manifest takes two nodes' vouchers. A receipt takes one node's signature, so it counts only for the open round or the next.
 - A log that the others contradict is set aside for good, up to 16 of them. A ledger that went back and has since grown longer cannot be recognized, so the last log that was replaced for any reason is kept too.
 
@@ -29,19 +30,19 @@ Only banks have evidence, in their receipts and signed manifests. They now show 
 - So the cluster would have to hear every bank on the roster after every restart of a majority. One absent bank would then stop all rounds, and banks may be absent by design.
 - Hearing only a quorum protects a published round if any two quorums share a bank, and never a single receipt. Banks already give that much, since a bank refuses to send to a round that the cluster has forgotten.
 
-Until the first such call, the cluster also names an older round as the latest. A bank that only waits in `fetch` for a round in which it has a receipt shows nothing.
+Until the first such call, the cluster also names an older round as the latest. A bank shows nothing if it starts its `fetch` in a new process after the outage, or if one node held its wait throughout.
 
 ## The tests
 
 `TestANodeWithoutAVoteObjectsToAnOldLedgerAfterItsRestart`, `TestOldLedgerFoldersBesideNewStoresStopTheRounds`, `TestANodeWhoseStoreIsAheadOfTheLedgerServesNoBank`, `TestLogsAreSetAsideWithinABound` and `TestOverride`.
-For the stop: `TestABankThatShowsALostRoundStopsTheCluster`, `TestOneStoreOfFiveThatIsAheadStopsEveryNode`, `TestNoBankStopsAClusterThatHasLostNothing` and `TestAStopEndsWhenItsNodeIsRevoked` in memory,
+For the stop: `TestABankThatShowsALostRoundStopsTheCluster`, `TestOneStoreOfFiveThatIsAheadStopsEveryNode`, `TestABankThatOnlyWaitsShowsItsReceiptAfterAnOutage`, `TestAnOperatorCanEndAStopForARoundThatHasNotOpened`, `TestNoBankStopsAClusterThatHasLostNothing` and `TestAStopEndsWhenItsNodeIsRevoked` in memory,
 and `TestABankShowsWhatTwoSilentlyOldDisksHaveLost` on real processes, up to the override.
 `TestTwoSilentlyOldDisksOfThreeAndAThirdThatIsBehind` shows what is open, and is expected to fail.
 
 ## What it cost
 
 One small write a second on a busy node, and room for one more copy of the ledger, besides those that were contradicted.
-A bank that submits too early makes two more calls each time, with a bare manifest. The head and a complaint each have one more optional field.
+A bank that submits too early makes two more calls each time, with a bare manifest, and so does each waiting bank after an outage. The head and a complaint each have one more optional field.
 A lying node can sign a stop, which ends when it is revoked. It can also delete an honest one, which comes back only at that node's next start or a bank's next call.
 With a bank's signature for a round far ahead, it can forge a close that honest nodes remember and, after a restart, sign a stop for. That takes an override, or a restore.
 
@@ -64,3 +65,9 @@ Nobody can tell such a receipt from a lost one, so the node now logs who signed 
 By reading, it found two more things. The status and the runbook advised bringing back a newer disk, but once the old ledger runs, that disk is only set aside; the advice is gone.
 And two old disks of five can be enough: if they date from a time of three nodes, and the third has been down since, those three are a sound cluster of that time, and know of no other node.
 The argument above covers that, and the README now says it.
+
+A third reading looked for an honest cluster that stays stopped for good, and found none. A stop names a round that really opened. Rounds still open while it holds, and operators are still served, so it can always be
+ended by an override, or by abandoning each round up to that one. The second way now has a test.
+
+A fourth check read how a waiting bank shows its receipt, and ran nothing new. It found no wait that ends early, and no stop of a sound cluster. The bank shows it once for each outage, so a call that is lost is not repeated.
+And if one process waits for two rounds at once, it shows only the receipt of the round that is answered first. Both are within what stays open.

@@ -22,6 +22,11 @@ Before a silent voter counts as down, the leader asks the live voters whether th
 
 One more route on the peer port, and up to 0.75 s more before a silent voter loses its vote.
 
+## With packets really dropped
+
+The scripts that found the bug were run again, with each node in its own network namespace, on a busy machine. The leader lost its links one by one and then its power, once with five nodes and once with three.
+No sound node lost its vote or its log while it faded, and rounds went on without it.
+
 ## The attack
 
 An independent check read the leader's probes, for a voter whose disk hangs, one that has restarted, and links that fail one way. It found nothing. It ran the simulation's fading leader, and no real one.

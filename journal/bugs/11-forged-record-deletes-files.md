@@ -36,7 +36,7 @@ records, and their oracle holds every deletion of an honest node against what ho
 Each node reads and checks each round's manifest once, and those of all retained rounds again after a restart. If one cannot be found, an expired round stays on the disk for a round longer.
 
 A forger can still delete the ledger's records, which stops the service. The files then stay, but no command rebuilds the ledger from them: the way back is a restore.
-It can also call a vouched round retired early. Its pieces then go while its result may be on only one honest disk.
+A round that it calls retired early keeps its pieces and sums ([bug 15](15-result-lost-though-banks-could-mend-it.md)).
 
 ## The attack
 

@@ -16,10 +16,19 @@ A bank took one node's signature, and a node kept no memory of the receipts that
 - Each node keeps the receipts that it has seen, in every group, in the note `store/witnessed` (`control/witness.go`), and reads that before it answers any request.
   It gives a bank a receipt only after it has checked the bank's signature and the note is on its disk.
 - It signs no voucher and no final partial sum for a list that lacks one of them. The round then waits until an operator abandons it.
+- Before it signs either, it asks every other node for the receipts that it has seen (`control/inquiry.go`). If one names a receipt that the list lacks, it does not sign, and the status names that node.
+  Nor does it sign if one has forgotten the round, which a forger can bring about (`TestAWitnessThatWasMadeToForgetARoundDoesNotClearIt`).
+  The word of a revoked node counts for nothing. A node that does not answer within 2 s is passed over.
+- The liar can rewrite the ledger's list of nodes. So nodes greet each other at each start, and each keeps in `store/acquaintances` the address that every other gave for itself.
+  It asks there as well as at the ledger's address, also if the ledger calls the node down or lacks it. It forgets one only after an operator's order to remove it, or to resume.
 
 ## What is left
 
-A liar still wins with an honest node that never saw the receipt, because it was away, was shown another ledger, has lost its disk or serves another group. The bank's `fetch` then fails, and says so.
+A liar still wins if the honest node that confirmed the receipt is out of reach of the honest node that vouches: it is down, cut off, over 2 s late, or has lost its disk. It also counts as
+out of reach if the liar hides its address from a node that has never heard from it, such as one with a new disk. The bank's `fetch` then fails, and says so.
+
+The liar need not wait for such a fault. A node restarts when the ledger seems to have gone back, which the liar can forge, and it answers nobody until it has joined again.
+With several groups it can do that to one group's nodes alone. It then wins if the voucher is up before the witness. We have read that, and not run it.
 
 We think that three nodes cannot prevent this, and go on with one down. Call them L, A and B.
 
@@ -32,27 +41,34 @@ Only the bank could tell B, and a round must not wait for every bank. A fix need
 With three, one of the sets is then all three, and one dead node stops the rounds. With four or more it could be had, by sets of three out of a fixed four, which the liar must not be
 able to choose. That is a Byzantine quorum for placement and receipts, which the design leaves out. So for larger clusters this is a choice, and not a proof.
 
-The argument shows that no fix is complete. It does not show that today's hole is the smallest: B does not ask A, so the liar wins even while A is up and within reach.
-Asking would help only with a list of nodes that the liar cannot rewrite, and has not been tried. Nor need B have been away: it notes receipts from its newest view, and can miss one that is deleted at once.
-With several groups the liar needs no luck at all ([bug 12](12-forged-summary.md#what-is-left)).
-
 A confirming node also sees no acks, since the ledger keeps none. So a liar can file a receipt whose pieces are on no honest disk. That round does not publish until the bank sends them again.
 
 ## The tests
 
 `TestAnUpdateIsSavedOnlyOnceASecondNodeConfirmsItsReceipt` in `client`; `TestBankDoesNotTakeAReceiptThatIsInNoLedger` and `TestRoundDoesNotPublishWithoutAReceiptThatOneNodeDeleted` in `lab/liar`;
 `TestANodeRemembersAReceiptThroughARestart`; `TestANodeConfirmsOnlyWhatIsOnItsDiskAndWasThereAtTheClose`; the generated liars.
-`TestANodeThatWasAwayVouchesForNoRoundWithoutAConfirmedReceipt` shows what is left, and is expected to fail.
+For the asking: `TestANodeThatWasAwayVouchesForNoRoundWithoutAConfirmedReceipt`, `TestAForgerCannotHideAWitnessFromANodeThatHasMetIt` and `TestNodesThatDoNotAnswerDelayAVoucherOnlyBriefly`.
+`TestANodeTestifiesToAReceiptThatItConfirmedAfterTheClose` is for a receipt that is first seen in a closed round.
+The generated liars excuse a lost receipt only if an honest node was down during its round. With the memory and the asking switched off, they find one at seed 58.
+`TestNoRoundPublishesWithoutAReceiptWhoseWitnessIsOutOfReach` shows what is left, and is expected to fail.
 
 ## The cost
 
 One more call for each upload. Each node rewrites its note as receipts arrive, about 80 bytes for each receipt of its groups, and a receipt waits for that fsync at two nodes.
 We have not measured it. A node whose disk takes no writes gives no receipts. The protocol has a new step for banks.
 
+At each close every result replica calls every other node, and with several groups every replica of a group does so once more. With 100 nodes that is up to 20,000 small calls a round, which we have not measured.
+An answer has no receipts unless its node's view is behind, and then only those of its own groups (`TestATestimonyLeavesOutWhatTheAskerHas`). A node that is silent delays each of those two steps by 2 s,
+or by 0.5 s once it is suspect. A liar can stop a round by its mere word, until it is revoked.
+
 ## The attack
 
 An independent check agrees with the argument for three nodes: its two runs look the same to B, and each step follows from going on with one node down. For more nodes it is no proof, as it says.
-It added the paragraph on what the argument leaves out.
+It found the hole larger than the argument needs, since B did not ask A. The asking was added for that.
+
+A later check got round the asking, by running it. The liar first shows A the round's end with no list, and then a closed round that has the receipt. A confirmed it on the strength of that list, kept only the list's hash,
+and so told B nothing. A node now notes every receipt that it confirms. A further check read that mend, and found no fault: a receipt is confirmed only once it is in the note, and it leaves the note only when the node says that its round is over. It ran nothing for it.
+By reading, the check found no way for the asking to stop an honest cluster after a restore, an override, an abandonment, a drain, or with an old or empty disk. It did not run 100 nodes.
 
 By running: the bank still gets its confirmation if the first node dies, or the round publishes or retires, or all nodes restart in between, with one group and with two
 (`TestASecondNodeConfirmsAReceiptWhateverHasBecomeOfItsRound`). If the round is abandoned in between, `Submit` says `unavailable` once its patience has run out.

@@ -15,19 +15,25 @@ A node believed the phase in the ledger, although it had itself seen the round c
 A node notes each close that it sees in `store/witnessed`, with a hash of each group's list. The close is on its disk before it signs a voucher or a final sum.
 From then on it acks no new piece and commits no claim for that round, and confirms only the receipts that it had seen before or that are in those lists. Repairs are still taken.
 
+Before a node vouches, it [asks all the others](13-invented-or-deleted-receipt.md#the-fix) what they have seen, and the question names the lists that it has committed to. A node that has heard that
+confirms only the receipts in those lists, and vouches for no other statement of the round. A node that starts asks all the others what they have committed to, before it confirms any receipt.
+Whoever misses either question is greeted again every 5 s, until it answers.
+
 ## What is left
 
-A liar can vouch with one honest node, and confirm a later receipt with another that never saw the close. This is [bug 13's open part](13-invented-or-deleted-receipt.md#what-is-left) with the two steps
+A liar can vouch with one honest node, and confirm a later receipt with another, if the two have been out of each other's reach since the close. This is [bug 13's open part](13-invented-or-deleted-receipt.md#what-is-left) with the two steps
 in the other order, and the same argument holds: the second node cannot tell it from a round that is still open while the first node is dead.
+A node does not ask again for each receipt, which would be a call to every node for every bank. So the hole lasts up to 7 s longer than the argument needs, once they are within reach again.
 
 ## The tests
 
 `TestNodesGiveNoReceiptInARoundThatTheySawClose` in `lab/liar`, with one group and with two; `TestANodeConfirmsOnlyWhatIsOnItsDiskAndWasThereAtTheClose`.
-`TestANodeThatMissedTheCloseConfirmsNoLateReceipt` shows what is left, and is expected to fail.
+`TestANodeThatMissedTheCloseConfirmsNoLateReceipt`, `TestANodeThatWasCutOffAtTheCloseHearsOfItOnceItIsWithinReach` and `TestANodeThatWasAskedAboutARoundSignsNothingAgainstIt` are for the asking.
+`TestNoLateReceiptIsConfirmedWhileTheVoucherIsOutOfReach` shows what is left, and is expected to fail.
 
 ## The cost
 
-One fsync at each close. A round that was closed by a forgery cannot be opened again, and must be abandoned.
+One fsync at each close. A node gives its first receipt up to 2 s after its start, if another is silent. A round that was closed by a forgery cannot be opened again, and must be abandoned.
 A forger that shows a node more closed rounds than it remembers, with high numbers, makes it refuse all rounds below those. The way back is then a restore onto new nodes.
 
 ## The attack
@@ -36,3 +42,7 @@ An independent check agrees with the argument, as far as it does for [bug 13](13
 
 By running, it found that a node raised no objection to a round that had been opened again. It took no uploads, so the round waited with no true reason in the status and no alert of a forgery.
 The node now objects (`TestANodeObjectsToARoundThatHasBeenOpenedAgain`). A second check read that further mend for an objection to an honest round, and found none.
+
+The asking was added later. A further check read it, and found no way to a late receipt while the two nodes are within reach, and no lasting refusal of an honest one.
+One lying node can say that it has committed to a far later round. The others then confirm no receipt until it is revoked, and their refusals name it.
+It can also [put a node out of reach](13-invented-or-deleted-receipt.md#what-is-left) for a moment, by making it restart.

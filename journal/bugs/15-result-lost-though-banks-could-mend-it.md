@@ -15,13 +15,40 @@ A bank sent nothing for a published round, and deleted its ciphertext at its fir
 A bank keeps its ciphertext and envelope until two nodes say that the round has retired, has expired or was abandoned. It sends what a replica lacks while a download is held up, after a duplicate,
 and after each later receipt or fetch. The status names the bank.
 
+Any node can write that a round has retired, or delete its record. So a node believes neither (`blobs/retirement.go`). It asks the result replicas itself, and deletes a round's pieces and sums only once three
+different nodes say that they hold each result of the manifest that two have vouched for. At most one of those lies. Until then it tells banks that the retirement is `in_doubt`, and they keep their ciphertext.
+It says the same of an expiry or an abandonment, until it has [the signatures that it would delete on](../../docs/deletions.md).
+
+A forged retirement also deletes the ledger's record of which partial sums are final. So with several groups each replica notes its own on its disk, and a node that finds no copy of a result
+asks all nodes for those notes and adds the sums up again (`blobs/finals.go`). With one group the last sum is the result.
+
+If a retired round's sum is lost all the same, its replicas ask the banks of its manifest for their pieces again, and add them up in memory (`blobs/resent.go`).
+They keep the total only if it has the hash that two nodes vouched for.
+
+A node that holds every shard of the vouched result deletes the pieces without the others' word, and keeps the sums. The pieces add nothing to that disk, and would fill it.
+
+## What is left
+
+A forged retirement deletes the receipts, from which the manifest is made. So the round cannot be fetched if no honest disk has the manifest: either those disks are lost too, or
+the forger retires the round the moment that it publishes, before any has stored it. The second takes no other fault. We have only read it, and it is no more than the forger can do to any round that has not published.
+The banks keep their ciphertext until the round expires. `TestBanksMendARoundWhoseManifestIsLostAfterAForgedRetirement` shows the first, and is expected to fail.
+No fix has been built. Nodes could take the manifest from a bank that has fetched the round, or store it before they vouch.
+
+Every bank of the round must send its piece while the replica runs, since a restart loses the total. One that sends another piece spoils it, and is not named. All are then asked again.
+
 ## The tests
 
 `TestBankMendsAPublishedRoundWhoseTwoReplicasLostTheirDisks` and `TestCiphertextIsKeptUntilItsRoundRetires`.
+For a forged retirement: `TestAForgedRetirementThatRenamesAReplicaTakesNoUpdateOffItsDisk`, `TestNothingIsDeletedUntilThreeNodesSayThatTheyHoldTheResult`, and `TestAResultIsAddedUpAgainFromItsGroupsAfterAForgedRetirement`, which have several groups,
+`TestABankKeepsItsCiphertextThroughAForgedRetirement`, and the generated liars.
+For pieces that are sent again: `TestBanksMendARoundWhoseRetirementWasForged` and `TestBanksInGroupsMendARetiredRound`. For the room: `TestAnUnconfirmedRetirementDoesNotFillDisksOfThePlannedSize`.
 
 ## The cost
 
 A bank's disk usually holds the last update until the next receipt. While one of three nodes is down it holds one for each retained round. A submit asks two nodes about each kept round after its receipt, for at most 2 s in all.
+Each node calls every result replica once for each round, and with several groups writes one more note. If one of those dies just after the retirement, sums and ciphertext stay until it is back or replaced, or the round expires.
+So do the pieces, at a node that has only some shards of the result. With more than three nodes, a replica that reports its results to the ledger and never answers that call can thus fill the others' disks.
+A node that adds up a lost round again has its shards' sums in memory meanwhile.
 
 ## The attack
 
@@ -32,8 +59,13 @@ A node now deletes a retired round's pieces and sums only once its own disk has 
 `TestAForgedRetirementTakesNoUpdateOffADisk` failed before that.
 
 A second check got round that further mend, by running it. The node reads which shards are its own from the round's record. So the forger also takes the third replica off that record for a while,
-and the replica deletes its sum as before. `TestAForgedRetirementThatRenamesAReplicaTakesNoUpdateOffItsDisk` shows this, and is expected to fail.
-A node could instead keep any sum that the manifest names as a result, until it has that result. That has not been tried, and would not help with several groups.
+and the replica deleted its sum as before. The asking was added for that.
 
-A forged retirement still deletes the receipts, and makes the banks drop their ciphertext. So a round is still lost if a node forges that, and every disk that has the result or the whole sum is then lost.
-With several groups only the result counts. That takes a lying node and the loss of an honest disk, before the third replica has copied the result.
+A third check attacked the asking. By reading, it found no way to count one node three times, or to be believed without the vouched manifest.
+By running, it found that the asking could **stop an honest cluster**. If one of three nodes died between a retirement and the question, that round's pieces stayed on the other two disks until it expired.
+Disks of the planned size were full in round 7, and in round 4 if the node lived and never answered. It mended that, and built the sending of pieces to a retired round.
+The tests of the room, and the one of a forged retirement, failed before.
+
+A fourth check attacked these two mends, and found no fault. It ran the mending of a retired round in memory with key holders, and again with all nodes stopped after two banks of four had sent, and one left down.
+The round was fetched both times, and the second run checked the average. By reading, a forged record, a repeated piece or another encryption cannot have a wrong total kept, since it must have the vouched hash.
+Nor did it find a way to have pieces deleted from a disk that lacks the vouched result.

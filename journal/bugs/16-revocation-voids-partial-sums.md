@@ -37,3 +37,10 @@ no new replica could use what was left, and the round could not publish, against
 
 A node now keeps its newest sum with three signers until it has a later one with three. It has the pieces that came after that, unless its disk was full.
 `TestASumOnThreeDisksIsKeptUntilALaterOneHasThreeSigners` failed before. It costs one more sum for each shard while a replica is behind. A second check read this further mend, and found no fault. The room that is kept for [bug 57](57-pieces-fill-the-disks.md) counts two sums of a shard, and there can now be three for a moment. That was not tried on a full disk.
+
+A third check asked whether a sum with only two signers, both revoked later, takes confirmed updates with it. `TestASumWhoseOnlyTwoSignersAreRevokedIsMadeAgain` passes on unchanged code. A third disk that has a copy of the sum signs it,
+and one that has the pieces adds them up again. If it has neither, no node in good standing has the bytes, so counting the signatures would save nothing, and the banks send their pieces again.
+
+By reading, one case is left in which counting them would help. The one disk that survives is itself one of the two signers, and lacks a piece because it was full or has rotted. The other signer is revoked, and the third replica was lost before it copied the sum.
+The round then waits for that bank to send its piece again. That takes two lost disks in a cluster that was not healthy, which promise 11 does not cover, and the other nodes cannot tell it from a liar with a stolen key.
+A fourth check agrees, by reading. Promise 1 covers one lost disk, and promise 11 an update that a healthy cluster has had 10 s to copy. This case has two disks gone and a third at fault. [The limits](../../docs/guarantees.md#disks) name it. It has no test.

@@ -17,6 +17,7 @@ It writes to `store.restoring`, and renames that last. While that folder exists,
 ## The tests
 
 `TestScripts/restore` builds what a kill leaves at six steps, and runs two restores at once.
+`TestBackupAndRestoreFinishAfterAKillAtAnyStep` really kills a restore and a backup at each step, and runs each twice at once.
 
 ## The cost
 

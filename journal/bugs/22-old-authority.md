@@ -1,6 +1,6 @@
 # Bug 22: An authority that was restored from a backup loses a key, and stops every round
 
-Status: partly mended.
+Status: mended.
 
 ## How it showed
 
@@ -38,6 +38,24 @@ An independent check tried a wrong clock at the authority, by running, and read 
 
 A second check read both further mends, and found no fault. It also checked the change to `TestAKitNeverGoesBack` ([the verdict](../checked-tests/second-mends.md)).
 
-**What is left** takes three faults together: a restored cluster, an authority from an old backup, and a clock that is or was wrong. The cluster then has no letters to compare with, and the rounds move to a key
-that banks refuse. To a bank, that letter looks just like an old one that a node replays, so it cannot take it. Rounds wait until the authority has copied the two files and rotated again.
-`TestABankTakesTheKeyOfARestoredAuthorityWhoseClockWasFast` shows the bank's part, and is expected to fail. Keeping the letters in backups would mend it, and was not tried.
+**Three faults together** still stopped the rounds: a restored cluster, an authority from an old backup, and a clock that is or was wrong. The cluster had no letters to compare with, and the rounds moved to a key
+that banks refused. That is now mended in two places.
+
+- The orders in a backup name each edition that was published. `publish` refuses a file that is older than one of those, moves nothing, and says what to copy.
+  A dishonest operator can announce a false edition, but the authority can always go beyond it.
+- A kit no longer judges a letter by its edition alone. It takes a key whose generation is higher than all of its own, and a certificate that both begins and ends later than its own.
+  A bank that lacks a round's key, or whose certificate is near its end, reads its letter whatever the edition.
+
+`TestABankTakesTheKeyOfARestoredAuthorityWhoseClockWasFast`, `TestAKitTakesTheRenewalOfARestoredAuthorityWhoseClockWasFast` and the script `an-old-authority-stops-no-round-of-a-restored-cluster` show this.
+
+One wait is kept on purpose. If the lost key was made after the cluster's backup too, only the banks know of it, and they refuse a key that is numbered below it: that could be one which an expelled bank holds.
+Such a cluster must not go on under its backup's key either ([bug 45](45-old-key-after-a-restore.md)). The banks' error names the file to copy. The rounds go on after the next rotation, once an operator has abandoned the round that is open.
+
+A third check agrees with that wait: the two keys come from two copies of the authority's folder, and nothing that a bank has can show which was made later. It ran the way out, which had no test.
+The rotation alone did not help, since it counts from the next round, and the open one kept the refused key. The error now says to abandon that round. The script
+`a-key-that-only-the-banks-have-stops-a-restored-cluster-until-it-is-copied` follows it.
+
+It also replayed old letters, by reading. They put no bank on an older key. A kit can be made to take an earlier certificate for the same key, but only if a wrong clock made that one begin and end later
+than its successor. A later renewal replaces it.
+
+A fourth check read the change to the error. It changes only the words.

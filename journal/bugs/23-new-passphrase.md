@@ -21,7 +21,7 @@ eight.
 ## The tests
 
 In `cmd/sealedsum/testdata/keys-and-plans`, `a-new-passphrase-loses-no-key`, `check-calls-no-clear-key-encrypted` and
-`encrypting-again-finishes-the-job`.
+`encrypting-again-finishes-the-job`. `TestEncryptingAKitFinishesAfterAKillAtAnyStep` kills the command at each step, and runs it twice at once.
 
 ## What it cost
 

@@ -20,7 +20,8 @@ unless somebody has been struck off or added since.
 
 ## The tests
 
-`TestTheAuthoritysCommandsFinishAfterAKillAtAnyStep` kills five commands before each rename or link. `TestADealIsOnTheDiskBeforeItSaysSo`
+`TestTheAuthoritysCommandsFinishAfterAKillAtAnyStep` kills five commands after each rename or link, and runs each twice at once.
+With `SEALEDSUM_KILL_EVERYWHERE=1`, it and the tests for `backup`, `restore` and `kit encrypt` also kill after each new folder, new file, write and deletion. `TestADealIsOnTheDiskBeforeItSaysSo`
 watches the syncs; no power was cut. In `cmd/sealedsum/testdata/keys-and-plans`, `commands-at-once-lose-nothing` and
 `a-failed-rotation-can-be-run-again`. The lock for Windows has only been compiled.
 

@@ -17,19 +17,31 @@ One rule, which looks only at the first model's signed orders: after a revocatio
 So it does not matter which came first, the revocation or the new key, nor whether the first model ever had the old key. The orders are on each node's disk (bug 1), and `publish` takes
 the models' names from them. The older rule of one last round stays for rotations with no revocation.
 
-The open round under the old key can then get no more uploads. `publish` or `revoke` abandons it unless it has its quorum. If they are interrupted, `status` says what to do.
+The open round under the old key can then get no more uploads. `publish` or `revoke` abandons it unless it can close as it is: it has its quorum, and waits for no more weight. If they are interrupted, `status` says what to do.
 `publish` prints each model's first round under the new key.
 
 ## The tests
 
-`lab/liar/expelled_key_routes_test.go` has the five ways, and `TestAKeyThatWasReplacedBeforeARevocationTakesNoMoreUploads`. `membership.txtar` and `models.txtar` follow the guide.
+`lab/liar/expelled_key_routes_test.go` has the five ways, and `TestAKeyThatWasReplacedBeforeARevocationTakesNoMoreUploads`. `TestAnExpulsionAbandonsARoundThatWaitsForWeight` is there too. `membership.txtar` and `models.txtar` follow the guide.
 
 ## What it cost
 
-The round under way at an expulsion is lost with its receipts, in every model, unless it has its quorum. The same goes for the first new key after any revocation by serial number.
+The round under way at an expulsion is lost with its receipts, in every model, unless it can close as it is. The same goes for the first new key after any revocation by serial number.
 
 ## The attack
 
 `TestAKeyThatWasReplacedBeforeARevocationTakesNoMoreUploads` was run with the rule switched off, and fails. By reading: two new keys before the first comes into use, a key that the first model never had,
-and a revocation repeated after a restore. No way back to the old key was found, other than the rest of [bug 45](45-old-key-after-a-restore.md).
-A round under a barred key that has its quorum and waits for more weight is not abandoned by `publish`. After its deadline `status` says to abandon it.
+and a revocation repeated after a restore. No way back to the old key was found, other than [bug 45](45-old-key-after-a-restore.md).
+
+**Found, and mended:** `publish` did not abandon a round under a barred key that had its quorum and waited for more weight, which could never come. The status now has `awaits_weight`,
+and `publish`, `revoke` and the status treat such a round as one without its quorum. The new test fails without that.
+A second check read that mend, and found no way to the old key. With several groups, a node's count of weights can be some seconds behind its count of receipts. `publish` may then leave such a round open, and the status says to abandon it.
+
+[The eighth attack](../eighth-attack.md) found a sixth way, by running it. A bank had encrypted an update before an expulsion, and no node had taken a piece of it. After the new key, one node said that it lacked that round's pieces, and the bank sent them
+under the expelled bank's key. A bank now mends only a round for which it has noted a claim, a receipt or a result. `TestANodeCannotAskForCiphertextThatWasNeverSentUnderAnExpelledBanksKey` in `client` failed before.
+
+Another check got round that mend, by running it. The round published without the bank, which noted the result and only then downloaded it. During a slow download the node asked again, and got the pieces.
+A bank now deletes its ciphertext before it downloads a round that lacks it. `TestANodeCannotAskForCiphertextThatWasNeverSentWhileTheBankDownloadsItsRound` failed before. This further mend has not been attacked yet.
+
+By reading, with no test, a node can still ask for such pieces if the bank is killed just between that note and the deletion, or has signed another encryption for the same round.
+They are of an update that the bank offered to that round, under the key that the round had. Without key holders, a bank and a node [can read any such upload](../../SECURITY.md#together).

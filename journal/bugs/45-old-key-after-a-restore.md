@@ -15,19 +15,45 @@ A backup was from before an expulsion, a new key and a renewal. After the restor
 `publish` moves the rounds to a key even if newer letters are there, since those carry it too. Nodes refuse to resume a model whose key is older than the one in the banks' letters.
 `publish` notes each key in the operator's kit, and `round resume` refuses if the orders lack it.
 
-If an operator whose kit never saw the key resumes without publishing any file, nothing in the cluster knows of that key. Banks that have used it refuse the old one, and the others do not.
+That left an operator whose kit never saw the key, and who published nothing. No restored disk, and no bank that was offline, knows of the new key. Only the authority does. So:
+
+- **An order to resume carries the authority's confirmation**, from `sealedsum key confirm`. It names the restore by its first round, the newest key, and the keys before it. The order is valid only if the model has that key,
+  and it bars the others. Every node checks that as it reads the chain, so a node that files the order for the operator gains nothing.
+- **Until that order, nodes name no key.** They used to name the backup's, so a lying node could open a round of its own and collect uploads under it. Since that node can also take the restore out of the ledger,
+  `sealedsumd restore` notes the first round on each node's disk.
+
+It rests on the authority's folder being the newest copy, and the earlier checks stay for when it is not. The embedded ledger's terms have the first round too, and no write changes those.
+So a node also knows of an override, and of a restore after which it lost its disk.
+
+## What is left
+
+With [an existing etcd](../../docs/operations.md#an-existing-etcd-cluster), a node that has an empty disk between the restore and the order has only the ledger's records to go by. A lying node can forge those,
+and the two then name the backup's key to a bank. `TestWithAnExistingEtcdANodeThatLostItsDiskAfterARestoreNamesNoOldKey` does that, and is expected to fail. The mend by terms does not reach it, since such an etcd's terms are its own.
+An idea that we have not built: the node asks the others for their notes before it first names a key. It must then wait for enough of them, and disregard one that is later revoked.
 
 ## The tests
 
-`cmd/sealedsum/testdata/holders-restore.txtar`. `TestNoOperatorCanResumeUnderAKeyThatWasReplacedAfterTheBackup` in `lab/liar` shows what is left, and is expected to fail.
+`TestNoOperatorCanResumeUnderAKeyThatWasReplacedAfterTheBackup` in `lab/liar` has the operator and the lying node. It failed before the confirmation, and fails without the note on the disk.
+`TestARestoredClusterGoesOnOnlyUnderTheKeyThatTheAuthorityConfirms` has false confirmations, and `cmd/sealedsum/testdata/holders-restore.txtar` follows the guide.
 
 ## What it cost
+
+**No restore, and no override with a first round, can finish without the authority.** If its folder is lost with the cluster, the federation must be founded anew. A key that it has made must be published first.
+A bank that submits before the order hears `unavailable`. The order to resume has a new field, and a chain that has such an order without it is refused. A restored node's store has one more file.
 
 An outdated file is now refused as `stale`, and not as `bad_request`. An operator's kit has one more file.
 
 ## The attack
 
-The case that was admitted is real, so the bug is only partly mended. In the test an operator skips the guide's step 6, and the expelled bank's key opens an upload.
+An independent check of the first mend showed the operator who skips the guide's step 6: the expelled bank's key opened an upload. A second check attacked the confirmation.
 
-No restored disk, and no bank that was offline, knows of the new key. Only the authority does. A whole mend would have `resume` need a statement that the authority signs after the restore.
-Then no restore or override could finish without the authority. That was not built. Having `deal --refound` name the key in the nodes' kits would miss a restore with the original kits.
+**Found by running, and mended for the embedded ledger:** one node that lost its disk after the restore, and one lying node, had a bank upload under the expelled bank's key.
+`TestANodeThatLostItsDiskAfterARestoreNamesNoOldKey` fails without the look at the terms. Its cost: a voter that lies about its term can have nodes name no key until an override with a higher first round, or a restore.
+Two tests with a thief's ledger were run once with the thief's first round far above the operator's, and a round then published.
+
+**Found by reading, and mended:** `round resume` took a confirmation from a retired authority, whose key may have been stolen. It now refuses one (`TestAnOperatorTakesNoConfirmationFromARetiredAuthority`). Nodes must still accept it in the chain.
+A third check read these two mends, and ran nothing for them. It looked for an honest cluster whose terms stay ahead of its order to resume, which would name no key for good.
+It found none, as long as each restore and override has a higher first round than all before it, as the guide asks.
+
+By reading, nothing came of: an earlier restore's order filed again by a node, a model that has not resumed or is added later, and an authority from an old backup that makes a new key ([bug 22](22-old-authority.md)).
+An old confirmation is good only if the same first round is used twice, which the guide forbids.

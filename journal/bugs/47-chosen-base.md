@@ -34,11 +34,32 @@ tell that upload from an honest one, and promise 6 requires the exact average. W
 system never sees. What is left are measures at the bank: to evaluate each base, and to add noise, which as a default would give up promise 6.
 A tight norm limit or a small largest portion makes the shift smaller, and does not rule it out.
 
+## After a restore
+
+Banks that had fetched a lost round all signed the backup's last result, so two nodes that had shown them different averages of that round went unnoticed. A bank now also signs the number and the hash of the newest lost result that
+it has, and holders unmask no set with two hashes for one round. `TestARestoreDoesNotHideThatBanksWereShownDifferentAverages` fails without that. It costs one more field in the header.
+Those banks stop every round until an operator suspends them for one, and the status names them.
+
+**This is left:** the nodes show the other banks a dead average, and the victim nothing, so that it is a round behind when the cluster is restored.
+`TestARestoreDoesNotExposeABankThatWasARoundBehind` carries that out, and is expected to fail.
+
+We built the rule that stops it: all the banks of a set must name the same lost result. That test then passed, but `holders-restore.txtar` never got past its first round after the restore, with every party honest.
+Two of its three banks had fetched the lost round and one had not. Holders see the same in both runs. The bank that is behind cannot catch up, since the result is lost, and the others cannot go back:
+training from the backup's result again gives nearly the updates that a published sum already has, which exposes any absent bank with no liar at all. If nodes turned the smaller side away, a split that leaves neither side a quorum would wait for ever.
+So we took the rule out. We did not build the remaining way, in which every bank keeps each update that it has sent since the oldest backup, and trains on from the one that followed the backup's result.
+
 ## The attack
 
 By reading. The argument holds: its test has honest nodes, honest holders and a legal upload, so no check on nodes or holders can stop it.
-A forged restore does not get round the mend, since the bank checks the orders' signatures. A true one does: banks that trained from a lost round all sign the backup's last result,
-so two nodes that showed them different averages just before go unnoticed. To refuse those updates would stop loops that [must train on](../../docs/holders.md#after-an-abandoned-round).
-This belongs to what is left, and takes the same two nodes and a restore as well.
+A forged restore does not get round the mend, since the bank checks the orders' signatures. A true one did, which is [partly mended](#after-a-restore). A second check read that mend. It holds for banks that fetched the same lost round last, and for no others: a victim that is a round ahead is as exposed as one that is behind.
+That check found no small fix, and built none. Its idea: in the first round after a restore every bank sends back its base with no step, so that all then have one result. That would have to be done in each training loop.
 
 With key holders, a loop that was left out advised raising `max_lag`, which could not help. Its warning and the refusal now say that no lag is allowed.
+
+[The eighth attack](../eighth-attack.md) got round the first mend, by running it. The bank let an old base pass if its header's `masked` covered the round that nodes called the previous one, and left the rest to the holders.
+But nodes can make that round up, and no holder has pledged in it. With a lag, or after an abandoned round, a holder then pledged for one update from round 1 and three from round 2.
+The bank now refuses any previous round that is later than its base. `TestAMadeUpRoundDoesNotHideThatBanksTrainedFromDifferentResults` in `client` failed before.
+Another check read that mend, and found no fault. A previous round before the base is refused if the bank has fetched a later one that no restore has lost. A duplicate still gets its receipt first.
+
+That mend failed `TestUpdateFromAnOldBaseEntersNoSum` every time. The update was rightly refused as `stale`, but now by the bank, in other words than the node's. The bank now gives the same reason as a node,
+and the test is unchanged. With key holders it therefore no longer reaches the node's own refusal. The holders' refusal has its test in `internal/bank/holder`.

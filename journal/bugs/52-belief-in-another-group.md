@@ -26,5 +26,5 @@ One pass over the group's receipts for each final report. A node that has never 
 
 ## The attack
 
-An independent check read the fix, and saw the test in `client` fail without it. To move a group to other nodes, as in [bug 12](12-forged-summary.md#what-is-left), does not help here,
+An independent check read the fix, and saw the test in `client` fail without it. To move a group to other nodes, as in [bug 12](12-forged-summary.md), does not help here,
 since every node notes a publication. It found nothing beyond the node that was never shown one.

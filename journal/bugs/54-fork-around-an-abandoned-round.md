@@ -34,7 +34,7 @@ Values that are only nearly the same are not recognised. That is bug 55.
 
 One small synced file for each round, and two more calls if values repeat. After an abandoned round a program must train
 on before it submits. The loops always keep their last update beside the checkpoint. Encrypting it takes one more
-command and one pass of SHAKE-256 in each round. A bank that gets new private keys cannot read it, and does without.
+command in each round, and a few copies of the update in memory. A bank that gets new private keys cannot read it, and does without.
 
 ## The attack
 
@@ -45,3 +45,19 @@ waiting for a lost round, and under tasks whose server named one. None waited fo
 The fix had broken another promise: that no update is written to a file unencrypted unless there are key holders. The
 last update is now always encrypted, under a key derived from the bank's own private key (`_last_update.py`).
 `test_the_last_update_is_kept_only_encrypted` was seen to fail without that. A second check read this further mend, and found no fault: each write has a fresh nonce, and the MAC is checked before anything is decrypted. It ran nothing for it.
+
+That cipher was home-made, from SHAKE-256 and HMAC, against the project's own rule. The executable now encrypts the file with AES-256-GCM from Go's standard library
+(`cmd/sealedsum/state_cipher.go`), and Python no longer sees the key. A file of the home-made cipher is not read. The same test covers this.
+
+A third check ran that command. It refuses a file that is cut short, one of another kit or purpose, and a kit that it cannot unlock. So it gives nothing to somebody who could not read the kit's key anyway.
+Killed while it works, it leaves the old file as it was, and the call raises `Unavailable`. An update of 100 million values went through it and back, in about 6 s each way on a busy machine, with at most 1.6 GB in either process.
+
+That change had stopped deleting the unencrypted file that earlier versions kept, so a bank that upgraded would have had an update in the clear on its disk for good. That file is read and then deleted again.
+`test_a_last_update_that_an_earlier_version_kept_in_the_clear_is_used_and_then_deleted` failed without that.
+
+A fourth check ran that mend with an old file that is damaged, and with both files, as a crash between the two steps leaves them. The first gives the error that the loops do without, the encrypted file wins in the second, and the next write
+deletes the old file in both. By reading, it stays until the bank next trains that model, so a bank that has finished with one should delete its `.last-update.safetensors`.
+
+[The eighth attack](../eighth-attack.md) held one call of `Submit` up until a second had sent the same values to the next round. Both signed, since each had read the notes before either wrote one.
+A call now reads them again before and after it writes its own, and is refused as `stale` if there is a new one. `TestTwoCallsAtOnceDoNotSignTheSameValuesForTwoRounds` in `client` failed before.
+Another check read that mend, and found no order in which both calls sign, also when a third replaces one's note. Both may be refused. The bank must then train on, as after an abandoned round.

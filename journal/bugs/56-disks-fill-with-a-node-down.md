@@ -22,7 +22,9 @@ number of disks from which an update can be had. As for sums, rot that the node 
 ## The tests
 
 `TestRoundsGoOnWithOneOfThreeNodesDownOnDisksOfThePlannedSize` runs 15 rounds with a retention of 12, on disks in memory. `TestPiecesOfPublishedRoundsDoNotPileUpWhileOneOfThreeNodesIsDown` has real processes.
-Neither uses a real file system; the attack did.
+`TestRoundsOutlastTheRetentionOnRealDisksOfThePlannedSizeWithANodeDead` plays 16 rounds with real processes, each with its store on a small tmpfs. That has what `plan` gives, with 2 MB in place of
+the 1.5 GB that it adds for the ledger, the reserve and small files. With only the reserve of 1 MB, round 13 found no room: the rest of the plan counts ciphertext exactly, and no manifests, signatures or ends of blocks.
+Without the fix, that test stops in round 5. With it, the test failed now and then on an overloaded machine, which was [bug 110](110-planned-disks-fill-in-slow-rounds.md).
 
 ## The cost
 
@@ -31,4 +33,4 @@ If such a round then loses a shard's result and its partial sum on both disks, i
 ## The attack
 
 An independent check ran real nodes on file systems of 37 MB (tmpfs), with one of three dead, a retention of 3 and 7 MB of pieces in each round. All 20 rounds published, and 5 MB were in use at the end.
-That needs the right to mount, so it was run once and is not in CI. [It also checked the simulation's new rule](../checked-tests/storage.md), and found nothing.
+That was run once. [It also checked the simulation's new rule](../checked-tests/storage.md), and found nothing.

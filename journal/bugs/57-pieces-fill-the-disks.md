@@ -16,7 +16,8 @@ Pieces leave room for the round's partial sums, results and manifest. A node tha
 
 ## The tests
 
-`TestRoundWithAQuorumPublishesAfterItsPiecesHaveFilledTheDisks`, on disks in memory. The attack used real file systems.
+`TestRoundWithAQuorumPublishesAfterItsPiecesHaveFilledTheDisks`, on disks in memory. `TestARoundWithItsQuorumPublishesOnRealDisksThatPiecesHaveFilled` has real processes, on
+three small tmpfs that differ. Its round closes because the banks that found no room are revoked, so only the first test covers the deadline. With no room kept for the sums, its round never publishes.
 
 ## The cost
 
@@ -33,4 +34,4 @@ Every write of a piece now sets its room aside first, and none may take the room
 `TestRoundsGoOnAfterPiecesHaveFilledUnequalDisksOrAllCameAtOnce` failed in both cases before. A second check read this further mend, for a fetched piece that is summed and not stored, and found no fault. `TestFullDisksRefuseEarlyAndTheLedgerLives` still passes on real processes.
 
 With real nodes and 40 banks on file systems of 10, 23 and 23 MB (tmpfs), the round did not publish without this mend, and two rounds published with it. So did two on three of 21 MB.
-That needs the right to mount, so it is not in CI. A disk that several models fill was not tried.
+Those runs are not in CI. A disk that several models fill was not tried.

@@ -16,6 +16,8 @@ Nothing checked a record's shape, and a record that could not be decoded ended t
 - `builder.apply`, in `ledger/records.go`, checks each record where it is read: that it decodes, that it is under its own key and in its own stream, and that its lists and numbers fit.
 - A record that fails is left out, and the view says so until it is replaced or deleted. The node stays up, serves what has published, and takes orders.
   It takes no other step, gives no receipt and vouches for nothing. The status names the record.
+- Once an operator has revoked a node or a certificate, the records that failed before that are passed over. A liar could as well have deleted them.
+  Only the head, which any order writes anew, and those of the round under way still count. That round must be abandoned.
 - If a receipt is rewritten, or a record of a live round deleted, the node lists the ledger again. It used to forget all of that round's receipts.
 - An operator can abandon a round whose record is gone or malformed, which also deletes what was filed under it.
 - No round opens on fewer than three nodes. A node looks for the manifests of at most 65,536 rounds beyond the last that it has seen vouched for,
@@ -24,13 +26,13 @@ Nothing checked a record's shape, and a record that could not be decoded ended t
 ## The tests
 
 `TestHonestNodesOutliveAnyRecordInTheLedger`, `TestOneForgedRecordCrashesNoHonestNode` and `TestAMalformedRecordMakesNoNodePanic` in `lab/liar`; `FuzzRecords`, which also runs the rules on the view;
-`TestARecordThatCannotBeReadIsNotPassedOver`; `TestADamagedHeadStopsTheStepsAndNotTheNode`; `TestAWatcherAndANewcomerAgreeAfterOneReceiptIsDeletedOrRewritten`; `TestAForgedLatestRoundCostsNoEndlessWork`;
+`TestARecordThatCannotBeReadIsNotPassedOver`; `TestAStrayRecordStopsTheRoundsOnlyUntilANodeIsRevoked`; `TestADamagedHeadStopsTheStepsAndNotTheNode`; `TestAWatcherAndANewcomerAgreeAfterOneReceiptIsDeletedOrRewritten`; `TestAForgedLatestRoundCostsNoEndlessWork`;
 `TestANodeVouchesForNoRoundWhoseNumberHasLeapt`.
 The generated liars no longer excuse any honest node's panic.
 
 ## The cost
 
-A stray record that belongs to no round stops the rounds until the cluster is restored, since no command deletes it. A node that starts while the head itself is malformed stays up, and does not join.
+A stray record that belongs to no round stops the rounds until a node is revoked, and stays in the ledger. A node that starts while the head itself is malformed stays up, and does not join.
 
 ## The attack
 
@@ -41,4 +43,4 @@ One record did harm. If a round named one node as all three replicas of a shard,
 It now refuses once no replica is left to ask (`TestAnUploadEndsThoughTheRecordNamesOneReplicaThreeTimes`). By reading, a record with fewer shards that arrived during an upload
 made that request panic. That is now checked, and has no test. A second check read these further mends, and found no fault. It ran nothing new for them.
 
-A stray record still stops the rounds until a restore. Promise 12 allows a node to stop the service.
+A stray record then still stopped the rounds until a restore. Now the revocation is enough. A later check only read that. A liar can write an old revocation again, and so have its newer records passed over, which is no more than deleting them.

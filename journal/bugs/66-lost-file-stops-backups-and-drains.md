@@ -18,7 +18,7 @@ A read that fails is now answered with `unavailable`, so it is no such word. The
 A drain does not wait for a lost file. A dead node cannot say what it lacks, so it must be revoked first; otherwise a pause during a drain could cost the last copy.
 A backup leaves out what two nodes call lost, names it in a warning and in its index, and follows the chain on past a lost manifest. It can be restored, and its audit names the round.
 
-With several groups, a node that shows only other groups' signatures has said that it lacks this one's; no test covers that case.
+With several groups, a node that shows only other groups' signatures has said that it lacks this one's, as in `TestTheLostSignaturesOfOneGroupAreNamedAndHoldNothingUp`.
 The result of a round that has not retired is never called lost, because the banks can still mend it. A drain waits for that, or for the round to expire.
 
 ## The tests
@@ -26,6 +26,7 @@ The result of a round that has not retired is never called lost, because the ban
 `TestBackupSavesWhatIsLeftWhenOneResultIsLost`, `TestDrainDoesNotWaitForAManifestThatTheLeavingNodeLacksToo`, `TestDrainDoesNotWaitForARetainedRoundWhoseManifestIsLost`,
 `TestALostManifestStopsNeitherBackupsNorTheRemovalOfADeadNode`
 and `TestAFileIsNotLostWhileADiskFailsToReadIt`.
+`node drain` ends by naming what it went on without, which `TestADrainAndABackupGoOnWithoutALostResultOrLostSignaturesAndNameThem` shows.
 
 ## The cost
 

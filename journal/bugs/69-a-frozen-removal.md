@@ -22,6 +22,11 @@ The node closes a stream's socket once its reader has been removed, or etcd is s
 
 One goroutine for each stream.
 
+## With packets really dropped
+
+The scripts that found the bug were run again, with each node in its own network namespace, on a busy machine. Three nodes had a link or a follower cut off five times, for 45 s each.
+The longest gap between rounds of 5 s was 10 s. It had been 19 to 25 s.
+
 ## The attack
 
 The test set a variable in the product's code, which the project's rules forbid. Its nodes now serve their peers on a second listener without a timeout, and the variable is gone.

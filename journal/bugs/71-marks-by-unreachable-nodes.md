@@ -17,12 +17,17 @@ With an external etcd, it must reach half of the nodes that are in service.
 
 ## The tests
 
-`TestNodesThatAreCutOffMarkNobodyDownAndNobodyUp` and `TestANodeClearsTheMarkOfANeighbourOnceThatIsFit`, in memory. The fault was not played again on a real network.
+`TestNodesThatAreCutOffMarkNobodyDownAndNobodyUp` and `TestANodeClearsTheMarkOfANeighbourOnceThatIsFit`, in memory.
 
 ## What it cost
 
 Nodes that are down are probed too. In an idle cluster, one that has become fit without a restart stays marked for up to 4 s.
 With an external etcd, if most nodes die at once, the rest mark none of them until an operator has drained enough.
+
+## With packets really dropped
+
+The scripts that found the bug were run again, with each node in its own network namespace, on a busy machine. Two nodes of five had their main port blocked for 300 s. No sound node was marked down, where there had been 55 such marks.
+58 rounds published, with a longest gap of 17 s.
 
 ## The attack
 

@@ -17,7 +17,7 @@ The mend of [bug 1](01-revoked-node-replaces-the-ledger.md). A node that has bee
 
 ## The tests
 
-`TestARemovedNodeCannotReplaceTheLedger` in `lab/fault`, in which nobody starts the misled node again.
+`TestTwoNodesThatLostARevocationDoNotPassOnTheThiefsLedger` in `lab/fault`, in which nobody starts the misled nodes again. A single node is no longer misled.
 
 ## The cost
 

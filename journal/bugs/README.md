@@ -11,13 +11,13 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [3](03-four-of-five.md) | Four of five voters went on, and lost what the fifth held | mended |
 | [4](04-a-lost-majority.md) | Voters went on although a majority was empty, or an old log named too few of them | mended |
 | [5](05-override-discards-a-voter.md) | An override discards a voter that is only slow, or acts months later | mended |
-| [6](06-override-loses-writes.md) | An override that loses writes publishes the round without them, or a second time | partly mended |
+| [6](06-override-loses-writes.md) | An override that loses writes publishes the round without them, or a second time | mended |
 | [7](07-evidence-of-a-loss.md) | Evidence of a loss on other disks, or in a node's own store, was ignored | partly mended |
 | [8](08-a-fading-leader.md) | A leader that lost its links one by one took the ledger with it | mended |
 | [9](09-large-first-round.md) | A large first round stops the restored cluster for good | mended |
 | [10](10-one-node-spoils-the-backup.md) | One node empties or ruins the existing backup | mended |
 | [11](11-forged-record-deletes-files.md) | One forged record makes honest nodes delete results and pieces | mended |
-| [12](12-forged-summary.md) | With groups, one forged summary drops receipts or gets two sums signed | partly mended |
+| [12](12-forged-summary.md) | With groups, one forged summary drops receipts or gets two sums signed | mended |
 | [13](13-invented-or-deleted-receipt.md) | One node invents a receipt or deletes one, and the round publishes | partly mended |
 | [14](14-receipt-after-the-close.md) | Honest nodes give receipts in a round that they have published | partly mended |
 | [15](15-result-lost-though-banks-could-mend-it.md) | A published result is lost with two disks, although the banks could mend it | partly mended |
@@ -27,7 +27,7 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [19](19-aggregate-not-made-again.md) | A lost aggregate is not made again from its sum | mended |
 | [20](20-old-disk-of-a-holder.md) | A key holder with an old or rotten disk never catches up | partly mended |
 | [21](21-old-holder-key-deleted.md) | The guide to new holder keys destroys an added model's open round | mended |
-| [22](22-old-authority.md) | An authority that was restored from a backup loses a key, and stops every round | partly mended |
+| [22](22-old-authority.md) | An authority that was restored from a backup loses a key, and stops every round | mended |
 | [23](23-new-passphrase.md) | A new passphrase makes the newest keys unreadable, and `kit encrypt` leaves some in the clear | mended |
 | [24](24-authority-commands.md) | The authority's commands are not durable, and corrupt its folder when run twice at once | mended |
 | [25](25-diverged-head.md) | diverged training overwrote the only copy of a bank's head | mended |
@@ -55,7 +55,7 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [47](47-chosen-base.md) | With key holders, two nodes and a bank read an update | partly mended |
 | [48](48-address-with-a-path.md) | A node's address can carry a path, or have no TLS | mended |
 | [49](49-unconfirmed-request.md) | A request to join that nobody confirmed gets the banks' secret | mended |
-| [50](50-count-of-frauds.md) | one operator read a bank's exact count of frauds | partly mended |
+| [50](50-count-of-frauds.md) | one operator read a bank's exact count of frauds | mended |
 | [51](51-predictable-noise.md) | another bank could cancel the privacy noise | mended |
 | [52](52-belief-in-another-group.md) | With groups, a published round is taken out of the chain against a bank's signed belief | mended |
 | [53](53-callers-with-no-kit.md) | A caller with no kit shuts banks out | mended |
@@ -75,11 +75,11 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [67](67-new-authorities-with-holders.md) | Replacing the certificate authorities stops a federation with key holders | mended |
 | [68](68-wrong-clock-dates-a-round.md) | One wrong clock spoils for good the round that it opens | mended |
 | [69](69-a-frozen-removal.md) | Removing a cut-off voter froze the leader for up to 20 s | mended |
-| [70](70-dead-connection.md) | A bank waits a minute on a dead connection to a sound node | partly mended |
+| [70](70-dead-connection.md) | A bank waits a minute on a dead connection to a sound node | mended |
 | [71](71-marks-by-unreachable-nodes.md) | Unreachable nodes marked the sound ones down, and themselves up | mended |
 | [72](72-hung-holder.md) | One holder's hung disk keeps the others from catching up | mended |
 | [73](73-holder-back-before-the-close.md) | A holder that is back before the close is not caught up | mended |
-| [74](74-revoked-pair-stops-holders.md) | A revoked node and a revoked bank stop all key holders | partly mended |
+| [74](74-revoked-pair-stops-holders.md) | A revoked node and a revoked bank stop all key holders | mended |
 | [75](75-padded-certificate.md) | One bank pads its certificate to 1.5 MB | mended |
 | [76](76-round-waits-for-revoked-banks.md) | With groups, a round waits for revoked banks | mended |
 | [77](77-two-replicas-in-a-zone.md) | With groups and one node down, two replicas of a shard share a zone | mended |
@@ -102,4 +102,29 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [94](94-copies-called-gone.md) | The status says that every copy of a piece is gone while its nodes are only starting | mended |
 | [95](95-holder-orders-after-a-restore.md) | After a restore, a key holder reads no more orders | mended |
 | [96](96-agreed-clock-runs-behind.md) | Right clocks date a round too early | mended |
-| [97](97-lost-piece-not-noticed.md) | A bank does not notice that a published round has lost its piece | partly mended |
+| [97](97-lost-piece-not-noticed.md) | A bank does not notice that a published round has lost its piece | mended |
+| [98](98-clipped-to-the-old-key.md) | after a rotation to a larger bound, Python clipped legal values to the old one | mended |
+| [99](99-banks-programs-after-a-restore.md) | After a restore onto other addresses, a bank's program never finds the cluster | mended |
+| [100](100-consent-to-unseen-cards.md) | The guide had banks consent to new holder keys that they could not yet see | mended |
+| [101](101-read-only-kit-loses-its-renewal.md) | A node with a read-only kit loses its renewal with its disk | mended |
+| [102](102-holders-list-of-nodes.md) | One node's word overwrote a key holder's list of nodes | mended |
+| [103](103-failed-read-at-a-holder.md) | A failed read made a key holder overwrite other holders' shares | mended |
+| [104](104-two-overrides-at-once.md) | Two nodes that are told to override both do so | partly mended |
+| [105](105-refresh-believes-one-node.md) | `node refresh` replaces a kit's addresses on one node's word | mended |
+| [106](106-waiting-to-confirm-a-lost-receipt.md) | A bank waits out all its patience to confirm a receipt whose round was given up | mended |
+| [107](107-health-check-grows.md) | A node's health check grew with every round | mended |
+| [108](108-bound-raised-after-an-unused-key.md) | a bank that had not yet used a new key refused values within a raised bound | mended |
+| [109](109-round-passed-over.md) | A forged head takes a published round out of the chain | mended |
+| [110](110-planned-disks-fill-in-slow-rounds.md) | With one of three nodes dead and slow rounds, disks of the planned size can still fill | mended |
+| [111](111-failed-read-overwrites-revocations.md) | A failed read makes an operator's command overwrite the kit's file of revocations | mended |
+| [112](112-sketched-without-end.md) | Nodes have one update sketched until it can be read | mended |
+| [113](113-kept-shares-with-old-terms.md) | Kept shares are sent under terms that the bank has given up | mended |
+| [114](114-kept-from-the-holders.md) | Nodes keep a bank from the key holders that it has accepted | mended |
+| [115](115-a-link-that-freezes.md) | A bank whose slow link freezes for seconds sends its pieces again, and can miss the round | partly mended |
+| [116](116-deleted-ledger-is-replayed.md) | A node replayed a ledger that had been deleted from an existing etcd | mended |
+| [117](117-waiting-for-a-removed-node.md) | Voters with old disks wait for a removed node | mended |
+| [118](118-metrics-mixed-with-a-question.md) | a bank's metrics could be mixed with the others' question, and then read | partly mended |
+| [119](119-far-round-stops-statistics.md) | a server that named a far round stopped a bank's statistics | mended |
+| [120](120-a-rush-holds-a-straggler-back.md) | At overloaded nodes, a rush of small updates holds back a straggler that began first | open |
+| [121](121-previous-log-fills-the-disk.md) | A voter that catches up on a full disk never votes again | partly mended |
+| [122](122-no-leader-after-rot.md) | The ledger has no leader after rot at three voters in turn | open |

@@ -2,13 +2,23 @@
 
 A test that was wrong may be replaced only by one as strict, and somebody else must check that. These are the verdicts.
 
+- [Changed checks: the fault campaign](campaign.md)
 - [Changed tests: certificates, late keys and the changelog](ci.md)
 - [Changed tests: the bank's command and the authority](client.md)
+- [Changed tests: the bank's command and the authority, again](client-again.md)
+- [The changed test of a read-only kit](disks-again.md)
 - [Tests that changed with the mends of a forged ledger](forged.md)
+- [Tests that changed when nodes began to ask each other](forged-again.md)
+- [The changed test of a link that freezes](freeze-again.md)
+- [Tests that the independent checks changed](further-changes.md)
 - [Tests that changed with the key holders' and expelled banks' fixes](holders.md)
+- [Changed tests: witnesses and overrides](ledger-again.md)
+- [Tests that changed with the key holders' later fixes](holders-again.md)
 - [Changed tests: revocation and override](override.md)
 - [Changed checks: the promises from outside](promises.md)
 - [The tests that changed with the Python package's fixes](python.md)
+- [Changed tests: the signed list of banks and the mixed test](python-again.md)
 - [Tests that the further mends changed](second-mends.md)
+- [Changed tests: races, and two cases of the promises](steady.md)
 - [Changed tests: storage and backups](storage.md)
 - [The tests that changed with the ledger's voters](voters.md)

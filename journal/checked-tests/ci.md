@@ -25,7 +25,35 @@ With the same patch and no delay it passed.
 
 It now also takes the heading "Unreleased, to be 0.1.0", and still compares that number with the program's. It is as strict about the number. It does not notice a release that is made with the word "Unreleased" left in.
 
+## The split of `TestSeedsWithRuns`
+
+Somebody who did not write the change read it. **The three tests are as strict as the one, and stricter in one way.**
+
+- They play `FirstRunSeed` plus 0 to 3, 4 to 7 and 8 to 11, which are the same twelve scenarios. Each seed sets all of its own randomness, so it does not matter which process plays it.
+- Any violation still fails its test. Each third must reach both events, where the twelve had to reach them together.
+- The other users of `playAll` still play twelve seeds. CI finds the new names by listing the tests, and nothing else named the old one.
+- One blemish: a failure names its seed as 0 to 3 in all three tests. Add 4 or 8 to find the scenario.
+
+## The wait for a renewal in `TestTwoYearsOfAFederation`
+
+Somebody who did not write [the change](../tests-that-raced.md#a-renewal-that-the-banks-had-no-time-to-pick-up) checked it, with the race detector. **The test was wrong, and not the product. The new one is as strict.**
+
+In the failed run, round 10 was abandoned, and round 11 opened 2.3 s before the renewal and closed 0.4 s after it. The test then skipped 20 minutes, past the certificates' end.
+A bank that had uploaded already had no further upload before which to look. Its other calls look only once in a twentieth of the time that is left, which was a minute. The guide said "with any call", and now gives that interval.
+
+In a copy, 19 banks were made to upload to that round before the renewal. Each row was run once.
+
+| test | product | result |
+| --- | --- | --- |
+| the old one | as it is | failed with `expired certificate`, as before |
+| the new one | as it is | passed |
+| the new one, with 20 s of patience | a bank that has two keys drops every letter | failed: a bank's certificate ran out |
+
+The assertions and limits are the same. The wait is the same too, except after the abandoned round. There it is one round longer, and ends after the first upload that every bank must begin after the renewal.
+
+Without that forced order the test can miss such a bug. It passed with the planted one, probably since the banks got the key and the renewal in one letter. It also passed when only the look before an upload dropped the letter,
+probably since the other calls then took it. The old test was not run with those two, and by reading has the same gaps.
+
 ## Not checked by anybody else yet
 
-`TestSeedsWithRuns` was later split into three tests, so that it runs on three cores. They play the same twelve seeds, and each third must
-now reach the events that the twelve had to reach together.
+The other changes in [tests that raced](../tests-that-raced.md).

@@ -12,6 +12,9 @@ Each of these wanted the ledger to go on where it must now wait. The new one kee
 - The campaign's `four-of-five` and `four-with-an-old-disk`, now `late-voter`, which has the faults of the second. A node that is lost for good is drained.
 - `TestANodeClearsItsOwnMarkOnlyOnceItIsFit`. The usual case has moved to `TestANodeClearsTheMarkOfANeighbourOnceThatIsFit`.
 - The simulation's five planted bugs of the four-of-five rule went with that code. Its oracle of writes is stricter than it was.
+- `TestOnlyOneOfFiveCanBeSpared` and `TestTermsRiseOneLeapAtATime` were deleted, which a later check has read. The second tested only the raising of terms, and that code is gone.
+  Two cases of the first wanted voters to go on without one of them, which was bug 3. Its other eight wanted a wait while a voter is silent. Now any silent voter means a wait, by one line, which
+  `TestCompare` and `TestTheVotersWaitWheneverAWriteMayBeElsewhere` check for three voters and for five, and a planted bug for four of five. Nothing was lost with them.
 
 `TestOverride` and the campaign's restore only gained a check or a fault.
 

@@ -190,8 +190,10 @@ func (t *Turn) AskForKey(ctx context.Context) {
 
 // Submit uploads until the answer is final.
 func (t *Turn) Submit(ctx context.Context, u remote.Upload) history.Outcome {
-	for {
-		outcome := t.SubmitOnce(ctx, t.CallLimit, u)
+	for limit := t.CallLimit; ; {
+		began := time.Now()
+		outcome := t.SubmitOnce(ctx, limit, u)
+		limit = nextLimit(limit, time.Since(began))
 		if (outcome != history.Unknown && outcome != refusal.RoundNotOpen) || !clock.Sleep(ctx, RetryPause) {
 			return outcome
 		}

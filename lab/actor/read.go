@@ -70,12 +70,12 @@ func (t *Turn) Await(ctx context.Context) (p *remote.Publication) {
 }
 
 // resend sends some lost pieces of the update that has the bank's receipt.
-func (t *Turn) resend(ctx context.Context, shards []int) {
+func (t *Turn) resend(ctx context.Context, need remote.Need) {
 	for _, u := range []*Update{t.First, t.Second} {
 		if receipt := t.Receipt(); u != nil && receipt != nil && *receipt == u.Update {
 			upload := t.Upload(u)
-			upload.Progress = nil                        // these bytes were acked once already
-			_ = t.Cluster.Resend(ctx, upload, shards...) // the replicas will ask again
+			upload.Progress = nil                 // these bytes were acked once already
+			_ = t.Cluster.Mend(ctx, upload, need) // the replicas will ask again
 		}
 	}
 }

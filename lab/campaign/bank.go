@@ -101,11 +101,17 @@ func (t *turn) beLate(ctx context.Context) {
 
 // beEarly submits to a round that no campaign reaches.
 func (t *turn) beEarly(ctx context.Context) {
-	const never = math.MaxUint32
+	never := round.Number(math.MaxUint32)
+	if t.Calamities {
+		never = 2 * highestFirstRound
+	}
 	u := t.bank.Upload(t.encrypt(never))
 	u.Round = never
 	t.bank.SubmitOnce(ctx, callLimit, u)
 }
+
+// drill is the reason in the campaign's own orders to abandon a round.
+const drill = "a drill"
 
 // abandon gives the round up among its uploads, or races its publication.
 func (t *turn) abandon(ctx context.Context) {
@@ -115,12 +121,12 @@ func (t *turn) abandon(ctx context.Context) {
 		t.waitUntil(t.deadline, t.terms.Quorum)
 		t.wait(time.Duration(t.uploadTook.Load()))
 	}
-	t.orderAbandon(ctx)
+	t.unlessQuiet(func() { t.orderAbandon(ctx) })
 }
 
 func (t *turn) orderAbandon(ctx context.Context) {
 	t.Persist(ctx, history.Event{Op: history.Abandon, Round: t.Number}, func(ctx context.Context, _ *history.Event) error {
-		return operate.Abandon(ctx, t.Operator, t.Number, "a drill")
+		return operate.Abandon(ctx, t.Operator, t.Number, drill)
 	})
 }
 
@@ -147,7 +153,7 @@ func (t *turn) encrypt(n round.Number, changes ...func(*actor.Update)) *actor.Up
 		u.Previous = t.previous
 		// A cheat keeps the values above, whose norm the screen's limit was set for.
 		if t.training != nil && len(changes) == 0 {
-			u.Values = t.training.Update(int(t.Number-t.terms.First)+1, t.random.Int(), 0)
+			u.Values = t.training.Update(t.ordinal()+1, t.random.Int(), 0)
 		}
 		for _, change := range changes {
 			change(u)

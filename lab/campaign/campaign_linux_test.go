@@ -3,6 +3,8 @@ package campaign
 import (
 	"context"
 	"errors"
+	"flag"
+	"fmt"
 	"io"
 	"path/filepath"
 	"testing"
@@ -223,6 +225,27 @@ func TestEachDisasterUnderLoad(t *testing.T) {
 				return n.awaitHealth(ctx) && n.bringAbout(ctx, action)
 			})
 		})
+	}
+}
+
+var withCalamities = flag.Bool("calamities", false, "strike each calamity once, on three nodes and on five")
+
+// Each passes only if the cluster waits, names what it waits for, and then loses no more than the operator gave up.
+func TestCalamitiesUnderLoad(t *testing.T) {
+	if !*withCalamities {
+		t.Skip("run with -calamities")
+	}
+	for _, action := range calamities {
+		for _, nodes := range []int{3, 5} {
+			t.Run(fmt.Sprint(action, "-", nodes), func(t *testing.T) {
+				t.Parallel()
+				o := options(t, 0)
+				o.Calamities = true
+				runOn(t, Cluster{Nodes: nodes}, o, func(n *nemesis, ctx context.Context) bool {
+					return n.strikeCalamity(ctx, action)
+				})
+			})
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -50,6 +51,11 @@ func (n *nemesis) strikeHarshly(ctx context.Context) bool {
 type holdUp struct {
 	taken    chan *play // gets the round that is held up
 	released chan struct{}
+	// If started is set, no bank plays before it is closed.
+	started chan struct{}
+	// If again is set, each bank with a receipt sends another update when it is closed, and counts in answered.
+	again    chan struct{}
+	answered atomic.Int64
 }
 
 // loseTwoDisks checks the promise of slack. A campaign's rounds are far shorter than
@@ -107,8 +113,20 @@ func (l *load) holdUpRound(ctx context.Context, released chan struct{}) bool {
 
 // wait returns when the bank of that rank may play its part. h may be nil.
 func (h *holdUp) wait(rank, quorum int) {
+	if h != nil && h.started != nil {
+		<-h.started
+	}
 	if h != nil && rank >= quorum-1 {
 		<-h.released
+	}
+}
+
+// sendAgain shows whether the cluster still knows a bank's receipt: it must not give a second. h may be nil.
+func (h *holdUp) sendAgain(ctx context.Context, t *turn, rank int) {
+	if h != nil && h.again != nil && rank < t.terms.Quorum-1 {
+		<-h.again
+		behave(t, ctx)
+		h.answered.Add(1)
 	}
 }
 

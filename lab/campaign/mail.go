@@ -27,26 +27,51 @@ func (t *turn) post(ctx context.Context) {
 		return
 	}
 	defer t.rotating.Unlock()
-	file := filepath.Join(t.scratch, "letters.mail")
-	e, err := t.writeLetters(file, (t.Number-t.terms.First)%rotateOneIn == 0 && !t.isRenewalUrgent())
+	t.unlessQuiet(func() { t.publishLetters(ctx) })
+}
+
+func (l *load) lettersFile() string { return filepath.Join(l.scratch, "letters.mail") }
+
+func (t *turn) publishLetters(ctx context.Context) {
+	file := t.lettersFile()
+	e, err := t.writeLetters(file, t.ordinal()%rotateOneIn == 0 && !t.isRenewalUrgent())
 	if err != nil {
 		t.abort(err)
 		return
 	}
+	noteAbandoned, tries := t.expectAbandoned(), 0
 	outcome := t.Persist(ctx, e, func(ctx context.Context, e *history.Event) error {
+		tries++
 		var result struct {
 			NextRound round.Number `json:"next_round"`
 			Abandoned map[string]round.Number
 		}
-		noteAbandoned := t.expectAbandoned()
 		err := t.command(ctx, &result, "publish", file)
 		e.Round = result.NextRound
 		noteAbandoned(result.Abandoned)
 		return err
 	})
+	// A try that was cut off may have given up a round, and never have said so.
+	if tries > 1 && e.Op == history.Rotate && t.expelling.Load() {
+		noteAbandoned(t.abandonedForKey(ctx))
+	}
 	if outcome == history.OK && e.Op == history.Renew {
 		t.renewedTo.Store(e.Expires.Unix())
 	}
+}
+
+// abandonedForKey reads from the signed orders which round of each model was first given up, and not as a drill.
+func (l *load) abandonedForKey(ctx context.Context) map[string]round.Number {
+	byModel := map[string]round.Number{}
+	for _, of := range l.models() {
+		orders, _ := of.Operator.Orders(ctx) // It tries until the campaign ends.
+		for _, signed := range slices.Backward(orders) {
+			if order := signed.Peek().Abandon; order != nil && order.Reason != drill {
+				byModel[cmp.Or(of.Operator.Model(), policy.FirstModel)] = order.Round
+			}
+		}
+	}
+	return byModel
 }
 
 // expectAbandoned returns a function that records, as orders that began now, the rounds that a command says

@@ -69,10 +69,12 @@ func (l *load) addModel(ctx context.Context) (*load, error) {
 		scratch:   l.scratch,
 		abort:     l.abort,
 		receipted: l.receipted,
+		ordering:  l.ordering,
 		deadline:  l.deadline,
 		terms:     l.terms,
 	}
 	second.Administer, second.Mail, second.Liar, second.Seed = false, false, false, l.Seed+1<<32
+	second.Restores = false // The first model's backup has this one too.
 	second.added = &addedModel{shape, l.key, l.newKeys}
 	recorder := &actor.Recorder{Began: l.Began, CallLimit: callLimit, Out: io.Discard}
 	second.Auditor = &actor.Auditor{
@@ -122,7 +124,7 @@ func (t *turn) reshape(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
 	// Any outcome will do: keyOfShape reads what became of the order.
-	_, _ = operate.Order(ctx, t.Operator, policy.Instruction{Reshape: &shape})
+	t.unlessQuiet(func() { _, _ = operate.Order(ctx, t.Operator, policy.Instruction{Reshape: &shape}) })
 }
 
 // keyOfShape waits for round n to open, and derives its key from the signed orders.
@@ -158,6 +160,14 @@ func (m *addedModel) baseKey(id round.KeyID) *ckks.Key {
 		return key.(*ckks.Key)
 	}
 	return m.base
+}
+
+// models returns the load of each model.
+func (l *load) models() []*load {
+	if l.second == nil {
+		return []*load{l}
+	}
+	return []*load{l, l.second}
 }
 
 // everyModel does something for each model at once, and reports whether it succeeded for all.

@@ -20,6 +20,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 	"github.com/sealedsum/sealedsum/lab/actor"
 	"github.com/sealedsum/sealedsum/lab/fault"
+	"github.com/sealedsum/sealedsum/lab/fault/disk"
 	"github.com/sealedsum/sealedsum/lab/history"
 	"github.com/sealedsum/sealedsum/lab/workload"
 )
@@ -78,9 +79,13 @@ type nemesis struct {
 	holderDraws   *rand.Rand
 	harshDraws    *rand.Rand
 	disasterDraws *rand.Rand
-	disasters     int      // so far
-	nodes         []string // those not lost for good
-	leaving       []string // those that were ever drained, or are being
+	calamityDraws *rand.Rand
+	disasters     int                         // so far
+	calamities    []workload.Action           // those whose turn is still to come
+	oldDisks      map[string][]*disk.Snapshot // of each node, from before the changes that a disk must not undo
+	founders      []string                    // those whose kits can restore
+	nodes         []string                    // those not lost for good
+	leaving       []string                    // those that were ever drained, or are being
 	healing       sync.WaitGroup
 	// damaged is set from a destructive fault until the cluster has made up for it.
 	damaged  atomic.Bool
@@ -98,7 +103,8 @@ func newNemesis(l *load, cluster *devcluster.Cluster, rig *fault.Rig) *nemesis {
 		load: l, cluster: cluster, rig: rig, nodes: l.nodeNames(),
 		draw: l.draws(0, "faults"), stalls: l.draws(0, "stalls"),
 		holderDraws: l.draws(0, "holders"), harshDraws: l.draws(0, "harsh"),
-		disasterDraws: l.draws(0, "disasters"),
+		disasterDraws: l.draws(0, "disasters"), calamityDraws: l.draws(0, "calamities"),
+		oldDisks: map[string][]*disk.Snapshot{}, founders: l.nodeNames(),
 	}
 }
 
@@ -133,6 +139,9 @@ func (n *nemesis) strikeUntil(ctx context.Context, done func() bool) bool {
 		if (n.Disasters || n.Restores) && !n.strikeDisaster(ctx) {
 			return false
 		}
+		if n.isTimeForCalamity() && !n.nextCalamity(ctx) {
+			return false
+		}
 	}
 	return n.settle(ctx)
 }
@@ -163,7 +172,7 @@ func (n *nemesis) strikeOnce(ctx context.Context) bool {
 	if n.draw.IntN(8) == 0 {
 		lasts = n.upTo(longFault)
 	}
-	if action == replace && (n.Administer || n.Restores || n.Liar && targets[0] == liarName) {
+	if action == replace && (n.Administer || n.Restores && !n.Disasters || n.Liar && targets[0] == liarName) {
 		action = workload.Wipe // nodes leave by draining, or must keep their kits for a restore or to go on lying
 	} else if action == replace {
 		return n.replaceNode(ctx, targets[0])
@@ -333,6 +342,7 @@ func (n *nemesis) loseNode(ctx context.Context, action workload.Action, lost str
 	n.awaitReceipt(n.deadline)
 	e := history.Event{Op: history.Fault, Start: n.Now(), Note: string(action), Nodes: []string{lost}}
 	n.logf("%s %s", action, lost)
+	n.keepDisks()
 	n.nodes = without(n.nodes, lost)
 	if !lose() {
 		return false

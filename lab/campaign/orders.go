@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/sharing"
@@ -60,7 +61,8 @@ func (l *load) whileAdmitted(ctx context.Context, b *actor.Bank) (context.Contex
 // administer gives one round's orders, among its uploads.
 func (t *turn) administer(ctx context.Context) {
 	t.wait(t.deadline)
-	if t.Number == t.terms.First+revokeAfter {
+	if t.ordinal() == revokeAfter {
+		t.ordering.RLock()
 		expelled := t.banks[len(t.banks)-1].Name
 		t.expelling.Store(true)
 		t.Persist(ctx, history.Event{Op: history.Revoke, Round: t.Number, Bank: expelled},
@@ -68,10 +70,11 @@ func (t *turn) administer(ctx context.Context) {
 				_, err := operate.Revoke(ctx, t.Operator, round.Revocation{Role: string(identity.Bank), Name: string(expelled)})
 				return err
 			})
+		t.ordering.RUnlock()
 	}
-	if !t.Mail && (t.Number-t.terms.First)%rotateOneIn == 0 && t.rotating.TryLock() {
+	if !t.Mail && t.ordinal()%rotateOneIn == 0 && t.rotating.TryLock() {
 		defer t.rotating.Unlock()
-		t.rotate(ctx)
+		t.unlessQuiet(func() { t.rotate(ctx) })
 	}
 }
 
@@ -81,6 +84,9 @@ func (l *load) rotate(ctx context.Context) {
 		if err == nil {
 			err = kit.InstallKey(b.Kit.Dir, key.ID(), key.Marshal(), 0)
 		}
+	}
+	if err == nil { // The authority must know the newest key, to confirm it after a restore.
+		err = kit.InstallNextKey(dealer.AuthorityDir(l.kits), key.ID(), key.Marshal())
 	}
 	if err != nil {
 		l.abort(err)
@@ -119,11 +125,22 @@ func (l *load) keyOf(ctx context.Context, n round.Number) *ckks.Key {
 func (n *nemesis) drainAtRandom(ctx context.Context) bool {
 	n.must(n.rig.Snapshot())
 	for {
-		recovered := n.addNode() && n.settle(ctx) && n.expectWhole(ctx) && n.drainNode(ctx)
+		recovered := n.addNode() && n.settle(ctx) && n.expectWhole(ctx) && n.drainNode(ctx) && n.strikeBetweenDrains(ctx)
 		if !recovered || n.Now() > n.Duration {
 			return recovered
 		}
 	}
+}
+
+// strikeBetweenDrains adds the restores and calamities, which need a healthy cluster.
+func (n *nemesis) strikeBetweenDrains(ctx context.Context) bool {
+	if !n.Restores && !n.Calamities {
+		return true
+	}
+	if n.damaged.Load() {
+		go n.awaitRepair(ctx, n.lastHarm, n.nodes) // the last wait was for a node that has left
+	}
+	return (!n.Restores || n.awaitHealth(ctx) && n.restore(ctx)) && (!n.Calamities || n.nextCalamity(ctx))
 }
 
 // drainNode lets faults strike any node, the leaving one too. Its disk is
@@ -135,6 +152,7 @@ func (n *nemesis) drainNode(ctx context.Context) bool {
 	if n.damaged.Load() {
 		go n.awaitRepair(ctx, n.lastHarm, n.nodes) // the last wait was for a node that has left
 	}
+	n.keepDisks()
 	leaving, head := n.aim()[0], n.upTo(shortFault)
 	n.leaving = append(n.leaving, leaving)
 	e := history.Event{Op: history.Fault, Start: n.Now(), Note: "drain", Nodes: []string{leaving}}

@@ -40,7 +40,8 @@ func (l *load) probeNodes(ctx context.Context) {
 		place := random.Float64()
 		n := max(l.terms.First, current-round.Number(random.IntN(2)))
 		if random.IntN(4) == 0 {
-			n = l.terms.First + round.Number(random.Uint64N(uint64(current-l.terms.First+1)))
+			played := l.numbering.place(current) - l.terms.First + 1
+			n = l.numbering.at(l.terms.First + round.Number(random.Uint64N(uint64(played))))
 		}
 		draw, shard := random.IntN(40), 0
 		if shards, known := l.shards.Load(n); known {
@@ -61,8 +62,10 @@ func (l *load) probe(ctx context.Context, draw int, node string, n round.Number,
 		// The status's latest round is held to the same promise as any other.
 		l.Call(ctx, probeLimit,
 			history.Event{Op: history.Latest, Nodes: []string{node}}, func(ctx context.Context, e *history.Event) error {
+				published := l.published.Load()
 				status, err := l.Operator.Conn(round.NodeName(node)).Status(ctx)
-				if err == nil && status.LatestUnknown && l.restored.Load() {
+				// The excuse ends once a round has been seen to publish after the restore.
+				if err == nil && status.LatestUnknown && published < l.restoredAt.Load() {
 					return refusal.New(refusal.Unavailable, "a restored cluster does not know its latest round")
 				}
 				if err == nil {

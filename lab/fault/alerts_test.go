@@ -328,7 +328,9 @@ func (w *world) overrideWithOldLedgers(lost func(), gone ...string) {
 		w.must(os.RemoveAll(filepath.Join(node.DataDir, "ledger")))
 		w.must(os.Rename(filepath.Join(node.Dir, "old-ledger"), filepath.Join(node.DataDir, "ledger")))
 	}
-	overrideWith(w, "node-2", "--gone="+strings.Join(gone, ","), "--first-round=100")
+	for _, node := range survivors {
+		overrideWith(w, node.Name, "--gone="+strings.Join(gone, ","), "--first-round=100")
+	}
 	for _, node := range survivors {
 		w.must(w.cluster.Launch(node.Name))
 	}

@@ -219,6 +219,35 @@ func TestDrainDoesNotWaitForARetainedRoundWhoseManifestIsLost(t *testing.T) {
 	w.loseTheFirstManifestAndDrain()
 }
 
+func TestADrainAndABackupGoOnWithoutALostResultOrLostSignaturesAndNameThem(t *testing.T) {
+	w := newWorld(t, 4, workload.Kill)
+	for n := range uint64(2) {
+		w.wholeRound(n + 1)
+		w.untilRetired(round.Number(n + 1))
+	}
+	w.untilADiskMayGo()
+	restart := w.apply(workload.Kill)
+	for _, node := range w.cluster.Nodes() {
+		for _, lost := range []string{"1/results/0", "1/partials", "1/pieces", "2/consents-0"} {
+			w.must(os.RemoveAll(filepath.Join(w.dataDir(node.Name), "store/rounds", lost)))
+		}
+	}
+	restart()
+	w.must(w.cluster.WaitReady(w.ctx))
+	w.until("the status names both losses", func(s *api.Status) bool {
+		return s.IsLost(1, round.LostResults) && s.IsLost(2, round.LostConsents)
+	})
+	drain, dir := w.operate("node", "drain", "node-1"), w.TempDir()
+	if !strings.Contains(drain, "results of rounds 1 to 1") || !strings.Contains(drain, "consents of rounds 2 to 2") {
+		w.Errorf("the drain does not name both losses: %s", drain)
+	}
+	saved := w.operate("backup", "--out", dir)
+	if !strings.Contains(saved, "round 1 is left out") || !strings.Contains(saved, "round 2 lacks the signatures") {
+		w.Errorf("the backup does not name both losses: %s", saved)
+	}
+	w.must(must.Get(backup.Open(dir, w.operator.Kit())).CheckBackup())
+}
+
 func (w *world) loseTheFirstManifestAndDrain() {
 	w.untilRetired(2)
 	w.untilADiskMayGo()

@@ -158,8 +158,11 @@ func (n *node) rollBack() error {
 
 func (n *node) snapshotDir() string { return filepath.Join(n.cluster.Dir, "snapshots", n.Name) }
 
-func (n *node) takeSnapshot() (err error) {
-	if err := os.MkdirAll(filepath.Dir(n.snapshotDir()), 0o700); err != nil {
+func (n *node) takeSnapshot() error { return n.copyDisk(n.snapshotDir(), &n.snapshot) }
+
+// copyDisk holds the node still, and sets *snapshot to a copy of its disk in dir.
+func (n *node) copyDisk(dir string, snapshot **disk.Snapshot) (err error) {
+	if err := os.MkdirAll(filepath.Dir(dir), 0o700); err != nil {
 		return err
 	}
 	resume, _ := n.pause()
@@ -169,7 +172,7 @@ func (n *node) takeSnapshot() (err error) {
 	for pid := n.Pid(); !isStill(pid); {
 		time.Sleep(time.Millisecond)
 	}
-	n.snapshot, err = disk.TakeSnapshot(n.DataDir, n.snapshotDir())
+	*snapshot, err = disk.TakeSnapshot(n.DataDir, dir)
 	return err
 }
 

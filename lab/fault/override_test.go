@@ -13,7 +13,6 @@ import (
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -22,6 +21,13 @@ import (
 
 func overrideWith(w *world, node string, flags ...string) {
 	w.command("sealedsumd", append([]string{"override", "--kit", must.Get(w.cluster.Node(node)).Dir}, flags...)...)
+}
+
+// overrideOnAll gives one command on each of some stopped nodes, as the runbook says.
+func overrideOnAll(w *world, nodes []string, flags ...string) {
+	for _, node := range nodes {
+		overrideWith(w, node, flags...)
+	}
 }
 
 // untilItSays waits for some words in the reason that a node gives for not being ready.
@@ -74,7 +80,7 @@ func TestAnOverrideThatWasNeverNeededDoesNothingLater(t *testing.T) {
 
 	// The other two have a leader, so this override is dropped, and does not act when node-3 is next away.
 	w.submit(1, 0)
-	overrideWith(w, node.Name, "--gone=node-3")
+	overrideWith(w, node.Name, "--gone=node-3", "--disks-are-current")
 	w.must(w.cluster.Start(w.ctx, node.Name))
 	w.must(w.cluster.Kill())
 	w.must(w.cluster.Launch(node.Name, "node-2"))
@@ -99,7 +105,7 @@ func TestAnOverrideKeepsWhatAVoterThatStartsLaterHolds(t *testing.T) {
 	w.submit(2, 0, 1)
 	w.must(w.cluster.Kill())
 	w.destroy("node-3")
-	overrideWith(w, "node-1", "--gone=node-3")
+	overrideOnAll(w, []string{"node-1", "node-2"}, "--gone=node-3", "--disks-are-current")
 	w.must(w.cluster.Launch("node-1"))
 	w.untilItSays("node-1", "no answer from node-2")
 	time.Sleep(overrideActsWithin)
@@ -113,14 +119,10 @@ func TestAnOverrideKeepsWhatAVoterThatStartsLaterHolds(t *testing.T) {
 	w.check(2)
 }
 
-// The operator is told that no write can be lost, since only one voter is gone. But the disk of the other
-// that took the writes has gone back, with nothing on it to show that.
+// Only one voter is gone. But the disk of the other that took the writes has gone back without a trace.
 func TestAnOverrideBesideASilentlyOldDiskLosesNothing(t *testing.T) {
 	if testing.Short() {
 		t.Skip("long: run 'make test-long'")
-	}
-	if knownbug.Stands(t, "bug 6", `LOST: round 1 is open again`) {
-		return
 	}
 	w := newWorld(t, 3)
 	w.settled()
@@ -133,14 +135,21 @@ func TestAnOverrideBesideASilentlyOldDiskLosesNothing(t *testing.T) {
 	w.must(w.cluster.Kill())
 	w.destroy("node-3")
 	w.must(snapshot.Restore(w.dataDir("node-1")))
-	overrideWith(w, "node-1", "--gone=node-3")
-	w.must(w.cluster.Launch("node-1", "node-2"))
-	w.until("round 1 is published", func(s *api.Status) bool {
-		if s.OpenRound == 1 {
-			t.Fatal("LOST: round 1 is open again")
-		}
-		return s.LatestPublished == 1
-	})
+	left := []string{"node-1", "node-2"}
+	overrideOnAll(w, left, "--gone=node-3")
+	w.must(w.cluster.Launch(left...))
+	w.untilItSays("node-1", "--disks-are-current")
+	if s, err := w.operator.Status(w.briefly(overrideActsWithin)); err == nil {
+		t.Fatalf("LOST: round %d is open again", s.OpenRound)
+	}
+	w.untilItSays("node-1", "--disks-are-current")
+
+	w.must(w.cluster.Kill())
+	overrideOnAll(w, left, "--gone=node-3", "--first-round=100")
+	w.must(w.cluster.Launch(left...))
+	w.resumeAt(100)
+	w.wantAbandoned(w.banks[0], 1)
+	w.wholeRound(100)
 }
 
 // Two voters of three are gone with their disks, so the loss is real. The ledger must not go on as if it were not.
@@ -190,8 +199,10 @@ func TestAnOverrideDoesNotPublishARoundASecondTime(t *testing.T) {
 	w.must(w.cluster.Kill("node-3"))
 	overrideWith(w, "node-3", "--gone=node-1,node-2", fmt.Sprint("--first-round=", first))
 	w.must(w.cluster.Launch("node-3"))
-	for range 2 {
-		w.must(w.cluster.Launch(must.Get(w.cluster.AddNode("")).Name))
+	for range 2 { // A new node cannot tell by itself that node-3 has not been revoked.
+		name := must.Get(w.cluster.AddNode("")).Name
+		overrideWith(w, name, "--gone=node-1,node-2", fmt.Sprint("--first-round=", first))
+		w.must(w.cluster.Launch(name))
 	}
 	w.resumeAt(first)
 	w.wantAbandoned(w.banks[1], 1)

@@ -52,18 +52,16 @@ func TestNodesLostForGoodAreReplacedWithinTheRound(t *testing.T) {
 // awaitAndOverride waits until the ledger says that it needs a node, and then gives that node up.
 func (w *world) awaitAndOverride(gone string) {
 	w.Helper()
-	var survivor string
 	w.poll("a voter says that it waits for "+gone, func() bool {
 		return slices.ContainsFunc(w.namesWithout(gone), func(name string) bool {
-			survivor = name
 			return strings.Contains(w.curl(name, "/readyz"), "no answer from "+gone+":")
 		})
 	})
 	if status, err := w.operator.Status(w.briefly(6 * time.Second)); err == nil {
 		w.Fatalf("the ledger went on without %s, which may hold its last writes: %+v", gone, status)
 	}
-	start := w.apply(workload.Kill, survivor)
-	w.command("sealedsumd", "override", "--kit", must.Get(w.cluster.Node(survivor)).Dir, "--gone", gone)
+	start := w.apply(workload.Kill, w.namesWithout(gone)...)
+	overrideOnAll(w, w.namesWithout(gone), "--gone", gone)
 	start()
 }
 
@@ -93,6 +91,23 @@ func TestRestartOfAllWhileANodeIsMissing(t *testing.T) {
 			w.check(1)
 		})
 	}
+}
+
+// The empty node hears only one other, which could be a revoked one. The operator's word is enough.
+func TestAnEmptyDiskBesideADeadNodeWaitsAndLosesNothing(t *testing.T) {
+	w := newWorld(t, 3, workload.Kill)
+	w.settled()
+	w.apply(workload.Kill, "node-3")
+	w.untilLogged(`"move":"remove","node":"node-3"`)
+	w.submit(1, 0, 1)
+	w.destroy("node-2")
+	w.must(w.cluster.Launch("node-2"))
+	w.untilItSays("node-2", "who is revoked, and there is no answer from node-3:")
+	w.must(w.cluster.Kill("node-2"))
+	overrideWith(w, "node-2", "--gone=node-3")
+	w.must(w.cluster.Start(w.ctx, "node-2"))
+	w.submit(1, 2, 3)
+	w.check(1)
 }
 
 // Once a node that lost its vote says that it is ready, another may go for good.

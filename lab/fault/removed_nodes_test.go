@@ -5,14 +5,18 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/node/voter/etcdfiles"
+	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/lab/fault/disk"
 )
 
 // removeDeadVoter kills a voter that does not lead, and drains it, as the runbook says of a machine that has gone.
@@ -50,12 +54,8 @@ func TestARemovedNodeCannotReplaceTheLedger(t *testing.T) {
 		},
 		"a node has a new disk, and hears only the thief at first": func(w *world, staying []string) {
 			w.destroy(staying[0])
-			w.must(w.cluster.Start(w.ctx, staying[0]))
-			w.must(w.cluster.Launch(staying[1:]...))
-			misled := must.Get(w.cluster.Node(staying[0]))
-			w.poll("the misled node has set its ledger aside, with nobody to start it again", func() bool {
-				return strings.Contains(string(must.Get(os.ReadFile(misled.LogPath()))), "setting aside what a revoked node")
-			})
+			w.must(w.cluster.Launch(staying[0]))
+			w.untilItSays(staying[0], "too few nodes have told it who is revoked")
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -118,53 +118,190 @@ func (w *world) untilOrdersRemove(node, removed string) {
 	})
 }
 
-// Two nodes with new disks are each other's second witness, and take the thief's ledger. The third has the true one.
-func TestTwoNodesThatLostARevocationDoNotPassOnTheThiefsLedger(t *testing.T) {
-	w := newWorld(t, 4)
-	thief, staying := w.stealLedger()
-	misled, knowing := staying[:2], staying[2]
-	hasLogged := func(node, text string) bool {
-		return strings.Contains(string(must.Get(os.ReadFile(must.Get(w.cluster.Node(node)).LogPath()))), text)
+// leaveTwoBehind gives two nodes their disks from before a removal, and before there was a fourth node
+// if there was none. Only the thief then runs. The third node has the true ledger.
+func (w *world) leaveTwoBehind() (thief string, behind []string, knowing string) {
+	w.Helper()
+	w.settled()
+	nodes := w.cluster.Nodes()
+	for _, n := range nodes {
+		w.poll(n.Name+" has noted the nodes", func() bool {
+			noted, _ := os.ReadFile(filepath.Join(n.DataDir, "ledger", "peers"))
+			return strings.Contains(string(noted), nodes[len(nodes)-1].Name)
+		})
 	}
-	for _, name := range misled {
-		w.destroy(name)
+	w.must(w.cluster.Kill())
+	old := map[string]*disk.Snapshot{}
+	for _, n := range nodes {
+		old[n.Name] = must.Get(disk.TakeSnapshot(n.DataDir, filepath.Join(w.TempDir(), "snapshot")))
+	}
+	if len(old) < 4 {
+		must.Get(w.cluster.AddNode(""))
+	}
+	w.must(w.cluster.Start(w.ctx))
+	thief, staying := w.stealLedger()
+	behind, knowing = staying[:2], staying[2]
+	for _, name := range behind {
+		w.must(old[name].Restore(w.dataDir(name)))
+	}
+	return thief, behind, knowing
+}
+
+// misleadTwo is for a world of three nodes. The two old disks know of no node
+// that has the revocation, so they take the thief's ledger.
+func (w *world) misleadTwo(prepare ...func(thief string)) (thief string, misled []string, knowing string) {
+	w.Helper()
+	thief, misled, knowing = w.leaveTwoBehind()
+	for _, step := range prepare {
+		step(thief)
 	}
 	w.must(w.cluster.Start(w.ctx, misled...))
-	w.settled(knowing)
-	w.must(w.cluster.Kill(thief))
+	return thief, misled, knowing
+}
 
-	w.must(w.cluster.Launch(knowing))
-	w.poll("both have set the thief's ledger aside", func() bool {
-		if hasLogged(knowing, "setting aside") {
-			t.Fatal("LOST: the only true ledger has given way to the thief's")
-		}
-		return hasLogged(misled[0], "what a revoked node") && hasLogged(misled[1], "what a revoked node")
-	})
+func (w *world) hasLogged(node, text string) bool {
+	return strings.Contains(string(must.Get(os.ReadFile(must.Get(w.cluster.Node(node)).LogPath()))), text)
+}
+
+// overrideWithTheTrueLedger is for a node whose fellow voters have both lost their logs.
+func (w *world) overrideWithTheTrueLedger(knowing string, others []string) {
+	w.Helper()
 	w.untilItSays(knowing, "--first-round")
 	w.must(w.cluster.Kill(knowing))
 	overrideWith(w, knowing, "--first-round=200")
-	w.must(w.cluster.Start(w.ctx, staying...))
+	w.must(w.cluster.Start(w.ctx, append(others, knowing)...))
 	w.resumeAt(200)
 	w.check(1)
 }
 
-// Nothing that the node can reach differs from a cluster whose last node was rightly overridden.
+func TestTwoNodesThatLostARevocationDoNotPassOnTheThiefsLedger(t *testing.T) {
+	w := newWorld(t, 3)
+	thief, misled, knowing := w.misleadTwo()
+	w.settled(knowing)
+	w.must(w.cluster.Kill(thief))
+
+	w.must(w.cluster.Launch(knowing))
+	w.poll("both have set the thief's ledger aside, with nobody to start them again", func() bool {
+		if w.hasLogged(knowing, "setting aside") {
+			t.Fatal("LOST: the only true ledger has given way to the thief's")
+		}
+		return w.hasLogged(misled[0], "what a revoked node") && w.hasLogged(misled[1], "what a revoked node")
+	})
+	w.overrideWithTheTrueLedger(knowing, misled)
+}
+
+// The misled nodes then lack no revocation, so nothing tells them that they were misled.
+func TestTheTrueLedgerOutlivesAThiefsThatHasTheRevocationToo(t *testing.T) {
+	w := newWorld(t, 3)
+	w.keepsTheTrueLedger(w.misleadTwo())
+}
+
+// A thief with a changed program need not show that it has overridden.
+func TestTheTrueLedgerOutlivesAForgedOneThatShowsNoOverride(t *testing.T) {
+	if knownbug.Stands(t, "bug 1", `LOST: the only true ledger has given way`) {
+		return
+	}
+	w := newWorld(t, 3)
+	w.keepsTheTrueLedger(w.misleadTwo(w.hideOverride))
+}
+
+// hideOverride makes a node's ledger look like one that has merely gone on for long.
+func (w *world) hideOverride(node string) {
+	w.Helper()
+	w.must(w.cluster.Kill(node))
+	folder := etcdfiles.Folder(filepath.Join(w.dataDir(node), "ledger"))
+	forged := must.Get(folder.Load())
+	forged.Header.At = recovery.Position{Term: recovery.OverrideLeap / 2, Index: 1_000_000}
+	forged.Log = recovery.Log{}.From(forged.Header.At)
+	must.Get(folder.Install(forged, node))
+	must.Get(folder.RemoveNote("peers"))
+	w.must(w.cluster.Start(w.ctx, node))
+}
+
+// keepsTheTrueLedger files the thief's revocation in its own ledger, and then starts the node that has the true one.
+func (w *world) keepsTheTrueLedger(thief string, misled []string, knowing string) {
+	w.settled(knowing)
+	must.Get(operate.Revoke(w.ctx, w.operator, round.RevocationOfNode(round.NodeName(thief))))
+	for _, name := range misled {
+		w.poll(name+" has kept the revocation", func() bool {
+			kept, _ := os.ReadFile(filepath.Join(w.dataDir(name), "orders", policy.FirstModel, "0"))
+			return strings.Contains(string(kept), thief)
+		})
+	}
+	w.must(w.cluster.Kill(thief))
+
+	logs := must.Get(filepath.Glob(filepath.Join(w.dataDir(knowing), "ledger", "log-*")))
+	w.must(w.cluster.Launch(knowing))
+	w.poll("it says whom it does not follow", func() bool {
+		if _, err := os.Stat(logs[len(logs)-1]); err != nil || w.hasLogged(knowing, "setting aside") {
+			w.Fatal("LOST: the only true ledger has given way to the thief's")
+		}
+		return strings.Contains(w.curl(knowing, "/readyz"), strings.Join(misled, ", ")+" comes from an override")
+	})
+	w.must(w.cluster.Kill(misled...))
+	for _, name := range misled {
+		w.must(os.RemoveAll(w.dataDir(name)))
+	}
+	w.must(w.cluster.Launch(misled...))
+	w.overrideWithTheTrueLedger(knowing, misled)
+}
+
+// failIfItAnswersWithoutOrders asks a node once.
+func (w *world) failIfItAnswersWithoutOrders(node string) (answers bool) {
+	orders, err := w.operator.Conn(round.NodeName(node)).Orders(w.briefly(forgetting), 0)
+	if err == nil && len(orders) == 0 {
+		w.Fatalf("LOST: %s answers from a ledger without the revocation", node)
+	}
+	return err == nil
+}
+
+// Nothing that the node can reach differs from a cluster whose last node was rightly overridden, so it waits.
+// A second node with an empty disk can tell it nothing.
 func TestANodeThatHearsOnlyARevokedOneAnswersNothingFromItsLedger(t *testing.T) {
+	w := newWorld(t, 4)
+	_, staying := w.stealLedger()
+	for i, name := range staying[:2] {
+		w.destroy(name)
+		w.must(w.cluster.Launch(name))
+		w.poll("it says whom it waits for", func() bool {
+			w.failIfItAnswersWithoutOrders(name)
+			return strings.Contains(w.curl(name, "/readyz"), "revoked, and there is no answer from "+staying[i+1])
+		})
+		for range 20 { // A longer wait is only stricter.
+			time.Sleep(overrideActsWithin / 40)
+			w.failIfItAnswersWithoutOrders(staying[0])
+		}
+	}
+	w.must(w.cluster.Launch(staying[2]))
+	w.overrideWithTheTrueLedger(staying[2], staying[:2])
+}
+
+// Each of the two waits for its own witnesses, so it is none for the other.
+func TestTwoNodesThatMissedARevocationAnswerNothingFromTheThiefsLedger(t *testing.T) {
+	w := newWorld(t, 4)
+	_, behind, knowing := w.leaveTwoBehind()
+	w.must(w.cluster.Launch(behind...))
+	for _, name := range behind {
+		w.poll("it says whom it waits for", func() bool {
+			w.failIfItAnswersWithoutOrders(name)
+			return strings.Contains(w.curl(name, "/readyz"), "revoked, and there is no answer from "+knowing+":")
+		})
+	}
+	time.Sleep(overrideActsWithin / 2) // A longer wait is only stricter.
+	w.failIfItAnswersWithoutOrders(behind[0])
+	w.must(w.cluster.Start(w.ctx, append(behind, knowing)...))
+	w.check(1)
+}
+
+// The two have heard every node that they know of, just as in a cluster that never grew, and where nobody was revoked.
+func TestOldDisksThatKnowOfNoNodeWithARevocationAnswerNothingFromTheThiefsLedger(t *testing.T) {
 	if knownbug.Stands(t, "bug 1", `LOST: \S+ answers from a ledger without the revocation`) {
 		return
 	}
-	w := newWorld(t, 4)
-	_, staying := w.stealLedger()
-	w.destroy(staying[0])
-	w.must(w.cluster.Launch(staying[0]))
-	// Whoever mends the bug must end this wait, by starting the others after a while.
-	w.poll("it answers", func() bool {
-		orders, err := w.operator.Conn(round.NodeName(staying[0])).Orders(w.ctx, 0)
-		if err == nil && len(orders) == 0 {
-			t.Fatalf("LOST: %s answers from a ledger without the revocation", staying[0])
-		}
-		return err == nil
-	})
+	w := newWorld(t, 3)
+	_, misled, _ := w.misleadTwo()
+	// Whoever mends the bug must end this wait, and that of misleadTwo, by starting the third after a while.
+	w.poll("it answers", func() bool { return w.failIfItAnswersWithoutOrders(misled[0]) })
 }
 
 // Two founders of three are replaced. The third still runs, so docs/operations.md asks for no new kits yet.

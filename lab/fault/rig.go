@@ -186,6 +186,9 @@ func (r *Rig) SlowLink(mbPerSecond float64, nodes ...string) (heal func() error,
 	return r.applyAll(workload.Fault{Action: workload.SlowLink, LinkMBs: mbPerSecond}, nodes)
 }
 
+// CutLink cuts two nodes off from each other until heal is called. It needs a rig that was made for partitions.
+func (r *Rig) CutLink(a, b string) (heal func()) { return r.network.CutLink(a, b) }
+
 // Prepare implements Executor.
 func (r *Rig) Prepare(faults []workload.Fault) error {
 	if slices.ContainsFunc(faults, func(f workload.Fault) bool { return f.Action == workload.Rollback }) {
@@ -244,6 +247,9 @@ func (r *Rig) WhileDown(work func(devcluster.Node) error, nodes ...string) (heal
 
 // WipeStore is work for WhileDown. It deletes all of a node's files but its copy of the ledger.
 func WipeStore(n devcluster.Node) error { return os.RemoveAll(filepath.Join(n.DataDir, "store")) }
+
+// WipeLedger is work for WhileDown. It deletes only a node's copy of the ledger.
+func WipeLedger(n devcluster.Node) error { return os.RemoveAll(filepath.Join(n.DataDir, "ledger")) }
 
 func (r *Rig) undoable(nodes []string, do func(*node) (undo func() error, err error)) (heal func() error, err error) {
 	var undo sync.Map
@@ -310,6 +316,17 @@ func (r *Rig) apply(f workload.Fault, n *node) (undo func() error, err error) {
 // Each node is paused for the moment that it takes, so that its copy is one that
 // a crash could have left.
 func (r *Rig) Snapshot(nodes ...string) error { return r.each(nodes, (*node).takeSnapshot) }
+
+// Copy saves a node's disk in a folder, as Snapshot does, but for the caller to keep. WhileDown can put it back.
+func (r *Rig) Copy(name, dir string) (*disk.Snapshot, error) {
+	n, err := r.node(name)
+	if err != nil {
+		return nil, err
+	}
+	var snapshot *disk.Snapshot
+	err = n.copyDisk(dir, &snapshot)
+	return snapshot, err
+}
 
 // Revive restarts the nodes that have exited by themselves, as a service manager
 // would. One with a faulty disk waits until that is mended.

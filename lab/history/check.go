@@ -136,13 +136,15 @@ type roundRecord struct {
 	// listed has the updates in that manifest, and receipted those with a receipt.
 	listed, receipted map[Update]bool
 	excused           bool
+	// forfeited is set if an operator gave the round up after it had published.
+	forfeited bool
 }
 
 func index(events []Event) (*record, error) {
 	if len(events) == 0 || events[0].Terms == nil {
 		return nil, errors.New("the record does not start with its terms: name a file that 'sealedsum campaign' wrote")
 	}
-	events = withLies(withRevocations(events))
+	events = withForfeits(withLies(withRevocations(events)))
 	r := &record{Terms: *events[0].Terms, events: events}
 	var err error
 	r.params, err = residue.New(r.Residue)
@@ -154,7 +156,7 @@ func index(events []Event) (*record, error) {
 		if e.Op == Submit && e.Sent == nil {
 			return nil, fmt.Errorf("the %s does not say what it sent", e)
 		}
-		if (e.Outcome == "" && e.Op != Excuse) || e.Round < r.First {
+		if (e.Outcome == "" && e.Op != Excuse && e.Op != Forfeit) || e.Round < r.First {
 			continue
 		}
 		if rounds[e.Round] == nil {
@@ -169,7 +171,8 @@ func index(events []Event) (*record, error) {
 }
 
 func (n *roundRecord) add(e Event) {
-	n.events, n.excused = append(n.events, e), n.excused || e.Op == Excuse
+	n.events, n.forfeited = append(n.events, e), n.forfeited || e.Op == Forfeit
+	n.excused = n.excused || n.forfeited || e.Op == Excuse
 	if e.Receipt != nil {
 		n.receipted[*e.Receipt] = true
 	}

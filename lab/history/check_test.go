@@ -179,6 +179,22 @@ func (s story) lie(where, call string) *Event {
 	return e
 }
 
+// forfeit has an operator give up round 2 after it has published, and returns the manifest of a round 9 that follows.
+func (s story) forfeit() *Contents {
+	ninth := *s["fetch 2"].Contents
+	s["forfeit"] = &Event{Op: Forfeit, Start: 110, End: 112, Round: 2}
+	s["gone 2"] = &Event{Op: Manifest, Start: 120, End: 121, Outcome: refusal.Abandoned, Round: 2}
+	for _, name := range []string{"birch 2", "cedar 2", "fetch 2", "audit 2"} {
+		e := *s[name]
+		e.Round, e.Start, e.End = 9, e.Start+100, e.End+100
+		if e.Hash != (round.Hash{}) {
+			e.Hash, e.Contents = round.Hash{9}, &ninth
+		}
+		s[name+" again"] = &e
+	}
+	return &ninth
+}
+
 func TestSoundRecordsPass(t *testing.T) {
 	for name, change := range map[string]func(story){
 		"as told":                                 func(story) {},
@@ -206,6 +222,16 @@ func TestSoundRecordsPass(t *testing.T) {
 		"a liar makes one fetch fail": func(s story) {
 			s["retry"] = new(*s["fetch"])
 			s.lie(InRead, "fetch").Outcome = refusal.VerificationFailed
+		},
+		"a bank asks for the key of a round that a restore skipped": func(s story) {
+			s.askTooLate()
+			delete(s, "rotate")
+			s["order"].What = Skipped
+		},
+		"an operator gives up a round": func(s story) { s.forfeit() },
+		"a round that was given up turns out not to be lost": func(s story) {
+			ninth := s.forfeit()
+			ninth.Previous, ninth.PreviousManifest = 2, round.Hash{2}
 		},
 		"a bank picks up its letter":         func(s story) { s.post() },
 		"a revoked node vouches no more":     func(s story) { s.expel("node-1", "node-2") },
@@ -364,6 +390,22 @@ var badRecords = []struct {
 	{"immutable", "a shard changes after the lie", func(s story) {
 		s.lie(InRead, "shard").Hash = round.Hash{99}
 		s.move("shard", 52, 53)
+	}},
+	{"delivered", "a round has no key before a restore skips it", func(s story) {
+		s.askTooLate().End = 109
+		delete(s, "rotate")
+		s["order"].What = Skipped
+	}},
+	{"immutable", "a round is left out that nobody gave up", func(s story) { s.forfeit(); delete(s, "forfeit") }},
+	{"immutable", "more is lost than was given up", func(s story) { s.forfeit().Previous = 0 }},
+	{"immutable", "a round that was given up publishes again", func(s story) {
+		s.forfeit()
+		s["gone 2"].Outcome, s["gone 2"].Hash = OK, round.Hash{7}
+	}},
+	{"abandoned", "a round is gone before it is given up", func(s story) { s.forfeit(); s.move("gone 2", 101, 102) }},
+	{"refused", "a round that was given up takes an update", func(s story) {
+		s.forfeit()
+		s["reopened"] = &Event{Op: Submit, Start: 122, End: 123, Outcome: OK, Round: 2, Sent: &alder, Receipt: &alder}
 	}},
 	{"expelled", "a revoked node still vouches", func(s story) { s.expel("node-1", "node-3") }},
 	{"backed-up", "a backup fails its audit", func(s story) {

@@ -24,6 +24,20 @@ func withRevocations(events []Event) []Event {
 	return events
 }
 
+// withForfeits returns the events with an outcome unknown if it only says that a forfeited round is gone.
+// Every other answer is still checked, so the round may not open again, or come back as another.
+func withForfeits(events []Event) []Event {
+	for _, loss := range only(events, Forfeit) {
+		for i, e := range events {
+			isGone := e.Outcome == refusal.Abandoned || e.Op == Submit && e.Outcome == refusal.RoundClosed
+			if isGone && e.Round == loss.Round && loss.Start < e.End {
+				events[i].Outcome = Unknown
+			}
+		}
+	}
+	return events
+}
+
 // checkRevoked requires that no update counts which a bank first sent after its
 // revocation. That an earlier receipt stands is the concern of checkSaved.
 func checkRevoked(r *record, complain complain) (applied int) {
@@ -82,7 +96,7 @@ func checkDelivered(r *record, complain complain) (applied int) {
 		keyOfRound[n.number] = n.manifest.Key
 	}
 	for _, e := range slices.Concat(only(r.events, Renew), only(r.events, Collect)) {
-		if e.Outcome != OK && e.Outcome != Unknown && !r.cameTooLateForKey(e) {
+		if e.Outcome != OK && e.Outcome != Unknown && !r.cameTooLateForKey(e) && !r.askedForLostKey(e) {
 			complain("%s: %s", e, e.Note)
 		}
 	}
@@ -110,6 +124,15 @@ func (r *record) cameTooLateForKey(e Event) bool {
 	hasClosed := func(n *roundRecord) bool { return n.number == e.Round && r.mayHaveClosedBy(n, e.End) }
 	return e.Op == Collect && e.Bank != "" && e.Outcome == refusal.RoundClosed &&
 		slices.ContainsFunc(r.rounds, hasClosed) && slices.ContainsFunc(only(r.events, Rotate, OK, Unknown), replaces)
+}
+
+// askedForLostKey reports whether a bank was rightly told that a round is closed, since its number was given up.
+func (r *record) askedForLostKey(e Event) bool {
+	return e.Op == Collect && e.Bank != "" && e.Outcome == refusal.RoundClosed &&
+		slices.ContainsFunc(r.events, func(loss Event) bool {
+			return (loss.Op == Forfeit || loss.Op == Abandon && loss.What == Skipped) && loss.Round == e.Round &&
+				loss.Start < e.End
+		})
 }
 
 // mayHaveClosedBy reports whether a round can have been closed or abandoned by some time. It cannot have closed

@@ -86,12 +86,19 @@ func checkSameBanks(r *record, complain complain) (applied int) {
 // checkImmutable requires the same bytes of every read of a round, an unbroken
 // chain of manifests, and that nothing goes away before its time.
 func checkImmutable(r *record, complain complain) (applied int) {
-	var previous *roundRecord
+	var previous []*roundRecord // the last round and, if that was forfeited, the one that it chains to
 	for _, n := range r.published() {
-		if m := n.manifest; previous != nil && (m.Previous != previous.number || m.PreviousManifest != previous.hash) {
-			complain("round %d does not chain to the manifest of round %d", n.number, previous.number)
+		i := slices.IndexFunc(previous, func(p *roundRecord) bool {
+			return n.manifest.Previous == p.number && n.manifest.PreviousManifest == p.hash
+		})
+		if i < 0 && len(previous) > 0 {
+			complain("round %d does not chain to the manifest of round %d", n.number, previous[0].number)
 		}
-		previous = n
+		if i >= 0 && n.forfeited {
+			previous = []*roundRecord{n, previous[i]}
+		} else {
+			previous = []*roundRecord{n}
+		}
 		for _, e := range n.events {
 			if e.Outcome == OK && e.Hash != (round.Hash{}) {
 				applied++

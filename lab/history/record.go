@@ -51,6 +51,9 @@ const (
 	LowAndHigh = "low and high"
 )
 
+// Skipped is the What of an Abandon by a restore or an override, after which the cluster knows nothing of the round.
+const Skipped = "skipped"
+
 // What went on around them.
 const (
 	Setup     Op = "setup"     // the first event, with the Terms
@@ -58,6 +61,7 @@ const (
 	Exit      Op = "exit"      // a node with a sound disk ended by itself
 	Calm      Op = "calm"      // a time with no fault, long enough for a round
 	Excuse    Op = "excuse"    // the round need not publish or be readable, for the reason in Note
+	Forfeit   Op = "forfeit"   // an operator gave up Round, which had published, with the ledger that had it
 	Plaintext Op = "plaintext" // a bank was answered without TLS 1.3
 	Upgrade   Op = "upgrade"   // a node was started from another build than before
 	Lie       Op = "lie"       // the node in Nodes lied about Round; What says where, and Note how

@@ -43,6 +43,10 @@ type victim struct {
 
 func newVictim(t *testing.T, change func(*devcluster.Spec)) *victim {
 	t.Parallel()
+	return startVictim(t, change)
+}
+
+func startVictim(t *testing.T, change func(*devcluster.Spec)) *victim {
 	spec := clustertest.Small()
 	if change != nil {
 		change(&spec)

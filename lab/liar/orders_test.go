@@ -100,7 +100,7 @@ func TestOneNodeCannotKeepAnOrderToResumeForLater(t *testing.T) {
 	k := must.Get(kit.Open(v.OperatorKit()))
 	k.Federation.Nodes = []kit.Address{liar, k.Federation.Nodes[1]}
 	for range 2 { // The liar may be asked first, and tells the truth then.
-		must.Get(operate.Resume(v.ctx, remote.New(k, nil), 10))
+		must.Get(operate.Resume(v.ctx, remote.New(k, nil), clustertest.Confirm(t, v.Cluster, 10)))
 	}
 	f.await("round 10", func(s *rules.State) bool { return s.Newest == 10 })
 	v.play(10)
@@ -117,7 +117,7 @@ func TestOneNodeCannotKeepAnOrderToResumeForLater(t *testing.T) {
 	if _, err := v.bank(1).Fetch(v.ctx, 11, clustertest.Patience); err != nil {
 		t.Errorf("one bank has read round 11, and another is told: %v", err)
 	}
-	_, err := operate.Resume(v.ctx, v.operator, 12)
+	_, err := operate.Resume(v.ctx, v.operator, clustertest.Confirm(t, v.Cluster, 12))
 	v.want("a restore that there never was", err, refusal.BadRequest, "not restored")
 }
 

@@ -30,7 +30,20 @@ RUNS = [
     "--nodes 3 --edges 0 --drills 0 --disasters 0.3",
     "--nodes 5 --holders 4 --models cards --drills 0.4",
     "--nodes 7 --edges 0.6",
+    "--nodes 3 --only lost-before-drain wrong-clock",
+    "--nodes 5 --only lost-before-drain wrong-clock standby rolling impatient",
+    "--nodes 3 --holders 4 --only holder-shifts old-holder bank-state impatient",
+    "--nodes 3 --models cards --only reshape kill",
 ]
+
+ALONE = "harrowgate-with-stragglers-a-kill-and-a-burst"  # its 300 processes would starve any other job
+
+# These use the project's own harness, which can do what these scripts cannot: cut the power, fail an fsync,
+# slow a link, and change the answers of a node that is one of many.
+CAMPAIGNS = {
+    "campaign-harsh": ("--nodes 5 --harsh", "S1 S2 S3 S7 F9 F10"),
+    "campaign-liar": ("--nodes 3 --liar", "X2 X15"),
+}
 
 # Some promises have no check of their own, but show in all of them when certain things happen. Such a promise
 # counts as held only as often as one of these happened in a run that neither stalled nor lost anything.
@@ -43,20 +56,43 @@ OCCASIONS = {
     "A9": "restore", "A10": "restore", "A12": "rotate renew revoke suspend drain reshape", "A13": "advice",
     "K2": "renew", "K4": "rotate", "M1": "added-round", "M2": "reshape", "H2": "cheat", "H4": "holder-shift",
     "H5": "old-holder", "B3": "bank-state", "X1": "search", "V4": "submit fetch status audit",
+    "Q2": "wrong-clock",
 }  # fmt: skip
 LOSSES = "recovers", "served", "receipts_count", "immutable", "chain", "accurate"
 GIVEN_UP = {"F6": "**given up** for §F2"}
 IN_PART = {
-    "S1": "no fsync is seen", "S2": "no power is cut", "S7": "only full disks", "Q2": "no clock is wrong",
-    "Q10": "stragglers, but no overload", "S3": "given up on fewer than five nodes", "F9": "only full disks",
-    "F3": "given up where lost disks may be a majority", "F10": "no link is slow", "F11": "no hostile input",
-    "A3": "a kit always names a running node", "K1": "only letters", "K7": "only another bound",
-    "K9": "no expired certificate", "X1": "only the key is searched for", "X5": "no derived values",
-    "X7": "only a revoked node", "X12": "only from loopback", "H5": "no power is cut",
-    "H7": "no training loop",
+    "S1": "only the campaign sees an fsync", "S2": "only the campaign cuts the power",
+    "S7": "only the campaign fails an fsync", "S3": "given up on fewer than five nodes",
+    "F9": "only the campaign fails or hangs a disk", "F10": "only the campaign slows a link",
+    "F3": "given up where lost disks may be a majority, or a small cluster has lost a node",
+    "F15": "the ledger's size is not followed", "F16": "only the limit of a minute",
+    "F17": "one member, and only kills and lost disks", "K1": "only letters", "K7": "only another bound",
+    "K9": "no expired certificate", "M4": "only memory", "X1": "only the key is searched for",
+    "X2": "only a fixed list of lies", "X3": "only one operator's orders", "X4": "only a fixed list of lies",
+    "X5": "no derived values", "X7": "only a revoked node, and a deleted order",
+    "X9": "a flood and nonsense, but no signed lie", "X10": "no attack on decrypted output",
+    "X11": "requests are seen, but not timed", "X12": "only from loopback",
+    "X15": "only a fixed list of lies",
+    "H1": "only that one set is unmasked", "H3": "what holders learn cannot be seen",
+    "H5": "no power is cut",
+    "H6": "one holder of four, whose shares were spoilt", "B9": "not FLARE's server",
+    "B12": "no bank has heard of another bound", "V1": "there is no earlier release",
     "K4": "a round is given up after an expulsion", "A12": "a round is given up after an expulsion",
     "V4": "only what these scripts use",
 }  # fmt: skip
+
+# The promises that each bug breaks. No run need meet such a bug, so the report names it for as long as the
+# README's known issues do.
+BUGS = {
+    1: "S4 C5 R1 R3 F2 A5", 7: "S4 C1 C5 R1 R3 F2", 13: "S1 S4 C1", 14: "S4 C1 Q3", 15: "S4 R5",
+    20: "F2 H1 H5", 45: "A10 K4 X7", 47: "H1", 55: "X3 H1", 104: "F14 C5 R1", 115: "Q10", 118: "B9",
+    120: "Q10",
+}  # fmt: skip
+
+
+def open_bugs():
+    issues = (HERE.parents[1] / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
+    return sorted({int(number) for number in re.findall(r"\bbug (\d+)", issues, re.I)})
 
 
 def play(options, name, *command):
@@ -80,6 +116,12 @@ def case(options, name):
             ["Q10", "C1", "C6"],
             [options.bin / "sealedsum", "bench", HERE / "harrowgate.toml"],
         )
+    elif name in CAMPAIGNS:
+        settings = f"--seed {options.seed} --duration {options.seconds}s --banks 6 --parameters 9000"
+        promises = CAMPAIGNS[name][1].split()
+        command = [options.bin / "sealedsum", "campaign", *f"{settings} {CAMPAIGNS[name][0]}".split()]
+    elif name == "release":
+        promises, command = ["V5"], ["make", "-C", HERE.parents[1], "release-check"]
     else:
         promises, command = CASES[name][2], [sys.executable, HERE / "promise_cases.py", options.bin, name]
     result = {"name": name, "promises": promises, "held": play(options, f"case-{name}", *command) == 0}
@@ -95,7 +137,7 @@ def results(runs, cases):
             for promise in check.__doc__.split():
                 if check.__name__ in failed:
                     against[promise].add(f"`{check.__name__}` in run {r['seed']}")
-                elif promise not in OCCASIONS:
+                elif promise not in OCCASIONS or promise == "Q2":
                     held[promise]["answers"] += r.get("applied", {}).get(check.__name__, 0)
         for promise, patterns in OCCASIONS.items() if failed.isdisjoint(LOSSES) else ():
             kinds = {k for p in patterns.split() for k in fnmatch.filter(r.get("happened", {}), p)}
@@ -125,10 +167,13 @@ def report(options):
         lines.append(f"| {r['seed']} | `{r['settings']}` | {cells} | {len(r['violations'])} |")
     totals = " | ".join(f"{sum(r.get(count, 0) for r in runs):,}" for count in counts)
     violations, failed = sum(len(r["violations"]) for r in runs), sum(not c["held"] for c in cases)
-    asked = sum(r.get("happened", {}).get("operator", 0) for r in runs)
+    asked, gone = (
+        sum(r.get("happened", {}).get(op, 0) for r in runs) for op in ("operator", "operator-gone")
+    )
     lines += [f"| all | | {totals} | {violations} |", ""]
     lines += [
-        f"{len(cases) - failed} of {len(cases)} cases passed. Overrides that a cluster asked for: {asked}."
+        f"{len(cases) - failed} of {len(cases)} cases passed. Overrides that a cluster asked for: {asked}, "
+        f"and {gone} for a node that was lost for good."
     ]
     lines += ["", "| promise | result |", "| --- | --- |"]
     held, against = results(runs, cases)
@@ -140,7 +185,11 @@ def report(options):
         result = f"held{limit} ({evidence})" if evidence else "not checked"
         if against[promise]:
             result = f"**a check of it failed**: {', '.join(sorted(against[promise]))}"
+        if known := [str(bug) for bug in open_bugs() if promise in BUGS.get(bug, "").split()]:
+            result = f"**broken** by open bug {', '.join(known)}; otherwise {result}"
         lines.append(f"| §{promise} | {GIVEN_UP.get(promise, result)} |")
+    if unplaced := [bug for bug in open_bugs() if bug not in BUGS]:
+        lines += ["", f"These bugs are open too, and are not yet counted against any promise: {unplaced}."]
     (options.out / "report.md").write_text("\n".join(lines) + "\n")
     print(f"{violations} violations and {failed} failed cases; see {options.out / 'report.md'}")
     return 1 if violations or failed else 0
@@ -163,14 +212,24 @@ def main():
     add("--seconds", type=int, default=300, help="how long each run begins new episodes")
     add("--jobs", type=int, default=1, help="how many at once; each needs about two cores")
     add("--no-cases", action="store_true", help="play only the runs")
+    add("--only", nargs="+", default=["*"], metavar="CASE", help="play only the cases with these patterns")
+    add(
+        "--release",
+        action="store_true",
+        help="also build a release twice, which takes 15 core-minutes or more",
+    )
     options = parser.parse_args()
     options.bin = options.bin.resolve()
     options.out.mkdir(parents=True, exist_ok=True)
+    names = [*["release"] * options.release, *CAMPAIGNS, "harrowgate", *CASES] * (not options.no_cases)
+    names = [name for name in names if any(fnmatch.fnmatch(name, pattern) for pattern in options.only)]
     with ThreadPoolExecutor(options.jobs) as pool:
         jobs = [pool.submit(run, options, options.seed + i, RUNS[i % len(RUNS)]) for i in range(options.runs)]
-        jobs += [pool.submit(case, options, name) for name in ["harrowgate", *CASES] if not options.no_cases]
+        jobs += [pool.submit(case, options, name) for name in names if name != ALONE]
         for job in jobs:
             job.result()
+    if ALONE in names:
+        case(options, ALONE)
     return report(options)
 
 

@@ -486,6 +486,10 @@ def unattended(h):
             yield excused, f"after {[f['kind'] for f in faults]} an operator was needed: {said(calls[0])}"
         elif h.model == FIRST:
             yield True, ""
+    for e in h.by_op["operator-gone"] if h.model == FIRST else ():
+        # Only fewer than five voters may wait for a node without a vote, until it is drained or revoked.
+        known = {o["node"] for o in h.done("drain") + h.done("revoke-node") if o["end"] < e["start"]}
+        yield e["voters"] < 5 and known.isdisjoint(e["missing"]), f"an operator was needed: {said(e)}"
 
 
 def recovers(h):

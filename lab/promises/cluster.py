@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import multiprocessing
+import os
 import random
 import re
 import signal
@@ -11,6 +12,7 @@ import ssl
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 import numpy as np
 
@@ -29,10 +31,11 @@ from common import (
     REPLACE_AFTER,
     RETAINED,
     Stall,
+    clock_patch,
     now,
     write_tensor,
 )
-from links import run_relay
+from links import Proxy, run_relay
 
 
 class Cluster:
@@ -48,12 +51,14 @@ class Cluster:
         version = subprocess.check_output([self.binaries / "sealedsum", "--version"], text=True)
         self.protocol = re.search(r"protocol (\d+)", version)[1]
         self.events = []
+        self.proxy = Proxy(self.network, self.hosts) if getattr(options, "proxied", False) else None
         self.strays = []  # revoked nodes that somebody keeps starting
         self.interrupts = False  # whether operators' commands are killed in the middle, and given again
         self.nodes = [f"node-{i + 1}" for i in range(self.size)]  # members, running or not
         self.named = list(self.nodes)  # all that there have been
         self.processes = {}  # of those that should be running
         self.cuts = []  # pairs of nodes; nothing passes from the first to the second
+        self.peer_speed = None  # if set, the bytes a second that each node can take from all the others
         self.hands_off = threading.RLock()  # held while a process is started, or its disk is changed
         self.wiring = threading.Lock()
         spawn = multiprocessing.get_context("spawn")
@@ -70,7 +75,7 @@ class Cluster:
         with self.wiring:
             pids = {node: process.pid for node, process in list(self.processes.items()) if node in self.named}
             hosts = {node: self.hosts(node) for node in self.named}
-            self.pipe.send({"hosts": hosts, "pids": pids, "cuts": set(self.cuts)})
+            self.pipe.send({"hosts": hosts, "pids": pids, "cuts": set(self.cuts), "speed": self.peer_speed})
             self.pipe.recv()
 
     @contextlib.contextmanager
@@ -90,7 +95,7 @@ class Cluster:
         pairs = [(a, b) for a in nodes for b in self.named if b not in nodes]
         return pairs + [(b, a) for a, b in pairs]
 
-    def deal(self, *args):
+    def federation_text(self):
         o = self.options
         text = (
             f'[federation]\nname = "trial"\nprofile = "{o.profile}"\nparameters = {PARAMETERS}\nbound = 8.0\n'
@@ -102,10 +107,15 @@ class Cluster:
         weights = f"cap = {CAP}\n" + "min_weight = 1\n" * o.any_weight
         text += "".join(f'[[bank]]\nname = "{bank}"\n{weights}' for bank in BANKS)
         text += "".join(f'[[holder]]\nname = "{h}"\ncard = "{h}.json"\n' for h in self.holders)
+        return text
+
+    def deal(self, *args):
+        text = getattr(self.options, "edit", str)(self.federation_text())
         for node in self.nodes:
             outer, inner = self.hosts(node)
+            public = f"{node}.invalid" if self.proxy else inner  # a loopback address would bypass the proxy
             text += f'[[node]]\nname = "{node}"\nhost = "{outer}"\nport = {PORT}\nbind = "{inner}"\n'
-            text += f'admin_bind = "{inner}"\nurl = "https://{inner}:{PORT}"\n'
+            text += f'admin_bind = "{inner}"\nurl = "https://{public}:{PORT}"\n'
         (self.folder / "cluster.toml").write_text(text)
         self.must("deal", self.folder / "cluster.toml", "--out", self.kits, "--make-keys", *args)
 
@@ -136,6 +146,10 @@ class Cluster:
         self.kill(*list(self.processes))
         self.relay.kill()
 
+    def environment(self, link=""):
+        """With a proxy, a program's calls go over the link of this name."""
+        return os.environ | (self.proxy.environment(link) if self.proxy else {})
+
     def note(self, op, **fields):
         event = {"op": op, "start": now(), "end": now(), "utc": time.time(), "code": "ok", **fields}
         self.events.append(event)
@@ -143,10 +157,19 @@ class Cluster:
 
     def call(self, op, *args, kill_after=None, program="sealedsum", keep=None, **fields):
         """Run one command and record it. `keep` picks what the record keeps of its output."""
-        command = [self.binaries / program, *map(str, args)] + ["--json"] * (program == "sealedsum")
+        command = [self.binaries / program, *map(str, args)] + ["--json"] * (
+            Path(program).name == "sealedsum"
+        )
         command += ["--model", fields.get("model")] * (fields.get("model", FIRST) != FIRST)
+        command = ["nice", "-n", "19", *command] if fields.get("nice") else command
         event = {"op": op, "start": now(), "utc": time.time(), **fields}
-        process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, errors="replace")
+        process = subprocess.Popen(
+            command,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            errors="replace",
+            env=self.environment(fields.get("link", "")),
+        )
         try:
             out, err = process.communicate(timeout=kill_after or 2 * PATIENCE_S)
         except subprocess.TimeoutExpired:
@@ -224,10 +247,11 @@ class Cluster:
             return answer.status == 200, answer.read().decode().strip()
         return False, ""
 
-    def override(self, node, gone=(), first=None):
+    def override(self, node, gone=(), first=None, current=False):
         """Stop a node, and tell it to go on without some voters."""
         self.kill(node)
         args = ["--gone", ",".join(gone)] * bool(gone) + ["--first-round", first] * bool(first)
+        args += ["--disks-are-current"] * current
         return self.call("override", "override", "--kit", self.kit(node), *args, program="sealedsumd")
 
     def hand_out_addresses(self):
@@ -240,6 +264,14 @@ class Cluster:
     def signal(self, node, number):
         if process := self.processes.get(node):
             process.send_signal(number)
+
+    def set_clock(self, node, seconds):
+        """Make a running node's wall clock so many seconds wrong, until it restarts."""
+        at, constant = clock_patch(self.binaries / "sealedsumd", seconds)
+        pid = self.processes[node].pid
+        first = int(Path(f"/proc/{pid}/maps").read_text().split("-", 1)[0], 16)
+        with Path(f"/proc/{pid}/mem").open("r+b", buffering=0) as memory:
+            os.pwrite(memory.fileno(), constant, first + at)
 
     def kill(self, *nodes):
         with self.hands_off:
@@ -264,6 +296,7 @@ class Cluster:
                     [program, "run", "--kit", self.kit(node)],
                     stdout=subprocess.PIPE,
                     stderr=subprocess.STDOUT,
+                    env=self.environment() if node in self.holders else None,
                 )
                 process.logger = threading.Thread(target=self.keep_log, args=[node, process], daemon=True)
                 process.logger.start()

@@ -153,6 +153,18 @@ def brief_manifest(m):
     return {field: m[field] for field in fields}
 
 
+def clock_patch(program, seconds):
+    """Return an offset in a Go program for amd64, and the bytes there that make its wall clock wrong.
+
+    Go does not ask the C library for the time, so libfaketime cannot do this. But `time.Now` adds one
+    constant, the seconds from 1885 to 1970, to what the kernel says. The monotonic clock stays right.
+    """
+    code, constant = program.read_bytes(), struct.pack("<I", 2_682_288_000)
+    if code.count(constant) != 1:
+        raise Stall(f"the clock of {program} was not found")
+    return code.index(constant), struct.pack("<I", 2_682_288_000 + seconds)
+
+
 def spoil(rng, path, how):
     """Flip bits in a file, cut it short or delete it. Return its true bytes, or nothing if it was spared."""
     used = np.flatnonzero(np.frombuffer(data := read(path), np.uint8))

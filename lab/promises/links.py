@@ -1,12 +1,17 @@
-"""Links between nodes that can be cut."""
+"""Links between nodes that can be cut, and links from banks that can be slow."""
 
 import asyncio
+import base64
 import contextlib
 import functools
 import glob
 import os
+import re
 import socket
 import struct
+import threading
+import time
+from collections import Counter, defaultdict
 
 from common import (
     PORT,
@@ -37,17 +42,21 @@ def sockets_of(pid):
 
 async def relay(pipe):
     """Serve, in a process of its own, until the pipe closes. Each message has the whole state."""
-    state, listening, changed = {"pids": {}, "cuts": set()}, set(), asyncio.Event()
+    state, listening, changed = {"pids": {}, "cuts": set(), "speed": None}, set(), asyncio.Event()
     loop, messages = asyncio.get_running_loop(), asyncio.Queue()
+    free_at = defaultdict(float)
 
     async def passable(link):
         while state["cuts"] and link() in state["cuts"]:
             await changed.wait()
 
-    async def pump(reader, writer, link):
+    async def pump(reader, writer, link, into=None):
         with contextlib.suppress(OSError):
-            while data := await reader.read(1 << 16):
+            while data := await reader.read(1 << 14 if state["speed"] else 1 << 16):
                 await passable(link)
+                if state["speed"] and into and into[1] == PORT:  # the ledger's ports stay fast
+                    free_at[into] = max(free_at[into], loop.time() - 0.1) + len(data) / state["speed"]
+                    await asyncio.sleep(free_at[into] - loop.time())
                 writer.write(data)
                 await writer.drain()
         await passable(link)
@@ -73,7 +82,9 @@ async def relay(pipe):
             writer.close()
             return
         far_writer.write(first)
-        await asyncio.gather(pump(reader, far_writer, there), pump(far_reader, writer, lambda: there()[::-1]))
+        await asyncio.gather(
+            pump(reader, far_writer, there, address), pump(far_reader, writer, lambda: there()[::-1])
+        )
 
     def receive():
         try:
@@ -101,3 +112,57 @@ def run_relay(pipe):
     with contextlib.suppress(PermissionError):
         os.nice(-10)
     asyncio.run(relay(pipe))
+
+
+class Proxy:
+    """An HTTPS proxy on loopback. The user's name picks a link, whose uploads are counted and may be slow."""
+
+    def __init__(self, network, hosts):
+        self.hosts = hosts
+        self.fast, self.slow = (socket.create_server((f"{network}.250", 0), backlog=4096) for _ in range(2))
+        # On loopback the kernel would take megabytes at once, and no caller could tell that its link is slow.
+        self.slow.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16_384)
+        self.slow.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1400)
+        self.speeds = {}  # in bytes a second, by link
+        self.sent, self.sent_to, self.free_at = Counter(), Counter(), defaultdict(float)
+        self.lock = threading.Lock()
+        for listener in self.fast, self.slow:
+            threading.Thread(target=self.accept, args=[listener], daemon=True).start()
+
+    def environment(self, link):
+        listener = self.slow if link in self.speeds else self.fast
+        url = "http://{}:x@{}:{}".format(link or "other", *listener.getsockname())
+        return {"HTTPS_PROXY": url, "https_proxy": url, "NO_PROXY": "", "no_proxy": ""}
+
+    def accept(self, listener):
+        while True:
+            threading.Thread(target=self.serve, args=[listener.accept()[0]], daemon=True).start()
+
+    def serve(self, near):
+        with contextlib.suppress(OSError, TypeError), near:
+            request = near.recv(4096).decode()
+            node = re.match(r"CONNECT (node-\d+)\.invalid:", request)[1]
+            link = base64.b64decode(re.search(r"Basic (\S+)", request)[1]).decode().split(":")[0]
+            with socket.create_connection((self.hosts(node)[1], PORT)) as far:
+                for end in near, far:
+                    end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                near.sendall(b"HTTP/1.1 200 OK\r\n\r\n")
+                back = threading.Thread(target=self.pump, args=[far, near], daemon=True)
+                back.start()
+                self.pump(near, far, link, node)
+                back.join()
+
+    def pump(self, source, target, link=None, node=None):
+        with contextlib.suppress(OSError):
+            while data := source.recv(min(1 << 19, int(self.speeds.get(link, 1e9) / 20))):
+                if link:
+                    with self.lock:
+                        self.sent[link] += len(data)
+                        self.sent_to[node] += len(data)
+                        began = max(self.free_at[link], time.monotonic() - 0.1)
+                        self.free_at[link] = due = began + len(data) / self.speeds.get(link, 1e12)
+                    time.sleep(max(0, due - time.monotonic()))
+                target.sendall(data)
+        for end in source, target:
+            with contextlib.suppress(OSError):
+                end.shutdown(socket.SHUT_RDWR)

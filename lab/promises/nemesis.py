@@ -66,7 +66,7 @@ class Nemesis:
         "old-disks", "two-old-disks", "disk-from-before-restore", "needless-override", "lossy-override",
         "revoked-runs", "revoked-restart", "eleven-revoked", "lost-result", "leaked-key",
     )  # fmt: skip
-    SLOW = ("eleven-expired", "expired-node", "new-authorities")
+    SLOW = ("eleven-expired", "expired-node", "new-authorities", "lost-before-drain", "wrong-clock")
     KINDS = (*DISK_FAULTS, *JOINT_FAULTS, *PROCESS_FAULTS, *ORDERS, *DISASTERS, *DRILLS, *EDGES, *SLOW)
 
     def __init__(self, cluster, loads, options):
@@ -85,6 +85,7 @@ class Nemesis:
         self.copies = defaultdict(list)  # older copies of each node's data folder
         self.rotten = {}  # damaged sums that only the scrub will find, and their true bytes
         self.revoked, self.suspended, self.gone = [], [], []
+        self.lost = {}  # nodes whose disks were destroyed for good, and how many voters there were then
         self.authority = threading.RLock()  # held from the writing of letters until they are published
         self.last_key = self.last_mail = None
         self.restored = self.restoring = False
@@ -246,17 +247,23 @@ class Nemesis:
             load.skipped.append((load.newest, first))
         return first
 
-    def give_up_rounds(self, node, gone, first, **fields):
-        """Override at a node, accepting that the rounds since the last safe one may be lost."""
+    def override_on(self, nodes, gone, first=None):
+        """Stop some nodes, and give each the same override. Without a first round nothing may be lost."""
+        self.cluster.kill(*nodes)
+        for node in nodes:
+            answer = self.cluster.override(node, gone, first, current=not first)
+            if answer["code"] != "ok":
+                raise Stall(f"the override failed: {answer['message']}")
+
+    def give_up_rounds(self, nodes, gone, first, **fields):
+        """Override at some nodes, accepting that the rounds since the last safe one may be lost."""
         self.first, self.restoring = first, True
         self.fault("lossy-override", *gone, last=dict(self.safe), first=first, **fields)
-        answer = self.cluster.override(node, gone, first)
-        if answer["code"] != "ok":
-            raise Stall(f"the override failed: {answer['message']}")
+        self.override_on(nodes, gone, first)
 
-    def override_if_asked(self):
+    def override_if_asked(self, began=None):
         """Every node runs. If for 15 s they keep asking for an override, the operator gives one."""
-        cluster, began, since = self.cluster, now(), now()
+        cluster, began, since, missed_since = self.cluster, began or now(), now(), now()
         while self.load.status["start"] < began and now() < began + PATIENCE_S:
             cluster.start(*cluster.everyone())
             advice = {node: cluster.readiness(node)[1] for node in cluster.nodes}
@@ -265,11 +272,38 @@ class Nemesis:
             since = since if asking else now()
             if now() > since + 15:
                 cluster.note("operator", message=advice[asking[0]])
-                self.give_up_rounds(asking[0], [], self.skip_rounds(random), asked=True)
-                cluster.start(asking[0])
+                self.give_up_rounds(asking, [], self.skip_rounds(random), asked=True)
+                cluster.start(*asking)
                 return True
+            missed_since = missed_since if (lost := self.waiting_for_the_lost(advice)) else now()
+            if now() > missed_since + 15:
+                # A node that waits to hear who is revoked says only later whether rounds are lost.
+                if self.go_on_without(*lost):
+                    return True
+                return "who is revoked" in lost[0] and self.override_if_asked(began)
             time.sleep(0.2)
         return False
+
+    def waiting_for_the_lost(self, advice):
+        """If the nodes wait only for some whose disks were destroyed, return what one says, and those."""
+        pattern = r"no answer from ([\w, -]+): start what is missing or, if it is lost for good, override"
+        named = {node: m[1].split(", ") for node, text in advice.items() if (m := re.search(pattern, text))}
+        missing = sorted({name for names in named.values() for name in names})
+        if missing and all(name in self.lost and name not in self.cluster.processes for name in missing):
+            return advice[min(named)], missing
+        return None
+
+    def go_on_without(self, advice, missing):
+        """Steps 2 and 3 of the runbook's SealedSumLedgerUnavailable. Return whether rounds were given up."""
+        voters = max(self.lost[name] for name in missing)
+        self.cluster.note("operator-gone", message=advice, missing=missing, voters=voters)
+        if lossy := "--first-round" in advice and "--disks-are-current" not in advice:
+            self.cluster.note("operator", message=advice)
+            self.give_up_rounds(self.cluster.nodes, missing, self.skip_rounds(random), asked=True)
+        else:
+            self.override_on(self.cluster.nodes, missing)
+        self.cluster.start(*self.cluster.nodes)
+        return lossy
 
     # Processes and links.
 
@@ -584,6 +618,18 @@ class Nemesis:
                 raise Stall(f"{node} does not stop at SIGTERM") from None
             self.wait(f"{node} is not ready", lambda node=node: self.cluster.readiness(node)[0])
 
+    def wrong_clock(self, rng):
+        """One node's clock jumps about, within the certificates' validity, while others fail."""
+        node = rng.choice(self.cluster.nodes + self.voters(["leader"]) * 2)
+        for seconds in rng.sample([-3000, -60, -2, 2, 60, 20_000], 3):
+            self.wait(f"{node} is not ready", lambda: self.cluster.readiness(node)[0])
+            self.fault("wrong-clock", node, seconds=seconds)
+            self.cluster.set_clock(node, seconds)
+            self.degraded([])
+            self.process_fault(rng)
+        self.wait(f"{node} is not ready", lambda: self.cluster.readiness(node)[0])
+        self.cluster.set_clock(node, 0)
+
     def bank_state(self, rng):
         for load in self.loads:
             load.clumsy = True
@@ -689,7 +735,7 @@ class Nemesis:
         with self.authority:
             cluster.kill(*cluster.nodes)
             began = now()
-            self.give_up_rounds(left[0], gone, self.skip_rounds(rng))
+            self.give_up_rounds(left, gone, self.skip_rounds(rng))
         cluster.start(*left)
         while self.load.status["start"] < began:
             if now() > began + PATIENCE_S:
@@ -1034,9 +1080,25 @@ class Nemesis:
         self.fault("revoke-node" if revoke else "lose-node", node)
         if revoke:
             self.revoke_node(node)
+        self.lost[node] = 5 if len(self.cluster.nodes) >= 5 else 3
         self.forget(node)
         self.wait_for_vote_to_move(node)
         return lambda _: self.drain(node)
+
+    def lost_before_drain(self, rng):
+        """A node is lost for good, and all the others restart before it has been drained."""
+        self.make_room()
+        node = rng.choice(self.cluster.nodes)
+        self.fault("lose-node", node)
+        self.lost[node] = 5 if len(self.cluster.nodes) >= 5 else 3
+        self.forget(node)
+        self.wait_for_vote_to_move(node)
+        self.wait("too few voters", lambda: len(self.voters()) == self.lost[node])
+        self.fault("kill", *self.cluster.nodes)
+        self.cluster.kill(*self.cluster.nodes)
+        if self.override_if_asked():
+            self.repeat_orders(rng)
+        self.drain(node)
 
     def override(self, rng):
         """Everything stops, and a minority of the voters stays away. So no ledger entry may be lost."""
@@ -1045,8 +1107,7 @@ class Nemesis:
         present = [node for node in self.cluster.nodes if node not in missing]
         self.fault("override", *missing)
         self.cluster.kill(*self.cluster.nodes)
-        for node in rng.sample([voter for voter in voters if voter in present], rng.randint(1, 2)):
-            self.cluster.override(node, missing)
+        self.override_on(present, missing)
         self.resend(len(missing) > 1)
         self.degraded(missing)
         if rng.random() < 0.5:

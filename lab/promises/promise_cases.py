@@ -23,14 +23,16 @@ import ssl
 import subprocess
 import sys
 import tempfile
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 
-from cluster import Cluster
+import cases_of_load  # noqa: F401
+import cases_of_python  # noqa: F401
+import cases_of_trust  # noqa: F401
+import harrowgate  # noqa: F401
 from common import (
     BANKS,
     CAP,
@@ -46,116 +48,7 @@ from common import (
     values,
     write_tensor,
 )
-
-CASES = {}
-
-
-class Broken(Exception):
-    """A promise did not hold."""
-
-
-def case(promises, **settings):
-    """Register a case, with the ids of the promises that it tests."""
-
-    def register(function):
-        CASES[function.__name__.replace("_", "-")] = function, settings, promises.split()
-        return function
-
-    return register
-
-
-def expect(holds, text):
-    if not holds:
-        raise Broken(text)
-
-
-class Federation(Cluster):
-    def status(self, model=FIRST):
-        return self.call("status", "status", "--kit", self.operator, "--retry-for", "2s", model=model)[
-            "result"
-        ]
-
-    def wait(self, condition, seconds=60, model=FIRST):
-        """Return the first status that meets the condition, or nothing."""
-        give_up = now() + seconds
-        while now() < give_up:
-            self.start(*self.processes)  # those that have exited, as a service manager would
-            if "error" not in (status := self.status(model)) and condition(status):
-                return status
-            time.sleep(0.1)
-        return None
-
-    def settle(self):
-        if not self.wait(lambda status: status["disks"]["safe_to_remove_one"]):
-            raise Stall(f"the cluster does not settle: {self.status()}")
-
-    def submit(self, bank, number, weight=800_000, model=FIRST, size=PARAMETERS):
-        file = write_tensor(self.folder / "update", values(1, model, number, bank, weight, size))
-        args = "--kit", self.kit(bank), "--round", number, "--weight", weight, "--retry-for", "20s", file
-        return self.call("submit", "submit", *args, model=model)
-
-    def fetch(self, bank, number, wait="30s", model=FIRST):
-        args = "--kit", self.kit(bank), "--round", number, "--wait", wait, "--retry-for", "10s"
-        return self.call("fetch", "fetch", *args, "--out", self.folder / "average", model=model)
-
-    def play(self, banks=BANKS[:QUORUM], model=FIRST):
-        """Publish the open round, and return its manifest."""
-        status = self.wait(lambda status: status["open_round"], model=model)
-        expect(status, f"no round opens: {self.status(model).get('why')}")
-        number = status["open_round"]
-        for bank in banks:
-            answer = self.submit(bank, number, model=model)
-            expect(
-                answer["code"] == "ok",
-                f"{bank} got {answer['code']} in round {number}: {answer.get('message')}",
-            )
-        answer = self.fetch(banks[0], number, model=model)
-        expect(
-            answer["code"] == "ok",
-            f"the fetch of round {number} got {answer['code']}: {answer.get('message')}",
-        )
-        return answer["result"]["manifest"]
-
-    def copy_disk(self, node):
-        """Stop a node, copy its data folder, and start it again."""
-        self.kill(node)
-        target = Path(tempfile.mkdtemp(dir=self.folder)) / "data"
-        subprocess.run(["cp", "-a", "--sparse=always", self.data(node), target], check=True)
-        self.start(node)
-        self.settle()
-        return target
-
-    def put_back(self, node, copy):
-        shutil.rmtree(self.data(node))
-        copy.rename(self.data(node))
-
-    def leader(self):
-        nodes = self.status()["nodes"]
-        return next(node["name"] for node in nodes if node["health"]["ledger_role"] == "leader")
-
-    def backup(self):
-        answer = self.order("backup", "backup", "--out", self.folder / "backup")
-        expect(answer["code"] == "ok", f"the backup failed: {answer.get('message')}")
-
-    def restore(self, first):
-        """Steps 1 to 4 of docs/administration.md."""
-        self.first = first
-        self.kill(*self.nodes)
-        shutil.rmtree(self.kits / "nodes")
-        self.deal("--refound")
-        for node in self.nodes:
-            args = "restore", "--kit", self.kit(node), "--first-round", first, self.folder / "backup"
-            self.must(*args, program="sealedsumd")
-        self.start(*self.nodes)
-
-    def resume(self):
-        for model in self.models:
-            self.order("resume", "round", "resume", "--first-round", self.first, model=model)
-
-    def letters(self, name, *args):
-        return self.folder / name, self.must(
-            *args, "--authority", self.authority, "--out", self.folder / name
-        )
+from federation import CASES, Broken, Federation, case, expect, files_of, through_liar
 
 
 def same_round_again(f, manifest):
@@ -561,50 +454,6 @@ def an_audit_fails_if_any_file_of_a_backup_is_changed_or_lacking(f):
     expect(not missed, f"the audit passes after: {missed}")
 
 
-@contextlib.contextmanager
-def through_liar(f, bank, change):
-    """Yield a copy of a bank's kit that names one node, which changes its answers, and the calls."""
-    node, kit, asked = f.nodes[0], Path(tempfile.mkdtemp(dir=f.folder)) / "kit", []
-
-    class Liar(http.server.BaseHTTPRequestHandler):
-        def do_GET(self):
-            with contextlib.closing(f.connect(node, bank, 10)) as connection:
-                connection.request("GET", self.path, headers={"Sealedsum-Protocol": f.protocol})
-                answer = connection.getresponse()
-                body = answer.read()
-            asked.append(self.path)
-            for other in f.nodes:  # so that the bank hears of no other address
-                body = body.replace(f"{f.hosts(other)[1]}:{PORT}".encode(), address.encode())
-            body = change(self.path, body) if answer.status == 200 else body
-            self.send_response(answer.status)
-            for name, value in answer.getheaders():
-                if name.lower() not in ("content-length", "transfer-encoding"):
-                    self.send_header(name, value)
-            self.send_header("Content-Length", str(len(body)))
-            self.end_headers()
-            self.wfile.write(body)
-
-        def log_message(self, *_):
-            pass
-
-    def certificate(name):
-        tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-        tls.load_cert_chain(f.kit(name) / "cert.pem", f.kit(name) / "key.pem")
-        return tls
-
-    with http.server.ThreadingHTTPServer((f.hosts(node)[1], 0), Liar) as server:
-        server.handle_error = lambda *_: None
-        server.socket = certificate(node).wrap_socket(server.socket, server_side=True)
-        address = "{}:{}".format(*server.server_address)
-        shutil.copytree(f.kit(bank), kit, ignore=shutil.ignore_patterns("state"))
-        federation = json.loads((kit / "federation.json").read_text())
-        federation["nodes"] = [{"name": node, "url": f"https://{address}"}]
-        (kit / "federation.json").write_text(json.dumps(federation))
-        threading.Thread(target=server.serve_forever, args=[0.02], daemon=True).start()
-        yield kit, asked
-        server.shutdown()
-
-
 @case("R7 R2", nodes=3)
 def a_node_that_changes_its_answers_gets_no_false_average_written(f):
     f.play()
@@ -659,10 +508,6 @@ def a_bank_that_was_away_catches_up_in_a_dozen_calls(f):
     expect(
         all(f"/rounds/{latest}/" in path for path in set(asked) - set(small)), "it downloaded other rounds"
     )
-
-
-def files_of(folder):
-    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file() and path.stat().st_size}
 
 
 def stranger(f):

@@ -4,5 +4,6 @@
 
 PROMISES_OUT ?= bin/promises-$(COMMIT)
 
-check-promises: build $(VENV)/requirements-test.txt
+check-promises: build python-frameworks
+	CGO_ENABLED=0 $(GO) build -trimpath -o bin/etcd go.etcd.io/etcd/server/v3
 	$(VENV)/bin/python lab/promises/check_all.py bin $(PROMISES_OUT) $(ARGS)

@@ -77,6 +77,7 @@ def summarise(events, violations, applied):
         "waiting",
         "advice",
         "operator",
+        "operator-gone",
         "evidence",
     )
     calls = Counter(e["op"] for e in events if e["op"] not in notes)
@@ -92,6 +93,7 @@ def summarise(events, violations, applied):
     print(f"fetches by low bits: {sum(map(count_low_bits, models))}; clients killed in mid-call: {killed}; "
           f"nodes that stopped by themselves: {len(h.by_op['exit'])}")  # fmt: skip
     print(f"overrides that the cluster asked for: {len(h.by_op['operator'])}")
+    print(f"overrides for a node that was lost for good: {len(h.by_op['operator-gone'])}")
     if seconds := [e["seconds"] for e in h.by_op["recovery"]]:
         print(f"from healing to a round: median {statistics.median(seconds):.1f} s, max {max(seconds):.1f} s")
     print(f"largest error: {max((e['error'] for m in models for e in m.reads), default=0):.1e}")

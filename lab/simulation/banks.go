@@ -108,9 +108,9 @@ func (c client) fetch(number round.Number) {
 	var shards sync.Map
 	var parts []api.Part
 	err := c.untilFinal(func(ctx context.Context, cluster *remote.Cluster) error {
-		p, err := cluster.AwaitAndMend(ctx, number, time.Minute, func(ctx context.Context, shards []int) {
+		p, err := cluster.AwaitAndMend(ctx, number, time.Minute, func(ctx context.Context, need remote.Need) {
 			if u := c.lostUpdate(number); u != nil {
-				_ = cluster.Resend(ctx, u.forRemote(), shards...) // the replicas will ask again
+				_ = cluster.Mend(ctx, u.forRemote(), need) // the replicas will ask again
 			}
 		})
 		if err != nil {

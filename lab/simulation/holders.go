@@ -94,6 +94,8 @@ type holderMachine struct {
 	holder      *holder.Holder // of the running process
 	// asked has every call that a node has sent it, by ID, so that the oracle can judge the answer.
 	asked map[uint64]holders.Call
+	// hasAnswered has those of them to which an answer has left since they last arrived, other than a refusal.
+	hasAnswered map[uint64]bool
 }
 
 // seatHolders has each holder make its keys, and makes the banks' key from their cards.
@@ -104,6 +106,7 @@ func (w *world) seatHolders() {
 		name := fmt.Sprintf("holder-%d", seat+1)
 		m := &holderMachine{
 			machine: &machine{name: name}, seat: seat, disk: newHolderDrive(), asked: map[uint64]holders.Call{},
+			hasAnswered: map[uint64]bool{},
 		}
 		m.credentials = w.federation.Issue(identity.Subject{Role: identity.Holder, Name: name})
 		files := holderFiles{w.newProcess(m.machine), m}
@@ -239,7 +242,7 @@ func (l holderLink) Poll(ctx context.Context, wait bool) (api.Calls, error) {
 			l.w.mu.Lock()
 			defer l.w.mu.Unlock()
 			for _, call := range answer.Calls {
-				l.m.asked[call.ID] = call
+				l.m.asked[call.ID], l.m.hasAnswered[call.ID] = call, false
 			}
 			return answer, nil
 		})

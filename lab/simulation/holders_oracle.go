@@ -50,7 +50,10 @@ func nameOfSet(banks []holders.Listed) string {
 func (o *oracle) checkAnswer(m *holderMachine, call holders.Call, a holders.Answer) {
 	o.checkWhatIsRevealed(m, call, a)
 	// The other holders' copies would hide this at the receipt.
-	if call.Check != nil && a.Refusal == nil && !m.disk.synced().hasShare(call.Check.Share.Sealed) {
+	// An answer that is only sent again has passed this, and the holder may have unmasked a later round since.
+	isRepeat := m.hasAnswered[a.ID]
+	m.hasAnswered[a.ID] = isRepeat || a.Refusal == nil
+	if call.Check != nil && a.Refusal == nil && !isRepeat && !m.disk.synced().hasShare(call.Check.Share.Sealed) {
 		o.w.violate("share is not durable: %s took one in round %d, and a loss of power could make it forget",
 			m.name, call.Round)
 	}

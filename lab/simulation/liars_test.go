@@ -212,9 +212,31 @@ func TestLiars(t *testing.T) {
 	// A check that never applies checks nothing.
 	for _, kind := range []string{
 		"checked: an accepted sum", "checked: one bank's secrecy from another", "checked: progress", "field changed",
-		"checked: a deletion", "checked: a receipt",
+		"checked: a deletion", "checked: a receipt", "checked: a receipt against its round",
+		"checked: a bank's leave to delete",
 	} {
 		if counts[kind] == 0 && *liarRole == "" && *liarSeeds >= 40 {
+			t.Errorf("no run has %q", kind)
+		}
+	}
+}
+
+// TestLiarsWithPlots runs the seeds in which two nodes make up rounds.
+func TestLiarsWithPlots(t *testing.T) {
+	t.Parallel()
+	seeds, counts := seedsOfLiars(liars.FirstPlotSeed+*first, *liarSeeds/4, ""), map[string]int{}
+	runLiars(t, liarsBinary(t), "", seeds, func(o liars.Outcome) bool {
+		if o.Violation != "" {
+			t.Errorf("seed %d: %s\nto see why: go test ./lab/simulation -v -run TestLiarsReplay -first %d -replay %016x",
+				o.Seed, o.Violation, o.Seed, o.Trace)
+		}
+		for kind, n := range o.Counts {
+			counts[kind] += n
+		}
+		return true
+	})
+	for _, kind := range []string{"a round is made up", "checked: a header of shares"} {
+		if counts[kind] == 0 && *liarSeeds >= 40 {
 			t.Errorf("no run has %q", kind)
 		}
 	}
@@ -274,14 +296,24 @@ func TestLiarsFindPlantedHoles(t *testing.T) {
 		{"no nodes", "empty list of nodes", "node", `^a client hangs`},
 		{"fingerprints", "banks get fingerprints", "bank", `^exposed: .*was served`},
 		{"dropped record", "absence is proof", "node", `^deleted what is needed`},
+		{"forged retirement", "retirement is believed", "node", `^deleted what is needed`},
+		{"dropped receipt", "nobody is asked, receipts are forgotten", "node", `^a receipt is left out`},
 		{"invented receipt", "one node's receipt", "node", `^an invented receipt`},
 		{"malformed round", "any shape", "node", `^a node panics`},
+		{"made-up round", "masked is enough", "plot", `^another base`},
+		{"endless sketches", "any number of sketches", "plot", `^sketched too often`},
+		{"old terms", "kept shares fit any terms", "plot", `^other terms`},
+		{"two calls at once", "offers are read once", "plot", `^signed twice`},
+		{"unclaimed ciphertext", "any ciphertext mends", "plot", `^sent unasked`},
 		{"one voucher", "one voucher is enough", "node", `^wrong sum`},
 		{"nothing has published", "no belief, believes that there is no round", "node",
 			`^exposed: .*\(after [1-9].*that all know`},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			seeds := seedsOfLiars(*first, *holeSeeds, c.role)
+			if c.role == "plot" {
+				seeds = seedsOfLiars(liars.FirstPlotSeed+*first, *holeSeeds, "")
+			}
 			var found []liars.Outcome
 			runLiars(t, binary, c.bugs, seeds, func(o liars.Outcome) bool {
 				if regexp.MustCompile(c.verdict).MatchString(o.Violation) {

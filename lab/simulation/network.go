@@ -166,6 +166,29 @@ func (p peers) Health(ctx context.Context, of round.Node) (*api.Health, error) {
 	})
 }
 
+func (p peers) HeldResults(ctx context.Context, of round.Node, number round.Number) ([]round.Hash, error) {
+	defer p.enter()()
+	return callPeer(ctx, p, opCall, of,
+		fmt.Sprint("results ", number), func(_ context.Context, n *aggregator.Node) ([]round.Hash, error) {
+			return n.Blobs.HeldResults(number), nil
+		})
+}
+
+func (p peers) FinalSums(ctx context.Context, of round.Node, r round.Number, shard int) (map[int]round.Hash, error) {
+	defer p.enter()()
+	return callPeer(ctx, p, opCall, of,
+		fmt.Sprint("finals ", r), func(_ context.Context, n *aggregator.Node) (map[int]round.Hash, error) {
+			return n.Blobs.FinalSums(r, shard), nil
+		})
+}
+
+func (p peers) Testimony(ctx context.Context, of round.Node, q *api.Inquiry) (*api.Testimony, error) {
+	defer p.enter()()
+	return callPeer(ctx, p, opCall, of, "testimony", func(_ context.Context, n *aggregator.Node) (*api.Testimony, error) {
+		return n.Control.Testify(round.NodeName(p.name), q)
+	})
+}
+
 // Trial has no padding, since simulated links have no speed. A slow disk fails it.
 func (p peers) Trial(ctx context.Context, of round.Node, _ int) error {
 	defer p.enter()()

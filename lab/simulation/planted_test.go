@@ -4,12 +4,14 @@ import (
 	_ "embed"
 	"flag"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -22,7 +24,11 @@ var plantedPatches []byte
 var (
 	inner     = flag.Bool("inner", false, "this is the build that TestInnerBuild makes")
 	innerRuns = flag.String("planted", "TestPlanted|TestFingerprint", "the tests that TestInnerBuild runs, as for -run")
+	innerPart = flag.Int("part", -1, "plant only the bugs of this part")
 )
+
+// innerParts is how many processes share the planted bugs. Each has one core, and they run side by side.
+const innerParts = 4
 
 // plantedVariable lists the planted bugs that are switched on.
 const plantedVariable = "SEALEDSUM_PLANTED"
@@ -39,12 +45,18 @@ func TestInnerBuild(t *testing.T) {
 	if here, there := tracesOf(t, os.Args[0], 1, 5), tracesOf(t, binary, 1, 5); !slices.Equal(here, there) {
 		t.Errorf("with no bug switched on, the two builds differ:\n%q\n%q", here, there)
 	}
-	out, err := exec.CommandContext(t.Context(), binary, "-test.v",
-		"-test.run="+*innerRuns, "-test.timeout=8m", "-inner").CombinedOutput()
-	t.Logf("%s", out)
-	if err != nil {
-		t.Fatal(err)
+	var parts sync.WaitGroup
+	for part := range innerParts {
+		parts.Go(func() {
+			out, err := exec.CommandContext(t.Context(), binary, "-test.v",
+				"-test.run="+*innerRuns, "-test.timeout=8m", "-inner", fmt.Sprint("-part=", part)).CombinedOutput()
+			t.Logf("%s", out)
+			if err != nil {
+				t.Error(err)
+			}
+		})
 	}
+	parts.Wait()
 }
 
 // withPlanted returns the sources with some planted bugs in them, all switched off.
@@ -65,6 +77,9 @@ func withPlanted(t *testing.T, archive []byte) overlay {
 func plant(t *testing.T, bugs string) {
 	if !*inner {
 		t.Skip("TestInnerBuild runs this")
+	}
+	if *innerPart >= 0 && crc32.ChecksumIEEE([]byte(t.Name()))%innerParts != uint32(*innerPart) {
+		t.Skip("another part runs this")
 	}
 	t.Setenv(plantedVariable, bugs)
 }

@@ -1,5 +1,6 @@
 """Submitting and fetching, against real clusters."""
 
+import json
 import pickle
 import re
 import subprocess
@@ -14,6 +15,9 @@ import safetensors.numpy
 
 import sealedsum
 from sealedsum import LocalCluster, _progress, errors
+from sealedsum._command import flags, run
+from sealedsum._last_update import LastUpdate
+from sealedsum._site import Options, Task
 from sealedsum._tensors import matching
 from sealedsum._waiting import Deadline
 from support import PATIENCE_S, REPOSITORY, assert_close, average, command, eventually, make_base, stopped
@@ -207,3 +211,43 @@ def test_clipping_waits_for_the_bound_that_its_round_opens_with(
         bank.submit(update, round=2, weight=1, clip=True, wait=PATIENCE_S)
         average = bank.fetch(2, wait=PATIENCE_S).tensors["dense.weight"]
     np.testing.assert_allclose(average, update["dense.weight"], atol=1e-3)
+
+
+def rotate_to_bound(cluster: LocalCluster, bound: int) -> None:
+    """The key is in use from round 2 on."""
+    key, letters, plan = (cluster.dir / name for name in ("new.pem", "new.mail", "plan.json"))
+    size = sum(array.size for array in make_base(0).values())
+    limits = flags(parameters=size, bound=bound, tolerance=1e-4, total_weight=10**7)
+    plan.write_text(json.dumps(run("plan", *limits)))
+    made = run("key", "new", *flags(plan=plan, out=key))
+    command("key", "rotate", "--authority", cluster.dir / "authority", "--key", key, "--out", letters)
+    command("key", "accept", "--kit", cluster.kits[0], made["id"])
+    command("publish", "--kit", cluster.operator_kit, letters)
+
+
+@pytest.mark.parametrize(("before", "after"), [(8, 64), (64, 8)])
+def test_clipping_uses_the_bound_of_a_new_key(before: int, after: int) -> None:
+    update = {name: 5 * array for name, array in make_base(1).items()}
+    with sealedsum.local_cluster(make_base(0), banks=1, bound=before, tolerance=1e-4) as cluster:
+        (bank,) = cluster.banks()
+        rotate_to_bound(cluster, after)
+        bank.submit(make_base(1), round=1, weight=1, wait=PATIENCE_S)
+        bank.submit(update, round=2, weight=1, clip=True, wait=PATIENCE_S)
+        expected = {name: np.clip(array, -after, after) for name, array in update.items()}
+        assert_close(bank.fetch(2, wait=PATIENCE_S).tensors, expected)
+
+
+@pytest.mark.parametrize("clip", [False, True])
+def test_the_loop_sends_and_keeps_values_within_the_bound_of_a_new_key(clip: bool) -> None:
+    options = Options(shared=None, clip=clip, max_lag=0, wait=PATIENCE_S, optimizer=None)
+    update = {name: 5 * array for name, array in make_base(1).items()}
+    with sealedsum.local_cluster(make_base(0), banks=1, tolerance=1e-4) as cluster:
+        (bank,) = cluster.banks()
+        rotate_to_bound(cluster, 64)
+        bank.submit(make_base(1), round=1, weight=1, wait=PATIENCE_S)
+        eventually(lambda: bank.status().open_round == 2)
+        assert Task(bank, make_base(0), 1, options, restore=True).submit(update, 1)
+        assert_close(bank.fetch(2, wait=PATIENCE_S).tensors, update)
+        kept = LastUpdate(bank).read()
+        assert kept is not None
+        assert_close(kept.tensors, update)

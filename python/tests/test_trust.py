@@ -22,6 +22,7 @@ from sealedsum import (
     RoundClosed,
     Status,
     Unavailable,
+    _checkpoint,
     local_cluster,
 )
 from sealedsum._command import EXECUTABLE
@@ -288,6 +289,18 @@ def test_the_last_update_is_kept_only_encrypted() -> None:
         assert_close(Task(other, make_base(0), 0, options, restore=True).model, make_base(0))
         kept.write_bytes(kept.read_bytes()[:-4] + b"rot!")
         assert_close(Task(bank, make_base(0), 0, options, restore=True).model, make_base(0))
+
+
+def test_a_last_update_that_an_earlier_version_kept_in_the_clear_is_used_and_then_deleted() -> None:
+    options = Options(shared=None, clip=False, max_lag=0, wait=PATIENCE_S, optimizer=None)
+    with local_cluster(make_base(0), banks=1) as cluster:
+        (bank,) = cluster.banks()
+        older = bank.checkpoint.with_suffix(".last-update.safetensors")
+        _checkpoint.write(older, _checkpoint.Checkpoint(0, make_base(1)))
+        task = Task(bank, make_base(0), 0, options, restore=True)
+        assert task.submit(make_base(2), 1)
+        assert not older.exists()
+        assert_close(task.model, make_base(1))
 
 
 def test_the_values_of_a_round_that_an_override_gives_up_go_to_no_other() -> None:

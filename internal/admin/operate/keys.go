@@ -12,7 +12,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// AbandonRoundsWithoutKey gives up, in every model, an open round that lacks its quorum and for which nodes
+// AbandonRoundsWithoutKey gives up, in every model, an open round that needs more uploads and for which nodes
 // name no key any more. Nothing else would ever end it. It returns those rounds, by model.
 func AbandonRoundsWithoutKey(ctx context.Context, first *remote.Cluster) (map[string]round.Number, error) {
 	abandoned := map[string]round.Number{}
@@ -48,7 +48,7 @@ func roundWithoutKey(ctx context.Context, c *remote.Cluster) (round.Number, erro
 	}
 	// A round that has just closed has no key for uploads either.
 	status, err = c.Status(ctx)
-	if err != nil || status.OpenRound != n || status.Receipts >= status.Quorum {
+	if err != nil || status.OpenRound != n || !status.NeedsUploads() {
 		return 0, err
 	}
 	return n, nil

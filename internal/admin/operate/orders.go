@@ -63,11 +63,13 @@ func Abandon(ctx context.Context, c *remote.Cluster, n round.Number, reason stri
 	return err
 }
 
-// Resume confirms that the cluster was restored with a first round, and lets rounds open again.
+// Resume confirms that the cluster was restored with the first round that the authority's confirmation
+// names, and lets rounds open again.
 //
 // The order declares rounds lost up to the moment that is signed with it, and a node that lies can keep its copy
 // and file it much later. So the last of those rounds is the operator's own word, and never a node's.
-func Resume(ctx context.Context, c *remote.Cluster, first round.Number) (*api.Outcome, error) {
+func Resume(ctx context.Context, c *remote.Cluster, confirmation *policy.Confirmation) (*api.Outcome, error) {
+	first, what := confirmation.FirstRound, policy.Instruction{Resume: true, Confirmation: confirmation}
 	outcome := &api.Outcome{NextRound: first}
 	return outcome, c.OnTwoNodes(ctx, func(conn *api.Conn) error {
 		ledger, err := conn.Snapshot(ctx)
@@ -82,7 +84,7 @@ func Resume(ctx context.Context, c *remote.Cluster, first round.Number) (*api.Ou
 		if err != nil || tip.Moment.Newest >= first {
 			return err // No round opens until the order has been carried out.
 		}
-		answer, err := conn.OrderAt(ctx, *tip, c.Credentials(), policy.Instruction{Resume: true})
+		answer, err := conn.OrderAt(ctx, *tip, c.Credentials(), what)
 		if err == nil {
 			outcome.Revision, outcome.Warning = answer.Revision, cmp.Or(outcome.Warning, answer.Warning)
 		}

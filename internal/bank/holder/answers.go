@@ -30,8 +30,27 @@ func (h *Holder) checkSignature(scope holders.Scope, header holders.SignedHeader
 		return refusal.New(refusal.BadUpdate,
 			"%q did not sign these shares for round %d with a current certificate", header.Bank, scope.Round)
 	}
-	// A receipt from before a revocation stands. An added model's rounds have other numbers.
+	// A receipt from before a revocation stands. An added model's rounds have other numbers, so see isRevoked too.
 	return h.checkRevoked(by.Identity, func(at round.Moment) bool { return scope.Model == "" && scope.Round > at.Newest })
+}
+
+// isRevoked reports whether an upload's signer is revoked by now. The upload may be from before that, so the
+// holder keeps it. But it starts no round and counts towards no deletion, since the round may as well be invented.
+func (h *Holder) isRevoked(header holders.SignedHeader) bool {
+	id := header.ID()
+	by, err := h.Credentials.ForModel(header.Model).Verify(identity.Bank, holders.PurposeHeader, id[:], header.Signature)
+	return err != nil || h.checkRevoked(by.Identity, round.AtAnyMoment) != nil
+}
+
+// countInGoodStanding counts the banks that have signed one of some uploads with a certificate that is not revoked.
+func (h *Holder) countInGoodStanding(uploads []*upload) int {
+	banks := map[round.Bank]bool{}
+	for _, u := range uploads {
+		if !h.isRevoked(u.header) {
+			banks[u.header.Bank] = true
+		}
+	}
+	return len(banks)
 }
 
 // check takes in a new upload. The share is durable before the answer leaves.
@@ -88,6 +107,9 @@ func (h *Holder) judge(r *roundShares, call *holders.Judge) error {
 func (h *Holder) screen(r *roundShares, u *upload, call *holders.Judge) error {
 	if err := h.disk.countVerdict(u.header.Header, round.HashOf(fmt.Append(u.id[:], call.Sketch))); err != nil {
 		return err
+	}
+	if r.isPushedOut.Load() {
+		return errNoShare // The count may have come too late to be noted.
 	}
 	err := r.Screen(u.id, u.header.Weight, call.Sketch, call.Parts)
 	if err == nil || errors.Is(err, sharing.ErrTooFewParts) {
@@ -154,7 +176,9 @@ func (h *Holder) unmask(r *roundShares, call *holders.Unmask) (a holders.Answer,
 			h.Counts.Unmasked.Store(uint64(r.Round))
 		}
 		h.witness(r, set, call.Pledges)
-		go h.forgetBefore(r.Scope)
+		if h.countInGoodStanding(uploads) >= h.Terms.Quorum {
+			go h.forgetBefore(r.Scope)
+		}
 	}
 	return a, err
 }
@@ -189,6 +213,7 @@ func (h *Holder) keepMasked(scope holders.Scope, uploads []*upload) error {
 func (h *Holder) checkSet(r *roundShares, banks []holders.Listed) (uploads []*upload, set round.Hash, err error) {
 	var weights round.Weights
 	var ids []byte
+	var names []round.Bank
 	for i, listed := range banks {
 		if i > 0 && banks[i-1].Bank >= listed.Bank {
 			return nil, set, refusal.New(refusal.BadRequest, "%q is out of order or listed twice", listed.Bank)
@@ -199,15 +224,25 @@ func (h *Holder) checkSet(r *roundShares, banks []holders.Listed) (uploads []*up
 		}
 		weights.Add(u.header.Weight)
 		uploads, ids = append(uploads, u), append(ids, u.id[:]...)
+		names = append(names, listed.Bank)
 	}
 	if !h.Terms.MetBy(weights) {
 		return nil, set, refusal.New(refusal.Terms,
 			"these %d banks do not meet this holder's terms, which are %s", len(banks), h.Terms)
 	}
+	among := round.Among(names)
+	// Honest banks may have got to different rounds before a restore, but not to different results of one.
+	firstAt := map[round.Number]*upload{}
 	for _, u := range uploads {
+		firstAt[u.header.Lost.Round] = cmp.Or(firstAt[u.header.Lost.Round], u)
+		if u.header.Among != (round.Hash{}) && u.header.Among != among {
+			return nil, set, refusal.New(refusal.Terms, "%s signed for a sum among other banks than these", u.header.Bank)
+		}
 		if first := uploads[0].header; u.header.Previous != first.Previous {
-			return nil, set, refusal.New(refusal.Stale,
-				"%s and %s have been shown different histories", first.Bank, u.header.Bank)
+			return nil, set, differentHistories(first.Bank, u.header.Bank)
+		}
+		if first := firstAt[u.header.Lost.Round].header; u.header.Lost != first.Lost {
+			return nil, set, differentHistories(first.Bank, u.header.Bank)
 		}
 		if !u.header.Terms.MetBy(weights) {
 			return nil, set, refusal.New(refusal.Terms,
@@ -215,4 +250,8 @@ func (h *Holder) checkSet(r *roundShares, banks []holders.Listed) (uploads []*up
 		}
 	}
 	return uploads, round.HashOf(ids), nil
+}
+
+func differentHistories(a, b round.Bank) error {
+	return refusal.New(refusal.Stale, "%s and %s have been shown different histories", a, b)
 }

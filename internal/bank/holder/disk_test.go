@@ -233,3 +233,28 @@ func TestAHolderStartsOnlyWithSoundKeysAndTheirPledges(t *testing.T) {
 func writePEM(path, kind string) error {
 	return os.WriteFile(path, fmt.Appendf(nil, "-----BEGIN %s-----\nAAAA\n-----END %[1]s-----\n", kind), 0o600)
 }
+
+func TestAReadThatFailsOnceCostsNoOtherHoldersShare(t *testing.T) {
+	p, isBroken := newPanelWithLimit(t, 0), false
+	p.restartOn(0, watchedFiles{before: func(operation, _ string) error {
+		if isBroken && operation == "read" {
+			return errBroken
+		}
+		return nil
+	}})
+	e := p.envelopes[0]
+	judge := holders.Call{Judge: &holders.Judge{
+		Upload: holders.Upload{Bank: e.Header.Bank, ID: e.Header.ID()},
+		Spares: map[int][]byte{1: e.Sealed[1]}, Copies: map[int][]byte{2: e.Sealed[2]},
+	}}
+	expectAnswer(t, "a pass", p.ask(0, judge), "")
+	isBroken = true
+	expectAnswer(t, "a pass on a broken disk", p.ask(0, judge), errBroken.Error())
+	isBroken = false
+	expectAnswer(t, "its own share again", p.hand(0, e), "")
+	for seat := 1; seat <= 2; seat++ {
+		if len(p.ask(0, holders.Call{Copies: &holders.Copies{Seat: seat, Uploads: p.without(-1)}}).Missed.Shares) != 1 {
+			t.Errorf("promise 1, that a receipted update is saved: the share of seat %d is gone", seat)
+		}
+	}
+}

@@ -44,6 +44,9 @@ func (h *Holder) probe(scope holders.Scope, signKey []byte) error {
 	if err := h.disk.checkNotForgotten(scope); err != nil && !refusal.Is(err, refusal.Expired) {
 		return err
 	}
+	if _, err := h.disk.readJudged(scope); err != nil {
+		return err
+	}
 	h.testDisk()
 	return h.Problem()
 }

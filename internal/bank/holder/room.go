@@ -53,7 +53,8 @@ func (h *Holder) makeRoom(next holders.Scope, starter round.Bank) error {
 		isAwaited := slices.ContainsFunc(banks, func(b round.Bank) bool { return later[b] < movedOnAfter })
 		if full >= maxFullRounds || !isAwaited && len(scopes) >= maxRounds {
 			delete(h.rounds, scope)
-			if err := h.disk.endRound(roundName(scope)); err != nil {
+			r.isPushedOut.Store(true)
+			if err := h.disk.pushOut(scope); err != nil {
 				return err
 			}
 			continue
@@ -61,7 +62,7 @@ func (h *Holder) makeRoom(next holders.Scope, starter round.Bank) error {
 		for _, bank := range banks {
 			later[bank]++
 		}
-		if len(banks) >= max(h.Terms.Quorum, 2) {
+		if quorum := max(h.Terms.Quorum, 2); len(banks) >= quorum && h.countInGoodStanding(r.allUploads()) >= quorum {
 			full++
 		}
 		if slices.Contains(banks, starter) {

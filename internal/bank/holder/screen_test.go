@@ -7,6 +7,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/sketch"
 )
 
@@ -42,6 +43,14 @@ func TestNodesCannotResetTheLimitOnVerdicts(t *testing.T) {
 		"a restart":                   func(_ *testing.T, p *panel) { p.restart(0) },
 		"a later round":               func(t *testing.T, p *panel) { p.unmaskSecondRound(t) },
 		"a later round and a restart": func(t *testing.T, p *panel) { p.unmaskSecondRound(t); p.restart(0) },
+		"so many later rounds that it makes room": func(_ *testing.T, p *panel) {
+			for n := round.Number(2); n <= maxFullRounds+2; n++ {
+				for bank := range testQuorum {
+					p.hand(0, p.encrypt(bank, n))
+				}
+			}
+			p.restart(0)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPanel(t)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -157,4 +159,90 @@ func TestAnAnswerIsSentAgainOnlyIfThatMayHelp(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOneNodeCannotTakeAnotherOffAHoldersDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var polls atomic.Int64
+		server, _, stop := serve(t, localFiles{}, scriptedNode{calls: func() (api.Calls, error) {
+			if polls.Add(1) == 1 {
+				return api.Calls{Nodes: []api.Address{{Name: "honest", URL: "https://honest"}}}, nil
+			}
+			return api.Calls{Nodes: []api.Address{{Name: "first", URL: "https://first"}}}, nil
+		}})
+		time.Sleep(time.Minute)
+		stop()
+		saved := server.holder.disk.readNodes()
+		if !slices.Contains(saved, kit.Address{Name: "honest", URL: "https://honest"}) {
+			t.Errorf("after a restart it would know only of %v", saved)
+		}
+	})
+}
+
+// A node can name any address under its own name, and another node's address in many spellings.
+func TestARevokedNodesFalseAddressesKeepNoNewNodeFromAHolder(t *testing.T) {
+	for _, name := range []string{"liar", "honest"} {
+		t.Run(name, func(t *testing.T) {
+			h := newPanelWithLimit(t, 0).holders[0]
+			synctest.Test(t, func(t *testing.T) { floodAndRevoke(t, h, round.NodeName(name)) })
+		})
+	}
+}
+
+func floodAndRevoke(t *testing.T, h *Holder, falseName round.NodeName) {
+	inKit := []kit.Address{{Name: "liar", URL: "https://liar"}, {Name: "honest", URL: "https://honest"}}
+	flood, truth := api.Calls{}, api.Calls{Nodes: []api.Address{{Name: "honest", URL: "https://honest"}}}
+	for i := range maxLinks {
+		flood.Nodes = append(flood.Nodes, api.Address{Name: falseName, URL: fmt.Sprint("https://", falseName, "/", i)})
+	}
+	run := func(length time.Duration) {
+		server := NewServerOver(h, inKit, func(a kit.Address) Node {
+			if a == inKit[0] {
+				return slowNode(flood)
+			}
+			return slowNode(truth)
+		})
+		ctx, stop := context.WithCancel(t.Context())
+		go server.Run(ctx)
+		time.Sleep(length)
+		stop()
+		synctest.Wait()
+	}
+	run(slowPoll * 5 / 2) // The list is saved by the second poll at the latest.
+	h.orders.revoked = round.Revocations{round.RevocationOfNode("liar"): {}}
+	truth.Nodes = append(truth.Nodes, api.Address{Name: "new", URL: "https://new"})
+	run(forgetAfter + 4*slowPoll)
+	if saved := h.disk.readNodes(); !slices.Contains(saved, kit.Address{Name: "new", URL: "https://new"}) {
+		t.Errorf("after the revocation and a restart it has %d addresses, and not the new node's", len(saved))
+	}
+}
+
+const slowPoll = 4 * time.Minute
+
+// slowNode gives the same answer to each poll, after slowPoll.
+type slowNode api.Calls
+
+func (slowNode) Answer(context.Context, holders.Answer) error { return nil }
+func (slowNode) CloseIdle()                                   {}
+
+func (n slowNode) Poll(ctx context.Context, _ bool) (api.Calls, error) {
+	if !clock.Sleep(ctx, slowPoll) {
+		return api.Calls{}, ctx.Err()
+	}
+	return api.Calls(n), nil
+}
+
+func TestANodeCannotFillAHoldersDiskWithLongAddresses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		long := strings.Repeat("x", 1<<16)
+		server, _, stop := serve(t, localFiles{}, scriptedNode{calls: func() (api.Calls, error) {
+			named := []api.Address{{URL: "https://" + long}, {Name: round.NodeName(long), URL: "https://x"}}
+			return api.Calls{Nodes: named}, nil
+		}})
+		time.Sleep(time.Minute)
+		stop()
+		if saved := server.holder.disk.readNodes(); len(saved) != 2 {
+			t.Errorf("it has saved %d addresses, and its kit has two", len(saved))
+		}
+	})
 }

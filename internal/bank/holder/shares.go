@@ -30,6 +30,8 @@ type roundShares struct {
 	// pledged is the set whose pledge is known to be durable. It saves a second sync while the banks wait.
 	pledged  atomic.Pointer[round.Hash]
 	unmasked atomic.Bool
+	// isPushedOut is set before the round is deleted for room.
+	isPushedOut atomic.Bool
 
 	mu    sync.Mutex
 	banks map[round.Bank]*bankShares
@@ -104,7 +106,12 @@ func (r *roundShares) keep(s holders.Share) (*upload, error) {
 	u.saving.Lock()
 	defer u.saving.Unlock()
 	if !u.saved {
-		err = r.disk.writeShares(r.Scope, u.id, savedShares{Header: s.Header, Sealed: map[int][]byte{r.Index: s.Sealed}})
+		saved := savedShares{Header: s.Header, Sealed: map[int][]byte{r.Index: s.Sealed}}
+		// The file may be sound, with other holders' shares, although an earlier read failed.
+		if kept, err := r.disk.readSharesOf(r.Scope, u.id); err == nil {
+			saved.Sealed, saved.Copies = withMore(saved.Sealed, kept.Sealed), kept.Copies
+		}
+		err = r.disk.writeShares(r.Scope, u.id, saved)
 		u.saved = err == nil
 	}
 	return u, err
@@ -236,6 +243,15 @@ func (r *roundShares) bankNames() []round.Bank {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return slices.Collect(maps.Keys(r.banks))
+}
+
+func (r *roundShares) allUploads() (uploads []*upload) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, name := range slices.Sorted(maps.Keys(r.banks)) {
+		uploads = append(uploads, r.banks[name].uploads...)
+	}
+	return uploads
 }
 
 // oweIfSafe returns those of the seats to which the upload was not owed before.

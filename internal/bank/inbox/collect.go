@@ -20,16 +20,20 @@ var ErrBadLetter = errors.New("the letter from the cluster was refused")
 // be the kit as it is for the first model, and c may be the cluster of any model.
 func Collect(ctx context.Context, k *kit.Kit, c *remote.Cluster) error {
 	r := &receiver{kit: k}
-	err := c.ReadMail(ctx, k.Edition(), r.receive)
+	after := k.Edition()
+	if k.Credentials.ExpiryWarning() != "" {
+		after = 0 // A restored authority's renewal may have a lower edition than the kit.
+	}
+	err := c.ReadMail(ctx, after, r.receive)
 	r.showRenewal(ctx, c)
 	return cmp.Or(r.failure, err)
 }
 
-// CollectAgain is Collect for a kit that may lack a key. It also reads the letter that the kit has taken in
-// already, and keeps trying for as long as the cluster's other methods do, which a slow link needs.
+// CollectAgain is Collect for a kit that may lack a key. It reads the letter whatever its
+// edition, and keeps trying for as long as the cluster's other methods do, which a slow link needs.
 func CollectAgain(ctx context.Context, k *kit.Kit, c *remote.Cluster) error {
 	r := &receiver{kit: k}
-	_, err := c.BaseKeyOf(ctx, 0, max(k.Edition(), 1)-1, r.receive)
+	_, err := c.BaseKeyOf(ctx, 0, 0, r.receive)
 	r.showRenewal(ctx, c)
 	return cmp.Or(r.failure, err)
 }

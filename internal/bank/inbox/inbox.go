@@ -60,16 +60,18 @@ func Receive(k *kit.Kit, bundle *mail.Bundle) error {
 		return err
 	}
 	answersRequest, err := k.CheckLetter(letter)
-	// The letter that was taken in last can give back a key whose file has been lost.
-	isRepeat := errors.Is(err, kit.ErrOldLetter) && letter.Edition == k.Edition() && k.LacksKeyOf(letter)
-	if err != nil && !isRepeat {
+	// The letter that was taken in last can give back a key whose file has been lost. An edition that is lower may be
+	// a restored authority's. Keys have an order of their own, and AddKeys takes none that would put the bank back.
+	hasOnlyKeys := errors.Is(err, kit.ErrOldLetter) &&
+		(letter.Edition == k.Edition() && k.LacksKeyOf(letter) || k.LacksNewestKeyOf(letter))
+	if err != nil && !hasOnlyKeys {
 		return err
 	}
 	keys, err := unsealKeys(k.Dir, answersRequest, letter, bundle)
 	if err != nil {
 		return err
 	}
-	if err := k.AddKeys(keys); err != nil || isRepeat {
+	if err := k.AddKeys(keys); err != nil || hasOnlyKeys {
 		return err
 	}
 	return k.TakeCertificate(letter)

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
@@ -18,7 +19,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/inbox"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/mail"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
@@ -165,12 +165,9 @@ func TestEveryDamagedByteOfAnAnswerIsRefusedOrHarmless(t *testing.T) {
 	}
 }
 
-// A cluster that has the earlier letters refuses this file. A restored one takes it, and moves the rounds to its key.
+// A cluster that knows of the earlier letters refuses this file. One whose backup is older moves the rounds to its key.
 func TestABankTakesTheKeyOfARestoredAuthorityWhoseClockWasFast(t *testing.T) {
 	t.Parallel()
-	if knownbug.Stands(t, "bug 22", `the bank lacks the new key: .*already has this letter`) {
-		return
-	}
 	f := found(t, t.TempDir())
 	f.join("alder")
 	authority := dealer.AuthorityDir(f.out)
@@ -181,6 +178,31 @@ func TestABankTakesTheKeyOfARestoredAuthorityWhoseClockWasFast(t *testing.T) {
 	if err := f.accept("alder", f.rotate(), ""); err != nil {
 		t.Fatalf("the bank lacks the new key: %v", err)
 	}
+	keys := must.Get(must.Get(kit.Open(f.kit("alder"))).SecretKeys())
+	if !bytes.Equal(keys[1], f.dealer().Key().Marshal()) {
+		t.Error("the bank's second key is not the authority's")
+	}
+}
+
+func TestAKitTakesTheRenewalOfARestoredAuthorityWhoseClockWasFast(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := found(t, t.TempDir())
+		f.join("alder")
+		authority := dealer.AuthorityDir(f.out)
+		backup := (&kit.Kit{Dir: authority}).Edition()
+		must.Do(kit.WriteEdition(authority, 1<<40))
+		fast := f.renew(time.Hour)
+		must.Do(f.accept("alder", fast, ""))
+		must.Do(kit.WriteEdition(authority, backup))
+		time.Sleep(time.Minute)
+		renewal := f.renew(time.Hour)
+		if err := f.accept("alder", renewal, ""); err != nil {
+			t.Fatalf("the bank lacks the new certificate: %v", err)
+		}
+		f.refuses("the same again", renewal, "", "already has this letter")
+		f.refuses("the letter before it", fast, "", "already has this letter")
+	})
 }
 
 func TestAKitNeverGoesBack(t *testing.T) {

@@ -44,11 +44,11 @@ func (c *Cluster) Await(ctx context.Context, n round.Number, wait time.Duration)
 
 // AwaitAndMend is Await for a bank that still has its update. Two disks that are lost
 // within seconds of its receipt can take a piece with them, and the round then stays
-// closed. In that case it calls resend, which should offer those shards to [Cluster.Resend].
+// closed. In that case it calls resend, which should pass the update to [Cluster.Mend].
 func (c *Cluster) AwaitAndMend(
-	ctx context.Context, n round.Number, wait time.Duration, resend func(ctx context.Context, shards []int),
+	ctx context.Context, n round.Number, wait time.Duration, resend func(ctx context.Context, need Need),
 ) (*Publication, error) {
-	w, wasClosed := &waiter{Cluster: c}, false
+	w, wasClosed, askedAt := &waiter{Cluster: c}, false, c.env.Now()
 	for until := c.env.Now().Add(wait); ; {
 		began := c.env.Now()
 		err := w.poll(ctx, n, min(max(until.Sub(began), 0), pollFor))
@@ -63,37 +63,15 @@ func (c *Cluster) AwaitAndMend(
 			c.env.Sleep(ctx, pause)
 		}
 		// Nearly every round publishes within one poll of its close, and then this costs nothing.
-		if wasClosed && resend != nil {
-			if shards := c.lackingShards(ctx, n); len(shards) > 0 {
-				resend(ctx, shards)
+		// That the round is still open is one node's word, so the bank also asks now and then.
+		if resend != nil && n != 0 && (wasClosed || c.env.Now().Sub(askedAt) >= timing.Idle) {
+			if need := c.NeedOfUpdate(ctx, n, timing.LedgerRequest); need.IsLacking() {
+				resend(ctx, need)
 			}
+			askedAt = c.env.Now()
 		}
 		wasClosed = refusal.From(err).Closed
 	}
-}
-
-// lackingShards asks each of the bank's replicas which of its pieces that one can get
-// from nowhere. One that does not answer is asked again next time.
-func (c *Cluster) lackingShards(ctx context.Context, n round.Number) []int {
-	ctx, cancel := context.WithTimeout(ctx, timing.LedgerRequest)
-	defer cancel()
-	info, err := c.Round(ctx, n)
-	if err != nil {
-		return nil
-	}
-	var asking sync.WaitGroup
-	lacking := make([][]int, len(info.Nodes))
-	for i, address := range info.Nodes {
-		if node := c.nodes.conn(address.Name); node != nil && !address.Down && info.Uses(address.Name) {
-			asking.Go(func() {
-				if answer, err := node.Round(ctx, n); err == nil {
-					lacking[i] = answer.Lacking
-				}
-			})
-		}
-	}
-	asking.Wait()
-	return slices.Concat(lacking...)
 }
 
 // waiter is one wait for a manifest.
@@ -139,6 +117,26 @@ func (w *waiter) shardsHaveMoved() bool {
 	isNews := !slices.Equal(w.avoid, w.placedAround)
 	w.placedAround = w.avoid
 	return isNews && slices.ContainsFunc(w.avoid, w.info.Uses)
+}
+
+// askAndNoteOutage is askForManifest. After an outage it does not wait, since the ledger may have gone back.
+func (w *waiter) askAndNoteOutage(
+	ctx context.Context, node Node, n round.Number, detail record.Detail, wait time.Duration,
+) ([]byte, error) {
+	wasOutage := w.AfterOutage != nil && w.failedWaits.Load() > 1
+	if wasOutage {
+		wait = 0
+	}
+	encoded, err := w.askForManifest(ctx, node, n, detail, wait)
+	if err != nil && refusal.From(err).Code == refusal.Unavailable {
+		w.failedWaits.Add(1)
+	} else if ctx.Err() == nil {
+		w.failedWaits.Store(0)
+	}
+	if wasOutage && refusal.Is(err, refusal.NotPublished) {
+		w.AfterOutage(ctx, n)
+	}
+	return encoded, err
 }
 
 // askForManifest waits at one node for as long as its pulses come on time. The grace
@@ -232,26 +230,3 @@ func (c *Cluster) connectFor(ctx context.Context, info *api.RoundInfo) {
 
 // HasRetired reports whether a node said, during the wait, that the round had retired.
 func (p *Publication) HasRetired() bool { return p.info != nil && p.info.Phase == round.Retired }
-
-// NeedOfUpdate asks two nodes about a round to which the bank has sent an update. It isOver if both say that
-// it has retired, has expired or was abandoned. It isLacking if a replica can get a piece of that update from nowhere.
-func (c *Cluster) NeedOfUpdate(ctx context.Context, n round.Number) (isOver, isLacking bool) {
-	isOver = true
-	isPublished := false
-	err := c.OnTwoNodes(ctx, func(conn *api.Conn) error {
-		info, err := conn.Round(ctx, n)
-		if refusal.Is(err, refusal.Expired, refusal.Abandoned) {
-			return nil
-		}
-		if err == nil {
-			isOver, isLacking = isOver && info.Phase == round.Retired, isLacking || len(info.Lacking) > 0
-			isPublished = isPublished || info.Phase == round.Published
-		}
-		return err
-	})
-	// Only a shard's own replicas know what they lack, and those two nodes may be none of them.
-	if isPublished && !isLacking {
-		isLacking = len(c.lackingShards(ctx, n)) > 0
-	}
-	return isOver && err == nil, isLacking
-}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -27,6 +28,10 @@ type Cluster struct {
 	UplinkMBS float64
 	// First is the cluster of the federation's first model, if this one is an added model's.
 	First *Cluster
+	// AfterOutage, if set, is called when a wait for round n has been cut off at
+	// several nodes, and one answers again without the round. Set it before the first call.
+	AfterOutage func(ctx context.Context, n round.Number)
+	failedWaits atomic.Int64 // since a node last answered one
 
 	// Detail is how much of a manifest Await fetches. Banks need only the short list.
 	Detail record.Detail

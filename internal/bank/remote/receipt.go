@@ -13,6 +13,7 @@ import (
 
 // ConfirmReceipt returns nil only if two nodes give the same receipt, since the first may have filed nothing.
 // A node gives one only once it has noted it on its disk, and then signs nothing for that round without it.
+// Once two nodes say that the round is over without it, as after an override, the bank does not wait for the rest.
 func (c *Cluster) ConfirmReceipt(ctx context.Context, receipt *api.Receipt) error {
 	first, err := c.env.Verify(identity.Node, api.PurposeReceipt, receipt.ReceiptMessage(receipt.Round), receipt.Signature)
 	if err != nil {
@@ -25,8 +26,12 @@ func (c *Cluster) ConfirmReceipt(ctx context.Context, receipt *api.Receipt) erro
 	begin := impatientOnce(ctx, c, answerWithin, func(ctx context.Context, node Node) (*api.RoundInfo, error) {
 		return node.Begin(ctx, receipt.Round, api.Begin{})
 	})
-	ask := func(node Node) error {
+	closedAt := map[round.NodeName]bool{}
+	ask := func(name round.NodeName, node Node) error {
 		_, err := begin(node)
+		if refusal.Is(err, refusal.RoundClosed) {
+			closedAt[name] = true
+		}
 		if second, ok := ReceiptIn(err); ok && second.Round == receipt.Round && second.Entry == receipt.Entry {
 			return nil
 		}
@@ -41,7 +46,7 @@ func (c *Cluster) ConfirmReceipt(ctx context.Context, receipt *api.Receipt) erro
 			return slices.Contains(agreed, n)
 		})
 		for name := range c.nodes.healthyFirst(others) {
-			if _, err := c.try(ctx, name, retry, ask); err != nil {
+			if _, err := c.try(ctx, name, retry, func(node Node) error { return ask(name, node) }); err != nil {
 				failure = err
 			} else if agreed = append(agreed, name); len(agreed) == round.VouchersNeeded {
 				return nil
@@ -49,6 +54,16 @@ func (c *Cluster) ConfirmReceipt(ctx context.Context, receipt *api.Receipt) erro
 			if ctx.Err() != nil {
 				break
 			}
+		}
+		// With a node down, the second to say so may have to be the one that gave the receipt.
+		for _, name := range agreed {
+			if len(closedAt) == 1 && slices.Contains(c.nodes.names(), name) {
+				_ = ask(name, c.nodes.conn(name)) // It notes what matters.
+			}
+		}
+		if len(closedAt) >= round.VouchersNeeded {
+			return refusal.New(refusal.Unavailable, "round %d is over, and no second node has the receipt that %s gave; "+
+				"submit again, to hear what has become of the round", receipt.Round, first.Name)
 		}
 		if err := retry.wait(ctx, failure); err != nil {
 			return err

@@ -48,7 +48,7 @@ func (c *Cluster) Manifest(
 func (w *waiter) fetchManifest(ctx context.Context, n round.Number, detail record.Detail, wait time.Duration) error {
 	forged, p := 0, &w.Publication
 	return w.onAnyNode(ctx, func(node Node) (err error) {
-		p.Encoded, err = w.askForManifest(ctx, node, n, detail, wait)
+		p.Encoded, err = w.askAndNoteOutage(ctx, node, n, detail, wait)
 		if err != nil {
 			return err
 		}

@@ -49,7 +49,7 @@ func budgetOf(w work, r Round) budget {
 		newPieces:      {32*mb + 3*up, max(up/30, 1*mb)},
 		repeatedPieces: {16*mb + up, max(up/120, 0.5*mb)},
 		downloads:      {64*mb + 4*down, max(down/10, 2*mb)},
-		// A client has one ping under way at a time, and pings a node at most every timing.Retry.
+		// A client pings a node at most every timing.Retry, and every 5 s for each call that has long been silent.
 		pings: {256 * callBytes, 20 * callBytes},
 	}[w]
 }

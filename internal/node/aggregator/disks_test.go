@@ -2,6 +2,7 @@ package aggregator
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -10,9 +11,10 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
@@ -73,6 +75,33 @@ func TestRoundsGoOnAfterPiecesHaveFilledUnequalDisksOrAllCameAtOnce(t *testing.T
 	}
 }
 
+// A slow node becomes the standby, and the round lists it as replaced. Then another node dies, so that the round cannot
+// retire. The disks have no room for two rounds' pieces.
+func TestANodeThatWasSlowDeletesThePiecesOfARoundThatCannotRetire(t *testing.T) {
+	const banks = 30
+	shape := clusterShape{nodes: 3, banks: banks, quorum: banks, diskBytes: (banks + 12) * updateBytes}
+	withWholeNodes(t, shape, func(x *wholeNodes) {
+		x.mustSubmit(1, firstBanks(banks-1)...)
+		slow, _ := x.state().Node("node-1")
+		must.Get(x.ledger.Update(x.Context(), func(s *rules.State) (*rules.Change, error) {
+			return s.MarkSlow(slow.Name, slow.Incarnation, true), nil
+		}))
+		if !x.within(mendingTime, func() bool { return slices.Contains(x.state().Rounds[1].Former, slow.Name) }) {
+			x.Fatal("the slow node keeps its place")
+		}
+		x.stop("node-3")
+		x.mustSubmit(1, banks-1)
+		x.mustRead(1)
+		x.mustSubmit(2, firstBanks(banks)...)
+		x.mustRead(2)
+		// Its disk alone is still enough for both rounds.
+		x.wipe("node-2", "node-3")
+		x.start("node-2", "node-3")
+		x.mustRead(1)
+		x.mustRead(2)
+	})
+}
+
 // The disks have what package sizing plans: two rounds' pieces, and twelve rounds' results.
 // The control shows that this is enough while all three nodes are up.
 func TestRoundsGoOnWithOneOfThreeNodesDownOnDisksOfThePlannedSize(t *testing.T) {
@@ -89,6 +118,25 @@ func TestRoundsGoOnWithOneOfThreeNodesDownOnDisksOfThePlannedSize(t *testing.T) 
 				for n := round.Number(1); n <= last; n++ {
 					x.mustSubmit(n, firstBanks(80)...)
 					x.mustRead(n)
+				}
+			})
+		})
+	}
+}
+
+// The third node dies between a round's retirement and the others' question about it, or it never answers that.
+func TestAnUnconfirmedRetirementDoesNotFillDisksOfThePlannedSize(t *testing.T) {
+	const banks, results = 30, updateBytes * 3 / 2
+	const planned = 2*banks*updateBytes*2/3 + policy.DefaultRetainRounds*results
+	for name, down := range map[string][]round.NodeName{"mute": nil, "dead": {"node-3"}} {
+		t.Run(name, func(t *testing.T) {
+			withWholeNodes(t, clusterShape{nodes: 3, banks: banks, quorum: 24, diskBytes: planned}, func(x *wholeNodes) {
+				x.isThirdMute.Store(true)
+				for n := round.Number(1); n <= policy.DefaultRetainRounds; n++ {
+					x.mustSubmit(n, firstBanks(24)...)
+					x.mustRead(n)
+					x.within(time.Minute, func() bool { return x.state().Rounds[1].Phase == round.Retired })
+					x.stop(down...)
 				}
 			})
 		})
@@ -192,6 +240,28 @@ func (x *wholeNodes) renewAndStart(names ...round.NodeName) {
 		x.signers[name] = x.kits.Node(name)
 	}
 	x.start(names...)
+}
+
+// The nodes still have the other group's signatures of that round, and send those when they are asked.
+func TestTheLostSignaturesOfOneGroupAreNamedAndHoldNothingUp(t *testing.T) {
+	shape := clusterShape{nodes: 6, banks: 4, quorum: 4, groupBanks: 2, diskBytes: ampleDisk}
+	withWholeNodes(t, shape, func(x *wholeNodes) {
+		x.mustSubmit(1, 0, 1, 2, 3)
+		x.mustRead(1)
+		x.mustSettle()
+		time.Sleep(time.Minute)
+		keeper := x.state().Rounds[1].Groups[1][0][0]
+		x.stop(x.all()...)
+		for _, disk := range x.disks {
+			disk.rot("consents-1")
+		}
+		x.start(x.all()...)
+		files, want := must.Get(x.node(keeper)).Blobs, []round.Loss{{First: 1, Last: 1, Files: round.LostConsents}}
+		isSettled := func() bool { return slices.Equal(files.Losses(), want) && files.Unfinished(x.state()) == 0 }
+		if !x.within(time.Minute, isSettled) {
+			x.Errorf("%s names the losses %v, and waits for %d files", keeper, files.Losses(), files.Unfinished(x.state()))
+		}
+	})
 }
 
 // A drain may go on without a file only if the nodes have no sound copy. A read that fails does not show that.
@@ -304,9 +374,6 @@ func TestAForgedRetirementTakesNoUpdateOffADisk(t *testing.T) {
 
 // The forger also takes the third replica off the record for a while, so that it has no result to wait for.
 func TestAForgedRetirementThatRenamesAReplicaTakesNoUpdateOffItsDisk(t *testing.T) {
-	if knownbug.Stands(t, "bug 15", `round 1 cannot be read after .*no node that answers holds`) {
-		return
-	}
 	withWholeNodes(t, clusterShape{nodes: 3, banks: 2, quorum: 2, diskBytes: ampleDisk}, func(x *wholeNodes) {
 		x.disks["node-3"].failWith(func(write bool, name string) error {
 			if write && strings.Contains(name, "results") {
@@ -333,4 +400,184 @@ func TestAForgedRetirementThatRenamesAReplicaTakesNoUpdateOffItsDisk(t *testing.
 		x.start(x.all()...)
 		x.mustRead(1)
 	})
+}
+
+// One replica cannot store its results. With several groups, no disk has a partial sum that equals one.
+func TestNothingIsDeletedUntilThreeNodesSayThatTheyHoldTheResult(t *testing.T) {
+	shape := clusterShape{nodes: 6, banks: 4, quorum: 4, groupBanks: 2, diskBytes: ampleDisk}
+	withWholeNodes(t, shape, func(x *wholeNodes) {
+		slow := x.state().Rounds[1].ResultReplicas[0].Standby()
+		x.disks[slow].failWith(func(write bool, name string) error {
+			if write && strings.Contains(name, "results") {
+				return errors.New("input/output error")
+			}
+			return nil
+		})
+		x.mustSubmit(1, 0, 1, 2, 3)
+		x.mustRead(1)
+		forge := func(change *rules.Change) {
+			x.state()
+			must.Get(x.ledger.Update(x.Context(), func(s *rules.State) (*rules.Change, error) {
+				change.Head = new(s.Head)
+				return change, nil
+			}))
+		}
+		// Each answer is a node's to a bank, and each file a sum that a node has kept.
+		expect := func(isKept bool, when string) {
+			for _, name := range x.all() {
+				info, err := must.Get(x.node(name)).Download.Round(x.Context(), 1, bankName(0))
+				if isInDoubt := err == nil && info.InDoubt || err != nil && refusal.From(err).InDoubt; isInDoubt != isKept {
+					x.Errorf("promise 4: %s, %s tells a bank that the round is in doubt: %t (%v)", when, name, isInDoubt, err)
+				}
+				if sums, _ := x.disks[name].List("rounds/1/partials"); name != slow && (len(sums) > 0) != isKept {
+					x.Errorf("promise 4: %s, %s has the sums of shards %v", when, name, sums)
+				}
+			}
+		}
+		retired := *x.state().Rounds[1]
+		retired.Phase = round.Retired
+		renamed := retired
+		renamed.ResultReplicas = slices.Clone(retired.ResultReplicas)
+		renamed.ResultReplicas[0][2] = renamed.ResultReplicas[0][0]
+		for _, r := range []*round.Round{&retired, &renamed} {
+			forge(&rules.Change{Rounds: []*round.Round{r}, Retire: []round.Number{1}})
+			time.Sleep(3 * time.Second) // too short for the slow node to be replaced
+			expect(true, "after a forged retirement")
+		}
+		forge(&rules.Change{Drop: []round.Number{1}})
+		time.Sleep(time.Minute)
+		expect(true, "after a forged expiry")
+		x.disks[slow].failWith(nil)
+		forge(&rules.Change{Rounds: []*round.Round{&retired}})
+		time.Sleep(2 * time.Minute)
+		expect(false, "once there are three copies")
+	})
+}
+
+// Every copy of the results is then lost, all nodes restart, and the forger names a false sum for each group.
+func TestAResultIsAddedUpAgainFromItsGroupsAfterAForgedRetirement(t *testing.T) {
+	shape := clusterShape{nodes: 6, banks: 4, quorum: 4, groupBanks: 2, diskBytes: ampleDisk}
+	withWholeNodes(t, shape, func(x *wholeNodes) {
+		slow := x.state().Rounds[1].ResultReplicas[0].Standby()
+		x.disks[slow].failWith(func(write bool, name string) error {
+			if write && strings.Contains(name, "results") {
+				return errors.New("input/output error")
+			}
+			return nil
+		})
+		x.mustSubmit(1, 0, 1, 2, 3)
+		x.mustRead(1)
+		time.Sleep(time.Second)
+		for group := range 3 {
+			lie := []record.PartialSum{{Receipts: 1, Hash: round.Hash{1}}}
+			must.Do(must.Get(x.node("node-6")).Blobs.NoteFinalSums(round.GroupID{Round: 1, Group: group}, lie))
+		}
+		x.forgeRetirement(1)
+		time.Sleep(3 * time.Second)
+		x.stop(x.all()...)
+		x.disks[slow].failWith(nil)
+		for _, name := range x.all() {
+			must.Do(x.disks[name].Remove("rounds/1/results"))
+		}
+		x.start(x.all()...)
+		x.mustRead(1)
+	})
+}
+
+func (x *wholeNodes) forgeRetirement(n round.Number) {
+	x.state()
+	must.Get(x.ledger.Update(x.Context(), func(s *rules.State) (*rules.Change, error) {
+		forged := *s.Rounds[n]
+		forged.Phase = round.Retired
+		return &rules.Change{Head: new(s.Head), Rounds: []*round.Round{&forged}, Retire: []round.Number{n}}, nil
+	}))
+}
+
+// Only two nodes have signed the sum, and both are then lost and revoked, so it no longer counts. Whatever the
+// third disk has of the sum or of its pieces is enough. The quorum shows that the round has all four banks.
+func TestASumWhoseOnlyTwoSignersAreRevokedIsMadeAgain(t *testing.T) {
+	for name, left := range map[string]string{
+		"from a copy that is not signed yet": "partials", "from the pieces": "pieces", "by the banks": "nothing",
+	} {
+		t.Run(name, func(t *testing.T) {
+			withWholeNodes(t, clusterShape{nodes: 5, banks: 4, quorum: 4, diskBytes: ampleDisk}, func(x *wholeNodes) {
+				signers, others := x.all()[:2], x.all()[2:]
+				x.stop(others...)
+				x.mustSubmit(1, 0, 1, 2)
+				time.Sleep(time.Minute)
+				x.stop(signers...)
+				s := x.state()
+				for shard, replicas := range s.Rounds[1].Groups[0] {
+					id := round.GroupShard{GroupID: round.GroupID{Round: 1}, Shard: shard}
+					if sums := s.AgreedSums(id, 3); len(sums) != 1 || s.IsLasting(id, sums[0]) {
+						x.Fatalf("shard %d should have one sum with two signers, and has %v", shard, sums)
+					}
+					third := slices.Max(replicas[:])
+					for file, data := range x.disks[signers[0]].files {
+						if strings.Contains(file, left) {
+							must.Do(x.disks[third].Put(file, data))
+						}
+					}
+				}
+				x.wipe(signers...)
+				for _, name := range signers {
+					x.order(policy.Instruction{Revoke: new(round.RevocationOfNode(name))})
+				}
+				x.start(others...)
+				x.mustSubmit(1, 3)
+				if left == "nothing" {
+					if time.Sleep(time.Minute); x.read(1) == nil {
+						x.Fatal("the round has published, though no disk should have its first updates")
+					}
+					x.within(mendingTime, func() bool {
+						_ = errors.Join(x.submit(1, 0), x.submit(1, 1), x.submit(1, 2)) // They are duplicates.
+						return x.read(1) == nil
+					})
+				}
+				x.mustRead(1)
+			})
+		})
+	}
+}
+
+// Whenever the third node dies, and although another restarts, a published round's pieces leave the two that are left.
+// Either of their disks is then enough for every round.
+func TestPiecesGoAndOneDiskIsEnoughWheneverTheThirdNodeDies(t *testing.T) {
+	const banks, write = 4, 300 * time.Millisecond
+	slow := func(x *wholeNodes) {
+		for _, disk := range x.disks {
+			disk.writeTime = write
+		}
+	}
+	for moment := range 8 {
+		t.Run(fmt.Sprint(moment), func(t *testing.T) {
+			t.Parallel()
+			shape := clusterShape{nodes: 3, banks: banks, quorum: banks, diskBytes: ampleDisk, before: slow}
+			withWholeNodes(t, shape, func(x *wholeNodes) {
+				last, restarted, dead := nodeName(0), nodeName(1), nodeName(2)
+				x.isThirdMute.Store(true) // so that no retirement is confirmed
+				x.mustSubmit(1, firstBanks(banks)...)
+				time.Sleep(time.Duration(moment) * write / 2)
+				x.stop(dead)
+				if moment%2 == 1 {
+					x.stop(restarted)
+					x.start(restarted)
+				}
+				x.mustRead(1)
+				x.mustSubmit(2, firstBanks(banks)...)
+				x.mustRead(2)
+				for _, name := range []round.NodeName{restarted, last} {
+					for _, folder := range []string{"rounds/1/pieces", "rounds/2/pieces"} {
+						if !x.within(mendingTime, func() bool { return len(must.Get(x.disks[name].List(folder))) == 0 }) {
+							x.Errorf("%s keeps %s", name, folder)
+						}
+					}
+				}
+				x.wipe(dead, restarted)
+				x.start(dead, restarted)
+				x.mustRead(1)
+				x.mustRead(2)
+			})
+		})
+	}
 }

@@ -144,6 +144,8 @@ type wholeNodes struct {
 	signers map[round.NodeName]round.Signer
 	// sendTime is how many nanoseconds a node takes to answer another that asks for a file.
 	sendTime atomic.Int64
+	// isThirdMute keeps node-3 from saying which results it holds.
+	isThirdMute atomic.Bool
 
 	mu      sync.Mutex
 	running map[round.NodeName]*Node
@@ -211,11 +213,11 @@ func (x *wholeNodes) start(names ...round.NodeName) {
 		l := ledger.New(x.kv, x.kits.Policy(x.genesis), name, quiet)
 		_, ackKey, _ := ed25519.GenerateKey(nil)
 		machine := NewMachine(MachineConfig{
-			Self: round.Node{Name: name}, AckKey: ackKey, Ledger: l, Peers: directPeers{x}, Log: quiet,
+			Self: round.Node{Name: name}, AckKey: ackKey, Ledger: l, Peers: directPeers{x, name}, Log: quiet,
 		})
 		n := machine.NewNode(Config{
 			Signer: x.signers[name], Ledger: l,
-			Disk: x.disks[name], Peers: directPeers{x}, Workers: 2, Log: quiet,
+			Disk: x.disks[name], Peers: directPeers{x, name}, Workers: 2, Log: quiet,
 		})
 		var wg sync.WaitGroup
 		wg.Go(func() { l.Run(ctx) })
@@ -295,6 +297,9 @@ func (x *wholeNodes) submit(n round.Number, i int) error {
 	placement, claim := s.ReplicasFor(r, bank), record.Claim{Key: r.Key.ID, Weight: 1}
 	err := onAny(placement[0], func(node *Node) error {
 		_, err := node.Ingest.Begin(x.Context(), n, bank, api.Begin{Key: r.Key.ID, Weight: 1})
+		if _, isDuplicate := errors.AsType[*ingest.DuplicateError](err); isDuplicate {
+			return nil // The pieces are offered again, and the commit is refused.
+		}
 		return err
 	})
 	for shard := 0; err == nil && shard < len(placement); shard++ {
@@ -394,7 +399,10 @@ func (x *wholeNodes) mustSettle() {
 }
 
 // directPeers calls the other nodes' parts, with no network.
-type directPeers struct{ x *wholeNodes }
+type directPeers struct {
+	x    *wholeNodes
+	self round.NodeName
+}
 
 func onNode[T any](p directPeers, to round.Node, call func(*Node) (T, error)) (none T, _ error) {
 	time.Sleep(time.Millisecond)
@@ -426,6 +434,21 @@ func (p directPeers) KeepCopy(ctx context.Context, to round.Node, run ingest.Run
 
 func (p directPeers) Health(_ context.Context, to round.Node) (*api.Health, error) {
 	return onNode(p, to, func(n *Node) (*api.Health, error) { return n.Status.Health(), nil })
+}
+
+func (p directPeers) HeldResults(_ context.Context, to round.Node, r round.Number) ([]round.Hash, error) {
+	if p.x.isThirdMute.Load() && to.Name == "node-3" {
+		return nil, errors.New("no answer")
+	}
+	return onNode(p, to, func(n *Node) ([]round.Hash, error) { return n.Blobs.HeldResults(r), nil })
+}
+
+func (p directPeers) FinalSums(_ context.Context, to round.Node, r round.Number, i int) (map[int]round.Hash, error) {
+	return onNode(p, to, func(n *Node) (map[int]round.Hash, error) { return n.Blobs.FinalSums(r, i), nil })
+}
+
+func (p directPeers) Testimony(_ context.Context, to round.Node, q *api.Inquiry) (*api.Testimony, error) {
+	return onNode(p, to, func(n *Node) (*api.Testimony, error) { return n.Control.Testify(p.self, q) })
 }
 
 func (p directPeers) Trial(context.Context, round.Node, int) error { return nil }

@@ -40,6 +40,8 @@ type Peers interface {
 	File(ctx context.Context, from round.Node, n round.Number, shard int, hash round.Hash) ([]byte, error)
 	ArchivedManifest(ctx context.Context, from round.Node, n round.Number) ([]byte, error)
 	Consents(ctx context.Context, from round.Node, n round.Number) ([]byte, error)
+	HeldResults(ctx context.Context, of round.Node, n round.Number) ([]round.Hash, error)
+	FinalSums(ctx context.Context, of round.Node, n round.Number, shard int) (map[int]round.Hash, error)
 }
 
 // View is the part of view.View that a Store needs.
@@ -82,6 +84,9 @@ type Store struct {
 	manifests manifestCache
 	trials    singleflight.Group
 
+	retirements retirements
+	resent      resent
+
 	damageFound clock.Signal
 	repairs     atomic.Int64
 }
@@ -101,6 +106,9 @@ func New(c Config) *Store {
 		inventory: &inventory{entries: map[File]entry{}, lostFiles: map[File]bool{}},
 		results:   results{own: map[Shard]ownResult{}, aggregates: map[File][]byte{}},
 		partials:  partials{own: map[round.GroupShard][]record.PartialSum{}, changed: make(chan struct{})},
+
+		retirements: retirements{rounds: map[round.Number]retirement{}},
+		resent:      resent{sums: map[Shard]*resentSum{}},
 	}
 }
 

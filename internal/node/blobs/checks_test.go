@@ -94,7 +94,7 @@ func TestARestoreAndARunningNodeGiveEachManifestTheSameThreeArchivists(t *testin
 			t.Errorf("promise 4: %s does not have just its files of a restored round", node.Name)
 		}
 		for n := round.Number(1); n <= backup.latest; n += place.ArchiveRun {
-			if has(manifestFile(n)) != slices.Contains(manifestsToKeep(state, node.Name), manifestFile(n)) {
+			if has(manifestFile(n)) != slices.Contains(manifestsToKeep(state, node.Name, 0), manifestFile(n)) {
 				t.Errorf("promise 4, that manifests never expire: %s was not given just those that it must keep", node.Name)
 			}
 			if has(manifestFile(n)) {

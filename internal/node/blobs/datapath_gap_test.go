@@ -18,7 +18,7 @@ func TestRoundNumbersThatARestoreSkippedCostNothing(t *testing.T) {
 	}}
 	state.Gaps = policy.Gaps{{First: 3, Last: first - 1, Reason: "restored from a backup"}}
 	listed := make(chan []File, 1)
-	go func() { listed <- manifestsToKeep(state, "a") }()
+	go func() { listed <- manifestsToKeep(state, "a", 0) }()
 	select {
 	case files := <-listed:
 		if len(files) != 3 {

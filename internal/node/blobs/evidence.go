@@ -58,14 +58,8 @@ func (s *Store) isVouchedFor(state *rules.State, n round.Number) bool {
 	if slices.Contains(s.vouched.list(), n) {
 		return true
 	}
-	if s.manifests.get(n) == nil {
-		data, err := s.findManifest(context.Background(), state, n)
-		if err != nil {
-			return false
-		}
-		if m, err := parseManifest(state, n, data); err != nil || state.CheckVouchers(m.Manifest) != nil {
-			return false
-		}
+	if _, isVouchedFor := s.vouchedResults(context.Background(), state, n); !isVouchedFor {
+		return false
 	}
 	s.vouched.add(n, 2*state.Settings.RetainRounds+1)
 	return true
@@ -73,7 +67,9 @@ func (s *Store) isVouchedFor(state *rules.State, n round.Number) bool {
 
 // manifestsDue is manifestsToKeep, but a forged head cannot make it go through rounds without end. If the
 // latest is far beyond any that two nodes have vouched for, only its own manifest is due, until that is found.
-func (s *Store) manifestsDue(state *rules.State) []File {
+func (s *Store) manifestsDue(state *rules.State) []File { return s.manifestsDueAfter(state, 0) }
+
+func (s *Store) manifestsDueAfter(state *rules.State, after round.Number) []File {
 	proven := round.Number(0)
 	if vouched := s.vouched.list(); len(vouched) > 0 {
 		proven = vouched[len(vouched)-1]
@@ -81,7 +77,7 @@ func (s *Store) manifestsDue(state *rules.State) []File {
 	if state.IsFarBeyond(state.Latest, proven) {
 		return []File{manifestFile(state.Latest)}
 	}
-	return manifestsToKeep(state, s.self)
+	return manifestsToKeep(state, s.self, after)
 }
 
 // proveLatest looks for the vouchers of the latest round, if manifestsDue may need them.

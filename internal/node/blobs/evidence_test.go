@@ -1,6 +1,7 @@
 package blobs
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs/blobstest"
@@ -50,5 +51,51 @@ func TestAForgedLatestRoundCostsNoEndlessWork(t *testing.T) {
 	x.proveLatest(x.ledger)
 	if due := x.manifestsDue(x.ledger); len(due) != far {
 		t.Errorf("once two nodes vouch for the latest round, it keeps %d manifests", len(due))
+	}
+}
+
+func TestAHealthCheckPassesOverOldManifestsOnlyWhileTheyAreSound(t *testing.T) {
+	const latest = 1000
+	x := newFixtureOn(blobstest.New(), round.Retired)
+	x.publishLater(latest)
+	clear(x.ledger.Rounds)
+	verify := func() {
+		for _, f := range x.manifestsDue(x.ledger) {
+			x.inventory.noteRead(f, now(x.ledger))
+		}
+	}
+	want := func(when string, unfinished int) {
+		t.Helper()
+		for range 2 {
+			if got := x.Unfinished(x.ledger); got != unfinished {
+				t.Errorf("promise 11, that a node knows what it lacks: %s it has %d unfinished, want %d", when, got, unfinished)
+			}
+		}
+	}
+	want("at its start", latest-1) // The fixture has written the first.
+	verify()
+	want("once it has read all", 0)
+	if left := len(x.manifestsDueAfter(x.ledger, x.inventory.settled.Load().through)); left > 1 {
+		t.Errorf("each health check goes through %d manifests", left)
+	}
+	x.inventory.noteFailedRead(manifestFile(7))
+	want("after a failed read", 1)
+	verify()
+	want("after the repair", 0)
+	x.Reread()
+	want("when it is told to read all again", latest)
+
+	// It is an archivist of only some rounds, until the other nodes go.
+	alone := x.ledger.Nodes
+	for _, name := range []round.NodeName{"v", "w", "x", "y", "z"} {
+		x.ledger.Nodes = append(slices.Clone(x.ledger.Nodes), round.Node{Name: name, Incarnation: 1})
+	}
+	verify()
+	want("among many nodes", 0)
+	kept := len(x.manifestsDue(x.ledger))
+	x.ledger.Nodes = alone
+	want("once those have gone", latest-kept)
+	if kept == latest {
+		t.Error("it kept every manifest all along, so this shows nothing")
 	}
 }

@@ -305,6 +305,7 @@ func TestOnlyEarlierPartialSumsAreDeleted(t *testing.T) {
 
 func TestAFailedDeletionIsLoggedAndTriedAgain(t *testing.T) {
 	onMemoryDisk(t, round.Retired, func(t *testing.T, x *fixture, disk *blobstest.Disk) {
+		x.listReplicas()
 		disk.Fail(blobstest.Remove, "", errBroken)
 		x.pass()
 		disk.Intercept(nil)

@@ -2,6 +2,7 @@ package blobs
 
 import (
 	"math"
+	"reflect"
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
@@ -11,7 +12,7 @@ import (
 
 // This file answers one question, for the operator who is about to take a disk away and
 // for a drain alike: what must this node hold, that it has not found sound on its disk?
-// The answer is worked out from the ledger at each call. A count that a loop kept would
+// The answer is worked out from the ledger at each call, but for what is settled. A count that a loop kept would
 // be 0 until that loop had first run, and out of date after each change of the ledger.
 
 // Reread makes the node read all its files again. It is unfinished until it has.
@@ -23,11 +24,39 @@ func (s *Store) Reread() {
 // Unfinished counts what this node must hold by some state, and has not verified since it started
 // or was told to reread. It leaves out the files that are lost.
 func (s *Store) Unfinished(state *rules.State) int {
-	count := s.countUnverified(s.manifestsDue(state), 0)
+	count := s.countUnverified(s.unsettledManifests(state), 0)
 	for _, r := range state.Rounds {
 		count += s.unfinishedIn(state, r, math.MaxInt64, 0)
 	}
 	return count
+}
+
+// settled says that every manifest up to a round was verified. That holds while the other fields are the same.
+type settled struct {
+	through    round.Number
+	setbacks   uint64
+	orders     round.Position
+	restoredAt round.Number
+	nodes      []round.Node
+}
+
+// unsettledManifests is manifestsDue, less the oldest if they are all verified. Manifests are kept for good,
+// and each health check would otherwise go through them all.
+func (s *Store) unsettledManifests(state *rules.State) []File {
+	now := settled{0, s.inventory.setbacks.Load(), state.Position(), state.RestoredAt, state.Nodes}
+	if last := s.inventory.settled.Load(); last != nil {
+		now.through = last.through
+		if !reflect.DeepEqual(now, *last) {
+			now.through = 0
+		}
+	}
+	files := s.manifestsDueAfter(state, now.through)
+	// Only the latest is due while that is unproven, which says nothing of those before it.
+	for len(files) > 1 && s.inventory.isVerifiedSince(files[len(files)-1], 0) {
+		now.through, files = files[len(files)-1].Round, files[:len(files)-1]
+	}
+	s.inventory.settled.Store(&now)
+	return files
 }
 
 // unfinishedIn counts what this node lacks of one round. Its partial sums must cover the receipts

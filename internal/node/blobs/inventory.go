@@ -2,6 +2,7 @@ package blobs
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
@@ -52,6 +53,9 @@ type inventory struct {
 	lostFiles map[File]bool
 	// rereadAt is when an operator last asked for every file to be read again.
 	rereadAt time.Time
+	// setbacks counts the times that a manifest which was verified may have ceased to be.
+	setbacks atomic.Uint64
+	settled  atomic.Pointer[settled]
 }
 
 func (v *inventory) get(f File) entry {
@@ -76,6 +80,7 @@ func (v *inventory) reread() {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.rereadAt = time.Now()
+	v.setbacks.Add(1)
 }
 
 func (v *inventory) lost() (files []File) {
@@ -91,7 +96,11 @@ func (v *inventory) update(f File, change func(*entry)) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	e := v.entries[f]
+	before := e
 	change(&e)
+	if f.kind == manifest && before.sound && (!e.sound || e.verified.time.Before(before.verified.time)) {
+		v.setbacks.Add(1)
+	}
 	if e != (entry{}) {
 		v.entries[f] = e
 	}
@@ -148,6 +157,9 @@ func (v *inventory) forget(match func(File) bool) (beingWritten map[round.Number
 		case e.writers > 0:
 			beingWritten[f.Round] = true
 		default:
+			if f.kind == manifest {
+				v.setbacks.Add(1)
+			}
 			delete(v.entries, f)
 			delete(v.lostFiles, f)
 		}

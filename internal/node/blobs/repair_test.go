@@ -202,7 +202,7 @@ func TestALargeArchiveIsScrubbedAPartAtATime(t *testing.T) {
 func TestAnArchivistKeepsEachPublishedManifestOnce(t *testing.T) {
 	x := newFixtureOn(blobstest.New(), round.Retired)
 	x.ledger.Latest, x.ledger.Newest = place.ArchiveRun, place.ArchiveRun
-	if got := manifestsToKeep(x.ledger, "self"); len(got) != place.ArchiveRun || got[0].Round != place.ArchiveRun {
+	if got := manifestsToKeep(x.ledger, "self", 0); len(got) != place.ArchiveRun || got[0].Round != place.ArchiveRun {
 		t.Errorf("promise 4, that manifests never expire: one of three nodes keeps %d of %d", len(got), place.ArchiveRun)
 	}
 }

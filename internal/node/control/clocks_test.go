@@ -20,6 +20,10 @@ func (p skewedPeers) Health(ctx context.Context, of round.Node) (*api.Health, er
 	return nil, ctx.Err()
 }
 
+func (skewedPeers) Testimony(context.Context, round.Node, *api.Inquiry) (*api.Testimony, error) {
+	return nil, errBroken
+}
+
 // The answers are old by the time that the probe of the hanging neighbour has ended.
 func TestANeighbourThatHangsDoesNotSetTheAgreedClockBack(t *testing.T) {
 	const year = 365 * 24 * time.Hour

@@ -46,6 +46,7 @@ type cluster struct {
 	store   *ledgertest.Memory
 	ledger  *ledger.Ledger
 	answers sync.Map // a node's name to the func() *api.Health that takes its place; nil is no answer
+	nodes   sync.Map // a node's name to its last *node, unless it is out of reach
 }
 
 // withCluster has two shards, eight banks, a quorum of one and a deadline of a minute, unless change says otherwise.
@@ -84,6 +85,18 @@ func (x *cluster) Health(_ context.Context, of round.Node) (*api.Health, error) 
 		return health, nil
 	}
 	return nil, errBroken
+}
+
+// Testimony reaches a node only at its own address.
+func (n *node) Testimony(_ context.Context, of round.Node, q *api.Inquiry) (*api.Testimony, error) {
+	if other, ok := n.x.nodes.Load(of.Name); ok && other.(*node).View.Self.PeerURL == of.PeerURL {
+		return other.(*node).Testify(n.self, q)
+	}
+	return nil, errBroken
+}
+
+func (n *node) Health(ctx context.Context, of round.Node) (*api.Health, error) {
+	return n.x.Health(ctx, of)
 }
 
 func (x *cluster) answerFor(name round.NodeName, health *api.Health) {
@@ -198,9 +211,10 @@ func (x *cluster) prepare(name round.NodeName, disk *blobstest.Disk) *node {
 	ackKey, _, _ := ed25519.GenerateKey(nil) // it cannot fail
 	v := view.New(round.Node{Name: name, AckKey: ackKey}, l, slog.New(slog.DiscardHandler))
 	n.Controller = New(Config{
-		View: v, Peers: x, Signer: kits.Node(name), Log: n.log.Logger(),
+		View: v, Peers: n, Signer: kits.Node(name), Log: n.log.Logger(),
 		Blobs: blobs.New(blobs.Config{Self: name, View: v, Disk: disk, Log: slog.New(slog.DiscardHandler)}),
 	})
+	x.nodes.Store(name, n)
 	return n
 }
 

@@ -261,7 +261,7 @@ func (n *node) startModel() (*Controller, *ledger.Ledger) {
 	v := view.New(n.View.Self, l, n.Log)
 	v.FirstModel = n.View
 	must.Do(v.Join(n.x.Context(), func(*rules.State) {}))
-	return New(Config{View: v, Peers: n.x, Log: n.Log}), l
+	return New(Config{View: v, Peers: n, Log: n.Log}), l
 }
 
 func TestAnAddedModelCopiesTheMarksAndProbesNobody(t *testing.T) {

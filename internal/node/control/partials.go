@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -46,16 +47,34 @@ func (c *Controller) reportPartials(ctx context.Context) {
 }
 
 func (c *Controller) commitPartialReport(ctx context.Context, report *record.PartialReport) {
-	_, err := c.update(ctx, "report partial sums", func(s *rules.State) (*rules.Change, error) {
+	var asked *inquiry
+	change, err := c.update(ctx, "report partial sums", func(s *rules.State) (*rules.Change, error) {
+		asked = nil
 		id := round.GroupID{Round: report.Round, Group: report.Group}
 		if due := s.NewPartialReport(id, c.self, report.Sums); due != nil && due.Final {
 			if err := c.checkBeforeFinalSum(ctx, s, s.Rounds[id.Round]); err != nil {
 				return nil, err
 			}
+			if r := s.Rounds[id.Round]; len(r.Groups) > 1 && !r.IsPublished() {
+				q := c.inquire(ctx, s, listsOf(s, r, id.Group))
+				if err := c.verdict(q); errors.Is(err, errStillAsking) {
+					asked = q
+					return nil, nil
+				} else if err != nil {
+					return nil, err
+				}
+			}
 		}
 		return s.ReportPartials(id, c.self, report.Sums, c.Signer, time.Now())
 	})
-	if err != nil {
+	if state, _ := c.View.State(); change != nil && change.Partial.Final && state.GroupsInUse() > 1 {
+		// A failure shows in the node's health, and the round has no need of the note unless a node lies.
+		_ = c.Blobs.NoteFinalSums(round.GroupID{Round: report.Round, Group: report.Group}, change.Partial.Sums)
+	}
+	if asked != nil {
+		<-asked.done // and the loop makes the report again
+	}
+	if err != nil || asked != nil && asked.isMoot {
 		clock.Sleep(ctx, timing.Retry)
 	}
 }

@@ -244,7 +244,7 @@ func (c *Controller) Witness(ctx context.Context, state *rules.State, receipt *r
 	if err := c.saveTestimony(ctx); err != nil {
 		return refusal.New(refusal.Unavailable, "%s cannot note the receipt on its disk; try another node", c.self)
 	}
-	return nil
+	return c.checkNotLeftOut(ctx, state, r, receipt.Entry)
 }
 
 // admit adds a receipt that the view may lack. After the close it must be in the list that the node saw then.
@@ -259,8 +259,11 @@ func (w *witness) admit(state *rules.State, r *round.Round, receipt *record.Rece
 		id := state.GroupOf(r, receipt.Bank)
 		entries, _ := state.GroupEntries(id)
 		list, known := listOf(state, id)
-		return known && list == seen.Lists[id.Group] && slices.Contains(entries, receipt.Entry)
+		if !known || list != seen.Lists[id.Group] || !slices.Contains(entries, receipt.Entry) {
+			return false
+		}
 	}
+	// The list's hash would not do, since other nodes are told only of receipts.
 	seen.Receipts[receipt.Bank] = receipt.Digest
 	w.put(r.Number, seen)
 	return true

@@ -106,15 +106,24 @@ func TestANodeSignsNoFinalSumOfAGroupWithoutAReceiptThatItSaw(t *testing.T) {
 }
 
 // Node a and the liar confirm a receipt while b is away. The liar deletes it, and b is then its second voucher.
-// To b that looks just like a round in which a has died and nobody lies, which must publish.
 func TestANodeThatWasAwayVouchesForNoRoundWithoutAConfirmedReceipt(t *testing.T) {
+	deleteReceiptWhileAway(t, func(*cluster) {})
+}
+
+// To b this looks just like a round in which a has died and nobody lies, which must publish.
+func TestNoRoundPublishesWithoutAReceiptWhoseWitnessIsOutOfReach(t *testing.T) {
 	if knownbug.Stands(t, "bug 13", "b vouches for a round without a confirmed receipt") {
 		return
 	}
+	deleteReceiptWhileAway(t, func(x *cluster) { x.nodes.Delete(round.NodeName("a")) })
+}
+
+func deleteReceiptWhileAway(t *testing.T, then func(*cluster)) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		a := x.start("a")
 		x.receive(0)
 		must.Do(a.confirm("bank-0"))
+		then(x)
 		x.deleteReceipts()
 		x.receive(1)
 		x.step()
@@ -130,13 +139,23 @@ func TestANodeThatWasAwayVouchesForNoRoundWithoutAConfirmedReceipt(t *testing.T)
 
 // The liar shows a the close, and keeps it from b. It has a's voucher, and b's confirmation of a later receipt.
 func TestANodeThatMissedTheCloseConfirmsNoLateReceipt(t *testing.T) {
+	reopenWhileAway(t, func(*cluster) {})
+}
+
+// To b this looks just like a round that is still open, in which a has died and nobody lies.
+func TestNoLateReceiptIsConfirmedWhileTheVoucherIsOutOfReach(t *testing.T) {
 	if knownbug.Stands(t, "bug 14", "b confirms a receipt in a round that a has vouched for") {
 		return
 	}
+	reopenWhileAway(t, func(x *cluster) { x.nodes.Delete(round.NodeName("a")) })
+}
+
+func reopenWhileAway(t *testing.T, then func(*cluster)) {
 	withClosedRound(t, func(x *cluster, a *node, stop func()) {
 		a.storeResults(nil, 0, 1)
 		x.expectAfter(0, "the voucher", a.vouches)
 		stop()
+		then(x)
 		x.forge(func(r *round.Round) { r.Phase = round.Open })
 		x.receive(1)
 		if x.start("b").confirm("bank-1") == nil {
@@ -164,11 +183,8 @@ func TestANodeVouchesForNoRoundWhoseNumberHasLeapt(t *testing.T) {
 	})
 }
 
-// Nobody is down or slow here. The liar gives the group to nodes that have not followed it, and they ask nobody.
+// Nobody is down or slow here. The liar gives the group to nodes that have not followed it.
 func TestANodeThatIsGivenAGroupSignsNoSumWithoutAConfirmedReceipt(t *testing.T) {
-	if knownbug.Stands(t, "bug 12", "signs that a group with a confirmed receipt is empty") {
-		return
-	}
 	withCluster(t, 6, twoGroups, func(x *cluster) {
 		groups := x.state().Current().Groups
 		a, b := x.start(groups[0][0][0]), x.start(groups[1][0][0])
@@ -238,5 +254,23 @@ func TestTheNoteKeepsNoReceiptsOfRoundsThatHavePublished(t *testing.T) {
 		if s := x.state(); a.checkBeforeFinalSum(x.Context(), s, s.Rounds[1]) == nil {
 			x.Error(noDroppedReceipt + ": it would sign for round 1 without its receipts")
 		}
+	})
+}
+
+// The node has seen nothing of round 1, which may have published.
+func TestANodeVouchesForNoRoundThatPassesOverAnother(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		x.commit(func(s *rules.State) (*rules.Change, error) {
+			second, head := *s.Current(), s.Head
+			second.Number, head.Newest = 2, 2
+			return &rules.Change{Head: &head, Rounds: []*round.Round{&second}, Drop: []round.Number{1}}, nil
+		})
+		x.receive(0)
+		x.step()
+		a := x.start("a")
+		a.run(a.report)
+		a.storeResults(nil, 0, 1)
+		x.expectAfter(never, "promise 12, a voucher for a second history", a.vouches)
+		a.expectObjection("passes over round 1")
 	})
 }

@@ -17,14 +17,14 @@ import (
 // A node that believes a shown revocation shuts a peer out, and may set its own ledger aside.
 func TestWhichShownRevocationsANodeBelieves(t *testing.T) {
 	kits, now := roundtest.New(), time.Now()
-	first := policy.Policy{Verifier: kits.Node("a"), Revoked: round.Revocations{}}
+	first, _ := policy.Genesis{}.Policy(kits.Node("a")) // It has no roster, which these orders do not need.
 	sign := func(by string, newest round.Number, after time.Duration, what policy.Instruction) *policy.SignedOrder {
 		tip := policy.Tip{Position: first.Position(), Moment: round.Moment{Newest: newest}}
 		return must.Get(tip.Sign(kits.Operator(by), now.Add(after), what))
 	}
 	revokeB := policy.Instruction{Revoke: new(round.RevocationOfNode("b"))}
 	revokeEve := sign("olga", 1, 0, policy.Instruction{Revoke: &round.Revocation{Role: "operator", Name: "eve"}})
-	resume, plain := sign("olga", 99, 0, policy.Instruction{Resume: true}), sign("olga", 5, -time.Minute, revokeB)
+	resume, plain := sign("olga", 99, 0, kits.Resume(&first, 100)), sign("olga", 5, -time.Minute, revokeB)
 	own := must.Get(kits.Node("b").ServerTLS().GetCertificate(nil))
 	b := must.Get(x509.ParseCertificate(own.Certificate[0]))
 	for name, tc := range map[string]struct {
@@ -42,7 +42,11 @@ func TestWhichShownRevocationsANodeBelieves(t *testing.T) {
 		view := ledger.New(nil, first, "a", slog.New(slog.DiscardHandler))
 		view.Recall(must.Get(first.With(tc.own)))
 		r := newRevocations(view, "a")
-		isShown := r.Learn(must.Get(json.Marshal([]*policy.SignedOrder{nil, tc.shown})))(b) != nil
+		r.Learn(must.Get(json.Marshal([]*policy.SignedOrder{nil, tc.shown})))
+		if r.WereKept(b, now) != (tc.own == plain) || r.WereKept(b, now.Add(-time.Hour)) {
+			t.Errorf("%s: kept %v", name, r.WereKept(b, now))
+		}
+		isShown := r.HasNode("b")
 		isRevoked, wasMissed := r.Check(b) != nil, r.WereMissed(b, now)
 		if isShown != tc.isRevoked || isRevoked != tc.isRevoked || wasMissed != tc.wasMissed {
 			t.Errorf("%s: shown %v, revoked %v, missed %v", name, isShown, isRevoked, wasMissed)

@@ -13,6 +13,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // Service answers readers.
@@ -51,11 +52,26 @@ func (d *Service) Round(ctx context.Context, number round.Number, bank round.Ban
 	r := state.Rounds[number]
 	if r == nil {
 		_, err := retained(state, number)
-		return nil, err
+		refused := refusal.From(err)
+		refused.InDoubt = bank != "" && refusal.Is(err, refusal.Expired, refusal.Abandoned) && !d.isOver(ctx, state, number)
+		return nil, refused
 	}
 	info := view.RoundInfo(state, r, bank)
+	info.InDoubt = bank != "" && r.Phase == round.Retired && !d.isOver(ctx, state, number)
 	info.Lacking = d.Lacking(number, bank)
+	if info.InDoubt {
+		// It is the replicas of the results that may want pieces now, and with several groups those are other nodes.
+		info.PieceReplicas, info.Nodes = r.ResultReplicas, view.RoundInfo(state, r, "").Nodes
+		info.Lacking = d.Blobs.AskAgain(ctx, state, r, bank)
+	}
 	return info, nil
+}
+
+// isOver does not keep a bank waiting for a node that is dead. The bank will ask again.
+func (d *Service) isOver(ctx context.Context, state *rules.State, number round.Number) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*timing.RoundTrip)
+	defer cancel()
+	return d.Blobs.IsOver(ctx, state, number)
 }
 
 // Placement is Round for a reader who can do with an answer that is a little old. It does

@@ -133,6 +133,14 @@ func (x *cluster) Consents(context.Context, round.Node, round.Number) ([]byte, e
 	return nil, errors.ErrUnsupported
 }
 
+func (x *cluster) FinalSums(context.Context, round.Node, round.Number, int) (map[int]round.Hash, error) {
+	return nil, errors.ErrUnsupported
+}
+
+func (x *cluster) HeldResults(context.Context, round.Node, round.Number) ([]round.Hash, error) {
+	return nil, errors.ErrUnsupported
+}
+
 func (x *cluster) Health(_ context.Context, of round.Node) (*api.Health, error) {
 	x.probes.Add(1)
 	if x.nodes[of.Name].dead {

@@ -18,6 +18,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
+	"github.com/sealedsum/sealedsum/internal/shared/transport"
 	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
 
@@ -201,6 +202,7 @@ func (c *call) sendBytes(data []byte, err error) error {
 // send moves its deadline on with each chunk: a slow reader is served, and one
 // that has stopped is dropped.
 func (c *call) send(status int, contentType string, body []byte) {
+	transport.Answering(c.Request)
 	c.w.Header().Set("Content-Type", contentType)
 	c.w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	c.w.WriteHeader(status)

@@ -23,7 +23,7 @@ import (
 const banksWorthCompressing = 2000
 
 func (s *Server) ping(c *call) error {
-	c.w.WriteHeader(http.StatusNoContent)
+	s.calls.AnswerPing(c.w, c.Request)
 	return nil
 }
 
@@ -157,6 +157,22 @@ func (s *Server) peerManifest(c *call) error {
 		return err
 	}
 	return c.sendBytes(s.Node.Blobs.ArchivedManifest(c.round))
+}
+
+func (s *Server) finalSums(c *call) error {
+	return c.sendJSON(s.Node.Blobs.FinalSums(c.round, c.shard), nil)
+}
+
+func (s *Server) heldResults(c *call) error {
+	return c.sendJSON(s.Node.Blobs.HeldResults(c.round), nil)
+}
+
+func (s *Server) testimony(c *call) error {
+	q := new(api.Inquiry)
+	if err := c.readJSON(q); err != nil {
+		return err
+	}
+	return c.sendJSON(s.Node.Control.Testify(round.NodeName(c.caller.Name), q))
 }
 
 // bankIfAny returns "" for a caller who is not a bank.

@@ -38,7 +38,7 @@ func (s *Server) routeToModel() http.HandlerFunc {
 		request, url := *r, *r.URL
 		url.Path, url.RawPath = "/v1"+strings.TrimPrefix(url.Path, api.ModelsPath+name), ""
 		request.URL = &url
-		other.ServeHTTP(w, &request)
+		other.mux.ServeHTTP(w, &request) // It is s that answers pings about the call.
 	}
 }
 

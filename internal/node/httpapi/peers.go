@@ -11,6 +11,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // Connections are a machine's connections to the other nodes, which all its models use.
@@ -123,4 +124,30 @@ func (p *Peers) Activity(ctx context.Context, of round.Node) (*api.Activity, err
 func (p *Peers) Holding(ctx context.Context, of round.Node) (*round.Holding, error) {
 	conn, _ := p.conn(of)
 	return conn.Holding(ctx)
+}
+
+// HeldResults implements aggregator.Peers. It tries even a suspect node.
+func (p *Peers) HeldResults(ctx context.Context, of round.Node, n round.Number) ([]round.Hash, error) {
+	conn, _ := p.conn(of)
+	return conn.HeldResults(ctx, n)
+}
+
+// FinalSums implements aggregator.Peers.
+func (p *Peers) FinalSums(ctx context.Context, of round.Node, n round.Number, shard int) (map[int]round.Hash, error) {
+	conn, err := p.conn(of)
+	if err != nil {
+		return nil, err
+	}
+	return conn.FinalSums(ctx, n, shard)
+}
+
+// Testimony implements aggregator.Peers. A suspect node may be back, but a round waits less for it.
+func (p *Peers) Testimony(ctx context.Context, of round.Node, q *api.Inquiry) (*api.Testimony, error) {
+	conn, err := p.conn(of)
+	if err != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, 2*timing.RoundTrip)
+		defer cancel()
+	}
+	return conn.Testimony(ctx, q)
 }

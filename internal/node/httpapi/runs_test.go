@@ -141,7 +141,7 @@ func TestSlowRunLeavesItsMemoryAndStillArrivesWhole(t *testing.T) {
 	ctx, c, hurry := clustertest.Context(t), clustertest.Up(t, spec), make(chan struct{})
 	// The first piece and a half go at once, so that the run spills in the middle of its second.
 	slow := newBank(c, 0, 1, func(next http.RoundTripper) http.RoundTripper {
-		return roundTripper(func(r *http.Request) (*http.Response, error) {
+		return unhurried(func(r *http.Request) (*http.Response, error) {
 			if r.Method == http.MethodPut {
 				r.Body = io.NopCloser(io.MultiReader(io.LimitReader(r.Body, r.ContentLength/2), trickling{r.Body, hurry}))
 			}
@@ -154,7 +154,7 @@ func TestSlowRunLeavesItsMemoryAndStillArrivesWhole(t *testing.T) {
 		_, err := slow.Conn(node).PutRun(ctx, 1, info.Ticket, slow.run(info, shardsLike(info, 0)[:3], nil))
 		sent <- err
 	}()
-	awaitSpill(ctx, clustertest.Operator(t, c), node, sent)
+	awaitSpill(ctx, t, c, node, sent)
 	if len(sent) > 0 {
 		t.Fatalf("the run ended, with %v, before it had left its memory", <-sent)
 	}

@@ -2,6 +2,7 @@ package httpapi_test
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -15,15 +16,34 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 )
 
+// awaitPing is an empty part of a call's body. It holds the rest back until the node itself has answered a ping.
+// A bank gives a slow call up if the node does not, and the pings of unhurried would hide that.
+type awaitPing struct {
+	next http.RoundTripper
+	call *http.Request
+}
+
+func (p awaitPing) Read([]byte) (int, error) {
+	url := "https://" + p.call.URL.Host + api.PingPath
+	response, err := p.next.RoundTrip(must.Get(http.NewRequestWithContext(p.call.Context(), http.MethodGet, url, nil)))
+	if err != nil {
+		return 0, fmt.Errorf("the node answered no ping during the call: %v", err)
+	}
+	response.Body.Close()
+	return 0, io.EOF
+}
+
 // commitSlowly sends a claim as large as one with ten holders' shares, which takes
 // longer than timing.Stall to trickle in. It calls meanwhile just before.
 func commitSlowly(t *testing.T, meanwhile func(*devcluster.Cluster)) error {
 	ctx, c := clustertest.Context(t), clustertest.Up(t, clustertest.Small())
 	slow := newBank(c, 0, 1, func(next http.RoundTripper) http.RoundTripper {
-		return roundTripper(func(r *http.Request) (*http.Response, error) {
+		return unhurried(func(r *http.Request) (*http.Response, error) {
 			if strings.HasSuffix(r.URL.Path, "/commit") {
 				body := append(must.Get(io.ReadAll(r.Body)), bytes.Repeat([]byte(" "), 700_000)...)
-				r.Body, r.ContentLength = trickling{io.NopCloser(bytes.NewReader(body)), nil}, int64(len(body))
+				half := len(body) / 2
+				parts := io.MultiReader(bytes.NewReader(body[:half]), awaitPing{next, r}, bytes.NewReader(body[half:]))
+				r.Body, r.ContentLength = trickling{io.NopCloser(parts), nil}, int64(len(body))
 			}
 			return next.RoundTrip(r)
 		})

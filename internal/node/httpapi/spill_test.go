@@ -1,19 +1,27 @@
 package httpapi_test
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
-	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/transport"
 )
 
 // trickling is a request's body that goes at 20 KB/s until hurry is closed.
@@ -31,6 +39,18 @@ func (t trickling) Read(p []byte) (int, error) {
 	return t.ReadCloser.Read(p)
 }
 
+// unhurried is for a test that makes one long call. A bank gives such a call up, and makes it again, if a ping takes
+// over a second, as it may on a busy machine. So this answers the pings itself, except those that ask after the call:
+// only the node knows of that, and a late answer to one ends nothing.
+func unhurried(f roundTripper) roundTripper {
+	return func(r *http.Request) (*http.Response, error) {
+		if r.URL.Path == transport.PingPath && r.Header.Get("Sealedsum-Ask-After") == "" {
+			return &http.Response{StatusCode: http.StatusNoContent, Body: http.NoBody}, nil
+		}
+		return f(r)
+	}
+}
+
 func TestSlowPieceLeavesItsMemoryAndStillArrivesWhole(t *testing.T) {
 	t.Parallel()
 	spec := clustertest.Small()
@@ -38,7 +58,7 @@ func TestSlowPieceLeavesItsMemoryAndStillArrivesWhole(t *testing.T) {
 	spec.Configure = func(c *kit.NodeConfig) { c.BufferMB = 1 }
 	ctx, c, hurry := clustertest.Context(t), clustertest.Up(t, spec), make(chan struct{})
 	slow := newBank(c, 0, 1, func(next http.RoundTripper) http.RoundTripper {
-		return roundTripper(func(r *http.Request) (*http.Response, error) {
+		return unhurried(func(r *http.Request) (*http.Response, error) {
 			if r.Method == http.MethodPut {
 				r.Body = trickling{r.Body, hurry}
 			}
@@ -52,7 +72,7 @@ func TestSlowPieceLeavesItsMemoryAndStillArrivesWhole(t *testing.T) {
 		_, err := slow.Conn(node).PutPiece(ctx, 1, round.HashOf(header.Bytes(), data), info.Ticket, header.Bytes(), data)
 		sent <- err
 	}()
-	awaitSpill(ctx, clustertest.Operator(t, c), node, sent)
+	awaitSpill(ctx, t, c, node, sent)
 	if len(sent) > 0 {
 		t.Fatalf("the piece ended, with %v, before it had left its memory", <-sent)
 	}
@@ -60,15 +80,26 @@ func TestSlowPieceLeavesItsMemoryAndStillArrivesWhole(t *testing.T) {
 	must.Do(<-sent)
 }
 
-// awaitSpill waits until a node has held some memory and let it go, or the request has ended.
-func awaitSpill(ctx context.Context, operator *remote.Cluster, node round.NodeName, sent chan error) {
-	for _, wantHeld := range []bool{true, false} {
-		for isHeld := !wantHeld; isHeld != wantHeld && len(sent) == 0; time.Sleep(20 * time.Millisecond) {
-			for _, n := range must.Get(operator.Status(ctx)).Nodes {
-				if n.Name == node && n.Health != nil {
-					isHeld = n.Health.BufferBytes > 0
-				}
-			}
-		}
+// awaitSpill waits until a node has a scratch file and holds no memory, or the request has ended.
+// That state lasts for as long as the request trickles, so a slow test cannot miss it.
+func awaitSpill(ctx context.Context, t *testing.T, c *devcluster.Cluster, name round.NodeName, sent chan error) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux lists the open files of another process")
+	}
+	node := must.Get(c.Node(string(name)))
+	hasScratchFile := func() bool {
+		return slices.ContainsFunc(must.Get(filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", node.Pid()))), func(fd string) bool {
+			target, _ := os.Readlink(fd) // it may have been closed
+			return strings.Contains(target, "slow-piece-")
+		})
+	}
+	holdsNoMemory := func() bool {
+		response := must.Get(http.Get(node.AdminURL() + "/metrics"))
+		defer response.Body.Close()
+		return bytes.Contains(must.Get(io.ReadAll(response.Body)), []byte("\nsealedsum_buffer_bytes 0\n"))
+	}
+	for len(sent) == 0 && !(hasScratchFile() && holdsNoMemory()) {
+		must.Do(context.Cause(ctx))
+		time.Sleep(20 * time.Millisecond)
 	}
 }

@@ -97,6 +97,12 @@ func (e Etcd) Txn(ctx context.Context, guards []Guard, ops []Op) (done bool, err
 func (e Etcd) Watch(ctx context.Context, prefix string, after int64, apply func([]Entry) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if after == 0 {
+		var err error
+		if after, err = e.lastEmptyAt(ctx, prefix); err != nil {
+			return err
+		}
+	}
 	client, moved := e.Client()
 	if client == nil {
 		return errors.New("no member of the ledger is known yet")
@@ -132,6 +138,23 @@ func (e Etcd) Watch(ctx context.Context, prefix string, after int64, apply func(
 		}
 	}
 	return errors.New("the watch ended")
+}
+
+// lastEmptyAt is for a watch that follows an empty list. The history before it may be that
+// of a ledger which an operator has deleted, so if there are keys by now they must be listed.
+func (e Etcd) lastEmptyAt(ctx context.Context, prefix string) (int64, error) {
+	var now *clientv3.GetResponse
+	err := e.Do(ctx, func(ctx context.Context, c *clientv3.Client) (err error) {
+		now, err = c.Get(ctx, prefix, clientv3.WithPrefix(), clientv3.WithCountOnly())
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	if now.Count > 0 {
+		return 0, Compacted{now.Header.Revision + 1}
+	}
+	return now.Header.Revision, nil
 }
 
 var errChecksum = status.Error(codes.DataLoss, "this member's copy of the record is damaged")

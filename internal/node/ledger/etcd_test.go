@@ -23,7 +23,7 @@ func TestMemoryConforms(t *testing.T) {
 	ledgertest.Conform(t, m, m.Compact)
 }
 
-func TestEtcdConforms(t *testing.T) {
+func startEtcd(t *testing.T) (*embed.Etcd, *etcdconn.Conn) {
 	anyPort := []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
 	config := embed.NewConfig()
 	config.Dir, config.LogOutputs, config.UnsafeNoFsync = t.TempDir(), []string{"/dev/null"}, true
@@ -32,13 +32,48 @@ func TestEtcdConforms(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer server.Close()
+	t.Cleanup(server.Close)
 	<-server.Server.ReadyNotify()
 	conn, err := etcdconn.Dial([]string{"http://" + server.Clients[0].Addr().String()}, "", "", "")
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer conn.Close()
+	t.Cleanup(func() { conn.Close() })
+	return server, conn
+}
+
+// An operator who restores a cluster onto an existing etcd first deletes its keys, which leaves their history.
+func TestAWatchAfterAnEmptyListShowsNoDeletedLedger(t *testing.T) {
+	_, conn := startEtcd(t)
+	kv := ledger.Etcd{Connection: conn}
+	put := func(key string) { must.Get(kv.Txn(t.Context(), nil, []ledger.Op{{Key: key, Value: []byte{1}}})) }
+	watch := func(kv ledger.Etcd) error {
+		return kv.Watch(t.Context(), "w/", 0, func(entries []ledger.Entry) error { return errors.New(entries[0].Key) })
+	}
+	put("w/old")
+	client, _ := conn.Client()
+	must.Get(client.Delete(t.Context(), "w/old"))
+	if err := watch(ledger.Etcd{Connection: beforeWatching{conn, func() { put("w/new") }}}); err.Error() != "w/new" {
+		t.Errorf("promise 10, that a view is a true state: the watch begins with %v", err)
+	}
+	if err := watch(kv); !errors.As(err, new(ledger.Compacted)) {
+		t.Errorf("a key has come since the list, and the watch asks for no other list: %v", err)
+	}
+}
+
+// beforeWatching does something else just before a watch begins.
+type beforeWatching struct {
+	ledger.Connection
+	meanwhile func()
+}
+
+func (c beforeWatching) Client() (*clientv3.Client, <-chan struct{}) {
+	c.meanwhile()
+	return c.Connection.Client()
+}
+
+func TestEtcdConforms(t *testing.T) {
+	server, conn := startEtcd(t)
 	ledgertest.Conform(t, ledger.Etcd{Connection: conn}, func() {
 		client, _ := conn.Client()
 		if _, err := client.Compact(t.Context(), server.Server.KV().Rev()); err != nil {
@@ -48,7 +83,7 @@ func TestEtcdConforms(t *testing.T) {
 
 	kv := ledger.Etcd{Connection: conn}
 	client, _ := conn.Client()
-	_, err = kv.Txn(t.Context(), nil, []ledger.Op{{Key: "big", Value: make([]byte, 2<<20)}})
+	_, err := kv.Txn(t.Context(), nil, []ledger.Op{{Key: "big", Value: make([]byte, 2<<20)}})
 	if !errors.Is(err, ledger.ErrRejected) {
 		t.Errorf("a write that etcd refuses: %v", err)
 	}

@@ -108,6 +108,26 @@ func TestAnAuditTakesOnlyTheBanksOwnSignatures(t *testing.T) {
 	}
 }
 
+func TestAnAuditTakesNoSignatureForOtherBanks(t *testing.T) {
+	f := published(t)
+	m := f.ManifestOf(f.Rounds[1])
+	receipts := f.ReceiptsInView(1)
+	receipt := receipts[slices.IndexFunc(receipts, func(r *record.Receipt) bool { return r.Bank == "x" })]
+	for other, taken := range map[string]int{"y": 1, "z": 0} {
+		claim := record.Claim{Key: m.Key.ID, Nonce: receipt.Nonce, Weight: receipt.Weight}
+		claim.Among = round.Among([]string{other, "x"})
+		for _, hash := range receipt.Pieces {
+			claim.Pieces = append(claim.Pieces, record.PieceClaim{Hash: hash})
+		}
+		must.Do(claim.Sign(f.kits.Bank("x"), m.Federation, 1, m.Terms()))
+		found := record.Consents{}
+		found.Add(f.kits.Operator("olga"), m, record.Consents{"x": claim.Consent}.Bytes())
+		if len(found) != taken {
+			t.Errorf("promise 12: the audit of a sum of x and y takes %d signatures for one of x and %s", len(found), other)
+		}
+	}
+}
+
 func TestTermsAtTheirEdges(t *testing.T) {
 	const promise = "promise 8, that no round is weaker than a bank has agreed to"
 	terms := func(quorum, share int) round.Terms { return round.Terms{Quorum: quorum, LargestPortion: share} }

@@ -13,6 +13,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
 )
 
 // Loops repeat these rules all the time, and a node that lies can call them about any round or node.
@@ -125,7 +126,7 @@ func TestARestoreLosesOnlyTheRoundsAfterItsBackup(t *testing.T) {
 		gaps int
 	}{{round.Moment{Newest: 1, Latest: 1}, 1}, {round.Moment{Newest: 3, Latest: 1}, 2}, {round.Moment{Newest: 3}, 1}} {
 		p := f.Policy
-		resume := &policy.Order{At: c.at, Instruction: policy.Instruction{Resume: true}}
+		resume := &policy.Order{At: c.at, Instruction: f.kits.Resume(&p, c.at.Newest+1)}
 		must.Get(p.Decide(resume, f.kits.Operator("olga").Self()))(&p)
 		if _, isGone := p.Gaps.Of(1); !isGone || len(p.Gaps) != c.gaps {
 			t.Errorf("promise 4, that an abandoned round never publishes: a restore at %v leaves the gaps %v", c.at, p.Gaps)
@@ -242,5 +243,31 @@ func TestAnAddedModelCopiesOnlyANewerAndDifferentListOfNodes(t *testing.T) {
 func TestASuspendedBankIsNotWaitedFor(t *testing.T) {
 	if f := play(t, "cap z 0\nnext -> 1 open"); f.Rounds[1].Banks != 2 || f.Rounds[1].GroupBanks[0] != 2 {
 		t.Errorf("the round waits for %d banks, in groups of %v", f.Rounds[1].Banks, f.Rounds[1].GroupBanks)
+	}
+}
+
+// Every node works the policy out for itself, so a node that files the order for the operator gains nothing.
+func TestARestoredClusterGoesOnOnlyUnderTheKeyThatTheAuthorityConfirms(t *testing.T) {
+	const promise = "promise 12, that an expelled bank's key is not used after a restore"
+	f := play(t, "next -> 1 open")
+	own, other := f.BaseKeyIn(9), round.KeyID{9}
+	resume := func(c *policy.Confirmation) (policy.Policy, error) {
+		tip := policy.Tip{Position: f.Position(), Moment: round.Moment{Newest: 8}}
+		what := policy.Instruction{Resume: true, Confirmation: c}
+		return f.With(must.Get(tip.Sign(f.kits.Operator("olga"), time.Now(), what)))
+	}
+	changed, shortened := f.kits.Confirm(9, own, other), f.kits.Confirm(9, other, own)
+	changed.Key, shortened.Replaced = own, nil
+	for what, c := range map[string]*policy.Confirmation{
+		"no confirmation": nil, "another restore's": f.kits.Confirm(5, own), "a newer key": f.kits.Confirm(9, own, other),
+		"another authority's": roundtest.New().Confirm(9, own), "a changed key": changed, "a changed list": shortened,
+	} {
+		if _, err := resume(c); err == nil {
+			t.Errorf("%s: the rounds go on with %s", promise, what)
+		}
+	}
+	p := must.Get(resume(f.kits.Confirm(9, other, own)))
+	if !p.IsLeakedAndReplaced(other) || p.IsLeakedAndReplaced(own) || !slices.Contains(p.FormerKeys, other) {
+		t.Errorf("%s: a key that only the authority knew to be replaced can still come into use", promise)
 	}
 }

@@ -51,7 +51,8 @@ func (s *State) Shortfall() string {
 	if s.awaitsResumption() {
 		advice = append(advice,
 			"The cluster was restored from a backup, or overridden. "+
-				"Give again every order that 'sealedsum log' lacks, and then run 'sealedsum round resume'.")
+				"Give again every order that 'sealedsum log' lacks, and then run 'sealedsum round resume' "+
+				"with the file from the authority's 'sealedsum key confirm'.")
 	}
 	if s.isLedgerCrowded() {
 		advice = append(advice, "No further round opens, because the receipts of the rounds that have not retired "+

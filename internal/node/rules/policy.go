@@ -8,7 +8,7 @@ import "github.com/sealedsum/sealedsum/internal/shared/round"
 func (s *State) KeyForUploads(n round.Number) round.KeyID {
 	key, newest := s.BaseKeyIn(n), s.BaseKeyIn(^round.Number(0))
 	_, isGivenUp := s.Gaps.Of(n)
-	isUnderWay := n == s.Newest && s.Current() != nil && !isGivenUp
+	isUnderWay := n == s.Newest && s.Current() != nil && !isGivenUp && n >= s.ResumedAt
 	if key == newest || isUnderWay && s.BaseKeyIn(n+1) == newest {
 		return key
 	}

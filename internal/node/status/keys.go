@@ -7,13 +7,13 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 )
 
-// barredKey explains an open round that lacks its quorum, and can get no more uploads because of its key.
+// barredKey explains an open round that needs more uploads, and can get none because of its key.
 func (s *Service) barredKey(state *rules.State, status *api.Status) string {
 	first, n := state, status.OpenRound
 	if s.View.FirstModel != nil {
 		first, _ = s.View.FirstModel.State()
 	}
-	if n == 0 || status.Receipts >= status.Quorum || !first.IsLeakedAndReplaced(state.BaseKeyIn(n)) {
+	if n == 0 || !status.NeedsUploads() || !first.IsLeakedAndReplaced(state.BaseKeyIn(n)) {
 		return ""
 	}
 	remedy := "abandon it"

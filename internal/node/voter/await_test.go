@@ -11,8 +11,10 @@ import (
 
 func (c *cluster) await(what string, done func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(patience); !done(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
+	ctx, cancel := within(patience)
+	defer cancel()
+	for ; !done(); time.Sleep(20 * time.Millisecond) {
+		if ctx.Err() != nil {
 			for _, n := range c.nodes {
 				c.t.Logf("%v: %+v", n, n.status())
 			}

@@ -25,10 +25,20 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/voter/electorate"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	limits "github.com/sealedsum/sealedsum/internal/shared/patience"
 )
 
 // patience bounds every wait for something that must happen.
 const patience = 90 * time.Second
+
+// within sets a limit. One on what must happen leaves out the time in which this process is stopped.
+// A shorter one is part of a test's faults, and is real time.
+func within(limit time.Duration) (context.Context, context.CancelFunc) {
+	if limit < patience {
+		return context.WithTimeout(context.Background(), limit)
+	}
+	return limits.WithLimit(context.Background(), limit)
+}
 
 var showLogs = flag.Bool("logs", false, "show the nodes' log even if the test passes")
 
@@ -283,7 +293,7 @@ func (n *node) post(path string, limit time.Duration, in, out any) error {
 	if addr == "" {
 		return errors.New("not running")
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	ctx, cancel := within(limit)
 	defer cancel()
 	body, _ := json.Marshal(in)
 	req, _ := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+addr+path, bytes.NewReader(body))

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/sealedsum/sealedsum/internal/node/voter/etcdfiles"
 )
 
 // inOwnNamespace runs the test again as a process that may mount a small disk.
@@ -78,4 +80,46 @@ func TestLedgerLivesOnFullDisk(t *testing.T) {
 	kill(full)
 	start(full)
 	c.verify(c.nodes...)
+}
+
+// A voter that is behind takes another's log, keeps its own as the previous one, and then writes the log once more.
+func TestThePreviousLogMakesRoomOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	if !inOwnNamespace(t) {
+		return
+	}
+	small := t.TempDir()
+	if err := syscall.Mount("tmpfs", small, "tmpfs", 0, "size=330m"); err != nil {
+		t.Skip(err)
+	}
+	t.Cleanup(func() { syscall.Unmount(small, syscall.MNT_DETACH) })
+	c := newCluster(t, 1)
+	n := c.nodes[0]
+	n.cfg.Dir = filepath.Join(small, "ledger")
+	must(t, Init(n.cfg.Dir, n.cfg.Seeds))
+	start(n)
+	c.verify(n)
+	kill(n)
+
+	folder := etcdfiles.Folder(n.cfg.Dir)
+	must(t, folder.KeepAsPrevious())
+	own, err := folder.Load()
+	must(t, err)
+	own, err = folder.Install(own, n.cfg.Self.Name)
+	must(t, err)
+	_, err = os.Stat(filepath.Join(n.cfg.Dir, "previous"))
+	must(t, err)
+
+	filler, err := os.Create(filepath.Join(small, "filler"))
+	must(t, err)
+	defer filler.Close()
+	var stat syscall.Statfs_t
+	must(t, syscall.Statfs(small, &stat))
+	must(t, syscall.Fallocate(int(filler.Fd()), 0, 0, int64(stat.Bavail)*stat.Bsize))
+	_, err = folder.Install(own, n.cfg.Self.Name)
+	must(t, err)
+	must(t, os.Remove(filler.Name()))
+	must(t, filler.Close())
+	start(n)
+	c.verify(n)
 }

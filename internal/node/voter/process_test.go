@@ -140,7 +140,7 @@ func handle[In, Out any](f func(In) (Out, error)) http.HandlerFunc {
 }
 
 func (c call) run(conn *etcdconn.Conn) (out outcome, err error) {
-	ctx, cancel := context.WithTimeout(context.Background(), c.Timeout)
+	ctx, cancel := withinCall(c.Timeout)
 	defer cancel()
 	if c.Create == "" {
 		err = conn.Do(ctx, func(ctx context.Context, client *clientv3.Client) error {
@@ -185,7 +185,7 @@ type churn struct {
 }
 
 func (c churn) run(conn *etcdconn.Conn) error {
-	ctx, cancel := context.WithTimeout(context.Background(), c.Timeout)
+	ctx, cancel := withinCall(c.Timeout)
 	defer cancel()
 	do := func(op clientv3.Op) error {
 		return conn.Do(ctx, func(ctx context.Context, client *clientv3.Client) error {
@@ -206,4 +206,13 @@ func (c churn) run(conn *etcdconn.Conn) error {
 		return err
 	}
 	return do(clientv3.OpDelete("round/"+c.Prefix, clientv3.WithPrefix()))
+}
+
+// withinCall leaves the limit on what must happen to the test's process. That
+// relays all the nodes' traffic, so it is the one whose stopping holds them up.
+func withinCall(limit time.Duration) (context.Context, context.CancelFunc) {
+	if limit >= patience {
+		return context.WithCancel(context.Background())
+	}
+	return context.WithTimeout(context.Background(), limit)
 }

@@ -14,6 +14,8 @@ import (
 type syncFault struct {
 	Delay time.Duration
 	Errno unix.Errno
+	// Instant has it succeed at once, without touching the disk.
+	Instant bool
 }
 
 func init() {
@@ -28,6 +30,9 @@ func (f syncFault) install() error {
 		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.SYS_FDATASYNC, Jf: 1},
 		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_USER_NOTIF},
 		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW},
+	}
+	if f.Instant {
+		filter[3].K = unix.SECCOMP_RET_ERRNO // with an errno of 0
 	}
 	program := &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
 	runtime.LockOSThread()
@@ -99,6 +104,10 @@ func TestLeaderWithSlowDiskStepsAside(t *testing.T) {
 	c := startCluster(t, 3)
 	c.announce(nil, nil)
 	slow := c.leader()
+	// The others must be five times as quick, which a disk that other tests share need not be.
+	for _, n := range c.without(slow) {
+		n.inflict(syncFault{Instant: true})
+	}
 	slow.inflict(syncFault{Delay: 600 * time.Millisecond})
 	c.await("another node leads", func() bool { return c.leader() != slow })
 	c.verify(c.nodes...)

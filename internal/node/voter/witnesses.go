@@ -13,10 +13,13 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/peers"
+	"github.com/sealedsum/sealedsum/internal/node/voter/etcdfiles"
+	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -25,27 +28,24 @@ import (
 
 // A node cannot tell that its disk is old, so it may not know that another has been revoked. When it
 // starts, it therefore swaps the operators' signed revocations with other nodes, which needs no ledger.
-// It believes nobody until two of them, its witnesses, have answered.
+// It believes nobody until enough of them, its witnesses, have answered: see recovery.Unheard.
 //
-// If only one answers, that may be the only other node alive, so it believes that one and no other. It
-// notes this on its disk first. Should the next witness show that the first was revoked, the node
-// sets its ledger aside before any other node has heard of it. It does the same if a later
-// greeting shows that both its witnesses were revoked.
+// It can still be misled if all the nodes that it knows of have missed a revocation. So a node notes its witnesses
+// before it takes another's log, and through which nodes it has heard of an override. Then
 //
-// A witness may also be honest and have lost the revocation too. So before the node takes another's log, it notes
-// whom it has heard, and when. It sets that ledger aside if a greeting shows that one was already revoked by then.
+//   - it sets its ledger aside if a greeting shows that one of those was revoked by then, and its orders lack that;
+//   - a node that has the revocation keeps its own ledger, and does not follow an override that came that way.
 
 const (
-	greetingPath    = "/sealedsum/v1/greeting"
-	witnessesNeeded = 2
-	// secondWitnessWait lets nodes that start together find each other.
-	secondWitnessWait = timing.ProbeTimeout
+	greetingPath = "/sealedsum/v1/greeting"
 	// greetedAtOnce limits the calls in a large cluster.
 	greetedAtOnce    = 8
 	maxGreetingBytes = 64 << 20
+	// maxSources bounds the nodes through which word of an override is traced.
+	maxSources = 32
 )
 
-var errUnheard = errors.New("a node that starts believes no other before two have told it who is revoked")
+var errUnheard = errors.New("a node that starts believes no other before enough have told it who is revoked")
 
 // ErrMisled comes from Failed. Nothing is wrong with the machine, so the program should start again at once.
 var ErrMisled = errors.New("it has followed a node that turns out to be revoked, and will set its ledger aside")
@@ -54,14 +54,17 @@ var ErrMisled = errors.New("it has followed a node that turns out to be revoked,
 type Revocations interface {
 	// Encode returns them for another node's Learn.
 	Encode() json.RawMessage
-	// Learn adds those that operators have signed. It
-	// returns a check that fails for what these alone revoke.
-	Learn(json.RawMessage) func(*x509.Certificate) error
+	// Learn adds those that operators have signed.
+	Learn(json.RawMessage)
 	// Check fails for a revoked certificate.
 	Check(*x509.Certificate) error
 	// WereMissed reports whether Learn has brought a revocation of a
 	// certificate that was signed before some time, and that this node's own orders lack.
 	WereMissed(cert *x509.Certificate, before time.Time) bool
+	// WereKept reports whether this node's own orders have such a revocation.
+	WereKept(cert *x509.Certificate, before time.Time) bool
+	// HasNode reports whether a node is revoked by its name.
+	HasNode(name string) bool
 }
 
 // greeting is both the request and its answer. From lets a node whose disk is empty find
@@ -69,31 +72,52 @@ type Revocations interface {
 type greeting struct {
 	From        Peer
 	Revocations json.RawMessage
+	Ledger      recovery.Position // the newest that it knows of, or zero if its disk is empty
+	Sources     []hearing         `json:",omitempty"` // see savedPeers
+	IsStarting  bool              `json:",omitempty"` // it still waits for its own witnesses
 }
 
-// soleWitness is the note of a node that believes one other alone.
-type soleWitness struct {
-	Certificate []byte
-	IsRevoked   bool
-}
-
-// hearing says when a witness was last heard.
+// hearing says when a node was heard.
 type hearing struct {
 	Certificate []byte
 	At          time.Time
+	// IsKnownRevoked says, among the sources that a node passes on, that its own orders had revoked that one by then.
+	IsKnownRevoked bool `json:",omitempty"`
+}
+
+// ownSources returns this node's sources as it passes them on.
+func (v *Voter) ownSources() []hearing {
+	sources := v.known.sources()
+	for i := range sources {
+		sources[i].IsKnownRevoked = v.cfg.Revocations != nil &&
+			firstRevoked(sources[i:i+1], v.cfg.Revocations.WereKept) != ""
+	}
+	return sources
+}
+
+// firstRevoked names the first node that had been revoked when it was heard, if any had.
+func firstRevoked(hearings []hearing, wasRevoked func(*x509.Certificate, time.Time) bool) string {
+	for _, h := range hearings {
+		if c, err := x509.ParseCertificate(h.Certificate); err == nil && wasRevoked(c, h.At) {
+			return nameOf(c)
+		}
+	}
+	return ""
 }
 
 type witnesses struct {
 	// changing orders the changes, which write to the disk. Readers need only mu.
 	changing sync.Mutex
 	heard    map[string]*x509.Certificate
-	heardAt  time.Time // when the last of them was
-	noted    soleWitness
+	informed map[string]bool // for each of them; see recovery.Unheard
+	heardAt  time.Time       // when the last of them was
+	isMisled bool
 	reliedOn map[string]hearing // the witnesses of the runs that took another node's log
 
 	mu          sync.Mutex
 	believesAll bool
-	believesOne string
+	unheard     []string          // whom it waits for, once any node has answered
+	refused     map[string]string // the nodes that follow a revoked one's override, and which one that is
 }
 
 func nameOf(cert *x509.Certificate) string {
@@ -109,16 +133,77 @@ func (v *Voter) checkBelieved(cert *x509.Certificate) error {
 	if v.cfg.Revocations == nil || w.believesAll {
 		return nil
 	}
-	if name := nameOf(cert); name != "" && (name == v.cfg.Self.Name || name == w.believesOne) {
+	if nameOf(cert) == v.cfg.Self.Name {
 		return nil
 	}
 	return errUnheard
 }
 
-func (w *witnesses) believe(all bool, one string) {
+// checkSources fails for a node whose ledger would supplant this one's, and came from a node that was revoked by then.
+func (v *Voter) checkSources(name string, theirs recovery.Position, sources []hearing) error {
+	revoked := ""
+	if own, _ := v.known.membership(); v.cfg.Revocations != nil && theirs.Supplants(own.At) {
+		sources = sources[max(len(sources)-maxSources, 0):]
+		if own.At.Index > 0 {
+			revoked = firstRevoked(sources, v.cfg.Revocations.WereKept)
+		}
+		// Hearsay counts only against a node that lacks the revocation, and is about to learn that it was misled.
+		// Otherwise an operator's slow clock could keep every new node out of a sound cluster.
+		unknown := slices.DeleteFunc(slices.Clone(sources), func(h hearing) bool { return h.IsKnownRevoked })
+		revoked = cmp.Or(revoked, firstRevoked(unknown, v.cfg.Revocations.WereMissed))
+	}
+	w := &v.witnesses
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.believesAll, w.believesOne = all, one
+	if revoked == "" {
+		delete(w.refused, name)
+		return nil
+	}
+	w.refused[name] = revoked
+	return fmt.Errorf("%s follows an override by %s, which had been revoked", name, revoked)
+}
+
+func (w *witnesses) refuses(name string) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.refused[name] != ""
+}
+
+// obstacle says why the node does not listen to others that answer, or is empty.
+func (w *witnesses) obstacle() string {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if names := slices.Sorted(maps.Keys(w.refused)); len(names) > 0 {
+		return fmt.Sprintf("the ledger of %s comes from an override by way of %s, which had been revoked, so this node "+
+			"keeps its own: unless that override was yours, stop those nodes and move their data folders away",
+			strings.Join(names, ", "), w.refused[names[0]])
+	}
+	if len(w.unheard) > 0 {
+		return fmt.Sprintf("too few nodes have told it who is revoked, and there is no answer from %s: start what is "+
+			"missing or, if it is lost for good, override with --gone on this node",
+			strings.Join(w.unheard, ", "))
+	}
+	return ""
+}
+
+// explain puts the obstacle before the recovery's reason, to which nodes that are not believed only seem silent.
+func (v *Voter) explain(reason string) string {
+	if reason == "" && v.witnesses.areEnough() {
+		return ""
+	}
+	return cmp.Or(v.witnesses.obstacle(), reason)
+}
+
+func (w *witnesses) believe(all bool, unheard []string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.believesAll, w.unheard = all, unheard
+}
+
+func (w *witnesses) waitFor(name string) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.Contains(w.unheard, name)
 }
 
 func (w *witnesses) areEnough() bool {
@@ -127,20 +212,21 @@ func (w *witnesses) areEnough() bool {
 	return w.believesAll
 }
 
-// recallWitness comes before anything else is read from the folder.
-func (v *Voter) recallWitness() error {
+// recallWitnesses comes before anything else is read from the folder.
+func (v *Voter) recallWitnesses() error {
 	w := &v.witnesses
-	w.heard, w.reliedOn = map[string]*x509.Certificate{}, map[string]hearing{}
-	if err := v.readNote(witnessNote, &w.noted); err != nil || !w.noted.IsRevoked {
+	w.heard, w.informed = map[string]*x509.Certificate{}, map[string]bool{}
+	w.reliedOn, w.refused = map[string]hearing{}, map[string]string{}
+	var wasMisled bool
+	if err := v.readNote(misledNote, &wasMisled); err != nil || !wasMisled {
 		return cmp.Or(err, v.readNote(reliedOnNote, &w.reliedOn))
 	}
 	v.log.Warn("setting aside what a revoked node may have put in this node's ledger folder")
-	w.noted = soleWitness{}
 	err := v.folder.KeepAsContradicted()
 	if err == nil {
 		err = v.folder.RemoveLog()
 	}
-	for _, note := range []string{peersNote, reliedOnNote, witnessNote} {
+	for _, note := range []string{peersNote, reliedOnNote, misledNote} {
 		if err == nil {
 			_, err = v.folder.RemoveNote(note)
 		}
@@ -161,11 +247,14 @@ func (v *Voter) hear(cert *x509.Certificate, body io.Reader) error {
 	w.changing.Lock()
 	defer w.changing.Unlock()
 	wereSound := !slices.ContainsFunc(slices.Collect(maps.Values(w.heard)), v.isRevoked)
-	itsCheck := v.cfg.Revocations.Learn(g.Revocations)
-	for _, h := range w.reliedOn {
-		if c, err := x509.ParseCertificate(h.Certificate); err == nil && v.cfg.Revocations.WereMissed(c, h.At) {
-			return v.noteMisled()
-		}
+	v.cfg.Revocations.Learn(g.Revocations)
+	followed := slices.AppendSeq(v.known.sources(), maps.Values(w.reliedOn))
+	if w.isMisled || firstRevoked(followed, v.cfg.Revocations.WereMissed) != "" {
+		return v.noteMisled()
+	}
+	// A node that is refused still gets an answer, from which it may learn that it was misled.
+	if v.checkSources(g.From.Name, g.Ledger, g.Sources) != nil {
+		return nil
 	}
 	if w.areEnough() {
 		isSound := func(c *x509.Certificate) bool { return !v.isRevoked(c) }
@@ -174,28 +263,47 @@ func (v *Voter) hear(cert *x509.Certificate, body io.Reader) error {
 		}
 		return nil
 	}
+	err := v.cfg.Revocations.Check(cert)
+	if err == nil {
+		w.heard[g.From.Name], w.heardAt = cert, time.Now()
+		w.informed[g.From.Name] = g.Ledger.Index > 0 && !g.IsStarting
+		if transport.IsAddress(g.From.ClientURL) && transport.IsAddress(g.From.PeerURL) {
+			v.known.introduce(g.From)
+		}
+	}
+	v.countWitnesses()
+	return err
+}
+
+// countWitnesses is called with changing held.
+func (v *Voter) countWitnesses() {
+	w := &v.witnesses
 	maps.DeleteFunc(w.heard, func(_ string, c *x509.Certificate) bool { return v.isRevoked(c) })
-	if err := v.cfg.Revocations.Check(cert); err != nil {
-		return err
+	maps.DeleteFunc(w.informed, func(name string, _ bool) bool { return w.heard[name] == nil })
+	if len(w.heard) == 0 {
+		w.believe(false, nil)
+		return
 	}
-	earlier, err := x509.ParseCertificate(w.noted.Certificate)
-	if w.noted.IsRevoked || err == nil && nameOf(earlier) != g.From.Name && itsCheck(earlier) != nil {
-		return v.noteMisled()
+	known, _ := v.known.membership()
+	v.mu.Lock()
+	own, gone := *cmp.Or(v.copy, &etcdfiles.Copy{}), v.overriding.Gone
+	v.mu.Unlock()
+	voters := recovery.LastVoters(known, own.Log, own.Header.Membership)
+	if len(voters) == 0 { // Any node may have had a vote.
+		voters = namesOf(v.cfg.Seeds)
 	}
-	w.heard[g.From.Name], w.heardAt = cert, time.Now()
-	if transport.IsAddress(g.From.ClientURL) && transport.IsAddress(g.From.PeerURL) {
-		v.known.introduce(g.From)
-	}
-	if len(w.heard) < witnessesNeeded {
-		return nil
-	}
-	if _, err := v.folder.RemoveNote(witnessNote); err != nil {
-		return err
-	}
-	w.noted = soleWitness{}
-	w.believe(true, "")
+	unheard := recovery.Unheard(w.informed, voters, namesOf(v.known.present()), func(name string) bool {
+		return name == v.cfg.Self.Name || slices.Contains(gone, name) || v.cfg.Revocations.HasNode(name)
+	})
+	w.believe(len(unheard) == 0, unheard)
 	v.activity.Note()
-	return nil
+}
+
+func namesOf(nodes []Peer) (names []string) {
+	for _, p := range nodes {
+		names = append(names, p.Name)
+	}
+	return names
 }
 
 // noteWitnesses comes before this node takes another's log.
@@ -207,7 +315,7 @@ func (v *Voter) noteWitnesses() error {
 		return nil
 	}
 	for name, cert := range w.heard {
-		w.reliedOn[name] = hearing{cert.Raw, w.heardAt}
+		w.reliedOn[name] = hearing{Certificate: cert.Raw, At: w.heardAt}
 	}
 	return v.folder.WriteNote(reliedOnNote, w.reliedOn)
 }
@@ -217,34 +325,18 @@ func (v *Voter) isRevoked(cert *x509.Certificate) bool { return v.cfg.Revocation
 // noteMisled ends the node, and has its next start set the ledger aside.
 func (v *Voter) noteMisled() error {
 	w := &v.witnesses
-	w.believe(false, "")
-	w.noted.IsRevoked = true
-	v.fail(cmp.Or(v.folder.WriteNote(witnessNote, w.noted), ErrMisled))
+	w.believe(false, nil)
+	w.isMisled = true
+	v.fail(cmp.Or(v.folder.WriteNote(misledNote, true), ErrMisled))
 	return ErrMisled
 }
 
-// believeSoleWitness does nothing unless exactly one node has been heard.
-func (v *Voter) believeSoleWitness() error {
-	w := &v.witnesses
-	w.changing.Lock()
-	defer w.changing.Unlock()
-	if len(w.heard) != 1 || w.noted.IsRevoked || w.areEnough() {
-		return nil
-	}
-	for name, cert := range w.heard {
-		if !bytes.Equal(w.noted.Certificate, cert.Raw) {
-			if err := v.folder.WriteNote(witnessNote, soleWitness{Certificate: cert.Raw}); err != nil {
-				return err
-			}
-			w.noted.Certificate = cert.Raw
-		}
-		w.believe(false, name)
-	}
-	return nil
-}
-
 func (v *Voter) ownGreeting() []byte {
-	data, _ := json.Marshal(greeting{v.cfg.Self, v.cfg.Revocations.Encode()}) // strings and JSON always encode
+	known, _ := v.known.membership()
+	// Strings and JSON always encode, and so do times that were decoded.
+	data, _ := json.Marshal(greeting{
+		v.cfg.Self, v.cfg.Revocations.Encode(), known.At, v.ownSources(), !v.witnesses.areEnough(),
+	})
 	return data
 }
 
@@ -262,6 +354,13 @@ func (v *Voter) serveGreeting(w http.ResponseWriter, req *http.Request) error {
 // greet swaps greetings with a few of some nodes. It waits for the slower only so long, and they still count later.
 func (v *Voter) greet(ctx context.Context, client *http.Client, others []Peer) {
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	// Up to half of them are those that it waits for, which in a large cluster would seldom be drawn.
+	for i, first := 0, 0; i < len(others) && first < greetedAtOnce/2; i++ {
+		if v.witnesses.waitFor(others[i].Name) {
+			others[first], others[i] = others[i], others[first]
+			first++
+		}
+	}
 	swap := func(ctx context.Context, p Peer) (struct{}, error) {
 		if !transport.IsAddress(p.PeerURL) {
 			return struct{}{}, errors.New("it has no address")
@@ -286,25 +385,20 @@ func (v *Voter) greet(ctx context.Context, client *http.Client, others []Peer) {
 	clock.Await(ctx, done, nil, timing.ProbeTimeout)
 }
 
-// findWitnesses greets other nodes until two have answered. From then on, while this node leads,
-// it greets those that are marked down, since they may not know where the cluster is.
+// findWitnesses greets other nodes until enough have answered. From then on it greets those that it refuses and,
+// while this node leads, those that are marked down, since they may not know where the cluster is.
 func (v *Voter) findWitnesses(ctx context.Context, client *http.Client) {
 	for began := time.Now(); ctx.Err() == nil && !v.witnesses.areEnough(); {
 		v.greet(ctx, client, v.known.others(nil))
-		if time.Since(began) >= secondWitnessWait {
-			if err := v.believeSoleWitness(); err != nil {
-				v.log.Warn("could not write to the ledger folder", "error", err)
-			}
-		}
 		clock.Sleep(ctx, min(timing.QuickRetry+time.Since(began)/4, timing.SlowRetry))
 	}
 	every(ctx, quietPause, func() {
-		var down []Peer
+		due := slices.DeleteFunc(v.known.others(nil), func(p Peer) bool { return !v.witnesses.refuses(p.Name) })
 		for _, n := range v.known.nodes() {
 			if s := v.running(); n.Down && s != nil && s.leads() {
-				down = append(down, n.Peer)
+				due = append(due, n.Peer)
 			}
 		}
-		v.greet(ctx, client, down)
+		v.greet(ctx, client, due)
 	})
 }

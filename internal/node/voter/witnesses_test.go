@@ -2,10 +2,13 @@ package voter
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,105 +16,271 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/voter/etcdconn"
 	"github.com/sealedsum/sealedsum/internal/node/voter/etcdfiles"
 	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 )
 
-// revokedNames stands for signed revocations.
-type revokedNames []string
+// revokedNames stands for signed revocations. That of s was signed after everything else that happens.
+type revokedNames struct{ kept, heard []string }
 
-func (r *revokedNames) Encode() json.RawMessage { return nil }
+func (r *revokedNames) Encode() json.RawMessage {
+	data, _ := json.Marshal(r.kept)
+	return data
+}
 
-func (r *revokedNames) Learn(data json.RawMessage) func(*x509.Certificate) error {
-	var shown revokedNames
+func (r *revokedNames) Learn(data json.RawMessage) {
+	var shown []string
 	_ = json.Unmarshal(data, &shown)
-	*r = append(*r, shown...)
-	return shown.Check
+	r.heard = append(r.heard, shown...)
+}
+
+func (r *revokedNames) HasNode(name string) bool {
+	return slices.Contains(r.kept, name) || slices.Contains(r.heard, name)
 }
 
 func (r *revokedNames) Check(cert *x509.Certificate) error {
-	if slices.Contains(*r, nameOf(cert)) {
+	if r.HasNode(nameOf(cert)) {
 		return errors.New("revoked")
 	}
 	return nil
 }
 
-// WereMissed takes the revocation of s to have been signed after the node started.
-func (r *revokedNames) WereMissed(cert *x509.Certificate, _ time.Time) bool {
-	return nameOf(cert) != "s" && r.Check(cert) != nil
+func (r *revokedNames) WereKept(cert *x509.Certificate, _ time.Time) bool {
+	return nameOf(cert) != "s" && slices.Contains(r.kept, nameOf(cert))
 }
 
-func TestWhomANodeThatStartsBelieves(t *testing.T) {
+func (r *revokedNames) WereMissed(cert *x509.Certificate, at time.Time) bool {
+	return nameOf(cert) != "s" && r.Check(cert) != nil && !r.WereKept(cert, at)
+}
+
+// greeters are nodes that have no sockets. Their names are single letters.
+type greeters struct {
+	*testing.T
+	certs map[string]*x509.Certificate
+}
+
+func newGreeters(t *testing.T, names string) greeters {
 	authority, err := identity.NewAuthority("test")
 	must(t, err)
-	certs, names := map[string]*x509.Certificate{}, []string{"b", "c", "r", "s"}
-	for _, name := range names {
+	g := greeters{t, map[string]*x509.Certificate{}}
+	for name := range strings.SplitSeq(names, "") {
 		dir := t.TempDir()
 		must(t, authority.Issue(dir, identity.Subject{Role: identity.Node, Name: name}))
 		text, err := os.ReadFile(filepath.Join(dir, identity.CertFile))
 		must(t, err)
-		certs[name], err = identity.ParseCertificate(text)
+		g.certs[name], err = identity.ParseCertificate(text)
 		must(t, err)
 	}
-	// In a script, "b:rs" is a greeting from b which shows that r and s are revoked. At "copy", the node
-	// takes another's log.
-	for _, tc := range []struct {
-		script, believed string
-		keepsLog         bool
-	}{
-		{"b:", "", true},
-		{"b: b: wait", "b", true},
-		{"b:r c:", "bcs", true},
-		{"r: b:r", "", true},
-		{"r: b:r wait", "b", true},
-		{"b: wait restart c: b:", "bcrs", true},
-		{"b: c: r:b", "crs", true},
-		{"r: wait b:r", "", false},
-		{"r: wait restart b:r c:r", "", false},
-		{"r: s: b:rs", "", false},
-		{"r: c: b:r", "bcs", true},
-		{"s: c: copy b:s", "bcr", true},
-		{"r: c: copy b:r", "", false},
-		{"r: c: copy restart c: s: copy b:r", "", false},
-		{"r: wait copy restart c: wait b:r", "", false},
-	} {
-		folder := etcdfiles.Folder(t.TempDir())
-		start := func() *Voter {
-			v := &Voter{
-				cfg: Config{Self: Peer{Name: "a"}, Revocations: new(revokedNames)}, folder: folder,
-				log: slog.New(slog.DiscardHandler), markHalted: func() {},
-			}
-			must(t, v.openFolder())
-			return v
+	return g
+}
+
+func (g greeters) restart(v *Voter) *Voter {
+	cfg := v.cfg
+	cfg.Revocations = &revokedNames{kept: cfg.Revocations.(*revokedNames).kept}
+	v = &Voter{cfg: cfg, folder: v.folder, log: slog.New(slog.DiscardHandler), markHalted: func() {}}
+	must(g.T, v.openFolder())
+	v.known.conn = etcdconn.New(&tls.Config{})
+	g.Cleanup(func() { v.known.conn.Close() })
+	must(g.T, (&driver{Voter: v}).readDisk())
+	return v
+}
+
+// start gives a node a log with some voters, or an empty disk.
+func (g greeters) start(name, voters string, revoked ...string) *Voter {
+	v := &Voter{folder: etcdfiles.Folder(g.TempDir())}
+	v.cfg = Config{Self: Peer{Name: name}, Revocations: &revokedNames{kept: revoked}}
+	var members recovery.Members
+	for _, other := range slices.Sorted(maps.Keys(g.certs)) {
+		p := Peer{Name: other, ClientURL: "https://127.0.0.1:1", PeerURL: "https://127.0.0.1:1"}
+		v.cfg.Seeds = append(v.cfg.Seeds, p)
+		if strings.Contains(voters, other) {
+			members = append(members, newMember(hashOf(other), p))
 		}
-		v := start()
-		must(t, folder.Found(recovery.Members{{ID: 1, Peer: v.cfg.Self}}, "a"))
+	}
+	must(g.T, v.folder.Open())
+	if len(members) > 0 {
+		must(g.T, v.folder.Found(members, name))
+	}
+	return g.restart(v)
+}
+
+func (g greeters) greets(from, to *Voter) {
+	_ = to.hear(g.certs[from.cfg.Self.Name], bytes.NewReader(from.ownGreeting()))
+}
+
+func (g greeters) reports(from, to *Voter) error {
+	r := sourcedReport{from.idleReport(), from.ownSources()}
+	source := hearing{Certificate: g.certs[r.Name].Raw, At: time.Now()}
+	return cmp.Or(to.learnFrom(r, source), to.known.save())
+}
+
+func hasLog(v *Voter) bool { return v.copy.Log.Last().Index > 0 }
+
+func TestWhomANodeThatStartsBelieves(t *testing.T) {
+	t.Parallel()
+	g := newGreeters(t, "abcrs")
+	// In a script, "b:rs" is a greeting from b which shows that r and s are revoked, and "B:" is one from b with
+	// an empty disk. At "copy", the node takes another's log. At "gone", an operator says that b is gone.
+	// "b?" is one from b while that waits for its own witnesses. At "listed", the node knows a, b, c and r as the nodes.
+	for _, tc := range []struct {
+		voters, script, believed string
+		keepsLog                 bool
+	}{
+		{"abr", "b:", "", true},
+		{"abr", "r: r:", "", true},
+		{"abr", "b:r", "bcs", true},
+		{"abc", "b:r c:", "bcs", true},
+		{"abc", "r: b:r", "", true},
+		{"abc", "b: restart c: b:", "bcrs", true},
+		{"abc", "b: c: r:b", "crs", true},
+		{"abc", "r: restart b:r c:r", "bcs", true},
+		{"abc", "r: s: b:rs", "", false},
+		{"abc", "r: c: b:r", "bcs", true},
+		{"abc", "s: c: copy b:s", "bcr", true},
+		{"abc", "r: c: copy b:r", "", false},
+		{"abc", "r: c: copy restart c: s: copy b:r", "", false},
+		{"abr", "r: C: S:", "", true},
+		{"abc", "B: C:", "bcrs", true},
+		{"abc", "gone c:", "bcrs", true},
+		{"abc", "gone r:", "", true},
+		{"ac", "c:", "bcrs", true},
+		{"ac", "r:", "", true},
+		{"abcrs", "r: b?", "", true},
+		{"abcrs", "r: b? c? s?", "bcrs", true},
+		{"abcrs", "b? c? b: c:", "bcrs", true},
+		{"abr", "listed r: b?", "", true},
+		{"abr", "listed r: b? c?", "bcrs", true},
+		{"ac", "listed c:", "bcrs", true},
+		{"ac", "listed c?", "", true},
+		{"", "r:", "", false},
+		{"", "r: C: S:", "", false},
+		{"", "r: C: S: B:", "bcrs", false},
+		{"", "b:crs", "b", false},
+	} {
+		v := g.start("a", tc.voters)
 		for step := range strings.FieldsSeq(tc.script) {
-			switch from, revoked, _ := strings.Cut(step, ":"); step {
-			case "wait":
-				must(t, v.believeSoleWitness())
+			switch from, revoked, _ := strings.Cut(strings.ReplaceAll(step, "?", ":"), ":"); step {
+			case "listed":
+				v.known.saved.Nodes = v.cfg.Seeds[:4]
+			case "gone":
+				v.overriding.Gone = []string{"b"}
 			case "copy":
 				must(t, v.noteWitnesses())
 			case "restart":
-				v = start()
+				v = g.restart(v)
 			default:
-				shown, _ := json.Marshal(strings.Split(revoked, ""))
-				body, _ := json.Marshal(greeting{Peer{Name: from}, shown})
-				_ = v.hear(certs[from], bytes.NewReader(body))
+				hello := greeting{From: Peer{Name: strings.ToLower(from)}, IsStarting: strings.HasSuffix(step, "?")}
+				hello.Revocations, _ = json.Marshal(strings.Split(revoked, ""))
+				if from == hello.From.Name {
+					hello.Ledger = recovery.Genesis
+				}
+				body, _ := json.Marshal(hello)
+				_ = v.hear(g.certs[hello.From.Name], bytes.NewReader(body))
 			}
 		}
 		believed := ""
-		for _, name := range names {
-			if v.checkBelieved(certs[name]) == nil && !v.isRevoked(certs[name]) {
+		for name := range strings.SplitSeq("bcrs", "") {
+			if v.checkBelieved(g.certs[name]) == nil && !v.isRevoked(g.certs[name]) {
 				believed += name
 			}
 		}
-		start()
-		c, err := folder.Load()
-		must(t, err)
-		if keepsLog := c.Log.Last().Index > 0; believed != tc.believed || keepsLog != tc.keepsLog {
-			t.Errorf("after %q it believes %q, and keeps its log: %v", tc.script, believed, keepsLog)
+		if keepsLog := hasLog(g.restart(v)); believed != tc.believed || keepsLog != tc.keepsLog {
+			t.Errorf("after %q, with the voters %q, it believes %q, and keeps its log: %v",
+				tc.script, tc.voters, believed, keepsLog)
 		}
+	}
+}
+
+// The node has heard one that runs a ledger, so it must not advise the operator to found another.
+func TestTheLogSaysWhichWitnessesANodeWaitsFor(t *testing.T) {
+	t.Parallel()
+	g := newGreeters(t, "abc")
+	var log bytes.Buffer
+	empty := g.start("a", "")
+	empty.log = slog.New(slog.NewTextHandler(&log, nil))
+	g.greets(g.start("b", "b"), empty)
+	d := &driver{Voter: empty}
+	d.setReason(recovery.NoLedger)
+	d.setReason(recovery.NoLedger)
+	if said := log.String(); strings.Count(said, "no answer from c:") != 1 || strings.Contains(said, recovery.NoLedger) {
+		t.Errorf("its log says %s", said)
+	}
+}
+
+// Two nodes have missed the revocation of r, which has overridden. Node k has it, and the true ledger.
+func TestTheTrueLedgerDoesNotGiveWayToMisledNodes(t *testing.T) {
+	t.Parallel()
+	g := newGreeters(t, "abckrs")
+	overridden := recovery.Position{Term: recovery.OverrideLeap + 2, Index: 9}
+	override := func(name string) *Voter {
+		v := g.start(name, "abkrs")
+		v.known.adopt(recovery.Membership{At: overridden, Members: v.copy.Header.Members}, true)
+		return v
+	}
+	follow := func(name string, source *Voter) *Voter {
+		v := g.start(name, "abkrs")
+		must(t, g.reports(source, v))
+		return g.restart(v)
+	}
+	filed := follow("a", override("r"))
+	filed.cfg.Revocations = &revokedNames{kept: []string{"r"}}
+	for name, tc := range map[string]struct {
+		other           *Voter
+		follows, resets bool
+	}{
+		"the thief has filed its own revocation": {other: filed},
+		"the misled node took no log":            {other: follow("a", override("r")), resets: true},
+		"it has only heard other misled nodes":   {other: follow("b", follow("a", override("r"))), resets: true},
+		"an honest node has overridden":          {other: follow("a", override("b")), follows: true},
+		"one that was revoked only afterwards":   {other: follow("a", override("s")), follows: true},
+	} {
+		k := g.start("k", "abkrs", "r", "s")
+		g.greets(tc.other, k)
+		isWitness, err := len(k.witnesses.heard) > 0, g.reports(tc.other, k)
+		known, _ := k.known.membership()
+		if isWitness != tc.follows || (err == nil) != tc.follows || (known.At == overridden) != tc.follows {
+			t.Errorf("%s: it counts as a witness: %v; k is at %v, after the error %v", name, isWitness, known.At, err)
+		}
+		if why := k.witnesses.obstacle(); strings.Contains(why, "by way of r") == tc.follows {
+			t.Errorf("%s: k says %q", name, why)
+		}
+		empty := g.start("c", "")
+		if g.greets(k, empty); (g.reports(tc.other, empty) != nil) != tc.resets {
+			t.Errorf("%s: a node that has only heard of the revocation says %q", name, empty.witnesses.obstacle())
+		}
+		g.greets(k, tc.other)
+		again := g.restart(tc.other)
+		if g.greets(again, k); hasLog(again) == tc.resets || tc.resets && k.witnesses.refuses(again.cfg.Self.Name) {
+			t.Errorf("%s: the other node keeps its log: %v; k says %q", name, hasLog(again), k.witnesses.obstacle())
+		}
+	}
+}
+
+// Nodes a and b have disks from before r was revoked, and r runs on. Node k knows, and only b can reach it.
+func TestAWitnessThatHasOnlyHeardOfARevocationMisleadsNobody(t *testing.T) {
+	t.Parallel()
+	if knownbug.Stands(t, "bug 1", "a believes the revoked node") {
+		return
+	}
+	g := newGreeters(t, "abkr")
+	a, b, k, r := g.start("a", "abr"), g.start("b", "abr"), g.start("k", "abk", "r"), g.start("r", "abr")
+	a.known.saved.Nodes, b.known.saved.Nodes = a.cfg.Seeds, b.cfg.Seeds
+	k.witnesses.believe(true, nil)
+	r.witnesses.believe(true, nil)
+	g.greets(k, b)
+	g.greets(a, b)
+	if !b.witnesses.areEnough() || !b.isRevoked(g.certs["r"]) {
+		t.Fatalf("b has heard all that it must, and says %q", b.witnesses.obstacle())
+	}
+	g.greets(b, a)
+	g.greets(r, a)
+	if a.checkBelieved(g.certs["r"]) == nil && !a.isRevoked(g.certs["r"]) {
+		t.Fatal("a believes the revoked node, on the word of one that has been shown the revocation")
+	}
+	if g.greets(k, a); !a.witnesses.areEnough() || !a.isRevoked(g.certs["r"]) {
+		t.Errorf("a has now heard k too, and says %q", a.witnesses.obstacle())
 	}
 }

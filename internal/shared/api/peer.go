@@ -60,3 +60,56 @@ func (c *Conn) Activity(ctx context.Context) (*Activity, error) {
 func (c *Conn) Holding(ctx context.Context) (*round.Holding, error) {
 	return getLarge[round.Holding](ctx, c, "/v1/peer/holding")
 }
+
+// HeldResults asks another node for the hashes of a round's sums and aggregates that are sound on its disk.
+func (c *Conn) HeldResults(ctx context.Context, n round.Number) ([]round.Hash, error) {
+	held, err := callFor[[]round.Hash](ctx, c, http.MethodGet, fmt.Sprintf("/v1/peer/rounds/%d/results", n), nil)
+	return *held, err
+}
+
+// FinalSums asks another node for the hashes of its final partial sums of a shard, by group.
+func (c *Conn) FinalSums(ctx context.Context, n round.Number, shard int) (map[int]round.Hash, error) {
+	path := fmt.Sprintf("/v1/peer/rounds/%d/shards/%d/finals", n, shard)
+	sums, err := callFor[map[int]round.Hash](ctx, c, http.MethodGet, path, nil)
+	return *sums, err
+}
+
+// Lists has the hashes of the lists of banks of some of a closed round's groups.
+type Lists struct {
+	Round  round.Number       `json:"round"`
+	Groups int                `json:"groups"`
+	Hashes map[int]round.Hash `json:"hashes,omitempty"`
+}
+
+// Commitment is the last closed round that a node has checked, and may have vouched for.
+type Commitment struct {
+	Lists
+	Statement round.Hash `json:"statement"`
+}
+
+// Word is what a node says of itself.
+type Word struct {
+	// URL is where other nodes reach it.
+	URL        string     `json:"url"`
+	Commitment Commitment `json:"commitment"`
+}
+
+// Inquiry asks a node for the receipts that it has seen in some groups. That of round 0 only greets it.
+type Inquiry struct {
+	Word
+	About Lists `json:"about"`
+}
+
+// Testimony answers an Inquiry.
+type Testimony struct {
+	Word
+	// Receipts has their digests. It leaves out those that the node knows to be in the asker's lists.
+	Receipts map[round.Bank]round.Hash `json:"receipts,omitempty"`
+	// IsOver says that the node has done with the round, and may have forgotten its receipts.
+	IsOver bool `json:"is_over,omitempty"`
+}
+
+// Testimony asks another node what it has witnessed.
+func (c *Conn) Testimony(ctx context.Context, q *Inquiry) (*Testimony, error) {
+	return callFor[Testimony](ctx, c, http.MethodPost, "/v1/peer/testimony", q)
+}

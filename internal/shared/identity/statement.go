@@ -18,7 +18,16 @@ func (a *Authority) Sign(purpose string, message []byte) ([]byte, error) {
 
 // VerifyAuthority checks what [Authority.Sign] signed. A retired authority's word does not count.
 func (t *trust) VerifyAuthority(purpose string, message, signature []byte) error {
-	for _, cert := range t.members.active {
+	return verifyAmong(t.members.active, purpose, message, signature)
+}
+
+// VerifyPastAuthority is VerifyAuthority for a statement in the chain of orders, which outlasts its authority.
+func (t *trust) VerifyPastAuthority(purpose string, message, signature []byte) error {
+	return verifyAmong(t.members.all(), purpose, message, signature)
+}
+
+func verifyAmong(authorities []*x509.Certificate, purpose string, message, signature []byte) error {
+	for _, cert := range authorities {
 		key, err := publicKey(cert.PublicKey)
 		if err == nil && ecdsa.VerifyASN1(key, digest(purpose, message), signature) {
 			return nil

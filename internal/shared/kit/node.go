@@ -78,6 +78,18 @@ func (c NodeConfig) Record() round.Node {
 // OpenNode reads a node's kit, and refuses one that holds a secret key. In the
 // configuration that it returns, every path is absolute.
 func OpenNode(dir string) (*Kit, NodeConfig, error) {
+	k, config, err := OpenNodeOfAnyAge(dir)
+	if err == nil {
+		err = k.Credentials.CheckExpiry()
+	}
+	if err != nil {
+		return nil, NodeConfig{}, err
+	}
+	return k, config, nil
+}
+
+// OpenNodeOfAnyAge is OpenNode, but takes a certificate that has expired.
+func OpenNodeOfAnyAge(dir string) (*Kit, NodeConfig, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return nil, NodeConfig{}, err
@@ -108,9 +120,6 @@ func OpenNode(dir string) (*Kit, NodeConfig, error) {
 	config.resolvePaths(dir)
 	k, err = OpenWithState(dir, config.DataDir)
 	if err != nil {
-		return nil, NodeConfig{}, err
-	}
-	if err := k.Credentials.CheckExpiry(); err != nil {
 		return nil, NodeConfig{}, err
 	}
 	if err := refuseSecretKeys(dir, config.DataDir); err != nil {

@@ -18,7 +18,7 @@ const (
 	maxOrderBytes = 4 << 10
 )
 
-// Instruction is what an operator asks for. Exactly one field is set.
+// Instruction is what an operator asks for. Exactly one field is set, but Resume comes with Confirmation.
 type Instruction struct {
 	// Open opens the next round now.
 	Open round.Number `json:"open,omitempty"`
@@ -46,7 +46,8 @@ type Instruction struct {
 	BarKeys []round.KeyID `json:"bar_keys,omitempty"`
 	// Resume lets a cluster that was restored from a backup open rounds again. It
 	// tells the banks that the rounds since the backup are lost.
-	Resume bool `json:"resume,omitempty"`
+	Resume       bool          `json:"resume,omitempty"`
+	Confirmation *Confirmation `json:"confirmation,omitempty"`
 }
 
 // Abandonment names a round to give up, and says why.
@@ -131,6 +132,11 @@ func (s *SignedOrder) Open(v round.Verifier, revoked round.Revocations) (*Order,
 }
 
 func (i Instruction) count() (set int) {
+	if i.Resume {
+		i.Confirmation = nil
+	} else if i.Confirmation != nil {
+		return 0
+	}
 	for _, field := range reflect.ValueOf(i).Fields() {
 		if !field.IsZero() {
 			set++

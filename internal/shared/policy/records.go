@@ -33,12 +33,27 @@ func (p *Policy) CheckReceipt(r *round.Round, receipt *record.Receipt) error {
 		return refusal.New(refusal.Forbidden, "%s may not take part in round %d with weight %d",
 			receipt.Bank, r.Number, receipt.Weight)
 	}
+	if receipt.Among != (round.Hash{}) && !p.isAmong(r, receipt.Among) {
+		return refusal.New(refusal.Terms, "round %d is not among just the banks that this update is for, with "+
+			"a quorum of them all; have an operator set the roster and the quorum so, and abandon the round", r.Number)
+	}
 	if r.OpenedAt.After(by.NotAfter) {
 		return refusal.New(refusal.Forbidden,
 			"the certificate of %s expired before round %d opened; renew it", receipt.Bank, r.Number)
 	}
 	// A receipt from before its bank's revocation stands, and only the round tells which came first.
 	return p.Revoked.CheckAt(by.Identity, func(at round.Moment) bool { return r.Number > at.Newest })
+}
+
+// isAmong reports whether a round can publish only with all of some banks, and with no other.
+func (p *Policy) isAmong(r *round.Round, among round.Hash) bool {
+	var roster []round.Bank
+	for bank, member := range p.Members {
+		if member.In(r.Number).Cap > 0 {
+			roster = append(roster, bank)
+		}
+	}
+	return len(roster) == r.Quorum && round.Among(roster) == among
 }
 
 // CheckRound refuses a round's record unless it has the key and the terms that the

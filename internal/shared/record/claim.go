@@ -18,8 +18,10 @@ type Consent struct {
 	Terms round.Terms `json:"terms"`
 	// Unpublished is how many of the rounds just before this one the bank believes not to have
 	// published. It would not have sent these values had it known otherwise.
-	Unpublished round.Number       `json:"unpublished,omitempty"`
-	Signature   identity.Signature `json:"signature"`
+	Unpublished round.Number `json:"unpublished,omitempty"`
+	// Among, unless it is zero, is the [round.Among] of the banks that a sum of this update must have, and no others.
+	Among     round.Hash         `json:"among,omitzero"`
+	Signature identity.Signature `json:"signature"`
 }
 
 // claimMessage is what a bank signs. The digest covers the hash of every piece,
@@ -42,7 +44,7 @@ func (c *Claim) Digest() round.Hash {
 }
 
 // Sign adds the bank's consent to a claim for round n whose pieces are all there.
-// The caller sets Unpublished first.
+// The caller sets Unpublished and Among first.
 func (c *Claim) Sign(bank round.Signer, federation round.Hash, n round.Number, agreed round.Terms) (err error) {
 	e := Entry{Bank: round.Bank(bank.Self().Name), Weight: c.Weight, Nonce: c.Nonce, Digest: c.Digest()}
 	c.Terms = agreed
@@ -89,8 +91,15 @@ func (d *decoder) terms() round.Terms {
 	return round.Terms{Quorum: d.uint32(), LargestPortion: int(d.take(1)[0])}
 }
 
+// hasAmong is added to the largest portion, which is below 100, if Among follows. Most receipts have none.
+const hasAmong = 128
+
 func (c Consent) appendConditions(b []byte) []byte {
-	return binary.BigEndian.AppendUint64(appendTerms(c.Terms, b), uint64(c.Unpublished))
+	var among []byte
+	if c.Among != (round.Hash{}) {
+		c.Terms.LargestPortion, among = c.Terms.LargestPortion|hasAmong, c.Among[:]
+	}
+	return append(binary.BigEndian.AppendUint64(appendTerms(c.Terms, b), uint64(c.Unpublished)), among...)
 }
 
 func (c Consent) appendTo(b []byte) []byte {
@@ -98,7 +107,12 @@ func (c Consent) appendTo(b []byte) []byte {
 }
 
 func (d *decoder) consent() Consent {
-	return Consent{d.terms(), round.Number(d.uint64()), d.signature()}
+	c := Consent{Terms: d.terms(), Unpublished: round.Number(d.uint64())}
+	if c.Terms.LargestPortion&hasAmong != 0 {
+		c.Terms.LargestPortion, c.Among = c.Terms.LargestPortion&^hasAmong, d.hash()
+	}
+	c.Signature = d.signature()
+	return c
 }
 
 func appendSignature(b []byte, s identity.Signature) []byte {

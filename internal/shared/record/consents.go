@@ -32,10 +32,15 @@ func (all Consents) Bytes() (b []byte) {
 // over any other, since they come from a node that may lie.
 func (all Consents) Add(v round.Verifier, m *Manifest, encoded []byte) {
 	published := SignedFor{m.Federation, m.Key.ID, m.Round, m.Previous, m.Terms()}
+	var banks []round.Bank
+	for _, e := range m.Banks {
+		banks = append(banks, e.Bank)
+	}
+	allowed := []round.Hash{{}, round.Among(banks)}
 	for d := (&decoder{rest: encoded}); len(d.rest) > 0; {
 		bank, consent := round.Bank(d.section()), d.consent()
 		_, known := all[bank]
-		if entry, listed := m.Entry(bank); listed && !known {
+		if entry, listed := m.Entry(bank); listed && !known && slices.Contains(allowed, consent.Among) {
 			if _, err := consent.Verify(v, published, entry); err == nil {
 				all[bank] = consent
 			}

@@ -92,6 +92,8 @@ type Error struct {
 	Shards []int `json:"shards,omitempty"`
 	// Closed says, with NotPublished, that the round no longer waits for any bank's update.
 	Closed bool `json:"closed,omitempty"`
+	// InDoubt says, with Expired or Abandoned, that the node has only the ledger's word for it.
+	InDoubt bool `json:"in_doubt,omitempty"`
 	// SentTo is, with Terms, a round that may already have the same values. Only a bank's own client sets it.
 	SentTo uint64 `json:"sent_to,omitempty"`
 	// Others names some nodes to try, since the one that refuses may be the only one that the caller still knows.

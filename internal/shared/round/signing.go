@@ -21,6 +21,7 @@ type Signer interface {
 // Verifier says whose certificate made a signature. *identity.Credentials is one.
 type Verifier interface {
 	Verify(role identity.Role, purpose string, message []byte, s identity.Signature) (identity.Signer, error)
+	VerifyPastAuthority(purpose string, message, signature []byte) error
 }
 
 // Revocation bars, for good, either one certificate, by Serial, or every

@@ -8,6 +8,7 @@ import (
 	"net/http/httptrace"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // batchBytes is how much goes to or from the kernel in one call. crypto/tls alone
@@ -37,6 +38,8 @@ func newBatchedConn(socket net.Conn, side func(net.Conn, *tls.Config) *tls.Conn,
 // batchingSocket is the connection under TLS.
 type batchingSocket struct {
 	net.Conn
+	reads atomic.Int64 // how many have ended
+
 	mu    sync.Mutex
 	batch []byte // not nil while records are being gathered
 
@@ -50,6 +53,7 @@ type batchingSocket struct {
 // that is idle, or whose request is waiting for its turn, holds no batch.
 func (s *batchingSocket) Read(p []byte) (n int, err error) {
 	if s.readAhead == nil {
+		defer s.reads.Add(1)
 		if s.wanted < leastBatchBytes {
 			return s.Conn.Read(p)
 		}

@@ -26,6 +26,7 @@ type Conn struct {
 	sender    http.RoundTripper // the pool, wrapped
 	liveness  liveness
 	latencies *latencies
+	uplink    *uplink
 	unused    atomic.Bool // no call has begun since CloseIdle
 }
 
@@ -51,6 +52,11 @@ func (c *Conn) Connect(ctx context.Context) {
 	_ = c.Do(ctx, Request{Method: http.MethodGet, Path: PingPath}, func(*http.Response) error { return nil })
 }
 
+func (c *Conn) heard() {
+	c.liveness.heard()
+	c.uplink.heard(c)
+}
+
 func (c *Conn) ping(ctx context.Context) error {
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, c.url+PingPath, nil)
 	if err != nil {
@@ -64,7 +70,7 @@ func (c *Conn) ping(ctx context.Context) error {
 		return err
 	}
 	c.latencies.note(c.node, time.Since(start))
-	c.liveness.heard()
+	c.heard()
 	return resp.Body.Close()
 }
 
@@ -101,6 +107,7 @@ func (c *Conn) Do(ctx context.Context, r Request, read func(*http.Response) erro
 func (c *Conn) do(ctx context.Context, r Request, watch *watchdog, read func(*http.Response) error) error {
 	// The end of a handshake is a sign of life, and saves a ping and the handshake that it would need.
 	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		watch.socket.Store(socketOf(got.Conn))
 		if !got.Reused {
 			watch.progress()
 		}
@@ -113,8 +120,9 @@ func (c *Conn) do(ctx context.Context, r Request, watch *watchdog, read func(*ht
 		return err
 	}
 	if r.Header != nil {
-		req.Header = r.Header
+		req.Header = r.Header.Clone()
 	}
+	req.Header.Set(headerCall, watch.name)
 	// Every call is safe to repeat. Saying so lets net/http resend one that met
 	// a pooled connection which the node had already closed.
 	req.Header["Idempotency-Key"] = nil
@@ -132,7 +140,7 @@ func (c *Conn) do(ctx context.Context, r Request, watch *watchdog, read func(*ht
 		return err
 	}
 	defer resp.Body.Close()
-	c.liveness.heard()
+	c.heard()
 	resp.Body = progressReader{resp.Body, watch}
 	return read(resp)
 }

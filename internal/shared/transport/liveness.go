@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -19,20 +20,24 @@ const (
 	// A node that has stopped is given up after one ProbeTimeout in all.
 	minPingTimeout = timing.ProbeTimeout - silenceBeforePing
 	maxPingTimeout = 10 * time.Second
-	// maxSilence ends a call whose own connection is lost while the node lives.
+	// maxSilence ends a call that its node never finishes. calls.go ends one whose connection is lost.
 	maxSilence = 2 * timing.Stall
 )
 
 var (
 	errStopped = errors.New("the node has stopped answering")
 	errSilent  = errors.New("the call made no progress")
+	errLost    = errors.New("the call was lost on the way, although the node answers")
 )
 
 // liveness is what a Conn believes about its node.
 type liveness struct {
-	ping func(context.Context) error
+	ping     func(context.Context) error
+	askAfter func(ctx context.Context, call string) (state string)
 	// expected is how long a ping may take without meaning anything.
 	expected func() time.Duration
+	// awaitUplink, if set, returns when the caller's own link is no longer a likely cause of a late ping.
+	awaitUplink func(since time.Time, ping <-chan struct{})
 
 	mu       sync.Mutex
 	failed   bool
@@ -94,13 +99,22 @@ func (l *liveness) alive() bool {
 	}
 	done, timeout := l.startPing(), min(max(4*expected, minPingTimeout), maxPingTimeout)
 	l.mu.Unlock()
-	select {
-	case <-done:
-	case <-time.After(timeout):
-		// Other nodes may have shown meanwhile that everything is slow.
+	asked := time.Now()
+	isLateAfter := func(wait time.Duration) bool {
 		select {
 		case <-done:
-		case <-time.After(min(4*l.expected(), maxPingTimeout) - timeout):
+			return false
+		case <-time.After(wait):
+			return true
+		}
+	}
+	const thaw = minPingTimeout / 2 // what the ping is still given once the link is seen to work
+	if isLateAfter(timeout - thaw) {
+		if l.awaitUplink != nil {
+			l.awaitUplink(asked, done)
+		}
+		// Other nodes may have shown meanwhile that everything is slow.
+		if isLateAfter(thaw) && isLateAfter(min(4*l.expected(), maxPingTimeout)-timeout) {
 			l.fail()
 		}
 	}
@@ -115,10 +129,13 @@ type watchdog struct {
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
 	moves    atomic.Int64
+	name     string
+	socket   atomic.Pointer[batchingSocket]
+	isAsking atomic.Bool
 }
 
 func (l *liveness) watch(ctx context.Context, quiet time.Duration) (context.Context, *watchdog) {
-	w := &watchdog{liveness: l}
+	w := &watchdog{liveness: l, name: rand.Text()}
 	w.ctx, w.cancel = context.WithCancelCause(ctx)
 	go w.run(quiet)
 	return w.ctx, w
@@ -144,6 +161,8 @@ func (w *watchdog) run(quiet time.Duration) {
 		case time.Since(movedAt) < max(silenceBeforePing, min(w.liveness.expected(), maxPingTimeout)):
 		case !w.liveness.alive() && w.moves.Load() == seen:
 			w.cancel(errStopped)
+		case time.Since(movedAt) >= silenceBeforeAsking && !w.isAsking.Swap(true):
+			go w.askUntilLost(seen)
 		}
 	}
 }

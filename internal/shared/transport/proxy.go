@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
 
@@ -34,11 +35,25 @@ func tunnelThrough(proxy *url.URL, pool *http.Transport, config *tls.Config) {
 	// These reach the proxy itself. One with an https address is verified against the
 	// system's authorities, and is not shown the bank's certificate.
 	dialer := watchfulDialer(nil)
-	pool.DialContext, pool.DialTLSContext = dialer.DialContext, (&tls.Dialer{NetDialer: dialer}).DialContext
+	pool.DialContext = counted(dialer.DialContext)
+	pool.DialTLSContext = counted((&tls.Dialer{NetDialer: dialer}).DialContext)
 	pool.OnProxyConnectResponse = func(_ context.Context, _ *url.URL, _ *http.Request, resp *http.Response) error {
 		if resp.StatusCode != http.StatusOK {
 			return &ProxyError{resp.StatusCode}
 		}
 		return nil
+	}
+}
+
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// counted makes connections whose reads a watchdog can see.
+func counted(dial dialFunc) dialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return &batchingSocket{Conn: conn}, nil
 	}
 }

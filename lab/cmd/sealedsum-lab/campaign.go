@@ -69,6 +69,10 @@ func newCampaignCommand() *cobra.Command {
 		"add orderly stops, outages after which a voter stays away, revoked nodes and overrides")
 	flags.BoolVar(&f.options.Restores, "restores", false,
 		"keep a backup, and now and then destroy the cluster and restore it")
+	flags.BoolVar(&f.options.Calamities, "calamities", false,
+		"add several old or empty disks at once, links that fail one by one, and needless and lossy overrides")
+	flags.StringSliceVar(&f.options.OnlyCalamities, "only", nil,
+		"with --calamities, the `names` of the only ones to strike, in turn and in quick succession")
 	flags.BoolVar(&f.options.Liar, "liar", false, "have one node lie to banks and to its peers, and forge the ledger")
 	flags.StringVar(&f.cluster.OtherBinary, "other-build", "",
 		"another sealedsumd `program`, to and from which a node changes at every start")
@@ -78,13 +82,14 @@ func newCampaignCommand() *cobra.Command {
 		"the absolute path of the `file` with that cluster's certificate authority")
 	for _, local := range []string{"administer", "harsh", "second-model",
 		"dir", "nodes", "banks", "group-banks", "parameters", "profile",
-		"holders", "summed", "mail", "certificate-lifetime", "disasters", "restores", "other-build", "etcd", "liar"} {
+		"holders", "summed", "mail", "certificate-lifetime", "disasters", "restores", "other-build", "etcd", "liar",
+		"calamities", "only"} {
 		cmd.MarkFlagsMutuallyExclusive("kits", local)
 	}
-	for _, other := range []string{"administer", "second-model", "mail", "disasters", "etcd"} {
-		cmd.MarkFlagsMutuallyExclusive("restores", other)
+	for _, other := range []string{"restores", "calamities"} {
+		cmd.MarkFlagsMutuallyExclusive("etcd", other)
 	}
-	for _, other := range []string{"administer", "mail", "disasters", "restores"} {
+	for _, other := range []string{"administer", "mail", "disasters", "restores", "calamities"} {
 		cmd.MarkFlagsMutuallyExclusive("liar", other)
 	}
 	cmd.MarkFlagsMutuallyExclusive("summed", "training")

@@ -27,6 +27,7 @@ const (
 	Mute                 // what it sends to its peers is held
 	Deafen               // what its peers send to it is held
 	Firewall             // it can call its peers, but they cannot call it
+	link                 // nothing passes between the node and one peer
 	slow                 // everything passes, at a limited speed
 )
 
@@ -55,6 +56,7 @@ type Network struct {
 type cut struct {
 	node string
 	kind Cut
+	peer string // the other end of a link
 	// in and out are the two directions of a slow link.
 	in, out *rate.Limiter
 }
@@ -104,10 +106,19 @@ func (n *Network) Cut(node string, kind Cut) (heal func()) {
 	return n.add(&cut{node: node, kind: kind})
 }
 
+// CutLink cuts two nodes off from each other, and from nobody else, until heal is called.
+func (n *Network) CutLink(a, b string) (heal func()) {
+	// Each end has a cut of its own, since a call is traced only to a node that has one.
+	healA, healB := n.add(&cut{node: a, kind: link, peer: b}), n.add(&cut{node: b, kind: link, peer: a})
+	return func() { healA(); healB() }
+}
+
 // Slow limits all of a node's connections together to a speed each way, until heal is called.
 func (n *Network) Slow(node string, bytesPerSecond float64) (heal func()) {
 	limit := rate.Limit(bytesPerSecond)
-	return n.add(&cut{node, slow, rate.NewLimiter(limit, bufferBytes), rate.NewLimiter(limit, bufferBytes)})
+	return n.add(&cut{
+		node: node, kind: slow, in: rate.NewLimiter(limit, bufferBytes), out: rate.NewLimiter(limit, bufferBytes),
+	})
 }
 
 func (n *Network) add(c *cut) (heal func()) {
@@ -200,6 +211,8 @@ func (c *cut) holds(call *call, way direction) bool {
 		return to == c.node
 	case Firewall:
 		return call.callee == c.node
+	case link:
+		return from == c.node && to == c.peer
 	default:
 		return from == c.node || to == c.node
 	}

@@ -82,6 +82,25 @@ func TestCutHoldsBytesUntilItHeals(t *testing.T) {
 	}
 }
 
+func TestACutLinkSparesTheOtherLinks(t *testing.T) {
+	n := newNetwork(t)
+	heal := n.CutLink("caller", "callee")
+	for _, node := range []string{"other", "callee"} {
+		listener, address := listen(t, n, node, false)
+		caller := must.Get(net.Dial("tcp", address))
+		defer caller.Close()
+		listener.SetDeadline(patience(node == "other"))
+		if _, err := listener.Accept(); (err == nil) != (node == "other") {
+			t.Fatalf("a call to %s: %v", node, err)
+		}
+		if node == "callee" {
+			heal()
+			listener.SetDeadline(patience(true))
+			must.Get(listener.Accept())
+		}
+	}
+}
+
 func TestCutHoldsNewCallsAndHangUps(t *testing.T) {
 	n := newNetwork(t)
 	listener, address := listen(t, n, "callee", false)

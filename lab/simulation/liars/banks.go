@@ -12,6 +12,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // This file is the Python package's loop over the real client, in Go: _rounds.py, under the
@@ -74,6 +75,7 @@ func (b *bank) train(base *client.Aggregate, trainsOn bool) *update {
 	}
 	if b.trained[from] == nil || trainsOn || !b.w.Repeats {
 		b.trained[from] = b.w.oracle.newUpdate(b.party, base != nil || !b.w.KnownStart)
+		b.trained[from].base, b.trained[from].shared = from, map[round.Number][]round.Nonce{}
 	}
 	return b.trained[from]
 }
@@ -148,6 +150,9 @@ func (b *bank) submit(u *update, lag uint64) (uint64, error) {
 			s := submission{b.kit.Federation, b.sentTo, b.base, lag, b.weight}
 			for b.lies && b.w.liar.uses(misleadClient) && b.w.chance(0.8) {
 				b.w.liar.misleadClient(ctx, b, s, u)
+			}
+			if b.w.IsOn {
+				return b.sendCarelessly(ctx, s, u)
 			}
 			return s.send(ctx, b.client, u, b.w.Step)
 		}

@@ -2,6 +2,7 @@ package liars
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"regexp"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // This file has the lies that a node tells in the ledger, to which it can write anything.
@@ -36,7 +39,8 @@ func (l *liar) forgeLedger() {
 		if slices.ContainsFunc(w.having(identity.Node), isDown) {
 			continue
 		}
-		again, undo := pick(w.dice, l.forgeRecord, l.forgeRecord, l.forgeRecord, l.forgeMany)(w.ledger)
+		forge := pick(w.dice, l.forgeRecord, l.forgeRecord, l.forgeRecord, l.forgeMany, l.moveRound, l.dropReceipt)
+		again, undo := forge(w.ledger)
 		until, insists := time.Now().Add(w.upTo(pick[time.Duration](w.dice, 1, 6)*time.Second)), w.chance(0.5)
 		// A node can end a bank's program when it likes, with a refusal, and a bank is easiest to deceive as it starts.
 		if w.chance(w.Provokes) {
@@ -144,6 +148,99 @@ func (l *liar) forgeMany(s *store) (again, undo func()) {
 	w.note("lie: "+forgeLedger, "liar", what)
 	s.forgeAll(ops)
 	return func() {}, func() { s.forgeAll(truth) }
+}
+
+// moveRound waits for the next change to a round's record. It then puts the round in another phase, gives its groups to
+// each other's nodes, deletes some of its receipts, or hides a node. One changed field cannot do all that at once.
+// What it returns is as for forgeRecord.
+func (l *liar) moveRound(s *store) (again, undo func()) {
+	w := l.w
+	isRound := func(op ledger.Op) bool { return op.Value != nil && strings.Contains(op.Key, "/state/round/") }
+	var target ledger.Op
+	for seen, until := len(s.history), time.Now().Add(w.upTo(4*time.Second)); w.sleep(latency); {
+		if time.Now().After(until) || slices.ContainsFunc(slices.Concat(s.history[seen:]...), isRound) {
+			break
+		}
+	}
+	for _, ops := range s.history {
+		if i := slices.IndexFunc(ops, isRound); i >= 0 {
+			target = ops[i]
+		}
+	}
+	if w.chance(0.5) {
+		w.sleep(w.upTo(3 * time.Second))
+	}
+	var r round.Round
+	if json.Unmarshal(s.value(target.Key), &r) != nil || len(r.Groups) == 0 {
+		return func() {}, func() {}
+	}
+	r.Phase = pick(w.dice, round.Open, round.Closed, r.Phase)
+	if len(r.Results) > 0 && w.chance(0.6) {
+		r.Phase = round.Retired
+	}
+	if w.chance(0.3) {
+		r.Groups = append(r.Groups[1:], r.Groups[0])
+	}
+	ops := []ledger.Op{{Key: target.Key, Value: must.Get(json.Marshal(r))}}
+	share, hides := pick(w.dice, 0, 0.3, 0.3, 1), w.chance(0.2)
+	for _, e := range s.entries("") {
+		var head round.Head
+		isDerived := strings.Contains(e.Key, "/summary/") || strings.Contains(e.Key, "/partial/")
+		switch {
+		case strings.Contains(e.Key, "/of-round/"+numberInKey.FindString(target.Key)):
+			if w.chance(share) || isDerived && share > 0 {
+				ops = append(ops, ledger.Op{Key: e.Key})
+			}
+		case hides && strings.HasSuffix(e.Key, "/head") && json.Unmarshal(e.Value, &head) == nil && len(head.Nodes) > 0:
+			head.Nodes[w.IntN(len(head.Nodes))].PeerURL = "https://nowhere"
+			ops = append(ops, ledger.Op{Key: e.Key, Value: must.Get(json.Marshal(head))})
+		}
+	}
+	var truth []ledger.Op
+	for _, op := range ops {
+		truth = append(truth, ledger.Op{Key: op.Key, Value: s.value(op.Key)})
+	}
+	w.note("lie: "+forgeLedger, "liar", fmt.Sprintf("makes round %d %s, in %d records", r.Number, r.Phase, len(ops)))
+	s.forgeAll(ops)
+	return func() {}, func() {
+		if bytes.Equal(s.value(target.Key), ops[0].Value) {
+			s.forgeAll(truth)
+		}
+	}
+}
+
+// dropReceipt deletes one receipt of an open round, and all that was made from it, once its bank has had time to
+// have it confirmed. The round can then close as if that bank had been late. What it returns is as for forgeRecord.
+func (l *liar) dropReceipt(s *store) (again, undo func()) {
+	w := l.w
+	isReceipt := func(op ledger.Op) bool { return op.Value != nil && strings.Contains(op.Key, "/receipt/") }
+	var receipt ledger.Op
+	for seen, until := len(s.history), time.Now().Add(4*time.Second); receipt.Key == ""; {
+		if !w.sleep(latency) || time.Now().After(until) {
+			return func() {}, func() {}
+		}
+		ops := slices.Concat(s.history[seen:]...)
+		if i := slices.IndexFunc(ops, isReceipt); i >= 0 {
+			receipt = ops[i]
+		}
+	}
+	w.sleep(w.upTo(30 * latency))
+	ofRound := "/of-round/" + numberInKey.FindString(receipt.Key)
+	drop := func() {
+		if s.value(receipt.Key) == nil {
+			return
+		}
+		ops := []ledger.Op{{Key: receipt.Key}}
+		for _, e := range s.entries("") {
+			if strings.Contains(e.Key, ofRound) && !strings.Contains(e.Key, "/receipt/") {
+				ops = append(ops, ledger.Op{Key: e.Key})
+			}
+		}
+		w.note("lie: "+forgeLedger, "liar", "drops "+receipt.Key)
+		s.forgeAll(ops)
+	}
+	drop()
+	return drop, func() {}
 }
 
 func kindOf(key string) string { return namesInKey.ReplaceAllString(key, "") }

@@ -1,17 +1,22 @@
 package liars
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -24,6 +29,58 @@ type facts struct {
 	vouched, givenUp map[round.Number]bool
 	// leastRetained is the fewest rounds that the operators have ever asked to keep.
 	leastRetained int
+	// results has, for each round and shard, what honest nodes have vouched for.
+	results map[round.Number]map[int][]round.Result
+	// saved has the honest banks that were told that they are in each round.
+	saved map[round.Number][]string
+	// spans runs from the first to the last receipt or voucher of each round that honest parties have made or taken.
+	spans map[round.Number]span
+	// absences are the times in which an honest node could not be asked.
+	absences []*span
+}
+
+type span struct{ from, to time.Time }
+
+func newFacts(retained int) facts {
+	return facts{
+		vouched: map[round.Number]bool{}, givenUp: map[round.Number]bool{}, leastRetained: retained,
+		results: map[round.Number]map[int][]round.Result{}, saved: map[round.Number][]string{},
+		spans: map[round.Number]span{},
+	}
+}
+
+func (f *facts) extendSpan(n round.Number) {
+	f.spans[n] = span{cmp.Or(f.spans[n].from, time.Now()), time.Now()}
+}
+
+// watchAbsence notes that an honest node is away from now until its next process has joined and greeted the others.
+func (o *oracle) watchAbsence(node *party) {
+	away := &span{time.Now(), time.Now().Add(time.Hour)}
+	o.absences = append(o.absences, away)
+	for o.w.sleep(10 * latency) {
+		if p := node.latest; p != nil && p.ctx.Err() == nil && p.node != nil && p.node.View.Joined() {
+			away.to = time.Now().Add(10 * latency)
+			return
+		}
+	}
+}
+
+// wasAnyAway reports whether an honest node was down while any of some rounds was receipted or vouched for.
+// The others cannot tell that from a node that is dead, and must go on: see journal/bugs/13.
+func (f *facts) wasAnyAway(rounds ...uint64) bool {
+	var all span
+	for _, n := range rounds {
+		s := f.spans[round.Number(n)]
+		if all.from.IsZero() || !s.from.IsZero() && s.from.Before(all.from) {
+			all.from = s.from
+		}
+		if s.to.After(all.to) {
+			all.to = s.to
+		}
+	}
+	return slices.ContainsFunc(f.absences, func(away *span) bool {
+		return !away.from.After(all.to) && !away.to.Before(all.from)
+	})
 }
 
 // noteOwnWrite learns from a transaction of an honest node.
@@ -33,7 +90,9 @@ func (o *oracle) noteOwnWrite(ops []ledger.Op) {
 		var order policy.SignedOrder
 		switch {
 		case strings.Contains(op.Key, "/report/") && json.Unmarshal(op.Value, &report) == nil:
-			o.vouched[report.Round] = o.vouched[report.Round] || report.Signature.Value != nil
+			if report.Signature.Value != nil {
+				o.noteVoucher(report)
+			}
 		case strings.Contains(op.Key, "/order/") && json.Unmarshal(op.Value, &order) == nil && o.w.Liar == identity.Operator:
 			if what := order.Peek(); what.Abandon != nil {
 				o.givenUp[what.Abandon.Round] = true
@@ -42,6 +101,34 @@ func (o *oracle) noteOwnWrite(ops []ledger.Op) {
 			}
 		}
 	}
+}
+
+func (f *facts) noteVoucher(report rules.Report) {
+	n := report.Round
+	if !f.vouched[n] {
+		f.vouched[n], f.results[n] = true, map[int][]round.Result{}
+	}
+	for shard, result := range report.Results {
+		if !slices.Contains(f.results[n][shard], result) {
+			f.results[n][shard] = append(f.results[n][shard], result)
+			f.extendSpan(n)
+		}
+	}
+}
+
+// hasCopies reports whether each shard of a round's result is on so many honest disks that one can be lost.
+func (o *oracle) hasCopies(n round.Number) bool {
+	for shard, results := range o.results[n] {
+		if !slices.ContainsFunc(results, func(r round.Result) bool {
+			lacks := func(node *party) bool {
+				return node.lies || node.files[fmt.Sprintf("rounds/%d/results/%d/%s", n, shard, r.Sum)] == nil
+			}
+			return len(slices.DeleteFunc(o.w.having(identity.Node), lacks)) >= round.Replicas-1
+		}) {
+			return false
+		}
+	}
+	return o.vouched[n]
 }
 
 // isPast reports whether nothing of round n need be kept.
@@ -67,9 +154,12 @@ func (o *oracle) checkRemoved(p *process, names []string) {
 		_, _ = fmt.Sscanf(name, "rounds/%d/%s", &n, &rest) // n stays 0 for a manifest or a note
 		kind, _, _ := strings.Cut(rest, "/")
 		isBeside := func(other string) bool { return strings.HasPrefix(other, name[:strings.LastIndex(name, "/")+1]) }
+		isSum := func(other string) bool { return strings.HasPrefix(other, fmt.Sprintf("rounds/%d/partials/", n)) }
 		switch {
 		case n != 0 && o.isPast(n):
-		case (kind == "pieces" || kind == "partials") && o.vouched[n]:
+		case kind == "pieces" && o.vouched[n] && slices.ContainsFunc(slices.Collect(maps.Keys(p.files)), isSum):
+			// A sum of them stays.
+		case (kind == "pieces" || kind == "partials") && o.hasCopies(n):
 		case kind == "partials" && slices.ContainsFunc(slices.Collect(maps.Keys(p.files)), isBeside):
 			// A later sum has taken its place.
 		default:
@@ -84,11 +174,51 @@ func (o *oracle) checkSaved(bank *party, n uint64) {
 		return
 	}
 	o.w.count("checked: a receipt")
+	if !slices.Contains(o.saved[round.Number(n)], bank.name) {
+		o.saved[round.Number(n)] = append(o.saved[round.Number(n)], bank.name)
+		o.extendSpan(round.Number(n))
+	}
 	isFiled := func(op ledger.Op) bool {
 		r, err := record.ParseReceipt(op.Value)
 		return err == nil && uint64(r.Round) == n && string(r.Bank) == bank.name
 	}
 	if !slices.ContainsFunc(o.w.ledger.history, func(ops []ledger.Op) bool { return slices.ContainsFunc(ops, isFiled) }) {
 		o.w.violate("an invented receipt: %s was told that it is in round %d, and the ledger never had that", bank.name, n)
+	}
+}
+
+// checkNoneLeftOut holds each accepted sum against the receipts that banks had for its round.
+func (o *oracle) checkNoneLeftOut() {
+	for _, s := range o.sums {
+		for _, bank := range o.saved[round.Number(s.Round)] {
+			switch {
+			case slices.ContainsFunc(s.Banks, func(c client.Contribution) bool { return c.Bank == bank }):
+				o.w.count("checked: a receipt against its round")
+			case o.w.Liar == identity.Node && o.wasAnyAway(s.Round):
+				o.w.count("excused: a receipt is left out while an honest node is away")
+			default:
+				o.w.violate("a receipt is left out: %s was told that it is in %s", bank, s)
+			}
+		}
+	}
+}
+
+// checkToldOver looks at an honest node's answer by which a bank would delete its ciphertext.
+func (o *oracle) checkToldOver(q *request, a *answer) {
+	var n round.Number
+	var info api.RoundInfo
+	var refused refusal.Error
+	_, _ = fmt.Sscanf(q.target, "/v1/rounds/%d", &n) // the next line checks what it has read
+	if q.to.lies || q.from.role != identity.Bank || q.target != fmt.Sprint("/v1/rounds/", n) {
+		return
+	}
+	isRetired := json.Unmarshal(a.body, &info) == nil && info.Phase == round.Retired && !info.InDoubt
+	isExpired := json.Unmarshal(a.body, &refused) == nil && refused.Code == refusal.Expired && !refused.InDoubt
+	if !isRetired && !isExpired {
+		return
+	}
+	o.w.count("checked: a bank's leave to delete")
+	if !o.isPast(n) && (isExpired || !o.hasCopies(n)) {
+		o.w.violate("deleted what is needed: %s tells %s that round %d is over", q.to.name, q.from.name, n)
 	}
 }

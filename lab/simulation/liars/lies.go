@@ -113,6 +113,8 @@ var ways = []*way{
 	{name: "answer from a twin", weight: 2, roles: onlyNodes, serves: true, isTotal: true, tell: (*liar).askTwin},
 	{name: "forge a file", roles: onlyNodes, serves: true, isTotal: true, tell: (*liar).forgeFiles},
 	{name: "name another round", roles: onlyNodes, serves: true, isTotal: true, tell: (*liar).nameAnotherRound},
+	{name: makeUpRound, roles: onlyInPlots, serves: true, isTotal: true, tell: (*liar).makeUpRound},
+	{name: askForPieces, roles: onlyInPlots, serves: true, isTotal: true, tell: (*liar).askForPieces},
 	{name: inventCalls},
 	{name: misleadClient, roles: []identity.Role{identity.Bank}},
 	{name: forgeLedger, weight: 3, roles: onlyNodes},
@@ -230,7 +232,7 @@ func (q *request) other() *party {
 // likelier that is, so that a rare call gets as much attention as a common one.
 func (l *liar) considerLying(q *request) {
 	w := l.w
-	if !slices.Contains(w.Audience, q.other().role) {
+	if !slices.Contains(w.Audience, q.other().role) || w.IsOn && len(l.lies) > 0 {
 		return
 	}
 	since := time.Since(l.lastSeen[q.route])
@@ -249,6 +251,9 @@ func (l *liar) considerLying(q *request) {
 		isolates: q.to.lies && w.chance(0.6),
 		varies:   w.chance(0.4),
 		said:     map[*party]*said{},
+	}
+	if w.IsOn { // A plot takes many calls.
+		lie.isolates, lie.until = true, time.Now().Add(12*time.Second)
 	}
 	route, serves, everywhere := q.route, q.to.lies, w.chance(0.1) || lie.isTotal
 	lie.covers = func(q *request) bool { return q.to.lies == serves && (everywhere || q.route == route) }
@@ -277,6 +282,9 @@ func (l *liar) chooseVictims(first *party) (victims []*party) {
 
 // cutsOff reports whether a caller can reach no honest node just now.
 func (l *liar) cutsOff(q *request) bool {
+	if l.w.IsOn && (q.route == "GET /v1/mail" || q.route == "GET /v1/orders") {
+		return false // A bank asks two nodes these, and in a plot the second plays along.
+	}
 	return !q.to.lies && q.from.isClient() && slices.ContainsFunc(l.lies, func(lie *lie) bool {
 		return lie.isolates && time.Now().Before(lie.until) && slices.Contains(lie.victims, q.from)
 	})

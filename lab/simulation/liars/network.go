@@ -82,6 +82,7 @@ func (l link) RoundTrip(r *http.Request) (*http.Response, error) {
 	if r.Body != nil {
 		q.body, _ = io.ReadAll(r.Body) // it is in memory
 	}
+	l.w.oracle.checkSent(l.from, q)
 	answered := make(chan *answer, 1)
 	go func() {
 		patched.SetOwner(nil)
@@ -179,6 +180,7 @@ func (w *world) serve(p *process, q *request) *answer {
 		w.count(fmt.Sprint("run of pieces: ", a.status))
 	}
 	w.oracle.checkServed(q, a)
+	w.oracle.checkToldOver(q, a)
 	return a
 }
 

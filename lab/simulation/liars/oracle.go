@@ -57,7 +57,7 @@ type oracle struct {
 func newOracle(w *world) *oracle {
 	return &oracle{
 		w: w, accepted: map[string][]*sum{}, traces: map[string][][]byte{},
-		facts: facts{map[round.Number]bool{}, map[round.Number]bool{}, w.Federation.RetainRounds},
+		facts: newFacts(w.Federation.RetainRounds),
 	}
 }
 
@@ -73,6 +73,9 @@ type update struct {
 	givenUp []uint64
 	// claims has what its bank has signed for it.
 	claims []signedFor
+	// base is the hash of the result that it was trained from, and shared has its encryptions for key holders.
+	base   string
+	shared map[round.Number][]round.Nonce
 }
 
 // place spreads the updates over all the ciphertexts. The stride is a prime that divides no model's size.
@@ -373,7 +376,11 @@ func (o *oracle) awaitProgress() {
 // checkWritten notes the traces of uploads that go into the ledger.
 func (o *oracle) checkWritten(ops []ledger.Op) {
 	for _, op := range ops {
-		if r, err := record.ParseReceipt(op.Value); err == nil && o.w.Liar == identity.Bank {
+		r, err := record.ParseReceipt(op.Value)
+		if err == nil && o.spans[r.Round].from.IsZero() {
+			o.extendSpan(r.Round)
+		}
+		if err == nil && o.w.Liar == identity.Bank {
 			fingerprint := must.Get(binary.Append(nil, binary.BigEndian, r.Fingerprint))
 			for _, trace := range [][]byte{fingerprint, r.Digest[:]} {
 				o.traces[string(r.Bank)] = append(o.traces[string(r.Bank)], trace, hex.AppendEncode(nil, trace))

@@ -43,6 +43,8 @@ type Scenario struct {
 	Amnesia    float64
 	// Provokes is the chance that banks restart just when the ledger has been forged.
 	Provokes float64
+	// SlowResults bounds what the last node, if it is honest, takes to store a result. It is then the third to have one.
+	SlowResults time.Duration
 	// Abandons, times a round's receipts, is the chance that the operator gives it up when it looks at it.
 	Abandons float64
 
@@ -54,6 +56,7 @@ type Scenario struct {
 	Audience []identity.Role
 	// LieGap is the usual time between two new lies about one kind of call.
 	LieGap time.Duration
+	Plot
 }
 
 // FirstRunSeed begins the seeds in which updates are large enough for runs of pieces. Those take much longer.
@@ -129,8 +132,14 @@ func NewScenario(seed uint64) Scenario {
 	if slices.Contains(s.Ways, forgeLedger) && seed < FirstRunSeed && d.chance(0.25) {
 		s.Nodes, s.Federation.GroupBanks = 6, 2
 	}
+	if slices.Contains(s.Ways, forgeLedger) {
+		s.SlowResults = pick[time.Duration](d, 0, 3) * time.Second
+	}
 	if s.Liar != node {
 		s.LieGap /= 5 // its lies mostly just fail, where a node's soon leave nothing working
+	}
+	if seed >= FirstPlotSeed && seed < FirstRunSeed {
+		s.drawPlot(d)
 	}
 	return s
 }

@@ -57,6 +57,28 @@ func (o *oracle) checkNewSum(s *sum) {
 	}
 }
 
+// checkForks allows only the two forks that no node can prevent. In one an honest node was away, and could not be
+// asked. In the other an operator has given up a round that had been vouched for, and both its sum and the next exist.
+func (o *oracle) checkForks() {
+	for i, s := range o.sums {
+		for _, other := range o.sums[:i] {
+			first := min(s.Round, other.Round)
+			isRival := func(third *sum) bool { return third.Round == first && third != s && third != other }
+			switch {
+			case !s.contradicts(other):
+			case s.Round != other.Round && o.givenUp[round.Number(first)]:
+				o.w.count("excused: a fork, since a round was given up after its vouchers")
+			case o.wasAnyAway(s.Round, other.Round):
+				o.w.count("excused: a fork while an honest node is away")
+			case s.Round != other.Round && slices.ContainsFunc(o.sums, isRival):
+				// They only go on from a fork in that round, which is judged by itself.
+			default:
+				o.w.violate("two histories: with all honest nodes up, banks have accepted %s and %s", other, s)
+			}
+		}
+	}
+}
+
 // checkSecrecy lets each bank combine every result that any bank has accepted, on one chain.
 // Across a fork a bank can be exposed, which SECURITY.md admits under "Two histories": no bank
 // with its state accepts both sides, and checkAccepted holds it to that.
@@ -75,11 +97,8 @@ func (o *oracle) checkSecrecy() {
 			return
 		}
 	}
-	if len(o.sums) > 0 {
-		o.w.count("excused: a fork")
-		if o.findExposure(o.sums) != "" {
-			o.w.count("excused: a fork that exposes a bank")
-		}
+	if o.findExposure(o.sums) != "" {
+		o.w.count("excused: a fork that exposes a bank")
 	}
 }
 

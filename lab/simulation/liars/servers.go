@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"maps"
@@ -213,6 +214,10 @@ func (d disk) wait() error {
 func (d disk) Put(name string, data []byte) error { return d.PutAll([]string{name}, [][]byte{data}) }
 
 func (d disk) PutAll(names []string, data [][]byte) error {
+	isSlow := d.w.SlowResults > 0 && d.p.name == fmt.Sprint("node-", d.w.Nodes) && !d.p.lies
+	if isSlow && strings.Contains(names[0], "/results/") {
+		clock.Sleep(d.p.ctx, d.w.upTo(d.w.SlowResults))
+	}
 	err := d.wait()
 	for i := 0; err == nil && i < len(names); i++ {
 		d.files[names[i]] = slices.Clone(data[i])

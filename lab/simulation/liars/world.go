@@ -28,6 +28,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // Runtime has what the patched build adds; see testdata/wiring.txtar.
@@ -94,6 +95,8 @@ type party struct {
 	// trained has a bank's last update from each base.
 	trained map[string]*update
 	latest  *process
+	// claimed has the rounds for which a bank has sent shares.
+	claimed []round.Number
 
 	connected  context.Context
 	disconnect context.CancelFunc
@@ -150,6 +153,8 @@ func (w *world) direct() {
 	w.oracle.isOver = true
 	w.sleep(2 * hangsAfter)
 	w.oracle.checkKeys()
+	w.oracle.checkNoneLeftOut()
+	w.oracle.checkForks()
 	w.oracle.checkSecrecy()
 	w.oracle.checkSummedOnce()
 }
@@ -160,9 +165,16 @@ func (w *world) supervise(p *party) {
 		identity.Node: func(p *process) error { return w.runNode(p, w.ledger, p.files) },
 		identity.Bank: w.runBank, identity.Operator: w.runOperator, identity.Holder: w.runHolder,
 	}
+	noteAbsence := func() {
+		if p.role == identity.Node && !p.lies {
+			go w.oracle.watchAbsence(p)
+		}
+	}
+	noteAbsence()
 	for pause := time.Second; w.ctx.Err() == nil && !w.oracle.isOver; pause = min(pause+time.Second/2, 5*time.Second) {
 		p.latest = w.start(p, programs[p.role])
 		<-p.latest.ctx.Done()
+		noteAbsence()
 		w.sleep(pause/2 + w.upTo(pause))
 	}
 }

@@ -26,9 +26,13 @@ func RunDisasters(seed uint64, logf func(format string, args ...any)) Outcome {
 				return
 			}
 			w.calm, w.forgetful = false, nil
-			pick(w, w.shrink, w.badDisks, w.badDisks, w.lostMajority, w.lostMinority,
+			pick(w, w.shrink, w.badDisks, w.badDisks, w.lostMajority, w.lostMinority, w.lostBesideAnOldDisk,
 				w.needlessOverride, w.restore, w.restoreTwice, w.fadingLeader)(voters)
 			w.reviveAll()
+			w.mustRecover(w.now)
+		}
+		if voters := w.settledVoters(); len(w.nodes) > 3 && w.Violation == "" && w.oneIn(2) {
+			w.revokedNode(voters)
 			w.mustRecover(w.now)
 		}
 	})
@@ -36,8 +40,9 @@ func RunDisasters(seed uint64, logf func(format string, args ...any)) Outcome {
 
 // overriding is what an operator has told a node.
 type overriding struct {
-	gone       []string
-	firstRound uint64
+	gone            []string
+	firstRound      uint64
+	disksAreCurrent bool
 }
 
 func (w *world) reviveAll() {
@@ -55,6 +60,20 @@ func (w *world) shuffled(nodes []*node) []*node {
 	return nodes
 }
 
+func without(nodes []*node, others ...*node) []*node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return slices.Contains(others, n) })
+}
+
+// newest returns the stopped node whose log is the newest.
+func (w *world) newest(nodes []*node) *node {
+	return slices.MaxFunc(nodes, func(a, b *node) int {
+		if a.disk.log.Last().After(b.disk.log.Last()) {
+			return 1
+		}
+		return -1
+	})
+}
+
 func (w *world) copyDisks() {
 	for _, n := range w.nodes {
 		n.oldDisks = append(n.oldDisks, n.diskNow())
@@ -67,12 +86,11 @@ func (w *world) nextFirstRound() uint64 {
 	return w.firstRound
 }
 
-// tell restarts a node with an order to override.
-func (w *world) tell(n *node, firstRound uint64, gone ...*node) {
-	w.restart(n)
-	n.told = &overriding{firstRound: firstRound}
-	for _, g := range gone {
-		n.told.gone = append(n.told.gone, g.Name)
+// tell restarts some nodes with an order to override.
+func (w *world) tell(nodes []*node, order overriding) {
+	w.restart(nodes...)
+	for _, n := range nodes {
+		n.told = &order
 	}
 }
 
@@ -90,7 +108,9 @@ func (p *process) override(c ledgerCopy, term uint64) error {
 			writes = append(writes, writeIn(e))
 		}
 	}
-	if p.order.firstRound != 0 {
+	if p.node == w.thief {
+		w.note("a thief's override", p)
+	} else if p.order.firstRound != 0 {
 		w.note("lossy override", p)
 	} else if w.note("override", p); len(writes) < len(w.history) || !slices.Equal(writes[:len(w.history)], w.history) {
 		w.violate("the override on %s loses acknowledged writes, and gives up no round", p.Name)
@@ -101,7 +121,12 @@ func (p *process) override(c ledgerCopy, term uint64) error {
 		Members: recovery.Members{{ID: w.newID(), Peer: p.Peer}},
 		Origin:  c.db.applied.Origin,
 	}
-	c = ledgerCopy{database{applied: alone, writes: w.beginHistory(writes)}, recovery.Log{}.From(alone.At)}
+	if p.node == w.thief {
+		w.stolenTerm = term
+	} else {
+		writes = w.beginHistory(writes)
+	}
+	c = ledgerCopy{database{applied: alone, writes: writes}, recovery.Log{}.From(alone.At)}
 	p.disk.ledgerCopy, p.idle = c, &c
 	p.learn(alone)
 	return nil
@@ -127,13 +152,8 @@ func (w *world) badDisks(voters []*node) {
 	w.restart(w.nodes...)
 	clear(w.cut)
 	all := w.shuffled(w.nodes)
-	sound := slices.MaxFunc(all, func(a, b *node) int {
-		if a.disk.log.Last().After(b.disk.log.Last()) {
-			return 1
-		}
-		return -1
-	})
-	all = slices.DeleteFunc(all, func(n *node) bool { return n == sound })
+	sound := w.newest(all)
+	all = without(all, sound)
 	for _, n := range all[:2] {
 		n.disk = pick(w, n.oldDisks[0], pick(w, n.oldDisks...), n.oldDisks[max(len(n.oldDisks)-2, 0)])
 	}
@@ -146,6 +166,12 @@ func (w *world) badDisks(voters []*node) {
 	if w.writes(20*time.Second) || w.Violation != "" {
 		return
 	}
+	w.answerTheWait(sound)
+}
+
+// answerTheWait does what a sound node says, after two others have had bad disks. If the
+// ledger stays stopped, it must be because two logs are plainly lost, or of another restore.
+func (w *world) answerTheWait(sound *node) {
 	if strings.Contains(sound.process.reason, "restored twice") {
 		w.moveAway(func(o uint64) bool { return o != sound.disk.db.applied.Origin })
 		if w.writes(20*time.Second) || w.Violation != "" {
@@ -157,13 +183,13 @@ func (w *world) badDisks(voters []*node) {
 		!strings.Contains(sound.process.reason, "have lost their logs") {
 		w.violate("the ledger waits for no good reason: %v", w.nodes)
 	}
-	w.tell(sound, w.nextFirstRound())
+	w.tell([]*node{sound}, overriding{firstRound: w.nextFirstRound()})
 }
 
 // lostMajority destroys every copy of the last writes. The others must wait for an override that admits it.
 func (w *world) lostMajority(voters []*node) {
 	w.note("lost majority", nil)
-	majority, survivor := w.bareMajority(voters), voters[len(voters)-1]
+	majority := w.bareMajority(voters)
 	w.restart(w.nodes...)
 	clear(w.cut)
 	var gone []*node
@@ -178,10 +204,31 @@ func (w *world) lostMajority(voters []*node) {
 		}
 	}
 	w.writes(10 * time.Second)
-	w.tell(survivor, 0, gone...)
+	w.tell(without(w.nodes, gone...), overriding{gone: names(gone), disksAreCurrent: true})
 	w.writes(12 * time.Second)
-	w.tell(survivor, w.nextFirstRound(), gone...)
+	w.giveUp(gone...)
+}
+
+// giveUp overrides with a first round.
+func (w *world) giveUp(gone ...*node) {
+	w.tell(without(w.nodes, gone...), overriding{gone: names(gone), firstRound: w.nextFirstRound()})
 	w.mustOverride("lossy override")
+}
+
+// lostBesideAnOldDisk gives up all the voters that hold the last writes but one, whose disk has silently gone back.
+func (w *world) lostBesideAnOldDisk(voters []*node) {
+	w.note("lost beside an old disk", nil)
+	majority := w.bareMajority(voters)
+	w.restart(w.nodes...)
+	clear(w.cut)
+	w.rollBack(majority[0])
+	gone := majority[1:]
+	for _, n := range gone {
+		n.dead = true
+	}
+	w.tell(without(w.nodes, gone...), overriding{gone: names(gone)})
+	w.writes(12 * time.Second)
+	w.giveUp(gone...)
 }
 
 // mustOverride waits until the operator's order has been carried out, and the new ledger takes writes.
@@ -196,13 +243,17 @@ func (w *world) mustOverride(kind string) {
 // lostMinority gives up a voter, which loses nothing. But another that holds the last writes is late.
 func (w *world) lostMinority(voters []*node) {
 	w.note("lost minority", nil)
-	majority, survivor := w.bareMajority(voters), voters[len(voters)-1]
+	majority := w.bareMajority(voters)
 	w.restart(w.nodes...)
 	clear(w.cut)
 	for _, n := range majority {
 		n.dead = true
 	}
-	w.tell(survivor, 0, majority[0])
+	// Five voters can spare one with no word about the disks, unless the votes were moving.
+	areFive := len(voters) == 5 && !slices.ContainsFunc(voters, func(n *node) bool {
+		return n.disk.log.Summarize(n.disk.db.applied).IsSmall()
+	})
+	w.tell(without(w.nodes, majority[0]), overriding{gone: names(majority[:1]), disksAreCurrent: !areFive})
 	w.writes(12 * time.Second)
 	for _, n := range majority[1:] {
 		n.dead = false
@@ -215,8 +266,7 @@ func (w *world) lostMinority(voters []*node) {
 		}) {
 			w.violate("an override that can lose nothing waits for a first round: %v", w.nodes)
 		}
-		w.tell(survivor, w.nextFirstRound(), majority[0])
-		w.mustOverride("lossy override")
+		w.giveUp(majority[0])
 	}
 }
 
@@ -226,7 +276,7 @@ func (w *world) needlessOverride(voters []*node) {
 	voters = w.shuffled(voters)
 	before := w.Counts["override"] + w.Counts["lossy override"]
 	w.isolate(voters[:1])
-	w.tell(voters[0], pick(w, 0, w.nextFirstRound()), voters[1])
+	w.tell(voters[:1], overriding{names(voters[1:2]), pick(w, 0, w.nextFirstRound()), true})
 	w.wait(12 * time.Second)
 	if w.Counts["override"]+w.Counts["lossy override"] > before {
 		w.violate("%s has started a second ledger beside one that runs", voters[0].Name)

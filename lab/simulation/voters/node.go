@@ -35,7 +35,8 @@ type ledgerCopy struct {
 
 type disk struct {
 	ledgerCopy
-	membership recovery.Membership // the newest heard of, when the members last changed
+	membership    recovery.Membership // the newest heard of, when the members last changed
+	hasRevocation bool                // its orders revoke the thief
 }
 
 type node struct {
@@ -62,6 +63,11 @@ type process struct {
 	server     *server
 	reason     string
 	order      *overriding // until it is carried out or dropped
+
+	heard           map[string]bool // see recovery.Unheard
+	gone            []string        // as an operator has said
+	believes        bool
+	heardRevocation bool
 }
 
 func (n *node) String() string {
@@ -84,6 +90,10 @@ func (n *node) start() {
 	if n.process == nil && !n.dead {
 		p := &process{node: n, run: fmt.Sprint(n.w.newID()), membership: n.disk.membership}
 		n.process, p.order, n.told = p, n.told, nil
+		if p.heard = map[string]bool{}; p.order != nil {
+			p.gone = p.order.gone
+		}
+		p.greet()
 		p.next(recovery.Input{})
 		p.followMembership()
 	}
@@ -104,7 +114,7 @@ func (p *process) next(in recovery.Input) {
 	in.Now, in.Own = p.w.now, p.report()
 	switch a := p.machine.Next(in); a.Kind {
 	case recovery.SurveyAll:
-		p.survey(slices.DeleteFunc(slices.Clone(p.w.nodes), func(n *node) bool { return n == p.node }), a)
+		p.survey(without(p.w.machines, p.node), a)
 	case recovery.Survey:
 		var nodes []*node
 		for _, peer := range a.Peers {
@@ -133,7 +143,7 @@ func (p *process) useDisk(a recovery.Action) error {
 		return p.readDisk()
 	case recovery.DropLog:
 		p.w.note("drop the log", p)
-		p.disk, p.idle = disk{membership: p.membership}, &ledgerCopy{}
+		p.disk, p.idle = disk{membership: p.membership, hasRevocation: p.disk.hasRevocation}, &ledgerCopy{}
 		return nil
 	}
 	c := p.fetched
@@ -188,6 +198,9 @@ func (p *process) learnOwn(m recovery.Membership) {
 }
 
 func (p *process) learn(m recovery.Membership) {
+	if p.node != p.w.thief && p.w.isStolen(m.At) {
+		p.w.violate("%s follows the ledger of a revoked node", p.Name)
+	}
 	if m.Supersedes(p.membership) {
 		if !slices.Equal(m.Members, p.membership.Members) {
 			p.after(p.w.upTo(100*time.Millisecond), func() { p.disk.membership = p.membership })
@@ -199,7 +212,7 @@ func (p *process) learn(m recovery.Membership) {
 // followMembership asks some node for the membership now and then.
 func (p *process) followMembership() {
 	p.after(p.w.upTo(time.Second), p.followMembership)
-	other := pick(p.w, p.w.nodes...)
+	other := pick(p.w, p.w.machines...)
 	p.call(other, func(q *process, reply func(func())) {
 		m := q.report().Membership
 		reply(func() {
@@ -216,7 +229,7 @@ func (p *process) followMembership() {
 // call runs serve on another node's process, if the request reaches one.
 func (p *process) call(to *node, serve func(q *process, reply func(func()))) {
 	p.w.send(p.node, to, func() {
-		if q := to.process; q != nil {
+		if q := to.process; q != nil && p.listensTo(to) && !q.bars(p.node) {
 			serve(q, func(receive func()) { p.w.send(to, p.node, p.ifAlive(receive)) })
 		}
 	})
@@ -231,6 +244,7 @@ func (p *process) report() recovery.Report {
 	}
 	if p.order != nil {
 		r.Override, r.Gone, r.SkipsRounds = true, p.order.gone, p.order.firstRound != 0
+		r.DisksAreCurrent = p.order.disksAreCurrent
 	}
 	if r.Log != nil && r.Log.IsSmall() {
 		for _, n := range p.w.nodes {
@@ -291,6 +305,8 @@ func (p *process) fetch(a recovery.Action) {
 			reply(func() { finish(recovery.Input{Fetched: c.log.Last(), Err: err}, func() { p.fetched = c }) })
 		}
 		switch s := q.server; {
+		case !q.listensTo(p.node):
+			answer(ledgerCopy{}, errFailed)
 		case a.Kind == recovery.FetchCommitted && s != nil:
 			s.propose(func() {
 				p.w.note("copy from a quorum", p)

@@ -193,7 +193,7 @@ func (s *server) send(m *raftpb.Message) {
 		s.w.after(time.Second, func() { s.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFinish) })
 	}
 	s.w.send(s.p.node, to, func() {
-		if q := to.process; q != nil && q.server != nil && q.server.id == m.GetTo() {
+		if q := to.process; q != nil && q.listensTo(s.p.node) && q.server != nil && q.server.id == m.GetTo() {
 			q.server.receive(proto.CloneOf(m), db)
 		}
 	})
@@ -227,7 +227,7 @@ func (s *server) apply(e *raftpb.Entry) {
 	s.db.applied.At = recovery.Position{Term: e.GetTerm(), Index: e.GetIndex()}
 	if e.GetType() == raftpb.EntryConfChange {
 		s.applyChange(e)
-	} else if len(e.Data) > 0 {
+	} else if len(e.Data) > 0 && !s.w.isStolen(s.db.applied.At) {
 		w, write, place := s.w, writeIn(e), len(s.db.writes)
 		if place > len(w.history) || place > 0 && w.history[place-1] != s.db.lastWrite() {
 			w.violate("%s goes on with a ledger from before a restore or an override", s.p.Name)

@@ -37,7 +37,8 @@ func TestDisasters(t *testing.T) {
 		t.Skip("long: run 'make test-long'")
 	}
 	playSeeds(t, RunDisasters, "few voters", "bad disks", "lost majority", "lost minority", "needless override",
-		"restore", "restore twice", "fading leader", "override", "lossy override")
+		"restore", "restore twice", "fading leader", "override", "lossy override", "lost beside an old disk",
+		"a thief's override")
 }
 
 func playSeeds(t *testing.T, run func(uint64, func(string, ...any)) Outcome, mustHappen ...string) {
@@ -111,15 +112,21 @@ var outageBugs = []plantedBug{
 
 // TestDisasters must catch these. Each takes out the fix of a bug in journal/bugs.
 var disasterBugs = []plantedBug{
+	{"one witness is enough (bug 1)", "witnesses.go", "if informed >=", "if $ && informed > 0 || informed >="},
+	{"any node is a witness (bug 1)", "witnesses.go", "if isInformed {", "if isInformed || $ {"},
 	{"a restored ledger starts in the first term (bug 2)", "membership.go", "{ return epoch << epochShift }",
 		"{ if $ { return 0 }; return epoch << epochShift }"},
 	{"two restores with one first round are one ledger (bug 2)", "membership.go", "return m.Origin != other.Origin",
 		"return !$ && m.Origin != other.Origin"},
 	{"a majority may be empty (bug 4)", "compare.go", "case len(forgetful) >=", "case !$ && len(forgetful) >="},
 	{"a log with few voters excuses the other nodes (bug 4)", "compare.go", "if log.IsSmall()", "if !$ && log.IsSmall()"},
+	{"a log with few voters excuses the other nodes (bug 4)", "witnesses.go",
+		"if len(voters) <", "if !$ && len(voters) <"},
 	{"an override waits for nobody (bug 5)", "machine.go", "&& !awaited &&", "&& ($ || !awaited) &&"},
 	{"an override gives up no round (bug 6)", "compare.go", "!hasRoomToLeap(c.term)\n",
 		"!hasRoomToLeap(c.term)\nc.inDoubt = c.inDoubt && !$\n"},
+	{"an override trusts every disk (bug 6)", "machine.go", "|| m.first.restsOnDisks",
+		"|| !$ && m.first.restsOnDisks"},
 }
 
 // TestPlantedBugsAreCaught builds this package again on patched copies of the sources.
@@ -153,7 +160,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	if err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
-	for _, bug := range bugs {
+	// A fix that is in two places has two patches of one name.
+	for _, bug := range slices.CompactFunc(bugs, func(a, b plantedBug) bool { return a.name == b.name }) {
 		test := "^TestSeeds$"
 		if slices.Contains(outageBugs, bug) {
 			test = "^TestOutages$"

@@ -43,8 +43,8 @@ type world struct {
 	Outcome
 	logf   func(format string, args ...any)
 	now    time.Duration
-	events []event // sorted by time
-	nodes  []*node
+	events []event               // sorted by time
+	nodes  []*node               // those that are not revoked
 	cut    map[[2]*node]bool     // from, to
 	held   map[[2]*node][]func() // links that deliver nothing for now, and what is waiting on them
 	calm   bool                  // all faults have been healed
@@ -60,6 +60,10 @@ type world struct {
 	forgetful *node
 	// firstRound is the highest that an operator has given to a restore or an override.
 	firstRound uint64
+
+	machines   []*node // all nodes
+	thief      *node   // the one that is revoked, if any
+	stolenTerm uint64  // that of its override
 }
 
 // Run plays one seed. logf may be nil.
@@ -97,6 +101,7 @@ func (w *world) found(size int) {
 	for i := range size {
 		w.nodes = append(w.nodes, &node{w: w, Peer: recovery.Peer{Name: string(rune('a' + i))}})
 	}
+	w.machines = w.nodes
 	w.foundAfter(0, nil)
 	for _, n := range w.nodes {
 		n.oldDisks = []disk{{}, n.disk}
@@ -151,7 +156,7 @@ func (w *world) reaches(from, to *node) bool {
 	return to.process != nil && !w.cut[[2]*node{from, to}] && !w.cut[[2]*node{to, from}]
 }
 
-func (w *world) node(name string) *node { return w.nodes[name[0]-'a'] }
+func (w *world) node(name string) *node { return w.machines[name[0]-'a'] }
 
 func (w *world) newID() uint64 {
 	w.nextID++

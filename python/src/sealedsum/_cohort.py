@@ -2,8 +2,8 @@
 
 Statistics repeat numbers: every call counts the same rows, and every round of scores the same frauds. If a
 bank were in only one of two such sums, their difference would be its own count. So the first sum chooses the
-banks. No other bank answers later. Each of them signs only for a round whose quorum is all of them, and
-whose roster has no other bank by the word of two nodes.
+banks. No other bank answers later. Each of them signs the names of them all into its later answers, and
+nodes and key holders put those in no other sum.
 """
 
 import json
@@ -24,6 +24,9 @@ class Cohort:
 
     def __init__(self, bank: Bank) -> None:
         self._bank, self._path = bank, bank.checkpoint.with_suffix(".cohort")
+
+    def has_begun(self) -> bool:
+        return self._read()[0] != 0
 
     def begin(self, round: int) -> None:
         """Lets this round choose the banks."""

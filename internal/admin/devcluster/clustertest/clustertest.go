@@ -20,7 +20,10 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/patience"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // Patience is how long a test waits for what should take a moment. It turns a
@@ -73,12 +76,7 @@ func Finish(t testing.TB, c *devcluster.Cluster) {
 		}
 	}
 	for _, n := range append(c.Nodes(), c.Holders()...) {
-		log, _ := os.ReadFile(n.LogPath())
-		for _, sign := range []string{"WARNING: DATA RACE", "\npanic: ", "\nfatal error: ", "http: panic serving"} {
-			if at := bytes.Index(log, []byte(sign)); at >= 0 {
-				t.Errorf("%s: %s", n.Name, log[at:min(len(log), at+6000)])
-			}
-		}
+		CheckLog(t, n)
 	}
 	if t.Failed() {
 		for _, n := range append(c.Nodes(), c.Holders()...) {
@@ -87,9 +85,20 @@ func Finish(t testing.TB, c *devcluster.Cluster) {
 	}
 }
 
-// Context returns a context that ends with the test, or after Patience.
+// CheckLog fails the test if a node has logged a panic or a data race.
+func CheckLog(t testing.TB, n devcluster.Node) {
+	log, _ := os.ReadFile(n.LogPath())
+	for _, sign := range []string{"WARNING: DATA RACE", "\npanic: ", "\nfatal error: ", "http: panic serving"} {
+		if at := bytes.Index(log, []byte(sign)); at >= 0 {
+			t.Errorf("%s: %s", n.Name, log[at:min(len(log), at+6000)])
+		}
+	}
+}
+
+// Context returns a context that ends with the test, or after Patience. Time in which the test's process is
+// stopped does not count.
 func Context(t testing.TB) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), Patience)
+	ctx, cancel := patience.WithLimit(t.Context(), Patience)
 	t.Cleanup(cancel)
 	return ctx
 }
@@ -174,4 +183,18 @@ func noteSources(root string, sources []string) {
 			return nil
 		})
 	}
+}
+
+// Confirm returns the authority's confirmation of its newest key, for an order to resume with round first.
+func Confirm(t testing.TB, c *devcluster.Cluster, first round.Number) *policy.Confirmation {
+	t.Helper()
+	d, err := dealer.Open(c.AuthorityDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	confirmation, err := d.Confirm(first)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return confirmation
 }

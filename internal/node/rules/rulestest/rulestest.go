@@ -10,13 +10,16 @@ import (
 )
 
 // Order returns a rule that has an operator sign an order for the state that the
-// rule is given, and carries it out.
+// rule is given, and carries it out. An order to resume gets the authority's confirmation, unless it has one.
 func Order(
 	f *roundtest.Federation, operator string, what policy.Instruction, h rules.Handover,
 ) func(*rules.State) (*rules.Change, error) {
 	signer := f.Operator(operator)
 	return func(s *rules.State) (*rules.Change, error) {
-		now := time.Now()
+		now, what := time.Now(), what
+		if what.Resume && what.Confirmation == nil {
+			what = f.Resume(&s.Policy, s.Newest+1)
+		}
 		order, err := s.Tip().Sign(signer, now, what)
 		if err != nil {
 			panic(err) // the test is wrong

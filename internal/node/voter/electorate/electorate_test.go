@@ -117,6 +117,8 @@ func TestMovesOnReports(t *testing.T) {
 			"the others slow in spells", disk(400), disk(300),
 			recovery.Report{FastestSync: time.Millisecond, SlowestSync: 300 * time.Millisecond}, Stay, "",
 		},
+		{"just over five times as slow", disk(600), disk(300), disk(119), HandOver, "c"},
+		{"just too slow", disk(151), disk(300), disk(5), HandOver, "c"},
 		{"all slow", disk(400), disk(300), disk(200), Stay, ""},
 	} {
 		s := State{

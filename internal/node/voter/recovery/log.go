@@ -93,8 +93,11 @@ func (s *Summary) after(other *Summary) bool {
 // end is where the log ends, and in which ledger.
 func (s *Summary) end() Membership { return Membership{At: s.Last, Origin: s.Origin} }
 
-// IsSmall reports whether the log has fewer than the five voters that a large cluster wants.
-func (s *Summary) IsSmall() bool { return len(s.Members.Voters()) < 5 }
+// manyVoters is how many a large cluster wants.
+const manyVoters = 5
+
+// IsSmall reports whether the log has fewer voters than that.
+func (s *Summary) IsSmall() bool { return len(s.Members.Voters()) < manyVoters }
 
 // fewestToCommit is how few of the voters may have committed an entry that this log lacks.
 func (s *Summary) fewestToCommit() int {

@@ -29,6 +29,9 @@ const (
 // FirstTerm is the term that comes before the first election of an epoch.
 func FirstTerm(epoch uint64) uint64 { return epoch << epochShift }
 
+// EpochOf returns the epoch that a term lies in.
+func EpochOf(term uint64) uint64 { return epochOf(term) }
+
 func epochOf(term uint64) uint64 { return term >> epochShift }
 
 // hasRoomToLeap reports whether an override from a term stays in its epoch, with room for elections after it.

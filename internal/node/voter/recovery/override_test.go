@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 )
 
 func idle(name string, index uint64) Report {
@@ -25,13 +27,26 @@ func TestWhenANodeOverrides(t *testing.T) {
 		return r
 	}
 	a, b, c := idle("a", 9), idle("b", 9), idle("c", 9)
+	current := func(r Report) Report {
+		r.DisksAreCurrent = true
+		return r
+	}
+	withSpare := told(a, false, "d")
+	withSpare.Candidates = []Peer{{Name: "d"}}
+	withSpares := told(a, false, "d", "e")
+	withSpares.Candidates = []Peer{{Name: "d"}, {Name: "e"}}
 	alone := idle("a", 10)
 	alone.Log.Members = membersNamed("a")
 	for name, tc := range map[string]struct {
 		reports []Report
 		waitsOn string // or "" if it overrides
 	}{
-		"the gone voter alone is missing":  {[]Report{told(a, false, "c"), b}, ""},
+		"the gone voter alone is missing":  {[]Report{current(told(a, false, "c")), b}, ""},
+		"one old disk would lose a write":  {[]Report{told(a, false, "c"), b}, "--disks-are-current"},
+		"the gone node had no vote":        {[]Report{withSpare, b, c}, ""},
+		"two such may have had votes":      {[]Report{withSpares, b, c}, "--disks-are-current"},
+		"but not if no disk is old":        {[]Report{current(withSpares), b, c}, ""},
+		"current disks are too few":        {[]Report{current(told(a, false, "b", "c"))}, "--first-round"},
 		"another voter is late":            {[]Report{told(a, true, "c")}, "no answer from b"},
 		"a write may be lost":              {[]Report{told(a, false, "b", "c")}, "--first-round"},
 		"the rounds in doubt are given up": {[]Report{told(a, true, "b", "c")}, ""},
@@ -45,6 +60,53 @@ func TestWhenANodeOverrides(t *testing.T) {
 			tc.waitsOn != "" && (action.Kind != Wait || !strings.Contains(action.Reason, tc.waitsOn)) {
 			t.Errorf("%s: %+v", name, action)
 		}
+	}
+}
+
+// The voter does not wait for the other node, so it overrides whether or not it hears that one.
+func TestANodeWithoutAVoteLeavesTheOverrideToAVoter(t *testing.T) {
+	told := func(name string, log Summary) Report {
+		return Report{Name: name, Log: &log, Override: true, Gone: []string{"f"}, From: Peer{Name: name}}
+	}
+	log := Summary{Last: Position{2, 9}, Term: 2, Members: membersNamed("bcdef")}
+	a, b, c, d, e := told("a", Summary{}), told("b", log), told("c", log), told("d", log), told("e", log)
+	if _, action := surveyed(a, b, c, d, e); action.Kind != Wait {
+		t.Errorf("promise 4: a second ledger may start: %+v", action)
+	}
+	if _, action := surveyed(b, a, c, d, e); action.Kind != Override {
+		t.Errorf("the first voter does not override: %+v", action)
+	}
+}
+
+// Nodes without a vote need not hear each other, and the voters may disagree on which of them to wait for.
+func TestNodesWithoutAVoteStartNoSecondLedger(t *testing.T) {
+	node := func(name, voters string, isTold bool) Report {
+		r := Report{Name: name, Log: &Summary{}, Override: isTold, SkipsRounds: isTold, From: Peer{Name: name}}
+		if r.Gone = []string{"v", "w", "x"}; strings.Contains(voters, name) {
+			r.Log = &Summary{Last: Position{2, 9}, Term: 2, Members: membersNamed(voters)}
+		}
+		return r
+	}
+	for _, name := range []string{"a", "b"} {
+		_, action := surveyed(node(name, "tuvwx", true), node("t", "tuvwx", false), node("u", "tuvwx", false))
+		if action.Kind != Wait || !strings.Contains(action.Reason, "the same override on t") {
+			t.Errorf("promise 4: %s does not hear the other node that was told, and does %+v", name, action)
+		}
+	}
+
+	a, early, late := node("a", "tuv", true), node("t", "tuv", true), node("u", "tuv", true)
+	late.Candidates = []Peer{{Name: "a"}}
+	if _, action := surveyed(a, late, early); action.Kind != Wait {
+		t.Errorf("promise 4: one voter has not heard of the node without a vote, which does %+v", action)
+	}
+	if _, action := surveyed(early, a, late); action.Kind != Override {
+		t.Errorf("the first voter does not override: %+v", action)
+	}
+
+	learner := node("l", "lvwx", true)
+	learner.Log.Members[0].Learner = true
+	if _, action := surveyed(learner); action.Kind != Override {
+		t.Errorf("all the voters are gone, and the node with the last log does %+v", action)
 	}
 }
 
@@ -73,5 +135,26 @@ func TestOneNodesWordDoesNotTakeALogAway(t *testing.T) {
 		if action = m.Next(Input{Own: own, Reports: tc.second}); action.Kind != tc.want {
 			t.Errorf("%s: %+v", name, action)
 		}
+	}
+}
+
+// All the voters are gone, and every node that is left has been told. Nodes a and b cannot reach each other.
+func TestWithNoVoterLeftOnlyOneNodeOverrides(t *testing.T) {
+	if knownbug.Stands(t, "bug 104", "both a and b go on to override") {
+		return
+	}
+	told := func(name string, log Summary) Report {
+		gone := strings.Split("tuvwx", "")
+		return Report{Name: name, Log: &log, Override: true, SkipsRounds: true, Gone: gone, From: Peer{Name: name}}
+	}
+	log := Summary{Last: Position{2, 9}, Term: 2, Members: membersNamed("tuvwxz")}
+	log.Members[5].Learner = true
+	learner := told("z", log)
+	overrides := func(own Report) bool {
+		m, action := surveyed(own, learner)
+		return action.Kind == FetchLog && m.Next(Input{Now: time.Minute, Own: own, Fetched: log.Last}).Kind == Override
+	}
+	if overrides(told("a", Summary{})) && overrides(told("b", Summary{})) {
+		t.Error("promise 4: both a and b go on to override")
 	}
 }

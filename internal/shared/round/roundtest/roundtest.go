@@ -71,6 +71,17 @@ func (f *Federation) Policy(g policy.Genesis) policy.Policy {
 	return succeed(g.Policy(f.Operator("operator")))
 }
 
+// Resume returns the instruction to go on with round first, with the authority's word that p has its newest key.
+func (f *Federation) Resume(p *policy.Policy, first round.Number) policy.Instruction {
+	confirmation := succeed(policy.Confirm(f.authority, first, p.BaseKeyIn(first)))
+	return policy.Instruction{Resume: true, Confirmation: confirmation}
+}
+
+// Confirm is the authority's word that the last of some keys is the newest.
+func (f *Federation) Confirm(first round.Number, keys ...round.KeyID) *policy.Confirmation {
+	return succeed(policy.Confirm(f.authority, first, keys...))
+}
+
 // Vouch seals a manifest, and has some nodes vouch for all of it.
 func Vouch(m *record.Manifest, nodes ...*identity.Credentials) *record.Manifest {
 	m.Seal()

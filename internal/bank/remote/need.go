@@ -1,0 +1,174 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Need is what the cluster still needs of a bank's update.
+type Need struct {
+	// IsOver is set if two nodes are sure that the round has retired, has expired or was abandoned.
+	IsOver bool
+	// IsClosed is set if any node says that the round has closed, and has yet to publish.
+	IsClosed bool
+	// lacks has the answer of each node that can get some piece of the update from nowhere.
+	lacks []roundAnswer
+}
+
+// IsLacking reports whether a node asks for a piece again.
+func (n Need) IsLacking() bool { return len(n.lacks) > 0 }
+
+// roundAnswer is what one node says of a round.
+type roundAnswer struct {
+	from round.NodeName
+	info *api.RoundInfo
+	err  error
+}
+
+func (a roundAnswer) saysGone() bool { return refusal.Is(a.err, refusal.Expired, refusal.Abandoned) }
+
+// saysOver is false of a node that has only the ledger's word, which any node can forge.
+func (a roundAnswer) saysOver() bool {
+	if a.saysGone() {
+		return !refusal.From(a.err).InDoubt
+	}
+	return a.err == nil && a.info.Phase == round.Retired && !a.info.InDoubt
+}
+
+// NeedOfUpdate asks about a round to which the bank has sent an update, for at most limit and a few round trips.
+//
+// A node tells only of what it lacks itself. So this asks two nodes, of which one is honest, and then every replica
+// that any answer names. No node's word keeps another from being asked, and a silent one holds up no other.
+// If the two differ on whether the round is over, a third decides, or a liar could make the bank keep every round.
+func (c *Cluster) NeedOfUpdate(ctx context.Context, n round.Number, limit time.Duration) (need Need) {
+	ctx, cancel := context.WithTimeout(ctx, limit+2*callRoundTrips*c.nodes.roundTrip())
+	defer cancel()
+	answers, late := make(chan roundAnswer, api.MaxNodes), make(chan struct{}, 1)
+	asked, awaited, awaitedReplicas := map[round.NodeName]bool{}, 0, map[round.NodeName]bool{}
+	ask := func(name round.NodeName) {
+		asked[name] = true
+		awaited++
+		go func() { answers <- c.askAboutRound(ctx, name, n) }()
+	}
+	askAnother := func() {
+		for name := range c.nodes.healthyFirst(c.nodes.names()) {
+			if !asked[name] && ctx.Err() == nil {
+				ask(name)
+				return
+			}
+		}
+	}
+	go func() {
+		for c.env.Sleep(ctx, askAnotherAfter) {
+			select {
+			case late <- struct{}{}:
+			default:
+			}
+		}
+	}()
+	askAnother()
+	askAnother()
+	over, notOver, answered := 0, 0, []round.NodeName(nil)
+	missing := func() int { return round.VouchersNeeded - max(over, notOver) }
+	for awaited > 0 && (missing() > 0 || len(awaitedReplicas) > 0) {
+		var a roundAnswer
+		select {
+		case a = <-answers:
+		case <-late:
+			if missing() > 0 {
+				askAnother()
+			}
+			continue
+		}
+		awaited--
+		answered = append(answered, a.from)
+		delete(awaitedReplicas, a.from)
+		switch {
+		case a.saysOver():
+			over++
+		case a.saysGone():
+			notOver++
+		case a.err == nil:
+			notOver++
+			need.IsClosed = need.IsClosed || a.info.Phase == round.Closed
+			if len(a.info.Lacking) > 0 {
+				need.lacks = append(need.lacks, a)
+			}
+			for _, name := range c.replicasToAsk(a.info) {
+				if !asked[name] {
+					ask(name)
+				}
+				if !slices.Contains(answered, name) {
+					awaitedReplicas[name] = true
+				}
+			}
+		}
+		if awaited < missing() {
+			askAnother()
+		}
+	}
+	// Of two who are sure, one is honest. So is one of two who have lost the result since.
+	if over >= round.VouchersNeeded && len(need.lacks) < round.VouchersNeeded {
+		return Need{IsOver: true}
+	}
+	return need
+}
+
+// askAboutRound tries a node a second time if nothing answers, since a liar may have given a false address for it.
+func (c *Cluster) askAboutRound(ctx context.Context, name round.NodeName, n round.Number) roundAnswer {
+	a := roundAnswer{from: name}
+	for range 2 {
+		_, a.err = c.try(ctx, name, c.backoff(), func(node Node) (err error) {
+			if a.info, err = node.Round(ctx, n); err != nil {
+				return err
+			}
+			return a.info.Check(n)
+		})
+		if _, refused := errors.AsType[*refusal.Error](a.err); a.err == nil || refused || ctx.Err() != nil {
+			break
+		}
+	}
+	return a
+}
+
+// replicasToAsk returns the replicas that are up, by one answer. An open round is not held up by a lost piece yet.
+func (c *Cluster) replicasToAsk(info *api.RoundInfo) (names []round.NodeName) {
+	c.nodes.addFallbacks(info.Nodes)
+	for _, address := range info.Nodes {
+		if info.Phase != round.Open && !address.Down && info.Uses(address.Name) && c.nodes.conn(address.Name) != nil {
+			names = append(names, address.Name)
+		}
+	}
+	return names
+}
+
+// Mend sends each node the pieces that it lacks. They go to that very node, since another could
+// take them and pass nothing on. It makes one attempt: a node that still lacks a piece says so again.
+func (c *Cluster) Mend(ctx context.Context, u Upload, need Need) error {
+	defer c.CloseIdle()
+	u.Resume = true
+	giveUp := func(context.Context) (*api.RoundInfo, error) {
+		return nil, refusal.New(refusal.Unavailable, "a node that lacks a piece of round %d did not take it", u.Round)
+	}
+	var sending sync.WaitGroup
+	failures := make([]error, len(need.lacks))
+	for i, lack := range need.lacks {
+		info := *lack.info
+		only := round.ReplicaSet{lack.from, lack.from, lack.from}
+		info.PieceReplicas = slices.Repeat([]round.ReplicaSet{only}, len(info.PieceReplicas))
+		s := newUploader(c.newTransfer(&info, giveUp), u)
+		shards := slices.DeleteFunc(s.allShards(), func(shard int) bool { return !slices.Contains(info.Lacking, shard) })
+		if len(shards) > 0 {
+			sending.Go(func() { failures[i] = s.run(ctx, shards, window{size: 1, max: firstUploadWindow}, s.sendPiece) })
+		}
+	}
+	sending.Wait()
+	return errors.Join(failures...)
+}

@@ -1,0 +1,129 @@
+package blobs
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/sealedsum/sealedsum/internal/node/peers"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// Any node can write that a round has retired, and name any replicas. So a node asks those
+// itself, before it deletes the round's pieces and sums or lets a bank delete its ciphertext.
+
+// retirements has what came of that for each retained round.
+type retirements struct {
+	asking singleflight.Group
+
+	mu     sync.Mutex
+	rounds map[round.Number]retirement
+}
+
+type retirement struct {
+	isProven bool
+	askedAt  time.Time
+}
+
+// HeldResults gives another node the hashes of the sums and aggregates of a round that are sound on this disk.
+func (s *Store) HeldResults(n round.Number) []round.Hash {
+	held, r := []round.Hash{}, s.state().Rounds[n]
+	for index := 0; r != nil && index < r.Shards(); index++ {
+		for _, f := range s.resultFilesOf(r, index) {
+			if s.Holds(f) {
+				held = append(held, f.hash)
+			}
+		}
+	}
+	return held
+}
+
+// IsOver reports whether this node has more than the ledger's word that no update of round n can be
+// needed again. It may ask other nodes, and gives up when ctx ends.
+func (s *Store) IsOver(ctx context.Context, state *rules.State, n round.Number) bool {
+	r, all := state.Rounds[n], &s.retirements
+	if r == nil {
+		return await(ctx, all.asking.DoChan(fmt.Sprint("gone ", n), func() (any, error) {
+			return s.isProvenGone(state, n), nil
+		}))
+	}
+	all.mu.Lock()
+	last := all.rounds[n]
+	all.mu.Unlock()
+	if r.Phase != round.Retired || last.isProven || time.Since(last.askedAt) < timing.SlowRetry {
+		return r.Phase == round.Retired && last.isProven
+	}
+	return await(ctx, all.asking.DoChan(fmt.Sprint(n), func() (any, error) {
+		isProven := s.hasThreeCopies(context.WithoutCancel(ctx), state, r)
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		maps.DeleteFunc(all.rounds, func(other round.Number, _ retirement) bool { return state.Rounds[other] == nil })
+		all.rounds[n] = retirement{isProven, time.Now()}
+		return isProven, nil
+	}))
+}
+
+func await(ctx context.Context, answer <-chan singleflight.Result) bool {
+	select {
+	case a := <-answer:
+		return a.Val.(bool)
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// hasThreeCopies reports whether, for each result that two nodes have vouched for, three say that they hold it.
+func (s *Store) hasThreeCopies(ctx context.Context, state *rules.State, r *round.Round) bool {
+	results, isVouchedFor := s.vouchedResults(ctx, state, r.Number)
+	if !isVouchedFor {
+		return false
+	}
+	lacking := map[round.Hash]int{}
+	for _, result := range results {
+		lacking[result.Sum], lacking[result.Aggregate] = round.Replicas, round.Replicas
+	}
+	nodes := slices.DeleteFunc(slices.Clone(state.Nodes), func(node round.Node) bool {
+		return len(r.ShardsOf(node.Name)) == 0 || state.Revoked.Has(round.RevocationOfNode(node.Name))
+	})
+	ctx, cancel := context.WithTimeout(ctx, timing.ProbeTimeout)
+	defer cancel()
+	for answer := range peers.All(ctx, nodes, func(ctx context.Context, node round.Node) ([]round.Hash, error) {
+		if node.Name == s.self {
+			return s.HeldResults(r.Number), nil
+		}
+		return s.fetcher.peers.HeldResults(ctx, node, r.Number)
+	}) {
+		counted := map[round.Hash]bool{}
+		for _, hash := range answer.Value {
+			if answer.Err == nil && lacking[hash] > 0 && !counted[hash] {
+				counted[hash] = true
+				lacking[hash]--
+			}
+		}
+	}
+	maps.DeleteFunc(lacking, func(_ round.Hash, copies int) bool { return copies == 0 })
+	return len(lacking) == 0
+}
+
+// vouchedResults reads a round's manifest, and leaves the cache to those that banks ask for.
+func (s *Store) vouchedResults(ctx context.Context, state *rules.State, n round.Number) ([]round.Result, bool) {
+	if m := s.manifests.get(n); m != nil {
+		return m.Shards, true
+	}
+	data, err := s.findManifest(ctx, state, n)
+	if err != nil {
+		return nil, false
+	}
+	m, err := parseManifest(state, n, data)
+	if err != nil || state.CheckVouchers(m.Manifest) != nil {
+		return nil, false
+	}
+	return m.Shards, true
+}

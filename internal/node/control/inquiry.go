@@ -1,0 +1,403 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/peers"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// A node knows only what the ledger has shown it, and a forger can show each node something else. So before
+// it signs for a closed round, it asks all the others what they have witnessed. The question also tells them
+// what it is about to sign, and they then confirm no receipt which that leaves out. A node that
+// does not answer in time is passed over, since the rounds must go on if it is dead.
+
+const (
+	acquaintancesFile = "acquaintances"
+	// keptInquiries covers the round under way and each of this node's groups in it.
+	keptInquiries   = 64
+	maxURLBytes     = 512
+	greetAgainAfter = 5 * time.Second
+)
+
+var errStillAsking = errors.New("the other nodes have yet to say what they have witnessed")
+
+// acquaintance is a node that this one has heard from. A forger can take it off the ledger's list, but not off this.
+type acquaintance struct {
+	// URL is the node's own word.
+	URL string `json:"url"`
+	// Orders is how many there were when it was last heard while the ledger listed it.
+	Orders int `json:"orders"`
+}
+
+type inquiries struct {
+	greeting sync.Once
+	greeted  *inquiry
+
+	mu           sync.Mutex
+	known, saved map[round.NodeName]acquaintance
+	// heard has what each node has committed to. After a restart the node asks again.
+	heard  map[round.NodeName]api.Commitment
+	recent []*inquiry
+	// missed has the nodes that have not answered some question, and are to be greeted again.
+	missed    map[round.NodeName]bool
+	hasMissed clock.Signal
+}
+
+// inquiry is one question to all the nodes. Its findings may be read once it is done.
+type inquiry struct {
+	about api.Lists
+	done  chan struct{}
+	// against says what each node holds against the lists.
+	against map[round.NodeName]string
+	// isMoot is set if the round has published or been given up meanwhile.
+	isMoot bool
+}
+
+func (c *Controller) recallAcquaintances() {
+	known := map[round.NodeName]acquaintance{}
+	if err := c.Blobs.ReadNote(acquaintancesFile, &known); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		c.Log.Warn("cannot recall which nodes this one knows, so taking the ledger's word", "error", err)
+	}
+	in := &c.inquiries
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	maps.Copy(in.known, known)
+	in.saved = known
+}
+
+// saveAcquaintances is called only by the loop in report.go.
+func (c *Controller) saveAcquaintances() error {
+	in := &c.inquiries
+	in.mu.Lock()
+	known, isSaved := maps.Clone(in.known), maps.Equal(in.known, in.saved)
+	in.mu.Unlock()
+	if isSaved {
+		return nil
+	}
+	if err := c.Blobs.WriteNote(acquaintancesFile, known); err != nil {
+		return err
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.saved = known
+	return nil
+}
+
+// firstModel returns the state that has the true list of nodes, and the orders about them.
+func (c *Controller) firstModel() *rules.State {
+	state, _ := cmp.Or(c.View.FirstModel, c.View).State()
+	return state
+}
+
+func (c *Controller) isRevoked(name round.NodeName) bool {
+	return c.firstModel().Revoked.Has(round.RevocationOfNode(name))
+}
+
+// toAsk returns the other nodes, each at the ledger's address and at the one that it gave itself.
+// Only an operator's order makes this node forget one.
+func (c *Controller) toAsk() []round.Node {
+	state, in := c.firstModel(), &c.inquiries
+	nodes := slices.Clone(state.Nodes[:min(len(state.Nodes), api.MaxNodes)])
+	listed := map[round.NodeName]string{}
+	for _, node := range nodes {
+		listed[node.Name] = node.PeerURL
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for _, name := range slices.Sorted(maps.Keys(in.known)) {
+		met := in.known[name]
+		url, isListed := listed[name]
+		dismisses := func(signed *policy.SignedOrder) bool { return signed.Peek().Remove == name || signed.Peek().Resume }
+		if !isListed && slices.ContainsFunc(state.Orders[min(met.Orders, len(state.Orders)):], dismisses) {
+			delete(in.known, name)
+		} else if !isListed || url != met.URL {
+			nodes = append(nodes, round.Node{Name: name, PeerURL: met.URL})
+		}
+	}
+	return slices.DeleteFunc(nodes, func(n round.Node) bool { return n.Name == c.self || c.isRevoked(n.Name) })
+}
+
+// ownWord is what this node says of itself, in a question and in an answer.
+func (c *Controller) ownWord() api.Word {
+	seen := c.vouching.seen.Load()
+	c.witness.mu.Lock()
+	defer c.witness.mu.Unlock()
+	lists := maps.Clone(c.witness.Rounds[seen.Round].Lists)
+	return api.Word{URL: c.View.Self.PeerURL, Commitment: api.Commitment{
+		Lists: api.Lists{Round: seen.Round, Groups: len(lists), Hashes: lists}, Statement: seen.Statement,
+	}}
+}
+
+func (c *Controller) hear(from round.NodeName, word api.Word) {
+	state, in := c.firstModel(), &c.inquiries
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if word.Commitment.Round >= in.heard[from].Round { // two messages may overtake each other
+		in.heard[from] = word.Commitment
+	}
+	before, isKnown := in.known[from]
+	met := acquaintance{word.URL, before.Orders}
+	if _, isListed := state.Node(from); isListed {
+		met.Orders = len(state.Orders)
+	}
+	if len(met.URL) <= maxURLBytes && (!isKnown || met != before) {
+		in.known[from] = met
+		c.Blobs.Stored.Raise() // so that it is noted on the disk
+	}
+}
+
+// Testify answers another node's question. It needs no ledger, so a forger cannot keep this node from answering.
+func (c *Controller) Testify(from round.NodeName, q *api.Inquiry) (*api.Testimony, error) {
+	state, err := c.View.Current() // before it has joined, the node has not read its notes
+	if err != nil {
+		return nil, err
+	}
+	// Witness notes a receipt and then looks at what was heard. With the other order here, one sees the other.
+	c.hear(from, q.Word)
+	c.witness.mu.Lock()
+	receipts := maps.Clone(c.witness.Rounds[q.About.Round].Receipts)
+	isOver := q.About.Round <= c.witness.Over
+	c.witness.mu.Unlock()
+	// What the asker is known to have, or does not ask about, is left out. That is usually all.
+	listed := map[int]map[round.Bank]round.Hash{}
+	maps.DeleteFunc(receipts, func(bank round.Bank, digest round.Hash) bool {
+		member, isMember := state.Members[bank]
+		if !isMember || q.About.Groups < 1 {
+			return false
+		}
+		id := round.GroupID{Round: q.About.Round, Group: member.Index % q.About.Groups}
+		theirs, isAsked := q.About.Hashes[id.Group]
+		if _, isRead := listed[id.Group]; isAsked && !isRead {
+			listed[id.Group] = nil
+			if own, _ := listOf(state, id); own == theirs {
+				listed[id.Group] = digestsOf(state, id)
+			}
+		}
+		return !isAsked || listed[id.Group][bank] == digest
+	})
+	word := c.ownWord()
+	state, _ = c.View.State() // which is at least as new as any that made the node forget
+	_, isGivenUp := state.Gaps.Of(q.About.Round)
+	isOver = isOver || isGivenUp || q.About.Round < word.Commitment.Round
+	return &api.Testimony{Word: word, Receipts: receipts, IsOver: isOver}, nil
+}
+
+func digestsOf(state *rules.State, id round.GroupID) map[round.Bank]round.Hash {
+	entries, _ := state.GroupEntries(id)
+	digests := make(map[round.Bank]round.Hash, len(entries))
+	for _, e := range entries {
+		digests[e.Bank] = e.Digest
+	}
+	return digests
+}
+
+// listsOf returns the lists of some groups of a closed round, or of all if none is named.
+func listsOf(state *rules.State, r *round.Round, only ...int) api.Lists {
+	lists := api.Lists{Round: r.Number, Groups: len(r.Groups), Hashes: map[int]round.Hash{}}
+	for group := range r.Groups {
+		if len(only) == 0 || slices.Contains(only, group) {
+			lists.Hashes[group], _ = listOf(state, round.GroupID{Round: r.Number, Group: group})
+		}
+	}
+	return lists
+}
+
+// greet makes this node known to the others, and hears what they have committed to while it was away.
+func (c *Controller) greet(ctx context.Context) *inquiry {
+	in := &c.inquiries
+	in.greeting.Do(func() {
+		in.greeted = &inquiry{done: make(chan struct{})}
+		go c.conduct(ctx, nil, in.greeted)
+	})
+	return in.greeted
+}
+
+// inquire asks all the nodes about some lists that a state has, unless this node has done so.
+func (c *Controller) inquire(ctx context.Context, state *rules.State, about api.Lists) *inquiry {
+	in := &c.inquiries
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for _, q := range in.recent {
+		if q.about.Round == about.Round && q.about.Groups == about.Groups && maps.Equal(q.about.Hashes, about.Hashes) {
+			return q
+		}
+	}
+	q := &inquiry{about: about, done: make(chan struct{}), against: map[round.NodeName]string{}}
+	in.recent = append(in.recent[max(len(in.recent)+1-keptInquiries, 0):], q)
+	go c.conduct(ctx, state, q)
+	return q
+}
+
+// survey asks some nodes, and notes those that do not answer.
+func (c *Controller) survey(ctx context.Context, nodes []round.Node, about api.Lists) []*api.Testimony {
+	question := &api.Inquiry{Word: c.ownWord(), About: about}
+	answers := peers.Survey(ctx, nodes, timing.ProbeTimeout,
+		func(ctx context.Context, node round.Node) (*api.Testimony, error) {
+			return c.Peers.Testimony(ctx, node, question)
+		})
+	missed := map[round.NodeName]bool{}
+	for _, node := range nodes {
+		missed[node.Name] = true
+	}
+	for i, answer := range answers {
+		if answer != nil {
+			c.hear(nodes[i].Name, answer.Word)
+			delete(missed, nodes[i].Name)
+		}
+	}
+	if in := &c.inquiries; len(missed) > 0 {
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		maps.Copy(in.missed, missed)
+		in.hasMissed.Raise()
+	}
+	return answers
+}
+
+// keepInTouch greets all the nodes, and then those that have missed a question, until they answer.
+// One that was only cut off would otherwise not hear what this node has signed meanwhile.
+func (c *Controller) keepInTouch(ctx context.Context) {
+	in := &c.inquiries
+	for c.greet(ctx); ctx.Err() == nil; {
+		select {
+		case <-in.hasMissed:
+		case <-ctx.Done():
+		}
+		if !clock.Sleep(ctx, greetAgainAfter) {
+			return
+		}
+		in.mu.Lock()
+		missed := maps.Clone(in.missed)
+		clear(in.missed)
+		in.mu.Unlock()
+		c.survey(ctx, slices.DeleteFunc(c.toAsk(), func(node round.Node) bool { return !missed[node.Name] }), api.Lists{})
+	}
+}
+
+// conduct takes at most timing.ProbeTimeout, unless some node has done with the round.
+func (c *Controller) conduct(ctx context.Context, state *rules.State, q *inquiry) {
+	defer c.Blobs.Stored.Raise() // which wakes the loop that vouches
+	defer close(q.done)
+	nodes, n := c.toAsk(), q.about.Round
+	answers := c.survey(ctx, nodes, q.about)
+	listed, isPassed := map[round.Bank]round.Hash{}, false
+	for group := range q.about.Hashes {
+		maps.Copy(listed, digestsOf(state, round.GroupID{Round: n, Group: group}))
+	}
+	for i, answer := range answers {
+		if answer == nil || n == 0 {
+			continue
+		}
+		if answer.IsOver {
+			q.against[nodes[i].Name], isPassed = "has seen the round end", true
+		}
+		for _, bank := range slices.Backward(slices.Sorted(maps.Keys(answer.Receipts))) {
+			if listed[bank] != answer.Receipts[bank] {
+				q.against[nodes[i].Name] = fmt.Sprintf("has seen the receipt of %.64s, which the ledger lacks", bank)
+			}
+		}
+	}
+	for isPassed && ctx.Err() == nil {
+		if fresh, err := c.View.Fresh(ctx); err == nil {
+			q.isMoot = fresh.Current() == nil || fresh.Current().Number != n
+			return
+		}
+		clock.Sleep(ctx, timing.Retry)
+	}
+	q.isMoot = ctx.Err() != nil
+}
+
+// verdict returns nil once all the nodes have been asked, and none but revoked ones hold anything against the lists.
+func (c *Controller) verdict(q *inquiry) error {
+	select {
+	case <-q.done:
+	default:
+		return errStillAsking
+	}
+	if q.isMoot {
+		return errStillAsking // the view will soon show that there is nothing to sign
+	}
+	for _, name := range slices.Sorted(maps.Keys(q.against)) {
+		if !c.isRevoked(name) {
+			return fmt.Errorf("round %d: %s says that it %s", q.about.Round, name, q.against[name])
+		}
+	}
+	return nil
+}
+
+// dissenter returns the first node that has not been revoked, and whose commitment is against something.
+func (c *Controller) dissenter(isAgainst func(api.Commitment) bool) (round.NodeName, bool) {
+	in := &c.inquiries
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for _, name := range slices.Sorted(maps.Keys(in.heard)) {
+		if !c.isRevoked(name) && isAgainst(in.heard[name]) {
+			return name, true
+		}
+	}
+	return "", false
+}
+
+// checkWithOthers returns nil once this node may vouch for the round that it has committed to.
+func (c *Controller) checkWithOthers(ctx context.Context, state *rules.State) error {
+	v := &c.vouching
+	if len(v.checked.ShardsOf(c.self)) == 0 {
+		return errStillAsking // it has nothing to sign, so it troubles nobody
+	}
+	if err := c.verdict(c.inquire(ctx, state, v.lists)); err != nil {
+		return err
+	}
+	if name, found := c.dissenter(func(theirs api.Commitment) bool {
+		return theirs.Round == v.wanted.Round && theirs.Statement != v.wanted.Statement
+	}); found {
+		return fmt.Errorf("round %d: %s says that it has seen it close in another way", v.wanted.Round, name)
+	}
+	return nil
+}
+
+// checkNotLeftOut refuses a receipt if another node may have signed for its round without it.
+func (c *Controller) checkNotLeftOut(ctx context.Context, state *rules.State, r *round.Round, e record.Entry) error {
+	select {
+	case <-c.greet(context.WithoutCancel(ctx)).done:
+	case <-ctx.Done():
+		return refusal.New(refusal.Unavailable, "%s is starting; try another node", c.self)
+	}
+	id := state.GroupOf(r, e.Bank)
+	listWithIt := sync.OnceValue(func() (list round.Hash) {
+		if entries, _ := state.GroupEntries(id); slices.Contains(entries, e) {
+			list, _ = listOf(state, id)
+		}
+		return list
+	})
+	name, found := c.dissenter(func(theirs api.Commitment) bool {
+		return theirs.Round > r.Number || theirs.Round == r.Number &&
+			(listWithIt() == round.Hash{} || theirs.Hashes[id.Group] != listWithIt())
+	})
+	if !found {
+		return nil
+	}
+	if r.IsPublished() {
+		if m, err := c.Blobs.Manifest(ctx, state, r.Number); err == nil && slices.Contains(m.Banks, e) {
+			return nil
+		}
+	}
+	return refusal.New(refusal.Unavailable,
+		"%s has heard from %s that round %d has closed, and not that the receipt is in it; try another node",
+		c.self, name, r.Number)
+}

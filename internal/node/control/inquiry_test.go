@@ -1,0 +1,230 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+func (x *cluster) forgeNodes(change func([]round.Node) []round.Node) {
+	x.commit(func(s *rules.State) (*rules.Change, error) {
+		head := s.Head
+		head.Nodes = change(slices.Clone(head.Nodes))
+		return &rules.Change{Head: &head}, nil
+	})
+}
+
+func withoutTheFirst(nodes []round.Node) []round.Node { return nodes[1:] }
+
+func TestAForgerCannotHideAWitnessFromANodeThatHasMetIt(t *testing.T) {
+	for _, hide := range []func([]round.Node) []round.Node{
+		withoutTheFirst,
+		func(nodes []round.Node) []round.Node { nodes[0].PeerURL = "https://elsewhere"; return nodes },
+		func(nodes []round.Node) []round.Node { nodes[0].Down, nodes[0].Draining = true, true; return nodes },
+	} {
+		withCluster(t, 3, nil, func(x *cluster) {
+			a, b := x.start("a"), x.start("b")
+			stop := b.run(b.report)
+			<-a.greet(x.Context()).done
+			pass(time.Second)
+			stop()
+			x.receive(0)
+			must.Do(a.confirm("bank-0"))
+			x.deleteReceipts()
+			x.receive(1)
+			x.step()
+			x.forgeNodes(hide)
+			b = b.restart()
+			b.run(b.report)
+			b.storeResults(nil, 0, 1)
+			x.expectAfter(never, noDroppedReceipt+", a voucher", b.vouches)
+			b.expectObjection("a says that it has seen the receipt of bank-0")
+
+			// That is only its word, so it must count for nothing once the node is revoked.
+			x.order(policy.Instruction{Revoke: new(round.RevocationOfNode("a"))})
+			x.expectAfter(0, "the voucher", b.vouches)
+		})
+	}
+}
+
+func TestANodeForgetsAnotherOnlyOnAnOperatorsOrder(t *testing.T) {
+	withCluster(t, 4, nil, func(x *cluster) {
+		a, b := x.start("a"), x.start("b")
+		<-a.greet(x.Context()).done
+		isAsked := func() bool {
+			return slices.ContainsFunc(b.toAsk(), func(n round.Node) bool { return n.Name == "a" })
+		}
+		x.forgeNodes(withoutTheFirst)
+		if !isAsked() {
+			t.Error("a forger can have a node forgotten")
+		}
+		x.commit(func(s *rules.State) (*rules.Change, error) {
+			signed, err := s.Tip().Sign(kits.Operator("ops"), time.Now(), policy.Instruction{Remove: "a"})
+			return &rules.Change{Head: new(s.Head), Orders: []*policy.SignedOrder{signed}, FirstOrder: 1}, err
+		})
+		if isAsked() {
+			t.Error("each round still waits for a node that was removed")
+		}
+	})
+}
+
+// silentPeers never say what they have witnessed.
+type silentPeers struct{ Peers }
+
+func (silentPeers) Testimony(ctx context.Context, _ round.Node, _ *api.Inquiry) (*api.Testimony, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestNodesThatDoNotAnswerDelayAVoucherOnlyBriefly(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a := x.start("a")
+		a.Peers = silentPeers{a.Peers}
+		a.run(a.report)
+		x.receive(0)
+		x.step()
+		a.storeResults(nil, 0, 1)
+		must.Do(a.Objection())
+		x.expectAfter(timing.ProbeTimeout, "the voucher", a.vouches)
+	})
+}
+
+// Node b runs all along, but the forger never shows it the true close.
+func TestANodeThatWasAskedAboutARoundSignsNothingAgainstIt(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a, b := x.start("a"), x.start("b")
+		<-b.greet(x.Context()).done
+		stop := a.run(a.report)
+		x.receive(0)
+		x.step()
+		a.storeResults(nil, 0, 1)
+		x.expectAfter(0, "the voucher", a.vouches)
+		stop()
+		x.nodes.Delete(round.NodeName("a"))
+		x.forge(func(r *round.Round) { r.Phase = round.Open })
+		x.receive(1)
+		for _, phase := range []round.Phase{round.Open, round.Closed} {
+			x.forge(func(r *round.Round) { r.Phase = phase })
+			if b.confirm("bank-1") == nil {
+				t.Errorf("promise 7: b confirms a late receipt in a round that is called %s", phase)
+			}
+		}
+		b.run(b.report)
+		b.storeResults(nil, 0, 1)
+		x.expectAfter(never, noForgery+", a voucher for another list", b.vouches)
+		b.expectObjection("a says that it has seen it close in another way")
+	})
+}
+
+func TestANodeThatWasAwayStillConfirmsAReceiptThatIsInTheVouchedList(t *testing.T) {
+	withClosedRound(t, func(x *cluster, a *node, _ func()) {
+		a.storeResults(nil, 0, 1)
+		x.expectAfter(0, "the voucher", a.vouches)
+		must.Do(x.start("b").confirm("bank-0"))
+	})
+}
+
+// With 30,000 banks the answers would otherwise be large.
+func TestATestimonyLeavesOutWhatTheAskerHas(t *testing.T) {
+	withCluster(t, 6, twoGroups, func(x *cluster) {
+		r := x.state().Current()
+		a := x.start(r.Groups[0][0][0])
+		x.receive(0, 2)
+		must.Do(a.confirm("bank-0"))
+		wrong := api.Lists{Round: 1, Groups: 2, Hashes: map[int]round.Hash{0: {}}}
+		for _, c := range []struct {
+			about api.Lists
+			want  int
+		}{{listsOf(x.state(), r), 0}, {listsOf(x.state(), r, 1), 0}, {wrong, 2}} {
+			if got := must.Get(a.Testify("b", &api.Inquiry{About: c.about})).Receipts; len(got) != c.want {
+				t.Errorf("asked about %v, it sends %d receipts, want %d", c.about, len(got), c.want)
+			}
+		}
+	})
+}
+
+func TestANodeThatWasCutOffAtTheCloseHearsOfItOnceItIsWithinReach(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a, b := x.start("a"), x.start("b")
+		<-b.greet(x.Context()).done
+		x.nodes.Delete(round.NodeName("b"))
+		a.run(a.report, a.keepInTouch)
+		x.receive(0)
+		x.step()
+		a.storeResults(nil, 0, 1)
+		x.expectAfter(0, "the voucher", a.vouches)
+		pass(never)
+		x.nodes.Store(round.NodeName("b"), b)
+		pass(greetAgainAfter)
+		x.forge(func(r *round.Round) { r.Phase = round.Open })
+		x.receive(1)
+		if b.confirm("bank-1") == nil {
+			t.Error("promise 7: b confirms a receipt in a round that a has vouched for")
+		}
+	})
+}
+
+// A node remembers only so many rounds, and a forger can show it any number of them.
+func TestAWitnessThatWasMadeToForgetARoundDoesNotClearIt(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a := x.start("a")
+		x.receive(0)
+		must.Do(a.confirm("bank-0"))
+		s := x.state()
+		for n := range round.Number(spareRounds + s.Settings.RetainRounds + 1) {
+			invented := *s.Current()
+			invented.Number, invented.Phase = n+2, round.Closed
+			a.witness.observe(s, &invented)
+		}
+		a.witness.forget(s, 0)
+		x.deleteReceipts()
+		x.receive(1)
+		x.step()
+		b := x.start("b")
+		b.run(b.report)
+		b.storeResults(nil, 0, 1)
+		x.expectAfter(never, noDroppedReceipt+", a voucher", b.vouches)
+		b.expectObjection("a says that it has seen the round end")
+	})
+}
+
+// The forger first shows a node the round's end without any list, and then a list with the receipt.
+// The node takes the receipt on the strength of that list, and is never shown enough to commit to it.
+func TestANodeTestifiesToAReceiptThatItConfirmedAfterTheClose(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a, open := x.start("a"), *x.state().Current()
+		show := func(r round.Round, latest round.Number) {
+			x.commit(func(s *rules.State) (*rules.Change, error) {
+				head := s.Head
+				head.Latest = latest
+				return &rules.Change{Head: &head, Rounds: []*round.Round{&r}}, nil
+			})
+		}
+		retired := open
+		retired.Phase, retired.Results = round.Retired, make([]round.Result, open.Shards())
+		show(retired, 1)
+		a.run(a.report)()
+		show(open, 0)
+		x.receive(0)
+		x.forge(func(r *round.Round) { r.Phase = round.Closed })
+		must.Do(a.confirm("bank-0"))
+
+		show(open, 0)
+		x.deleteReceipts()
+		x.receive(1)
+		x.step()
+		b := x.start("b")
+		b.run(b.report)
+		b.storeResults(nil, 0, 1)
+		x.expectAfter(never, noDroppedReceipt+", a voucher", b.vouches)
+		b.expectObjection("a says that it has seen the receipt of bank-0")
+	})
+}

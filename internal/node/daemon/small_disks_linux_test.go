@@ -1,0 +1,202 @@
+package daemon_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// ranWithOwnMounts runs the test again in a process that may mount, and only there returns false.
+// What that process mounts ends with it.
+func ranWithOwnMounts(t *testing.T) bool {
+	const variable = "SEALEDSUM_TEST_MOUNTS"
+	if os.Getenv(variable) != "" {
+		return false
+	}
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
+	t.Parallel()
+	clustertest.Binaries(t)
+	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+	cmd.Env = append(os.Environ(), variable+"=1")
+	cmd.SysProcAttr = &syscall.SysProcAttr{
+		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNS,
+		UidMappings: []syscall.SysProcIDMap{{ContainerID: os.Getuid(), HostID: os.Getuid(), Size: 1}},
+		GidMappings: []syscall.SysProcIDMap{{ContainerID: os.Getgid(), HostID: os.Getgid(), Size: 1}},
+		AmbientCaps: []uintptr{unix.CAP_SYS_ADMIN},
+	}
+	output, err := cmd.CombinedOutput()
+	t.Log("\n| " + strings.ReplaceAll(string(output), "\n", "\n| "))
+	if cmd.Process == nil || strings.Contains(string(output), "--- SKIP") {
+		t.Skip("this system lets no user mount a disk:", err)
+	} else if err != nil {
+		t.Error(err)
+	}
+	return true
+}
+
+// smallDisks is a cluster of three nodes, each with its store on a file system of its own.
+type smallDisks struct {
+	*testing.T
+	*devcluster.Cluster
+	banks []*client.Bank
+}
+
+const smallModel, smallReserveMB = 30_000, 1
+
+// planned is what 'sealedsum plan' says of such a cluster.
+func planned(t *testing.T, banks, quorum int) (updateBytes, storeBytes int64) {
+	var report struct {
+		UpdateBytes int64 `json:"update_bytes"`
+		Cluster     struct {
+			DiskBytes float64 `json:"node_disk_bytes"`
+		}
+	}
+	args := fmt.Sprintf("plan --json --parameters %d --bound 8 --max-weight 10 --banks %d --quorum %d",
+		smallModel, banks, quorum)
+	output := must.Get(exec.Command(filepath.Join(clustertest.Binaries(t), "sealedsum"), strings.Fields(args)...).Output())
+	must.Do(json.Unmarshal(output, &report))
+	// The plan adds 1.5 GB for the ledger, the usual reserve and small files, which would hide any fault of so small a
+	// model. Of that, the store needs only room for manifests, signatures and the unused ends of blocks.
+	const fixed, smallFiles = 1.5e9, 1e6
+	return report.UpdateBytes, int64(report.Cluster.DiskBytes) - fixed + smallFiles
+}
+
+func onSmallDisks(t *testing.T, banks, quorum int, storeBytes ...int64) *smallDisks {
+	spec := clustertest.Small()
+	spec.Caps, spec.Federation.Model = slices.Repeat([]uint64{10}, banks), model.Flat(smallModel)
+	spec.Federation.Quorum, spec.Federation.ReplaceAfter = quorum, 3*time.Second
+	spec.Configure = func(c *kit.NodeConfig) { c.ReserveMB = smallReserveMB }
+	x := &smallDisks{T: t, Cluster: clustertest.Create(t, spec)}
+	for i, node := range x.Nodes() {
+		store := filepath.Join(node.DataDir, "store")
+		must.Do(os.MkdirAll(store, 0o700))
+		err := syscall.Mount("tmpfs", store, "tmpfs", 0, fmt.Sprint("size=", storeBytes[i]+smallReserveMB*1e6))
+		if err != nil {
+			t.Skip(err)
+		}
+		t.Cleanup(func() { syscall.Unmount(store, syscall.MNT_DETACH) })
+	}
+	must.Do(x.Start(clustertest.Context(t)))
+	for i := range banks {
+		x.banks = append(x.banks, clustertest.Bank(t, x.Cluster, i))
+	}
+	return x
+}
+
+func smallValue(n uint64, bank string) float32 {
+	return float32(math.Sin(float64(n) + float64(crc32.ChecksumIEEE([]byte(bank)))))
+}
+
+func (x *smallDisks) submit(ctx context.Context, bank *client.Bank, n uint64) error {
+	_, err := bank.Submit(ctx, n, 1, slices.Repeat([]float32{smallValue(n, bank.Name())}, smallModel))
+	return err
+}
+
+// play has all the banks submit at once.
+func (x *smallDisks) play(n uint64) {
+	uploads, ctx := errgroup.WithContext(clustertest.Context(x))
+	for _, bank := range x.banks {
+		uploads.Go(func() error { return x.submit(ctx, bank, n) })
+	}
+	if err := uploads.Wait(); err != nil {
+		x.Fatalf("round %d: %v", n, err)
+	}
+	x.wantAverage(n, x.banks)
+}
+
+// wantAverage wants a round to be the average of its manifest's banks, and some banks to be among those.
+func (x *smallDisks) wantAverage(n uint64, banks []*client.Bank) {
+	aggregate, err := x.banks[0].Fetch(clustertest.Context(x), n, clustertest.Patience)
+	if err != nil {
+		x.Fatalf("round %d: %v", n, err)
+	}
+	listed, want := aggregate.Manifest.Banks, 0.0
+	for _, c := range listed {
+		want += float64(smallValue(n, c.Bank)) / float64(len(listed))
+	}
+	for _, bank := range banks {
+		if !slices.Contains(listed, client.Contribution{Bank: bank.Name(), Weight: 1}) {
+			x.Fatalf("round %d lacks %s, which has a receipt", n, bank.Name())
+		}
+	}
+	for _, got := range aggregate.Values {
+		if !(math.Abs(float64(got)-want) <= 1e-3) {
+			x.Fatalf("round %d has %v, want %v", n, got, want)
+		}
+	}
+}
+
+func TestRoundsOutlastTheRetentionOnRealDisksOfThePlannedSizeWithANodeDead(t *testing.T) {
+	if ranWithOwnMounts(t) {
+		return
+	}
+	const banks = 12
+	updateBytes, size := planned(t, banks, banks)
+	t.Logf("an update has %d bytes, and a store %d", updateBytes, size)
+	x := onSmallDisks(t, banks, banks, size, size, size)
+	x.play(1)
+	must.Do(x.Kill("node-3"))
+	for n := uint64(2); n <= policy.DefaultRetainRounds+4; n++ {
+		x.play(n)
+	}
+}
+
+// Banks submit until the disks, which differ, take no more. The rest are then revoked, so that the round
+// closes with no deadline to race.
+func TestARoundWithItsQuorumPublishesOnRealDisksThatPiecesHaveFilled(t *testing.T) {
+	if ranWithOwnMounts(t) {
+		return
+	}
+	const banks, quorum = 24, 4
+	updateBytes, _ := planned(t, banks, quorum)
+	x := onSmallDisks(t, banks, quorum, 10*updateBytes, 20*updateBytes, 20*updateBytes)
+	ctx, operator := clustertest.Context(t), clustertest.Operator(t, x.Cluster)
+	isFull := func(node devcluster.Node) bool {
+		return strings.Contains(fmt.Sprint(node.Ready(ctx)), "the disk is full")
+	}
+	receipts := 0
+	for receipts < banks {
+		bank := must.Get(client.Open(x.BankKit(receipts), client.Options{Patience: time.Second}))
+		err := x.submit(ctx, bank, 1)
+		must.Do(errors.Join(bank.Close(), context.Cause(ctx)))
+		if err == nil || errors.Is(err, client.ErrDuplicate) {
+			receipts++
+		} else if nodes := x.Nodes(); isFull(nodes[1]) || isFull(nodes[2]) {
+			break
+		}
+	}
+	t.Logf("%d banks have receipts", receipts)
+	if receipts < quorum || receipts == banks {
+		t.Fatal("the disks have the wrong size for this test")
+	}
+	for _, bank := range x.banks[receipts:] {
+		must.Get(operate.Revoke(ctx, operator, round.Revocation{Role: "bank", Name: bank.Name()}))
+	}
+	x.wantAverage(1, x.banks[:receipts])
+}

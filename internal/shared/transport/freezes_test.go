@@ -1,0 +1,137 @@
+package transport
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// freezingLink carries 50 kB/s, but stands still for the last part of every 20 s.
+type freezingLink struct {
+	since  time.Time
+	freeze time.Duration
+}
+
+func (l freezingLink) RoundTrip(r *http.Request) (*http.Response, error) {
+	const period = 20 * time.Second
+	for {
+		wait := 100 * time.Millisecond
+		if left := period - time.Since(l.since)%period; left <= l.freeze {
+			wait += left
+		}
+		if !clock.Sleep(r.Context(), wait) {
+			return nil, r.Context().Err()
+		}
+		if r.Body == nil {
+			break
+		}
+		if _, err := io.CopyN(io.Discard, r.Body, 5000); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+}
+
+// sendPieceThrough sends 2 MB to one of three sound nodes, which are all behind the same link.
+func sendPieceThrough(t *testing.T, freeze time.Duration) {
+	sendPieceOver(t, func() http.RoundTripper { return freezingLink{time.Now(), freeze} })
+}
+
+func sendPieceOver(t *testing.T, newLink func() http.RoundTripper) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute) // for the last ping to end
+		link := newLink()
+		dialer := Dialer{Wrap: func(http.RoundTripper) http.RoundTripper { return link }}
+		var conn *Conn
+		for _, node := range []string{"a", "b", "c"} {
+			conn = dialer.Dial("https://"+node+":1", &tls.Config{ServerName: node})
+			conn.Connect(t.Context())
+		}
+		piece := Request{Method: http.MethodPut, Path: "/", Body: [][]byte{make([]byte, 2_000_000)}}
+		if err := conn.Do(t.Context(), piece, func(*http.Response) error { return nil }); err != nil {
+			t.Errorf("the piece must be sent again: %v", err)
+		}
+	})
+}
+
+func TestAPieceCrossesASlowLinkThatFreezesForASecond(t *testing.T) {
+	t.Parallel()
+	sendPieceThrough(t, time.Second)
+}
+
+func TestAPieceCrossesASlowLinkThatFreezesForSomeSeconds(t *testing.T) {
+	t.Parallel()
+	for _, freeze := range []time.Duration{2 * time.Second, 3 * time.Second, 9 * time.Second} {
+		sendPieceThrough(t, freeze)
+	}
+}
+
+// withDeadNode is a link behind which the node "a" refuses every call.
+type withDeadNode struct{ link http.RoundTripper }
+
+func (w withDeadNode) RoundTrip(r *http.Request) (*http.Response, error) {
+	resp, err := w.link.RoundTrip(r)
+	if err == nil && r.URL.Hostname() == "a" {
+		return nil, errors.New("connection refused")
+	}
+	return resp, err
+}
+
+func TestAPieceCrossesALinkThatFreezesWhileOneNodeOfThreeIsDead(t *testing.T) {
+	t.Parallel()
+	if knownbug.Stands(t, "bug 115", `must be sent again: .*the node has stopped answering`) {
+		return
+	}
+	sendPieceOver(t, func() http.RoundTripper { return withDeadNode{freezingLink{time.Now(), 3 * time.Second}} })
+}
+
+// pausedNodes is the nodes that answer nothing.
+type pausedNodes string
+
+func (p *pausedNodes) RoundTrip(r *http.Request) (*http.Response, error) {
+	if strings.Contains(string(*p), r.URL.Hostname()) {
+		<-r.Context().Done()
+		return nil, r.Context().Err()
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+}
+
+func TestPatienceWithTheLinkDoesNotDelayLeavingAPausedNode(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		nodes  string
+		paused pausedNodes
+		within time.Duration
+	}{
+		{"a", "a", timing.ProbeTimeout},
+		{"ab", "ab", timing.ProbeTimeout},
+		{"abc", "a", timing.ProbeTimeout},
+		{"abcde", "ab", timing.ProbeTimeout},
+		{"abcde", "abc", silenceBeforePing + maxPingTimeout}, // looks like the link, and must still end
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Minute) // for the last ping to end
+			dialer := Dialer{Wrap: func(http.RoundTripper) http.RoundTripper { return &c.paused }}
+			var conns []*Conn
+			for _, node := range strings.Split(c.nodes, "") {
+				conns = append(conns, dialer.Dial("https://"+node+":1", &tls.Config{ServerName: node}))
+			}
+			start := time.Now()
+			err := conns[0].Do(t.Context(), Request{Method: http.MethodGet, Path: "/"}, nil)
+			if took := time.Since(start); !errors.Is(err, errStopped) || took > c.within {
+				t.Errorf("with %s of %s paused, the call ended after %v: %v", c.paused, c.nodes, took, err)
+			}
+		})
+	}
+}

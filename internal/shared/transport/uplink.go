@@ -1,0 +1,68 @@
+package transport
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+// uplink tells a silent node from a caller's own link that stands still, behind which every node is silent.
+// It is shared by the Conns of one Dialer. A node has a Dialer for each peer, so it never waits here.
+type uplink struct {
+	mu    sync.Mutex
+	nodes []*Conn // at most uplinkNodes, the one that answered last first
+}
+
+const uplinkNodes = 8
+
+// add makes c one of those that can be asked, if there is room.
+func (u *uplink) add(c *Conn) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if len(u.nodes) < uplinkNodes && !slices.ContainsFunc(u.nodes, c.hasSameNode) {
+		u.nodes = append(u.nodes, c)
+	}
+}
+
+func (u *uplink) heard(c *Conn) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.nodes = slices.Insert(slices.DeleteFunc(u.nodes, c.hasSameNode), 0, c)
+	u.nodes = u.nodes[:min(len(u.nodes), uplinkNodes)]
+}
+
+func (c *Conn) hasSameNode(other *Conn) bool { return c.node == other.node }
+
+// await is for a ping to c that is late. Unless another node has answered since then, it pings two, and
+// returns when the first of the three pings ends. It takes two, because one more node may well have stopped.
+func (u *uplink) await(c *Conn, since time.Time, ping <-chan struct{}) {
+	u.mu.Lock()
+	others := slices.DeleteFunc(slices.Clone(u.nodes), c.hasSameNode)
+	u.mu.Unlock()
+	var sound []*liveness
+	for _, other := range others {
+		l := &other.liveness
+		l.mu.Lock()
+		hasAnswered, failed := l.heardAt.After(since), l.failed
+		l.mu.Unlock()
+		if hasAnswered {
+			return
+		}
+		if !failed {
+			sound = append(sound, l)
+		}
+	}
+	if len(sound) < 2 {
+		return
+	}
+	start := func(l *liveness) <-chan struct{} {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		return l.startPing()
+	}
+	select {
+	case <-ping:
+	case <-start(sound[0]):
+	case <-start(sound[1]):
+	}
+}

@@ -1,0 +1,71 @@
+# Bug 115: A bank whose slow link freezes for seconds sends its pieces again, and can miss the round
+
+Status: partly mended.
+
+## How it showed
+
+In one run of the Harrowgate case, a straggler that could have finished was left out. That was put down to the script. An independent check then played eight
+banks, each with 4 MB to send, through the same proxy to five sound nodes. Each row is one run.
+
+| link | it stands still for | what the banks sent | outcome |
+| --- | --- | --- | --- |
+| 100 kB/s | never; a node was killed | 108 to 116% | all had receipts by 50 s |
+| 100 kB/s | 0.5 s in every 2; a node was killed | 108 to 118% | all had receipts by 64 s |
+| 100 kB/s | 2 s in every 8; a node was killed | 142 to 168% | four missed the round, whose deadline was 80 s |
+| 100 kB/s | 2 s in every 8 | 133 to 161% | four missed it |
+| 50 kB/s | 3 s in every 12 | 159 to 269% | the link needs 107 s. The four that had declared their speed took up to 193 s. The others were stopped at 270 s, without receipts |
+
+It costs time and a place in a round. It loses nothing that has a receipt.
+
+## The cause
+
+A call that has moved nothing for 2 s, and whose node answers no ping, [was given up](../stopped-or-slow.md). A bank's own frozen link looked the same. Every piece in flight
+was then sent again from its start. A late ping made the bank more patient, but only until a quick one replaced it.
+
+## The fix
+
+When a ping is late and no other node has answered since it was sent, the caller pings two other nodes (`transport/uplink.go`). If either answers, the link works, and the silent
+node is given up after 2 s, as before. While all three are silent, the link is the likelier cause. The call then waits for as long as a ping may take, which is 10 s.
+It asks two, because one more node may well have stopped. A caller that knows fewer than two others that have not failed does as before.
+
+This applies to banks, operators and key holders. Nodes share nothing between their connections to different peers, so they leave each other as soon as they did.
+
+The same eight banks at 100 kB/s, with the link still for 2 s in every 8, on a heavily loaded machine. Each row is one run, and a bank that repeats nothing sends 108%.
+
+| deadline | a node was killed | what the banks sent | outcome |
+| --- | --- | --- | --- |
+| 200 s | no | 108% | all had receipts by 70 s |
+| 80 s | no | 108 to 117% | four had receipts by 75 s, and four missed the round |
+| 80 s | yes | 104 to 125% | four had receipts by 79 s, and four missed the round |
+
+So banks have all but stopped repeating pieces, but **half of them still missed the deadline of 80 s** in these runs. They were those that had declared their speed, and they had sent 104 to 110%.
+Such a bank starts with fewer pieces in flight, which may be why it was slower. That was not looked into. The link alone needs 58 s, and the banks started some seconds after the round opened.
+The case at 50 kB/s was not run again.
+
+## The tests
+
+In `internal/shared/transport`, `TestAPieceCrossesASlowLinkThatFreezesForSomeSeconds` failed without the fix. It now has freezes of 2, 3 and 9 s.
+`TestPatienceWithTheLinkDoesNotDelayLeavingAPausedNode` shows that one or two paused nodes are still left within 2 s, and three within 10.7 s.
+
+## The cost
+
+- If the two other nodes that are asked are paused or cut off too, a call is given up after 10.7 s, and not after 2 s. A freeze longer than that still costs the pieces in flight.
+- A late ping can cause two more, each of which may need a handshake. That was not measured with thousands of banks.
+
+## What is left
+
+- **A bank that knows fewer than three working nodes has the bug as before.** So does every bank of a cluster of three while one node is dead.
+  `TestAPieceCrossesALinkThatFreezesWhileOneNodeOfThreeIsDead` shows it, and is marked as a known bug. One could ask the only other node that is left, where the bank knows of no more. That was not tried.
+- **The first case still ends as it did:** four banks of eight miss the deadline of 80 s. No test shows this, and its cause is not known. By reading, a bank that declares a slow link may start with
+  one piece in flight, and adds another only after a quick request (`window` in `bank/remote`). Its link would then be idle while each piece is acked. That was not measured.
+- A freeze of more than about 10 s still costs the pieces in flight.
+
+## The attack
+
+An independent check changed the status from "mended", for the reasons above. It changed no product code, and did not play the eight banks again.
+
+By running: with the wait for the other two nodes switched off, `TestAPieceCrossesASlowLinkThatFreezesForSomeSeconds` fails. With one node of three dead, a freeze of 3 s still costs the piece.
+
+By reading: the new wait ends with the node's own ping, so within 10 s, and no lying node can lengthen it. No two locks are held at once. Nodes do have a `Dialer` for each peer.
+The test's link lets every call go on at the same moment. Real TCP connections resume one by one, as each sends again, and the late ping gets only 0.65 s more once another has been answered.
+So a link that drops packets while it stands still may yet cost pieces. That was not tried.

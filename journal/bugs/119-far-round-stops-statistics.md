@@ -1,0 +1,38 @@
+# Bug 119: a server that named a far round stopped a bank's statistics
+
+Status: mended.
+
+## How it showed
+
+A Flower server named round 1,000,000,000, or just round 2, for a bank's very first metrics. Every later question of that
+bank in that model then raised `AlreadySent`, until all banks began anew with `new_rows=True`. Nothing was exposed.
+
+## What caused it
+
+A bank notes the round of its first sum before it sends ([bug 50](50-count-of-frauds.md)), and then answers no earlier round.
+It noted whatever round it was given, even one that had not opened.
+
+## The fix
+
+A bank that has no first sum waits until the round has opened, and only then notes it. If its wait ends first, it has noted
+and sent nothing.
+
+## The test
+
+`test_a_server_that_names_a_later_round_for_the_first_metrics_does_not_stop_statistics` in
+`python/tests/test_statistics_hold_up.py`. Both its cases failed without the fix.
+
+## What it cost
+
+One more question to a node, before a bank's first sum.
+
+That a round has opened is one node's word. So, by reading, a lying node can still do what the server did, and the remedy is
+still `new_rows=True`. SECURITY.md admits that one lying node can stop a round. The bank cannot take its note back, since that node may have kept its answer. And a server can always
+spoil the metrics of its own run, or keep a task waiting for as long as the mod's `wait`.
+
+## The attack
+
+An independent check read the fix, and ran nothing. It found no fault. A server cannot name a negative round, and 0 means the open one. A round that was given up is not noted.
+
+It agrees that a lying node can still stop a bank's statistics, which has no test. That breaks no promise, since [promise 12](../../docs/guarantees.md#12-no-single-node-or-operator-can-forge-or-expose) lets one node stop the service.
+But `new_rows=True` is safe only with new rows, so it is no harmless remedy.

@@ -1,0 +1,45 @@
+# Bug 120: At overloaded nodes, a rush of small updates holds back a straggler that began first
+
+Status: open.
+
+## How it showed
+
+An independent check [looked for a load that overloads the nodes on any machine](../promise-checks.md#why-harrowgate-never-said-overloaded). Five nodes had 60 banks, with 2.3 MB each and a deadline of 17 s.
+Five stragglers, whose links needed 6 s, began first. The other banks began a second later. The nodes were slowed until the deadline, and no longer. Each row is one run, on a heavily loaded machine.
+
+| what slowed the nodes | the stragglers | closed after |
+| --- | --- | --- |
+| their links to each other could carry about 35 updates in the time | all five got `round_closed` | 19.0 s |
+| the same, and they ran for a fifth of the time | all five got `round_closed` | 19.7 s |
+| they shared one core, for a fifth of the time | two got `round_closed`, and three had receipts at 18 to 19 s | 18.7 s |
+| those links, and the stragglers did not declare their speed | all had receipts, at 19 to 20 s | 19.5 s |
+| those links, but the other banks came after 10 s | all had receipts by 10 s | 19.0 s |
+
+So only in the last run was any straggler through by the deadline. In the second and third, which counted that, **no bank at all had finished by then**, though all 60 had begun to send. Every round closed late, on reaching its quorum of 20.
+That breaks §Q10: a burst does not starve the deadline, and a straggler is not held back. It costs time and a place in a round. The nodes did say `overloaded`, every sum was right, and every receipt was in its manifest.
+
+## The cause
+
+The gate's pauses grow with the size of an update. So a rush of small ones is through before its load shows, and after that only the nodes' turns order the work.
+A straggler's piece gets the next free turn. But a node has 16 turns however slow it is, and the piece then waits for the work of the other 15, which belong to later banks. At a slow node that takes seconds, for each piece anew.
+
+The test shows that this is enough. It may not be all: in the first three runs the stragglers also sent 120 to 175% of their update, where 116% is usual, and why was not looked into.
+By reading, the declared speed makes no difference at this size, so the fourth run may differ from the first only by chance.
+
+Larger updates and longer deadlines should suffer less. At 14 MB and 32 s, an earlier overloaded round of 300 banks had all five stragglers. Where the limit lies was not measured.
+
+## The test
+
+`TestARushAtASlowNodeDoesNotHoldBackAStragglerThatBeganFirst`, in `internal/node/admission`, is marked as a known bug. It has the real gate and turns, and a model of the banks and of one node's link.
+The straggler is in time by itself, and late beside 20 later banks. It failed 1,000 times of 1,000. Its link carries three updates in the time; with six, it failed only 21 times of 300.
+
+With real processes, the case `nodes-that-cannot-keep-up-say-so-and-hold-no-straggler-back` of `lab/promises` shows it. That case can pass if the quorum is late, as in the fourth run.
+
+## The fix
+
+None was tried on real nodes, for lack of time. With 2 turns and not 16 the test passed 100 times of 100, but so few would leave a sound node idle.
+A node could give fewer turns while its pieces take long. That needs measuring under the full load.
+
+## The attack
+
+Not attacked yet.

@@ -1,0 +1,29 @@
+# Bug 99: After a restore onto other addresses, a bank's program never finds the cluster
+
+Status: mended.
+
+## How it showed
+
+A test followed the guide to a restore while banks trained. Every kit had the new addresses, and the rounds were resumed. The banks' programs
+went on calling the old nodes, and no round published.
+
+## The cause
+
+A program reads the addresses when it opens its kit. The guide said to restart the key holders, and not the banks' programs.
+
+## The fix
+
+The guide says to restart them. It also says, where it used to leave that to the page on models, that each added model needs its own `round resume`.
+
+## The tests
+
+`TestRestore` in `lab/guides`. It failed while it followed the old guide.
+
+## The cost
+
+One more step for each bank. A program that is not restarted still answers `unavailable`, and names the old address.
+
+## The attack
+
+An independent check read the guide beside `TestRestore`, and ran that once. The test takes its commands from the guide, and restarts the banks' programs and resumes the added
+model where the guide says so. Nothing was found. The mend is in the guide alone: a program that runs still does not notice that its kit has new addresses.

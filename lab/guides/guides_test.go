@@ -1,0 +1,291 @@
+package guides_test
+
+import (
+	"io"
+	"net/http"
+	"os"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/lab/workload"
+)
+
+// firstRound is the one that the guides choose for a restore and an override.
+const firstRound = 5000
+
+// The backup is taken while rounds run. More rounds publish after it, under a new key and new certificates.
+func TestRestore(t *testing.T) {
+	f := newFederation(t)
+	backup := follow(t, "administration.md", "Backup")
+	f.run(backup.command("sealedsum backup"), "/backups/federation", "backup")
+	newKey := lookUp(t, "credentials.md", "A new key")
+	f.run(newKey.command("sealedsum key rotate --authority kits/authority --without"), " --without birch", "")
+	f.run(newKey.command("sealedsum publish"))
+	renewal := f.renew()
+	f.roundsGoOn()
+
+	g := follow(t, "administration.md", "Restore")
+	g.says("Make sure that the old cluster is gone for good")
+	f.givesUpBelow.Store(firstRound)
+	f.lose("node-1", "node-2", "node-3")
+	nodes := []string{"east", "north", "west"}
+	for _, node := range nodes {
+		f.requestKit(node)
+	}
+	f.run(g.command("sealedsum deal"))
+	for _, node := range nodes {
+		f.acceptKit(node)
+		f.run(g.command("sealedsumd restore"), "/etc/sealedsum", "members/nodes/"+node, "/backups/federation", "backup")
+		f.must(f.cluster().Launch(node))
+	}
+	f.start(nodes...)
+
+	g.says("send `kits/authority/federation.json` to every bank, operator and key holder")
+	f.run("cp kits/authority/federation.json .")
+	for _, kit := range f.kits("banks/*", "operator", "holders/*") {
+		f.run(g.command("sealedsum node refresh"), "KIT", kit)
+	}
+	g.says("Then restart the key holders, and any bank's program that keeps its kit open")
+	f.restartInTurn(holders...)
+	f.startBanks()
+
+	g.says("Publish again any new key that came after it. Then publish the authority's newest file in any case")
+	f.run(newKey.command("sealedsum publish"))
+	f.run(renewal.command("sealedsum publish"))
+	g.says("again with `--model` for each")
+	f.resume(g)
+	log := f.run(g.command("sealedsum log") + " --kit olga")
+	f.find(`resume with round 5000, from a backup whose latest round is [1-9]`, log)
+	f.roundsReach(firstRound + 1)
+	f.allIsKept()
+}
+
+// resume has the rounds of both models go on after a restore or an override.
+func (f *federation) resume(g *guide) {
+	f.Helper()
+	f.run(g.command("sealedsum key confirm"))
+	resume := g.command("sealedsum round resume")
+	f.run(resume)
+	f.run(resume + " --model cards")
+}
+
+func (f *federation) renew() *guide {
+	f.Helper()
+	g := lookUp(f.T, "credentials.md", "Renewal")
+	f.run(g.command("sealedsum cert renew"))
+	f.run(g.command("sealedsum publish"))
+	return g
+}
+
+func TestNewAuthorities(t *testing.T) {
+	f := newFederation(t)
+	g := follow(t, "operations.md", "Replacing the certificate authorities")
+	trustEverywhere := func(orElse string) {
+		g.says("Every bank, operator, node and key holder runs")
+		for _, kit := range f.kits("banks/*", "operator", "nodes/*", "holders/*") {
+			said, err := f.try(g.command("sealedsum cert trust --kit KIT trust"), "KIT", kit)
+			if err != nil && orElse == "" {
+				t.Fatal(said)
+			} else if err != nil {
+				f.run(orElse, "KIT", kit)
+			}
+		}
+		g.says("Restart the nodes and the key holders one at a time, waiting for `/readyz`, and any bank's program")
+		f.restartInTurn(append([]string{"node-1", "node-2", "node-3"}, holders...)...)
+		f.startBanks()
+	}
+	f.run(g.command("sealedsum cert rotate"))
+	trustEverywhere("")
+
+	f.renew()
+	g.says("Go on once it shows none")
+	f.until("no certificate is waiting", func() bool {
+		return !strings.Contains(f.run(g.command("sealedsum bank list")+" --kit olga"), "waiting")
+	})
+	g.says("let the rounds that are open now publish first")
+	f.roundsGoOn()
+
+	f.run(g.command("sealedsum cert retire"))
+	trustEverywhere(g.command("sealedsum cert trust --kit KIT trust renewal.mail"))
+
+	serials := func() [][]string {
+		status := f.run(g.command("sealedsum status") + " --kit olga")
+		return regexp.MustCompile(`serial ([0-9a-f]+)`).FindAllStringSubmatch(status, -1)
+	}
+	old := serials()
+	if len(old) != 2 {
+		t.Fatalf("the status names %d old authorities, want 2", len(old))
+	}
+	for _, serial := range old {
+		f.run(g.command("sealedsum revoke") + " " + serial[1] + " --kit olga")
+	}
+	f.until("the status no longer warns", func() bool { return len(serials()) == 0 })
+	f.roundsGoOn()
+	f.allIsKept()
+}
+
+// Three holders change their keys, and the fourth needs new ones because it has lost its disk.
+func TestNewHolderKeys(t *testing.T) {
+	f := newFederation(t)
+	f.must(f.first.Kill("holder-4"))
+	f.must(os.RemoveAll(must.Get(f.first.Node("holder-4")).DataDir))
+
+	g := follow(t, "holders.md", "Replacing a holder, or its keys", "sealedsum deal --add")
+	var cards string
+	var fingerprints []string
+	for _, name := range holders {
+		said := f.run(g.command("sealedsum-holder init"), "DIR", "members/holders/"+name, "NAME", name)
+		cards, fingerprints = cards+" --holder "+name+".json", append(fingerprints, f.find(`[0-9a-f]{64}`, said))
+		g.says("then restart it")
+		f.restartInTurn(name)
+	}
+	f.run(g.command("sealedsum key new"), " --holder a.json --holder b.json ...", cards)
+	id := f.find(`key ([0-9a-f]{32})`, f.run(g.command("sealedsum key rotate")))
+
+	g.says("compares the cards' fingerprints with those that the holders told it, and only then consents")
+	for _, kit := range f.kits("banks/*") {
+		f.run(g.command("sealedsum join accept"), "KIT", kit)
+		f.find(`(?s)`+id+`.*`+strings.Join(fingerprints, `.*`), f.run(g.command("sealedsum key show"), "KIT", kit))
+		f.run(g.command("sealedsum key accept"), "KIT", kit, "ID", id)
+	}
+	g.says("Rounds keep the old key until an operator publishes the file")
+	f.roundsGoOn()
+	f.run(g.command("sealedsum publish"))
+
+	g.says("Run this, and restart the holder")
+	for _, name := range holders {
+		f.until(name+" has retired its older key", func() bool {
+			_, err := f.try(g.command("sealedsum-holder retire"), "DIR", "members/holders/"+name)
+			return err == nil
+		})
+		if keys := f.kits("holders/" + name + "/data/keys/*"); len(keys) != 1 {
+			t.Errorf("%s has the keys %v, want only the new one", name, keys)
+		}
+		f.restartInTurn(name)
+	}
+	// The holder that had lost its disk must now stand in for another.
+	f.must(f.first.Kill("holder-1"))
+	f.roundsGoOn()
+	f.allIsKept()
+}
+
+// First every disk is full, and is grown. Then one is, and a node is added.
+func TestFullDisk(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux can give a process a full disk")
+	}
+	f := newFederation(t, workload.DiskFull)
+	f.listFounders()
+	g := follow(t, "runbook.md", "SealedSumDiskLow")
+	g.says("Grow the disk or add nodes")
+	grow := must.Get(f.rig.Apply(workload.DiskFull))
+	for _, node := range f.first.Nodes() {
+		f.until(node.Name+" has met its full disk", func() bool { return node.Pid() == 0 || isFull(node.AdminURL()) })
+	}
+	f.must(grow())
+	f.until("the nodes are ready", func() bool {
+		f.must(f.rig.Revive()) // as a service manager would
+		return !slices.ContainsFunc(f.first.Nodes(), func(n devcluster.Node) bool { return n.Ready(f.Context()) != nil })
+	})
+	f.roundsGoOn()
+
+	g.says("A full node refuses pieces, and its shards move")
+	must.Get(f.rig.Apply(workload.DiskFull, "node-1"))
+	f.roundsGoOn()
+	f.addNode("node-4")
+	operator := clustertest.Operator(t, f.first)
+	f.until("the shards have moved", func() bool {
+		info, err := operator.Round(clustertest.Context(t), round.Number(f.trainers[0].latest.Load()))
+		return err == nil &&
+			!slices.ContainsFunc(info.PieceReplicas, func(set round.ReplicaSet) bool { return set.Has("node-1") })
+	})
+	f.allIsKept()
+}
+
+func isFull(admin string) bool { return strings.Contains(readyz(admin), "the disk is full") }
+
+func readyz(admin string) string {
+	response, err := http.Get(admin + "/readyz")
+	if err != nil {
+		return ""
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(response.Body) // then the caller finds nothing in it
+	return string(text)
+}
+
+func TestLostMachine(t *testing.T) {
+	f := newFederation(t)
+	f.listFounders()
+	g := follow(t, "runbook.md", "SealedSumNodeDown")
+	f.lose("node-1")
+	f.roundsGoOn()
+	g.says("If the machine is gone for good, [add another](operations.md#adding-a-node), and [drain]")
+	f.addNode("node-4")
+	f.drain("node-1")
+
+	operator := clustertest.Operator(t, f.first)
+	f.until("the ledger has three voters again", func() bool {
+		status, err := operator.Status(clustertest.Context(t))
+		return err == nil && len(status.WithLedgerRole("leader")) == 1 && len(status.WithLedgerRole("voter")) == 2
+	})
+	// The new node must have all that the lost one had, or this loses a copy too many.
+	g.says("If its disk is lost, start it with an empty data folder and without `init`")
+	f.must(f.first.Kill("node-2"))
+	f.must(os.RemoveAll(must.Get(f.first.Node("node-2")).DataDir))
+	f.start("node-2")
+	f.roundsGoOn()
+	f.allIsKept()
+}
+
+// The other two lose their power with it, so the ledger waits for an override.
+func TestLostMachineInAPowerCut(t *testing.T) {
+	f := newFederation(t)
+	f.listFounders()
+	f.givesUpBelow.Store(firstRound)
+	f.must(f.first.Kill("node-1", "node-2", "node-3"))
+	f.lose("node-3")
+
+	g := follow(t, "runbook.md", "SealedSumLedgerUnavailable")
+	g.says("Start every node that is left. `/readyz` names those that do not answer")
+	f.must(f.first.Launch("node-1", "node-2"))
+	node := f.first.Nodes()[0]
+	f.until("node-1 names node-3", func() bool { return strings.Contains(readyz(node.AdminURL()), "node-3") })
+	if _, err := f.try(g.command("sealedsum status") + " --kit olga --retry-for 1s"); err == nil {
+		t.Fatal("the ledger goes on without an override")
+	}
+
+	override := func(flag string) {
+		g.says("Stop the nodes that are left, give each of them the same command, and start them again")
+		f.must(f.first.Stop(clustertest.Context(t), "node-1", "node-2"))
+		for _, kit := range f.kits("nodes/*") {
+			f.run(g.command("sealedsumd override")+flag, "/etc/sealedsum", kit)
+		}
+		f.must(f.first.Launch("node-1", "node-2"))
+	}
+	override("")
+	g.says("`/readyz` asks for one more flag. It always does with one voter of three gone")
+	f.until("a node asks for a flag", func() bool {
+		return strings.Contains(readyz(node.AdminURL())+readyz(f.first.Nodes()[1].AdminURL()), "--first-round")
+	})
+	g.says("If writes may be lost, add `--first-round N`")
+	override(" --first-round 5000")
+	f.start("node-1", "node-2")
+
+	f.find("cards", f.run(g.command("sealedsum log")+" --kit olga"))
+	g.says("and again with `--model` for each added model")
+	f.resume(g)
+	f.roundsReach(firstRound)
+
+	g.says("[Add](operations.md#adding-a-node) new nodes, and [drain]")
+	f.addNode("node-4")
+	f.drain("node-3")
+	f.roundsGoOn()
+}

@@ -1,0 +1,82 @@
+package liar
+
+import (
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/embed"
+
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+)
+
+func TestANodeThatLostItsDiskAfterARestoreNamesNoOldKey(t *testing.T) {
+	newVictim(t, nil).loseADiskAfterARestore(func() {})
+}
+
+// Only the embedded ledger's terms say that there was a restore.
+func TestWithAnExistingEtcdANodeThatLostItsDiskAfterARestoreNamesNoOldKey(t *testing.T) {
+	t.Parallel()
+	if knownbug.Stands(t, "bug 45", "the expelled bank's key opened bank-0001's upload to round 2") {
+		return
+	}
+	dir, subject := t.TempDir(), identity.Subject{Role: identity.Node, Name: "etcd", Hosts: []string{"127.0.0.1"}}
+	must.Do(must.Get(identity.NewAuthority("someone else")).Issue(dir, subject))
+	cert, key := filepath.Join(dir, identity.CertFile), filepath.Join(dir, identity.KeyFile)
+	config := embed.NewConfig()
+	config.Dir, config.LogOutputs, config.UnsafeNoFsync = t.TempDir(), []string{"/dev/null"}, true
+	config.ListenClientUrls = []url.URL{{Scheme: "https", Host: "127.0.0.1:0"}}
+	config.ListenPeerUrls = []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
+	config.ClientTLSInfo.CertFile, config.ClientTLSInfo.KeyFile = cert, key
+	etcd := must.Get(embed.StartEtcd(config))
+	t.Cleanup(etcd.Close)
+	<-etcd.Server.ReadyNotify()
+	v := startVictim(t, func(s *devcluster.Spec) {
+		s.External = kit.ExternalLedger{
+			Endpoints: []string{"https://" + etcd.Clients[0].Addr().String()},
+			CertFile:  cert, KeyFile: key, CAFile: filepath.Join(dir, identity.NodeCAFile),
+		}
+	})
+	v.loseADiskAfterARestore(func() {
+		must.Get(etcd.Server.DeleteRange(v.ctx, &etcdserverpb.DeleteRangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}))
+	})
+}
+
+// loseADiskAfterARestore restores a backup from before an expulsion. Before any order to resume, an honest node
+// loses its disk and with it the note of the restore. A lying node then takes the restore out of the ledger.
+func (v *victim) loseADiskAfterARestore(loseLedger func()) {
+	backup, underOldKey := filepath.Join(v.t.TempDir(), "backup"), v.forger().state().Rounds[1]
+	v.wantOutput("backup --out "+backup, v.OperatorKit(), "")
+	kept, file, _ := v.expelFourthBank()
+	v.wantOutput("publish "+file, v.OperatorKit(), `"next_round":2`)
+	must.Do(v.Kill())
+	loseLedger()
+	for _, node := range v.Nodes() {
+		must.Do(os.RemoveAll(node.DataDir))
+		must.Get(exec.CommandContext(v.ctx, filepath.Join(clustertest.Binaries(v.t), "sealedsumd"),
+			"restore", "--kit", node.Dir, "--first-round=100", backup).Output())
+	}
+	// The first node lies, so it passes over its own note.
+	must.Do(os.Remove(filepath.Join(v.Nodes()[0].DataDir, "store", "restored")))
+	must.Do(v.Start(v.ctx))
+	must.Do(v.Kill("node-2"))
+	must.Do(os.RemoveAll(v.Nodes()[1].DataDir))
+	must.Do(v.Start(v.ctx, "node-2"))
+
+	f := v.forger()
+	f.write(func(_ *rules.State, c *rules.Change) { c.Head.RestoredAt = 0 })
+	f.callOpen(2, underOldKey)
+	f.wantHiddenFromExpelled(2, kept)
+	if mail, err := remoteOf(v.BankKit(0)).Conn("node-2").Mail(v.ctx, 0, 2); err == nil && mail.Key == kept.ID() {
+		v.t.Error("before the order to resume, an honest node names the expelled bank's key")
+	}
+}

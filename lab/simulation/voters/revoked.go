@@ -1,0 +1,127 @@
+package voters
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
+)
+
+// greet swaps revocations with the other nodes until enough have answered, as package voter does.
+func (p *process) greet() {
+	if p.believes {
+		return
+	}
+	p.after(50*time.Millisecond+p.w.upTo(200*time.Millisecond), p.greet)
+	for _, n := range p.w.machines {
+		if n == p.node {
+			continue
+		}
+		hello := p.greeting()
+		p.w.send(p.node, n, func() {
+			if q := n.process; q != nil && !q.bars(p.node) {
+				q.hear(hello)
+				answer := q.greeting()
+				p.w.send(n, p.node, p.ifAlive(func() { p.hear(answer) }))
+			}
+		})
+	}
+}
+
+type greeting struct {
+	from                      *node
+	isInformed, hasRevocation bool
+}
+
+func (p *process) greeting() greeting {
+	return greeting{p.node, p.membership.At.Index > 0 && p.believes, p.disk.hasRevocation}
+}
+
+func (p *process) hear(g greeting) {
+	p.heardRevocation = p.heardRevocation || g.hasRevocation
+	if p.believes || p.bars(g.from) {
+		return
+	}
+	p.heard[g.from.Name] = g.isInformed
+	if p.w.thief != nil && p.bars(p.w.thief) {
+		delete(p.heard, p.w.thief.Name)
+	}
+	var own ledgerCopy
+	if p.idle != nil {
+		own = *p.idle
+	}
+	voters := recovery.LastVoters(p.membership, own.log, own.db.applied)
+	if len(voters) == 0 {
+		voters = names(p.w.machines)
+	}
+	p.believes = len(recovery.Unheard(p.heard, voters, names(p.w.nodes), func(name string) bool {
+		return name == p.Name || slices.Contains(p.gone, name) || p.bars(p.w.node(name))
+	})) == 0
+}
+
+func names(nodes []*node) (all []string) {
+	for _, n := range nodes {
+		all = append(all, n.Name)
+	}
+	return all
+}
+
+// bars reports whether the process knows another node to be revoked.
+func (p *process) bars(n *node) bool {
+	return n == p.w.thief && n != p.node && (p.disk.hasRevocation || p.heardRevocation)
+}
+
+func (p *process) listensTo(n *node) bool { return n == p.node || p.believes && !p.bars(n) }
+
+// revokedNode revokes a voter, which keeps running. Its thief overrides, and so has the highest term. Then one
+// or two honest nodes start on old or empty disks, and the others are late.
+//
+// Left out is a disk from a time when the thief was the only other voter:
+// see journal/bugs/01-revoked-node-replaces-the-ledger.md.
+func (w *world) revokedNode(voters []*node) {
+	w.note("revoked node", nil)
+	thief := pick(w, voters...)
+	w.isolate([]*node{thief})
+	w.wait(5 * time.Second)
+	w.thief, w.nodes = thief, without(w.nodes, thief)
+	w.settledVoters()
+	for _, n := range w.nodes {
+		n.disk.hasRevocation = true
+	}
+	w.restart(w.nodes...)
+	for _, n := range w.nodes {
+		n.dead = true
+	}
+	clear(w.cut)
+	w.tell([]*node{thief}, overriding{firstRound: w.nextFirstRound(), gone: names(w.nodes)})
+	w.wait(10 * time.Second)
+
+	all := w.shuffled(w.nodes)
+	sound := w.newest(all)
+	ignorant := without(all, sound)[:1+w.IntN(2)]
+	for _, n := range ignorant {
+		n.disk = disk{}
+		if old := pick(w, n.oldDisks...); old.namesAVoterBesides(n, thief) {
+			n.disk = old
+		}
+		n.dead = false
+		n.start()
+	}
+	w.wait(15 * time.Second)
+	w.reviveAll()
+	if w.writes(20*time.Second) || w.Violation != "" {
+		return
+	}
+	w.answerTheWait(sound)
+}
+
+func (d disk) namesAVoterBesides(nodes ...*node) bool {
+	isOther := func(name string) bool { return !slices.Contains(names(nodes), name) }
+	return !d.db.rotten && slices.ContainsFunc(recovery.LastVoters(d.membership, d.log, d.db.applied), isOther) &&
+		slices.ContainsFunc(recovery.LastVoters(d.membership, recovery.Log{}, recovery.Membership{}), isOther)
+}
+
+// isStolen reports whether a ledger comes from the thief's override.
+func (w *world) isStolen(at recovery.Position) bool {
+	return w.stolenTerm != 0 && at.Term/recovery.OverrideLeap == w.stolenTerm/recovery.OverrideLeap
+}
