@@ -38,3 +38,6 @@ By reading, it found no way past a node that has seen the receipts, also if the 
 
 The asking was added for that. A later check read it. A liar can have a final sum signed without the question, by calling the round published for a while.
 That gains it nothing, since each voucher asks again about every group. What that check found by running is in [bug 13](13-invented-or-deleted-receipt.md#the-attack).
+
+A third check got round the asking, by running it: in the first round after a restore, a forger could have a witness forgotten. That is [bug 123](123-witness-forgotten-after-a-restore.md).
+By reading, it found no way to make a question or an answer too large, to use an earlier answer for another list, or to have a witness leave out a receipt that the asker lacks.

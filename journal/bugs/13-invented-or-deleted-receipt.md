@@ -20,7 +20,7 @@ A bank took one node's signature, and a node kept no memory of the receipts that
   Nor does it sign if one has forgotten the round, which a forger can bring about (`TestAWitnessThatWasMadeToForgetARoundDoesNotClearIt`).
   The word of a revoked node counts for nothing. A node that does not answer within 2 s is passed over.
 - The liar can rewrite the ledger's list of nodes. So nodes greet each other at each start, and each keeps in `store/acquaintances` the address that every other gave for itself.
-  It asks there as well as at the ledger's address, also if the ledger calls the node down or lacks it. It forgets one only after an operator's order to remove it, or to resume.
+  It asks there as well as at the ledger's address, also if the ledger calls the node down or lacks it. It forgets one only after an operator's order to remove it, or if it does not answer after an order to resume ([bug 123](123-witness-forgotten-after-a-restore.md)).
 
 ## What is left
 

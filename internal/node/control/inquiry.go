@@ -41,8 +41,18 @@ var errStillAsking = errors.New("the other nodes have yet to say what they have 
 type acquaintance struct {
 	// URL is the node's own word.
 	URL string `json:"url"`
-	// Orders is how many there were when it was last heard while the ledger listed it.
+	// Orders is how many there were when it was last heard, and had not been removed.
 	Orders int `json:"orders"`
+}
+
+// wasFollowedBy reports whether an operator has given some kind of order since then.
+func (met acquaintance) wasFollowedBy(state *rules.State, isWanted func(*policy.Order) bool) bool {
+	return slices.ContainsFunc(state.Orders[min(met.Orders, len(state.Orders)):],
+		func(signed *policy.SignedOrder) bool { return isWanted(signed.Peek()) })
+}
+
+func removes(name round.NodeName) func(*policy.Order) bool {
+	return func(o *policy.Order) bool { return o.Remove == name }
 }
 
 type inquiries struct {
@@ -123,8 +133,7 @@ func (c *Controller) toAsk() []round.Node {
 	for _, name := range slices.Sorted(maps.Keys(in.known)) {
 		met := in.known[name]
 		url, isListed := listed[name]
-		dismisses := func(signed *policy.SignedOrder) bool { return signed.Peek().Remove == name || signed.Peek().Resume }
-		if !isListed && slices.ContainsFunc(state.Orders[min(met.Orders, len(state.Orders)):], dismisses) {
+		if !isListed && met.wasFollowedBy(state, removes(name)) {
 			delete(in.known, name)
 		} else if !isListed || url != met.URL {
 			nodes = append(nodes, round.Node{Name: name, PeerURL: met.URL})
@@ -153,7 +162,7 @@ func (c *Controller) hear(from round.NodeName, word api.Word) {
 	}
 	before, isKnown := in.known[from]
 	met := acquaintance{word.URL, before.Orders}
-	if _, isListed := state.Node(from); isListed {
+	if _, isListed := state.Node(from); isListed || !before.wasFollowedBy(state, removes(from)) {
 		met.Orders = len(state.Orders)
 	}
 	if len(met.URL) <= maxURLBytes && (!isKnown || met != before) {
@@ -246,7 +255,7 @@ func (c *Controller) inquire(ctx context.Context, state *rules.State, about api.
 
 // survey asks some nodes, and notes those that do not answer.
 func (c *Controller) survey(ctx context.Context, nodes []round.Node, about api.Lists) []*api.Testimony {
-	question := &api.Inquiry{Word: c.ownWord(), About: about}
+	state, question := c.firstModel(), &api.Inquiry{Word: c.ownWord(), About: about}
 	answers := peers.Survey(ctx, nodes, timing.ProbeTimeout,
 		func(ctx context.Context, node round.Node) (*api.Testimony, error) {
 			return c.Peers.Testimony(ctx, node, question)
@@ -266,6 +275,11 @@ func (c *Controller) survey(ctx context.Context, nodes []round.Node, about api.L
 		defer in.mu.Unlock()
 		maps.Copy(in.missed, missed)
 		in.hasMissed.Raise()
+		// A restore may leave nodes behind, with no order that names them. But a forger can leave out one that lives.
+		maps.DeleteFunc(in.known, func(name round.NodeName, met acquaintance) bool {
+			_, isListed := state.Node(name)
+			return missed[name] && !isListed && met.wasFollowedBy(state, func(o *policy.Order) bool { return o.Resume })
+		})
 	}
 	return answers
 }

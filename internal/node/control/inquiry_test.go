@@ -228,3 +228,47 @@ func TestANodeTestifiesToAReceiptThatItConfirmedAfterTheClose(t *testing.T) {
 		b.expectObjection("a says that it has seen the receipt of bank-0")
 	})
 }
+
+// resume skips to a round, as a restore does, and opens it.
+func (x *cluster) resume(first round.Number) {
+	x.commit(func(s *rules.State) (*rules.Change, error) { return s.SkipTo(first) })
+	x.order(kits.Resume(&x.state().Policy, first))
+	x.step()
+}
+
+// The nodes last heard from each other at their start, which came before the order to resume.
+func TestAForgerCannotHideAWitnessInTheFirstRoundAfterARestore(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a, b := x.start("a"), x.start("b")
+		<-a.greet(x.Context()).done
+		x.resume(10)
+		x.receive(0)
+		must.Do(a.Witness(x.Context(), x.state(), x.state().ReceiptsInView(10)[0]))
+		x.deleteReceipts()
+		x.receive(1)
+		x.step()
+		x.forgeNodes(withoutTheFirst)
+		b.run(b.report)
+		b.storeResults(nil, 0, 1)
+		x.expectAfter(never, noDroppedReceipt+", a voucher", b.vouches)
+		b.expectObjection("a says that it has seen the receipt of bank-0")
+	})
+}
+
+func TestAfterARestoreANodeForgetsOnlyThoseThatNoLongerAnswer(t *testing.T) {
+	withCluster(t, 4, nil, func(x *cluster) {
+		a, b, c := x.start("a"), x.start("b"), x.start("c")
+		<-a.greet(x.Context()).done
+		<-b.greet(x.Context()).done
+		x.resume(10)
+		x.forgeNodes(func(nodes []round.Node) []round.Node { return nodes[2:] })
+		for _, silent := range []round.NodeName{"a", "b"} {
+			x.nodes.Delete(silent)
+			c.survey(x.Context(), c.toAsk(), api.Lists{})
+			asked := c.toAsk()
+			if len(asked) != 2 || asked[1].Name != "b" {
+				t.Errorf("a has gone with the restore, and b has answered since, but c asks %v", asked)
+			}
+		}
+	})
+}
