@@ -168,6 +168,20 @@ func TestBackup(t *testing.T) {
 			t.Errorf("the earlier index cannot be restored: %v", err)
 		}
 	})
+	t.Run("an export leaves alone an index that it cannot read", func(t *testing.T) {
+		for name, spoil := range map[string]func(forger){
+			"of another version": func(f forger) { f.editIndex(func(index *Index) { index.Version++ }) },
+			"damaged":            func(f forger) { must.Do(os.Truncate(f.indexPath(), 100)) },
+		} {
+			f := duplicate(t)
+			spoil(f)
+			before := must.Get(os.ReadFile(f.indexPath()))
+			_, err := From(operator).Export(ctx, string(f.folder), 0, 0)
+			if after := must.Get(os.ReadFile(f.indexPath())); err == nil || string(after) != string(before) {
+				t.Errorf("a backup's index that is %s has gone from %d bytes to %d: %v", name, len(before), len(after), err)
+			}
+		}
+	})
 	t.Run("the next backup mends a damaged one", func(t *testing.T) {
 		f := duplicate(t)
 		f.passOff(api.Sum)
