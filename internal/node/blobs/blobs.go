@@ -83,6 +83,7 @@ type Store struct {
 	vouched   vouchedRounds
 	manifests manifestCache
 	trials    singleflight.Group
+	turns     turns
 
 	retirements retirements
 	resent      resent
@@ -104,6 +105,7 @@ func New(c Config) *Store {
 			overtakenAt: map[round.NodeName]time.Time{},
 		},
 		inventory: &inventory{entries: map[File]entry{}, lostFiles: map[File]bool{}},
+		turns:     turns{taken: map[File]chan struct{}{}},
 		results:   results{own: map[Shard]ownResult{}, aggregates: map[File][]byte{}},
 		partials:  partials{own: map[round.GroupShard][]record.PartialSum{}, changed: make(chan struct{})},
 

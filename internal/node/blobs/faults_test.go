@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs/blobstest"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
@@ -375,4 +378,43 @@ func TestDeletionOfEarlierSumsStopsWhenTheAgreedOneIsFoundDamaged(t *testing.T) 
 			t.Error("the last sound sum was deleted")
 		}
 	})
+}
+
+// A bank that finds one replica slow sends its piece to another, which copies it to the first.
+// In a pack each write takes room of its own, until the round has published.
+func TestAPieceThatArrivesSeveralTimesAtOnceIsWrittenOnce(t *testing.T) {
+	for name, c := range map[string]struct {
+		firstTakes time.Duration
+		firstEnds  error
+		want       int64
+	}{
+		"slow": {5 * time.Second, nil, 1}, "failing": {5 * time.Second, errors.New("broken"), 2}, "hung": {time.Hour, nil, 2},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			disk := blobstest.New()
+			x := newFixtureOn(disk, round.Open)
+			var writes atomic.Int64
+			disk.Intercept(func(op blobstest.Operation, _ string) error {
+				if op == blobstest.Put && writes.Add(1) == 1 {
+					time.Sleep(c.firstTakes)
+					return c.firstEnds
+				}
+				return nil
+			})
+			f := Shard{1, 1}.Piece(hash)
+			var first, later errgroup.Group
+			first.Go(func() error { return x.PutPieces([]File{f}, [][]byte{content}) })
+			time.Sleep(time.Second)
+			began := time.Now()
+			later.Go(func() error { return x.PutPieces([]File{f}, [][]byte{content}) })
+			time.Sleep(time.Second)
+			later.Go(func() error { return x.Put(f, content) })
+			if err := later.Wait(); err != nil || !x.Holds(f) || time.Since(began) > time.Minute {
+				t.Errorf("beside a %s write: %v after %v, and the piece is held: %t", name, err, time.Since(began), x.Holds(f))
+			}
+			if _ = first.Wait(); writes.Load() != c.want {
+				t.Errorf("beside a %s write, the piece was written %d times in all, want %d", name, writes.Load(), c.want)
+			}
+		})
+	}
 }
