@@ -83,6 +83,26 @@ func TestOnlyTheSharesOfThisVeryUploadAreScreened(t *testing.T) {
 	})
 }
 
+// The bank's own client refuses such an update first. If another did not, the holders would pass it,
+// and then unmask no set that has it.
+func TestAnUpdateFromAStaleBaseReachesNoHolder(t *testing.T) {
+	withFederation(t, func(x *federation) {
+		r := *x.state().Current()
+		r.Previous, r.PreviousManifest = 7, round.Hash{7}
+		screen := func(masked round.Number, previous round.Hash) error {
+			claim := x.claim(func(e *holders.Envelope) { e.Header.Masked, e.Header.Previous = masked, previous })
+			return x.Screen(x.Context(), &r, "bank", claim)
+		}
+		x.expect("a belief that round 7 did not publish", screen(7, r.PreviousManifest), refusal.Stale,
+			"round 7 had not published, and it has; fetch the latest round, and train from that")
+		for _, other := range []round.Hash{{}, {6}} {
+			x.expect("another result", screen(0, other), refusal.Stale, "than that of round 7; fetch that")
+		}
+		x.expectAsked("a stale base", isCheck)
+		x.expect("the latest base", screen(0, r.PreviousManifest), "", "")
+	})
+}
+
 func TestSlowHoldersGetALittleLongerToSaveTheirSharesAndNoneToJudge(t *testing.T) {
 	withFederation(t, func(x *federation) {
 		for _, c := range []struct {
