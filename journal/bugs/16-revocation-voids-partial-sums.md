@@ -43,4 +43,7 @@ and one that has the pieces adds them up again. If it has neither, no node in go
 
 By reading, one case is left in which counting them would help. The one disk that survives is itself one of the two signers, and lacks a piece because it was full or has rotted. The other signer is revoked, and the third replica was lost before it copied the sum.
 The round then waits for that bank to send its piece again. That takes two lost disks in a cluster that was not healthy, which promise 11 does not cover, and the other nodes cannot tell it from a liar with a stolen key.
-A fourth check agrees, by reading. Promise 1 covers one lost disk, and promise 11 an update that a healthy cluster has had 10 s to copy. This case has two disks gone and a third at fault. [The limits](../../docs/guarantees.md#disks) name it. It has no test.
+A fourth check agrees, by reading. Promise 1 covers one lost disk, and promise 11 an update that a healthy cluster has had 10 s to copy. This case has two disks gone and a third at fault. [The limits](../../docs/guarantees.md#disks) name it.
+
+A fifth check ran that case, with rotten pieces. `TestASumWithOneSignerLeftAndNoPiecesWaitsForItsBanks` passes on unchanged code: the round waits, and publishes with all its banks once they have sent their pieces again.
+It did not try three sums on a full disk.

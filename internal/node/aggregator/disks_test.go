@@ -540,6 +540,30 @@ func TestASumWhoseOnlyTwoSignersAreRevokedIsMadeAgain(t *testing.T) {
 	}
 }
 
+// The one disk that is left is a signer's, and its pieces have rotted. The others cannot tell its sum from
+// one that a liar has signed with a stolen key too. So the round waits for the banks, and loses none of them.
+func TestASumWithOneSignerLeftAndNoPiecesWaitsForItsBanks(t *testing.T) {
+	withWholeNodes(t, clusterShape{nodes: 5, banks: 4, quorum: 4, diskBytes: ampleDisk}, func(x *wholeNodes) {
+		left, lost, others := x.all()[0], x.all()[1], x.all()[2:]
+		x.stop(others...)
+		x.mustSubmit(1, 0, 1, 2)
+		time.Sleep(time.Minute)
+		x.disks[left].rot("pieces")
+		x.wipe(lost)
+		x.order(policy.Instruction{Revoke: new(round.RevocationOfNode(lost))})
+		x.start(others...)
+		x.mustSubmit(1, 3)
+		if time.Sleep(time.Minute); x.read(1) == nil {
+			x.Fatal("the round has published on the word of one node in good standing")
+		}
+		x.within(mendingTime, func() bool {
+			_ = errors.Join(x.submit(1, 0), x.submit(1, 1), x.submit(1, 2)) // They are duplicates.
+			return x.read(1) == nil
+		})
+		x.mustRead(1)
+	})
+}
+
 // Whenever the third node dies, and although another restarts, a published round's pieces leave the two that are left.
 // Either of their disks is then enough for every round.
 func TestPiecesGoAndOneDiskIsEnoughWheneverTheThirdNodeDies(t *testing.T) {
