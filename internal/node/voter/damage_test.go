@@ -81,6 +81,32 @@ func TestDamageIsMendedAndDoesNotSpread(t *testing.T) {
 	}
 }
 
+// Bug 122. No sound majority is left to copy from, but their write-ahead logs show that the third lacks nothing.
+func TestTwoRottenDatabasesOfThreeAreMended(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.verify(c.nodes...)
+	rotten := c.without(c.leader())
+	for _, n := range rotten {
+		c.isolate(n) // so that neither mends before the other is struck
+	}
+	for _, n := range rotten {
+		n.rot("snap/db", []byte("key0"))
+	}
+	for _, n := range rotten {
+		c.awaitReason(n, "no answer from")
+	}
+	c.heal()
+	c.awaitVoters(c.nodes...)
+	for _, n := range rotten {
+		if repairs := n.status().Repairs; repairs != 1 {
+			t.Errorf("%v has replaced its copy %d times", n, repairs)
+		}
+		c.checkValue(n)
+	}
+	c.verify(c.nodes...)
+}
+
 // A voter that wrongly believes itself damaged stops voting, and can take the quorum with it.
 func TestScrubFindsNothingInASoundLedger(t *testing.T) {
 	t.Parallel()

@@ -38,6 +38,36 @@ func RunDisasters(seed uint64, logf func(format string, args ...any)) Outcome {
 	})
 }
 
+// RunRot plays one seed in which the databases of all running voters but one rot within moments. Half of the time,
+// the sound one has been cut off, and the ledger may wait. Otherwise it must go on. It may never lose a write.
+func RunRot(seed uint64, logf func(format string, args ...any)) Outcome {
+	return play(seed, logf, func(w *world) {
+		w.found(pick(w, 3, 3, 4, 5))
+		w.mustRecover(w.now)
+		voters := w.settledVoters()
+		if w.Violation != "" {
+			return
+		}
+		sound, isBehind := pick(w, voters...), w.oneIn(2)
+		if isBehind {
+			w.isolate([]*node{sound})
+		}
+		for _, n := range w.shuffled(without(voters, sound)) {
+			w.wait(w.upTo(300 * time.Millisecond))
+			n.disk.db.rotten = true
+		}
+		w.wait(w.upTo(2 * time.Second))
+		clear(w.cut)
+		w.wait(20 * time.Second)
+		if w.writes(20 * time.Second) {
+			w.note("mended", nil)
+			w.mustRecover(w.now)
+		} else if w.note("waits", nil); !isBehind {
+			w.violate("the ledger waits although one voter is sound: %v", w.nodes)
+		}
+	})
+}
+
 // overriding is what an operator has told a node.
 type overriding struct {
 	gone            []string
@@ -127,7 +157,7 @@ func (p *process) override(c ledgerCopy, term uint64) error {
 		writes = w.beginHistory(writes)
 	}
 	c = ledgerCopy{database{applied: alone, writes: writes}, recovery.Log{}.From(alone.At)}
-	p.disk.ledgerCopy, p.idle = c, &c
+	p.disk.ledgerCopy, p.idle, p.wholeLog = c, &c, nil
 	p.learn(alone)
 	return nil
 }

@@ -10,7 +10,7 @@ import (
 )
 
 var (
-	errDamaged = errors.New("damaged")
+	errDamaged = recovery.ErrDamaged
 	errFailed  = errors.New("failed")
 )
 
@@ -60,6 +60,7 @@ type process struct {
 	membership recovery.Membership
 	idle       *ledgerCopy // as last read from the disk; nil while Raft runs
 	fetched    ledgerCopy
+	wholeLog   *recovery.Summary // see recovery.Report.BeforeDamage
 	server     *server
 	reason     string
 	order      *overriding // until it is carried out or dropped
@@ -185,7 +186,7 @@ func (p *process) install(c ledgerCopy, term uint64) error {
 		p.w.violate("a damaged copy spread to %s", p.Name)
 	}
 	c.log.Term = max(c.log.Term, term)
-	p.disk.ledgerCopy, p.idle = c, &c
+	p.disk.ledgerCopy, p.idle, p.wholeLog = c, &c, nil
 	p.learnOwn(c.db.applied)
 	return nil
 }
@@ -241,6 +242,7 @@ func (p *process) report() recovery.Report {
 		p.server.describe(&r)
 	} else if p.idle != nil {
 		r.Log, r.Damaged = p.idle.log.Summarize(p.idle.db.applied), p.disk.db.rotten
+		r.BeforeDamage = p.wholeLog
 	}
 	if p.order != nil {
 		r.Override, r.Gone, r.SkipsRounds = true, p.order.gone, p.order.firstRound != 0

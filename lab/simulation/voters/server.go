@@ -66,6 +66,9 @@ func (p *process) startServer() {
 }
 
 func (s *server) stop() {
+	if s.p.disk.db.rotten {
+		s.p.wholeLog = s.log().Summarize(s.db.applied)
+	}
 	s.p.learn(s.db.applied)
 	s.p.disk, s.p.server = s.p.diskNow(), nil
 }

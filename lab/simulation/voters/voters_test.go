@@ -41,6 +41,8 @@ func TestDisasters(t *testing.T) {
 		"a thief's override")
 }
 
+func TestRotAtAMajority(t *testing.T) { playSeeds(t, RunRot, "mended", "waits") }
+
 func playSeeds(t *testing.T, run func(uint64, func(string, ...any)) Outcome, mustHappen ...string) {
 	t.Parallel()
 	var logf func(string, ...any)

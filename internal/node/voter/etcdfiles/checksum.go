@@ -2,7 +2,6 @@ package etcdfiles
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
 
@@ -12,7 +11,7 @@ import (
 
 // ErrDamaged marks bytes that were read and are wrong. Any other error means
 // that they could not be read, and says nothing about what the disk holds.
-var ErrDamaged = errors.New("the ledger's files are damaged")
+var ErrDamaged = recovery.ErrDamaged
 
 func damaged(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))
