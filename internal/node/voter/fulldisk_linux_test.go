@@ -1,6 +1,8 @@
 package voter
 
 import (
+	"bytes"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -82,7 +84,21 @@ func TestLedgerLivesOnFullDisk(t *testing.T) {
 	c.verify(c.nodes...)
 }
 
+// fill takes every free byte of a disk, until the function that it returns is called.
+func fill(t *testing.T, dir string) (free func()) {
+	filler, err := os.Create(filepath.Join(dir, "filler"))
+	must(t, err)
+	var stat syscall.Statfs_t
+	must(t, syscall.Statfs(dir, &stat))
+	for err = syscall.EINTR; err == syscall.EINTR; {
+		err = syscall.Fallocate(int(filler.Fd()), 0, 0, int64(stat.Bavail)*stat.Bsize)
+	}
+	must(t, errors.Join(err, filler.Close()))
+	return func() { must(t, os.Remove(filler.Name())) }
+}
+
 // A voter that is behind takes another's log, keeps its own as the previous one, and then writes the log once more.
+// That, and whatever else needs room for a log, must not wait for an operator while a spare one has the room (bug 121).
 func TestThePreviousLogMakesRoomOnAFullDisk(t *testing.T) {
 	t.Parallel()
 	if !inOwnNamespace(t) {
@@ -102,24 +118,56 @@ func TestThePreviousLogMakesRoomOnAFullDisk(t *testing.T) {
 	kill(n)
 
 	folder := etcdfiles.Folder(n.cfg.Dir)
-	must(t, folder.KeepAsPrevious())
-	own, err := folder.Load()
-	must(t, err)
-	own, err = folder.Install(own, n.cfg.Self.Name)
-	must(t, err)
-	_, err = os.Stat(filepath.Join(n.cfg.Dir, "previous"))
-	must(t, err)
-
-	filler, err := os.Create(filepath.Join(small, "filler"))
-	must(t, err)
-	defer filler.Close()
-	var stat syscall.Statfs_t
-	must(t, syscall.Statfs(small, &stat))
-	must(t, syscall.Fallocate(int(filler.Fd()), 0, 0, int64(stat.Bavail)*stat.Bsize))
-	_, err = folder.Install(own, n.cfg.Self.Name)
-	must(t, err)
-	must(t, os.Remove(filler.Name()))
-	must(t, filler.Close())
+	previous := filepath.Join(n.cfg.Dir, "previous")
+	install := func(own *etcdfiles.Copy) error {
+		_, err := folder.Install(own, n.name)
+		return err
+	}
+	// A kill just after the new log got its name leaves the old one under its own.
+	unretire := func(t *testing.T) { must(t, os.Rename(previous, filepath.Join(n.cfg.Dir, "log-1"))) }
+	for _, tc := range []struct {
+		name    string
+		prepare func(*testing.T)
+		write   func(own *etcdfiles.Copy) error
+	}{
+		{"to write its log", nil, install},
+		{"after a kill left the log that was to be kept", unretire, install},
+		{"after a kill left a log that was to go", func(t *testing.T) {
+			must(t, os.Remove(filepath.Join(previous, "keep-as")))
+			unretire(t)
+		}, install},
+		{"to receive a log", nil, func(own *etcdfiles.Copy) (err error) {
+			for range 2 { // What was sent cannot be read again, so the voter asks anew.
+				var sent bytes.Buffer
+				var received *etcdfiles.Copy
+				if err = own.Send(&sent); err == nil {
+					received, err = folder.Receive(&sent)
+					received.Discard()
+				}
+			}
+			return err
+		}},
+		{"to override", nil, func(own *etcdfiles.Copy) error {
+			alone, err := folder.Alone(own, newMember(1, n.cfg.Self), 0, func(*etcdfiles.Copy) (int64, error) { return 1, nil })
+			alone.Discard()
+			return err
+		}},
+	} {
+		t.Run(tc.name, func(t *testing.T) {
+			must(t, folder.KeepAsPrevious())
+			own, err := folder.Load()
+			must(t, err)
+			own, err = folder.Install(own, n.name)
+			must(t, err)
+			_, err = os.Stat(previous)
+			must(t, err)
+			if tc.prepare != nil {
+				tc.prepare(t)
+			}
+			defer fill(t, small)()
+			must(t, tc.write(own))
+		})
+	}
 	start(n)
 	c.verify(n)
 }

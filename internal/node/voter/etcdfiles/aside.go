@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 )
@@ -58,6 +59,23 @@ func (d Folder) keepAs(name string, makeRoom func() error) error {
 		return err
 	}
 	return durable.WriteFile(wish, []byte(name), 0o600)
+}
+
+// makeRoomAfter deletes the spare logs if err says that the disk is full, and reports whether it did.
+// The current log continues them, and a voter that cannot write a log never votes again.
+func (d Folder) makeRoomAfter(err error) bool {
+	if !errors.Is(err, syscall.ENOSPC) {
+		return false
+	}
+	// A kill during Install leaves an older log beside the current one, whose name may not be durable yet.
+	if entries, err := os.ReadDir(string(d)); err == nil && durable.Sync(string(d)) == nil {
+		for _, e := range entries {
+			if n, isLog := generationOf(e.Name()); isLog && n < newestOf(entries) {
+				_ = d.retire(e.Name()) // The next Install tries again, and reports the error.
+			}
+		}
+	}
+	return os.RemoveAll(d.path(previousDir)) == nil
 }
 
 // retire sets aside or deletes a log that is no longer the current one.
