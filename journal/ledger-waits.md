@@ -11,6 +11,7 @@ Call the newest log that a restarted node has heard of L. If a write beyond L wa
 
 1. **Every voter in L must answer.** The four that answer see the same whether or not the fifth has a later write.
 2. **Those that have plainly lost their logs must be fewer than such a majority.** A log is plainly lost if it is empty, damaged, or from before a restore.
+   A voter that found its database rotten while it ran has lost nothing if its write-ahead log is whole and ends no later than L ([bug 122](bugs/122-no-leader-after-rot.md)).
    A leader counts a change of voters only once it has applied it. So if the last change was a promotion, or a removal is under way, the majority is that of
    one voter fewer. The database's header records whether it was a promotion. Without that, two empty disks of four needed an operator for no reason.
 3. **If L names fewer than five voters, every node must answer**, unless an operator has drained or revoked it and it is down. L may be an old disk from a time when

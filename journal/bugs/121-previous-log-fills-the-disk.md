@@ -1,6 +1,6 @@
 # Bug 121: A voter that catches up on a full disk never votes again
 
-Status: partly mended.
+Status: mended.
 
 ## How it showed
 
@@ -14,10 +14,11 @@ That needs room for three logs, and the reserve leaves room for two. The test ge
 ## The fix
 
 If there is no room to write a log, the voter deletes `ledger/previous` and tries again. That is a log which the current one seemed to continue. A log that the others contradict is still never deleted.
+It does the same if there is no room to receive a log, or to build one for an override. It first retires any older log that a kill has left beside the current one.
 
 ## The test
 
-`TestThePreviousLogMakesRoomOnAFullDisk` fails without the fix. The test that showed the bug is unchanged. Run many at once with the race detector, it passed 13 times of 18 before the fix, and 42 of 42 after.
+`TestThePreviousLogMakesRoomOnAFullDisk` has a case for each of these, and each fails without its fix. The test that showed the bug is unchanged. Run many at once with the race detector, it passed 13 times of 18 before the fix, and 42 of 42 after.
 
 ## The cost
 
@@ -26,7 +27,9 @@ A voter whose full disk holds a contradicted log can still wait, with the same r
 
 ## The attack
 
-An independent check read the fix, and ran nothing. It found no loss of data, but two more ways to the same wait. Neither is mended, or has a test yet.
+An independent check read the fix, and ran nothing. It found no loss of data, but two more ways to the same wait.
 
-- A kill between the renaming of a new log and the removal of the old one leaves both. Only the next successful write removes the old one. Removing it before the write would end that.
-- A voter that has no room to receive a log, or to build one for an override, does not delete `ledger/previous`.
+- A kill between the renaming of a new log and the removal of the old one left both. Only the next successful write removed the old one.
+- A voter that has no room to receive a log, or to build one for an override, did not delete `ledger/previous`.
+
+Both are mended now. That mend has not been attacked yet.

@@ -1,21 +1,47 @@
 # Bug 122: The ledger has no leader after rot at three voters in turn
 
-Status: open.
+Status: mended.
 
 ## How it showed
 
-`TestWorkloads/faults-ledger-rot` failed in one run of four, at d7f3f1c. The leader's log rotted in each of three rounds, at three nodes of four, within about five seconds.
+`TestWorkloads/faults-ledger-rot` failed in one run of four, at d7f3f1c. The leader's database rotted in each of three rounds, at three nodes of four, within about five seconds.
 After the third, no node had a leader for 170 s, and the round with its receipts did not publish. No wrong answer was given.
 
 ## The cause
 
-It is not known, since the test keeps only the end of each log. One guess is that the second voter had not yet mended its log when the third was struck.
-Two rotten voters of three then wait for an operator, as they should. The other is that a wait for witnesses never ends. The nodes' `/readyz` would tell which.
+With whole logs kept, the workload failed 3 times in 60, each time in the same way. It takes quick rounds, so it showed without the race detector.
+
+1. The leader finds its database rotten, hands over, and asks the new leader for a copy.
+2. The next round's rot strikes the new leader first. Its copy is refused, and rightly. But the first voter asks only the leader, again and again, although the third voter is sound.
+3. The second finds its own damage and stops. Now there is no quorum, and the voters compare their logs.
+4. A voter with a rotten database counted as one that had lost its log. Two of three might have committed a write by themselves, so all waited for an operator, and said
+   `node-1, node-2 have lost their logs`.
+
+That wait was needless. Both write-ahead logs were whole, and showed that the third voter lacked nothing. The rule about witnesses had no part in it.
 
 ## The fix
 
-None has been tried. The test is unchanged, and can fail again. It fails too rarely to be marked as expected to fail.
+- A voter that is sent a damaged copy asks the other voters at once.
+- A voter that stops for damage reads its write-ahead log. If that is whole, its reports say where it ends, and in which term (`BeforeDamage`).
+  If the newest sound log is at least as new, it has every committed write that this voter held, and the voter does not count as having lost its log.
+
+The voter keeps this only in memory. A process that has voted all along cannot have an old disk, while one that starts on a damaged disk knows no such thing.
+
+## The tests
+
+`TestTwoRottenDatabasesOfThreeAreMended` uses real processes, and `TestAVoterTurnsToAFollowerIfTheLeadersCopyIsDamaged` the recovery's rules alone. `TestRotAtAMajority` simulates
+rot at all voters but one, which is sometimes cut off: the ledger may then wait, but never loses a write. All three fail without the fix.
+`TestTheVotersWaitWheneverAWriteMayBeElsewhere` has the cases in which they must still wait. A failing test with real nodes now prints each node's reason for waiting.
+
+The workload is unchanged. COUNTS
+
+## The cost
+
+A report between voters has one more field. A node that does not know it waits as before.
+
+The ledger still waits for an operator if the rotten voters may have committed a write that the sound one lacks, or if they are restarted before they have mended.
+Nothing survives rot in all three copies. The workload does not rule these out, since it never waits for a repair. It would take a voter that is held up for a second or more at the wrong moment.
 
 ## The attack
 
-There is no fix to attack.
+Not attacked yet.

@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -103,7 +102,8 @@ func runBench(t *testing.T, path string) (report benchReport) {
 		text, _ := os.ReadFile(path)
 		texts = append(texts, text)
 		if !report.OK {
-			t.Logf("%s says of its vote:\n%s\nand ends:\n%s", path, ledgerStory(text), text[max(0, len(text)-3000):])
+			t.Logf("%s says of its vote:\n%s\nand ends:\n%s", path, clustertest.VoteStory(text),
+				text[max(0, len(text)-3000):])
 		}
 	}
 	for _, text := range texts {
@@ -114,11 +114,4 @@ func runBench(t *testing.T, path string) (report benchReport) {
 		}
 	}
 	return report
-}
-
-// ledgerStory returns the last lines in which a node gave up its vote, said what it waits for, or took a log.
-func ledgerStory(log []byte) []byte {
-	lines := regexp.MustCompile(`(?m)^.*(not voting in the ledger|copy of the ledger|took a log|a ledger vote).*\n`).
-		FindAll(log, -1)
-	return bytes.Join(lines[max(0, len(lines)-20):], nil)
 }

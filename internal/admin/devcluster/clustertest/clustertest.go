@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -80,9 +81,18 @@ func Finish(t testing.TB, c *devcluster.Cluster) {
 	}
 	if t.Failed() {
 		for _, n := range append(c.Nodes(), c.Holders()...) {
-			t.Logf("the log of %s ends:\n%s", n.Name, n.LogTail())
+			log, _ := os.ReadFile(n.LogPath())
+			t.Logf("the log of %s says of its vote:\n%s\nand ends:\n%s", n.Name, VoteStory(log), n.LogTail())
 		}
 	}
+}
+
+// VoteStory returns the last lines of a node's log about its vote in the ledger. A node that
+// waits gives its reason only once, so the end of its log seldom has that.
+func VoteStory(log []byte) []byte {
+	lines := regexp.MustCompile(`(?m)^.*(not voting in the ledger|copy of the ledger|took a log|a ledger vote).*\n`).
+		FindAll(log, -1)
+	return bytes.Join(lines[max(0, len(lines)-12):], nil)
 }
 
 // CheckLog fails the test if a node has logged a panic or a data race.
