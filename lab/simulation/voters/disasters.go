@@ -58,7 +58,9 @@ func RunRot(seed uint64, logf func(format string, args ...any)) Outcome {
 		}
 		w.wait(w.upTo(2 * time.Second))
 		clear(w.cut)
-		w.wait(20 * time.Second)
+		w.waitUntil(recoverWithin, func() bool {
+			return !slices.ContainsFunc(voters, func(n *node) bool { return n.disk.db.rotten && n.runsRaft() })
+		})
 		if w.writes(20 * time.Second) {
 			w.note("mended", nil)
 			w.mustRecover(w.now)

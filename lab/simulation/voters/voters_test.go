@@ -101,6 +101,8 @@ var plantedBugs = []plantedBug{
 		"if $ && in.Own.Log == nil { in.Own.Log = &Summary{}; c = compare(in.Own, in.Reports) }\nm.first = c\n"},
 	{"a damaged copy is installed", "machine.go", "case in.Err != nil:\n\t\treturn m.retry(in, \"catching up",
 		"case in.Err != nil && !$:\nreturn m.retry(in, \"catching up"},
+	{"a damaged copy is installed", "machine.go", "case errors.Is(in.Err, ErrDamaged):",
+		"case errors.Is(in.Err, ErrDamaged) && !$:"},
 }
 
 // TestOutages must catch this.
