@@ -1,7 +1,10 @@
 package control
 
 import (
+	"crypto/x509"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -10,6 +13,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/node/blobs/blobstest"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
@@ -129,6 +133,13 @@ func (s *changingSigner) Self() identity.Identity {
 	return s.Load().Self()
 }
 
+func (s *changingSigner) Certificate() *x509.Certificate {
+	if s.Load() == nil {
+		return nil
+	}
+	return s.Load().Certificate()
+}
+
 func (s *changingSigner) Sign(purpose string, message []byte) (identity.Signature, error) {
 	if s.Load() == nil {
 		return identity.Signature{}, errBroken
@@ -154,6 +165,32 @@ func TestANodeVouchesAgainWithARenewedCertificate(t *testing.T) {
 				t.Error("promise 10: a round could wait for ever on a voucher whose certificate has ended")
 			}
 		}
+	})
+}
+
+// A renewal keeps the key, and with it the certificate's serial number.
+func TestAVoucherOutlivesTheRenewalOfItsKeysCertificate(t *testing.T) {
+	withClosedRound(t, func(x *cluster, a *node, stop func()) {
+		stop()
+		authority, dir, subject := kits.Authority(), t.TempDir(), identity.Subject{Role: identity.Node, Name: "a"}
+		subject.NotAfter = time.Now().Add(time.Hour)
+		must.Do(authority.Issue(dir, subject))
+		a.Signer = must.Get(identity.Load(dir))
+		a.storeResults(nil, 0, 1)
+		a.run(a.report)
+		x.expectAfter(0, "the first voucher", a.vouches)
+
+		path := filepath.Join(dir, identity.CertFile)
+		renewed := must.Get(authority.Renew(must.Get(os.ReadFile(path)), subject.NotAfter.Add(time.Hour)))
+		must.Do(durable.WriteFile(path, renewed, 0o644))
+		pass(time.Hour + time.Second)
+		s := x.state()
+		report := s.CurrentReport(s.Newest, a.self)
+		message := record.VoucherMessage(s.ManifestOf(s.Current()).Statement(), report.Results)
+		if err := s.CheckSignedByNode(a.self, record.PurposeVoucher, message, report.Signature, time.Now()); err != nil {
+			t.Errorf("promise 10: the closed round waits for ever: %v", err)
+		}
+		a.expectWrites(2, "one renewal")
 	})
 }
 

@@ -3,6 +3,7 @@ package record_test
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/x509"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -65,6 +66,8 @@ func wantIn(t *testing.T, path string, wanted []string) {
 
 // echo is a signer whose signature is the message itself.
 type echo struct{}
+
+func (echo) Certificate() *x509.Certificate { return nil }
 
 func (echo) Self() identity.Identity { return identity.Identity{Name: "bank-0001"} }
 

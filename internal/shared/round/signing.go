@@ -1,6 +1,7 @@
 package round
 
 import (
+	"crypto/x509"
 	"math/big"
 	"strings"
 
@@ -15,6 +16,7 @@ import (
 // Signer signs as the owner of a kit. *identity.Credentials is one.
 type Signer interface {
 	Self() identity.Identity
+	Certificate() *x509.Certificate
 	Sign(purpose string, message []byte) (identity.Signature, error)
 }
 

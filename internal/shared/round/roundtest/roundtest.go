@@ -36,6 +36,9 @@ func succeed[T any](value T, err error) T {
 	return value
 }
 
+// Authority returns the one that signs all the federation's certificates.
+func (f *Federation) Authority() *identity.Authority { return f.authority }
+
 // Issue returns new credentials.
 func (f *Federation) Issue(s identity.Subject) *identity.Credentials {
 	return succeed(f.authority.Credentials(s))
