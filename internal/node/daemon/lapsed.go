@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -39,6 +40,14 @@ func openRenewed(ctx context.Context, kitDir string, log *slog.Logger) (*kit.Kit
 	others := slices.DeleteFunc(slices.Clone(k.Federation.Nodes), func(a kit.Address) bool {
 		return a.Name == config.Name
 	})
+	if err := fetchRenewal(ctx, k, others, log.With("node", config.Name)); err != nil {
+		return nil, config, errors.Join(expired, err)
+	}
+	return kit.OpenNode(kitDir)
+}
+
+// fetchRenewal asks some nodes for the letter that renews a node's expired certificate, and takes it in.
+func fetchRenewal(ctx context.Context, k *kit.Kit, others []kit.Address, log *slog.Logger) error {
 	ctx, cancel := context.WithTimeout(ctx, timing.Handshake)
 	defer cancel()
 	var failures []error
@@ -56,14 +65,14 @@ func openRenewed(ctx context.Context, kitDir string, log *slog.Logger) (*kit.Kit
 			err = takeRenewal(k, answer.Value)
 		}
 		if err == nil {
-			log.Info("took in the authority's letter", "node", config.Name, "from", from)
-			return kit.OpenNode(kitDir)
+			log.Info("took in the authority's letter", "from", from)
+			return nil
 		}
 		if len(failures) < peersToAsk {
 			failures = append(failures, fmt.Errorf("%s gave no renewal: %v", from, err))
 		}
 	}
-	return nil, config, errors.Join(expired, errors.Join(failures...))
+	return cmp.Or(errors.Join(failures...), errors.New("it knows of no other node"))
 }
 
 // takeRenewal takes a letter only for the key in use. Another node must not choose when a requested key takes over.

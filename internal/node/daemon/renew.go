@@ -2,41 +2,57 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
 	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // renewCertificate takes the node's own letter out of the ledger whenever an operator has published some.
+// Once its certificate is near its end, it also looks every minute, in case it has missed one.
 func (m *machine) renewCertificate(ctx context.Context) {
 	// A read-only kit can be replaced from outside, and the ledger's copy of the certificate must follow.
 	isReadOnly := filepath.Dir(m.kit.CertificateFile()) == m.kit.Spare
-	var again <-chan time.Time
-	for orders := -1; ; {
+	for orders, due := -1, time.Now(); ctx.Err() == nil; {
 		state, changed := m.ledger.Head()
+		isDue := !time.Now().Before(due)
+		if isDue {
+			due = time.Now().Add(timing.Idle)
+			if isReadOnly {
+				m.kit.CertificateFile()
+			}
+		}
 		var err error
-		if len(state.Orders) != orders && state.NewestMail > m.kit.Edition() {
-			err = m.takeLetter(ctx)
+		switch isNews := isDue || len(state.Orders) != orders; {
+		case isDue && m.kit.Credentials.CheckExpiry() != nil:
+			err = m.askForRenewal(ctx)
+		case isNews && state.NewestMail > 0 && m.kit.Credentials.ExpiryWarning() != "":
+			err = m.takeLetter(ctx, 0) // The kit's edition may have rotted, or be from an authority with a fast clock.
+		case isNews && state.NewestMail > m.kit.Edition():
+			err = m.takeLetter(ctx, m.kit.Edition())
 		}
 		if err != nil && ctx.Err() == nil {
 			m.log.Warn("cannot pick up a renewed certificate", "error", err)
 		}
-		if again == nil && (err != nil || isReadOnly) {
-			again = time.After(time.Minute)
-		}
 		orders = len(state.Orders)
-		select {
-		case <-changed:
-		case <-again:
-			orders, again = -1, nil
-			m.kit.CertificateFile()
-		case <-ctx.Done():
-			return
-		}
+		clock.Await(ctx, changed, nil, time.Until(due))
 	}
 }
 
-func (m *machine) takeLetter(ctx context.Context) error {
-	bundle, err := m.postbox.Get(ctx, m.kit.Credentials.Self(), m.kit.Edition())
+// askForRenewal is for a node that was paused or cut off until its certificate had expired. The ledger is closed to it.
+func (m *machine) askForRenewal(ctx context.Context) error {
+	var others []kit.Address
+	for _, node := range m.somePeers() {
+		others = append(others, kit.Address{Name: string(node.Name), URL: node.PeerURL})
+	}
+	return fetchRenewal(ctx, m.kit, others, m.log)
+}
+
+func (m *machine) takeLetter(ctx context.Context, after uint64) error {
+	bundle, err := m.postbox.Get(ctx, m.kit.Credentials.Self(), after)
 	if bundle == nil {
 		return err
 	}
@@ -44,7 +60,9 @@ func (m *machine) takeLetter(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := m.kit.TakeCertificate(letter); err != nil {
+	if err := m.kit.TakeCertificate(letter); errors.Is(err, kit.ErrOldLetter) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	m.log.Info("took in the authority's letter", "certificate_expires", letter.Cert().NotAfter)
