@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -80,6 +81,61 @@ func TestKeptOrdersGiveWayOnlyToARestoreThatAnOperatorHasSigned(t *testing.T) {
 			}
 		}
 	})
+}
+
+// switchboard is a KV whose store can be changed.
+type switchboard struct {
+	atomic.Pointer[ledgertest.Memory]
+}
+
+func (s *switchboard) Revision(ctx context.Context, key string) (int64, error) {
+	return s.Load().Revision(ctx, key)
+}
+
+func (s *switchboard) List(ctx context.Context, prefix string) ([]ledger.Entry, error) {
+	return s.Load().List(ctx, prefix)
+}
+
+func (s *switchboard) Txn(ctx context.Context, guards []ledger.Guard, ops []ledger.Op) (bool, error) {
+	return s.Load().Txn(ctx, guards, ops)
+}
+
+func (s *switchboard) Watch(ctx context.Context, prefix string, after int64, apply func([]ledger.Entry) error) error {
+	return s.Load().Watch(ctx, prefix, after, apply)
+}
+
+// A node without a vote is paused or cut off during an override, so that nobody restarts it.
+func TestANodeThatSleptThroughAnOverrideKeepsNothingOfTheLostLedger(t *testing.T) {
+	for name, losesWrites := range map[string]bool{"with a first round": true, "with no loss": false} {
+		t.Run(name, func(t *testing.T) {
+			withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
+				overridden, line := store.Overridden(), &switchboard{}
+				line.Store(store)
+				sleeper := node{t: t, ended: make(chan error, 1)}
+				sleeper.Ledger = ledger.New(line, kits.Policy(genesis()), "d", slog.New(slog.DiscardHandler))
+				go func() { sleeper.ended <- sleeper.Run(t.Context()) }()
+				after := start(t, overridden)
+				if losesWrites {
+					healthy.commit(order(suspend("bank-0")))
+					after.commit(skipTo100, order(policy.Instruction{Resume: true}), next)
+				} else {
+					after.commit(order(suspend("bank-1")))
+				}
+				sleeper.sync()
+				line.Store(overridden)
+				time.Sleep(time.Minute)
+				if len(sleeper.ended) > 0 {
+					if !losesWrites {
+						t.Fatalf("a needless restart: %v", <-sleeper.ended)
+					}
+					return // Its next start is that of any node with an old disk.
+				}
+				if s := sleeper.sync(); s.Position() != after.sync().Position() {
+					t.Errorf("promise 10: the node goes on with the lost orders, and says of the open round: %v", s.Readable(100))
+				}
+			})
+		})
+	}
 }
 
 // A node forges a restore, and files the revoked operator's confirmation in the place of its revocation.

@@ -49,7 +49,7 @@ const (
 var (
 	errDamaged  = errors.New("the ledger holds a record that this version cannot read")
 	errMisfiled = errors.New("it is filed under the wrong key")
-	errRewound  = errors.New("the ledger has gone back in time; it was restored or overridden")
+	errRewound  = errors.New("the ledger has gone back in time, as it was restored or overridden; start the node again")
 )
 
 // Ledger is one node's access to the ledger.

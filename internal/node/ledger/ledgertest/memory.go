@@ -4,6 +4,7 @@ package ledgertest
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -131,4 +132,11 @@ func (m *Memory) Compact() {
 	if n := len(m.history) - 1; n > 0 {
 		m.history, m.forgotten = m.history[n:], m.forgotten+int64(n)
 	}
+}
+
+// Overridden returns a copy whose next revision is as far ahead as an override puts it.
+func (m *Memory) Overridden() *Memory {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return &Memory{keys: maps.Clone(m.keys), forgotten: m.revision() + 1<<32, changed: make(chan struct{})}
 }

@@ -1,0 +1,34 @@
+# Bug 131: A node that sleeps through an override answers from the lost ledger
+
+Status: mended.
+
+## How it showed
+
+An independent check ran six nodes, and paused the one without a vote. It had seen an order and a round that the five voters then lost. The operator overrode with `--first-round`, which with five voters waits for no other node, and resumed.
+
+When the sixth node woke, it called the open round `abandoned`, and served the manifest of a round that had been given up. The status said that 97 manifests were lost, and showed that node as fit.
+It would have stayed so until its next restart. Banks believe neither answer from one node, but two nodes can be in that state.
+
+## The cause
+
+A node exits if the ledger's revisions go back. An override makes them leap ahead instead, so the node read the new ledger, and kept its orders, which no running node ever gives up.
+The order to resume had the place of a lost one, and so looked forged. Only a starting node lets kept orders give way to a restore.
+
+## The fix
+
+A node exits if it finds both that the revisions have leapt and that the ledger has another first round. It does so before it shows that view to anybody. Its supervisor starts it again, and it then catches up as any node with an old disk does.
+No node can forge the leap, and an override that loses nothing makes no node exit.
+
+## The tests
+
+`TestANodeThatSleptThroughAnOverrideKeepsNothingOfTheLostLedger`, which fails without the fix. The case on real processes was run again too.
+
+## The cost
+
+One restart of each node that was not stopped for such an override.
+
+A restore does not make the revisions leap. It requires that no node of the old cluster still runs.
+
+## The attack
+
+Not attacked yet.
