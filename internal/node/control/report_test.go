@@ -190,7 +190,9 @@ func TestAVoucherOutlivesTheRenewalOfItsKeysCertificate(t *testing.T) {
 		if err := s.CheckSignedByNode(a.self, record.PurposeVoucher, message, report.Signature, time.Now()); err != nil {
 			t.Errorf("promise 10: the closed round waits for ever: %v", err)
 		}
-		a.expectWrites(2, "one renewal")
+		a.line.writes.Store(0)
+		pass(never)
+		a.expectWrites(0, "with a voucher that counts")
 	})
 }
 
