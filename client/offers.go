@@ -23,6 +23,9 @@ import (
 
 const offersDir, leftOutDir = "offers", "left-out"
 
+// deliveredDir notes the results that the caller has been given. A fetch notes its manifest before it may yet fail.
+const deliveredDir = "delivered"
+
 // prepareOffer refuses values that may be in a sum of which this bank's caller knows nothing.
 // It returns a function that must succeed before the bank's claim, or any share of the upload's key, leaves it.
 func (b *Bank) prepareOffer(
@@ -62,7 +65,7 @@ func (b *Bank) prepareOffer(
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(offers)) {
-		if err := b.checkOffer(ctx, offers[name], b.state.path(offersDir, name)); err != nil {
+		if err := b.checkOffer(ctx, offers[name], b.state.path(offersDir, name), l); err != nil {
 			return nil, err
 		}
 	}
@@ -87,14 +90,14 @@ func (b *Bank) prepareOffer(
 	}, nil
 }
 
-// checkOffer returns nil only if round n has published, and the caller knows what became of its update:
-// it has fetched the round, or the update is not in it, or it has its receipt.
-func (b *Bank) checkOffer(ctx context.Context, n round.Number, path string) error {
+// checkOffer returns nil only if round n has published and is not lost, and the caller knows what became of its
+// update: it has been given the result, or the update is not in it, or it has its receipt.
+func (b *Bank) checkOffer(ctx context.Context, n round.Number, path string, next label) error {
 	panel, err := readRecord[round.Holders](path)
 	if panel == nil {
 		return err
 	}
-	fetched, err := readRecord[round.Hash](b.state.recordPath(resultsDir, n))
+	fetched, err := readRecord[round.Number](b.state.recordPath(deliveredDir, n))
 	if err != nil {
 		return err
 	}
@@ -104,8 +107,12 @@ func (b *Bank) checkOffer(ctx context.Context, n round.Number, path string) erro
 	}
 	b.cluster.Remember(kept...)
 	m, err := b.cluster.Manifest(ctx, n, record.Short, 0)
+	// One node may still show the manifest of a round that was given up. The orders are the word of two.
+	goesOnAt, unknown := b.cluster.FirstNotGivenUp(ctx, n)
 	switch {
-	case b.cluster.Notices().IsLost(n) || refusal.Is(err, refusal.Abandoned):
+	case goesOnAt > n || next.passesOver(n) || b.cluster.Notices().IsLost(n) || refusal.Is(err, refusal.Abandoned):
+	case unknown != nil:
+		return unknown
 	case fetched != nil && !refusal.Is(err, refusal.Unavailable): // Its vouchers may have been revoked since.
 		return nil
 	case err != nil && !refusal.Is(err, refusal.Expired):
@@ -135,11 +142,21 @@ func (d stateDir) mayHaveClaimed(n round.Number) bool {
 	})
 }
 
+// noteDelivered must succeed before the caller gets the result of round n.
+func (d stateDir) noteDelivered(n round.Number) error {
+	offers, err := d.files(offersDir, ".json")
+	if slices.Contains(slices.Collect(maps.Values(offers)), n) {
+		_, err = writeOnce(d.recordPath(deliveredDir, n), &n)
+	}
+	return err
+}
+
 // dropOffers forgets what was sent before the oldest result that the bank keeps, once it keeps as many as it may.
 // Fetching a round is no reason to forget it, since a restore may yet give that round up.
 func (d stateDir) dropOffers() {
 	if results, _ := d.files(resultsDir, ".json"); len(results) >= keptRounds {
 		before := max(slices.Min(slices.Collect(maps.Values(results))), 1) - 1
+		d.drop(deliveredDir, ".json", before)
 		d.drop(offersDir, ".json", before)
 		d.drop(leftOutDir, ".json", before)
 	}

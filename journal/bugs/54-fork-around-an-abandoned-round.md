@@ -61,3 +61,5 @@ deletes the old file in both. By reading, it stays until the bank next trains th
 [The eighth attack](../eighth-attack.md) held one call of `Submit` up until a second had sent the same values to the next round. Both signed, since each had read the notes before either wrote one.
 A call now reads them again before and after it writes its own, and is refused as `stale` if there is a new one. `TestTwoCallsAtOnceDoNotSignTheSameValuesForTwoRounds` in `client` failed before.
 Another check read that mend, and found no order in which both calls sign, also when a third replaces one's note. Both may be refused. The bank must then train on, as after an abandoned round.
+
+A later check found two more ways to a second sum, by running them: [bug 128](128-failed-fetch-frees-values.md) and [bug 129](129-lost-round-passes-for-published.md).

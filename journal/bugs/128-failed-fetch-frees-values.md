@@ -1,0 +1,31 @@
+# Bug 128: A fetch that failed frees values for a second sum
+
+Status: mended.
+
+## How it showed
+
+Lying nodes filed a bank's update, and told it that the round had closed. Its `fetch` of that round got the manifest, and then failed because no node gave a shard.
+So its program had every reason to think that the update was in no sum. It submitted the same values to the next round, and the bank signed them.
+If all banks but one do that, the difference of the two sums is that one's update, also with key holders. We showed the second signature, and did not subtract the sums.
+An update that names its base, as those of the training loops do, was guarded by [bug 43](43-one-update-in-two-sums.md)'s notes.
+
+## The cause
+
+[Bug 54](54-fork-around-an-abandoned-round.md)'s mend lets values go to another round once the caller has fetched the first, since it can then see that they are in it.
+It took the note of the manifest for that, which a fetch writes before its download.
+
+## The fix
+
+A fetch that is about to succeed writes a note of its own, in the state's folder `delivered`, and only that one counts.
+
+## The test
+
+`TestAFetchThatFailedDoesNotFreeValuesForASecondSum` in `client`, which failed before.
+
+## What it cost
+
+One more small synced file for each round to which the bank has sent an update. A round that was fetched before the upgrade counts as not fetched, so its values go to another only if the bank has its receipt.
+
+## The attack
+
+Not attacked yet.

@@ -1,0 +1,32 @@
+# Bug 129: One node passes a lost round off as published, and its values go to a second sum
+
+Status: mended.
+
+## How it showed
+
+A round published, and a restore lost it. A bank submitted the same values to the first round after the restore, which [bug 54](54-fork-around-an-abandoned-round.md)'s mend should refuse.
+The node that it asked about the lost round showed that round's true manifest, and the bank signed. We showed that signature, and did not subtract the sums.
+By reading, the same went for an abandoned round that two nodes had vouched for, unless the bank's own `fetch` had been told that it was abandoned.
+
+## The cause
+
+A manifest shows that a round was vouched for, and not that it still stands. No manifest names a restore until a round has published after it, so the bank had only one node's word.
+
+## The fix
+
+Before it sends the same values again, a bank reads the operators' orders from two nodes, and refuses if one gives the first round up.
+With key holders all nodes may lie, and hide the order. There the bank also refuses if the result that it is about to sign for, as the round before, is older than the first round.
+
+Nodes that all lie can still show every bank a chain that has the first round in it, if holders have unmasked that. To a bank it has then published, and the bank does not stop a program that has its receipt from repeating its values.
+
+## The tests
+
+`TestOneNodeCannotHideThatTheRoundOfSomeValuesIsLost` and `TestAllNodesCannotHideThatARoundPassesOverThatOfSomeValues` in `client`, which both failed before.
+
+## What it cost
+
+A `submit` that repeats values reads the whole chain of orders, which takes at least two more calls. Other uploads pay nothing.
+
+## The attack
+
+Not attacked yet.
