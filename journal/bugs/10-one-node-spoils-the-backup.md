@@ -30,3 +30,5 @@ Every node is asked for a snapshot, and two must answer. `earlier/` grows by one
 An independent check read what a restore takes from the snapshot. The parts that two nodes need not agree on (the nodes, the phases and the placement) are all replaced by the restore.
 Calling a file lost takes two nodes' own findings, as shown by two nodes. It also ran `backup` 96 times on one folder over eight rounds, and killed it at times spread over a run; 59 kills came before the end.
 After each, the folder passed the checks of a restore, and the next whole run passed its audit. That was run once and is not in CI. Nothing was found.
+
+A later check found, by running it, that one node could still have a new round's ciphertext left out. That is [bug 133](133-backup-believes-expired.md).

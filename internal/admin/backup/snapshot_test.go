@@ -6,7 +6,9 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
@@ -16,6 +18,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -86,4 +89,27 @@ func TestOneNodeCannotSpoilTheBackupThatIsAlreadyThere(t *testing.T) {
 			}
 		})
 	}
+
+	// The liar is the first node that is asked for a shard of the latest round, which a restored cluster goes on from.
+	t.Run("the latest round has expired", func(t *testing.T) {
+		var liar atomic.Value
+		lie := func(r *http.Request, node http.RoundTripper) (*http.Response, error) {
+			if strings.HasPrefix(r.URL.Path, "/v1/rounds/2/shards/") {
+				liar.CompareAndSwap(nil, r.URL.Host)
+			}
+			if liar.Load() == r.URL.Host && strings.HasPrefix(r.URL.Path, "/v1/rounds/2") {
+				return refuse(refusal.Expired)
+			}
+			return node.RoundTrip(r)
+		}
+		operator := remote.New(k, func(node http.RoundTripper) http.RoundTripper { return faultyLink{lie, node} })
+		index, err := From(operator).Backup(ctx, t.TempDir())
+		if liar.Load() == nil {
+			t.Fatalf("backup returned %v, and asked for no shard", err)
+		}
+		if err == nil && len(index.WithSums) != 2 {
+			t.Errorf("backup succeeded, with the ciphertext of the rounds %v and the warnings %q",
+				index.WithSums, index.Warnings)
+		}
+	})
 }

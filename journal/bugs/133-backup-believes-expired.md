@@ -1,0 +1,28 @@
+# Bug 133: One node has a backup leave out a result, with no warning
+
+Status: mended.
+
+## How it showed
+
+One node answered a backup's request for a shard of the latest round with `expired`. The backup succeeded, with no warning, and without that round's ciphertext.
+A cluster that is restored from it cannot give banks the result that they are to go on from. We showed the backup, and did not restore it.
+
+## The cause
+
+A round can expire between the snapshot and its download, and the backup took one node's word that it had.
+
+## The fix
+
+It leaves the round out only if two nodes say that it has expired. Otherwise it fails as `unavailable`, and the earlier index stays. So does an export.
+
+## The test
+
+`TestOneNodeCannotSpoilTheBackupThatIsAlreadyThere/the_latest_round_has_expired` in `internal/admin/backup`, which failed before.
+
+## What it cost
+
+Two more calls when a round expires during a backup. A node that lies in this way makes that run fail, as it could with other refusals already.
+
+## The attack
+
+Not attacked yet.
