@@ -30,7 +30,7 @@ from federation import case, expect, files_of, through_liar
 class Ledger:
     """What a node's kit can do to the ledger. It speaks just enough of etcd's protocol."""
 
-    def __init__(self, f, node):
+    def __init__(self, f, node, port=2):
         import grpc
 
         kit = f.kit(node)
@@ -38,7 +38,7 @@ class Ledger:
             *(read(kit / name) for name in ("node-ca.pem", "key.pem", "cert.pem"))
         )
         self.channel = grpc.secure_channel(
-            f"{f.hosts(node)[1]}:{PORT + 2}", tls, [("grpc.enable_http_proxy", 0)]
+            f"{f.hosts(node)[1]}:{PORT + port}", tls, [("grpc.enable_http_proxy", 0)]
         )
 
     def call(self, method, *fields):

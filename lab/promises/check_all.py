@@ -34,6 +34,7 @@ RUNS = [
     "--nodes 5 --only lost-before-drain wrong-clock standby rolling impatient",
     "--nodes 3 --holders 4 --only holder-shifts old-holder bank-state impatient",
     "--nodes 3 --models cards --only reshape kill",
+    "--nodes 4 --only rot-in-turn",
 ]
 
 ALONE = "harrowgate-with-stragglers-a-kill-and-a-burst"  # its 300 processes would starve any other job

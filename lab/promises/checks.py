@@ -34,6 +34,7 @@ SEVERAL_DISKS = (
     "old-disks",
     "two-old-disks",
     "lost-result",
+    "rot-in-turn",
 )
 
 
@@ -47,6 +48,7 @@ class History:
             self.by_op[event["op"]].append(event)
         self.events, self.submits, self.fetches = events, self.by_op["submit"], self.by_op["fetch"]
         self.reads, self.probes = self.done("fetch"), self.by_op["probe"]
+        self.served = [e | {"code": e["answer"]} for e in self.by_op["served"]]
         self.archive = [m for event in self.by_op["archive"] for m in event["manifests"]]
         self.digests = {m["round"]: m["digests"] for m in self.archive}
         self.manifests = {m["round"]: m for m in self.archive + [e["manifest"] for e in self.reads]}
@@ -232,6 +234,11 @@ def in_order(h):
             "after a restore or an override, " * after + "no round" * (got == 0) + f"round {got}" * (got > 0)
         )
         yield got >= seen, f"{e['op']} gave, {when} as the latest after {seen} was seen"
+    for e in h.done("status"):
+        if "latest" not in e:  # only until a round has published after a restore or a lossy override
+            seen = h.published_by(e["start"])
+            excused = any(r["start"] < e["end"] and seen < r["first"] for r in h.restores)
+            yield excused, f"the status names no latest round after {seen} was seen"
     for e in h.fetches + h.probes:
         if e["code"] == "not_published":
             seen = h.published_by(e["start"])
@@ -311,14 +318,14 @@ def abandoned(h):
     for e in h.done("abandon"):
         never = e["round"] not in h.manifests or h.lost(e["round"], e["end"])
         yield never, f"round {e['round']} was abandoned, and published"
-    for e in h.fetches + h.probes + h.by_op["audit"]:
+    for e in h.fetches + h.probes + h.served + h.by_op["audit"]:
         if e["code"] == "abandoned":
             yield h.given_up(e["round"], e["end"]), f"round {e['round']} is abandoned, by nobody"
 
 
 def retained(h):
     """R5"""
-    for e in h.fetches + h.probes + h.by_op["audit"]:
+    for e in h.fetches + h.probes + h.served + h.by_op["audit"]:
         if e["code"] == "expired" and e["round"]:
             newest = max(h.receipted_by(e["end"]), h.published_by(e["end"])) + 1
             newer = h.could_publish(e["round"], newest + 1, e["end"])
@@ -461,6 +468,8 @@ def stays_up(h):
         orders = h.by_op["revoke-node"] + h.by_op["drain"]
         revoked = re.search("revoked|removed", e["message"]) and any(o["node"] == e["node"] for o in orders)
         yield ledger or bool(revoked), f"{e['node']} stopped by itself: {e['message']}"
+    for e in h.by_op["panic"] if h.model == FIRST else ():
+        yield False, f"a request made {e['node']} panic: {e['message']}"
 
 
 def advised(h):
@@ -475,14 +484,16 @@ def advised(h):
 def unattended(h):
     """F3 F8 S2 S3"""
     for episode, end in itertools.pairwise([*h.by_op["episode"], {"start": float("inf")}]):
-        faults, calls = (
+        faults, calls, for_the_lost = (
             [e for e in h.by_op[op] if episode["start"] < e["start"] < end["start"]]
-            for op in ("fault", "operator")
+            for op in ("fault", "operator", "operator-gone")
         )
+        if len(for_the_lost) > 2 and h.model == FIRST:  # the runbook has the command given twice at most
+            yield False, f"{len(for_the_lost)} overrides were needed: {said(for_the_lost[-1])}"
         if calls and h.model == FIRST:
             # An operator is the price of safety only where the lost disks may have been a majority.
             several = [f for f in faults if f["kind"] in SEVERAL_DISKS and len(f["nodes"]) > 1]
-            excused = any(f.get("voters", 0) < 5 for f in several)
+            excused = any(f["voters"] < 5 or len(f["nodes"]) > 2 for f in several)
             yield excused, f"after {[f['kind'] for f in faults]} an operator was needed: {said(calls[0])}"
         elif h.model == FIRST:
             yield True, ""

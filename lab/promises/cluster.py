@@ -33,6 +33,7 @@ from common import (
     Stall,
     clock_patch,
     now,
+    read,
     write_tensor,
 )
 from links import Proxy, run_relay
@@ -288,12 +289,13 @@ class Cluster:
             stopped = [
                 node for node in nodes if node in self.everyone() + self.strays and node not in self.processes
             ]
+            verbose = "--log-level", "debug"  # at any other level, a panic in a request leaves no trace
             if stopped:
                 self.rewire()
             for node in stopped:
                 program = self.binaries / ("sealedsum-holder" if node in self.holders else "sealedsumd")
                 process = subprocess.Popen(
-                    [program, "run", "--kit", self.kit(node)],
+                    [program, "run", "--kit", self.kit(node), *verbose * (node not in self.holders)],
                     stdout=subprocess.PIPE,
                     stderr=subprocess.STDOUT,
                     env=self.environment() if node in self.holders else None,
@@ -312,6 +314,12 @@ class Cluster:
                 if line[:1] == b"{" and not any(w.startswith("panic") for w in process.last_words):
                     process.last_words.clear()
                 process.last_words.append(line.decode(errors="replace"))
+
+    def crashes(self, pattern=rb"(?m)^(panic: |fatal error: ).*|panic serving.*"):
+        """Return the logs that show a panic, in the whole process or in one request, and the first line."""
+        logs = [*self.folder.glob("node-*.log"), *self.folder.glob("holder-*.log")]
+        found = {log.stem: re.search(pattern, read(log)) for log in logs}
+        return {name: match[0][:300].decode(errors="replace") for name, match in found.items() if match}
 
     def note_exits(self, nodes):
         for node in set(nodes) & set(self.processes):

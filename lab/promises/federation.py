@@ -176,6 +176,10 @@ class Federation(Cluster):
         exits = [(e["node"], e["message"]) for e in self.events if e["op"] == "exit"]
         expect(not exits, f"these stopped by themselves: {exits}")
 
+    def nobody_crashed(self):
+        """`wait` starts again whatever has stopped, so a crash would otherwise pass unseen."""
+        expect(not (crashes := self.crashes()), f"these have crashed: {crashes}")
+
     def copy_all(self):
         """Stop every node, copy its disk, and go on. Return a function that takes them all back to then."""
         self.settle()

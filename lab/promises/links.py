@@ -124,6 +124,7 @@ class Proxy:
         self.slow.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16_384)
         self.slow.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1400)
         self.speeds = {}  # in bytes a second, by link
+        self.freezes = None  # if set, every slow link stands still for so many seconds in so many
         self.sent, self.sent_to, self.free_at = Counter(), Counter(), defaultdict(float)
         self.lock = threading.Lock()
         for listener in self.fast, self.slow:
@@ -147,12 +148,12 @@ class Proxy:
                 for end in near, far:
                     end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 near.sendall(b"HTTP/1.1 200 OK\r\n\r\n")
-                back = threading.Thread(target=self.pump, args=[far, near], daemon=True)
+                back = threading.Thread(target=self.pump, args=[far, near, link in self.speeds], daemon=True)
                 back.start()
-                self.pump(near, far, link, node)
+                self.pump(near, far, link in self.speeds, link, node)
                 back.join()
 
-    def pump(self, source, target, link=None, node=None):
+    def pump(self, source, target, slow, link=None, node=None):
         with contextlib.suppress(OSError):
             while data := source.recv(min(1 << 19, int(self.speeds.get(link, 1e9) / 20))):
                 if link:
@@ -162,6 +163,9 @@ class Proxy:
                         began = max(self.free_at[link], time.monotonic() - 0.1)
                         self.free_at[link] = due = began + len(data) / self.speeds.get(link, 1e12)
                     time.sleep(max(0, due - time.monotonic()))
+                if self.freezes and slow:
+                    still, period = self.freezes
+                    time.sleep(max(0, still - time.monotonic() % period))
                 target.sendall(data)
         for end in source, target:
             with contextlib.suppress(OSError):

@@ -64,7 +64,7 @@ class Nemesis:
     )  # fmt: skip
     EDGES = (
         "old-disks", "two-old-disks", "disk-from-before-restore", "needless-override", "lossy-override",
-        "revoked-runs", "revoked-restart", "eleven-revoked", "lost-result", "leaked-key",
+        "revoked-runs", "revoked-restart", "eleven-revoked", "lost-result", "leaked-key", "rot-in-turn",
     )  # fmt: skip
     SLOW = ("eleven-expired", "expired-node", "new-authorities", "lost-before-drain", "wrong-clock")
     KINDS = (*DISK_FAULTS, *JOINT_FAULTS, *PROCESS_FAULTS, *ORDERS, *DISASTERS, *DRILLS, *EDGES, *SLOW)
@@ -134,6 +134,12 @@ class Nemesis:
 
     def voters(self, roles=("leader", "voter")):
         return sorted(name for name, health in self.health().items() if health.get("ledger_role") in roles)
+
+    def votes(self):
+        """Return how many votes there are, by the node that counts fewest. Some may be of stopped nodes."""
+        return min(
+            (len(h["ledger_voters"]) for h in self.health().values() if h.get("ledger_voters")), default=0
+        )
 
     def is_whole(self, load, up_to):
         self.rotten = {
@@ -207,10 +213,12 @@ class Nemesis:
 
     def recover(self, pending, before):
         self.cluster.start(*self.cluster.everyone())
+        healed = now()
         if self.override_if_asked():
             pending = [*pending, self.load.pool.submit(self.repeat_orders, None)]
         try:
-            self.cluster.note("recovery", seconds=self.wait_for_rounds("no new round has published"))
+            self.wait_for_rounds("no new round has published")
+            self.cluster.note("recovery", seconds=now() - healed)
             self.wait("an order has not finished", lambda: all(order.done() for order in pending))
         finally:
             for order in pending:
@@ -616,6 +624,9 @@ class Nemesis:
             except subprocess.TimeoutExpired:
                 process.send_signal(signal.SIGQUIT)
                 raise Stall(f"{node} does not stop at SIGTERM") from None
+            if process.returncode:
+                process.logger.join()
+                self.cluster.note("exit", node=node, message="".join(process.last_words[:12])[:1500])
             self.wait(f"{node} is not ready", lambda node=node: self.cluster.readiness(node)[0])
 
     def wrong_clock(self, rng):
@@ -697,6 +708,7 @@ class Nemesis:
             time.sleep(3)
             others = [node for node in self.voters() if node not in behind]
             self.mark_safe()
+            voters = self.votes()
             cluster.kill(*cluster.nodes)
         rng.shuffle(others)
         count = min(len(others) - 1, rng.choice([2, 2, 3]))
@@ -705,7 +717,7 @@ class Nemesis:
         kinds = [(rng.choice(["wipe", "rollback", "rollback"]), "ledger" * (i > 0)) for i in range(count)]
         kinds = kinds if behind else [(kind, "ledger" * (i > 1)) for i, (kind, _) in enumerate(kinds)]
         how = [self.replace_disk(rng, node, *kind) for node, kind in zip(bad, kinds, strict=True)]
-        self.fault("old-disks", *bad, how=how, behind=behind, late=late)
+        self.fault("old-disks", *bad, how=how, behind=behind, late=late, voters=voters)
         self.resend(True)
         self.start_without(late)
 
@@ -821,10 +833,11 @@ class Nemesis:
         with self.idle(self.loads, [first_away, second_away]):  # so that no update is in its first 10 s
             time.sleep(10)
             self.mark_safe()
+            voters = self.votes()
             self.cluster.kill(*self.cluster.nodes)
         for node, source in zip(old, copies, strict=True):
             self.replace_disk(rng, node, "rollback", source=source)
-        self.fault("two-old-disks", *old, late=late)
+        self.fault("two-old-disks", *old, late=late, voters=voters)
         self.start_without([late], 30)
 
     def disk_from_before_restore(self, rng):
@@ -857,12 +870,33 @@ class Nemesis:
             self.cluster.kill(third)
             self.wait("the held round has not published", lambda: load.latest >= number, [third])
             with self.cluster.hands_off:
+                voters = self.votes()
                 self.cluster.kill(*nodes)
-                self.fault("lost-result", *nodes, how=[self.replace_disk(rng, n, "wipe") for n in nodes])
+                how = [self.replace_disk(rng, node, "wipe") for node in nodes]
+                self.fault("lost-result", *nodes, how=how, voters=voters)
         self.cluster.start(*self.cluster.nodes)
         if self.override_if_asked():
             self.repeat_orders(rng)
         self.settings(self.load, "--replace-after", REPLACE_AFTER)
+
+    def rot_in_turn(self, rng):
+        """The leader's log rots in each of three rounds, so one voter may not yet have mended its own."""
+        struck, voters = [], self.votes()
+        for _ in range(3):
+            node, latest, began = (self.voters(["leader"]) or self.voters())[0], self.load.latest, now()
+            with self.cluster.hands_off:
+                self.cluster.kill(node)
+                self.damage(rng, node, rng.choice(["wal", "wal", "db"]), running=False)
+                self.cluster.start(node)
+            struck += [node] * (node not in struck)
+            while self.load.status["start"] < began or self.load.latest == latest:
+                if now() > began + 20:
+                    break
+                time.sleep(0.05)
+            else:
+                continue
+            break  # the cluster may rightly wait for an operator by now
+        self.fault("rot-in-turn", *struck, voters=voters)
 
     def new_authorities(self, rng):
         """The five steps of docs/operations.md that replace the certificate authorities."""

@@ -30,6 +30,7 @@ from pathlib import Path
 import numpy as np
 
 import cases_of_load  # noqa: F401
+import cases_of_mends  # noqa: F401
 import cases_of_python  # noqa: F401
 import cases_of_trust  # noqa: F401
 import harrowgate  # noqa: F401
@@ -705,6 +706,7 @@ def main():
         try:
             federation.up()
             function(federation)
+            federation.nobody_crashed()
             print(f"ok    {name}", flush=True)
         except (Broken, Stall, KeyError, OSError) as failure:
             failed, keep = failed + 1, options.keep

@@ -68,6 +68,7 @@ def summarise(events, violations, applied):
         "repair",
         "degraded",
         "exit",
+        "panic",
         "archive",
         "search",
         "stall",
@@ -147,6 +148,8 @@ def play(cluster, options):
                     load.end()
         finally:
             cluster.down()
+        for name, message in cluster.crashes(rb"panic serving.*").items():  # the process outlives these
+            cluster.note("panic", node=name, message=message)
 
 
 def parse_options():
