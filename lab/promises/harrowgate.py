@@ -9,6 +9,7 @@ import signal
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 
@@ -123,28 +124,48 @@ def harrowgate_with_stragglers_a_kill_and_a_burst(f):
 
     starts = {bank: 0 if bank in stragglers else rng.uniform(0, WINDOW_S) for bank in CAPS}
     speeds = dict.fromkeys(able, UPLOAD / WINDOW_S) | dict.fromkeys(unable, UPLOAD / DEADLINE_S / 2)
+    before = processor_time(f)
     receipts, closed, _ = play(f, 1, starts, speeds, kill_the_busiest)
+    usual = processor_time(f) - before
     expect(len(receipts) >= 240 and closed >= DEADLINE_S, f"{len(receipts)} banks, closed after {closed} s")
     expect(set(able) <= set(receipts), f"stragglers were held back: {set(able) - set(receipts)}")
     f.settle()
 
-    # Everybody comes at once, and the nodes get a fifth of their time.
-    # On a fast machine that may not overload them, and this case then fails. The next one makes sure of it.
+    # Everybody comes at once, and the nodes get a fifth of their time. On a fast machine that is enough,
+    # so they also get at most a fifth of the first round's processor time. All the uploads need a third.
     deadline = 15 + SIZE // 20_000
     f.order("settings", "settings", "--quorum", 20, "--deadline", f"{deadline}s")
 
     def slow_down():
-        until = now() + deadline
-        while now() < until:
+        began, before = now(), processor_time(f)
+
+        def overdrawn():
+            return (
+                now() < began + deadline
+                and processor_time(f) - before > usual / 5 * (now() - began) / deadline
+            )
+
+        while now() < began + deadline:
             for number, seconds in (signal.SIGSTOP, 0.08), (signal.SIGCONT, 0.02):
                 for node in f.nodes:
                     f.signal(node, number)
                 time.sleep(seconds)
+                while number == signal.SIGSTOP and overdrawn():
+                    time.sleep(0.01)
+        print(f"  the nodes worked for {processor_time(f) - before:.0f} s, and for {usual:.0f} s in round 1")
 
     starts = {bank: 0 if bank in able[:5] else 1 for bank in CAPS}
-    receipts, closed, times = play(f, 2, starts, dict.fromkeys(able[:5], 3 * UPLOAD / deadline), slow_down)
-    judge_burst(f, deadline, able[:5], receipts, closed, times)
-    expect(count_overloaded(f), "the cluster never said that it was overloaded")
+    speeds, refused = dict.fromkeys(able[:5], 3 * UPLOAD / deadline), count_overloaded(f)
+    with f.proxy.widened(f.nodes):  # or the banks would wait for the script, and not for the nodes
+        outcome = play(f, 2, starts, speeds, slow_down)
+    expect(count_overloaded(f) > refused, "the cluster never said that it was overloaded")
+    judge_burst(f, deadline, able[:5], *outcome)
+
+
+def processor_time(f):
+    """Return the seconds that the nodes' present processes have used."""
+    stats = (Path(f"/proc/{f.processes[node].pid}/stat").read_text().split() for node in f.nodes)
+    return sum(int(stat[13]) + int(stat[14]) for stat in stats) / os.sysconf("SC_CLK_TCK")
 
 
 def count_overloaded(f):

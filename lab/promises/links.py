@@ -5,6 +5,7 @@ import base64
 import contextlib
 import functools
 import glob
+import multiprocessing
 import os
 import re
 import socket
@@ -114,11 +115,43 @@ def run_relay(pipe):
     asyncio.run(relay(pipe))
 
 
+async def pass_on(listener, hosts, parent):
+    """Be a proxy that neither counts nor slows anything, until the parent has gone."""
+
+    async def pump(reader, writer):
+        with contextlib.suppress(OSError):
+            while data := await reader.read(1 << 20):
+                writer.write(data)
+                await writer.drain()
+        writer.close()
+
+    async def serve(reader, writer):
+        try:
+            node = re.match(rb"CONNECT (node-\d+)\.invalid:", await reader.readuntil(b"\r\n\r\n"))[1]
+            far_reader, far_writer = await asyncio.open_connection(hosts[node.decode()], PORT, limit=1 << 18)
+        except (OSError, asyncio.IncompleteReadError):
+            writer.close()
+            return
+        writer.write(b"HTTP/1.1 200 OK\r\n\r\n")
+        await asyncio.gather(pump(reader, far_writer), pump(far_reader, writer))
+
+    async with await asyncio.start_server(serve, sock=listener, backlog=4096, limit=1 << 18):
+        while os.getppid() == parent:
+            await asyncio.sleep(1)
+        os._exit(0)
+
+
+def run_wide_proxy(*args):
+    with contextlib.suppress(PermissionError):
+        os.nice(-10)
+    asyncio.run(pass_on(*args))
+
+
 class Proxy:
     """An HTTPS proxy on loopback. The user's name picks a link, whose uploads are counted and may be slow."""
 
     def __init__(self, network, hosts):
-        self.hosts = hosts
+        self.hosts, self.network, self.wide = hosts, network, None
         self.fast, self.slow = (socket.create_server((f"{network}.250", 0), backlog=4096) for _ in range(2))
         # On loopback the kernel would take megabytes at once, and no caller could tell that its link is slow.
         self.slow.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16_384)
@@ -130,8 +163,27 @@ class Proxy:
         for listener in self.fast, self.slow:
             threading.Thread(target=self.accept, args=[listener], daemon=True).start()
 
+    @contextlib.contextmanager
+    def widened(self, nodes):
+        """Let every link that is not slow go through other processes, and uncounted.
+
+        This one starts a thread for each connection. In a burst, thousands would wait seconds for theirs.
+        """
+        with socket.create_server((f"{self.network}.250", 0), backlog=4096) as self.wide:
+            args = self.wide, {node: self.hosts(node)[1] for node in nodes}, os.getpid()
+            spawn = multiprocessing.get_context("spawn")
+            workers = [spawn.Process(target=run_wide_proxy, args=args, daemon=True) for _ in range(4)]
+            for worker in workers:
+                worker.start()
+            try:
+                yield
+            finally:
+                self.wide = None
+                for worker in workers:
+                    worker.kill()
+
     def environment(self, link):
-        listener = self.slow if link in self.speeds else self.fast
+        listener = self.slow if link in self.speeds else self.wide or self.fast
         url = "http://{}:x@{}:{}".format(link or "other", *listener.getsockname())
         return {"HTTPS_PROXY": url, "https_proxy": url, "NO_PROXY": "", "no_proxy": ""}
 
