@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
@@ -45,6 +46,7 @@ func (n *node) rotLedgerRecord() error {
 	if len(records) == 0 {
 		return ErrNothingStored
 	}
+	n.rottenLedger.Store(&path)
 	record := records[n.random.IntN(len(records))]
 	bit := n.random.IntN(8 * len(record))
 	// Free pages hold earlier copies of the record, and only bbolt knows which are free.
@@ -53,6 +55,19 @@ func (n *node) rotLedgerRecord() error {
 		err = flipBit(path, data, 8*at+bit)
 	}
 	return err
+}
+
+// hasSoundLedger reports whether any of the named nodes has a copy of the ledger in which no record was made to rot.
+func (r *Rig) hasSoundLedger(names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool {
+		n, err := r.node(name)
+		if err != nil {
+			return false
+		}
+		paths, _ := filepath.Glob(filepath.Join(n.DataDir, "ledger", "log-*", "member", "snap", "db"))
+		rotten := n.rottenLedger.Load()
+		return len(paths) > 0 && (rotten == nil || !slices.Contains(paths, *rotten))
+	})
 }
 
 // rotLedgerFile flips a bit in a part of the file that has been written.

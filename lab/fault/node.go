@@ -26,6 +26,7 @@ type node struct {
 
 	// These may be read without mu, which a kill holds for a long time.
 	kills, pauses, cuts, diskFaults atomic.Int32
+	rottenLedger                    atomic.Pointer[string] // the database in which a record was last made to rot
 
 	mu       sync.Mutex
 	random   *rand.Rand

@@ -225,5 +225,10 @@ func (t *targeter) choose(p *pending, order []int, shard int, awaited []string) 
 	if p.Target == workload.All {
 		return names, nil
 	}
-	return names[:min(p.Count, len(names))], nil
+	count := min(p.Count, len(names))
+	// Nothing could survive that. Rot in all copies but one is fair, and is not waited out.
+	if rig, ok := t.executor.(*Rig); ok && p.Action == workload.LedgerRot && !rig.hasSoundLedger(names[count:]) {
+		return nil, errors.New("it would have taken the last sound copy of the ledger")
+	}
+	return names[:count], nil
 }
