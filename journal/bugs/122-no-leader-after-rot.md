@@ -33,14 +33,22 @@ The voter keeps this only in memory. A process that has voted all along cannot h
 rot at all voters but one, which is sometimes cut off: the ledger may then wait, but never loses a write. All three fail without the fix.
 `TestTheVotersWaitWheneverAWriteMayBeElsewhere` has the cases in which they must still wait. A failing test with real nodes now prints each node's reason for waiting.
 
-The workload is unchanged. Six at a time, it failed 3 times of 60 before the fix, and never in 102 after.
+The workload's file is unchanged, but the rig had a flaw too. It never waits for a repair, so it could rot all three copies, which nothing can survive. It now waits while the leader has the
+only sound copy. It still rots two of three at once. That flaw showed only in a harsher form of the workload, which has all six faults in every round.
+
+| runs that failed, several at a time | before the fix | after it | after it, with the new rig | before it, with the new rig |
+| --- | --- | --- | --- | --- |
+| the workload | 3 of 60 | 0 of 102 | 0 of 60 | not run |
+| the harsher form | 8 of 8 | 3 of 12, each with all three copies rotten | 0 of 30 | 6 of 6 |
+
+The workloads that wipe and roll back disks do not wait for repairs either. Each passed 30 times of 30. A campaign waits for each repair.
 
 ## The cost
 
 A report between voters has one more field. A node that does not know it waits as before.
 
 The ledger still waits for an operator if the rotten voters may have committed a write that the sound one lacks, or if they are restarted before they have mended.
-Nothing survives rot in all three copies. The workload does not rule these out, since it never waits for a repair. It would take a voter that is held up for a second or more at the wrong moment.
+The workload could come to the first if the sound voter fell behind both others just then. No run did.
 
 ## The attack
 
