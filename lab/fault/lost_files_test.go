@@ -200,6 +200,34 @@ func TestBackupSavesWhatIsLeftWhenOneResultIsLost(t *testing.T) {
 	w.restoreAndGoOn(dir)
 }
 
+// Only the banks could mend such a round, so the nodes never call it lost. They may have deleted their ciphertext.
+func TestBackupGoesOnWithoutARoundThatWasLostBeforeItRetired(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
+	w := newWorld(t, 3)
+	w.must(w.cluster.Kill("node-3"))
+	w.wholeRound(1)
+	w.wholeRound(2)
+	w.must(w.cluster.Kill())
+	for _, node := range w.cluster.Nodes() {
+		for _, lost := range []string{"results/0", "partials", "pieces"} {
+			w.must(os.RemoveAll(filepath.Join(w.dataDir(node.Name), "store/rounds/1", lost)))
+		}
+	}
+	w.must(w.cluster.Start(w.ctx))
+	w.untilRetired(2)
+	dir := w.TempDir()
+	// It first tries for as long as it is told to. On a slow machine that may be too short for its other calls.
+	w.untilShown("round 1 is left out", func() string {
+		output, _ := exec.CommandContext(w.ctx, filepath.Join(clustertest.Binaries(w), "sealedsum"),
+			"backup", "--kit", w.cluster.OperatorKit(), "--out", dir, "--retry-for=3s").CombinedOutput()
+		return string(output)
+	})
+	w.operate("audit", "--export", dir, "--from=2")
+	w.must(must.Get(backup.Open(dir, w.operator.Kit())).CheckBackup())
+}
+
 // No disk has the manifest of round 1 any more, so the cluster has no need of the leaving node for it.
 func TestDrainDoesNotWaitForAManifestThatTheLeavingNodeLacksToo(t *testing.T) {
 	w := newWorld(t, 4, workload.Kill)
