@@ -153,11 +153,23 @@ func (c *Controller) ownWord() api.Word {
 	}}
 }
 
-func (c *Controller) hear(from round.NodeName, word api.Word) {
-	state, in := c.firstModel(), &c.inquiries
+// forgetRevokedKeys drops what was said with a key that has been revoked. Its node may go on with a new one.
+func (c *Controller) forgetRevokedKeys() {
+	revoked, in := c.firstModel().Revoked, &c.inquiries
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if word.Commitment.Round >= in.heard[from].Round { // two messages may overtake each other
+	maps.DeleteFunc(in.heard, func(_ round.NodeName, said api.Commitment) bool { return revoked.Bars(said.By) })
+}
+
+func (c *Controller) hear(from round.NodeName, word api.Word) {
+	state, in := c.firstModel(), &c.inquiries
+	if state.Revoked.Bars(word.Commitment.By) {
+		return
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	// Two messages may overtake each other.
+	if last := in.heard[from]; word.Commitment.Round >= last.Round || state.Revoked.Bars(last.By) {
 		in.heard[from] = word.Commitment
 	}
 	before, isKnown := in.known[from]
@@ -265,7 +277,9 @@ func (c *Controller) survey(ctx context.Context, nodes []round.Node, about api.L
 		missed[node.Name] = true
 	}
 	for i, answer := range answers {
-		if answer != nil {
+		if answer != nil && state.Revoked.Bars(answer.Commitment.By) {
+			answers[i] = nil // a thief still answers at the address that it gave
+		} else if answer != nil {
 			c.hear(nodes[i].Name, answer.Word)
 			delete(missed, nodes[i].Name)
 		}
@@ -357,6 +371,7 @@ func (c *Controller) verdict(q *inquiry) error {
 
 // dissenter returns the first node that has not been revoked, and whose commitment is against something.
 func (c *Controller) dissenter(isAgainst func(api.Commitment) bool) (round.NodeName, bool) {
+	c.forgetRevokedKeys()
 	in := &c.inquiries
 	in.mu.Lock()
 	defer in.mu.Unlock()

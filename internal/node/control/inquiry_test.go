@@ -8,6 +8,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -72,6 +73,34 @@ func TestANodeForgetsAnotherOnlyOnAnOperatorsOrder(t *testing.T) {
 		})
 		if isAsked() {
 			t.Error("each round still waits for a node that was removed")
+		}
+	})
+}
+
+// A thief has used a node's key. The node gets a new one, and keeps its name.
+func TestWhatWasSaidWithAStolenKeyStopsNothingOnceThatKeyIsRevoked(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		b, stolen := x.start("b"), kits.Issue(identity.Subject{Role: identity.Node, Name: "a"}).Self()
+		say := func(by identity.Identity, closed round.Number) {
+			commitment := api.Commitment{Lists: api.Lists{Round: closed}, By: by}
+			must.Get(b.Testify("a", &api.Inquiry{Word: api.Word{Commitment: commitment}}))
+		}
+		x.receive(0)
+		say(stolen, 1<<40)
+		if b.confirm("bank-0") == nil {
+			t.Fatal("the node does not heed another's word")
+		}
+		x.order(policy.Instruction{Revoke: &round.Revocation{Serial: stolen.Serial}})
+		if err := b.confirm("bank-0"); err != nil {
+			t.Errorf("after the revocation: %v", err)
+		}
+		say(stolen, 1<<41) // in a call that it had begun before
+		if err := b.confirm("bank-0"); err != nil {
+			t.Errorf("once the revoked key has spoken again: %v", err)
+		}
+		say(kits.Node("a").Self(), 2)
+		if b.confirm("bank-0") == nil {
+			t.Error("the node does not heed the word of the new key")
 		}
 	})
 }

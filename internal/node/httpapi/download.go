@@ -172,6 +172,7 @@ func (s *Server) testimony(c *call) error {
 	if err := c.readJSON(q); err != nil {
 		return err
 	}
+	q.Commitment.By = c.caller
 	return c.sendJSON(s.Node.Control.Testify(round.NodeName(c.caller.Name), q))
 }
 

@@ -2,10 +2,12 @@ package api
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/transport"
 )
@@ -85,6 +87,8 @@ type Lists struct {
 type Commitment struct {
 	Lists
 	Statement round.Hash `json:"statement"`
+	// By is the certificate of the connection on which it came. The receiver sets it.
+	By identity.Identity `json:"-"`
 }
 
 // Word is what a node says of itself.
@@ -111,5 +115,18 @@ type Testimony struct {
 
 // Testimony asks another node what it has witnessed.
 func (c *Conn) Testimony(ctx context.Context, q *Inquiry) (*Testimony, error) {
-	return callFor[Testimony](ctx, c, http.MethodPost, "/v1/peer/testimony", q)
+	body, err := json.Marshal(q)
+	if err != nil {
+		return nil, err
+	}
+	answer, request := new(Testimony), transport.Request{
+		Method: http.MethodPost, Path: "/v1/peer/testimony",
+		Body: [][]byte{body}, Header: http.Header{"Content-Type": {"application/json"}},
+	}
+	return answer, c.Do(ctx, request, func(resp *http.Response) error {
+		if resp.TLS != nil && len(resp.TLS.PeerCertificates) > 0 {
+			answer.Commitment.By, _ = identity.Of(resp.TLS.PeerCertificates[0]) // the handshake has checked it
+		}
+		return readJSON(answer)(resp)
+	})
 }
