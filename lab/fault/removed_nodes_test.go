@@ -3,6 +3,7 @@ package fault_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/lab/fault/disk"
+	"github.com/sealedsum/sealedsum/lab/workload"
 )
 
 // removeDeadVoter kills a voter that does not lead, and drains it, as the runbook says of a machine that has gone.
@@ -102,6 +104,7 @@ func (w *world) stealLedger() (thief string, staying []string) {
 	w.untilSafeToRemoveADisk()
 	for _, name := range staying {
 		w.untilOrdersRemove(name, thief)
+		w.untilItHasASeal(name)
 	}
 	w.must(w.cluster.Kill(staying...))
 	overrideWith(w, thief, "--gone="+strings.Join(staying, ","), "--first-round=100")
@@ -115,6 +118,15 @@ func (w *world) untilOrdersRemove(node, removed string) {
 	w.poll(node+" has kept the removal", func() bool {
 		kept, _ := os.ReadFile(filepath.Join(w.dataDir(node), "orders", policy.FirstModel, "0"))
 		return strings.Contains(string(kept), `remove\":\"`+removed)
+	})
+}
+
+// untilItHasASeal waits until a voter's database has what the leader writes after a revocation.
+func (w *world) untilItHasASeal(node string) {
+	w.Helper()
+	w.poll(node+" has a seal", func() bool {
+		c, err := etcdfiles.Folder(filepath.Join(w.dataDir(node), "ledger")).Load() // It may fail while etcd writes.
+		return err == nil && len(c.Header.Seals) > 0
 	})
 }
 
@@ -193,16 +205,15 @@ func TestTwoNodesThatLostARevocationDoNotPassOnTheThiefsLedger(t *testing.T) {
 // The misled nodes then lack no revocation, so nothing tells them that they were misled.
 func TestTheTrueLedgerOutlivesAThiefsThatHasTheRevocationToo(t *testing.T) {
 	w := newWorld(t, 3)
-	w.keepsTheTrueLedger(w.misleadTwo())
+	thief, misled, knowing := w.misleadTwo()
+	w.keepsTheTrueLedger(thief, misled, knowing, " comes from an override")
 }
 
 // A thief with a changed program need not show that it has overridden.
 func TestTheTrueLedgerOutlivesAForgedOneThatShowsNoOverride(t *testing.T) {
-	if knownbug.Stands(t, "bug 1", `LOST: the only true ledger has given way`) {
-		return
-	}
 	w := newWorld(t, 3)
-	w.keepsTheTrueLedger(w.misleadTwo(w.hideOverride))
+	thief, misled, knowing := w.misleadTwo(w.hideOverride)
+	w.keepsTheTrueLedger(thief, misled, knowing, " lacks what this node's has committed")
 }
 
 // hideOverride makes a node's ledger look like one that has merely gone on for long.
@@ -219,7 +230,7 @@ func (w *world) hideOverride(node string) {
 }
 
 // keepsTheTrueLedger files the thief's revocation in its own ledger, and then starts the node that has the true one.
-func (w *world) keepsTheTrueLedger(thief string, misled []string, knowing string) {
+func (w *world) keepsTheTrueLedger(thief string, misled []string, knowing, why string) {
 	w.settled(knowing)
 	must.Get(operate.Revoke(w.ctx, w.operator, round.RevocationOfNode(round.NodeName(thief))))
 	for _, name := range misled {
@@ -236,7 +247,7 @@ func (w *world) keepsTheTrueLedger(thief string, misled []string, knowing string
 		if _, err := os.Stat(logs[len(logs)-1]); err != nil || w.hasLogged(knowing, "setting aside") {
 			w.Fatal("LOST: the only true ledger has given way to the thief's")
 		}
-		return strings.Contains(w.curl(knowing, "/readyz"), strings.Join(misled, ", ")+" comes from an override")
+		return strings.Contains(w.curl(knowing, "/readyz"), strings.Join(misled, ", ")+why)
 	})
 	w.must(w.cluster.Kill(misled...))
 	for _, name := range misled {
@@ -290,6 +301,35 @@ func TestTwoNodesThatMissedARevocationAnswerNothingFromTheThiefsLedger(t *testin
 	time.Sleep(overrideActsWithin / 2) // A longer wait is only stricter.
 	w.failIfItAnswersWithoutOrders(behind[0])
 	w.must(w.cluster.Start(w.ctx, append(behind, knowing)...))
+	w.check(1)
+}
+
+// The node heard its witnesses at its start, long before the revocation.
+func TestANodeThatRanOnWhileCutOffAnswersNothingFromTheThiefsLedger(t *testing.T) {
+	w := newWorld(t, 5, workload.Partition)
+	w.wholeRound(1)
+	voters := w.settled().WithLedgerRole("voter")
+	thief, cutOff := voters[0], voters[1]
+	knowing := slices.DeleteFunc(w.namesWithout(thief), func(name string) bool { return name == cutOff })
+	reconnect := w.apply(workload.Partition, cutOff)
+	w.must(w.cluster.Kill(thief))
+	w.settled(thief, cutOff)
+	must.Get(operate.Revoke(w.ctx, w.operator, round.RevocationOfNode(round.NodeName(thief))))
+	for _, name := range knowing {
+		w.untilItHasASeal(name)
+	}
+	w.must(w.cluster.Kill(knowing...))
+	overrideWith(w, thief, "--gone="+strings.Join(w.namesWithout(thief), ","), "--first-round=100")
+	w.must(w.cluster.Start(w.ctx, thief))
+
+	reconnect()
+	w.poll("it says whom it waits for", func() bool {
+		w.failIfItAnswersWithoutOrders(cutOff)
+		return strings.Contains(w.curl(cutOff, "/readyz"), "revoked, and there is no answer from "+knowing[0])
+	})
+	w.failIfItAnswersWithoutOrders(cutOff)
+	w.must(w.cluster.Start(w.ctx, knowing...))
+	w.poll("it answers from the true ledger", func() bool { return w.failIfItAnswersWithoutOrders(cutOff) })
 	w.check(1)
 }
 

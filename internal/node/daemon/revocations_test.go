@@ -46,6 +46,10 @@ func TestWhichShownRevocationsANodeBelieves(t *testing.T) {
 		if r.WereKept(b, now) != (tc.own == plain) || r.WereKept(b, now.Add(-time.Hour)) {
 			t.Errorf("%s: kept %v", name, r.WereKept(b, now))
 		}
+		next := newRevocations(ledger.New(nil, first, "c", slog.New(slog.DiscardHandler)), "c")
+		if next.Learn(r.Encode()); next.HasNode("b") != tc.isRevoked {
+			t.Errorf("%s: passed on %v", name, next.HasNode("b"))
+		}
 		isShown := r.HasNode("b")
 		isRevoked, wasMissed := r.Check(b) != nil, r.WereMissed(b, now)
 		if isShown != tc.isRevoked || isRevoked != tc.isRevoked || wasMissed != tc.wasMissed {

@@ -30,11 +30,16 @@ import (
 // starts, it therefore swaps the operators' signed revocations with other nodes, which needs no ledger.
 // It believes nobody until enough of them, its witnesses, have answered: see recovery.Unheard.
 //
+// A node that has run for long may have been cut off meanwhile. So when it hears
+// of an override or a restore that its witnesses did not know of, it needs witnesses again.
+//
 // It can still be misled if all the nodes that it knows of have missed a revocation. So a node notes its witnesses
 // before it takes another's log, and through which nodes it has heard of an override. Then
 //
 //   - it sets its ledger aside if a greeting shows that one of those was revoked by then, and its orders lack that;
 //   - a node that has the revocation keeps its own ledger, and does not follow an override that came that way.
+//
+// seals.go is for a forged ledger that shows no override.
 
 const (
 	greetingPath = "/sealedsum/v1/greeting"
@@ -52,7 +57,7 @@ var ErrMisled = errors.New("it has followed a node that turns out to be revoked,
 
 // Revocations is what a node knows of the operators' signed revocations.
 type Revocations interface {
-	// Encode returns them for another node's Learn.
+	// Encode returns them for another node's Learn, with those that this node's Learn has brought.
 	Encode() json.RawMessage
 	// Learn adds those that operators have signed.
 	Learn(json.RawMessage)
@@ -65,6 +70,8 @@ type Revocations interface {
 	WereKept(cert *x509.Certificate, before time.Time) bool
 	// HasNode reports whether a node is revoked by its name.
 	HasNode(name string) bool
+	// Count is how many of this node's own orders may revoke a node.
+	Count() int
 }
 
 // greeting is both the request and its answer. From lets a node whose disk is empty find
@@ -84,6 +91,9 @@ type hearing struct {
 	// IsKnownRevoked says, among the sources that a node passes on, that its own orders had revoked that one by then.
 	IsKnownRevoked bool `json:",omitempty"`
 }
+
+// isRaft is for the source of a ledger that no node told of. No restore or override ever reaches a node that way.
+func (h hearing) isRaft() bool { return len(h.Certificate) == 0 }
 
 // ownSources returns this node's sources as it passes them on.
 func (v *Voter) ownSources() []hearing {
@@ -109,8 +119,8 @@ type witnesses struct {
 	// changing orders the changes, which write to the disk. Readers need only mu.
 	changing sync.Mutex
 	heard    map[string]*x509.Certificate
-	informed map[string]bool // for each of them; see recovery.Unheard
-	heardAt  time.Time       // when the last of them was
+	told     map[string]recovery.Witness // what each of them has said of itself
+	heardAt  time.Time                   // when the last of them was
 	isMisled bool
 	reliedOn map[string]hearing // the witnesses of the runs that took another node's log
 
@@ -118,6 +128,8 @@ type witnesses struct {
 	believesAll bool
 	unheard     []string          // whom it waits for, once any node has answered
 	refused     map[string]string // the nodes that follow a revoked one's override, and which one that is
+	parted      map[string]bool   // the nodes whose last report said that they lack this one's seal
+	newest      recovery.Position // the newest ledger that a witness knew of
 }
 
 func nameOf(cert *x509.Certificate) string {
@@ -166,7 +178,43 @@ func (v *Voter) checkSources(name string, theirs recovery.Position, sources []he
 func (w *witnesses) refuses(name string) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.refused[name] != ""
+	return w.refused[name] != "" || w.parted[name]
+}
+
+func (w *witnesses) noteParted(name string, hasParted bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if delete(w.parted, name); hasParted {
+		w.parted[name] = true
+	}
+}
+
+// mayFollow reports whether a ledger needs no more witnesses than this node has had.
+func (v *Voter) mayFollow(at recovery.Position) bool {
+	if own, _ := v.known.membership(); v.cfg.Revocations == nil || !at.Supplants(own.At) {
+		return true
+	}
+	w := &v.witnesses
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.believesAll && !at.Supplants(w.newest)
+}
+
+// askWitnessesAgain forgets those that knew nothing of a ledger, of which the node with a certificate has just told.
+func (v *Voter) askWitnessesAgain(certificate []byte, at recovery.Position) {
+	cert, err := x509.ParseCertificate(certificate)
+	w := &v.witnesses
+	w.changing.Lock()
+	defer w.changing.Unlock()
+	if err != nil || w.isMisled {
+		return
+	}
+	maps.DeleteFunc(w.heard, func(name string, _ *x509.Certificate) bool { return at.Supplants(w.told[name].Ledger) })
+	// It has not said who is revoked, so it counts for nothing until it has been greeted.
+	w.heard[nameOf(cert)], w.heardAt = cert, time.Now()
+	w.told[nameOf(cert)] = recovery.Witness{Ledger: at, IsDue: true}
+	v.countWitnesses()
+	v.greetNow.Raise()
 }
 
 // obstacle says why the node does not listen to others that answer, or is empty.
@@ -177,6 +225,11 @@ func (w *witnesses) obstacle() string {
 		return fmt.Sprintf("the ledger of %s comes from an override by way of %s, which had been revoked, so this node "+
 			"keeps its own: unless that override was yours, stop those nodes and move their data folders away",
 			strings.Join(names, ", "), w.refused[names[0]])
+	}
+	if names := slices.Sorted(maps.Keys(w.parted)); len(names) > 0 {
+		return fmt.Sprintf("the ledger of %s lacks what this node's has committed since a node was revoked, so this "+
+			"node keeps its own: one side has followed the revoked node or gone back, and the runbook says what to do",
+			strings.Join(names, ", "))
 	}
 	if len(w.unheard) > 0 {
 		return fmt.Sprintf("too few nodes have told it who is revoked, and there is no answer from %s: start what is "+
@@ -215,8 +268,8 @@ func (w *witnesses) areEnough() bool {
 // recallWitnesses comes before anything else is read from the folder.
 func (v *Voter) recallWitnesses() error {
 	w := &v.witnesses
-	w.heard, w.informed = map[string]*x509.Certificate{}, map[string]bool{}
-	w.reliedOn, w.refused = map[string]hearing{}, map[string]string{}
+	w.heard, w.told = map[string]*x509.Certificate{}, map[string]recovery.Witness{}
+	w.reliedOn, w.refused, w.parted = map[string]hearing{}, map[string]string{}, map[string]bool{}
 	var wasMisled bool
 	if err := v.readNote(misledNote, &wasMisled); err != nil || !wasMisled {
 		return cmp.Or(err, v.readNote(reliedOnNote, &w.reliedOn))
@@ -254,6 +307,10 @@ func (v *Voter) hear(cert *x509.Certificate, body io.Reader) error {
 	}
 	// A node that is refused still gets an answer, from which it may learn that it was misled.
 	if v.checkSources(g.From.Name, g.Ledger, g.Sources) != nil {
+		if !w.areEnough() {
+			delete(w.heard, g.From.Name)
+			v.countWitnesses()
+		}
 		return nil
 	}
 	if w.areEnough() {
@@ -266,7 +323,7 @@ func (v *Voter) hear(cert *x509.Certificate, body io.Reader) error {
 	err := v.cfg.Revocations.Check(cert)
 	if err == nil {
 		w.heard[g.From.Name], w.heardAt = cert, time.Now()
-		w.informed[g.From.Name] = g.Ledger.Index > 0 && !g.IsStarting
+		w.told[g.From.Name] = recovery.Witness{Ledger: g.Ledger, IsStarting: g.IsStarting}
 		if transport.IsAddress(g.From.ClientURL) && transport.IsAddress(g.From.PeerURL) {
 			v.known.introduce(g.From)
 		}
@@ -279,7 +336,8 @@ func (v *Voter) hear(cert *x509.Certificate, body io.Reader) error {
 func (v *Voter) countWitnesses() {
 	w := &v.witnesses
 	maps.DeleteFunc(w.heard, func(_ string, c *x509.Certificate) bool { return v.isRevoked(c) })
-	maps.DeleteFunc(w.informed, func(name string, _ bool) bool { return w.heard[name] == nil })
+	maps.DeleteFunc(w.told, func(name string, _ recovery.Witness) bool { return w.heard[name] == nil })
+	informed, newest := recovery.Informed(w.told)
 	if len(w.heard) == 0 {
 		w.believe(false, nil)
 		return
@@ -292,10 +350,12 @@ func (v *Voter) countWitnesses() {
 	if len(voters) == 0 { // Any node may have had a vote.
 		voters = namesOf(v.cfg.Seeds)
 	}
-	unheard := recovery.Unheard(w.informed, voters, namesOf(v.known.present()), func(name string) bool {
+	unheard := recovery.Unheard(informed, voters, namesOf(v.known.present()), func(name string) bool {
 		return name == v.cfg.Self.Name || slices.Contains(gone, name) || v.cfg.Revocations.HasNode(name)
 	})
-	w.believe(len(unheard) == 0, unheard)
+	w.mu.Lock()
+	w.believesAll, w.unheard, w.newest = len(unheard) == 0, unheard, newest
+	w.mu.Unlock()
 	v.activity.Note()
 }
 
@@ -388,17 +448,22 @@ func (v *Voter) greet(ctx context.Context, client *http.Client, others []Peer) {
 // findWitnesses greets other nodes until enough have answered. From then on it greets those that it refuses and,
 // while this node leads, those that are marked down, since they may not know where the cluster is.
 func (v *Voter) findWitnesses(ctx context.Context, client *http.Client) {
-	for began := time.Now(); ctx.Err() == nil && !v.witnesses.areEnough(); {
-		v.greet(ctx, client, v.known.others(nil))
-		clock.Sleep(ctx, min(timing.QuickRetry+time.Since(began)/4, timing.SlowRetry))
-	}
-	every(ctx, quietPause, func() {
+	for ctx.Err() == nil {
+		for began := time.Now(); ctx.Err() == nil && !v.witnesses.areEnough(); {
+			v.greet(ctx, client, v.known.others(nil))
+			clock.Sleep(ctx, min(timing.QuickRetry+time.Since(began)/4, timing.SlowRetry))
+		}
+		clock.Await(ctx, nil, v.greetNow, quietPause)
+		if ctx.Err() != nil || !v.witnesses.areEnough() {
+			continue
+		}
 		due := slices.DeleteFunc(v.known.others(nil), func(p Peer) bool { return !v.witnesses.refuses(p.Name) })
+		v.survey(ctx, due, withoutLog, timing.ProbeTimeout) // They may have been mended.
 		for _, n := range v.known.nodes() {
 			if s := v.running(); n.Down && s != nil && s.leads() {
 				due = append(due, n.Peer)
 			}
 		}
 		v.greet(ctx, client, due)
-	})
+	}
 }

@@ -20,14 +20,13 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/voter/etcdfiles"
 	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 )
 
 // revokedNames stands for signed revocations. That of s was signed after everything else that happens.
 type revokedNames struct{ kept, heard []string }
 
 func (r *revokedNames) Encode() json.RawMessage {
-	data, _ := json.Marshal(r.kept)
+	data, _ := json.Marshal(slices.Concat(r.kept, r.heard))
 	return data
 }
 
@@ -36,6 +35,8 @@ func (r *revokedNames) Learn(data json.RawMessage) {
 	_ = json.Unmarshal(data, &shown)
 	r.heard = append(r.heard, shown...)
 }
+
+func (r *revokedNames) Count() int { return len(r.kept) }
 
 func (r *revokedNames) HasNode(name string) bool {
 	return slices.Contains(r.kept, name) || slices.Contains(r.heard, name)
@@ -112,9 +113,14 @@ func (g greeters) greets(from, to *Voter) {
 }
 
 func (g greeters) reports(from, to *Voter) error {
-	r := sourcedReport{from.idleReport(), from.ownSources()}
+	r := sourcedReport{from.idleReport(), from.ownSources(), from.hasPassed(to.ownSeal())}
 	source := hearing{Certificate: g.certs[r.Name].Raw, At: time.Now()}
 	return cmp.Or(to.learnFrom(r, source), to.known.save())
+}
+
+// giveWitnesses lets a node believe that it has had enough of them, and that they knew of a ledger.
+func (greeters) giveWitnesses(v *Voter, ledger recovery.Position) {
+	v.witnesses.believesAll, v.witnesses.newest = true, ledger
 }
 
 func hasLog(v *Voter) bool { return v.copy.Log.Last().Index > 0 }
@@ -222,6 +228,7 @@ func TestTheTrueLedgerDoesNotGiveWayToMisledNodes(t *testing.T) {
 	}
 	follow := func(name string, source *Voter) *Voter {
 		v := g.start(name, "abkrs")
+		g.giveWitnesses(v, overridden)
 		must(t, g.reports(source, v))
 		return g.restart(v)
 	}
@@ -239,6 +246,7 @@ func TestTheTrueLedgerDoesNotGiveWayToMisledNodes(t *testing.T) {
 	} {
 		k := g.start("k", "abkrs", "r", "s")
 		g.greets(tc.other, k)
+		g.giveWitnesses(k, overridden)
 		isWitness, err := len(k.witnesses.heard) > 0, g.reports(tc.other, k)
 		known, _ := k.known.membership()
 		if isWitness != tc.follows || (err == nil) != tc.follows || (known.At == overridden) != tc.follows {
@@ -248,7 +256,8 @@ func TestTheTrueLedgerDoesNotGiveWayToMisledNodes(t *testing.T) {
 			t.Errorf("%s: k says %q", name, why)
 		}
 		empty := g.start("c", "")
-		if g.greets(k, empty); (g.reports(tc.other, empty) != nil) != tc.resets {
+		g.greets(k, empty)
+		if g.giveWitnesses(empty, overridden); (g.reports(tc.other, empty) != nil) != tc.resets {
 			t.Errorf("%s: a node that has only heard of the revocation says %q", name, empty.witnesses.obstacle())
 		}
 		g.greets(k, tc.other)
@@ -262,9 +271,6 @@ func TestTheTrueLedgerDoesNotGiveWayToMisledNodes(t *testing.T) {
 // Nodes a and b have disks from before r was revoked, and r runs on. Node k knows, and only b can reach it.
 func TestAWitnessThatHasOnlyHeardOfARevocationMisleadsNobody(t *testing.T) {
 	t.Parallel()
-	if knownbug.Stands(t, "bug 1", "a believes the revoked node") {
-		return
-	}
 	g := newGreeters(t, "abkr")
 	a, b, k, r := g.start("a", "abr"), g.start("b", "abr"), g.start("k", "abk", "r"), g.start("r", "abr")
 	a.known.saved.Nodes, b.known.saved.Nodes = a.cfg.Seeds, b.cfg.Seeds
@@ -281,6 +287,38 @@ func TestAWitnessThatHasOnlyHeardOfARevocationMisleadsNobody(t *testing.T) {
 		t.Fatal("a believes the revoked node, on the word of one that has been shown the revocation")
 	}
 	if g.greets(k, a); !a.witnesses.areEnough() || !a.isRevoked(g.certs["r"]) {
+		t.Errorf("a has now heard k too, and says %q", a.witnesses.obstacle())
+	}
+}
+
+// Node a has run since before r was revoked, and has been cut off from k, which knows. Node b starts on an old disk.
+func TestANodeThatWasCutOffNeitherFollowsARevokedOneNorVouchesForIt(t *testing.T) {
+	t.Parallel()
+	g := newGreeters(t, "abkr")
+	a, b, k, r := g.start("a", "abkr"), g.start("b", "abkr"), g.start("k", "abk", "r"), g.start("r", "abkr")
+	g.giveWitnesses(k, recovery.Genesis)
+	g.giveWitnesses(r, recovery.Genesis)
+	for _, witness := range []*Voter{g.start("k", "abkr"), g.start("b", "abkr"), r} {
+		g.greets(witness, a)
+	}
+	if !a.witnesses.areEnough() {
+		t.Fatalf("a has heard all the voters, and says %q", a.witnesses.obstacle())
+	}
+	overridden := recovery.Position{Term: recovery.OverrideLeap + 2, Index: 9}
+	r.known.adopt(recovery.Membership{At: overridden, Members: r.copy.Header.Members}, true)
+
+	g.greets(a, b)
+	if g.greets(r, b); b.witnesses.areEnough() {
+		t.Error("b believes the revoked node, on the word of one that knows nothing of its override")
+	}
+	if a.mayFollow(overridden) || g.reports(r, a) == nil {
+		t.Error("a follows the override, on the word of the witnesses at its start")
+	}
+	g.greets(r, a)
+	if g.greets(b, a); a.mayFollow(overridden) || !strings.Contains(a.witnesses.obstacle(), "no answer from k:") {
+		t.Errorf("a has not heard k again, and says %q", a.witnesses.obstacle())
+	}
+	if g.greets(k, a); !a.witnesses.areEnough() || !a.isRevoked(g.certs["r"]) || a.mayFollow(overridden) {
 		t.Errorf("a has now heard k too, and says %q", a.witnesses.obstacle())
 	}
 }

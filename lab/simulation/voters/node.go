@@ -65,8 +65,8 @@ type process struct {
 	reason     string
 	order      *overriding // until it is carried out or dropped
 
-	heard           map[string]bool // see recovery.Unheard
-	gone            []string        // as an operator has said
+	heard           map[string]recovery.Witness
+	gone            []string // as an operator has said
 	believes        bool
 	heardRevocation bool
 }
@@ -91,7 +91,7 @@ func (n *node) start() {
 	if n.process == nil && !n.dead {
 		p := &process{node: n, run: fmt.Sprint(n.w.newID()), membership: n.disk.membership}
 		n.process, p.order, n.told = p, n.told, nil
-		if p.heard = map[string]bool{}; p.order != nil {
+		if p.heard = map[string]recovery.Witness{}; p.order != nil {
 			p.gone = p.order.gone
 		}
 		p.greet()
@@ -217,6 +217,9 @@ func (p *process) followMembership() {
 	p.call(other, func(q *process, reply func(func())) {
 		m := q.report().Membership
 		reply(func() {
+			if !p.mayFollow(other, m.At) {
+				return
+			}
 			p.learn(m)
 			// A node that was no member had nothing to lose but its memory of the membership.
 			if p.w.forgetful == p.node && q.votes() && q.server.leads() && p.idle != nil && p.disk.db.applied.At.Index == 0 &&
@@ -247,6 +250,9 @@ func (p *process) report() recovery.Report {
 	if p.order != nil {
 		r.Override, r.Gone, r.SkipsRounds = true, p.order.gone, p.order.firstRound != 0
 		r.DisksAreCurrent = p.order.disksAreCurrent
+		for _, n := range p.w.nodes {
+			r.Nodes = append(r.Nodes, n.Peer)
+		}
 	}
 	if r.Log != nil && r.Log.IsSmall() {
 		for _, n := range p.w.nodes {
@@ -282,7 +288,7 @@ func (p *process) survey(nodes []*node, a recovery.Action) {
 			r, ok := q.report(), q.server != nil || q.idle != nil
 			reply(func() {
 				answers++
-				if ok {
+				if ok && p.mayFollow(n, r.Membership.At) {
 					p.learn(r.Membership)
 					reports = append(reports, r)
 				}

@@ -1,6 +1,7 @@
 package voters
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -29,12 +30,14 @@ func (p *process) greet() {
 }
 
 type greeting struct {
-	from                      *node
-	isInformed, hasRevocation bool
+	from *node
+	recovery.Witness
+	hasRevocation bool
 }
 
 func (p *process) greeting() greeting {
-	return greeting{p.node, p.membership.At.Index > 0 && p.believes, p.disk.hasRevocation}
+	own := recovery.Witness{Ledger: p.membership.At, IsStarting: !p.believes}
+	return greeting{p.node, own, p.disk.hasRevocation || p.heardRevocation}
 }
 
 func (p *process) hear(g greeting) {
@@ -42,7 +45,26 @@ func (p *process) hear(g greeting) {
 	if p.believes || p.bars(g.from) {
 		return
 	}
-	p.heard[g.from.Name] = g.isInformed
+	p.heard[g.from.Name] = g.Witness
+	p.countWitnesses()
+}
+
+// mayFollow has the process ask its witnesses again if they knew nothing of a ledger that a node reports.
+func (p *process) mayFollow(from *node, at recovery.Position) bool {
+	_, newest := recovery.Informed(p.heard)
+	if !at.Supplants(p.membership.At) || p.believes && !at.Supplants(newest) {
+		return true
+	}
+	maps.DeleteFunc(p.heard, func(_ string, w recovery.Witness) bool { return at.Supplants(w.Ledger) })
+	p.heard[from.Name] = recovery.Witness{Ledger: at, IsDue: true}
+	wasGreeting := !p.believes
+	if p.countWitnesses(); !wasGreeting {
+		p.greet()
+	}
+	return false
+}
+
+func (p *process) countWitnesses() {
 	if p.w.thief != nil && p.bars(p.w.thief) {
 		delete(p.heard, p.w.thief.Name)
 	}
@@ -54,7 +76,8 @@ func (p *process) hear(g greeting) {
 	if len(voters) == 0 {
 		voters = names(p.w.machines)
 	}
-	p.believes = len(recovery.Unheard(p.heard, voters, names(p.w.nodes), func(name string) bool {
+	heard, _ := recovery.Informed(p.heard)
+	p.believes = len(recovery.Unheard(heard, voters, names(p.w.nodes), func(name string) bool {
 		return name == p.Name || slices.Contains(p.gone, name) || p.bars(p.w.node(name))
 	})) == 0
 }

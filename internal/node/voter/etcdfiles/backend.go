@@ -34,6 +34,7 @@ type Backend struct {
 	start       recovery.Position                   // etcd reports a zero position until it has applied an entry
 	header      Header                              // guarded by the lock of the backend's BatchTx
 	membership  atomic.Pointer[recovery.Membership] // the header's, for those who must not wait for that lock
+	seals       atomic.Pointer[[]string]            // likewise
 	damage      atomic.Pointer[error]
 	badLogReads atomic.Int32 // how many scrubs in a row could not read the log
 }
@@ -48,6 +49,7 @@ func NewServer(cfg config.ServerConfig, c *Copy, changed func()) (*Backend, erro
 	}
 	b := &Backend{Backend: srv.Backend(), Server: srv, changed: changed, start: c.Header.At, header: c.Header}
 	b.membership.Store(new(c.Header.Membership))
+	b.seals.Store(new(c.Header.Seals))
 	if err := errors.Join(srv.KV().Restore(b), b.Damage()); err != nil {
 		srv.Cleanup()
 		return nil, err
@@ -69,6 +71,9 @@ func (b *Backend) Membership(at recovery.Position) recovery.Membership {
 	m.At = at
 	return m
 }
+
+// Applied is the last entry that could have changed a record. etcd may still be applying it.
+func (b *Backend) Applied() recovery.Position { return b.membership.Load().At }
 
 // Damage returns the first damage that was found.
 func (b *Backend) Damage() error {
@@ -275,6 +280,7 @@ func (tx checkedBatchTx) UnsafeRange(bucket backend.Bucket, key, end []byte, lim
 func (tx checkedBatchTx) UnsafeSeqPut(bucket backend.Bucket, key, record []byte) {
 	stored, checksum := appendChecksum(key, record)
 	tx.b.header.Records.add(checksum)
+	tx.b.noteSeal(record)
 	tx.BatchTx.UnsafeSeqPut(bucket, key, stored)
 }
 

@@ -29,6 +29,7 @@ type Header struct {
 	Removed             []uint64 `json:",omitempty"` // the most recently removed members
 	Alarms              [][]byte `json:",omitempty"`
 	Version             string   `json:",omitempty"` // the etcd version that the cluster runs at
+	Seals               []string `json:",omitempty"` // see SealKey
 	Compacted           int64
 	Records             digest
 }

@@ -1,11 +1,11 @@
 package recovery
 
 import (
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 )
 
 func idle(name string, index uint64) Report {
@@ -140,9 +140,6 @@ func TestOneNodesWordDoesNotTakeALogAway(t *testing.T) {
 
 // All the voters are gone, and every node that is left has been told. Nodes a and b cannot reach each other.
 func TestWithNoVoterLeftOnlyOneNodeOverrides(t *testing.T) {
-	if knownbug.Stands(t, "bug 104", "both a and b go on to override") {
-		return
-	}
 	told := func(name string, log Summary) Report {
 		gone := strings.Split("tuvwx", "")
 		return Report{Name: name, Log: &log, Override: true, SkipsRounds: true, Gone: gone, From: Peer{Name: name}}
@@ -156,5 +153,60 @@ func TestWithNoVoterLeftOnlyOneNodeOverrides(t *testing.T) {
 	}
 	if overrides(told("a", Summary{})) && overrides(told("b", Summary{})) {
 		t.Error("promise 4: both a and b go on to override")
+	}
+}
+
+// The nodes a to e have outlived the voters v to z. Some were voters before those, and have a log from then.
+// The draws are of their logs, their lists, which were told and which answers are lost.
+func TestOfNodesThatKnowOfEachOtherAtMostOneOverrides(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20_000) {
+		draw := rand.New(rand.NewPCG(seed, 104))
+		areListsWhole, lossRate := draw.IntN(2) == 0, draw.IntN(3)
+		var all []Report
+		for name := range strings.SplitSeq("abcde"[:2+draw.IntN(4)], "") {
+			r := Report{Name: name, Log: &Summary{}, From: Peer{Name: name}, Gone: strings.Split("vwxyz", "")}
+			r.Override = lossRate == 0 || draw.IntN(5) > 0
+			r.SkipsRounds = r.Override
+			switch kind := draw.IntN(3); {
+			case kind == 0:
+				r.Log = &Summary{Last: Position{2, 9}, Term: 2, Members: membersNamed("vwxyz"[draw.IntN(2)*2:])}
+			case kind == 1 || name == "a":
+				r.Log = &Summary{Last: Position{1, 2 + uint64(len(all))}, Term: 1, Members: membersNamed(name + "wxyz")}
+			}
+			all = append(all, r)
+		}
+		for i := range all {
+			for _, other := range all {
+				if areListsWhole || draw.IntN(4) > 0 {
+					all[i].Nodes = append(all[i].Nodes, other.From)
+				}
+			}
+			if all[i].Log.IsSmall() {
+				all[i].Candidates = all[i].Nodes
+			}
+		}
+		var overriders []Report
+		for _, own := range all {
+			heard := slices.DeleteFunc(slices.Clone(all), func(r Report) bool {
+				return r.Name == own.Name || draw.IntN(5) < lossRate
+			})
+			m, action := surveyed(own, heard...)
+			if action.Kind == FetchLog {
+				action = m.Next(Input{Now: time.Minute, Own: own, Fetched: Position{2, 9}})
+			}
+			if action.Kind != Override {
+				continue
+			}
+			for _, other := range overriders {
+				if own.knows(other.Name) && other.knows(own.Name) {
+					t.Fatalf("promise 4: with seed %d, both %s and %s override", seed, other.Name, own.Name)
+				}
+			}
+			overriders = append(overriders, own)
+		}
+		if areListsWhole && lossRate == 0 && len(overriders) != 1 {
+			t.Fatalf("with seed %d, all were told and hear each other, and %d override", seed, len(overriders))
+		}
 	}
 }

@@ -5,6 +5,30 @@ import "slices"
 // witnessesNeeded is one more than the nodes that may lie.
 const witnessesNeeded = 2
 
+// Witness is what a node has said of itself in a greeting.
+type Witness struct {
+	Ledger     Position // the newest that it knows of
+	IsStarting bool     // it still waits for its own witnesses
+	IsDue      bool     // it has only reported its ledger, and has yet to be greeted
+}
+
+// Informed returns what Unheard needs, and the newest ledger that any witness knows of. One that
+// knows nothing of the latest override may have been cut off since before it, so it is not informed.
+func Informed(witnesses map[string]Witness) (heard map[string]bool, newest Position) {
+	for _, w := range witnesses {
+		if w.Ledger.After(newest) {
+			newest = w.Ledger
+		}
+	}
+	heard = map[string]bool{}
+	for name, w := range witnesses {
+		if !w.IsDue {
+			heard[name] = w.Ledger.Index > 0 && !w.IsStarting && !newest.Supplants(w.Ledger)
+		}
+	}
+	return heard, newest
+}
+
 // Unheard is for a node that starts, and that may have missed a revocation. It returns the
 // nodes for which it still waits before it believes any, or none.
 //
