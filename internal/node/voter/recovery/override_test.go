@@ -158,7 +158,7 @@ func TestWithNoVoterLeftOnlyOneNodeOverrides(t *testing.T) {
 
 // The nodes a to e have outlived the voters v to z. Some were voters before those, and have a log from then.
 // The draws are of their logs, their lists, which were told and which answers are lost.
-func TestOfNodesThatKnowOfEachOtherAtMostOneOverrides(t *testing.T) {
+func TestNoNodeOverridesBesideOneThatItKnowsOf(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(20_000) {
 		draw := rand.New(rand.NewPCG(seed, 104))
@@ -199,7 +199,7 @@ func TestOfNodesThatKnowOfEachOtherAtMostOneOverrides(t *testing.T) {
 				continue
 			}
 			for _, other := range overriders {
-				if own.knows(other.Name) && other.knows(own.Name) {
+				if own.knows(other.Name) || other.knows(own.Name) {
 					t.Fatalf("promise 4: with seed %d, both %s and %s override", seed, other.Name, own.Name)
 				}
 			}
