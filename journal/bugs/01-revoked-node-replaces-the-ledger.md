@@ -21,6 +21,15 @@ Revocations were only in memory, and came from the ledger. A node opened its por
   It passes that on with the word. If a greeting shows that one of them had been revoked by then, and its own orders lack that, it starts again and sets its ledger aside.
 - A node that has the revocation does not follow an override that came that way, whatever that ledger now holds. It keeps its own log, greets those nodes, and names them in its `/readyz`.
   So does one that has only been shown the revocation, if they lack it.
+- **A greeting also passes on the signed revocations that its node has only been shown.** Otherwise one old disk could hear a node that knows, stop waiting, and be another's second witness beside the revoked node.
+  One that a confirmed restore has given up is not passed on.
+- **A node that hears of an override or a restore that its witnesses did not know of needs witnesses again.** It may have been cut off since it heard them. Until then it takes no answer from that ledger, even as a client.
+  A node that knows nothing of that override is not one of the two witnesses that are enough.
+- **After a revocation the leader writes a random value, a seal** (`voter/seals.go`), as soon as the revoked node is no member, and again a few seconds later. The revoked node cannot know it.
+  The database's header keeps every seal, so deleting the key takes none away. A node whose log has a committed seal takes no copy or snapshot of the same epoch that lacks it, and does not drop its log on such a ledger's word.
+  It says so in its `/readyz`. Questions name a seal only by its hash. This needs no clock, and a sound ledger has every committed entry, so it is not refused.
+- A restore or an override with a first round begins a new epoch, which needs no seal. So a node takes a copy of a new epoch only after a report has told of it, with its sources.
+  If one reaches it through Raft, it says that among its sources, and no node with a seal follows.
 - A node gives up its log only when a second running member confirms that its vote has moved. A report counts only under the name in its certificate.
 - A revoked node exits when two others refuse it. When one does, its `/readyz` says that, in place of the advice to override.
 - Orders from before a restore give way only to a restore that an operator has signed for. The node's note of what it has vouched for follows, so it goes back to work.
@@ -34,28 +43,20 @@ They have the same disks, and get the same messages, as in a cluster that never 
 - One node whose disk has gone back to a time when the revoked node was the only other voter. It looks like a restart of one of two voters while the third node is dead.
 - Nodes with empty disks whose kit names no node that knows, and is not revoked.
 
-**A witness does not pass on a revocation that it has only been shown.** So of two nodes with old disks, one can hear a node that knows, stop waiting, and be the other's second witness beside the revoked node.
-If that other cannot reach a node that knows, it believes the revoked one. `TestAWitnessThatHasOnlyHeardOfARevocationMisleadsNobody` shows this with the nodes' greetings, and is expected to fail.
+**A node that is cut off, beside a revoked voter with a changed program.** If the two were a majority of the voters that the node knows, the revoked one need not override. It leads, or votes, as if nothing had happened.
+The node gets the same messages as in a cluster whose other voters have died, and where nobody was revoked. That cluster must go on, so no rule can stop it in only one of the two. This has no test of its own.
 
-A fix was built: a node is no witness while its own orders lack a revocation that it has been shown. That test and the other quick tests of the greeting passed with it. It was not run on real processes, and is not in the program.
-By reading, it has a cost. A revocation that is shown and never carried out, as from an old disk just after a restore, would keep every node that saw it from being a witness until it restarts.
-A narrower one to try: the greeting names those that the node has only heard to be revoked, and none of them counts as a second witness beside it.
+In all these cases the misled nodes answer wrongly, but a node with the true ledger keeps its log. By reading, a thief with a changed program still has these ways to harm that ledger. None has been run.
 
-**A node that keeps running** while it is cut off from all that know has heard its witnesses long ago. By reading, it follows the revoked node too, and is a second witness for one that starts.
-No fix has been tried. One to try: a node that hears of an override asks for its witnesses again.
+- **Entries that come through Raft are not checked against the seal.** A misled node that still has its vote in the true ledger may come back into reach of a running voter, and lead it. If the forged log has an entry with
+  the term and index of that voter's last one, the voter appends what follows. It is then harmed as by [any node that lies](../../SECURITY.md#orders-that-a-node-has-not-seen). A voter that starts is safe, since it runs no Raft until it has compared logs.
+  No fix has been built. One to try: two members compare seals before Raft may use a connection between them.
+- A log has no seal in the moment between a revocation and the first one, or if its database has rotted. Only the sources of an override then protect it.
+- The check of those sources compares an operator's clock with a node's, so a revocation that is dated later than the misleading is missed. A forged override with a first round is then followed.
+  The true log is kept for good, in `ledger/contradicted-*`.
 
-**A thief with a changed program can then destroy the true ledger.** To misled nodes it is like [any node that lies](../../SECURITY.md#orders-that-a-node-has-not-seen). It can hand them a forged ledger that shows no override, and that has
-its own revocation. A node with the true ledger that starts beside them takes theirs. Its own is in `ledger/previous`, but only until it next takes a log.
-`TestTheTrueLedgerOutlivesAForgedOneThatShowsNoOverride` shows this, and is expected to fail.
-
-One fix for that was built and rejected. Nodes passed on the witnesses by which they had taken a log, and a node refused any newer ledger that rested on one that had been revoked by then. The test passed with it.
-But a node also refused a sound ledger, if its holder had heard the revoked node between the signing of the order and its taking effect, and went on refusing it after restarts.
-An operator's slow clock widens that gap, and the advice would be to wipe sound nodes. By reading, it also misses a forgery that reaches a running node through Raft.
-
-A fix that needs no clock is left to try. Once a revoked node is shut out, the leader writes a random value to the ledger, and no node gives up a log that has it for one that lacks it.
-That must hold for copies, Raft's snapshots and the loss of a vote, and a lying node that deletes the value must not stop restarts for good.
-
-The checks of witnesses and sources compare an operator's clock with a node's, so a revocation that is dated later than the misleading is missed.
+Two other fixes were built and rejected. In one, a node was no witness while its own orders lacked a revocation that it had been shown. An order that was never carried out would have kept it from being one until it restarted.
+In the other, nodes passed on the witnesses by which they had taken a log, and refused any ledger that rested on one that had been revoked by then. That also refused sound ledgers, as it went by clocks.
 
 ## The tests
 
@@ -64,7 +65,11 @@ In `lab/fault`: `TestARemovedNodeCannotReplaceTheLedger`, `TestANodeThatHearsOnl
 In `lab/liar`: `TestARevokedNodeCannotHarmTheLedgerWhenAnotherRestarts`, `TestNodeCannotUndoAnOrderByDeletingIt` and four in `after_revocation_test.go`.
 Quick ones: `TestTheLogSaysWhichWitnessesANodeWaitsFor`, `TestWhomANodeThatStartsBelieves`, `TestOneNodesWordDoesNotTakeALogAway`, `TestOrdersThatTheLedgerHasLostArePutBack` and `TestKeptOrdersGiveWayOnlyToARestoreThatAnOperatorHasSigned`.
 `TestTheTrueLedgerDoesNotGiveWayToMisledNodes` has three routes that were found by reading: the thief has filed its own revocation, the misled node took no log, and it heard only other misled nodes.
-The voters' simulation has a revoked node that overrides, in `TestDisasters`.
+The voters' simulation has a revoked node that overrides, in `TestDisasters`. It has no seals, since its thief forges nothing.
+
+`TestTheTrueLedgerOutlivesAForgedOneThatShowsNoOverride` and `TestAWitnessThatHasOnlyHeardOfARevocationMisleadsNobody` were known bugs, and pass.
+`TestANodeThatRanOnWhileCutOffAnswersNothingFromTheThiefsLedger` has the node that keeps running, on real processes.
+Quick ones for these: `TestANodeThatWasCutOffNeitherFollowsARevokedOneNorVouchesForIt`, `TestWhichLedgersALogWithASealGivesWayTo` and `TestAForgedRestoreThatNoNodeToldOfIsNotFollowed`.
 
 ## The cost
 
@@ -73,6 +78,11 @@ The data folder has `orders/`, `ledger/relied` and, for a moment, `ledger/misled
 
 With one node of three dead, a second that comes back with an old or empty disk waits for the dead one, or for an operator. It used to go on (`TestAnEmptyDiskBesideADeadNodeWaitsAndLosesNothing`).
 An override must be given on every node that is left, and on new nodes that join a lone survivor. While a node is missing after a full stop, the others say which flags an override needs only once they have been given `--gone`.
+
+A node that keeps running through an override now waits as one that starts does, so it may need the override too, as the runbook always asked.
+`TestFourVotersFromBeforeAnOverrideWaitForTheFifth` had told only one of three nodes, which to the other two looked just like a thief's override. It now tells all three. A signed revocation that a node has kept back, and then shows, spreads with the greetings, and a restart no longer ends that.
+Each revocation costs two writes, or a few more if the leader changes. Each adds about 30 bytes to the database's header, which keeps the last 1,024 seals. A disk whose last seal is older than those has to be moved away by an operator.
+If the ledger has gone back behind a seal, a node that has that seal now waits for an operator, where it used to set its log aside and join. Reports and copies are asked for with a seal's hash.
 
 ## The attack
 
@@ -93,7 +103,7 @@ By reading only:
 - Orders that are put back after a restore or an override cannot confirm it, since an earlier confirmation names a lower round. They never overwrite another signed order. Of two competing chains the ledger keeps the first,
   and a running node that has the other needs a restart.
 - A node takes a leader's copy on that one node's word. A revoked leader is the case above. One that is not revoked can [write to the ledger](../../SECURITY.md#orders-that-a-node-has-not-seen) anyway, so a second word would add nothing.
-- A node that has kept back a signed revocation, which was never carried out, can show it. That shuts its subject out of another node's ledger ports until a restart, and can make that node set its log aside.
+- A node that has kept back a signed revocation, which was never carried out, can show it. That shuts its subject out of another node's ledger ports, and can make that node set its log aside.
 
 A third check attacked the rule that replaced the lone witness, and the sources of an override.
 
@@ -110,3 +120,5 @@ A fourth check attacked the rule that a node which still waits is no witness.
 - **It got round it, by running the greetings in memory.** The second old disk need only have finished waiting. See "What is left". The check changed none of the program.
 - By reading, it found no start at which the rule waits for good while the comparison of logs would go on, but for the old lists of [bug 117](117-waiting-for-a-removed-node.md). It went through one to five voters,
   with and without a dead node that has no vote, at a first start, a restart of one, two or all, a restore and an override.
+
+The seals, the passing on of shown revocations and the second asking of witnesses came after these checks, and have not been attacked yet.

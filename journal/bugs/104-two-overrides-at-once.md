@@ -17,22 +17,28 @@ A node that all must wait for goes before one that they need not. Those all hear
 
 Voters go first of all, since nodes may disagree on which others to wait for. A node that nobody waits for does not override while one that all wait for answers. It names that one instead.
 
+Voters that have a majority left all hear each other. For every other case, a node that was told to override now reports all the nodes that it knows of, and:
+
+- A node without a vote overrides only once it has heard every node on any of those lists, but for those that the operator has named as gone. So does a voter whose lost fellows could have been a majority, since its log may be an old one.
+- A node without a vote does not override while a node that was told does not know of it. Nor does a voter, if that node's log is too old to lead it to the present voters. The status names that node.
+- Of the nodes without a vote, those that all know of go first, and then they go by their names.
+
 ## What is left
 
-Two nodes without a vote can still both override, if no voter is left or none has been told. Each then starts a ledger. It also takes one of these:
-
-- They cannot reach each other, and are not both on the list of nodes that each goes by. With five voters there is no such list. `TestWithNoVoterLeftOnlyOneNodeOverrides` shows this, and is expected to fail.
-- They hear each other, but each has a log that is as new as any, and their lists differ. Each goes by its own, and may take itself for the first. If a node is missing from its own list, the two may instead wait for each other.
-
-No fix for these has been built. One to try: a node without a vote overrides only once it has heard every node on any list that it was shown, however many voters there are, and such nodes go by their names alone.
+Two nodes can still both override if neither knows of the other, and no node that they hear does. That takes disks or kits from times that have no living node in common, and an operator who names all their other nodes as gone.
+Each then has the same disk, the same order and the same answers as in a cluster of which only its own side is left. There it must override, so no rule can stop it in only one of the two.
+`TestTwoNodesThatKnowNothingOfEachOtherDoNotBothOverride` shows this, and is expected to fail.
 
 ## The tests
 
 `TestANodeWithoutAVoteLeavesTheOverrideToAVoter`, which fails without the fix. The seed passes with it. `TestNodesWithoutAVoteStartNoSecondLedger` is for what the attack found.
+`TestWithNoVoterLeftOnlyOneNodeOverrides` was a known bug, and passes. `TestNoNodeOverridesBesideOneThatItKnowsOf` draws 20,000 cases of logs, lists and lost answers, in which each node decides once, at the same moment.
+No two override if either knows of the other, and exactly one does if all were told, and know and hear each other.
 
 ## The cost
 
-With five voters, an override that is given only on a node without a vote no longer acts.
+With five voters, an override that is given only on a node without a vote no longer acts. After the loss of a majority, `--gone` must also name the dead nodes that had no vote, and the status says which.
+A node that knows too few others may have to be started again without the override. The report of a node that was told has a list of nodes.
 
 ## The attack
 
@@ -45,4 +51,4 @@ Both are mended.
 
 A second check ran 200,000 random cases through the state machine, with two, three or five voters and three other nodes. It drew which were gone, which were told, their logs, their lists, and which answers were lost.
 Each node decided once, at the same moment, and every override had a first round. In 68 cases two nodes went on to override, and in 11 all were told and heard each other, and none did.
-It read one case of each kind. In none of those had a voter been told, and they are under "What is left".
+It read one case of each kind. In none of those had a voter been told. The lists of nodes are the mend for them, and have not been attacked yet.

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 )
 
 func idle(name string, index uint64) Report {
@@ -208,5 +210,22 @@ func TestNoNodeOverridesBesideOneThatItKnowsOf(t *testing.T) {
 		if areListsWhole && lossRate == 0 && len(overriders) != 1 {
 			t.Fatalf("with seed %d, all were told and hear each other, and %d override", seed, len(overriders))
 		}
+	}
+}
+
+// Node a has a disk from before b was added, and b one from after a was removed. Each is just like a last survivor.
+func TestTwoNodesThatKnowNothingOfEachOtherDoNotBothOverride(t *testing.T) {
+	if knownbug.Stands(t, "bug 104", "both a and b go on to override") {
+		return
+	}
+	overrides := func(name string) bool {
+		log := &Summary{Last: Position{2, 9}, Term: 2, Members: membersNamed(name + "yz")}
+		_, action := surveyed(Report{
+			Name: name, Log: log, Override: true, SkipsRounds: true, Gone: []string{"y", "z"}, Nodes: log.Members.Peers(),
+		})
+		return action.Kind == Override
+	}
+	if overrides("a") && overrides("b") {
+		t.Error("promise 4: both a and b go on to override")
 	}
 }
