@@ -23,6 +23,9 @@ Voters that have a majority left all hear each other. For every other case, a no
 - A node without a vote does not override while a node that was told does not know of it. Nor does a voter, if that node's log is too old to lead it to the present voters. The status names that node.
 - Of the nodes without a vote, those that all know of go first, and then they go by their names.
 
+Seed 9100733 then showed another way. Two logs ended with the removal of a voter, and only one knew that it was committed. Two nodes each went by the log that they heard first, and so disagreed on which of them was the first voter.
+A node is now no voter, for this purpose, if any log that is as new as the newest has removed it (`TestVotersAgreeWhoOverridesWhileOneIsBeingRemoved`).
+
 ## What is left
 
 Two nodes can still both override if neither knows of the other, and no node that they hear does. That takes disks or kits from times that have no living node in common, and an operator who names all their other nodes as gone.

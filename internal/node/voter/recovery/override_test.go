@@ -229,3 +229,23 @@ func TestTwoNodesThatKnowNothingOfEachOtherDoNotBothOverride(t *testing.T) {
 		t.Error("promise 4: both a and b go on to override")
 	}
 }
+
+// The logs end with the removal of b, and only e knows that it was committed. Seed 9100733 of TestDisasters had this.
+func TestVotersAgreeWhoOverridesWhileOneIsBeingRemoved(t *testing.T) {
+	told := func(name, voters string, index uint64) Report {
+		log := &Summary{Last: Position{2, index}, Term: 2, Members: membersNamed(voters)}
+		return Report{
+			Name: name, Log: log, Override: true, SkipsRounds: true, Gone: []string{"a"},
+			Nodes: membersNamed("abcde").Peers(), From: Peer{Name: name},
+		}
+	}
+	b, c, d, e := told("b", "abcde", 8), told("c", "abcde", 8), told("d", "abcde", 9), told("e", "acde", 9)
+	for _, newest := range [][2]Report{{d, e}, {e, d}} {
+		if _, action := surveyed(b, c, newest[0], newest[1]); action.Kind != Wait {
+			t.Errorf("promise 4: b hears %s first, and does %+v", newest[0].Name, action)
+		}
+		if _, action := surveyed(c, b, newest[0], newest[1]); action.Kind != FetchLog {
+			t.Errorf("c hears %s first, and does %+v", newest[0].Name, action)
+		}
+	}
+}
