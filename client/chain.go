@@ -147,6 +147,19 @@ func (b *Bank) showProof(ctx context.Context, n round.Number) {
 	}
 }
 
+// receiptProof returns nil unless this bank has a receipt for round n.
+func (b *Bank) receiptProof(n round.Number) *record.Proof {
+	receipt, _ := b.state.receipt(n)
+	if receipt == nil {
+		return nil
+	}
+	proof := &record.Proof{Receipt: receipt.Signature, Entry: receipt.Entry}
+	if m, _ := b.state.witness(n); m != nil {
+		proof.KeySums = m.KeySums
+	}
+	return proof
+}
+
 func bare(m *record.Manifest) []byte {
 	shortened := *m
 	shortened.Detail = record.Bare
@@ -175,7 +188,11 @@ func (d stateDir) keepManifest(m *record.Manifest) error {
 	if err := d.keepResult(m.Round, m.Hash()); err != nil {
 		return err
 	}
-	if _, err := writeOnce(d.recordPath(witnessesDir, m.Round), new(bare(m))); err != nil {
+	kept := bare(m)
+	if len(m.KeySums) > 0 { // No receipt has those, and the nodes may need them to make the manifest again.
+		kept = m.Bytes()
+	}
+	if _, err := writeOnce(d.recordPath(witnessesDir, m.Round), &kept); err != nil {
 		return err
 	}
 	return errors.Join(d.keepNewest(witnessesDir, keptWitnesses), d.keepNewest(resultsDir, keptRounds))

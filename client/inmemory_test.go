@@ -81,6 +81,15 @@ type memoryNode struct {
 type laggingStore struct {
 	ledger.KV
 	lag atomic.Int64 // a time.Duration
+	// rewrite, if set, changes the node's transactions.
+	rewrite atomic.Pointer[func([]ledger.Op) []ledger.Op]
+}
+
+func (s *laggingStore) Txn(ctx context.Context, guards []ledger.Guard, ops []ledger.Op) (bool, error) {
+	if rewrite := s.rewrite.Load(); rewrite != nil {
+		ops = (*rewrite)(ops)
+	}
+	return s.KV.Txn(ctx, guards, ops)
 }
 
 func (s *laggingStore) Watch(ctx context.Context, prefix string, after int64, apply func([]ledger.Entry) error) error {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
@@ -244,26 +245,130 @@ func TestBanksInGroupsMendARetiredRound(t *testing.T) {
 	})
 }
 
-// The receipts are gone from the ledger, so nothing is left from which to make the manifest again.
+// The receipts are gone from the ledger, so only the banks have what the manifest is made from.
 func TestBanksMendARoundWhoseManifestIsLostAfterAForgedRetirement(t *testing.T) {
+	inMemory(t, specOf(3, 4, 0), func(w *world) { loseAfterAForgedRetirement(w, "rounds", "manifests") })
+}
+
+// The step that publishes the round also retires it, so no node ever sees it published beside its receipts.
+func TestARoundThatIsRetiredAsItPublishesCanBeFetchedAndAudited(t *testing.T) {
+	for name, groups := range map[string]int{"one group": 1, "two groups": 2} {
+		t.Run(name, func(t *testing.T) {
+			spec := specOf(3*groups, 4, 0)
+			spec.Federation.GroupBanks = 4 / groups
+			inMemory(t, spec, retireAsItPublishes)
+		})
+	}
+	t.Run("key holders", func(t *testing.T) { inMemory(t, specOf(3, 4, 7), retireAsItPublishes) })
+}
+
+func retireAsItPublishes(w *world) {
+	var isForged atomic.Bool
+	forge := func(ops []ledger.Op) []ledger.Op {
+		for i, op := range ops {
+			var r round.Round
+			if json.Unmarshal(op.Value, &r) != nil || r.Number != 1 || r.Phase != round.Published {
+				continue
+			}
+			r.Phase, r.KeySums = round.Retired, nil
+			ops = slices.Clone(ops)
+			ops[i].Value = must.Get(json.Marshal(&r))
+			for _, e := range must.Get(w.store.List(w.Context(), "sealedsum/")) {
+				if strings.Contains(e.Key, "/of-round/") || strings.Contains(e.Key, "/report/") {
+					ops = slices.Insert(ops, 0, ledger.Op{Key: e.Key})
+				}
+			}
+			isForged.Store(true)
+			break
+		}
+		return ops
+	}
+	for _, node := range w.state().Nodes {
+		w.node(string(node.Name)).kv.rewrite.Store(&forge)
+	}
+	w.submit(1, 0, 1, 2, 3)
+	w.within(time.Minute, "the forgery", func(s *rules.State) bool { return isForged.Load() && s.Latest == 1 })
+	time.Sleep(time.Minute)
+	ctx, cancel := context.WithTimeout(w.Context(), 30*time.Second)
+	defer cancel()
+	if _, err := w.bank(0).Fetch(ctx, 1, 0); err != nil {
+		w.Fatalf("promise 4: round 1 cannot be fetched: %v", err)
+	}
+	w.expect(1, 0, 1, 2, 3)
+	if err := operate.Audit(ctx, w.operator, must.Get(w.operator.Await(ctx, 1, 0))); err != nil {
+		w.Errorf("round 1 fails its audit: %v", err)
+	}
+}
+
+// The key sums are in the manifest, and in no receipt. So they come from the bank that has fetched the round.
+func TestBanksMendARoundWithKeyHoldersWhoseManifestIsLost(t *testing.T) {
+	inMemory(t, specOf(3, 4, 7), func(w *world) { loseAfterAForgedRetirement(w, "rounds", "manifests") })
+}
+
+// No bank and no honest node has the key sums.
+func TestBanksMendARoundWithKeyHoldersThatIsLostBeforeAnyFetch(t *testing.T) {
 	if knownbug.Stands(t, "bug 15", "the banks have their ciphertext, and round 1 cannot be fetched") {
 		return
 	}
-	inMemory(t, specOf(3, 4, 0), func(w *world) { loseAfterAForgedRetirement(w, "rounds", "manifests") })
+	inMemory(t, specOf(3, 4, 7), func(w *world) {
+		w.stop(nodeName(2))
+		w.submit(1, 0, 1, 2, 3)
+		w.within(wait, "the publication", func(s *rules.State) bool { return s.Latest == 1 })
+		retireAndLose(w, "rounds", "manifests")
+	})
+}
+
+// A forged head would have every later round name a manifest that was never published.
+func TestNoRoundPublishesWithForgedLinksToEarlierOnes(t *testing.T) {
+	for name, forge := range map[string]func(*round.Round){
+		"the last":  func(r *round.Round) { r.PreviousManifest[0] ^= 1 },
+		"shortcuts": func(r *round.Round) { r.Shortcuts[0].Manifest[0] ^= 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inMemory(t, specOf(3, 4, 0), func(w *world) {
+				n := uint64(1)
+				for ; len(w.state().Current().Shortcuts) == 0; n++ {
+					w.play(n, 0, 1, 2, 3)
+					time.Sleep(time.Second)
+				}
+				w.submit(n, 0, 1, 2)
+				w.forgeRound(round.Number(n), func(r *round.Round) {
+					r.Shortcuts = slices.Clone(r.Shortcuts)
+					forge(r)
+				})
+				time.Sleep(time.Minute)
+				if r := w.state().Rounds[round.Number(n)]; r.Phase != round.Closed {
+					w.Errorf("promise 12: a round that belongs to another history is %s", r.Phase)
+				}
+			})
+		})
+	}
 }
 
 func loseAfterAForgedRetirement(w *world, folders ...string) {
 	w.stop(nodeName(2))
 	w.submit(1, 0, 1, 2, 3)
 	must.Get(w.bank(0).Fetch(w.Context(), 1, wait))
+	retireAndLose(w, folders...)
+}
+
+func retireAndLose(w *world, folders ...string) {
 	time.Sleep(time.Minute)
-	w.forgeRound(1, func(r *round.Round) { r.Phase = round.Retired })
+	w.forgeRound(1, func(r *round.Round) { r.Phase, r.KeySums = round.Retired, nil })
 	w.stop(nodeName(0), nodeName(1))
 	for i := range 3 {
 		for _, folder := range folders {
 			must.Do(os.RemoveAll(filepath.Join(w.diskOf(nodeName(i)), folder)))
 		}
 		w.start(nodeName(i))
+	}
+	if slices.Contains(folders, "manifests") {
+		// No piece is asked for until the last bank has shown its receipt, so each bank has to call twice.
+		for i := range 4 {
+			ctx, cancel := context.WithTimeout(w.Context(), 30*time.Second)
+			_, _ = w.bank(i).Fetch(ctx, 1, 0)
+			cancel()
+		}
 	}
 	fetchInTurn(w)
 }

@@ -24,7 +24,7 @@ import (
 //	outbox/ROUND-UPLOAD.bin, .json   ciphertext, until its round has retired
 //	receipts/ROUND.json              its last 256 receipts
 //	results/ROUND.json               the hashes of the last 256 manifests that it has accepted
-//	witnesses/ROUND.json             the last few of those manifests, with their vouchers
+//	witnesses/ROUND.json             the last few of those manifests, with their vouchers and any key sums
 //	notices/ROUND-HASH.json          every revocation and restore that it has learnt of
 //	forks/ROUND-HASH.json            proof that nodes vouched for two histories
 //	first-use/KEY.json               the earliest round in which each key is known to be in use

@@ -21,16 +21,19 @@ A bank took one node's signature, and a node kept no memory of the receipts that
   The word of a revoked node counts for nothing. A node that does not answer within 2 s is passed over.
 - The liar can rewrite the ledger's list of nodes. So nodes greet each other at each start, and each keeps in `store/acquaintances` the address that every other gave for itself.
   It asks there as well as at the ledger's address, also if the ledger calls the node down or lacks it. It forgets one only after an operator's order to remove it, or if it does not answer after an order to resume ([bug 123](123-witness-forgotten-after-a-restore.md)).
+- The liar can make a node stop, by having its ledger fail or seem to go back, and can then keep it from joining. So a node testifies from its disk as soon as it has started.
+  And before it stops for its ledger, it ceases to sign and hands the others all that it could be asked, for every model (`control/handover.go`). They keep that in `store/handovers`, and go by it while it is silent.
+- The liar could stop the voucher first, so that it misses the handover. So a node stays for up to 30 s for a silent node with which it has had a handover before, if it has anything new to tell.
 
 ## What is left
 
 A liar still wins if the honest node that confirmed the receipt is out of reach of the honest node that vouches: it is down, cut off, over 2 s late, or has lost its disk. It also counts as
 out of reach if the liar hides its address from a node that has never heard from it, such as one with a new disk. The bank's `fetch` then fails, and says so.
 
-The liar need not wait for such a fault. A node restarts when the ledger seems to have gone back, which the liar can forge, and it answers nobody until it has joined again.
-With several groups it can do that to one group's nodes alone. It then wins if the voucher is up before the witness. We have read that, and not run it.
+Nothing that the liar writes to the ledger does that any more, as far as we know. Two things could still help it, and we have run neither. A node that it has stopped may take over 30 s to be started again, as when a service manager backs off.
+And an attacker who can flood a node, or crash its process with no chance of a handover, can make it dead at will. For those the argument below holds, as for any other death.
 
-We think that three nodes cannot prevent this, and go on with one down. Call them L, A and B.
+Three nodes cannot prevent this and go on with one down, so any fix would break promise 10, that a fault costs only time. Call them L, A and B.
 
 1. A receipt must be possible while B is down. So L and A are enough to confirm one, and B may know nothing of it.
 2. A round must be able to publish while A is down. So L and B are enough to vouch.
@@ -49,6 +52,7 @@ A confirming node also sees no acks, since the ledger keeps none. So a liar can 
 `TestANodeRemembersAReceiptThroughARestart`; `TestANodeConfirmsOnlyWhatIsOnItsDiskAndWasThereAtTheClose`; the generated liars.
 For the asking: `TestANodeThatWasAwayVouchesForNoRoundWithoutAConfirmedReceipt`, `TestAForgerCannotHideAWitnessFromANodeThatHasMetIt` and `TestNodesThatDoNotAnswerDelayAVoucherOnlyBriefly`.
 `TestANodeTestifiesToAReceiptThatItConfirmedAfterTheClose` is for a receipt that is first seen in a closed round.
+For a node that the liar stops: the tests of `control/handover_test.go`, and with real processes `TestNodesThatAreStoppedThroughTheLedgerHandOverTheirReceipts` in `lab/liar`.
 The generated liars excuse a lost receipt only if an honest node was down during its round. With the memory and the asking switched off, they find one at seed 58.
 `TestNoRoundPublishesWithoutAReceiptWhoseWitnessIsOutOfReach` shows what is left, and is expected to fail.
 
@@ -60,6 +64,8 @@ We have not measured it. A node whose disk takes no writes gives no receipts. Th
 At each close every result replica calls every other node, and with several groups every replica of a group does so once more. With 100 nodes that is up to 20,000 small calls a round, which we have not measured.
 An answer has no receipts unless its node's view is behind, and then only those of its own groups (`TestATestimonyLeavesOutWhatTheAskerHas`). A node that is silent delays each of those two steps by 2 s,
 or by 0.5 s once it is suspect. A liar can stop a round by its mere word, until it is revoked.
+
+A node whose ledger fails stops up to 2 s later than it did, or up to 30 s if it waits for another. No round waits for a node that has handed over, but what it handed over counts until it is revoked.
 
 ## The attack
 
@@ -79,3 +85,5 @@ By reading: old and empty disks, restores, overrides, abandoned rounds, a change
 It found that the note kept the receipts of every round that had not retired, and none retires while one of three nodes is down. The note then grew to thirteen rounds or more, and was written
 whole for each receipt. A node now drops a published round's receipts once the hashes of its lists stand for them all (`TestTheNoteKeepsNoReceiptsOfRoundsThatHavePublished`).
 A second check read that further mend beside the stop of [bug 7](07-evidence-of-a-loss.md), which uses the same note, and found no clash: only rounds before the committed one lose their receipts.
+
+The handover, and the testimony of a node that has not joined, have not been attacked yet. No test hands over an added model.

@@ -18,17 +18,20 @@ From then on it acks no new piece and commits no claim for that round, and confi
 Before a node vouches, it [asks all the others](13-invented-or-deleted-receipt.md#the-fix) what they have seen, and the question names the lists that it has committed to. A node that has heard that
 confirms only the receipts in those lists, and vouches for no other statement of the round. A node that starts asks all the others what they have committed to, before it confirms any receipt.
 Whoever misses either question is greeted again every 5 s, until it answers.
+A node that the liar stops through its ledger [first hands over](13-invented-or-deleted-receipt.md#the-fix) what it has committed to, and is given the same of the others. Both sides keep that on their disks.
 
 ## What is left
 
 A liar can vouch with one honest node, and confirm a later receipt with another, if the two have been out of each other's reach since the close. This is [bug 13's open part](13-invented-or-deleted-receipt.md#what-is-left) with the two steps
 in the other order, and the same argument holds: the second node cannot tell it from a round that is still open while the first node is dead.
 A node does not ask again for each receipt, which would be a call to every node for every bank. So the hole lasts up to 7 s longer than the argument needs, once they are within reach again.
+To ask each time would not close it, since the liar chooses when to pass on the late upload, and would do so during the outage. To wait for the answer would break promise 10.
 
 ## The tests
 
 `TestNodesGiveNoReceiptInARoundThatTheySawClose` in `lab/liar`, with one group and with two; `TestANodeConfirmsOnlyWhatIsOnItsDiskAndWasThereAtTheClose`.
 `TestANodeThatMissedTheCloseConfirmsNoLateReceipt`, `TestANodeThatWasCutOffAtTheCloseHearsOfItOnceItIsWithinReach` and `TestANodeThatWasAskedAboutARoundSignsNothingAgainstIt` are for the asking.
+`TestNoLateReceiptIsConfirmedOnceTheVoucherIsStoppedThroughItsLedger` and `TestANodeSignsNothingAfterItsHandover` are for the handover.
 `TestNoLateReceiptIsConfirmedWhileTheVoucherIsOutOfReach` shows what is left, and is expected to fail.
 
 ## The cost
@@ -45,4 +48,4 @@ The node now objects (`TestANodeObjectsToARoundThatHasBeenOpenedAgain`). A secon
 
 The asking was added later. A further check read it, and found no way to a late receipt while the two nodes are within reach, and no lasting refusal of an honest one.
 One lying node can say that it has committed to a far later round. The others then confirm no receipt until it is revoked, and their refusals name it.
-It can also [put a node out of reach](13-invented-or-deleted-receipt.md#what-is-left) for a moment, by making it restart.
+It could also put a node out of reach for a moment, by making it restart. The handover was added for that, and has not been attacked yet.

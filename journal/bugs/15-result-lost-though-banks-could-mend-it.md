@@ -27,12 +27,25 @@ They keep the total only if it has the hash that two nodes vouched for.
 
 A node that holds every shard of the vouched result deletes the pieces without the others' word, and keeps the sums. The pieces add nothing to that disk, and would fill it.
 
+A forged retirement also deletes the receipts, from which the manifest and the file of the banks' signatures are made. The forger can do that in the very step that publishes the round.
+So a node stores a draft of both before it signs for a round (`blobs/drafts.go`). Of two vouchers one is honest, and its draft with the record's results and vouchers is the manifest.
+With several groups, each group's replicas store its signatures before they sign a final sum.
+
+If the drafts are lost too, a node that finds no manifest asks the banks to show their receipts, and makes it from those. With key holders it also needs the round's key sums, which a bank keeps once it has fetched the round.
+Either way it keeps only a manifest that has the record's hash and two nodes' vouchers.
+
 ## What is left
 
-A forged retirement deletes the receipts, from which the manifest is made. So the round cannot be fetched if no honest disk has the manifest: either those disks are lost too, or
-the forger retires the round the moment that it publishes, before any has stored it. The second takes no other fault. We have only read it, and it is no more than the forger can do to any round that has not published.
-The banks keep their ciphertext until the round expires. `TestBanksMendARoundWhoseManifestIsLostAfterAForgedRetirement` shows the first, and is expected to fail.
-No fix has been built. Nodes could take the manifest from a bank that has fetched the round, or store it before they vouch.
+**With key holders, a round is lost if its retirement is forged, every honest disk with its manifest or draft is lost too, and no bank has fetched it.** The liar cannot bring that about alone.
+We built the making of a manifest from receipts for this, and it fails here: the vouchers have signed the key sums, which are in no receipt.
+Only the holders might still have them, and they delete a round once they have unmasked a later one. After that no honest party has them, so no fix can cover the whole case. Asking the holders again before that was not tried.
+No bank has seen such a round, and each keeps its ciphertext until the round expires. `TestBanksMendARoundWithKeyHoldersThatIsLostBeforeAnyFetch` shows it, and is expected to fail.
+
+A forger can also take the vouchers out of the record, or delete the record. That has no fix. Take a run in which one node is dead, the liar is the second voucher, and it never signs. Take another in which it signs,
+and writes the record without its signature. The honest node has the same disk and the same one signature in both, and to serve the round on that would let one node publish, against promise 12.
+It is the stopping of the service that `SECURITY.md` admits, and it deletes no file from an honest disk.
+
+Every bank of the round must show its receipt to one node while that runs, and pieces are asked for only afterwards. A bank and a node that lie together can spoil that with a false receipt.
 
 Every bank of the round must send its piece while the replica runs, since a restart loses the total. One that sends another piece spoils it, and is not named. All are then asked again.
 
@@ -41,7 +54,9 @@ Every bank of the round must send its piece while the replica runs, since a rest
 `TestBankMendsAPublishedRoundWhoseTwoReplicasLostTheirDisks` and `TestCiphertextIsKeptUntilItsRoundRetires`.
 For a forged retirement: `TestAForgedRetirementThatRenamesAReplicaTakesNoUpdateOffItsDisk`, `TestNothingIsDeletedUntilThreeNodesSayThatTheyHoldTheResult`, and `TestAResultIsAddedUpAgainFromItsGroupsAfterAForgedRetirement`, which have several groups,
 `TestABankKeepsItsCiphertextThroughAForgedRetirement`, and the generated liars.
-For pieces that are sent again: `TestBanksMendARoundWhoseRetirementWasForged` and `TestBanksInGroupsMendARetiredRound`. For the room: `TestAnUnconfirmedRetirementDoesNotFillDisksOfThePlannedSize`.
+For pieces that are sent again: `TestBanksMendARoundWhoseRetirementWasForged` and `TestBanksInGroupsMendARetiredRound`.
+For the manifest: `TestARoundThatIsRetiredAsItPublishesCanBeFetchedAndAudited`, `TestANodeVouchesOnlyOnceItsDraftsAreOnItsDisk`, `TestBanksMendARoundWhoseManifestIsLostAfterAForgedRetirement` and `TestBanksMendARoundWithKeyHoldersWhoseManifestIsLost`.
+The third was the known bug's test. Its banks now call once more each, since receipts must come before pieces. For the room: `TestAnUnconfirmedRetirementDoesNotFillDisksOfThePlannedSize`.
 
 ## The cost
 
@@ -49,6 +64,9 @@ A bank's disk usually holds the last update until the next receipt. While one of
 Each node calls every result replica once for each round, and with several groups writes one more note. If one of those dies just after the retirement, sums and ciphertext stay until it is back or replaced, or the round expires.
 So do the pieces, at a node that has only some shards of the result. With more than three nodes, a replica that reports its results to the ledger and never answers that call can thus fill the others' disks.
 A node that adds up a lost round again has its shards' sums in memory meanwhile.
+
+Each voucher writes two more files at a close, side by side, and with several groups each replica writes one before its final sum. We have not measured the delay.
+A draft goes when the same disk has the finished file, and otherwise when the round expires. With key holders, a bank keeps its last few manifests with their lists of banks.
 
 ## The attack
 
@@ -69,3 +87,5 @@ The tests of the room, and the one of a forged retirement, failed before.
 A fourth check attacked these two mends, and found no fault. It ran the mending of a retired round in memory with key holders, and again with all nodes stopped after two banks of four had sent, and one left down.
 The round was fetched both times, and the second run checked the average. By reading, a forged record, a repeated piece or another encryption cannot have a wrong total kept, since it must have the vouched hash.
 Nor did it find a way to have pieces deleted from a disk that lacks the vouched result.
+
+The drafts, and the making of a manifest from receipts, have not been attacked yet.

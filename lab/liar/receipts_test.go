@@ -1,8 +1,11 @@
 package liar
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,6 +15,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
@@ -50,6 +54,30 @@ func TestRoundDoesNotPublishWithoutAReceiptThatOneNodeDeleted(t *testing.T) {
 		f.write(func(_ *rules.State, c *rules.Change) { c.Receipt = receipt })
 	}
 	f.wantNoRoundWithoutFirstBank()
+}
+
+// A ledger without its tick seems to have gone back, so any node can make the others stop.
+func TestNodesThatAreStoppedThroughTheLedgerHandOverTheirReceipts(t *testing.T) {
+	v := newVictim(t, nil)
+	f := v.forger()
+	clustertest.Submit(t, v.Cluster, 1, 0)
+	for !slices.ContainsFunc(v.Nodes(), func(n devcluster.Node) bool { return n.Pid() == 0 }) && v.ctx.Err() == nil {
+		// Any write brings the tick back, and the node that the forger talks to may stop meanwhile.
+		ctx, cancel := context.WithTimeout(v.ctx, time.Second)
+		_, _ = f.kv.Txn(ctx, nil, []ledger.Op{{Key: "sealedsum/v1/state/tick"}})
+		cancel()
+		time.Sleep(100 * time.Millisecond)
+	}
+	if v.ctx.Err() != nil {
+		t.Fatal("no node has stopped")
+	}
+	// Two nodes have confirmed the receipt, and the one that has stopped has had an exchange with one of them.
+	if !slices.ContainsFunc(v.Nodes(), func(n devcluster.Node) bool {
+		note, _ := os.ReadFile(filepath.Join(n.DataDir, "store", "handovers"))
+		return strings.Contains(string(note), "bank-0001")
+	}) {
+		t.Error("a node has stopped without handing over what it has witnessed")
+	}
 }
 
 func TestBankDoesNotTakeAReceiptThatIsInNoLedger(t *testing.T) {

@@ -133,6 +133,9 @@ func (w *waiter) askAndNoteOutage(
 	} else if ctx.Err() == nil {
 		w.failedWaits.Store(0)
 	}
+	if refusal.Is(err, refusal.Unavailable) && refusal.From(err).InDoubt {
+		w.showReceipt(ctx, node, n)
+	}
 	if wasOutage && refusal.Is(err, refusal.NotPublished) {
 		w.AfterOutage(ctx, n)
 	}

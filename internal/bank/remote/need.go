@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // Need is what the cluster still needs of a bank's update.
@@ -129,6 +131,9 @@ func (c *Cluster) askAboutRound(ctx context.Context, name round.NodeName, n roun
 			if a.info, err = node.Round(ctx, n); err != nil {
 				return err
 			}
+			if a.info.WantsReceipt {
+				c.showReceipt(ctx, node, n)
+			}
 			return a.info.Check(n)
 		})
 		if _, refused := errors.AsType[*refusal.Error](a.err); a.err == nil || refused || ctx.Err() != nil {
@@ -136,6 +141,19 @@ func (c *Cluster) askAboutRound(ctx context.Context, name round.NodeName, n roun
 		}
 	}
 	return a
+}
+
+// showReceipt is for a node that makes a lost manifest again. It asks again if this fails.
+func (c *Cluster) showReceipt(ctx context.Context, node Node, n round.Number) {
+	if c.ReceiptProof == nil {
+		return
+	}
+	complaint, err := record.Complain(c.env, c.Genesis, n, record.Forged)
+	if complaint.Proof = c.ReceiptProof(n); err == nil && complaint.Proof != nil {
+		ctx, cancel := context.WithTimeout(ctx, timing.ProbeTimeout)
+		defer cancel()
+		_ = node.Complain(ctx, complaint)
+	}
 }
 
 // replicasToAsk returns the replicas that are up, by one answer. An open round is not held up by a lost piece yet.

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
+	"github.com/sealedsum/sealedsum/internal/node/control"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/relay"
 	"github.com/sealedsum/sealedsum/internal/node/speed"
@@ -36,6 +37,8 @@ type Machine struct {
 	speed      *speed.Judge
 	mailboxes  relay.Mailboxes
 	diskHealth blobs.DiskHealth
+	// firstControl hands over what the node has witnessed, in all its models.
+	firstControl *control.Controller
 }
 
 // NewMachine returns a machine that runs no model yet.

@@ -87,6 +87,7 @@ type Store struct {
 
 	retirements retirements
 	resent      resent
+	shown       shownReceipts
 
 	damageFound clock.Signal
 	repairs     atomic.Int64
@@ -111,6 +112,7 @@ func New(c Config) *Store {
 
 		retirements: retirements{rounds: map[round.Number]retirement{}},
 		resent:      resent{sums: map[Shard]*resentSum{}},
+		shown:       shownReceipts{rounds: map[round.Number]map[round.Bank]record.Entry{}},
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -38,7 +39,9 @@ func (s *Store) Consents(n round.Number) ([]byte, error) {
 			if err != nil {
 				failures = append(failures, err)
 				receipts, _ := state.ReceiptsOf(id) // the caller asks other nodes for the groups that are left out
-				data = record.ConsentsOf(receipts).Bytes()
+				if data = record.ConsentsOf(receipts).Bytes(); len(data) == 0 {
+					data = s.draft(n, strconv.Itoa(group))
+				}
 				isUnread = isUnread || len(data) == 0 && !isAbsent(err)
 			}
 			all = append(all, data...)
@@ -52,7 +55,7 @@ func (s *Store) Consents(n round.Number) ([]byte, error) {
 }
 
 // replaceConsents returns the content for a file of signatures that could not be loaded. It takes
-// them from the ledger while that has the receipts, and otherwise from a replica, present or former.
+// them from the ledger while that has the receipts, and otherwise from a draft or a replica, present or former.
 func (s *Store) replaceConsents(ctx context.Context, f File) ([]byte, error) {
 	state, id := s.state(), round.GroupID{Round: f.Round, Group: f.Index}
 	r := state.Rounds[f.Round]
@@ -66,6 +69,9 @@ func (s *Store) replaceConsents(ctx context.Context, f File) ([]byte, error) {
 	pick := func(encoded []byte) ([]byte, error) { return state.ConsentsOfGroup(r, id, m.Manifest, encoded) }
 	receipts, _ := state.ReceiptsOf(id) // pick refuses a list that lacks any of the manifest's banks
 	if data, err := pick(record.ConsentsOf(receipts).Bytes()); err == nil {
+		return data, nil
+	}
+	if data, err := pick(s.draft(f.Round, strconv.Itoa(id.Group))); err == nil {
 		return data, nil
 	}
 	var sources []round.NodeName

@@ -60,6 +60,10 @@ func (x *fetcher) fetchFromAny(
 		if err != nil {
 			return nil, err
 		}
+		if f.kind == manifest { // its hash does not cover the vouchers, and a copy without them must not end the search
+			_, err = parseVouched(state, f.Round, data)
+			return data, err
+		}
 		return data, f.check(state, data)
 	})
 }

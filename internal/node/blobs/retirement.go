@@ -121,8 +121,8 @@ func (s *Store) vouchedResults(ctx context.Context, state *rules.State, n round.
 	if err != nil {
 		return nil, false
 	}
-	m, err := parseManifest(state, n, data)
-	if err != nil || state.CheckVouchers(m.Manifest) != nil {
+	m, err := parseVouched(state, n, data)
+	if err != nil {
 		return nil, false
 	}
 	return m.Shards, true

@@ -75,11 +75,18 @@ func (c *Controller) stopFor(ctx context.Context, n round.Number) error {
 	return err
 }
 
-// Examine stops the rounds if a bank's proof shows that the ledger has gone back. Its receipt is for round n.
+// Examine stops the rounds if a bank's proof shows that the ledger has gone back. Its receipt is for round n,
+// and may be one that this node has asked for.
 func (c *Controller) Examine(ctx context.Context, n round.Number, proof *record.Proof) error {
 	s, err := c.View.Fresh(ctx)
 	if err != nil {
 		return err
+	}
+	if c.Blobs.WantsReceipt(n) {
+		if _, err := s.Verifier.Verify(identity.Node, api.PurposeReceipt, proof.Entry.ReceiptMessage(n),
+			proof.Receipt); err == nil {
+			return c.Blobs.TakeReceipt(s, n, proof.Entry, proof.KeySums)
+		}
 	}
 	var lost round.Number
 	if m, err := record.ParseManifest(proof.Manifest); err == nil && s.LacksCloseOf(m, c.View.AgreedNow()) {

@@ -203,6 +203,13 @@ type node struct {
 	log  must.Log
 }
 
+// noManifests are nodes that send no file.
+type noManifests struct{ blobs.Peers }
+
+func (noManifests) ArchivedManifest(context.Context, round.Node, round.Number) ([]byte, error) {
+	return nil, errBroken
+}
+
 // prepare returns a node that has not joined yet.
 func (x *cluster) prepare(name round.NodeName, disk *blobstest.Disk) *node {
 	n := &node{x: x, disk: disk, line: &line{KV: x.store}}
@@ -212,7 +219,9 @@ func (x *cluster) prepare(name round.NodeName, disk *blobstest.Disk) *node {
 	v := view.New(round.Node{Name: name, AckKey: ackKey}, l, slog.New(slog.DiscardHandler))
 	n.Controller = New(Config{
 		View: v, Peers: n, Signer: kits.Node(name), Log: n.log.Logger(),
-		Blobs: blobs.New(blobs.Config{Self: name, View: v, Disk: disk, Log: slog.New(slog.DiscardHandler)}),
+		Blobs: blobs.New(blobs.Config{
+			Self: name, View: v, Disk: disk, Peers: noManifests{}, Log: slog.New(slog.DiscardHandler),
+		}),
 	})
 	x.nodes.Store(name, n)
 	return n

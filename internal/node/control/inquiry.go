@@ -25,7 +25,7 @@ import (
 // A node knows only what the ledger has shown it, and a forger can show each node something else. So before
 // it signs for a closed round, it asks all the others what they have witnessed. The question also tells them
 // what it is about to sign, and they then confirm no receipt which that leaves out. A node that
-// does not answer in time is passed over, since the rounds must go on if it is dead.
+// does not answer in time is passed over, since the rounds must go on if it is dead. But see handover.go.
 
 const (
 	acquaintancesFile = "acquaintances"
@@ -185,12 +185,15 @@ func (c *Controller) hear(from round.NodeName, word api.Word) {
 
 // Testify answers another node's question. It needs no ledger, so a forger cannot keep this node from answering.
 func (c *Controller) Testify(from round.NodeName, q *api.Inquiry) (*api.Testimony, error) {
-	state, err := c.View.Current() // before it has joined, the node has not read its notes
-	if err != nil {
-		return nil, err
+	if !c.hasRecalled() {
+		return nil, refusal.New(refusal.Unavailable, "%s is starting; try again", c.self)
 	}
+	state, _ := c.View.State()
 	// Witness notes a receipt and then looks at what was heard. With the other order here, one sees the other.
 	c.hear(from, q.Word)
+	if len(q.Handover) > 0 {
+		return c.takeHandover(from, q)
+	}
 	c.witness.mu.Lock()
 	receipts := maps.Clone(c.witness.Rounds[q.About.Round].Receipts)
 	isOver := q.About.Round <= c.witness.Over
@@ -328,7 +331,11 @@ func (c *Controller) conduct(ctx context.Context, state *rules.State, q *inquiry
 	for group := range q.about.Hashes {
 		maps.Copy(listed, digestsOf(state, round.GroupID{Round: n, Group: group}))
 	}
+	handed := c.handedOver()
 	for i, answer := range answers {
+		if seen, isHanded := handed[nodes[i].Name]; answer == nil && isHanded && n != 0 {
+			answer = testimonyFrom(seen, q.about, state.Members)
+		}
 		if answer == nil || n == 0 {
 			continue
 		}
@@ -358,6 +365,9 @@ func (c *Controller) verdict(q *inquiry) error {
 	default:
 		return errStillAsking
 	}
+	if c.handovers.isLeaving.Load() {
+		return errLeaving
+	}
 	if q.isMoot {
 		return errStillAsking // the view will soon show that there is nothing to sign
 	}
@@ -374,9 +384,15 @@ func (c *Controller) dissenter(isAgainst func(api.Commitment) bool) (round.NodeN
 	c.forgetRevokedKeys()
 	in := &c.inquiries
 	in.mu.Lock()
-	defer in.mu.Unlock()
-	for _, name := range slices.Sorted(maps.Keys(in.heard)) {
-		if !c.isRevoked(name) && isAgainst(in.heard[name]) {
+	heard := maps.Clone(in.heard)
+	in.mu.Unlock()
+	for name, seen := range c.handedOver() {
+		if seen.Commitment.Round > heard[name].Round {
+			heard[name] = seen.Commitment
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(heard)) {
+		if !c.isRevoked(name) && isAgainst(heard[name]) {
 			return name, true
 		}
 	}
@@ -406,6 +422,9 @@ func (c *Controller) checkNotLeftOut(ctx context.Context, state *rules.State, r 
 	case <-c.greet(context.WithoutCancel(ctx)).done:
 	case <-ctx.Done():
 		return refusal.New(refusal.Unavailable, "%s is starting; try another node", c.self)
+	}
+	if c.handovers.isLeaving.Load() {
+		return refusal.New(refusal.Unavailable, "%s is stopping; try another node", c.self)
 	}
 	id := state.GroupOf(r, e.Bank)
 	listWithIt := sync.OnceValue(func() (list round.Hash) {

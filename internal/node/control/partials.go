@@ -63,6 +63,9 @@ func (c *Controller) commitPartialReport(ctx context.Context, report *record.Par
 				} else if err != nil {
 					return nil, err
 				}
+				if err := c.Blobs.DraftConsents(s, id); err != nil {
+					return nil, err
+				}
 			}
 		}
 		return s.ReportPartials(id, c.self, report.Sums, c.Signer, time.Now())

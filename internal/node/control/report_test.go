@@ -200,6 +200,7 @@ func TestANodeDoesNotGoBackToAnEarlierRound(t *testing.T) {
 	withClosedRound(t, func(x *cluster, a *node, stop func()) {
 		stop()
 		must.Do(a.Blobs.WriteNote(commitmentFile, commitment{Round: 2, Orders: x.state().Position()}))
+		a.loadCommitment()
 		a.Recall(x.state())
 		a.vouching.checked = nil
 		a.run(a.report)

@@ -63,6 +63,7 @@ func (d *Service) Round(ctx context.Context, number round.Number, bank round.Ban
 		// It is the replicas of the results that may want pieces now, and with several groups those are other nodes.
 		info.PieceReplicas, info.Nodes = r.ResultReplicas, view.RoundInfo(state, r, "").Nodes
 		info.Lacking = d.Blobs.AskAgain(ctx, state, r, bank)
+		info.WantsReceipt = d.Blobs.WantsReceipt(number)
 	}
 	return info, nil
 }

@@ -144,7 +144,7 @@ func (p *Peers) FinalSums(ctx context.Context, of round.Node, n round.Number, sh
 // Testimony implements aggregator.Peers. A suspect node may be back, but a round waits less for it.
 func (p *Peers) Testimony(ctx context.Context, of round.Node, q *api.Inquiry) (*api.Testimony, error) {
 	conn, err := p.conn(of)
-	if err != nil {
+	if err != nil && q.Handover == nil {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, 2*timing.RoundTrip)
 		defer cancel()

@@ -102,6 +102,20 @@ type Word struct {
 type Inquiry struct {
 	Word
 	About Lists `json:"about"`
+	// Handover is set by a node that is about to stop. It then asks for the other's, and for nothing else.
+	Handover Handover `json:"handover,omitempty"`
+}
+
+// Handover is all that a node could be asked, for each model by the hash of its genesis.
+type Handover map[string]Seen
+
+// Seen is what a node has witnessed in one model.
+type Seen struct {
+	Commitment Commitment `json:"commitment"`
+	// Over is the last round that it has forgotten.
+	Over round.Number `json:"over,omitempty"`
+	// Receipts has their digests, from the round of its commitment on.
+	Receipts map[round.Number]map[round.Bank]round.Hash `json:"receipts,omitempty"`
 }
 
 // Testimony answers an Inquiry.
@@ -111,6 +125,8 @@ type Testimony struct {
 	Receipts map[round.Bank]round.Hash `json:"receipts,omitempty"`
 	// IsOver says that the node has done with the round, and may have forgotten its receipts.
 	IsOver bool `json:"is_over,omitempty"`
+	// Handover answers that of an Inquiry.
+	Handover Handover `json:"handover,omitempty"`
 }
 
 // Testimony asks another node what it has witnessed.

@@ -46,6 +46,8 @@ type Proof struct {
 	// Receipt is the signature of the bank's receipt for the complaint's round, and Entry is what that says.
 	Receipt identity.Signature `json:"receipt,omitzero"`
 	Entry   Entry              `json:"entry,omitzero"`
+	// KeySums are those of the complaint's round, for a node that has asked for the receipt.
+	KeySums []round.KeySum `json:"key_sums,omitempty"`
 }
 
 // Message is what the bank signs.

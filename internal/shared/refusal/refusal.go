@@ -93,6 +93,7 @@ type Error struct {
 	// Closed says, with NotPublished, that the round no longer waits for any bank's update.
 	Closed bool `json:"closed,omitempty"`
 	// InDoubt says, with Expired or Abandoned, that the node has only the ledger's word for it.
+	// With Unavailable, it says that the node has found no manifest of a retired round, and wants the bank's receipt.
 	InDoubt bool `json:"in_doubt,omitempty"`
 	// SentTo is, with Terms, a round that may already have the same values. Only a bank's own client sets it.
 	SentTo uint64 `json:"sent_to,omitempty"`

@@ -11,6 +11,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/node/place"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
@@ -162,10 +163,19 @@ func (o *oracle) checkRemoved(p *process, names []string) {
 		case (kind == "pieces" || kind == "partials") && o.hasCopies(n):
 		case kind == "partials" && slices.ContainsFunc(slices.Collect(maps.Keys(p.files)), isBeside):
 			// A later sum has taken its place.
+		case kind == "drafts" && slices.Contains(slices.Collect(maps.Keys(p.files)), finishedFile(n, rest)):
 		default:
 			o.w.violate("deleted what is needed: %s deleted %s", p.name, name)
 		}
 	}
+}
+
+// finishedFile names the file that takes the place of a draft.
+func finishedFile(n round.Number, draft string) string {
+	if draft == "drafts/manifest" {
+		return fmt.Sprintf("%s/%d/%d", round.LostManifest, n/place.ArchiveRun, n)
+	}
+	return fmt.Sprintf("rounds/%d/%s-%s", n, round.LostConsents, strings.TrimPrefix(draft, "drafts/"))
 }
 
 // checkSaved is told whenever a client says that a bank's update is saved.

@@ -1,0 +1,141 @@
+package blobs
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// A manifest and the banks' signatures are made from the receipts, and a forger can delete those in the very
+// step that publishes the round. So a node stores a draft of both before it signs for the round. If that disk is
+// lost too, the banks still have their receipts. Either way the manifest counts only with the vouchers in the record.
+
+const draftsFolder = "drafts"
+
+// manifestDraft is the draft's name. That of a group's signatures is the group's number.
+const manifestDraft = "manifest"
+
+func draftName(n round.Number, name string) string {
+	return roundFolder(n) + "/" + draftsFolder + "/" + name
+}
+
+// DraftManifest stores all of a closed round's manifest but its results and vouchers.
+func (s *Store) DraftManifest(state *rules.State, r *round.Round) error {
+	return s.putDraft(r.Number, manifestDraft, state.ManifestOf(r).Bytes())
+}
+
+// DraftConsents stores the signatures of a closed group's banks.
+func (s *Store) DraftConsents(state *rules.State, id round.GroupID) error {
+	receipts, _ := state.ReceiptsOf(id)
+	return s.putDraft(id.Round, strconv.Itoa(id.Group), record.ConsentsOf(receipts).Bytes())
+}
+
+func (s *Store) putDraft(n round.Number, name string, data []byte) error {
+	// deleteUnneeded spares the folder meanwhile, or the write would fail as if the disk had.
+	f := Shard{Round: n}.Partial(round.HashOf([]byte(name)))
+	defer s.inventory.forget(func(other File) bool { return other == f })
+	return s.put([]File{f}, func() error { return s.disk.write(draftName(n, name), withChecksum(data)) })
+}
+
+// draft returns nil unless there is a sound one. Callers check what it says.
+func (s *Store) draft(n round.Number, name string) []byte {
+	stored, _ := s.disk.Get(draftName(n, name), nil)
+	data, _ := stripChecksum(stored)
+	return data
+}
+
+// finishDraft returns the manifest of a published round, or nil.
+func (s *Store) finishDraft(state *rules.State, r *round.Round) []byte {
+	if r == nil || !r.IsPublished() {
+		return nil
+	}
+	m, err := record.ParseManifest(s.draft(r.Number, manifestDraft))
+	if err != nil {
+		return nil
+	}
+	return finish(state, r, m)
+}
+
+// finish adds a record's results and vouchers to a manifest. It returns nil unless that makes the published one.
+func finish(state *rules.State, r *round.Round, m *record.Manifest) []byte {
+	m.Shards = r.Results
+	m.Vouchers, _ = record.DecodeVouchers(r.Vouchers, r.Results)
+	if _, err := parseVouched(state, r.Number, m.Bytes()); err != nil {
+		return nil
+	}
+	return m.Bytes()
+}
+
+// deleteDrafts deletes those of a round whose finished files are on this disk. Others go when it expires.
+func (s *Store) deleteDrafts(n round.Number) error {
+	names, _ := s.disk.List(roundFolder(n) + "/" + draftsFolder) // the next pass tries again
+	var failures []error
+	for _, name := range names {
+		group, err := strconv.Atoi(name)
+		if name == manifestDraft && s.HoldsManifest(n) ||
+			err == nil && s.Holds(consentsFile(round.GroupID{Round: n, Group: group})) {
+			failures = append(failures, s.disk.Remove(draftName(n, name)))
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// shownReceipts has what banks have shown of the retired rounds whose manifests could not be found.
+type shownReceipts struct {
+	mu     sync.Mutex
+	rounds map[round.Number]map[round.Bank]record.Entry
+}
+
+// noteSearch starts or ends the gathering for a round.
+func (all *shownReceipts) noteSearch(state *rules.State, n round.Number, isFound bool) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.rounds[n] == nil {
+		all.rounds[n] = map[round.Bank]record.Entry{}
+	}
+	maps.DeleteFunc(all.rounds, func(other round.Number, _ map[round.Bank]record.Entry) bool {
+		r := state.Rounds[other]
+		return other == n && isFound || r == nil || r.Phase != round.Retired
+	})
+}
+
+// WantsReceipt reports whether this node has found no manifest of a retired round.
+func (s *Store) WantsReceipt(n round.Number) bool {
+	s.shown.mu.Lock()
+	defer s.shown.mu.Unlock()
+	return s.shown.rounds[n] != nil
+}
+
+// TakeReceipt stores a lost manifest once all its banks have shown their receipts. The caller has checked this one.
+// With key holders it also takes the round's key sums, which a bank has if it has fetched the round.
+func (s *Store) TakeReceipt(state *rules.State, n round.Number, e record.Entry, keySums []round.KeySum) error {
+	r := state.Rounds[n]
+	s.shown.mu.Lock()
+	if s.shown.rounds[n] != nil {
+		s.shown.rounds[n][e.Bank] = e
+	}
+	entries := slices.Collect(maps.Values(s.shown.rounds[n]))
+	s.shown.mu.Unlock()
+	if r == nil || len(entries) == 0 || len(entries) != r.BanksIn || r.Key.Holders != nil && len(keySums) == 0 {
+		return nil
+	}
+	m := state.ManifestOf(r)
+	m.Banks, m.TotalWeight, m.KeySums = entries, r.TotalWeight, keySums
+	slices.SortFunc(m.Banks, func(a, b record.Entry) int { return cmp.Compare(a.Bank, b.Bank) })
+	m.Seal()
+	data := finish(state, r, m)
+	if data == nil {
+		s.log.Warn("the receipts that banks have shown do not make up the manifest", "round", n)
+		return nil
+	}
+	defer s.shown.noteSearch(state, n, true) // if the write fails, the next search begins afresh
+	defer s.damageFound.Raise()
+	return s.Put(manifestFile(n), data)
+}

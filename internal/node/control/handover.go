@@ -1,0 +1,181 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/peers"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// A node stops if its ledger fails or goes back, and a forger can bring that about. The others would then pass it
+// over as dead. So it first stops signing, and hands them all that it could be asked. They keep that on their disks,
+// and go by it for as long as it is silent. They answer with the same, since it may miss their own handovers.
+
+const (
+	handoversFile = "handovers"
+	// handOverWithin is how long a node stays for one that has stopped in the same way, and should soon be back.
+	handOverWithin = 30 * time.Second
+)
+
+var errLeaving = errors.New("this node is stopping, and signs nothing more")
+
+// handovers are shared by a machine's controllers. The first model's passes them, since it is always served.
+type handovers struct {
+	first     *Controller
+	isLeaving atomic.Bool
+	writing   chan struct{} // is full while the note is being written
+
+	mu     sync.Mutex
+	models []*Controller // those that have read their notes
+	with   map[round.NodeName]exchange
+}
+
+// exchange is the last handover with one node.
+type exchange struct {
+	Theirs api.Handover `json:"theirs"`
+	// Ours is the hash of what that node was given.
+	Ours round.Hash `json:"ours"`
+}
+
+func (c *Controller) recallHandovers() {
+	h, with := c.handovers, map[round.NodeName]exchange{}
+	if c == h.first {
+		if err := c.Blobs.ReadNote(handoversFile, &with); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			c.Log.Warn("cannot recall what other nodes have handed over", "error", err)
+		}
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	maps.Copy(h.with, with)
+	h.models = append(h.models, c)
+}
+
+// own returns what this node has to hand over, and its hash.
+func (h *handovers) own() (api.Handover, round.Hash) {
+	h.mu.Lock()
+	models := h.models
+	h.mu.Unlock()
+	all := api.Handover{}
+	for _, c := range models {
+		seen := api.Seen{Commitment: c.ownWord().Commitment, Receipts: map[round.Number]map[round.Bank]round.Hash{}}
+		c.witness.mu.Lock()
+		seen.Over = c.witness.Over
+		for n, r := range c.witness.Rounds {
+			if n >= seen.Commitment.Round && len(r.Receipts) > 0 {
+				seen.Receipts[n] = maps.Clone(r.Receipts)
+			}
+		}
+		c.witness.mu.Unlock()
+		all[c.modelID()] = seen
+	}
+	encoded, _ := json.Marshal(all) // numbers, names and hashes always encode
+	return all, round.HashOf(encoded)
+}
+
+func (c *Controller) modelID() string {
+	state, _ := c.View.State()
+	return state.Genesis.String()
+}
+
+// keep returns nil once an exchange is on the disk.
+func (h *handovers) keep(with round.NodeName, e exchange) error {
+	h.writing <- struct{}{}
+	defer func() { <-h.writing }()
+	h.mu.Lock()
+	// A node that stops again at once may not have started its added models.
+	e.Theirs = maps.Clone(e.Theirs)
+	for model, seen := range h.with[with].Theirs {
+		if _, isNew := e.Theirs[model]; !isNew && len(e.Theirs) <= policy.MaxAddedModels {
+			e.Theirs[model] = seen
+		}
+	}
+	h.with[with] = e
+	note := maps.Clone(h.with)
+	h.mu.Unlock()
+	return h.first.Blobs.WriteNote(handoversFile, note)
+}
+
+// takeHandover answers a node that is about to stop.
+func (c *Controller) takeHandover(from round.NodeName, q *api.Inquiry) (*api.Testimony, error) {
+	own, hash := c.handovers.own()
+	if err := c.handovers.keep(from, exchange{q.Handover, hash}); err != nil {
+		return nil, refusal.New(refusal.Unavailable, "%s cannot note the handover on its disk", c.self)
+	}
+	return &api.Testimony{Word: c.ownWord(), Handover: own}, nil
+}
+
+// HandOver is for the first model's controller, when the node must stop because of its ledger. The node signs
+// nothing afterwards, and should go on answering other nodes until this returns.
+func (c *Controller) HandOver(ctx context.Context) {
+	h := c.handovers
+	// Whoever signs first notes what, and then looks at this. With the other order here, one sees the other.
+	h.isLeaving.Store(true)
+	ctx, cancel := context.WithTimeout(ctx, handOverWithin)
+	defer cancel()
+	select {
+	case <-c.recalled:
+	case <-time.After(timing.ProbeTimeout):
+		return // it has signed nothing since its start
+	}
+	own, hash := h.own()
+	question := &api.Inquiry{Word: c.ownWord(), Handover: own}
+	for nodes := c.toAsk(); ; {
+		answers := peers.Survey(ctx, nodes, timing.ProbeTimeout,
+			func(ctx context.Context, node round.Node) (*api.Testimony, error) {
+				return c.Peers.Testimony(ctx, node, question)
+			})
+		for i, answer := range answers {
+			if answer != nil && len(answer.Handover) > 0 {
+				// If this node's own disk fails, it is no longer a forger alone that keeps it away.
+				_ = h.keep(nodes[i].Name, exchange{answer.Handover, hash})
+			}
+		}
+		// A silent node that has never been in a handover was not stopped by its ledger, and may be dead.
+		h.mu.Lock()
+		nodes = slices.DeleteFunc(nodes, func(node round.Node) bool {
+			last, isKnown := h.with[node.Name]
+			return !isKnown || last.Ours == hash
+		})
+		h.mu.Unlock()
+		if len(nodes) == 0 || !clock.Sleep(ctx, timing.Retry) {
+			return
+		}
+	}
+}
+
+// handedOver returns what each node has last handed over of this model.
+func (c *Controller) handedOver() map[round.NodeName]api.Seen {
+	h, model, all := c.handovers, c.modelID(), map[round.NodeName]api.Seen{}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for name, e := range h.with {
+		if seen, isKnown := e.Theirs[model]; isKnown {
+			all[name] = seen
+		}
+	}
+	return all
+}
+
+// testimonyFrom returns the answer that a node would have given when it handed over.
+func testimonyFrom(seen api.Seen, about api.Lists, members map[round.Bank]policy.Member) *api.Testimony {
+	receipts := maps.Clone(seen.Receipts[about.Round])
+	maps.DeleteFunc(receipts, func(bank round.Bank, _ round.Hash) bool {
+		member, isMember := members[bank]
+		_, isAsked := about.Hashes[member.Index%max(about.Groups, 1)]
+		return isMember && !isAsked
+	})
+	return &api.Testimony{Receipts: receipts, IsOver: about.Round <= seen.Over || about.Round < seen.Commitment.Round}
+}

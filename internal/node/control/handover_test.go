@@ -1,0 +1,147 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/blobs/blobstest"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// leave stops a node as a failure of its ledger does, and returns how long that took.
+func (n *node) leave() time.Duration {
+	began := time.Now()
+	n.HandOver(n.x.Context())
+	n.x.nodes.Delete(n.self)
+	return time.Since(began)
+}
+
+// expectNoVoucherWithoutTheReceipt closes round 1 without bank-0.
+func (n *node) expectNoVoucherWithoutTheReceipt() {
+	n.x.Helper()
+	n.x.deleteReceipts()
+	n.x.receive(1)
+	n.x.step()
+	n.run(n.report)
+	n.storeResults(nil, 0, 1)
+	n.x.expectAfter(never, noDroppedReceipt+", a voucher", n.vouches)
+	n.expectObjection("a says that it has seen the receipt of bank-0")
+}
+
+func TestAWitnessThatIsKeptFromJoiningStillTestifies(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a := x.start("a")
+		x.receive(0)
+		must.Do(a.confirm("bank-0"))
+		x.prepare("a", a.disk).ReadNotes()
+		x.start("b").expectNoVoucherWithoutTheReceipt()
+	})
+}
+
+func TestAWitnessThatIsStoppedThroughItsLedgerIsStillHeard(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a, b := x.start("a"), x.start("b")
+		x.receive(0)
+		must.Do(a.confirm("bank-0"))
+		if took := a.leave(); took != 0 {
+			t.Errorf("it stays for %v, for a node that is simply dead", took)
+		}
+		b.restart().expectNoVoucherWithoutTheReceipt()
+	})
+}
+
+// The liar stops b, has a confirm a receipt meanwhile, and then stops a.
+func TestAWitnessStaysUntilANodeThatWasStoppedBeforeItIsBack(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a, b := x.start("a"), x.start("b")
+		b.leave()
+		a = a.restart()
+		x.receive(0)
+		must.Do(a.confirm("bank-0"))
+		go a.leave()
+		pass(handOverWithin / 2)
+		b = x.prepare("b", b.disk)
+		b.ReadNotes()
+		pass(never)
+		b.restart().expectNoVoucherWithoutTheReceipt()
+	})
+}
+
+func TestANodeDoesNotStayForEverToHandOver(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a, b := x.start("a"), x.start("b")
+		b.leave()
+		if took := a.leave(); took != 0 {
+			t.Errorf("it has nothing new to tell, and stays for %v", took)
+		}
+		a = a.restart()
+		x.receive(0)
+		must.Do(a.confirm("bank-0"))
+		if took := a.leave(); took != handOverWithin {
+			t.Errorf("it stays for %v, want %v", took, handOverWithin)
+		}
+	})
+}
+
+func TestANodeThatHandedOverAndStaysDeadHoldsUpNoRound(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a, b := x.start("a"), x.start("b")
+		x.receive(0)
+		must.Do(a.confirm("bank-0"))
+		a.leave()
+		x.receive(1)
+		must.Do(b.confirm("bank-1"))
+		x.step()
+		b.run(b.report)
+		b.storeResults(nil, 0, 1)
+		x.expectAfter(0, "the voucher", b.vouches)
+	})
+}
+
+func TestANodeSignsNothingAfterItsHandover(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a := x.start("a")
+		a.leave()
+		x.receive(0)
+		if a.confirm("bank-0") == nil {
+			t.Error("it confirms a receipt of which it has told nobody")
+		}
+		x.step()
+		a.run(a.report)
+		a.storeResults(nil, 0, 1)
+		x.expectAfter(never, "a voucher of which it has told nobody", a.vouches)
+	})
+}
+
+// Node b was told of the close only in memory, and both are then stopped.
+func TestNoLateReceiptIsConfirmedOnceTheVoucherIsStoppedThroughItsLedger(t *testing.T) {
+	withClosedRound(t, func(x *cluster, a *node, stop func()) {
+		b := x.start("b")
+		a.storeResults(nil, 0, 1)
+		x.expectAfter(0, "the voucher", a.vouches)
+		stop()
+		b.leave()
+		a.leave()
+		x.forge(func(r *round.Round) { r.Phase = round.Open })
+		x.receive(1)
+		if b.restart().confirm("bank-1") == nil {
+			t.Error("promise 7: b confirms a receipt in a round that a has vouched for")
+		}
+	})
+}
+
+func TestANodeVouchesOnlyOnceItsDraftsAreOnItsDisk(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a := x.start("a")
+		a.disk.Fail(blobstest.Put, "drafts", errBroken)
+		x.receive(0)
+		x.step()
+		a.run(a.report)
+		a.storeResults(nil, 0, 1)
+		x.expectAfter(never, "a voucher for a round whose manifest a forger could take away", a.vouches)
+		a.disk.Intercept(nil)
+		pass(time.Second)
+		x.expectAfter(0, "the voucher", a.vouches)
+	})
+}
