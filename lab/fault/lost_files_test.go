@@ -256,7 +256,7 @@ func TestADrainAndABackupGoOnWithoutALostResultOrLostSignaturesAndNameThem(t *te
 	w.untilADiskMayGo()
 	restart := w.apply(workload.Kill)
 	for _, node := range w.cluster.Nodes() {
-		for _, lost := range []string{"1/results/0", "1/partials", "1/pieces", "2/consents-0"} {
+		for _, lost := range []string{"1/results/0", "1/partials", "1/pieces", "2/consents-0", "2/drafts"} {
 			w.must(os.RemoveAll(filepath.Join(w.dataDir(node.Name), "store/rounds", lost)))
 		}
 	}
@@ -282,6 +282,7 @@ func (w *world) loseTheFirstManifestAndDrain() {
 	restart := w.apply(workload.Kill)
 	for _, node := range w.cluster.Nodes() {
 		w.must(os.RemoveAll(filepath.Join(w.dataDir(node.Name), "store/manifests/0/1")))
+		w.must(os.RemoveAll(filepath.Join(w.dataDir(node.Name), "store/rounds/1/drafts"))) // or it is not lost
 	}
 	restart()
 	w.must(w.cluster.WaitReady(w.ctx))
