@@ -68,6 +68,7 @@ func TestAuditChecksEachBanksSignature(t *testing.T) {
 	must.Do(v.Kill())
 	for _, file := range files {
 		must.Do(os.Remove(file))
+		must.Do(os.RemoveAll(filepath.Join(filepath.Dir(file), "drafts")))
 	}
 	must.Do(v.Start(v.ctx))
 	v.wantOutput("audit --round 1", v.OperatorKit(), `"code":"verification_failed"`)
