@@ -12,8 +12,10 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/peers"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -46,6 +48,8 @@ type handovers struct {
 // exchange is the last handover with one node.
 type exchange struct {
 	Theirs api.Handover `json:"theirs"`
+	// By is the certificate that it came under. It counts for nothing once that is revoked.
+	By identity.Identity `json:"by"`
 	// Ours is the hash of what that node was given.
 	Ours round.Hash `json:"ours"`
 }
@@ -94,7 +98,11 @@ func (c *Controller) modelID() string {
 func (h *handovers) keep(with round.NodeName, e exchange) error {
 	h.writing <- struct{}{}
 	defer func() { <-h.writing }()
+	revoked := h.first.firstModel().Revoked
 	h.mu.Lock()
+	if revoked.Bars(h.with[with].By) {
+		delete(h.with, with)
+	}
 	// A node that stops again at once may not have started its added models.
 	e.Theirs = maps.Clone(e.Theirs)
 	for model, seen := range h.with[with].Theirs {
@@ -111,18 +119,23 @@ func (h *handovers) keep(with round.NodeName, e exchange) error {
 // takeHandover answers a node that is about to stop.
 func (c *Controller) takeHandover(from round.NodeName, q *api.Inquiry) (*api.Testimony, error) {
 	own, hash := c.handovers.own()
-	if err := c.handovers.keep(from, exchange{q.Handover, hash}); err != nil {
+	if err := c.handovers.keep(from, exchange{q.Handover, q.Commitment.By, hash}); err != nil {
 		return nil, refusal.New(refusal.Unavailable, "%s cannot note the handover on its disk", c.self)
 	}
 	return &api.Testimony{Word: c.ownWord(), Handover: own}, nil
 }
 
 // HandOver is for the first model's controller, when the node must stop because of its ledger. The node signs
-// nothing afterwards, and should go on answering other nodes until this returns.
+// nothing afterwards and serves no bank, but should go on answering other nodes until this returns.
 func (c *Controller) HandOver(ctx context.Context) {
 	h := c.handovers
 	// Whoever signs first notes what, and then looks at this. With the other order here, one sees the other.
 	h.isLeaving.Store(true)
+	h.mu.Lock()
+	for _, model := range h.models { // Its view may be of a history that has been lost.
+		model.View.NoteBehind(func(*rules.State) error { return errLeaving })
+	}
+	h.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, handOverWithin)
 	defer cancel()
 	select {
@@ -140,7 +153,7 @@ func (c *Controller) HandOver(ctx context.Context) {
 		for i, answer := range answers {
 			if answer != nil && len(answer.Handover) > 0 {
 				// If this node's own disk fails, it is no longer a forger alone that keeps it away.
-				_ = h.keep(nodes[i].Name, exchange{answer.Handover, hash})
+				_ = h.keep(nodes[i].Name, exchange{answer.Handover, answer.Commitment.By, hash})
 			}
 		}
 		// A silent node that has never been in a handover was not stopped by its ledger, and may be dead.
@@ -159,10 +172,11 @@ func (c *Controller) HandOver(ctx context.Context) {
 // handedOver returns what each node has last handed over of this model.
 func (c *Controller) handedOver() map[round.NodeName]api.Seen {
 	h, model, all := c.handovers, c.modelID(), map[round.NodeName]api.Seen{}
+	revoked := c.firstModel().Revoked
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for name, e := range h.with {
-		if seen, isKnown := e.Theirs[model]; isKnown {
+		if seen, isKnown := e.Theirs[model]; isKnown && !revoked.Bars(e.By) {
 			all[name] = seen
 		}
 	}

@@ -5,7 +5,10 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs/blobstest"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -104,13 +107,28 @@ func TestANodeSignsNothingAfterItsHandover(t *testing.T) {
 		a := x.start("a")
 		a.leave()
 		x.receive(0)
-		if a.confirm("bank-0") == nil {
-			t.Error("it confirms a receipt of which it has told nobody")
+		if a.confirm("bank-0") == nil || a.View.Behind() == nil {
+			t.Error("it serves banks, or confirms a receipt of which it has told nobody")
 		}
 		x.step()
 		a.run(a.report)
 		a.storeResults(nil, 0, 1)
 		x.expectAfter(never, "a voucher of which it has told nobody", a.vouches)
+	})
+}
+
+func TestAHandoverCountsForNothingOnceItsKeyIsRevoked(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		b, stolen := x.start("b"), kits.Issue(identity.Subject{Role: identity.Node, Name: "a"}).Self()
+		q := &api.Inquiry{Handover: api.Handover{b.modelID(): {Commitment: api.Commitment{Lists: api.Lists{Round: 99}}}}}
+		q.Commitment.By = stolen
+		must.Get(b.Testify("a", q))
+		x.receive(0)
+		if b = b.restart(); b.confirm("bank-0") == nil {
+			t.Fatal("the handover counts for nothing anyway")
+		}
+		x.order(policy.Instruction{Revoke: &round.Revocation{Serial: stolen.Serial}})
+		must.Do(b.confirm("bank-0"))
 	})
 }
 
