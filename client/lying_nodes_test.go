@@ -1,9 +1,11 @@
 package client_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -353,5 +355,91 @@ func TestNodesCannotKeepABankFromTheKeyHoldersThatItHasAccepted(t *testing.T) {
 			w.Fatalf("%s: the bank uploaded under the secret that all banks share", noReading)
 		}
 		w.expectRefusal(noReading, "the old key", err, client.ErrTerms, "has accepted key")
+	})
+}
+
+// The bank has encrypted an update that no node took. Its key may have leaked since.
+func TestANodeGetsNoCiphertextThatTheBankNeverSigned(t *testing.T) {
+	for _, name := range []string{"another encryption is signed", "killed after noting the result"} {
+		t.Run(name, func(t *testing.T) {
+			inMemory(t, specOf(3, 4, 0), func(w *world) {
+				w.refuseCalls("/pieces/", refusal.Unavailable)
+				w.expectRefusal("promise 10", "an outage", w.offer(0, 1, 1), client.ErrUnavailable, "")
+				w.intercept(nil)
+				outbox := filepath.Join(dealer.BankDir(w.dir, bankName(0)), "state", "outbox")
+				unsigned := must.Get(os.ReadFile(must.Get(filepath.Glob(filepath.Join(outbox, "1-*.bin")))[0]))
+				info := must.Get(w.operator.Round(w.Context(), 1))
+				if name == "another encryption is signed" {
+					w.submit(1, 0, 1, 2)
+					w.manifest(1)
+				} else {
+					kept := filepath.Join(w.TempDir(), "outbox")
+					must.Do(os.CopyFS(kept, os.DirFS(outbox)))
+					w.submit(1, 1, 2, 3)
+					w.expect(1, 1, 2, 3)
+					must.Do(os.CopyFS(outbox, os.DirFS(kept)))
+				}
+
+				var pieces, asked atomic.Int64
+				info.Lacking = []int{0}
+				w.intercept(func(e *exchange) {
+					rest, isOfRound := strings.CutPrefix(e.URL.Path, "/v1/rounds/1")
+					switch {
+					case e.from.Role != identity.Bank || !isOfRound:
+						e.deliver()
+					case rest == "":
+						asked.Add(1)
+						e.reply(must.Get(json.Marshal(info)))
+					case strings.HasPrefix(rest, "/pieces/"):
+						if bytes.Contains(e.body, unsigned[:64]) {
+							pieces.Add(1)
+						}
+						e.reply([]byte("{}"))
+					case strings.HasPrefix(rest, "/shards/"):
+						e.refuse(refusal.New(refusal.NotHeld, "send it"))
+					default:
+						e.deliver()
+					}
+				})
+				w.submit(2, 0)
+				w.offer(0, 1, 1) // A duplicate offers its pieces too.
+				if pieces.Load() > 0 || asked.Load() == 0 {
+					w.Errorf("promise 12, that no node brings back a key which an expelled bank holds: "+
+						"%d answers got the nodes %d pieces that had never left the bank", asked.Load(), pieces.Load())
+				}
+			})
+		})
+	}
+}
+
+// The count must hold for calls that overlap, and outlive the ciphertext, which nodes can have the bank delete.
+func TestTheLimitOnSketchesHoldsHoweverABankCallsSubmit(t *testing.T) {
+	spec := specOf(3, 4, 4)
+	spec.Federation.Model, spec.Federation.NormLimit = model.Flat(4000), 100
+	inMemory(t, spec, func(w *world) {
+		s := w.newStage()
+		w.intercept(func(e *exchange) {
+			if strings.HasPrefix(e.URL.Path, "/v1/rounds/1/pieces/") {
+				time.Sleep(100 * time.Millisecond)
+			}
+			s.answer(e)
+		})
+		var calls sync.WaitGroup
+		submit := func(weight int) {
+			bank := w.bank(0)
+			calls.Go(func() { bank.Submit(w.Context(), 1, uint64(weight), constant(bank, 0.5)) })
+		}
+		for weight := range 10 { // Each weight takes an encryption of its own.
+			submit(1 + weight)
+		}
+		if calls.Wait(); len(s.envelopes(1)) != 8 {
+			w.Errorf("%s: ten calls at once sent the shares of %d encryptions, want 8", noReading, len(s.envelopes(1)))
+		}
+		before := len(s.envelopes(1))
+		must.Do(os.RemoveAll(filepath.Join(dealer.BankDir(w.dir, bankName(0)), "state", "outbox")))
+		submit(1)
+		if calls.Wait(); len(s.envelopes(1)) != before {
+			w.Errorf("%s: once its ciphertext was gone, the bank began to count anew", noReading)
+		}
 	})
 }

@@ -7,6 +7,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -21,7 +22,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-const offersDir, leftOutDir = "offers", "left-out"
+const offersDir, leftOutDir, signedDir = "offers", "left-out", "signed"
 
 // deliveredDir notes the results that the caller has been given. A fetch notes its manifest before it may yet fail.
 const deliveredDir = "delivered"
@@ -134,12 +135,44 @@ func (b *Bank) checkOffer(ctx context.Context, n round.Number, path string, next
 	return refused
 }
 
-// mayHaveClaimed is false only if the bank has no note of a claim, a receipt or a result for round n.
-func (d stateDir) mayHaveClaimed(n round.Number) bool {
-	return slices.ContainsFunc([]string{offersDir, receiptsDir, resultsDir}, func(folder string) bool {
-		notes, err := d.files(folder, ".json")
-		return err != nil || slices.Contains(slices.Collect(maps.Values(notes)), n)
-	})
+// maxSketches is as many uploads as a holder takes from a bank in a round.
+const maxSketches = 8
+
+// noteSigned must succeed before an encryption's claim or shares leave the bank. The encryptions of the same values
+// take numbered notes, each of which is written once, so calls that overlap cannot both take the last.
+//
+// It refuses one more encryption of values that the screen may have sketched that often. The holders' own
+// limit is not enough: nodes can tell each attempt another history, and take its shares to another holder.
+func (d stateDir) noteSigned(l label, hasScreen bool) error {
+	for count := 0; count < maxSketches || !hasScreen; count++ {
+		owner, err := writeOnce(d.recordPath(signedDir, fmt.Sprintf("%d-%s-%d", l.Round, l.Values, count)), &l.Nonce)
+		if errors.Is(err, errDamaged) {
+			continue // It still counts.
+		}
+		if err != nil || *owner == l.Nonce {
+			return err
+		}
+	}
+	return refusal.New(refusal.Forbidden, "these values have been encrypted %d times for round %d, and more sketches "+
+		"could give them away; sit this round out, and tell the other banks", maxSketches, l.Round)
+}
+
+// mayHaveSigned is false only if the bank has neither a note nor a receipt of an encryption.
+// No round needs that one. It may never have left the bank, and its key may have leaked since.
+func (d stateDir) mayHaveSigned(l label) bool {
+	if receipt, _ := d.receipt(l.Round); receipt != nil && receipt.Nonce == l.Nonce {
+		return true
+	}
+	notes, err := d.files(signedDir, ".json")
+	for name, n := range notes {
+		if n != l.Round {
+			continue
+		}
+		if owner, err := readRecord[round.Nonce](d.path(signedDir, name)); err != nil || owner != nil && *owner == l.Nonce {
+			return true
+		}
+	}
+	return err != nil
 }
 
 // noteDelivered must succeed before the caller gets the result of round n.
@@ -159,6 +192,7 @@ func (d stateDir) dropOffers() {
 		d.drop(deliveredDir, ".json", before)
 		d.drop(offersDir, ".json", before)
 		d.drop(leftOutDir, ".json", before)
+		d.drop(signedDir, ".json", before)
 	}
 }
 

@@ -29,6 +29,7 @@ import (
 //	forks/ROUND-HASH.json            proof that nodes vouched for two histories
 //	first-use/KEY.json               the earliest round in which each key is known to be in use
 //	offers/ROUND-KEY-VALUES.json     a note that some values went to a round, and to which key holders, for 256 results
+//	signed/ROUND-VALUES-COUNT.json   a note of each encryption that the bank has signed, for 256 results
 //	left-out/ROUND.json              a note that such an offer was said to have come to nothing
 //	delivered/ROUND.json             a note that the caller has been given the result of such an offer's round
 //	abandoned/ROUND.json             a note that the round was said to be abandoned, until it fetches a later one
