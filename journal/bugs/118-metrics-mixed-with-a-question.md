@@ -1,6 +1,6 @@
 # Bug 118: a bank's metrics could be mixed with the others' question, and then read
 
-Status: partly mended.
+Status: mended.
 
 ## How it showed
 
@@ -28,16 +28,18 @@ have noise in the rest (`_sums._room`). So the totals of such a round show neith
 In the default layout a question may take 15,000 cells, and not 16,000, and there is room for 71 metrics, and not 1,142.
 More needs a larger model. The trees example asks for one. All banks must upgrade together.
 
-## What is left
+## Scores
 
-`Scoring` takes its round from a node too, and shares its cells with the calls of `Statistics`. Mixed with one of those, it can
-show a bank's count of frauds. `test_scores_that_are_mixed_with_the_others_question_show_no_banks_frauds` shows that, and is expected to fail.
+`Scoring` takes its round from a node too, and shared its cells with the calls of `Statistics`. Mixed with one of those, it showed a bank's count of frauds.
+The same fix did not fit, since the default scores take 8,008 cells, which is half the model.
 
-No fix for it has been tried. The same one does not fit, since the default scores take 8,008 cells, which is half the model. It would take a
-default layout that is larger by that much. Better, each bank could sign its question's hash, and nodes and key holders could refuse a sum of different ones, which
-changes the protocol. Until then, give `Scoring` a summed model of its own.
+So that use is now refused. `Scoring` takes only a model that has a tensor named `scores`, as from `Scoring.layout()`, and such a model takes no other question.
+The bank looks at the shape of the very round that it answers, so a new shape cannot bring the two together.
+`test_scores_that_are_mixed_with_the_others_question_show_no_banks_frauds` tries both ways, and across a new shape. It used to show the count, and now shows that nothing is sent.
+
+It costs one more model for a federation that uses both. One that used `Scoring` must add that model.
 
 ## The attack
 
 An independent check read the fix, and ran nothing. It found no fault: the two kinds of answer share only the cells of the question's hash, and each has noise in all of the other's.
-Both are placed by the round's own shape, also when that has just changed. It agrees that the case of `Scoring` is open.
+Both are placed by the round's own shape, also when that has just changed. It agreed that the case of `Scoring` was open. The mend of that has not been attacked yet.

@@ -26,13 +26,18 @@ and sent nothing.
 
 One more question to a node, before a bank's first sum.
 
-That a round has opened is one node's word. So, by reading, a lying node can still do what the server did, and the remedy is
-still `new_rows=True`. SECURITY.md admits that one lying node can stop a round. The bank cannot take its note back, since that node may have kept its answer. And a server can always
-spoil the metrics of its own run, or keep a task waiting for as long as the mod's `wait`.
+## A lying node
+
+That a round has opened is one node's word, so a lying node could still do what the server did. It could also name a far round as the latest, which a bank that joins late takes for the first sum.
+`test_a_node_that_names_a_far_round_for_the_first_sum_does_not_stop_statistics` showed that.
+
+A bank now notes a round only after it has fetched that round or the one before, which takes two nodes, or has seen an operator's order that gave it up.
+That costs one more fetch, if the first sum is not round 1.
+
+A server can always spoil the metrics of its own run, or keep a task waiting for as long as the mod's `wait`.
 
 ## The attack
 
 An independent check read the fix, and ran nothing. It found no fault. A server cannot name a negative round, and 0 means the open one. A round that was given up is not noted.
 
-It agrees that a lying node can still stop a bank's statistics, which has no test. That breaks no promise, since [promise 12](../../docs/guarantees.md#12-no-single-node-or-operator-can-forge-or-expose) lets one node stop the service.
-But `new_rows=True` is safe only with new rows, so it is no harmless remedy.
+It agreed that a lying node could still stop a bank's statistics. The [mend of that](#a-lying-node) has not been attacked yet.

@@ -7,6 +7,7 @@ nodes and key holders put those in no other sum.
 """
 
 import json
+from contextlib import suppress
 
 from sealedsum import _checkpoint
 from sealedsum._bank import Bank
@@ -42,7 +43,11 @@ class Cohort:
         """Returns the banks that may answer a round, or None if it is the first sum, which any bank may."""
         first, banks = self._read()
         if not first:  # A bank that joins late must not take the place of one that is left out.
-            self.begin(first := latest or round)
+            first = latest or round
+            # Both numbers are one node's word, and a far round that was noted would bar all earlier ones.
+            if first == round:
+                self._await_end_of(latest or round - 1, wait)
+                self.begin(first)
         if first == round:
             return None
         if banks is None and latest < first and round < first:
@@ -58,9 +63,14 @@ class Cohort:
                     f'round {first} of "{self._bank.model}" may have a sum of these rows, and nobody can '
                     f"show which banks are in it ({error}). {REMEDY}"
                 ) from error
-            self.note(manifest)
-            banks = sorted(manifest.banks)
+            self._write(first, banks := sorted(manifest.banks))
         return banks
+
+    def _await_end_of(self, round: int, wait: float) -> None:
+        """Returns once two nodes vouch for a round, or an operator has signed it away."""
+        if round:
+            with suppress(Abandoned):
+                self._bank.fetch(round, wait=wait)
 
     def _read(self) -> tuple[int, list[str] | None]:
         try:

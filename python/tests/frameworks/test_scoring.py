@@ -40,7 +40,7 @@ class Learner:
 def test_each_round_has_the_scores_of_the_pooled_rows(monkeypatch: pytest.MonkeyPatch) -> None:
     learners = [Learner(load("flare/task.py", monkeypatch), number) for number in (1, 2, 3)]
     with sealedsum.local_cluster(shared_tensors(learners[0].model, "base")) as cluster:
-        cluster.add_model("statistics", sealedsum.Statistics.layout())
+        cluster.add_model("statistics", sealedsum.Scoring.layout())
         with ThreadPoolExecutor(len(learners)) as pool:
             histories = list(pool.map(Learner.run, learners, cluster.kits))
     labels = torch.cat([learner.y for learner in learners])
@@ -58,7 +58,7 @@ def test_training_goes_on_without_scores(
 ) -> None:
     learner = Learner(load("flare/task.py", monkeypatch), 1)
     with sealedsum.local_cluster(shared_tensors(learner.model, "base"), banks=2, quorum=1, deadline=0.2) as c:
-        c.add_model("statistics", sealedsum.Statistics.layout())
+        c.add_model("statistics", sealedsum.Scoring.layout())
         command("settings", "--kit", c.operator_kit, "--model", "statistics", "--quorum", 2)
         command("round", "abandon", "--kit", c.operator_kit, "--model=statistics", "--round=1", "--reason=x")
         assert learner.run(c.kits[0], wait=0.2) == {}
