@@ -1,6 +1,6 @@
 # Bug 45: After a restore, rounds go on under an expelled bank's key
 
-Status: partly mended.
+Status: mended.
 
 ## How it showed
 
@@ -25,11 +25,21 @@ That left an operator whose kit never saw the key, and who published nothing. No
 It rests on the authority's folder being the newest copy, and the earlier checks stay for when it is not. The embedded ledger's terms have the first round too, and no write changes those.
 So a node also knows of an override, and of a restore after which it lost its disk.
 
-## What is left
+## With an existing etcd
 
-With [an existing etcd](../../docs/operations.md#an-existing-etcd-cluster), a node that has an empty disk between the restore and the order has only the ledger's records to go by. A lying node can forge those,
-and the two then name the backup's key to a bank. `TestWithAnExistingEtcdANodeThatLostItsDiskAfterARestoreNamesNoOldKey` does that, and is expected to fail. The mend by terms does not reach it, since such an etcd's terms are its own.
-An idea that we have not built: the node asks the others for their notes before it first names a key. It must then wait for enough of them, and disregard one that is later revoked.
+The terms of [an existing etcd](../../docs/operations.md#an-existing-etcd-cluster) are its own. A node that had an empty or old disk between the restore and the order had only the ledger's records to go by.
+A lying node forged those, and the two then named the backup's key to a bank.
+
+With such an etcd, a node that starts now names no key until two others have told it the first round of the last restore that they know of. It goes by the higher of the two lowest answers, so one lie can neither hide a restore nor,
+with four nodes, invent one. It writes no answer down, and asks again until two know no more than it does. A node that started with an empty disk gives no answer until then.
+
+`TestWithAnExistingEtcdANodeThatLostItsDiskAfterARestoreNamesNoOldKey` and `TestWithAnExistingEtcdADiskFromBeforeARestoreNamesNoOldKey` fail without that.
+
+It costs availability. With three nodes, one that starts waits for both the others, as a voter of the embedded ledger does. If fewer than two nodes have kept their disks, somebody must delete a marker by hand
+(`TestWithAnExistingEtcdTwoEmptyDisksOfThreeNameNoKeyUntilOneIsVouchedFor`). A node's health has one more field.
+
+A disk from before the restore cannot know that it is old, so its node's answer counts. It and a lying node can thus mislead a third node whose disk is also old or empty.
+No node can prevent that: the three hold just what a cluster that was never restored would hold. It is the limit of [bug 7](07-evidence-of-a-loss.md), and the guide's first step, that the old cluster be gone for good, rules it out.
 
 ## The tests
 
@@ -57,3 +67,5 @@ It found none, as long as each restore and override has a higher first round tha
 
 By reading, nothing came of: an earlier restore's order filed again by a node, a model that has not resumed or is added later, and an authority from an old backup that makes a new key ([bug 22](22-old-authority.md)).
 An old confirmation is good only if the same first round is used twice, which the guide forbids.
+
+The mend for an existing etcd has not been attacked yet.

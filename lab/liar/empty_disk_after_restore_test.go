@@ -5,7 +5,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/embed"
@@ -13,22 +15,59 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 func TestANodeThatLostItsDiskAfterARestoreNamesNoOldKey(t *testing.T) {
-	newVictim(t, nil).loseADiskAfterARestore(func() {})
+	newVictim(t, nil).loseADiskAfterARestore(func() {}, "")
 }
 
-// Only the embedded ledger's terms say that there was a restore.
+// Only the embedded ledger's terms say that there was a restore, so here the node must ask the others.
 func TestWithAnExistingEtcdANodeThatLostItsDiskAfterARestoreNamesNoOldKey(t *testing.T) {
 	t.Parallel()
-	if knownbug.Stands(t, "bug 45", "the expelled bank's key opened bank-0001's upload to round 2") {
-		return
+	v, loseLedger := startWithAnExistingEtcd(t)
+	v.loseADiskAfterARestore(loseLedger, "")
+}
+
+func TestWithAnExistingEtcdADiskFromBeforeARestoreNamesNoOldKey(t *testing.T) {
+	t.Parallel()
+	v, loseLedger := startWithAnExistingEtcd(t)
+	old := filepath.Join(t.TempDir(), "old")
+	must.Do(v.Kill("node-2"))
+	must.Do(os.CopyFS(old, os.DirFS(v.Nodes()[1].DataDir)))
+	must.Do(v.Start(v.ctx, "node-2"))
+	v.loseADiskAfterARestore(loseLedger, old)
+}
+
+// The third node could be lying about a restore, and nobody would know better.
+func TestWithAnExistingEtcdTwoEmptyDisksOfThreeNameNoKeyUntilOneIsVouchedFor(t *testing.T) {
+	t.Parallel()
+	v, _ := startWithAnExistingEtcd(t)
+	must.Do(v.Kill("node-2", "node-3"))
+	for _, node := range v.Nodes()[1:] {
+		must.Do(os.RemoveAll(node.DataDir))
 	}
+	must.Do(v.Launch("node-2", "node-3"))
+	for _, name := range []round.NodeName{"node-2", "node-3"} {
+		for conn := remoteOf(v.BankKit(0)).Conn(name); ; clock.Sleep(v.ctx, 100*time.Millisecond) {
+			_, err := conn.Mail(v.ctx, 0, 1)
+			if err == nil || v.ctx.Err() != nil {
+				t.Fatalf("%s does not say that it waits for the others: %v", name, err)
+			} else if strings.Contains(err.Error(), "two other nodes") {
+				break
+			}
+		}
+	}
+	must.Do(os.Remove(filepath.Join(v.Nodes()[1].DataDir, "knows-of-no-restore"))) // as docs/operations.md says
+	must.Do(v.WaitReady(v.ctx))
+	v.play(1)
+}
+
+func startWithAnExistingEtcd(t *testing.T) (v *victim, loseLedger func()) {
 	dir, subject := t.TempDir(), identity.Subject{Role: identity.Node, Name: "etcd", Hosts: []string{"127.0.0.1"}}
 	must.Do(must.Get(identity.NewAuthority("someone else")).Issue(dir, subject))
 	cert, key := filepath.Join(dir, identity.CertFile), filepath.Join(dir, identity.KeyFile)
@@ -40,20 +79,21 @@ func TestWithAnExistingEtcdANodeThatLostItsDiskAfterARestoreNamesNoOldKey(t *tes
 	etcd := must.Get(embed.StartEtcd(config))
 	t.Cleanup(etcd.Close)
 	<-etcd.Server.ReadyNotify()
-	v := startVictim(t, func(s *devcluster.Spec) {
+	v = startVictim(t, func(s *devcluster.Spec) {
 		s.External = kit.ExternalLedger{
 			Endpoints: []string{"https://" + etcd.Clients[0].Addr().String()},
 			CertFile:  cert, KeyFile: key, CAFile: filepath.Join(dir, identity.NodeCAFile),
 		}
 	})
-	v.loseADiskAfterARestore(func() {
+	return v, func() {
 		must.Get(etcd.Server.DeleteRange(v.ctx, &etcdserverpb.DeleteRangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}))
-	})
+	}
 }
 
 // loseADiskAfterARestore restores a backup from before an expulsion. Before any order to resume, an honest node
 // loses its disk and with it the note of the restore. A lying node then takes the restore out of the ledger.
-func (v *victim) loseADiskAfterARestore(loseLedger func()) {
+// The honest node comes back with an old disk if one is given, and else with an empty one.
+func (v *victim) loseADiskAfterARestore(loseLedger func(), oldDisk string) {
 	backup, underOldKey := filepath.Join(v.t.TempDir(), "backup"), v.forger().state().Rounds[1]
 	v.wantOutput("backup --out "+backup, v.OperatorKit(), "")
 	kept, file, _ := v.expelFourthBank()
@@ -70,6 +110,9 @@ func (v *victim) loseADiskAfterARestore(loseLedger func()) {
 	must.Do(v.Start(v.ctx))
 	must.Do(v.Kill("node-2"))
 	must.Do(os.RemoveAll(v.Nodes()[1].DataDir))
+	if oldDisk != "" {
+		must.Do(os.CopyFS(v.Nodes()[1].DataDir, os.DirFS(oldDisk)))
+	}
 	must.Do(v.Start(v.ctx, "node-2"))
 
 	f := v.forger()

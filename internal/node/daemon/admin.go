@@ -68,6 +68,7 @@ func (d timedDisk) PutAll(names []string, data [][]byte) error {
 func (m *machine) ready(w http.ResponseWriter, _ *http.Request) {
 	state, _ := m.ledger.State()
 	problem, expired := m.health().Problem, m.kit.Credentials.CheckExpiry()
+	unheard := m.checkHeardOfRestores()
 	switch {
 	case expired != nil:
 		// The connections that it has may last, but nobody can open another.
@@ -77,6 +78,8 @@ func (m *machine) ready(w http.ResponseWriter, _ *http.Request) {
 	case m.voter != nil && m.voter.AwaitsVote():
 		// Whoever restarts nodes in turn would otherwise take the ledger's quorum.
 		http.Error(w, "not ready: waiting for its vote in the ledger", http.StatusServiceUnavailable)
+	case unheard != nil:
+		http.Error(w, "not ready: "+unheard.Error(), http.StatusServiceUnavailable)
 	case state.Newest == 0 && !state.Settings.Manual:
 		http.Error(w, "not ready: round 1 has not opened", http.StatusServiceUnavailable)
 	case !m.hasJoinedAll(state):
@@ -113,6 +116,7 @@ func (m *machine) healthOf(md *model) *api.Health {
 	}
 	if md == m.first() {
 		m.addModelsHealth(h)
+		h.LastRestore = m.wordOnRestores()
 	}
 	// Where there is no /proc, the figures stay zero.
 	if self, err := procfs.Self(); err == nil {
