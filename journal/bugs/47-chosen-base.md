@@ -40,19 +40,24 @@ Banks that had fetched a lost round all signed the backup's last result, so two 
 it has, and holders unmask no set with two hashes for one round. `TestARestoreDoesNotHideThatBanksWereShownDifferentAverages` fails without that. It costs one more field in the header.
 Those banks stop every round until an operator suspends them for one, and the status names them.
 
-**This is left:** the nodes show the other banks a dead average, and the victim nothing, so that it is a round behind when the cluster is restored.
-`TestARestoreDoesNotExposeABankThatWasARoundBehind` carries that out, and is expected to fail.
+That left one way. The nodes show the other banks a dead average, and the victim nothing, so that it is a round behind when the cluster is restored. A victim that is a round ahead was as exposed.
+Holders see the same in an honest restore that comes while banks are fetching, so they now refuse both:
 
-We built the rule that stops it: all the banks of a set must name the same lost result. That test then passed, but `holders-restore.txtar` never got past its first round after the restore, with every party honest.
-Two of its three banks had fetched the lost round and one had not. Holders see the same in both runs. The bank that is behind cannot catch up, since the result is lost, and the others cannot go back:
-training from the backup's result again gives nearly the updates that a published sum already has, which exposes any absent bank with no liar at all. If nodes turned the smaller side away, a split that leaves neither side a quorum would wait for ever.
-So we took the rule out. We did not build the remaining way, in which every bank keeps each update that it has sent since the oldest backup, and trains on from the one that followed the backup's result.
+- A bank that names its base signs the lost result that it **trained from**, and says so with `from_base`. Holders unmask no set in which two such banks differ.
+- Python's loops name the round that their last update came from, when they train on from it. They used to name the backup's.
+
+`TestARestoreDoesNotExposeABankThatWasARoundBehind` fails without the first. `test_after_a_restore_no_sum_mixes_banks_that_trained_from_different_rounds` fails without the second, and follows the guide to the next result.
+As before, a federation whose programs name no base is not protected. An earlier form of this rule held those programs to it too, and stopped `holders-restore.txtar` for good.
+
+**It costs availability.** After an honest restore, banks may have got to different rounds. The first round then stays closed until an operator suspends the odd ones, which the status names, and abandons it.
+If no side is a quorum, the banks must agree on one model by hand, and all send that with no step. [The guide](../../docs/administration.md#restore) has both. The header has one more field.
 
 ## The attack
 
 By reading. The argument holds: its test has honest nodes, honest holders and a legal upload, so no check on nodes or holders can stop it.
 A forged restore does not get round the mend, since the bank checks the orders' signatures. A true one did, which is [partly mended](#after-a-restore). A second check read that mend. It holds for banks that fetched the same lost round last, and for no others: a victim that is a round ahead is as exposed as one that is behind.
 That check found no small fix, and built none. Its idea: in the first round after a restore every bank sends back its base with no step, so that all then have one result. That would have to be done in each training loop.
+The rule that all must have trained from one lost result came after that check, and has not been attacked yet.
 
 With key holders, a loop that was left out advised raising `max_lag`, which could not help. Its warning and the refusal now say that no lag is allowed.
 

@@ -1,11 +1,13 @@
 import logging
+from pathlib import Path
 
 import numpy as np
 import pytest
 
 import sealedsum
+from sealedsum._command import run
 from sealedsum._site import Options, Task
-from support import PATIENCE_S, command
+from support import PATIENCE_S, command, eventually, restore
 
 
 def test_key_holders_refuse_an_oversize_update_unless_it_is_clipped(caplog: pytest.LogCaptureFixture) -> None:
@@ -52,3 +54,37 @@ def test_a_site_trains_on_from_the_update_of_an_abandoned_round() -> None:
             train(bank, after=1)
         base = Task(banks[0], initial, 2, options, restore=True).model["base"]
     np.testing.assert_allclose(base, (2 + 2 + 1) / 3, atol=1e-5)
+
+
+def test_after_a_restore_no_sum_mixes_banks_that_trained_from_different_rounds(tmp_path: Path) -> None:
+    """All have fetched the lost round 2, but the first bank trains on from an update that is from round 1."""
+    initial = {"base": np.zeros(27, np.float32)}
+    options = Options(shared=None, clip=False, max_lag=0, wait=PATIENCE_S, optimizer=None)
+
+    def train(banks: list[sealedsum.Bank], after: int) -> None:
+        for bank in banks:
+            task = Task(bank, initial, after, options, restore=True)
+            assert task.submit({"base": task.model["base"] + 1}, 1)
+
+    with sealedsum.local_cluster(initial, banks=4, quorum=3, deadline=3600, holders=4) as cluster:
+        behind, *others = banks = cluster.banks()
+        train(banks, after=0)
+        behind.fetch(1, wait=PATIENCE_S)
+        command("backup", "--kit", cluster.operator_kit, "--out", tmp_path / "backup")
+        train(banks, after=1)
+        behind.fetch(2, wait=PATIENCE_S)
+        train(others, after=2)
+        restore(cluster, tmp_path / "backup")
+        train(banks, after=0)
+
+        def why() -> str:
+            return str(run("status", "--kit", str(cluster.operator_kit))["why"])
+
+        advice = f"abandon this one: [{behind.name}]"
+        eventually(lambda: advice in why() or behind.status().latest_published > 1)
+        assert behind.status().latest_published <= 1
+
+        command("bank", "suspend", "--kit", cluster.operator_kit, behind.name)
+        command("round", "abandon", "--kit", cluster.operator_kit, "--round", 100, "--reason", "two bases")
+        train(others, after=100)
+        np.testing.assert_allclose(behind.fetch(101, wait=PATIENCE_S).tensors["base"], 5, atol=1e-4)

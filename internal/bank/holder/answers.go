@@ -231,7 +231,7 @@ func (h *Holder) checkSet(r *roundShares, banks []holders.Listed) (uploads []*up
 			"these %d banks do not meet this holder's terms, which are %s", len(banks), h.Terms)
 	}
 	among := round.Among(names)
-	// Honest banks may have got to different rounds before a restore, but not to different results of one.
+	// Banks that name no base may have got to different rounds before a restore, but not to different results of one.
 	firstAt := map[round.Number]*upload{}
 	for _, u := range uploads {
 		firstAt[u.header.Lost.Round] = cmp.Or(firstAt[u.header.Lost.Round], u)
@@ -249,7 +249,37 @@ func (h *Holder) checkSet(r *roundShares, banks []holders.Listed) (uploads []*up
 				"these %d banks do not meet the terms of %s, which are %s", len(banks), u.header.Bank, u.header.Terms)
 		}
 	}
+	if err := checkOneBase(uploads); err != nil {
+		return nil, set, err
+	}
 	return uploads, round.HashOf(ids), nil
+}
+
+// checkOneBase refuses banks that trained from different results before a restore. They may all be honest, but nodes
+// may as well have kept from one bank an average from which the rest can learn nothing. It names the odd ones out.
+func checkOneBase(uploads []*upload) error {
+	const mostNamed = 50
+	var commonest holders.Result
+	counts := map[holders.Result]int{}
+	for _, u := range uploads {
+		if lost := u.header.Lost; u.header.FromBase {
+			if counts[lost]++; counts[lost] > counts[commonest] {
+				commonest = lost
+			}
+		}
+	}
+	var odd []round.Bank
+	for _, u := range uploads {
+		if u.header.FromBase && u.header.Lost != commonest {
+			odd = append(odd, u.header.Bank)
+		}
+	}
+	if len(odd) == 0 {
+		return nil
+	}
+	return refusal.New(refusal.Stale, "a restore has left banks with different histories: %d trained from one result, "+
+		"and %d from others. Suspend those for a round, and abandon this one: %s",
+		counts[commonest], len(odd), odd[:min(len(odd), mostNamed)])
 }
 
 func differentHistories(a, b round.Bank) error {
