@@ -30,4 +30,6 @@ A ninth attempt with the same values and another weight or history is `forbidden
 An independent check looked, by reading, for ways to reset the count, and found none that nodes have by themselves. An encryption is on the disk before its shares leave. Nodes cannot have a round's encryptions deleted until the bank
 has fetched that round or a later one, or has a receipt for a later one. Another key for the same round is refused by [bug 54](54-fork-around-an-abandoned-round.md)'s notes.
 
-The count is not locked, so calls that a bank's program makes at once can each add one more. It also begins anew if that program goes back to a round after a receipt for a later one. Neither was run.
+It also found that the count was not locked, so calls that a bank's program made at once could each add one more. And it began anew once the round's ciphertext was deleted.
+`TestTheLimitOnSketchesHoldsHoweverABankCallsSubmit` showed both. The count is now that of numbered notes in the state folder's `signed`. Each is written once, before the shares leave,
+and outlives the ciphertext. A ninth encryption is now refused after its pieces are sent, and before its shares are. This mend has not been attacked yet.

@@ -28,3 +28,7 @@ An independent check read the mend, and ran nothing for it. It found no write th
 
 Two voters with such disks still wait for a dead node that has only been drained, or whose certificate alone was revoked, since nothing that they are shown names it as gone.
 Their `/readyz` names it, and an override with `--gone` ends that wait.
+
+That wait is needed, and is no bug. Unlike a revoked node, such a node can come back. It may have done so, been given the third node's vote while that was down, and have the only copy of the last writes.
+The three that are running say just the same in that case, so voters that went on without it would lose confirmed writes.
+`TestOldDisksMustHearANodeThatWasOnlyDrained` in `internal/node/voter/recovery` shows the wait, and that the same three reports fit a newer log on that node.

@@ -43,5 +43,7 @@ under the expelled bank's key. A bank now mends only a round for which it has no
 Another check got round that mend, by running it. The round published without the bank, which noted the result and only then downloaded it. During a slow download the node asked again, and got the pieces.
 A bank now deletes its ciphertext before it downloads a round that lacks it. `TestANodeCannotAskForCiphertextThatWasNeverSentWhileTheBankDownloadsItsRound` failed before. This further mend has not been attacked yet.
 
-By reading, with no test, a node can still ask for such pieces if the bank is killed just between that note and the deletion, or has signed another encryption for the same round.
-They are of an update that the bank offered to that round, under the key that the round had. Without key holders, a bank and a node [can read any such upload](../../SECURITY.md#together).
+A node could still ask for such pieces if the bank was killed just between that note and the deletion, or had signed another encryption for the same round.
+`TestANodeGetsNoCiphertextThatTheBankNeverSigned` showed both. The cause was that the bank asked only whether it had a note of the round.
+It now notes each encryption before it signs it, in the state folder's `signed`, and sends again only one that has a note or the receipt. That costs one more small file and sync for each upload.
+This mend has not been attacked yet.

@@ -87,7 +87,7 @@ IN_PART = {
 # README's known issues do.
 BUGS = {
     1: "S4 C5 R1 R3 F2 A5", 7: "S4 C1 C5 R1 R3 F2", 13: "S1 S4 C1", 14: "S4 C1 Q3", 15: "S4 R5",
-    20: "F2 H1 H5", 45: "A10 K4 X7", 47: "H1", 55: "X3 H1", 104: "F14 C5 R1", 115: "Q10", 118: "B9",
+    20: "F2 H1 H5", 47: "H1", 55: "X3 H1", 104: "F14 C5 R1", 115: "Q10",
     120: "Q10",
 }  # fmt: skip
 
