@@ -109,7 +109,10 @@ func (b *Bank) checkOffer(ctx context.Context, n round.Number, path string, next
 	b.cluster.Remember(kept...)
 	m, err := b.cluster.Manifest(ctx, n, record.Short, 0)
 	// One node may still show the manifest of a round that was given up. The orders are the word of two.
-	goesOnAt, unknown := b.cluster.FirstNotGivenUp(ctx, n)
+	goesOnAt, unknown := n, error(nil)
+	if !refusal.Is(err, refusal.Unavailable) { // The caller's patience has run out once already.
+		goesOnAt, unknown = b.cluster.FirstNotGivenUp(ctx, n)
+	}
 	switch {
 	case goesOnAt > n || next.passesOver(n) || b.cluster.Notices().IsLost(n) || refusal.Is(err, refusal.Abandoned):
 	case unknown != nil:
