@@ -41,9 +41,12 @@ A second check read that mend, and found no way to the old key. With several gro
 under the expelled bank's key. A bank now mends only a round for which it has noted a claim, a receipt or a result. `TestANodeCannotAskForCiphertextThatWasNeverSentUnderAnExpelledBanksKey` in `client` failed before.
 
 Another check got round that mend, by running it. The round published without the bank, which noted the result and only then downloaded it. During a slow download the node asked again, and got the pieces.
-A bank now deletes its ciphertext before it downloads a round that lacks it. `TestANodeCannotAskForCiphertextThatWasNeverSentWhileTheBankDownloadsItsRound` failed before. This further mend has not been attacked yet.
+A bank now deletes its ciphertext before it downloads a round that lacks it. `TestANodeCannotAskForCiphertextThatWasNeverSentWhileTheBankDownloadsItsRound` failed before.
+
+A further check ran that mend. It held when the download failed, and it deletes no ciphertext of an update that is in the round although its receipt was lost (`TestAFetchKeepsTheCiphertextOfAnUpdateWhoseReceiptWasLost`).
+It did not hold when the bank could note the result and then not keep the manifest, which has the same cause as what follows.
 
 A node could still ask for such pieces if the bank was killed just between that note and the deletion, or had signed another encryption for the same round.
 `TestANodeGetsNoCiphertextThatTheBankNeverSigned` showed both. The cause was that the bank asked only whether it had a note of the round.
 It now notes each encryption before it signs it, in the state folder's `signed`, and sends again only one that has a note or the receipt. That costs one more small file and sync for each upload.
-This mend has not been attacked yet.
+`TestAFetchThatEndsEarlyLetsNoNodeAskForCiphertextThatWasNeverSent`, which that check wrote, failed before this mend and passes with it. The check also read the mend, and found no fault. It did not attack the count of sketches.
