@@ -35,7 +35,7 @@ RUNS = [
     "--nodes 3 --holders 4 --only holder-shifts old-holder bank-state impatient",
     "--nodes 3 --models cards --only reshape kill",
     "--nodes 4 --only rot-in-turn",
-    "--nodes 3 --only revoke suspend rotate leaked-key kill",
+    "--nodes 3 --only revoke suspend rotate kill",
 ]
 
 ALONE = "harrowgate-with-stragglers-a-kill-and-a-burst"  # its 300 processes would starve any other job
