@@ -368,6 +368,9 @@ def a_voter_finds_rot_in_its_ledger_and_mends_it(f):
         f.play()
         f.settle()
         log, database = f.folder / f"{node}.log", next(f.data(node).glob("ledger/log-*/member/snap/db"))
+        f.wait(
+            lambda _, database=database: b"expiry/bank/bank-0002" in read(database)
+        )  # it is saved in a batch
         before, began = len(read(log)), now()
         places = [match.start() for match in re.finditer(rb"expiry/bank/bank-0002", read(database))]
         expect(places, "the record was not found")  # nothing reads or rewrites this one

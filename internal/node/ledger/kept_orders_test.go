@@ -11,6 +11,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -146,6 +147,29 @@ func TestARevokedOperatorCannotSignItsRevocationAway(t *testing.T) {
 		restarted := startWithOrder(t, store, "olga", policy.Instruction{Revoke: &revocation})
 		if s, _ := restarted.State(); !s.Revoked.Has(revocation) {
 			t.Error("a node that restarts has taken the revocation back")
+		}
+	})
+}
+
+// The deletion has no tick, so the watch fails. The next write comes before the node lists the ledger again.
+func TestAnOrderThatIsDeletedBetweenTwoWatchesIsPutBack(t *testing.T) {
+	if knownbug.Stands(t, "bug 135", `a node with an empty disk lacks the order`) {
+		return
+	}
+	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
+		go healthy.KeepOrdersWhole(t.Context())
+		healthy.commit(order(suspend("bank-0")))
+		time.Sleep(time.Minute)
+		must.Get(store.Txn(t.Context(), nil, []ledger.Op{{Key: "sealedsum/v1/state/order/"}}))
+		synctest.Wait()
+		must.Get(store.Txn(t.Context(), nil, []ledger.Op{{Key: "sealedsum/v1/state/tick", Value: []byte("ordinary")}}))
+		healthy.commit(func(s *rules.State) (*rules.Change, error) { return s.MarkDown("a", 0, true), nil })
+		time.Sleep(time.Minute)
+		if start(t, store).sync().Members["bank-0"].Cap != 0 {
+			t.Fatal("promise 12: a node with an empty disk lacks the order")
+		}
+		if healthy.sync().Tampering == "" {
+			t.Error("the node that had the order raises no alert")
 		}
 	})
 }
