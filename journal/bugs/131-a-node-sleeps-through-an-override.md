@@ -16,16 +16,18 @@ The order to resume had the place of a lost one, and so looked forged. Only a st
 
 ## The fix
 
-A node exits if it finds both that the revisions have leapt and that the ledger has another first round. It does so before it shows that view to anybody. Its supervisor starts it again, and it then catches up as any node with an old disk does.
-No node can forge the leap, and an override that loses nothing makes no node exit.
+A node that has seen both the leap and a new first round exits if the ledger has another order in the place of one of its own, or lacks its incarnation. It does so before it shows that view to anybody.
+Its supervisor starts it again, and it then catches up as any node with an old disk does. No node can forge the leap, and a node that keeps nothing of the lost history runs on.
+
+A first form of the fix made every running node exit, and only if it saw both signs at once. `TestFourVotersFromBeforeAnOverrideWaitForTheFifth` showed that, and is unchanged.
 
 ## The tests
 
-`TestANodeThatSleptThroughAnOverrideKeepsNothingOfTheLostLedger`, which fails without the fix. The case on real processes was run again too.
+`TestANodeThatSleptThroughAnOverrideKeepsNothingOfTheLostLedger`, which fails without the fix. It has the lost incarnation too, which was found by reading. The case on real processes was run again.
 
 ## The cost
 
-One restart of each node that was not stopped for such an override.
+One restart of such a node, which is one more reason for a node to exit.
 
 A restore does not make the revisions leap. It requires that no node of the old cluster still runs.
 

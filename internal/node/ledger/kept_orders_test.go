@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"testing"
@@ -107,35 +108,54 @@ func (s *switchboard) Watch(ctx context.Context, prefix string, after int64, app
 
 // A node without a vote is paused or cut off during an override, so that nobody restarts it.
 func TestANodeThatSleptThroughAnOverrideKeepsNothingOfTheLostLedger(t *testing.T) {
-	for name, losesWrites := range map[string]bool{"with a first round": true, "with no loss": false} {
-		t.Run(name, func(t *testing.T) {
-			withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
-				overridden, line := store.Overridden(), &switchboard{}
-				line.Store(store)
-				sleeper := node{t: t, ended: make(chan error, 1)}
-				sleeper.Ledger = ledger.New(line, kits.Policy(genesis()), "d", slog.New(slog.DiscardHandler))
-				go func() { sleeper.ended <- sleeper.Run(t.Context()) }()
-				after := start(t, overridden)
-				if losesWrites {
-					healthy.commit(order(suspend("bank-0")))
-					after.commit(skipTo100, order(policy.Instruction{Resume: true}), next)
-				} else {
-					after.commit(order(suspend("bank-1")))
-				}
-				sleeper.sync()
-				line.Store(overridden)
-				time.Sleep(time.Minute)
-				if len(sleeper.ended) > 0 {
-					if !losesWrites {
-						t.Fatalf("a needless restart: %v", <-sleeper.ended)
-					}
-					return // Its next start is that of any node with an old disk.
-				}
-				if s := sleeper.sync(); s.Position() != after.sync().Position() {
-					t.Errorf("promise 10: the node goes on with the lost orders, and says of the open round: %v", s.Readable(100))
-				}
+	join := func(s *rules.State) (*rules.Change, error) {
+		return s.Join(round.Node{Name: "d", AckKey: []byte{1}}), nil
+	}
+	for name, lost := range map[string][]ledger.Rule{
+		"an order": {order(suspend("bank-0"))}, "its incarnation": {join}, "nothing that it keeps": nil,
+	} {
+		for _, wakesEarly := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, early %v", name, wakesEarly), func(t *testing.T) {
+				withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
+					sleepThroughOverride(t, store, healthy, lost, wakesEarly)
+				})
 			})
-		})
+		}
+	}
+}
+
+// One that wakes early sees the new first round before it sees the leap.
+func sleepThroughOverride(t *testing.T, store *ledgertest.Memory, healthy node, lost []ledger.Rule, wakesEarly bool) {
+	survivor, line, sleeper := store.Leap(0), &switchboard{}, node{t: t, ended: make(chan error, 1)}
+	line.Store(store)
+	sleeper.Ledger = ledger.New(line, kits.Policy(genesis()), "d", slog.New(slog.DiscardHandler))
+	go func() { sleeper.ended <- sleeper.Run(t.Context()) }()
+	healthy.commit(lost...)
+	joined, _ := sleeper.sync().Node("d")
+
+	survivor = survivor.Leap(10) // for writes that the lost history has too
+	start(t, survivor).commit(skipTo100)
+	overridden := survivor.Leap(1 << 32)
+	if wakesEarly {
+		line.Store(overridden)
+		time.Sleep(time.Minute)
+	}
+	after := start(t, overridden)
+	after.commit(order(policy.Instruction{Resume: true}), next)
+	line.Store(overridden)
+	time.Sleep(time.Minute)
+	if len(sleeper.ended) > 0 {
+		if lost == nil {
+			t.Fatalf("a needless restart: %v", <-sleeper.ended)
+		}
+		return // Its next start is that of any node with an old disk.
+	}
+	s := sleeper.sync()
+	if s.Position() != after.sync().Position() {
+		t.Errorf("promise 10: the node goes on with the lost orders, and says of the open round: %v", s.Readable(100))
+	}
+	if listed, _ := s.Node("d"); listed.Incarnation != joined.Incarnation {
+		t.Error("promise 10: the node goes on, though none of its acks and reports can count")
 	}
 }
 

@@ -71,6 +71,7 @@ type Ledger struct {
 	positions   map[stream]position // of state; replaced with it, and never changed
 	changed     chan struct{}       // closed when state is replaced
 	headChanged chan struct{}       // closed when its head is
+	override    overrideSigns
 	stopWatch   context.CancelFunc
 	readErr     error // why the view has not been confirmed since a read last failed
 	started     Mark  // linearizable reads begun

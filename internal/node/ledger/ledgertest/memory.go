@@ -134,9 +134,9 @@ func (m *Memory) Compact() {
 	}
 }
 
-// Overridden returns a copy whose next revision is as far ahead as an override puts it.
-func (m *Memory) Overridden() *Memory {
+// Leap returns a copy with no history, which skips some revisions as an override does.
+func (m *Memory) Leap(revisions int64) *Memory {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return &Memory{keys: maps.Clone(m.keys), forgotten: m.revision() + 1<<32, changed: make(chan struct{})}
+	return &Memory{keys: maps.Clone(m.keys), forgotten: m.revision() + revisions, changed: make(chan struct{})}
 }
