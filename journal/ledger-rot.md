@@ -64,4 +64,4 @@ cut and with a rolling restart.
 - A running voter reads through the page cache. Rot beneath a cached page shows once that page is read from the disk again.
 - Damage to a page's structure, or to etcd's list of members, can crash a running voter. Its next start mends it.
 - A voter with a damaged database has lost its copy. If a majority of voters is damaged at once, the last writes may be gone, and the
-  ledger waits for an operator. It goes on only if their write-ahead logs show that a sound voter lacks none: see [bug 122](bugs/122-no-leader-after-rot.md).
+  ledger waits for an operator. It goes on only if their write-ahead logs show that a sound voter lacks none, or can continue its database: see [bug 122](bugs/122-no-leader-after-rot.md).

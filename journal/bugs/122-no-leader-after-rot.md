@@ -24,13 +24,15 @@ That wait was needless. Both write-ahead logs were whole, and showed that the th
 - A voter that is sent a damaged copy asks the other voters at once.
 - A voter that stops for damage reads its write-ahead log. If that is whole, its reports say where it ends, and in which term (`BeforeDamage`).
   If the newest sound log is at least as new, it has every committed write that this voter held, and the voter does not count as having lost its log.
+- If its own log is the newer, it takes only the database of a sound voter, and continues that with its own entries. It then has the very log that it had before.
+  The simulation showed the need: the sound voter can be one entry behind by chance, and an operator was then told to give up a write that two logs still held.
 
 The voter keeps this only in memory. A process that has voted all along cannot have an old disk, while one that starts on a damaged disk knows no such thing.
 
 ## The tests
 
 `TestTwoRottenDatabasesOfThreeAreMended` uses real processes, and `TestAVoterTurnsToAFollowerIfTheLeadersCopyIsDamaged` the recovery's rules alone. `TestRotAtAMajority` simulates
-rot at all voters but one, which is sometimes cut off: the ledger may then wait, but never loses a write. All three fail without the fix.
+rot at all voters but one, which is sometimes cut off: the ledger then waited in 27 seeds of 5,000, and it never lost a write. All three fail without the fix.
 `TestTheVotersWaitWheneverAWriteMayBeElsewhere` has the cases in which they must still wait. A failing test with real nodes now prints each node's reason for waiting.
 
 The workload's file is unchanged, but the rig had a flaw too. It never waits for a repair, so it could rot all three copies, which nothing can survive. It now waits while the leader has the
@@ -47,8 +49,8 @@ The workloads that wipe and roll back disks do not wait for repairs either. Each
 
 A report between voters has one more field. A node that does not know it waits as before.
 
-The ledger still waits for an operator if the rotten voters may have committed a write that the sound one lacks, or if they are restarted before they have mended.
-The workload could come to the first if the sound voter fell behind both others just then. No run did.
+The ledger still waits for an operator if a majority of rotten voters is restarted before it has mended, or if the sound voter is so far behind that their
+write-ahead logs do not reach back to its database. Nothing survives rot in every copy.
 
 ## The attack
 

@@ -81,30 +81,41 @@ func TestDamageIsMendedAndDoesNotSpread(t *testing.T) {
 	}
 }
 
-// Bug 122. No sound majority is left to copy from, but their write-ahead logs show that the third lacks nothing.
+// Bug 122. No sound majority is left to copy from, but the two write-ahead logs are whole.
 func TestTwoRottenDatabasesOfThreeAreMended(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3)
-	c.verify(c.nodes...)
-	rotten := c.without(c.leader())
-	for _, n := range rotten {
-		c.isolate(n) // so that neither mends before the other is struck
+	for name, isBehind := range map[string]bool{"the third lacks nothing": false, "the third is behind": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 3)
+			c.verify(c.nodes...)
+			sound := c.leader()
+			rotten := c.without(sound)
+			if isBehind {
+				kill(sound)
+				c.verify(rotten...)
+			}
+			for _, n := range rotten {
+				c.isolate(n) // so that neither mends before the other is struck
+			}
+			for _, n := range rotten {
+				n.rot("snap/db", []byte("key0"))
+			}
+			for _, n := range rotten {
+				c.awaitReason(n, "no answer from")
+			}
+			c.heal()
+			start(sound)
+			c.awaitVoters(c.nodes...)
+			for _, n := range rotten {
+				if repairs := n.status().Repairs; repairs != 1 {
+					t.Errorf("%v has replaced its copy %d times", n, repairs)
+				}
+				c.checkValue(n)
+			}
+			c.verify(c.nodes...)
+		})
 	}
-	for _, n := range rotten {
-		n.rot("snap/db", []byte("key0"))
-	}
-	for _, n := range rotten {
-		c.awaitReason(n, "no answer from")
-	}
-	c.heal()
-	c.awaitVoters(c.nodes...)
-	for _, n := range rotten {
-		if repairs := n.status().Repairs; repairs != 1 {
-			t.Errorf("%v has replaced its copy %d times", n, repairs)
-		}
-		c.checkValue(n)
-	}
-	c.verify(c.nodes...)
 }
 
 // A voter that wrongly believes itself damaged stops voting, and can take the quorum with it.

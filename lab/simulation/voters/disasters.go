@@ -39,7 +39,8 @@ func RunDisasters(seed uint64, logf func(format string, args ...any)) Outcome {
 }
 
 // RunRot plays one seed in which the databases of all running voters but one rot within moments. Half of the time,
-// the sound one has been cut off, and the ledger may wait. Otherwise it must go on. It may never lose a write.
+// the sound one has been cut off. The ledger may then wait, since the others' logs may not reach back to its
+// database. Otherwise it must go on. It may never lose a write.
 func RunRot(seed uint64, logf func(format string, args ...any)) Outcome {
 	return play(seed, logf, func(w *world) {
 		w.found(pick(w, 3, 3, 4, 5))

@@ -154,6 +154,12 @@ func (p *process) useDisk(a recovery.Action) error {
 		}
 		c = *p.idle
 	}
+	if a.WithOwnEntries {
+		if c.log = p.disk.log.From(c.db.applied.At); c.log.Last() != p.wholeLog.Last {
+			return errDamaged
+		}
+		p.w.note("keep its own entries", p)
+	}
 	if a.Kind == recovery.Override {
 		return p.override(c, a.Term)
 	}

@@ -41,7 +41,7 @@ func TestDisasters(t *testing.T) {
 		"a thief's override")
 }
 
-func TestRotAtAMajority(t *testing.T) { playSeeds(t, RunRot, "mended", "waits") }
+func TestRotAtAMajority(t *testing.T) { playSeeds(t, RunRot, "mended", "keep its own entries") }
 
 func playSeeds(t *testing.T, run func(uint64, func(string, ...any)) Outcome, mustHappen ...string) {
 	t.Parallel()
