@@ -43,6 +43,8 @@ only sound copy. It still rots two of three at once. That flaw showed only in a 
 | the workload | 3 of 60 | 0 of 102 | 0 of 60 | not run |
 | the harsher form | 8 of 8 | 3 of 12, each with all three copies rotten | 0 of 30 | 6 of 6 |
 
+These runs came before the third part of the fix. With that, none of 42 runs failed, and none of 21 of the harsher form.
+
 The workloads that wipe and roll back disks do not wait for repairs either. Each passed 30 times of 30. A campaign waits for each repair.
 
 ## The cost
