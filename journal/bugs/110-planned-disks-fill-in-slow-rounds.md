@@ -44,3 +44,9 @@ An independent check lost nothing, could not fill the disks with a dead node, an
 
 With more than three nodes, no disk need have a whole result. A replica that stays up but never says what it holds then keeps the pieces on the others' disks, which was seen with four and six nodes.
 That can stop the rounds until it answers or is revoked. [One node can stop the service](../../SECURITY.md) in other ways too.
+
+A second check looked for what could use up that test's 0.5 MB. Two writes of one piece are now one ([bug 125](125-a-piece-is-written-twice.md)).
+It played the test twice with the race detector on overloaded cores, and six times while it paused one or both of the nodes, for up to 4 s or up to 7 s, and 7 to 30 times in a run. All eight passed, three of them before that mend.
+One more run was spoilt at its start, by pausing the command that makes a node's data folder. In the paused runs the files were listed five times a second, and no round's pieces took more room than one write of each.
+In the three whose sums were counted too, no round kept a spare one. That does not prove that the test cannot fail. By reading, the check found no way for the earlier deletion to take a piece that is in no vouched or agreed sum on that disk.
+It did not run the case of the replica that never says what it holds.
