@@ -252,14 +252,12 @@ func TestBanksMendARoundWhoseManifestIsLostAfterAForgedRetirement(t *testing.T) 
 
 // The step that publishes the round also retires it, so no node ever sees it published beside its receipts.
 func TestARoundThatIsRetiredAsItPublishesCanBeFetchedAndAudited(t *testing.T) {
-	for name, groups := range map[string]int{"one group": 1, "two groups": 2} {
-		t.Run(name, func(t *testing.T) {
-			spec := specOf(3*groups, 4, 0)
-			spec.Federation.GroupBanks = 4 / groups
-			inMemory(t, spec, retireAsItPublishes)
-		})
-	}
-	t.Run("key holders", func(t *testing.T) { inMemory(t, specOf(3, 4, 7), retireAsItPublishes) })
+	t.Run("two groups", func(t *testing.T) {
+		spec := specOf(6, 4, 0)
+		spec.Federation.GroupBanks = 2
+		inMemory(t, spec, retireAsItPublishes)
+	})
+	t.Run("one group with key holders", func(t *testing.T) { inMemory(t, specOf(3, 4, 7), retireAsItPublishes) })
 }
 
 func retireAsItPublishes(w *world) {
