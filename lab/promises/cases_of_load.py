@@ -311,7 +311,7 @@ def a_bank_that_floods_and_sends_nonsense_stops_nobody(f):
     print(f"  {count[0]:,} hostile calls were answered, and the largest node took {peak:.0f} MB")
     expect(count[0] > 500 and peak < 500, "too few calls, or too much memory")
     f.nobody_exited()
-    expect(not any(b"panic" in read(f.folder / f"{node}.log") for node in f.nodes), "a handler panicked")
+    f.nobody_crashed()
 
 
 @case("F15 R5", nodes=3, edit=lambda text: text.replace("retain_rounds = 24", "retain_rounds = 2"))

@@ -66,7 +66,8 @@ IN_PART = {
     "S1": "only the campaign sees an fsync", "S2": "only the campaign cuts the power",
     "S7": "only the campaign fails an fsync", "S3": "given up on fewer than five nodes",
     "F9": "only the campaign fails or hangs a disk", "F10": "only the campaign slows a link",
-    "F3": "given up where lost disks may be a majority, or a small cluster has lost a node",
+    "F3": "given up where lost disks may be a majority, a small cluster has lost a node, "
+    "or key holders meet two histories",
     "F15": "the ledger's size is not followed", "F16": "only the limit of a minute",
     "F17": "one member, and only kills and lost disks", "K1": "only letters", "K7": "only another bound",
     "K9": "no expired certificate", "M4": "only memory", "X1": "only the key is searched for",
@@ -80,6 +81,7 @@ IN_PART = {
     "H6": "one holder of four, whose shares were spoilt", "B9": "not FLARE's server",
     "B12": "no bank has heard of another bound", "V1": "there is no earlier release",
     "K4": "a round is given up after an expulsion", "A12": "a round is given up after an expulsion",
+    "F11": "given up for a node that runs through a lossy override",
     "V4": "only what these scripts use",
 }  # fmt: skip
 

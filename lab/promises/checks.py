@@ -467,7 +467,10 @@ def stays_up(h):
         )
         orders = h.by_op["revoke-node"] + h.by_op["drain"]
         revoked = re.search("revoked|removed", e["message"]) and any(o["node"] == e["node"] for o in orders)
-        yield ledger or bool(revoked), f"{e['node']} stopped by itself: {e['message']}"
+        overridden = "gone back in time" in e["message"] and any(
+            r["kind"] == "lossy-override" and began < r["start"] < e["start"] for r in h.restores
+        )
+        yield ledger or bool(revoked) or overridden, f"{e['node']} stopped by itself: {e['message']}"
     for e in h.by_op["panic"] if h.model == FIRST else ():
         yield False, f"a request made {e['node']} panic: {e['message']}"
 

@@ -38,6 +38,9 @@ from common import (
 )
 from links import Proxy, run_relay
 
+# etcd's handler of Raft messages hangs up on a caller by panicking, on purpose.
+PANIC_IN_A_REQUEST = rb"panic serving(?!.*panic\.go:\d+ \S+/rafthttp\.\(\*pipelineHandler).*"
+
 
 class Cluster:
     """A federation and its processes, the commands that reach it, and the record of them all."""
@@ -315,7 +318,7 @@ class Cluster:
                     process.last_words.clear()
                 process.last_words.append(line.decode(errors="replace"))
 
-    def crashes(self, pattern=rb"(?m)^(panic: |fatal error: ).*|panic serving.*"):
+    def crashes(self, pattern=rb"(?m)^(panic: |fatal error: ).*|" + PANIC_IN_A_REQUEST):
         """Return the logs that show a panic, in the whole process or in one request, and the first line."""
         logs = [*self.folder.glob("node-*.log"), *self.folder.glob("holder-*.log")]
         found = {log.stem: re.search(pattern, read(log)) for log in logs}

@@ -92,6 +92,7 @@ class Nemesis:
         self.drawn = defaultdict(int)
         self.first = None  # the first round after the last restore or lossy override
         self.safe = {}  # for each model, the last round that a sound ledger is known to have
+        self.refused = set()  # the rounds that were abandoned because key holders refused them
         self.serial = itertools.count()
 
     def fault(self, kind, *nodes, **fields):
@@ -109,8 +110,22 @@ class Nemesis:
                 whys = [s.get("why") if s["start"] > now() - 20 else "no answer" for s in statuses]
                 raise Stall(f"{what} after {PATIENCE_S} s; last status: {whys}")
             self.cluster.start(*set(self.cluster.everyone()) - set(but))  # as a service manager would
+            self.abandon_if_histories_differ()
             time.sleep(0.05)
         return now() - began
+
+    def abandon_if_histories_differ(self):
+        """Key holders refuse the first round after a restore if its banks name different bases.
+
+        The guide has the odd banks suspended too. These banks seldom name a base, so they need not be.
+        """
+        for load in self.loads if self.first and self.cluster.holders else ():
+            said = re.match(r"Round (\d+) .*different histories", load.status.get("why") or "")
+            if said and load.latest < self.first and (load, number := int(said[1])) not in self.refused:
+                self.refused.add((load, number))
+                self.cluster.note("different-histories")
+                args = "round", "abandon", "--round", number, "--reason", "different histories"
+                self.cluster.order("abandon", *args, round=number, model=load.model)
 
     def wait_for_rounds(self, what, but=()):
         """Wait until every model has published a round that has yet to open."""

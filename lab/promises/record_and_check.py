@@ -39,7 +39,7 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 from checks import History, blind_checks, check, histories
-from cluster import Cluster
+from cluster import PANIC_IN_A_REQUEST, Cluster
 from common import (
     CARDS,
     COUNTS,
@@ -80,6 +80,7 @@ def summarise(events, violations, applied):
         "operator",
         "operator-gone",
         "evidence",
+        "different-histories",
     )
     calls = Counter(e["op"] for e in events if e["op"] not in notes)
     killed = sum(e["code"] == "killed" for e in events)
@@ -95,6 +96,7 @@ def summarise(events, violations, applied):
           f"nodes that stopped by themselves: {len(h.by_op['exit'])}")  # fmt: skip
     print(f"overrides that the cluster asked for: {len(h.by_op['operator'])}")
     print(f"overrides for a node that was lost for good: {len(h.by_op['operator-gone'])}")
+    print(f"rounds that key holders refused after a restore: {len(h.by_op['different-histories'])}")
     if seconds := [e["seconds"] for e in h.by_op["recovery"]]:
         print(f"from healing to a round: median {statistics.median(seconds):.1f} s, max {max(seconds):.1f} s")
     print(f"largest error: {max((e['error'] for m in models for e in m.reads), default=0):.1e}")
@@ -148,7 +150,7 @@ def play(cluster, options):
                     load.end()
         finally:
             cluster.down()
-        for name, message in cluster.crashes(rb"panic serving.*").items():  # the process outlives these
+        for name, message in cluster.crashes(PANIC_IN_A_REQUEST).items():  # the process outlives these
             cluster.note("panic", node=name, message=message)
 
 
