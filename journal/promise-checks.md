@@ -827,3 +827,225 @@ What this leaves:
 
 The new rule for a node's start, the mend of bug 115 and the attacks' further mends came after the check of 2054542. So the 13 runs under faults were played again on 7cb2e89, unchanged, with the new seeds 289218 to 289230 and 120 s each.
 They had 652 rounds, 2,878 receipts, 142 faults and 47,373 calls, and no violation. The cases and the campaigns were not played again.
+
+## The whole check, at d313f4b
+
+This was `make check-promises ARGS='--jobs 9 --seconds 150'`, once, in 17 minutes on ten cores of a busy machine, by somebody who wrote none of the product. The scripts were those of that commit.
+**The 13 runs and the two campaigns had no violation. Two cases failed, so the check as a whole failed.** No sum was wrong, no receipt was lost, and no published round changed.
+
+- `nodes-that-cannot-keep-up-say-so-and-hold-no-straggler-back` left out all five stragglers. That is [bug 120](bugs/120-a-rush-holds-a-straggler-back.md).
+- The 300 banks of Harrowgate again never heard `overloaded`. [The script was the cause](#what-held-up-harrowgates-banks). That was the case's last assertion, and all its others held. The table blames all its promises.
+
+Four rows are written by hand, from further runs of the same programs:
+
+- **§X13 and §X7 are broken by a new bug, [135](bugs/135-deleted-order-goes-unnoticed.md).** Its case passed here, and failed in two of four repeats.
+- **§V5 held.** `make release-check` with a signing key gave the same 26 files twice, on one machine, and the signature of the checksums verified. The first build was interrupted and begun again. The second had an empty cache.
+- **§A4** met no revoked bank in the 13 runs. Seeds 810004 and 810005 had five orders to revoke one, in 106 rounds, and no violation. The whole check now has such a run.
+
+The list still has all 112 promises of 3bbdef7, and twelve more. Each has its id and its words, except that §C6 and §V4 name their source differently.
+
+`sealedsum version 0.1.0+d313f4b (protocol 8, kit 4, data 4, backup 4)`
+
+| seed | cluster | rounds | receipts | faults | calls | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 716626 | `--nodes 5 --edges 0.6` | 29 | 133 | 3 | 2,736 | 0 |
+| 716627 | `--nodes 3 --edges 0.6` | 33 | 156 | 9 | 3,326 | 0 |
+| 716628 | `--nodes 7 --groups 2 --disasters 0.3` | 32 | 150 | 6 | 2,935 | 0 |
+| 716629 | `--nodes 3 --holders 4 --disasters 0.3` | 38 | 183 | 11 | 5,187 | 0 |
+| 716630 | `--nodes 5 --models cards counts --disasters 0.3` | 157 | 682 | 5 | 13,250 | 0 |
+| 716631 | `--nodes 5 --profile standard --lifetime 240 --drills 0.5` | 27 | 122 | 4 | 2,661 | 0 |
+| 716632 | `--nodes 3 --edges 0 --drills 0 --disasters 0.3` | 25 | 111 | 9 | 2,787 | 0 |
+| 716633 | `--nodes 5 --holders 4 --models cards --drills 0.4` | 69 | 328 | 71 | 6,149 | 0 |
+| 716634 | `--nodes 7 --edges 0.6` | 26 | 115 | 3 | 2,814 | 0 |
+| 716635 | `--nodes 3 --only lost-before-drain wrong-clock` | 41 | 183 | 8 | 3,440 | 0 |
+| 716636 | `--nodes 5 --only lost-before-drain wrong-clock standby rolling impatient` | 27 | 127 | 12 | 2,596 | 0 |
+| 716637 | `--nodes 3 --holders 4 --only holder-shifts old-holder bank-state impatient` | 28 | 142 | 29 | 2,887 | 0 |
+| 716638 | `--nodes 3 --models cards --only reshape kill` | 82 | 376 | 5 | 5,860 | 0 |
+| all | | 614 | 2,808 | 175 | 56,628 | 0 |
+
+67 of 69 cases passed. Overrides that a cluster asked for: 1, and 1 for a node that was lost for good.
+
+| promise | result |
+| --- | --- |
+| §S1 | **broken** by open bug 13; otherwise held in part: only the campaign sees an fsync (answers: 2,788, cases: 1) |
+| §S2 | held in part: only the campaign cuts the power (occasions: 2, cases: 1) |
+| §S3 | held in part: given up on fewer than five nodes (occasions: 3, cases: 2) |
+| §S4 | **broken** by open bug 1, 7, 13, 14, 15; otherwise held (answers: 3,802, cases: 3) |
+| §S5 | held (occasions: 36) |
+| §S6 | held (cases: 1) |
+| §S7 | held in part: only the campaign fails an fsync (occasions: 2, cases: 1) |
+| §S8 | held (cases: 1) |
+| §S9 | held (cases: 1) |
+| §C1 | **broken** by open bug 7, 13, 14; otherwise **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-a-burst` |
+| §C2 | held (answers: 5,297, cases: 1) |
+| §C3 | held (answers: 2,808) |
+| §C4 | **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-a-burst` |
+| §C5 | **broken** by open bug 1, 7, 104; otherwise held (answers: 13,451, cases: 3) |
+| §C6 | **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-a-burst` |
+| §C7 | held (occasions: 342) |
+| §C8 | held (occasions: 1,575, cases: 1) |
+| §C9 | **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-a-burst` |
+| §C10 | held (cases: 1) |
+| §R1 | **broken** by open bug 1, 7, 104; otherwise **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-a-burst` |
+| §R2 | held (answers: 4,989, cases: 1) |
+| §R3 | **broken** by open bug 1, 7; otherwise held (answers: 21,802, cases: 3) |
+| §R4 | held (answers: 472) |
+| §R5 | **broken** by open bug 15; otherwise held (answers: 620, cases: 1) |
+| §R6 | held (answers: 53,176) |
+| §R7 | held (answers: 6,216, cases: 1) |
+| §R8 | held (cases: 1) |
+| §Q1 | **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-a-burst` |
+| §Q2 | **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-a-burst` |
+| §Q3 | **broken** by open bug 14; otherwise **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-a-burst` |
+| §Q4 | held (answers: 1,168) |
+| §Q5 | held (occasions: 1,244) |
+| §Q6 | held (answers: 303, cases: 1) |
+| §Q7 | held (answers: 1,555, cases: 1) |
+| §Q8 | held (answers: 380, cases: 1) |
+| §Q9 | held (answers: 634) |
+| §Q10 | **broken** by open bug 115, 120; otherwise **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-a-burst`, `nodes-that-cannot-keep-up-say-so-and-hold-no-straggler-back` |
+| §F1 | held (answers: 52, cases: 1) |
+| §F2 | **broken** by open bug 1, 7, 20; otherwise held (occasions: 5, cases: 4) |
+| §F3 | held in part: given up where lost disks may be a majority, or a small cluster has lost a node (answers: 631) |
+| §F4 | **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-a-burst` |
+| §F5 | held (occasions: 3, cases: 2) |
+| §F6 | **given up** for §F2 |
+| §F7 | held (occasions: 31) |
+| §F8 | held (occasions: 2, cases: 1) |
+| §F9 | held in part: only the campaign fails or hangs a disk (occasions: 2, cases: 1) |
+| §F10 | held in part: only the campaign slows a link (occasions: 10, cases: 1) |
+| §F11 | held (answers: 4, cases: 1) |
+| §F12 | held (occasions: 1,244, cases: 1) |
+| §F13 | held (occasions: 5) |
+| §F14 | **broken** by open bug 104; otherwise held (occasions: 17) |
+| §F15 | **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-a-burst` |
+| §F16 | held in part: only the limit of a minute (cases: 1) |
+| §F17 | held in part: one member, and only kills and lost disks (cases: 1) |
+| §A1 | held (occasions: 8) |
+| §A2 | held (occasions: 7, cases: 1) |
+| §A3 | held (occasions: 8, cases: 1) |
+| §A4 | held (occasions: 5) |
+| §A5 | **broken** by open bug 1; otherwise held (answers: 137, cases: 2) |
+| §A6 | held (occasions: 4, cases: 1) |
+| §A7 | held (answers: 1) |
+| §A8 | held (occasions: 8, cases: 1) |
+| §A9 | held (occasions: 5, cases: 4) |
+| §A10 | **broken** by open bug 45; otherwise held (occasions: 5, cases: 4) |
+| §A11 | held (answers: 128, cases: 1) |
+| §A12 | held in part: a round is given up after an expulsion (occasions: 25, cases: 1) |
+| §A13 | held (occasions: 1) |
+| §A14 | held (cases: 2) |
+| §A15 | held (cases: 1) |
+| §K1 | held in part: only letters (cases: 1) |
+| §K2 | held (occasions: 4) |
+| §K3 | held (cases: 1) |
+| §K4 | **broken** by open bug 45; otherwise held in part: a round is given up after an expulsion (occasions: 4, cases: 2) |
+| §K5 | held (answers: 634) |
+| §K6 | held (cases: 1) |
+| §K7 | held in part: only another bound (cases: 1) |
+| §K8 | held (cases: 1) |
+| §K9 | held in part: no expired certificate (cases: 1) |
+| §K10 | held (cases: 1) |
+| §M1 | held (occasions: 173, cases: 1) |
+| §M2 | held (occasions: 6, cases: 1) |
+| §M3 | held (cases: 1) |
+| §M4 | held in part: only memory (cases: 1) |
+| §X1 | held in part: only the key is searched for (occasions: 26) |
+| §X2 | held in part: only a fixed list of lies (cases: 3) |
+| §X3 | **broken** by open bug 55; otherwise held in part: only one operator's orders (cases: 1) |
+| §X4 | held in part: only a fixed list of lies (cases: 1) |
+| §X5 | held in part: no derived values (answers: 6,216, cases: 1) |
+| §X6 | held (answers: 614, cases: 3) |
+| §X7 | **broken** by open bug 45, 135; otherwise held in part: only a revoked node, and a deleted order (cases: 2) |
+| §X8 | held (cases: 1) |
+| §X9 | held in part: a flood and nonsense, but no signed lie (cases: 1) |
+| §X10 | held in part: no attack on decrypted output (cases: 1) |
+| §X11 | held in part: requests are seen, but not timed (cases: 1) |
+| §X12 | held in part: only from loopback (cases: 1) |
+| §X13 | **broken** by open bug 135 |
+| §X14 | held (cases: 1) |
+| §X15 | held in part: only a fixed list of lies (cases: 3) |
+| §H1 | **broken** by open bug 20, 47, 55; otherwise held in part: only that one set is unmasked (cases: 1) |
+| §H2 | held (occasions: 19, cases: 1) |
+| §H3 | held in part: what holders learn cannot be seen (cases: 1) |
+| §H4 | held (occasions: 4) |
+| §H5 | **broken** by open bug 20; otherwise held in part: no power is cut (occasions: 1) |
+| §H6 | held in part: one holder of four, whose shares were spoilt (cases: 1) |
+| §H7 | held (cases: 2) |
+| §H8 | held (cases: 1) |
+| §B1 | held (answers: 53,176, cases: 1) |
+| §B2 | held (cases: 1) |
+| §B3 | held (occasions: 87) |
+| §B4 | held (cases: 3) |
+| §B5 | held (cases: 4) |
+| §B6 | held (cases: 2) |
+| §B7 | held (cases: 1) |
+| §B8 | held (cases: 1) |
+| §B9 | **broken** by open bug 118; otherwise held in part: not FLARE's server (cases: 2) |
+| §B10 | held (cases: 1) |
+| §B11 | held (cases: 1) |
+| §B12 | held in part: no bank has heard of another bound (cases: 1) |
+| §B13 | held (cases: 1) |
+| §V1 | held in part: there is no earlier release (cases: 1) |
+| §V2 | held (cases: 1) |
+| §V3 | held (answers: 7, cases: 1) |
+| §V4 | held in part: only what these scripts use (occasions: 10,362) |
+| §V5 | held in part: on one machine (cases: 1) |
+
+These bugs are open too, and are not yet counted against any promise: [121, 122].
+
+## What held up Harrowgate's banks
+
+**They waited in the script's own proxy, before they had reached a node.** It starts a Python thread for each connection, and could not take them as fast as 300 banks opened them.
+The burst was played twice more with the programs of d313f4b, while another process read the kernel's queues every two seconds. Only the proxy differed.
+
+| the proxy | most connections that waited for it to accept them | for the nodes | its threads | `overloaded` | receipts |
+| --- | --- | --- | --- | --- | --- |
+| as it was | 3,918 | 51 | up to 1,718 | 0 | 223, with the close at 20 s |
+| four processes with no threads, for all but the stragglers | 0 | 42 | | 53 | all 300, by 16 s |
+
+In the first, over 2,200 connections waited at every reading from the fifth second on, while from the seventh at least 2.8 of the ten cores were idle. The nodes took 0.2 s for a piece, on average.
+The run that lost 156 banks kept no such figures, but it had the same script and the same signs.
+
+So the case was wrong in two ways. Its banks did not reach the nodes. And once they did, nodes with a fifth of the time were fast enough for all of them. (That share was 30% when it was measured.)
+
+**The replacement** keeps the case's name, its 300 banks, its times and all its assertions. In the burst, the banks that are not stragglers use the new proxy. The nodes are stopped as before, and also
+get at most a fifth of the processor time that the first round took, so a faster machine does not escape the overload. `overloaded` must now be said in the burst itself. A first try with a half of that time
+failed, because all 300 banks got in and the round rightly closed early. With a fifth it was run once, and passed: 266 refusals, 49 receipts, the close at 20.1 s, and at most 282 MB.
+**The stragglers needed 7 s, and took 15 to 20 s of the 20**, so bug 120 can fail this case too. Nobody else has checked the replacement yet.
+
+## What the checker excused, and what it lacked
+
+The same check read the scripts against the promises. These were too lenient, and are now stricter. Nobody else has checked these changes yet, or the three new excuses in the next section.
+
+| what passed unseen | now | shown by |
+| --- | --- | --- |
+| A panic in a request. The flood's case searched the logs for one, but nodes log it only at the debug level. | Nodes run at that level, and every run and case searches. | A planted panic passed the old case, and fails the new one. |
+| A crash during a case, since `wait` restarts what has stopped, and a failure at SIGTERM. | Both fail. | Not shown. |
+| A node that called its latest round `abandoned` or `expired` after a recovery. No check judged those answers. | They are judged like any fetch's. | Doctored records. |
+| A status with no latest round, at any time. | Only after a restore or a lossy override. | A doctored record. |
+| Up to eight overrides for one lost node, since `override_if_asked` listens again. | Two, as in the runbook. | A doctored record. |
+| A lossy override after `old-disks`, `two-old-disks` or `lost-result`, however many voters there were. | Not after two disks, if five nodes had a vote. | Not shown. Votes move, so the last two had only three and four, and are still excused. |
+| The time spent listening for an override was left out of the time to recover. | It is counted. | |
+
+The rest of `override_if_asked` is as strict as the list of what is given up. Two leniencies remain. A node may exit when its ledger's files are damaged under it, which §F11 does not say.
+And the check of the deadline excuses a bank's absence in every round, if that bank was ever suspended or revoked.
+
+`cases_of_mends.py` has 14 new cases, for bugs 98 to 101, 104, 105, 108 to 111, 114 to 117 and 119. All pass on d313f4b, after four had mistakes of their own mended. None was run against a program that lacks the mend.
+The episode `rot-in-turn` plays the fault of bug 122. It ran 15 times on d313f4b, on four and five nodes, and the ledger recovered by itself each time. [The README](../lab/promises/README.md#what-it-cannot-see) lists what is still not played.
+
+## The stricter scripts, at 2daea08 and 2d00847
+
+These commits have some of the later mends, and are not the final code. At 2daea08, 76 of 78 cases passed. The campaigns and the three cases of Harrowgate were left out.
+One failure was bug 135. The other was a race in the case of rot, which looked for a record before a node had saved it. It now waits for that.
+
+Seven runs, with the seeds 117372 to 117378, had 441 rounds, 1,942 receipts, 107 faults and 35,984 calls. They had two violations, both of §F11:
+
+- **A node that ran through a lossy override exited.** The mend of bug 131 does that on purpose, and a paused node confirmed that d313f4b did not. So that part of §F11 is [given up](../lab/promises/promises.md#given-up), and just that exit is now excused.
+- The new search found a panic by which etcd hangs up on a caller, on purpose. That was a false alarm, and just that panic is now passed over.
+
+At 2d00847, seven cases of etcd, Python and key holders passed. A run of restores with key holders, seed 810006, **stalled in its fourth restore**: since the last mend of bug 47, holders refuse
+a first round whose banks name different bases, until an operator acts. That part of §F3 is now listed as given up, and the script abandons such a round.
+
+With that, four such runs (seeds 810006 to 810009) had 37 restores, 175 rounds and five refused rounds, and none stalled. They had two violations. One was the script's: a cheat sent the same values to two rounds,
+and was rightly refused. Its values now differ, which has not been run. The other is a new bug, [136](bugs/136-a-call-that-spans-a-restore.md), which breaks §R6.

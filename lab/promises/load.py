@@ -224,6 +224,7 @@ class Load:
             update[-1] = 2**39 + 1 if self.model == COUNTS else random.choice([np.nan, np.inf, 8.001])
         elif bad == "norm":
             update = np.copysign(np.float32(8), update)
+            update[0] = weight / CAP  # with key holders, the same values may not go to two rounds
 
         def keep(result):
             receipt = result.get("receipt") or result.get("error", {}).get("receipt")
