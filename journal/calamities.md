@@ -70,3 +70,49 @@ These runs failed, or were stopped. None had a wrong answer.
 | 35071 to 35073 | Stopped after two minutes, for those two changes. | |
 
 Reading the admitted limits again gave [bug 101](bugs/101-read-only-kit-loses-its-renewal.md).
+
+## An independent check, on later code
+
+These had `--banks 6 --parameters 4000`, and up to six shared four cores and a busy disk. The 13 runs with no violation have 1,110 faults in 1,396 rounds. Commit 027a3c0 stands for its form before a rebase.
+
+| seed | commit | nodes | options | rounds | faults | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 36001 | d313f4b | 3 | `--duration 8m --calamities --restores --mail --second-model --disasters` | 130 | 71 | 0 |
+| 36002 | d313f4b | 5 | `--duration 8m --calamities --restores --disasters` | 114 | 93 | 0 |
+| 36003 | d313f4b | 7 | `--duration 8m --calamities --group-banks 3` | 76 | 103 | 0 |
+| 36004 | d313f4b | 3 | `--duration 8m --calamities --administer --mail --certificate-lifetime 90s` | 75 | 64 | 0 |
+| 36005 | d313f4b | 3 | `--duration 8m --calamities --restores --holders 4 --harsh` | 82 | 94 | 0 |
+| 36006 | d313f4b | 3 | `--duration 5m --holders 4 --harsh`, and rot at a holder | 29 | 145 | 0 |
+| 36007 | d313f4b | 7 | `--group-banks 2 --duration 7m --calamities --administer --second-model --restores` | 38 | 14 | 8 |
+| 36011 | 027a3c0 | 3 | `--duration 6m --mail --second-model`, and wrong clocks | 71 | 135 | 3 |
+| 36012 | 027a3c0 | 5 | `--duration 6m --holders 4`, and wrong clocks | 70 | 203 | 0 |
+| 36013 | 027a3c0 | 3 | `--duration 6m --calamities --restores --disasters`, and wrong clocks | 113 | 79 | 0 |
+| 36021 | 00f08b3 | 7 | `--group-banks 2 --duration 7m --calamities --administer --mail --second-model --restores` | 273 | 82 | 0 |
+| 36022 | 00f08b3 | 5 | `--duration 8m --calamities --mail --only gone-majority,lost-majority,needless-override,hasty-override,restore` | 107 | 40 | 0 |
+| 36023 | 00f08b3 | 3 | `--duration 8m --calamities --disasters --mail --certificate-lifetime 3m` | 118 | 69 | 0 |
+| 36031 | dca0689 | 7 | `--duration 4m --calamities --only gone-majority,needless-override,lost-majority,hasty-override` | 59 | 20 | 0 |
+| 36032 | dca0689 | 3 | `--duration 4m --calamities --restores --disasters --mail --second-model` | 150 | 47 | 0 |
+
+Neither failed run had a wrong answer.
+
+- **36007** was the campaign's mistake. Without letters it gave new keys only to the first model, so after a restore the second was rightly refused its resumption. The campaign stopped there, in a round with receipts.
+  It now refuses those options, and 36021 is the same with `--mail`.
+- **36011** had nodes start while their clocks were 463 days ahead. They took their certificates for expired, and exited, which is within [the limits](../docs/guarantees.md#banks-and-operators). They came back once the clocks were right.
+
+Two kinds of fault came from scripts outside the campaign, which still lacks them, and are not in the counts:
+
+- **Wrong clocks.** The nodes were built on a patched package `time`, as in `clustertest/calendar.go`, but with a clock for each. One node at a time was wrong for 3 to 25 s, by 5 s up to two days, 55 times in all.
+  In 36011 and 36012 a clock could also be two days behind, or 463 days ahead.
+- **Rot at a holder.** One of four holders had a bit flipped in one of its newest files, or that file cut short, 233 times.
+
+Single runs on real processes covered what the campaign does not. Each put all the ledgers back to an earlier state beside newer stores, and overrode with a first round. Then came new rounds, a backup, its audit and `status --reread`.
+
+| what the override met | result |
+| --- | --- |
+| It lost a drain, the removal of that node, and an abandoned round. | The orders were put back. The node was listed again, and a second drain removed it. |
+| It came in the middle of a drain, and lost the order to call that off. | The order was put back, but the node was still draining. The drain ended, and nothing was lost with that node's disk. |
+| It lost a new key and its letters. | The orders were put back, and after `publish` the rounds went on under the new key. |
+| It went back to a round that every disk had since deleted. | [Bug 132](bugs/132-lost-before-it-retired-stops-backups.md) |
+
+An order that is put back changes the policy, and not the list of nodes, so give an order about a node again. Other cases gave bugs [126](bugs/126-voucher-lapses-after-a-renewal.md), [127](bugs/127-a-node-misses-its-renewal.md),
+[131](bugs/131-a-node-sleeps-through-an-override.md) and [134](bugs/134-a-stolen-keys-word-outlives-it.md).

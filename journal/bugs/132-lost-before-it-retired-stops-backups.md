@@ -18,7 +18,7 @@ A drain still waits for such a round to be mended or to expire, because it canno
 
 ## The tests
 
-`TestBackupGoesOnWithoutARoundThatWasLostBeforeItRetired`, which never gets its backup without the fix.
+`TestBackupGoesOnWithoutARoundThatWasLostBeforeItRetired`, which fails without the fix.
 
 ## The cost
 
