@@ -50,7 +50,7 @@ Holders see the same in an honest restore that comes while banks are fetching, s
 As before, a federation whose programs name no base is not protected. An earlier form of this rule held those programs to it too, and stopped `holders-restore.txtar` for good.
 
 **It costs availability.** After an honest restore, banks may have got to different rounds. The first round then stays closed until an operator suspends the odd ones, which the status names, and abandons it.
-If no side is a quorum, the banks must agree on one model by hand, and all send that with no step. [The guide](../../docs/administration.md#restore) has both. The header has one more field.
+If no side is a quorum, the banks must agree on one model by hand, and all send that with no step. [The guide](../../docs/administration.md#restore) has both; no test follows the second. The header has one more field.
 
 ## The attack
 
