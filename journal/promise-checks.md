@@ -1048,4 +1048,4 @@ At 2d00847, seven cases of etcd, Python and key holders passed. A run of restore
 a first round whose banks name different bases, until an operator acts. That part of §F3 is now listed as given up, and the script abandons such a round.
 
 With that, four such runs (seeds 810006 to 810009) had 37 restores, 175 rounds and five refused rounds, and none stalled. They had two violations. One was the script's: a cheat sent the same values to two rounds,
-and was rightly refused. Its values now differ, which has not been run. The other is a new bug, [136](bugs/136-a-call-that-spans-a-restore.md), which breaks §R6.
+and was rightly refused. Its values now differ, and a short run with that had no violation. The other is a new bug, [136](bugs/136-a-call-that-spans-a-restore.md), which breaks §R6.

@@ -14,7 +14,7 @@ By reading: the bank had a manifest from the old cluster, and was following its 
 
 ## The test
 
-There is none yet, for lack of time. One would have a node serve a manifest, and then answer `abandoned` for that round and the one before it.
+`TestACallThatSpansARestoreDoesNotAccuseTheCluster`, in `client`, is marked as a known bug. Its nodes give a `fetch` one manifest, and then answer `abandoned` for the others that a restore would lose. It has no real restore.
 
 ## The fix
 
