@@ -90,10 +90,15 @@ func (w withDeadNode) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func TestAPieceCrossesALinkThatFreezesWhileOneNodeOfThreeIsDead(t *testing.T) {
 	t.Parallel()
+	sendPieceOver(t, func() http.RoundTripper { return withDeadNode{freezingLink{time.Now(), 3 * time.Second}} })
+}
+
+func TestAPieceCrossesALinkThatFreezesForTwelveSeconds(t *testing.T) {
+	t.Parallel()
 	if knownbug.Stands(t, "bug 115", `must be sent again: .*the node has stopped answering`) {
 		return
 	}
-	sendPieceOver(t, func() http.RoundTripper { return withDeadNode{freezingLink{time.Now(), 3 * time.Second}} })
+	sendPieceThrough(t, 12*time.Second)
 }
 
 // pausedNodes is the nodes that answer nothing.
@@ -131,6 +136,26 @@ func TestPatienceWithTheLinkDoesNotDelayLeavingAPausedNode(t *testing.T) {
 			err := conns[0].Do(t.Context(), Request{Method: http.MethodGet, Path: "/"}, nil)
 			if took := time.Since(start); !errors.Is(err, errStopped) || took > c.within {
 				t.Errorf("with %s of %s paused, the call ended after %v: %v", c.paused, c.nodes, took, err)
+			}
+		})
+	}
+}
+
+func TestANodeThatHasFailedDoesNotDelayLeavingAPausedNodeIfEitherOtherAnswers(t *testing.T) {
+	t.Parallel()
+	for _, paused := range []pausedNodes{"ab", "ac"} { // "b" is still away, or is back
+		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Minute) // for the last ping to end
+			dialer := Dialer{Wrap: func(http.RoundTripper) http.RoundTripper { return &paused }}
+			var conns []*Conn
+			for _, node := range []string{"a", "b", "c"} {
+				conns = append(conns, dialer.Dial("https://"+node+":1", &tls.Config{ServerName: node}))
+			}
+			conns[1].liveness.fail()
+			start := time.Now()
+			err := conns[0].Do(t.Context(), Request{Method: http.MethodGet, Path: "/"}, nil)
+			if took := time.Since(start); !errors.Is(err, errStopped) || took > timing.ProbeTimeout {
+				t.Errorf("with %s paused, the call ended after %v: %v", paused, took, err)
 			}
 		})
 	}

@@ -58,6 +58,12 @@ func (l *liveness) fail() {
 	l.failed = true
 }
 
+func (l *liveness) hasFailed() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.failed
+}
+
 // suspect reports whether the node has failed. If so, it pings the node in the
 // background, so that one that has recovered is soon used again.
 func (l *liveness) suspect() bool {

@@ -35,24 +35,27 @@ func (c *Conn) hasSameNode(other *Conn) bool { return c.node == other.node }
 
 // await is for a ping to c that is late. Unless another node has answered since then, it pings two, and
 // returns when the first of the three pings ends. It takes two, because one more node may well have stopped.
+// One of the two must be a node that has not failed.
 func (u *uplink) await(c *Conn, since time.Time, ping <-chan struct{}) {
 	u.mu.Lock()
 	others := slices.DeleteFunc(slices.Clone(u.nodes), c.hasSameNode)
 	u.mu.Unlock()
-	var sound []*liveness
+	var sound, failed []*liveness
 	for _, other := range others {
 		l := &other.liveness
 		l.mu.Lock()
-		hasAnswered, failed := l.heardAt.After(since), l.failed
+		hasAnswered, hasFailed := l.heardAt.After(since), l.failed
 		l.mu.Unlock()
 		if hasAnswered {
 			return
 		}
-		if !failed {
+		if hasFailed {
+			failed = append(failed, l)
+		} else {
 			sound = append(sound, l)
 		}
 	}
-	if len(sound) < 2 {
+	if len(sound) == 0 || len(others) < 2 {
 		return
 	}
 	start := func(l *liveness) <-chan struct{} {
@@ -60,9 +63,25 @@ func (u *uplink) await(c *Conn, since time.Time, ping <-chan struct{}) {
 		defer l.mu.Unlock()
 		return l.startPing()
 	}
-	select {
-	case <-ping:
-	case <-start(sound[0]):
-	case <-start(sound[1]):
+	first := start(sound[0])
+	if len(sound) > 1 {
+		select {
+		case <-ping:
+		case <-first:
+		case <-start(sound[1]):
+		}
+		return
+	}
+	// The second is one that has failed, and may be back. If it fails again, that says nothing about the link.
+	for second := start(failed[0]); ; second = nil {
+		select {
+		case <-ping:
+		case <-first:
+		case <-second:
+			if failed[0].hasFailed() {
+				continue
+			}
+		}
+		return
 	}
 }
