@@ -83,7 +83,7 @@ func TestTransferSendsMoreToFasterReplicas(t *testing.T) {
 }
 
 func TestSlowLinkHoldsFewBuffers(t *testing.T) {
-	for uplink, want := range map[float64]int{0: firstUploadWindow, 0.1: 1, 1: 3, 1e300: firstUploadWindow} {
+	for uplink, want := range map[float64]int{0: firstUploadWindow, 0.1: 1, 0.6: 2, 1: 3, 1e300: firstUploadWindow} {
 		s := newUploader((&Cluster{UplinkMBS: uplink}).newTransfer(&api.RoundInfo{
 			UpdateBytes: 20e6, PieceReplicas: make([]round.ReplicaSet, 10), Nodes: make([]api.Address, 3),
 		}, nil), Upload{})
