@@ -12,7 +12,8 @@ An independent check ranked the tests that a slow or paused machine could fail w
 | `TestInnerBuild` | all the planted bugs, one after another, in 8 minutes | Four processes share them, side by side, within the same 8 minutes |
 | downloads from the package registries | an answer that was cut short ended CI | `.ci/fetch` tries a download three times. No test is tried again |
 
-`TestAckAgainKeepsToTheMemoryLimit` still compares resident sizes, with a margin of 100 MiB. It has not been seen to fail.
+`TestAckAgainKeepsToTheMemoryLimit` still compares resident sizes, with a margin of 100 MiB. It has not been seen to fail: with the race detector on a loaded machine, five runs used 25 to 36 MiB of that margin.
+Its first storm, which sets the baseline, now repeats a call that gets no answer, since a stall could otherwise have cut that storm short. Two of the five runs had that change. The sizes still depend on the collector, so a failure is not ruled out.
 
 ## A booked port that was taken
 

@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"testing"
@@ -9,10 +10,13 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // Asking for acks again reads the piece and copies it, as honest banks do all at once after a restart.
@@ -45,8 +49,13 @@ func TestAckAgainKeepsToTheMemoryLimit(t *testing.T) {
 					<-start
 					if again {
 						b.Conn(node).AckAgain(ctx, 1, 0, hash, "")
-					} else {
-						b.Conn(node).PutPiece(ctx, 1, hash, "", h.Bytes(), data)
+						return
+					}
+					// A call is given up if the machine stalls. The first storm would then be smaller than the second.
+					for answered := false; !answered; answered = answered || !clock.Sleep(ctx, timing.Retry) {
+						_, err := b.Conn(node).PutPiece(ctx, 1, hash, "", h.Bytes(), data)
+						_, refused := errors.AsType[*refusal.Error](err)
+						answered = err == nil || refused
 					}
 				})
 			}
