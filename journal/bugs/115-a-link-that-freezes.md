@@ -26,7 +26,7 @@ was then sent again from its start. A late ping made the bank more patient, but 
 
 When a ping is late and no other node has answered since it was sent, the caller pings two other nodes (`transport/uplink.go`). If either answers, the link works, and the silent
 node is given up after 2 s, as before. While all three are silent, the link is the likelier cause. The call then waits for as long as a ping may take, which is 10 s.
-It asks two, because one more node may well have stopped. A caller that knows fewer than two others that have not failed does as before.
+It asks two, because one more node may well have stopped.
 
 This applies to banks, operators and key holders. Nodes share nothing between their connections to different peers, so they leave each other as soon as they did.
 
@@ -39,7 +39,7 @@ The same eight banks at 100 kB/s, with the link still for 2 s in every 8, on a h
 | 80 s | yes | 104 to 125% | four had receipts by 79 s, and four missed the round |
 
 So banks have all but stopped repeating pieces, but **half of them still missed the deadline of 80 s** in these runs. They were those that had declared their speed, and they had sent 104 to 110%.
-Such a bank starts with fewer pieces in flight, which may be why it was slower. That was not looked into. The link alone needs 58 s, and the banks started some seconds after the round opened.
+Such a bank starts with fewer pieces in flight, which may be why it was slower. [The second mend](#a-second-mend) looks into that. The link alone needs 58 s, and the banks started some seconds after the round opened.
 The case at 50 kB/s was not run again.
 
 ## The tests
@@ -52,13 +52,33 @@ In `internal/shared/transport`, `TestAPieceCrossesASlowLinkThatFreezesForSomeSec
 - If the two other nodes that are asked are paused or cut off too, a call is given up after 10.7 s, and not after 2 s. A freeze longer than that still costs the pieces in flight.
 - A late ping can cause two more, each of which may need a handshake. That was not measured with thousands of banks.
 
+## A second mend
+
+**One dead node of three.** A bank that has only one other working node now asks that one, and also one that has failed, in case it is back. A second failure of that node says nothing about the link.
+`TestAPieceCrossesALinkThatFreezesWhileOneNodeOfThreeIsDead` failed before, and passes now. `TestANodeThatHasFailedDoesNotDelayLeavingAPausedNodeIfEitherOtherAnswers` shows that a paused node is still left within 2 s.
+The cost: if one node has failed and the other two are silent, a call is given up after 10.7 s, and not after 2 s.
+
+**Banks that declare their speed.** A piece takes 3.3 s at 100 kB/s, so such a bank started with one in flight. It adds another only after a request of under 3 s, which never came. So its link stood idle during every ack.
+It now starts with two, if one takes under 6 s. `TestSlowLinkHoldsFewBuffers` has that case.
+
+The eight banks were played again, beside 16 fast ones, with a deadline of 80 s. To make acks slow, the nodes' links to each other carried 700 kB/s. A whole update is 108%.
+
+| nodes' links | code | the four that declared their speed | the other four |
+| --- | --- | --- | --- |
+| narrow, two runs | before | all missed the round, having sent 73 to 90% | all had receipts, at 68 to 77 s |
+| narrow, two runs | after | had sent 103 to 117% when the round closed, at about 84 s; three of eight had receipts | had sent 105 to 131%; five of eight had receipts |
+| fast, one run | after | all had receipts, at 56 to 58 s | all had receipts, at 58 to 75 s |
+
+So to declare a speed no longer puts such a bank behind the others. **Behind narrow links, half of the eight still missed the round**, now of either kind. The fast banks compete for those links, as in
+[bug 120](120-a-rush-holds-a-straggler-back.md).
+
 ## What is left
 
-- **A bank that knows fewer than three working nodes has the bug as before.** So does every bank of a cluster of three while one node is dead.
-  `TestAPieceCrossesALinkThatFreezesWhileOneNodeOfThreeIsDead` shows it, and is marked as a known bug. One could ask the only other node that is left, where the bank knows of no more. That was not tried.
-- **The first case still ends as it did:** four banks of eight miss the deadline of 80 s. No test shows this, and its cause is not known. By reading, a bank that declares a slow link may start with
-  one piece in flight, and adds another only after a quick request (`window` in `bank/remote`). Its link would then be idle while each piece is acked. That was not measured.
-- A freeze of more than about 10 s still costs the pieces in flight.
+- **A freeze of more than about 10 s still costs the pieces in flight.** `TestAPieceCrossesALinkThatFreezesForTwelveSeconds` shows it, and is marked as a known bug.
+  A mend was built: while every node that the caller has called is silent, ping them all and wait for up to 30 s. It passed that test. But a call to three paused nodes then ended after 30.2 s and not 10.7 s,
+  and a bank in a large cluster would spend that time before it tried a node that it had not called yet. The gain is small too, since the bank's kernel ends a connection that acknowledges nothing for 14 s. It was not kept.
+- A bank that knows of only two nodes, or of no other that works, gives a call up after 2 s, as before.
+- A bank that declares a link on which one piece takes 6 s or more still sends one at a time, and its link is idle during each ack.
 
 ## The attack
 
@@ -69,3 +89,5 @@ By running: with the wait for the other two nodes switched off, `TestAPieceCross
 By reading: the new wait ends with the node's own ping, so within 10 s, and no lying node can lengthen it. No two locks are held at once. Nodes do have a `Dialer` for each peer.
 The test's link lets every call go on at the same moment. Real TCP connections resume one by one, as each sends again, and the late ping gets only 0.65 s more once another has been answered.
 So a link that drops packets while it stands still may yet cost pieces. That was not tried.
+
+The second mend has not been attacked yet.

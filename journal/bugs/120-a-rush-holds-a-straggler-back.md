@@ -37,8 +37,25 @@ With real processes, the case `nodes-that-cannot-keep-up-say-so-and-hold-no-stra
 
 ## The fix
 
-None was tried on real nodes, for lack of time. With 2 turns and not 16 the test passed 100 times of 100, but so few would leave a sound node idle.
-A node could give fewer turns while its pieces take long. That needs measuring under the full load.
+Three were built and tried on the real case. **None was kept**, so the code is as it was. The machine was heavily loaded. Without any of them, one more run left a straggler out, and the
+other four had their receipts at 19 to 20 s.
+
+| what was built | the test | the real case, whose deadline is 17 s |
+| --- | --- | --- |
+| 1. A turn fewer after each piece whose work takes a sixteenth of the deadline, and a turn more after each other | still failed now and then | receipts at 17 to 22 s in three runs, and one straggler left out |
+| 2. An idle node that sees a slow sender stores and copies only 2 pieces at once, the earliest ticket first, and more as they prove quick | failed 62 times of 1,000 | receipts at 14 to 18 s in two runs |
+| 3. As 2, but a waiting piece goes ahead only if the others are stuck, and a crowded node believes at once that copies are slow | passed 1,000 times of 1,000 | receipts at 13 to 20 s in three runs, and nobody left out |
+
+A trace of each piece showed two more things about the cause.
+
+- **To react to slow pieces is too late.** A node gives out its 16 turns within a second of the rush, and those pieces then take about 10 s. That is why the first attempt failed.
+- **Third copies add to the load.** A copy counts as late after 1 s, or after three times the usual time of another node. That average starts low and rises slowly, so in a rush nearly every copy
+  is late, and is sent to the third replica too. With the second attempt and 10 s in place of that 1 s, the stragglers had their receipts at 10 to 15 s in two runs. But a slow replica needs the 1 s.
+
+The third attempt was not kept, for three reasons. In one run of three, four stragglers were still after the deadline. In the test's model, a straggler that began only 50 ms before the rush could still be late.
+And it did badly in another case, with 24 banks of 4 MB, eight of them on slow links, where the nodes' links to each other fell to 700 kB/s after 8 s. In one run a slow bank missed the deadline of 80 s.
+**In the other, no bank had finished after ten minutes:** the nodes kept taking each other for stopped, and gave up every copy. That build also had the second mend of bug 115. Without either, two such runs ended within 72 s, with every bank.
+Whether the attempt caused that standstill is not known. Pings share the narrow link with the copies, so the code as it is may be able to reach it too.
 
 ## The attack
 
