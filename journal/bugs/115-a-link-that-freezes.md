@@ -67,9 +67,11 @@ The eight banks were played again, beside 16 fast ones, with a deadline of 80 s.
 | --- | --- | --- | --- |
 | narrow, two runs | before | all missed the round, having sent 73 to 90% | all had receipts, at 68 to 77 s |
 | narrow, two runs | after | had sent 103 to 117% when the round closed, at about 84 s; three of eight had receipts | had sent 105 to 131%; five of eight had receipts |
+| narrow after 8 s, two runs | before | all had receipts, at 61 to 70 s | all had receipts, at 59 to 71 s |
+| narrow after 8 s, one run | after | all had receipts, at 58 to 60 s | all had receipts, at 59 to 62 s |
 | fast, one run | after | all had receipts, at 56 to 58 s | all had receipts, at 58 to 75 s |
 
-So to declare a speed no longer puts such a bank behind the others. **Behind narrow links, half of the eight still missed the round**, now of either kind. The fast banks compete for those links, as in
+So to declare a speed no longer puts such a bank behind the others. **Behind links that were narrow from the start, half of the eight still missed the round**, now of either kind. The fast banks compete for those links, as in
 [bug 120](120-a-rush-holds-a-straggler-back.md).
 
 ## What is left
