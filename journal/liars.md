@@ -139,6 +139,8 @@ Two things were seen that the promises allow, and we left them.
   After its mend, seeds 200,000 to 200,329 broke no promise. With the nodes' memory of receipts and their asking switched off, two short runs did not find that hole.
   So the liar got one more lie: it deletes a single receipt just after its confirmation. It now finds the hole at seed 58, after 37 in which a node lies.
   Each new lie makes a seed play another run, so the older seeds on this page no longer show what they did.
+- **Seed 300,006 showed [bug 130](bugs/130-forged-links.md).** It was the only one to break a promise among seeds 300,000 to 300,599, and the 305 of the next 500 in which a node lies.
+  After its mend, the 241 of seeds 310,000 to 310,399 in which a node lies broke none. These liars never make a node stop through its ledger, so they do not try the handover of [bug 13](bugs/13-invented-or-deleted-receipt.md).
 
 ## Plots
 
