@@ -50,7 +50,7 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [42](42-flower-server-reads-metrics.md) | a Flower server read one bank's metrics | mended |
 | [43](43-one-update-in-two-sums.md) | one update entered two sums, through a lying node, a kill or Ctrl-C | mended |
 | [44](44-expelled-key.md) | Five ways back to an expelled bank's key | mended |
-| [45](45-old-key-after-a-restore.md) | After a restore, rounds go on under an expelled bank's key | partly mended |
+| [45](45-old-key-after-a-restore.md) | After a restore, rounds go on under an expelled bank's key | mended |
 | [46](46-restore-erases-choices.md) | The guide to a restore erases the terms that a bank chose, and leaves out the holders | mended |
 | [47](47-chosen-base.md) | With key holders, two nodes and a bank read an update | partly mended |
 | [48](48-address-with-a-path.md) | A node's address can carry a path, or have no TLS | mended |
@@ -123,8 +123,22 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [115](115-a-link-that-freezes.md) | A bank whose slow link freezes for seconds sends its pieces again, and can miss the round | partly mended |
 | [116](116-deleted-ledger-is-replayed.md) | A node replayed a ledger that had been deleted from an existing etcd | mended |
 | [117](117-waiting-for-a-removed-node.md) | Voters with old disks wait for a removed node | mended |
-| [118](118-metrics-mixed-with-a-question.md) | a bank's metrics could be mixed with the others' question, and then read | partly mended |
+| [118](118-metrics-mixed-with-a-question.md) | a bank's metrics could be mixed with the others' question, and then read | mended |
 | [119](119-far-round-stops-statistics.md) | a server that named a far round stopped a bank's statistics | mended |
 | [120](120-a-rush-holds-a-straggler-back.md) | At overloaded nodes, a rush of small updates holds back a straggler that began first | open |
-| [121](121-previous-log-fills-the-disk.md) | A voter that catches up on a full disk never votes again | partly mended |
-| [122](122-no-leader-after-rot.md) | The ledger has no leader after rot at three voters in turn | open |
+| [121](121-previous-log-fills-the-disk.md) | A voter that catches up on a full disk never votes again | mended |
+| [122](122-no-leader-after-rot.md) | The ledger has no leader after rot at three voters in turn | mended |
+| [123](123-witness-forgotten-after-a-restore.md) | After a restore, a forger can have a witness forgotten | mended |
+| [124](124-export-overwrites-a-backup.md) | An export overwrites the index of a backup that it cannot read | mended |
+| [125](125-a-piece-is-written-twice.md) | A piece that arrives twice at once takes its room twice | mended |
+| [126](126-voucher-lapses-after-a-renewal.md) | A voucher lapses though its node's certificate was renewed | mended |
+| [127](127-a-node-misses-its-renewal.md) | A node misses its renewal for good | mended |
+| [128](128-failed-fetch-frees-values.md) | A fetch that failed frees values for a second sum | mended |
+| [129](129-lost-round-passes-for-published.md) | One node passes a lost round off as published, and its values go to a second sum | mended |
+| [130](130-forged-links.md) | Honest nodes vouch for a round that names a manifest which was never published | mended |
+| [131](131-a-node-sleeps-through-an-override.md) | A node that sleeps through an override answers from the lost ledger | mended |
+| [132](132-lost-before-it-retired-stops-backups.md) | A round that is lost before it retires stops all backups | mended |
+| [133](133-backup-believes-expired.md) | One node has a backup leave out a result, with no warning | mended |
+| [134](134-a-stolen-keys-word-outlives-it.md) | What a thief has said with a node's key outlives that key's revocation | mended |
+| [135](135-deleted-order-goes-unnoticed.md) | An order that is deleted from the ledger can go unnoticed | open |
+| [136](136-a-call-that-spans-a-restore.md) | A bank's call that spans a restore can get `verification_failed` | open |
