@@ -33,5 +33,5 @@ node first, which is up to 20,000 small calls at a close on 100 nodes ([bug 12](
 
 ## Formats
 
-The protocol is now 8, and kits, data folders and backups are 4. Nothing converts older ones.
+The protocol is now 10, and kits, data folders and backups are 4. Nothing converts older ones.
 A framework's metrics take twice the cells, in a part of their own, so all banks must upgrade together.
