@@ -51,6 +51,8 @@ With these faults, seed 7002722 showed [bug 104](bugs/104-two-overrides-at-once.
 | `TestSeeds` | 7100001 | 7,000 |
 | `TestOutages` | 7200001 | 5,000 |
 
+After the later mends of bugs 1 and 104, seed 9100733 showed two overrides again. With that mended, 2,000 seeds of `TestDisasters` had no violation: 1,000 each from 9101001 and 9201001.
+
 The simulation has its own model of the leader's probes, of the override's files and of the list of nodes, to which none is ever added. It puts a revocation on the honest disks at once.
 It does not have what nodes do after they have been misled ([bug 1](bugs/01-revoked-node-replaces-the-ledger.md)), which only unit tests and real processes check.
 

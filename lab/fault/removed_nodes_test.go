@@ -313,7 +313,12 @@ func TestANodeThatRanOnWhileCutOffAnswersNothingFromTheThiefsLedger(t *testing.T
 	knowing := slices.DeleteFunc(w.namesWithout(thief), func(name string) bool { return name == cutOff })
 	reconnect := w.apply(workload.Partition, cutOff)
 	w.must(w.cluster.Kill(thief))
-	w.settled(thief, cutOff)
+	// What Raft sends to a member that is cut off can still arrive when the link is back.
+	w.until("both have lost their votes", func(s *api.Status) bool {
+		return slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool {
+			return n.Health != nil && slices.Equal(n.Health.LedgerVoters, knowing)
+		})
+	})
 	must.Get(operate.Revoke(w.ctx, w.operator, round.RevocationOfNode(round.NodeName(thief))))
 	for _, name := range knowing {
 		w.untilItHasASeal(name)
