@@ -68,7 +68,8 @@ Quick ones: `TestTheLogSaysWhichWitnessesANodeWaitsFor`, `TestWhomANodeThatStart
 The voters' simulation has a revoked node that overrides, in `TestDisasters`. It has no seals, since its thief forges nothing.
 
 `TestTheTrueLedgerOutlivesAForgedOneThatShowsNoOverride` and `TestAWitnessThatHasOnlyHeardOfARevocationMisleadsNobody` were known bugs, and pass.
-`TestANodeThatRanOnWhileCutOffAnswersNothingFromTheThiefsLedger` has the node that keeps running, on real processes.
+The node that keeps running was also run on real processes. Without the fix it answered from the thief's ledger, and with it it never did. But in about a quarter of the runs the test timed out,
+waiting for the node to say whom it waits for, or to answer from the true ledger. The cause is not known, and may be a stall of that node. So that test is not in the suite.
 Quick ones for these: `TestANodeThatWasCutOffNeitherFollowsARevokedOneNorVouchesForIt`, `TestWhichLedgersALogWithASealGivesWayTo` and `TestAForgedRestoreThatNoNodeToldOfIsNotFollowed`.
 
 ## The cost
