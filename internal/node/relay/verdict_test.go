@@ -2,6 +2,7 @@ package relay
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -100,6 +101,17 @@ func TestAnUpdateFromAStaleBaseReachesNoHolder(t *testing.T) {
 		}
 		x.expectAsked("a stale base", isCheck)
 		x.expect("the latest base", screen(0, r.PreviousManifest), "", "")
+	})
+}
+
+// Holders would pass each of these, and then unmask no set that has it and an honest bank's.
+func TestABankCannotStopARoundByNamingAResultThatNoRestoreLost(t *testing.T) {
+	withFederation(t, func(x *federation) {
+		for _, lost := range []holders.Result{{Manifest: round.Hash{1}}, {Round: 1}, {Round: 7, Manifest: round.Hash{1}}} {
+			claim := x.claim(func(e *holders.Envelope) { e.Header.Lost, e.Header.FromBase = lost, true })
+			x.expect(fmt.Sprint("round ", lost.Round), x.screen(claim), refusal.Stale, "train from that")
+		}
+		x.expectAsked("a result that is not lost", isCheck)
 	})
 }
 
