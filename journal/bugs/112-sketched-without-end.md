@@ -32,4 +32,6 @@ has fetched that round or a later one, or has a receipt for a later one. Another
 
 It also found that the count was not locked, so calls that a bank's program made at once could each add one more. And it began anew once the round's ciphertext was deleted.
 `TestTheLimitOnSketchesHoldsHoweverABankCallsSubmit` showed both. The count is now that of numbered notes in the state folder's `signed`. Each is written once, before the shares leave,
-and outlives the ciphertext. A ninth encryption is now refused after its pieces are sent, and before its shares are. This mend has not been attacked yet.
+and outlives the ciphertext. A ninth encryption is now refused after its pieces are sent, and before its shares are.
+
+Another check read that mend, and ran its test. The shares leave only with the claim, after the note, or again for the upload that has the receipt. A damaged note still counts. It found no fault.

@@ -42,4 +42,6 @@ It costs one more model for a federation that uses both. One that used `Scoring`
 ## The attack
 
 An independent check read the fix, and ran nothing. It found no fault: the two kinds of answer share only the cells of the question's hash, and each has noise in all of the other's.
-Both are placed by the round's own shape, also when that has just changed. It agreed that the case of `Scoring` was open. The mend of that has not been attacked yet.
+Both are placed by the round's own shape, also when that has just changed. It agreed that the case of `Scoring` was open.
+
+A second check read the mend of that, and ran its test. It looked at a bank that remembers an older shape, at the frameworks' metrics, and at banks with different thresholds. It found no way to put scores and another question in one round.

@@ -40,4 +40,5 @@ A server can always spoil the metrics of its own run, or keep a task waiting for
 
 An independent check read the fix, and ran nothing. It found no fault. A server cannot name a negative round, and 0 means the open one. A round that was given up is not noted.
 
-It agreed that a lying node could still stop a bank's statistics. The [mend of that](#a-lying-node) has not been attacked yet.
+It agreed that a lying node could still stop a bank's statistics. A second check read the [mend of that](#a-lying-node), and ran its test.
+It looked at a node that calls a far round abandoned, which a bank believes only with an operator's order, and at the first sum after a restore. It found no fault.

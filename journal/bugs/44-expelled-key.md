@@ -50,3 +50,5 @@ A node could still ask for such pieces if the bank was killed just between that 
 `TestANodeGetsNoCiphertextThatTheBankNeverSigned` showed both. The cause was that the bank asked only whether it had a note of the round.
 It now notes each encryption before it signs it, in the state folder's `signed`, and sends again only one that has a note or the receipt. That costs one more small file and sync for each upload.
 `TestAFetchThatEndsEarlyLetsNoNodeAskForCiphertextThatWasNeverSent`, which that check wrote, failed before this mend and passes with it. The check also read the mend, and found no fault. It did not attack the count of sketches.
+
+One more check read the notes in `signed`, and ran their test. It found no way to the pieces or the shares of an encryption that has no note and no receipt.

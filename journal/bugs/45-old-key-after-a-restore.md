@@ -68,4 +68,8 @@ It found none, as long as each restore and override has a higher first round tha
 By reading, nothing came of: an earlier restore's order filed again by a node, a model that has not resumed or is added later, and an authority from an old backup that makes a new key ([bug 22](22-old-authority.md)).
 An old confirmation is good only if the same first round is used twice, which the guide forbids.
 
-The mend for an existing etcd has not been attacked yet.
+A fourth check attacked the mend for an existing etcd. By reading, it found no way to the old key beyond the limit above.
+
+By running, it found that `external-etcd.txtar` never ended. That script killed all three nodes, started two, and expected a receipt. Those two cannot be told from a node with a disk from before a restore and a liar,
+so the wait stays, and [the script was changed](../checked-tests/exposure-third.md). It now also shows that the wait ends when the third node comes back with an empty disk.
+Only `/readyz` and a bank's refusal say what such a node waits for; the status does not.

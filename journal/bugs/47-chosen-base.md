@@ -50,14 +50,23 @@ Holders see the same in an honest restore that comes while banks are fetching, s
 As before, a federation whose programs name no base is not protected. An earlier form of this rule held those programs to it too, and stopped `holders-restore.txtar` for good.
 
 **It costs availability.** After an honest restore, banks may have got to different rounds. The first round then stays closed until an operator suspends the odd ones, which the status names, and abandons it.
-If no side is a quorum, the banks must agree on one model by hand, and all send that with no step. [The guide](../../docs/administration.md#restore) has both; no test follows the second. The header has one more field.
+If no side is a quorum, the banks must agree on one model by hand, and all send that with no step. [The guide](../../docs/administration.md#restore) has both, and `python/tests/test_holders.py` follows each. The header has one more field.
 
 ## The attack
 
 By reading. The argument holds: its test has honest nodes, honest holders and a legal upload, so no check on nodes or holders can stop it.
 A forged restore does not get round the mend, since the bank checks the orders' signatures. A true one did, which is [partly mended](#after-a-restore). A second check read that mend. It holds for banks that fetched the same lost round last, and for no others: a victim that is a round ahead is as exposed as one that is behind.
 That check found no small fix, and built none. Its idea: in the first round after a restore every bank sends back its base with no step, so that all then have one result. That would have to be done in each training loop.
-The rule that all must have trained from one lost result came after that check, and has not been attacked yet.
+
+A third check attacked the rule that all must have trained from one lost result.
+
+- **By running:** four `SharedBase.run` loops ran through a restore, one of them a round behind. Once every node had asked the holders, each of 30 calls for the status named that bank.
+  After the guide's steps all four went on with no restart. A bank's own status says only that the holders cannot take part.
+- **Found by running, and mended in the guide:** the steps for when no side is a quorum could expose a bank. One loop had sent its update to the round in which the others sent the agreed model, and another bank read that update from the sum.
+  By reading, a lying node can collect such an update before the loop is stopped. Each bank must now first look whether it has signed anything for that round.
+  `test_after_a_restore_banks_of_which_no_side_is_a_quorum_agree_on_one_model` follows the new steps. Nothing enforces them, since those uploads name no base. They have not been attacked yet.
+- **Found:** one bank could stop rounds with no restore, which is [bug 139](139-a-bank-names-a-lost-result.md). That file also says why the wait cannot end by itself with a small change.
+- **By reading:** a node cannot have an honest bank name a lost result without an operator's order to resume.
 
 With key holders, a loop that was left out advised raising `max_lag`, which could not help. Its warning and the refusal now say that no lag is allowed.
 

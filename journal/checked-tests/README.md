@@ -7,6 +7,7 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed tests: the bank's command and the authority](client.md)
 - [Changed tests: the bank's command and the authority, again](client-again.md)
 - [The changed test of a read-only kit](disks-again.md)
+- [Changed tests: scores, restores and an existing etcd](exposure-third.md)
 - [Tests that changed with the mends of a forged ledger](forged.md)
 - [Tests that changed when nodes began to ask each other](forged-again.md)
 - [The changed test of a link that freezes](freeze-again.md)

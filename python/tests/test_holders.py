@@ -88,3 +88,43 @@ def test_after_a_restore_no_sum_mixes_banks_that_trained_from_different_rounds(t
         command("round", "abandon", "--kit", cluster.operator_kit, "--round", 100, "--reason", "two bases")
         train(others, after=100)
         np.testing.assert_allclose(behind.fetch(101, wait=PATIENCE_S).tensors["base"], 5, atol=1e-4)
+
+
+def test_after_a_restore_banks_of_which_no_side_is_a_quorum_agree_on_one_model(tmp_path: Path) -> None:
+    """It follows docs/administration.md, and one bank has already signed an update for the next round."""
+    initial = {"base": np.zeros(27, np.float32)}
+    options = Options(shared=None, clip=False, max_lag=0, wait=PATIENCE_S, optimizer=None)
+
+    def train(banks: list[sealedsum.Bank], after: int) -> None:
+        for bank in banks:
+            task = Task(bank, initial, after, options, restore=True)
+            assert task.submit({"base": task.model["base"] + 1}, 1)
+
+    with sealedsum.local_cluster(initial, banks=3, deadline=3600, holders=4) as cluster:
+        banks = cluster.banks()
+        train(banks, after=0)
+        banks[0].fetch(1, wait=PATIENCE_S)
+        command("backup", "--kit", cluster.operator_kit, "--out", tmp_path / "backup")
+        train(banks, after=1)
+        agreed = banks[0].fetch(2, wait=PATIENCE_S).tensors
+        train(banks[:2], after=2)
+        restore(cluster, tmp_path / "backup")
+        train(banks, after=0)
+        eventually(lambda: "different histories" in run("status", "--kit", str(cluster.operator_kit))["why"])
+
+        def abandon(round: int) -> None:
+            command("round", "abandon", "--kit", cluster.operator_kit, "--round", round, "--reason", "bases")
+
+        def have_signed_for(round: int) -> list[bool]:
+            return [any((bank.kit / "state" / "signed").glob(f"{round}-*")) for bank in banks]
+
+        abandon(100)
+        train(banks[:1], after=100)  # Its loop was stopped too late.
+        assert have_signed_for(101) == [True, False, False]
+        abandon(101)
+        assert not any(have_signed_for(102))
+        for bank in banks:
+            bank.submit(agreed, round=102, weight=1, wait=PATIENCE_S)
+        np.testing.assert_allclose(banks[0].fetch(102, wait=PATIENCE_S).tensors["base"], 2, atol=1e-4)
+        train(banks, after=0)
+        np.testing.assert_allclose(banks[0].fetch(103, wait=PATIENCE_S).tensors["base"], 3, atol=1e-4)

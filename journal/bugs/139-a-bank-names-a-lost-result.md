@@ -1,0 +1,38 @@
+# Bug 139: One bank stops a round by naming a lost result
+
+Status: partly mended.
+
+## How it showed
+
+An independent check of [bug 47](47-chosen-base.md#after-a-restore)'s mend asked whether a bank could misuse it. With key holders, a node passed an upload whose header named a lost result, in a cluster
+that was never restored. Holders unmask no set whose banks differ in that. So one bank could stop every round, and each time an operator would have to abandon it.
+
+## The cause
+
+A node checked the other fields of the header that holders judge a set by, and not `lost`.
+
+## The fix
+
+A node refuses, as `stale`, a lost result whose round is not between the previous round and the first round after the last restore. Without a restore, and once a round has published after one, there is no such round.
+
+## The tests
+
+`TestABankCannotStopARoundByNamingAResultThatNoRestoreLost` in `internal/node/relay` fails without the fix.
+`TestOneBankCannotStopTheFirstRoundAfterARestore` in `lab/liar` shows what is left, and is expected to fail.
+
+## What it cost
+
+Nothing. An honest bank names only such rounds.
+
+## What is left, and why
+
+Until a round has published after a restore, a bank can say that it trained from another result than the rest. The round then waits until an operator suspends that bank, which the status names, and abandons it.
+If the bank invents a hash for the others' round, the status names it and one honest bank.
+
+The victim of bug 47 sends the very same header, so holders must refuse both. The round cannot go on without that bank, since it has a receipt.
+A node would have to refuse the receipt, and so choose a side before it knows which side is a quorum. The restored cluster knows nothing of the lost rounds to choose by.
+An operator could name the lost result in the order to resume, and nodes could refuse every other. That changes the order, and we have not built it.
+
+## The attack
+
+Not attacked yet.
