@@ -9,7 +9,9 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -17,26 +19,42 @@ import (
 
 // rot flips a bit in the last byte of text, wherever that stands in one of a node's files.
 func (n *node) rot(pattern string, text []byte) {
-	t := n.c.t
-	var path string
-	var data []byte
-	n.c.await("the text is on disk", func() bool {
-		paths, _ := filepath.Glob(filepath.Join(n.cfg.Dir, "log-*", "member", pattern))
-		if len(paths) == 1 {
-			path = paths[0]
-			data, _ = os.ReadFile(path)
-		}
-		return bytes.Contains(data, text)
-	})
-	n.c.note("rot in %s", path)
-	f, err := os.OpenFile(path, os.O_WRONLY, 0)
-	must(t, err)
+	n.c.await("the text is on disk", func() bool { return n.rotIfThere(pattern, text) })
+}
+
+func (n *node) rotIfThere(pattern string, text []byte) bool {
+	paths, _ := filepath.Glob(filepath.Join(n.cfg.Dir, "log-*", "member", pattern))
+	if len(paths) != 1 {
+		return false
+	}
+	data, _ := os.ReadFile(paths[0])
+	if !bytes.Contains(data, text) {
+		return false
+	}
+	n.c.note("rot in %s", paths[0])
+	f, err := os.OpenFile(paths[0], os.O_WRONLY, 0)
+	must(n.c.t, err)
 	defer f.Close()
 	for at := 0; bytes.Contains(data[at:], text); {
 		at += bytes.Index(data[at:], text) + len(text)
 		_, err = f.WriteAt([]byte{data[at-1] ^ 1}, int64(at-1))
-		must(t, err)
+		must(n.c.t, err)
 	}
+	return true
+}
+
+// rotUntilStopped rots the databases of voters that reach no other, and waits until they have stopped for that.
+// A commit that is under way can copy the record to a new page before the rot, so it looks again and again.
+func (c *cluster) rotUntilStopped(nodes ...*node) {
+	c.await("the voters have found their rot", func() bool {
+		stopped := true
+		for _, n := range nodes {
+			n.rotIfThere("snap/db", []byte("key0"))
+			s := n.status()
+			stopped = stopped && s.Role == RoleWaiting && strings.Contains(s.Reason, "no answer from")
+		}
+		return stopped
+	})
 }
 
 func TestDamageIsMendedAndDoesNotSpread(t *testing.T) {
@@ -98,12 +116,7 @@ func TestTwoRottenDatabasesOfThreeAreMended(t *testing.T) {
 			for _, n := range rotten {
 				c.isolate(n) // so that neither mends before the other is struck
 			}
-			for _, n := range rotten {
-				n.rot("snap/db", []byte("key0"))
-			}
-			for _, n := range rotten {
-				c.awaitReason(n, "no answer from")
-			}
+			c.rotUntilStopped(rotten...)
 			c.heal()
 			start(sound)
 			c.awaitVoters(c.nodes...)
@@ -116,6 +129,36 @@ func TestTwoRottenDatabasesOfThreeAreMended(t *testing.T) {
 			c.verify(c.nodes...)
 		})
 	}
+}
+
+// Bug 122. A write-ahead log that has lost its end reads as a whole one. What it lost may have been committed with the
+// voter whose disk is empty.
+func TestALogThatHasLostItsEndDoesNotSpeakForARottenDatabase(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.verify(c.nodes...)
+	var rotten *node
+	var path string
+	var at int
+	last := []byte("never applied")
+	c.await("a leader has logged an entry that it cannot apply", func() bool {
+		start(c.nodes...)
+		c.awaitVoters(c.nodes...)
+		rotten = c.leader()
+		kill(c.without(rotten)...)
+		rotten.call(call{Create: string(last), Timeout: time.Second})
+		paths, _ := filepath.Glob(filepath.Join(rotten.cfg.Dir, "log-*", "member", "wal", "*.wal"))
+		path = paths[0]
+		data, _ := os.ReadFile(path)
+		at = bytes.Index(data, last)
+		return at >= 0
+	})
+	must(t, os.Truncate(path, int64(at)))
+	c.rotUntilStopped(rotten)
+	others := c.without(rotten)
+	others[0].restoreDisk("")
+	start(others...)
+	c.awaitReason(others[1], "accepting the loss")
 }
 
 // A voter that wrongly believes itself damaged stops voting, and can take the quorum with it.

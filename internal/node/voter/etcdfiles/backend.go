@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"reflect"
 	"runtime/debug"
 	"sync/atomic"
 
@@ -13,6 +14,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/raft/v3"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
@@ -110,6 +112,16 @@ func (b *Backend) Send(w io.Writer, entries bool) (err error) {
 // Log reads the write-ahead log, from no later than the entry at p.
 func (b *Backend) Log(p recovery.Position) (recovery.Log, error) {
 	return readWAL(b.Server.Cfg.WALDir(), p)
+}
+
+// LastLogged is the last entry that a member which has stopped had written to its log. It comes from
+// Raft's memory and not from the disk. etcd has no method for that.
+func (b *Backend) LastLogged() recovery.Position {
+	field := reflect.ValueOf(b.Server).Elem().FieldByName("r").FieldByName("raftStorage")
+	storage := reflect.NewAt(field.Type().Elem(), field.UnsafePointer()).Interface().(raft.Storage)
+	index, _ := storage.LastIndex() // Neither can fail for the last entry in memory.
+	term, _ := storage.Term(index)
+	return recovery.Position{Term: term, Index: index}
 }
 
 // ReadTx is how etcd reads its database.
