@@ -59,9 +59,7 @@ func RunRot(seed uint64, logf func(format string, args ...any)) Outcome {
 		}
 		w.wait(w.upTo(2 * time.Second))
 		clear(w.cut)
-		w.waitUntil(recoverWithin, func() bool {
-			return !slices.ContainsFunc(voters, func(n *node) bool { return n.disk.db.rotten && n.runsRaft() })
-		})
+		w.awaitScrubs()
 		if w.writes(20 * time.Second) {
 			w.note("mended", nil)
 			w.mustRecover(w.now)
@@ -69,6 +67,76 @@ func RunRot(seed uint64, logf func(format string, args ...any)) Outcome {
 			w.violate("the ledger waits although one voter is sound: %v", w.nodes)
 		}
 	})
+}
+
+// RunRotAmongBadDisks plays one seed in which databases rot under running voters while the others restart, some on
+// old or empty disks. The ledger may wait. It may lose no write, since one voter that has them all keeps its log.
+func RunRotAmongBadDisks(seed uint64, logf func(format string, args ...any)) Outcome {
+	return play(seed, logf, func(w *world) {
+		w.found(pick(w, 3, 3, 4, 5, 6))
+		w.mustRecover(w.now)
+		voters := w.settledVoters()
+		if w.Violation != "" {
+			return
+		}
+		if w.oneIn(3) {
+			pick(w, voters...).draining = true
+			w.wait(w.upTo(2 * time.Second))
+		}
+		keeper := w.commitUnannounced(voters[0], w.bareMajority(voters))
+		for _, n := range w.nodes {
+			switch fate := w.IntN(7); {
+			case n.runsRaft() && (fate < 2 || n == keeper && fate < 5):
+				n.disk.db.rotten = true
+			case n == keeper || fate == 2:
+				w.restart(n)
+			case fate == 3:
+				w.restart(n)
+				n.disk = disk{}
+			case fate < 6:
+				w.rollBack(n)
+			}
+		}
+		w.wait(w.upTo(5 * time.Second))
+		w.healAll()
+		w.awaitScrubs()
+		if w.writes(15 * time.Second) {
+			w.note("mended", nil)
+		} else {
+			w.note("waits", nil)
+		}
+		for _, n := range w.nodes {
+			if strings.Contains(n.String(), "to continue a sound database") && w.Counts["waits"] > 0 {
+				w.violate("the ledger waits for a voter that does not mend: %v", w.nodes)
+			}
+		}
+	})
+}
+
+func (w *world) awaitScrubs() {
+	w.waitUntil(recoverWithin, func() bool {
+		return !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.disk.db.rotten && n.runsRaft() })
+	})
+}
+
+// commitUnannounced cuts every link just after a commit of which only the leader may know.
+// It returns one of the voters that have every write.
+func (w *world) commitUnannounced(leader *node, majority []*node) *node {
+	if leader.leads() {
+		leader.process.server.propose(func() {})
+	}
+	last := leader.diskNow().log.Last()
+	isBehind := func(n *node) bool { return last.After(n.diskNow().log.Last()) }
+	w.waitUntil(time.Second, func() bool { return !slices.ContainsFunc(majority, isBehind) })
+	w.onlyLinks(nil)
+	w.wait(20 * time.Millisecond)
+	last = recovery.Position{}
+	for _, n := range w.nodes {
+		if n.process != nil && n.process.report().Membership.At.After(last) {
+			last = n.process.report().Membership.At
+		}
+	}
+	return pick(w, slices.DeleteFunc(slices.Clone(w.nodes), isBehind)...)
 }
 
 // overriding is what an operator has told a node.

@@ -61,6 +61,7 @@ type process struct {
 	idle       *ledgerCopy // as last read from the disk; nil while Raft runs
 	fetched    ledgerCopy
 	wholeLog   *recovery.Summary // see recovery.Report.BeforeDamage
+	tooOld     recovery.Position
 	server     *server
 	reason     string
 	order      *overriding // until it is carried out or dropped
@@ -156,6 +157,7 @@ func (p *process) useDisk(a recovery.Action) error {
 	}
 	if a.WithOwnEntries {
 		if c.log = p.disk.log.From(c.db.applied.At); c.log.Last() != p.wholeLog.Last {
+			p.tooOld = p.fetched.log.Last()
 			return errDamaged
 		}
 		p.w.note("keep its own entries", p)
@@ -251,7 +253,7 @@ func (p *process) report() recovery.Report {
 		p.server.describe(&r)
 	} else if p.idle != nil {
 		r.Log, r.Damaged = p.idle.log.Summarize(p.idle.db.applied), p.disk.db.rotten
-		r.BeforeDamage = p.wholeLog
+		r.BeforeDamage, r.TooOld = p.wholeLog, p.tooOld
 	}
 	if p.order != nil {
 		r.Override, r.Gone, r.SkipsRounds = true, p.order.gone, p.order.firstRound != 0

@@ -43,6 +43,13 @@ func TestDisasters(t *testing.T) {
 
 func TestRotAtAMajority(t *testing.T) { playSeeds(t, RunRot, "mended", "keep its own entries") }
 
+func TestRotAmongBadDisks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
+	playSeeds(t, RunRotAmongBadDisks, "mended", "waits", "keep its own entries")
+}
+
 func playSeeds(t *testing.T, run func(uint64, func(string, ...any)) Outcome, mustHappen ...string) {
 	t.Parallel()
 	var logf func(string, ...any)
