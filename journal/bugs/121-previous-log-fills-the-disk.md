@@ -32,4 +32,5 @@ An independent check read the fix, and ran nothing. It found no loss of data, bu
 - A kill between the renaming of a new log and the removal of the old one left both. Only the next successful write removed the old one.
 - A voter that has no room to receive a log, or to build one for an override, did not delete `ledger/previous`.
 
-Both are mended now. That mend has not been attacked yet.
+Both are mended now. A second check read that mend, and ran its test five times with the race detector. It looked for a way to delete the current log or a contradicted one,
+also when a snapshot arrives during an install, and found none. A peer that sends a copy too large for the disk can have `ledger/previous` deleted.

@@ -49,11 +49,28 @@ The workloads that wipe and roll back disks do not wait for repairs either. Each
 
 ## The cost
 
-A report between voters has one more field. A node that does not know it waits as before.
+A report between voters has two more fields. A node that does not know them waits as before.
 
 The ledger still waits for an operator if a majority of rotten voters is restarted before it has mended, or if the sound voter is so far behind that their
-write-ahead logs do not reach back to its database. Nothing survives rot in every copy.
+write-ahead logs do not reach back to its database. A rotten voter saves its own entries only once every voter answers. Nothing survives rot in every copy.
+
+Voters that have no quorum now wait for a rotten voter that holds more than they do, until it has saved that. If it cannot write, make room on its disk or restart it.
 
 ## The attack
 
-Not attacked yet.
+An independent check read the fix, and ran it against old and empty disks, a shortened log and moving votes. It found two ways to lose a write, and a race in a test.
+Each loss takes two bad disks of three, and a write whose commit the rotten voter had not yet heard of.
+
+- **A log that had lost its end passed for a whole one.** It was held only against the last entry applied. Beside an empty disk, the ledger then went on where it had waited
+  before the fix. The log is now held against the last entry in Raft's memory. etcd has no method for that, so it is read by reflection.
+  `TestALogThatHasLostItsEndDoesNotSpeakForARottenDatabase` fails without this. Its lost entry was never committed, which the voters cannot know.
+- **A rotten voter saved its entries only if the ledger had to wait anyway.** Beside an old disk nothing seemed amiss, so the others went on without a write of which it had the last copy.
+  This loss is older than the fix. They now wait until it has saved its entries, or says that it cannot (`TooOld`).
+  `TestRotAmongBadDisks` lost an acknowledged write in 3 of 300 seeds before, and in none of 10,000 after. If it cannot save them, an old disk can still hide the loss, as the known issues say.
+- `TestTwoRottenDatabasesOfThreeAreMended` failed once in five runs with the race detector, because one voter never found its rot. A commit had probably just copied
+  the record to another page. The test now rots every copy that appears.
+
+These mends have not been attacked yet.
+
+With them, 5,000 seeds of `TestRotAtAMajority`, 2,000 new ones of `TestSeeds` and 500 of `TestDisasters` passed. Rot together with a restore, an override, a revocation
+or a compacted log was only read about, and nothing was found. [The changed tests](../checked-tests/rot-third.md) were checked too.
