@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -12,7 +13,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -173,9 +173,6 @@ func TestARevokedOperatorCannotSignItsRevocationAway(t *testing.T) {
 
 // The deletion has no tick, so the watch fails. The next write comes before the node lists the ledger again.
 func TestAnOrderThatIsDeletedBetweenTwoWatchesIsPutBack(t *testing.T) {
-	if knownbug.Stands(t, "bug 135", `a node with an empty disk lacks the order`) {
-		return
-	}
 	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
 		go healthy.KeepOrdersWhole(t.Context())
 		healthy.commit(order(suspend("bank-0")))
@@ -190,6 +187,120 @@ func TestAnOrderThatIsDeletedBetweenTwoWatchesIsPutBack(t *testing.T) {
 		}
 		if healthy.sync().Tampering == "" {
 			t.Error("the node that had the order raises no alert")
+		}
+	})
+}
+
+// The head stays as it is, as it may for hours. The liar does the same again once the alert is up.
+func TestAnOrderIsPutBackHoweverItIsTakenOut(t *testing.T) {
+	const key, tickKey = "sealedsum/v1/state/order/00000000000000000001", "sealedsum/v1/state/tick"
+	for name, spoil := range map[string]func(policy.SignedOrder) []byte{
+		"deleted":     func(policy.SignedOrder) []byte { return nil },
+		"overwritten": func(policy.SignedOrder) []byte { return []byte("{") },
+		"unsigned":    func(o policy.SignedOrder) []byte { return must.Get(json.Marshal(policy.SignedOrder{Text: o.Text})) },
+	} {
+		for _, ticks := range [][]ledger.Op{nil, {{Key: tickKey, Value: []byte("ordinary")}}} {
+			t.Run(fmt.Sprintf("%s, %d ticks", name, len(ticks)), func(t *testing.T) {
+				withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
+					go healthy.KeepOrdersWhole(t.Context())
+					healthy.commit(order(suspend("bank-0")), order(suspend("bank-1")))
+					time.Sleep(time.Minute)
+					for range 2 {
+						spoilt := ledger.Op{Key: key, Value: spoil(*healthy.sync().Orders[0])}
+						must.Get(store.Txn(t.Context(), nil, append([]ledger.Op{spoilt}, ticks...)))
+						time.Sleep(5 * time.Second)
+						if s := start(t, store).sync(); len(s.Orders) != 2 {
+							t.Fatalf("promise 12: a node with an empty disk has %d orders of 2", len(s.Orders))
+						}
+					}
+					if healthy.sync().Tampering == "" {
+						t.Error("the node that had the order raises no alert")
+					}
+				})
+			})
+		}
+	}
+}
+
+// startNamed starts a node that is no mere reader, from a policy that it has kept.
+func startNamed(t *testing.T, kv ledger.KV, kept policy.Policy) node {
+	n := node{ledger.New(kv, kits.Policy(genesis()), "a", slog.New(slog.DiscardHandler)), t, make(chan error, 1)}
+	n.Recall(kept)
+	go func() { n.ended <- n.Run(t.Context()) }()
+	synctest.Wait()
+	return n
+}
+
+func TestOrdersThatAnOverrideHasLostRaiseNoAlert(t *testing.T) {
+	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
+		survivor, line := store.Leap(10), &switchboard{}
+		line.Store(store)
+		healthy.commit(order(suspend("bank-0")))
+		sleeper := startNamed(t, line, healthy.sync().Policy)
+		go sleeper.KeepOrdersWhole(t.Context())
+		start(t, survivor).commit(skipTo100)
+		overridden := survivor.Leap(1 << 32)
+		line.Store(overridden)
+		time.Sleep(time.Minute)
+		after := start(t, overridden)
+		after.commit(order(policy.Instruction{Resume: true}))
+		if s := sleeper.sync(); s.Tampering != "" || len(s.Orders) != 2 || s.Position() != after.sync().Position() {
+			t.Errorf("the node has %d orders: %s", len(s.Orders), s.Tampering)
+		}
+	})
+}
+
+// Only an override makes the revisions leap, but a liar could wait for one, and forge the rest at any later time.
+func TestALiarCannotUseAnOldOverrideToStopANode(t *testing.T) {
+	forge := func(s *rules.State) (*rules.Change, error) {
+		c := must.Get(s.SkipTo(200))
+		c.Orders, c.FirstOrder = []*policy.SignedOrder{{Text: "{}"}}, 9
+		return c, nil
+	}
+	for name, givesUpRounds := range map[string]bool{"with a first round": true, "with no loss": false} {
+		t.Run(name, func(t *testing.T) {
+			withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
+				first := order(suspend("bank-0"))
+				if givesUpRounds {
+					healthy.commit(skipTo100)
+					first = order(policy.Instruction{Resume: true})
+				}
+				overridden := store.Leap(1 << 32)
+				honest := startNamed(t, overridden, policy.Policy{})
+				honest.commit(first)
+				honest.sync()
+				start(t, overridden).commit(forge)
+				time.Sleep(time.Minute)
+				if len(honest.ended) > 0 {
+					t.Errorf("the node exits: %v", <-honest.ended)
+				}
+			})
+		})
+	}
+}
+
+// After a restore, the node starts with an order that the backup lacks. The operator is quicker than it is.
+func TestANodeThatIsTooLateToPutItsOrdersBackGivesThemUp(t *testing.T) {
+	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
+		lostCluster := start(t, store.Leap(0))
+		lostCluster.commit(order(suspend("bank-0")))
+		kept := lostCluster.sync().Policy
+		healthy.commit(skipTo100)
+		late := startNamed(t, store, kept)
+		healthy.commit(order(suspend("bank-1")))
+		go late.KeepOrdersWhole(t.Context())
+		time.Sleep(time.Minute)
+		if len(late.ended) > 0 {
+			t.Fatalf("the node exits before an operator has signed for the restore: %v", <-late.ended)
+		}
+		healthy.commit(order(policy.Instruction{Resume: true}), next)
+		time.Sleep(time.Minute)
+		if len(late.ended) > 0 {
+			late = startNamed(t, store, kept)
+			time.Sleep(time.Minute)
+		}
+		if s := late.sync(); s.Position() != healthy.sync().Position() || len(late.ended) > 0 {
+			t.Errorf("promise 10: the node goes on with the lost orders, and says of the open round: %v", s.Readable(100))
 		}
 	})
 }

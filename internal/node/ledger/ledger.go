@@ -65,6 +65,8 @@ type Ledger struct {
 
 	// beforeOrders is set by Recall, to the policy that the view would otherwise have started from.
 	beforeOrders *policy.Policy
+	// orderChanged is raised when an order that the view has may no longer be in the ledger.
+	orderChanged clock.Signal
 
 	mu          sync.Mutex
 	state       *rules.State
@@ -92,6 +94,7 @@ func New(kv KV, first policy.Policy, node round.NodeName, log *slog.Logger) *Led
 		kv: kv, node: node, log: log, kick: clock.NewSignal(), pollEvery: pollEvery, state: &rules.State{Policy: first},
 		changed: make(chan struct{}), headChanged: make(chan struct{}), confirms: make(chan struct{}), stopWatch: func() {},
 		readWarnings: rate.Sometimes{Interval: warnEvery}, writeWarnings: rate.Sometimes{Interval: warnEvery},
+		orderChanged: clock.NewSignal(),
 	}
 }
 
