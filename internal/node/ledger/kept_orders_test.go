@@ -304,3 +304,17 @@ func TestANodeThatIsTooLateToPutItsOrdersBackGivesThemUp(t *testing.T) {
 		}
 	})
 }
+
+// The node has no vote, and runs on through the override that loses its revocation.
+func TestARevocationThatIsPutBackVoidsTheNodesAcks(t *testing.T) {
+	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
+		healthy.commit(func(s *rules.State) (*rules.Change, error) {
+			return s.Join(round.Node{Name: "d", AckKey: []byte{1}}), nil
+		}, skipTo100)
+		joined, _ := healthy.sync().Node("d")
+		keeper := startWithOrder(t, store, "ops", policy.Instruction{Revoke: new(round.RevocationOfNode("d"))})
+		if d, _ := keeper.sync().Node("d"); d.AckKey != nil || d.Incarnation == joined.Incarnation || !d.Down {
+			t.Errorf("the revoked node still gets pieces, and counts as one of their two copies: %+v", d)
+		}
+	})
+}
