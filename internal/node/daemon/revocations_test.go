@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -54,6 +55,32 @@ func TestWhichShownRevocationsANodeBelieves(t *testing.T) {
 		isRevoked, wasMissed := r.Check(b) != nil, r.WereMissed(b, now)
 		if isShown != tc.isRevoked || isRevoked != tc.isRevoked || wasMissed != tc.wasMissed {
 			t.Errorf("%s: shown %v, revoked %v, missed %v", name, isShown, isRevoked, wasMissed)
+		}
+	}
+}
+
+// A liar can also show an order that an operator has signed, and that it has never filed.
+func TestAShownRevocationKeepsABankOutOnlyWhileItsPlaceIsEmpty(t *testing.T) {
+	kits := roundtest.New()
+	first, _ := policy.Genesis{}.Policy(kits.Node("a")) // It has no roster, which these orders do not need.
+	revoke := func(r round.Revocation) *policy.SignedOrder {
+		tip := policy.Tip{Position: first.Position()}
+		return must.Get(tip.Sign(kits.Operator("olga"), time.Now(), policy.Instruction{Revoke: &r}))
+	}
+	bank := identity.Identity{Role: identity.Bank, Name: "bank-1", Serial: "abc"}
+	for _, revocation := range []round.Revocation{{Role: "bank", Name: bank.Name}, {Serial: bank.Serial}} {
+		view := ledger.New(nil, first, "a", slog.New(slog.DiscardHandler))
+		r := newRevocations(view, "a")
+		r.Learn(must.Get(json.Marshal([]*policy.SignedOrder{revoke(revocation)})))
+		if r.CheckCaughtUp(bank) == nil {
+			t.Errorf("%s: promise 10: a node that lacks the order serves the bank", revocation)
+		}
+		if err := r.CheckCaughtUp(identity.Identity{Role: identity.Bank, Name: "bank-2", Serial: "def"}); err != nil {
+			t.Errorf("%s: another bank: %v", revocation, err)
+		}
+		view.Recall(must.Get(first.With(revoke(round.Revocation{Serial: "123"}))))
+		if err := r.CheckCaughtUp(bank); err != nil {
+			t.Errorf("%s: once another order has its place: %v", revocation, err)
 		}
 	}
 }
