@@ -25,4 +25,4 @@ One more write to the ledger, if a renewal comes while a round is closed.
 
 ## The attack
 
-Not attacked yet.
+An independent check read the fix, and found nothing. It looked at a renewal between the reading of the certificate and the signing, which costs one more signature, and at whether the node could sign again and again.

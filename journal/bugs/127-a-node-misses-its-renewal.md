@@ -30,4 +30,5 @@ Each node reads one record of the ledger every minute, in those three weeks. As 
 
 ## The attack
 
-Not attacked yet.
+An independent check read the fix, and found no way to keep a node out. Each read of the letter has a time limit, so a node that is cut off still gets to ask the others once it has expired.
+An old letter that a liar puts in the ledger is refused unless its certificate both begins and ends later than the one in use. Nothing was run beyond the tests above.

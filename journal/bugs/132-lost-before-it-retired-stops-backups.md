@@ -26,4 +26,5 @@ Until the round expires, each backup takes the whole of `--retry-for`.
 
 ## The attack
 
-Not attacked yet.
+An independent check read the fix, and ran nothing. One liar alone cannot have a round left out: a second node's status must agree, and the download must have failed for the whole of `--retry-for`.
+But each status repeats what the other nodes say, so a liar and one honest node that truly lacks a piece are enough. The backup then warns, and the next one tries again. A result that the folder already has is never dropped.

@@ -18,7 +18,7 @@ A node notes on which certificate's connection a commitment came. It drops those
 
 ## The tests
 
-`TestWhatWasSaidWithAStolenKeyStopsNothingOnceThatKeyIsRevoked`, which fails without the fix. It does not go over the network, nor show an answer from a revoked key.
+`TestWhatWasSaidWithAStolenKeyStopsNothingOnceThatKeyIsRevoked`, which fails without the fix. No test shows an answer from a revoked key being dropped.
 
 ## The cost
 
@@ -27,4 +27,5 @@ What the node itself had said with its old key is dropped too, until it next ask
 
 ## The attack
 
-Not attacked yet.
+An independent check added `TestATestimonyLapsesWithTheKeyOfItsConnection`, which plays the case on real processes, and checks that an answer is put down to its key too.
+By reading, it found no other route for the thief's word. A commitment does not lapse with the revocation of a retired authority's serial number, only with that of the node's own key or name.

@@ -1,6 +1,6 @@
 # Bug 135: An order that is deleted from the ledger can go unnoticed
 
-Status: open.
+Status: partly mended.
 
 ## How it showed
 
@@ -12,21 +12,39 @@ The bank's own program did not upload, since no second node confirmed the round'
 
 ## The cause
 
-A deletion without a tick makes every watch fail, and each node lists the ledger again. A list shows no deletions, and the view keeps its orders, so nothing is marked as tampering.
-`KeepOrdersWhole` looks only at a node's start, after a restore, and while there are signs of tampering.
+A deletion without a tick makes every watch fail, and each node lists the ledger again. A list shows no deletions, and the view keeps its orders, so nothing was marked as tampering.
+`KeepOrdersWhole` looked only at a node's start, after a restore, and while there were signs of tampering.
 
-So a node notices only if one watch brings it both the deletion and the next write. If that write comes while every node is between two watches, none does.
-The order then stays out of the ledger until a node that has kept it restarts. A liar can make that write itself.
+So a node noticed only if one watch brought it both the deletion and the next write. If that write came while every node was between two watches, none did.
+The order then stayed out of the ledger until a node that had kept it restarted. A liar could make that write itself.
 
-## The test
-
-`TestAnOrderThatIsDeletedBetweenTwoWatchesIsPutBack`, in `internal/node/ledger`, is marked as a known bug. It has no real clock, and showed the bug 20 times of 20.
+There were two more routes. An order whose deletion was noticed was put back only at the next change of the head, which may be hours away.
+And an order whose signature had been stripped passed for the same order, though a node with an empty disk refuses it.
 
 ## The fix
 
-None has been made. In a trial, `list` marked tampering if the shared stream lacked the view's newest order, and the test passed. No other test was run with that.
-A real fix must also notice an order that is missing further back, and must raise no false alert after a restore or an override.
+- Whenever a running node lists the ledger again, it compares the list with all its orders, and their signatures. If one is missing it raises the alert, except while a restore or an override awaits `round resume`, since those may lose orders honestly.
+- It looks for orders to put back whenever one has been deleted or rewritten, at most once a second.
+- The revocations that nodes show each other at a start now include those of banks. A node answers `unavailable` to a bank that one of them revokes, until its own orders reach that place.
+  So a liar that deletes the order again and again gains nothing for that bank.
+
+## The tests
+
+`TestAnOrderThatIsDeletedBetweenTwoWatchesIsPutBack`, `TestAnOrderIsPutBackHoweverItIsTakenOut` and `TestANodeWithAnEmptyDiskServesNoBankWhoseRevocationIsKeptOutOfTheLedger` fail without the fix.
+`TestOrdersThatAnOverrideHasLostRaiseNoAlert` and `TestAShownRevocationKeepsABankOutOnlyWhileItsPlaceIsEmpty` show that it goes no further. The case on real processes passed eight times of eight.
+
+## The cost
+
+A node decodes the orders once more when it lists the ledger again. A liar that holds back a signed revocation of a bank can have that bank refused until the orders reach its place. It could as well have filed it.
+
+## What is left
+
+A liar that keeps deleting an order can still [hide it from a node that starts with an empty disk](../../SECURITY.md#orders-that-a-node-has-not-seen), though the others now raise the alert.
+That node lacks the order until it sees it put back. Only for a revoked bank or node is the harm prevented, and not with an existing etcd, where nodes show each other no revocations at their start.
+`TestANodeThatStartsBetweenTwoDeletionsHasTheOrder` is marked as a known bug.
+
+A fix would have a starting node ask the others for the orders beyond its own, and adopt those that continue its chain. That needs a new call between nodes, and has not been built.
 
 ## The attack
 
-Not attacked yet.
+The fix has not been attacked yet.

@@ -15,6 +15,7 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Tests that changed with the key holders' and expelled banks' fixes](holders.md)
 - [Changed tests: witnesses and overrides](ledger-again.md)
 - [Tests that changed with the key holders' later fixes](holders-again.md)
+- [Changed tests: renewals, vouchers and the campaign's options](nodes-third.md)
 - [Changed tests: revocation and override](override.md)
 - [Changed checks: the promises from outside](promises.md)
 - [The tests that changed with the Python package's fixes](python.md)

@@ -1,0 +1,8 @@
+# Changed tests: renewals, vouchers and the campaign's options
+
+These changed with the mends of bugs 126 and 127. The check read the differences.
+
+- **`TestANodePicksUpARenewalAtOnce`** moved its setup into a fixture that other tests share. It has the same three pauses, the same limit of 0.1 s and the same comparison. It is as strict.
+- **The fakes `changingSigner` and `echo`** got the method `Certificate`, which the interface now needs. The first returns the certificate that it signs with, and nothing calls the second. No assertion changed.
+- **`campaign.Local`** refuses a second model with restores or calamities, if an operator gives orders and there is no mail. That campaign could never resume its second model. No test uses those options, and no oracle changed.
+- **`TestAVoucherOutlivesTheRenewalOfItsKeysCertificate`** is new. A later commit replaced its count of two writes by a check that no write follows the new voucher. That still catches a node that signs again and again.
