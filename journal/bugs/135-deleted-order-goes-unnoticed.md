@@ -31,7 +31,7 @@ And an order whose signature had been stripped passed for the same order, though
 ## The tests
 
 `TestAnOrderThatIsDeletedBetweenTwoWatchesIsPutBack`, `TestAnOrderIsPutBackHoweverItIsTakenOut` and `TestANodeWithAnEmptyDiskServesNoBankWhoseRevocationIsKeptOutOfTheLedger` fail without the fix.
-`TestOrdersThatAnOverrideHasLostRaiseNoAlert` and `TestAShownRevocationKeepsABankOutOnlyWhileItsPlaceIsEmpty` show that it goes no further. The case on real processes passed eight times of eight.
+`TestOrdersThatAnOverrideHasLostRaiseNoAlert` and `TestAShownRevocationKeepsABankOutOnlyWhileItsPlaceIsEmpty` show that it goes no further. The case on real processes passed eight times of eight with the first two changes, and three of three with all.
 
 ## The cost
 
