@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -25,6 +26,11 @@ const (
 	// round is still held to what the bank saw, because the chain leads back to it.
 	keptRounds = 256
 )
+
+var errGoneBack = refusal.New(refusal.Unavailable, "the cluster no longer has a round that it has shown this bank, "+
+	"as after a restore; try again, and tell the operator if this goes on")
+
+func isDenial(err error) bool { return refusal.Is(err, refusal.Abandoned, refusal.NotPublished) }
 
 // checkChain makes sure that m lies on one chain with the rounds that this bank has
 // fetched before. Those have been checked against each other, so the nearest on each side will do.
@@ -51,6 +57,14 @@ func (b *Bank) checkChainWith(ctx context.Context, m *record.Manifest, notices p
 		later, err := b.witness(ctx, seen[i])
 		if err == nil {
 			err = b.followBack(ctx, later, m.Round, m)
+		}
+		// No manifest names a restore until a round has published after it, and that takes the restored result.
+		if errors.Is(err, errGoneBack) || isDenial(err) {
+			restores, err := b.restoresBefore(ctx, seen[len(seen)-1]+1)
+			if notices = notices.With(restores...); notices.IsLost(seen[i]) {
+				return b.checkChainWith(ctx, m, notices)
+			}
+			return cmp.Or[error](err, errGoneBack)
 		}
 		if err != nil {
 			return err
@@ -83,7 +97,13 @@ func (b *Bank) followBack(ctx context.Context, later *record.Manifest, n round.N
 			break
 		}
 		linked, err := b.cluster.Manifest(ctx, link.Round, record.Bare, 0)
-		if refusal.Is(err, refusal.Abandoned, refusal.NotPublished) {
+		if isDenial(err) {
+			// A restore that has lost the linked round has lost the later one too.
+			if _, err := b.cluster.Manifest(ctx, later.Round, record.Bare, 0); isDenial(err) {
+				return errGoneBack
+			} else if err != nil {
+				return err
+			}
 			return refusal.New(refusal.VerificationFailed,
 				"the chain of manifests leads to round %d, which the cluster denies (%v); tell the operator", link.Round, err)
 		}

@@ -127,6 +127,12 @@ func (b *Bank) checkOffer(ctx context.Context, n round.Number, path string, next
 		if _, isIn := m.Entry(b.cluster.Bank()); !isIn {
 			return nil
 		}
+		// Nodes that all lie can hide the order that gave the round up, but not that their chain goes on without it.
+		if next.previous != nil && next.previous.Round >= n {
+			if err := b.followBack(ctx, next.previous, n, m); err != nil {
+				return err
+			}
+		}
 		if receipt, err := b.state.receipt(n); err != nil || receipt != nil && !b.state.wasLeftOut(n) {
 			return err
 		}

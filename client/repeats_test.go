@@ -14,6 +14,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 )
 
@@ -93,5 +94,39 @@ func TestAllNodesCannotHideThatARoundPassesOverThatOfSomeValues(t *testing.T) {
 			}
 		})
 		w.expectRefusal(noReading, "the same values", w.offer(0, 10, 1), client.ErrTerms, "were sent to round 1")
+	})
+}
+
+// FetchRestored tries each later round that the bank has seen, to find out whether it is lost, and shows it to nobody.
+func TestARoundThatTheCallerWasNotGivenFreesNoValues(t *testing.T) {
+	inMemory(t, specOf(3, 3, 0), func(w *world) {
+		w.play(1, 0, 1, 2)
+		w.submit(2, 1, 2)
+		w.answerWith("/commit", func(e *exchange) { e.refuse(refusal.New(refusal.RoundClosed, "too late")) })
+		w.expectRefusal(noReading, "a false refusal", w.offer(0, 2, 1), client.ErrRoundClosed, "")
+		w.manifest(2)
+		w.refuseCalls("/shards/", refusal.Unavailable)
+		w.expectRefusal(noReading, "a download that fails", w.fetch(0, 2), client.ErrUnavailable, "")
+		w.intercept(nil)
+		_, err := w.bank(0).FetchRestored(w.Context(), 1, wait)
+		w.expectRefusal(noReading, "a false restore", err, client.ErrUnavailable, "no operator has signed")
+		w.expectRefusal(noReading, "the same values", w.offer(0, 3, 1), client.ErrTerms, "were sent to round 2")
+	})
+}
+
+// Round 1 is unmasked and vouched for, but the chain goes on without it. The nodes hide that it was given up.
+func TestAllNodesCannotHideThatAnEarlierRoundPassedOverThatOfSomeValues(t *testing.T) {
+	inMemory(t, specOf(3, 4, 4), func(w *world) {
+		must.Do(w.offer(0, 1, 1))
+		w.submit(1, 1, 2)
+		first := w.manifest(1)
+		w.submit(2, 1, 2, 3)
+		w.show(w.forge(2, func(m *record.Manifest) { m.Previous, m.PreviousManifest = 0, first.PreviousManifest }))
+		w.expectRefusal(noReading, "the same values", w.offer(0, 3, 1), client.ErrVerificationFailed, "two histories")
+
+		w.intercept(nil)
+		if err := w.offer(0, 3, 1); err != nil && !w.Failed() {
+			w.Errorf("on the true chain, the same values get %v", err)
+		}
 	})
 }

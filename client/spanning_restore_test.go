@@ -2,20 +2,23 @@ package client_test
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/sealedsum/sealedsum/client"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
+	"github.com/sealedsum/sealedsum/internal/admin/dealer"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 )
 
 // The nodes answer as if a backup of round 1 had been restored just after they gave round 4's manifest.
 func TestACallThatSpansARestoreDoesNotAccuseTheCluster(t *testing.T) {
-	if knownbug.Stands(t, "bug 136", `an honest cluster is accused: .*which the cluster denies`) {
-		return
-	}
 	inMemory(t, specOf(3, 4, 0), func(w *world) {
 		w.play(1, 0, 1, 2)
 		if err := w.fetch(3, 1); err != nil {
@@ -32,6 +35,41 @@ func TestACallThatSpansARestoreDoesNotAccuseTheCluster(t *testing.T) {
 		})
 		if err := w.fetch(3, 4); errors.Is(err, client.ErrVerificationFailed) {
 			w.Fatalf("an honest cluster is accused: %v", err)
+		}
+	})
+}
+
+// The bank has fetched only rounds that a restore loses, so their links lead to rounds that the cluster denies.
+// No manifest will name the restore until banks have trained from the restored result.
+func TestABankThatHasSeenOnlyLostRoundsGetsTheRestoredOne(t *testing.T) {
+	inMemory(t, specOf(3, 4, 0), func(w *world) {
+		w.play(1, 0, 1, 2)
+		w.play(2, 0, 1, 2)
+		time.Sleep(time.Minute) // on the fake clock, for the rounds to retire
+		saved := w.TempDir()
+		for i := range 3 {
+			must.Do(os.CopyFS(filepath.Join(saved, nodeName(i)), os.DirFS(w.diskOf(nodeName(i)))))
+		}
+		w.goingBack(func() {
+			for n := uint64(3); n <= 5; n++ {
+				w.play(n, 0, 1, 2)
+			}
+			must.Do(w.fetch(3, 5))
+		})
+		for i := range 3 {
+			w.stop(nodeName(i))
+			must.Do(os.RemoveAll(w.diskOf(nodeName(i))))
+			must.Do(os.CopyFS(w.diskOf(nodeName(i)), os.DirFS(filepath.Join(saved, nodeName(i)))))
+			w.start(nodeName(i))
+		}
+		w.state()
+		must.Get(w.ledger.Update(w.Context(), func(s *rules.State) (*rules.Change, error) { return s.SkipTo(10) }))
+		time.Sleep(time.Second)
+		w.expectRefusal(noReading, "before the order to resume", w.fetch(3, 2), client.ErrUnavailable, "")
+		authority := must.Get(dealer.Open(dealer.AuthorityDir(w.dir)))
+		must.Get(operate.Resume(w.Context(), w.operator, must.Get(authority.Confirm(10))))
+		if _, err := w.bank(3).FetchRestored(w.Context(), 2, wait); err != nil {
+			w.Errorf("the restored result cannot be fetched: %v", err)
 		}
 	})
 }
