@@ -172,6 +172,10 @@ func TestBackup(t *testing.T) {
 		for name, spoil := range map[string]func(forger){
 			"of another version": func(f forger) { f.editIndex(func(index *Index) { index.Version++ }) },
 			"damaged":            func(f forger) { must.Do(os.Truncate(f.indexPath(), 100)) },
+			"rotten in the ledger's name": func(f forger) {
+				text := strings.Replace(string(must.Get(os.ReadFile(f.indexPath()))), `"ledger"`, `"ledgar"`, 1)
+				must.Do(os.WriteFile(f.indexPath(), []byte(text), 0o600))
+			},
 		} {
 			f := duplicate(t)
 			spoil(f)

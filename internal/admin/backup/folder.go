@@ -108,6 +108,17 @@ func (f folder) index() (*Index, error) {
 	return &index, nil
 }
 
+// checkIndexFields refuses an index with an unknown field, which may be a backup's ledger under a name that has rotted.
+func (f folder) checkIndexFields() error {
+	data, err := os.ReadFile(f.indexPath())
+	if err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(new(Index))
+}
+
 // lock waits until no other backup or export is writing to the folder.
 func (f folder) lock() (unlock func() error, err error) {
 	if err := durable.MkdirAll(string(f), 0o700); err != nil {

@@ -3,8 +3,11 @@ package backup
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -112,4 +115,56 @@ func TestOneNodeCannotSpoilTheBackupThatIsAlreadyThere(t *testing.T) {
 				index.WithSums, index.Warnings)
 		}
 	})
+
+	t.Run("an earlier round has expired", func(t *testing.T) {
+		var liar atomic.Value
+		lie := func(r *http.Request, node http.RoundTripper) (*http.Response, error) {
+			if strings.HasPrefix(r.URL.Path, "/v1/rounds/1/shards/") {
+				liar.CompareAndSwap(nil, r.URL.Host)
+			}
+			if liar.Load() == r.URL.Host && strings.HasPrefix(r.URL.Path, "/v1/rounds/1") {
+				return refuse(refusal.Expired)
+			}
+			return node.RoundTrip(r)
+		}
+		operator := remote.New(k, func(node http.RoundTripper) http.RoundTripper { return faultyLink{lie, node} })
+		if index, err := From(operator).Backup(ctx, t.TempDir()); liar.Load() == nil {
+			t.Errorf("backup returned %v, and asked for no shard", err)
+		} else if err == nil && len(index.WithSums) != 2 {
+			t.Errorf("backup succeeded, with the ciphertext of the rounds %v", index.WithSums)
+		}
+	})
+
+	t.Run("the latest round expires while it is copied", func(t *testing.T) {
+		expire := func(r *http.Request, node http.RoundTripper) (*http.Response, error) {
+			if strings.HasPrefix(r.URL.Path, "/v1/rounds/") && !strings.HasSuffix(r.URL.Path, "/manifest") {
+				return refuse(refusal.Expired)
+			}
+			return node.RoundTrip(r)
+		}
+		dir := t.TempDir()
+		must.Get(From(direct).Backup(ctx, dir)) // for its manifests, which do not expire
+		must.Do(errors.Join(os.RemoveAll(filepath.Join(dir, "rounds")), os.Remove(folder(dir).indexPath())))
+		operator := remote.New(k, func(node http.RoundTripper) http.RoundTripper { return faultyLink{expire, node} })
+		if index, err := From(operator).Backup(ctx, dir); err == nil {
+			t.Errorf("backup succeeded, with the ciphertext of the rounds %v and the warnings %q",
+				index.WithSums, index.Warnings)
+		} else if !refusal.Is(err, refusal.Unavailable) {
+			t.Error(err)
+		}
+	})
+
+	for name, alter := range map[string]func(*policy.Snapshot){
+		"an export is told of fewer rounds":  func(s *policy.Snapshot) { s.Head.Latest = 1 },
+		"an export is told of no ciphertext": func(s *policy.Snapshot) { s.Rounds = nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := oneNodeAltersItsSnapshot(alter)
+			operator := remote.New(k, func(node http.RoundTripper) http.RoundTripper { return faultyLink{f, node} })
+			index := must.Get(From(operator).Export(ctx, t.TempDir(), 0, 0))
+			if index.Last != 2 || len(index.WithSums) != 2 {
+				t.Errorf("it has the rounds up to %d, and the ciphertext of %v", index.Last, index.WithSums)
+			}
+		})
+	}
 }
