@@ -43,6 +43,8 @@ type acquaintance struct {
 	URL string `json:"url"`
 	// Orders is how many there were when it was last heard, and had not been removed.
 	Orders int `json:"orders"`
+	// IsLeftBehind is set if a restore seems to have left it behind. It is then greeted, but no round waits for it.
+	IsLeftBehind bool `json:"left_behind,omitempty"`
 }
 
 // wasFollowedBy reports whether an operator has given some kind of order since then.
@@ -89,6 +91,12 @@ func (c *Controller) recallAcquaintances() {
 	defer in.mu.Unlock()
 	maps.Copy(in.known, known)
 	in.saved = known
+	for name, met := range known {
+		if met.IsLeftBehind {
+			in.missed[name] = true
+			in.hasMissed.Raise()
+		}
+	}
 }
 
 // saveAcquaintances is called only by the loop in report.go.
@@ -121,7 +129,9 @@ func (c *Controller) isRevoked(name round.NodeName) bool {
 
 // toAsk returns the other nodes, each at the ledger's address and at the one that it gave itself.
 // Only an operator's order makes this node forget one.
-func (c *Controller) toAsk() []round.Node {
+func (c *Controller) toAsk() []round.Node { return c.others(false) }
+
+func (c *Controller) others(evenLeftBehind bool) []round.Node {
 	state, in := c.firstModel(), &c.inquiries
 	nodes := slices.Clone(state.Nodes[:min(len(state.Nodes), api.MaxNodes)])
 	listed := map[round.NodeName]string{}
@@ -135,7 +145,7 @@ func (c *Controller) toAsk() []round.Node {
 		url, isListed := listed[name]
 		if !isListed && met.wasFollowedBy(state, removes(name)) {
 			delete(in.known, name)
-		} else if !isListed || url != met.URL {
+		} else if (!isListed || url != met.URL) && (isListed || evenLeftBehind || !met.IsLeftBehind) {
 			nodes = append(nodes, round.Node{Name: name, PeerURL: met.URL})
 		}
 	}
@@ -173,7 +183,7 @@ func (c *Controller) hear(from round.NodeName, word api.Word) {
 		in.heard[from] = word.Commitment
 	}
 	before, isKnown := in.known[from]
-	met := acquaintance{word.URL, before.Orders}
+	met := acquaintance{URL: word.URL, Orders: before.Orders}
 	if _, isListed := state.Node(from); isListed || !before.wasFollowedBy(state, removes(from)) {
 		met.Orders = len(state.Orders)
 	}
@@ -293,10 +303,13 @@ func (c *Controller) survey(ctx context.Context, nodes []round.Node, about api.L
 		maps.Copy(in.missed, missed)
 		in.hasMissed.Raise()
 		// A restore may leave nodes behind, with no order that names them. But a forger can leave out one that lives.
-		maps.DeleteFunc(in.known, func(name round.NodeName, met acquaintance) bool {
+		for name, met := range in.known {
 			_, isListed := state.Node(name)
-			return missed[name] && !isListed && met.wasFollowedBy(state, func(o *policy.Order) bool { return o.Resume })
-		})
+			if missed[name] && !isListed && met.wasFollowedBy(state, func(o *policy.Order) bool { return o.Resume }) {
+				met.IsLeftBehind = true
+				in.known[name] = met
+			}
+		}
 	}
 	return answers
 }
@@ -317,7 +330,8 @@ func (c *Controller) keepInTouch(ctx context.Context) {
 		missed := maps.Clone(in.missed)
 		clear(in.missed)
 		in.mu.Unlock()
-		c.survey(ctx, slices.DeleteFunc(c.toAsk(), func(node round.Node) bool { return !missed[node.Name] }), api.Lists{})
+		nodes := slices.DeleteFunc(c.others(true), func(node round.Node) bool { return !missed[node.Name] })
+		c.survey(ctx, nodes, api.Lists{})
 	}
 }
 

@@ -301,3 +301,23 @@ func TestAfterARestoreANodeForgetsOnlyThoseThatNoLongerAnswer(t *testing.T) {
 		}
 	})
 }
+
+// A node that the forger has taken off the list has no shards, so it asks nobody, and must be found again.
+func TestANodeThatWasCutOffOnceAfterARestoreIsAskedAgain(t *testing.T) {
+	withCluster(t, 4, nil, func(x *cluster) {
+		a, c := x.start("a"), x.start("c")
+		<-a.greet(x.Context()).done
+		<-c.greet(x.Context()).done
+		x.resume(10)
+		x.forgeNodes(func(nodes []round.Node) []round.Node { return nodes[2:] })
+		link, _ := x.nodes.LoadAndDelete(round.NodeName("a"))
+		c.survey(x.Context(), c.toAsk(), api.Lists{})
+		defer c.run(c.keepInTouch)()
+		time.Sleep(time.Minute)
+		x.nodes.Store(round.NodeName("a"), link)
+		time.Sleep(time.Minute)
+		if asked := c.toAsk(); !slices.ContainsFunc(asked, func(n round.Node) bool { return n.Name == "a" }) {
+			t.Errorf("a is up and can be reached, but c asks only %v", asked)
+		}
+	})
+}
