@@ -14,7 +14,7 @@ So until they had asked each other about a round, the ledger's word was enough. 
 
 ## The fix
 
-An order to resume no longer keeps a node from being asked. A node that the ledger does not list is forgotten only if it then fails to answer a question, and has not been heard since that order.
+An order to resume no longer keeps a node from being asked. A node that the ledger does not list is no longer asked only if it then fails to answer a question, and has not been heard since that order.
 One that greets later is known again. A witness that fails to answer is out of reach, which is [bug 13](13-invented-or-deleted-receipt.md)'s subject.
 
 ## The tests
@@ -27,4 +27,8 @@ If a restore or an override leaves nodes behind, and the others keep their store
 
 ## The attack
 
-Not attacked yet.
+An independent check ran a witness that is cut off for one question after the order to resume, while the forger keeps it off the list. It was forgotten for good, since a node with no shards asks nobody, and so never greets.
+The forger could then use it in any later round, with all nodes up. Such a node is now kept as left behind: no round waits for it, but it is greeted every few seconds, and asked again once it answers.
+`TestANodeThatWasCutOffOnceAfterARestoreIsAskedAgain` failed before. It shows who is asked, and plays no dropped receipt.
+
+So the address of a node that a restore has truly left behind is tried until an order revokes that node. This further mend has not been attacked yet.

@@ -25,4 +25,5 @@ An export of another version, or with a damaged index, cannot be brought up to d
 
 ## The attack
 
-Not attacked yet.
+An independent check changed one letter in the name of the index's field `ledger`. The index then passed for an export's, and was replaced. An export now also refuses an index with a field that it does not know.
+The same test has that case, which failed before. This further mend has not been attacked yet.

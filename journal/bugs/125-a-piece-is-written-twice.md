@@ -26,4 +26,5 @@ One lock for each run of pieces, which we have not measured. A piece whose first
 
 ## The attack
 
-Not attacked yet.
+An independent check read the mend, and found no fault. A piece counts as held only once its write has ended well, and no longer after a failed read, so the new shortcut acks nothing that is not durable, and stops no repair.
+A caller takes all its pieces or none, so two cannot wait for each other. It ran nothing for this.

@@ -29,4 +29,10 @@ A `submit` that repeats values reads the whole chain of orders, which takes at l
 
 ## The attack
 
-Not attacked yet.
+An independent check found that, with key holders, the mend looked only at the round just before. If the chain had left the first round out earlier, nodes that all lie could hide the order that abandoned it, show its manifest,
+and get the same values signed by a bank that had its receipt and had not fetched it. The bank now follows the chain back to that manifest, and keeps the proof if it is not there. That takes a few more calls when values repeat.
+`TestAllNodesCannotHideThatAnEarlierRoundPassedOverThatOfSomeValues` failed before. This further mend has not been attacked yet.
+
+What the fix admits is no further hole. A round that is in the chain has published, and a program that repeats the values of such a round, knowing that they are in it, can do so with honest nodes too.
+
+By reading, no honest cluster meets the new refusals unless the first round was given up. Reading the orders takes two nodes, as confirming a receipt does.

@@ -1,6 +1,6 @@
 # Bug 136: A bank's call that spans a restore can get `verification_failed`
 
-Status: open.
+Status: mended.
 
 ## How it showed
 
@@ -12,13 +12,23 @@ That breaks §R6: an honest cluster never causes `verification_failed`. Nothing 
 
 By reading: the bank had a manifest from the old cluster, and was following its links back. `followBack`, in `client/chain.go`, takes `abandoned` for a lie, without asking whether the round that it began from has been lost too.
 
-## The test
-
-`TestACallThatSpansARestoreDoesNotAccuseTheCluster`, in `client`, is marked as a known bug. Its nodes give a `fetch` one manifest, and then answer `abandoned` for the others that a restore would lose. It has no real restore.
+The same cause did worse with no call under way. A bank that had fetched only rounds which the restore lost followed their links when it fetched the restored result, and failed in the same way each time.
+That lasted until a round had published without it, since no manifest names a restore before then.
 
 ## The fix
 
-None has been tried. The bank could ask again for the later round, and answer `unavailable` if that is now abandoned too.
+If a link is denied, the bank asks again for the round that names it. If that is denied too, the cluster has gone back, and the call fails as `unavailable`. A cluster that shows a round and denies its link still gets `verification_failed`.
+
+If the round that has gone is one that the bank had fetched, it reads the operators' orders from two nodes, and passes over the rounds that an order to resume declares lost.
+
+## The tests
+
+`TestACallThatSpansARestoreDoesNotAccuseTheCluster` and `TestABankThatHasSeenOnlyLostRoundsGetsTheRestoredOne`, in `client`, both failed before. They run on nodes in memory, and the first only plays a restore's answers.
+The run that first showed the bug has not been repeated.
+
+## What it cost
+
+A few more calls when a link is denied. A liar that denies both rounds gets `unavailable` and no complaint, as it could already by saying nothing.
 
 ## The attack
 

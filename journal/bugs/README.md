@@ -141,4 +141,4 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [133](133-backup-believes-expired.md) | One node has a backup leave out a result, with no warning | mended |
 | [134](134-a-stolen-keys-word-outlives-it.md) | What a thief has said with a node's key outlives that key's revocation | mended |
 | [135](135-deleted-order-goes-unnoticed.md) | An order that is deleted from the ledger can go unnoticed | open |
-| [136](136-a-call-that-spans-a-restore.md) | A bank's call that spans a restore can get `verification_failed` | open |
+| [136](136-a-call-that-spans-a-restore.md) | A bank's call that spans a restore can get `verification_failed` | mended |

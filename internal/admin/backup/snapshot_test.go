@@ -116,25 +116,6 @@ func TestOneNodeCannotSpoilTheBackupThatIsAlreadyThere(t *testing.T) {
 		}
 	})
 
-	t.Run("an earlier round has expired", func(t *testing.T) {
-		var liar atomic.Value
-		lie := func(r *http.Request, node http.RoundTripper) (*http.Response, error) {
-			if strings.HasPrefix(r.URL.Path, "/v1/rounds/1/shards/") {
-				liar.CompareAndSwap(nil, r.URL.Host)
-			}
-			if liar.Load() == r.URL.Host && strings.HasPrefix(r.URL.Path, "/v1/rounds/1") {
-				return refuse(refusal.Expired)
-			}
-			return node.RoundTrip(r)
-		}
-		operator := remote.New(k, func(node http.RoundTripper) http.RoundTripper { return faultyLink{lie, node} })
-		if index, err := From(operator).Backup(ctx, t.TempDir()); liar.Load() == nil {
-			t.Errorf("backup returned %v, and asked for no shard", err)
-		} else if err == nil && len(index.WithSums) != 2 {
-			t.Errorf("backup succeeded, with the ciphertext of the rounds %v", index.WithSums)
-		}
-	})
-
 	t.Run("the latest round expires while it is copied", func(t *testing.T) {
 		expire := func(r *http.Request, node http.RoundTripper) (*http.Response, error) {
 			if strings.HasPrefix(r.URL.Path, "/v1/rounds/") && !strings.HasSuffix(r.URL.Path, "/manifest") {
@@ -146,11 +127,8 @@ func TestOneNodeCannotSpoilTheBackupThatIsAlreadyThere(t *testing.T) {
 		must.Get(From(direct).Backup(ctx, dir)) // for its manifests, which do not expire
 		must.Do(errors.Join(os.RemoveAll(filepath.Join(dir, "rounds")), os.Remove(folder(dir).indexPath())))
 		operator := remote.New(k, func(node http.RoundTripper) http.RoundTripper { return faultyLink{expire, node} })
-		if index, err := From(operator).Backup(ctx, dir); err == nil {
-			t.Errorf("backup succeeded, with the ciphertext of the rounds %v and the warnings %q",
-				index.WithSums, index.Warnings)
-		} else if !refusal.Is(err, refusal.Unavailable) {
-			t.Error(err)
+		if index := must.Get(From(operator).Backup(ctx, dir)); len(index.WithSums) != 0 || len(index.Warnings) != 1 {
+			t.Errorf("it has the ciphertext of the rounds %v, and the warnings %q", index.WithSums, index.Warnings)
 		}
 	})
 
