@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
@@ -303,16 +304,84 @@ func TestBanksMendARoundWithKeyHoldersWhoseManifestIsLost(t *testing.T) {
 	inMemory(t, specOf(3, 4, 7), func(w *world) { loseAfterAForgedRetirement(w, "rounds", "manifests") })
 }
 
-// No bank and no honest node has the key sums.
+// No bank and no honest node has the key sums, so the holders are asked again.
 func TestBanksMendARoundWithKeyHoldersThatIsLostBeforeAnyFetch(t *testing.T) {
+	inMemory(t, specOf(3, 4, 7), func(w *world) {
+		publishUnfetched(w)
+		for i := range 7 {
+			w.stop(dealer.HolderName(i))
+			w.startHolder(dealer.HolderName(i))
+		}
+		retireAndLose(w, "rounds", "manifests")
+		w.expect(1, 0, 1, 2, 3)
+	})
+}
+
+// The others are a threshold, but the vouchers have signed that holder's sum too.
+func TestBanksMendARoundThatIsLostWithOneOfItsKeyHolders(t *testing.T) {
 	if knownbug.Stands(t, "bug 15", "the banks have their ciphertext, and round 1 cannot be fetched") {
 		return
 	}
-	inMemory(t, specOf(3, 4, 7), func(w *world) {
-		w.stop(nodeName(2))
-		w.submit(1, 0, 1, 2, 3)
-		w.within(wait, "the publication", func(s *rules.State) bool { return s.Latest == 1 })
+	inMemory(t, specOf(3, 4, 4), func(w *world) {
+		publishUnfetched(w)
+		r := w.state().Rounds[1]
+		w.stop(r.Key.Holders.Seats[r.KeySums[0].Seat].Name)
 		retireAndLose(w, "rounds", "manifests")
+	})
+}
+
+func publishUnfetched(w *world) {
+	w.stop(nodeName(2))
+	w.submit(1, 0, 1, 2, 3)
+	w.within(wait, "the publication", func(s *rules.State) bool { return s.Latest == 1 })
+}
+
+// With a node's kit, one bank can show receipts in any names.
+func TestAReceiptInAnotherNameDoesNotSpoilTheMakingOfAManifest(t *testing.T) {
+	inMemory(t, specOf(3, 4, 0), func(w *world) {
+		proof := &record.Proof{Entry: record.Entry{Bank: "invented", Weight: 1}}
+		proof.Receipt = must.Get(w.nodeKit(nodeName(2)).Credentials.Sign(api.PurposeReceipt, proof.Entry.ReceiptMessage(1)))
+		w.intercept(func(e *exchange) {
+			if body := e.body; strings.HasSuffix(e.URL.Path, "/complaints") && e.from.Name == bankName(0) {
+				e.body = must.Get(json.Marshal(record.Complaint{Round: 1, Proof: proof}))
+				e.deliver()
+				e.body = body
+			}
+			e.deliver()
+		})
+		loseAfterAForgedRetirement(w, "rounds", "manifests")
+	})
+}
+
+// The forger publishes round 1 without its vouchers, so that no honest node can make the manifest.
+// It could still give banks the true one. Round 2 then names another.
+func TestNoRoundPublishesWithAForgedLinkToAManifestThatIsHidden(t *testing.T) {
+	if knownbug.Stands(t, "bug 130", "a round that belongs to another history is (published|retired)") {
+		return
+	}
+	inMemory(t, specOf(3, 4, 0), func(w *world) {
+		hide := func(ops []ledger.Op) []ledger.Op {
+			ops = slices.Clone(ops)
+			for i, op := range ops {
+				var r round.Round
+				if json.Unmarshal(op.Value, &r) == nil && r.Number == 1 && r.Phase == round.Published {
+					r.Vouchers = nil
+					ops[i].Value = must.Get(json.Marshal(&r))
+				}
+			}
+			return ops
+		}
+		for i := range 3 {
+			w.node(nodeName(i)).kv.rewrite.Store(&hide)
+		}
+		w.submit(1, 0, 1, 2, 3)
+		w.within(wait, "round 2", func(s *rules.State) bool { return s.Latest == 1 && s.Rounds[2] != nil })
+		w.submit(2, 0, 1, 2)
+		w.forgeRound(2, func(r *round.Round) { r.PreviousManifest[0] ^= 1 })
+		time.Sleep(time.Minute)
+		if r := w.state().Rounds[2]; r.Phase != round.Closed {
+			w.Errorf("promise 12: a round that belongs to another history is %s", r.Phase)
+		}
 	})
 }
 

@@ -169,7 +169,9 @@ func (h *Holder) unmask(r *roundShares, call *holders.Unmask) (a holders.Answer,
 		sum.Add(u.share)
 		banks[i] = record.Entry{Bank: u.header.Bank, Weight: u.header.Weight, Nonce: round.Nonce(u.id[:])}
 	}
-	a.Sum, err = r.SealSum(banks, sum)
+	if a.Sum, err = r.SealSum(banks, sum); err == nil {
+		a.Sum = h.firstSum(r.Scope, a.Sum)
+	}
 	if err == nil && !r.unmasked.Swap(true) {
 		h.Log.Info("unmasked a round", "model", r.Model, "round", r.Round, "banks", len(banks), "set", set)
 		if r.Model == "" {

@@ -114,23 +114,28 @@ func (s *Store) WantsReceipt(n round.Number) bool {
 }
 
 // TakeReceipt stores a lost manifest once all its banks have shown their receipts. The caller has checked this one.
-// With key holders it also takes the round's key sums, which a bank has if it has fetched the round.
-func (s *Store) TakeReceipt(state *rules.State, n round.Number, e record.Entry, keySums []round.KeySum) error {
-	r := state.Rounds[n]
+// With key holders it also needs the round's key sums: those of a bank that has fetched the round, or the holders' own.
+func (s *Store) TakeReceipt(
+	state *rules.State, n round.Number, proof *record.Proof, askHolders func([]record.Entry) []round.KeySum,
+) error {
+	r, e := state.Rounds[n], proof.Entry
 	s.shown.mu.Lock()
 	if s.shown.rounds[n] != nil {
 		s.shown.rounds[n][e.Bank] = e
 	}
 	entries := slices.Collect(maps.Values(s.shown.rounds[n]))
 	s.shown.mu.Unlock()
-	if r == nil || len(entries) == 0 || len(entries) != r.BanksIn || r.Key.Holders != nil && len(keySums) == 0 {
+	if r == nil || len(entries) == 0 || len(entries) != r.BanksIn {
 		return nil
 	}
 	m := state.ManifestOf(r)
-	m.Banks, m.TotalWeight, m.KeySums = entries, r.TotalWeight, keySums
+	m.Banks, m.TotalWeight, m.KeySums = entries, r.TotalWeight, proof.KeySums
 	slices.SortFunc(m.Banks, func(a, b record.Entry) int { return cmp.Compare(a.Bank, b.Bank) })
 	m.Seal()
 	data := finish(state, r, m)
+	if data == nil && r.Key.Holders != nil && pickKeySums(m, askHolders(m.Banks), r.Manifest) {
+		data = finish(state, r, m)
+	}
 	if data == nil {
 		s.log.Warn("the receipts that banks have shown do not make up the manifest", "round", n)
 		return nil
@@ -138,4 +143,23 @@ func (s *Store) TakeReceipt(state *rules.State, n round.Number, e record.Entry, 
 	defer s.shown.noteSearch(state, n, true) // if the write fails, the next search begins afresh
 	defer s.damageFound.Raise()
 	return s.Put(manifestFile(n), data)
+}
+
+// maxPicks bounds the work of pickKeySums. It covers every choice among eight sums.
+const maxPicks = 256
+
+// pickKeySums gives a manifest those sums with which it has some hash. It has none that reached the node late.
+func pickKeySums(m *record.Manifest, sums []round.KeySum, want round.Hash) bool {
+	picks := [][]round.KeySum{sums}
+	for i := 0; i < len(picks) && i < maxPicks; i++ {
+		m.KeySums = picks[i]
+		if m.Seal(); m.Hash() == want {
+			return true
+		}
+		// Each pick is listed once, since a sum is left out only if all before it are still there.
+		for j := 0; j < len(picks[i]) && picks[i][j].Seat == sums[j].Seat; j++ {
+			picks = append(picks, slices.Delete(slices.Clone(picks[i]), j, j+1))
+		}
+	}
+	return false
 }

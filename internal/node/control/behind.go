@@ -77,15 +77,17 @@ func (c *Controller) stopFor(ctx context.Context, n round.Number) error {
 
 // Examine stops the rounds if a bank's proof shows that the ledger has gone back. Its receipt is for round n,
 // and may be one that this node has asked for.
-func (c *Controller) Examine(ctx context.Context, n round.Number, proof *record.Proof) error {
+func (c *Controller) Examine(ctx context.Context, from round.Bank, n round.Number, proof *record.Proof) error {
 	s, err := c.View.Fresh(ctx)
 	if err != nil {
 		return err
 	}
-	if c.Blobs.WantsReceipt(n) {
+	if c.Blobs.WantsReceipt(n) && proof.Entry.Bank == from { // one node can sign receipts in any number of names
 		if _, err := s.Verifier.Verify(identity.Node, api.PurposeReceipt, proof.Entry.ReceiptMessage(n),
 			proof.Receipt); err == nil {
-			return c.Blobs.TakeReceipt(s, n, proof.Entry, proof.KeySums)
+			return c.Blobs.TakeReceipt(s, n, proof, func(entries []record.Entry) []round.KeySum {
+				return c.SumsAgain(ctx, s.Rounds[n], entries)
+			})
 		}
 	}
 	var lost round.Number

@@ -30,6 +30,8 @@ const (
 	handoversFile = "handovers"
 	// handOverWithin is how long a node stays for one that has stopped in the same way, and should soon be back.
 	handOverWithin = 30 * time.Second
+	// maxHandoverBytes is the most that an answer can carry. A liar's would grow many times as it is written out.
+	maxHandoverBytes = 4 << 20
 )
 
 var errLeaving = errors.New("this node is stopping, and signs nothing more")
@@ -96,6 +98,9 @@ func (c *Controller) modelID() string {
 
 // keep returns nil once an exchange is on the disk.
 func (h *handovers) keep(with round.NodeName, e exchange) error {
+	if encoded, _ := json.Marshal(e.Theirs); len(encoded) > maxHandoverBytes {
+		return errors.New("the handover is too large")
+	}
 	h.writing <- struct{}{}
 	defer func() { <-h.writing }()
 	revoked := h.first.firstModel().Revoked

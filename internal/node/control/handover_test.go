@@ -1,6 +1,7 @@
 package control
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -161,5 +162,31 @@ func TestANodeVouchesOnlyOnceItsDraftsAreOnItsDisk(t *testing.T) {
 		a.disk.Intercept(nil)
 		pass(time.Second)
 		x.expectAfter(0, "the voucher", a.vouches)
+	})
+}
+
+// On the wire a model takes as little as `"1":{}`.
+func TestAHandoverCannotGrowOnTheDisk(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		b, q := x.start("b"), &api.Inquiry{Handover: api.Handover{}}
+		for i := range 50_000 {
+			q.Handover[strconv.Itoa(i)] = api.Seen{}
+		}
+		_, _ = b.Testify("c", q)
+		if note, _ := b.disk.Get(handoversFile, nil); len(note) > 4<<20 {
+			t.Errorf("a request of 550 kB has taken %d bytes of the disk", len(note))
+		}
+	})
+}
+
+// A node that stops again at once may not have started all its models.
+func TestAHandoverOfOneModelOutlivesOneThatLacksIt(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a, b := x.start("a"), x.start("b")
+		x.receive(0)
+		must.Do(a.confirm("bank-0"))
+		a.leave()
+		must.Get(b.Testify("a", &api.Inquiry{Handover: api.Handover{"another model": {}}}))
+		b.restart().expectNoVoucherWithoutTheReceipt()
 	})
 }

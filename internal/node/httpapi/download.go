@@ -83,7 +83,7 @@ func (s *Server) complain(c *call) error {
 		return err
 	}
 	if complaint.Proof != nil {
-		if err := s.Node.Control.Examine(c.Context(), complaint.Round, complaint.Proof); err != nil {
+		if err := s.Node.Control.Examine(c.Context(), c.bank(), complaint.Round, complaint.Proof); err != nil {
 			return err
 		}
 		c.w.WriteHeader(http.StatusNoContent)

@@ -77,17 +77,29 @@ func (p panel) collectKeySums(ctx context.Context, state *rules.State, theRound 
 	if err != nil {
 		return err
 	}
-	var sums []round.KeySum
-	list := record.BankList(entries)
-	for _, seat := range released.seats() {
-		if sum := released.answers[seat].Sum; sum != nil && sum.Seat == seat && p.IsSoundSum(p.scope.Round, list, *sum) {
-			sums = append(sums, *sum)
-		}
-	}
+	sums := p.soundSums(released, record.BankList(entries))
 	_, err = p.View.Update(ctx, func(s *rules.State) (*rules.Change, error) {
 		return s.RecordKeySums(theRound.Number, sums)
 	})
 	return err
+}
+
+// SumsAgain returns, by seat, the sound sums that the holders have kept of a round with these banks.
+func (r *Relay) SumsAgain(ctx context.Context, theRound *round.Round, entries []record.Entry) (sums []round.KeySum) {
+	ctx, cancel := context.WithTimeout(ctx, timing.ProbeTimeout/2) // a bank waits for this
+	defer cancel()
+	p, list := r.panelOf(theRound), record.BankList(entries)
+	o := p.askAll(ctx, p.present(), len(p.Seats), false, func(int) holders.Call { return holders.Call{SumAgain: true} })
+	return p.soundSums(o, list)
+}
+
+func (p panel) soundSums(o outcome, list round.Hash) (sums []round.KeySum) {
+	for _, seat := range o.seats() {
+		if sum := o.answers[seat].Sum; sum != nil && sum.Seat == seat && p.IsSoundSum(p.scope.Round, list, *sum) {
+			sums = append(sums, *sum)
+		}
+	}
+	return sums
 }
 
 // showLateHolders shows the pledges to the holders that made none in time, and does not wait for them.

@@ -18,6 +18,8 @@ type Call struct {
 	Spares *Spares `json:"spares,omitempty"`
 	Keep   *Keep   `json:"keep,omitempty"`
 	Unmask *Unmask `json:"unmask,omitempty"`
+	// SumAgain asks for the Sum that a holder has given out, if it still has that.
+	SumAgain bool `json:"sum_again,omitempty"`
 	// Lacks asks which of some uploads a holder has no share of. The answer has Lacking.
 	Lacks  []Listed `json:"lacks,omitempty"`
 	Copies *Copies  `json:"copies,omitempty"`
