@@ -1,6 +1,6 @@
 # Bug 130: Honest nodes vouch for a round that names a manifest which was never published
 
-Status: mended.
+Status: partly mended.
 
 ## How it showed
 
@@ -16,7 +16,15 @@ A round takes the hashes of earlier manifests from the ledger's head, which any 
 Before a node vouches, it looks for a manifest of the round before that two nodes have vouched for: in its memory, in the ledger, on its disk, and at the other nodes.
 It does not hold that against the ledger's record, which the forger could spoil too. The new round's link and shortcuts must follow from it (`checkLinks` in `control/vouch.go`).
 
-If it finds none within 2 s, it goes on, since a lost manifest must not stop the rounds. The forgery then works as before.
+## What is left
+
+If it finds none within 2 s, it goes on, since a lost manifest must not stop the rounds. The forgery then works as before, and the liar can bring that about alone.
+It publishes the round before with no vouchers in the record, so no honest node can make that manifest. `TestNoRoundPublishesWithAForgedLinkToAManifestThatIsHidden` shows it, and is expected to fail.
+
+We tried to have the node wait until it finds the manifest. That test then passed. But an honest cluster that had lost a manifest with its drafts did not publish its next round, so we undid it.
+
+An idea that has not been built: keep the hashes of the manifest's two lists in the round's record. A manifest without its lists could then always be made from the ledger, and checked against its vouchers.
+A node could wait for that, since only a forger could take it away. The first round after a restore would need an exception, and a record without its vouchers would stop all later rounds.
 
 ## The test
 
@@ -28,4 +36,5 @@ One more look at a manifest for each round, which is usually in memory, and up t
 
 ## The attack
 
-Not attacked yet.
+An independent check found, by running it, that the liar can hide the manifest, as told above. The bug had been called mended.
+By reading, another model's manifest does not pass for the one that is sought, and nor does one with fewer than two vouchers.

@@ -48,4 +48,5 @@ The node now objects (`TestANodeObjectsToARoundThatHasBeenOpenedAgain`). A secon
 
 The asking was added later. A further check read it, and found no way to a late receipt while the two nodes are within reach, and no lasting refusal of an honest one.
 One lying node can say that it has committed to a far later round. The others then confirm no receipt until it is revoked, and their refusals name it.
-It could also put a node out of reach for a moment, by making it restart. The handover was added for that, and has not been attacked yet.
+It could also put a node out of reach for a moment, by making it restart. The handover was added for that. [Bug 13](13-invented-or-deleted-receipt.md#the-attack) tells of the attack on it.
+By reading, that found no way to a late receipt once either node has had the other's handover.

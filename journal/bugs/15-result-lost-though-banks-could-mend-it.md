@@ -32,20 +32,21 @@ So a node stores a draft of both before it signs for a round (`blobs/drafts.go`)
 With several groups, each group's replicas store its signatures before they sign a final sum.
 
 If the drafts are lost too, a node that finds no manifest asks the banks to show their receipts, and makes it from those. With key holders it also needs the round's key sums, which a bank keeps once it has fetched the round.
+If none has, it asks the holders. No two sealings of a sum are alike, so each holder keeps its first for 64 rounds (`holder/sums.go`). The node tries which of them the manifest had.
 Either way it keeps only a manifest that has the record's hash and two nodes' vouchers.
 
 ## What is left
 
-**With key holders, a round is lost if its retirement is forged, every honest disk with its manifest or draft is lost too, and no bank has fetched it.** The liar cannot bring that about alone.
-We built the making of a manifest from receipts for this, and it fails here: the vouchers have signed the key sums, which are in no receipt.
-Only the holders might still have them, and they delete a round once they have unmasked a later one. After that no honest party has them, so no fix can cover the whole case. Asking the holders again before that was not tried.
-No bank has seen such a round, and each keeps its ciphertext until the round expires. `TestBanksMendARoundWithKeyHoldersThatIsLostBeforeAnyFetch` shows it, and is expected to fail.
+**With key holders, a round is lost if its retirement is forged, every honest disk with its manifest or draft is lost too, no bank has fetched it, and a holder whose sum is in it does not give that again.** The liar cannot bring that about alone.
+Asking the holders was built for this, and fails here. The others' sums would do to decrypt. But the vouchers have signed that holder's too, and no honest party has it any more.
+A node also tries only 256 choices of the sums, those that leave out the fewest. That is all of them with up to eight holders, and any that leaves out two with sixteen.
+No bank has seen such a round, and each keeps its ciphertext until the round expires. `TestBanksMendARoundThatIsLostWithOneOfItsKeyHolders` shows it, and is expected to fail.
 
 A forger can also take the vouchers out of the record, or delete the record. That has no fix. Take a run in which one node is dead, the liar is the second voucher, and it never signs. Take another in which it signs,
 and writes the record without its signature. The honest node has the same disk and the same one signature in both, and to serve the round on that would let one node publish, against promise 12.
 It is the stopping of the service that `SECURITY.md` admits, and it deletes no file from an honest disk.
 
-Every bank of the round must show its receipt to one node while that runs, and pieces are asked for only afterwards. A bank and a node that lie together can spoil that with a false receipt.
+Every bank of the round must show its receipt to one node while that runs, and pieces are asked for only afterwards. A bank and a node that lie together can spoil that with a false receipt in the bank's own name, until the honest node restarts. That has no test.
 
 Every bank of the round must send its piece while the replica runs, since a restart loses the total. One that sends another piece spoils it, and is not named. All are then asked again.
 
@@ -56,7 +57,8 @@ For a forged retirement: `TestAForgedRetirementThatRenamesAReplicaTakesNoUpdateO
 `TestABankKeepsItsCiphertextThroughAForgedRetirement`, and the generated liars.
 For pieces that are sent again: `TestBanksMendARoundWhoseRetirementWasForged` and `TestBanksInGroupsMendARetiredRound`.
 For the manifest: `TestARoundThatIsRetiredAsItPublishesCanBeFetchedAndAudited`, `TestANodeVouchesOnlyOnceItsDraftsAreOnItsDisk`, `TestBanksMendARoundWhoseManifestIsLostAfterAForgedRetirement` and `TestBanksMendARoundWithKeyHoldersWhoseManifestIsLost`.
-The third was the known bug's test. Its banks now call once more each, since receipts must come before pieces. For the room: `TestAnUnconfirmedRetirementDoesNotFillDisksOfThePlannedSize`.
+The third was the known bug's test. Its banks now call once more each, since receipts must come before pieces.
+For the holders: `TestBanksMendARoundWithKeyHoldersThatIsLostBeforeAnyFetch` and `TestTheKeySumsOfAManifestAreFoundAmongThoseThatCameLate`. For the room: `TestAnUnconfirmedRetirementDoesNotFillDisksOfThePlannedSize`.
 
 ## The cost
 
@@ -67,6 +69,7 @@ A node that adds up a lost round again has its shards' sums in memory meanwhile.
 
 Each voucher writes two more files at a close, side by side, and with several groups each replica writes one before its final sum. We have not measured the delay.
 A draft goes when the same disk has the finished file, and otherwise when the round expires. With key holders, a bank keeps its last few manifests with their lists of banks.
+A holder syncs one more file before it gives out a sum, and keeps about 3 MB of those for each model. The holders have a new call, `sum_again`.
 
 ## The attack
 
@@ -88,4 +91,10 @@ A fourth check attacked these two mends, and found no fault. It ran the mending 
 The round was fetched both times, and the second run checked the average. By reading, a forged record, a repeated piece or another encryption cannot have a wrong total kept, since it must have the vouched hash.
 Nor did it find a way to have pieces deleted from a disk that lacks the vouched result.
 
-The drafts, and the making of a manifest from receipts, have not been attacked yet.
+A fifth check attacked the drafts, and the making of a manifest from receipts. By reading, a draft is served only with the record's hash and two vouchers, so an unpublished or stale one is not, and no round gets a second manifest.
+A draft is written once for each statement, from lists that the node has checked, and goes with its round. It ran no restore and no added model.
+
+By running, it found that a bank with a node's kit could show receipts in any names. One spoiled the making of the manifest, and nothing limited how many a node kept in memory.
+A node now takes only the caller's own (`TestAReceiptInAnotherNameDoesNotSpoilTheMakingOfAManifest`).
+It had been argued that no fix could cover a round that no bank has fetched, since holders delete their shares. But a sealed sum is no secret, and can outlive them. So the check built the asking of the holders.
+Both tests fail without their mends. These two further mends have not been attacked yet.

@@ -10,6 +10,7 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed tests: scores, restores and an existing etcd](exposure-third.md)
 - [Tests that changed with the mends of a forged ledger](forged.md)
 - [Tests that changed when nodes began to ask each other](forged-again.md)
+- [Tests that changed with drafts and handovers](forged-third.md)
 - [The changed test of a link that freezes](freeze-again.md)
 - [Tests that the independent checks changed](further-changes.md)
 - [Tests that changed with the key holders' and expelled banks' fixes](holders.md)
