@@ -319,14 +319,17 @@ func TestBanksMendARoundWithKeyHoldersThatIsLostBeforeAnyFetch(t *testing.T) {
 
 // The others are a threshold, but the vouchers have signed that holder's sum too.
 func TestBanksMendARoundThatIsLostWithOneOfItsKeyHolders(t *testing.T) {
+	t.Parallel()
 	if knownbug.Stands(t, "bug 15", "the banks have their ciphertext, and round 1 cannot be fetched") {
 		return
 	}
-	inMemory(t, specOf(3, 4, 4), func(w *world) {
-		publishUnfetched(w)
-		r := w.state().Rounds[1]
-		w.stop(r.Key.Holders.Seats[r.KeySums[0].Seat].Name)
-		retireAndLose(w, "rounds", "manifests")
+	t.Run("four holders", func(t *testing.T) {
+		inMemory(t, specOf(3, 4, 4), func(w *world) {
+			publishUnfetched(w)
+			r := w.state().Rounds[1]
+			w.stop(r.Key.Holders.Seats[r.KeySums[0].Seat].Name)
+			retireAndLose(w, "rounds", "manifests")
+		})
 	})
 }
 
