@@ -140,5 +140,7 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [132](132-lost-before-it-retired-stops-backups.md) | A round that is lost before it retires stops all backups | mended |
 | [133](133-backup-believes-expired.md) | One node has a backup leave out a result, with no warning | mended |
 | [134](134-a-stolen-keys-word-outlives-it.md) | What a thief has said with a node's key outlives that key's revocation | mended |
-| [135](135-deleted-order-goes-unnoticed.md) | An order that is deleted from the ledger can go unnoticed | open |
+| [135](135-deleted-order-goes-unnoticed.md) | An order that is deleted from the ledger can go unnoticed | partly mended |
 | [136](136-a-call-that-spans-a-restore.md) | A bank's call that spans a restore can get `verification_failed` | mended |
+| [138](138-revocation-put-back-leaves-acks-valid.md) | A node's revocation that is put back leaves its acks valid | mended |
+| [139](139-a-bank-names-a-lost-result.md) | One bank stops a round by naming a lost result | partly mended |

@@ -31,7 +31,8 @@ func TestRestore(t *testing.T) {
 	renewal := f.renew()
 	f.roundsGoOn()
 
-	g := follow(t, "administration.md", "Restore")
+	// A Python test follows the steps for banks that trained from different results, which end in a submit.
+	g := follow(t, "administration.md", "Restore", "sealedsum submit")
 	g.says("Make sure that the old cluster is gone for good")
 	f.givesUpBelow.Store(firstRound)
 	f.lose("node-1", "node-2", "node-3")
