@@ -19,6 +19,8 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed tests: renewals, vouchers and the campaign's options](nodes-third.md)
 - [Changed tests: revocation and override](override.md)
 - [Changed checks: the promises from outside](promises.md)
+- [Changed checks: the promises from outside, a third time](promises-third.md)
+- [Tests that changed with the second mend of a link that freezes](rush-third.md)
 - [The tests that changed with the Python package's fixes](python.md)
 - [Changed tests: the signed list of banks and the mixed test](python-again.md)
 - [Tests that the further mends changed](second-mends.md)

@@ -467,8 +467,9 @@ def stays_up(h):
         )
         orders = h.by_op["revoke-node"] + h.by_op["drain"]
         revoked = re.search("revoked|removed", e["message"]) and any(o["node"] == e["node"] for o in orders)
+        since = max(began, e.get("since", e["start"]))  # only a process that ran through it is excused
         overridden = "gone back in time" in e["message"] and any(
-            r["kind"] == "lossy-override" and began < r["start"] < e["start"] for r in h.restores
+            r["kind"] == "lossy-override" and since < r["start"] < e["start"] for r in h.restores
         )
         yield ledger or bool(revoked) or overridden, f"{e['node']} stopped by itself: {e['message']}"
     for e in h.by_op["panic"] if h.model == FIRST else ():
@@ -486,6 +487,12 @@ def advised(h):
 
 def unattended(h):
     """F3 F8 S2 S3"""
+    for e in h.by_op["different-histories"]:
+        bases = {s["after"] for s in h.submits if s["round"] == e["round"] and s["start"] < e["start"]} - {
+            None
+        }
+        differ = len(bases) > 1 and any(h.lost(base, e["start"]) for base in bases)
+        yield differ, f"key holders refused round {e['round']}, whose banks trained from {sorted(bases)}"
     for episode, end in itertools.pairwise([*h.by_op["episode"], {"start": float("inf")}]):
         faults, calls, for_the_lost = (
             [e for e in h.by_op[op] if episode["start"] < e["start"] < end["start"]]

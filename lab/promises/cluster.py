@@ -38,8 +38,9 @@ from common import (
 )
 from links import Proxy, run_relay
 
-# etcd's handler of Raft messages hangs up on a caller by panicking, on purpose.
-PANIC_IN_A_REQUEST = rb"panic serving(?!.*panic\.go:\d+ \S+/rafthttp\.\(\*pipelineHandler).*"
+# etcd's handler of Raft messages hangs up on a caller by panicking on purpose, never with a runtime error.
+ON_PURPOSE = rb"(?!.*runtime error).*panic\.go:\d+ \S+/rafthttp\.\(\*pipelineHandler"
+PANIC_IN_A_REQUEST = rb"panic serving(?!" + ON_PURPOSE + rb").*"
 
 
 class Cluster:
@@ -303,6 +304,7 @@ class Cluster:
                     stderr=subprocess.STDOUT,
                     env=self.environment() if node in self.holders else None,
                 )
+                process.since = now()
                 process.logger = threading.Thread(target=self.keep_log, args=[node, process], daemon=True)
                 process.logger.start()
                 self.processes[node] = process
@@ -329,4 +331,5 @@ class Cluster:
             if self.processes[node].poll() is not None:
                 process = self.processes.pop(node)
                 process.logger.join()
-                self.note("exit", node=node, message="".join(process.last_words[:12])[:1500])
+                message = "".join(process.last_words[:12])[:1500]
+                self.note("exit", node=node, since=process.since, message=message)

@@ -120,10 +120,12 @@ class Nemesis:
         The guide has the odd banks suspended too. These banks seldom name a base, so they need not be.
         """
         for load in self.loads if self.first and self.cluster.holders else ():
-            said = re.match(r"Round (\d+) .*different histories", load.status.get("why") or "")
+            said = re.match(
+                r"Round (\d+) .*left banks with different histories", load.status.get("why") or ""
+            )
             if said and load.latest < self.first and (load, number := int(said[1])) not in self.refused:
                 self.refused.add((load, number))
-                self.cluster.note("different-histories")
+                self.cluster.note("different-histories", round=number, model=load.model)
                 args = "round", "abandon", "--round", number, "--reason", "different histories"
                 self.cluster.order("abandon", *args, round=number, model=load.model)
 
