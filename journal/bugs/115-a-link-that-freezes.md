@@ -79,7 +79,7 @@ So to declare a speed no longer puts such a bank behind the others. **Behind lin
 - **A freeze of more than about 10 s still costs the pieces in flight.** `TestAPieceCrossesALinkThatFreezesForTwelveSeconds` shows it, and is marked as a known bug.
   A mend was built: while every node that the caller has called is silent, ping them all and wait for up to 30 s. It passed that test. But a call to three paused nodes then ended after 30.2 s and not 10.7 s,
   and a bank in a large cluster would spend that time before it tried a node that it had not called yet. The gain is small too, since the bank's kernel ends a connection that acknowledges nothing for 14 s. It was not kept.
-- A bank that knows of only two nodes, or of no other that works, gives a call up after 2 s, as before.
+- A bank that knows of only two nodes, or of no other that works, gives a call up after 2 s, as before. So does one that has not begun an upload, until it has called three nodes.
 - A bank that declares a link on which one piece takes 6 s or more still sends one at a time, and its link is idle during each ack.
 
 ## The attack
@@ -92,4 +92,25 @@ By reading: the new wait ends with the node's own ping, so within 10 s, and no l
 The test's link lets every call go on at the same moment. Real TCP connections resume one by one, as each sends again, and the late ping gets only 0.65 s more once another has been answered.
 So a link that drops packets while it stands still may yet cost pieces. That was not tried.
 
-The second mend has not been attacked yet.
+### The attack on the second mend
+
+Another independent check ran the two tests without their mends, and both failed. It then played three real nodes and six banks, each with 1.7 MB to send at 100 kB/s, on links that stood still for 3 s in every 8.
+**Banks still repeated pieces, for two reasons.** Each row is one run, unless it says otherwise.
+
+| code | one node was dead | what the banks sent, against a good link |
+| --- | --- | --- |
+| the second mend | no | two sent over 180% |
+| the second mend | yes | two sent 181 and 262% |
+| with the first change below | no | 100 to 101% |
+| with the first change below | yes | three sent 121 to 242% |
+| with both, two runs | yes | 100 to 101% |
+
+- **A bank asked only nodes that it had called before.** A small update takes it to one or two, and it never calls a node that is marked as down. An upload now begins by making three nodes known to the transport, which connects to none of them.
+  `TestABankThatHasCalledFewNodesWaitsOutAFreezeOfItsLink`, in `client`, shows it. The nodes that a bank calls are left to chance, so without the change it fails in most runs, and not in all.
+- **A ping that failed was taken to show that the link works**, unless that node had failed before. But the bank's own proxy can refuse a call. Now only an answer, or the failure of both pings, ends the wait.
+  `TestAPingThatFailsAtOnceDoesNotShowThatTheLinkWorks` failed before.
+
+The cost is as before: it takes three nodes that do not answer for a call to be given up after 10.7 s, and not after 2 s. That now also holds where one of them is dead and the bank did not know it.
+By reading, the tests that pause, kill or cut off three nodes at once either heal the fault after a few seconds, expect the call to fail, or wait for minutes.
+
+These two changes have not been attacked yet.

@@ -160,3 +160,30 @@ func TestANodeThatHasFailedDoesNotDelayLeavingAPausedNodeIfEitherOtherAnswers(t 
 		})
 	}
 }
+
+// refusedNearby is a link before which calls to the node "a" are refused, as by the bank's own proxy.
+type refusedNearby struct{ link http.RoundTripper }
+
+func (n refusedNearby) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Hostname() == "a" {
+		return nil, errors.New("connection refused")
+	}
+	return n.link.RoundTrip(r)
+}
+
+func TestAPingThatFailsAtOnceDoesNotShowThatTheLinkWorks(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute) // for the last ping to end
+		link := refusedNearby{freezingLink{time.Now(), 3 * time.Second}}
+		dialer := Dialer{Wrap: func(http.RoundTripper) http.RoundTripper { return link }}
+		var conn *Conn
+		for _, node := range []string{"a", "b", "c"} { // "a" has not been called, so it has not failed yet
+			conn = dialer.Dial("https://"+node+":1", &tls.Config{ServerName: node})
+		}
+		piece := Request{Method: http.MethodPut, Path: "/", Body: [][]byte{make([]byte, 2_000_000)}}
+		if err := conn.Do(t.Context(), piece, func(*http.Response) error { return nil }); err != nil {
+			t.Errorf("the piece must be sent again: %v", err)
+		}
+	})
+}

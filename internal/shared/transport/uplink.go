@@ -34,8 +34,8 @@ func (u *uplink) heard(c *Conn) {
 func (c *Conn) hasSameNode(other *Conn) bool { return c.node == other.node }
 
 // await is for a ping to c that is late. Unless another node has answered since then, it pings two, and
-// returns when the first of the three pings ends. It takes two, because one more node may well have stopped.
-// One of the two must be a node that has not failed.
+// returns when either answers, both have failed, or the ping to c ends. It takes two, because one more node
+// may well have stopped. One of the two must be a node that has not failed, and the other may be back.
 func (u *uplink) await(c *Conn, since time.Time, ping <-chan struct{}) {
 	u.mu.Lock()
 	others := slices.DeleteFunc(slices.Clone(u.nodes), c.hasSameNode)
@@ -63,25 +63,20 @@ func (u *uplink) await(c *Conn, since time.Time, ping <-chan struct{}) {
 		defer l.mu.Unlock()
 		return l.startPing()
 	}
-	first := start(sound[0])
-	if len(sound) > 1 {
+	asked := append(sound, failed...)
+	// A ping that fails says nothing about the link, since a proxy or a resolver on this side may have refused it.
+	for first, second := start(asked[0]), start(asked[1]); first != nil || second != nil; {
+		var ended *liveness
 		select {
 		case <-ping:
+			return
 		case <-first:
-		case <-start(sound[1]):
-		}
-		return
-	}
-	// The second is one that has failed, and may be back. If it fails again, that says nothing about the link.
-	for second := start(failed[0]); ; second = nil {
-		select {
-		case <-ping:
-		case <-first:
+			first, ended = nil, asked[0]
 		case <-second:
-			if failed[0].hasFailed() {
-				continue
-			}
+			second, ended = nil, asked[1]
 		}
-		return
+		if !ended.hasFailed() {
+			return
+		}
 	}
 }
