@@ -55,7 +55,7 @@ A trace of each piece showed two more things about the cause.
 The third attempt was not kept, for three reasons. In one run of three, four stragglers were still after the deadline. In the test's model, a straggler that began only 50 ms before the rush could still be late.
 And it did badly in another case, with 24 banks of 4 MB, eight of them on slow links, where the nodes' links to each other fell to 700 kB/s after 8 s. In one run a slow bank missed the deadline of 80 s.
 **In the other, no bank had finished after ten minutes:** the nodes kept taking each other for stopped, and gave up every copy. Without the attempt, three such runs ended within 72 s, with every bank.
-Whether the attempt caused that standstill is not known. Pings share the narrow link with the copies, so the code as it is may be able to reach it too.
+Whether the attempt caused that standstill is not known. The code as it is reaches such a standstill too, behind narrower links. That is [bug 137](137-nodes-behind-narrow-links.md).
 
 ## The attack
 
