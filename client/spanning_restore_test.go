@@ -17,6 +17,8 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 )
 
+const onlyTime = "promise 10, that a fault costs only time"
+
 // The nodes answer as if a backup of round 1 had been restored just after they gave round 4's manifest.
 func TestACallThatSpansARestoreDoesNotAccuseTheCluster(t *testing.T) {
 	inMemory(t, specOf(3, 4, 0), func(w *world) {
@@ -65,11 +67,24 @@ func TestABankThatHasSeenOnlyLostRoundsGetsTheRestoredOne(t *testing.T) {
 		w.state()
 		must.Get(w.ledger.Update(w.Context(), func(s *rules.State) (*rules.Change, error) { return s.SkipTo(10) }))
 		time.Sleep(time.Second)
-		w.expectRefusal(noReading, "before the order to resume", w.fetch(3, 2), client.ErrUnavailable, "")
+		w.expectRefusal(onlyTime, "before the order to resume", w.fetch(3, 2), client.ErrUnavailable, "")
 		authority := must.Get(dealer.Open(dealer.AuthorityDir(w.dir)))
 		must.Get(operate.Resume(w.Context(), w.operator, must.Get(authority.Confirm(10))))
 		if _, err := w.bank(3).FetchRestored(w.Context(), 2, wait); err != nil {
 			w.Errorf("the restored result cannot be fetched: %v", err)
 		}
+	})
+}
+
+// With key holders, a bank asks for the manifest that its round follows. The restore comes just before that.
+func TestASubmitThatSpansARestoreIsNotRefusedForAnotherRound(t *testing.T) {
+	inMemory(t, specOf(3, 3, 4), func(w *world) {
+		w.play(1, 0, 1, 2)
+		for _, denial := range []refusal.Code{refusal.Abandoned, refusal.NotPublished} {
+			w.refuseCalls("/manifest", denial)
+			w.expectRefusal(onlyTime, "a base that has gone", w.offer(1, 2, 1), client.ErrUnavailable, "after a restore")
+		}
+		w.intercept(nil)
+		w.play(2, 0, 1, 2)
 	})
 }

@@ -15,16 +15,19 @@ By reading: the bank had a manifest from the old cluster, and was following its 
 The same cause did worse with no call under way. A bank that had fetched only rounds which the restore lost followed their links when it fetched the restored result, and failed in the same way each time.
 That lasted until a round had published without it, since no manifest names a restore before then.
 
+With those two mended, we ran the first case again, with its seed. In 16 restores it had no `verification_failed`, and one other violation of §R6: a `submit` with key holders answered `abandoned` for the round before its own, whose manifest it had asked for.
+
 ## The fix
 
 If a link is denied, the bank asks again for the round that names it. If that is denied too, the cluster has gone back, and the call fails as `unavailable`. A cluster that shows a round and denies its link still gets `verification_failed`.
+A `submit` also fails as `unavailable` if the round that its own follows is denied.
 
 If the round that has gone is one that the bank had fetched, it reads the operators' orders from two nodes, and passes over the rounds that an order to resume declares lost.
 
 ## The tests
 
-`TestACallThatSpansARestoreDoesNotAccuseTheCluster` and `TestABankThatHasSeenOnlyLostRoundsGetsTheRestoredOne`, in `client`, both failed before. They run on nodes in memory, and the first only plays a restore's answers.
-The run that first showed the bug has not been repeated.
+`TestACallThatSpansARestoreDoesNotAccuseTheCluster`, `TestASubmitThatSpansARestoreIsNotRefusedForAnotherRound` and `TestABankThatHasSeenOnlyLostRoundsGetsTheRestoredOne`, in `client`, all failed before.
+They run on nodes in memory, and the first two only play a restore's answers.
 
 ## What it cost
 

@@ -47,3 +47,5 @@ A fourth check agrees, by reading. Promise 1 covers one lost disk, and promise 1
 
 A fifth check ran that case, with rotten pieces. `TestASumWithOneSignerLeftAndNoPiecesWaitsForItsBanks` passes on unchanged code: the round waits, and publishes with all its banks once they have sent their pieces again.
 It did not try three sums on a full disk.
+
+A sixth check only read that case. The room for two sums is kept on top of those that the disk has, so a third fails to fit only if the disk had none when pieces filled it. No update is lost then, and the oldest sum goes once a third replica has signed the next.
