@@ -27,7 +27,7 @@ If the round that has gone is one that the bank had fetched, it reads the operat
 ## The tests
 
 `TestACallThatSpansARestoreDoesNotAccuseTheCluster`, `TestASubmitThatSpansARestoreIsNotRefusedForAnotherRound` and `TestABankThatHasSeenOnlyLostRoundsGetsTheRestoredOne`, in `client`, all failed before.
-They run on nodes in memory, and the first two only play a restore's answers.
+They run on nodes in memory, and the first two only play a restore's answers. With all three mends, the first case had no violation in 21 restores. That shows little, since the bug was rare.
 
 ## What it cost
 
