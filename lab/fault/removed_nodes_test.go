@@ -3,6 +3,7 @@ package fault_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/lab/fault/disk"
+	"github.com/sealedsum/sealedsum/lab/workload"
 )
 
 // removeDeadVoter kills a voter that does not lead, and drains it, as the runbook says of a machine that has gone.
@@ -299,6 +301,44 @@ func TestTwoNodesThatMissedARevocationAnswerNothingFromTheThiefsLedger(t *testin
 	time.Sleep(overrideActsWithin / 2) // A longer wait is only stricter.
 	w.failIfItAnswersWithoutOrders(behind[0])
 	w.must(w.cluster.Start(w.ctx, append(behind, knowing)...))
+	w.check(1)
+}
+
+// The node heard its witnesses at its start, long before the revocation.
+func TestANodeThatRanOnWhileCutOffAnswersNothingFromTheThiefsLedger(t *testing.T) {
+	w := newWorld(t, 5, workload.Partition)
+	w.wholeRound(1)
+	voters := w.settled().WithLedgerRole("voter")
+	thief, cutOff := voters[0], voters[1]
+	knowing := slices.DeleteFunc(w.namesWithout(thief), func(name string) bool { return name == cutOff })
+	reconnect := w.apply(workload.Partition, cutOff)
+	w.must(w.cluster.Kill(thief))
+	w.until("both have lost their votes", func(s *api.Status) bool {
+		return slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool {
+			return n.Health != nil && slices.Equal(n.Health.LedgerVoters, knowing)
+		})
+	})
+	must.Get(operate.Revoke(w.ctx, w.operator, round.RevocationOfNode(round.NodeName(thief))))
+	for _, name := range knowing {
+		w.untilItHasASeal(name)
+	}
+	w.must(w.cluster.Kill(knowing...))
+	overrideWith(w, thief, "--gone="+strings.Join(w.namesWithout(thief), ","), "--first-round=100")
+	w.must(w.cluster.Start(w.ctx, thief))
+
+	// Otherwise a watch that it has on another voter brings it the revocation, and it never listens to the thief.
+	w.rig.LoseHeld(cutOff)
+	reconnect()
+	w.poll("it says whom it waits for", func() bool {
+		w.failIfItAnswersWithoutOrders(cutOff)
+		if _, err := os.Stat(filepath.Join(w.dataDir(cutOff), "orders", policy.FirstModel, "0")); err == nil {
+			t.Fatal("the revocation has reached the node that was to miss it")
+		}
+		return strings.Contains(w.curl(cutOff, "/readyz"), "revoked, and there is no answer from "+knowing[0])
+	})
+	w.failIfItAnswersWithoutOrders(cutOff)
+	w.must(w.cluster.Start(w.ctx, knowing...))
+	w.poll("it answers from the true ledger", func() bool { return w.failIfItAnswersWithoutOrders(cutOff) })
 	w.check(1)
 }
 

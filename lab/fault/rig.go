@@ -189,6 +189,9 @@ func (r *Rig) SlowLink(mbPerSecond float64, nodes ...string) (heal func() error,
 // CutLink cuts two nodes off from each other until heal is called. It needs a rig that was made for partitions.
 func (r *Rig) CutLink(a, b string) (heal func()) { return r.network.CutLink(a, b) }
 
+// LoseHeld has the healing of a node's partition deliver nothing that was sent during it.
+func (r *Rig) LoseHeld(node string) { r.network.Lose(node) }
+
 // Prepare implements Executor.
 func (r *Rig) Prepare(faults []workload.Fault) error {
 	if slices.ContainsFunc(faults, func(f workload.Fault) bool { return f.Action == workload.Rollback }) {

@@ -68,6 +68,7 @@ type call struct {
 	socket   uint32 // the inode of the caller's end
 	// caller is looked up only among nodes that are cut off, since it is slow.
 	caller string
+	isLost bool // see Lose
 }
 
 // New returns a network. pidOf gives a node's process, or 0 if it has none.
@@ -111,6 +112,18 @@ func (n *Network) CutLink(a, b string) (heal func()) {
 	// Each end has a cut of its own, since a call is traced only to a node that has one.
 	healA, healB := n.add(&cut{node: a, kind: link, peer: b}), n.add(&cut{node: b, kind: link, peer: a})
 	return func() { healA(); healB() }
+}
+
+// Lose ends the calls between a node that is cut off and its peers, and never
+// delivers what they hold. So does a cut that lasts until TCP gives up.
+func (n *Network) Lose(node string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for call := range n.calls {
+		if !call.fromBank && (call.caller == node) != (call.callee == node) {
+			call.isLost = true
+		}
+	}
 }
 
 // Slow limits all of a node's connections together to a speed each way, until heal is called.
@@ -223,9 +236,10 @@ func (n *Network) pass(call *call, way direction, timeout <-chan time.Time) bool
 	for {
 		n.mu.RLock()
 		held, healed := slices.ContainsFunc(n.cuts, func(c *cut) bool { return c.holds(call, way) }), n.healed
+		isLost := call.isLost
 		n.mu.RUnlock()
 		if !held {
-			return true
+			return !isLost
 		}
 		select {
 		case <-healed:

@@ -148,3 +148,20 @@ func TestSlowLinkIsSharedByAllConnections(t *testing.T) {
 		t.Errorf("%d bytes passed in %.3f s", 2*each, took)
 	}
 }
+
+func TestLostBytesNeverArrive(t *testing.T) {
+	n := newNetwork(t)
+	listener, address := listen(t, n, "callee", false)
+	caller := must.Get(net.Dial("tcp", address))
+	defer caller.Close()
+	callee := must.Get(listener.Accept())
+	defer callee.Close()
+	heal := n.Cut("caller", Partition)
+	must.Get(callee.Write([]byte{1}))
+	n.Lose("caller")
+	heal()
+	caller.SetReadDeadline(patience(true))
+	if _, err := caller.Read(make([]byte, 1)); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("the call should have ended with nothing delivered, but: %v", err)
+	}
+}
