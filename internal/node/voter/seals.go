@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net/url"
@@ -36,7 +37,7 @@ func (v *Voter) seal(ctx context.Context, s *server) {
 		return
 	}
 	revoked, owed, due, seen := v.cfg.Revocations.Count(), 0, time.Time{}, lastOf(s.db.Seals())
-	if !strings.HasPrefix(seen, fmt.Sprint(revoked, "-")) {
+	if !isAfter(seen, revoked) {
 		revoked = 0
 	}
 	isRevoked := func(m recovery.Member) bool { return v.cfg.Revocations.HasNode(m.Name) }
@@ -74,7 +75,7 @@ func lastOf(seals []string) string {
 	return seals[len(seals)-1]
 }
 
-// sealMark names a log's last committed seal without giving it away. The zero value is for a log that has none.
+// sealMark names a log's last applied seal without giving it away. The zero value is for a log that has none.
 type sealMark struct {
 	hash string
 	at   recovery.Position // a committed entry that is no earlier than the seal
@@ -82,22 +83,38 @@ type sealMark struct {
 
 func hashOfSeal(seal string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(seal))) }
 
-func (v *Voter) ownSeal() sealMark {
+// lastSeal leaves out the entries that follow the database. etcd refuses even a
+// committed write while its quota is used up, and such a seal is in no ledger.
+func (v *Voter) lastSeal() (seal string, at recovery.Position) {
 	v.mu.Lock()
 	s, c := v.server, v.copy
 	v.mu.Unlock()
-	var seals []string
-	var at recovery.Position
 	if s != nil {
-		seals = s.db.Seals()
-		at = s.db.Applied()
+		return lastOf(s.db.Seals()), s.db.Applied()
 	} else if c != nil {
-		seals, at = c.Seals(c.Log.Commit), c.Log.Committed()
+		return lastOf(c.Header.Seals), c.Header.At
 	}
-	if len(seals) == 0 {
-		return sealMark{}
+	return "", recovery.Position{}
+}
+
+func (v *Voter) ownSeal() sealMark {
+	if seal, at := v.lastSeal(); seal != "" {
+		return sealMark{hashOfSeal(seal), at}
 	}
-	return sealMark{hashOfSeal(lastOf(seals)), at}
+	return sealMark{}
+}
+
+// isAfter reports whether a seal was written after so many revocations.
+func isAfter(seal string, revoked int) bool { return strings.HasPrefix(seal, fmt.Sprint(revoked, "-")) }
+
+// wereKeptBefore is Revocations.WereKept for the sources of a ledger. If this node's log has sealed all
+// its revocations, they came before any override that supplants that log, whatever the clocks say.
+func (v *Voter) wereKeptBefore(ledger recovery.Position) func(*x509.Certificate, time.Time) bool {
+	r := v.cfg.Revocations
+	if seal, at := v.lastSeal(); !isAfter(seal, r.Count()) || !ledger.Supplants(at) {
+		return r.WereKept
+	}
+	return func(cert *x509.Certificate, _ time.Time) bool { return r.WereKept(cert, time.Now().AddDate(1000, 0, 0)) }
 }
 
 // addTo puts the mark in a URL, for sealIn.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/voter/etcdfiles"
 	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 )
 
 // sealedCopy has a seal in its database, and perhaps another in an entry that is not known to be committed.
@@ -72,5 +73,58 @@ func TestAForgedRestoreThatNoNodeToldOfIsNotFollowed(t *testing.T) {
 		if err := g.reports(misled, k); !errors.Is(err, errLacksSeal) {
 			t.Errorf("LOST: k follows %s: %v", misled.cfg.Self.Name, err)
 		}
+	}
+}
+
+// etcd commits every write before it looks at its quota, and applies none while that is used up.
+func TestASealThatEtcdMayHaveRefusedIsNotAskedOfOthers(t *testing.T) {
+	t.Parallel()
+	own := &Voter{copy: sealedCopy(t, 3, 50, "true", "refused")}
+	own.copy.Log.Commit = own.copy.Log.Last().Index
+	sound := sealedCopy(t, 4, 60, "true", "")
+	mark := own.ownSeal()
+	if err := mark.checkCopy(sound, sound.Header.At); err != nil || (&Voter{copy: sound}).hasPassed(mark) {
+		t.Errorf("it refuses the true ledger: %v", err)
+	}
+}
+
+// The revocation of s is dated after its override, as by an operator's fast clock.
+func TestASealedRevocationCountsWhateverItsDate(t *testing.T) {
+	t.Parallel()
+	g := newGreeters(t, "aks")
+	overridden := recovery.Position{Term: recovery.FirstTerm(9) + 1, Index: 9}
+	a, s := g.start("a", "aks"), g.start("s", "aks")
+	s.known.adopt(recovery.Membership{At: overridden, Members: s.copy.Header.Members}, true)
+	g.giveWitnesses(a, overridden)
+	must(t, g.reports(s, a))
+	// In the second case k has read the revocation from a later ledger than its log, which may be that of the override.
+	for seal, follows := range map[string]bool{"1-true": false, "0-earlier": true} {
+		k := g.start("k", "aks", "s")
+		k.copy = sealedCopy(t, 3, 50, seal, "")
+		g.giveWitnesses(k, overridden)
+		if err := g.reports(a, k); (err == nil) != follows {
+			t.Errorf("with the seal %q, k should follow: %v, but says: %v", seal, follows, err)
+		}
+	}
+}
+
+// Node k has stopped between the revocation of r and the first seal. The forged ledger shows no override.
+func TestALogWithNoSealYetDoesNotGiveWayToAForgedOne(t *testing.T) {
+	t.Parallel()
+	if knownbug.Stands(t, "bug 1", `LOST: k takes the forged ledger`) {
+		return
+	}
+	g := newGreeters(t, "akr")
+	a, k, r := g.start("a", "akr"), g.start("k", "ak", "r"), g.start("r", "akr")
+	forged := sealedCopy(t, 4, 60, "forged", "")
+	forged.Header.Members = r.copy.Header.Members
+	r.copy = forged
+	r.known.adopt(forged.Header.Membership, true)
+	g.giveWitnesses(a, forged.Header.At)
+	must(t, g.reports(r, a))
+	a.copy = forged
+	g.giveWitnesses(k, forged.Header.At)
+	if g.reports(a, k) == nil && k.ownSeal().checkCopy(forged, forged.Header.At) == nil {
+		t.Fatal("LOST: k takes the forged ledger from a")
 	}
 }

@@ -157,7 +157,7 @@ func (v *Voter) checkSources(name string, theirs recovery.Position, sources []he
 	if own, _ := v.known.membership(); v.cfg.Revocations != nil && theirs.Supplants(own.At) {
 		sources = sources[max(len(sources)-maxSources, 0):]
 		if own.At.Index > 0 {
-			revoked = firstRevoked(sources, v.cfg.Revocations.WereKept)
+			revoked = firstRevoked(sources, v.wereKeptBefore(theirs))
 		}
 		// Hearsay counts only against a node that lacks the revocation, and is about to learn that it was misled.
 		// Otherwise an operator's slow clock could keep every new node out of a sound cluster.

@@ -49,8 +49,8 @@ func (r *revokedNames) Check(cert *x509.Certificate) error {
 	return nil
 }
 
-func (r *revokedNames) WereKept(cert *x509.Certificate, _ time.Time) bool {
-	return nameOf(cert) != "s" && slices.Contains(r.kept, nameOf(cert))
+func (r *revokedNames) WereKept(cert *x509.Certificate, before time.Time) bool {
+	return (nameOf(cert) != "s" || time.Until(before) > time.Hour) && slices.Contains(r.kept, nameOf(cert))
 }
 
 func (r *revokedNames) WereMissed(cert *x509.Certificate, at time.Time) bool {
