@@ -2,10 +2,14 @@ package etcdconn
 
 import (
 	"context"
+	"errors"
+	"net"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 )
@@ -26,4 +30,36 @@ func TestAttemptsFollowTheLedgersPace(t *testing.T) {
 		}
 		return nil
 	}))
+}
+
+// compactedMember answers every watch as a ledger does that has been overridden since.
+type compactedMember struct{ pb.UnimplementedWatchServer }
+
+func (compactedMember) Watch(stream pb.Watch_WatchServer) error {
+	header := &pb.ResponseHeader{RaftTerm: 9}
+	_, err := stream.Recv()
+	err = errors.Join(err, stream.Send(&pb.WatchResponse{Header: header, Created: true}),
+		stream.Send(&pb.WatchResponse{Header: header, Canceled: true, CompactRevision: 1 << 32}))
+	<-stream.Context().Done()
+	return err
+}
+
+// A node that believed this answer would watch the true ledger from a revision that it never reaches.
+func TestAWatchTakesNothingFromALedgerThatIsNotAdmitted(t *testing.T) {
+	t.Parallel()
+	listener, server := must.Get(net.Listen("tcp", "127.0.0.1:0")), grpc.NewServer()
+	pb.RegisterWatchServer(server, compactedMember{})
+	go server.Serve(listener)
+	defer server.Stop()
+	for _, admitted := range []uint64{8, 9} {
+		conn := New(nil)
+		defer conn.Close()
+		conn.Admit = func(term uint64) bool { return term == admitted }
+		must.Do(conn.SetEndpoints([]string{"http://" + listener.Addr().String()}))
+		client, _ := conn.Client()
+		answer := <-client.Watch(t.Context(), "key")
+		if isTaken := answer.CompactRevision != 0; isTaken != (admitted == 9) || answer.Err() == nil {
+			t.Errorf("it follows term %d, and takes the answer from term 9: %v (%v)", admitted, isTaken, answer.Err())
+		}
+	}
 }
