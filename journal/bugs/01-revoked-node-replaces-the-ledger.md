@@ -26,10 +26,11 @@ Revocations were only in memory, and came from the ledger. A node opened its por
 - **A node that hears of an override or a restore that its witnesses did not know of needs witnesses again.** It may have been cut off since it heard them. Until then it takes no answer from that ledger, even as a client.
   A node that knows nothing of that override is not one of the two witnesses that are enough.
 - **After a revocation the leader writes a random value, a seal** (`voter/seals.go`), as soon as the revoked node is no member, and again a few seconds later. The revoked node cannot know it.
-  The database's header keeps every seal, so deleting the key takes none away. A node whose log has a committed seal takes no copy or snapshot of the same epoch that lacks it, and does not drop its log on such a ledger's word.
+  The database's header keeps every seal, so deleting the key takes none away. A node whose database has a seal takes no copy or snapshot of the same epoch that lacks it, and does not drop its log on such a ledger's word.
   It says so in its `/readyz`. Questions name a seal only by its hash. This needs no clock, and a sound ledger has every committed entry, so it is not refused.
 - A restore or an override with a first round begins a new epoch, which needs no seal. So a node takes a copy of a new epoch only after a report has told of it, with its sources.
   If one reaches it through Raft, it says that among its sources, and no node with a seal follows.
+- A seal says how many revocations came before it. If a node's log has sealed all that the node keeps, they came before any override that supplants that log. It then refuses a revoked source whatever the dates say.
 - A node gives up its log only when a second running member confirms that its vote has moved. A report counts only under the name in its certificate.
 - A revoked node exits when two others refuse it. When one does, its `/readyz` says that, in place of the advice to override.
 - Orders from before a restore give way only to a restore that an operator has signed for. The node's note of what it has vouched for follows, so it goes back to work.
@@ -46,14 +47,19 @@ They have the same disks, and get the same messages, as in a cluster that never 
 **A node that is cut off, beside a revoked voter with a changed program.** If the two were a majority of the voters that the node knows, the revoked one need not override. It leads, or votes, as if nothing had happened.
 The node gets the same messages as in a cluster whose other voters have died, and where nobody was revoked. That cluster must go on, so no rule can stop it in only one of the two. This has no test of its own.
 
-In all these cases the misled nodes answer wrongly, but a node with the true ledger keeps its log. By reading, a thief with a changed program still has these ways to harm that ledger. None has been run.
+In all these cases the misled nodes answer wrongly, but a node with the true ledger keeps its log. A thief with a changed program still has two ways to harm that ledger.
 
 - **Entries that come through Raft are not checked against the seal.** A misled node that still has its vote in the true ledger may come back into reach of a running voter, and lead it. If the forged log has an entry with
   the term and index of that voter's last one, the voter appends what follows. It is then harmed as by [any node that lies](../../SECURITY.md#orders-that-a-node-has-not-seen). A voter that starts is safe, since it runs no Raft until it has compared logs.
-  No fix has been built. One to try: two members compare seals before Raft may use a connection between them.
-- A log has no seal in the moment between a revocation and the first one, or if its database has rotted. Only the sources of an override then protect it.
-- The check of those sources compares an operator's clock with a node's, so a revocation that is dated later than the misleading is missed. A forged override with a first round is then followed.
-  The true log is kept for good, in `ledger/contradicted-*`.
+  `TestARunningVoterTakesNoEntriesFromALogThatLacksItsSeal` shows this on real processes, and is expected to fail.
+
+  One fix was built. A voter with a seal asked for a report at each Raft request, and had etcd drop the messages of a member that lacked its seal. It applied the forged write all the same, in five runs of five.
+  By reading, there are two reasons. A member admits to lacking a seal only once it has applied later entries, and by then it has sent them. And a voter reads its leader's entries from a stream that etcd opens by itself.
+  A fix that has not been tried: a member serves no stream until it has the reader's mark, and has checked it against its whole log. That needs a call back for each stream, in every cluster, which a one-way firewall would stop.
+- **A log has no seal between a revocation and the first one that reaches its database.** Only the sources of an override then protect it, and they go by clocks, so a revocation that is dated later than the misleading is missed.
+  `TestALogWithNoSealYetDoesNotGiveWayToAForgedOne` shows a forged ledger that is taken, and is expected to fail. No fix has been built. A revoked node is sent every entry until it has lost its vote,
+  so until then it can forge a log that continues the true one in every entry, and no check of a log can tell. The last moment, from the removal to the seal, could be closed by putting a seal in the removal itself.
+  A database that has rotted has no seal either, and its node is then like one with an empty disk.
 
 Two other fixes were built and rejected. In one, a node was no witness while its own orders lacked a revocation that it had been shown. An order that was never carried out would have kept it from being one until it restarted.
 In the other, nodes passed on the witnesses by which they had taken a log, and refused any ledger that rested on one that had been revoked by then. That also refused sound ledgers, as it went by clocks.
@@ -68,8 +74,7 @@ Quick ones: `TestTheLogSaysWhichWitnessesANodeWaitsFor`, `TestWhomANodeThatStart
 The voters' simulation has a revoked node that overrides, in `TestDisasters`. It has no seals, since its thief forges nothing.
 
 `TestTheTrueLedgerOutlivesAForgedOneThatShowsNoOverride` and `TestAWitnessThatHasOnlyHeardOfARevocationMisleadsNobody` were known bugs, and pass.
-The node that keeps running was also run on real processes. Without the fix it answered from the thief's ledger, and with it it never did. But in about a quarter of the runs the test timed out,
-waiting for the node to say whom it waits for, or to answer from the true ledger. The cause is not known, and may be a stall of that node. So that test is not in the suite.
+`TestANodeThatRanOnWhileCutOffAnswersNothingFromTheThiefsLedger` has the node that keeps running, on real processes.
 Quick ones for these: `TestANodeThatWasCutOffNeitherFollowsARevokedOneNorVouchesForIt`, `TestWhichLedgersALogWithASealGivesWayTo` and `TestAForgedRestoreThatNoNodeToldOfIsNotFollowed`.
 
 ## The cost
@@ -122,4 +127,20 @@ A fourth check attacked the rule that a node which still waits is no witness.
 - By reading, it found no start at which the rule waits for good while the comparison of logs would go on, but for the old lists of [bug 117](117-waiting-for-a-removed-node.md). It went through one to five voters,
   with and without a dead node that has no vote, at a first start, a restart of one, two or all, a restore and an override.
 
-The seals, the passing on of shown revocations and the second asking of witnesses came after these checks, and have not been attacked yet.
+A fifth check attacked the seals and the second asking of witnesses, above all for an honest cluster that would wait for ever.
+
+- **The node that was cut off could stall until it restarted.** The mend had caused that. It kept the thief's answers from calls, but not from watches, which etcd's client resumes by itself.
+  The thief's ledger said that its history began at revision 2^32. The node then watched the true ledger from there, heard nothing, and answered nobody. The stacks of a stalled node showed that revision.
+  Watches are now checked as calls are, and `TestAWatchTakesNothingFromALedgerThatIsNotAdmitted` failed without that. On real processes it showed once in 24 runs.
+  With the node's watch pinned to the thief, it took that revision in 2 runs of 6 before the mend, and in none of 18 after it.
+- **Most timeouts of the test of that node were the test's own fault.** The fault rig delivers late what a cut has held. In six runs of nine the node wrote the true revocation to its disk as the link came back,
+  so it rightly refused the thief, and never said that it waited for witnesses. By reading, that came through a watch on another voter. The cut now loses what it holds, and the test fails if the revocation arrives.
+  Without the second asking of witnesses it still fails, since the node answers from the thief's ledger.
+- **A voter could refuse the true ledger for good.** It took a committed entry for a seal, but etcd applies no write while its quota is used up. A voter that restarted then asked the others for a seal that no ledger has.
+  Only a seal in the database counts now. That was found by reading, and `TestASealThatEtcdMayHaveRefusedIsNotAskedOfOthers` failed without the mend. It fills no real quota.
+- **A forged override with a first round was followed if the operator's clock was ahead.** A sealed revocation now needs no date. `TestASealedRevocationCountsWhateverItsDate` failed without the mend.
+- The other two ways to harm the true ledger had only been argued. Both are real: see "What is left".
+- By reading only, it found no new wait after a restore, an override, a change of leader while a seal is owed, or the rebuilding of a rotten database. A node that lies and is not revoked can write 1,024 seals,
+  and so make a voter that was stopped wait for an operator.
+
+Those three further mends have not been attacked yet.

@@ -19,7 +19,7 @@ The order to resume had the place of a lost one, and so looked forged. Only a st
 A node that has seen both the leap and a new first round exits if the ledger has another order in the place of one of its own, or lacks its incarnation. It does so before it shows that view to anybody.
 Its supervisor starts it again, and it then catches up as any node with an old disk does. No node can forge the leap, and a node that keeps nothing of the lost history runs on.
 
-A first form of the fix made every running node exit, and only if it saw both signs at once. `TestFourVotersFromBeforeAnOverrideWaitForTheFifth` showed that, and is unchanged.
+A first form of the fix made every running node exit, and only if it saw both signs at once. `TestFourVotersFromBeforeAnOverrideWaitForTheFifth` showed that. It has since been [changed](../checked-tests/ledger-third.md), and no node runs through its override.
 
 ## The tests
 

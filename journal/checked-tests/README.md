@@ -15,6 +15,7 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Tests that the independent checks changed](further-changes.md)
 - [Tests that changed with the key holders' and expelled banks' fixes](holders.md)
 - [Changed tests: witnesses and overrides](ledger-again.md)
+- [Changed tests: seals, and asking witnesses again](ledger-third.md)
 - [Tests that changed with the key holders' later fixes](holders-again.md)
 - [Changed tests: renewals, vouchers and the campaign's options](nodes-third.md)
 - [Changed tests: revocation and override](override.md)
