@@ -3,7 +3,6 @@
 package voter
 
 import (
-	"strings"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -11,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/sealedsum/sealedsum/internal/node/voter/etcdfiles"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 )
 
@@ -55,10 +55,12 @@ func TestARunningVoterTakesNoEntriesFromALogThatLacksItsSeal(t *testing.T) {
 	}
 
 	start(misled...)
-	c.await("the voter with the seal says why it does not follow", func() bool {
+	// It may say that the others lack its seal, and still take their entries. So only time can show that it does not.
+	ctx, cancel := within(patience)
+	defer cancel()
+	for clock.Sleep(ctx, heartbeat) {
 		if own, err := etcdfiles.Folder(knowing.cfg.Dir).Load(); err == nil && own.Header.At.Term >= term {
 			t.Fatalf("LOST: %v has applied a forged write", knowing)
 		}
-		return strings.Contains(knowing.status().Reason, "lacks what this node's has committed")
-	})
+	}
 }
