@@ -114,7 +114,9 @@ func (v *Voter) wereKeptBefore(ledger recovery.Position) func(*x509.Certificate,
 	if seal, at := v.lastSeal(); !isAfter(seal, r.Count()) || !ledger.Supplants(at) {
 		return r.WereKept
 	}
-	return func(cert *x509.Certificate, _ time.Time) bool { return r.WereKept(cert, time.Now().AddDate(1000, 0, 0)) }
+	return func(cert *x509.Certificate, _ time.Time) bool {
+		return r.WereKept(cert, time.Now().AddDate(1000, 0, 0))
+	}
 }
 
 // addTo puts the mark in a URL, for sealIn.
