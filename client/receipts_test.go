@@ -16,9 +16,11 @@ import (
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
@@ -349,6 +351,26 @@ func TestAReceiptInAnotherNameDoesNotSpoilTheMakingOfAManifest(t *testing.T) {
 				e.body = must.Get(json.Marshal(record.Complaint{Round: 1, Proof: proof}))
 				e.deliver()
 				e.body = body
+			}
+			e.deliver()
+		})
+		loseAfterAForgedRetirement(w, "rounds", "manifests")
+	})
+}
+
+// The bank is not in the round, and shows a receipt in its own name that a lying node has signed.
+func TestAFalseReceiptOfABankOutsideTheRoundDoesNotSpoilTheMakingOfAManifest(t *testing.T) {
+	if knownbug.Stands(t, "bug 15", "the banks have their ciphertext, and round 1 cannot be fetched") {
+		return
+	}
+	inMemory(t, specOf(3, 5, 0), func(w *world) {
+		proof := record.Proof{Entry: record.Entry{Bank: round.Bank(bankName(4)), Weight: 1}}
+		proof.Receipt = must.Get(w.nodeKit(nodeName(2)).Credentials.Sign(api.PurposeReceipt, proof.Entry.ReceiptMessage(1)))
+		liarKit := must.Get(kit.Open(dealer.BankDir(w.dir, bankName(4))))
+		liar := remote.New(liarKit, w.networkOf(liarKit))
+		w.intercept(func(e *exchange) {
+			if strings.HasSuffix(e.URL.Path, "/complaints") && e.from.Name != bankName(4) {
+				_ = liar.Conn(round.NodeName(e.URL.Hostname())).Complain(w.Context(), record.Complaint{Round: 1, Proof: &proof})
 			}
 			e.deliver()
 		})

@@ -15,14 +15,17 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/node/httpapi"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // wantNoRoundWithoutFirstBank has the forger close round 1, for which the first bank has a receipt.
@@ -77,6 +80,34 @@ func TestNodesThatAreStoppedThroughTheLedgerHandOverTheirReceipts(t *testing.T) 
 		return strings.Contains(string(note), "bank-0001")
 	}) {
 		t.Error("a node has stopped without handing over what it has witnessed")
+	}
+}
+
+// A node that is silent is passed over. Here the others are down, but a liar can also keep the ledger from it.
+func TestANodeThatRestartsWithoutItsLedgerTestifiesForAnAddedModel(t *testing.T) {
+	t.Parallel()
+	if knownbug.Stands(t, "bug 13", "it testifies for the first model, and not for the added one") {
+		return
+	}
+	v := startVictim(t, nil)
+	v.addModel(v.newModel("cards", nil))
+	witness, asker := v.Nodes()[0], httpapi.NewConnections(v.credentials(1))
+	at, _ := v.forger().state().Node(round.NodeName(witness.Name))
+	awaitTestimony := func(ctx context.Context, model string) (err error) {
+		for ; ; time.Sleep(20 * time.Millisecond) {
+			if _, err = asker.Peers(model, nil, nil).Testimony(ctx, at, &api.Inquiry{}); err == nil || ctx.Err() != nil {
+				return err
+			}
+		}
+	}
+	must.Do(awaitTestimony(v.ctx, "cards"))
+	must.Do(v.Kill("node-1", "node-2", "node-3"))
+	must.Do(v.Launch(witness.Name))
+	must.Do(awaitTestimony(v.ctx, ""))
+	ctx, cancel := context.WithTimeout(v.ctx, timing.ProbeTimeout)
+	defer cancel()
+	if err := awaitTestimony(ctx, "cards"); err != nil {
+		t.Errorf("it testifies for the first model, and not for the added one: %v", err)
 	}
 }
 

@@ -169,10 +169,10 @@ func (h *Holder) unmask(r *roundShares, call *holders.Unmask) (a holders.Answer,
 		sum.Add(u.share)
 		banks[i] = record.Entry{Bank: u.header.Bank, Weight: u.header.Weight, Nonce: round.Nonce(u.id[:])}
 	}
-	if a.Sum, err = r.SealSum(banks, sum); err == nil {
-		a.Sum = h.firstSum(r.Scope, a.Sum)
+	if a.Sum, err = r.SealSum(banks, sum); err != nil {
+		return a, err
 	}
-	if err == nil && !r.unmasked.Swap(true) {
+	if !r.unmasked.Swap(true) {
 		h.Log.Info("unmasked a round", "model", r.Model, "round", r.Round, "banks", len(banks), "set", set)
 		if r.Model == "" {
 			h.Counts.Unmasked.Store(uint64(r.Round))
@@ -182,7 +182,8 @@ func (h *Holder) unmask(r *roundShares, call *holders.Unmask) (a holders.Answer,
 			go h.forgetBefore(r.Scope)
 		}
 	}
-	return a, err
+	a.Sum = h.firstSum(r.Scope, a.Sum) // A node can ask for it from now on, so this comes after the witnessing.
+	return a, nil
 }
 
 // keepMasked makes sure that this holder has pledged, and will pledge, for no set in a round that one

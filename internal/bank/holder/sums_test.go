@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
@@ -21,5 +22,70 @@ func TestAHolderKeepsItsFirstSumOfEachRecentRound(t *testing.T) {
 	must.Do(h.disk.dropOldSums(holders.Scope{Round: recent.Round + keptSums}))
 	if h.disk.readSum(old) != nil || h.disk.readSum(recent) == nil || h.disk.readSum(otherModel) == nil {
 		t.Error("it does not keep just the last rounds of each model")
+	}
+}
+
+// pledgesFor has every holder pledge for all the banks of round 1.
+func (p *panel) pledgesFor() holders.Call {
+	call := &holders.Unmask{Banks: p.without(-1)}
+	pledges := map[int][]byte{}
+	for seat := range p.holders {
+		pledges[seat] = p.ask(seat, holders.Call{Unmask: call}).Pledge
+	}
+	return holders.Call{Unmask: &holders.Unmask{Banks: call.Banks, Pledges: pledges}}
+}
+
+func TestAskingAgainGivesOnlyTheSumThatWasGivenOut(t *testing.T) {
+	p, again := newPanelWithLimit(t, 0), holders.Call{SumAgain: true}
+	unmask := p.pledgesFor()
+	if p.ask(0, again).Sum != nil {
+		t.Fatal("a holder gives a sum though it has seen no threshold of pledges")
+	}
+	first := p.ask(0, unmask).Sum
+	p.restart(0)
+	other := &holders.Unmask{Banks: p.without(0), Pledges: unmask.Unmask.Pledges}
+	if p.ask(0, holders.Call{Unmask: other}).Sum != nil {
+		t.Error("it gives a sum for a second set")
+	}
+	if kept := p.ask(0, holders.Call{SumAgain: true, Unmask: other}).Sum; string(kept.Sealed) != string(first.Sealed) {
+		t.Error("it gives another sum than its first")
+	}
+	for _, change := range []func(*holders.Scope){
+		func(s *holders.Scope) { s.Round++ },
+		func(s *holders.Scope) { s.Charter[0]++ },
+		func(s *holders.Scope) { s.Model = "other" },
+		func(s *holders.Scope) { s.Model = "/../../unmasked" },
+	} {
+		again.Scope = p.envelopes[0].Header.Scope
+		if change(&again.Scope); p.holders[0].Answer(again).Sum != nil {
+			t.Errorf("it gives a sum for %+v", again.Scope)
+		}
+	}
+}
+
+func TestAHolderThatCannotKeepItsSumStillGivesItOut(t *testing.T) {
+	p := newPanelWithLimit(t, 0)
+	unmask := p.pledgesFor()
+	for _, operation := range []string{"mkdir", "write", "read"} {
+		p.restartOn(0, failing(operation, "sums"))
+		if a := p.ask(0, unmask); a.Sum == nil {
+			t.Errorf("with a disk that cannot %s, it gives no sum: %v", operation, a.Refusal)
+		}
+	}
+}
+
+// A holder that dies between the two writes would otherwise give out a sum, and
+// could not remind one that comes back with an old disk of its pledge (bug 20).
+func TestASumIsKeptOnlyAfterThePledgesThatReleasedIt(t *testing.T) {
+	p := newPanelWithLimit(t, 0)
+	unmask, d := p.pledgesFor(), p.holders[0].disk
+	p.restartOn(0, watchedFiles{before: func(operation, path string) error {
+		if operation == "write" && strings.Contains(path, "sums") && d.readUnmasked("").Round != 1 {
+			t.Error("the sum can be asked for before the pledges are on the disk")
+		}
+		return nil
+	}})
+	if p.ask(0, unmask).Sum == nil || p.ask(0, holders.Call{SumAgain: true}).Sum == nil {
+		t.Error("it gives out or keeps no sum")
 	}
 }

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"encoding/json"
+	"fmt"
 	"strconv"
 	"testing"
 	"time"
@@ -176,6 +178,25 @@ func TestAHandoverCannotGrowOnTheDisk(t *testing.T) {
 		if note, _ := b.disk.Get(handoversFile, nil); len(note) > 4<<20 {
 			t.Errorf("a request of 550 kB has taken %d bytes of the disk", len(note))
 		}
+	})
+}
+
+// It has 300 banks with the longest names, in a closed round and an open one of every model.
+func TestALargeHonestHandoverIsTaken(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		receipts, q := map[round.Bank]round.Hash{}, &api.Inquiry{Handover: api.Handover{}}
+		for i := range 300 {
+			receipts[round.Bank(fmt.Sprintf("%0*d", round.MaxNameBytes, i))] = round.Hash{1}
+		}
+		for model := range byte(1 + policy.MaxAddedModels) {
+			q.Handover[round.Hash{model}.String()] = api.Seen{
+				Receipts: map[round.Number]map[round.Bank]round.Hash{1: receipts, 2: receipts},
+			}
+		}
+		if size := len(must.Get(json.Marshal(q))); size > 1<<20 {
+			t.Errorf("it takes %d bytes, over half of what a request may have", size)
+		}
+		must.Get(x.start("b").Testify("a", q))
 	})
 }
 
