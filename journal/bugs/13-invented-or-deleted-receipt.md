@@ -30,9 +30,12 @@ A bank took one node's signature, and a node kept no memory of the receipts that
 A liar still wins if the honest node that confirmed the receipt is out of reach of the honest node that vouches: it is down, cut off, over 2 s late, or has lost its disk. It also counts as
 out of reach if the liar hides its address from a node that has never heard from it, such as one with a new disk. The bank's `fetch` then fails, and says so.
 
-Nothing that the liar writes to the ledger does that any more, as far as we know. Some things could still help it, and we have run none. A node that it has stopped may take over 30 s to be started again, as when a service manager backs off.
+Nothing that the liar writes to the ledger does that any more, as far as we know. Some things could still help it. We have not run the first two. A node that it has stopped may take over 30 s to be started again, as when a service manager backs off.
 And an attacker who can flood a node, or crash its process with no chance of a handover, can make it dead at will. For those the argument below holds, as for any other death.
-There is a third, found by reading. A node starts an added model only once the ledger names it. So after a restart for some other reason, with no handover, the liar can keep it silent about that model by keeping the ledger from it.
+There is a third, which we have run. A node starts an added model only once the ledger names it. So after a restart for some other reason, with no handover, the liar can keep it silent about that model by keeping the ledger from it.
+`TestANodeThatRestartsWithoutItsLedgerTestifiesForAnAddedModel` in `lab/liar` shows the silence, with the other nodes down in place of a liar, and is expected to fail.
+The argument below does not excuse this one, and we have not built a fix. The node has the orders on its disk, so it could read each model's notes at once, and start the model later.
+It would then have to drop a model that a restore has taken out of the orders, and a running node cannot drop one today.
 
 Three nodes cannot prevent this and go on with one down, so any fix would break promise 10, that a fault costs only time. Call them L, A and B.
 
@@ -88,7 +91,9 @@ whole for each receipt. A node now drops a published round's receipts once the h
 A second check read that further mend beside the stop of [bug 7](07-evidence-of-a-loss.md), which uses the same note, and found no clash: only rounds before the committed one lose their receipts.
 
 A further check attacked the handover. By running, it found that a liar's grew on the disk: a request of 550 kB took 6 MB, and a node keeps the models of up to eight requests from each other node.
-A node now refuses one that would take over 4 MB (`TestAHandoverCannotGrowOnTheDisk`, which fails without that). This further mend has not been attacked yet.
+A node now refuses one that would take over 4 MB (`TestAHandoverCannotGrowOnTheDisk`, which fails without that).
+Another check found that this refuses no honest node. A handover with 300 banks of the longest names, in two rounds of each of eight models, takes under 1 MB (`TestALargeHonestHandoverIsTaken`).
+By reading, a forged record cannot swell an honest node's with groups, since a round has at most 50.
 What was handed over for one model outlives a later handover that lacks it (`TestAHandoverOfOneModelOutlivesOneThatLacksIt`). No test runs a handover with a real added model.
 
 By reading: a liar can replace only its own handover. A false one stops the rounds as its spoken word does, but through restarts, and also after it has been drained, so it must be revoked.

@@ -35,4 +35,9 @@ An operator could name the lost result in the order to resume, and nodes could r
 
 ## The attack
 
-Not attacked yet.
+An independent check looked for an honest bank that the fix refuses, and found none.
+
+By reading: a bank names only a round after the previous one, and only if a signed order to resume says that it was lost. That is below the order's first round, which a node knows from the same orders, whatever the ledger's head says.
+This holds for an added model, an override and a second restore, as long as each has a higher first round than all before it, as the guide asks.
+
+By running: `TestRestore` in `lab/guides` passes. It has key holders and two models, and its banks have fetched rounds that the restore loses.

@@ -46,7 +46,10 @@ A forger can also take the vouchers out of the record, or delete the record. Tha
 and writes the record without its signature. The honest node has the same disk and the same one signature in both, and to serve the round on that would let one node publish, against promise 12.
 It is the stopping of the service that `SECURITY.md` admits, and it deletes no file from an honest disk.
 
-Every bank of the round must show its receipt to one node while that runs, and pieces are asked for only afterwards. A bank and a node that lie together can spoil that with a false receipt in the bank's own name, until the honest node restarts. That has no test.
+Every bank of the round must show its receipt to one node while that runs, and pieces are asked for only afterwards. So one of them can spoil that by keeping its receipt back, as it can with its piece.
+A bank that is not in the round can spoil it too, with a receipt in its own name that a lying node has signed. That lasts until the honest node restarts after one of the two is revoked.
+`TestAFalseReceiptOfABankOutsideTheRoundDoesNotSpoilTheMakingOfAManifest` shows it, and is expected to fail.
+We have not built a fix. Trying the list without each receipt in turn would beat only one such bank. To beat them all, a bank must keep and show both nodes' signatures of its receipt, and it keeps one today.
 
 Every bank of the round must send its piece while the replica runs, since a restart loses the total. One that sends another piece spoils it, and is not named. All are then asked again.
 
@@ -97,4 +100,12 @@ A draft is written once for each statement, from lists that the node has checked
 By running, it found that a bank with a node's kit could show receipts in any names. One spoiled the making of the manifest, and nothing limited how many a node kept in memory.
 A node now takes only the caller's own (`TestAReceiptInAnotherNameDoesNotSpoilTheMakingOfAManifest`).
 It had been argued that no fix could cover a round that no bank has fetched, since holders delete their shares. But a sealed sum is no secret, and can outlive them. So the check built the asking of the holders.
-Both tests fail without their mends. These two further mends have not been attacked yet.
+Both tests fail without their mends.
+
+A sixth check attacked these two mends, and found no exposure. By running: `sum_again` gives nothing before a threshold of pledges, nor for another set, round, charter or model (`TestAskingAgainGivesOnlyTheSumThatWasGivenOut`).
+A holder that cannot write or read its copy still gives out its sum (`TestAHolderThatCannotKeepItsSumStillGivesItOut`).
+By reading: it seals nothing anew, so it gives only what the nodes were already entitled to, under the key of that round. That includes a round that was unmasked and then abandoned, and one from before an expulsion.
+Those can now be asked for during 64 round numbers, and not only until the next round. A round that is retained for longer than that is not covered by the holders' copies.
+
+It found that a holder wrote its copy before its record of the others' pledges. After a crash between the two it gave out the sum, and could not remind a holder with an old disk of its pledge.
+The order is now the other way (`TestASumIsKeptOnlyAfterThePledgesThatReleasedIt`, which fails without that). That change has not been attacked yet.

@@ -25,6 +25,7 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [The tests that changed with the Python package's fixes](python.md)
 - [Changed tests: the signed list of banks and the mixed test](python-again.md)
 - [Tests that the further mends changed](second-mends.md)
+- [Changed tests: kept sums, an existing etcd, and the restore guide](holders-third.md)
 - [Changed tests: rot in the ledger](rot-third.md)
 - [Changed tests: races, and two cases of the promises](steady.md)
 - [Changed tests: storage and backups](storage.md)

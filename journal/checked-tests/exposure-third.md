@@ -11,7 +11,7 @@ These changed with the later mends of bugs 44, 45, 47, 112 and 118. An independe
 
 ## Changed by that check
 
-Somebody else has yet to check these.
+Another check has [looked at the first](holders-third.md).
 
 **`external-etcd.txtar`** killed all three nodes, started two, and expected a receipt. Since the mend of [bug 45](../bugs/45-old-key-after-a-restore.md#with-an-existing-etcd) it never ended.
 It asked for what is unsafe: one of the two could have a disk from before a restore, and the other could hide that restore. The embedded ledger waits in the same case.
