@@ -365,12 +365,14 @@ func TestAFalseReceiptOfABankOutsideTheRoundDoesNotSpoilTheMakingOfAManifest(t *
 	}
 	inMemory(t, specOf(3, 5, 0), func(w *world) {
 		proof := record.Proof{Entry: record.Entry{Bank: round.Bank(bankName(4)), Weight: 1}}
-		proof.Receipt = must.Get(w.nodeKit(nodeName(2)).Credentials.Sign(api.PurposeReceipt, proof.Entry.ReceiptMessage(1)))
+		signer := w.nodeKit(nodeName(2)).Credentials
+		proof.Receipt = must.Get(signer.Sign(api.PurposeReceipt, proof.Entry.ReceiptMessage(1)))
 		liarKit := must.Get(kit.Open(dealer.BankDir(w.dir, bankName(4))))
 		liar := remote.New(liarKit, w.networkOf(liarKit))
 		w.intercept(func(e *exchange) {
 			if strings.HasSuffix(e.URL.Path, "/complaints") && e.from.Name != bankName(4) {
-				_ = liar.Conn(round.NodeName(e.URL.Hostname())).Complain(w.Context(), record.Complaint{Round: 1, Proof: &proof})
+				node := liar.Conn(round.NodeName(e.URL.Hostname()))
+				_ = node.Complain(w.Context(), record.Complaint{Round: 1, Proof: &proof})
 			}
 			e.deliver()
 		})

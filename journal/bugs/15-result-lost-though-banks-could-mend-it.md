@@ -47,7 +47,7 @@ and writes the record without its signature. The honest node has the same disk a
 It is the stopping of the service that `SECURITY.md` admits, and it deletes no file from an honest disk.
 
 Every bank of the round must show its receipt to one node while that runs, and pieces are asked for only afterwards. So one of them can spoil that by keeping its receipt back, as it can with its piece.
-A bank that is not in the round can spoil it too, with a receipt in its own name that a lying node has signed. That lasts until the honest node restarts after one of the two is revoked.
+A bank that is not in the round can spoil it too, with a receipt in its own name that a lying node has signed. The honest node forgets that when it restarts, but the bank can do it again, and no log names it.
 `TestAFalseReceiptOfABankOutsideTheRoundDoesNotSpoilTheMakingOfAManifest` shows it, and is expected to fail.
 We have not built a fix. Trying the list without each receipt in turn would beat only one such bank. To beat them all, a bank must keep and show both nodes' signatures of its receipt, and it keeps one today.
 
