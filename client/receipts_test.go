@@ -360,10 +360,11 @@ func TestAReceiptInAnotherNameDoesNotSpoilTheMakingOfAManifest(t *testing.T) {
 
 // The bank is not in the round, and shows a receipt in its own name that a lying node has signed.
 func TestAFalseReceiptOfABankOutsideTheRoundDoesNotSpoilTheMakingOfAManifest(t *testing.T) {
+	t.Parallel()
 	if knownbug.Stands(t, "bug 15", "the banks have their ciphertext, and round 1 cannot be fetched") {
 		return
 	}
-	inMemory(t, specOf(3, 5, 0), func(w *world) {
+	lie := func(w *world) {
 		proof := record.Proof{Entry: record.Entry{Bank: round.Bank(bankName(4)), Weight: 1}}
 		signer := w.nodeKit(nodeName(2)).Credentials
 		proof.Receipt = must.Get(signer.Sign(api.PurposeReceipt, proof.Entry.ReceiptMessage(1)))
@@ -377,7 +378,8 @@ func TestAFalseReceiptOfABankOutsideTheRoundDoesNotSpoilTheMakingOfAManifest(t *
 			e.deliver()
 		})
 		loseAfterAForgedRetirement(w, "rounds", "manifests")
-	})
+	}
+	t.Run("no key holders", func(t *testing.T) { inMemory(t, specOf(3, 5, 0), lie) })
 }
 
 // The forger publishes round 1 without its vouchers, so that no honest node can make the manifest.
