@@ -84,3 +84,32 @@ func TestAShownRevocationKeepsABankOutOnlyWhileItsPlaceIsEmpty(t *testing.T) {
 		}
 	}
 }
+
+// The node's disk is empty. Only after the greetings does it read of a restore, and of an operator's revocation.
+func TestAShownRevocationThatProvesVoidNeitherBarsABankNorHidesAnother(t *testing.T) {
+	kits, now := roundtest.New(), time.Now()
+	first, _ := policy.Genesis{}.Policy(kits.Node("a")) // It has no roster, which these orders do not need.
+	sign := func(by string, after round.Position, newest round.Number, what policy.Instruction) *policy.SignedOrder {
+		tip := policy.Tip{Position: after, Moment: round.Moment{Newest: newest}}
+		return must.Get(tip.Sign(kits.Operator(by), now.Add(time.Duration(newest)*time.Second), what))
+	}
+	bank := identity.Identity{Role: identity.Bank, Name: "bank-1", Serial: "abc"}
+	revoke, far := policy.Instruction{Revoke: &round.Revocation{Role: "bank", Name: bank.Name}}, round.Position{Count: 500}
+	revokeEve := policy.Instruction{Revoke: &round.Revocation{Role: "operator", Name: "eve"}}
+	resume := sign("olga", first.Position(), 99, kits.Resume(&first, 100))
+	for name, tc := range map[string]struct{ own, void *policy.SignedOrder }{
+		"a revoked operator's":       {sign("olga", first.Position(), 1, revokeEve), sign("eve", far, 5, revoke)},
+		"one that a restore gave up": {resume, sign("olga", far, 5, revoke)},
+	} {
+		kept := must.Get(first.With(tc.own))
+		for _, hidden := range []*policy.SignedOrder{nil, sign("olga", kept.Position(), 100, revoke)} {
+			view := ledger.New(nil, first, "a", slog.New(slog.DiscardHandler))
+			r := newRevocations(view, "a")
+			r.Learn(must.Get(json.Marshal([]*policy.SignedOrder{tc.void, hidden})))
+			view.Recall(kept)
+			if err := r.CheckCaughtUp(bank); (err != nil) != (hidden != nil) {
+				t.Errorf("%s, beside a true one: %v: %v", name, hidden != nil, err)
+			}
+		}
+	}
+}
