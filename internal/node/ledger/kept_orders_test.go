@@ -338,3 +338,34 @@ func TestARevocationThatIsPutBackVoidsTheNodesAcks(t *testing.T) {
 		}
 	})
 }
+
+// slowLists is a KV that reads a list only after some time.
+type slowLists struct{ ledger.KV }
+
+func (s slowLists) List(ctx context.Context, prefix string) ([]ledger.Entry, error) {
+	time.Sleep(time.Second)
+	return s.KV.List(ctx, prefix)
+}
+
+// The node's alert is up from before. Its view is still at one order when the ledger has the next, which resumes.
+func TestANodeWhoseOrdersTheRestoredLedgerContinuesRunsOn(t *testing.T) {
+	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
+		healthy.commit(order(suspend("bank-0")), skipTo100)
+		slow := startNamed(t, slowLists{store}, healthy.sync().Policy)
+		time.Sleep(time.Minute)
+		healthy.commit(func(s *rules.State) (*rules.Change, error) {
+			return &rules.Change{Head: &s.Head, Orders: []*policy.SignedOrder{{Text: "{}"}}, FirstOrder: 9}, nil
+		})
+		time.Sleep(time.Minute)
+		healthy.commit(order(suspend("bank-1")))
+		synctest.Wait()
+		healthy.commit(order(policy.Instruction{Resume: true}))
+		time.Sleep(time.Minute)
+		if len(slow.ended) > 0 {
+			t.Fatalf("a needless restart: %v", <-slow.ended)
+		}
+		if s := slow.sync(); s.Position() != healthy.sync().Position() || s.Tampering == "" {
+			t.Errorf("the node has %d orders of 3, and the alert %q", len(s.Orders), s.Tampering)
+		}
+	})
+}
