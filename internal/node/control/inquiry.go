@@ -60,6 +60,8 @@ func removes(name round.NodeName) func(*policy.Order) bool {
 type inquiries struct {
 	greeting sync.Once
 	greeted  *inquiry
+	// hasAllOrders is closed once no node shows an order that this one lacks. See hidden.go.
+	hasAllOrders chan struct{}
 
 	mu           sync.Mutex
 	known, saved map[round.NodeName]acquaintance
@@ -229,7 +231,7 @@ func (c *Controller) Testify(from round.NodeName, q *api.Inquiry) (*api.Testimon
 	state, _ = c.View.State() // which is at least as new as any that made the node forget
 	_, isGivenUp := state.Gaps.Of(q.About.Round)
 	isOver = isOver || isGivenUp || q.About.Round < word.Commitment.Round
-	return &api.Testimony{Word: word, Receipts: receipts, IsOver: isOver}, nil
+	return &api.Testimony{Word: word, Receipts: receipts, IsOver: isOver, NextOrder: c.orderAfter(q.Orders)}, nil
 }
 
 func digestsOf(state *rules.State, id round.GroupID) map[round.Bank]round.Hash {
@@ -278,9 +280,14 @@ func (c *Controller) inquire(ctx context.Context, state *rules.State, about api.
 	return q
 }
 
-// survey asks some nodes, and notes those that do not answer.
-func (c *Controller) survey(ctx context.Context, nodes []round.Node, about api.Lists) []*api.Testimony {
+// survey asks some nodes, and notes those that do not answer. It also returns the end of the chain that it named.
+func (c *Controller) survey(
+	ctx context.Context, nodes []round.Node, about api.Lists,
+) (round.Position, []*api.Testimony) {
 	state, question := c.firstModel(), &api.Inquiry{Word: c.ownWord(), About: about}
+	if own, _ := c.View.State(); !c.HasAllOrders() {
+		question.Orders = own.Position()
+	}
 	answers := peers.Survey(ctx, nodes, timing.ProbeTimeout,
 		func(ctx context.Context, node round.Node) (*api.Testimony, error) {
 			return c.Peers.Testimony(ctx, node, question)
@@ -311,14 +318,14 @@ func (c *Controller) survey(ctx context.Context, nodes []round.Node, about api.L
 			}
 		}
 	}
-	return answers
+	return question.Orders, answers
 }
 
 // keepInTouch greets all the nodes, and then those that have missed a question, until they answer.
 // One that was only cut off would otherwise not hear what this node has signed meanwhile.
 func (c *Controller) keepInTouch(ctx context.Context) {
 	in := &c.inquiries
-	for c.greet(ctx); ctx.Err() == nil; {
+	for c.catchUpOnOrders(ctx); ctx.Err() == nil; {
 		select {
 		case <-in.hasMissed:
 		case <-ctx.Done():
@@ -340,7 +347,10 @@ func (c *Controller) conduct(ctx context.Context, state *rules.State, q *inquiry
 	defer c.Blobs.Stored.Raise() // which wakes the loop that vouches
 	defer close(q.done)
 	nodes, n := c.toAsk(), q.about.Round
-	answers := c.survey(ctx, nodes, q.about)
+	end, answers := c.survey(ctx, nodes, q.about)
+	if state == nil && ctx.Err() == nil {
+		c.noteNextOrders(end, answers)
+	}
 	listed, isPassed := map[round.Bank]round.Hash{}, false
 	for group := range q.about.Hashes {
 		maps.Copy(listed, digestsOf(state, round.GroupID{Round: n, Group: group}))
@@ -419,8 +429,12 @@ func (c *Controller) checkWithOthers(ctx context.Context, state *rules.State) er
 	if len(v.checked.ShardsOf(c.self)) == 0 {
 		return errStillAsking // it has nothing to sign, so it troubles nobody
 	}
+	c.greet(ctx)
 	if err := c.verdict(c.inquire(ctx, state, v.lists)); err != nil {
 		return err
+	}
+	if !v.hasAllOrders {
+		return errStillAsking
 	}
 	if name, found := c.dissenter(func(theirs api.Commitment) bool {
 		return theirs.Round == v.wanted.Round && theirs.Statement != v.wanted.Statement

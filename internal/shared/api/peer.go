@@ -8,6 +8,7 @@ import (
 	"net/http"
 
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/transport"
 )
@@ -102,6 +103,8 @@ type Word struct {
 type Inquiry struct {
 	Word
 	About Lists `json:"about"`
+	// Orders is the end of the chain, at a node that has started and may lack some.
+	Orders round.Position `json:"orders,omitzero"`
 	// Handover is set by a node that is about to stop. It then asks for the other's, and for nothing else.
 	Handover Handover `json:"handover,omitempty"`
 }
@@ -125,6 +128,8 @@ type Testimony struct {
 	Receipts map[round.Bank]round.Hash `json:"receipts,omitempty"`
 	// IsOver says that the node has done with the round, and may have forgotten its receipts.
 	IsOver bool `json:"is_over,omitempty"`
+	// NextOrder is the order that follows those of the Inquiry, if the node has one.
+	NextOrder *policy.SignedOrder `json:"next_order,omitempty"`
 	// Handover answers that of an Inquiry.
 	Handover Handover `json:"handover,omitempty"`
 }

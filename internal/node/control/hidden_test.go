@@ -1,0 +1,149 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+func suspension(bank round.Bank) policy.Instruction {
+	return policy.Instruction{Cap: &policy.CapChange{Bank: bank}}
+}
+
+// hideOrders deletes all the orders. No node of these tests puts any back by itself.
+func (x *cluster) hideOrders() {
+	must.Get(x.store.Txn(x.Context(), nil, []ledger.Op{{Key: "sealedsum/v1/state/order/"}}))
+	pass(time.Second)
+}
+
+// file writes the first orders of a chain.
+func (x *cluster) file(orders []*policy.SignedOrder) {
+	x.commit(func(s *rules.State) (*rules.Change, error) {
+		return &rules.Change{Head: &s.Head, Orders: orders, FirstOrder: 1}, nil
+	})
+	pass(2 * timing.SlowRetry)
+}
+
+func (n *node) speaksOfOrders() bool {
+	_, err := n.FreshOrders(n.x.Context())
+	return err == nil
+}
+
+// Bug 135. The liar lets the orders back one by one.
+func TestANodeWithAnEmptyDiskWaitsForTheOrdersThatOthersShowIt(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		x.start("b")
+		x.order(suspension("bank-6"))
+		x.order(suspension("bank-7"))
+		orders := x.state().Orders
+		x.hideOrders()
+		a := x.start("a")
+		a.run(a.keepInTouch)
+		for i := range orders {
+			if pass(never); a.speaksOfOrders() {
+				t.Fatalf("promise 10: the node names the key with %d orders of 2", i)
+			}
+			x.file(orders[:i+1])
+		}
+		if !a.speaksOfOrders() {
+			t.Error("the node still waits")
+		}
+		a.expectLogged(1, "shows an order that the ledger lacks")
+	})
+}
+
+// Bug 135. The liar opens round 2 as if the order had not been given. It lets that back once the round has closed.
+func TestANodeWithAnEmptyDiskSignsForNoRoundThatLeavesOutAHiddenOrder(t *testing.T) {
+	for _, isLeftOut := range []bool{true, false} {
+		t.Run(fmt.Sprint("left out: ", isLeftOut), func(t *testing.T) {
+			withCluster(t, 3, nil, func(x *cluster) {
+				x.start("b")
+				if isLeftOut {
+					x.order(policy.Instruction{Abandon: &policy.Abandonment{Round: 1, Reason: "a test"}})
+					x.order(suspension("bank-7"))
+					x.step()
+				} else {
+					x.order(suspension("bank-6"))
+					x.order(suspension("bank-7"))
+				}
+				x.receive(0)
+				x.step()
+				x.forge(func(r *round.Round) { r.Orders = 1 })
+				orders := x.state().Orders
+				x.hideOrders()
+				x.file(orders[:1])
+				a := x.start("a")
+				a.run(a.report, a.keepInTouch)
+				a.storeResults(nil, 0, 1)
+				x.expectAfter(never, "a voucher without the order", a.vouches)
+				x.file(orders)
+				if pass(never); a.vouches(x.state()) == isLeftOut {
+					t.Errorf("with the order, it vouches: %v (%v)", isLeftOut, a.Objection())
+				}
+			})
+		})
+	}
+}
+
+// showing is a liar that shows an order to everybody.
+type showing struct {
+	Peers
+	order *policy.SignedOrder
+}
+
+func (s showing) Testimony(context.Context, round.Node, *api.Inquiry) (*api.Testimony, error) {
+	return &api.Testimony{NextOrder: s.order}, nil
+}
+
+func TestWhichShownOrdersAStartingNodeWaitsFor(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		sign := func(by string, tip policy.Tip) *policy.SignedOrder {
+			return must.Get(tip.Sign(kits.Operator(by), time.Now(), suspension("bank-7")))
+		}
+		early := x.state().Tip()
+		x.order(policy.Instruction{Revoke: &round.Revocation{Role: "operator", Name: "eve"}})
+		tip := x.state().Tip()
+		for name, order := range map[string]*policy.SignedOrder{
+			"one without a signature":   {Text: sign("ops", tip).Text},
+			"a revoked operator's":      sign("eve", tip),
+			"one whose place is taken":  sign("ops", early),
+			"one that follows no order": sign("ops", policy.Tip{Position: round.Position{Count: 1 << 60}}),
+		} {
+			a := x.start("a")
+			if a.Peers = (showing{a.Peers, order}); !a.speaksOfOrders() {
+				t.Errorf("the node waits for %s", name)
+			}
+		}
+		a := x.start("a")
+		a.Peers = showing{a.Peers, sign("ops", tip)}
+		if a.run(a.keepInTouch); a.speaksOfOrders() {
+			t.Error("the node does not wait for the next order")
+		}
+		if x.order(suspension("bank-6")); !a.speaksOfOrders() {
+			t.Error("the node waits for an order that was never filed, though another has its place")
+		}
+	})
+}
+
+// A restore or an override may have given that order up, and the operator must be able to resume.
+func TestANodeThatCannotReachTheLedgerKeepsNoneFromStarting(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		b := x.start("b")
+		x.order(suspension("bank-7"))
+		b.line.isCut.Store(true)
+		x.hideOrders()
+		pass(never)
+		if !x.start("a").speaksOfOrders() {
+			t.Error("the node waits for an order that nobody will put back")
+		}
+	})
+}
