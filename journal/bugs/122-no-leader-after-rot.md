@@ -70,7 +70,8 @@ Each loss takes two bad disks of three, and a write whose commit the rotten vote
 - `TestTwoRottenDatabasesOfThreeAreMended` failed once in five runs with the race detector, because one voter never found its rot. A commit had probably just copied
   the record to another page. The test now rots every copy that appears.
 
-These mends have not been attacked yet.
+A second check read these mends, with etcd's source, and found nothing. The field that is read by reflection is set once, is read only after etcd has stopped, and has its own lock.
+Should another version of etcd rename it, the node would panic when it finds rot, and so would the tests. Its next start would count it as having lost its log, which is safe.
 
 With them, 5,000 seeds of `TestRotAtAMajority`, 2,000 new ones of `TestSeeds` and 500 of `TestDisasters` passed. Rot together with a restore, an override, a revocation
 or a compacted log was only read about, and nothing was found. [The changed tests](../checked-tests/rot-third.md) were checked too.

@@ -34,10 +34,11 @@ A restore does not make the revisions leap. It requires that no node of the old 
 ## The attack
 
 An independent check asked whether the exit can loop, or be brought about by a liar or in an honest cluster. By reading, it cannot loop: a node that starts has seen no new first round, and only an override makes a leap.
-It found two faults on a simulated clock. Their mends have not been attacked yet.
+It found two faults on a simulated clock. A second check read their mends, and found no loop and no needless exit.
 
 - **A liar could use the leap of any earlier override.** Even a node that started after the override sees it, at the first change of the head. The liar forged the rest at any later time, and each node exited once.
   A node now forgets the leap once no restore awaits `round resume`. Test: `TestALiarCannotUseAnOldOverrideToStopANode`.
   Until then a liar can still have it exit once. That is no new power, since [it can make nodes restart](../../SECURITY.md#orders-that-a-node-has-not-seen) by making the ledger go back.
 - **A node that started after the restore or override could go wrong in the same way.** It had kept a lost order, and the operator's next one came before it had put that back. It then called the open round `abandoned` until it was restarted.
   It now exits once it sees an order to resume that its next start will give way to, which takes an operator's signature. Test: `TestANodeThatIsTooLateToPutItsOrdersBackGivesThemUp`.
+  A node whose orders the restored ledger merely continues does not exit. `TestANodeWhoseOrdersTheRestoredLedgerContinuesRunsOn` fails without that condition.

@@ -39,12 +39,29 @@ A node decodes the orders once more when it lists the ledger again. A liar that 
 
 ## What is left
 
-A liar that keeps deleting an order can still [hide it from a node that starts with an empty disk](../../SECURITY.md#orders-that-a-node-has-not-seen), though the others now raise the alert.
-That node lacks the order until it sees it put back. Only for a revoked bank or node is the harm prevented, and not with an existing etcd, where nodes show each other no revocations at their start.
-`TestANodeThatStartsBetweenTwoDeletionsHasTheOrder` is marked as a known bug.
+A starting node waits 2 s for each other node, and then goes on without its answer. A node that has not joined, or cannot reach the ledger, shows no order: a restore may have given that up, and nobody would put it back.
+So a liar that keeps deleting an order can still [hide it from a node with an old or empty disk](../../SECURITY.md#orders-that-a-node-has-not-seen), if no node that has it is up and answers at that node's start.
+It can bring that about by making them restart. It can also file in the order's place another signed one that it has kept back.
+`TestANodeThatStartsBetweenTwoDeletionsHasTheOrder`, whose node hears from no other, is marked as a known bug.
 
-A fix would have a starting node ask the others for the orders beyond its own, and adopt those that continue its chain. That needs a new call between nodes, and has not been built.
+To close the first, a starting node would have to wait for all the others, and believe those that cannot reach the ledger. One dead node or one disk from before a restore would then keep an honest cluster from starting. That was not built.
 
 ## The attack
 
-The fix has not been attacked yet.
+An independent check read the fix for false alerts, exits and endless waits in an honest cluster, also after restores and overrides and with added models, and found none.
+It showed two faults in the revocations of banks that a node with an empty disk is shown. The node kept only the one with the highest place, and judged it before it had read any order.
+
+- A liar could show a revocation that a restore had given up. That hid the true one, and was void itself, so the revoked bank was served.
+- One that a revoked operator had signed kept any bank out of that node until it restarted.
+
+The node now keeps them all, and judges each when a bank calls. `TestAShownRevocationThatProvesVoidNeitherBarsABankNorHidesAnother` fails without that.
+
+The check also narrowed what was left, for every kind of order and every model, and with an existing etcd too (`control/hidden.go`). A node that starts tells the others where its chain ends, and they show it the signed order that comes next.
+While one does, it serves no bank, neither shows nor takes orders, and signs for no round. It asks again until none does, and then checks the closed round afresh. It does not adopt that order, which may never have been filed.
+`TestANodeWithAnEmptyDiskWaitsForTheOrdersThatOthersShowIt` and `TestANodeWithAnEmptyDiskSignsForNoRoundThatLeavesOutAHiddenOrder` fail without that.
+`TestWhichShownOrdersAStartingNodeWaitsFor` and `TestANodeThatCannotReachTheLedgerKeepsNoneFromStarting` show that it goes no further.
+
+That costs two optional fields in the question that nodes already ask at their start, and up to 2 s for the first calls of banks while another node hangs.
+A liar that holds back a signed order can keep starting nodes waiting, until it is stopped or another node takes an order. A node that waits says so in its log and its refusals, but `/readyz` does not.
+
+These further mends have not been attacked yet.

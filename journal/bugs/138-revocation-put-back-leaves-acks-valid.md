@@ -25,4 +25,4 @@ None.
 
 ## The attack
 
-Not attacked yet.
+An independent check compared the fix with what carrying out a revocation does, by reading. It found no honest node that the fix could mark down, since a name is revoked for good.

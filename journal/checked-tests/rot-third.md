@@ -13,9 +13,12 @@ patch alone no longer plants this bug. Both are one bug under one switch, and it
 
 **A failing test prints why each node waits.** That changes only output.
 
-## Changed by this check, and not checked by another
+## Changed by this check, and checked by a second
 
 `TestTwoRottenDatabasesOfThreeAreMended` now repeats its rot until the voter has found it, since a commit could undo a single one. Its assertions and limits are the same.
+
+The second check agrees, by reading. The test still waits for the same role and reason, now of both voters at once. The repeated rot ends before the links heal, so it cannot strike a mended copy,
+and each voter must still replace its copy exactly once. It no longer shows that a single rot is found, which `TestDamageIsMendedAndDoesNotSpread` does.
 
 ## The workloads that do not wait for repairs
 

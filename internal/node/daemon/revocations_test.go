@@ -94,7 +94,8 @@ func TestAShownRevocationThatProvesVoidNeitherBarsABankNorHidesAnother(t *testin
 		return must.Get(tip.Sign(kits.Operator(by), now.Add(time.Duration(newest)*time.Second), what))
 	}
 	bank := identity.Identity{Role: identity.Bank, Name: "bank-1", Serial: "abc"}
-	revoke, far := policy.Instruction{Revoke: &round.Revocation{Role: "bank", Name: bank.Name}}, round.Position{Count: 500}
+	revoke := policy.Instruction{Revoke: &round.Revocation{Role: "bank", Name: bank.Name}}
+	far := round.Position{Count: 500}
 	revokeEve := policy.Instruction{Revoke: &round.Revocation{Role: "operator", Name: "eve"}}
 	resume := sign("olga", first.Position(), 99, kits.Resume(&first, 100))
 	for name, tc := range map[string]struct{ own, void *policy.SignedOrder }{

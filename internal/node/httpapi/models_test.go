@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/aggregator"
+	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/node/control"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
@@ -72,7 +73,8 @@ func TestADrainWaitsForEveryAddedModel(t *testing.T) {
 			v := view.New(round.Node{Name: "a", AckKey: []byte{1}}, l, log)
 			v.FirstModel = first
 			must.Do(v.Join(t.Context(), func(*rules.State) {}))
-			node := &aggregator.Node{View: v, Control: control.New(control.Config{View: v})}
+			files := blobs.New(blobs.Config{View: v, Log: log})
+			node := &aggregator.Node{View: v, Control: control.New(control.Config{View: v, Blobs: files, Peers: peers})}
 			return &Server{Config: Config{Node: node, Peers: peers, Voters: func() []string { return nil }, Log: log}}
 		}
 		s := serverOf(first, nil)

@@ -223,7 +223,7 @@ func TestAnOrderIsPutBackHoweverItIsTakenOut(t *testing.T) {
 	}
 }
 
-// The liar deletes the order again as soon as it is back.
+// The liar deletes the order again as soon as it is back, and no other node answers the one that starts.
 func TestANodeThatStartsBetweenTwoDeletionsHasTheOrder(t *testing.T) {
 	if knownbug.Stands(t, "bug 135", `a node with an empty disk lacks the order`) {
 		return
