@@ -57,8 +57,9 @@ func TestAWatchTakesNothingFromALedgerThatIsNotAdmitted(t *testing.T) {
 		conn.Admit = func(term uint64) bool { return term == admitted }
 		must.Do(conn.SetEndpoints([]string{"http://" + listener.Addr().String()}))
 		client, _ := conn.Client()
-		answer := <-client.Watch(t.Context(), "key")
-		if isTaken := answer.CompactRevision != 0; isTaken != (admitted == 9) || answer.Err() == nil {
+		answer, isOpen := <-client.Watch(t.Context(), "key")
+		hasEnded := !isOpen || answer.Err() != nil // etcd's client offers its error for only 250 ms.
+		if isTaken := answer.CompactRevision != 0; isTaken != (admitted == 9) || !hasEnded {
 			t.Errorf("it follows term %d, and takes the answer from term 9: %v (%v)", admitted, isTaken, answer.Err())
 		}
 	}
