@@ -143,4 +143,10 @@ A fifth check attacked the seals and the second asking of witnesses, above all f
 - By reading only, it found no new wait after a restore, an override, a change of leader while a seal is owed, or the rebuilding of a rotten database. A node that lies and is not revoked can write 1,024 seals,
   and so make a voter that was stopped wait for an operator.
 
-Those three further mends have not been attacked yet.
+A sixth check attacked those three further mends, above all for harm to an honest cluster, and found none. It ran their tests again, and the rest was by reading.
+
+- A watch is refused only when a call to the same member would be. It then ends, and the node starts another, so it follows as soon as it has its witnesses.
+- A sealed revocation does not count against a node that overrode honestly and was revoked later. Each override replaces the sources, and a later revocation makes the node's count differ from its seal's.
+- A member that is not revoked could still cause the same stall through a watch. That is [bug 140](140-a-false-compaction.md), and is mended.
+- **The 1,024 seals of a lying node break no promise.** [Whoever holds a node's kit may stop the service](../../SECURITY.md), and can do so more simply by spoiling the ledger's records.
+  The stopped voter keeps its log, takes no false one, and says in its `/readyz` why it waits. The operator, who must revoke the liar anyway, moves its disk away. The promise of recovery with no operator is for faults, and not for lies. This has no test.

@@ -113,4 +113,5 @@ Another independent check ran the two tests without their mends, and both failed
 The cost is as before: it takes three nodes that do not answer for a call to be given up after 10.7 s, and not after 2 s. That now also holds where one of them is dead and the bank did not know it.
 By reading, the tests that pause, kill or cut off three nodes at once either heal the fault after a few seconds, expect the call to fail, or wait for minutes.
 
-These two changes have not been attacked yet.
+A third check read these two changes, and found no fault. The wait still ends with the silent node's own ping, at the first answer of another, or when both others have failed.
+So a bank whose link works is not kept longer at a paused node while one of the two answers. Both new tests passed 30 times of 30 with `-race`. It tried nothing new on real nodes.

@@ -15,8 +15,18 @@ Somebody who did not write the changes has read them.
 The first of these also showed, by the way, that nodes which keep running follow an override that they were not told of. They now wait if the gone nodes could have revoked the one that overrides.
 That is a cost of the mend, and bug 1's file has it.
 
-## Changed by this check, and not yet checked by another
+## Changed by this check
 
 - `TestANodeThatRanOnWhileCutOffAnswersNothingFromTheThiefsLedger` has a cut that loses what it holds. Otherwise the revocation could arrive late, and the node rightly never said the words that the test waited for.
   Every assertion and limit is kept, and it now also fails if the revocation arrives.
 - The stand-in for revocations dates that of `s` an hour ahead, where it was later than any time. No case has a different outcome.
+
+A further check has read both changes.
+
+- The cut-off test is as strict. A revocation that arrives late keeps the node from the very state that the test is about, so losing it makes the case harder, and the test now fails if it does arrive.
+  Only the calls between that node and its peers are lost, and only in this test. It passed two more runs with `-race`.
+- The stand-in is as strict. Every date that the earlier cases ask about is now or before, so `s` still counts as revoked afterwards.
+
+That check also looked for chance in the new tests. `TestARunningVoterTakesNoEntriesFromALogThatLacksItsSeal` showed its bug in 17 runs of 17 with `-race`, twelve of them four at a time on one core.
+`TestAWatchTakesNothingFromALedgerThatIsNotAdmitted` wanted the refused watch's error, which etcd's client offers for only 250 ms before it closes the channel. A closed channel now counts as an end too.
+It still fails if the answer is taken, or if the watch goes on. Nobody else has checked that change.
