@@ -15,17 +15,17 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/node/httpapi"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
-	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // wantNoRoundWithoutFirstBank has the forger close round 1, for which the first bank has a receipt.
@@ -86,28 +86,44 @@ func TestNodesThatAreStoppedThroughTheLedgerHandOverTheirReceipts(t *testing.T) 
 // A node that is silent is passed over. Here the others are down, but a liar can also keep the ledger from it.
 func TestANodeThatRestartsWithoutItsLedgerTestifiesForAnAddedModel(t *testing.T) {
 	t.Parallel()
-	if knownbug.Stands(t, "bug 13", "it testifies for the first model, and not for the added one") {
-		return
-	}
 	v := startVictim(t, nil)
 	v.addModel(v.newModel("cards", nil))
-	witness, asker := v.Nodes()[0], httpapi.NewConnections(v.credentials(1))
-	at, _ := v.forger().state().Node(round.NodeName(witness.Name))
-	awaitTestimony := func(ctx context.Context, model string) (err error) {
-		for ; ; time.Sleep(20 * time.Millisecond) {
-			if _, err = asker.Peers(model, nil, nil).Testimony(ctx, at, &api.Inquiry{}); err == nil || ctx.Err() != nil {
-				return err
+	must.Do(v.submitTo("cards", 0, 1))
+	asker := httpapi.NewConnections(v.credentials(1))
+	state := v.forger().state()
+	// Two nodes have the receipt on their disks. The witness must also have saved the order that added the model.
+	var witness devcluster.Node
+	for ; witness.Name == ""; time.Sleep(20 * time.Millisecond) {
+		must.Do(v.ctx.Err())
+		for _, node := range v.Nodes() {
+			note, _ := os.ReadFile(filepath.Join(node.DataDir, "store", blobs.ModelFolder("cards"), "witnessed"))
+			_, err := os.Stat(filepath.Join(node.DataDir, "orders", policy.FirstModel, "0"))
+			if strings.Contains(string(note), "bank-0001") && err == nil {
+				witness = node
 			}
 		}
 	}
-	must.Do(awaitTestimony(v.ctx, "cards"))
 	must.Do(v.Kill("node-1", "node-2", "node-3"))
 	must.Do(v.Launch(witness.Name))
-	must.Do(awaitTestimony(v.ctx, ""))
-	ctx, cancel := context.WithTimeout(v.ctx, timing.ProbeTimeout)
+	at, _ := state.Node(round.NodeName(witness.Name))
+	awaitTestimony := func(ctx context.Context, model string) (*api.Testimony, error) {
+		for ; ; time.Sleep(20 * time.Millisecond) {
+			answer, err := asker.Peers(model, nil, nil).Testimony(ctx, at, &api.Inquiry{About: api.Lists{Round: 1}})
+			if err == nil || ctx.Err() != nil {
+				return answer, err
+			}
+		}
+	}
+	must.Get(awaitTestimony(v.ctx, ""))
+	// The ledger never comes back, so waiting cannot help a node that needs it.
+	ctx, cancel := context.WithTimeout(v.ctx, time.Minute)
 	defer cancel()
-	if err := awaitTestimony(ctx, "cards"); err != nil {
-		t.Errorf("it testifies for the first model, and not for the added one: %v", err)
+	answer, err := awaitTestimony(ctx, "cards")
+	if err != nil {
+		t.Fatalf("it testifies for the first model, and not for the added one: %v", err)
+	}
+	if _, isNamed := answer.Receipts["bank-0001"]; !isNamed {
+		t.Errorf("its testimony lacks the receipt that it confirmed: %+v", answer)
 	}
 }
 

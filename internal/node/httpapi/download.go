@@ -10,6 +10,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/sealedsum/sealedsum/internal/node/admission"
+	"github.com/sealedsum/sealedsum/internal/node/aggregator"
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -167,13 +168,15 @@ func (s *Server) heldResults(c *call) error {
 	return c.sendJSON(s.Node.Blobs.HeldResults(c.round), nil)
 }
 
-func (s *Server) testimony(c *call) error {
+func (s *Server) testimony(c *call) error { return c.testify(s.Node) }
+
+func (c *call) testify(n *aggregator.Node) error {
 	q := new(api.Inquiry)
 	if err := c.readJSON(q); err != nil {
 		return err
 	}
 	q.Commitment.By = c.caller
-	return c.sendJSON(s.Node.Control.Testify(round.NodeName(c.caller.Name), q))
+	return c.sendJSON(n.Control.Testify(round.NodeName(c.caller.Name), q))
 }
 
 // bankIfAny returns "" for a caller who is not a bank.

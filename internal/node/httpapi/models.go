@@ -6,7 +6,9 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/sealedsum/sealedsum/internal/node/aggregator"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -19,6 +21,9 @@ const modelPattern = api.ModelsPath + "{model}/"
 
 // AddModel starts to serve an added model.
 func (s *Server) AddModel(name string, other *Server) { s.models.Store(name, other) }
+
+// AddStandIn has a node that never runs testify for an added model, until AddModel is called for it.
+func (s *Server) AddStandIn(name string, n *aggregator.Node) { s.standIns.Store(name, n) }
 
 func (s *Server) model(name string) *Server {
 	found, _ := s.models.Load(name)
@@ -43,12 +48,17 @@ func (s *Server) routeToModel() http.HandlerFunc {
 }
 
 // absentModel asks the ledger before it denies a model, which may only just have been added.
+// A testimony needs no ledger, since a forger could keep that from this node.
 func (s *Server) absentModel(c *call) error {
+	name := c.PathValue("model")
+	if standIn, found := s.standIns.Load(name); found && c.caller.Role == identity.Node &&
+		c.Method == http.MethodPost && c.URL.Path == api.ModelsPath+name+"/peer/testimony" {
+		return c.testify(standIn.(*aggregator.Node))
+	}
 	state, err := s.Node.View.Fresh(c.Context())
 	if err != nil {
 		return err
 	}
-	name := c.PathValue("model")
 	if state.AddedModel(name) == nil {
 		return policy.NoSuchModel(name)
 	}
