@@ -23,6 +23,8 @@ A bank took one node's signature, and a node kept no memory of the receipts that
   It asks there as well as at the ledger's address, also if the ledger calls the node down or lacks it. It forgets one only after an operator's order to remove it, or if it does not answer after an order to resume ([bug 123](123-witness-forgotten-after-a-restore.md)).
 - The liar can make a node stop, by having its ledger fail or seem to go back, and can then keep it from joining. So a node testifies from its disk as soon as it has started.
   And before it stops for its ledger, it ceases to sign and hands the others all that it could be asked, for every model (`control/handover.go`). They keep that in `store/handovers`, and go by it while it is silent.
+- An added model starts only once the ledger names it, and the liar can keep the ledger from a node that has restarted. So before it serves anybody, a node reads the notes of each model that the orders on its disk name
+  (`standInForKeptModels` in `daemon/models.go`). That stand-in testifies, and is part of a handover, until the model starts. It never runs or signs, so a restore may still drop its model.
 - The liar could stop the voucher first, so that it misses the handover. So a node stays for up to 30 s for a silent node with which it has had a handover before, if it has anything new to tell.
 
 ## What is left
@@ -30,12 +32,8 @@ A bank took one node's signature, and a node kept no memory of the receipts that
 A liar still wins if the honest node that confirmed the receipt is out of reach of the honest node that vouches: it is down, cut off, over 2 s late, or has lost its disk. It also counts as
 out of reach if the liar hides its address from a node that has never heard from it, such as one with a new disk. The bank's `fetch` then fails, and says so.
 
-Nothing that the liar writes to the ledger does that any more, as far as we know. Some things could still help it. We have not run the first two. A node that it has stopped may take over 30 s to be started again, as when a service manager backs off.
+Nothing that the liar writes to the ledger does that any more, as far as we know. Two things could still help it, and we have not run either. A node that it has stopped may take over 30 s to be started again, as when a service manager backs off.
 And an attacker who can flood a node, or crash its process with no chance of a handover, can make it dead at will. For those the argument below holds, as for any other death.
-There is a third, which we have run. A node starts an added model only once the ledger names it. So after a restart for some other reason, with no handover, the liar can keep it silent about that model by keeping the ledger from it.
-`TestANodeThatRestartsWithoutItsLedgerTestifiesForAnAddedModel` in `lab/liar` shows the silence, with the other nodes down in place of a liar, and is expected to fail.
-The argument below does not excuse this one, and we have not built a fix. The node has the orders on its disk, so it could read each model's notes at once, and start the model later.
-It would then have to drop a model that a restore has taken out of the orders, and a running node cannot drop one today.
 
 Three nodes cannot prevent this and go on with one down, so any fix would break promise 10, that a fault costs only time. Call them L, A and B.
 
@@ -57,6 +55,7 @@ A confirming node also sees no acks, since the ledger keeps none. So a liar can 
 For the asking: `TestANodeThatWasAwayVouchesForNoRoundWithoutAConfirmedReceipt`, `TestAForgerCannotHideAWitnessFromANodeThatHasMetIt` and `TestNodesThatDoNotAnswerDelayAVoucherOnlyBriefly`.
 `TestANodeTestifiesToAReceiptThatItConfirmedAfterTheClose` is for a receipt that is first seen in a closed round.
 For a node that the liar stops: the tests of `control/handover_test.go`, and with real processes `TestNodesThatAreStoppedThroughTheLedgerHandOverTheirReceipts` in `lab/liar`.
+`TestANodeThatRestartsWithoutItsLedgerTestifiesForAnAddedModel` in `lab/liar` is for the stand-in, with the other nodes down in place of a liar. It fails without it.
 The generated liars excuse a lost receipt only if an honest node was down during its round. With the memory and the asking switched off, they find one at seed 58.
 `TestNoRoundPublishesWithoutAReceiptWhoseWitnessIsOutOfReach` shows what is left, and is expected to fail.
 
@@ -68,6 +67,8 @@ We have not measured it. A node whose disk takes no writes gives no receipts. Th
 At each close every result replica calls every other node, and with several groups every replica of a group does so once more. With 100 nodes that is up to 20,000 small calls a round, which we have not measured.
 An answer has no receipts unless its node's view is behind, and then only those of its own groups (`TestATestimonyLeavesOutWhatTheAskerHas`). A node that is silent delays each of those two steps by 2 s,
 or by 0.5 s once it is suspect. A liar can stop a round by its mere word, until it is revoked.
+
+At its start a node reads each added model's orders and notes twice, and keeps the first copy in memory.
 
 A node whose ledger fails stops up to 2 s later than it did, or up to 30 s if it waits for another. No round waits for a node that has handed over, but what it handed over counts until it is revoked.
 
@@ -98,4 +99,4 @@ What was handed over for one model outlives a later handover that lacks it (`Tes
 
 By reading: a liar can replace only its own handover. A false one stops the rounds as its spoken word does, but through restarts, and also after it has been drained, so it must be revoked.
 What was handed over about a round holds up no later one, so an abandonment, or a restore that passes over that round, leaves it without effect.
-An honest handover must fit in a request of 2 MB, which is about 25,000 receipts. It also found the gap for added models that is told above. It agrees with the argument for three nodes.
+An honest handover must fit in a request of 2 MB, which is about 25,000 receipts. It also found that a restarted node was silent about added models. The stand-in was added for that, and has not been attacked yet. It agrees with the argument for three nodes.

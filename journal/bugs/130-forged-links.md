@@ -23,6 +23,11 @@ It publishes the round before with no vouchers in the record, so no honest node 
 
 We tried to have the node wait until it finds the manifest. That test then passed. But an honest cluster that had lost a manifest with its drafts did not publish its next round, so we undid it.
 
+We then built a second check, for a node that finds no vouched manifest. It made one from its own draft of that round and the results that it had added up itself, and held the new round's links against that.
+A node with no draft went on, so nothing waited. That test then passed, as did `TestBanksMendARoundWhoseManifestIsLostAfterAForgedRetirement`. The forged round also stayed unpublished when we spoiled the record's results and restarted the nodes.
+But it published when the honest node that vouched had been away during the round before. That node has no draft, and the one that has a draft cannot hand it over without vouchers.
+By reading, the liar can also get round the check alone, by deleting the record of the round before. So it would have changed the attack and not ended it, and we left it out.
+
 An idea that has not been built: keep the hashes of the manifest's two lists in the round's record. A manifest without its lists could then always be made from the ledger, and checked against its vouchers.
 A node could wait for that, since only a forger could take it away. The first round after a restore would need an exception, and a record without its vouchers would stop all later rounds.
 
