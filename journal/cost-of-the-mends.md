@@ -17,12 +17,18 @@ It has 300 banks, 5 million parameters, six nodes and a kill. Every run passed e
 So there are a fifth more fsyncs, and no change in time that shows above the noise. Both commits' slowest runs were those in which the host was busiest.
 Key holders, groups, `standard` and slow disks were not timed. Nor are the mends after da5dcf9 in these figures. Among those, each node that signs for a round now asks every other
 node first, which is up to 20,000 small calls at a close on 100 nodes ([bug 12](bugs/12-forged-summary.md)).
+They also add writes that are synced: a draft of each manifest at the nodes that sign it, a sealed sum each round at a key holder, and a note at a bank for each upload and each fetch.
 
 ## Availability
 
 - After a full stop, the ledger waits for every node that may hold its last writes. If one is gone, an operator must override. Run five nodes or more.
 - With one of three nodes dead, a second that has an old or empty disk waits for it, or for an operator.
 - An override must be given on every node that is left. If one voter of three is gone, or two of five, it needs `--first-round` or `--disks-are-current`.
+- After the loss of a majority, `--gone` must name every dead node, with a vote or not. A node that ran through a lossy override exits once.
+- A node whose ledger fails takes up to 30 s longer to exit. One that starts can keep banks waiting for 2 s, while it asks for orders that it may lack.
+- With an existing etcd, a node that starts waits for two others. So two nodes of three do not go on by themselves after a restart.
+- With key holders, the first round after a restore needs an operator if its banks trained from different results.
+- A bank that hears from no node at all gives up a call after about 11 s, and no longer after 2 s.
 - A dead or silent node can add 2 s to a close.
 - Three nodes that lose two disks need an operator, and lose the open round.
 - A federation that first takes on key holders loses the rounds between the banks' consent and the new key's publication.
@@ -35,3 +41,4 @@ node first, which is up to 20,000 small calls at a close on 100 nodes ([bug 12](
 
 The protocol is now 10, and kits, data folders and backups are 4. Nothing converts older ones.
 A framework's metrics take twice the cells, in a part of their own, so all banks must upgrade together.
+`Scoring` needs a summed model of its own.

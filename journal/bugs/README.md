@@ -142,5 +142,7 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [134](134-a-stolen-keys-word-outlives-it.md) | What a thief has said with a node's key outlives that key's revocation | mended |
 | [135](135-deleted-order-goes-unnoticed.md) | An order that is deleted from the ledger can go unnoticed | partly mended |
 | [136](136-a-call-that-spans-a-restore.md) | A bank's call that spans a restore can get `verification_failed` | mended |
+| [137](137-nodes-behind-narrow-links.md) | Behind narrow links, nodes keep taking each other for stopped, and no upload finishes | open |
 | [138](138-revocation-put-back-leaves-acks-valid.md) | A node's revocation that is put back leaves its acks valid | mended |
 | [139](139-a-bank-names-a-lost-result.md) | One bank stops a round by naming a lost result | partly mended |
+| [140](140-a-false-compaction.md) | A false word on compaction stalls a node until it restarts | mended |
