@@ -2,11 +2,13 @@ package control
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -29,18 +31,58 @@ func (c *Controller) orderAfter(at round.Position) *policy.SignedOrder {
 	return state.Orders[at.Count]
 }
 
+// shownOrder says who showed an order that follows the end of this node's chain, when they were last asked.
+type shownOrder struct {
+	after round.Position
+	by    []identity.Identity
+}
+
 // noteNextOrders takes the answers of all the nodes to a question that named the end of this one's chain.
-func (c *Controller) noteNextOrders(end round.Position, answers []*api.Testimony) {
-	state, _ := c.View.State()
-	if !slices.ContainsFunc(answers, func(answer *api.Testimony) bool {
-		if answer == nil || answer.NextOrder == nil {
-			return false
+func (c *Controller) noteNextOrders(end round.Position, nodes []round.Node, answers []*api.Testimony) {
+	shown := &shownOrder{after: end}
+	for i, answer := range answers {
+		if answer != nil && answer.NextOrder != nil && c.mayFollow(end, answer.NextOrder) {
+			shown.by = append(shown.by,
+				identity.Identity{Role: identity.Node, Name: string(nodes[i].Name), Serial: answer.Commitment.By.Serial})
 		}
-		o, _, err := answer.NextOrder.Open(state.Verifier, c.firstModel().Revoked)
-		return err == nil && o.After == end
-	}) {
+	}
+	if c.inquiries.shown.Store(shown); len(shown.by) == 0 {
 		close(c.inquiries.hasAllOrders)
 	}
+}
+
+// mayFollow is false for an order that no node can have accepted at that place.
+func (c *Controller) mayFollow(end round.Position, signed *policy.SignedOrder) bool {
+	state, _ := c.View.State()
+	o, by, err := signed.Open(state.Verifier, c.firstModel().Revoked)
+	if err == nil && o.After == end && state.Position() == end {
+		_, err = state.Decide(o, by)
+	}
+	return err == nil && o.After == end
+}
+
+// LackedOrder says which order the node waits for, or returns nil.
+func (c *Controller) LackedOrder() error {
+	state, _ := c.View.State()
+	shown := c.inquiries.shown.Load()
+	if shown == nil || len(shown.by) == 0 || shown.after != state.Position() {
+		return nil
+	}
+	return fmt.Errorf("%s shows an order %d that the ledger lacks: either some node keeps deleting it, "+
+		"or it was never filed", shown.by[0].Name, shown.after.Count+1)
+}
+
+// FreshOrdersToTake is FreshOrders before an order is carried out. It does not wait if that revokes the only node
+// which shows another, or a liar that has kept an order back could never be revoked once all have restarted.
+func (c *Controller) FreshOrdersToTake(ctx context.Context, o *policy.Order) (*rules.State, error) {
+	shown := c.inquiries.shown.Load()
+	if o.Revoke == nil || shown == nil || slices.ContainsFunc(shown.by, func(node identity.Identity) bool {
+		r := o.Revoke.Canonical()
+		return r != round.RevocationOfNode(round.NodeName(node.Name)) && r != round.Revocation{Serial: node.Serial}
+	}) {
+		return c.FreshOrders(ctx)
+	}
+	return c.ordersThatRemain(ctx)
 }
 
 // HasAllOrders reports whether the node has, since its start, had all the orders that the others could show it.
@@ -76,11 +118,13 @@ func (c *Controller) catchUpOnOrders(ctx context.Context) {
 	}
 	for asked := 1; ctx.Err() == nil && !c.HasAllOrders(); asked++ {
 		if asked == 10 {
-			c.Log.Error("serving no bank and signing nothing, since another node shows an order that the ledger lacks")
+			c.Log.Error("serving no bank and signing nothing, since another node shows an order that the ledger lacks",
+				"reason", c.LackedOrder())
 		}
 		clock.Sleep(ctx, min(timing.QuickRetry<<min(asked-1, 10), timing.SlowRetry))
-		if end, answers := c.survey(ctx, c.toAsk(), api.Lists{}); ctx.Err() == nil {
-			c.noteNextOrders(end, answers)
+		nodes := c.toAsk()
+		if end, answers := c.survey(ctx, nodes, api.Lists{}); ctx.Err() == nil {
+			c.noteNextOrders(end, nodes, answers)
 			c.Blobs.Stored.Raise() // which wakes the loop that vouches
 		}
 	}

@@ -114,6 +114,7 @@ func TestWhichShownOrdersAStartingNodeWaitsFor(t *testing.T) {
 		tip := x.state().Tip()
 		for name, order := range map[string]*policy.SignedOrder{
 			"one without a signature":   {Text: sign("ops", tip).Text},
+			"one that breaks a rule":    must.Get(tip.Sign(kits.Operator("ops"), time.Now(), suspension("nobody"))),
 			"a revoked operator's":      sign("eve", tip),
 			"one whose place is taken":  sign("ops", early),
 			"one that follows no order": sign("ops", policy.Tip{Position: round.Position{Count: 1 << 60}}),

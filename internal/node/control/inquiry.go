@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/peers"
@@ -62,6 +63,7 @@ type inquiries struct {
 	greeted  *inquiry
 	// hasAllOrders is closed once no node shows an order that this one lacks. See hidden.go.
 	hasAllOrders chan struct{}
+	shown        atomic.Pointer[shownOrder]
 
 	mu           sync.Mutex
 	known, saved map[round.NodeName]acquaintance
@@ -349,7 +351,7 @@ func (c *Controller) conduct(ctx context.Context, state *rules.State, q *inquiry
 	nodes, n := c.toAsk(), q.about.Round
 	end, answers := c.survey(ctx, nodes, q.about)
 	if state == nil && ctx.Err() == nil {
-		c.noteNextOrders(end, answers)
+		c.noteNextOrders(end, nodes, answers)
 	}
 	listed, isPassed := map[round.Bank]round.Hash{}, false
 	for group := range q.about.Hashes {

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -68,7 +69,7 @@ func (d timedDisk) PutAll(names []string, data [][]byte) error {
 func (m *machine) ready(w http.ResponseWriter, _ *http.Request) {
 	state, _ := m.ledger.State()
 	problem, expired := m.health().Problem, m.kit.Credentials.CheckExpiry()
-	unheard := m.checkHeardOfRestores()
+	unheard := cmp.Or(m.checkHeardOfRestores(), m.lackedOrder())
 	switch {
 	case expired != nil:
 		// The connections that it has may last, but nobody can open another.
