@@ -40,8 +40,9 @@ A node decodes the orders once more when it lists the ledger again. A liar that 
 ## What is left
 
 A starting node waits 2 s for each other node, and then goes on without its answer. A node that has not joined, or cannot reach the ledger, shows no order: a restore may have given that up, and nobody would put it back.
-So a liar that keeps deleting an order can still [hide it from a node with an old or empty disk](../../SECURITY.md#orders-that-a-node-has-not-seen), if no node that has it is up and answers at that node's start.
+So a liar that keeps deleting an order can still [hide it from a node with an old or empty disk](../../SECURITY.md#orders-that-a-node-has-not-seen), if no node that has it answers one of that node's questions in time: the first, or any later one while it waits.
 It can bring that about by making them restart. It can also file in the order's place another signed one that it has kept back.
+In an added model, a node does not wait for an order whose operator the first model has revoked since, nor therefore for those after it.
 `TestANodeThatStartsBetweenTwoDeletionsHasTheOrder`, whose node hears from no other, is marked as a known bug.
 
 To close the first, a starting node would have to wait for all the others, and believe those that cannot reach the ledger. One dead node or one disk from before a restore would then keep an honest cluster from starting. That was not built.
@@ -62,6 +63,15 @@ While one does, it serves no bank, neither shows nor takes orders, and signs for
 `TestWhichShownOrdersAStartingNodeWaitsFor` and `TestANodeThatCannotReachTheLedgerKeepsNoneFromStarting` show that it goes no further.
 
 That costs two optional fields in the question that nodes already ask at their start, and up to 2 s for the first calls of banks while another node hangs.
-A liar that holds back a signed order can keep starting nodes waiting, until it is stopped or another node takes an order. A node that waits says so in its log and its refusals, but `/readyz` does not.
+A liar that holds back a signed order can keep starting nodes waiting, until it is stopped or revoked, or another node takes an order.
 
-These further mends have not been attacked yet.
+A second check looked for an honest cluster that now waits for ever, and found none. It read the cases of lost orders, old disks of another history, refused orders, revoked operators, added models and a restart of all.
+A node shows an order only while it can put it back. The check ran the tests of restores and overrides on real processes, and all passed. It only read the mend of the void revocations. It found three faults:
+
+- **A liar could not be revoked.** If it showed an order that it had kept back, and all the others had restarted, none of them took any order. A node that waits now takes the revocation of the only node that shows one.
+  That gives a liar nothing, since it could as well show none. Test: `TestANodeThatWaitsForAnOrderTakesTheRevocationOfTheOnlyNodeThatShowsIt`.
+- **An order that breaks a rule kept nodes waiting too**, though no node could ever accept it. It is now ignored. Test: `TestWhichShownOrdersAStartingNodeWaitsFor`.
+- **`/readyz` called a waiting node ready.** It now names the model, the order's number and a node that shows it. Test: `TestANodeThatWaitsForAnOrderIsNotReadyUntilTheLiarIsRevoked`.
+
+The first two tests were seen to fail without their mends. So was `TestANodeThatIsShownAnOrderThatItLacksServesNoBank`, which tries every route, without the check of banks' calls.
+[The changed tests](../checked-tests/nodes-third.md#with-the-wait-for-orders) were checked too. These three mends have not been attacked yet.
