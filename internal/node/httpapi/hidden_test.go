@@ -89,9 +89,11 @@ func TestANodeThatIsShownAnOrderThatItLacksServesNoBank(t *testing.T) {
 			s := startBeside(t, roundtest.New(), showing...)
 			for _, route := range Routes {
 				for _, role := range route.Roles {
-					c := &call{Request: httptest.NewRequest("GET", "/", nil), caller: identity.Identity{Role: role, Name: "x"}}
-					c.TLS = &tls.ConnectionState{PeerCertificates: []*x509.Certificate{{NotAfter: time.Now().AddDate(1, 0, 0)}}}
-					err, mustWait := s.authorize(route, c), showing != nil && role == identity.Bank && route.Pattern != pingPattern
+					c := &call{Request: httptest.NewRequest("GET", "/", nil)}
+					c.caller = identity.Identity{Role: role, Name: "x"}
+					c.TLS = &tls.ConnectionState{PeerCertificates: []*x509.Certificate{{}}}
+					err := s.authorize(route, c)
+					mustWait := showing != nil && role == identity.Bank && route.Pattern != pingPattern
 					if mustWait && !refusal.Is(err, refusal.Unavailable) || !mustWait && err != nil {
 						t.Errorf("with an order from %v, a %s calls %s: %v", showing, role, route.Pattern, err)
 					}
@@ -111,7 +113,11 @@ func TestANodeThatWaitsForAnOrderTakesTheRevocationOfTheOnlyNodeThatShowsIt(t *t
 		showing []round.NodeName
 		revoked round.NodeName
 		isTaken bool
-	}{{[]round.NodeName{"b"}, "b", true}, {[]round.NodeName{"b"}, "c", false}, {[]round.NodeName{"b", "c"}, "b", false}} {
+	}{
+		{[]round.NodeName{"b"}, "b", true},
+		{[]round.NodeName{"b"}, "c", false},
+		{[]round.NodeName{"b", "c"}, "b", false},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			kits := roundtest.New()
 			s := startBeside(t, kits, tc.showing...)
