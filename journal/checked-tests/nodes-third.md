@@ -13,3 +13,5 @@ These changed with the further mend of bug 135. Another check read them.
 
 - **`TestADrainWaitsForEveryAddedModel`** gives its nodes a store and peers, since a node now greets the others before it takes an order. Its orders and its four expectations are the same. It is as strict.
 - **The planted hole "only vouchers miss an order"** also switches off that wait, which is a second defence against the same harm. The oracle, the verdict and the seeds are the same.
+  The hole is still found, at seed 12277, which is among the 20,000 of `make simulate`. It is rare: an ordinary search found nothing in seven minutes,
+  so the check ran only the seeds in which a node of three forges the ledger often and has the others restart often.
