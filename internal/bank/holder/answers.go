@@ -172,12 +172,12 @@ func (h *Holder) unmask(r *roundShares, call *holders.Unmask) (a holders.Answer,
 	if a.Sum, err = r.SealSum(banks, sum); err != nil {
 		return a, err
 	}
+	r.witnessing.Do(func() { h.witness(r, set, call.Pledges) }) // A call that overlaps the first waits here.
 	if !r.unmasked.Swap(true) {
 		h.Log.Info("unmasked a round", "model", r.Model, "round", r.Round, "banks", len(banks), "set", set)
 		if r.Model == "" {
 			h.Counts.Unmasked.Store(uint64(r.Round))
 		}
-		h.witness(r, set, call.Pledges)
 		if h.countInGoodStanding(uploads) >= h.Terms.Quorum {
 			go h.forgetBefore(r.Scope)
 		}

@@ -30,6 +30,8 @@ type roundShares struct {
 	// pledged is the set whose pledge is known to be durable. It saves a second sync while the banks wait.
 	pledged  atomic.Pointer[round.Hash]
 	unmasked atomic.Bool
+	// witnessing saves the pledges before any call gets the sum.
+	witnessing sync.Once
 	// isPushedOut is set before the round is deleted for room.
 	isPushedOut atomic.Bool
 

@@ -1,8 +1,11 @@
 package holder
 
 import (
+	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
@@ -88,4 +91,31 @@ func TestASumIsKeptOnlyAfterThePledgesThatReleasedIt(t *testing.T) {
 	if p.ask(0, unmask).Sum == nil || p.ask(0, holders.Call{SumAgain: true}).Sum == nil {
 		t.Error("it gives out or keeps no sum")
 	}
+}
+
+// A node sends its call twice, and the second overtakes the first while that writes the pledges.
+func TestASecondCallGetsNoSumBeforeThePledgesAreKept(t *testing.T) {
+	p := newPanelWithLimit(t, 0)
+	unmask, d := p.pledgesFor(), p.holders[0].disk
+	var isWriting atomic.Bool
+	answered := make(chan struct{})
+	p.restartOn(0, watchedFiles{before: func(operation, path string) error {
+		if operation == "write" && strings.Contains(filepath.Base(path), "unmasked") && !isWriting.Swap(true) {
+			go func() {
+				defer close(answered)
+				if p.ask(0, unmask).Sum != nil && d.readUnmasked("").Round != 1 {
+					t.Error("the sum is given out before the pledges are on the disk")
+				}
+			}()
+			select {
+			case <-answered:
+			case <-time.After(300 * time.Millisecond): // A slow machine can only make the test pass.
+			}
+		}
+		return nil
+	}})
+	if p.ask(0, unmask).Sum == nil || !isWriting.Load() {
+		t.Fatal("it gives out no sum, or keeps no pledges")
+	}
+	<-answered
 }
