@@ -358,28 +358,45 @@ func TestAReceiptInAnotherNameDoesNotSpoilTheMakingOfAManifest(t *testing.T) {
 	})
 }
 
-// The bank is not in the round, and shows a receipt in its own name that a lying node has signed.
+// showFalseReceipts has banks that are not in round 1 show receipts in their own names, which a lying node has signed.
+func showFalseReceipts(w *world, banks ...int) {
+	var names []string
+	var lies []func(round.NodeName)
+	for _, i := range banks {
+		proof := record.Proof{Entry: record.Entry{Bank: round.Bank(bankName(i)), Weight: 1}}
+		signer := w.nodeKit(nodeName(2)).Credentials
+		proof.Receipt = must.Get(signer.Sign(api.PurposeReceipt, proof.Entry.ReceiptMessage(1)))
+		liarKit := must.Get(kit.Open(dealer.BankDir(w.dir, bankName(i))))
+		liar := remote.New(liarKit, w.networkOf(liarKit))
+		names, lies = append(names, bankName(i)), append(lies, func(node round.NodeName) {
+			_ = liar.Conn(node).Complain(w.Context(), record.Complaint{Round: 1, Proof: &proof})
+		})
+	}
+	w.intercept(func(e *exchange) {
+		if strings.HasSuffix(e.URL.Path, "/complaints") && !slices.Contains(names, e.from.Name) {
+			for _, lie := range lies {
+				lie(round.NodeName(e.URL.Hostname()))
+			}
+		}
+		e.deliver()
+	})
+	loseAfterAForgedRetirement(w, "rounds", "manifests")
+}
+
 func TestAFalseReceiptOfABankOutsideTheRoundDoesNotSpoilTheMakingOfAManifest(t *testing.T) {
+	t.Parallel()
+	lie := func(w *world) { showFalseReceipts(w, 4) }
+	t.Run("no key holders", func(t *testing.T) { inMemory(t, specOf(3, 5, 0), lie) })
+	t.Run("key holders", func(t *testing.T) { inMemory(t, specOf(3, 5, 4), lie) })
+}
+
+func TestFalseReceiptsOfTwoBanksDoNotSpoilTheMakingOfAManifest(t *testing.T) {
 	t.Parallel()
 	if knownbug.Stands(t, "bug 15", "the banks have their ciphertext, and round 1 cannot be fetched") {
 		return
 	}
-	lie := func(w *world) {
-		proof := record.Proof{Entry: record.Entry{Bank: round.Bank(bankName(4)), Weight: 1}}
-		signer := w.nodeKit(nodeName(2)).Credentials
-		proof.Receipt = must.Get(signer.Sign(api.PurposeReceipt, proof.Entry.ReceiptMessage(1)))
-		liarKit := must.Get(kit.Open(dealer.BankDir(w.dir, bankName(4))))
-		liar := remote.New(liarKit, w.networkOf(liarKit))
-		w.intercept(func(e *exchange) {
-			if strings.HasSuffix(e.URL.Path, "/complaints") && e.from.Name != bankName(4) {
-				node := liar.Conn(round.NodeName(e.URL.Hostname()))
-				_ = node.Complain(w.Context(), record.Complaint{Round: 1, Proof: &proof})
-			}
-			e.deliver()
-		})
-		loseAfterAForgedRetirement(w, "rounds", "manifests")
-	}
-	t.Run("no key holders", func(t *testing.T) { inMemory(t, specOf(3, 5, 0), lie) })
+	lie := func(w *world) { showFalseReceipts(w, 4, 5) }
+	t.Run("no key holders", func(t *testing.T) { inMemory(t, specOf(3, 6, 0), lie) })
 }
 
 // The forger publishes round 1 without its vouchers, so that no honest node can make the manifest.

@@ -33,6 +33,7 @@ With several groups, each group's replicas store its signatures before they sign
 
 If the drafts are lost too, a node that finds no manifest asks the banks to show their receipts, and makes it from those. With key holders it also needs the round's key sums, which a bank keeps once it has fetched the round.
 If none has, it asks the holders. No two sealings of a sum are alike, so each holder keeps its first for 64 rounds (`holder/sums.go`). The node tries which of them the manifest had.
+If one bank too many has shown a receipt, it tries the list without each in turn.
 Either way it keeps only a manifest that has the record's hash and two nodes' vouchers.
 
 ## What is left
@@ -47,9 +48,10 @@ and writes the record without its signature. The honest node has the same disk a
 It is the stopping of the service that `SECURITY.md` admits, and it deletes no file from an honest disk.
 
 Every bank of the round must show its receipt to one node while that runs, and pieces are asked for only afterwards. So one of them can spoil that by keeping its receipt back, as it can with its piece.
-A bank that is not in the round can spoil it too, with a receipt in its own name that a lying node has signed. The honest node forgets that when it restarts, but the bank can do it again, and no log names it.
-`TestAFalseReceiptOfABankOutsideTheRoundDoesNotSpoilTheMakingOfAManifest` shows it, and is expected to fail.
-We have not built a fix. Trying the list without each receipt in turn would beat only one such bank. To beat them all, a bank must keep and show both nodes' signatures of its receipt, and it keeps one today.
+Two banks that are not in the round can spoil it too, with receipts in their own names that a lying node has signed. One is enough if there are key holders and no bank has fetched the round, since the holders are asked about one list only.
+The honest node forgets that when it restarts, but the banks can do it again, and no log names them. `TestFalseReceiptsOfTwoBanksDoNotSpoilTheMakingOfAManifest` shows the first case, and is expected to fail.
+We built the search without each receipt in turn, and it beats only one such bank. Among 300 banks there are 45,000 pairs to leave out and 4.5 million triples, so a wider search does not close this.
+To beat them all, a bank must check, keep and show both nodes' signatures of its receipt, and it keeps one today. That changes every submit and a stored format, and we have not built it.
 
 Every bank of the round must send its piece while the replica runs, since a restart loses the total. One that sends another piece spoils it, and is not named. All are then asked again.
 
@@ -108,4 +110,9 @@ By reading: it seals nothing anew, so it gives only what the nodes were already 
 Those can now be asked for during 64 round numbers, and not only until the next round. A round that is retained for longer than that is not covered by the holders' copies.
 
 It found that a holder wrote its copy before its record of the others' pledges. After a crash between the two it gave out the sum, and could not remind a holder with an old disk of its pledge.
-The order is now the other way (`TestASumIsKeptOnlyAfterThePledgesThatReleasedIt`, which fails without that). That change has not been attacked yet.
+The order is now the other way (`TestASumIsKeptOnlyAfterThePledgesThatReleasedIt`, which fails without that).
+
+A seventh check got round that order, by running it. A second call that overlapped the first got the sum, and had it stored, while the first was still writing the pledges. It now waits for that write
+(`TestASecondCallGetsNoSumBeforeThePledgesAreKept`, which failed before). A holder whose disk refuses the write still gives out its sum, and warns.
+The check also built the search without one receipt. `TestAFalseReceiptOfABankOutsideTheRoundDoesNotSpoilTheMakingOfAManifest` was a known bug's test, and now passes, with key holders too.
+These two mends have not been attacked yet.

@@ -125,12 +125,16 @@ func (s *Store) TakeReceipt(
 	}
 	entries := slices.Collect(maps.Values(s.shown.rounds[n]))
 	s.shown.mu.Unlock()
-	if r == nil || len(entries) == 0 || len(entries) != r.BanksIn {
+	if r == nil || len(entries) == 0 || len(entries) != r.BanksIn && len(entries) != r.BanksIn+1 {
 		return nil
 	}
 	m := state.ManifestOf(r)
 	m.Banks, m.TotalWeight, m.KeySums = entries, r.TotalWeight, proof.KeySums
 	slices.SortFunc(m.Banks, func(a, b record.Entry) int { return cmp.Compare(a.Bank, b.Bank) })
+	if len(entries) > r.BanksIn && !leaveOneOut(m, r.Manifest) {
+		s.log.Warn("more banks have shown a receipt than the round had", "round", n)
+		return nil
+	}
 	m.Seal()
 	data := finish(state, r, m)
 	if data == nil && r.Key.Holders != nil && pickKeySums(m, askHolders(m.Banks), r.Manifest) {
@@ -143,6 +147,18 @@ func (s *Store) TakeReceipt(
 	defer s.shown.noteSearch(state, n, true) // if the write fails, the next search begins afresh
 	defer s.damageFound.Raise()
 	return s.Put(manifestFile(n), data)
+}
+
+// leaveOneOut takes that bank off a manifest without which it has some hash. One node can sign a false receipt.
+func leaveOneOut(m *record.Manifest, want round.Hash) bool {
+	all := m.Banks
+	for i := range all {
+		m.Banks = slices.Concat(all[:i], all[i+1:])
+		if m.Seal(); m.Hash() == want {
+			return true
+		}
+	}
+	return false
 }
 
 // maxPicks bounds the work of pickKeySums. It covers every choice among eight sums.
