@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
@@ -13,7 +14,9 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 )
 
@@ -86,5 +89,33 @@ func TestASubmitThatSpansARestoreIsNotRefusedForAnotherRound(t *testing.T) {
 		}
 		w.intercept(nil)
 		w.play(2, 0, 1, 2)
+	})
+}
+
+// A node says that the open round follows one that the restore has lost, and shows that one's manifest.
+func TestASubmitIsNotRefusedAsAbandonedForALostRoundBeforeItsOwn(t *testing.T) {
+	inMemory(t, specOf(3, 4, 4), func(w *world) {
+		var lost *record.Manifest
+		w.goingBack(func() {
+			w.play(1, 0, 1, 2)
+			w.play(2, 0, 1, 2)
+			lost = w.manifest(1)
+			must.Do(w.fetch(3, 2))
+		})
+		w.state()
+		must.Get(w.ledger.Update(w.Context(), func(s *rules.State) (*rules.Change, error) { return s.SkipTo(10) }))
+		time.Sleep(time.Second)
+		authority := must.Get(dealer.Open(dealer.AuthorityDir(w.dir)))
+		must.Get(operate.Resume(w.Context(), w.operator, must.Get(authority.Confirm(10))))
+		w.answerWith("/v1/rounds/", func(e *exchange) {
+			var info api.RoundInfo
+			if strings.HasSuffix(e.URL.Path, "/1/manifest") {
+				e.reply(record.Shorten(lost.Bytes(), record.Bare))
+			} else if strings.HasSuffix(e.URL.Path, "/begin") && json.Unmarshal(e.answer, &info) == nil {
+				info.Previous = 1
+				e.answer = must.Get(json.Marshal(info))
+			}
+		})
+		w.expectRefusal(onlyTime, "a base that is lost", w.offer(3, 10, 1), client.ErrUnavailable, "after a restore")
 	})
 }

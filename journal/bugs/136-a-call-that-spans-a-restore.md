@@ -35,4 +35,8 @@ A few more calls when a link is denied. A liar that denies both rounds gets `una
 
 ## The attack
 
-Not attacked yet.
+An independent check ran one more way to the third fault. After a restore, a node says that the open round follows one that was lost, and shows that round's true manifest.
+The bank knew it to be lost, and `submit` answered `abandoned`, although its own round was open. It now answers `unavailable` (`TestASubmitIsNotRefusedAsAbandonedForALostRoundBeforeItsOwn`, which failed before).
+This further mend has not been attacked yet.
+
+By reading, it found no way to a wrong answer. A bank passes over a round that it has fetched only on an operator's signed order, and still holds the result to its other rounds. It did not run the first case again.
