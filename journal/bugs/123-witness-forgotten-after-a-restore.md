@@ -31,4 +31,6 @@ An independent check ran a witness that is cut off for one question after the or
 The forger could then use it in any later round, with all nodes up. Such a node is now kept as left behind: no round waits for it, but it is greeted every few seconds, and asked again once it answers.
 `TestANodeThatWasCutOffOnceAfterARestoreIsAskedAgain` failed before. It shows who is asked, and plays no dropped receipt.
 
-So the address of a node that a restore has truly left behind is tried until an order revokes that node. This further mend has not been attacked yet.
+So the address of a node that a restore has truly left behind is tried until an order revokes that node.
+
+A second check attacked this mend by reading only, and found no fault. A node that is on the list is asked whatever its mark says. The mark outlives a restart, the greeting begins again then, and any word from the node clears it.

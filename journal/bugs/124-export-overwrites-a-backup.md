@@ -26,4 +26,6 @@ An export of another version, or with a damaged index, cannot be brought up to d
 ## The attack
 
 An independent check changed one letter in the name of the index's field `ledger`. The index then passed for an export's, and was replaced. An export now also refuses an index with a field that it does not know.
-The same test has that case, which failed before. This further mend has not been attacked yet.
+The same test has that case, which failed before.
+
+A second check ran three exports into one folder, with an order in the index. None was refused for the index of the one before. By reading, it found no other single change that makes a backup's index pass for an export's.

@@ -30,8 +30,10 @@ One more small synced file for each round to which the bank has sent an update. 
 
 An independent check found another way, and ran it. After the failed fetch, a node says that the cluster was restored to an earlier round. `FetchRestored` then fetches each later round that the bank has seen, to learn whether it is lost,
 and throws the result away. That counted as delivered, and the bank signed the same values again. Now only a result that is returned counts. `TestARoundThatTheCallerWasNotGivenFreesNoValues` failed before.
-By reading, a node could also hold a fetch up for 30 s or more after the note, until its caller gave up. The note now comes last. These further mends have not been attacked yet.
+By reading, a node could also hold a fetch up for 30 s or more after the note, until its caller gave up. The note now comes last.
 
 The command writes its output after the note. If that write fails, or the command is killed just then, the round still counts as delivered. No node can bring that about, and the program should fetch again.
 
 It read the training loops and the statistics for honest work that the mend would stop, and found none: the loops train on, and later sums of statistics have other noise in each round.
+
+A second check attacked these mends by reading, and found no fault. Only `Fetch` writes the note, after all else has succeeded. A note that is missing can only have values refused.

@@ -31,8 +31,12 @@ A `submit` that repeats values reads the whole chain of orders, which takes at l
 
 An independent check found that, with key holders, the mend looked only at the round just before. If the chain had left the first round out earlier, nodes that all lie could hide the order that abandoned it, show its manifest,
 and get the same values signed by a bank that had its receipt and had not fetched it. The bank now follows the chain back to that manifest, and keeps the proof if it is not there. That takes a few more calls when values repeat.
-`TestAllNodesCannotHideThatAnEarlierRoundPassedOverThatOfSomeValues` failed before. This further mend has not been attacked yet.
+`TestAllNodesCannotHideThatAnEarlierRoundPassedOverThatOfSomeValues` failed before.
 
 What the fix admits is no further hole. A round that is in the chain has published, and a program that repeats the values of such a round, knowing that they are in it, can do so with honest nodes too.
 
 By reading, no honest cluster meets the new refusals unless the first round was given up. Reading the orders takes two nodes, as confirming a receipt does.
+
+A second check ran honest use over a long chain. With key holders and one node down, a bank that had its receipt for round 1 and had fetched nothing sent the same values to round 21. They were accepted.
+By reading, the bank follows shortcuts, and nodes that all lie can forge one to the first round. It then sees what it would see if that round were in the chain, which is the case admitted above.
+Only a bank that has fetched two rounds in a row checks the shortcuts between them.

@@ -30,4 +30,7 @@ An independent check ran two other ways to the same harm.
 - If the latest round truly expired while it was copied, a first backup succeeded with no ciphertext at all, and no warning. It now warns of that. The ciphertext is gone by then, and the ledger is still worth saving.
 - An export took one node's snapshot. So that node could have it leave out the newest rounds, or all ciphertext. It now takes one on which two nodes agree, as a backup does.
 
-The test has a case for each, and they failed before. These further mends have not been attacked yet.
+The test has a case for each, and they failed before.
+
+A second check ran an export and a backup on three processes: with all up, with one paused, and with one killed. Each had both rounds with their ciphertext, and no warning. With the paused node each took about 4 s.
+By reading, it found no way for one node's snapshot to count twice.
