@@ -123,6 +123,9 @@ func (h *handovers) keep(with round.NodeName, e exchange) error {
 
 // takeHandover answers a node that is about to stop.
 func (c *Controller) takeHandover(from round.NodeName, q *api.Inquiry) (*api.Testimony, error) {
+	if !c.handovers.first.hasRecalled() { // The note would be written without the handovers that it has.
+		return nil, refusal.New(refusal.Unavailable, "%s is starting; try again", c.self)
+	}
 	own, hash := c.handovers.own()
 	if err := c.handovers.keep(from, exchange{q.Handover, q.Commitment.By, hash}); err != nil {
 		return nil, refusal.New(refusal.Unavailable, "%s cannot note the handover on its disk", c.self)

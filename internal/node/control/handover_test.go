@@ -211,3 +211,20 @@ func TestAHandoverOfOneModelOutlivesOneThatLacksIt(t *testing.T) {
 		b.restart().expectNoVoucherWithoutTheReceipt()
 	})
 }
+
+// Bug 13. A stand-in reads its notes before the first model does, whose note has every node's handover.
+func TestAHandoverToAStandInErasesNoOther(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a, b := x.start("a"), x.start("b")
+		x.receive(0)
+		must.Do(a.confirm("bank-0"))
+		a.leave()
+		b = x.prepare("b", b.disk)
+		config := b.Config
+		config.First = b.Controller
+		standIn := New(config)
+		standIn.ReadNotes()
+		_, _ = standIn.Testify("c", &api.Inquiry{Handover: api.Handover{"any": {}}}) // It may refuse.
+		b.join().expectNoVoucherWithoutTheReceipt()
+	})
+}
