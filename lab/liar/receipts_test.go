@@ -26,6 +26,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // wantNoRoundWithoutFirstBank has the forger close round 1, for which the first bank has a receipt.
@@ -108,7 +109,9 @@ func TestANodeThatRestartsWithoutItsLedgerTestifiesForAnAddedModel(t *testing.T)
 	at, _ := state.Node(round.NodeName(witness.Name))
 	awaitTestimony := func(ctx context.Context, model string) (*api.Testimony, error) {
 		for ; ; time.Sleep(20 * time.Millisecond) {
-			answer, err := asker.Peers(model, nil, nil).Testimony(ctx, at, &api.Inquiry{About: api.Lists{Round: 1}})
+			probe, cancel := context.WithTimeout(ctx, timing.ProbeTimeout) // A node that takes longer is passed over.
+			answer, err := asker.Peers(model, nil, nil).Testimony(probe, at, &api.Inquiry{About: api.Lists{Round: 1}})
+			cancel()
 			if err == nil || ctx.Err() != nil {
 				return answer, err
 			}
