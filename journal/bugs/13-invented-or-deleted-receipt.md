@@ -99,4 +99,10 @@ What was handed over for one model outlives a later handover that lacks it (`Tes
 
 By reading: a liar can replace only its own handover. A false one stops the rounds as its spoken word does, but through restarts, and also after it has been drained, so it must be revoked.
 What was handed over about a round holds up no later one, so an abandonment, or a restore that passes over that round, leaves it without effect.
-An honest handover must fit in a request of 2 MB, which is about 25,000 receipts. It also found that a restarted node was silent about added models. The stand-in was added for that, and has not been attacked yet. It agrees with the argument for three nodes.
+An honest handover must fit in a request of 2 MB, which is about 25,000 receipts. It also found that a restarted node was silent about added models. The stand-in was added for that. It agrees with the argument for three nodes.
+
+A last check attacked the stand-in. It reads its notes a moment before the first model does, and in that moment it took a handover. The node then wrote its note of handovers without those that were on the disk.
+So a liar could erase what a stopped node had handed over, and the node vouched for a round without a confirmed receipt. The check ran that in memory, and did not try to hit the moment on real processes.
+A node now takes no handover until it has read that note (`TestAHandoverToAStandInErasesNoOther`, which failed before). This further mend has not been attacked yet.
+By reading, a model that has started takes its stand-in's place in a handover. What the stand-in heard from others is not passed on, so the model asks again, as after a restart.
+[The changed test](../checked-tests/last-mends.md) was checked too.

@@ -74,4 +74,10 @@ A node shows an order only while it can put it back. The check ran the tests of 
 - **`/readyz` called a waiting node ready.** It now names the model, the order's number and a node that shows it. Test: `TestANodeThatWaitsForAnOrderIsNotReadyUntilTheLiarIsRevoked`.
 
 The first two tests were seen to fail without their mends. So was `TestANodeThatIsShownAnOrderThatItLacksServesNoBank`, which tries every route, without the check of banks' calls.
-[The changed tests](../checked-tests/nodes-third.md#with-the-wait-for-orders) were checked too. These three mends have not been attacked yet.
+[The changed tests](../checked-tests/nodes-third.md#with-the-wait-for-orders) were checked too.
+
+A third check read these three mends, ran the test of the revocation again, and found no way to a wrong answer. A liar cannot choose the serial number that it is known by, which comes from the handshake.
+An order is ignored only by the rule that a node also applies when it takes one. It noted two things, by reading, and changed neither:
+
+- The node that `/readyz` names may be the honest one, if another keeps deleting the order. An operator who revokes it then gives the hidden order's place to that revocation. So first find out whether that order was confirmed.
+- With several hidden orders, `/readyz` can say ready between the arrival of one and the next asking. Banks are still refused then.

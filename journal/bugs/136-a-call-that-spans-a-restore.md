@@ -37,6 +37,6 @@ A few more calls when a link is denied. A liar that denies both rounds gets `una
 
 An independent check ran one more way to the third fault. After a restore, a node says that the open round follows one that was lost, and shows that round's true manifest.
 The bank knew it to be lost, and `submit` answered `abandoned`, although its own round was open. It now answers `unavailable` (`TestASubmitIsNotRefusedAsAbandonedForALostRoundBeforeItsOwn`, which failed before).
-This further mend has not been attacked yet.
+A second check read that further mend, ran its test again, and found no fault. It only turns one refusal into another, and the label is not made in either case.
 
 By reading, it found no way to a wrong answer. A bank passes over a round that it has fetched only on an operator's signed order, and still holds the result to its other rounds. It did not run the first case again.

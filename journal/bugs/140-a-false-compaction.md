@@ -28,4 +28,5 @@ A watch that falls silent can cost one more list of the ledger. No format or pro
 
 ## The attack
 
-Not attacked yet.
+An independent check read the mend, ran its test again, and found no fault. It considered a false revision that is huge, a little ahead or negative, and a true word on compaction that comes together with the restart.
+Only a watch that stays still while the ledger is ahead makes the node forget, so an idle ledger is not listed over and over. It did not play the case on real processes.

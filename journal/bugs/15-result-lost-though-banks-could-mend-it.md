@@ -115,4 +115,6 @@ The order is now the other way (`TestASumIsKeptOnlyAfterThePledgesThatReleasedIt
 A seventh check got round that order, by running it. A second call that overlapped the first got the sum, and had it stored, while the first was still writing the pledges. It now waits for that write
 (`TestASecondCallGetsNoSumBeforeThePledgesAreKept`, which failed before). A holder whose disk refuses the write still gives out its sum, and warns.
 The check also built the search without one receipt. `TestAFalseReceiptOfABankOutsideTheRoundDoesNotSpoilTheMakingOfAManifest` was a known bug's test, and now passes, with key holders too.
-These two mends have not been attacked yet.
+
+An eighth check read these two mends, ran their tests again, and found no fault. Every call that gets a sum first waits for the write of the pledges. A list with one bank left out is kept only with the record's hash and its vouchers.
+While a manifest is lost and one receipt too many is shown, each further showing costs the node one hashing of the list for each bank. That was not measured.

@@ -29,4 +29,4 @@ A further check has read both changes.
 
 That check also looked for chance in the new tests. `TestARunningVoterTakesNoEntriesFromALogThatLacksItsSeal` showed its bug in 17 runs of 17 with `-race`, twelve of them four at a time on one core.
 `TestAWatchTakesNothingFromALedgerThatIsNotAdmitted` wanted the refused watch's error, which etcd's client offers for only 250 ms before it closes the channel. A closed channel now counts as an end too.
-It still fails if the answer is taken, or if the watch goes on. Nobody else has checked that change.
+It still fails if the answer is taken, or if the watch goes on. [Another check](last-mends.md) agrees.
