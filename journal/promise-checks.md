@@ -1049,3 +1049,174 @@ a first round whose banks name different bases, until an operator acts. That par
 
 With that, four such runs (seeds 810006 to 810009) had 37 restores, 175 rounds and five refused rounds, and none stalled. They had two violations. One was the script's: a cheat sent the same values to two rounds,
 and was rightly refused. Its values now differ, and a short run with that had no violation. The other is a new bug, [136](bugs/136-a-call-that-spans-a-restore.md), which breaks §R6.
+
+## The whole check, at 6334da1
+
+This was `make check-promises ARGS='--jobs 24 --seconds 150'`, once, with new seeds, in seven minutes on 32 cores, by somebody who wrote none of the product. The scripts were those of that commit, and excused nothing new.
+**One of 15 runs had a violation and two of 83 cases failed, so the check as a whole failed.** No sum was wrong, no receipt was lost, no published round changed, and no run stalled.
+The two campaigns and Harrowgate's 300 banks passed. §V5 was not checked.
+
+- `nodes-that-cannot-keep-up-say-so-and-hold-no-straggler-back` left out all five stragglers. That is [bug 120](bugs/120-a-rush-holds-a-straggler-back.md).
+- `a-bank-whose-link-freezes-sends-little-twice` failed: a bank sent 121% of what it sends over a good link, and 115% is allowed. All had receipts. Three more tries, on a much quieter machine, gave 101, 161 and 101%.
+  So freezes of 3 s can still cost pieces, which [bug 115](bugs/115-a-link-that-freezes.md#what-is-left) had counted as mended. The cause was not found.
+  The table also blames §Q5, which the case names too, though every bank got its receipt.
+- **In run 850661 a node ended without a word, and that is not explained** (§F11). It was five seconds old, and the first fault came a second later. Its log has no panic, no error and no "draining", its peers saw their connections end,
+  and the kernel logged no shortage of memory. That looks like a signal. It came within 0.1 s of the end of the shell that had started the check, but no other node of any job ended so, and no sender was found.
+  The record did not keep the exit status, and now does. Its first episode was played six more times, and no node ended. The node was restarted, and the run had no other violation. It has no bug number, since nothing shows yet that the program was at fault.
+
+One of those six replays reported "round 9 does not follow round 9". That was the script's mistake. A killed export had left a temporary copy of that manifest, the same to the byte, and the script read it as a second one.
+It now passes over names with a suffix. Nobody else has checked that change yet. The export does leave that file behind, and its audit passes.
+
+Before the whole check, eight short runs (seeds 920001 to 920008) and 26 cases tried overrides, restores with key holders and rot, on two earlier commits. No script had to change for the new runbook, and all those cases passed.
+One run stalled by a mistake of the script: `lost-before-drain` with `--nodes 4` waits for three voters, while four of five [rightly keep their votes](../docs/operations.md#what-three-nodes-cost). The whole check does not play that pair.
+No run had key holders refuse a round after a restore, so that step of the guide is still not checked.
+
+`sealedsum version 0.1.0+6334da10 (protocol 10, kit 4, data 4, backup 4)`
+
+| seed | cluster | rounds | receipts | faults | calls | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 850655 | `--nodes 5 --edges 0.6` | 27 | 135 | 6 | 3,915 | 0 |
+| 850656 | `--nodes 3 --edges 0.6` | 54 | 240 | 18 | 4,651 | 0 |
+| 850657 | `--nodes 7 --groups 2 --disasters 0.3` | 38 | 181 | 14 | 4,378 | 0 |
+| 850658 | `--nodes 3 --holders 4 --disasters 0.3` | 35 | 168 | 13 | 4,343 | 0 |
+| 850659 | `--nodes 5 --models cards counts --disasters 0.3` | 174 | 794 | 7 | 12,642 | 0 |
+| 850660 | `--nodes 5 --profile standard --lifetime 240 --drills 0.5` | 31 | 142 | 6 | 3,181 | 0 |
+| 850661 | `--nodes 3 --edges 0 --drills 0 --disasters 0.3` | 42 | 174 | 21 | 4,229 | 1 |
+| 850662 | `--nodes 5 --holders 4 --models cards --drills 0.4` | 94 | 416 | 8 | 8,161 | 0 |
+| 850663 | `--nodes 7 --edges 0.6` | 38 | 173 | 11 | 3,714 | 0 |
+| 850664 | `--nodes 3 --only lost-before-drain wrong-clock` | 45 | 219 | 10 | 4,149 | 0 |
+| 850665 | `--nodes 5 --only lost-before-drain wrong-clock standby rolling impatient` | 52 | 237 | 16 | 4,681 | 0 |
+| 850666 | `--nodes 3 --holders 4 --only holder-shifts old-holder bank-state impatient` | 39 | 196 | 42 | 4,826 | 0 |
+| 850667 | `--nodes 3 --models cards --only reshape kill` | 111 | 495 | 15 | 8,046 | 0 |
+| 850668 | `--nodes 4 --only rot-in-turn` | 58 | 275 | 32 | 4,025 | 0 |
+| 850669 | `--nodes 3 --only revoke suspend rotate kill` | 45 | 189 | 20 | 3,925 | 0 |
+| all | | 883 | 4,034 | 239 | 78,866 | 1 |
+
+81 of 83 cases passed. Overrides that a cluster asked for: 1, and 2 for a node that was lost for good.
+
+| promise | result |
+| --- | --- |
+| §S1 | **broken** by open bug 13; otherwise held in part: only the campaign sees an fsync (answers: 4,000, cases: 1) |
+| §S2 | held in part: only the campaign cuts the power (occasions: 10, cases: 1) |
+| §S3 | held in part: given up on fewer than five nodes (cases: 2) |
+| §S4 | **broken** by open bug 1, 7, 13, 14, 15; otherwise held (answers: 5,574, cases: 3) |
+| §S5 | held (occasions: 84) |
+| §S6 | held (cases: 1) |
+| §S7 | held in part: only the campaign fails an fsync (occasions: 10, cases: 1) |
+| §S8 | held (cases: 1) |
+| §S9 | held (cases: 1) |
+| §C1 | **broken** by open bug 7, 13, 14; otherwise held (answers: 11,011, cases: 2) |
+| §C2 | held (answers: 7,280, cases: 1) |
+| §C3 | held (answers: 4,034) |
+| §C4 | held (answers: 7,894, cases: 1) |
+| §C5 | **broken** by open bug 1, 7, 104; otherwise held (answers: 18,847, cases: 5) |
+| §C6 | held (answers: 7,011, cases: 8) |
+| §C7 | held (occasions: 396) |
+| §C8 | held (occasions: 2,281, cases: 1) |
+| §C9 | held (answers: 259, cases: 2) |
+| §C10 | held (cases: 1) |
+| §R1 | **broken** by open bug 1, 7, 104; otherwise held (answers: 18,847, cases: 5) |
+| §R2 | held (answers: 7,011, cases: 1) |
+| §R3 | **broken** by open bug 1, 7; otherwise held (answers: 33,530, cases: 4) |
+| §R4 | **broken** by open bug 130; otherwise held (answers: 719, cases: 1) |
+| §R5 | **broken** by open bug 15; otherwise held (answers: 1,151, cases: 1) |
+| §R6 | held (answers: 74,610) |
+| §R7 | held (answers: 8,136, cases: 1) |
+| §R8 | held (cases: 1) |
+| §Q1 | held (answers: 883, cases: 1) |
+| §Q2 | held (answers: 683, occasions: 9, cases: 3) |
+| §Q3 | **broken** by open bug 14; otherwise held (answers: 1,786, cases: 1) |
+| §Q4 | held (answers: 1,786) |
+| §Q5 | **a check of it failed**: `a-bank-whose-link-freezes-sends-little-twice` |
+| §Q6 | held (answers: 436, cases: 2) |
+| §Q7 | held (answers: 1,153, cases: 1) |
+| §Q8 | held (answers: 498, cases: 1) |
+| §Q9 | held (answers: 1,086) |
+| §Q10 | **broken** by open bug 115, 120, 137; otherwise **a check of it failed**: `a-bank-whose-link-freezes-sends-little-twice`, `nodes-that-cannot-keep-up-say-so-and-hold-no-straggler-back` |
+| §F1 | held (answers: 109, cases: 1) |
+| §F2 | **broken** by open bug 1, 7, 20; otherwise held (occasions: 14, cases: 6) |
+| §F3 | held in part: given up where lost disks may be a majority, a small cluster has lost a node, or key holders meet two histories (answers: 1,050, cases: 1) |
+| §F4 | held (occasions: 3, cases: 2) |
+| §F5 | held (occasions: 4, cases: 2) |
+| §F6 | **given up** for §F2 |
+| §F7 | held (occasions: 78) |
+| §F8 | held (occasions: 36, cases: 1) |
+| §F9 | held in part: only the campaign fails or hangs a disk (occasions: 10, cases: 1) |
+| §F10 | held in part: only the campaign slows a link (occasions: 17, cases: 1) |
+| §F11 | **a check of it failed**: `stays_up` in run 850661 |
+| §F12 | held (occasions: 1,708, cases: 1) |
+| §F13 | held (occasions: 5) |
+| §F14 | **broken** by open bug 104; otherwise held (occasions: 25, cases: 1) |
+| §F15 | held in part: the ledger's size is not followed (cases: 4) |
+| §F16 | held in part: only the limit of a minute (cases: 1) |
+| §F17 | held in part: one member, and only kills and lost disks (cases: 2) |
+| §A1 | held (occasions: 11) |
+| §A2 | held (occasions: 4, cases: 2) |
+| §A3 | held (occasions: 6, cases: 3) |
+| §A4 | held (occasions: 10) |
+| §A5 | **broken** by open bug 1; otherwise held (answers: 28, cases: 3) |
+| §A6 | held (occasions: 9, cases: 1) |
+| §A7 | held (answers: 3) |
+| §A8 | held (occasions: 10, cases: 1) |
+| §A9 | held (occasions: 2, cases: 6) |
+| §A10 | held (occasions: 2, cases: 5) |
+| §A11 | held (answers: 259, cases: 1) |
+| §A12 | held in part: a round is given up after an expulsion (occasions: 64, cases: 1) |
+| §A13 | held (occasions: 1) |
+| §A14 | held (cases: 2) |
+| §A15 | held (cases: 1) |
+| §K1 | held in part: only letters (cases: 1) |
+| §K2 | held (occasions: 4, cases: 1) |
+| §K3 | held (cases: 1) |
+| §K4 | held in part: a round is given up after an expulsion (occasions: 28, cases: 3) |
+| §K5 | held (answers: 1,086) |
+| §K6 | held (cases: 1) |
+| §K7 | held in part: only another bound (cases: 4) |
+| §K8 | held (cases: 1) |
+| §K9 | held in part: no expired certificate (cases: 1) |
+| §K10 | held (cases: 1) |
+| §M1 | held (occasions: 212, cases: 1) |
+| §M2 | held (occasions: 9, cases: 1) |
+| §M3 | held (cases: 1) |
+| §M4 | held in part: only memory (cases: 1) |
+| §X1 | held in part: only the key is searched for (occasions: 30) |
+| §X2 | held in part: only a fixed list of lies (cases: 4) |
+| §X3 | **broken** by open bug 55; otherwise held in part: only one operator's orders (cases: 1) |
+| §X4 | held in part: only a fixed list of lies (cases: 1) |
+| §X5 | held in part: no derived values (answers: 8,136, cases: 1) |
+| §X6 | held (answers: 883, cases: 3) |
+| §X7 | **broken** by open bug 135; otherwise held in part: only a revoked node, and a deleted order (cases: 4) |
+| §X8 | held (cases: 1) |
+| §X9 | **broken** by open bug 139; otherwise held in part: a flood and nonsense, but no signed lie (cases: 1) |
+| §X10 | held in part: no attack on decrypted output (cases: 1) |
+| §X11 | held in part: requests are seen, but not timed (cases: 1) |
+| §X12 | held in part: only from loopback (cases: 1) |
+| §X13 | held (cases: 1) |
+| §X14 | held (cases: 1) |
+| §X15 | held in part: only a fixed list of lies (cases: 3) |
+| §H1 | **broken** by open bug 20, 47, 55; otherwise held in part: only that one set is unmasked (cases: 2) |
+| §H2 | held (occasions: 23, cases: 1) |
+| §H3 | held in part: what holders learn cannot be seen (cases: 1) |
+| §H4 | held (occasions: 4, cases: 1) |
+| §H5 | **broken** by open bug 20; otherwise held in part: no power is cut (occasions: 1) |
+| §H6 | held in part: one holder of four, whose shares were spoilt (cases: 1) |
+| §H7 | held (cases: 2) |
+| §H8 | held (cases: 1) |
+| §B1 | held (answers: 74,610, cases: 1) |
+| §B2 | held (cases: 1) |
+| §B3 | held (occasions: 31) |
+| §B4 | held (cases: 3) |
+| §B5 | held (cases: 4) |
+| §B6 | held (cases: 2) |
+| §B7 | held (cases: 2) |
+| §B8 | held (cases: 2) |
+| §B9 | held in part: not FLARE's server (cases: 2) |
+| §B10 | held (cases: 1) |
+| §B11 | held (cases: 1) |
+| §B12 | held in part: no bank has heard of another bound (cases: 2) |
+| §B13 | held (cases: 1) |
+| §V1 | held in part: there is no earlier release (cases: 1) |
+| §V2 | held (cases: 1) |
+| §V3 | held (answers: 8, cases: 1) |
+| §V4 | held in part: only what these scripts use (occasions: 15,355) |
+| §V5 | not checked |

@@ -76,6 +76,8 @@ So to declare a speed no longer puts such a bank behind the others. **Behind lin
 
 ## What is left
 
+- **Freezes of 3 s still cost pieces now and then**, on five sound nodes. In [the whole check at 6334da1](../promise-checks.md#the-whole-check-at-6334da1) and three more tries, the bank that sent most sent 121, 101, 161 and 101% of what
+  a good link takes. All had receipts. The cause is not known, and no test shows it every time. The case is `a-bank-whose-link-freezes-sends-little-twice`, in `lab/promises`.
 - **A freeze of more than about 10 s still costs the pieces in flight.** `TestAPieceCrossesALinkThatFreezesForTwelveSeconds` shows it, and is marked as a known bug.
   A mend was built: while every node that the caller has called is silent, ping them all and wait for up to 30 s. It passed that test. But a call to three paused nodes then ended after 30.2 s and not 10.7 s,
   and a bank in a large cluster would spend that time before it tried a node that it had not called yet. The gain is small too, since the bank's kernel ends a connection that acknowledges nothing for 14 s. It was not kept.

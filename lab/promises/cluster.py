@@ -332,4 +332,4 @@ class Cluster:
                 process = self.processes.pop(node)
                 process.logger.join()
                 message = "".join(process.last_words[:12])[:1500]
-                self.note("exit", node=node, since=process.since, message=message)
+                self.note("exit", node=node, since=process.since, message=message, status=process.returncode)

@@ -1235,7 +1235,9 @@ class Nemesis:
             folder = self.folder / f"export-{model}"
             if cluster.order("export", "export", "--out", folder, model=model)["code"] == "ok":
                 self.audit_folder(folder, model=model)
-                manifests = [parse_manifest(path.read_bytes()) for path in folder.glob("manifests/*")]
+                # An export that was killed may have left a temporary file, whose name has a suffix.
+                files = [path for path in folder.glob("manifests/*") if not path.suffix]
+                manifests = [parse_manifest(path.read_bytes()) for path in files]
                 cluster.note("archive", manifests=sorted(manifests, key=lambda m: m["round"]), model=model)
             cluster.call(
                 "log", "log", "--kit", cluster.kit(READER), model=model,
