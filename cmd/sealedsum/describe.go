@@ -72,6 +72,9 @@ func newDescribeCommand() *cobra.Command {
 	cmd.Flags().StringVar(&dir, "kit", "", "your kit")
 	addModelFlag(cmd, &options.Model)
 	cmd.Flags().StringVar(&options.StateDir, "state-dir", "", "as for submit")
+	// --refresh gives the present shape and limits, and not those last heard of. No gain was measured. It is off so
+	// that describe can answer from the kit and the state folder. Give it after a new shape or key. See
+	// journal/bugs/98-clipped-to-the-old-key.md.
 	cmd.Flags().BoolVar(&refresh, "refresh", false,
 		"first ask the cluster for any new shape, and with --round for that round's key")
 	cmd.Flags().Uint64Var(&number, "round", 0, "describe this round (default: the newest shape)")

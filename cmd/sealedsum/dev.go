@@ -47,10 +47,15 @@ func newDevUpCommand() *cobra.Command {
 		RunE:    func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
 	}
 	flags, federation := cmd.Flags(), &f.spec.Federation
+	// --holders, --norm-limit, --initial-digest, --cadence, --manual and --etcd are off by default. Their gains, costs
+	// and journal entries are at the settings that they stand for, in internal/admin/dealer/clusterfile.go.
 	flags.StringVar(&f.spec.Dir, "dir", "", "folder for the kits, logs and data")
 	flags.IntVar(&f.spec.Nodes, "nodes", 3, "number of nodes")
 	flags.StringSliceVar(&f.spec.Zones, "zones", nil, "zones, dealt to the nodes in turn")
 	flags.IntVar(&f.banks, "banks", 8, "number of banks")
+	// --largest-portion keeps one heavy bank from reading another's update. No gain was measured. It is off here,
+	// unlike in a cluster file, since the safe 33% takes four banks. Give it to try real terms. See
+	// journal/default-terms.md.
 	flags.IntVar(&federation.LargestPortion, "largest-portion", 0,
 		"the most of a round's weight that one bank may have, in percent (default: no limit)")
 	flags.IntVar(&federation.Quorum, "quorum", 0, "banks needed to publish a round (default: three quarters of them)")
@@ -81,6 +86,9 @@ func newDevUpCommand() *cobra.Command {
 	flags.StringVar(&f.spec.External.CertFile, "etcd-cert", "", "absolute path of a client certificate for it")
 	flags.StringVar(&f.spec.External.KeyFile, "etcd-key", "", "absolute path of that certificate's key")
 	flags.DurationVar(&f.timeout, "timeout", 5*time.Minute, "how long to wait for the nodes")
+	// --attach keeps a local cluster from outliving a program that is killed. No gain was measured. It is off so that
+	// the command returns and leaves the nodes running. Give it from a notebook or a test. See
+	// journal/python-package.md.
 	flags.BoolVar(&f.attach, "attach", false,
 		"keep running, and stop the nodes on a signal or at the end of standard input")
 	require(cmd, "dir")

@@ -21,6 +21,10 @@ func newKitCommand() *cobra.Command {
 		newKitEncryptCommand(), newKitUnlockCommand(), alone(newKitDecryptCommand(), "kit"))
 }
 
+// newKitEncryptCommand turns on encryption at rest, so that a copy of a kit gives no secret away without the
+// passphrase. No gain was measured. Kits are in the clear by default, since every process that uses an encrypted one
+// needs the passphrase, and pays for a slow hash. Encrypt any real kit but a node's, which cannot be. See
+// journal/letters.md.
 func newKitEncryptCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "encrypt --kit KIT [--command COMMAND]", Args: cobra.NoArgs,

@@ -22,6 +22,8 @@ func newSettingsCommand() *cobra.Command {
 	flags := cmd.Flags()
 	quorum := flags.Int("quorum", 0, "banks needed to publish; at least what the banks agreed to")
 	deadline := flags.Duration("deadline", 0, "from a round's opening to its planned close")
+	// --cadence and --manual are off by default. See the settings of those names in
+	// internal/admin/dealer/clusterfile.go.
 	cadence := flags.Duration("cadence", 0, "from one opening to the next; 0 is as soon as the last publishes")
 	manual := flags.Bool("manual", false, "an operator opens each round; --manual=false ends that")
 	retain := flags.Int("retain-rounds", 0, "published aggregates to keep; lowering it deletes the others at once")

@@ -59,6 +59,8 @@ func newStatusCommand() *cobra.Command {
 	}
 	flags.addState(cmd, 10*time.Second)
 	cmd.Flags().BoolVar(&watching, "watch", false, "keep showing it; with an operator's kit, all that the status page has")
+	// --reread finds rot that earlier checks could not have seen. No gain was measured. It is off because every node
+	// then reads every file. Give it before you take a disk away. See journal/bugs/18-safe-to-take-a-disk-away.md.
 	cmd.Flags().BoolVar(&rereading, "reread", false,
 		"have every node read its files again, and wait until one disk may be taken away")
 	cmd.MarkFlagsMutuallyExclusive("watch", "reread")

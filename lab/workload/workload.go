@@ -56,6 +56,7 @@ type Federation struct {
 	Deadline   Seconds `toml:"deadline_s"`
 	Tolerance  float64 `toml:"tolerance"`
 	// Holders is the number of key holders, and NormLimit is ignored without any. A limit of 0 means no screen.
+	// Both are off by default. See the fields of those names in internal/admin/dealer/clusterfile.go.
 	Holders   int     `toml:"holders"`
 	NormLimit float64 `toml:"norm_limit"`
 }
@@ -133,6 +134,8 @@ type Arrival struct {
 	Window  Seconds     `toml:"window_s"`
 	LinkMBs float64     `toml:"link_mb_s"` // 0 is unlimited
 	// DeclareLink tells each bank's client the speed of its link.
+	// It is off so that a run tests how nodes measure links. Turn it on to compare: in one run of each, declared links
+	// kept 91% and 98% of the best rate, and measured ones 96% and 99%. So no gain was seen. See journal/admission.md.
 	DeclareLink bool `toml:"declare_link"`
 }
 

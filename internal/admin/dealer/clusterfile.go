@@ -35,11 +35,19 @@ type clusterFile struct {
 	Nodes      []nodeTable     `toml:"node"`
 	Banks      []bankTable     `toml:"bank"`
 	Operators  []operatorTable `toml:"operator"`
-	Holders    []struct {
+	// Holders, if there are any, keep one stolen kit and one node from opening every upload. That gain is not a
+	// measured one. There are none by default, since members must run them and rounds wait for them: with the screen,
+	// on a busy machine, the first round's added wait was 2.8 s and 2.5 s longer in two runs. Name them if a bank and a
+	// node might collude. See journal/key-holders.md.
+	Holders []struct {
 		Name string `toml:"name"`
 		Card string `toml:"card"`
 		requestSettings
 	} `toml:"holder"`
+	// External keeps the ledger in an existing etcd, so that the nodes run none. No gain was measured. It is off
+	// because keeping that etcd safe is then the operator's job, and two nodes of three do not go on by themselves
+	// after a restart. Set it if you already run an etcd that only the nodes will use. journal/cost-of-the-mends.md has
+	// that cost, and journal/fault-campaigns.md its tests. No entry covers the choice itself: see docs/operations.md.
 	External kit.ExternalLedger `toml:"external_ledger"`
 
 	dir        string
@@ -53,40 +61,66 @@ type operatorTable struct {
 }
 
 type federationTable struct {
-	Name           string       `toml:"name"`
-	Model          string       `toml:"model"`
-	Parameters     int          `toml:"parameters"`
-	Profile        plan.Profile `toml:"profile"`
-	Bound          float64      `toml:"bound"`
-	Tolerance      float64      `toml:"tolerance"`
-	TotalWeight    uint64       `toml:"total_weight"`
-	NormLimit      float64      `toml:"norm_limit"`
-	Threshold      int          `toml:"holder_threshold"`
-	KeyFile        string       `toml:"key_file"`
-	Quorum         int          `toml:"quorum"`
-	LeastQuorum    int          `toml:"least_quorum"`
-	LargestPortion int          `toml:"largest_portion"`
-	Deadline       string       `toml:"deadline"`
-	Cadence        string       `toml:"cadence"`
-	Manual         bool         `toml:"manual"`
-	RetainRounds   int          `toml:"retain_rounds"`
-	ReplaceAfter   string       `toml:"replace_after"`
-	LowBits        int          `toml:"low_bits"`
-	WholeDownloads bool         `toml:"whole_downloads"`
+	Name        string       `toml:"name"`
+	Model       string       `toml:"model"`
+	Parameters  int          `toml:"parameters"`
+	Profile     plan.Profile `toml:"profile"`
+	Bound       float64      `toml:"bound"`
+	Tolerance   float64      `toml:"tolerance"`
+	TotalWeight uint64       `toml:"total_weight"`
+	// NormLimit turns on the key holders' screen, which is the only way to name a bank that sends garbage. In two runs
+	// it refused all ten cheating uploads (journal/key-holders.md). It is off because holders then learn a sketch of
+	// each update, and it does not stop poison: a negated model passed. Set it if garbage is the greater risk, and the
+	// model has at least 4,000 parameters. See journal/optional-screen.md.
+	NormLimit      float64 `toml:"norm_limit"`
+	Threshold      int     `toml:"holder_threshold"`
+	KeyFile        string  `toml:"key_file"`
+	Quorum         int     `toml:"quorum"`
+	LeastQuorum    int     `toml:"least_quorum"`
+	LargestPortion int     `toml:"largest_portion"`
+	Deadline       string  `toml:"deadline"`
+	// Cadence spaces the rounds' openings, so that banks can keep to a timetable. No gain was measured. It is off so
+	// that a round opens as soon as the last publishes. Set it if rounds should come less often than that.
+	// journal/two-clocks.md has how it is timed. No entry covers the default: see docs/operations.md.
+	Cadence string `toml:"cadence"`
+	// Manual lets an operator decide when each round opens. No gain was measured. It is off because no round then opens
+	// unattended. Turn it on to start rounds by hand, or to stop a model's rounds. No journal entry covers it: see
+	// docs/operations.md and docs/models.md.
+	Manual       bool   `toml:"manual"`
+	RetainRounds int    `toml:"retain_rounds"`
+	ReplaceAfter string `toml:"replace_after"`
+	LowBits      int    `toml:"low_bits"`
+	// WholeDownloads hides from nodes one bit a round: whether the average has moved far. That gain is not a measured
+	// one. It is off because low bits saved 30% to 36% of the download in four training runs. Turn it on if nodes must
+	// not learn even that bit. See journal/low-bits.md.
+	WholeDownloads bool `toml:"whole_downloads"`
 
+	// InitialDigest has each bank check that it starts from the agreed weights. No gain was measured. It is off because
+	// only the banks can supply the digest. Set it whenever they have agreed on those weights. It catches mistakes, and
+	// not a bank that lies. See journal/beliefs.md.
 	InitialDigest round.Hash `toml:"initial_digest"`
 
 	Banks               string `toml:"banks"`
 	Requests            string `toml:"requests"`
 	CertificateLifetime string `toml:"certificate_lifetime"`
-	ExposeHeavyBanks    bool   `toml:"allow_exposing_heavy_banks"`
-	WaitForWeight       bool   `toml:"allow_waiting_for_weight"`
+	// ExposeHeavyBanks allows a largest portion above 33%, or none, so that three banks or a very uneven roster can be
+	// dealt. No gain was measured. It is off because at 50% one heavy bank read another's update to within 0.002. Turn
+	// it on for a trial, or if the banks accept that. See journal/default-terms.md.
+	ExposeHeavyBanks bool `toml:"allow_exposing_heavy_banks"`
+	// WaitForWeight allows a roster in which one cap could be too large a portion of a quorum. No gain was measured. It
+	// is off because a round can then have its quorum and still stay open past its deadline. Turn it on for a small or
+	// uneven federation that accepts the wait. It cannot be changed after the deal. See
+	// journal/bugs/62-heavy-bank-holds-a-round.md.
+	WaitForWeight bool `toml:"allow_waiting_for_weight"`
 }
 
 type nodeSettings struct {
-	Port        int    `toml:"port"`
-	Bind        string `toml:"bind"`
-	AdminBind   string `toml:"admin_bind"`
+	Port      int    `toml:"port"`
+	Bind      string `toml:"bind"`
+	AdminBind string `toml:"admin_bind"`
+	// ExposeAdmin lets AdminBind be off loopback, so that other machines can read metrics and health. No gain was
+	// measured. It is off because that port has no authentication. Turn it on behind a firewall, for Prometheus or
+	// Kubernetes' probes. No journal entry covers it: see docs/monitoring.md.
 	ExposeAdmin bool   `toml:"expose_admin"`
 	DataDir     string `toml:"data_dir"`
 	BufferMB    int    `toml:"buffer_mb"`

@@ -21,7 +21,9 @@ const ChoicesFile = "choices.json"
 
 // Choices go before the fields of [Federation] that have the same names.
 type Choices struct {
-	Terms          *Terms                   `json:"terms,omitempty"`
+	Terms *Terms `json:"terms,omitempty"`
+	// WholeDownloads is off by default: see whole_downloads in internal/admin/dealer/clusterfile.go, and
+	// journal/low-bits.md.
 	WholeDownloads bool                     `json:"whole_downloads,omitempty"`
 	Accepted       map[string][]plan.Limits `json:"accepted_plans,omitempty"`
 	AcceptedKeys   []round.KeyID            `json:"accepted_keys,omitempty"`

@@ -14,6 +14,8 @@ type HolderConfig struct {
 	// DataDir has its keys, its pledges and its shares.
 	DataDir string `toml:"data_dir"`
 	// AdminListen is where it serves /metrics and /readyz, without authentication. By default it listens nowhere.
+	// It lets a monitor watch the holder. No gain was measured. It is off so that a holder has no open port. Set it, on
+	// loopback or behind a firewall, for Prometheus or a probe. No journal entry covers it: see docs/holders.md.
 	AdminListen string `toml:"admin_listen"`
 }
 

@@ -48,6 +48,7 @@ type Federation struct {
 	// InitialDigest, if set, is the SHA-256 of the weights from which every bank must start.
 	InitialDigest round.Hash `json:"initial_digest,omitzero"`
 	// WholeDownloads keeps a bank from asking for low bits, which tells nodes whether the average has moved far.
+	// It is off by default: see whole_downloads in internal/admin/dealer/clusterfile.go, and journal/low-bits.md.
 	WholeDownloads bool `json:"whole_downloads,omitempty"`
 	// Plan is what the dealt key was planned for. An operator plans further models like it.
 	Plan plan.Request `json:"plan,omitzero"`

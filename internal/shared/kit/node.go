@@ -18,17 +18,20 @@ import (
 
 // NodeConfig is a node's node.toml. A zero limit means the default.
 type NodeConfig struct {
-	Name        string       `toml:"name" comment:"Must match the certificate."`
-	Zone        string       `toml:"zone" comment:"Nodes that can fail together share a zone."`
-	Listen      string       `toml:"listen" comment:"The listener for banks, operators and other nodes. Mutual TLS."`
-	URL         string       `toml:"url" comment:"Where banks reach that listener."`
-	PeerURL     string       `toml:"peer_url" comment:"Where other nodes reach it."`
-	AdminListen string       `toml:"admin_listen" comment:"Status page, metrics and health. No authentication, so the page is served only over loopback."`
-	Profiling   bool         `toml:"profiling" comment:"Serve /debug/pprof/ there too, over loopback."`
-	DataDir     string       `toml:"data_dir" comment:"Absolute, or relative to this file."`
-	BufferMB    int          `toml:"buffer_mb" comment:"Memory for pieces in flight. 0 is the default."`
-	ReserveMB   int          `toml:"reserve_mb" comment:"Disk space that pieces never take. 0 is the default."`
-	Ledger      LedgerConfig `toml:"ledger"`
+	Name        string `toml:"name" comment:"Must match the certificate."`
+	Zone        string `toml:"zone" comment:"Nodes that can fail together share a zone."`
+	Listen      string `toml:"listen" comment:"The listener for banks, operators and other nodes. Mutual TLS."`
+	URL         string `toml:"url" comment:"Where banks reach that listener."`
+	PeerURL     string `toml:"peer_url" comment:"Where other nodes reach it."`
+	AdminListen string `toml:"admin_listen" comment:"Status page, metrics and health. No authentication, so the page is served only over loopback."`
+	// Profiling shows where a node spends its time and memory. No gain or cost was measured. It is off because the
+	// admin port has no authentication, and a node does not need it to run. Turn it on while you study a slow node. No
+	// journal entry covers it: see docs/monitoring.md.
+	Profiling bool         `toml:"profiling" comment:"Serve /debug/pprof/ there too, over loopback."`
+	DataDir   string       `toml:"data_dir" comment:"Absolute, or relative to this file."`
+	BufferMB  int          `toml:"buffer_mb" comment:"Memory for pieces in flight. 0 is the default."`
+	ReserveMB int          `toml:"reserve_mb" comment:"Disk space that pieces never take. 0 is the default."`
+	Ledger    LedgerConfig `toml:"ledger"`
 }
 
 // LedgerConfig says where the ledger is: embedded in the nodes, found through

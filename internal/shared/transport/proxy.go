@@ -15,6 +15,9 @@ import (
 
 // ProxyFromEnvironment returns the proxy that HTTPS_PROXY and NO_PROXY name for a
 // node's address, or nil. Loopback addresses never use one.
+// A proxy lets a bank connect from a network with no direct way out. No gain was measured. There is none unless
+// HTTPS_PROXY is set, and a tunnel loses a direct connection's batched writes, at a cost that was not measured either.
+// Set it only on such a network. See journal/corporate-networks.md.
 func ProxyFromEnvironment(address *url.URL) (*url.URL, error) {
 	return httpproxy.FromEnvironment().ProxyFunc()(address)
 }

@@ -85,6 +85,8 @@ def local_cluster(
     max_weight: int = 1_000_000,
     deadline: float = 60,
     retain_rounds: int | None = None,
+    # These three are off by default. Their gains, costs and journal entries are at Holders, NormLimit and
+    # InitialDigest in internal/admin/dealer/clusterfile.go.
     holders: int | None = None,
     norm_limit: float | None = None,
     initial_digest: str | None = None,

@@ -13,6 +13,10 @@ PREFIX = "fedadam/"
 START, MEAN, SPREAD = f"{PREFIX}start/", f"{PREFIX}mean/", f"{PREFIX}spread/"
 
 
+# FedAdam is meant to help when the banks' data differ a lot. No gain was measured: a test shows only that it
+# follows the paper's formulas, within 1e-3. It is off because it makes each update four times as large. Pass
+# it as `optimizer` if plain averaging trains badly and the links can bear that. See
+# journal/python-training.md.
 @dataclass(frozen=True)
 class FedAdam:
     """The server optimizer of Reddi et al., "Adaptive Federated Optimization" (2021), without a server.
