@@ -173,7 +173,7 @@ func (b *Bank) receiptProof(n round.Number) *record.Proof {
 	if receipt == nil {
 		return nil
 	}
-	proof := &record.Proof{Receipt: receipt.Signature, Entry: receipt.Entry}
+	proof := &record.Proof{Receipt: receipt.Signature, Entry: receipt.Entry, Confirmations: receipt.Confirmations}
 	if m, _ := b.state.witness(n); m != nil {
 		proof.KeySums = m.KeySums
 	}

@@ -241,7 +241,11 @@ func TestAReceiptForADistantRoundDoesNotLetABankGoBackToTheOldKey(t *testing.T) 
 				e.deliver()
 			case given != nil: // even if a second node confirms it
 				duplicate := record.Duplicate(distant, round.Bank(bankName(0)))
-				duplicate.Receipt = given
+				var second api.Receipt
+				must.Do(json.Unmarshal(given, &second))
+				signer := w.nodeKit(e.URL.Hostname()).Credentials
+				second.Signature = must.Get(signer.Sign(api.PurposeReceipt, second.ReceiptMessage(distant)))
+				duplicate.Receipt = must.Get(json.Marshal(second))
 				problem := api.ProblemOf(duplicate)
 				e.status, e.answer = problem.Status, must.Get(json.Marshal(problem))
 			case strings.HasSuffix(e.URL.Path, "/begin"):

@@ -20,6 +20,8 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/holders"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
@@ -322,17 +324,61 @@ func TestBanksMendARoundWithKeyHoldersThatIsLostBeforeAnyFetch(t *testing.T) {
 // The others are a threshold, but the vouchers have signed that holder's sum too.
 func TestBanksMendARoundThatIsLostWithOneOfItsKeyHolders(t *testing.T) {
 	t.Parallel()
-	if knownbug.Stands(t, "bug 15", "the banks have their ciphertext, and round 1 cannot be fetched") {
-		return
-	}
 	t.Run("four holders", func(t *testing.T) {
 		inMemory(t, specOf(3, 4, 4), func(w *world) {
 			publishUnfetched(w)
 			r := w.state().Rounds[1]
 			w.stop(r.Key.Holders.Seats[r.KeySums[0].Seat].Name)
 			retireAndLose(w, "rounds", "manifests")
+			w.expect(1, 0, 1, 2, 3)
 		})
 	})
+}
+
+// The round publishes all the same, and the holders still have their own.
+func TestBanksMendARoundWhoseKeySumsNoHolderWasGiven(t *testing.T) {
+	inMemory(t, specOf(3, 4, 4), func(w *world) {
+		w.intercept(func(e *exchange) {
+			e.deliver()
+			var polled api.Calls
+			if e.URL.Path == "/v1/holder/calls" && json.Unmarshal(e.answer, &polled) == nil {
+				polled.Calls = slices.DeleteFunc(polled.Calls, func(c holders.Call) bool { return c.Lodge != nil })
+				e.answer = must.Get(json.Marshal(polled))
+			}
+		})
+		publishUnfetched(w)
+		retireAndLose(w, "rounds", "manifests")
+		w.expect(1, 0, 1, 2, 3)
+	})
+}
+
+// One voucher gives the holders other sums than the manifest has.
+func TestALyingNodeDoesNotKeepTheTrueKeySumsFromTheHolders(t *testing.T) {
+	for liar := range 2 {
+		t.Run(nodeName(liar), func(t *testing.T) {
+			inMemory(t, specOf(3, 4, 4), func(w *world) {
+				w.intercept(func(e *exchange) {
+					e.deliver()
+					var polled api.Calls
+					if e.URL.Path != "/v1/holder/calls" || json.Unmarshal(e.answer, &polled) != nil {
+						return
+					}
+					for i, call := range polled.Calls {
+						if call.Lodge != nil && e.URL.Hostname() == nodeName(liar) {
+							polled.Calls[i].Lodge = call.Lodge[1:]
+						} else if call.Lodge != nil {
+							time.Sleep(time.Second) // so that the lie comes first
+						}
+					}
+					e.answer = must.Get(json.Marshal(polled))
+				})
+				publishUnfetched(w)
+				r := w.state().Rounds[1]
+				w.stop(r.Key.Holders.Seats[r.KeySums[0].Seat].Name)
+				retireAndLose(w, "rounds", "manifests")
+			})
+		})
+	}
 }
 
 func publishUnfetched(w *world) {
@@ -345,7 +391,7 @@ func publishUnfetched(w *world) {
 func TestAReceiptInAnotherNameDoesNotSpoilTheMakingOfAManifest(t *testing.T) {
 	inMemory(t, specOf(3, 4, 0), func(w *world) {
 		proof := &record.Proof{Entry: record.Entry{Bank: "invented", Weight: 1}}
-		proof.Receipt = must.Get(w.nodeKit(nodeName(2)).Credentials.Sign(api.PurposeReceipt, proof.Entry.ReceiptMessage(1)))
+		signReceipt(w, proof, 2, 1)
 		w.intercept(func(e *exchange) {
 			if body := e.body; strings.HasSuffix(e.URL.Path, "/complaints") && e.from.Name == bankName(0) {
 				e.body = must.Get(json.Marshal(record.Complaint{Round: 1, Proof: proof}))
@@ -358,45 +404,127 @@ func TestAReceiptInAnotherNameDoesNotSpoilTheMakingOfAManifest(t *testing.T) {
 	})
 }
 
-// showFalseReceipts has banks that are not in round 1 show receipts in their own names, which a lying node has signed.
-func showFalseReceipts(w *world, banks ...int) {
-	var names []string
+func signReceipt(w *world, proof *record.Proof, nodes ...int) {
+	for _, i := range nodes {
+		proof.Receipt = must.Get(w.nodeKit(nodeName(i)).Credentials.Sign(api.PurposeReceipt, proof.Entry.ReceiptMessage(1)))
+		proof.Confirmations = append(proof.Confirmations, proof.Receipt)
+	}
+}
+
+// showFalseReceipts has some banks show false receipts for round 1 in their own names, which some nodes have signed.
+// They do so before each true one.
+func showFalseReceipts(w *world, signers []int, banks ...int) {
 	var lies []func(round.NodeName)
 	for _, i := range banks {
 		proof := record.Proof{Entry: record.Entry{Bank: round.Bank(bankName(i)), Weight: 1}}
-		signer := w.nodeKit(nodeName(2)).Credentials
-		proof.Receipt = must.Get(signer.Sign(api.PurposeReceipt, proof.Entry.ReceiptMessage(1)))
+		signReceipt(w, &proof, signers...)
 		liarKit := must.Get(kit.Open(dealer.BankDir(w.dir, bankName(i))))
 		liar := remote.New(liarKit, w.networkOf(liarKit))
-		names, lies = append(names, bankName(i)), append(lies, func(node round.NodeName) {
+		lies = append(lies, func(node round.NodeName) {
 			_ = liar.Conn(node).Complain(w.Context(), record.Complaint{Round: 1, Proof: &proof})
 		})
 	}
 	w.intercept(func(e *exchange) {
-		if strings.HasSuffix(e.URL.Path, "/complaints") && !slices.Contains(names, e.from.Name) {
+		var complaint record.Complaint // The lies name no bank here.
+		if strings.HasSuffix(e.URL.Path, "/complaints") && json.Unmarshal(e.body, &complaint) == nil && complaint.Bank != "" {
 			for _, lie := range lies {
 				lie(round.NodeName(e.URL.Hostname()))
 			}
 		}
 		e.deliver()
 	})
-	loseAfterAForgedRetirement(w, "rounds", "manifests")
 }
 
+// An honest node may have signed it too, before a forger deleted it.
 func TestAFalseReceiptOfABankOutsideTheRoundDoesNotSpoilTheMakingOfAManifest(t *testing.T) {
 	t.Parallel()
-	lie := func(w *world) { showFalseReceipts(w, 4) }
+	lie := func(w *world) {
+		showFalseReceipts(w, []int{2, 1}, 4)
+		loseAfterAForgedRetirement(w, "rounds", "manifests")
+	}
 	t.Run("no key holders", func(t *testing.T) { inMemory(t, specOf(3, 5, 0), lie) })
 	t.Run("key holders", func(t *testing.T) { inMemory(t, specOf(3, 5, 4), lie) })
+	t.Run("key holders, before any fetch", func(t *testing.T) {
+		inMemory(t, specOf(3, 5, 4), func(w *world) {
+			showFalseReceipts(w, []int{2, 1}, 4)
+			publishUnfetched(w)
+			retireAndLose(w, "rounds", "manifests")
+		})
+	})
 }
 
 func TestFalseReceiptsOfTwoBanksDoNotSpoilTheMakingOfAManifest(t *testing.T) {
 	t.Parallel()
+	for name, c := range map[string]struct {
+		holders        int
+		signers, banks []int
+	}{
+		"no key holders":        {0, []int{2}, []int{4, 5}},
+		"key holders":           {4, []int{2}, []int{4, 5}},
+		"one node signs twice":  {0, []int{2, 2}, []int{4, 5}},
+		"they are in the round": {0, []int{2, 2}, []int{0, 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inMemory(t, specOf(3, 6, c.holders), func(w *world) {
+				showFalseReceipts(w, c.signers, c.banks...)
+				publishUnfetched(w)
+				retireAndLose(w, "rounds", "manifests")
+				w.expect(1, 0, 1, 2, 3)
+			})
+		})
+	}
+}
+
+// Otherwise one node could leave an honest bank with a receipt that no node would believe.
+func TestASecondNodeMustSignTheReceiptThatItConfirms(t *testing.T) {
+	for name, spoil := range map[string]func(first identity.Signature, second *identity.Signature){
+		"a bad signature": func(_ identity.Signature, second *identity.Signature) { second.Value = []byte("bad") },
+		"the first again": func(first identity.Signature, second *identity.Signature) { *second = first },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inMemory(t, specOf(3, 4, 0), func(w *world) {
+				w.stop(nodeName(2))
+				w.submit(1, 1, 2, 3)
+				var first atomic.Pointer[api.Receipt]
+				w.intercept(func(e *exchange) {
+					e.deliver()
+					var receipt api.Receipt
+					if strings.HasSuffix(e.URL.Path, "/commit") && json.Unmarshal(e.answer, &receipt) == nil {
+						first.CompareAndSwap(nil, &receipt)
+					}
+					if strings.HasSuffix(e.URL.Path, "/begin") && first.Load() != nil {
+						receipt = *first.Load()
+						signer := w.nodeKit(e.URL.Hostname()).Credentials
+						receipt.Signature = must.Get(signer.Sign(api.PurposeReceipt, receipt.ReceiptMessage(1)))
+						spoil(first.Load().Signature, &receipt.Signature)
+						duplicate := record.Duplicate(1, receipt.Bank)
+						duplicate.Receipt = must.Get(json.Marshal(receipt))
+						e.answer = must.Get(json.Marshal(api.ProblemOf(duplicate)))
+					}
+				})
+				w.expectRefusal("a second node's word", "a receipt", w.offer(0, 1, 1), client.ErrUnavailable, "has not signed")
+				// The repeat is a duplicate, whose receipt must be kept with two signatures too.
+				w.intercept(nil)
+				w.expectRefusal("a true answer", "a repeat", w.offer(0, 1, 1), client.ErrDuplicate, "")
+				retireAndLose(w, "rounds", "manifests")
+			})
+		})
+	}
+}
+
+// No honest party has the vouchers any more, so none can tell this round from one that never had two.
+func TestBanksMendALostRoundWhoseVouchersAreDeletedToo(t *testing.T) {
+	t.Parallel()
 	if knownbug.Stands(t, "bug 15", "the banks have their ciphertext, and round 1 cannot be fetched") {
 		return
 	}
-	lie := func(w *world) { showFalseReceipts(w, 4, 5) }
-	t.Run("no key holders", func(t *testing.T) { inMemory(t, specOf(3, 6, 0), lie) })
+	t.Run("before any fetch", func(t *testing.T) {
+		inMemory(t, specOf(3, 4, 0), func(w *world) {
+			publishUnfetched(w)
+			w.forgeRound(1, func(r *round.Round) { r.Vouchers = nil })
+			retireAndLose(w, "rounds", "manifests")
+		})
+	})
 }
 
 // The forger publishes round 1 without its vouchers, so that no honest node can make the manifest.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -22,7 +23,7 @@ import (
 // to what it said before:
 //
 //	outbox/ROUND-UPLOAD.bin, .json   ciphertext, until its round has retired
-//	receipts/ROUND.json              its last 256 receipts
+//	receipts/ROUND.json              its last 256 receipts, each with two nodes' signatures
 //	results/ROUND.json               the hashes of the last 256 manifests that it has accepted
 //	witnesses/ROUND.json             the last few of those manifests, with their vouchers and any key sums
 //	notices/ROUND-HASH.json          every revocation and restore that it has learnt of
@@ -160,6 +161,8 @@ func (d stateDir) isPast(n round.Number) (bool, error) {
 type keptReceipt struct {
 	api.Receipt
 	SentAt time.Time `json:"sent_at,omitzero"`
+	// Confirmations are the signatures of the two nodes on whose word the update counted as saved.
+	Confirmations []identity.Signature `json:"confirmations,omitempty"`
 }
 
 func (d stateDir) receipt(n round.Number) (*keptReceipt, error) {
@@ -167,8 +170,8 @@ func (d stateDir) receipt(n round.Number) (*keptReceipt, error) {
 }
 
 // keepReceipt stores a receipt, and refuses a different one for the same round.
-func (d stateDir) keepReceipt(r *api.Receipt, sentAt time.Time) error {
-	first, err := writeOnce(d.recordPath(receiptsDir, r.Round), &keptReceipt{*r, sentAt})
+func (d stateDir) keepReceipt(r *api.Receipt, sentAt time.Time, confirmations ...identity.Signature) error {
+	first, err := writeOnce(d.recordPath(receiptsDir, r.Round), &keptReceipt{*r, sentAt, confirmations})
 	if err != nil {
 		return fmt.Errorf("the update is saved, but its receipt could not be kept; submit again to recover it: %w", err)
 	}

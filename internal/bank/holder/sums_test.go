@@ -119,3 +119,44 @@ func TestASecondCallGetsNoSumBeforeThePledgesAreKept(t *testing.T) {
 	}
 	<-answered
 }
+
+func TestAHolderKeepsOneSetOfSumsFromEachNodeOnlyForARoundThatItUnmasked(t *testing.T) {
+	t.Parallel()
+	h := &Holder{disk: disk{localFiles{}, t.TempDir()}}
+	first, added := holders.Scope{Round: 1}, holders.Scope{Model: "other", Round: 1}
+	lodge := func(scope holders.Scope, from string, sums ...round.KeySum) holders.Answer {
+		return h.Answer(holders.Call{Scope: scope, From: from, Lodge: sums})
+	}
+	count := func(scope holders.Scope) (sets int) {
+		for set := -1; set <= holders.LodgedSets; set++ {
+			if h.Answer(holders.Call{Scope: scope, Lodged: set}).Sums != nil {
+				sets++
+			}
+		}
+		return sets
+	}
+	truth, lie := round.KeySum{Sealed: []byte("true")}, round.KeySum{Sealed: []byte("false")}
+	expectAnswer(t, "a round that it has not unmasked", lodge(first, "liar", lie), "has kept no sum")
+	h.firstSum(first, &truth)
+	h.firstSum(added, &truth)
+	for _, sums := range [][]round.KeySum{
+		make([]round.KeySum, round.MaxHolders+1),
+		{{Sealed: make([]byte, round.MaxSealedBytes+1)}},
+		{{Signature: make([]byte, 65)}},
+	} {
+		expectAnswer(t, "too much", lodge(first, "liar", sums...), "no round has such")
+	}
+	expectAnswer(t, "a first set", lodge(first, "liar", lie), "")
+	expectAnswer(t, "a second set", lodge(first, "liar", lie, lie), "other sums")
+	for _, from := range []string{"honest", "honest", "another"} {
+		expectAnswer(t, "the true set", lodge(first, from, truth), "")
+		expectAnswer(t, "that of another model", lodge(added, from, truth), "")
+	}
+	if count(first) != 2 || count(added) != 1 {
+		t.Errorf("it has %d sets of the first model and %d of the other, want 2 and 1", count(first), count(added))
+	}
+	must.Do(h.disk.dropOldSums(holders.Scope{Round: 2 + keptSums}))
+	if left := must.Get(h.disk.List(h.disk.path("sums"))); len(left) != 4 || count(added) != 1 {
+		t.Errorf("only the other model's files should be left, and it has %v", left)
+	}
+}

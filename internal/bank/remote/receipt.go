@@ -11,15 +11,17 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// ConfirmReceipt returns nil only if two nodes give the same receipt, since the first may have filed nothing.
+// ConfirmReceipt returns two nodes' signatures of the same receipt, since the first may have filed nothing.
 // A node gives one only once it has noted it on its disk, and then signs nothing for that round without it.
 // Once two nodes say that the round is over without it, as after an override, the bank does not wait for the rest.
-func (c *Cluster) ConfirmReceipt(ctx context.Context, receipt *api.Receipt) error {
-	first, err := c.env.Verify(identity.Node, api.PurposeReceipt, receipt.ReceiptMessage(receipt.Round), receipt.Signature)
+func (c *Cluster) ConfirmReceipt(ctx context.Context, receipt *api.Receipt) ([]identity.Signature, error) {
+	message := receipt.ReceiptMessage(receipt.Round)
+	first, err := c.env.Verify(identity.Node, api.PurposeReceipt, message, receipt.Signature)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var agreed []round.NodeName
+	signatures := map[round.NodeName]identity.Signature{round.NodeName(first.Name): receipt.Signature}
 	if c.Notices().Revoked.CheckAt(first.Identity, round.AtAnyMoment) == nil {
 		agreed = append(agreed, round.NodeName(first.Name))
 	}
@@ -33,6 +35,11 @@ func (c *Cluster) ConfirmReceipt(ctx context.Context, receipt *api.Receipt) erro
 			closedAt[name] = true
 		}
 		if second, ok := ReceiptIn(err); ok && second.Round == receipt.Round && second.Entry == receipt.Entry {
+			by, err := c.env.Verify(identity.Node, api.PurposeReceipt, message, second.Signature)
+			if err != nil || round.NodeName(by.Name) != name {
+				return refusal.New(refusal.Unavailable, "%s has not signed the receipt that %s gave", name, first.Name)
+			}
+			signatures[name] = second.Signature
 			return nil
 		}
 		if _, refused := errors.AsType[*refusal.Error](err); err == nil || refused {
@@ -49,7 +56,7 @@ func (c *Cluster) ConfirmReceipt(ctx context.Context, receipt *api.Receipt) erro
 			if _, err := c.try(ctx, name, retry, func(node Node) error { return ask(name, node) }); err != nil {
 				failure = err
 			} else if agreed = append(agreed, name); len(agreed) == round.VouchersNeeded {
-				return nil
+				return []identity.Signature{signatures[agreed[0]], signatures[agreed[1]]}, nil
 			}
 			if ctx.Err() != nil {
 				break
@@ -62,11 +69,11 @@ func (c *Cluster) ConfirmReceipt(ctx context.Context, receipt *api.Receipt) erro
 			}
 		}
 		if len(closedAt) >= round.VouchersNeeded {
-			return refusal.New(refusal.Unavailable, "round %d is over, and no second node has the receipt that %s gave; "+
+			return nil, refusal.New(refusal.Unavailable, "round %d is over, and no second node has the receipt that %s gave; "+
 				"submit again, to hear what has become of the round", receipt.Round, first.Name)
 		}
 		if err := retry.wait(ctx, failure); err != nil {
-			return err
+			return nil, err
 		}
 		// The kit may name only one node that still runs, and that one names the others.
 		for _, name := range agreed {

@@ -2,7 +2,9 @@ package blobs
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"iter"
 	"maps"
 	"slices"
 	"strconv"
@@ -113,10 +115,18 @@ func (s *Store) WantsReceipt(n round.Number) bool {
 	return s.shown.rounds[n] != nil
 }
 
+// Holders asks a round's key holders for what they have kept.
+type Holders interface {
+	// SumsAgain returns their own sums, if those are of these banks.
+	SumsAgain(ctx context.Context, r *round.Round, banks []record.Entry) []round.KeySum
+	// LodgedSums yields the sets of sums that nodes have given them.
+	LodgedSums(ctx context.Context, r *round.Round) iter.Seq[[]round.KeySum]
+}
+
 // TakeReceipt stores a lost manifest once all its banks have shown their receipts. The caller has checked this one.
-// With key holders it also needs the round's key sums: those of a bank that has fetched the round, or the holders' own.
+// With key holders it also needs the round's key sums, from a bank that has fetched the round or from the holders.
 func (s *Store) TakeReceipt(
-	state *rules.State, n round.Number, proof *record.Proof, askHolders func([]record.Entry) []round.KeySum,
+	ctx context.Context, state *rules.State, n round.Number, proof *record.Proof, holders Holders,
 ) error {
 	r, e := state.Rounds[n], proof.Entry
 	s.shown.mu.Lock()
@@ -128,20 +138,19 @@ func (s *Store) TakeReceipt(
 	if r == nil || len(entries) == 0 || len(entries) != r.BanksIn && len(entries) != r.BanksIn+1 {
 		return nil
 	}
+	slices.SortFunc(entries, func(a, b record.Entry) int { return cmp.Compare(a.Bank, b.Bank) })
 	m := state.ManifestOf(r)
-	m.Banks, m.TotalWeight, m.KeySums = entries, r.TotalWeight, proof.KeySums
-	slices.SortFunc(m.Banks, func(a, b record.Entry) int { return cmp.Compare(a.Bank, b.Bank) })
-	if len(entries) > r.BanksIn && !leaveOneOut(m, r.Manifest) {
-		s.log.Warn("more banks have shown a receipt than the round had", "round", n)
-		return nil
+	m.TotalWeight = r.TotalWeight
+	isFound := fits(m, entries, proof.KeySums, r)
+	if !isFound && r.Key.Holders != nil {
+		m.Banks = entries
+		isFound = pickKeySums(m, holders.SumsAgain(ctx, r, entries), r.Manifest) ||
+			fitsAny(m, entries, holders.LodgedSums(ctx, r), r)
 	}
-	m.Seal()
 	data := finish(state, r, m)
-	if data == nil && r.Key.Holders != nil && pickKeySums(m, askHolders(m.Banks), r.Manifest) {
-		data = finish(state, r, m)
-	}
-	if data == nil {
-		s.log.Warn("the receipts that banks have shown do not make up the manifest", "round", n)
+	if !isFound || data == nil {
+		s.log.Warn("the receipts that banks have shown do not make up the manifest",
+			"round", n, "shown", len(entries), "banks", r.BanksIn)
 		return nil
 	}
 	defer s.shown.noteSearch(state, n, true) // if the write fails, the next search begins afresh
@@ -149,12 +158,26 @@ func (s *Store) TakeReceipt(
 	return s.Put(manifestFile(n), data)
 }
 
-// leaveOneOut takes that bank off a manifest without which it has some hash. One node can sign a false receipt.
-func leaveOneOut(m *record.Manifest, want round.Hash) bool {
-	all := m.Banks
-	for i := range all {
-		m.Banks = slices.Concat(all[:i], all[i+1:])
-		if m.Seal(); m.Hash() == want {
+// fits gives a manifest these banks and sums, and reports whether it then has the record's hash. If there is one
+// bank too many, it leaves out each in turn: a forger can have an honest node sign a receipt, and then delete that.
+func fits(m *record.Manifest, banks []record.Entry, sums []round.KeySum, r *round.Round) bool {
+	m.Banks, m.KeySums = banks, sums
+	if len(banks) == r.BanksIn {
+		m.Seal()
+		return m.Hash() == r.Manifest
+	}
+	for i := range banks {
+		m.Banks = slices.Concat(banks[:i], banks[i+1:])
+		if m.Seal(); m.Hash() == r.Manifest {
+			return true
+		}
+	}
+	return false
+}
+
+func fitsAny(m *record.Manifest, banks []record.Entry, sets iter.Seq[[]round.KeySum], r *round.Round) bool {
+	for sums := range sets {
+		if fits(m, banks, sums, r) {
 			return true
 		}
 	}

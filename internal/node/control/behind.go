@@ -82,13 +82,8 @@ func (c *Controller) Examine(ctx context.Context, from round.Bank, n round.Numbe
 	if err != nil {
 		return err
 	}
-	if c.Blobs.WantsReceipt(n) && proof.Entry.Bank == from { // one node can sign receipts in any number of names
-		if _, err := s.Verifier.Verify(identity.Node, api.PurposeReceipt, proof.Entry.ReceiptMessage(n),
-			proof.Receipt); err == nil {
-			return c.Blobs.TakeReceipt(s, n, proof, func(entries []record.Entry) []round.KeySum {
-				return c.SumsAgain(ctx, s.Rounds[n], entries)
-			})
-		}
+	if c.Blobs.WantsReceipt(n) && proof.Entry.Bank == from && isConfirmed(s, n, proof) {
+		return c.Blobs.TakeReceipt(ctx, s, n, proof, c.Holders)
 	}
 	var lost round.Number
 	if m, err := record.ParseManifest(proof.Manifest); err == nil && s.LacksCloseOf(m, c.View.AgreedNow()) {
@@ -100,6 +95,19 @@ func (c *Controller) Examine(ctx context.Context, from round.Bank, n round.Numbe
 		lost = max(lost, n)
 	}
 	return c.stopFor(ctx, lost)
+}
+
+// isConfirmed reports whether two different nodes have signed a receipt, since one can sign whatever it likes.
+// A node that was revoked during the round still counts, or the receipts that it had given could not be shown.
+func isConfirmed(s *rules.State, n round.Number, proof *record.Proof) bool {
+	signers := map[string]bool{}
+	for _, signature := range proof.Confirmations[:min(len(proof.Confirmations), round.VouchersNeeded)] {
+		by, err := s.Verifier.Verify(identity.Node, api.PurposeReceipt, proof.Entry.ReceiptMessage(n), signature)
+		if err == nil && s.Revoked.CheckAt(by.Identity, func(at round.Moment) bool { return n > at.Newest }) == nil {
+			signers[by.Name] = true
+		}
+	}
+	return len(signers) == round.VouchersNeeded
 }
 
 // lacksReceipt believes a receipt only for the open round or the next. One node signs it, and

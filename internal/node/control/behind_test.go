@@ -5,9 +5,11 @@ import (
 	"testing"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs/blobstest"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -41,6 +43,23 @@ func TestACloseThatANodeOnlyWitnessedShowsThatTheLedgerIsBehind(t *testing.T) {
 		must.Do(a.Blobs.WriteNote(witnessFile, testimony{Rounds: map[round.Number]roundSeen{1: seen}}))
 		if a.join().View.Behind() == nil {
 			t.Error("promise 5, that rounds never go back: the node serves a round that it has seen close")
+		}
+	})
+}
+
+func TestARevokedNodeConfirmsOnlyTheReceiptsOfRoundsThatHadOpened(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		s := *must.Get(x.ledger.Sync(x.Context()))
+		s.Revoked = round.Revocations{round.RevocationOfNode("b"): {Newest: 2, Latest: 1}}
+		for n, want := range map[round.Number]bool{1: true, 2: true, 3: false} {
+			proof := &record.Proof{Entry: record.Entry{Bank: "bank-0", Weight: 1}}
+			for _, node := range []round.NodeName{"a", "b"} {
+				signature := must.Get(kits.Node(node).Sign(api.PurposeReceipt, proof.Entry.ReceiptMessage(n)))
+				proof.Confirmations = append(proof.Confirmations, signature)
+			}
+			if isConfirmed(&s, n, proof) != want || isConfirmed(&s, n+1, proof) {
+				t.Errorf("a receipt for round %d should count: %t, and for no other round", n, want)
+			}
 		}
 	})
 }

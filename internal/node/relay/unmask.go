@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -91,6 +92,44 @@ func (r *Relay) SumsAgain(ctx context.Context, theRound *round.Round, entries []
 	p, list := r.panelOf(theRound), record.BankList(entries)
 	o := p.askAll(ctx, p.present(), len(p.Seats), false, func(int) holders.Call { return holders.Call{SumAgain: true} })
 	return p.soundSums(o, list)
+}
+
+// LodgeSums gives the holders all the sums that a round's manifest will have, in case the nodes lose that.
+// It waits for a threshold of them, but not for long: they have done all that the round needs.
+func (r *Relay) LodgeSums(ctx context.Context, theRound *round.Round) {
+	ctx, cancel := context.WithTimeout(ctx, timing.ProbeTimeout)
+	defer cancel()
+	p := r.panelOf(theRound)
+	o := p.askAll(ctx, p.present(), p.Threshold, false, func(int) holders.Call {
+		return holders.Call{Lodge: theRound.KeySums}
+	})
+	if len(o.answers) <= p.Corrupt() {
+		r.Log.Warn("too few key holders have said that they keep the round's key sums", "round", theRound.Number)
+	}
+}
+
+// LodgedSums yields each set of a round's sums that some holder has been given, unchecked, as it arrives.
+func (r *Relay) LodgedSums(ctx context.Context, theRound *round.Round) iter.Seq[[]round.KeySum] {
+	return func(yield func([]round.KeySum) bool) {
+		ctx, cancel := context.WithTimeout(ctx, timing.ProbeTimeout)
+		defer cancel()
+		p := r.panelOf(theRound)
+		type question struct{ seat, set int }
+		var questions []question
+		for _, seat := range p.present() {
+			for set := range holders.LodgedSets {
+				questions = append(questions, question{seat, set + 1})
+			}
+		}
+		ask := func(ctx context.Context, q question) (holders.Answer, error) {
+			return p.ask(ctx, q.seat, holders.Call{Lodged: q.set})
+		}
+		for answer := range peers.All(ctx, questions, ask) {
+			if len(answer.Value.Sums) > 0 && !yield(answer.Value.Sums) {
+				return
+			}
+		}
+	}
 }
 
 func (p panel) soundSums(o outcome, list round.Hash) (sums []round.KeySum) {

@@ -12,6 +12,9 @@ type Call struct {
 	// ID pairs the call with its answer.
 	ID uint64 `json:"id"`
 	Scope
+	// From is the node that made the call. The holder sets it, from its connection.
+	From string `json:"-"`
+
 	Check  *Check  `json:"check,omitempty"`
 	Part   *Upload `json:"part,omitempty"`
 	Judge  *Judge  `json:"judge,omitempty"`
@@ -20,6 +23,10 @@ type Call struct {
 	Unmask *Unmask `json:"unmask,omitempty"`
 	// SumAgain asks for the Sum that a holder has given out, if it still has that.
 	SumAgain bool `json:"sum_again,omitempty"`
+	// Lodge gives a holder the sums that a round's manifest will have. It keeps the first set from each node.
+	Lodge []round.KeySum `json:"lodge,omitempty"`
+	// Lodged asks for one of the different sets that it has been given, counted from 1. The answer has Sums.
+	Lodged int `json:"lodged,omitempty"`
 	// Lacks asks which of some uploads a holder has no share of. The answer has Lacking.
 	Lacks  []Listed `json:"lacks,omitempty"`
 	Copies *Copies  `json:"copies,omitempty"`
@@ -30,6 +37,9 @@ type Call struct {
 	// Probe asks whether a holder could take an upload for the seat with this signing key. A refusal says why not.
 	Probe []byte `json:"probe,omitempty"`
 }
+
+// LodgedSets is how many sets a node asks a holder for. Honest nodes all give the same, and each liar can add one.
+const LodgedSets = 4
 
 // Check asks a holder to verify and save its share of a new upload. The answer has
 // Behind and Queue, and Challenge if the plan is screened.
@@ -115,9 +125,10 @@ type Answer struct {
 	// Behind lists the seats for which this holder keeps undelivered shares.
 	Behind []int `json:"behind,omitempty"`
 	// Lacking has places in the call's Lacks.
-	Lacking []int         `json:"lacking,omitempty"`
-	Pledged *Pledged      `json:"pledged,omitempty"`
-	Missed  *Keep         `json:"missed,omitempty"`
-	Pledge  []byte        `json:"pledge,omitempty"`
-	Sum     *round.KeySum `json:"sum,omitempty"`
+	Lacking []int          `json:"lacking,omitempty"`
+	Pledged *Pledged       `json:"pledged,omitempty"`
+	Missed  *Keep          `json:"missed,omitempty"`
+	Pledge  []byte         `json:"pledge,omitempty"`
+	Sum     *round.KeySum  `json:"sum,omitempty"`
+	Sums    []round.KeySum `json:"sums,omitempty"`
 }

@@ -46,7 +46,9 @@ type Proof struct {
 	// Receipt is the signature of the bank's receipt for the complaint's round, and Entry is what that says.
 	Receipt identity.Signature `json:"receipt,omitzero"`
 	Entry   Entry              `json:"entry,omitzero"`
-	// KeySums are those of the complaint's round, for a node that has asked for the receipt.
+	// Confirmations are two nodes' signatures of that receipt, for a node that has asked for it.
+	Confirmations []identity.Signature `json:"confirmations,omitempty"`
+	// KeySums are those of the complaint's round, for such a node.
 	KeySums []round.KeySum `json:"key_sums,omitempty"`
 }
 
