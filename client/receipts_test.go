@@ -406,7 +406,8 @@ func TestAReceiptInAnotherNameDoesNotSpoilTheMakingOfAManifest(t *testing.T) {
 
 func signReceipt(w *world, proof *record.Proof, nodes ...int) {
 	for _, i := range nodes {
-		proof.Receipt = must.Get(w.nodeKit(nodeName(i)).Credentials.Sign(api.PurposeReceipt, proof.Entry.ReceiptMessage(1)))
+		signer := w.nodeKit(nodeName(i)).Credentials
+		proof.Receipt = must.Get(signer.Sign(api.PurposeReceipt, proof.Entry.ReceiptMessage(1)))
 		proof.Confirmations = append(proof.Confirmations, proof.Receipt)
 	}
 }
@@ -426,7 +427,8 @@ func showFalseReceipts(w *world, signers []int, banks ...int) {
 	}
 	w.intercept(func(e *exchange) {
 		var complaint record.Complaint // The lies name no bank here.
-		if strings.HasSuffix(e.URL.Path, "/complaints") && json.Unmarshal(e.body, &complaint) == nil && complaint.Bank != "" {
+		if strings.HasSuffix(e.URL.Path, "/complaints") && json.Unmarshal(e.body, &complaint) == nil &&
+			complaint.Bank != "" {
 			for _, lie := range lies {
 				lie(round.NodeName(e.URL.Hostname()))
 			}
@@ -502,7 +504,7 @@ func TestASecondNodeMustSignTheReceiptThatItConfirms(t *testing.T) {
 						e.answer = must.Get(json.Marshal(api.ProblemOf(duplicate)))
 					}
 				})
-				w.expectRefusal("a second node's word", "a receipt", w.offer(0, 1, 1), client.ErrUnavailable, "has not signed")
+				w.expectRefusal("a second node", "a receipt", w.offer(0, 1, 1), client.ErrUnavailable, "has not signed")
 				// The repeat is a duplicate, whose receipt must be kept with two signatures too.
 				w.intercept(nil)
 				w.expectRefusal("a true answer", "a repeat", w.offer(0, 1, 1), client.ErrDuplicate, "")

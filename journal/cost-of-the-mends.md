@@ -18,6 +18,7 @@ So there are a fifth more fsyncs, and no change in time that shows above the noi
 Key holders, groups, `standard` and slow disks were not timed. Nor are the mends after da5dcf9 in these figures. Among those, each node that signs for a round now asks every other
 node first, which is up to 20,000 small calls at a close on 100 nodes ([bug 12](bugs/12-forged-summary.md)).
 They also add writes that are synced: a draft of each manifest at the nodes that sign it, a sealed sum each round at a key holder, and a note at a bank for each upload and each fetch.
+With key holders, three nodes also send each holder all of a round's sealed sums before they vouch, and wait up to 2 s for that ([bug 15](bugs/15-result-lost-though-banks-could-mend-it.md)).
 
 ## Availability
 

@@ -31,29 +31,36 @@ A forged retirement also deletes the receipts, from which the manifest and the f
 So a node stores a draft of both before it signs for a round (`blobs/drafts.go`). Of two vouchers one is honest, and its draft with the record's results and vouchers is the manifest.
 With several groups, each group's replicas store its signatures before they sign a final sum.
 
-If the drafts are lost too, a node that finds no manifest asks the banks to show their receipts, and makes it from those. With key holders it also needs the round's key sums, which a bank keeps once it has fetched the round.
-If none has, it asks the holders. No two sealings of a sum are alike, so each holder keeps its first for 64 rounds (`holder/sums.go`). The node tries which of them the manifest had.
-If one bank too many has shown a receipt, it tries the list without each in turn.
+If the drafts are lost too, a node that finds no manifest asks the banks to show their receipts, and makes it from those. One node can sign any receipt, so a shown one counts only with the signatures of two.
+A bank had always asked a second node to confirm its receipt. It now checks that node's signature, and keeps both. If one bank too many has shown such a receipt, the node tries the list without each in turn.
+
+With key holders the node also needs the very key sums that the vouchers signed. A bank keeps them once it has fetched the round, but none may have.
+So each replica of the first shard gives all the sums to the holders before it vouches, and one of those that vouch is honest. A holder keeps one set from each node for 64 rounds (`holder/sums.go`), so any one holder that was given them is enough.
+Each holder also keeps the sum that it first sealed, since no two sealings are alike. The node tries those too, in case no holder was given the set.
 Either way it keeps only a manifest that has the record's hash and two nodes' vouchers.
 
 ## What is left
 
-**With key holders, a round is lost if its retirement is forged, every honest disk with its manifest or draft is lost too, no bank has fetched it, and a holder whose sum is in it does not give that again.** The liar cannot bring that about alone.
-Asking the holders was built for this, and fails here. The others' sums would do to decrypt. But the vouchers have signed that holder's too, and no honest party has it any more.
-A node also tries only 256 choices of the sums, those that leave out the fewest. That is all of them with up to eight holders, and any that leaves out two with sixteen.
-No bank has seen such a round, and each keeps its ciphertext until the round expires. `TestBanksMendARoundThatIsLostWithOneOfItsKeyHolders` shows it, and is expected to fail.
+**A round is lost if every honest disk with its manifest or draft is lost, no bank has fetched it, and a forger spoils its record as well.** The liar cannot bring that about alone.
+The record then had the only copy of the vouchers, the results' hashes and the salt that an honest party could read. `TestBanksMendALostRoundWhoseVouchersAreDeletedToo` shows it, and is expected to fail.
 
 A forger can also take the vouchers out of the record, or delete the record. That has no fix. Take a run in which one node is dead, the liar is the second voucher, and it never signs. Take another in which it signs,
 and writes the record without its signature. The honest node has the same disk and the same one signature in both, and to serve the round on that would let one node publish, against promise 12.
 It is the stopping of the service that `SECURITY.md` admits, and it deletes no file from an honest disk.
 
 Every bank of the round must show its receipt to one node while that runs, and pieces are asked for only afterwards. So one of them can spoil that by keeping its receipt back, as it can with its piece.
-Two banks that are not in the round can spoil it too, with receipts in their own names that a lying node has signed. One is enough if there are key holders and no bank has fetched the round, since the holders are asked about one list only.
-The honest node forgets that when it restarts, but the banks can do it again, and no log names them. `TestFalseReceiptsOfTwoBanksDoNotSpoilTheMakingOfAManifest` shows the first case, and is expected to fail.
-We built the search without each receipt in turn, and it beats only one such bank. Among 300 banks there are 45,000 pairs to leave out and 4.5 million triples, so a wider search does not close this.
-To beat them all, a bank must check, keep and show both nodes' signatures of its receipt, and it keeps one today. That changes every submit and a stored format, and we have not built it.
+That has no fix either, since no honest party has that bank's entry or its update any more.
+
+Two narrower cases are known from reading, and have no test. Each needs the lost disks and a forger, who could just as well spoil the record. So mending them would save no round from that forger.
+
+- The forger can have an honest node sign a receipt that ends up outside the round, as in [bug 13](13-invented-or-deleted-receipt.md), or by opening the round again for a node with an empty disk. Two banks with such receipts still spoil the list.
+- A voucher waits only 2 s for the holders to take the key sums. It warns if too few have, and vouches all the same. If none has them, every holder whose sum is in the manifest must give its own again.
+  The node then tries 256 choices of those sums, which is all of them with up to eight holders. To wait for longer would let slow holders stop a round that they have already unmasked.
 
 Every bank of the round must send its piece while the replica runs, since a restart loses the total. One that sends another piece spoils it, and is not named. All are then asked again.
+
+Two other ways were weighed, and not built. A wider search for false receipts cannot work: among 300 banks there are 45,000 pairs to leave out, and 4.5 million triples.
+And if the key sums were left out of what the vouchers sign, any threshold of them would do. But a lying node could then hand out a published manifest with only a threshold of sums, one of them a lying holder's, and it would pass every check and not decrypt.
 
 ## The tests
 
@@ -64,6 +71,9 @@ For pieces that are sent again: `TestBanksMendARoundWhoseRetirementWasForged` an
 For the manifest: `TestARoundThatIsRetiredAsItPublishesCanBeFetchedAndAudited`, `TestANodeVouchesOnlyOnceItsDraftsAreOnItsDisk`, `TestBanksMendARoundWhoseManifestIsLostAfterAForgedRetirement` and `TestBanksMendARoundWithKeyHoldersWhoseManifestIsLost`.
 The third was the known bug's test. Its banks now call once more each, since receipts must come before pieces.
 For the holders: `TestBanksMendARoundWithKeyHoldersThatIsLostBeforeAnyFetch` and `TestTheKeySumsOfAManifestAreFoundAmongThoseThatCameLate`. For the room: `TestAnUnconfirmedRetirementDoesNotFillDisksOfThePlannedSize`.
+For false receipts: `TestFalseReceiptsOfTwoBanksDoNotSpoilTheMakingOfAManifest`, `TestASecondNodeMustSignTheReceiptThatItConfirms` and `TestARevokedNodeConfirmsOnlyTheReceiptsOfRoundsThatHadOpened`.
+For a lost holder: `TestBanksMendARoundThatIsLostWithOneOfItsKeyHolders`, `TestALyingNodeDoesNotKeepTheTrueKeySumsFromTheHolders`, `TestBanksMendARoundWhoseKeySumsNoHolderWasGiven` and `TestAHolderKeepsOneSetOfSumsFromEachNodeOnlyForARoundThatItUnmasked`.
+The first of each line was a known bug's test.
 
 ## The cost
 
@@ -75,6 +85,10 @@ A node that adds up a lost round again has its shards' sums in memory meanwhile.
 Each voucher writes two more files at a close, side by side, and with several groups each replica writes one before its final sum. We have not measured the delay.
 A draft goes when the same disk has the finished file, and otherwise when the round expires. With key holders, a bank keeps its last few manifests with their lists of banks.
 A holder syncs one more file before it gives out a sum, and keeps about 3 MB of those for each model. The holders have a new call, `sum_again`.
+
+A bank checks one more signature at each submit, and its file of a receipt has two more. A receipt that was kept without them cannot help to make a manifest again.
+With key holders, three nodes each send every holder all the sums at a close, which is up to 0.5 MB with ten holders, and wait for a threshold of them to sync that. The wait ends after 2 s, and we have not measured it.
+A holder keeps up to 35 MB of those for each model, and a lying node can add 50 MB. The holders have two more calls, `lodge` and `lodged`.
 
 ## The attack
 

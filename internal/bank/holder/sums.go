@@ -16,8 +16,8 @@ import (
 )
 
 // A manifest names the very bytes of each sealed sum, and no two sealings are alike. So a holder keeps its first,
-// in case the nodes lose the manifest. It is no secret, and outlives the shares. It also keeps the other holders', which
-// a node gives it before it vouches. It checks none of those, since the manifest's hash will.
+// in case the nodes lose the manifest. It is no secret, and outlives the shares.
+// It also keeps the other holders', which a node gives it before it vouches. The manifest's hash will check those.
 
 // keptSums is for how many rounds.
 const keptSums = 64
@@ -66,7 +66,8 @@ func (d disk) lodgeSums(scope holders.Scope, node string, sums []round.KeySum) e
 		isSame, err = d.recordOnce(name("set", text), text)
 	}
 	if err == nil && !isSame {
-		return refusal.New(refusal.Forbidden, "%s has given other sums for round %d, or they have rotted", node, scope.Round)
+		return refusal.New(refusal.Forbidden,
+			"%s has given other sums for round %d, or they have rotted", node, scope.Round)
 	}
 	return err
 }

@@ -69,8 +69,9 @@ func (c *Cluster) ConfirmReceipt(ctx context.Context, receipt *api.Receipt) ([]i
 			}
 		}
 		if len(closedAt) >= round.VouchersNeeded {
-			return nil, refusal.New(refusal.Unavailable, "round %d is over, and no second node has the receipt that %s gave; "+
-				"submit again, to hear what has become of the round", receipt.Round, first.Name)
+			return nil, refusal.New(refusal.Unavailable,
+				"round %d is over, and no second node has the receipt that %s gave; "+
+					"submit again, to hear what has become of the round", receipt.Round, first.Name)
 		}
 		if err := retry.wait(ctx, failure); err != nil {
 			return nil, err
