@@ -3,6 +3,7 @@
 package voter
 
 import (
+	"slices"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -11,16 +12,12 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/voter/etcdfiles"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 )
 
 // Two voters are given what a thief could have made them take: a log without the
 // seal, which has the term and index of the true one's last entry, and then goes on.
 func TestARunningVoterTakesNoEntriesFromALogThatLacksItsSeal(t *testing.T) {
 	t.Parallel()
-	if knownbug.Stands(t, "bug 1", `LOST: \S+ has applied a forged write`) {
-		return
-	}
 	c := startCluster(t, 3)
 	knowing, misled := c.nodes[0], c.nodes[1:]
 	_, err := knowing.call(call{Create: etcdfiles.SealKey, Bytes: 8, Timeout: patience})
@@ -63,4 +60,26 @@ func TestARunningVoterTakesNoEntriesFromALogThatLacksItsSeal(t *testing.T) {
 			t.Fatalf("LOST: %v has applied a forged write", knowing)
 		}
 	}
+}
+
+// The leader dies, and the only majority that is left needs a voter that has missed the seal.
+func TestAVoterThatHasMissedASealStillVotesAndCatchesUp(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	leader := c.leader()
+	others := c.without(leader)
+	knowing, behind := others[0], others[1]
+	c.isolate(behind)
+	_, err := knowing.call(call{Create: etcdfiles.SealKey, Bytes: 8, Timeout: patience})
+	must(t, err)
+	c.write(knowing)
+	kill(leader)
+	c.heal()
+	c.verify(others...)
+
+	// Members that all have the seal elect one another.
+	start(leader)
+	c.awaitVoters(c.nodes...)
+	kill(c.leader())
+	c.verify(slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.current() == nil })...)
 }

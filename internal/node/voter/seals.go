@@ -25,6 +25,7 @@ import (
 //
 // A committed entry is in every later ledger, unless a restore or an override has begun a new epoch. So a node
 // whose log has a seal does not follow a ledger of the same epoch that lacks it, and never gives up its log for one.
+// etcdfiles/stamps.go does the same for the entries that come through Raft.
 
 // sealAgainAfter is for a second seal. The first may leak through a node that is slow to read of the revocation.
 const sealAgainAfter = timing.MaxStaleness

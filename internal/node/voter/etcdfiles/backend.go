@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"reflect"
 	"runtime/debug"
 	"sync/atomic"
 
@@ -14,7 +13,6 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
-	"go.etcd.io/raft/v3"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
@@ -52,6 +50,7 @@ func NewServer(cfg config.ServerConfig, c *Copy, changed func()) (*Backend, erro
 	b := &Backend{Backend: srv.Backend(), Server: srv, changed: changed, start: c.Header.At, header: c.Header}
 	b.membership.Store(new(c.Header.Membership))
 	b.seals.Store(new(c.Header.Seals))
+	b.useStamps()
 	if err := errors.Join(srv.KV().Restore(b), b.Damage()); err != nil {
 		srv.Cleanup()
 		return nil, err
@@ -115,10 +114,9 @@ func (b *Backend) Log(p recovery.Position) (recovery.Log, error) {
 }
 
 // LastLogged is the last entry that a member which has stopped had written to its log. It comes from
-// Raft's memory and not from the disk. etcd has no method for that.
+// Raft's memory and not from the disk.
 func (b *Backend) LastLogged() recovery.Position {
-	field := reflect.ValueOf(b.Server).Elem().FieldByName("r").FieldByName("raftStorage")
-	storage := reflect.NewAt(field.Type().Elem(), field.UnsafePointer()).Interface().(raft.Storage)
+	storage := b.raftStorage()
 	index, _ := storage.LastIndex() // Neither can fail for the last entry in memory.
 	term, _ := storage.Term(index)
 	return recovery.Position{Term: term, Index: index}

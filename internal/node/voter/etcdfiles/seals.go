@@ -48,9 +48,10 @@ func (b *Backend) noteSeal(record []byte) {
 func (b *Backend) Seals() []string { return *b.seals.Load() }
 
 // Seals returns those of the copy's database, and of its entries up to an index.
-func (c *Copy) Seals(upTo uint64) []string {
-	seals := c.Header.Seals
-	for _, e := range c.Log.Entries {
+func (c *Copy) Seals(upTo uint64) []string { return withSealsOf(c.Header.Seals, c.Log.Entries, upTo) }
+
+func withSealsOf(seals []string, entries []*raftpb.Entry, upTo uint64) []string {
+	for _, e := range entries {
 		var request pb.InternalRaftRequest
 		if e.GetIndex() <= upTo && e.GetType() == raftpb.EntryNormal && bytes.Contains(e.Data, sealRecord) &&
 			proto.Unmarshal(e.Data, &request) == nil && string(request.GetPut().GetKey()) == SealKey {

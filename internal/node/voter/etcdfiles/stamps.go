@@ -1,0 +1,132 @@
+package etcdfiles
+
+import (
+	"context"
+	"crypto/sha256"
+	"math"
+	"reflect"
+	"slices"
+	"sync"
+
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Raft takes two logs for the same if they agree in one entry's term and index, and a revoked node can forge those.
+// So a member that leads, or asks to, stamps its messages with a hash of each seal in its log. A member
+// that has applied a seal drops those messages if the stamp lacks it.
+//
+// That holds up no sound ledger. A seal that was applied is committed, so Raft itself would not elect or follow
+// a member whose log lacks it. Answers have no stamp, so a member that is only behind still votes and catches up.
+
+// stampBytes is the length of one seal's hash. Whoever does not know the seal has to guess it.
+const stampBytes = 8
+
+func stampOf(seal string) []byte {
+	hash := sha256.Sum256([]byte("stamp " + seal))
+	return hash[:stampBytes]
+}
+
+func claimsToLead(m *raftpb.Message) bool {
+	switch m.GetType() {
+	case raftpb.MsgPreVote, raftpb.MsgVote, raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgTimeoutNow,
+		raftpb.MsgReadIndexResp:
+		return true
+	}
+	return false // A snapshot comes another way, and is checked as a copy.
+}
+
+// raftField gives a field of etcd's Raft node, for which etcd has no method.
+func (b *Backend) raftField(name string) reflect.Value {
+	field := reflect.ValueOf(b.Server).Elem().FieldByName("r").FieldByName(name)
+	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem()
+}
+
+func (b *Backend) raftStorage() raft.Storage {
+	return b.raftField("raftStorage").Interface().(raft.Storage)
+}
+
+// useStamps comes before etcd starts.
+func (b *Backend) useStamps() {
+	field := b.raftField("transport")
+	transport := field.Interface().(*rafthttp.Transport)
+	transport.RemoveAllPeers() // Each has kept the old receiver.
+	transport.Raft = &stampChecker{Raft: b.Server, seals: b.Seals, lacks: map[uint64]bool{}}
+	for _, m := range b.Server.Cluster().Members() {
+		if m.ID != b.Server.MemberID() {
+			transport.AddPeer(m.ID, m.PeerURLs)
+		}
+	}
+	field.Set(reflect.ValueOf(stamper{transport, b, b.raftStorage()}))
+}
+
+type stamper struct {
+	rafthttp.Transporter
+	db  *Backend
+	log raft.Storage
+}
+
+// Send puts the stamp in the field for a snapshot, which these messages do not use.
+func (s stamper) Send(messages []*raftpb.Message) {
+	stamp := sync.OnceValue(s.stamp)
+	for _, m := range messages {
+		if claimsToLead(m) {
+			m.Snapshot = &raftpb.Snapshot{Data: stamp()}
+		}
+	}
+	s.Transporter.Send(messages)
+}
+
+// stamp covers the entries that are not applied yet, since a new leader may not know that they are committed.
+func (s stamper) stamp() (stamp []byte) {
+	first, _ := s.log.FirstIndex()
+	last, _ := s.log.LastIndex()
+	var entries []*raftpb.Entry
+	if first = max(first, s.db.Applied().Index); first <= last {
+		entries, _ = s.log.Entries(first, last+1, math.MaxUint64) // If they were just compacted, they are applied.
+	}
+	for _, seal := range slices.Concat(s.db.Seals(), withSealsOf(nil, entries, last)) {
+		stamp = append(stamp, stampOf(seal)...)
+	}
+	return stamp
+}
+
+type stampChecker struct {
+	rafthttp.Raft
+	seals func() []string
+
+	mu sync.Mutex
+	// lacks says of each member whether its last stamp lacked the seal. That stands for the appends
+	// that etcd sends in a short form, with no stamp. A stream never begins with one of those.
+	lacks map[uint64]bool
+}
+
+// Process leaves a removed member to etcd, which tells it so.
+func (c *stampChecker) Process(ctx context.Context, m *raftpb.Message) error {
+	if claimsToLead(m) && !c.IsIDRemoved(m.GetFrom()) && c.lacksSeal(m) {
+		return nil
+	}
+	return c.Raft.Process(ctx, m)
+}
+
+// lacksSeal also takes the stamp off.
+func (c *stampChecker) lacksSeal(m *raftpb.Message) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if m.Snapshot != nil {
+		seals := c.seals()
+		c.lacks[m.GetFrom()] = len(seals) > 0 && !hasStamp(m.Snapshot.Data, stampOf(seals[len(seals)-1]))
+		m.Snapshot = nil
+	}
+	return c.lacks[m.GetFrom()]
+}
+
+func hasStamp(stamps, wanted []byte) bool {
+	for stamp := range slices.Chunk(stamps, stampBytes) {
+		if slices.Equal(stamp, wanted) {
+			return true
+		}
+	}
+	return false
+}
