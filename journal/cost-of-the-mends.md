@@ -41,5 +41,6 @@ With key holders, three nodes also send each holder all of a round's sealed sums
 ## Formats
 
 The protocol is now 10, and kits, data folders and backups are 4. Nothing converts older ones.
+A ledger leader's Raft messages carry 8 bytes for each seal, and each revocation of a node adds about two seals ([bug 1](bugs/01-revoked-node-replaces-the-ledger.md)).
 A framework's metrics take twice the cells, in a part of their own, so all banks must upgrade together.
 `Scoring` needs a summed model of its own.

@@ -28,6 +28,9 @@ Revocations were only in memory, and came from the ledger. A node opened its por
 - **After a revocation the leader writes a random value, a seal** (`voter/seals.go`), as soon as the revoked node is no member, and again a few seconds later. The revoked node cannot know it.
   The database's header keeps every seal, so deleting the key takes none away. A node whose database has a seal takes no copy or snapshot of the same epoch that lacks it, and does not drop its log on such a ledger's word.
   It says so in its `/readyz`. Questions name a seal only by its hash. This needs no clock, and a sound ledger has every committed entry, so it is not refused.
+- **Raft's own messages are checked against the seal too** (`etcdfiles/stamps.go`). A member that leads, or asks for votes, stamps each such message with a short hash of every seal in its log, applied or not.
+  A member that has applied a seal drops the message if the stamp lacks it. Raft would never elect a member that lacks a committed entry, so no sound leader is refused. Answers have no stamp, so a member that is only behind still votes and catches up.
+  An earlier attempt asked for a report at each Raft request, and applied the forged write all the same in five runs of five. A report comes too late, and etcd opens its streams by itself.
 - A restore or an override with a first round begins a new epoch, which needs no seal. So a node takes a copy of a new epoch only after a report has told of it, with its sources.
   If one reaches it through Raft, it says that among its sources, and no node with a seal follows.
 - A seal says how many revocations came before it. If a node's log has sealed all that the node keeps, they came before any override that supplants that log. It then refuses a revoked source whatever the dates say.
@@ -47,21 +50,31 @@ They have the same disks, and get the same messages, as in a cluster that never 
 **A node that is cut off, beside a revoked voter with a changed program.** If the two were a majority of the voters that the node knows, the revoked one need not override. It leads, or votes, as if nothing had happened.
 The node gets the same messages as in a cluster whose other voters have died, and where nobody was revoked. That cluster must go on, so no rule can stop it in only one of the two. This has no test of its own.
 
-In all these cases the misled nodes answer wrongly, but a node with the true ledger keeps its log. A thief with a changed program still has two ways to harm that ledger.
+In all these cases the misled nodes answer wrongly, but a node with the true ledger keeps its log. A thief with a changed program can still harm that ledger, because it knows the true log up to the first seal.
 
-- **Entries that come through Raft are not checked against the seal.** A misled node that still has its vote in the true ledger may come back into reach of a running voter, and lead it. If the forged log has an entry with
-  the term and index of that voter's last one, the voter appends what follows. It is then harmed as by [any node that lies](../../SECURITY.md#orders-that-a-node-has-not-seen). A voter that starts is safe, since it runs no Raft until it has compared logs.
-  `TestARunningVoterTakesNoEntriesFromALogThatLacksItsSeal` shows this on real processes, and is expected to fail.
+**A log has no seal between a revocation and the first one that reaches its database.** That took 76 to 297 ms in six runs on three idle nodes, and lasts for as long as the revoked node keeps its vote.
+If a voter stops just then, only the sources of an override protect its log. They go by clocks, so a revocation that is dated later than the misleading is missed.
+`TestALogWithNoSealYetDoesNotGiveWayToAForgedOne` shows a forged ledger that is taken, and is expected to fail. A database that has rotted has no seal either, and its node is then like one with an empty disk.
 
-  One fix was built. A voter with a seal asked for a report at each Raft request, and had etcd drop the messages of a member that lacked its seal. It applied the forged write all the same, in five runs of five.
-  By reading, there are two reasons. A member admits to lacking a seal only once it has applied later entries, and by then it has sent them. And a voter reads its leader's entries from a stream that etcd opens by itself.
-  A fix that has not been tried: a member serves no stream until it has the reader's mark, and has checked it against its whole log. That needs a call back for each stream, in every cluster, which a one-way firewall would stop.
-- **A log has no seal between a revocation and the first one that reaches its database.** Only the sources of an override then protect it, and they go by clocks, so a revocation that is dated later than the misleading is missed.
-  `TestALogWithNoSealYetDoesNotGiveWayToAForgedOne` shows a forged ledger that is taken, and is expected to fail. No fix has been built. A revoked node is sent every entry until it has lost its vote,
-  so until then it can forge a log that continues the true one in every entry, and no check of a log can tell. The last moment, from the removal to the seal, could be closed by putting a seal in the removal itself.
-  A database that has rotted has no seal either, and its node is then like one with an empty disk.
+Three fixes were built, and run on real processes. None was kept.
 
-Two other fixes were built and rejected. In one, a node was no witness while its own orders lacked a revocation that it had been shown. An order that was never carried out would have kept it from being one until it restarted.
+| what was built | what was run | why it failed |
+| --- | --- | --- |
+| A seal in the same write as the revocation, so that no log has one without the other. | Three nodes, of which a follower or the leader was revoked. Its kit had a watch on the seal's key. | The revoked node had the seal in 6 runs of 6, both in its own log and through the watch. No node shuts it out before that write is applied. |
+| A seal just before the revoked node loses its vote, while the leader sends it no entries. | The same. | The seal stayed secret in 6 runs of 6, but came 37 to 374 ms after the revocation, which is no sooner. By reading, it does nothing for a node that had no vote, and holds up writes if the revoked node's ack is needed. |
+| Each node notes, and passes on, all the nodes from which it has taken a report or a copy. A log with a revocation and no seal refuses a ledger that names the revoked node among those. | The test above, which then passed. Also five honest nodes, whose followers restarted before their leader was revoked. One then started with the revocation, and a log from before the seal. | That node refused the only ledger there was in 2 runs of 3, and asked for an operator. Without the rule it was ready in 3 of 3. A sound ledger has passed through the revoked node too. |
+
+While the revoked node has a vote in the stopped voter's log, no rule can do better without trusting clocks. It may rightly have gone on to lead the others, and the voter must then take what it sent them.
+Or the others may have lost their disks, and have been sent a forgery that continues the voter's log in every entry. The voter and those others hold the same disks in both cases.
+
+One idea has not been built, for a node that had lost its vote before it was revoked. Every node would keep a chain of hashes over the log, and the last index that it took from each node, directly or not.
+A voter could then ask that a ledger continues its own log, and took nothing from the revoked node after that lost its vote. This changes every copy, snapshot and append, and would leave the case above.
+
+**A misled node may be taken for one that is only behind.** This is by reading, and has no test. The thief gives it a forged database with the term and index of a true entry from before the seal, and commits nothing after that.
+If the node still has its vote, the true leader later sends it the entries that follow, with the seals. Its answers and its copies then pass for true ones. No seal can tell, since the node has them all.
+A fix that has not been tried: members compare a cryptographic hash of their records at one revision, before one that has taken a copy answers, leads or gives copies.
+
+Two earlier fixes were built and rejected too. In one, a node was no witness while its own orders lacked a revocation that it had been shown. An order that was never carried out would have kept it from being one until it restarted.
 In the other, nodes passed on the witnesses by which they had taken a log, and refused any ledger that rested on one that had been revoked by then. That also refused sound ledgers, as it went by clocks.
 
 ## The tests
@@ -77,6 +90,9 @@ The voters' simulation has a revoked node that overrides, in `TestDisasters`. It
 `TestANodeThatRanOnWhileCutOffAnswersNothingFromTheThiefsLedger` has the node that keeps running, on real processes.
 Quick ones for these: `TestANodeThatWasCutOffNeitherFollowsARevokedOneNorVouchesForIt`, `TestWhichLedgersALogWithASealGivesWayTo` and `TestAForgedRestoreThatNoNodeToldOfIsNotFollowed`.
 
+`TestARunningVoterTakesNoEntriesFromALogThatLacksItsSeal` was a known bug on real processes, and passes with the stamps. `TestWhomAMemberWithASealLetsLeadIt` is the quick one,
+and `TestAVoterThatHasMissedASealStillVotesAndCatchesUp` has an honest voter that is behind.
+
 ## The cost
 
 One file is written for each order, and a start takes one more call to each of up to eight nodes. The peer port has a new call, without which a node cannot join. Greetings and reports name the sources of an override, and a greeting says whether its node still waits.
@@ -89,6 +105,9 @@ A node that keeps running through an override now waits as one that starts does,
 `TestFourVotersFromBeforeAnOverrideWaitForTheFifth` had told only one of three nodes, which to the other two looked just like a thief's override. It now tells all three. A signed revocation that a node has kept back, and then shows, spreads with the greetings, and a restart no longer ends that.
 Each revocation costs two writes, or a few more if the leader changes. Each adds about 30 bytes to the database's header, which keeps the last 1,024 seals. A disk whose last seal is older than those has to be moved away by an operator.
 If the ledger has gone back behind a seal, a node that has that seal now waits for an operator, where it used to set its log aside and join. Reports and copies are asked for with a seal's hash.
+
+A leader's heartbeats and requests for votes, and a few of its appends, carry 8 bytes for each seal. There is no new call. The leader looks through the entries that it has not applied each time it sends, which was not timed.
+etcd has no hook for stamps, so the node replaces a private field of etcd's, which a new version of etcd may rename. No member would then start. A voter that runs, and is more than 1,024 seals behind, now follows no leader either.
 
 ## The attack
 
