@@ -532,9 +532,6 @@ func TestBanksMendALostRoundWhoseVouchersAreDeletedToo(t *testing.T) {
 // The forger publishes round 1 without its vouchers, so that no honest node can make the manifest.
 // It could still give banks the true one. Round 2 then names another.
 func TestNoRoundPublishesWithAForgedLinkToAManifestThatIsHidden(t *testing.T) {
-	if knownbug.Stands(t, "bug 130", "a round that belongs to another history is (published|retired)") {
-		return
-	}
 	inMemory(t, specOf(3, 4, 0), func(w *world) {
 		hide := func(ops []ledger.Op) []ledger.Op {
 			ops = slices.Clone(ops)
@@ -559,6 +556,49 @@ func TestNoRoundPublishesWithAForgedLinkToAManifestThatIsHidden(t *testing.T) {
 			w.Errorf("promise 12: a round that belongs to another history is %s", r.Phase)
 		}
 	})
+}
+
+// Bug 130. No disk has the manifest of round 1. Except in the honest case, round 2 names a false hash for it.
+func TestARoundFollowsALostManifestOnlyIfItsRecordProvesIt(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(*round.Round){
+		"honest":        nil,
+		"a true record": func(*round.Round) {},
+		"other results": func(r *round.Round) { r.Results = slices.Clone(r.Results); r.Results[0].Sum[0] ^= 1 },
+		"another list":  func(r *round.Round) { r.List[0] ^= 1 },
+		"no vouchers":   func(r *round.Round) { r.Vouchers = nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inMemory(t, specOf(3, 4, 0), func(w *world) {
+				w.submit(1, 0, 1, 2, 3)
+				w.within(wait, "the retirement", func(s *rules.State) bool { return s.Rounds[1].Phase == round.Retired })
+				if spoil != nil {
+					w.forgeRound(1, spoil)
+					forged, _ := w.state().BareManifest(1)
+					w.forgeRound(2, func(r *round.Round) {
+						if r.PreviousManifest == forged.Hash() {
+							r.PreviousManifest[0] ^= 1
+						} else {
+							r.PreviousManifest = forged.Hash()
+						}
+					})
+				}
+				w.stop(nodeName(0), nodeName(1), nodeName(2))
+				for i := range 3 {
+					must.Do(os.RemoveAll(filepath.Join(w.diskOf(nodeName(i)), "rounds")))
+					must.Do(os.RemoveAll(filepath.Join(w.diskOf(nodeName(i)), "manifests")))
+				}
+				for i := range 3 {
+					w.start(nodeName(i))
+				}
+				w.submit(2, 0, 1, 2, 3)
+				time.Sleep(time.Minute)
+				if r := w.state().Rounds[2]; r.IsPublished() != (spoil == nil) {
+					w.Errorf("promises 10 and 12: round 2 is %s", r.Phase)
+				}
+			})
+		})
+	}
 }
 
 // A forged head would have every later round name a manifest that was never published.

@@ -3,6 +3,7 @@ package rules
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/record"
@@ -12,6 +13,29 @@ import (
 // ManifestOf builds the sealed manifest of a round whose receipts are in the ledger.
 // Until the round publishes, it has no results and no vouchers.
 func (s *State) ManifestOf(r *round.Round) *record.Manifest {
+	m := s.withoutBanks(r)
+	m.Banks, m.KeySums, m.Salt = s.Entries(r), r.KeySums, r.Salt
+	for _, e := range m.Banks {
+		m.TotalWeight += e.Weight
+	}
+	slices.SortFunc(m.Banks, func(a, b record.Entry) int { return cmp.Compare(a.Bank, b.Bank) })
+	m.Seal()
+	return m
+}
+
+// BareManifest makes a published round's manifest, without its lists, from the round's record alone.
+// So it outlives the receipts and every disk. It fails unless two nodes have vouched for it.
+func (s *State) BareManifest(n round.Number) (*record.Manifest, error) {
+	r := s.Rounds[n]
+	if r == nil || !r.IsPublished() {
+		return nil, fmt.Errorf("the ledger has no record that round %d published", n)
+	}
+	m := s.withoutBanks(r)
+	m.Detail, m.BankCount, m.TotalWeight, m.List, m.Details = record.Bare, r.BanksIn, r.TotalWeight, r.List, r.Details
+	return m, s.CheckVouchers(m)
+}
+
+func (s *State) withoutBanks(r *round.Round) *record.Manifest {
 	orders := min(r.Orders, uint64(len(s.Orders)))
 	m := &record.Manifest{
 		Federation: s.Genesis, Round: r.Number, Previous: r.Previous, PreviousManifest: r.PreviousManifest, Key: r.Key,
@@ -21,12 +45,6 @@ func (s *State) ManifestOf(r *round.Round) *record.Manifest {
 	}
 	copy(m.Shards, r.Results)
 	m.Vouchers, _ = record.DecodeVouchers(r.Vouchers, m.Shards) // nobody accepts a manifest without them
-	m.Banks, m.KeySums, m.Salt = s.Entries(r), r.KeySums, r.Salt
-	for _, e := range m.Banks {
-		m.TotalWeight += e.Weight
-	}
-	slices.SortFunc(m.Banks, func(a, b record.Entry) int { return cmp.Compare(a.Bank, b.Bank) })
-	m.Seal()
 	return m
 }
 

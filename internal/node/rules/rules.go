@@ -126,6 +126,7 @@ func (s *State) publish(r *round.Round, clock Clock) (*Change, error) {
 	}
 	published.Vouchers = record.EncodeVouchers(vouchers, results)
 	published.Manifest, published.BanksIn, published.TotalWeight = m.Hash(), len(m.Banks), m.TotalWeight
+	published.List, published.Details = m.List, m.Details
 	c.Head.Latest, c.Head.LatestManifest, c.Head.LatestLinks = r.Number, published.Manifest, m.Links()
 	c.Head.Stop = nil // it no longer holds
 	if s.isOpeningDue(clock) {
