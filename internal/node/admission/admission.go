@@ -80,6 +80,7 @@ type account struct {
 	downloadBytes int
 	meter         meter
 	upload        upload
+	handovers     int // its leases with Request.IsHandover
 }
 
 // upload is what the node remembers of a bank's upload to one round.

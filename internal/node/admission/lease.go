@@ -65,6 +65,9 @@ type Request struct {
 	Pieces []round.Hash
 	// Place goes with a copy from another node. The default is the back of the queue.
 	Place Place
+	// IsHandover is set for another node's handover, which must not wait for memory that
+	// a liar holds. So it asks for no Bytes, and only each node's quota bounds what it takes.
+	IsHandover bool
 }
 
 // Lease is the right to hold some memory. Its owner must call Done when the
@@ -164,9 +167,12 @@ func (a *Controller) enter(r Request) (leave func(), err error) {
 		bytes = r.Bytes
 	}
 	held := &account.leases[r.Use]
+	if r.IsHandover {
+		held = &account.handovers
+	}
 	quota := a.Supplies.bufferBytes / downloadParts
 	hoards := bytes > 0 && account.downloadBytes > 0 && account.downloadBytes+bytes > quota
-	if r.Caller.Kind != Node && *held >= quotas[r.Use] || hoards {
+	if (r.Caller.Kind != Node || r.IsHandover) && *held >= quotas[r.Use] || hoards {
 		return nil, refusal.New(refusal.Overloaded,
 			"%s has %d such requests under way at this node; send fewer at once", r.Caller.Name, *held)
 	}

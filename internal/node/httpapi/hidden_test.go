@@ -136,3 +136,25 @@ func TestANodeThatWaitsForAnOrderTakesTheRevocationOfTheOnlyNodeThatShowsIt(t *t
 		})
 	}
 }
+
+// Bug 13. The liar announces large bodies, and sends none.
+func TestALiarThatHoldsTheMemoryForMessagesKeepsNoHandoverOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startBeside(t, roundtest.New())
+		announce := func(node, pattern string) error {
+			c := &call{Request: httptest.NewRequest("POST", "/", nil)}
+			c.caller, c.Pattern, c.ContentLength = identity.Identity{Role: identity.Node, Name: node}, pattern, 32<<10
+			return s.chargeCall(c)
+		}
+		for _, pattern := range []string{"POST /v1/orders", testimonyPattern} {
+			for held := 0; announce("c", pattern) == nil; held++ {
+				if held == 100 {
+					t.Fatalf("nothing bounds one node's calls of %s", pattern)
+				}
+			}
+		}
+		if err := announce("b", testimonyPattern); err != nil {
+			t.Errorf("an honest node's handover is refused: %v", err)
+		}
+	})
+}

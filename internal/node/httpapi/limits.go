@@ -74,6 +74,9 @@ func (s *Server) chargeCall(c *call) error {
 	if jsonBytes <= smallJSONBytes {
 		return nil
 	}
+	if c.Pattern == testimonyPattern && c.caller.Role == identity.Node {
+		return s.hold(c, admission.Request{Use: admission.Message, IsHandover: true}) // no question is so large
+	}
 	use := admission.Message
 	if c.caller.Role == identity.Holder {
 		use = admission.Download // Claims hold the messages' memory while they wait for this very answer.
