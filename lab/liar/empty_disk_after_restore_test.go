@@ -67,6 +67,37 @@ func TestWithAnExistingEtcdTwoEmptyDisksOfThreeNameNoKeyUntilOneIsVouchedFor(t *
 	v.play(1)
 }
 
+// Bug 135. node-1 could be keeping an order out of the ledger, and could make node-2 restart.
+func TestANodeWithAnEmptyDiskServesNoBankOnTheWordOfOneOther(t *testing.T) {
+	t.Parallel()
+	v, _ := startWithAnExistingEtcd(t) // so that the node can join while another is down
+	data := v.Nodes()[1].DataDir
+	must.Do(v.Kill("node-2", "node-3"))
+	must.Do(os.RemoveAll(data))
+	conn := remoteOf(v.BankKit(0)).Conn("node-2")
+	for range 2 {
+		must.Do(v.Launch("node-2"))
+		for ; ; clock.Sleep(v.ctx, 100*time.Millisecond) {
+			_, err := conn.Status(v.ctx)
+			if err == nil || v.ctx.Err() != nil {
+				t.Fatalf("promise 10: the node does not wait for a second other: %v", err)
+			} else if strings.Contains(err.Error(), "may lack orders") {
+				break
+			}
+		}
+		must.Do(v.Kill("node-2"))
+	}
+	must.Do(v.Start(v.ctx, "node-2", "node-3"))
+	v.play(1)
+	for ; ; clock.Sleep(v.ctx, 100*time.Millisecond) {
+		if _, err := os.Stat(filepath.Join(data, "may-lack-orders")); err != nil {
+			break
+		} else if v.ctx.Err() != nil {
+			t.Fatal("the node has caught up, and would wait for two others at every start")
+		}
+	}
+}
+
 func startWithAnExistingEtcd(t *testing.T) (v *victim, loseLedger func()) {
 	dir, subject := t.TempDir(), identity.Subject{Role: identity.Node, Name: "etcd", Hosts: []string{"127.0.0.1"}}
 	must.Do(must.Get(identity.NewAuthority("someone else")).Issue(dir, subject))

@@ -25,8 +25,10 @@ type MachineConfig struct {
 	Ledger *ledger.Ledger
 	// Voters, if set, names the ledger's voters.
 	Voters func() []string
-	Peers  speed.Peers
-	Log    *slog.Logger
+	// IsNew is as in control.Config.
+	IsNew func() bool
+	Peers speed.Peers
+	Log   *slog.Logger
 }
 
 // Machine has the parts that a process has once, however many models it runs. A node is slow,

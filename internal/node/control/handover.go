@@ -41,6 +41,7 @@ type handovers struct {
 	first     *Controller
 	isLeaving atomic.Bool
 	writing   chan struct{} // is full while the note is being written
+	taking    sync.Map      // has each node whose handover is being taken
 
 	mu     sync.Mutex
 	models []*Controller // those that have read their notes
@@ -77,6 +78,8 @@ func (h *handovers) own() (api.Handover, round.Hash) {
 	all := api.Handover{}
 	for _, c := range models {
 		seen := api.Seen{Commitment: c.ownWord().Commitment, Receipts: map[round.Number]map[round.Bank]round.Hash{}}
+		state, _ := c.View.State()
+		seen.Orders, seen.ResumedAt = uint64(len(state.Orders)), state.ResumedAt
 		c.witness.mu.Lock()
 		seen.Over = c.witness.Over
 		for n, r := range c.witness.Rounds {
@@ -126,6 +129,11 @@ func (c *Controller) takeHandover(from round.NodeName, q *api.Inquiry) (*api.Tes
 	if !c.handovers.first.hasRecalled() { // The note would be written without the handovers that it has.
 		return nil, refusal.New(refusal.Unavailable, "%s is starting; try again", c.self)
 	}
+	// A liar's would otherwise fill the queue for the disk, and an honest one would come too late.
+	if _, isBusy := c.handovers.taking.LoadOrStore(from, true); isBusy {
+		return nil, refusal.New(refusal.Overloaded, "%s is still taking your last handover; try again", c.self)
+	}
+	defer c.handovers.taking.Delete(from)
 	own, hash := c.handovers.own()
 	if err := c.handovers.keep(from, exchange{q.Handover, q.Commitment.By, hash}); err != nil {
 		return nil, refusal.New(refusal.Unavailable, "%s cannot note the handover on its disk", c.self)

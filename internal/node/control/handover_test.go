@@ -13,6 +13,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // leave stops a node as a failure of its ledger does, and returns how long that took.
@@ -226,5 +227,21 @@ func TestAHandoverToAStandInErasesNoOther(t *testing.T) {
 		standIn.ReadNotes()
 		_, _ = standIn.Testify("c", &api.Inquiry{Handover: api.Handover{"any": {}}}) // It may refuse.
 		b.join().expectNoVoucherWithoutTheReceipt()
+	})
+}
+
+// Bug 13. c is the liar, and a write takes 100 ms.
+func TestAFloodOfHandoversDoesNotHoldUpAnHonestOne(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a, q := x.start("a"), &api.Inquiry{Handover: api.Handover{"model": {}}}
+		a.disk.Intercept(func(blobstest.Operation, string) error { time.Sleep(100 * time.Millisecond); return nil })
+		for range 200 {
+			go a.Testify("c", q)
+		}
+		pass(time.Millisecond)
+		began := time.Now()
+		if _, err := a.Testify("b", q); err != nil || time.Since(began) >= timing.ProbeTimeout {
+			t.Errorf("the handover took %v, so the node that stops has given up: %v", time.Since(began), err)
+		}
 	})
 }

@@ -19,36 +19,71 @@ import (
 // them. So a node that starts tells the others where its chain ends, and they show it the signed order that comes next.
 // While one does, it serves no bank, takes no order and signs for no round. It does not adopt that order, which may
 // never have been filed: the node that has it puts it back, or another order takes its place.
+//
+// A node whose disk was empty has nothing but the others' word. So it also waits until two of them answer, of which
+// one is honest. Any other goes on without those that are silent, or one dead node of three would stop the rounds.
+// That is why every node asks again before it signs for a round, when it also goes by what silent ones handed over.
 
-// orderAfter returns the order that follows a place in this node's chain, if any does. A node that
-// cannot reach the ledger shows none. It could not put it back, and a restore may have given it up.
+// witnessesNeeded is how many other nodes must tell one whose disk was empty that it lacks no order.
+const witnessesNeeded = 2
+
+// orderAfter returns the order that follows a place in this node's chain, if any
+// does. It needs no ledger, since a forger can keep that from this node.
 func (c *Controller) orderAfter(at round.Position) *policy.SignedOrder {
-	state, err := c.View.Current()
-	if _, outOfTouch := c.View.OutOfTouch(); err != nil || outOfTouch ||
-		at.Count >= uint64(len(state.Orders)) || state.PositionAt(at.Count) != at {
+	state, _ := c.View.State()
+	if at.Count >= uint64(len(state.Orders)) || state.PositionAt(at.Count) != at {
 		return nil
 	}
 	return state.Orders[at.Count]
+}
+
+func (c *Controller) endOfOrders() round.Position {
+	state, _ := c.View.State()
+	return state.Position()
 }
 
 // shownOrder says who showed an order that follows the end of this node's chain, when they were last asked.
 type shownOrder struct {
 	after round.Position
 	by    []identity.Identity
+	// isCurrent is set if one of them was in touch with the ledger.
+	isCurrent bool
+	// isUnheard is set if the node's disk was empty, and too few answered. Those in silent did not.
+	isUnheard bool
+	silent    []round.NodeName
 }
 
 // noteNextOrders takes the answers of all the nodes to a question that named the end of this one's chain.
 func (c *Controller) noteNextOrders(end round.Position, nodes []round.Node, answers []*api.Testimony) {
-	shown := &shownOrder{after: end}
+	shown, answered := &shownOrder{after: end}, map[round.NodeName]bool{}
 	for i, answer := range answers {
-		if answer != nil && answer.NextOrder != nil && c.mayFollow(end, answer.NextOrder) {
+		if answer == nil {
+			continue
+		}
+		answered[nodes[i].Name] = true
+		if answer.NextOrder != nil && c.mayFollow(end, answer.NextOrder) {
+			shown.isCurrent = shown.isCurrent || !answer.IsOutOfTouch
 			shown.by = append(shown.by,
 				identity.Identity{Role: identity.Node, Name: string(nodes[i].Name), Serial: answer.Commitment.By.Serial})
 		}
 	}
-	if c.inquiries.shown.Store(shown); len(shown.by) == 0 {
+	for _, node := range nodes {
+		if !answered[node.Name] && !slices.Contains(shown.silent, node.Name) {
+			shown.silent = append(shown.silent, node.Name)
+		}
+	}
+	shown.isUnheard = len(answered) < witnessesNeeded && c.IsNew != nil && c.IsNew()
+	if c.inquiries.shown.Store(shown); len(shown.by) == 0 && !shown.isUnheard {
 		close(c.inquiries.hasAllOrders)
 	}
+}
+
+// isExcused reports whether the node goes on for now, since the order that it is shown may be one that a restore gave
+// up. The operator must be able to resume. Any node can forge a restore, so this one signs nothing and asks on.
+func (c *Controller) isExcused() bool {
+	state, _ := c.View.State()
+	shown := c.inquiries.shown.Load()
+	return shown != nil && !shown.isCurrent && !shown.isUnheard && state.RestoredAt > state.ResumedAt
 }
 
 // mayFollow is false for an order that no node can have accepted at that place.
@@ -61,25 +96,30 @@ func (c *Controller) mayFollow(end round.Position, signed *policy.SignedOrder) b
 	return err == nil && o.After == end
 }
 
-// LackedOrder says which order the node waits for, or returns nil.
+// LackedOrder says for which order or which nodes this one waits, or returns nil.
 func (c *Controller) LackedOrder() error {
 	state, _ := c.View.State()
-	shown := c.inquiries.shown.Load()
-	if shown == nil || len(shown.by) == 0 || shown.after != state.Position() {
-		return nil
+	switch shown := c.inquiries.shown.Load(); {
+	case shown == nil || c.isExcused():
+	case len(shown.by) > 0 && shown.after == state.Position():
+		return fmt.Errorf("%s shows an order %d that the ledger lacks: either another node keeps deleting it, "+
+			"or it was never filed; revoke nobody until you know which", shown.by[0].Name, shown.after.Count+1)
+	case shown.isUnheard && len(shown.silent) > 0: // With none silent, too few nodes have been added for any round.
+		return fmt.Errorf("its disk was empty, and two other nodes must tell it of the orders; these do not answer: %v",
+			shown.silent[:min(len(shown.silent), refusal.MaxOthers)])
 	}
-	return fmt.Errorf("%s shows an order %d that the ledger lacks: either some node keeps deleting it, "+
-		"or it was never filed", shown.by[0].Name, shown.after.Count+1)
+	return nil
 }
 
 // FreshOrdersToTake is FreshOrders before an order is carried out. It does not wait if that revokes the only node
 // which shows another, or a liar that has kept an order back could never be revoked once all have restarted.
 func (c *Controller) FreshOrdersToTake(ctx context.Context, o *policy.Order) (*rules.State, error) {
 	shown := c.inquiries.shown.Load()
-	if o.Revoke == nil || shown == nil || slices.ContainsFunc(shown.by, func(node identity.Identity) bool {
+	isSpared := func(node identity.Identity) bool {
 		r := o.Revoke.Canonical()
 		return r != round.RevocationOfNode(round.NodeName(node.Name)) && r != round.Revocation{Serial: node.Serial}
-	}) {
+	}
+	if o.Revoke == nil || shown == nil || shown.isUnheard || slices.ContainsFunc(shown.by, isSpared) {
 		return c.FreshOrders(ctx)
 	}
 	return c.ordersThatRemain(ctx)
@@ -98,13 +138,10 @@ func (c *Controller) HasAllOrders() bool {
 // recheckWithNewOrders has the closed round checked again if it was checked without an order that was hidden.
 func (c *Controller) recheckWithNewOrders(state *rules.State) {
 	v := &c.vouching
-	if v.hasAllOrders {
-		return
-	}
-	if state.Position() != v.wanted.Orders {
+	if (!v.hasAllOrders || !v.isCleared) && state.Position() != v.wanted.Orders {
 		v.checked = nil
 	}
-	if c.HasAllOrders() {
+	if !v.hasAllOrders && c.HasAllOrders() {
 		now, _ := c.View.State()
 		v.hasAllOrders = state.Position() == now.Position()
 	}
@@ -117,13 +154,15 @@ func (c *Controller) catchUpOnOrders(ctx context.Context) {
 	case <-ctx.Done():
 	}
 	for asked := 1; ctx.Err() == nil && !c.HasAllOrders(); asked++ {
-		if asked == 10 {
+		if why := c.LackedOrder(); asked == 10 && why != nil && len(c.inquiries.shown.Load().by) > 0 {
 			c.Log.Error("serving no bank and signing nothing, since another node shows an order that the ledger lacks",
-				"reason", c.LackedOrder())
+				"reason", why)
+		} else if asked == 10 && why != nil {
+			c.Log.Warn("serving no bank and signing nothing, until more nodes answer", "reason", why)
 		}
 		clock.Sleep(ctx, min(timing.QuickRetry<<min(asked-1, 10), timing.SlowRetry))
-		nodes := c.toAsk()
-		if end, answers := c.survey(ctx, nodes, api.Lists{}); ctx.Err() == nil {
+		nodes, end := c.toAsk(), c.endOfOrders()
+		if answers := c.survey(ctx, nodes, api.Lists{}, end); ctx.Err() == nil {
 			c.noteNextOrders(end, nodes, answers)
 			c.Blobs.Stored.Raise() // which wakes the loop that vouches
 		}
@@ -139,7 +178,10 @@ func (c *Controller) AwaitOrders(ctx context.Context) error {
 		return err
 	}
 	c.greet(context.WithoutCancel(ctx))
-	if clock.Await(ctx, c.inquiries.hasAllOrders, nil, 2*timing.ProbeTimeout); !c.HasAllOrders() {
+	if c.isExcused() {
+		return nil
+	}
+	if clock.Await(ctx, c.inquiries.hasAllOrders, nil, 2*timing.ProbeTimeout); !c.HasAllOrders() && !c.isExcused() {
 		return refusal.New(refusal.Unavailable,
 			"%s has started, and may lack orders that other nodes have; try another node, and tell the operator", c.self)
 	}

@@ -3,12 +3,14 @@ package control
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -142,9 +144,141 @@ func TestANodeThatCannotReachTheLedgerKeepsNoneFromStarting(t *testing.T) {
 		x.order(suspension("bank-7"))
 		b.line.isCut.Store(true)
 		x.hideOrders()
+		x.forgeRestore(100)
 		pass(never)
-		if !x.start("a").speaksOfOrders() {
+		a := x.start("a")
+		if a.run(a.keepInTouch); !a.speaksOfOrders() || a.LackedOrder() != nil {
 			t.Error("the node waits for an order that nobody will put back")
+		}
+		if x.forgeRestore(0); a.speaksOfOrders() {
+			t.Error("promise 10: a forged restore has made the node do without the order for good")
+		}
+	})
+}
+
+func (x *cluster) forgeRestore(first round.Number) {
+	x.commit(func(s *rules.State) (*rules.Change, error) {
+		head := s.Head
+		head.RestoredAt = first
+		return &rules.Change{Head: &head}, nil
+	})
+}
+
+// Bug 135. The liar keeps the ledger from the node that has the order.
+func TestANodeWaitsForAnOrderThatIsShownByOneWithoutItsLedger(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		b := x.start("b")
+		x.order(suspension("bank-7"))
+		b.line.isCut.Store(true)
+		x.hideOrders()
+		if pass(never); x.start("a").speaksOfOrders() {
+			t.Error("promise 10: the node names the key without the order")
+		}
+	})
+}
+
+// Bug 135. c is the liar, and says that there is no order. b has it, and answers only now and then.
+func TestANodeWithAnEmptyDiskWaitsUntilTwoOthersAnswer(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		b := x.start("b")
+		x.order(suspension("bank-7"))
+		orders := x.state().Orders
+		x.hideOrders()
+		x.start("c")
+		x.nodes.Delete(b.self)
+		a := x.start("a")
+		a.IsNew = func() bool { return true }
+		a.run(a.keepInTouch)
+		expectWait := func(why string) {
+			t.Helper()
+			if pass(never); a.speaksOfOrders() {
+				t.Fatal("promise 10: a node with an empty disk names the key without the order")
+			}
+			if said := fmt.Sprint(a.LackedOrder()); !strings.Contains(said, why) {
+				t.Errorf("the node says %q, and not %q", said, why)
+			}
+		}
+		expectWait("do not answer: [b]")
+		x.nodes.Store(b.self, b)
+		expectWait("b shows an order 1")
+		x.nodes.Delete(b.self)
+		expectWait("do not answer: [b]")
+		x.nodes.Store(b.self, b)
+		if x.file(orders); !a.speaksOfOrders() || a.LackedOrder() != nil {
+			t.Error("the node still waits")
+		}
+	})
+}
+
+func TestADeadNodeKeepsNoneWithAnEmptyDiskWaitingIfTwoOthersAnswer(t *testing.T) {
+	withCluster(t, 4, nil, func(x *cluster) {
+		x.start("b")
+		x.start("c")
+		a := x.start("a")
+		if a.IsNew = func() bool { return true }; !a.speaksOfOrders() {
+			t.Error("promise 10: the node waits for the dead one")
+		}
+	})
+}
+
+// Bug 135. a has an old disk, and starts while b restarts. The liar has opened round 2 as if order 2 did not exist.
+func TestANodeThatStartedWithoutAnOrderAsksAgainBeforeItSigns(t *testing.T) {
+	for _, isHandedOver := range []bool{false, true} {
+		for _, isLeftOut := range []bool{true, false} {
+			t.Run(fmt.Sprint("handed over: ", isHandedOver, ", left out: ", isLeftOut), func(t *testing.T) {
+				withCluster(t, 3, nil, func(x *cluster) {
+					b := x.start("b")
+					if isLeftOut {
+						x.order(policy.Instruction{Abandon: &policy.Abandonment{Round: 1, Reason: "a test"}})
+						x.order(suspension("bank-7"))
+						x.step()
+					} else {
+						x.order(suspension("bank-6"))
+						x.order(suspension("bank-7"))
+					}
+					x.receive(0)
+					x.step()
+					x.forge(func(r *round.Round) { r.Orders = 1 })
+					orders := x.state().Orders
+					x.hideOrders()
+					x.file(orders[:1])
+					x.nodes.Delete(b.self)
+					a := x.start("a")
+					a.run(a.keepInTouch)
+					if isHandedOver {
+						b.HandOver(x.Context())
+					} else {
+						x.nodes.Store(b.self, b)
+					}
+					a.run(a.report)
+					a.storeResults(nil, 0, 1)
+					x.expectAfter(never, "a voucher without the order", a.vouches)
+					if said := fmt.Sprint(a.Objection()); !strings.Contains(said, "b says that it has an order 2") {
+						t.Errorf("the node says: %s", said)
+					}
+					x.file(orders)
+					if pass(never); a.vouches(x.state()) == isLeftOut {
+						t.Errorf("with the order, it vouches: %v (%v)", isLeftOut, a.Objection())
+					}
+				})
+			})
+		}
+	}
+}
+
+// a was away when the order was given. It cannot tell this from a cluster with no such order, in which b has died.
+func TestANodeWithAnOldDiskWaitsForAnOrderWhoseWitnessIsOutOfReach(t *testing.T) {
+	if knownbug.Stands(t, "bug 135", "a node with an old disk names the key without the order") {
+		return
+	}
+	withCluster(t, 3, nil, func(x *cluster) {
+		b := x.start("b")
+		x.order(suspension("bank-7"))
+		x.hideOrders()
+		x.start("c")
+		x.nodes.Delete(b.self)
+		if x.start("a").speaksOfOrders() {
+			t.Error("promise 10: a node with an old disk names the key without the order")
 		}
 	})
 }

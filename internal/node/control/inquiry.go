@@ -81,6 +81,9 @@ type inquiry struct {
 	done  chan struct{}
 	// against says what each node holds against the lists.
 	against map[round.NodeName]string
+	// orders is the end of the chain that was named. lacksOrder is set if some node has more.
+	orders     round.Position
+	lacksOrder atomic.Bool
 	// isMoot is set if the round has published or been given up meanwhile.
 	isMoot bool
 }
@@ -233,7 +236,10 @@ func (c *Controller) Testify(from round.NodeName, q *api.Inquiry) (*api.Testimon
 	state, _ = c.View.State() // which is at least as new as any that made the node forget
 	_, isGivenUp := state.Gaps.Of(q.About.Round)
 	isOver = isOver || isGivenUp || q.About.Round < word.Commitment.Round
-	return &api.Testimony{Word: word, Receipts: receipts, IsOver: isOver, NextOrder: c.orderAfter(q.Orders)}, nil
+	_, isOutOfTouch := c.View.OutOfTouch()
+	return &api.Testimony{
+		Word: word, Receipts: receipts, IsOver: isOver, NextOrder: c.orderAfter(q.Orders), IsOutOfTouch: isOutOfTouch,
+	}, nil
 }
 
 func digestsOf(state *rules.State, id round.GroupID) map[round.Bank]round.Hash {
@@ -260,7 +266,7 @@ func listsOf(state *rules.State, r *round.Round, only ...int) api.Lists {
 func (c *Controller) greet(ctx context.Context) *inquiry {
 	in := &c.inquiries
 	in.greeting.Do(func() {
-		in.greeted = &inquiry{done: make(chan struct{})}
+		in.greeted = &inquiry{done: make(chan struct{}), orders: c.endOfOrders()}
 		go c.conduct(ctx, nil, in.greeted)
 	})
 	return in.greeted
@@ -272,24 +278,25 @@ func (c *Controller) inquire(ctx context.Context, state *rules.State, about api.
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for _, q := range in.recent {
-		if q.about.Round == about.Round && q.about.Groups == about.Groups && maps.Equal(q.about.Hashes, about.Hashes) {
+		isOutdated := q.lacksOrder.Load() && q.orders.Count < uint64(len(state.Orders))
+		if q.about.Round == about.Round && q.about.Groups == about.Groups && maps.Equal(q.about.Hashes, about.Hashes) &&
+			!isOutdated {
 			return q
 		}
 	}
-	q := &inquiry{about: about, done: make(chan struct{}), against: map[round.NodeName]string{}}
+	q := &inquiry{
+		about: about, done: make(chan struct{}), against: map[round.NodeName]string{}, orders: state.Position(),
+	}
 	in.recent = append(in.recent[max(len(in.recent)+1-keptInquiries, 0):], q)
 	go c.conduct(ctx, state, q)
 	return q
 }
 
-// survey asks some nodes, and notes those that do not answer. It also returns the end of the chain that it named.
+// survey asks some nodes, also for an order that follows end, and notes those that do not answer.
 func (c *Controller) survey(
-	ctx context.Context, nodes []round.Node, about api.Lists,
-) (round.Position, []*api.Testimony) {
-	state, question := c.firstModel(), &api.Inquiry{Word: c.ownWord(), About: about}
-	if own, _ := c.View.State(); !c.HasAllOrders() {
-		question.Orders = own.Position()
-	}
+	ctx context.Context, nodes []round.Node, about api.Lists, end round.Position,
+) []*api.Testimony {
+	state, question := c.firstModel(), &api.Inquiry{Word: c.ownWord(), About: about, Orders: end}
 	answers := peers.Survey(ctx, nodes, timing.ProbeTimeout,
 		func(ctx context.Context, node round.Node) (*api.Testimony, error) {
 			return c.Peers.Testimony(ctx, node, question)
@@ -320,7 +327,7 @@ func (c *Controller) survey(
 			}
 		}
 	}
-	return question.Orders, answers
+	return answers
 }
 
 // keepInTouch greets all the nodes, and then those that have missed a question, until they answer.
@@ -340,7 +347,7 @@ func (c *Controller) keepInTouch(ctx context.Context) {
 		clear(in.missed)
 		in.mu.Unlock()
 		nodes := slices.DeleteFunc(c.others(true), func(node round.Node) bool { return !missed[node.Name] })
-		c.survey(ctx, nodes, api.Lists{})
+		c.survey(ctx, nodes, api.Lists{}, round.Position{})
 	}
 }
 
@@ -349,9 +356,9 @@ func (c *Controller) conduct(ctx context.Context, state *rules.State, q *inquiry
 	defer c.Blobs.Stored.Raise() // which wakes the loop that vouches
 	defer close(q.done)
 	nodes, n := c.toAsk(), q.about.Round
-	end, answers := c.survey(ctx, nodes, q.about)
+	answers := c.survey(ctx, nodes, q.about, q.orders)
 	if state == nil && ctx.Err() == nil {
-		c.noteNextOrders(end, nodes, answers)
+		c.noteNextOrders(q.orders, nodes, answers)
 	}
 	listed, isPassed := map[round.Bank]round.Hash{}, false
 	for group := range q.about.Hashes {
@@ -359,11 +366,17 @@ func (c *Controller) conduct(ctx context.Context, state *rules.State, q *inquiry
 	}
 	handed := c.handedOver()
 	for i, answer := range answers {
+		hasMoreOrders := n != 0 && answer != nil && answer.NextOrder != nil && c.mayFollow(q.orders, answer.NextOrder)
 		if seen, isHanded := handed[nodes[i].Name]; answer == nil && isHanded && n != 0 {
 			answer = testimonyFrom(seen, q.about, state.Members)
+			hasMoreOrders = seen.Orders > q.orders.Count && seen.ResumedAt >= state.ResumedAt
 		}
 		if answer == nil || n == 0 {
 			continue
+		}
+		if hasMoreOrders {
+			q.against[nodes[i].Name] = fmt.Sprintf("has an order %d, which the ledger lacks", q.orders.Count+1)
+			q.lacksOrder.Store(true)
 		}
 		if answer.IsOver {
 			q.against[nodes[i].Name], isPassed = "has seen the round end", true

@@ -293,7 +293,7 @@ func TestAfterARestoreANodeForgetsOnlyThoseThatNoLongerAnswer(t *testing.T) {
 		x.forgeNodes(func(nodes []round.Node) []round.Node { return nodes[2:] })
 		for _, silent := range []round.NodeName{"a", "b"} {
 			x.nodes.Delete(silent)
-			c.survey(x.Context(), c.toAsk(), api.Lists{})
+			c.survey(x.Context(), c.toAsk(), api.Lists{}, round.Position{})
 			asked := c.toAsk()
 			if len(asked) != 2 || asked[1].Name != "b" {
 				t.Errorf("a has gone with the restore, and b has answered since, but c asks %v", asked)
@@ -311,7 +311,7 @@ func TestANodeThatWasCutOffOnceAfterARestoreIsAskedAgain(t *testing.T) {
 		x.resume(10)
 		x.forgeNodes(func(nodes []round.Node) []round.Node { return nodes[2:] })
 		link, _ := x.nodes.LoadAndDelete(round.NodeName("a"))
-		c.survey(x.Context(), c.toAsk(), api.Lists{})
+		c.survey(x.Context(), c.toAsk(), api.Lists{}, round.Position{})
 		defer c.run(c.keepInTouch)()
 		time.Sleep(time.Minute)
 		x.nodes.Store(round.NodeName("a"), link)

@@ -13,7 +13,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -221,25 +220,6 @@ func TestAnOrderIsPutBackHoweverItIsTakenOut(t *testing.T) {
 			})
 		}
 	}
-}
-
-// The liar deletes the order again as soon as it is back, and no other node answers the one that starts.
-func TestANodeThatStartsBetweenTwoDeletionsHasTheOrder(t *testing.T) {
-	if knownbug.Stands(t, "bug 135", `a node with an empty disk lacks the order`) {
-		return
-	}
-	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
-		go healthy.KeepOrdersWhole(t.Context())
-		healthy.commit(order(suspend("bank-0")))
-		time.Sleep(time.Minute)
-		for range 2 {
-			time.Sleep(500 * time.Millisecond)
-			must.Get(store.Txn(t.Context(), nil, []ledger.Op{{Key: "sealedsum/v1/state/order/"}}))
-		}
-		if start(t, store).sync().Members["bank-0"].Cap != 0 {
-			t.Fatal("promise 10: a node with an empty disk lacks the order")
-		}
-	})
 }
 
 // startNamed starts a node that is no mere reader, from a policy that it has kept.

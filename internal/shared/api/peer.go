@@ -103,7 +103,7 @@ type Word struct {
 type Inquiry struct {
 	Word
 	About Lists `json:"about"`
-	// Orders is the end of the chain, at a node that has started and may lack some.
+	// Orders is the end of the chain, at a node that has started or is about to sign.
 	Orders round.Position `json:"orders,omitzero"`
 	// Handover is set by a node that is about to stop. It then asks for the other's, and for nothing else.
 	Handover Handover `json:"handover,omitempty"`
@@ -117,6 +117,9 @@ type Seen struct {
 	Commitment Commitment `json:"commitment"`
 	// Over is the last round that it has forgotten.
 	Over round.Number `json:"over,omitempty"`
+	// Orders is how many it has. They count for nothing after a later restore than that of ResumedAt.
+	Orders    uint64       `json:"orders,omitempty"`
+	ResumedAt round.Number `json:"resumed_at,omitempty"`
 	// Receipts has their digests, from the round of its commitment on.
 	Receipts map[round.Number]map[round.Bank]round.Hash `json:"receipts,omitempty"`
 }
@@ -130,6 +133,8 @@ type Testimony struct {
 	IsOver bool `json:"is_over,omitempty"`
 	// NextOrder is the order that follows those of the Inquiry, if the node has one.
 	NextOrder *policy.SignedOrder `json:"next_order,omitempty"`
+	// IsOutOfTouch says that the node cannot reach the ledger, so a restore may have given NextOrder up.
+	IsOutOfTouch bool `json:"is_out_of_touch,omitempty"`
 	// Handover answers that of an Inquiry.
 	Handover Handover `json:"handover,omitempty"`
 }
