@@ -37,6 +37,8 @@ With key holders, three nodes also send each holder all of a round's sealed sums
 - No restore, and no override with a first round, can finish without a file from the authority.
 - Statistics about the same rows are summed only over the same banks, so one absent bank stops them.
 - With key holders, `max_lag` has no effect, and a holder needs about five times the disk.
+- A node with an empty disk serves no bank and signs nothing until two others answer ([bug 135](bugs/135-deleted-order-goes-unnoticed.md)).
+- A forger that spoils the last round's record and hides its manifest stops the rounds until a restore ([bug 130](bugs/130-forged-links.md)). Each published round's record has two more hashes.
 
 ## Formats
 

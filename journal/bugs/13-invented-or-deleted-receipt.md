@@ -32,8 +32,8 @@ A bank took one node's signature, and a node kept no memory of the receipts that
 A liar still wins if the honest node that confirmed the receipt is out of reach of the honest node that vouches: it is down, cut off, over 2 s late, or has lost its disk. It also counts as
 out of reach if the liar hides its address from a node that has never heard from it, such as one with a new disk. The bank's `fetch` then fails, and says so.
 
-Nothing that the liar writes to the ledger does that any more, as far as we know. Two things could still help it, and we have not run either. A node that it has stopped may take over 30 s to be started again, as when a service manager backs off.
-And an attacker who can flood a node, or crash its process with no chance of a handover, can make it dead at will. For those the argument below holds, as for any other death.
+Nothing that the liar writes to the ledger does that any more, as far as we know. Two things can still help it. A node that it has stopped may take over 30 s to be started again, as when a service manager backs off. We have not run that.
+And an attacker who can [flood a node](#floods), or crash its process with no chance of a handover, can make it dead at will. For those the argument below holds, as for any other death.
 
 Three nodes cannot prevent this and go on with one down, so any fix would break promise 10, that a fault costs only time. Call them L, A and B.
 
@@ -47,6 +47,28 @@ With three, one of the sets is then all three, and one dead node stops the round
 able to choose. That is a Byzantine quorum for placement and receipts, which the design leaves out. So for larger clusters this is a choice, and not a proof.
 
 A confirming node also sees no acks, since the ledger keeps none. So a liar can file a receipt whose pieces are on no honest disk. That round does not publish until the bank sends them again.
+
+## Floods
+
+We flooded one of three real processes with one node's kit, and meanwhile asked it with another's: five times on an open connection, five times on a new one, and five times with a handover of 300 receipts.
+The flood, the three nodes and the asker shared three cores, so the times overstate what a node with cores of its own would suffer. Each cell is one run, and counts the calls that failed or took over 2 s.
+
+| the flood | questions, of 10 | handovers, of 5 | handovers after the mend |
+| --- | --- | --- | --- |
+| none | 0 | 0 | not run |
+| 240 requests that announce 2 MB and send nothing | 0 | 4 | 0 |
+| handovers of 2 MB on 240 connections | 0 | 5 | 0 |
+| small handovers on 240 connections, after one large one | 0 | 5 | 2 |
+| small questions on 240 connections | 0, the slowest in 1 s | 0 | not run |
+| 2,000 handshakes at a time | 1 | 0 | 0 |
+| 6,000 first messages of a handshake at a time | 0, the slowest in 1.2 s | 0 | not run |
+
+So a liar could keep a handover out with almost no traffic, and then stop the witness through its ledger. A handover of over 16 kB waited for the memory for large messages, all of which one node could hold.
+And every handover waited in one queue for the disk. Now a handover takes none of that memory, a node may have only two under way, and only one of them waits for the disk.
+That costs up to 8 MB beyond the buffers for each node that lies. `TestALiarThatHoldsTheMemoryForMessagesKeepsNoHandoverOut` and `TestAFloodOfHandoversDoesNotHoldUpAnHonestOne` fail without it. It has not been attacked yet.
+
+A flood that takes the processor's time still works, as the handshakes and the small handovers show. Neither handshakes nor a node's calls are metered. A meter for each has not been tried.
+It would raise the liar's price and not end the attack, since a node can also fill another's link. A node so flooded is to the others as one that is paused, and the argument above holds.
 
 ## The tests
 

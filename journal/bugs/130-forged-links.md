@@ -1,6 +1,6 @@
 # Bug 130: Honest nodes vouch for a round that names a manifest which was never published
 
-Status: partly mended.
+Status: mended.
 
 ## How it showed
 
@@ -13,13 +13,16 @@ A round takes the hashes of earlier manifests from the ledger's head, which any 
 
 ## The fix
 
-Before a node vouches, it looks for a manifest of the round before that two nodes have vouched for: in its memory, in the ledger, on its disk, and at the other nodes.
-It does not hold that against the ledger's record, which the forger could spoil too. The new round's link and shortcuts must follow from it (`checkLinks` in `control/vouch.go`).
+Before a node vouches, it needs a manifest of the round before that two nodes have vouched for. The new round's link and shortcuts must follow from it (`checkLinks` in `control/vouch.go`).
 
-## What is left
+A published round's record now keeps the hashes of the manifest's two lists. So all that the vouchers signed can be made again from that record, even if every copy of the manifest is lost (`BareManifest` in `rules/manifest.go`).
+The record proves itself by its vouchers, so it does not matter who wrote it. The last published round's record never expires, and a backup has it, so a restore needs no exception.
 
-If it finds none within 2 s, it goes on, since a lost manifest must not stop the rounds. The forgery then works as before, and the liar can bring that about alone.
-It publishes the round before with no vouchers in the record, so no honest node can make that manifest. `TestNoRoundPublishesWithAForgedLinkToAManifestThatIsHidden` shows it, and is expected to fail.
+If the record proves nothing, the node looks for the manifest in its memory, on its disk and at the other nodes. If it finds none, it does not vouch, and says why. Only a forger brings that about.
+
+## What failed before
+
+At first a node that found no manifest within 2 s went on, since a lost manifest must not stop the rounds. The liar could bring that about alone, by publishing the round before with no vouchers in the record.
 
 We tried to have the node wait until it finds the manifest. That test then passed. But an honest cluster that had lost a manifest with its drafts did not publish its next round, so we undid it.
 
@@ -28,18 +31,19 @@ A node with no draft went on, so nothing waited. That test then passed, as did `
 But it published when the honest node that vouched had been away during the round before. That node has no draft, and the one that has a draft cannot hand it over without vouchers.
 By reading, the liar can also get round the check alone, by deleting the record of the round before. So it would have changed the attack and not ended it, and we left it out.
 
-An idea that has not been built: keep the hashes of the manifest's two lists in the round's record. A manifest without its lists could then always be made from the ledger, and checked against its vouchers.
-A node could wait for that, since only a forger could take it away. The first round after a restore would need an exception, and a record without its vouchers would stop all later rounds.
+## The tests
 
-## The test
-
-`TestNoRoundPublishesWithForgedLinksToEarlierOnes` in `client`, which fails without the check.
+`TestNoRoundPublishesWithForgedLinksToEarlierOnes`, `TestNoRoundPublishesWithAForgedLinkToAManifestThatIsHidden` and `TestARoundFollowsALostManifestOnlyIfItsRecordProvesIt`, in `client`, fail without the fix.
+The last also shows that an honest cluster goes on when every copy of the manifest is lost.
 
 ## The cost
 
-One more look at a manifest for each round, which is usually in memory, and up to 2 s if it is lost. A forger that changes those hashes in the head now stops the rounds until a restore, where it used to break the chain.
+Two more hashes in each published round's record, and one more check of the vouchers at each close.
+A forger that changes the links in the head, or spoils the last round's record and hides its manifest, now stops the rounds until a restore. It used to break the chain.
+A record that an earlier build wrote lacks the two hashes, so the round after it needs the manifest itself.
 
 ## The attack
 
 An independent check found, by running it, that the liar can hide the manifest, as told above. The bug had been called mended.
 By reading, another model's manifest does not pass for the one that is sought, and nor does one with fewer than two vouchers.
+The mend by the record has not been attacked yet.

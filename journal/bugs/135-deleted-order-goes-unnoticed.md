@@ -37,15 +37,39 @@ And an order whose signature had been stripped passed for the same order, though
 
 A node decodes the orders once more when it lists the ledger again. A liar that holds back a signed revocation of a bank can have that bank refused until the orders reach its place. It could as well have filed it.
 
+## Waiting for the others' word
+
+[The attack](#the-attack) led to a question that a node asks at its start. That passed over any node that was 2 s late, and a node without its ledger showed no order. A liar could bring about both. So now (`control/hidden.go`):
+
+- A node whose disk was empty waits until two others answer the same question, and neither shows an order. The folder `may-lack-orders` keeps that up through restarts, until every model's orders are on the disk.
+  A founder does not wait, nor does a node that a restore has made, or one on which an operator has given an override with `--gone`. `/readyz` names the nodes that are silent.
+- A node shows the orders on its disk even without its ledger. They are passed over only while a restore awaits `round resume`. Any node can forge that, so the asker signs nothing meanwhile, and goes on asking.
+- Every node asks again before it signs for a round, and checks the round afresh once the order has come. A node that the liar stops through its ledger hands over how many orders it has.
+- `/readyz` says that it is another node which deletes a shown order, and to revoke nobody before that is known. The ledger does not record who wrote to it, so it cannot name the liar.
+
+These fail without that: `TestANodeWithAnEmptyDiskWaitsUntilTwoOthersAnswer`, `TestANodeWaitsForAnOrderThatIsShownByOneWithoutItsLedger`, `TestANodeThatStartedWithoutAnOrderAsksAgainBeforeItSigns`,
+and on real processes `TestANodeWithAnEmptyDiskServesNoBankOnTheWordOfOneOther`. `TestADeadNodeKeepsNoneWithAnEmptyDiskWaitingIfTwoOthersAnswer` shows that it goes no further.
+The first and the fourth replace `TestANodeThatStartsBetweenTwoDeletionsHasTheOrder`, which ran a ledger's reader with no node around it, and so could see no waiting.
+`TestANodeThatCannotReachTheLedgerKeepsNoneFromStarting` now has the restore that it is about. Without one, the node must wait.
+
+It costs little availability. With the embedded ledger, an empty disk already needs two other voters. With an existing etcd it already named no key until two had answered, and now it also signs nothing.
+The first node that is added after an override with one survivor waits for a second, or for an override of its own. A liar can hold up the rounds by claiming more orders, as by any other word, until it is revoked.
+
 ## What is left
 
-A starting node waits 2 s for each other node, and then goes on without its answer. A node that has not joined, or cannot reach the ledger, shows no order: a restore may have given that up, and nobody would put it back.
-So a liar that keeps deleting an order can still [hide it from a node with an old or empty disk](../../SECURITY.md#orders-that-a-node-has-not-seen), if no node that has it answers one of that node's questions in time: the first, or any later one while it waits.
-It can bring that about by making them restart. It can also file in the order's place another signed one that it has kept back.
-In an added model, a node does not wait for an order whose operator the first model has revoked since, nor therefore for those after it.
-`TestANodeThatStartsBetweenTwoDeletionsHasTheOrder`, whose node hears from no other, is marked as a known bug.
+A node with an old disk goes on without those that do not answer in 2 s. So a liar can [hide an order from it](../../SECURITY.md#orders-that-a-node-has-not-seen) if every honest node that has the order is out of reach, or restarting, at its start.
+It then serves banks without the order until that is back in its view. It signs for a round only if they are out of reach at the close too, and have handed nothing over.
+With more than three nodes the same holds for an empty disk, if two others answer that lack the order or lie.
+`TestANodeWithAnOldDiskWaitsForAnOrderWhoseWitnessIsOutOfReach` is marked as a known bug.
 
-To close the first, a starting node would have to wait for all the others, and believe those that cannot reach the ledger. One dead node or one disk from before a restore would then keep an honest cluster from starting. That was not built.
+[Bug 13's argument](13-invented-or-deleted-receipt.md#what-is-left) holds for that, with an order in place of the receipt. L and A must be able to take an order while B is down. B must be able to return while A is dead.
+B sees the same whether L hides an order or there is none. To wait would stop an honest cluster of three whenever one node restarts while another is dead.
+
+Three parts lie outside that argument, and have not been tried:
+
+- Once A is within reach again, B could stop serving banks at once. It now only refuses the next close.
+- The liar can file in the order's place another signed one that it has kept back. Nodes could compare their chains, and all stop where those differ.
+- In an added model, a node does not wait for an order whose operator the first model has revoked since, nor therefore for those after it.
 
 ## The attack
 
@@ -81,3 +105,5 @@ An order is ignored only by the rule that a node also applies when it takes one.
 
 - The node that `/readyz` names may be the honest one, if another keeps deleting the order. An operator who revokes it then gives the hidden order's place to that revocation. So first find out whether that order was confirmed.
 - With several hidden orders, `/readyz` can say ready between the arrival of one and the next asking. Banks are still refused then.
+
+The [wait for the others' word](#waiting-for-the-others-word) came after these checks, and has not been attacked yet.

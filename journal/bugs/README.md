@@ -135,7 +135,7 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [127](127-a-node-misses-its-renewal.md) | A node misses its renewal for good | mended |
 | [128](128-failed-fetch-frees-values.md) | A fetch that failed frees values for a second sum | mended |
 | [129](129-lost-round-passes-for-published.md) | One node passes a lost round off as published, and its values go to a second sum | mended |
-| [130](130-forged-links.md) | Honest nodes vouch for a round that names a manifest which was never published | partly mended |
+| [130](130-forged-links.md) | Honest nodes vouch for a round that names a manifest which was never published | mended |
 | [131](131-a-node-sleeps-through-an-override.md) | A node that sleeps through an override answers from the lost ledger | mended |
 | [132](132-lost-before-it-retired-stops-backups.md) | A round that is lost before it retires stops all backups | mended |
 | [133](133-backup-believes-expired.md) | One node has a backup leave out a result, with no warning | mended |
