@@ -35,20 +35,30 @@ func keyPlanOf(ctx context.Context, c *remote.Cluster) (plan.Request, error) {
 	return c.Federation().Plan, err
 }
 
-// planShape plans for the tensors of a file. What the limits leave out is as in the
-// model that c and its ledger are about, and so is the room for more banks.
-func planShape(
-	cmd *cobra.Command, c *remote.Cluster, ledger *policy.Snapshot, path string, limits plan.Limits, quorum int,
-) (shape policy.Shape, err error) {
+// shapePlanner plans for the tensors of a file, with the limits that a command was given.
+type shapePlanner struct {
+	cmd    *cobra.Command
+	layout model.Layout
+	limits plan.Limits
+	warned string // the last warning, which is not printed twice
+}
+
+func newShapePlanner(cmd *cobra.Command, path string, limits plan.Limits) (*shapePlanner, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return shape, err
+		return nil, err
 	}
 	defer file.Close()
-	shape.Layout, err = model.ReadLayout(file)
+	layout, err := model.ReadLayout(file)
 	if err != nil {
-		return shape, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	return &shapePlanner{cmd: cmd, layout: layout, limits: limits}, nil
+}
+
+// plan takes what the limits leave out from the model that c and its ledger are about, and so the room for more banks.
+func (p *shapePlanner) plan(c *remote.Cluster, ledger *policy.Snapshot, quorum int) (policy.Shape, error) {
+	cmd, shape := p.cmd, policy.Shape{Layout: p.layout}
 	present, err := keyPlanOf(cmd.Context(), c)
 	if err != nil {
 		return shape, err
@@ -68,12 +78,13 @@ func planShape(
 	} else {
 		usual.NormLimit = 0 // The weights and the screen of an average mean nothing for a sum, and the other way round.
 	}
-	limits = withDefaults(cmd, limits, usual)
+	limits := withDefaults(cmd, p.limits, usual)
 	shape.Plan, err = plan.New(request.WithLimits(limits))
 	if err != nil {
 		return shape, err
 	}
-	if changed := dealt.Admit(shape.Plan); changed != nil {
+	if changed := dealt.Admit(shape.Plan); changed != nil && changed.Error() != p.warned {
+		p.warned = changed.Error()
 		cmd.PrintErrf("Warning: this plan is not the one that the banks were dealt: %v. A bank that has not agreed "+
 			"to these limits must first run\n"+
 			"  sealedsum model accept --kit KIT NAME --bound %g --tolerance %g --norm-limit %g\n",

@@ -26,9 +26,30 @@ import (
 // It succeeds only once two nodes have said that the order is carried out. The first may only
 // pretend, and keep the signed order for a worse moment. If it was honest, the second does nothing.
 func Order(ctx context.Context, c *remote.Cluster, what policy.Instruction) (*api.Outcome, error) {
+	return OrderAfresh(ctx, c, func() (policy.Instruction, error) { return what, nil })
+}
+
+// OrderAfresh is Order for an instruction that is worked out from what the cluster has, and so would undo any order
+// that came in between. It is worked out again each time that the end of the chain has been read, and holds only there.
+func OrderAfresh(
+	ctx context.Context, c *remote.Cluster, workOut func() (policy.Instruction, error),
+) (*api.Outcome, error) {
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
 	var outcome *api.Outcome
+	var failure error
 	err := c.OnTwoNodes(ctx, func(conn *api.Conn) error {
-		answer, err := conn.Order(ctx, c.Credentials(), what)
+		tip, err := conn.Tip(ctx)
+		if err != nil {
+			return err
+		}
+		what, err := workOut()
+		if err != nil {
+			failure = err
+			giveUp() // Another node would do no better.
+			return err
+		}
+		answer, err := conn.OrderAt(ctx, *tip, c.Credentials(), what)
 		if err != nil {
 			return err
 		}
@@ -45,7 +66,7 @@ func Order(ctx context.Context, c *remote.Cluster, what policy.Instruction) (*ap
 		return nil
 	})
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(failure, err)
 	}
 	outcome.Models = slices.Compact(slices.Sorted(slices.Values(outcome.Models)))
 	return outcome, nil

@@ -1,0 +1,86 @@
+package main
+
+import (
+	"bytes"
+	"io"
+	"net/http/httptrace"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+)
+
+// A new key and a new shape each keep what they do not set. So they read it first, and another order may come between.
+func TestAnOrderDoesNotUndoOneThatCameWhileItWasPrepared(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: it gives one order in the middle of another, again and again")
+	}
+	t.Parallel()
+	c, dir := clustertest.Up(t, clustertest.Small()), t.TempDir()
+	operator, olga := clustertest.Operator(t, c), " --kit "+c.OperatorKit()+" "
+	run := func(line string) {
+		if output, err := commandIn(t, dir, line).CombinedOutput(); err != nil {
+			t.Errorf("%s: %v: %s", line, err, output)
+		}
+	}
+	reshape := func(parameters int) string {
+		var tensors bytes.Buffer
+		must.Do(model.Encode(&tensors, model.Flat(parameters), make([]float32, parameters)))
+		file := filepath.Join(dir, strconv.Itoa(parameters))
+		must.Do(os.WriteFile(file, tensors.Bytes(), 0o600))
+		return "model reshape" + olga + "default " + file
+	}
+	// runAround runs one command here, and all of another before the first one's nth call. It reports whether that came.
+	runAround := func(outer, inner string, n int) bool {
+		var calls sync.Mutex
+		trace := &httptrace.ClientTrace{GetConn: func(string) {
+			calls.Lock()
+			defer calls.Unlock()
+			n--
+			if n == 0 {
+				run(inner)
+			}
+		}}
+		root := newRootCommand()
+		root.SetArgs(strings.Fields(outer))
+		root.SetOut(io.Discard)
+		root.SetErr(io.Discard)
+		if err := root.ExecuteContext(httptrace.WithClientTrace(clustertest.Context(t), trace)); err != nil {
+			t.Fatalf("%s: %v", outer, err)
+		}
+		calls.Lock()
+		defer calls.Unlock()
+		return n <= 0
+	}
+	newest := func() *policy.Shape { return must.Get(operate.NewestShape(clustertest.Context(t), operator)) }
+	run(reshape(100))
+
+	mail := filepath.Join(dir, "key.mail")
+	for n := 1; ; n += 3 {
+		run("key rotate --authority " + filepath.Join(c.Dir, "authority") + " --out " + mail)
+		before := newest()
+		if !runAround("publish"+olga+mail, reshape(100+n), n) {
+			break
+		}
+		if shape := newest(); shape.Plan.Parameters != 100+n || shape.BaseKey == before.BaseKey {
+			t.Errorf("a reshape to %d parameters before call %d of publish has left %s", 100+n, n, shape)
+		}
+	}
+	for n := 1; ; n += 3 {
+		bound := float64(1 + n)
+		if !runAround(reshape(200+n), reshape(300)+" --bound "+strconv.Itoa(1+n), n) {
+			break
+		}
+		if shape := newest(); shape.Plan.Bound != bound {
+			t.Errorf("a bound of %g before call %d of a reshape has left %g", bound, n, shape.Plan.Bound)
+		}
+	}
+}
