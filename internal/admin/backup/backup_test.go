@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -31,7 +32,7 @@ type forger struct {
 func (f forger) editIndex(edit func(*Index)) {
 	index := must.Get(f.index())
 	edit(index)
-	must.Do(f.writeJSON(f.indexPath(), index))
+	must.Do(f.writeIndex(index))
 }
 
 func (f forger) editManifest(n round.Number, edit func(*record.Manifest)) {
@@ -120,12 +121,25 @@ func TestBackup(t *testing.T) {
 			"last order":    func(index *Index) { index.Ledger.Orders.Count++ },
 			"latest round":  func(index *Index) { index.Ledger.Head.Latest++ },
 			"result":        func(index *Index) { index.Ledger.Rounds[0].Results[0].Sum[0]++ },
+			"first round":   func(index *Index) { index.First = 2 },
 			"retained sums": func(index *Index) { index.WithSums = index.WithSums[1:] },
 		} {
 			f := duplicate(t)
 			f.editIndex(edit)
 			if err := open(f).CheckBackup(); err == nil || !strings.Contains(err.Error(), "does not match") {
 				t.Errorf("another %s: %v", name, err)
+			}
+		}
+	})
+	t.Run("no bit of the index can flip unnoticed", func(t *testing.T) {
+		f := duplicate(t)
+		sound := must.Get(os.ReadFile(f.indexPath()))
+		for i := range sound {
+			rotten := slices.Clone(sound)
+			rotten[i] ^= 1 << (i % 7)
+			must.Do(os.WriteFile(f.indexPath(), rotten, 0o600))
+			if _, err := f.index(); err == nil {
+				t.Fatalf("a restore would take the index with byte %d changed: %s", i, rotten[max(0, i-40):i+1])
 			}
 		}
 	})

@@ -1,7 +1,7 @@
 // Package backup copies published rounds out of a cluster, and checks such a
 // copy with no cluster and no key. An export is a folder:
 //
-//	index.json                 which rounds it has; written last
+//	index.json                 which rounds it has, under a checksum; written last
 //	earlier/ROUND-HASH.json    in a backup, each index that a later one has replaced
 //	manifests/N                a manifest, with its vouchers
 //	rounds/N/SHARD.aggregate   what banks download, for the rounds still retained
@@ -25,6 +25,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
@@ -92,31 +93,48 @@ func (f folder) consentsPath(n round.Number) string {
 func (f folder) index() (*Index, error) {
 	// The version is read first, because another format might look damaged to this program.
 	var header struct{ Version int }
-	switch err := readJSON(f.indexPath(), &header); {
+	data, err := os.ReadFile(f.indexPath())
+	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("%s is not a finished export or backup: %w", f, err)
 	case err != nil:
 		return nil, err
 	}
+	if err := json.Unmarshal(data, &header); err != nil {
+		return nil, f.damaged(err)
+	}
 	if err := version.Backup.Check(f.indexPath(), header.Version); err != nil {
 		return nil, err
 	}
+	if !bytes.Equal(data, withChecksum(data[min(len(data), checksumBytes):])) {
+		return nil, f.damaged(errors.New("it does not match its checksum"))
+	}
 	var index Index
-	if err := readJSON(f.indexPath(), &index); err != nil {
-		return nil, err
+	if err := json.Unmarshal(data, &index); err != nil {
+		return nil, f.damaged(err)
 	}
 	return &index, nil
 }
 
-// checkIndexFields refuses an index with an unknown field, which may be a backup's ledger under a name that has rotted.
-func (f folder) checkIndexFields() error {
-	data, err := os.ReadFile(f.indexPath())
+func (f folder) damaged(err error) error {
+	return refusal.New(refusal.VerificationFailed, "%s is damaged: %v; use another copy, or an index from the folder "+
+		"earlier, or write a new one to another folder", f.indexPath(), err)
+}
+
+// withChecksum opens a JSON object with the checksum of the rest. Nobody signs a ledger, so nothing else shows its rot.
+func withChecksum(rest []byte) []byte {
+	return fmt.Appendf(nil, `{"checksum":"%s",%s`, round.HashOf(rest), rest)
+}
+
+// checksumBytes is how much withChecksum puts in front.
+var checksumBytes = len(withChecksum(nil))
+
+func (index *Index) encode() ([]byte, error) {
+	encoded, err := json.Marshal(index)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	return decoder.Decode(new(Index))
+	return withChecksum(encoded[len("{"):]), nil
 }
 
 // lock waits until no other backup or export is writing to the folder.
@@ -130,7 +148,7 @@ func (f folder) lock() (unlock func() error, err error) {
 // replaceIndex keeps the index that it replaces. A node that has forged the ledger can get honest nodes to
 // agree on a snapshot that is of no use, and nothing that an earlier index names is ever deleted.
 func (f folder) replaceIndex(index *Index) error {
-	encoded, err := json.Marshal(index)
+	encoded, err := index.encode()
 	if err != nil {
 		return err
 	}
@@ -147,23 +165,12 @@ func (f folder) replaceIndex(index *Index) error {
 	return f.write(f.indexPath(), encoded)
 }
 
-func readJSON(path string, v any) error {
-	data, err := os.ReadFile(path)
+func (f folder) writeIndex(index *Index) error {
+	encoded, err := index.encode()
 	if err != nil {
 		return err
 	}
-	if err := json.Unmarshal(data, v); err != nil {
-		return fmt.Errorf("%s is damaged: %w", path, err)
-	}
-	return nil
-}
-
-func (f folder) writeJSON(path string, v any) error {
-	data, err := json.Marshal(v)
-	if err != nil {
-		return err
-	}
-	return f.write(path, data)
+	return f.write(f.indexPath(), encoded)
 }
 
 // write replaces a file durably and in one step.
