@@ -46,6 +46,7 @@ func authorityCommand(
 			return err
 		}
 		return printResult(cmd, map[string]string{"trust": *out}, func(w io.Writer) {
+			fmt.Fprintf(w, "Back up %s first: no copy from before 'cert rotate' has the new keys.\n", *dir)
 			fmt.Fprintf(w, "Send the certificates in %s to every owner, for 'sealedsum cert trust'. %s\n", *out, next)
 		})
 	}

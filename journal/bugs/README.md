@@ -146,3 +146,6 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [138](138-revocation-put-back-leaves-acks-valid.md) | A node's revocation that is put back leaves its acks valid | mended |
 | [139](139-a-bank-names-a-lost-result.md) | One bank stops a round by naming a lost result | partly mended |
 | [140](140-a-false-compaction.md) | A false word on compaction stalls a node until it restarts | mended |
+| [141](141-a-new-key-undoes-a-reshape.md) | A new key undoes a reshape that is ordered at the same time | mended |
+| [151](151-a-rotten-index.md) | One flipped bit in a backup's index passes the audit, and spoils the restored cluster | mended |
+| [152](152-no-backup-of-new-authorities.md) | A backup of the authority that follows the guides is useless after new certificate authorities | mended |

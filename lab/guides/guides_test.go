@@ -103,6 +103,7 @@ func TestNewAuthorities(t *testing.T) {
 		f.startBanks()
 	}
 	f.run(g.command("sealedsum cert rotate"))
+	g.says("Back up `kits/authority` before you send `trust` to anybody")
 	trustEverywhere("")
 
 	f.renew()
@@ -114,6 +115,8 @@ func TestNewAuthorities(t *testing.T) {
 	f.roundsGoOn()
 
 	f.run(g.command("sealedsum cert retire"))
+	g.says("Back up `kits/authority` again")
+	f.run("cp -Rp kits/authority authority-backup")
 	trustEverywhere(g.command("sealedsum cert trust --kit KIT trust renewal.mail"))
 
 	serials := func() [][]string {
@@ -128,6 +131,11 @@ func TestNewAuthorities(t *testing.T) {
 		f.run(g.command("sealedsum revoke") + " " + serial[1] + " --kit olga")
 	}
 	f.until("the status no longer warns", func() bool { return len(serials()) == 0 })
+
+	// The authority's disk is lost, and the backup that the guide asked for takes its place.
+	f.must(os.RemoveAll(f.path("kits/authority")))
+	f.must(os.Rename(f.path("authority-backup"), f.path("kits/authority")))
+	f.renew()
 	f.roundsGoOn()
 	f.allIsKept()
 }
