@@ -4,21 +4,22 @@ Each [bug's file](bugs/README.md) says what its own mend cost. This page has wha
 
 ## Speed
 
-We played `workloads/one-machine.toml` on 3bbdef7 and da5dcf9 alternately, three times each, on a machine of 32 cores that ran nothing else.
+We played `workloads/one-machine.toml` on 3bbdef7 and 653fd0b alternately, three times each, on a machine of 32 cores that ran nothing else.
 It has 300 banks, 5 million parameters, six nodes and a kill. Every run passed every check.
 
-| | 3bbdef7 | da5dcf9 |
+| | 3bbdef7 | 653fd0b |
 | --- | --- | --- |
-| p99 added wait, worst round | 5.5, 2.3, 3.0 s | 1.7, 2.1, 4.5 s |
-| p50 receipt wait, all rounds | 26 to 38 ms | 30 to 38 ms |
-| the nodes' processor time | 317, 266, 280 s | 265, 284, 317 s |
-| fsyncs in a round without a kill | about 8,050 | about 9,770 |
+| p99 added wait, worst round | 3.0, 1.8, 1.5 s | 2.5, 1.7, 2.7 s |
+| p50 receipt wait, all rounds | 26 to 31 ms | 30 to 35 ms |
+| from the close to the result, all rounds | 0.10 to 0.17 s | 0.13 to 0.19 s |
+| the nodes' processor time | 281, 258, 271 s | 277, 281, 278 s |
+| fsyncs in a round without a kill | about 8,040 | about 9,780 |
 
-So there are a fifth more fsyncs, and no change in time that shows above the noise. Both commits' slowest runs were those in which the host was busiest.
-Key holders, groups, `standard` and slow disks were not timed. Nor are the mends after da5dcf9 in these figures. Among those, each node that signs for a round now asks every other
-node first, which is up to 20,000 small calls at a close on 100 nodes ([bug 12](bugs/12-forged-summary.md)).
-They also add writes that are synced: a draft of each manifest at the nodes that sign it, a sealed sum each round at a key holder, and a note at a bank for each upload and each fetch.
-With key holders, three nodes also send each holder all of a round's sealed sums before they vouch, and wait up to 2 s for that ([bug 15](bugs/15-result-lost-though-banks-could-mend-it.md)).
+So there are a fifth more fsyncs, a receipt takes about 4 ms longer, and a close about 30 ms. The added wait and the processor time show no change above the noise.
+An earlier comparison with da5dcf9 had the same number of fsyncs, and worst waits of 5.5, 2.3 and 3.0 s before, and 1.7, 2.1 and 4.5 s after.
+
+Key holders, groups, `standard` and slow disks were not timed. Each node that signs for a round now asks every other node first, which is up to 20,000 small calls at a close
+on 100 nodes ([bug 12](bugs/12-forged-summary.md)). Nor are the mends after 653fd0b in these figures: those of bugs 141 and later, and the last ones of bugs 1, 13, 15, 130 and 135.
 
 ## Availability
 
@@ -42,7 +43,7 @@ With key holders, three nodes also send each holder all of a round's sealed sums
 
 ## Formats
 
-The protocol is now 10, and kits, data folders and backups are 4. Nothing converts older ones.
+The protocol is now 10, kits and data folders are 4, and backups are 5. Nothing converts older ones.
 A ledger leader's Raft messages carry 8 bytes for each seal, and each revocation of a node adds about two seals ([bug 1](bugs/01-revoked-node-replaces-the-ledger.md)).
 A framework's metrics take twice the cells, in a part of their own, so all banks must upgrade together.
 `Scoring` needs a summed model of its own.
