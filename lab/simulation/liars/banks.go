@@ -91,7 +91,7 @@ func (b *bank) latest() (*client.Aggregate, error) {
 
 func (b *bank) fetchLatest(waits bool) (*client.Aggregate, error) {
 	aggregate, err := b.fetch(client.Latest, waits)
-	if err == nil && aggregate.Manifest.Round < b.published {
+	if isAny(err, client.ErrExpired, client.ErrAbandoned) || err == nil && aggregate.Manifest.Round < b.published {
 		return nil, client.ErrUnavailable
 	}
 	return aggregate, err

@@ -4,7 +4,7 @@ import fcntl
 import hashlib
 import os
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -46,10 +46,10 @@ def read(path: Path) -> Checkpoint | None:
     return checkpoint
 
 
-def write(path: Path, checkpoint: Checkpoint) -> None:
+def write(path: Path, checkpoint: Checkpoint, check: Callable[[], None] = lambda: None) -> None:
     tensors = {name: np.asarray(array, order="C") for name, array in checkpoint.tensors.items()}
     metadata = {"format": FORMAT, "round": str(checkpoint.round), "sha256": _checksum(checkpoint)}
-    replace(path, safetensors.numpy.save(tensors, metadata))
+    replace(path, safetensors.numpy.save(tensors, metadata), check)
 
 
 def keep_copy(path: Path) -> Path | None:
@@ -60,6 +60,55 @@ def keep_copy(path: Path) -> Path | None:
     copy = path.with_name(f"{path.stem}-old-{hashlib.sha256(content).hexdigest()[:8]}{path.suffix}")
     replace(copy, content)
     return copy
+
+
+class HeadFile:
+    """The checkpoint, as one program knows it. That may replace only what it has read or written itself.
+
+    A program that was paused would otherwise save its old head over the one that its replacement has trained.
+    """
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._known: set[str | None] = set()  # checksums
+
+    def read(self) -> Checkpoint | None:
+        saved = read(self._path)
+        self._known = {_checksum(saved)} if saved else set()
+        return saved
+
+    def take_over(self) -> Path | None:
+        """Allows the file to be replaced as it is now, and returns a copy of it."""
+        self._known = {self._current()}
+        return keep_copy(self._path)
+
+    def write(self, checkpoint: Checkpoint) -> None:
+        own = _checksum(checkpoint)
+        self._known.add(own)  # A write that is interrupted may have taken effect.
+        try:
+            write(self._path, checkpoint, self.check)
+        except CheckpointError as error:
+            aside = self._path.with_name(f"{self._path.stem}-refused-{own[:8]}{self._path.suffix}")
+            write(aside, checkpoint)
+            raise CheckpointError(f"{error} This program's own head is in {aside}.") from error
+        self._known = {own}
+
+    def check(self) -> None:
+        if self._current() not in {None, *self._known}:
+            raise CheckpointError(
+                f"another program has saved a head in {self._path} since this one last used it. "
+                "Run only one program for a bank's model, and start it again to go on from that file."
+            )
+
+    def _current(self) -> str | None:
+        """Returns None if the file is missing or damaged, since a sound head is better than that."""
+        try:
+            saved = read(self._path)
+        except CheckpointError:
+            if not os.access(self._path, os.R_OK):  # It may be sound, and belong to another user.
+                raise
+            return None
+        return _checksum(saved) if saved else None
 
 
 @contextmanager
@@ -78,8 +127,11 @@ def _only_writer(folder: Path) -> Iterator[None]:
         os.close(descriptor)
 
 
-def replace(path: Path, content: bytes) -> None:
-    """Writes a file so that a crash or a power cut leaves either the old content or the new."""
+def replace(path: Path, content: bytes, check: Callable[[], None] = lambda: None) -> None:
+    """Writes a file so that a crash or a power cut leaves either the old content or the new.
+
+    It calls check at the last moment, while no other program writes in the folder. That may raise.
+    """
     path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
     with _only_writer(path.parent):
         descriptor, temporary = tempfile.mkstemp(dir=path.parent, prefix=UNFINISHED)
@@ -88,6 +140,7 @@ def replace(path: Path, content: bytes) -> None:
                 file.write(content)
                 file.flush()
                 os.fsync(file.fileno())
+            check()
             Path(temporary).replace(path)
         finally:
             Path(temporary).unlink(missing_ok=True)

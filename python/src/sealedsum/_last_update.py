@@ -3,7 +3,7 @@
 The executable does that, with AES-256-GCM and a key that it derives from the bank's own private key.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import numpy as np
 import safetensors.numpy
@@ -23,10 +23,10 @@ class LastUpdate:
         self._older = bank.checkpoint.with_suffix(".last-update.safetensors")  # It was not encrypted.
         self._args = ["state-cipher", *flags(kit=bank.kit, purpose=f"last update 2 of {bank.model}")]
 
-    def write(self, update: Checkpoint) -> None:
+    def write(self, update: Checkpoint, check: Callable[[], None]) -> None:
         tensors = {name: np.asarray(array, order="C") for name, array in update.tensors.items()}
         parts = [update.round.to_bytes(ROUND_BYTES, "big"), safetensors.numpy.save(tensors)]
-        _checkpoint.replace(self.path, _pipe_through(self._args, parts))
+        _checkpoint.replace(self.path, _pipe_through(self._args, parts), check)
         self._older.unlink(missing_ok=True)
 
     def read(self) -> Checkpoint | None:

@@ -1,0 +1,40 @@
+# Bug 143: an older copy of a program overwrote the newer head
+
+Status: mended.
+
+## How it showed
+
+An independent tester of the clients found it. A training program was paused after 2 rounds, and a replacement trained to round 20 on the same state folder.
+The old one then went on, saved its head over the newer one, and ended with no error. No copy was kept.
+
+## The cause
+
+A program replaced the checkpoint, and its last update, without looking whether another had written since.
+
+## The fix
+
+A program remembers the checksum of the checkpoint that it last read or wrote. Just before it replaces the checkpoint or the last update, and under the
+folder's lock, it reads the checkpoint again. If that is a sound one with another checksum, it raises `CheckpointError`. A head that is refused is
+saved beside the checkpoint, with `-refused-` in its name, so neither is lost. A file that is missing or damaged is replaced as before.
+`restore_head=False` and `round=` still take the file over, and keep a copy. `SharedBase`, Flower and FLARE share this code.
+
+A lock for the program's whole life would have kept the replacement from starting while the old program is paused.
+
+On a file system that locks no folder, a program that is paused between that last look and the rename can still overwrite the file.
+
+## The tests
+
+In `python/tests/frameworks/test_loop_loses_nothing.py`:
+
+- `test_a_program_that_wakes_up_leaves_the_head_of_its_replacement` and
+  `test_a_program_that_wakes_up_after_saving_its_head_leaves_the_newer_last_update` fail without the fix.
+- `test_a_program_takes_no_fault_of_its_own_checkpoint_for_another_program` shows that an interrupted write, a deleted file and a damaged one stop nothing.
+
+## What it cost
+
+Of two programs, the one that saves second stops, even if it is the newer. Each write of the head or of the last update reads the head once more.
+Nothing deletes the refused heads.
+
+## The attack
+
+Nobody has attacked the fix yet.
