@@ -21,6 +21,9 @@ An earlier comparison with da5dcf9 had the same number of fsyncs, and worst wait
 Key holders, groups, `standard` and slow disks were not timed. Each node that signs for a round now asks every other node first, which is up to 20,000 small calls at a close
 on 100 nodes ([bug 12](bugs/12-forged-summary.md)). Nor are the mends after 653fd0b in these figures: those of bugs 141 and later, and the last ones of bugs 1, 13, 15, 130 and 135.
 
+The mends also add writes that are synced: a draft of each manifest at the nodes that sign it, a sealed sum each round at a key holder, and a note at a bank for each upload and each fetch.
+With key holders, three nodes also send each holder all of a round's sealed sums before they vouch, and wait up to 2 s for that ([bug 15](bugs/15-result-lost-though-banks-could-mend-it.md)).
+
 ## Availability
 
 - After a full stop, the ledger waits for every node that may hold its last writes. If one is gone, an operator must override. Run five nodes or more.
