@@ -1220,3 +1220,216 @@ No run had key holders refuse a round after a restore, so that step of the guide
 | §V3 | held (answers: 8, cases: 1) |
 | §V4 | held in part: only what these scripts use (occasions: 15,355) |
 | §V5 | not checked |
+
+## The whole check, at 653fd0b
+
+This was `make check-promises ARGS='--jobs 8 --seconds 150'`, once, with new seeds, in 17 minutes on 8 cores, by somebody who wrote none of the product. The scripts were those of that commit.
+One more run shared those cores for most of the time. **None of 15 runs had a violation, but two of 83 cases failed, so the check as a whole failed.** Both are open bugs.
+No sum was wrong, no receipt was lost, no published round changed, and no run stalled. The two campaigns and Harrowgate's 300 banks passed.
+§V5 was not checked. No run happened to reach §F13 or §A7, but [the later ones](#stricter-checks-and-storms-of-faults) did.
+
+- `nodes-that-cannot-keep-up-say-so-and-hold-no-straggler-back` left out all five stragglers. That is [bug 120](bugs/120-a-rush-holds-a-straggler-back.md).
+- `a-bank-whose-link-freezes-sends-little-twice` failed with 141%, where 115% is allowed. All had receipts. That is [bug 115](bugs/115-a-link-that-freezes.md), and **a cause is now known**.
+  A bank that was built with trace lines failed in one of three tries. When a ping is late, the bank takes its link to work if any other node has answered since that ping was sent (`await`, in `transport/uplink.go`).
+  On a slow link pings overlap, so such an answer can come just before a freeze begins. In the trace it came 29 ms after the ping was sent. The bank gave up a sound node after 1.3 s, with two pieces under way.
+
+`sealedsum version 0.1.0+653fd0b4 (protocol 10, kit 4, data 4, backup 4)`
+
+| seed | cluster | rounds | receipts | faults | calls | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 463509 | `--nodes 5 --edges 0.6` | 51 | 225 | 6 | 4,307 | 0 |
+| 463510 | `--nodes 3 --edges 0.6` | 53 | 238 | 18 | 4,219 | 0 |
+| 463511 | `--nodes 7 --groups 2 --disasters 0.3` | 43 | 191 | 6 | 3,975 | 0 |
+| 463512 | `--nodes 3 --holders 4 --disasters 0.3` | 36 | 168 | 7 | 3,470 | 0 |
+| 463513 | `--nodes 5 --models cards counts --disasters 0.3` | 161 | 695 | 2 | 11,469 | 0 |
+| 463514 | `--nodes 5 --profile standard --lifetime 240 --drills 0.5` | 33 | 147 | 9 | 3,173 | 0 |
+| 463515 | `--nodes 3 --edges 0 --drills 0 --disasters 0.3` | 38 | 159 | 23 | 3,460 | 0 |
+| 463516 | `--nodes 5 --holders 4 --models cards --drills 0.4` | 82 | 361 | 5 | 7,030 | 0 |
+| 463517 | `--nodes 7 --edges 0.6` | 29 | 117 | 10 | 2,963 | 0 |
+| 463518 | `--nodes 3 --only lost-before-drain wrong-clock` | 50 | 214 | 10 | 3,825 | 0 |
+| 463519 | `--nodes 5 --only lost-before-drain wrong-clock standby rolling impatient` | 42 | 190 | 6 | 2,954 | 0 |
+| 463520 | `--nodes 3 --holders 4 --only holder-shifts old-holder bank-state impatient` | 34 | 159 | 36 | 3,092 | 0 |
+| 463521 | `--nodes 3 --models cards --only reshape kill` | 90 | 398 | 10 | 6,098 | 0 |
+| 463522 | `--nodes 4 --only rot-in-turn` | 46 | 210 | 20 | 2,981 | 0 |
+| 463523 | `--nodes 3 --only revoke suspend rotate kill` | 39 | 164 | 13 | 3,005 | 0 |
+| all | | 827 | 3,636 | 181 | 66,021 | 0 |
+
+81 of 83 cases passed. Overrides that a cluster asked for: 0, and 2 for a node that was lost for good.
+
+| promise | result |
+| --- | --- |
+| §S1 | **broken** by open bug 13; otherwise held in part: only the campaign sees an fsync (answers: 3,627, cases: 1) |
+| §S2 | held in part: only the campaign cuts the power (occasions: 7, cases: 1) |
+| §S3 | held in part: given up on fewer than five nodes (occasions: 4, cases: 2) |
+| §S4 | **broken** by open bug 1, 7, 13, 14, 15; otherwise held (answers: 5,046, cases: 3) |
+| §S5 | held (occasions: 61) |
+| §S6 | held (cases: 1) |
+| §S7 | held in part: only the campaign fails an fsync (occasions: 6, cases: 1) |
+| §S8 | held (cases: 1) |
+| §S9 | held (cases: 1) |
+| §C1 | **broken** by open bug 7, 13, 14; otherwise held (answers: 10,347, cases: 2) |
+| §C2 | held (answers: 6,984, cases: 1) |
+| §C3 | held (answers: 3,636) |
+| §C4 | held (answers: 7,547, cases: 1) |
+| §C5 | **broken** by open bug 1, 7, 104; otherwise held (answers: 16,986, cases: 5) |
+| §C6 | held (answers: 6,720, cases: 8) |
+| §C7 | held (occasions: 374) |
+| §C8 | held (occasions: 2,136, cases: 1) |
+| §C9 | held (answers: 170, cases: 2) |
+| §C10 | held (cases: 1) |
+| §R1 | **broken** by open bug 1, 7, 104; otherwise held (answers: 16,986, cases: 5) |
+| §R2 | held (answers: 6,720, cases: 1) |
+| §R3 | **broken** by open bug 1, 7; otherwise held (answers: 28,288, cases: 4) |
+| §R4 | **broken** by open bug 130; otherwise held (answers: 667, cases: 1) |
+| §R5 | **broken** by open bug 15; otherwise held (answers: 956, cases: 1) |
+| §R6 | held (answers: 62,337) |
+| §R7 | held (answers: 6,759, cases: 1) |
+| §R8 | held (cases: 1) |
+| §Q1 | held (answers: 827, cases: 1) |
+| §Q2 | held (answers: 645, occasions: 9, cases: 3) |
+| §Q3 | **broken** by open bug 14; otherwise held (answers: 1,539, cases: 1) |
+| §Q4 | held (answers: 1,539) |
+| §Q5 | **a check of it failed**: `a-bank-whose-link-freezes-sends-little-twice` |
+| §Q6 | held (answers: 358, cases: 2) |
+| §Q7 | held (answers: 945, cases: 1) |
+| §Q8 | held (answers: 494, cases: 1) |
+| §Q9 | held (answers: 594) |
+| §Q10 | **broken** by open bug 115, 120, 137; otherwise **a check of it failed**: `a-bank-whose-link-freezes-sends-little-twice`, `nodes-that-cannot-keep-up-say-so-and-hold-no-straggler-back` |
+| §F1 | held (answers: 81, cases: 1) |
+| §F2 | **broken** by open bug 1, 7, 20; otherwise held (occasions: 11, cases: 6) |
+| §F3 | held in part: given up where lost disks may be a majority, a small cluster has lost a node, or key holders meet two histories (answers: 896, cases: 1) |
+| §F4 | held (occasions: 1, cases: 2) |
+| §F5 | held (occasions: 5, cases: 2) |
+| §F6 | **given up** for §F2 |
+| §F7 | held (occasions: 56) |
+| §F8 | held (occasions: 23, cases: 1) |
+| §F9 | held in part: only the campaign fails or hangs a disk (occasions: 6, cases: 1) |
+| §F10 | held in part: only the campaign slows a link (occasions: 16, cases: 1) |
+| §F11 | held in part: given up for a node that runs through a lossy override (answers: 4, cases: 2) |
+| §F12 | held (occasions: 1,623, cases: 1) |
+| §F13 | not checked |
+| §F14 | **broken** by open bug 104; otherwise held (occasions: 13, cases: 1) |
+| §F15 | held in part: the ledger's size is not followed (cases: 4) |
+| §F16 | held in part: only the limit of a minute (cases: 1) |
+| §F17 | held in part: one member, and only kills and lost disks (cases: 2) |
+| §A1 | held (occasions: 3) |
+| §A2 | held (occasions: 11, cases: 2) |
+| §A3 | held (occasions: 15, cases: 3) |
+| §A4 | held (occasions: 8) |
+| §A5 | **broken** by open bug 1; otherwise held (answers: 199, cases: 3) |
+| §A6 | held (occasions: 5, cases: 1) |
+| §A7 | not checked |
+| §A8 | held (occasions: 4, cases: 1) |
+| §A9 | held (occasions: 2, cases: 6) |
+| §A10 | held (occasions: 2, cases: 5) |
+| §A11 | held (answers: 170, cases: 1) |
+| §A12 | held in part: a round is given up after an expulsion (occasions: 44, cases: 1) |
+| §A13 | held (occasions: 4) |
+| §A14 | held (cases: 2) |
+| §A15 | held (cases: 1) |
+| §K1 | held in part: only letters (cases: 1) |
+| §K2 | held (occasions: 7, cases: 1) |
+| §K3 | held (cases: 1) |
+| §K4 | held in part: a round is given up after an expulsion (occasions: 8, cases: 3) |
+| §K5 | held (answers: 594) |
+| §K6 | held (cases: 1) |
+| §K7 | held in part: only another bound (cases: 4) |
+| §K8 | held (cases: 1) |
+| §K9 | held in part: no expired certificate (cases: 1) |
+| §K10 | held (cases: 1) |
+| §M1 | held (occasions: 183, cases: 1) |
+| §M2 | held (occasions: 5, cases: 1) |
+| §M3 | held (cases: 1) |
+| §M4 | held in part: only memory (cases: 1) |
+| §X1 | held in part: only the key is searched for (occasions: 30) |
+| §X2 | held in part: only a fixed list of lies (cases: 4) |
+| §X3 | **broken** by open bug 55; otherwise held in part: only one operator's orders (cases: 1) |
+| §X4 | held in part: only a fixed list of lies (cases: 1) |
+| §X5 | held in part: no derived values (answers: 6,759, cases: 1) |
+| §X6 | held (answers: 827, cases: 3) |
+| §X7 | **broken** by open bug 135; otherwise held in part: only a revoked node, and a deleted order (cases: 4) |
+| §X8 | held (cases: 1) |
+| §X9 | **broken** by open bug 139; otherwise held in part: a flood and nonsense, but no signed lie (cases: 1) |
+| §X10 | held in part: no attack on decrypted output (cases: 1) |
+| §X11 | held in part: requests are seen, but not timed (cases: 1) |
+| §X12 | held in part: only from loopback (cases: 1) |
+| §X13 | held (cases: 1) |
+| §X14 | held (cases: 1) |
+| §X15 | held in part: only a fixed list of lies (cases: 3) |
+| §H1 | **broken** by open bug 20, 47, 55; otherwise held in part: only that one set is unmasked (cases: 2) |
+| §H2 | held (occasions: 19, cases: 1) |
+| §H3 | held in part: what holders learn cannot be seen (cases: 1) |
+| §H4 | held (occasions: 4, cases: 1) |
+| §H5 | **broken** by open bug 20; otherwise held in part: no power is cut (occasions: 1) |
+| §H6 | held in part: one holder of four, whose shares were spoilt (cases: 1) |
+| §H7 | held (cases: 2) |
+| §H8 | held (cases: 1) |
+| §B1 | held (answers: 62,337, cases: 1) |
+| §B2 | held (cases: 1) |
+| §B3 | held (occasions: 28) |
+| §B4 | held (cases: 3) |
+| §B5 | held (cases: 4) |
+| §B6 | held (cases: 2) |
+| §B7 | held (cases: 2) |
+| §B8 | held (cases: 2) |
+| §B9 | held in part: not FLARE's server (cases: 2) |
+| §B10 | held (cases: 1) |
+| §B11 | held (cases: 1) |
+| §B12 | held in part: no bank has heard of another bound (cases: 2) |
+| §B13 | held (cases: 1) |
+| §V1 | held in part: there is no earlier release (cases: 1) |
+| §V2 | held (cases: 1) |
+| §V3 | held (answers: 11, cases: 1) |
+| §V4 | held in part: only what these scripts use (occasions: 13,543) |
+| §V5 | not checked |
+
+## Stricter checks, and storms of faults
+
+The same tester read the checker for what it did not look at. Each of these is now checked.
+
+| what could have passed unseen | the check now |
+| --- | --- |
+| A bank gets into a round after another was told `round_closed`, or gets `round_not_open` for a round that the status had shown open. | `closed_for_good` |
+| A round that was called `abandoned` publishes, takes an upload, or gives another answer later. | `closed_for_good` |
+| A revoked, suspended or stale bank gets into a sum through a call that was killed, and so showed no receipt. | `rightly_inside` |
+| A round with a deadline of 20 s closes after 0.7 s, or an early round closes without a bank that is suspended only later. | `deadline` |
+| A process ends by a signal, or a key holder exits, in an episode in which its disk was full. | `stays_up` |
+
+Until now each episode had a few faults, and then waited for the cluster to be whole. [Six new kinds](../lab/promises/README.md) overlap faults for longer, kill nodes as they start, and make their calls to the disk fail.
+They were played with the stricter checks on three commits, none of which is the final code.
+
+| seed | commit | cluster | rounds | receipts | faults | calls | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 141001 | 653fd0b | `--nodes 3 --seconds 200 --only few-files failing-calls storm killed-catching-up` | 118 | 564 | 65 | 7,105 | 1 |
+| 141002 | 653fd0b | `--nodes 3 --holders 4 --seconds 240 --only few-files failing-calls` | 138 | 595 | 19 | 9,052 | 3 |
+| 141003 | 653fd0b | `--nodes 5 --models cards --seconds 400 --only storm killed-catching-up long-absence` | 269 | 1,160 | 85 | 21,852 | 0 |
+| 141004 | 653fd0b | `--nodes 3 --seconds 420 --only storm killed-catching-up long-absence` | 94 | 409 | 69 | 8,153 | 0 |
+| 141005 | 653fd0b | `--nodes 7 --groups 2 --seconds 420 --only storm killed-catching-up few-files` | 88 | 403 | 113 | 7,779 | 0 |
+| 141006 | 653fd0b | `--nodes 3 --holders 4 --seconds 420 --only storm long-absence killed-catching-up` | 64 | 296 | 165 | 7,484 | 0 |
+| 141007 | 653fd0b | `--nodes 4 --seconds 420 --only storm killed-catching-up failing-calls` | 96 | 418 | 107 | 8,686 | 1 |
+| 141008 | 653fd0b | `--nodes 3 --models cards --seconds 420 --disasters 0.5 --edges 0.3 --drills 0.3` | 213 | 955 | 19 | 17,601 | 0 |
+| 141009 | 653fd0b | `--nodes 6 --groups 2 --holders 4 --seconds 420 --disasters 0.4 --edges 0.3 --drills 0.2` | 59 | 277 | 22 | 7,868 | 0 |
+| 141010 | 9715129 | `--nodes 3 --seconds 480 --only storm-and-disk` | 93 | 402 | 278 | 10,877 | 0 |
+| 141011 | 9715129 | `--nodes 5 --seconds 480 --only storm-and-disk killed-catching-up` | 113 | 498 | 211 | 10,729 | 0 |
+| 141012 | 9715129 | `--nodes 3 --holders 4 --seconds 480 --only storm-and-disk` | 81 | 357 | 432 | 11,098 | 0 |
+| 141013 | 9715129 | `--nodes 6 --groups 2 --seconds 480 --only storm-and-disk` | 121 | 518 | 215 | 10,403 | 0 |
+| 141014 | 9715129 | `--nodes 4 --seconds 480 --only storm-and-disk storm revoked-runs` | 128 | 541 | 199 | 11,770 | 0 |
+| 141015 | 9715129 | `--nodes 3 --seconds 480 --edges 0.5 --disasters 0.4` | 155 | 683 | 70 | 14,837 | 0 |
+| 141016 | 2ffb316 | `--nodes 3 --seconds 300 --only storm-and-disk storm` | 99 | 438 | 110 | 7,553 | 0 |
+| 141017 | 2ffb316 | `--nodes 5 --seconds 300 --only storm-and-disk killed-catching-up` | 82 | 364 | 143 | 7,199 | 0 |
+| 141018 | 2ffb316 | `--nodes 3 --holders 4 --seconds 300 --disasters 0.4 --drills 0.3` | 88 | 390 | 36 | 9,298 | 0 |
+| 141019 | 2ffb316 | `--nodes 6 --groups 2 --seconds 300 --disasters 0.3 --edges 0.3` | 87 | 387 | 23 | 8,342 | 0 |
+| 141020 | 2ffb316 | `--nodes 3 --models cards --seconds 270 --edges 0.4 --disasters 0.4` | 190 | 851 | 15 | 16,840 | 0 |
+| 141021 | 2ffb316 | `--nodes 3 --seconds 300 --only standby checkpoints impatient late-voter rolling wrong-clock orders` | 149 | 686 | 30 | 11,360 | 0 |
+| all | | | 2,525 | 11,192 | 2,426 | 225,886 | 5 |
+
+No sum was wrong, no receipt was lost, no published round changed, and no run stalled. No storm needed an operator. Three runs with the faults behind known bugs asked for four overrides, all within what is excused.
+
+- **All five violations are exits (§F11), under the new faults.** Three times a node could not read its kit as it started, because the disk gave errors. It said so and exited, and worked at its next start.
+  That is more than §F11 allows in its words, and it is not excused. Twice a node exited because it could not write its ledger, or tidy that ledger's folder. §F11 allows that, and the check now does too under these two faults.
+- **No process ended without a word.** The records have 46 exits, all with status 1: 37 of revoked or drained nodes, six for a failed ledger, and those three. So the silent end in run 850661 did not come back, and is still not explained.
+- **A fetch can give up at once (§B1).** Between a restore and the order to resume, a fetch of a lost round fails as `unavailable` after 0.1 s, whatever its `--retry-for` and `--wait`. That repeated in three of three tries, and is bug 158.
+  A `submit` also ends early if its round is abandoned while it confirms its receipt, which the mend of [bug 106](bugs/106-waiting-to-confirm-a-lost-receipt.md) makes it do on purpose.
+
+A script outside the project also held the first 15 records against the status's count of receipts and its newest round, and looked at each failure's `retry` and each call's length. It found the early fetch, and nothing else.
+Calls outlast `--retry-for`, since an attempt that has begun goes on: a `submit` by up to 30 s, on these overloaded cores.

@@ -63,6 +63,7 @@ class History:
         self.sightings += [(e["end"], e["round"]) for e in self.reads + self.done("probe")]
         self.published_by = highest_by(self.sightings)
         self.receipted_by = highest_by([(e["end"], e["round"]) for e in self.submits if "receipt" in e])
+        self.opened_by = highest_by([(e["end"], e.get("open", 0)) for e in self.done("status")])
         self.last = max((number for _, number in self.sightings), default=0)
         self.expulsions = list(self.find_expulsions())
 
@@ -180,10 +181,20 @@ def quorum(h):
 
 def deadline(h):
     """Q2"""
-    excused = {o["bank"] for o in h.by_op["revoke"] + h.by_op["suspend"]}
+    orders = [o for o in h.by_op["settings"] if "deadline" in o]
+    longer = [  # the rounds that surely opened under a deadline
+        (o["next_round"], h.opened_by(following["start"]), o["deadline"])
+        for o, following in itertools.pairwise(orders)
+        if o["code"] == "ok" and not h.restored_between(o["start"], following["start"])
+    ]
     for m in h.archive:
+        number = m["round"]
+        excused = {
+            o["bank"] for o in h.by_op["revoke"] + h.by_op["suspend"] if h.published_by(o["start"]) < number
+        }
+        seconds = max([DEADLINE_S, *(s for first, last, s in longer if first <= number <= last)])
         if set(BANKS) - excused - set(m["digests"]):
-            yield m["open_ms"] >= 1000 * DEADLINE_S - 1, f"round {m['round']} closed after {m['open_ms']} ms"
+            yield m["open_ms"] >= 1000 * seconds - 1, f"round {number} closed after {m['open_ms']} ms"
 
 
 def accurate(h):
@@ -265,6 +276,57 @@ def refused(h):
         if code == "round_not_open":
             early = number > max(h.receipted_by(e["start"]), h.published_by(e["start"]))
             yield early, f"round {number} had opened, and {bank} got round_not_open"
+
+
+def closed_for_good(h):
+    """Q3 Q7"""
+    began, closed = {}, {}
+    for e in h.submits:
+        key = e["round"], e["bank"]
+        began[key] = min(e["start"], began.get(key, e["start"]))
+        if e["code"] == "round_closed":
+            closed.setdefault(e["round"], e["end"])
+        if e["code"] == "round_not_open" and not h.lost(e["round"], e["end"]):
+            yield e["round"] > h.opened_by(e["start"]), f"round {e['round']} was open, and then not yet open"
+    for (number, bank), start in began.items():
+        if start > closed.get(number, start) and not h.lost(number):
+            inside = h.entry(number, bank) or h.receipts.get((number, bank))
+            yield not inside, f"{bank} got into round {number} after another was told that it had closed"
+    told = h.done("abandon") + [e for e in h.fetches + h.probes if e["code"] == "abandoned"]
+    since = {e["round"]: e["end"] for e in sorted(told, key=lambda e: -e["end"]) if not h.lost(e["round"])}
+    for number in since:
+        yield number not in h.manifests, f"round {number} was called abandoned, and published"
+    for e in h.submits + h.fetches + h.probes:
+        judged_elsewhere = e.get("bad") or e.get("what") == "secret" or e["code"] in {"forbidden", *PERHAPS}
+        if e["start"] > since.get(e["round"], e["start"]) and not judged_elsewhere:
+            yield (
+                e["code"] == ("round_closed" if e["op"] == "submit" else "abandoned"),
+                f"a {e['op']} of the abandoned round {e['round']} got {e['code']}: {said(e)}",
+            )
+
+
+def rightly_inside(h):
+    """A4 A6 Q8"""
+    # A call that was killed or timed out shows no receipt, so only the manifest can tell that it got in.
+    attempts = defaultdict(list)
+    for e in h.submits:
+        if e["code"] in {"ok", "duplicate", *PERHAPS} and not e["bad"]:
+            attempts[e["round"], e["bank"], e["weight"]].append(e)
+    roster = sorted(h.done("suspend") + h.done("enrol"), key=lambda o: o["end"])
+
+    def allowed(e):
+        revoked = any(
+            o["bank"] == e["bank"] and o["end"] < e["start"] and not h.restored_between(o["start"], e["end"])
+            for o in h.done("revoke")
+        )
+        orders = [o["op"] for o in roster if o["bank"] == e["bank"] and o["next_round"] <= e["round"]]
+        between = [n for n in h.manifests if e["after"] is not None and e["after"] < n < e["round"]]
+        return not revoked and orders[-1:] != ["suspend"] and all(h.lost(n, e["end"]) for n in between)
+
+    for number, m in h.manifests.items():
+        for b in m["banks"]:
+            if tries := attempts[number, b["bank"], b["weight"]]:
+                yield any(map(allowed, tries)), f"round {number} has {b}, which was shut out or stale"
 
 
 def bad_input(h):
@@ -465,13 +527,21 @@ def stays_up(h):
         ledger = any(
             f["kind"] == "full" or (f["kind"].endswith(("-db", "-wal")) and f["running"]) for f in faults
         )
+        ledger |= "the ledger failed" in e["message"] and any(
+            f["kind"] in ("few-files", "failing-calls") for f in faults
+        )
+        ledger &= e["node"].startswith("node")  # a key holder has none
         orders = h.by_op["revoke-node"] + h.by_op["drain"]
         revoked = re.search("revoked|removed", e["message"]) and any(o["node"] == e["node"] for o in orders)
         since = max(began, e.get("since", e["start"]))  # only a process that ran through it is excused
         overridden = "gone back in time" in e["message"] and any(
             r["kind"] == "lossy-override" and since < r["start"] < e["start"] for r in h.restores
         )
-        yield ledger or bool(revoked) or overridden, f"{e['node']} stopped by itself: {e['message']}"
+        spoke = e.get("status", 1) > 0  # nothing excuses an end by a signal, or one that claims success
+        yield (
+            spoke and (ledger or bool(revoked) or overridden),
+            f"{e['node']} stopped by itself, with status {e.get('status')}: {e['message']}",
+        )
     for e in h.by_op["panic"] if h.model == FIRST else ():
         yield False, f"a request made {e['node']} panic: {e['message']}"
 
@@ -526,7 +596,8 @@ def said(event):
 CHECKS = (
     one_receipt, receipts_count, only_receipts_count, quorum, deadline, accurate, immutable, chain, in_order,
     refused, bad_input, reshaped, stale, abandoned, retained, shut_out, rotated, sealed, backed_up, logged,
-    known_answers, stays_up, recovers, served, gap, expelled, advised, unattended,
+    known_answers, stays_up, recovers, served, gap, expelled, advised, unattended, closed_for_good,
+    rightly_inside,
 )  # fmt: skip
 
 
@@ -616,6 +687,8 @@ def blind_checks(events, seed):
         ],
         advised: [{"op": "advice", "node": "node-0", "message": "", "runs": True}],
         unattended: [{"op": "episode"}, {"op": "operator"}],
+        closed_for_good: [{"op": "fetch", "code": "abandoned", "round": number}],
+        rightly_inside: [{"op": "suspend", "bank": lightest["bank"], "next_round": number}],
         recovers: [{"op": "stall", "message": "stuck"}],
     }
     blind = []

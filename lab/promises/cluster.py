@@ -189,6 +189,10 @@ class Cluster:
         )
         if process.returncode:
             event["message"] = result.get("error", {}).get("message", "")[:700] or err[:4000]
+        if "error" in result:
+            event["retry"] = result["error"].get("retry")
+        if "--retry-for" in command:
+            event["retry_for"] = command[command.index("--retry-for") + 1]
         if keep:
             event.update(keep(result))
         self.events.append(event)

@@ -95,7 +95,8 @@ class Load:
     def watch(self):
         def keep(status):
             latest = {"latest": status["latest_published"]} if names_a_round(status) else {}
-            return {"newest": status.get("newest_round", 0), **latest}
+            counts = {"open": status.get("open_round", 0), "receipts": status.get("receipts", 0)}
+            return {"newest": status.get("newest_round", 0), **counts, **latest}
 
         while not self.stopping.wait(0.12):
             kit = self.cluster.operator

@@ -66,7 +66,10 @@ class Nemesis:
         "old-disks", "two-old-disks", "disk-from-before-restore", "needless-override", "lossy-override",
         "revoked-runs", "revoked-restart", "eleven-revoked", "lost-result", "leaked-key", "rot-in-turn",
     )  # fmt: skip
-    SLOW = ("eleven-expired", "expired-node", "new-authorities", "lost-before-drain", "wrong-clock")
+    SLOW = (
+        "eleven-expired", "expired-node", "new-authorities", "lost-before-drain", "wrong-clock",
+        "storm", "storm-and-disk", "killed-catching-up", "long-absence", "few-files", "failing-calls",
+    )  # fmt: skip
     KINDS = (*DISK_FAULTS, *JOINT_FAULTS, *PROCESS_FAULTS, *ORDERS, *DISASTERS, *DRILLS, *EDGES, *SLOW)
 
     def __init__(self, cluster, loads, options):
@@ -467,7 +470,8 @@ class Nemesis:
     # Drills. Each aims at one part of the design, and has its episode to itself.
 
     def settings(self, load, *args):
-        return self.cluster.order("settings", "settings", *args, model=load.model)["result"]
+        fields = {"deadline": float(args[1].removesuffix("s"))} if args[0] == "--deadline" else {}
+        return self.cluster.order("settings", "settings", *args, model=load.model, **fields)["result"]
 
     def active_banks(self):
         return [bank for bank in BANKS if bank not in self.revoked + self.suspended]
@@ -634,17 +638,162 @@ class Nemesis:
         """An upgrade as docs/operations.md has it: SIGTERM, start, wait until ready, and on to the next."""
         for node in rng.sample(self.cluster.nodes, len(self.cluster.nodes)):
             self.fault("rolling", node)
-            process = self.cluster.processes.pop(node)
-            process.terminate()
-            try:
-                process.wait(PATIENCE_S)
-            except subprocess.TimeoutExpired:
-                process.send_signal(signal.SIGQUIT)
-                raise Stall(f"{node} does not stop at SIGTERM") from None
-            if process.returncode:
-                process.logger.join()
-                self.cluster.note("exit", node=node, message="".join(process.last_words[:12])[:1500])
+            self.terminate(node)
             self.wait(f"{node} is not ready", lambda node=node: self.cluster.readiness(node)[0])
+
+    def terminate(self, node):
+        with self.cluster.hands_off:
+            self.cluster.note_exits([node])
+            if not (process := self.cluster.processes.pop(node, None)):
+                return
+        process.terminate()
+        try:
+            process.wait(PATIENCE_S)
+        except subprocess.TimeoutExpired:
+            process.send_signal(signal.SIGQUIT)
+            raise Stall(f"{node} does not stop at SIGTERM") from None
+        if process.returncode:
+            process.logger.join()
+            message = "".join(process.last_words[:12])[:1500]
+            self.cluster.note("exit", node=node, message=message, status=process.returncode)
+
+    def storm(self, rng, unlucky=None):
+        """For 40 s each process fails by itself, links are cut and orders are given, and nothing waits.
+
+        One disk at most is touched, so the cluster may lose nothing, and may not ask for an operator.
+        """
+        cluster, until = self.cluster, now() + 40
+        calm = rng.choice([1.5, 3, 5]) * len(cluster.nodes)
+
+        def rest(rng, most):
+            time.sleep(max(0, min(rng.uniform(0, most), until - now())))
+            return now() < until
+
+        def strike(rng, node):
+            while rest(rng, calm):
+                self.fault(kind := rng.choice(["kill", "kill", "pause", "sigterm", "crash-loop"]), node)
+                if kind == "pause":
+                    cluster.signal(node, signal.SIGSTOP)
+                    self.hold(rng)
+                    cluster.signal(node, signal.SIGCONT)
+                    continue
+                self.terminate(node) if kind == "sigterm" else cluster.kill(node)
+                if node == unlucky:
+                    with cluster.hands_off:
+                        if node in cluster.nodes:
+                            self.fault(self.replace_disk(rng, node, rng.choice(["wipe", "rollback"])), node)
+                if kind == "crash-loop":
+                    self.kill_while_starting(rng, node)
+                self.restart(rng, [node])
+                time.sleep(1)  # a program that has only just begun cannot yet catch SIGTERM
+
+        def cut(rng):
+            while rest(rng, calm):
+                links = list(itertools.permutations(cluster.nodes, 2))
+                pairs = rng.choice(
+                    [cluster.apart(self.voters(["leader"])), rng.sample(links, len(links) // 4)]
+                )
+                self.fault("cut-some")
+                with cluster.cut(pairs):
+                    self.hold(rng)
+
+        def order(rng):
+            kinds = ["abandon", "abandon", "rotate", "renew", "suspend", "backup", "resize", "revoke"]
+            while rest(rng, 6):
+                self.step(rng.choice(kinds + ["reshape"] * (len(self.loads) > 1)))(rng)
+
+        ordering = self.later(rng, order)
+        for job in [self.later(rng, cut), *(self.later(rng, strike, node) for node in cluster.everyone())]:
+            job.result()
+        self.wait("an order has not finished", ordering.done)
+        ordering.result()
+
+    def storm_and_disk(self, rng):
+        """The same, and one node comes back with an old or empty disk each time."""
+        self.copy_disk(node := rng.choice(self.cluster.nodes))
+        self.storm(rng, node)
+
+    def kill_while_starting(self, rng, node):
+        for _ in range(rng.randint(2, 6)):
+            self.cluster.start(node)
+            time.sleep(rng.uniform(0, rng.choice([0.3, 1, 3])))
+            self.cluster.kill(node)
+
+    def killed_catching_up(self, rng):
+        """A node with an old or empty disk is killed again and again as it catches up. So are others."""
+        node = rng.choice(self.cluster.nodes)
+        with self.cluster.hands_off:
+            self.cluster.kill(node)
+            self.fault(self.replace_disk(rng, node, rng.choice(["wipe", "rollback"])), node)
+        self.fault("crash-loop", node)
+        loop = self.later(rng, self.kill_while_starting, node)
+        while not loop.done():
+            others = [other for other in self.cluster.nodes if other != node]
+            others = rng.sample(others, rng.choice([1, 1, 2, len(others)]))
+            time.sleep(rng.uniform(0, 3))
+            self.fault("kill", *others)
+            self.cluster.kill(*others)
+            self.restart(rng, others)
+        loop.result()
+
+    def long_absence(self, rng):
+        """A node is paused or cut off for up to a minute, and the rest may restart just as it comes back."""
+        cluster, node = self.cluster, rng.choice(self.cluster.nodes + self.voters(["leader"]) * 3)
+        self.fault(kind := rng.choice(["pause", "cut-both"]), node, long=True)
+        with cluster.cut(cluster.apart([node]) if kind != "pause" else []):
+            if kind == "pause":
+                cluster.signal(node, signal.SIGSTOP)
+            until = now() + rng.uniform(25, 65)
+            while now() < until:
+                self.step(rng.choice(["abandon", "rotate", "renew", "suspend"]))(rng)
+                time.sleep(rng.uniform(3, 12))
+            if others := [other for other in cluster.nodes if other != node and rng.random() < 0.6]:
+                self.fault("kill", *others)
+                cluster.kill(*others)
+            cluster.signal(node, signal.SIGCONT)
+        self.restart(rng, others)
+
+    def few_files(self, rng):
+        """For some seconds, processes can open hardly any more files. A failed read is no lost file."""
+        everyone = self.cluster.everyone()
+        nodes = rng.sample(everyone, rng.choice([1, 1, 2, len(everyone)]))
+        self.fault("few-files", *nodes)
+        order = self.later(rng, self.step(rng.choice(["abandon", "rotate", "renew", "suspend", "backup"])))
+        usual, until = resource.getrlimit(resource.RLIMIT_NOFILE)[1], now() + rng.uniform(3, 12)
+        while True:
+            over = now() > until
+            for process in filter(None, map(self.cluster.processes.get, nodes)):
+                with contextlib.suppress(OSError):
+                    if process.poll() is None:
+                        used = len(list(Path(f"/proc/{process.pid}/fd").iterdir()))
+                        most = usual if over or rng.random() < 0.3 else max(0, used + rng.randint(-20, 3))
+                        resource.prlimit(process.pid, resource.RLIMIT_NOFILE, (most, usual))
+            if over:
+                break
+            time.sleep(rng.uniform(0.02, 0.6))
+        self.wait("an order has not finished", order.done)
+        order.result()
+
+    def failing_calls(self, rng):
+        """For some seconds, every few calls of one process to its disk fail with EIO. This needs strace."""
+        node = rng.choice(self.cluster.everyone() + self.voters(["leader"]))
+        calls = rng.choice([
+            "openat", "pread64", "newfstatat,fstat", "getdents64", "renameat,renameat2,linkat", "fsync",
+            "unlinkat", "mkdirat", "openat,pread64,newfstatat,getdents64", "pwrite64,fdatasync",
+        ])  # fmt: skip
+        every = rng.choice([1, 2, 3, 7, 20])
+        self.fault("failing-calls", node, calls=calls, every=every)
+        if rng.random() < 0.4:  # so that the calls of its start fail too
+            self.cluster.kill(node)
+        self.cluster.start(node)
+        order = self.later(rng, self.step(rng.choice(["abandon", "rotate", "renew", "suspend", "backup"])))
+        command = ["strace", "-f", "-qq", "-o", os.devnull, "-p", str(self.cluster.processes[node].pid)]
+        command += ["-e", f"trace={calls}", "-e", f"inject={calls}:error=EIO:when={every}+{every}"]
+        with subprocess.Popen(command) as tracer:
+            time.sleep(rng.uniform(2, 8))
+            tracer.terminate()
+        self.wait("an order has not finished", order.done)
+        order.result()
 
     def wrong_clock(self, rng):
         """One node's clock jumps about, within the certificates' validity, while others fail."""
