@@ -147,6 +147,7 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [139](139-a-bank-names-a-lost-result.md) | One bank stops a round by naming a lost result | partly mended |
 | [140](140-a-false-compaction.md) | A false word on compaction stalls a node until it restarts | mended |
 | [141](141-a-new-key-undoes-a-reshape.md) | A new key undoes a reshape that is ordered at the same time | mended |
+| [142](142-key-of-a-late-bank.md) | `publish` takes a key that a revoked bank was dealt after the rotation | mended |
 | [143](143-older-program-overwrites-the-head.md) | an older copy of a program overwrote the newer head | mended |
 | [147](147-fedadam-turned-on-loses-training.md) | turning FedAdam on threw away all training | mended |
 | [149](149-restore-from-a-backup-with-no-round.md) | after a restore from a backup with no round, training could never start | mended |
