@@ -39,6 +39,7 @@ With key holders, three nodes also send each holder all of a round's sealed sums
 - A federation that first takes on key holders loses the rounds between the banks' consent and the new key's publication.
 - An expulsion and its new key cost the open round, unless that has its quorum and waits for no more weight.
 - A new key is refused until the authority has struck off every revoked bank and serial number, and a struck-off bank cannot simply be dealt again ([bug 142](bugs/142-key-of-a-late-bank.md)).
+- A bank can store more than eight unfinished uploads in a delayed round: 30 after a day ([bug 146](bugs/146-uploads-used-up.md)).
 - No restore, and no override with a first round, can finish without a file from the authority.
 - Statistics about the same rows are summed only over the same banks, so one absent bank stops them.
 - Of two training programs on one state folder, the one that saves second stops, even if it is the newer ([bug 143](bugs/143-older-program-overwrites-the-head.md)).

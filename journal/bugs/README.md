@@ -149,6 +149,7 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [141](141-a-new-key-undoes-a-reshape.md) | A new key undoes a reshape that is ordered at the same time | mended |
 | [142](142-key-of-a-late-bank.md) | `publish` takes a key that a revoked bank was dealt after the rotation | mended |
 | [143](143-older-program-overwrites-the-head.md) | an older copy of a program overwrote the newer head | mended |
+| [146](146-uploads-used-up.md) | After an outage of key holders, every bank is forbidden and the round never closes | mended |
 | [147](147-fedadam-turned-on-loses-training.md) | turning FedAdam on threw away all training | mended |
 | [149](149-restore-from-a-backup-with-no-round.md) | after a restore from a backup with no round, training could never start | mended |
 | [150](150-straggler-after-a-restore.md) | after a restore, a straggler waited for the round that needed it | mended |

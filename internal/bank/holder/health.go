@@ -87,6 +87,6 @@ func (h *Holder) noteCheck(bank round.Bank, err error) {
 		s.refused = bank
 		h.Log.Warn("could not take a share", "bank", bank, "error", err)
 	case s.refused != bank:
-		s.refusing = fmt.Errorf("it has refused the last banks' shares: %s", refusal.From(err).Message)
+		s.refusing = refusal.New(refusal.Stale, "it has refused the last banks' shares: %s", refusal.From(err).Message)
 	}
 }

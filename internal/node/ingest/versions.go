@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
@@ -11,9 +12,53 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// maxVersions bounds the different pieces that one bank may store for one
-// shard of a round. Each fresh encryption after a restart is one.
-const maxVersions = 8
+const (
+	// maxVersions bounds the different pieces that one bank may store for one
+	// shard of a round that is not delayed. Each fresh encryption after a restart is one.
+	maxVersions = 8
+	// maxVersionsInOutage is how many of them it may use while too few key holders could pass an upload.
+	// A bank that trains between its tries would otherwise have none left when they return, here or at the holders.
+	maxVersionsInOutage = maxVersions / 2
+	// A delayed round may be waiting for this very bank. So it takes moreVersions once it is firstDelay
+	// past its deadline, and again each time that the delay has doubled. All replicas do so at about the same time.
+	moreVersions, firstDelay = 2, time.Minute
+)
+
+// leeway is what a bank's limit depends on.
+type leeway struct {
+	delay  time.Duration // of the round, past its deadline
+	outage error         // says which key holders the round is waiting for
+}
+
+// check refuses another piece to a bank that has stored so many.
+func (l leeway) check(h record.Header, stored int) error {
+	limit, next := maxVersions, firstDelay
+	for ; next <= l.delay && next > 0; next *= 2 {
+		limit += moreVersions
+	}
+	switch {
+	case l.outage != nil && stored >= maxVersionsInOutage:
+		return l.outage
+	case stored < limit:
+		return nil
+	case l.delay > 0:
+		return refusal.New(refusal.Unavailable, "%s has started %d different uploads in round %d; "+
+			"finish one of them, or try again in %s", h.Bank, stored, h.Round, (next - l.delay).Round(time.Second))
+	}
+	return refusal.New(refusal.Forbidden, "%s has started %d different uploads in round %d; "+
+		"finish one of them, or wait for the round's deadline or the next round", h.Bank, stored, h.Round)
+}
+
+func (s *Service) leewayOf(state *rules.State, r *round.Round, bank round.Bank) (l leeway) {
+	if r.Phase != round.Open {
+		return l
+	}
+	l.delay = s.RoundAge(state) - r.Deadline
+	if receipt, _ := state.ReceiptOf(r.Number, bank); receipt == nil && hasKeyHolders(r) {
+		l.outage = s.Outage(r)
+	}
+	return l
+}
 
 type bankShard struct {
 	bank  round.Bank
@@ -27,7 +72,7 @@ type versions struct {
 }
 
 // admit counts a piece against its bank's limit, unless it has been counted before.
-func (v *versions) admit(state *rules.State, h record.Header, hash round.Hash) error {
+func (v *versions) admit(state *rules.State, h record.Header, hash round.Hash, l leeway) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.seen[h.Round] == nil {
@@ -39,10 +84,8 @@ func (v *versions) admit(state *rules.State, h record.Header, hash round.Hash) e
 	if slices.Contains(seen[key], hash) {
 		return nil
 	}
-	if len(seen[key]) >= maxVersions {
-		return refusal.New(refusal.Forbidden,
-			"%s has started %d different uploads in round %d; finish one of them or wait for the next round",
-			h.Bank, maxVersions, h.Round)
+	if err := l.check(h, len(seen[key])); err != nil {
+		return err
 	}
 	seen[key] = append(seen[key], hash)
 	return nil

@@ -58,6 +58,8 @@ type Relay struct {
 	troubles map[int]trouble
 	// unwell has, by seat, why a holder failed its last probe.
 	unwell [round.MaxHolders]string
+	// isUnfit is set if that failure will end by itself once the holder could take a share.
+	isUnfit [round.MaxHolders]bool
 }
 
 type trouble struct {

@@ -69,8 +69,23 @@ func (p panel) probe(ctx context.Context, seat int) bool {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.unwell[seat] = why
+	// A holder that says Stale goes by the last shares that it was given, and only another can change its word.
+	p.unwell[seat], p.isUnfit[seat] = why, why != "" && !refusal.Is(err, refusal.Stale)
 	return err == nil
+}
+
+// Outage returns a refusal while too few of a round's holders are here and could take a share.
+func (r *Relay) Outage(theRound *round.Round) error {
+	p, o := r.panelOf(theRound), outcome{answers: map[int]holders.Answer{}}
+	present := p.present()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, seat := range present {
+		if seat < round.MaxHolders && !r.isUnfit[seat] {
+			o.answers[seat] = holders.Answer{}
+		}
+	}
+	return p.shortfall(o)
 }
 
 // welcome brings a holder that has returned what the others know of its pledges, its shares of the uploads
