@@ -141,6 +141,9 @@ func (c *Controller) takeHandover(from round.NodeName, q *api.Inquiry) (*api.Tes
 	return &api.Testimony{Word: c.ownWord(), Handover: own}, nil
 }
 
+// IsLeaving reports whether HandOver has begun. The node can then say nothing of how the rounds stand.
+func (c *Controller) IsLeaving() bool { return c.handovers.isLeaving.Load() }
+
 // HandOver is for the first model's controller, when the node must stop because of its ledger. The node signs
 // nothing afterwards and serves no bank, but should go on answering other nodes until this returns.
 func (c *Controller) HandOver(ctx context.Context) {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -242,6 +243,25 @@ func TestAFloodOfHandoversDoesNotHoldUpAnHonestOne(t *testing.T) {
 		began := time.Now()
 		if _, err := a.Testify("b", q); err != nil || time.Since(began) >= timing.ProbeTimeout {
 			t.Errorf("the handover took %v, so the node that stops has given up: %v", time.Since(began), err)
+		}
+	})
+}
+
+// Bug 148.
+func TestANodeThatHandsOverSaysSoAndAccusesNobody(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a := x.start("a")
+		a.leave()
+		if problem := a.Problem(); !strings.Contains(problem, "it is stopping") {
+			t.Errorf("it must not be ready, and its problem is %q", problem)
+		}
+		x.receive(0)
+		x.step()
+		a.run(a.report)
+		a.storeResults(nil, 0, 1)
+		x.expectAfter(never, "a voucher", a.vouches)
+		if err := a.Objection(); err != nil {
+			t.Errorf("the status would say that a node may be lying: %v", err)
 		}
 	})
 }

@@ -404,7 +404,7 @@ func (c *Controller) verdict(q *inquiry) error {
 	default:
 		return errStillAsking
 	}
-	if c.handovers.isLeaving.Load() {
+	if c.IsLeaving() {
 		return errLeaving
 	}
 	if q.isMoot {
@@ -466,7 +466,7 @@ func (c *Controller) checkNotLeftOut(ctx context.Context, state *rules.State, r 
 	case <-ctx.Done():
 		return refusal.New(refusal.Unavailable, "%s is starting; try another node", c.self)
 	}
-	if c.handovers.isLeaving.Load() {
+	if c.IsLeaving() {
 		return refusal.New(refusal.Unavailable, "%s is stopping; try another node", c.self)
 	}
 	id := state.GroupOf(r, e.Bank)
