@@ -151,8 +151,10 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [143](143-older-program-overwrites-the-head.md) | an older copy of a program overwrote the newer head | mended |
 | [146](146-uploads-used-up.md) | After an outage of key holders, every bank is forbidden and the round never closes | mended |
 | [147](147-fedadam-turned-on-loses-training.md) | turning FedAdam on threw away all training | mended |
+| [148](148-advice-of-a-node-that-stops.md) | A node that stops for its ledger says that it is ready, and advises giving up rounds | mended |
 | [149](149-restore-from-a-backup-with-no-round.md) | after a restore from a backup with no round, training could never start | mended |
 | [150](150-straggler-after-a-restore.md) | after a restore, a straggler waited for the round that needed it | mended |
 | [151](151-a-rotten-index.md) | One flipped bit in a backup's index passes the audit, and spoils the restored cluster | mended |
 | [152](152-no-backup-of-new-authorities.md) | A backup of the authority that follows the guides is useless after new certificate authorities | mended |
 | [153](153-latest-round-expires-during-download.md) | a loop ended when the latest round expired during its download | mended |
+| [157](157-stale-genesis.md) | A disk from just after `sealedsumd restore` never catches up | mended |
