@@ -195,3 +195,76 @@ def test_banks_that_have_heard_of_different_bounds_get_the_right_answers(
         return [loss, float(statistics.moments(ROWS[bank][:, 0]).mean)]
 
     assert_allclose(together(federation, ask), [0.75, POOLED[:, 0].mean()], rtol=1e-6)
+
+
+def test_masked_values_are_missing(federation: sealedsum.LocalCluster) -> None:
+    column: Any = np.ma.masked_equal([1, 2, 3, -999], -999)
+    moments = together(federation, lambda statistics, _: statistics.moments(column))
+    assert (int(moments.count), float(moments.mean)) == (3 * len(ROWS), 2)
+    counts = together(federation, lambda statistics, _: statistics.histogram([column], [-np.inf, np.inf]))
+    assert counts.ravel().tolist() == [len(ROWS)] * 3 + [0]
+    found = together(federation, lambda statistics, _: statistics.averages({"loss": column}, 1))
+    assert_array_equal(found["loss"], [1, 2, 3, np.nan])
+
+
+DATES = np.array(["2026-01-01", "NaT"], "datetime64[D]")
+MASKED = np.ma.masked_equal([1, 0], 0)
+WOULD_BE_MISREAD: dict[str, Callable[[Statistics], object]] = {
+    "dates": lambda s: s.moments(DATES),
+    "dates whose unit the others cannot know": lambda s: s.quantiles(DATES[:1], 0.5),
+    "durations": lambda s: s.histogram(DATES - DATES[0], [0, 1]),
+    "dates among numbers": lambda s: s.quantiles(np.array([0.5, np.datetime64(1, "ns")], object), 0.5),
+    "dates as edges": lambda s: s.histogram([1], DATES[[0, 0]]),
+    "dates as scores": lambda s: s.scores([1], DATES[:1], [0, 1]),
+    "complex numbers": lambda s: s.moments([1j]),
+    "a masked term": lambda s: s.sum(MASKED),
+    "a masked label": lambda s: s.scores(MASKED, [0.5, 0.5]),
+    "a masked score": lambda s: s.scores([0, 1], MASKED),
+    "a masked update": lambda s: s.bank.submit({"cells": MASKED.repeat(8000)}, round=s.round),
+    "a weight with a fraction": lambda s: s.averages({"loss": 1}, 1.9),  # type: ignore[arg-type]
+    "a negative weight": lambda s: s.averages({"loss": 1}, -1),
+    "a huge weight": lambda s: s.averages({"loss": 1}, 2**48),
+}
+
+
+@pytest.mark.parametrize("case", WOULD_BE_MISREAD)
+def test_what_would_be_misread_is_refused(federation: sealedsum.LocalCluster, case: str) -> None:
+    def ask(statistics: Statistics, _: int) -> None:
+        with pytest.raises(sealedsum.BadUpdate):
+            WOULD_BE_MISREAD[case](statistics)
+
+    published = federation.banks()[0].status().latest_published
+    together(federation, ask)
+    status = federation.banks()[0].status()
+    assert (status.latest_published, status.receipts) == (published, 0)
+
+
+def test_an_infinite_metric_is_not_averaged_away(federation: sealedsum.LocalCluster) -> None:
+    found = together(federation, lambda s, bank: s.averages({"loss": [1, bank or np.inf]}, 10))
+    assert_array_equal(found["loss"], [1, np.nan])
+
+
+def test_a_share_that_no_float_can_hold_is_taken_as_meant(federation: sealedsum.LocalCluster) -> None:
+    values = np.arange(1, 101)
+    found = together(federation, lambda s, bank: s.quantiles(values[bank :: len(ROWS)], values / 100))
+    assert_array_equal(found, values)
+
+
+def test_values_beyond_the_range_do_not_matter_unless_the_answer_is(
+    federation: sealedsum.LocalCluster,
+) -> None:
+    column = [-np.inf, -1e40, -1e-50, 0, 1e-50, 3, 1e40, np.inf]
+    found = together(federation, lambda statistics, _: statistics.quantiles(column, [0, 0.5, 0.75, 1]))
+    assert_array_equal(found, [-np.inf, 0, 3, np.inf])
+    assert together(federation, lambda s, bank: s.moments([2 if bank else 1e-30])).mean == 1.5
+
+
+@pytest.mark.parametrize(("size", "call"), [(1e-50, "quantiles"), (-1e40, "quantiles"), (1e-23, "moments")])
+def test_an_answer_beyond_the_range_is_refused_at_every_bank(
+    federation: sealedsum.LocalCluster, size: float, call: str
+) -> None:
+    def ask(statistics: Statistics, bank: int) -> None:
+        with pytest.raises(sealedsum.BadUpdate, match="every bank scale"):
+            statistics.moments([size * bank]) if call == "moments" else statistics.quantiles([size], 0.5)
+
+    together(federation, ask)

@@ -22,6 +22,10 @@ WRAPPERS = ("_orig_mod", "module")
 """What `torch.compile` and `DataParallel` add to the names of tensors."""
 STATISTICS = ("running_mean", "running_var", "moving_mean", "moving_variance")
 """What PyTorch and Keras call the running statistics of batch normalization."""
+AS_NUMBERS = (
+    "Give dates and durations in a unit that all banks agree on, "
+    'such as (dates - np.datetime64("1970-01-01")) / np.timedelta64(1, "D")'
+)
 
 
 def is_floating(tensor: Any) -> bool:
@@ -36,6 +40,33 @@ def shape(tensor: Any) -> tuple[int, ...]:
 
 
 def to_numpy(tensor: Any) -> NDArray[Any]:
+    array = _to_array(tensor)
+    if np.ma.is_masked(array):
+        raise BadUpdate("a masked value cannot be sent: say what stands for it, with filled()")
+    return np.asarray(array)
+
+
+def to_float64(numbers: Any) -> NDArray[np.float64]:
+    """Returns real numbers, with NaN for those that are masked.
+
+    NumPy would also turn a date into a number, in a unit that may be another at each bank.
+    """
+    array = _to_array(numbers)
+    types = set(map(type, np.asarray(array).flat)) if array.dtype == object else {array.dtype.type}
+    if any(issubclass(kind, np.datetime64 | np.timedelta64 | np.complexfloating) for kind in types):
+        raise BadUpdate(f"{array.dtype} is not a type of real numbers. {AS_NUMBERS}")
+    try:
+        return np.where(np.ma.getmask(array), np.nan, np.asarray(array, np.float64))
+    except (TypeError, ValueError) as error:
+        raise BadUpdate(f"values must be real numbers, or NaN if they are missing. {AS_NUMBERS}") from error
+
+
+def _to_array(tensor: Any) -> NDArray[Any]:
+    """Keeps any mask, which `numpy.asarray` would drop."""
+    if isinstance(tensor, np.ma.MaskedArray):
+        return tensor
+    if isinstance(tensor, list | tuple) and any(isinstance(row, np.ma.MaskedArray) for row in tensor):
+        return np.ma.stack(tensor)
     if hasattr(tensor, "detach"):  # PyTorch, on any device
         tensor = tensor.detach().cpu()
         if str(tensor.dtype).startswith(("torch.bfloat16", "torch.float8")):  # which NumPy lacks
