@@ -79,6 +79,29 @@ def test_steps_with_other_settings_add_up(bank: sealedsum.Bank) -> None:
         budget.batches(loader, optimizer.original_optimizer)
 
 
+def test_no_step_is_taken_with_less_noise_than_was_paid_for(bank: sealedsum.Bank) -> None:
+    budget, (model, optimizer, loader) = Budget.create(bank, epsilon=9, delta=DELTA), make_private()
+    batches = budget.batches(loader, optimizer)
+    optimizer.noise_multiplier = 2 * NOISE
+    step(model, optimizer, *next(batches))
+    before = model.state_dict()["weight"].clone()
+    optimizer.noise_multiplier = 0.99 * NOISE
+    with pytest.raises(sealedsum.BadRequest, match="noise"):
+        step(model, optimizer, *next(batches))
+    assert torch.equal(model.state_dict()["weight"], before)
+    step(model, optimizer, *next(budget.batches(loader, optimizer, steps=1)))
+
+
+def test_no_more_steps_are_taken_than_were_paid_for(bank: sealedsum.Bank) -> None:
+    budget, (model, optimizer, loader) = Budget.create(bank, epsilon=9, delta=DELTA), make_private()
+    for x, y in budget.batches(loader, optimizer, steps=2):
+        step(model, optimizer, x, y)
+    before = model.state_dict()["weight"].clone()
+    with pytest.raises(sealedsum.BadRequest, match="paid for"):
+        step(model, optimizer, *next(iter(loader)))
+    assert torch.equal(model.state_dict()["weight"], before)
+
+
 def test_a_seed_that_other_banks_know_decides_neither_the_noise_nor_the_batches(bank: sealedsum.Bank) -> None:
     budget, batches, noises = Budget.create(bank, epsilon=9, delta=DELTA), [], []
     for _ in range(2):
