@@ -220,3 +220,27 @@ def test_with_key_holders_a_restarted_bank_trains_on_from_its_last_update() -> N
         assert torch.equal(restarted.weight, first.weight)
         result = base.exchange(weight=1, wait=PATIENCE_S)  # It has not trained, so this is the same update.
         assert (result.manifest.round, result.receipt, bank.status().receipts) == (0, None, 0)
+
+
+@pytest.mark.parametrize("missed", [1, 2])
+def test_a_late_update_goes_to_the_last_round_and_to_none_after_it(missed: int) -> None:
+    """Nobody else would join a later round. Here it would publish, so that the test cannot hang."""
+    model = make_model(0)
+    base = copy_of(model)
+    with sealedsum.local_cluster(base, banks=2, quorum=1, deadline=0.1) as cluster:
+        steady, slow = cluster.banks()
+
+        def publish(round: int) -> None:
+            steady.submit(base, round=round, weight=1, wait=PATIENCE_S)
+            steady.fetch(round, wait=PATIENCE_S)
+
+        def train() -> int:
+            for round in range(2, 2 + missed):
+                publish(round)
+            return 1
+
+        publish(1)
+        shared = SharedBase(slow, model, shared="base", max_lag=2)
+        shared.run(train, until_round=3)
+        assert shared.round == slow.status().latest_published == 3
+        assert (slow.name in slow.fetch(3).manifest.banks) == (missed == 1)
