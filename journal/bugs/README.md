@@ -149,6 +149,8 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [141](141-a-new-key-undoes-a-reshape.md) | A new key undoes a reshape that is ordered at the same time | mended |
 | [142](142-key-of-a-late-bank.md) | `publish` takes a key that a revoked bank was dealt after the rotation | mended |
 | [143](143-older-program-overwrites-the-head.md) | an older copy of a program overwrote the newer head | mended |
+| [144](144-wrong-statistics.md) | Statistics gave wrong numbers for some kinds of input | mended |
+| [145](145-noise-changes-between-batches.md) | the privacy budget undercounted when the noise changed between batches | mended |
 | [146](146-uploads-used-up.md) | After an outage of key holders, every bank is forbidden and the round never closes | mended |
 | [147](147-fedadam-turned-on-loses-training.md) | turning FedAdam on threw away all training | mended |
 | [148](148-advice-of-a-node-that-stops.md) | A node that stops for its ledger says that it is ready, and advises giving up rounds | mended |
@@ -157,4 +159,7 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [151](151-a-rotten-index.md) | One flipped bit in a backup's index passes the audit, and spoils the restored cluster | mended |
 | [152](152-no-backup-of-new-authorities.md) | A backup of the authority that follows the guides is useless after new certificate authorities | mended |
 | [153](153-latest-round-expires-during-download.md) | a loop ended when the latest round expired during its download | mended |
+| [154](154-false-ties.md) | tensors that only started as one array were taken for tied, and overwritten | mended |
+| [155](155-late-for-the-last-round.md) | with max_lag, a bank that was slow in the last round waited for ever | mended |
+| [156](156-flower-round-waits-for-weight.md) | one failed task ended a Flower run whose round waited for weight | mended |
 | [157](157-stale-genesis.md) | A disk from just after `sealedsumd restore` never catches up | mended |

@@ -1,0 +1,31 @@
+# Bug 145: the privacy budget undercounted when the noise changed between batches
+
+Status: mended.
+
+## How it showed
+
+An independent tester of the clients found it, by stepping one of Opacus's noise schedulers with each batch. After one epoch `Budget.spent` was 0.257 of a budget of 1,
+and Opacus's own accountant said 2.047. There was no error (§B10).
+
+## The cause
+
+`Budget.batches` paid for all its steps at the noise of that moment, and nothing held the optimizer to that. Nor did anything count the steps that it then took.
+
+## The fix
+
+The function that adds the noise now knows the last payment. It raises `BadRequest` for a step with less noise, or for one step too many, before any weight changes.
+A schedule of noise still works if `batches` is called again after each change.
+
+It does not notice a program that takes its paid steps on other batches than those that it was given.
+
+## The tests
+
+`test_no_step_is_taken_with_less_noise_than_was_paid_for` and `test_no_more_steps_are_taken_than_were_paid_for` in `python/tests/frameworks/test_privacy.py`. Both failed without the fix.
+
+## What it cost
+
+A call of `batches` forfeits the steps that are left of the one before.
+
+## The attack
+
+Nobody has attacked the fix yet.
