@@ -27,7 +27,7 @@ Nothing checked that an answer was within the range of the numbers that carry it
 - Rows, scores, edges, shares and metrics pass through one function, `_tensors.to_float64`. It makes a masked value NaN, and refuses dates, durations and complex numbers.
   Its error says how to turn dates into numbers, in a way that makes `NaT` NaN. We did not choose a unit for the banks, since the results and edges would then be in another unit than their rows.
 - A masked value is refused where nothing can be missing: in an update, a sum, a label or a score.
-- The weight of metrics must be a whole number from 0 to below 2^48. In Flower and FLARE a site logs the refusal, and sends no metrics.
+- The weight of metrics must be a whole number from 0 to below 2^48. In Flower and FLARE a site logs any other, and makes that step's averages NaN, so that no site waits for it.
 - A metric that is infinite or huge at any bank is NaN at every bank.
 - A share counts as smaller by 1 part in 2^50, which undoes its rounding. A share given as a float32 is still taken at its exact value.
 - A quantile beyond the range of a float32 is refused, and so are the moments of a column whose root mean square is below 1e-16 but not 0.
@@ -41,7 +41,7 @@ The tests in `python/tests/test_statistics.py` from `test_masked_values_are_miss
 ## What it cost
 
 Columns of type `datetime64` or `timedelta64` must be converted first, though they gave right answers if nothing was missing and all banks had one unit.
-A Flower or FLARE step in which a site has a weight with a fraction is like one that the site missed.
+A Flower or FLARE step in which a site has a weight with a fraction has no averages.
 The keys of quantiles changed for infinity and beyond the range of a float32, so all banks should upgrade together. No stored or wire format changed.
 
 ## The attack

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 import sealedsum
 from sealedsum import Statistics
 from sealedsum._command import run
+from sealedsum._metrics import Reporter
 from support import PATIENCE_S, eventually, make_base
 
 T = TypeVar("T")
@@ -268,3 +269,13 @@ def test_an_answer_beyond_the_range_is_refused_at_every_bank(
             statistics.moments([size * bank]) if call == "moments" else statistics.quantiles([size], 0.5)
 
     together(federation, ask)
+
+
+def test_a_sites_weight_with_a_fraction_gives_no_average_and_holds_up_no_other_site(
+    federation: sealedsum.LocalCluster,
+) -> None:
+    reporters = [Reporter(bank, PATIENCE_S) for bank in federation.banks()]
+    round = reporters[0].open_round()
+    for reporter, weight in zip(reporters, [1.9, 1, 1, 1], strict=True):
+        assert (shapes := reporter.send(round, {"loss": weight}, weight, "evaluation"))
+    assert np.isnan(reporters[1].averages(round, shapes, "evaluation")["loss"])
