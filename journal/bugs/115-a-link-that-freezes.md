@@ -74,10 +74,17 @@ The eight banks were played again, beside 16 fast ones, with a deadline of 80 s.
 So to declare a speed no longer puts such a bank behind the others. **Behind links that were narrow from the start, half of the eight still missed the round**, now of either kind. The fast banks compete for those links, as in
 [bug 120](120-a-rush-holds-a-straggler-back.md).
 
+## A third mend
+
+Freezes of 3 s still cost pieces now and then, on five sound nodes. In [the whole check at 6334da1](../promise-checks.md#the-whole-check-at-6334da1) and three more tries, the bank that sent most sent 121, 101, 161 and 101% of what
+a good link takes. An independent tester of the promises found the cause, with a traced build. The bank asked no other node if one had answered since the late ping was sent. On a slow link calls overlap, so that answer could be from just before the freeze.
+
+That shortcut is deleted: a late ping now always causes two more. `TestAnAnswerFromBeforeAFreezeDoesNotShowThatTheLinkWorks` fails with it.
+The case `a-bank-whose-link-freezes-sends-little-twice`, in `lab/promises`, then passed eight times of eight. That shows little, since it had just passed six times of six without the mend.
+The cost is those pings, which was not measured.
+
 ## What is left
 
-- **Freezes of 3 s still cost pieces now and then**, on five sound nodes. In [the whole check at 6334da1](../promise-checks.md#the-whole-check-at-6334da1) and three more tries, the bank that sent most sent 121, 101, 161 and 101% of what
-  a good link takes. All had receipts. The cause is not known, and no test shows it every time. The case is `a-bank-whose-link-freezes-sends-little-twice`, in `lab/promises`.
 - **A freeze of more than about 10 s still costs the pieces in flight.** `TestAPieceCrossesALinkThatFreezesForTwelveSeconds` shows it, and is marked as a known bug.
   A mend was built: while every node that the caller has called is silent, ping them all and wait for up to 30 s. It passed that test. But a call to three paused nodes then ended after 30.2 s and not 10.7 s,
   and a bank in a large cluster would spend that time before it tried a node that it had not called yet. The gain is small too, since the bank's kernel ends a connection that acknowledges nothing for 14 s. It was not kept.

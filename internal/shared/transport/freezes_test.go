@@ -187,3 +187,40 @@ func TestAPingThatFailsAtOnceDoesNotShowThatTheLinkWorks(t *testing.T) {
 		}
 	})
 }
+
+// linkThatFreezesOnce answers after 0.3 s, and a piece after 5 s, but stands still from 1 s to 4 s.
+type linkThatFreezesOnce struct{ since time.Time }
+
+func (l linkThatFreezesOnce) RoundTrip(r *http.Request) (*http.Response, error) {
+	due := time.Since(l.since) + 300*time.Millisecond
+	if r.Method == http.MethodPut {
+		due = 5 * time.Second
+	} else if due >= time.Second {
+		due = max(due, 4*time.Second)
+	}
+	if !clock.Sleep(r.Context(), due-time.Since(l.since)) {
+		return nil, r.Context().Err()
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+}
+
+// On a slow link calls overlap. So one node can answer after another was pinged, and before the link freezes.
+func TestAnAnswerFromBeforeAFreezeDoesNotShowThatTheLinkWorks(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute) // for the last ping to end
+		link := linkThatFreezesOnce{time.Now()}
+		dialer := Dialer{Wrap: func(http.RoundTripper) http.RoundTripper { return link }}
+		var conns []*Conn
+		for _, node := range []string{"a", "b", "c"} {
+			conns = append(conns, dialer.Dial("https://"+node+":1", &tls.Config{ServerName: node}))
+		}
+		ignore := func(*http.Response) error { return nil }
+		time.AfterFunc(650*time.Millisecond, func() {
+			_ = conns[0].Do(t.Context(), Request{Method: http.MethodGet, Path: "/"}, ignore)
+		})
+		if err := conns[2].Do(t.Context(), Request{Method: http.MethodPut, Path: "/"}, ignore); err != nil {
+			t.Errorf("the piece must be sent again: %v", err)
+		}
+	})
+}

@@ -37,7 +37,7 @@ type liveness struct {
 	// expected is how long a ping may take without meaning anything.
 	expected func() time.Duration
 	// awaitUplink, if set, returns when the caller's own link is no longer a likely cause of a late ping.
-	awaitUplink func(since time.Time, ping <-chan struct{})
+	awaitUplink func(ping <-chan struct{})
 
 	mu       sync.Mutex
 	failed   bool
@@ -105,7 +105,6 @@ func (l *liveness) alive() bool {
 	}
 	done, timeout := l.startPing(), min(max(4*expected, minPingTimeout), maxPingTimeout)
 	l.mu.Unlock()
-	asked := time.Now()
 	isLateAfter := func(wait time.Duration) bool {
 		select {
 		case <-done:
@@ -117,7 +116,7 @@ func (l *liveness) alive() bool {
 	const thaw = minPingTimeout / 2 // what the ping is still given once the link is seen to work
 	if isLateAfter(timeout - thaw) {
 		if l.awaitUplink != nil {
-			l.awaitUplink(asked, done)
+			l.awaitUplink(done)
 		}
 		// Other nodes may have shown meanwhile that everything is slow.
 		if isLateAfter(thaw) && isLateAfter(min(4*l.expected(), maxPingTimeout)-timeout) {

@@ -3,7 +3,6 @@ package transport
 import (
 	"slices"
 	"sync"
-	"time"
 )
 
 // uplink tells a silent node from a caller's own link that stands still, behind which every node is silent.
@@ -33,23 +32,17 @@ func (u *uplink) heard(c *Conn) {
 
 func (c *Conn) hasSameNode(other *Conn) bool { return c.node == other.node }
 
-// await is for a ping to c that is late. Unless another node has answered since then, it pings two, and
+// await is for a ping to c that is late. Any answer so far may be from before a freeze, so it pings two others, and
 // returns when either answers, both have failed, or the ping to c ends. It takes two, because one more node
 // may well have stopped. One of the two must be a node that has not failed, and the other may be back.
-func (u *uplink) await(c *Conn, since time.Time, ping <-chan struct{}) {
+func (u *uplink) await(c *Conn, ping <-chan struct{}) {
 	u.mu.Lock()
 	others := slices.DeleteFunc(slices.Clone(u.nodes), c.hasSameNode)
 	u.mu.Unlock()
 	var sound, failed []*liveness
 	for _, other := range others {
 		l := &other.liveness
-		l.mu.Lock()
-		hasAnswered, hasFailed := l.heardAt.After(since), l.failed
-		l.mu.Unlock()
-		if hasAnswered {
-			return
-		}
-		if hasFailed {
+		if l.hasFailed() {
 			failed = append(failed, l)
 		} else {
 			sound = append(sound, l)
