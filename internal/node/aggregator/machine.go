@@ -25,10 +25,11 @@ type MachineConfig struct {
 	Ledger *ledger.Ledger
 	// Voters, if set, names the ledger's voters.
 	Voters func() []string
-	// IsNew is as in control.Config.
-	IsNew func() bool
-	Peers speed.Peers
-	Log   *slog.Logger
+	// IsNew and KitNodes are as in control.Config.
+	IsNew    func() bool
+	KitNodes []round.NodeName
+	Peers    speed.Peers
+	Log      *slog.Logger
 }
 
 // Machine has the parts that a process has once, however many models it runs. A node is slow,

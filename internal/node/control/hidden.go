@@ -21,7 +21,8 @@ import (
 // never have been filed: the node that has it puts it back, or another order takes its place.
 //
 // A node whose disk was empty has nothing but the others' word. So it also waits until two of them answer, of which
-// one is honest. Any other goes on without those that are silent, or one dead node of three would stop the rounds.
+// one is honest, or until the only other does, if all the rest are revoked.
+// Any other node goes on without those that are silent, or one dead node of three would stop the rounds.
 // That is why every node asks again before it signs for a round, when it also goes by what silent ones handed over.
 
 // witnessesNeeded is how many other nodes must tell one whose disk was empty that it lacks no order.
@@ -67,15 +68,28 @@ func (c *Controller) noteNextOrders(end round.Position, nodes []round.Node, answ
 				identity.Identity{Role: identity.Node, Name: string(nodes[i].Name), Serial: answer.Commitment.By.Serial})
 		}
 	}
-	for _, node := range nodes {
-		if !answered[node.Name] && !slices.Contains(shown.silent, node.Name) {
-			shown.silent = append(shown.silent, node.Name)
-		}
+	if len(answered) < witnessesNeeded && c.IsNew != nil && c.IsNew() {
+		shown.silent = slices.DeleteFunc(c.possibleWitnesses(nodes), func(name round.NodeName) bool { return answered[name] })
+		shown.isUnheard = len(answered) == 0 || len(shown.silent) > 0
 	}
-	shown.isUnheard = len(answered) < witnessesNeeded && c.IsNew != nil && c.IsNew()
 	if c.inquiries.shown.Store(shown); len(shown.by) == 0 && !shown.isUnheard {
 		close(c.inquiries.hasAllOrders)
 	}
+}
+
+// possibleWitnesses adds to the nodes that were asked those which a forger may have taken off the ledger's list.
+func (c *Controller) possibleWitnesses(asked []round.Node) []round.NodeName {
+	names := slices.Clone(c.KitNodes)
+	for _, node := range asked {
+		names = append(names, node.Name)
+	}
+	if c.Voters != nil {
+		for _, voter := range c.Voters() {
+			names = append(names, round.NodeName(voter))
+		}
+	}
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), func(n round.NodeName) bool { return n == c.self || c.isRevoked(n) })
 }
 
 // isExcused reports whether the node goes on for now, since the order that it is shown may be one that a restore gave
@@ -104,7 +118,7 @@ func (c *Controller) LackedOrder() error {
 	case len(shown.by) > 0 && shown.after == state.Position():
 		return fmt.Errorf("%s shows an order %d that the ledger lacks: either another node keeps deleting it, "+
 			"or it was never filed; revoke nobody until you know which", shown.by[0].Name, shown.after.Count+1)
-	case shown.isUnheard && len(shown.silent) > 0: // With none silent, too few nodes have been added for any round.
+	case shown.isUnheard && len(shown.silent) > 0: // With none silent it is alone, and no round can publish.
 		return fmt.Errorf("its disk was empty, and two other nodes must tell it of the orders; these do not answer: %v",
 			shown.silent[:min(len(shown.silent), refusal.MaxOthers)])
 	}

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -219,6 +220,32 @@ func TestADeadNodeKeepsNoneWithAnEmptyDiskWaitingIfTwoOthersAnswer(t *testing.T)
 			t.Error("promise 10: the node waits for the dead one")
 		}
 	})
+}
+
+// Bug 162. Two nodes of three can go on, and no second other will ever answer. But a forger can also strike b out.
+func TestANodeWithAnEmptyDiskTakesTheWordOfOneOtherOnlyIfTheRestAreRevoked(t *testing.T) {
+	for name, tellOfB := range map[string]func(*node){
+		"the kit names b": func(a *node) { a.KitNodes = []round.NodeName{"a", "b", "c"} },
+		"b has a vote":    func(a *node) { a.Voters = func() []string { return []string{"b", "c"} } },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, 3, nil, func(x *cluster) {
+				x.start("c")
+				x.forgeNodes(func(nodes []round.Node) []round.Node { return slices.Delete(nodes, 1, 2) })
+				a := x.start("a")
+				a.IsNew = func() bool { return true }
+				tellOfB(a)
+				a.run(a.keepInTouch)
+				if pass(never); a.speaksOfOrders() || !strings.Contains(fmt.Sprint(a.LackedOrder()), "do not answer: [b]") {
+					t.Errorf("promise 10: the node does not say that it waits for b: %v", a.LackedOrder())
+				}
+				x.order(policy.Instruction{Revoke: new(round.RevocationOfNode("b"))})
+				if pass(never); !a.speaksOfOrders() {
+					t.Error("promise 10: the node waits for a second other, and there is none")
+				}
+			})
+		})
+	}
 }
 
 // Bug 135. a has an old disk, and starts while b restarts. The liar has opened round 2 as if order 2 did not exist.
