@@ -169,3 +169,9 @@ A sixth check attacked those three further mends, above all for harm to an hones
 - A member that is not revoked could still cause the same stall through a watch. That is [bug 140](140-a-false-compaction.md), and is mended.
 - **The 1,024 seals of a lying node break no promise.** [Whoever holds a node's kit may stop the service](../../SECURITY.md), and can do so more simply by spoiling the ledger's records.
   The stopped voter keeps its log, takes no false one, and says in its `/readyz` why it waits. The operator, who must revoke the liar anyway, moves its disk away. The promise of recovery with no operator is for faults, and not for lies. This has no test.
+
+A seventh check attacked the stamps, for harm to an honest cluster, and found none. It did not forge Raft messages.
+
+- On real processes, five nodes with an added model went through two revocations, an old disk from before a seal, an empty disk, two new nodes, a full stop, an override and the deaths of leaders.
+  A node that had a seal was also paused while three old disks overrode without it, and then joined them. Two runs under load, with revoked nodes, restores and overrides, broke no promise in 359 rounds.
+- By reading, etcd needs its own type of transport only in two hooks for its tests, which a node never calls.

@@ -65,7 +65,7 @@ The flood, the three nodes and the asker shared three cores, so the times overst
 
 So a liar could keep a handover out with almost no traffic, and then stop the witness through its ledger. A handover of over 16 kB waited for the memory for large messages, all of which one node could hold.
 And every handover waited in one queue for the disk. Now a handover takes none of that memory, a node may have only two under way, and only one of them waits for the disk.
-That costs up to 8 MB beyond the buffers for each node that lies. `TestALiarThatHoldsTheMemoryForMessagesKeepsNoHandoverOut` and `TestAFloodOfHandoversDoesNotHoldUpAnHonestOne` fail without it. It has not been attacked yet.
+That costs up to 8 MB beyond the buffers for each node that lies. `TestALiarThatHoldsTheMemoryForMessagesKeepsNoHandoverOut` and `TestAFloodOfHandoversDoesNotHoldUpAnHonestOne` fail without it.
 
 A flood that takes the processor's time still works, as the handshakes and the small handovers show. Neither handshakes nor a node's calls are metered. A meter for each has not been tried.
 It would raise the liar's price and not end the attack, since a node can also fill another's link. A node so flooded is to the others as one that is paused, and the argument above holds.
@@ -128,3 +128,6 @@ So a liar could erase what a stopped node had handed over, and the node vouched 
 A node now takes no handover until it has read that note (`TestAHandoverToAStandInErasesNoOther`, which failed before). This further mend has not been attacked yet.
 By reading, a model that has started takes its stand-in's place in a handover. What the stand-in heard from others is not passed on, so the model asks again, as after a restart.
 [The changed test](../checked-tests/last-mends.md) was checked too.
+
+A check of the mends for [floods](#floods) saw both their tests fail without them, and did not repeat the floods. By reading, an honest node sends each other node one handover at a time.
+If one is refused because the last is still being written, that last one has the same content, unless the node has restarted meanwhile.

@@ -46,4 +46,8 @@ A record that an earlier build wrote lacks the two hashes, so the round after it
 
 An independent check found, by running it, that the liar can hide the manifest, as told above. The bug had been called mended.
 By reading, another model's manifest does not pass for the one that is sought, and nor does one with fewer than two vouchers.
-The mend by the record has not been attacked yet.
+
+Another check attacked the mend by the record, and found no fault. On real processes the next round published after every copy of the last manifest was deleted: with two groups, and in two models that had been idle
+while the certificate authorities were replaced and revoked. It also did after a restore onto new nodes, with all the old ones revoked.
+With key holders, banks could not submit without that manifest, before this mend as after it, so the record was not put to the test there.
+By reading, a record with no shards, which would need no voucher, is refused as malformed, and the vouchers cover every link.

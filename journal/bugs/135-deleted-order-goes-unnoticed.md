@@ -53,13 +53,13 @@ The first and the fourth replace `TestANodeThatStartsBetweenTwoDeletionsHasTheOr
 `TestANodeThatCannotReachTheLedgerKeepsNoneFromStarting` now has the restore that it is about. Without one, the node must wait.
 
 It costs little availability. With the embedded ledger, an empty disk already needs two other voters. With an existing etcd it already named no key until two had answered, and now it also signs nothing.
-The first node that is added after an override with one survivor waits for a second, or for an override of its own. A liar can hold up the rounds by claiming more orders, as by any other word, until it is revoked.
+The first node that is added after an override with one survivor waits for a second, or for an override of its own, unless the gone nodes are revoked. A liar can hold up the rounds by claiming more orders, as by any other word, until it is revoked.
 
 ## What is left
 
 A node with an old disk goes on without those that do not answer in 2 s. So a liar can [hide an order from it](../../SECURITY.md#orders-that-a-node-has-not-seen) if every honest node that has the order is out of reach, or restarting, at its start.
 It then serves banks without the order until that is back in its view. It signs for a round only if they are out of reach at the close too, and have handed nothing over.
-With more than three nodes the same holds for an empty disk, if two others answer that lack the order or lie.
+With more than three nodes the same holds for an empty disk, if two others answer that lack the order or lie, or if [one does and the rest seem revoked](162-no-second-other.md#what-it-cost).
 `TestANodeWithAnOldDiskWaitsForAnOrderWhoseWitnessIsOutOfReach` is marked as a known bug.
 
 [Bug 13's argument](13-invented-or-deleted-receipt.md#what-is-left) holds for that, with an order in place of the receipt. L and A must be able to take an order while B is down. B must be able to return while A is dead.
@@ -106,4 +106,8 @@ An order is ignored only by the rule that a node also applies when it takes one.
 - The node that `/readyz` names may be the honest one, if another keeps deleting the order. An operator who revokes it then gives the hidden order's place to that revocation. So first find out whether that order was confirmed.
 - With several hidden orders, `/readyz` can say ready between the arrival of one and the next asking. Banks are still refused then.
 
-The [wait for the others' word](#waiting-for-the-others-word) came after these checks, and has not been attacked yet.
+The [wait for the others' word](#waiting-for-the-others-word) came after these checks. A further one attacked it on real processes, for harm to an honest cluster. It played no liar.
+
+- **With one node of three revoked, a node that lost its disk waited for ever.** That is [bug 162](162-no-second-other.md), and is mended.
+- These went on, each with an added model: the runbook's override with one survivor of three or of five, a restore followed by an empty disk and an old one, and new nodes after revocations.
+- Rounds published when a suspension, a new quorum or a revocation was given just after they had closed, while one node was paused.

@@ -163,3 +163,4 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [155](155-late-for-the-last-round.md) | with max_lag, a bank that was slow in the last round waited for ever | mended |
 | [156](156-flower-round-waits-for-weight.md) | one failed task ended a Flower run whose round waited for weight | mended |
 | [157](157-stale-genesis.md) | A disk from just after `sealedsumd restore` never catches up | mended |
+| [162](162-no-second-other.md) | With two nodes left, one that loses its disk waits for ever | mended |

@@ -32,3 +32,4 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [The tests that changed with the ledger's voters](voters.md)
 - [Changed tests: the stand-in, and a refused watch](last-mends.md)
 - [Changed checks: storms of faults](promises-storms.md)
+- [Changed tests: stamps, hidden manifests and empty disks](stamps-and-empty-disks.md)
