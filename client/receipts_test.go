@@ -390,12 +390,18 @@ func publishUnfetched(w *world) {
 // With a node's kit, one bank can show receipts in any names.
 func TestAReceiptInAnotherNameDoesNotSpoilTheMakingOfAManifest(t *testing.T) {
 	inMemory(t, specOf(3, 4, 0), func(w *world) {
-		proof := &record.Proof{Entry: record.Entry{Bank: "invented", Weight: 1}}
-		signReceipt(w, proof, 2, 1)
+		var proofs []*record.Proof
+		for _, name := range []round.Bank{"invented", "made-up"} { // A node would find one, by leaving each out in turn.
+			proof := &record.Proof{Entry: record.Entry{Bank: name, Weight: 1}}
+			signReceipt(w, proof, 2, 1)
+			proofs = append(proofs, proof)
+		}
 		w.intercept(func(e *exchange) {
 			if body := e.body; strings.HasSuffix(e.URL.Path, "/complaints") && e.from.Name == bankName(0) {
-				e.body = must.Get(json.Marshal(record.Complaint{Round: 1, Proof: proof}))
-				e.deliver()
+				for _, proof := range proofs {
+					e.body = must.Get(json.Marshal(record.Complaint{Round: 1, Proof: proof}))
+					e.deliver()
+				}
 				e.body = body
 			}
 			e.deliver()
@@ -523,6 +529,22 @@ func TestBanksMendALostRoundWhoseVouchersAreDeletedToo(t *testing.T) {
 	t.Run("before any fetch", func(t *testing.T) {
 		inMemory(t, specOf(3, 4, 0), func(w *world) {
 			publishUnfetched(w)
+			w.forgeRound(1, func(r *round.Round) { r.Vouchers = nil })
+			retireAndLose(w, "rounds", "manifests")
+		})
+	})
+}
+
+// Here an honest bank has the vouchers, and no node asks it for them.
+func TestBanksMendALostRoundWhoseVouchersOnlyABankHas(t *testing.T) {
+	t.Parallel()
+	if knownbug.Stands(t, "bug 15", "the banks have their ciphertext, and round 1 cannot be fetched") {
+		return
+	}
+	t.Run("after a fetch", func(t *testing.T) {
+		inMemory(t, specOf(3, 4, 0), func(w *world) {
+			publishUnfetched(w)
+			must.Get(w.bank(0).Fetch(w.Context(), 1, wait))
 			w.forgeRound(1, func(r *round.Round) { r.Vouchers = nil })
 			retireAndLose(w, "rounds", "manifests")
 		})

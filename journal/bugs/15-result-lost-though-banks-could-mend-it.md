@@ -41,12 +41,16 @@ Either way it keeps only a manifest that has the record's hash and two nodes' vo
 
 ## What is left
 
-**A round is lost if every honest disk with its manifest or draft is lost, no bank has fetched it, and a forger spoils its record as well.** The liar cannot bring that about alone.
-The record then had the only copy of the vouchers, the results' hashes and the salt that an honest party could read. `TestBanksMendALostRoundWhoseVouchersAreDeletedToo` shows it, and is expected to fail.
+**A round is lost if every honest disk with its manifest or draft is lost, and a forger spoils its record as well.** The liar cannot bring that about alone.
+If no bank has fetched the round, the record had the only copy of the vouchers, the results' hashes and the salt that an honest party could read. `TestBanksMendALostRoundWhoseVouchersAreDeletedToo` shows it, and is expected to fail.
 
-A forger can also take the vouchers out of the record, or delete the record. That has no fix. Take a run in which one node is dead, the liar is the second voucher, and it never signs. Take another in which it signs,
+A forger can also take the vouchers out of the record, or delete the record. Before any fetch, that has no fix. Take a run in which one node is dead, the liar is the second voucher, and it never signs. Take another in which it signs,
 and writes the record without its signature. The honest node has the same disk and the same one signature in both, and to serve the round on that would let one node publish, against promise 12.
 It is the stopping of the service that `SECURITY.md` admits, and it deletes no file from an honest disk.
+
+**After a fetch, a fix is possible, and has not been tried.** The bank that fetched has the manifest's statement, results and vouchers, but no node asks it for them, so the other banks still cannot fetch.
+`TestBanksMendALostRoundWhoseVouchersOnlyABankHas` shows it, and is expected to fail. To take only the vouchers from that bank would not do, since the forger could spoil the salt instead, which no bank is told.
+Nodes would have to serve a manifest without its details, and ask for pieces, with no help from the round's record.
 
 Every bank of the round must show its receipt to one node while that runs, and pieces are asked for only afterwards. So one of them can spoil that by keeping its receipt back, as it can with its piece.
 That has no fix either, since no honest party has that bank's entry or its update any more.
@@ -132,3 +136,11 @@ The check also built the search without one receipt. `TestAFalseReceiptOfABankOu
 
 An eighth check read these two mends, ran their tests again, and found no fault. Every call that gets a sum first waits for the write of the pledges. A list with one bank left out is kept only with the record's hash and its vouchers.
 While a manifest is lost and one receipt too many is shown, each further showing costs the node one hashing of the list for each bank. That was not measured.
+
+A ninth check attacked the two signatures and the lodging, and found no harm to honest users. On real processes it deleted every node's manifests and rounds before any fetch. The banks mended the round, with the right average:
+with no other fault, after a restore, after a node's revocation, and with three of four key holders dead. After new authorities, a renewal and the old ones' revocation, their receipts still made the manifest.
+That round's result stayed lost, since it had truly retired and the banks had submitted again. Eight rounds were right while holders were paused and killed at random, and each holder had all eight sets. Slow links to holders were not run.
+
+It found the claim that no fix is possible too wide: it holds only before any fetch. The check added the test of the other case, which runs in memory.
+By reading, it found two more narrow cases, each of which needs a forger and the lost disks. A bank does not check whether the second signature's certificate is revoked, and nodes do, so a liar with an old certificate can leave it a receipt that will not count.
+And a node that comes to hold the first shard only after it has stored its drafts does not give the sums to the holders.

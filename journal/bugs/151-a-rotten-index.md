@@ -27,4 +27,7 @@ The backup's format is now 5. An index cannot be edited by hand, and a flipped b
 
 ## The attack
 
-Not yet attacked.
+An independent check ran two cases of the tester's script again, and the audit refused both. It then emptied, halved and changed the index of a backup and of its added model. The audit and a further backup refused each, and left the file alone.
+An earlier index, copied over the first model's alone, passed the audit and took a further backup. A cluster that was restored from it gave the right averages, and went on in both models.
+
+One flaw is left. If the bit that flips is in the format's number, the index is refused as another release's, and the message does not point to the earlier indexes.

@@ -25,4 +25,5 @@ Two more backups in that procedure.
 
 ## The attack
 
-Not yet attacked.
+An independent check ran the tester's script with a backup after `cert retire`, as the guide now asks. The restored folder renewed the certificates. It found no fault.
+It did not run a restore of the backup that is made after `cert rotate`, and nor does any test.
