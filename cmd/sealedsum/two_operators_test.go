@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net/http/httptrace"
 	"os"
@@ -10,12 +11,14 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // A new key and a new shape each keep what they do not set. So they read it first, and another order may come between.
@@ -82,5 +85,25 @@ func TestAnOrderDoesNotUndoOneThatCameWhileItWasPrepared(t *testing.T) {
 		if shape := newest(); shape.Plan.Bound != bound {
 			t.Errorf("a bound of %g before call %d of a reshape has left %g", bound, n, shape.Plan.Bound)
 		}
+	}
+}
+
+// An order lapses when a round opens or publishes. Over a long link, several may do so while a new key's is worked out.
+func TestAnOrderIsGivenThoughARoundPassesWhileItIsWorkedOut(t *testing.T) {
+	t.Parallel()
+	c, ctx := clustertest.Up(t, clustertest.Small()), clustertest.Context(t)
+	operator := clustertest.Operator(t, c)
+	var n round.Number
+	_, err := operate.OrderAfresh(ctx, operator, func() (policy.Instruction, error) {
+		n++
+		if n > round.VouchersNeeded {
+			return policy.Instruction{}, errors.New("it is worked out again, though no other order has come")
+		}
+		clustertest.Submit(t, c, uint64(n), 0, 1, 2, 3)
+		_, err := operator.Await(ctx, n, time.Hour)
+		return policy.Instruction{Amend: &policy.Amendment{RetainRounds: new(9)}}, err
+	})
+	if err != nil {
+		t.Fatal(err)
 	}
 }

@@ -26,4 +26,8 @@ Each of these commands reads the model's orders or its snapshot at least once mo
 
 ## The attack
 
-Not yet attacked.
+An independent check found, by running it, that the first form of this fix could keep a new key out for as long as rounds went on. That is [bug 163](163-an-order-outlived-by-a-round.md).
+With that mended, the tester's script undid no reshape in some 60 tries, and both commands got through while one node was paused.
+
+By reading, a lying node can still bring the bug about, if both operators call it first. It holds the reshape back, and names the end of the chain that will follow it. `publish` then signs the old shape for that place.
+The node files the reshape, and later the stale order. The log shows both. That was not run, and is not mended.

@@ -164,3 +164,5 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [156](156-flower-round-waits-for-weight.md) | one failed task ended a Flower run whose round waited for weight | mended |
 | [157](157-stale-genesis.md) | A disk from just after `sealedsumd restore` never catches up | mended |
 | [162](162-no-second-other.md) | With two nodes left, one that loses its disk waits for ever | mended |
+| [163](163-an-order-outlived-by-a-round.md) | A new key or shape is never ordered while rounds are short | mended |
+| [164](164-a-failed-read-of-the-kit.md) | A node exits if its disk fails a read of its kit | mended |

@@ -26,30 +26,48 @@ import (
 // It succeeds only once two nodes have said that the order is carried out. The first may only
 // pretend, and keep the signed order for a worse moment. If it was honest, the second does nothing.
 func Order(ctx context.Context, c *remote.Cluster, what policy.Instruction) (*api.Outcome, error) {
-	return OrderAfresh(ctx, c, func() (policy.Instruction, error) { return what, nil })
+	return giveTwice(ctx, c, &what, func(conn *api.Conn) (*api.Outcome, error) {
+		return conn.Order(ctx, c.Credentials(), what)
+	})
 }
 
 // OrderAfresh is Order for an instruction that is worked out from what the cluster has, and so would undo any order
-// that came in between. It is worked out again each time that the end of the chain has been read, and holds only there.
+// that came in between. It is worked out again whenever the chain is seen to end elsewhere, and holds only there.
 func OrderAfresh(
 	ctx context.Context, c *remote.Cluster, workOut func() (policy.Instruction, error),
 ) (*api.Outcome, error) {
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
-	var outcome *api.Outcome
+	var what policy.Instruction
+	var after *round.Position
 	var failure error
-	err := c.OnTwoNodes(ctx, func(conn *api.Conn) error {
+	outcome, err := giveTwice(ctx, c, &what, func(conn *api.Conn) (*api.Outcome, error) {
 		tip, err := conn.Tip(ctx)
-		if err != nil {
-			return err
+		if err == nil && (after == nil || *after != tip.Position) {
+			after = &tip.Position
+			what, failure = workOut()
+			if failure != nil {
+				giveUp() // Another node would do no better.
+				return nil, failure
+			}
+			// An order lapses when a round opens or publishes, and the working out may take longer than a round.
+			tip, err = conn.Tip(ctx)
 		}
-		what, err := workOut()
 		if err != nil {
-			failure = err
-			giveUp() // Another node would do no better.
-			return err
+			return nil, err
 		}
-		answer, err := conn.OrderAt(ctx, *tip, c.Credentials(), what)
+		return conn.OrderAt(ctx, policy.Tip{Position: *after, Moment: tip.Moment}, c.Credentials(), what)
+	})
+	return outcome, cmp.Or(failure, err)
+}
+
+// giveTwice has two nodes carry out an order, and joins their answers.
+func giveTwice(
+	ctx context.Context, c *remote.Cluster, what *policy.Instruction, give func(*api.Conn) (*api.Outcome, error),
+) (*api.Outcome, error) {
+	var outcome *api.Outcome
+	err := c.OnTwoNodes(ctx, func(conn *api.Conn) error {
+		answer, err := give(conn)
 		if err != nil {
 			return err
 		}
@@ -66,7 +84,7 @@ func OrderAfresh(
 		return nil
 	})
 	if err != nil {
-		return nil, cmp.Or(failure, err)
+		return nil, err
 	}
 	outcome.Models = slices.Compact(slices.Sorted(slices.Values(outcome.Models)))
 	return outcome, nil
