@@ -44,6 +44,7 @@ With key holders, three nodes also send each holder all of a round's sealed sums
 - Statistics about the same rows are summed only over the same banks, so one absent bank stops them.
 - Of two training programs on one state folder, the one that saves second stops, even if it is the newer ([bug 143](bugs/143-older-program-overwrites-the-head.md)).
 - `Statistics` takes dates only as numbers, and metrics only with whole weights ([bug 144](bugs/144-wrong-statistics.md)).
+- With FedAdam, a bank's file of its last update is four times as large ([bug 168](bugs/168-fedadam-after-a-restore.md)).
 - With key holders, `max_lag` has no effect, and a holder needs about five times the disk.
 - A node with an empty disk serves no bank and signs nothing until two others answer, or the only one that is not revoked ([bug 135](bugs/135-deleted-order-goes-unnoticed.md)).
 - A forger that spoils the last round's record and hides its manifest stops the rounds until a restore ([bug 130](bugs/130-forged-links.md)). Each published round's record has two more hashes.

@@ -37,4 +37,8 @@ Nothing deletes the refused heads.
 
 ## The attack
 
-Nobody has attacked the fix yet.
+An independent check ran the tester's case again: the old program stops, and both heads are kept. A job of Flower and one of FLARE, each run again after
+a restore, stopped for no head of their own. It found no fault.
+
+By reading only: a program that is paused while it holds the folder's lock keeps its replacement waiting, as it did before. A read of the checkpoint that
+fails with an I/O error counts as damage, so the file is then replaced.

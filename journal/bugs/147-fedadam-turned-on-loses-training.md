@@ -32,4 +32,5 @@ With FedAdam, a bank makes a blank state each time that it loads a round. That w
 
 ## The attack
 
-Nobody has attacked the fix yet.
+An independent check ran the tester's case again, and turned FedAdam on after an abandoned round. The training was kept. But a bank that had not called `refresh`
+could not start the new program at all, which is [bug 167](167-fedadam-turned-on-is-not-heard-of.md).

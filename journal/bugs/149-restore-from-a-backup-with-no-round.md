@@ -27,7 +27,7 @@ In `python/tests/frameworks/test_loop_loses_nothing.py`:
 - `test_training_starts_after_a_restore_from_a_backup_with_no_round` and `test_a_running_program_keeps_its_model_when_a_restore_loses_every_round` fail without the fix.
 - `test_one_nodes_word_of_a_restore_does_not_start_the_training_again` shows that a bank which knows of a round needs an operator's signature.
 
-A model that was added just before the backup, and an override before the first round, give the same status by our reading. No test has them.
+A model that was added just before the backup, and an override before the first round, were run by hand. No test has them.
 
 ## What it cost
 
@@ -35,4 +35,10 @@ The first round after such a restore may average banks that trained in lost roun
 
 ## The attack
 
-Nobody has attacked the fix yet.
+An independent check ran the tester's case again. It also ran a model that was added before the backup, one that was added after the restore, an override before the first
+round, key holders, and real jobs of Flower and FLARE. Training went on in each.
+
+With key holders, a bank that starts from the initial weights is not summed with banks that trained in lost rounds. The round stays closed, and the operator's status names that bank.
+
+It found two faults. A lying node could set a bank that had only its head back to the initial weights ([bug 166](166-one-nodes-word-of-an-empty-backup.md)). With FedAdam,
+a bank did not really go on from its last update ([bug 168](168-fedadam-after-a-restore.md)). A bank that still had its notes refused the same lie.

@@ -36,4 +36,9 @@ One more call, and only when a bank expects a later round than the backup's. A n
 
 ## The attack
 
-Nobody has attacked the fix yet.
+An independent check ran the tester's case again, and also with an override, with key holders, with `max_lag`, with abandoned rounds before the backup, and with other
+banks that had fetched a lost round. The straggler went on in each. It still waited for ever if the cluster was lost while it fetched the latest round, which is
+[bug 165](165-restore-during-a-fetch-of-the-latest.md).
+
+By reading only, it found no way to get one update into two sums. A node can make a bank stop expecting a round that was truly abandoned. The bank then offers the same
+update again, and the client checks that against its own notes, as it does any other.

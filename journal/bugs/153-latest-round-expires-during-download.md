@@ -28,4 +28,5 @@ A bank that is always too slow for the retained rounds now keeps trying, and log
 
 ## The attack
 
-Nobody has attacked the fix yet.
+An independent check ran the tester's case again, and it passes. By reading, a node that always answers `expired` can now keep a loop waiting, as it already could
+with `unavailable`. It found no fault.

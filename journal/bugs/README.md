@@ -166,3 +166,7 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [162](162-no-second-other.md) | With two nodes left, one that loses its disk waits for ever | mended |
 | [163](163-an-order-outlived-by-a-round.md) | A new key or shape is never ordered while rounds are short | mended |
 | [164](164-a-failed-read-of-the-kit.md) | A node exits if its disk fails a read of its kit | mended |
+| [165](165-restore-during-a-fetch-of-the-latest.md) | a straggler that was fetching the latest round never noticed a restore | mended |
+| [166](166-one-nodes-word-of-an-empty-backup.md) | one node's word of a restore set a bank back to the initial weights | mended |
+| [167](167-fedadam-turned-on-is-not-heard-of.md) | a program could not start after FedAdam was turned on or off | mended |
+| [168](168-fedadam-after-a-restore.md) | with FedAdam, a restore took the model back to the backup's base | mended |

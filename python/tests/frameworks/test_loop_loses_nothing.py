@@ -1,5 +1,6 @@
 """SharedBase, and the tasks of Flower and FLARE, with a new optimizer, a second program and a restore."""
 
+import shutil
 from collections.abc import Callable, Iterator
 from dataclasses import replace
 from pathlib import Path
@@ -324,3 +325,71 @@ def test_a_task_whose_round_expires_while_it_waits_trains_from_the_latest(
 
     monkeypatch.setattr(bank, "fetch", fetch_too_late)
     assert task(bank, 1).base_round == 3
+
+
+@pytest.mark.parametrize("adam_before", [False, True])
+def test_a_program_hears_by_itself_that_fedadam_was_turned_on_or_off(
+    tmp_path: Path, adam_before: bool
+) -> None:
+    before, after = (FedAdam(), None) if adam_before else (None, FedAdam())
+    with sealedsum.local_cluster(before.layout(ZEROS) if before else ZEROS, banks=1) as cluster:
+        (bank,), file = cluster.banks(), tmp_path / "shape"
+        safetensors.numpy.save_file(after.layout(ZEROS) if after else ZEROS, file)
+        command("model", "reshape", "--kit", cluster.operator_kit, "default", file)
+        command("round", "abandon", "--kit", cluster.operator_kit, "--round", 1, "--reason", "new shape")
+        eventually(lambda: bank.status().open_round == 2)
+        assert run(bank, 2, optimizer=after).state_dict()["head"] == 1
+
+
+def lose_all_but_the_head(bank: Bank) -> None:
+    head = bank.checkpoint.read_bytes()
+    shutil.rmtree(bank.kit / "state")
+    bank.checkpoint.parent.mkdir(parents=True)
+    bank.checkpoint.write_bytes(head)
+
+
+def test_a_bank_that_has_kept_only_its_head_takes_no_nodes_word_of_a_restore(alone: LocalCluster) -> None:
+    (bank,) = alone.banks()
+    run(bank, 2)
+    lose_all_but_the_head(bank)
+    with pytest.raises(sealedsum.Unavailable, match="no operator has signed"):
+        SharedBase(ToldOfARestore(bank.kit), counter(), shared="base").catch_up(wait=0)
+
+
+def test_a_bank_that_has_kept_only_its_head_goes_on_after_a_true_restore(
+    alone: LocalCluster, tmp_path: Path
+) -> None:
+    backup = back_up(alone, tmp_path)
+    run(alone.banks()[0], 2)
+    bank = restored(alone, backup)
+    lose_all_but_the_head(bank)
+    assert run(bank, 100).state_dict()["head"] == 3
+
+
+def test_a_straggler_hears_of_a_restore_that_comes_while_it_asks_for_the_latest_round(
+    pair: LocalCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    bank, other = Bank(pair.kits[0], retry_for=1), pair.banks()[1]
+    send(other, 1)
+    backup, fetch = back_up(pair, tmp_path), bank.fetch
+
+    def restore_and_fetch(round: int | None = None, *, wait: float = 0) -> Aggregate:
+        monkeypatch.undo()
+        restored(pair, backup)
+        return fetch(round, wait=wait)
+
+    monkeypatch.setattr(bank, "fetch", restore_and_fetch)
+    _, aggregate = Rounds(bank).exchange(ZEROS, 1, Deadline(PATIENCE_S), base=0)
+    assert aggregate.manifest.round == 1
+
+
+@pytest.mark.parametrize("backups_round", [0, 1])
+def test_fedadam_goes_on_from_the_last_update_after_a_restore(tmp_path: Path, backups_round: int) -> None:
+    adam = FedAdam()
+    with sealedsum.local_cluster(adam.layout(ZEROS), banks=1) as cluster:
+        run(cluster.banks()[0], backups_round, optimizer=adam)
+        backup = back_up(cluster, tmp_path)
+        lost = run(cluster.banks()[0], 3, optimizer=adam).state_dict()["base"]
+        # Round 100 takes the place of round 3, and Adam's step hardly depends on the size of the change.
+        again = run(restored(cluster, backup), 100, optimizer=adam).state_dict()["base"]
+        assert again.numpy() == near(float(lost[0]))
