@@ -22,8 +22,8 @@ const PingPath = "/v1/ping"
 // Conn is a pool of connections to one node.
 type Conn struct {
 	url, node string
-	pool      *http.Transport
-	sender    http.RoundTripper // the pool, wrapped
+	pools     *pools
+	sender    http.RoundTripper // the pools, wrapped
 	liveness  liveness
 	latencies *latencies
 	uplink    *uplink
@@ -39,7 +39,7 @@ func (c *Conn) Suspect() bool { return c.liveness.suspect() }
 // CloseIdle closes the connections that are not in use.
 func (c *Conn) CloseIdle() {
 	c.unused.Store(true)
-	c.pool.CloseIdleConnections()
+	c.pools.current.Load().CloseIdleConnections()
 }
 
 // RoundTrip is the network's round trip to the nearest node that any of the caller's
@@ -93,6 +93,9 @@ func (c *Conn) Do(ctx context.Context, r Request, read func(*http.Response) erro
 	ctx, watch := c.liveness.watch(ctx, r.Quiet)
 	defer watch.stop()
 	err := c.do(ctx, r, watch, read)
+	if errors.Is(err, errOldCertificate) {
+		err = c.do(ctx, r, watch, read)
+	}
 	switch _, refused := errors.AsType[*refusal.Error](err); {
 	case err == nil || refused:
 		return err
@@ -135,12 +138,16 @@ func (c *Conn) do(ctx context.Context, r Request, watch *watchdog, read func(*ht
 		req.GetBody = func() (io.ReadCloser, error) { return body.reader(r.Body), nil }
 		req.Body = body.reader(r.Body)
 	}
+	pool := c.pools.current.Load()
 	resp, err := c.sender.RoundTrip(req)
 	if err != nil {
 		return err
 	}
 	defer resp.Body.Close()
 	c.heard()
+	if resp.StatusCode == http.StatusForbidden && c.pools.replaceIfOld(pool) {
+		return errOldCertificate
+	}
 	resp.Body = progressReader{resp.Body, watch}
 	return read(resp)
 }

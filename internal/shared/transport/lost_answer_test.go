@@ -156,13 +156,14 @@ func TestOnlyACallThatIsLostIsGivenUp(t *testing.T) {
 					port.conns <- node
 					return bank
 				}
-				conn.pool.DialTLSContext = func(ctx context.Context, _, _ string) (net.Conn, error) {
+				pool := conn.pools.current.Load().Transport
+				pool.DialTLSContext = func(ctx context.Context, _, _ string) (net.Conn, error) {
 					c := newBatchedConn(connect(func(net.Conn) {}), tls.Client, config)
 					return c, c.HandshakeContext(ctx)
 				}
 				if test.isTunnel {
-					tunnelThrough(&url.URL{Scheme: "http", Host: "proxy:1"}, conn.pool, config)
-					conn.pool.DialContext = counted(func(context.Context, string, string) (net.Conn, error) {
+					tunnelThrough(&url.URL{Scheme: "http", Host: "proxy:1"}, pool, config)
+					pool.DialContext = counted(func(context.Context, string, string) (net.Conn, error) {
 						return connect(func(near net.Conn) {
 							must.Get(http.ReadRequest(bufio.NewReader(near)))
 							must.Get(io.WriteString(near, "HTTP/1.1 200 OK\r\n\r\n"))
