@@ -152,7 +152,7 @@ func newBankListCommand() *cobra.Command {
 			Holders []string `json:"holders_waiting,omitempty"`
 		}{MaxWeight: ledger.Settings.Key.Residue.MaxWeight}
 		for _, cert := range known {
-			if cert.Role == string(identity.Holder) && cert.Issued.After(cert.Seen) {
+			if cert.Role == string(identity.Holder) && !cert.Issued.IsZero() && !cert.Issued.Equal(cert.Seen) {
 				result.Holders = append(result.Holders, cert.Name)
 			}
 		}
@@ -168,7 +168,7 @@ func newBankListCommand() *cobra.Command {
 			if founding := c.Federation().Founding; bank.Expires.IsZero() && m.Index < founding.Banks {
 				bank.Expires = founding.Expires
 			}
-			if issued := certificates[m.Bank].Issued; issued.After(bank.Expires) && !m.Revoked {
+			if issued := certificates[m.Bank].Issued; !issued.Equal(bank.Expires) && !m.Revoked {
 				bank.RenewedTo = issued
 			}
 			result.Banks, result.Caps = append(result.Banks, bank), result.Caps+m.Cap

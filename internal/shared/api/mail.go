@@ -26,9 +26,10 @@ type Mail struct {
 type Certificate struct {
 	Role string `json:"role"`
 	Name string `json:"name"`
-	// Seen is the end of the longest-lasting certificate with which the member has asked for its mail.
+	// Seen is the end of the newest certificate with which the member has asked for its mail.
 	Seen time.Time `json:"seen,omitzero"`
-	// Issued is the end of the certificate in the newest letter that was published for it.
+	// Issued is the end of the certificate in the newest letter that was published for it,
+	// unless Seen is of a newer one. The letter is waiting if the two differ.
 	Issued time.Time `json:"issued,omitzero"`
 }
 

@@ -1,0 +1,37 @@
+# Bug 161: Three faults of the operator's tools: a refused key, an unlisted renewal and a backup's false alarm
+
+Status: mended.
+
+## How it showed
+
+An independent tester of the operator's tools found them. None loses data.
+
+1. After an expulsion had left fewer banks than the quorum, `publish` refused the new key. An operator who then lowered the quorum had the next round publish under the expelled bank's key.
+2. `bank list` showed nobody waiting for a renewal that ended before the present certificates.
+3. If every retained round expired during a backup, it said that the folder had rounds which the cluster did not.
+
+## The cause
+
+1. Every change of the settings checked the quorum against the active banks, even one that left the quorum alone.
+2. The certificate that ended later was taken for the newer.
+3. The check for a ledger without rounds came after the expired rounds had been dropped from it.
+
+## The fix
+
+1. Only a change of the quorum makes that check. The key's weights are still checked when the bank that completes the quorum is enrolled, or the quorum is lowered.
+2. The nodes also record when each certificate starts. A renewal is waiting until the member has called with it, or with one that starts later.
+3. The backup begins again with a new snapshot. After five tries it says `unavailable`, and why, and keeps the old index.
+
+A read-only kit still goes on with whichever certificate lasts longer. `bank list` then shows its shorter renewal as waiting, and the guide says what to do.
+
+## The tests
+
+`expulsion-below-quorum.txtar` and `shorter-renewal.txtar` in `cmd/sealedsum/testdata`, and `TestABackupThatTheRoundsOvertakeBeginsAgain`. Each fails without its fix. The tester's three cases pass.
+
+## What it cost
+
+Each `expiry/` record in the ledger has 21 more bytes. A backup that the rounds overtake takes up to five times as long.
+
+## The attack
+
+Not yet attacked.
