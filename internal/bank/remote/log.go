@@ -2,6 +2,7 @@ package remote
 
 import (
 	"context"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
@@ -46,22 +47,33 @@ func (c *Cluster) Orders(ctx context.Context) (orders []*policy.SignedOrder, err
 	return orders, c.confirmOrders(ctx, orders)
 }
 
-// CheckAbandoned returns a node's refusal of round n as it is, unless it says Abandoned
-// and two nodes do not show an operator's order for that. Banks send an abandoned round's updates
+// CheckAbandoned returns what fetch does for round n, unless that is Abandoned
+// and two nodes do not show an operator's order for it. Banks send an abandoned round's updates
 // to the next. If both rounds then published, their difference could be one bank's update.
-func (c *Cluster) CheckAbandoned(ctx context.Context, n round.Number, refused error) error {
-	if !refusal.Is(refused, refusal.Abandoned) || c.Notices().IsLost(n) {
-		return refused
+//
+// Honest nodes have no such order between a restore and its resume. So that counts as
+// an outage, and fetch is called again with what is left of the wait.
+func (c *Cluster) CheckAbandoned(
+	ctx context.Context, n round.Number, wait time.Duration, fetch func(wait time.Duration) error,
+) error {
+	began, retry := c.env.Now(), c.backoff()
+	for left := wait; ; left = max(wait-c.env.Now().Sub(began), 0) {
+		refused := fetch(left)
+		if !refusal.Is(refused, refusal.Abandoned) || c.Notices().IsLost(n) {
+			return refused
+		}
+		first, err := c.FirstNotGivenUp(ctx, n)
+		if err != nil {
+			return err
+		}
+		if first > n {
+			return refused
+		}
+		if retry.wait(ctx, refused) != nil {
+			return refusal.New(refusal.Unavailable, "no operator has signed for what a node says of round %d (%v); "+
+				"keep its update out of other rounds, try again, and tell the operator if this goes on", n, refused)
+		}
 	}
-	first, err := c.FirstNotGivenUp(ctx, n)
-	if err != nil {
-		return err
-	}
-	if first > n {
-		return refused
-	}
-	return refusal.New(refusal.Unavailable, "no operator has signed for what a node says of round %d (%v); "+
-		"keep its update out of other rounds, try again, and tell the operator if this goes on", n, refused)
 }
 
 // Log returns what operators did, oldest first. It checks every signature, that the

@@ -1,0 +1,27 @@
+# Bug 158: A fetch gives up at once between a restore and the resume
+
+Status: mended.
+
+## How it showed
+
+The independent check of the promises found it. After a restore, and before `round resume`, a fetch of a round in the gap failed with `unavailable` after 0.1 s, whatever its `--retry-for`. Nothing was lost.
+
+## The cause
+
+The nodes call that round abandoned, and no operator has signed for that yet, so the bank rightly does not believe them. But it made that check after its retries had ended.
+
+## The fix
+
+`CheckAbandoned` counts such an answer as an outage, and fetches again until the bank's patience is used up. As in any outage, a longer `--wait` does not extend that.
+
+## The tests
+
+`TestAFetchKeepsTryingUntilAnOperatorHasSignedForItsRound` in `client` fails without the fix. The case that first showed the bug now tries for its 10 s.
+
+## What it cost
+
+If a node keeps lying that a round is abandoned, the bank reports that only when its patience is over, by default after a minute.
+
+## The attack
+
+Not yet attacked.
