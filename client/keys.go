@@ -145,7 +145,9 @@ func (b *Bank) keyOf(m *record.Manifest) (*ckks.Key, error) {
 	i := b.keys().index(base)
 	if i < 0 {
 		return nil, refusal.New(refusal.WrongKey, "round %d is under key %s, which is not in this kit; "+
-			"a bank gets no key from before it joined, so ask the operator only if it took part", m.Round, base)
+			"a bank gets no key from before it joined, so if it took part, ask the operator. If it is new, it can "+
+			"fetch the rounds under its own key. Should the quorum need it for the first of those, another bank "+
+			"must hand it the base: see \"A bank that joins later\" in docs/credentials.md", m.Round, base)
 	}
 	for _, newer := range b.keys()[i+1:] {
 		firstUse, err := b.state.firstUse(newer.ID())

@@ -23,6 +23,7 @@ on 100 nodes ([bug 12](bugs/12-forged-summary.md)). Nor are the mends after 653f
 
 The mends also add writes that are synced: a draft of each manifest at the nodes that sign it, a sealed sum each round at a key holder, and a note at a bank for each upload and each fetch.
 With key holders, three nodes also send each holder all of a round's sealed sums before they vouch, and wait up to 2 s for that ([bug 15](bugs/15-result-lost-though-banks-could-mend-it.md)).
+A program whose replaced certificate was refused resumes no TLS session with that node until it restarts ([bug 159](bugs/159-old-certificate-on-busy-connections.md)). That was not timed.
 
 ## Availability
 
@@ -45,6 +46,7 @@ With key holders, three nodes also send each holder all of a round's sealed sums
 - Of two training programs on one state folder, the one that saves second stops, even if it is the newer ([bug 143](bugs/143-older-program-overwrites-the-head.md)).
 - `Statistics` takes dates only as numbers, and metrics only with whole weights ([bug 144](bugs/144-wrong-statistics.md)).
 - With FedAdam, a bank's file of its last update is four times as large ([bug 168](bugs/168-fedadam-after-a-restore.md)).
+- A bank that is told without proof that its round is abandoned reports that only when its patience is over ([bug 158](bugs/158-fetch-gives-up-before-the-resume.md)).
 - With key holders, `max_lag` has no effect, and a holder needs about five times the disk.
 - A node with an empty disk serves no bank and signs nothing until two others answer, or the only one that is not revoked ([bug 135](bugs/135-deleted-order-goes-unnoticed.md)).
 - A forger that spoils the last round's record and hides its manifest stops the rounds until a restore ([bug 130](bugs/130-forged-links.md)). Each published round's record has two more hashes.

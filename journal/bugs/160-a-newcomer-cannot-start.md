@@ -1,0 +1,31 @@
+# Bug 160: A bank that replaces an expelled one cannot start by itself, if the quorum needs it
+
+Status: open.
+
+## How it showed
+
+An independent tester found it. A bank was expelled, the key was rotated, and a new bank was enrolled, with a quorum of all the banks. The newcomer's training loop waited for a round under the new key, and that round waited for the newcomer. Nothing named a way out. No data is lost, and no answer is wrong.
+
+## The cause
+
+The latest base is under the old key. A newcomer gets only the newest key, on purpose: the old one would open every earlier round. A training loop has no other source for its base.
+
+## The fix
+
+There is none yet: the rounds stop until people act. The error and [the guide](../../docs/credentials.md#a-bank-that-joins-later) now give a way out that needs no old key. Another bank hands the newcomer the base, and the newcomer trains from it for one round.
+That has been tested only with `SharedBase` and plain averaging. With FedAdam, `SharedBase` wants to fetch that round itself, and so cannot take this way.
+
+Two other ways were turned down. Giving every newcomer the old key shows it all the earlier rounds. Having it submit a placeholder puts a known update in the sum, so the quorum hides one bank fewer.
+A real fix would have a bank seal that one base to the newcomer, which is a new part of the protocol.
+
+## The tests
+
+Both are in `python/tests/frameworks/test_newcomer.py`. `test_a_newcomer_that_the_quorum_needs_starts_by_itself` is expected to fail. `test_a_newcomer_starts_from_a_base_that_another_bank_hands_it` takes the way out, with key holders and without.
+
+## What it cost
+
+Nothing.
+
+## The attack
+
+Not yet attacked.
