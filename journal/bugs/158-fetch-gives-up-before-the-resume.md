@@ -17,6 +17,7 @@ The nodes call that round abandoned, and no operator has signed for that yet, so
 ## The tests
 
 `TestAFetchKeepsTryingUntilAnOperatorHasSignedForItsRound` in `client` fails without the fix. The case that first showed the bug now tries for its 10 s.
+`TestNodeCannotPassARoundOffAsAbandoned` and `restore.txtar` relied on the early answer. They now give that one fetch a patience of 5 s, and expect the same answer.
 
 ## What it cost
 
