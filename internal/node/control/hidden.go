@@ -23,7 +23,11 @@ import (
 // A node whose disk was empty has nothing but the others' word. So it also waits until two of them answer, of which
 // one is honest, or until the only other does, if all the rest are revoked.
 // Any other node goes on without those that are silent, or one dead node of three would stop the rounds.
-// That is why every node asks again before it signs for a round, when it also goes by what silent ones handed over.
+// That is why it keeps asking those, and waits again once one shows an order. Every node also asks before it signs for
+// a round, when it goes by what silent ones handed over too.
+//
+// The liar can also file, in an order's place, another that it has kept back. So the answers name a place in each
+// node's own chain, and a node waits in the same way while one is not in its own. Only an operator knows which is right.
 
 // witnessesNeeded is how many other nodes must tell one whose disk was empty that it lacks no order.
 const witnessesNeeded = 2
@@ -47,6 +51,11 @@ func (c *Controller) endOfOrders() round.Position {
 type shownOrder struct {
 	after round.Position
 	by    []identity.Identity
+	// witnesses have shown the next order, and have not answered otherwise since. The liar can make them restart.
+	// One that only has another chain is let go if it is silent: to stop it is how an operator chooses between two.
+	witnesses []identity.Identity
+	// differsAt, unless it is 0, is a place at which the first of them has another order than this node.
+	differsAt uint64
 	// isCurrent is set if one of them was in touch with the ledger.
 	isCurrent bool
 	// isUnheard is set if the node's disk was empty, and too few answered. Those in silent did not.
@@ -54,7 +63,7 @@ type shownOrder struct {
 	silent    []round.NodeName
 }
 
-// noteNextOrders takes the answers of all the nodes to a question that named the end of this one's chain.
+// noteNextOrders takes the nodes' answers to a question that named the end of this one's chain.
 func (c *Controller) noteNextOrders(end round.Position, nodes []round.Node, answers []*api.Testimony) {
 	shown, answered := &shownOrder{after: end}, map[round.NodeName]bool{}
 	for i, answer := range answers {
@@ -62,19 +71,49 @@ func (c *Controller) noteNextOrders(end round.Position, nodes []round.Node, answ
 			continue
 		}
 		answered[nodes[i].Name] = true
-		if answer.NextOrder != nil && c.mayFollow(end, answer.NextOrder) {
-			shown.isCurrent = shown.isCurrent || !answer.IsOutOfTouch
-			shown.by = append(shown.by,
-				identity.Identity{Role: identity.Node, Name: string(nodes[i].Name), Serial: answer.Commitment.By.Serial})
+		if showsNext := c.showsNext(end, answer); showsNext || c.differs(answer) {
+			by := identity.Identity{Role: identity.Node, Name: string(nodes[i].Name), Serial: answer.Commitment.By.Serial}
+			if showsNext {
+				shown.witnesses = append(shown.witnesses, by)
+			} else if len(shown.by) == 0 {
+				shown.differsAt = answer.Chain.Count
+			}
+			shown.isCurrent = shown.isCurrent || showsNext && !answer.IsOutOfTouch
+			shown.by = append(shown.by, by)
 		}
 	}
 	if len(answered) < witnessesNeeded && c.IsNew != nil && c.IsNew() {
 		shown.silent = slices.DeleteFunc(c.possibleWitnesses(nodes), func(name round.NodeName) bool { return answered[name] })
 		shown.isUnheard = len(answered) == 0 || len(shown.silent) > 0
 	}
-	if c.inquiries.shown.Store(shown); len(shown.by) == 0 && !shown.isUnheard {
-		close(c.inquiries.hasAllOrders)
+	c.holdToSilentWitnesses(shown, answered)
+	c.inquiries.shown.Store(shown)
+	if hasAll, had := len(shown.by) == 0 && !shown.isUnheard, c.HasAllOrders(); hasAll && !had {
+		close(*c.inquiries.hasAllOrders.Load())
+	} else if had && !hasAll {
+		c.inquiries.hasAllOrders.Store(new(make(chan struct{})))
 	}
+}
+
+func (c *Controller) holdToSilentWitnesses(shown *shownOrder, answered map[round.NodeName]bool) {
+	last := c.inquiries.shown.Load()
+	if last == nil || last.after != shown.after {
+		return
+	}
+	for _, node := range last.witnesses {
+		if !answered[round.NodeName(node.Name)] && !c.firstModel().Revoked.Bars(node) {
+			if shown.witnesses = append(shown.witnesses, node); !shown.isUnheard { // Otherwise it waits anyway.
+				shown.by = append(shown.by, node)
+			}
+		}
+	}
+}
+
+// differs reports whether a node says that it has another order than this one in some place. A disk from before a
+// restore or an override has that honestly, and gives way by itself. Its orders confirm another restore, or none.
+func (c *Controller) differs(answer *api.Testimony) bool {
+	state, _ := c.View.State()
+	return answer != nil && answer.ResumedAt == state.ResumedAt && !state.Extends(answer.Chain)
 }
 
 // possibleWitnesses adds to the nodes that were asked those which a forger may have taken off the ledger's list.
@@ -100,12 +139,18 @@ func (c *Controller) isExcused() bool {
 	return shown != nil && !shown.isCurrent && !shown.isUnheard && state.RestoredAt > state.ResumedAt
 }
 
-// mayFollow is false for an order that no node can have accepted at that place.
-func (c *Controller) mayFollow(end round.Position, signed *policy.SignedOrder) bool {
+// showsNext reports whether an answer has an order that a node can have accepted after end. Only the revocations
+// before that place count, in this model's own chain: the order may have been given before any other.
+func (c *Controller) showsNext(end round.Position, answer *api.Testimony) bool {
+	if answer == nil || answer.NextOrder == nil {
+		return false
+	}
 	state, _ := c.View.State()
-	o, by, err := signed.Open(state.Verifier, c.firstModel().Revoked)
+	o, by, err := answer.NextOrder.Open(state.Verifier, nil)
 	if err == nil && o.After == end && state.Position() == end {
-		_, err = state.Decide(o, by)
+		if err = state.Revoked.CheckAt(by, round.AtAnyMoment); err == nil {
+			_, err = state.Decide(o, by)
+		}
 	}
 	return err == nil && o.After == end
 }
@@ -113,9 +158,13 @@ func (c *Controller) mayFollow(end round.Position, signed *policy.SignedOrder) b
 // LackedOrder says for which order or which nodes this one waits, or returns nil.
 func (c *Controller) LackedOrder() error {
 	state, _ := c.View.State()
+	_, isOutOfTouch := c.View.OutOfTouch() // It cannot then know what the ledger lacks.
 	switch shown := c.inquiries.shown.Load(); {
 	case shown == nil || c.isExcused():
-	case len(shown.by) > 0 && shown.after == state.Position():
+	case shown.differsAt > 0:
+		return fmt.Errorf("%s says that it has another order %d than this node: either it lies, or some node has "+
+			"replaced an order in the ledger; find out which orders were confirmed", shown.by[0].Name, shown.differsAt)
+	case len(shown.by) > 0 && shown.after == state.Position() && !isOutOfTouch:
 		return fmt.Errorf("%s shows an order %d that the ledger lacks: either another node keeps deleting it, "+
 			"or it was never filed; revoke nobody until you know which", shown.by[0].Name, shown.after.Count+1)
 	case shown.isUnheard && len(shown.silent) > 0: // With none silent it is alone, and no round can publish.
@@ -139,10 +188,10 @@ func (c *Controller) FreshOrdersToTake(ctx context.Context, o *policy.Order) (*r
 	return c.ordersThatRemain(ctx)
 }
 
-// HasAllOrders reports whether the node has, since its start, had all the orders that the others could show it.
+// HasAllOrders reports whether the node had all the orders that the others could show it, when it last asked.
 func (c *Controller) HasAllOrders() bool {
 	select {
-	case <-c.inquiries.hasAllOrders:
+	case <-*c.inquiries.hasAllOrders.Load():
 		return true
 	default:
 		return false
@@ -152,6 +201,7 @@ func (c *Controller) HasAllOrders() bool {
 // recheckWithNewOrders has the closed round checked again if it was checked without an order that was hidden.
 func (c *Controller) recheckWithNewOrders(state *rules.State) {
 	v := &c.vouching
+	v.hasAllOrders = v.hasAllOrders && c.HasAllOrders()
 	if (!v.hasAllOrders || !v.isCleared) && state.Position() != v.wanted.Orders {
 		v.checked = nil
 	}
@@ -195,9 +245,10 @@ func (c *Controller) AwaitOrders(ctx context.Context) error {
 	if c.isExcused() {
 		return nil
 	}
-	if clock.Await(ctx, c.inquiries.hasAllOrders, nil, 2*timing.ProbeTimeout); !c.HasAllOrders() && !c.isExcused() {
+	clock.Await(ctx, *c.inquiries.hasAllOrders.Load(), nil, 2*timing.ProbeTimeout)
+	if !c.HasAllOrders() && !c.isExcused() {
 		return refusal.New(refusal.Unavailable,
-			"%s has started, and may lack orders that other nodes have; try another node, and tell the operator", c.self)
+			"%s may lack orders that other nodes have; try another node, and tell the operator", c.self)
 	}
 	return nil
 }

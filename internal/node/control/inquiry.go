@@ -61,8 +61,8 @@ func removes(name round.NodeName) func(*policy.Order) bool {
 type inquiries struct {
 	greeting sync.Once
 	greeted  *inquiry
-	// hasAllOrders is closed once no node shows an order that this one lacks. See hidden.go.
-	hasAllOrders chan struct{}
+	// hasAllOrders is closed once no node shows an order that this one lacks, and replaced if one does. See hidden.go.
+	hasAllOrders atomic.Pointer[chan struct{}]
 	shown        atomic.Pointer[shownOrder]
 
 	mu           sync.Mutex
@@ -70,7 +70,7 @@ type inquiries struct {
 	// heard has what each node has committed to. After a restart the node asks again.
 	heard  map[round.NodeName]api.Commitment
 	recent []*inquiry
-	// missed has the nodes that have not answered some question, and are to be greeted again.
+	// missed has the nodes that are to be greeted again: they have not answered, or may have other orders.
 	missed    map[round.NodeName]bool
 	hasMissed clock.Signal
 }
@@ -81,7 +81,7 @@ type inquiry struct {
 	done  chan struct{}
 	// against says what each node holds against the lists.
 	against map[round.NodeName]string
-	// orders is the end of the chain that was named. lacksOrder is set if some node has more.
+	// orders is the end of the chain that was named. lacksOrder is set if some node has more, or others.
 	orders     round.Position
 	lacksOrder atomic.Bool
 	// isMoot is set if the round has published or been given up meanwhile.
@@ -211,6 +211,9 @@ func (c *Controller) Testify(from round.NodeName, q *api.Inquiry) (*api.Testimon
 	if len(q.Handover) > 0 {
 		return c.takeHandover(from, q)
 	}
+	if !state.Extends(q.Orders) {
+		c.greetAgain(from)
+	}
 	c.witness.mu.Lock()
 	receipts := maps.Clone(c.witness.Rounds[q.About.Round].Receipts)
 	isOver := q.About.Round <= c.witness.Over
@@ -239,7 +242,16 @@ func (c *Controller) Testify(from round.NodeName, q *api.Inquiry) (*api.Testimon
 	_, isOutOfTouch := c.View.OutOfTouch()
 	return &api.Testimony{
 		Word: word, Receipts: receipts, IsOver: isOver, NextOrder: c.orderAfter(q.Orders), IsOutOfTouch: isOutOfTouch,
+		Chain: state.PositionAt(min(q.Orders.Count, uint64(len(state.Orders)))), ResumedAt: state.ResumedAt,
 	}, nil
+}
+
+func (c *Controller) greetAgain(name round.NodeName) {
+	in := &c.inquiries
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.missed[name] = true
+	in.hasMissed.Raise()
 }
 
 func digestsOf(state *rules.State, id round.GroupID) map[round.Bank]round.Hash {
@@ -331,7 +343,7 @@ func (c *Controller) survey(
 }
 
 // keepInTouch greets all the nodes, and then those that have missed a question, until they answer.
-// One that was only cut off would otherwise not hear what this node has signed meanwhile.
+// One that was only cut off would otherwise not hear what this node has signed meanwhile, nor show its orders.
 func (c *Controller) keepInTouch(ctx context.Context) {
 	in := &c.inquiries
 	for c.catchUpOnOrders(ctx); ctx.Err() == nil; {
@@ -347,7 +359,12 @@ func (c *Controller) keepInTouch(ctx context.Context) {
 		clear(in.missed)
 		in.mu.Unlock()
 		nodes := slices.DeleteFunc(c.others(true), func(node round.Node) bool { return !missed[node.Name] })
-		c.survey(ctx, nodes, api.Lists{}, round.Position{})
+		end := c.endOfOrders()
+		answers := c.survey(ctx, nodes, api.Lists{}, end)
+		if slices.ContainsFunc(answers, func(a *api.Testimony) bool { return c.showsNext(end, a) || c.differs(a) }) {
+			c.noteNextOrders(end, nodes, answers)
+			c.catchUpOnOrders(ctx)
+		}
 	}
 }
 
@@ -366,7 +383,7 @@ func (c *Controller) conduct(ctx context.Context, state *rules.State, q *inquiry
 	}
 	handed := c.handedOver()
 	for i, answer := range answers {
-		hasMoreOrders := n != 0 && answer != nil && answer.NextOrder != nil && c.mayFollow(q.orders, answer.NextOrder)
+		hasMoreOrders := n != 0 && c.showsNext(q.orders, answer)
 		if seen, isHanded := handed[nodes[i].Name]; answer == nil && isHanded && n != 0 {
 			answer = testimonyFrom(seen, q.about, state.Members)
 			hasMoreOrders = seen.Orders > q.orders.Count && seen.ResumedAt >= state.ResumedAt
@@ -376,7 +393,13 @@ func (c *Controller) conduct(ctx context.Context, state *rules.State, q *inquiry
 		}
 		if hasMoreOrders {
 			q.against[nodes[i].Name] = fmt.Sprintf("has an order %d, which the ledger lacks", q.orders.Count+1)
+		}
+		if differs := c.differs(answer); differs || hasMoreOrders {
+			if differs {
+				q.against[nodes[i].Name] = fmt.Sprintf("has another order %d than this node", answer.Chain.Count)
+			}
 			q.lacksOrder.Store(true)
+			c.greetAgain(nodes[i].Name)
 		}
 		if answer.IsOver {
 			q.against[nodes[i].Name], isPassed = "has seen the round end", true

@@ -103,7 +103,7 @@ type Word struct {
 type Inquiry struct {
 	Word
 	About Lists `json:"about"`
-	// Orders is the end of the chain, at a node that has started or is about to sign.
+	// Orders is the end of the chain, at the node that asks.
 	Orders round.Position `json:"orders,omitzero"`
 	// Handover is set by a node that is about to stop. It then asks for the other's, and for nothing else.
 	Handover Handover `json:"handover,omitempty"`
@@ -133,6 +133,10 @@ type Testimony struct {
 	IsOver bool `json:"is_over,omitempty"`
 	// NextOrder is the order that follows those of the Inquiry, if the node has one.
 	NextOrder *policy.SignedOrder `json:"next_order,omitempty"`
+	// Chain is the place in the node's own chain after as many orders as the Inquiry has, or its end if that is
+	// earlier. ResumedAt is the first round after the last restore that its orders confirm.
+	Chain     round.Position `json:"chain,omitzero"`
+	ResumedAt round.Number   `json:"resumed_at,omitempty"`
 	// IsOutOfTouch says that the node cannot reach the ledger, so a restore may have given NextOrder up.
 	IsOutOfTouch bool `json:"is_out_of_touch,omitempty"`
 	// Handover answers that of an Inquiry.

@@ -1,0 +1,160 @@
+package control
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/node/rules/rulestest"
+	"github.com/sealedsum/sealedsum/internal/node/view"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// expectWait wants the node to refuse banks, and to say why. With no reason it wants it to serve them.
+func (n *node) expectWait(why string) {
+	n.x.Helper()
+	pass(never)
+	serves, said := n.HasAllOrders() && n.speaksOfOrders(), n.LackedOrder()
+	if why == "" && (!serves || said != nil) {
+		n.x.Fatalf("%s waits: %v", n.self, said)
+	} else if why != "" && (serves || !strings.Contains(fmt.Sprint(said), why)) {
+		n.x.Fatalf("promise 10: %s serves banks: %v. It says %q, and not %q", n.self, serves, said, why)
+	}
+}
+
+// Bug 135. a has an old disk, and starts while b, which has the orders, is out of reach.
+func TestANodeThatWentOnWithoutAnAnswerStopsOnceItIsShownAnOrder(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		b := x.start("b")
+		x.order(suspension("bank-6"))
+		x.order(suspension("bank-7"))
+		orders := x.state().Orders
+		x.hideOrders()
+		x.start("c")
+		x.nodes.Delete(b.self)
+		a := x.start("a")
+		a.run(a.keepInTouch)
+		a.expectWait("")
+		x.nodes.Store(b.self, b)
+		a.expectWait("b shows an order 1")
+		x.file(orders[:1])
+		a.expectWait("b shows an order 2")
+		x.file(orders)
+		a.expectWait("")
+	})
+}
+
+// Bug 135. The liar makes b restart.
+func TestANodeGoesOnWaitingForAnOrderWhoseWitnessFallsSilent(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		b := x.start("b")
+		x.order(suspension("bank-7"))
+		x.hideOrders()
+		x.start("c")
+		a := x.start("a")
+		a.run(a.keepInTouch)
+		a.expectWait("b shows an order 1")
+		x.nodes.Delete(b.self)
+		a.expectWait("b shows an order 1")
+		x.start("b") // It has lost the order too.
+		a.expectWait("")
+	})
+}
+
+// replaceOrders leaves the ledger with other orders than the nodes that run have.
+func (x *cluster) replaceOrders(with ...policy.Instruction) {
+	p := kits.Policy(x.genesis)
+	for _, what := range with {
+		tip := policy.Tip{Position: p.Position(), Moment: round.Moment{Newest: 1}}
+		p = must.Get(p.With(must.Get(tip.Sign(kits.Operator("ops"), time.Now(), what))))
+	}
+	x.hideOrders()
+	x.file(p.Orders)
+}
+
+// Bug 135. The liar files orders that it has kept back. Either chain may be the longer.
+func TestNodesWithDifferentOrdersBothStop(t *testing.T) {
+	kept := []policy.Instruction{suspension("bank-3"), suspension("bank-4"), suspension("bank-5")}
+	for i := range kept {
+		withCluster(t, 3, nil, func(x *cluster) {
+			x.start("c")
+			x.start("a")
+			b := x.start("b")
+			b.run(b.keepInTouch)
+			x.order(suspension("bank-6"))
+			x.order(suspension("bank-7"))
+			x.replaceOrders(kept[:i+1]...)
+			x.start("c")
+			a := x.start("a")
+			a.run(a.keepInTouch)
+			a.expectWait("b says that it has another order")
+			b.expectWait("a says that it has another order")
+			x.nodes.Delete(b.self)
+			a.expectWait("")
+		})
+	}
+}
+
+// Bug 135. b is out of reach when a starts, and back at the close.
+func TestANodeSignsForNoRoundWhileAnotherHasDifferentOrders(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		b := x.start("b")
+		x.order(suspension("bank-7"))
+		x.receive(0)
+		x.step()
+		x.replaceOrders(suspension("bank-6"))
+		x.nodes.Delete(b.self)
+		a := x.start("a")
+		a.speaksOfOrders()
+		x.nodes.Store(b.self, b)
+		a.run(a.report)
+		a.storeResults(nil, 0, 1)
+		x.expectAfter(never, "a voucher without the order", a.vouches)
+		if said := fmt.Sprint(a.Objection()); !strings.Contains(said, "b says that it has another order 1") {
+			t.Errorf("the node says: %s", said)
+		}
+	})
+}
+
+// b has a disk from before a restore, which has given its order up.
+func TestOrdersFromBeforeARestoreKeepNoNodeWaiting(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		x.start("b")
+		x.order(suspension("bank-7"))
+		x.replaceOrders(suspension("bank-6"))
+		x.forgeRestore(100)
+		a := x.start("a")
+		a.run(a.keepInTouch)
+		if pass(never); !a.speaksOfOrders() || a.LackedOrder() != nil {
+			t.Fatal("the node would not take the operator's confirmation:", a.LackedOrder())
+		}
+		resume := rulestest.Order(kits, "ops", policy.Instruction{Resume: true}, rules.Handover{})
+		must.Get(a.View.Update(x.Context(), resume))
+		a.expectWait("")
+	})
+}
+
+// Bug 135. The order of an added model is hidden, and the first model has revoked its operator since.
+func TestANodeWaitsForAnOrderWhoseOperatorAnotherModelHasRevokedSince(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		x.start("b")
+		x.order(suspension("bank-7"))
+		x.hideOrders()
+		p := kits.Policy(x.genesis)
+		revoke := policy.Instruction{Revoke: &round.Revocation{Role: "operator", Name: "ops"}}
+		signed := must.Get(policy.Tip{Position: p.Position()}.Sign(kits.Operator("eve"), time.Now(), revoke))
+		first := ledger.New(x.store, p, "a", new(must.Log).Logger())
+		first.Recall(must.Get(p.With(signed)))
+		go first.Run(x.Context())
+		a := x.start("a")
+		a.View.FirstModel = view.New(a.View.Self, first, new(must.Log).Logger())
+		if <-a.greet(x.Context()).done; a.HasAllOrders() {
+			t.Error("promise 10: the node serves banks without the order")
+		}
+	})
+}
