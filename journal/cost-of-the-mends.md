@@ -48,6 +48,7 @@ A program whose replaced certificate was refused resumes no TLS session with tha
 - With FedAdam, a bank's file of its last update is four times as large ([bug 168](bugs/168-fedadam-after-a-restore.md)).
 - A bank that is told without proof that its round is abandoned reports that only when its patience is over ([bug 158](bugs/158-fetch-gives-up-before-the-resume.md)).
 - With key holders, `max_lag` has no effect, and a holder needs about five times the disk.
+- Nodes whose chains of orders differ serve no bank until an operator stops one side ([bug 135](bugs/135-deleted-order-goes-unnoticed.md#asking-on-and-comparing-chains)).
 - A node with an empty disk serves no bank and signs nothing until two others answer, or the only one that is not revoked ([bug 135](bugs/135-deleted-order-goes-unnoticed.md)).
 - A forger that spoils the last round's record and hides its manifest stops the rounds until a restore ([bug 130](bugs/130-forged-links.md)). Each published round's record has two more hashes.
 

@@ -70,9 +70,20 @@ Or the others may have lost their disks, and have been sent a forgery that conti
 One idea has not been built, for a node that had lost its vote before it was revoked. Every node would keep a chain of hashes over the log, and the last index that it took from each node, directly or not.
 A voter could then ask that a ledger continues its own log, and took nothing from the revoked node after that lost its vote. This changes every copy, snapshot and append, and would leave the case above.
 
-**A misled node may be taken for one that is only behind.** This is by reading, and has no test. The thief gives it a forged database with the term and index of a true entry from before the seal, and commits nothing after that.
+**A misled node may be taken for one that is only behind.** The thief gives it a forged database with the term and index of a true entry from before the seal, and commits nothing after that.
 If the node still has its vote, the true leader later sends it the entries that follow, with the seals. Its answers and its copies then pass for true ones. No seal can tell, since the node has them all.
-A fix that has not been tried: members compare a cryptographic hash of their records at one revision, before one that has taken a copy answers, leads or gives copies.
+`TestAMisledVoterDoesNotPassForOneThatIsOnlyBehind` shows this on real processes, and is expected to fail. The misled member has the seal, and answers without a confirmed write.
+It must keep running: a voter that starts beside a quorum takes a new copy, which mends it.
+
+Two small fixes were built, and run on real processes. Neither was kept.
+
+| what was built | why it failed |
+| --- | --- |
+| etcd's own comparison of the members' hashes, once a second. | The member still gave the wrong answer, and writes went on with no alarm, in 3 runs of 3. etcd passes over a member that lacks the leader's revision. By reading, its hash is a CRC-32, which a thief can match, and its alarm stops all the members. |
+| A follower that applies a seal stops, and takes a new copy as at a start. | The test above passed in 3 runs of 3. But two honest voters of three then stopped for good when the third was dead: `TestAVoterThatHasMissedASealStillVotesAndCatchesUp` failed in 3 of 3. |
+
+A larger fix has not been tried: members compare a cryptographic hash of their records at one revision, before one that has missed a seal answers, leads or gives copies.
+It needs a hash that compaction does not change, and two members that agree, or one liar's word would make a sound member give up its database.
 
 Two earlier fixes were built and rejected too. In one, a node was no witness while its own orders lacked a revocation that it had been shown. An order that was never carried out would have kept it from being one until it restarted.
 In the other, nodes passed on the witnesses by which they had taken a log, and refused any ledger that rested on one that had been revoked by then. That also refused sound ledgers, as it went by clocks.

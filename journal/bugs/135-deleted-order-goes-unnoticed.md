@@ -55,21 +55,39 @@ The first and the fourth replace `TestANodeThatStartsBetweenTwoDeletionsHasTheOr
 It costs little availability. With the embedded ledger, an empty disk already needs two other voters. With an existing etcd it already named no key until two had answered, and now it also signs nothing.
 The first node that is added after an override with one survivor waits for a second, or for an override of its own, unless the gone nodes are revoked. A liar can hold up the rounds by claiming more orders, as by any other word, until it is revoked.
 
+## Asking on, and comparing chains
+
+Four more routes were closed later, in the same file.
+
+- **A node that went on without an answer keeps asking**, every 5 s. Once it is shown an order that it lacks, it waits as at its start. It also asks a node that names an unknown order in a question, or objects at a close.
+  Test: `TestANodeThatWentOnWithoutAnAnswerStopsOnceItIsShownAnOrder`.
+- **It goes on waiting if the node that showed the order falls silent**, which the liar can bring about. Test: `TestANodeGoesOnWaitingForAnOrderWhoseWitnessFallsSilent`.
+- **Nodes compare their chains**, since the liar can file in an order's place another that it has kept back. Each answer names a place in its node's chain. A node waits, and signs nothing, while that is not in its own.
+  Chains differ honestly after a restore or an override. So they count only if both confirm the same restore, and keep no node from taking `round resume`.
+  Tests: `TestNodesWithDifferentOrdersBothStop` and `TestANodeSignsForNoRoundWhileAnotherHasDifferentOrders`.
+- **In an added model, only that model's own revocations make a shown order void**, as when a node reads it from the ledger. Test: `TestANodeWaitsForAnOrderWhoseOperatorAnotherModelHasRevokedSince`.
+
+All five were seen to fail without the change. They run several nodes' controllers in one process. `TestOrdersFromBeforeARestoreKeepNoNodeWaiting` shows that it goes no further.
+`TestNodesThatMissAnOrderSayNothingOfKeysOrOrders` restarted its nodes one by one, on real processes. The first is now never ready, since the others have another order, so it restarts them together.
+
+That costs two optional fields in an answer. A liar can stop the others by saying that its chain differs, until it is stopped or revoked.
+Two restores with the same first round also give chains that differ, so a disk from the first stops the others until its node is switched off. The [runbook](../../docs/runbook.md) says what to do.
+This part has not been attacked yet.
+
 ## What is left
 
 A node with an old disk goes on without those that do not answer in 2 s. So a liar can [hide an order from it](../../SECURITY.md#orders-that-a-node-has-not-seen) if every honest node that has the order is out of reach, or restarting, at its start.
-It then serves banks without the order until that is back in its view. It signs for a round only if they are out of reach at the close too, and have handed nothing over.
+It then serves banks without the order until that is back in its view, or one of them answers. It signs for a round only if they are out of reach at the close too, and have handed nothing over.
 With more than three nodes the same holds for an empty disk, if two others answer that lack the order or lie, or if [one does and the rest seem revoked](162-no-second-other.md#what-it-cost).
 `TestANodeWithAnOldDiskWaitsForAnOrderWhoseWitnessIsOutOfReach` is marked as a known bug.
 
 [Bug 13's argument](13-invented-or-deleted-receipt.md#what-is-left) holds for that, with an order in place of the receipt. L and A must be able to take an order while B is down. B must be able to return while A is dead.
 B sees the same whether L hides an order or there is none. To wait would stop an honest cluster of three whenever one node restarts while another is dead.
 
-Three parts lie outside that argument, and have not been tried:
+Two parts lie outside that argument. Both are by reading, and have not been tried:
 
-- Once A is within reach again, B could stop serving banks at once. It now only refuses the next close.
-- The liar can file in the order's place another signed one that it has kept back. Nodes could compare their chains, and all stop where those differ.
-- In an added model, a node does not wait for an order whose operator the first model has revoked since, nor therefore for those after it.
+- Chains that confirm different restores are not compared. So the liar can file in the order's place a confirmation of a restore, which an operator and the authority have signed and it has kept back.
+- A node that keeps running, and is only kept from the ledger while an order is given and deleted, asks nobody until a round closes or another node asks it. Nodes could ask each other all the time.
 
 ## The attack
 

@@ -53,7 +53,13 @@ func TestNodesThatMissAnOrderSayNothingOfKeysOrOrders(t *testing.T) {
 	for _, node := range v.Nodes() {
 		must.Do(v.Stop(v.ctx, node.Name))
 		must.Do(os.RemoveAll(filepath.Join(node.DataDir, "orders")))
-		must.Do(v.Start(v.ctx, node.Name))
+	}
+	// They start together, since none is ready while another still has the true order.
+	for _, node := range v.Nodes() {
+		must.Do(v.Launch(node.Name))
+	}
+	for _, node := range v.Nodes() {
+		must.Do(v.WaitReady(v.ctx, node.Name))
 	}
 	for node := range v.Nodes() {
 		v.until(node, "which this node has seen, is gone")

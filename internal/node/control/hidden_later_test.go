@@ -110,6 +110,7 @@ func TestANodeSignsForNoRoundWhileAnotherHasDifferentOrders(t *testing.T) {
 		x.replaceOrders(suspension("bank-6"))
 		x.nodes.Delete(b.self)
 		a := x.start("a")
+		x.ledger = a.View.Ledger // The test's own reader holds to the first chain.
 		a.speaksOfOrders()
 		x.nodes.Store(b.self, b)
 		a.run(a.report)
