@@ -26,4 +26,5 @@ If the other banks go on beyond this bank's `until_round`, they do so without it
 
 ## The attack
 
-Nobody has attacked the fix yet.
+An independent check reran the first tester's case, in which all three banks now return. By reading, it followed a last round that closes during the upload,
+one that is abandoned, and a restore. It found nothing. Flower and FLARE have no `until_round`, and a task does not wait for the round that it submits to.

@@ -28,4 +28,6 @@ As in bug 82, the failure uses up one round of the framework. So does each task 
 
 ## The attack
 
-Nobody has attacked the fix yet.
+An independent check reran the first tester's case, and the run now ends well. By reading, a site that wrongly believes that a round waits for weight only trains again,
+and its first update still counts. A FLARE site does not look whether a round of metrics can close, for weight or for a quorum. It waits for `wait` seconds, and goes on with no averages.
+The check did not run FLARE with a largest portion.

@@ -35,3 +35,4 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed tests: stamps, hidden manifests and empty disks](stamps-and-empty-disks.md)
 - [Changed tests: two signatures, the backup's index and new authorities](receipts.md)
 - [Changed tests: the simulation's banks](training-loops.md)
+- [Changed tests: statistics, ties and the privacy budget](numbers.md)

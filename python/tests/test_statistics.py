@@ -208,12 +208,53 @@ def test_masked_values_are_missing(federation: sealedsum.LocalCluster) -> None:
     assert_array_equal(found["loss"], [1, 2, 3, np.nan])
 
 
+def test_dates_and_durations_are_seconds_whatever_unit_each_bank_has(
+    federation: sealedsum.LocalCluster,
+) -> None:
+    months = np.array(["1969-12", "2026-01", "NaT", "2026-03", "2026-08"], "datetime64[M]")
+    dates = [months.astype(f"datetime64[{unit}]") for unit in ("M", "D", "250ms", "ns")]
+    since = [own - np.datetime64("1970-01-01") for own in dates]
+    seconds = months[~np.isnat(months)].astype("datetime64[s]").astype(np.float64)
+    for rows in dates, since:
+
+        def ask(statistics: Statistics, bank: int, rows: Any = rows) -> Any:
+            own = rows[bank]
+            moments, median = statistics.moments(own), statistics.quantiles(own, 0.5)
+            counts = [statistics.histogram(own, edges) for edges in (own[[0, 1, 3]], [-np.inf, 0, np.inf])]
+            return [moments.count, moments.mean, moments.deviation], median, counts
+
+        moments, median, counts = together(federation, ask)
+        assert_allclose(moments, [16, seconds.mean(), seconds.std()], rtol=1e-12)
+        assert_allclose(median, seconds[1], rtol=1 / 2048)
+        assert_array_equal(counts, [[4, 8], [4, 12]])
+
+
+def test_no_nanosecond_of_a_date_is_lost(federation: sealedsum.LocalCluster) -> None:
+    days = np.datetime64("2026-01-01") + np.arange(3)
+    times = days[1] + np.array([-1, 0, 1, 500], "timedelta64[ns]")
+    rows: Any = np.ma.masked_array(times, [False, False, False, True])
+    assert together(federation, lambda s, _: s.histogram(rows, days)).tolist() == [4, 8]
+    assert together(federation, lambda s, _: s.histogram(rows, days[:2])).tolist() == [8]
+    waits = np.array([1100], "timedelta64[ms]")
+    assert together(federation, lambda s, _: s.histogram(waits, [0, 1.1, 2])).tolist() == [0, 4]
+    moments = together(federation, lambda s, _: s.moments(rows))
+    assert_allclose(moments.deviation, np.std([-1e-9, 0, 1e-9]), rtol=1e-5)
+
+
+def test_dates_are_not_summed_with_numbers(federation: sealedsum.LocalCluster) -> None:
+    def ask(statistics: Statistics, bank: int) -> None:
+        with pytest.raises(sealedsum.MixedQuestions):
+            statistics.moments(DATES if bank else [20454])
+
+    together(federation, ask)
+
+
 DATES = np.array(["2026-01-01", "NaT"], "datetime64[D]")
 MASKED = np.ma.masked_equal([1, 0], 0)
 WOULD_BE_MISREAD: dict[str, Callable[[Statistics], object]] = {
-    "dates": lambda s: s.moments(DATES),
-    "dates whose unit the others cannot know": lambda s: s.quantiles(DATES[:1], 0.5),
-    "durations": lambda s: s.histogram(DATES - DATES[0], [0, 1]),
+    "months, which have no fixed length": lambda s: s.moments(np.array([1], "timedelta64[M]")),
+    "durations with no unit": lambda s: s.quantiles(np.array([1], "timedelta64"), 0.5),
+    "dates as edges of durations": lambda s: s.histogram(DATES - DATES[0], DATES[[0, 0]]),
     "dates among numbers": lambda s: s.quantiles(np.array([0.5, np.datetime64(1, "ns")], object), 0.5),
     "dates as edges": lambda s: s.histogram([1], DATES[[0, 0]]),
     "dates as scores": lambda s: s.scores([1], DATES[:1], [0, 1]),

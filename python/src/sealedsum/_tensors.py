@@ -22,10 +22,7 @@ WRAPPERS = ("_orig_mod", "module")
 """What `torch.compile` and `DataParallel` add to the names of tensors."""
 STATISTICS = ("running_mean", "running_var", "moving_mean", "moving_variance")
 """What PyTorch and Keras call the running statistics of batch normalization."""
-AS_NUMBERS = (
-    "Give dates and durations in a unit that all banks agree on, "
-    'such as (dates - np.datetime64("1970-01-01")) / np.timedelta64(1, "D")'
-)
+OF_TIMES = "Dates and durations may be rows or edges, in an array of their own of datetime64 or timedelta64"
 
 
 def is_floating(tensor: Any) -> bool:
@@ -40,7 +37,7 @@ def shape(tensor: Any) -> tuple[int, ...]:
 
 
 def to_numpy(tensor: Any) -> NDArray[Any]:
-    array = _to_array(tensor)
+    array = to_array(tensor)
     if np.ma.is_masked(array):
         raise BadUpdate("a masked value cannot be sent: say what stands for it, with filled()")
     return np.asarray(array)
@@ -51,17 +48,17 @@ def to_float64(numbers: Any) -> NDArray[np.float64]:
 
     NumPy would also turn a date into a number, in a unit that may be another at each bank.
     """
-    array = _to_array(numbers)
+    array = to_array(numbers)
     types = set(map(type, np.asarray(array).flat)) if array.dtype == object else {array.dtype.type}
     if any(issubclass(kind, np.datetime64 | np.timedelta64 | np.complexfloating) for kind in types):
-        raise BadUpdate(f"{array.dtype} is not a type of real numbers. {AS_NUMBERS}")
+        raise BadUpdate(f"{array.dtype} is not a type of real numbers. {OF_TIMES}")
     try:
         return np.where(np.ma.getmask(array), np.nan, np.asarray(array, np.float64))
     except (TypeError, ValueError) as error:
-        raise BadUpdate(f"values must be real numbers, or NaN if they are missing. {AS_NUMBERS}") from error
+        raise BadUpdate(f"values must be real numbers, or NaN if they are missing. {OF_TIMES}") from error
 
 
-def _to_array(tensor: Any) -> NDArray[Any]:
+def to_array(tensor: Any) -> NDArray[Any]:
     """Keeps any mask, which `numpy.asarray` would drop."""
     if isinstance(tensor, np.ma.MaskedArray):
         return tensor

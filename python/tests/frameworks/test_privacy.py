@@ -102,6 +102,17 @@ def test_no_more_steps_are_taken_than_were_paid_for(bank: sealedsum.Bank) -> Non
     assert torch.equal(model.state_dict()["weight"], before)
 
 
+def test_steps_that_were_paid_for_in_two_calls_can_all_be_taken(bank: sealedsum.Bank) -> None:
+    budget, (model, optimizer, loader) = Budget.create(bank, epsilon=9, delta=DELTA), make_private()
+    optimizer.noise_multiplier = 2 * NOISE
+    budget.batches(loader, optimizer, steps=2)  # These cost less, and must not be taken with less noise.
+    optimizer.noise_multiplier = NOISE
+    for x, y in [*budget.batches(loader, optimizer, steps=2), *budget.batches(loader, optimizer, steps=2)]:
+        step(model, optimizer, x, y)
+    with pytest.raises(sealedsum.BadRequest, match="paid for"):
+        step(model, optimizer, x, y)
+
+
 def test_a_seed_that_other_banks_know_decides_neither_the_noise_nor_the_batches(bank: sealedsum.Bank) -> None:
     budget, batches, noises = Budget.create(bank, epsilon=9, delta=DELTA), [], []
     for _ in range(2):
