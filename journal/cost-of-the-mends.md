@@ -45,6 +45,7 @@ A program whose replaced certificate was refused resumes no TLS session with tha
 - Statistics about the same rows are summed only over the same banks, so one absent bank stops them.
 - Of two training programs on one state folder, the one that saves second stops, even if it is the newer ([bug 143](bugs/143-older-program-overwrites-the-head.md)).
 - `Statistics` answers in seconds for dates and durations, and takes metrics only with whole weights ([bug 144](bugs/144-wrong-statistics.md)).
+- A training program stops if the disk fails a read of its checkpoint ([bug 175](bugs/175-a-failed-read-of-the-head.md)).
 - With FedAdam, a bank's file of its last update is four times as large ([bug 168](bugs/168-fedadam-after-a-restore.md)).
 - A bank that is told without proof that its round is abandoned reports that only when its patience is over ([bug 158](bugs/158-fetch-gives-up-before-the-resume.md)).
 - With key holders, `max_lag` has no effect, and a holder needs about five times the disk.

@@ -40,5 +40,8 @@ Nothing deletes the refused heads.
 An independent check ran the tester's case again: the old program stops, and both heads are kept. A job of Flower and one of FLARE, each run again after
 a restore, stopped for no head of their own. It found no fault.
 
-By reading only: a program that is paused while it holds the folder's lock keeps its replacement waiting, as it did before. A read of the checkpoint that
-fails with an I/O error counts as damage, so the file is then replaced.
+A second check ran two leads from the first. One failed read of the checkpoint let the old program overwrite the newer head after all, which is
+[bug 175](175-a-failed-read-of-the-head.md).
+
+A program that is paused in the middle of a save holds the folder's lock, and its replacement waits for it, with no message. That costs only time: once the old program
+was killed, the replacement went on from the saved head. The wait stays, since without the lock the old program could wake up and overwrite the file.

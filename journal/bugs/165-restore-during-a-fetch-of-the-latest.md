@@ -27,4 +27,5 @@ A download of the latest round now starts again after an outage that is longer t
 
 ## The attack
 
-Nobody has attacked the fix yet.
+An independent check ran the case again, and the straggler goes on. It also put the restore between the status and the fetch of `catch_up`, for a backup with a
+round and for one with none. The bank went on from its last update in both. It found no fault.

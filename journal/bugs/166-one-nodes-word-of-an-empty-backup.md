@@ -29,4 +29,6 @@ One more call when a bank catches up after a restore that has lost its round.
 
 ## The attack
 
-Nobody has attacked the fix yet.
+An independent check ran the case with the lying proxy again, and the bank refuses. It then looked for an honest restore in which the signature never comes. It abandoned more
+rounds than the cluster retains, and restored a second time from a backup of the restored cluster. Banks with their notes, and with only their heads, caught up
+each time, from a backup with a round and from one with none. It found no fault.

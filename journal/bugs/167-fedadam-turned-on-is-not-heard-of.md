@@ -25,4 +25,4 @@ A program with a wrong `optimizer` now calls the cluster before it is told so.
 
 ## The attack
 
-Nobody has attacked the fix yet.
+An independent check ran the case again, with three banks and no `refresh`, and training goes on. It found no fault.

@@ -28,4 +28,8 @@ With FedAdam, the file of the last update is four times as large.
 
 ## The attack
 
-Nobody has attacked the fix yet.
+An independent check ran the case again, and recorded what each bank submitted after a restore. One bank ran on and the others were started again, with and without key holders.
+Nothing but the base and Adam's state was sent. Banks that had trained from the same round sent the same state, bit for bit, and it was the state that they had sent before.
+
+A bank that had stopped two rounds earlier sent the state of its own round, so the states in one sum can differ. Each is still computed from a published round alone, and each
+goes with an update that was trained from it. The round published, and all banks took the same step. It found no fault.

@@ -174,3 +174,4 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [166](166-one-nodes-word-of-an-empty-backup.md) | one node's word of a restore set a bank back to the initial weights | mended |
 | [167](167-fedadam-turned-on-is-not-heard-of.md) | a program could not start after FedAdam was turned on or off | mended |
 | [168](168-fedadam-after-a-restore.md) | with FedAdam, a restore took the model back to the backup's base | mended |
+| [175](175-a-failed-read-of-the-head.md) | one failed read let an older program overwrite the newer head | mended |

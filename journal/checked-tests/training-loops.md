@@ -1,6 +1,7 @@
 # Changed tests: the simulation's banks
 
 Somebody who did not write this change has checked it, by reading. The mends of bugs 143, 147, 149, 150 and 153 changed no other existing test.
+A second check found that the mends of bugs 165 to 168 only added tests.
 
 | test | the change | verdict |
 | --- | --- | --- |

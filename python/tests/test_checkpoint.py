@@ -1,11 +1,56 @@
 """The folder of checkpoints."""
 
+import errno
 from pathlib import Path
+from typing import Any
 
-from sealedsum import _checkpoint
+import numpy as np
+import pytest
+import safetensors
+
+from sealedsum import CheckpointError, _checkpoint
+from sealedsum._checkpoint import Checkpoint, HeadFile
 
 
 def test_what_a_killed_writer_has_left_goes_with_the_next_write(tmp_path: Path) -> None:
     (tmp_path / ".unfinished-killed").write_bytes(b"half")
     _checkpoint.replace(tmp_path / "head", b"whole")
     assert [path.name for path in tmp_path.iterdir()] == ["head"]
+
+
+def head(round: int) -> Checkpoint:
+    return Checkpoint(round, {"head": np.full(4, round, np.float32)})
+
+
+def rounds_in(folder: Path) -> list[int]:
+    return sorted(saved.round for path in folder.iterdir() if (saved := _checkpoint.read(path)))
+
+
+def test_a_failed_read_does_not_let_a_program_overwrite_a_newer_head(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    old, new = HeadFile(tmp_path / "head"), HeadFile(tmp_path / "head")
+    old.write(head(2))
+    new.read()
+    new.write(head(8))
+
+    def fail_once(*_: Any) -> None:
+        monkeypatch.undo()
+        raise OSError(errno.EIO, "Input/output error")
+
+    monkeypatch.setattr(safetensors, "safe_open", fail_once)
+    with pytest.raises(CheckpointError, match="own head is in"):
+        old.write(head(3))
+    assert rounds_in(tmp_path) == [3, 8]
+    new.write(head(9))
+
+
+def test_a_damaged_head_is_still_replaced(tmp_path: Path) -> None:
+    path = tmp_path / "head"
+    file = HeadFile(path)
+    file.write(head(1))
+    sound = path.read_bytes()
+    for damaged in (b"", bytes(len(sound)), sound[:9], sound[:-1], sound[:-1] + b"\xff"):
+        path.write_bytes(damaged)
+        file.write(head(2))
+        assert rounds_in(tmp_path) == [2]

@@ -41,7 +41,12 @@ def read(path: Path) -> Checkpoint | None:
         checkpoint = Checkpoint(int(metadata["round"]), tensors)
         if metadata["format"] != FORMAT or metadata["sha256"] != _checksum(checkpoint):
             raise ValueError("its checksum or format is wrong")
-    except (safetensors.SafetensorError, OSError, KeyError, TypeError, ValueError) as error:
+    except OSError as error:  # The library calls any failure to open it "No such file".
+        raise CheckpointError(
+            f"cannot read {path}, which may be sound all the same. "
+            "Check its disk and its permissions, and start the program again."
+        ) from error
+    except (safetensors.SafetensorError, KeyError, TypeError, ValueError) as error:
         raise CheckpointError(f"cannot read the private head in {path}: {error}. {REMEDY}") from error
     return checkpoint
 
@@ -104,8 +109,8 @@ class HeadFile:
         """Returns None if the file is missing or damaged, since a sound head is better than that."""
         try:
             saved = read(self._path)
-        except CheckpointError:
-            if not os.access(self._path, os.R_OK):  # It may be sound, and belong to another user.
+        except CheckpointError as error:
+            if isinstance(error.__cause__, OSError):  # Only the read has failed, so the file may be sound.
                 raise
             return None
         return _checksum(saved) if saved else None
