@@ -7,6 +7,7 @@ import (
 	"net/http/httptrace"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -105,5 +106,56 @@ func TestAnOrderIsGivenThoughARoundPassesWhileItIsWorkedOut(t *testing.T) {
 	})
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+// Nodes count a key as clean if it came into use after the last revocation. So publish must not order one then.
+func TestAKeyIsNotOrderedAfterABankThatHoldsItIsRevoked(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: it gives one order in the middle of another, again and again")
+	}
+	t.Parallel()
+	spec := clustertest.Small()
+	spec.Caps = slices.Repeat([]uint64{10}, 24)
+	c, dir, ctx := clustertest.Up(t, spec), t.TempDir(), clustertest.Context(t)
+	operator, mail := clustertest.Operator(t, c), filepath.Join(dir, "key.mail")
+	rotate := "key rotate --authority " + filepath.Join(c.Dir, "authority") + " --out " + mail
+	for i := range len(spec.Caps) - 4 { // A publish makes about 45 calls.
+		if output, err := commandIn(t, dir, rotate).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+		bank, call := filepath.Base(c.BankKit(i)), 1+3*i
+		var revoking sync.Mutex
+		calls, ordersBefore := 0, 0
+		trace := &httptrace.ClientTrace{GetConn: func(string) {
+			revoking.Lock()
+			defer revoking.Unlock()
+			calls++
+			if calls == call {
+				must.Get(operate.Revoke(ctx, operator, round.Revocation{Role: "bank", Name: bank}))
+				ordersBefore = len(must.Get(operator.Orders(ctx)))
+			}
+		}}
+		root := newRootCommand()
+		root.SetArgs([]string{"publish", "--kit", c.OperatorKit(), mail})
+		root.SetOut(io.Discard)
+		root.SetErr(io.Discard)
+		err := root.ExecuteContext(httptrace.WithClientTrace(ctx, trace))
+		if err != nil && !strings.Contains(err.Error(), "a bank that has been revoked") {
+			t.Fatal(err)
+		}
+		revoking.Lock()
+		before := ordersBefore
+		calls = call // A call that outlives the command revokes nobody.
+		revoking.Unlock()
+		if before == 0 {
+			return // The command has made all its calls.
+		}
+		for _, signed := range must.Get(operator.Orders(ctx))[before:] {
+			if amend := signed.Peek().Amend; amend != nil && amend.Key != nil {
+				t.Errorf("%s was revoked before call %d of publish, which then ordered a key that it holds", bank, call)
+			}
+		}
+		rotate = "key rotate --authority " + filepath.Join(c.Dir, "authority") + " --out " + mail + " --without " + bank
 	}
 }
