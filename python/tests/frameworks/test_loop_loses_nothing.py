@@ -220,6 +220,18 @@ def test_a_running_program_keeps_its_model_when_a_restore_loses_every_round(
     assert model.state_dict()["base"].numpy() == near(3)
 
 
+def test_a_bank_that_restarts_after_a_restore_keeps_its_fedadam_training(tmp_path: Path) -> None:
+    adam = FedAdam(lr=1)
+    with sealedsum.local_cluster(adam.layout(ZEROS), banks=1) as cluster:
+        (bank,) = cluster.banks()
+        run(bank, 1, optimizer=adam)
+        backup = back_up(cluster, tmp_path)
+        before = float(run(bank, 4, optimizer=adam).state_dict()["base"][0])
+        run(bank, 5, optimizer=adam)  # The last update is this round's, so the next step starts from round 4.
+        after = float(run(restored(cluster, backup), 100, optimizer=adam).state_dict()["base"][0])
+    assert after > before
+
+
 class ToldOfARestore(Bank):
     """A bank whose node says that the cluster was restored from a backup with no round."""
 
