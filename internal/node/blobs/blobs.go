@@ -30,6 +30,7 @@ type Disk interface {
 	Get(name string, buf []byte) ([]byte, error)
 	List(dir string) ([]string, error)
 	Remove(name string) error
+	// Free is negative if the folder is gone, or its disk does not answer. Put then fails, and says so.
 	Free() int64
 	// Silence is how long the disk has had something to write, and finished nothing.
 	Silence() time.Duration

@@ -13,7 +13,8 @@ import (
 )
 
 // A model may take any free space but that which the others need for their next
-// rounds. No model can claim more than an equal part of the disk in that way.
+// rounds. No model can claim more than an equal part of the disk in that way. But no model
+// may take the room for the sums of another's round that has receipts, or neither might ever publish again.
 
 // measurementLife bounds how long files that have been deleted can count against a model.
 const measurementLife = 10 * time.Second
@@ -44,14 +45,18 @@ func (m *machine) mayStore(asker *model, bytes, free int64) bool {
 		return true
 	}
 	uses, self, othersNeed := make([]diskUse, len(all)), 0, int64(0)
+	node, sums := round.NodeName(m.config.Name), make([]int64, len(all))
 	for i, md := range all {
 		state, _ := md.ledger.State()
-		uses[i].needs = roundBytes(state, round.NodeName(m.config.Name))
+		uses[i].needs = roundBytes(state, node)
 		if md == asker {
 			self = i
-		} else {
-			othersNeed += uses[i].needs
+			continue
 		}
+		if r := state.Current(); r != nil && state.ReceiptCount(r) > 0 {
+			sums[i] = blobs.RoomForSums(r, node)
+		}
+		othersNeed += max(uses[i].needs, sums[i])
 	}
 	// Measuring the folders is slow, and needed only when the disk is getting full.
 	if bytes <= free-othersNeed {
@@ -59,8 +64,15 @@ func (m *machine) mayStore(asker *model, bytes, free int64) bool {
 	}
 	for i, holds := range m.diskUse.recent(len(all), func() []int64 { return m.measure(all) }) {
 		uses[i].holds = holds
+		if sums[i] > free+holds {
+			sums[i] = 0 // This disk is too small for that round in any case, and its receipts are other nodes'.
+		}
 	}
-	return bytes <= allowance(free, uses, self)
+	unpromised := free
+	for _, kept := range sums {
+		unpromised -= kept
+	}
+	return bytes <= min(allowance(free, uses, self), unpromised)
 }
 
 // roundBytes is a generous estimate of what a model's next round puts on one node.

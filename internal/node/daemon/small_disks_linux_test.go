@@ -1,6 +1,7 @@
 package daemon_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -28,6 +29,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // ranWithOwnMounts runs the test again in a process that may mount, and only there returns false.
@@ -194,6 +196,97 @@ func TestARoundWithItsQuorumPublishesOnRealDisksThatPiecesHaveFilled(t *testing.
 	t.Logf("%d banks have receipts", receipts)
 	if receipts < quorum || receipts == banks {
 		t.Fatal("the disks have the wrong size for this test")
+	}
+	for _, bank := range x.banks[receipts:] {
+		must.Get(operate.Revoke(ctx, operator, round.Revocation{Role: "bank", Name: bank.Name()}))
+	}
+	x.wantAverage(1, x.banks[:receipts])
+}
+
+// addModel adds a model, and returns it as each bank sees it.
+func (x *smallDisks) addModel(name string, parameters int) (banks []*client.Bank) {
+	var tensors bytes.Buffer
+	must.Do(model.Encode(&tensors, model.Flat(parameters), make([]float32, parameters)))
+	file := filepath.Join(x.TempDir(), name)
+	must.Do(os.WriteFile(file, tensors.Bytes(), 0o600))
+	add := exec.Command(filepath.Join(clustertest.Binaries(x), "sealedsum"), "model", "add", "--kit", x.OperatorKit(),
+		name, file)
+	if output, err := add.CombinedOutput(); err != nil {
+		x.Fatalf("%v: %s", err, output)
+	}
+	for i := range x.banks {
+		bank := must.Get(client.Open(x.BankKit(i), client.Options{Model: name, Patience: 5 * time.Second}))
+		x.Cleanup(func() { bank.Close() })
+		banks = append(banks, bank)
+	}
+	return banks
+}
+
+func TestAModelThatIsTooLargeForTheDisksStopsNoOther(t *testing.T) {
+	if ranWithOwnMounts(t) {
+		return
+	}
+	const parameters, storeBytes = 3_000_000, 20e6
+	x := onSmallDisks(t, 4, 4, storeBytes, storeBytes, storeBytes)
+	x.play(1)
+	ctx := clustertest.Context(t)
+	_, err := x.addModel("large", parameters)[0].Submit(ctx, 1, 1, make([]float32, parameters))
+	if !strings.Contains(fmt.Sprint(err), "disk") {
+		t.Fatalf("the large model's update got %v", err)
+	}
+	for _, node := range x.Nodes() {
+		if err := node.Ready(ctx); err != nil {
+			t.Errorf("%s has room for the small model, but: %v", node.Name, err)
+		}
+	}
+	x.play(2)
+}
+
+// One model's pieces fill the disks, and another then publishes round after round, each of which is retained.
+func TestOneModelsResultsLeaveRoomForTheSumsOfAnother(t *testing.T) {
+	if ranWithOwnMounts(t) {
+		return
+	}
+	const banks, quorum, parameters = 24, 4, 8000
+	updateBytes, _ := planned(t, banks, quorum)
+	x := onSmallDisks(t, banks, quorum, 22*updateBytes, 22*updateBytes, 22*updateBytes)
+	ctx, operator, small := clustertest.Context(t), clustertest.Operator(t, x.Cluster), x.addModel("small", parameters)
+	// fits tries until an update has its receipt, or a node says that it has no room.
+	fits := func(submit func() error) bool {
+		for {
+			err := submit()
+			must.Do(context.Cause(ctx))
+			if err == nil || errors.Is(err, client.ErrDuplicate) {
+				return true
+			} else if strings.Contains(err.Error(), "disk") {
+				return false
+			}
+			t.Log(err)
+			time.Sleep(timing.Retry)
+		}
+	}
+	receipts := 0
+	for receipts < banks && fits(func() error {
+		bank := must.Get(client.Open(x.BankKit(receipts), client.Options{Patience: 2 * time.Second}))
+		defer bank.Close()
+		return x.submit(ctx, bank, 1)
+	}) {
+		receipts++
+	}
+	if receipts < quorum || receipts == banks {
+		t.Fatalf("the disks have the wrong size for this test: %d banks have receipts", receipts)
+	}
+	for n, hasRoom := uint64(1), true; hasRoom && n < policy.DefaultRetainRounds; n++ {
+		values := slices.Repeat([]float32{smallValue(n, "")}, parameters)
+		for _, bank := range small {
+			hasRoom = hasRoom && fits(func() error {
+				_, err := bank.Submit(ctx, n, 1, values)
+				return err
+			})
+		}
+		if hasRoom {
+			must.Get(small[0].Fetch(ctx, n, clustertest.Patience))
+		}
 	}
 	for _, bank := range x.banks[receipts:] {
 		must.Get(operate.Revoke(ctx, operator, round.Revocation{Role: "bank", Name: bank.Name()}))
