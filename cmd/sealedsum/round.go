@@ -33,6 +33,14 @@ func newRoundOpenCommand() *cobra.Command {
 		if err := operate.OpenRound(ctx, c, round.Number(*number)); err != nil {
 			return err
 		}
+		// The order does nothing if the round has opened before, however long ago.
+		status, err := c.Status(ctx)
+		if err != nil {
+			return err
+		}
+		if status.OpenRound != round.Number(*number) {
+			return printRoundState(cmd, *number, "past")
+		}
 		return printRoundState(cmd, *number, "open")
 	})
 }
