@@ -9,6 +9,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [bugs](bugs/README.md) | one file for each bug that an independent check has found, and whether it is mended |
 | [checked-tests](checked-tests/README.md) | the tests that those mends changed, and an independent verdict on each |
 | [cost-of-the-mends](cost-of-the-mends.md) | what those mends cost together, in speed and in availability |
+| [testers-leads](testers-leads.md) | what independent testers suspected but had no time for, and what became of each |
 | [tests-that-raced](tests-that-raced.md) | tests that a slow or paused machine could fail, and what took the race out of each |
 | [guides-as-tests](guides-as-tests.md) | the operators' guides, run as they are written, under load |
 | [own-calendar](own-calendar.md) | tests in which a certificate expires, without a race against the clock |

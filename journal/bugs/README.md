@@ -174,4 +174,10 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [166](166-one-nodes-word-of-an-empty-backup.md) | one node's word of a restore set a bank back to the initial weights | mended |
 | [167](167-fedadam-turned-on-is-not-heard-of.md) | a program could not start after FedAdam was turned on or off | mended |
 | [168](168-fedadam-after-a-restore.md) | with FedAdam, a restore took the model back to the backup's base | mended |
+| [169](169-revoked-during-publish.md) | A key counts as clean if its bank is revoked during `publish` | mended |
+| [170](170-fedadam-after-a-restore.md) | The same as bug 168, found a second time | mended |
+| [171](171-flower-resets-the-head.md) | Flower resets the head when a SuperNode restarts | mended |
+| [172](172-one-model-too-large.md) | A model that is too large for the disks makes every node unfit | mended |
+| [173](173-five-smaller-faults.md) | Five smaller faults from the testers' leads | mended |
+| [174](174-room-for-another-models-sums.md) | One model's results use up the room for another's sums | mended |
 | [175](175-a-failed-read-of-the-head.md) | one failed read let an older program overwrite the newer head | mended |
