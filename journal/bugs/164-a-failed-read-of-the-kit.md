@@ -25,4 +25,8 @@ On a disk that has failed for good, the process stays, with no port open. Its lo
 
 ## The attack
 
-Not yet attacked.
+An independent check made each file of a real node's kit fail to be read, one at a time. The node waited every time. It did the same to files in the data folder, and **a founder still exited if its genesis could not be read**.
+By reading, so did a node that could not list its data folder. Both are now read together with the kit, so the node waits for them too.
+`TestAFounderWaitsForADiskThatFailsToReadItsGenesis` failed before that. No test has the listing fail, and nobody else has checked this change.
+
+A node whose disk fails a read in the ledger's own folder still exits, as it does whenever its ledger fails. Its service manager starts it again.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
@@ -15,10 +16,23 @@ import (
 
 func TestANodeWaitsForADiskThatFailsToReadItsKit(t *testing.T) {
 	t.Parallel()
-	c, ctx := clustertest.Up(t, clustertest.Small()), clustertest.Context(t)
+	c := clustertest.Up(t, clustertest.Small())
 	node := c.Nodes()[0]
 	must.Do(c.Kill(node.Name))
-	file := filepath.Join(node.Dir, kit.FederationFile)
+	startWithUnreadable(t, c, node, filepath.Join(node.Dir, kit.FederationFile))
+}
+
+// A founder has its genesis in its data folder until its first start.
+func TestAFounderWaitsForADiskThatFailsToReadItsGenesis(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Create(t, clustertest.Small())
+	nodes := c.Nodes()
+	startWithUnreadable(t, c, nodes[0], filepath.Join(nodes[0].DataDir, kit.GenesisFile), nodes[1].Name, nodes[2].Name)
+}
+
+// startWithUnreadable starts a node while a file fails to be read. It then mends that, and starts the others.
+func startWithUnreadable(t *testing.T, c *devcluster.Cluster, node devcluster.Node, file string, others ...string) {
+	ctx := clustertest.Context(t)
 	must.Do(os.Rename(file, file+".sound"))
 	must.Do(os.Symlink("/proc/self/mem", file)) // To read its start is an I/O error.
 	must.Do(c.Launch(node.Name))
@@ -28,6 +42,9 @@ func TestANodeWaitsForADiskThatFailsToReadItsKit(t *testing.T) {
 		}
 	}
 	must.Do(os.Rename(file+".sound", file))
+	for _, name := range others {
+		must.Do(c.Launch(name))
+	}
 	if err := c.WaitReady(ctx, node.Name); err != nil {
 		t.Errorf("the node did not go on by itself: %v", err)
 	}
