@@ -124,3 +124,10 @@ By reading, the tests that pause, kill or cut off three nodes at once either hea
 
 A third check read these two changes, and found no fault. The wait still ends with the silent node's own ping, at the first answer of another, or when both others have failed.
 So a bank whose link works is not kept longer at a paused node while one of the two answers. Both new tests passed 30 times of 30 with `-race`. It tried nothing new on real nodes.
+
+### The attack on the third mend
+
+An independent check found no fault. The new test fails with the shortcut put back. The case `a-bank-whose-link-freezes-sends-little-twice` passed in one more run.
+
+By reading: the first answer of either other node still ends the wait, and calls that are late together share their pings. One case is slower than before.
+If the two nodes that are asked have just stopped too, an answer from a fourth no longer counts, and the call is given up after 10.7 s. The two that answered last are asked, so that is rare.

@@ -31,4 +31,18 @@ A bank whose name was struck off can no longer be dealt again until the authorit
 
 ## The attack
 
-None yet.
+An independent check found no fault, and changed no product code. The tester's script now passes.
+
+By running, on five real nodes, a new key was published after each of these: an operator, a holder and a node were revoked by name; an operator and a node were revoked by serial number, and left on the register;
+a bank was revoked, and struck off by `cert renew`. Two banks whose serial numbers were revoked came back with new private keys. An authority that was restored from before all of that had one key refused,
+and the next was published after the command that `publish` gave.
+The guides to a restore, to new authorities and to new holder keys passed, and so did two campaigns with revocations and new keys, and four such cases of `lab/promises`.
+A run of 61 rounds with three revocations and eight new keys broke no promise. A new key was also published after each of two replacements of the authorities, whose old ones were revoked.
+
+By reading: every name and serial number that `revoke` takes is one that `--strike-off` takes, so no revocation blocks new keys for good.
+
+Three things are awkward, and safe:
+
+- A key that was drawn before `cert retire` is refused once the old authorities are revoked. That costs one more rotation, and by reading also if the file is published again after a restore.
+- `--strike-off` takes a serial number only as `publish` prints it, while `revoke` also takes upper case and colons.
+- If a bank's serial number is revoked and the authority uses `--without NAME`, as it could before, the bank can come back only after the authority deletes a file. `deal` says which.

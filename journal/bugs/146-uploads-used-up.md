@@ -1,6 +1,6 @@
 # Bug 146: After an outage of key holders, every bank is forbidden and the round never closes
 
-Status: mended.
+Status: partly mended.
 
 ## How it showed
 
@@ -18,17 +18,32 @@ A replica stored at most eight different uploads of a bank in a round, to protec
 
 Deleting a bank's oldest pieces was rejected: it may hold their acks, and could get a receipt for pieces that nobody has.
 
-The holders' own limit of eight is unchanged, since it bounds a cheat's chances. A bank can still reach it if eight of its uploads fail after their shares were checked, while enough holders seem well. If the round needs that bank, an operator must abandon it.
-
 ## The tests
 
 `TestAnOutageOfHoldersDoesNotUseUpABanksUploads`, in `lab/liar`, failed without the fix. `TestADelayedRoundTakesAFewMoreUploads` checks the limit of a delayed round, in memory only.
-No test has holders that are present and cannot write.
+No test has holders that are present and fail their probe; that was [tried by hand](#the-attack).
 
 ## What it cost
 
 A bank that lies can store 30 uploads in a round that is a day late, where it could store 8. A bank that has used up a delayed round's uploads may wait as long again as the round has been delayed.
 
+## What is left
+
+**The key holders have a limit of eight too, and it lasts as long as the round.** A bank reaches it if eight of its uploads fail after some holders have checked their shares, while enough holders pass the nodes' probe.
+It is then `forbidden` in that round. If the round needs that bank, an operator must abandon it. `TestHoldersThatCannotSaveSharesDoNotUseUpABanksUploads` shows that, and is marked as a known bug.
+
+No mend was built. The one count bounds a holder's memory, and also how many of a bank's uploads it sketches, which limits [what nodes can learn](../../SECURITY.md#key-holders).
+To raise it, a holder must first count the sketches by themselves, on its disk. Even then, eight uploads that fail after their verdicts would shut a bank out.
+
 ## The attack
 
-None yet.
+An independent check changed the status from "mended". It played the tester's three banks, with two of four holders at fault. Each row is one run.
+
+| the two holders | tries | once they were mended |
+| --- | --- | --- |
+| were stopped | 9 | the round published |
+| were connected, and could write no file | 9 | the round published |
+| could write their probe, and no share | 5 | the round published |
+| could write their probe, and no share | 9 | **every bank was forbidden, and the round stayed open** |
+
+By reading: a node goes by the holders that reach it. One that too few can reach takes only four of a bank's uploads, even if the other nodes see no outage.

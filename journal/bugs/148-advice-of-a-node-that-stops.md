@@ -27,4 +27,7 @@ If all nodes stop at once, `sealedsum status` gives only that reason. No format 
 
 ## The attack
 
-None yet.
+An independent check found no fault. The tester's script and its control pass on five real nodes: the second node's `/readyz` failed in all 77 tries, no status gave advice, and the round published whole.
+`TestANodeThatHandsOverSaysSoAndAccusesNobody` fails with the fix taken out.
+
+By reading: neighbours may now mark such a node as down before it exits, as they would afterwards. A cluster with added models was not tried.

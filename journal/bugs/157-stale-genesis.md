@@ -26,4 +26,7 @@ Nothing.
 
 ## The attack
 
-None yet.
+An independent check found no fault. The tester's script and its control pass on three real nodes, and the test fails with the fix taken out.
+
+By reading: a founder that was given too low a first round still exits, unless an operator has resumed the ledger at or after that round. It then creates nothing, so no round's number is used twice.
+After a second restore from a backup that is older than the first one's resumption, the node exits until an operator resumes.
