@@ -308,6 +308,26 @@ func TestBanksMendARoundWithKeyHoldersWhoseManifestIsLost(t *testing.T) {
 	inMemory(t, specOf(3, 4, 7), func(w *world) { loseAfterAForgedRetirement(w, "rounds", "manifests") })
 }
 
+// Bug 176. The fourth bank never shows its receipt, so no node can make the manifest again.
+func TestRoundsWithKeyHoldersGoOnFromAManifestThatOnlyBanksHave(t *testing.T) {
+	inMemory(t, specOf(3, 4, 4), func(w *world) {
+		w.play(1, 0, 1, 2, 3)
+		for _, i := range []int{1, 2} {
+			must.Get(w.bank(i).Fetch(w.Context(), 1, wait))
+		}
+		time.Sleep(time.Minute)
+		w.stop(nodeName(0), nodeName(1), nodeName(2))
+		for i := range 3 {
+			for _, folder := range []string{"rounds", "manifests"} {
+				must.Do(os.RemoveAll(filepath.Join(w.diskOf(nodeName(i)), folder)))
+			}
+			w.start(nodeName(i))
+		}
+		w.play(2, 0, 1, 2)
+		w.play(3, 0, 1, 2)
+	})
+}
+
 // No bank and no honest node has the key sums, so the holders are asked again.
 func TestBanksMendARoundWithKeyHoldersThatIsLostBeforeAnyFetch(t *testing.T) {
 	inMemory(t, specOf(3, 4, 7), func(w *world) {

@@ -28,4 +28,9 @@ With an existing etcd, such a node still waits for two others' word on restores,
 
 ## The attack
 
-Not yet attacked.
+An independent check found no fault in the fix. The test fails without it. On real processes, with an added model, rounds went on when either of the two nodes lost its disk, and when a fourth founder had been drained and removed.
+A node still waited, and named them, when the other nodes of its kit were dead but not revoked. No lying node was run.
+
+It also tried the runbook's remedy for that wait, an override with only `--gone`. With two nodes left of five, that was enough. Given needlessly in a sound cluster, it lost no receipt.
+Beside the one survivor of an override it was not enough, since the waiting node had got a vote, and to stop it stopped the ledger. `/readyz` then asked for one more flag, and `--disks-are-current` on both nodes worked. The runbook now says so.
+The check also found [bug 177](177-the-second-of-two-voters.md), whose cause is in other code.

@@ -26,4 +26,6 @@ One more call to each of two nodes. Like every order, these still need one round
 
 ## The attack
 
-Not yet attacked.
+An independent check found no fault. On real processes, all three commands succeeded over the long link, in 10 to 25 s, and with one node paused, in 6 to 11 s. The case of bug 141 undid no reshape in 60 tries.
+The new test fails without the fix, and that of bug 141 fails if the order is signed for the end of the chain that was read last. The new test passes without the second reading, since the retry then uses the order that was worked out.
+By reading, both orders are worked out only from what other orders set, so a round that passes makes neither stale.

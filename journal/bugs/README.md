@@ -181,3 +181,5 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [173](173-five-smaller-faults.md) | Five smaller faults from the testers' leads | mended |
 | [174](174-room-for-another-models-sums.md) | One model's results use up the room for another's sums | mended |
 | [175](175-a-failed-read-of-the-head.md) | one failed read let an older program overwrite the newer head | mended |
+| [176](176-a-lost-manifest-stops-holders.md) | With key holders, a lost manifest stops every later round | mended |
+| [177](177-the-second-of-two-voters.md) | With two voters after an override, one lost disk costs the open round | open |

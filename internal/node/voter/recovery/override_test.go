@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 )
 
@@ -62,6 +65,23 @@ func TestWhenANodeOverrides(t *testing.T) {
 			tc.waitsOn != "" && (action.Kind != Wait || !strings.Contains(action.Reason, tc.waitsOn)) {
 			t.Errorf("%s: %+v", name, action)
 		}
+	}
+}
+
+// Before b had its vote, a committed alone, and after that nothing was committed without a. So a has every write.
+func TestTheFirstOfTwoVotersGoesOnWhenTheSecondHasLostItsDisk(t *testing.T) {
+	if knownbug.Stands(t, "bug 177", "a has every write, and the override .*--first-round") {
+		return
+	}
+	promotion, _ := proto.Marshal(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(uint64('b'))})
+	log := Log{Base: Position{2, 8}, Term: 2, Commit: 9, Entries: []*raftpb.Entry{
+		{Term: new(uint64(2)), Index: new(uint64(9)), Type: raftpb.EntryConfChange.Enum(), Data: promotion},
+	}}
+	a, b := idle("a", 9), Report{Name: "b", Log: &Summary{}, From: Peer{Name: "b"}}
+	a.Log = log.Summarize(Membership{At: log.Base, Members: membersNamed("aB")})
+	a.Override, a.DisksAreCurrent, a.Gone = true, true, []string{"c"}
+	if _, action := surveyed(a, b); action.Kind == Wait {
+		t.Errorf("a has every write, and the override waits: %s", action.Reason)
 	}
 }
 
