@@ -122,6 +122,27 @@ func TestANodeSignsForNoRoundWhileAnotherHasDifferentOrders(t *testing.T) {
 	})
 }
 
+// The runbook says to stop one of two nodes whose orders differ. a has asked b about the closed round by then.
+func TestANodeSignsOnceTheNodeWithDifferentOrdersIsStopped(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		b := x.start("b")
+		x.order(suspension("bank-7"))
+		x.receive(0)
+		x.step()
+		x.replaceOrders(suspension("bank-6"))
+		x.start("c")
+		a := x.start("a")
+		x.ledger = a.View.Ledger
+		a.run(a.keepInTouch)
+		a.run(a.report)
+		a.storeResults(nil, 0, 1)
+		x.expectAfter(never, "a voucher beside other orders", a.vouches)
+		x.nodes.Delete(b.self)
+		a.expectWait("")
+		x.expectAfter(0, "a voucher", a.vouches)
+	})
+}
+
 // b has a disk from before a restore, which has given its order up.
 func TestOrdersFromBeforeARestoreKeepNoNodeWaiting(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {

@@ -84,6 +84,8 @@ type inquiry struct {
 	// orders is the end of the chain that was named. lacksOrder is set if some node has more, or others.
 	orders     round.Position
 	lacksOrder atomic.Bool
+	// onlyChainsDiffer is set if nothing is held against the lists but that some nodes have other orders.
+	onlyChainsDiffer atomic.Bool
 	// isMoot is set if the round has published or been given up meanwhile.
 	isMoot bool
 }
@@ -365,6 +367,20 @@ func (c *Controller) keepInTouch(ctx context.Context) {
 			c.noteNextOrders(end, nodes, answers)
 			c.catchUpOnOrders(ctx)
 		}
+		c.forgetDifferentChains()
+	}
+}
+
+// forgetDifferentChains has a question put again that failed only on other orders. Their node may have been stopped
+// or have given way since, and the closed round would wait for ever.
+func (c *Controller) forgetDifferentChains() {
+	in := &c.inquiries
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	before := len(in.recent)
+	in.recent = slices.DeleteFunc(in.recent, func(q *inquiry) bool { return q.onlyChainsDiffer.Load() })
+	if len(in.recent) < before {
+		c.Blobs.Stored.Raise() // which wakes the loop that vouches
 	}
 }
 
@@ -381,7 +397,7 @@ func (c *Controller) conduct(ctx context.Context, state *rules.State, q *inquiry
 	for group := range q.about.Hashes {
 		maps.Copy(listed, digestsOf(state, round.GroupID{Round: n, Group: group}))
 	}
-	handed := c.handedOver()
+	handed, otherChains := c.handedOver(), map[round.NodeName]string{}
 	for i, answer := range answers {
 		hasMoreOrders := n != 0 && c.showsNext(q.orders, answer)
 		if seen, isHanded := handed[nodes[i].Name]; answer == nil && isHanded && n != 0 {
@@ -396,7 +412,7 @@ func (c *Controller) conduct(ctx context.Context, state *rules.State, q *inquiry
 		}
 		if differs := c.differs(answer); differs || hasMoreOrders {
 			if differs {
-				q.against[nodes[i].Name] = fmt.Sprintf("has another order %d than this node", answer.Chain.Count)
+				otherChains[nodes[i].Name] = fmt.Sprintf("has another order %d than this node", answer.Chain.Count)
 			}
 			q.lacksOrder.Store(true)
 			c.greetAgain(nodes[i].Name)
@@ -410,6 +426,8 @@ func (c *Controller) conduct(ctx context.Context, state *rules.State, q *inquiry
 			}
 		}
 	}
+	q.onlyChainsDiffer.Store(len(q.against) == 0 && len(otherChains) > 0)
+	maps.Copy(q.against, otherChains)
 	for isPassed && ctx.Err() == nil {
 		if fresh, err := c.View.Fresh(ctx); err == nil {
 			q.isMoot = fresh.Current() == nil || fresh.Current().Number != n
