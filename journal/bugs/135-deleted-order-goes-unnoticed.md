@@ -72,7 +72,17 @@ All five were seen to fail without the change. They run several nodes' controlle
 
 That costs two optional fields in an answer. A liar can stop the others by saying that its chain differs, until it is stopped or revoked.
 Two restores with the same first round also give chains that differ, so a disk from the first stops the others until its node is switched off. The [runbook](../../docs/runbook.md) says what to do.
-This part has not been attacked yet.
+
+An independent check attacked this on real processes, for harm to an honest cluster. It found [bug 179](179-a-round-that-closed-beside-other-orders.md), which is mended.
+
+- One old disk stopped the healthy nodes only if two restores had the same first round, and both had been resumed. The guide forbids that, since it uses a round's number twice. They went on once that disk was gone.
+- Rounds went on with an old disk between a restore and `round resume`: with and without other orders in that time, and when another node restarted or the old one stopped. So they did
+  after two restores with different first rounds, with a model that was added again before or after `round resume`, and when a paused node returned before or after the `round resume` of a lossy override.
+- By reading, a model that is added again after `round resume` has a chain that differs from an old disk's. That model can wait until the old node has caught up with the ledger. Six tries showed no harm.
+- A campaign of four minutes with old disks, a restore, two lossy overrides and an added model broke no promise.
+- A replaced order stopped all three nodes, and each said why.
+
+[The changed test](../checked-tests/chains-of-orders.md) was checked too.
 
 ## What is left
 

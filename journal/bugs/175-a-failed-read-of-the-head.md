@@ -28,4 +28,5 @@ One failed read of the checkpoint stops a program, even if it is the only one. O
 
 ## The attack
 
-Nobody has attacked the fix yet.
+An independent check ran the case again, and both heads were kept. A program that had run out of file descriptors, or of memory, refused to replace a newer head too.
+It also damaged a checkpoint in 1,633 ways, by cutting it short, zeroing it or flipping a bit. None stopped a program from replacing it. It found no fault.

@@ -183,3 +183,4 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [175](175-a-failed-read-of-the-head.md) | one failed read let an older program overwrite the newer head | mended |
 | [176](176-a-lost-manifest-stops-holders.md) | With key holders, a lost manifest stops every later round | mended |
 | [177](177-the-second-of-two-voters.md) | With two voters after an override, one lost disk costs the open round | open |
+| [179](179-a-round-that-closed-beside-other-orders.md) | a round that closed beside a node with other orders never published | mended |

@@ -38,3 +38,4 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed tests: statistics, ties and the privacy budget](numbers.md)
 - [Changed tests: a bank's uploads, and an unreadable kit](nodes-fourth.md)
 - [Changed test: receipts in other names](receipts-in-other-names.md)
+- [Changed tests: chains of orders that differ](chains-of-orders.md)
