@@ -25,4 +25,10 @@ If a node keeps lying that a round is abandoned, the bank reports that only when
 
 ## The attack
 
-Not yet attacked.
+An independent check found no fault. On real processes, four fetches that began before the resume outlived a kill of every node. Within a second of the resume, three said `abandoned`, and `fetch --restored` gave its round.
+With `--retry-for 0s` a fetch still ends at once. With `--retry-for 2s --wait 12s` it ends after 2 s, as it does when every node is down.
+
+It searched the tests and loops for others that expect the early answer, and found none. The Python tests of restores, the guide's restore, the campaigns with a restore, an override and a lying node, and the short simulation of liars pass.
+The new test fails without the fix. [The two changed tests](../checked-tests/patience-and-keys.md) are as strict.
+
+By reading only: the patience runs from the first such answer. So a second lie, late in a long `--wait`, ends the fetch at once, as the first one used to.

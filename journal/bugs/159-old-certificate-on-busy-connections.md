@@ -26,4 +26,7 @@ A forbidden call is sent twice if it is the first since a new certificate. From 
 
 ## The attack
 
-Not yet attacked.
+An independent check found no fault. The tester's cases pass under load, with three nodes and with two holders, and the test fails without the fix.
+A bank's waiting `fetch` outlived two replacements of its keys, each with `revoke --serial`. A copy of the old kit stayed `forbidden`, and so did a bank that was expelled just after it had new keys.
+
+By reading only: if a handshake spans the change of certificate, its session can enter the new certificate's cache. A pool made after that could resume it, and would not be replaced. That was not reproduced.

@@ -28,4 +28,5 @@ Nothing.
 
 ## The attack
 
-Not yet attacked.
+An independent check followed the guide's three steps on real processes, each of the newcomer's programs in a process of its own, while three other banks' loops waited. Three rounds published, and the newcomer ended with the last one's base.
+That was with a shared secret. Both tests give the expected outcome. FedAdam was not tried.

@@ -34,4 +34,10 @@ Each `expiry/` record in the ledger has 21 more bytes. A backup that the rounds 
 
 ## The attack
 
-Not yet attacked.
+An independent check found no fault. The tester's three cases pass, and the three tests fail without the fixes. On real processes it also tried these:
+
+1. It expelled two of eight banks under a quorum of eight, with two models, published a key, and restarted every node. A quorum of 7 or 9 was refused. With 6, both models published the right average under a new key. A backup of that was restored, and the rounds went on.
+2. `bank list` had the right number of banks waiting after a new key, a shorter renewal, new private keys, two renewals in a row and a restart of every node.
+3. Of the backup, it ran only the tester's case and the tests.
+
+By reading only: which certificate is newer now depends on the authority's clock. If that is set back between two renewals, by more than the time between them, the second is not shown as waiting.
