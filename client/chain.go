@@ -167,17 +167,18 @@ func (b *Bank) showProof(ctx context.Context, n round.Number) {
 	}
 }
 
-// receiptProof returns nil unless this bank has a receipt for round n.
-func (b *Bank) receiptProof(n round.Number) *record.Proof {
-	receipt, _ := b.state.receipt(n)
-	if receipt == nil {
-		return nil
-	}
-	proof := &record.Proof{Receipt: receipt.Signature, Entry: receipt.Entry, Confirmations: receipt.Confirmations}
+// proofsOf returns the manifest of round n and the receipt for it, or whichever this bank has.
+func (b *Bank) proofsOf(n round.Number) (proofs []*record.Proof) {
+	var sums []round.KeySum
 	if m, _ := b.state.witness(n); m != nil {
-		proof.KeySums = m.KeySums
+		proofs, sums = append(proofs, &record.Proof{Manifest: m.Bytes()}), m.KeySums
 	}
-	return proof
+	if receipt, _ := b.state.receipt(n); receipt != nil {
+		proofs = append(proofs, &record.Proof{
+			Receipt: receipt.Signature, Entry: receipt.Entry, Confirmations: receipt.Confirmations, KeySums: sums,
+		})
+	}
+	return proofs
 }
 
 func bare(m *record.Manifest) []byte {
@@ -208,10 +209,7 @@ func (d stateDir) keepManifest(m *record.Manifest) error {
 	if err := d.keepResult(m.Round, m.Hash()); err != nil {
 		return err
 	}
-	kept := bare(m)
-	if len(m.KeySums) > 0 { // No receipt has those, and the nodes may need them to make the manifest again.
-		kept = m.Bytes()
-	}
+	kept := m.Bytes() // with its list of banks, in case the nodes lose theirs
 	if _, err := writeOnce(d.recordPath(witnessesDir, m.Round), &kept); err != nil {
 		return err
 	}

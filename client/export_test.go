@@ -10,7 +10,7 @@ func ConnectThrough(b *Bank, network api.Wrap) *Bank {
 	patience := b.cluster.Patience
 	afterOutage := b.cluster.AfterOutage
 	b.cluster = remote.New(b.kit, network)
-	b.cluster.ReceiptProof = b.receiptProof
+	b.cluster.ProofsOf = b.proofsOf
 	b.cluster.AfterOutage = afterOutage
 	b.cluster.Patience = patience
 	return b

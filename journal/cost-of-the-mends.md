@@ -24,6 +24,7 @@ on 100 nodes ([bug 12](bugs/12-forged-summary.md)). Nor are the mends after 653f
 The mends also add writes that are synced: a draft of each manifest at the nodes that sign it, a sealed sum each round at a key holder, and a note at a bank for each upload and each fetch.
 With key holders, three nodes also send each holder all of a round's sealed sums before they vouch, and wait up to 2 s for that ([bug 15](bugs/15-result-lost-though-banks-could-mend-it.md)).
 A program whose replaced certificate was refused resumes no TLS session with that node until it restarts ([bug 159](bugs/159-old-certificate-on-busy-connections.md)). That was not timed.
+For the same bug, every bank keeps its last 16 manifests with their lists of banks.
 
 ## Availability
 

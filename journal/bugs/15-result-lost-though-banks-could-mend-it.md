@@ -39,20 +39,26 @@ So each replica of the first shard gives all the sums to the holders before it v
 Each holder also keeps the sum that it first sealed, since no two sealings are alike. The node tries those too, in case no holder was given the set.
 Either way it keeps only a manifest that has the record's hash and two nodes' vouchers.
 
+A bank that has fetched the round keeps its short manifest, and shows it to a node that has none. Two nodes have signed that, so it needs no ledger to prove it.
+If the round's record does not say the same, the node writes the record again from it (`rules/mend.go`). It never replaces a record that proves itself, and it drops any voucher whose signature is false.
+The node then serves that copy to the other banks, and asks for their pieces by it (`blobs/shown.go`). The copy is not stored, and no node or bank deletes anything on the strength of it.
+
 ## What is left
 
-**A round is lost if every honest disk with its manifest or draft is lost, and a forger spoils its record as well.** The liar cannot bring that about alone.
-If no bank has fetched the round, the record had the only copy of the vouchers, the results' hashes and the salt that an honest party could read. `TestBanksMendALostRoundWhoseVouchersAreDeletedToo` shows it, and is expected to fail.
+**A round is lost if every honest disk with its manifest or draft is lost, and a forger spoils its record before any bank has fetched it.** The liar cannot bring that about alone.
+The record then had the only copy of the vouchers, the results' hashes and the salt that an honest party could read. `TestBanksMendALostRoundWhoseVouchersAreDeletedToo` shows it, and is expected to fail.
 
 A forger can also take the vouchers out of the record, or delete the record. Before any fetch, that has no fix. Take a run in which one node is dead, the liar is the second voucher, and it never signs. Take another in which it signs,
 and writes the record without its signature. The honest node has the same disk and the same one signature in both, and to serve the round on that would let one node publish, against promise 12.
 It is the stopping of the service that `SECURITY.md` admits, and it deletes no file from an honest disk.
 
-**After a fetch, a fix is possible, and has not been tried.** The bank that fetched has the manifest's statement, results and vouchers, but no node asks it for them, so the other banks still cannot fetch.
-`TestBanksMendALostRoundWhoseVouchersOnlyABankHas` shows it, and is expected to fail. To take only the vouchers from that bank would not do, since the forger could spoil the salt instead, which no bank is told.
-Nodes would have to serve a manifest without its details, and ask for pieces, with no help from the round's record.
+**After a fetch, the round is mended unless the forger stops the service outright.** A forger can delete the round's record, or keep spoiling it. Nodes mend only a record that is there.
+With the record deleted, the banks are told that the round has expired even if no disk is lost, which we ran. So that is the stopping of the service that `SECURITY.md` admits.
+The same holds, by reading, for a forged head, and for a record with another number of shards, or with a live liar as its only replica. To serve a round in spite of those, nodes would have to answer readers without the ledger. That was not built.
 
-Every bank of the round must show its receipt to one node while that runs, and pieces are asked for only afterwards. So one of them can spoil that by keeping its receipt back, as it can with its piece.
+If the salt is spoilt, the full manifest is gone, since no bank is told the salt. Banks can fetch the round, but it cannot be audited. The short copy is only in the nodes' memory, and only while the round is retained.
+
+If no bank has fetched it, every bank of the round must show its receipt to one node while that runs, and pieces are asked for only afterwards. So one of them can spoil that by keeping its receipt back, as it can with its piece.
 That has no fix either, since no honest party has that bank's entry or its update any more.
 
 Two narrower cases are known from reading, and have no test. Each needs the lost disks and a forger, who could just as well spoil the record. So mending them would save no round from that forger.
@@ -79,6 +85,10 @@ For false receipts: `TestFalseReceiptsOfTwoBanksDoNotSpoilTheMakingOfAManifest`,
 For a lost holder: `TestBanksMendARoundThatIsLostWithOneOfItsKeyHolders`, `TestALyingNodeDoesNotKeepTheTrueKeySumsFromTheHolders`, `TestBanksMendARoundWhoseKeySumsNoHolderWasGiven` and `TestAHolderKeepsOneSetOfSumsFromEachNodeOnlyForARoundThatItUnmasked`.
 The first of each line was a known bug's test.
 
+For a bank's copy of the manifest: `TestBanksMendALostRoundWhoseVouchersOnlyABankHas`, which was a known bug's test, and `TestBanksMendASpoiltRoundFromTheManifestThatOneHasFetched`.
+For a bank that lies with it: `TestABankCannotMendARecordWithAFalseOrPaddedManifest` and `TestAShownManifestChangesNoSoundRecord`. All run in memory, with one group.
+A bank's copy now lets some tests of the receipts fetch the round, so those also require the full manifest, which only the receipts can make.
+
 ## The cost
 
 A bank's disk usually holds the last update until the next receipt. While one of three nodes is down it holds one for each retained round. A submit asks two nodes about each kept round after its receipt, for at most 2 s in all.
@@ -87,7 +97,7 @@ So do the pieces, at a node that has only some shards of the result. With more t
 A node that adds up a lost round again has its shards' sums in memory meanwhile.
 
 Each voucher writes two more files at a close, side by side, and with several groups each replica writes one before its final sum. We have not measured the delay.
-A draft goes when the same disk has the finished file, and otherwise when the round expires. With key holders, a bank keeps its last few manifests with their lists of banks.
+A draft goes when the same disk has the finished file, and otherwise when the round expires. A bank keeps its last 16 manifests with their lists of banks, and sends one to each node that says it has lost it.
 A holder syncs one more file before it gives out a sum, and keeps about 3 MB of those for each model. The holders have a new call, `sum_again`.
 
 A bank checks one more signature at each submit, and its file of a receipt has two more. A receipt that was kept without them cannot help to make a manifest again.
@@ -144,3 +154,5 @@ That round's result stayed lost, since it had truly retired and the banks had su
 It found the claim that no fix is possible too wide: it holds only before any fetch. The check added the test of the other case, which runs in memory.
 By reading, it found two more narrow cases, each of which needs a forger and the lost disks. A bank does not check whether the second signature's certificate is revoked, and nodes do, so a liar with an old certificate can leave it a receipt that will not count.
 And a node that comes to hold the first shard only after it has stored its drafts does not give the sums to the holders.
+
+The mend from a bank's copy of the manifest came after the ninth check.

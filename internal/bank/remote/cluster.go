@@ -31,9 +31,9 @@ type Cluster struct {
 	// AfterOutage, if set, is called when a wait for round n has been cut off at
 	// several nodes, and one answers again without the round. Set it before the first call.
 	AfterOutage func(ctx context.Context, n round.Number)
-	// ReceiptProof, if set, returns the bank's receipt for round n, or nil. Set it before the first call.
-	ReceiptProof func(n round.Number) *record.Proof
-	failedWaits  atomic.Int64 // since a node last answered one
+	// ProofsOf, if set, returns the manifest and the receipt that the bank has of round n. Set it before the first call.
+	ProofsOf    func(n round.Number) []*record.Proof
+	failedWaits atomic.Int64 // since a node last answered one
 
 	// Detail is how much of a manifest Await fetches. Banks need only the short list.
 	Detail record.Detail

@@ -145,13 +145,17 @@ func (c *Cluster) askAboutRound(ctx context.Context, name round.NodeName, n roun
 
 // showReceipt is for a node that makes a lost manifest again. It asks again if this fails.
 func (c *Cluster) showReceipt(ctx context.Context, node Node, n round.Number) {
-	if c.ReceiptProof == nil {
+	if c.ProofsOf == nil {
 		return
 	}
 	complaint, err := record.Complain(c.env, c.Genesis, n, record.Forged)
-	if complaint.Proof = c.ReceiptProof(n); err == nil && complaint.Proof != nil {
-		ctx, cancel := context.WithTimeout(ctx, timing.ProbeTimeout)
-		defer cancel()
+	if err != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, timing.ProbeTimeout)
+	defer cancel()
+	for _, proof := range c.ProofsOf(n) {
+		complaint.Proof = proof
 		_ = node.Complain(ctx, complaint)
 	}
 }

@@ -89,6 +89,7 @@ type Store struct {
 	retirements retirements
 	resent      resent
 	shown       shownReceipts
+	short       shownManifests
 
 	damageFound clock.Signal
 	repairs     atomic.Int64
@@ -113,6 +114,7 @@ func New(c Config) *Store {
 
 		retirements: retirements{rounds: map[round.Number]retirement{}},
 		resent:      resent{sums: map[Shard]*resentSum{}},
+		short:       shownManifests{rounds: map[round.Number]*Manifest{}},
 		shown:       shownReceipts{rounds: map[round.Number]map[round.Bank]record.Entry{}},
 	}
 }

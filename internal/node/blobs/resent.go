@@ -39,7 +39,7 @@ func (s *Store) AskAgain(ctx context.Context, state *rules.State, r *round.Round
 		if s.inventory.get(f).lostAt == (moment{}) {
 			continue
 		}
-		m, err := s.Manifest(ctx, state, r.Number)
+		m, err := s.ManifestForBanks(ctx, state, r.Number)
 		if err != nil || !slices.Equal(m.Shards, r.Results) {
 			return nil
 		}

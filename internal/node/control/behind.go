@@ -85,8 +85,12 @@ func (c *Controller) Examine(ctx context.Context, from round.Bank, n round.Numbe
 	if c.Blobs.WantsReceipt(n) && proof.Entry.Bank == from && isConfirmed(s, n, proof) {
 		return c.Blobs.TakeReceipt(ctx, s, n, proof, c.Holders)
 	}
+	m, err := record.ParseManifest(proof.Manifest)
+	if err == nil && m.Detail == record.Short && m.Round == n && s.Readable(n) == nil {
+		return c.takeManifest(ctx, s, m)
+	}
 	var lost round.Number
-	if m, err := record.ParseManifest(proof.Manifest); err == nil && s.LacksCloseOf(m, c.View.AgreedNow()) {
+	if err == nil && s.LacksCloseOf(m, c.View.AgreedNow()) {
 		lost = m.Round
 	}
 	if lacks, err := c.lacksReceipt(ctx, s, n, proof); err != nil {
@@ -95,6 +99,24 @@ func (c *Controller) Examine(ctx context.Context, from round.Bank, n round.Numbe
 		lost = max(lost, n)
 	}
 	return c.stopFor(ctx, lost)
+}
+
+// takeManifest uses a bank's copy of a manifest if two nodes have vouched for it, and this node can find no other.
+func (c *Controller) takeManifest(ctx context.Context, s *rules.State, m *record.Manifest) error {
+	if s.Rounds[m.Round] == nil || s.TrimVouchers(m) != nil {
+		return nil
+	}
+	if _, err := c.Blobs.ManifestForBanks(ctx, s, m.Round); err == nil {
+		return nil
+	}
+	change, err := c.update(ctx, "mend a round's record", func(s *rules.State) (*rules.Change, error) {
+		return s.MendRecord(m), nil
+	})
+	if change != nil {
+		c.Log.Error("a round's record was forged, and has been mended from a bank's manifest", "round", m.Round)
+	}
+	c.Blobs.TakeManifest(s, m)
+	return err
 }
 
 // isConfirmed reports whether two different nodes have signed a receipt, since one can sign whatever it likes.

@@ -99,7 +99,7 @@ func retained(s *rules.State, number round.Number) (*round.Round, error) {
 
 // Manifest returns a round's manifest as soon as the round is published. It
 // says NotPublished only after waiting, and only if that was true at some
-// moment of the call.
+// moment of the call. If the manifest is lost, it may return a short one that a bank has shown.
 func (d *Service) Manifest(ctx context.Context, number round.Number, wait time.Duration) (*blobs.Manifest, error) {
 	return d.AwaitManifest(ctx, number, wait, func(*rules.State) time.Duration { return wait })
 }
@@ -129,7 +129,7 @@ func (d *Service) AwaitManifest(
 		refused.Closed = r != nil && r.Phase == round.Closed
 		return nil, refused
 	}
-	return d.Blobs.Manifest(ctx, state, number)
+	return d.Blobs.ManifestForBanks(ctx, state, number)
 }
 
 // Shard returns one part of one shard of a published round. Nothing else that
@@ -165,7 +165,7 @@ func (d *Service) read(ctx context.Context, r *round.Round, index int, part api.
 	number := r.Number
 	// The ledger's word is not enough, since any node could name any file there.
 	state, _ := d.View.State()
-	m, err := d.Blobs.Manifest(ctx, state, number)
+	m, err := d.Blobs.ManifestForBanks(ctx, state, number)
 	if err != nil {
 		return nil, err
 	}

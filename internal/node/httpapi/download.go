@@ -65,6 +65,10 @@ func (s *Server) manifest(c *call) error {
 	if err != nil {
 		return err
 	}
+	if m.Detail > detail {
+		return refusal.New(refusal.Unavailable,
+			"no node that answers holds the full manifest of round %d; try again", c.round)
+	}
 	return c.sendManifest(m, detail)
 }
 

@@ -30,9 +30,14 @@ func (s *State) BareManifest(n round.Number) (*record.Manifest, error) {
 	if r == nil || !r.IsPublished() {
 		return nil, fmt.Errorf("the ledger has no record that round %d published", n)
 	}
+	m := s.bareManifestOf(r)
+	return m, s.CheckVouchers(m)
+}
+
+func (s *State) bareManifestOf(r *round.Round) *record.Manifest {
 	m := s.withoutBanks(r)
 	m.Detail, m.BankCount, m.TotalWeight, m.List, m.Details = record.Bare, r.BanksIn, r.TotalWeight, r.List, r.Details
-	return m, s.CheckVouchers(m)
+	return m
 }
 
 func (s *State) withoutBanks(r *round.Round) *record.Manifest {

@@ -41,7 +41,8 @@ type Complaint struct {
 
 // Proof has what nodes have signed for a bank. It shows nothing that they did not know then.
 type Proof struct {
-	// Manifest is the newest that the bank has fetched, bare.
+	// Manifest is the newest that the bank has fetched, bare. For a node that has lost the manifest of the
+	// complaint's round, it is that one, short.
 	Manifest []byte `json:"manifest,omitempty"`
 	// Receipt is the signature of the bank's receipt for the complaint's round, and Entry is what that says.
 	Receipt identity.Signature `json:"receipt,omitzero"`

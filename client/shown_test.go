@@ -1,0 +1,157 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/admin/dealer"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// spoilAndLose lets the first bank fetch round 1. Then the record is forged, and every disk loses the round.
+func spoilAndLose(w *world, spoil func(*round.Round)) {
+	publishUnfetched(w)
+	must.Get(w.bank(0).Fetch(w.Context(), 1, wait))
+	time.Sleep(time.Minute)
+	w.forgeRound(1, spoil)
+	w.stop(nodeName(0), nodeName(1))
+	for i := range 3 {
+		must.Do(os.RemoveAll(filepath.Join(w.diskOf(nodeName(i)), "rounds")))
+		must.Do(os.RemoveAll(filepath.Join(w.diskOf(nodeName(i)), "manifests")))
+		w.start(nodeName(i))
+	}
+}
+
+func askForFullManifest(w *world) error {
+	ctx, cancel := context.WithTimeout(w.Context(), 30*time.Second)
+	defer cancel()
+	_, err := w.operator.Manifest(ctx, 1, record.Full, 0)
+	return err
+}
+
+func spoilAll(r *round.Round) {
+	r.Phase, r.KeySums, r.Vouchers, r.Salt = round.Retired, nil, nil, round.Hash{}
+	r.Manifest, r.List, r.Details, r.PreviousManifest = round.Hash{1}, round.Hash{2}, round.Hash{3}, round.Hash{4}
+	r.Results = make([]round.Result, r.Shards())
+	r.BanksIn, r.TotalWeight, r.Quorum, r.LowBits, r.ClosedAt = 1, 1, 1, 0, r.ClosedAt.Add(time.Hour)
+	r.Key.ID[0] ^= 1
+}
+
+// Bug 15. The banks would otherwise have all the ciphertext, and one of them the manifest, to no purpose.
+func TestBanksMendASpoiltRoundFromTheManifestThatOneHasFetched(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		holders int
+		spoil   func(*round.Round)
+	}{
+		"the salt":                     {0, func(r *round.Round) { r.Phase, r.Salt = round.Retired, round.Hash{} }},
+		"the salt, with no retirement": {0, func(r *round.Round) { r.Salt = round.Hash{} }},
+		"everything":                   {0, spoilAll},
+		"everything, with key holders": {4, spoilAll},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inMemory(t, specOf(3, 4, c.holders), func(w *world) {
+				spoilAndLose(w, c.spoil)
+				if fetchInTurn(w); w.Failed() {
+					return
+				}
+				w.expect(1, 0, 1, 2, 3)
+				if err := askForFullManifest(w); err == nil || refusal.Is(err, refusal.VerificationFailed) {
+					w.Errorf("the salt is lost, and asking for the full manifest returns %v", err)
+				}
+				// No disk has the manifest, so the bank must keep what could mend the round again.
+				if kept, _ := os.ReadDir(w.stateOf(0, "outbox")); len(kept) == 0 {
+					w.Error("promise 4: the bank has deleted its ciphertext")
+				}
+				w.forgeRound(1, spoilAll)
+				w.expect(1, 0, 1, 2, 3)
+				w.play(2, 0, 1, 2) // its deadline has passed, so it closes at its quorum
+			})
+		})
+	}
+}
+
+// showManifest has the last bank show a manifest to every node, unasked.
+func showManifest(w *world, m *record.Manifest) {
+	bankKit := must.Get(kit.Open(dealer.BankDir(w.dir, bankName(3))))
+	bank := remote.New(bankKit, w.networkOf(bankKit))
+	for i := range 3 {
+		complaint := record.Complaint{Round: m.Round, Proof: &record.Proof{Manifest: m.Bytes()}}
+		must.Do(bank.Conn(round.NodeName(nodeName(i))).Complain(w.Context(), complaint))
+	}
+}
+
+func revisionOf(w *world, n round.Number) int64 {
+	time.Sleep(time.Second)
+	return w.state().Rounds[n].Revision
+}
+
+// falsified returns a manifest with another result, for which some nodes vouch.
+func falsified(w *world, m record.Manifest, nodes ...int) *record.Manifest {
+	m.Shards, m.Vouchers = slices.Clone(m.Shards), nil
+	m.Shards[0].Sum[0] ^= 1
+	results := map[int]round.Result{}
+	for shard, result := range m.Shards {
+		results[shard] = result
+	}
+	for _, i := range nodes {
+		m.Vouchers = append(m.Vouchers, must.Get(record.Vouch(w.nodeKit(nodeName(i)).Credentials, m.Statement(), results)))
+	}
+	return &m
+}
+
+func TestABankCannotMendARecordWithAFalseOrPaddedManifest(t *testing.T) {
+	inMemory(t, specOf(3, 4, 0), func(w *world) {
+		var m *record.Manifest
+		w.intercept(func(e *exchange) {
+			if e.deliver(); m == nil && strings.HasSuffix(e.URL.Path, "/manifest") {
+				m, _ = record.ParseManifest(e.answer)
+			}
+		})
+		spoilAndLose(w, spoilAll)
+		w.intercept(nil)
+		before := revisionOf(w, 1)
+		showManifest(w, falsified(w, *m, 2, 2))
+		if revisionOf(w, 1) != before {
+			w.Fatal("promise 12: a manifest that one node vouches for has been written to the ledger")
+		}
+		padded := *m
+		padded.Vouchers = slices.Concat(m.Vouchers[:1], m.Vouchers)
+		padded.Vouchers[0].Signature.Value = []byte("padding")
+		showManifest(w, &padded)
+		if revisionOf(w, 1); !bytes.Equal(w.state().Rounds[1].Vouchers, record.EncodeVouchers(m.Vouchers, m.Shards)) {
+			w.Error("the record does not have just the true vouchers")
+		}
+		fetchInTurn(w)
+	})
+}
+
+// Every manifest is lost, so the nodes do look at what they are shown.
+func TestAShownManifestChangesNoSoundRecord(t *testing.T) {
+	inMemory(t, specOf(3, 4, 0), func(w *world) {
+		var m *record.Manifest
+		spoilAndLose(w, func(r *round.Round) {
+			m = w.state().ManifestOf(r)
+			m.Detail, r.Phase = record.Short, round.Retired
+		})
+		before := revisionOf(w, 1)
+		showManifest(w, falsified(w, *m, 1, 2))
+		showManifest(w, m)
+		if revisionOf(w, 1) != before {
+			w.Error("a bank has had a sound record written again")
+		}
+		fetchInTurn(w)
+		w.expect(1, 0, 1, 2, 3)
+	})
+}

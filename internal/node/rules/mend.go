@@ -1,0 +1,63 @@
+package rules
+
+import (
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Records reports whether a round's record is sound, and says what a manifest does.
+func (s *State) Records(m *record.Manifest) bool {
+	r, hash := s.Rounds[m.Round], m.Hash()
+	bare, err := s.BareManifest(m.Round)
+	return err == nil && bare.Hash() == hash && r.Manifest == hash &&
+		(r.Phase == round.Retired || s.ManifestOf(r).Hash() == hash)
+}
+
+// MendRecord writes a published round's record again from its manifest, if a forger has spoilt it. The caller has
+// checked the vouchers. It changes no sound record, and brings back no round that the ledger has let go.
+func (s *State) MendRecord(m *record.Manifest) *Change {
+	r := s.Rounds[m.Round]
+	if r == nil || s.Readable(m.Round) != nil || s.Records(m) {
+		return nil
+	}
+	// Two keys of revoked nodes can still vouch for an old round. That must not replace the manifest that it has.
+	if own, err := s.BareManifest(m.Round); err == nil && own.Hash() != m.Hash() {
+		return nil
+	}
+	c := s.edit()
+	mended := c.editRound(r)
+	mended.Previous, mended.PreviousManifest, mended.Shortcuts = m.Previous, m.PreviousManifest, m.Shortcuts
+	mended.Key, mended.LowBits, mended.Quorum, mended.LargestPortion = m.Key, m.LowBits, m.Quorum, m.LargestPortion
+	mended.OpenedAt, mended.ClosedAt, mended.Orders = m.OpenedAt, m.ClosedAt, m.Orders.Count
+	mended.Results, mended.Vouchers, mended.Manifest = m.Shards, record.EncodeVouchers(m.Vouchers, m.Shards), m.Hash()
+	mended.BanksIn, mended.TotalWeight, mended.List, mended.Details = m.BankCount, m.TotalWeight, m.List, m.Details
+	// Without its receipts or its salt, the round can be mended only as a retired one is.
+	if r.Phase != round.Retired && (r.Phase != round.Published || s.ManifestOf(mended).Hash() != m.Hash()) {
+		mended.Phase, mended.KeySums = round.Retired, nil
+		c.Retire = []round.Number{m.Round}
+	}
+	// A write that left the record unsound could be asked for again and again.
+	if mended.CheckShape(m.Round) != nil || s.bareManifestOf(mended).Hash() != m.Hash() {
+		return nil
+	}
+	return c
+}
+
+// TrimVouchers checks a manifest that a bank has shown, and leaves it one true voucher of each node. The bank
+// could otherwise pad it, and have the padding written to the ledger and sent to the other banks.
+func (s *State) TrimVouchers(m *record.Manifest) error {
+	statement, signers := m.Statement(), map[string]bool{}
+	m.Vouchers = slices.DeleteFunc(m.Vouchers, func(v record.Voucher) bool {
+		message := record.VoucherMessage(statement, v.Results)
+		by, err := s.Verifier.Verify(identity.Node, record.PurposeVoucher, message, v.Signature)
+		if err != nil || signers[by.Name] {
+			return true
+		}
+		signers[by.Name] = true
+		return false
+	})
+	return s.CheckVouchers(m)
+}
