@@ -47,6 +47,8 @@ For the same bug, every bank keeps its last 16 manifests with their lists of ban
 - Of two training programs on one state folder, the one that saves second stops, even if it is the newer ([bug 143](bugs/143-older-program-overwrites-the-head.md)).
 - `Statistics` answers in seconds for dates and durations, and takes metrics only with whole weights ([bug 144](bugs/144-wrong-statistics.md)).
 - A training program stops if the disk fails a read of its checkpoint ([bug 175](bugs/175-a-failed-read-of-the-head.md)).
+- `moments` refuses a constant column below 7.5e-9 in size, other than 0 ([bug 144](bugs/144-wrong-statistics.md)).
+- A Flower or FLARE task must return a tied weight under all of its names ([bug 154](bugs/154-false-ties.md)).
 - With FedAdam, a bank's file of its last update is four times as large ([bug 168](bugs/168-fedadam-after-a-restore.md)).
 - A bank that is told without proof that its round is abandoned reports that only when its patience is over ([bug 158](bugs/158-fetch-gives-up-before-the-resume.md)).
 - With key holders, `max_lag` has no effect, and a holder needs about five times the disk.

@@ -31,3 +31,5 @@ A call of `batches` with another noise or sample rate forfeits the steps that ar
 An independent check reran the first tester's case, which is now refused. It found that an honest program was refused too: one that called `batches` twice,
 and then took all the steps that it had paid for. Steps that are left now carry over if the noise and the sample rate are the same.
 `test_steps_that_were_paid_for_in_two_calls_can_all_be_taken` failed without that. By reading, the guide and the example take one step for each batch. It did not try distributed optimizers.
+
+A second independent check read the carry-over and ran its test. A step carries over only for the same optimizer, noise and sample rate, and only after the new payment is saved. It found nothing.

@@ -15,8 +15,8 @@ Names that share their memory in `initial` count as one tied weight, and all get
 
 If two such names differ after training, the task fails with `BadUpdate` before anything is saved or sent. The error says to return a copy for each. FLARE's sites run the same code.
 
-A task that returns only some of the names fails too, if they are one Python object or start as a constant. Otherwise they count as tied,
-since that is how a real model's `state_dict()` and `named_parameters()` look. A task that only evaluates shows nothing.
+A task that returns only some of the names fails too, whether they are shared or private, since a frozen tensor cannot then be told from a tied one.
+A task that only evaluates shows nothing.
 
 ## The tests
 
@@ -25,13 +25,15 @@ since that is how a real model's `state_dict()` and `named_parameters()` look. A
 ## What it cost
 
 One comparison of each tied weight in each task. An app that adds separate noise to each name of a true tie is now refused.
-So is one that gives a true tie as one object or as a constant, and returns it under one name.
+So is one that returns a true tie under one name, as `named_parameters()` does. The error says to return both.
 
 ## The attack
 
 An independent check found a way round the first fix, on a real cluster. Training returned a shared bias and left out a frozen one, which had started as the same zeros.
 The frozen one then got the other's average, with no error. The check added the second rule above, and
-`test_a_frozen_tensor_is_not_taken_for_tied_to_the_one_that_training_returns`, which failed without it. Nobody else has attacked that rule yet.
+`test_a_frozen_tensor_is_not_taken_for_tied_to_the_one_that_training_returns`, which failed without it.
 
-One case cannot be told from a true tie: two views of one array that is not constant, of which training returns one. They count as tied, as the guide says.
+That rule first spared two views of one array that is not constant. A second independent check showed on a real cluster that such a task was accepted,
+and so was one that returned only one name of a private tie, whose other name would be saved untrained. The rule now has no exception.
+The test above and `test_a_private_tie_is_not_saved_half_trained` failed without that. Nobody else has attacked this yet.
 The first tester's case is now refused. FLARE's tests pass, but ties were tried only in Flower.

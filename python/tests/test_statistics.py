@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from statistics import pstdev
 from typing import Any, TypeVar
 
 import numpy as np
@@ -239,6 +240,42 @@ def test_no_nanosecond_of_a_date_is_lost(federation: sealedsum.LocalCluster) -> 
     assert together(federation, lambda s, _: s.histogram(waits, [0, 1.1, 2])).tolist() == [0, 4]
     moments = together(federation, lambda s, _: s.moments(rows))
     assert_allclose(moments.deviation, np.std([-1e-9, 0, 1e-9]), rtol=1e-5)
+
+
+@pytest.mark.parametrize("kind", ["timedelta64[D]", "timedelta64[s]", "timedelta64[ms]", "datetime64[M]"])
+def test_a_quantile_of_a_few_whole_units_is_exact(federation: sealedsum.LocalCluster, kind: str) -> None:
+    rows = np.array([-4095, -31, 0, 7, 30, 673, 2049, 4095], kind)
+    found = together(federation, lambda s, bank: s.quantiles(rows[bank :: len(ROWS)], np.arange(1, 9) / 8))
+    assert_allclose(found, rows.astype(kind[: kind.index("[")] + "[ms]").astype(np.int64) / 1000, rtol=1e-15)
+
+
+@pytest.mark.parametrize("unit", ["s", "as"])
+def test_times_that_one_float_cannot_tell_apart_are_counted_exactly(
+    federation: sealedsum.LocalCluster, unit: str
+) -> None:
+    rows = (4 * 10**17 + np.arange(6)).astype(f"timedelta64[{unit}]")
+    assert together(federation, lambda s, _: s.histogram(rows, rows[[1, 2, 4]])).tolist() == [4, 12]
+
+
+def test_a_tiny_deviation_is_right(federation: sealedsum.LocalCluster) -> None:
+    """The columns differ only in their last bits, are tiny, or are constant."""
+    steps = np.array([0, 1, 1, 0, 0, 0, 3, 1, 1, 1, 2])
+    columns = [x + steps * np.spacing(x) for x in (1e-8, 0.1, 1.7e9)] + [1e-15 + steps * 3e-18]
+    rows = np.column_stack([*columns, np.full(len(steps), 0.1), 0 * steps])
+    found = together(federation, lambda s, bank: s.moments(rows[bank :: len(ROWS)]))
+    assert_allclose(found.deviation, [pstdev(column) for column in rows.T.tolist()], rtol=1e-6)
+    times = (19 * 10**17 + steps).astype("timedelta64[as]")
+    found = together(federation, lambda s, bank: s.moments(times[bank :: len(ROWS)]))
+    assert_allclose(found.deviation, steps.std() * 1e-18, rtol=1e-6)
+
+
+@pytest.mark.parametrize("step", [1e-20, 1e-23, 1e-29])
+def test_a_deviation_too_fine_to_measure_is_refused(federation: sealedsum.LocalCluster, step: float) -> None:
+    def ask(statistics: Statistics, bank: int) -> None:
+        with pytest.raises(sealedsum.BadUpdate, match="every bank scale"):
+            statistics.moments([1e-15 + bank * step])
+
+    together(federation, ask)
 
 
 def test_dates_are_not_summed_with_numbers(federation: sealedsum.LocalCluster) -> None:
