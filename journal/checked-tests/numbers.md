@@ -12,3 +12,4 @@ But the median is checked only to 1 part in 2,048, which hid that whole days wer
 
 The second check changed `test_a_frozen_tensor_is_not_taken_for_tied_to_the_one_that_training_returns` ([bug 154](../bugs/154-false-ties.md)), and nobody else has checked this yet.
 It had wanted a view accepted when training returns one name, which was the rest of the bug. It now wants that refused, and the view accepted when both are returned.
+Its helper `run_task` now gives each new run an ID of its own, since the mod remembers the last run's ID.
