@@ -55,8 +55,7 @@ For the same bug, every bank keeps its last 16 manifests with their lists of ban
 - Nodes whose chains of orders differ serve no bank until an operator stops one side ([bug 135](bugs/135-deleted-order-goes-unnoticed.md#asking-on-and-comparing-chains)).
 - A node with an empty disk serves no bank and signs nothing until two others answer, or the only one that is not revoked ([bug 135](bugs/135-deleted-order-goes-unnoticed.md)).
 - A forger that spoils the last round's record and hides its manifest stops the rounds until a restore ([bug 130](bugs/130-forged-links.md)). Each published round's record has two more hashes.
-- With several models, a model's shards do not move off a node that lacks room only for that model ([bug 172](bugs/172-one-model-too-large.md)).
-- On disks that are nearly full, a model waits for another's round to publish ([bug 174](bugs/174-room-for-another-models-sums.md)).
+- On disks that are nearly full, a model waits for another's round to publish, if that has its quorum ([bug 174](bugs/174-room-for-another-models-sums.md)).
 
 ## Formats
 

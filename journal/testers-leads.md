@@ -11,7 +11,7 @@ Each was seen with real nodes before it was mended.
 | A revocation during `publish` makes nodes count the key as clean | [169](bugs/169-revoked-during-publish.md) |
 | With FedAdam, the base falls back after a restore | [168](bugs/168-fedadam-after-a-restore.md), also filed as [170](bugs/170-fedadam-after-a-restore.md) |
 | Flower resets the head when a SuperNode restarts | [171](bugs/171-flower-resets-the-head.md) |
-| One model that is too large marks the node unfit | [172](bugs/172-one-model-too-large.md) |
+| One model that is too large marks the node unfit | [172](bugs/172-one-model-too-large.md), whose fix was undone |
 | One model's results use up another's room | [174](bugs/174-room-for-another-models-sums.md) |
 | `backup` calls the files of killed nodes lost; the audit of a backup whose first model has no round; a deleted `store`; a damaged `.steps`; `round open` of a past round | [173](bugs/173-five-smaller-faults.md) |
 

@@ -26,4 +26,5 @@ If the key's order is in the chain already, it goes on to the added models, sinc
 
 ## The attack
 
-Not yet attacked.
+An independent check found no fault. It ran the case of [bug 163](163-an-order-outlived-by-a-round.md) again, with rounds of about 0.8 s and a round trip of 0.3 s. `publish` succeeded twice, in 22 s each, and `model reshape` once.
+It only read the cases of an added model that gets the key after a revocation, and of a second node that is given the order.

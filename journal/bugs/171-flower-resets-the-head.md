@@ -25,4 +25,5 @@ One small file.
 
 ## The attack
 
-Not yet attacked.
+An independent check found no fault, by reading the change and running its test five times. It did not restart a real SuperNode.
+The file names one run, so if two runs share a checkpoint, a restart still resets the head for the earlier one.

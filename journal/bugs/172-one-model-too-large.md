@@ -1,6 +1,6 @@
 # Bug 172: A model that is too large for the disks makes every node unfit
 
-Status: mended.
+Status: open.
 
 ## How it showed
 
@@ -13,16 +13,18 @@ A node tells a full disk from a model that has used up its part. It made that te
 
 ## The fix
 
-The test goes by the room that the disk really has. The large model gets `overloaded`, and the node stays fit.
+One was tried, and undone. It made the test go by the room that the disk really has, so that the large model got `overloaded` and the node stayed fit.
+A true fix must move one model's shards off a node that stays fit for the others.
 
 ## The tests
 
-`TestAModelThatIsTooLargeForTheDisksStopsNoOther` in `internal/node/daemon` fails without the fix. It is skipped where a user may not mount a disk.
+`TestAModelThatIsTooLargeForTheDisksStopsNoOther` in `internal/node/daemon` is expected to fail. It is skipped where a user may not mount a disk.
 
 ## What it cost
 
-With several models, a node that has over 4 MB free but no room for one model's sums is no longer marked down, so that model's shards do not move off it.
+Nothing, now that the fix is undone.
 
 ## The attack
 
-Not yet attacked.
+An independent check found that the fix let two nearly full disks of five stop the rounds for good, which is [bug 178](178-nearly-full-nodes-keep-their-shards.md).
+It also ran this bug without the fix, on three nodes and on five. All the nodes said that they were not ready, but the small model's rounds published, even while a bank of the large model kept trying.

@@ -45,4 +45,5 @@ Each fails without its fix.
 
 ## The attack
 
-Not yet attacked.
+An independent check found no fault. On real nodes it gave `round open` an open, an abandoned, a published and a future round. It audited a backup with no round, which passed, and the same with a changed index, which failed.
+A backup whose rounds had been deleted failed too. For the other three faults it only read the changes, and ran the test of the fourth five times.

@@ -13,7 +13,7 @@ A model's pieces left room for its own sums only. A model that held more than an
 
 ## The fix
 
-A node takes no upload that would eat into the room for the sums of another model's round, once that round has a receipt.
+A node takes no upload that would eat into the room for the sums of another model's round, once that round has its quorum.
 It makes an exception for a round whose sums would not fit on this disk in any case, so that one small disk does not shut the other models out.
 
 Pieces that a node fetches to repair a round are not held to this, and nor are uploads that were admitted at the same moment.
@@ -28,4 +28,6 @@ On disks that are too small for both, the second model gets `overloaded` a littl
 
 ## The attack
 
-Not yet attacked.
+At first the fix kept that room from a round's first receipt. An independent check found that a round which could never close then stopped the other models, which is [bug 180](180-a-stalled-model-stops-the-others.md).
+With disks that had room to spare, a small model published twelve rounds beside a stalled large one, also with one node of three dead.
+By reading: a round that has its quorum and cannot publish for another reason, such as absent key holders, still keeps its room until it is abandoned.

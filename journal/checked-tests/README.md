@@ -40,3 +40,4 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed test: receipts in other names](receipts-in-other-names.md)
 - [Changed tests: chains of orders that differ](chains-of-orders.md)
 - [Changed tests: a fetch's patience, and the transport's pools](patience-and-keys.md)
+- [Changed tests: several models on small disks](small-disks.md)

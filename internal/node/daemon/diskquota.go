@@ -14,7 +14,7 @@ import (
 
 // A model may take any free space but that which the others need for their next
 // rounds. No model can claim more than an equal part of the disk in that way. But no model
-// may take the room for the sums of another's round that has receipts, or neither might ever publish again.
+// may take the room for the sums of another's round that has its quorum, or neither might ever publish again.
 
 // measurementLife bounds how long files that have been deleted can count against a model.
 const measurementLife = 10 * time.Second
@@ -53,7 +53,10 @@ func (m *machine) mayStore(asker *model, bytes, free int64) bool {
 			self = i
 			continue
 		}
-		if r := state.Current(); r != nil && state.ReceiptCount(r) > 0 {
+		// A round that lacks banks may wait for good. It takes no piece without room for its sums, so it has that room
+		// when it gets its last receipt.
+		if r := state.Current(); r != nil && (r.Phase != round.Open ||
+			state.ReceiptCount(r) >= r.Quorum && !state.AwaitsWeight(r)) {
 			sums[i] = blobs.RoomForSums(r, node)
 		}
 		othersNeed += max(uses[i].needs, sums[i])

@@ -25,6 +25,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
@@ -62,7 +63,7 @@ func ranWithOwnMounts(t *testing.T) bool {
 	return true
 }
 
-// smallDisks is a cluster of three nodes, each with its store on a file system of its own.
+// smallDisks is a cluster of nodes, each with its store on a file system of its own.
 type smallDisks struct {
 	*testing.T
 	*devcluster.Cluster
@@ -92,7 +93,7 @@ func planned(t *testing.T, banks, quorum int) (updateBytes, storeBytes int64) {
 func onSmallDisks(t *testing.T, banks, quorum int, storeBytes ...int64) *smallDisks {
 	spec := clustertest.Small()
 	spec.Caps, spec.Federation.Model = slices.Repeat([]uint64{10}, banks), model.Flat(smallModel)
-	spec.Federation.Quorum, spec.Federation.ReplaceAfter = quorum, 3*time.Second
+	spec.Nodes, spec.Federation.Quorum, spec.Federation.ReplaceAfter = len(storeBytes), quorum, 3*time.Second
 	spec.Configure = func(c *kit.NodeConfig) { c.ReserveMB = smallReserveMB }
 	x := &smallDisks{T: t, Cluster: clustertest.Create(t, spec)}
 	for i, node := range x.Nodes() {
@@ -223,7 +224,7 @@ func (x *smallDisks) addModel(name string, parameters int) (banks []*client.Bank
 }
 
 func TestAModelThatIsTooLargeForTheDisksStopsNoOther(t *testing.T) {
-	if ranWithOwnMounts(t) {
+	if ranWithOwnMounts(t) || knownbug.Stands(t, "bug 172", "has room for the small model, but: .* the disk is full") {
 		return
 	}
 	const parameters, storeBytes = 3_000_000, 20e6
@@ -236,7 +237,7 @@ func TestAModelThatIsTooLargeForTheDisksStopsNoOther(t *testing.T) {
 	}
 	for _, node := range x.Nodes() {
 		if err := node.Ready(ctx); err != nil {
-			t.Errorf("%s has room for the small model, but: %v", node.Name, err)
+			t.Fatalf("%s has room for the small model, but: %v", node.Name, err)
 		}
 	}
 	x.play(2)
@@ -292,4 +293,40 @@ func TestOneModelsResultsLeaveRoomForTheSumsOfAnother(t *testing.T) {
 		must.Get(operate.Revoke(ctx, operator, round.Revocation{Role: "bank", Name: bank.Name()}))
 	}
 	x.wantAverage(1, x.banks[:receipts])
+}
+
+// Two disks of five have room for an update's pieces, but not for their sums.
+func TestShardsMoveOffNearlyFullDisksThoughThereAreSeveralModels(t *testing.T) {
+	if ranWithOwnMounts(t) {
+		return
+	}
+	const banks, roomy = 4, 50e6
+	updateBytes, _ := planned(t, banks, banks)
+	x := onSmallDisks(t, banks, banks, 3*updateBytes/2, 3*updateBytes/2, roomy, roomy, roomy)
+	x.addModel("idle", smallModel)
+	x.play(1)
+}
+
+func TestAModelThatFillsTheDisksAndLacksItsQuorumStopsNoOther(t *testing.T) {
+	if ranWithOwnMounts(t) {
+		return
+	}
+	const banks, parameters, storeBytes = 8, 1_000_000, 26e6
+	x := onSmallDisks(t, banks, banks, storeBytes, storeBytes, storeBytes)
+	ctx, large, receipts := clustertest.Context(t), x.addModel("large", parameters), 0
+	for receipts < banks {
+		_, err := large[receipts].Submit(ctx, 1, 1, make([]float32, parameters))
+		must.Do(context.Cause(ctx))
+		if err == nil || errors.Is(err, client.ErrDuplicate) {
+			receipts++
+		} else if strings.Contains(err.Error(), "disk") {
+			break
+		}
+	}
+	if receipts == 0 || receipts == banks {
+		t.Fatalf("the disks have the wrong size for this test: %d banks have receipts", receipts)
+	}
+	for n := uint64(1); n <= policy.DefaultRetainRounds+1; n++ {
+		x.play(n)
+	}
 }
