@@ -1,6 +1,6 @@
 # Bug 177: With two voters after an override, one lost disk costs the open round
 
-Status: open.
+Status: mended.
 
 ## How it showed
 
@@ -12,13 +12,35 @@ It showed with one survivor and one new node, and with two nodes left of three. 
 ## The cause
 
 A leader counts a new voter only once it has applied the promotion. So while the last change of the voters is a promotion, recovery allows for one voter fewer (`fewestToCommit` in `voter/recovery`).
-Of two voters, one lost log then seems enough to hide a write. That is so for the first voter. But the second can never have committed alone, and the summary of a log does not say which is which.
+Of two voters, one lost log then seems enough to hide a write. That is so for the first voter. But the second can never have committed alone, and the summary of a log did not say which is which.
 
 ## The fix
 
-None has been tried, for lack of time. The membership could name the voter that was promoted last, and recovery could leave that one out when it counts the lost logs against the smaller majority.
-Until then, add a third node soon after an override.
+The membership and the summary of a log now name the voter that was promoted last (`Promoted`). If there are two voters, and that one alone is silent or has lost its log,
+an override with `--gone` and `--disks-are-current` goes ahead and keeps every receipt. `/readyz` offers that. If a removal is under way, or it is not known who was promoted, nothing has changed.
+
+Call the first voter a and the second b. A leader counts either a alone, or a and b. Any other set of voters would need a further change, which a would have had to take first.
+So a has acknowledged every committed write, and the newest log has them all unless a's disk has gone back. That is just what `--disks-are-current` vouches for, here as with one voter of three gone.
+
+No old or behind disk passes for current that did not before, unless the operator's word is false:
+
+- The ledger waits in exactly the same cases, and for the same nodes. Only `inDoubt` has changed, which decides what flag an override needs.
+- `restsOnDisks` is always true in this case, so an override with only `--gone` still does nothing.
+- If a's log is empty, damaged or of an earlier epoch, or any node remembers a later commit, the override still needs `--first-round`.
+- The rule against two overrides at once (`lostMajority`) counts as it did.
+
+Going on with no operator was considered, and not built. An old copy of a's disk beside an empty b looks the same as a current one, and the ledger would go back.
+Nor is it enough that a has run all along: it may have been paused through an override on b, whose disk was then lost.
 
 ## The tests
 
-`TestTheFirstOfTwoVotersGoesOnWhenTheSecondHasLostItsDisk` shows recovery's decision, and is expected to fail.
+`TestTheFirstOfTwoVotersGoesOnWhenTheSecondHasLostItsDisk` shows recovery's decision, and failed before the fix.
+`TestTwoVotersWaitUnlessTheFirstIsVouchedFor` has two cases in which the override acts, and seven in which the ledger must still wait.
+
+## What it cost
+
+One more number in the ledger's header and in the voters' reports. The loss of that disk still stops the ledger until an operator acts, so add a third node soon after an override.
+
+## The attack
+
+Nobody has attacked it yet.

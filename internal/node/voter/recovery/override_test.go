@@ -70,9 +70,6 @@ func TestWhenANodeOverrides(t *testing.T) {
 
 // Before b had its vote, a committed alone, and after that nothing was committed without a. So a has every write.
 func TestTheFirstOfTwoVotersGoesOnWhenTheSecondHasLostItsDisk(t *testing.T) {
-	if knownbug.Stands(t, "bug 177", "a has every write, and the override .*--first-round") {
-		return
-	}
 	promotion, _ := proto.Marshal(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(uint64('b'))})
 	log := Log{Base: Position{2, 8}, Term: 2, Commit: 9, Entries: []*raftpb.Entry{
 		{Term: new(uint64(2)), Index: new(uint64(9)), Type: raftpb.EntryConfChange.Enum(), Data: promotion},
@@ -82,6 +79,46 @@ func TestTheFirstOfTwoVotersGoesOnWhenTheSecondHasLostItsDisk(t *testing.T) {
 	a.Override, a.DisksAreCurrent, a.Gone = true, true, []string{"c"}
 	if _, action := surveyed(a, b); action.Kind == Wait {
 		t.Errorf("a has every write, and the override waits: %s", action.Reason)
+	}
+}
+
+// Only the operator's word for the first voter's disk lets two voters go on without a first round (bug 177).
+func TestTwoVotersWaitUnlessTheFirstIsVouchedFor(t *testing.T) {
+	grown := func(before, after string) Membership {
+		return Membership{At: Position{2, 9}, Members: membersNamed(before)}.With(membersNamed(after))
+	}
+	removal, _ := proto.Marshal(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64('a'))})
+	leaving := []*raftpb.Entry{
+		{Term: new(uint64(2)), Index: new(uint64(10)), Type: raftpb.EntryConfChange.Enum(), Data: removal},
+	}
+	for name, tc := range map[string]struct {
+		applied Membership
+		entries []*raftpb.Entry
+		change  func(a, b *Report)
+		goesOn  bool
+	}{
+		"the second is empty":       {applied: grown("aB", "ab"), goesOn: true},
+		"a learner has come since":  {applied: grown("aB", "ab").With(membersNamed("abC")), goesOn: true},
+		"the first is empty":        {applied: grown("Ab", "ab")},
+		"nobody knows which is new": {applied: Membership{Members: membersNamed("ab"), Grown: true}},
+		"the first is leaving":      {applied: grown("aB", "ab"), entries: leaving},
+		"no override":               {applied: grown("aB", "ab"), change: func(a, _ *Report) { a.Override = false }},
+		"no word on the disks":      {applied: grown("aB", "ab"), change: func(a, _ *Report) { a.DisksAreCurrent = false }},
+		"the first is damaged":      {applied: grown("aB", "ab"), change: func(a, _ *Report) { a.Damaged = true }},
+		"a later commit was seen": {
+			applied: grown("aB", "ab"),
+			change:  func(_, b *Report) { b.Membership = Membership{At: Position{2, 50}, Members: membersNamed("ab")} },
+		},
+	} {
+		a, b := idle("a", 9), Report{Name: "b", Log: &Summary{}, From: Peer{Name: "b"}}
+		a.Log = Log{Base: Position{2, 9}, Term: 2, Commit: 9, Entries: tc.entries}.Summarize(tc.applied)
+		a.Override, a.DisksAreCurrent = true, true
+		if tc.change != nil {
+			tc.change(&a, &b)
+		}
+		if _, action := surveyed(a, b); (action.Kind == Override) != tc.goesOn || !tc.goesOn && action.Kind != Wait {
+			t.Errorf("promise 10, %s: %+v", name, action)
+		}
 	}
 }
 
