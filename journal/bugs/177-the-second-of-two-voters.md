@@ -37,6 +37,9 @@ Nor is it enough that a has run all along: it may have been paused through an ov
 `TestTheFirstOfTwoVotersGoesOnWhenTheSecondHasLostItsDisk` shows recovery's decision, and failed before the fix.
 `TestTwoVotersWaitUnlessTheFirstIsVouchedFor` has two cases in which the override acts, and seven in which the ledger must still wait.
 
+Both cases that showed the bug were run again by hand, on real processes. The ledger stopped, `--disks-are-current` brought it back, and the open round published with the receipt from before the loss.
+With only `--gone` it went on waiting. `TestSeeds` and `TestDisasters` pass 1,000 seeds each, but no simulated disaster aims at this case.
+
 ## What it cost
 
 One more number in the ledger's header and in the voters' reports. The loss of that disk still stops the ledger until an operator acts, so add a third node soon after an override.
