@@ -38,9 +38,13 @@ func oneNodeAltersItsSnapshot(alter func(*policy.Snapshot)) fault {
 		if first.Do(func() { liar = r.URL.Host }); r.URL.Host != liar {
 			return response, nil
 		}
-		snapshot := new(policy.Snapshot)
-		must.Do(json.Unmarshal(must.Get(io.ReadAll(response.Body)), snapshot))
+		text, err := io.ReadAll(response.Body)
 		response.Body.Close()
+		if err != nil {
+			return nil, err // The backup cancels this call once two other nodes agree.
+		}
+		snapshot := new(policy.Snapshot)
+		must.Do(json.Unmarshal(text, snapshot))
 		alter(snapshot)
 		body := must.Get(json.Marshal(snapshot))
 		response.Body, response.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
