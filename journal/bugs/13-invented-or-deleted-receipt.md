@@ -125,7 +125,7 @@ An honest handover must fit in a request of 2 MB, which is about 25,000 receipts
 
 A last check attacked the stand-in. It reads its notes a moment before the first model does, and in that moment it took a handover. The node then wrote its note of handovers without those that were on the disk.
 So a liar could erase what a stopped node had handed over, and the node vouched for a round without a confirmed receipt. The check ran that in memory, and did not try to hit the moment on real processes.
-A node now takes no handover until it has read that note (`TestAHandoverToAStandInErasesNoOther`, which failed before). This further mend has not been attacked yet.
+A node now takes no handover until it has read that note (`TestAHandoverToAStandInErasesNoOther`, which failed before). Another check read this further mend, and found no fault.
 By reading, a model that has started takes its stand-in's place in a handover. What the stand-in heard from others is not passed on, so the model asks again, as after a restart.
 [The changed test](../checked-tests/last-mends.md) was checked too.
 

@@ -1,4 +1,4 @@
-# Bug 143: an older copy of a program overwrote the newer head
+# Bug 143: An older copy of a program overwrote the newer head
 
 Status: mended.
 

@@ -1,4 +1,4 @@
-# Bug 145: the privacy budget undercounted when the noise changed between batches
+# Bug 145: The privacy budget undercounted when the noise changed between batches
 
 Status: mended.
 

@@ -1,4 +1,4 @@
-# Bug 147: turning FedAdam on threw away all training
+# Bug 147: Turning FedAdam on threw away all training
 
 Status: mended.
 

@@ -1,4 +1,4 @@
-# Bug 149: after a restore from a backup with no round, training could never start
+# Bug 149: After a restore from a backup with no round, training could never start
 
 Status: mended.
 

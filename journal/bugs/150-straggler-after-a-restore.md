@@ -1,4 +1,4 @@
-# Bug 150: after a restore, a straggler waited for the round that needed it
+# Bug 150: After a restore, a straggler waited for the round that needed it
 
 Status: mended.
 

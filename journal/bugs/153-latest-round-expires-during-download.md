@@ -1,4 +1,4 @@
-# Bug 153: a loop ended when the latest round expired during its download
+# Bug 153: A loop ended when the latest round expired during its download
 
 Status: mended.
 

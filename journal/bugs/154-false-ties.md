@@ -1,4 +1,4 @@
-# Bug 154: tensors that only started as one array were taken for tied, and overwritten
+# Bug 154: Tensors that only started as one array were taken for tied, and overwritten
 
 Status: mended.
 

@@ -1,4 +1,4 @@
-# Bug 155: with max_lag, a bank that was slow in the last round waited for ever
+# Bug 155: With max_lag, a bank that was slow in the last round waited for ever
 
 Status: mended.
 

@@ -1,4 +1,4 @@
-# Bug 156: one failed task ended a Flower run whose round waited for weight
+# Bug 156: One failed task ended a Flower run whose round waited for weight
 
 Status: mended.
 

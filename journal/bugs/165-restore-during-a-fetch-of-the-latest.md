@@ -1,4 +1,4 @@
-# Bug 165: a straggler that was fetching the latest round never noticed a restore
+# Bug 165: A straggler that was fetching the latest round never noticed a restore
 
 Status: mended.
 

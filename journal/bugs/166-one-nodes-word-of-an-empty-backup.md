@@ -1,4 +1,4 @@
-# Bug 166: one node's word of a restore set a bank back to the initial weights
+# Bug 166: One node's word of a restore set a bank back to the initial weights
 
 Status: mended.
 

@@ -1,4 +1,4 @@
-# Bug 167: a program could not start after FedAdam was turned on or off
+# Bug 167: A program could not start after FedAdam was turned on or off
 
 Status: mended.
 

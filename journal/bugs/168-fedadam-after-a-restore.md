@@ -1,4 +1,4 @@
-# Bug 168: with FedAdam, a restore took the model back to the backup's base
+# Bug 168: With FedAdam, a restore took the model back to the backup's base
 
 Status: mended.
 

@@ -1,4 +1,4 @@
-# Bug 175: one failed read let an older program overwrite the newer head
+# Bug 175: One failed read let an older program overwrite the newer head
 
 Status: mended.
 

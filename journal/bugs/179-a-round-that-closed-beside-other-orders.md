@@ -1,4 +1,4 @@
-# Bug 179: a round that closed beside a node with other orders never published
+# Bug 179: A round that closed beside a node with other orders never published
 
 Status: mended.
 

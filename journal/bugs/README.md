@@ -148,20 +148,20 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [140](140-a-false-compaction.md) | A false word on compaction stalls a node until it restarts | mended |
 | [141](141-a-new-key-undoes-a-reshape.md) | A new key undoes a reshape that is ordered at the same time | mended |
 | [142](142-key-of-a-late-bank.md) | `publish` takes a key that a revoked bank was dealt after the rotation | mended |
-| [143](143-older-program-overwrites-the-head.md) | an older copy of a program overwrote the newer head | mended |
+| [143](143-older-program-overwrites-the-head.md) | An older copy of a program overwrote the newer head | mended |
 | [144](144-wrong-statistics.md) | Statistics gave wrong numbers for some kinds of input | mended |
-| [145](145-noise-changes-between-batches.md) | the privacy budget undercounted when the noise changed between batches | mended |
+| [145](145-noise-changes-between-batches.md) | The privacy budget undercounted when the noise changed between batches | mended |
 | [146](146-uploads-used-up.md) | After an outage of key holders, every bank is forbidden and the round never closes | partly mended |
-| [147](147-fedadam-turned-on-loses-training.md) | turning FedAdam on threw away all training | mended |
+| [147](147-fedadam-turned-on-loses-training.md) | Turning FedAdam on threw away all training | mended |
 | [148](148-advice-of-a-node-that-stops.md) | A node that stops for its ledger says that it is ready, and advises giving up rounds | mended |
-| [149](149-restore-from-a-backup-with-no-round.md) | after a restore from a backup with no round, training could never start | mended |
-| [150](150-straggler-after-a-restore.md) | after a restore, a straggler waited for the round that needed it | mended |
+| [149](149-restore-from-a-backup-with-no-round.md) | After a restore from a backup with no round, training could never start | mended |
+| [150](150-straggler-after-a-restore.md) | After a restore, a straggler waited for the round that needed it | mended |
 | [151](151-a-rotten-index.md) | One flipped bit in a backup's index passes the audit, and spoils the restored cluster | mended |
 | [152](152-no-backup-of-new-authorities.md) | A backup of the authority that follows the guides is useless after new certificate authorities | mended |
-| [153](153-latest-round-expires-during-download.md) | a loop ended when the latest round expired during its download | mended |
-| [154](154-false-ties.md) | tensors that only started as one array were taken for tied, and overwritten | mended |
-| [155](155-late-for-the-last-round.md) | with max_lag, a bank that was slow in the last round waited for ever | mended |
-| [156](156-flower-round-waits-for-weight.md) | one failed task ended a Flower run whose round waited for weight | mended |
+| [153](153-latest-round-expires-during-download.md) | A loop ended when the latest round expired during its download | mended |
+| [154](154-false-ties.md) | Tensors that only started as one array were taken for tied, and overwritten | mended |
+| [155](155-late-for-the-last-round.md) | With max_lag, a bank that was slow in the last round waited for ever | mended |
+| [156](156-flower-round-waits-for-weight.md) | One failed task ended a Flower run whose round waited for weight | mended |
 | [157](157-stale-genesis.md) | A disk from just after `sealedsumd restore` never catches up | mended |
 | [158](158-fetch-gives-up-before-the-resume.md) | A fetch gives up at once between a restore and the resume | mended |
 | [159](159-old-certificate-on-busy-connections.md) | After new private keys and `revoke --serial`, a running member keeps calling with its old certificate | mended |
@@ -170,19 +170,19 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [162](162-no-second-other.md) | With two nodes left, one that loses its disk waits for ever | mended |
 | [163](163-an-order-outlived-by-a-round.md) | A new key or shape is never ordered while rounds are short | mended |
 | [164](164-a-failed-read-of-the-kit.md) | A node exits if its disk fails a read of its kit | mended |
-| [165](165-restore-during-a-fetch-of-the-latest.md) | a straggler that was fetching the latest round never noticed a restore | mended |
-| [166](166-one-nodes-word-of-an-empty-backup.md) | one node's word of a restore set a bank back to the initial weights | mended |
-| [167](167-fedadam-turned-on-is-not-heard-of.md) | a program could not start after FedAdam was turned on or off | mended |
-| [168](168-fedadam-after-a-restore.md) | with FedAdam, a restore took the model back to the backup's base | mended |
+| [165](165-restore-during-a-fetch-of-the-latest.md) | A straggler that was fetching the latest round never noticed a restore | mended |
+| [166](166-one-nodes-word-of-an-empty-backup.md) | One node's word of a restore set a bank back to the initial weights | mended |
+| [167](167-fedadam-turned-on-is-not-heard-of.md) | A program could not start after FedAdam was turned on or off | mended |
+| [168](168-fedadam-after-a-restore.md) | With FedAdam, a restore took the model back to the backup's base | mended |
 | [169](169-revoked-during-publish.md) | A key counts as clean if its bank is revoked during `publish` | mended |
 | [170](170-fedadam-after-a-restore.md) | The same as bug 168, found a second time | mended |
 | [171](171-flower-resets-the-head.md) | Flower resets the head when a SuperNode restarts | mended |
 | [172](172-one-model-too-large.md) | A model that is too large for the disks makes every node unfit | open |
 | [173](173-five-smaller-faults.md) | Five smaller faults from the testers' leads | mended |
 | [174](174-room-for-another-models-sums.md) | One model's results use up the room for another's sums | mended |
-| [175](175-a-failed-read-of-the-head.md) | one failed read let an older program overwrite the newer head | mended |
+| [175](175-a-failed-read-of-the-head.md) | One failed read let an older program overwrite the newer head | mended |
 | [176](176-a-lost-manifest-stops-holders.md) | With key holders, a lost manifest stops every later round | mended |
 | [177](177-the-second-of-two-voters.md) | With two voters after an override, one lost disk costs the open round | mended |
 | [178](178-nearly-full-nodes-keep-their-shards.md) | With several models, nearly full nodes keep their shards, and the rounds stop | mended |
-| [179](179-a-round-that-closed-beside-other-orders.md) | a round that closed beside a node with other orders never published | mended |
+| [179](179-a-round-that-closed-beside-other-orders.md) | A round that closed beside a node with other orders never published | mended |
 | [180](180-a-stalled-model-stops-the-others.md) | A model that fills the disks and lacks its quorum stops the others | mended |
