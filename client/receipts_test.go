@@ -28,6 +28,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 func TestAnUpdateIsSavedOnlyOnceASecondNodeConfirmsItsReceipt(t *testing.T) {
@@ -325,6 +326,26 @@ func TestRoundsWithKeyHoldersGoOnFromAManifestThatOnlyBanksHave(t *testing.T) {
 		}
 		w.play(2, 0, 1, 2)
 		w.play(3, 0, 1, 2)
+	})
+}
+
+// Bug 176. The short wait for the previous manifest must not take the place of the caller's patience.
+func TestASubmitWithKeyHoldersOutlastsNodesTooBusyForThePreviousManifest(t *testing.T) {
+	inMemory(t, specOf(3, 4, 4), func(w *world) {
+		w.play(1, 0, 1, 2, 3)
+		must.Get(w.bank(0).Fetch(w.Context(), 1, wait))
+		busyUntil := time.Now().Add(timing.LedgerRequest + 2*time.Second)
+		w.intercept(func(e *exchange) {
+			if e.from.Role != identity.Bank || !strings.HasSuffix(e.URL.Path, "/1/manifest") || time.Now().After(busyUntil) {
+				e.deliver()
+				return
+			}
+			problem := api.ProblemOf(refusal.New(refusal.Overloaded, "slow down"))
+			e.status, e.answer = problem.Status, must.Get(json.Marshal(problem))
+		})
+		if err := w.offer(0, 2, 2); err != nil {
+			w.Errorf("Submit returns %v", err)
+		}
 	})
 }
 

@@ -25,4 +25,14 @@ Nothing while the nodes have the manifest. A bank that has not fetched the lost 
 
 ## The attack
 
-Not yet attacked.
+An independent check found no way to make a bank name a wrong base, or to get one update into two sums. On real processes, with every copy of the manifests deleted:
+
+- The case that showed the bug passed. Each submit took about 4 s longer.
+- An update that was trained from an older round got `stale`, whether or not its bank had fetched the newer one.
+- After a restore, values that had gone to a lost round got `terms`. New values made a right sum.
+
+By reading, the copy gives a lying node nothing new, since that node could always have sent the bank the same manifest. The copy is held against the restores and the bank's chain as before.
+If the nodes have forked and are slow too, the bank does not learn of the fork in this call, but it signs only the hash that it has fetched itself. No fork and no lying node was run.
+
+It found one new fault, in a test with the nodes in one process. **If the nodes answered `overloaded` for those 4 s, the submit failed**, however long its caller would have waited (§B1). The bank now uses its own copy then too.
+`TestASubmitWithKeyHoldersOutlastsNodesTooBusyForThePreviousManifest` failed before that. Nobody else has checked this change.

@@ -169,7 +169,7 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [161](161-three-faults-of-the-operators-tools.md) | Three faults of the operator's tools: a refused key, an unlisted renewal and a backup's false alarm | mended |
 | [162](162-no-second-other.md) | With two nodes left, one that loses its disk waits for ever | mended |
 | [163](163-an-order-outlived-by-a-round.md) | A new key or shape is never ordered while rounds are short | mended |
-| [164](164-a-failed-read-of-the-kit.md) | A node exits if its disk fails a read of its kit | mended |
+| [164](164-a-failed-read-of-the-kit.md) | A node exits if its disk fails a read of its kit | partly mended |
 | [165](165-restore-during-a-fetch-of-the-latest.md) | A straggler that was fetching the latest round never noticed a restore | mended |
 | [166](166-one-nodes-word-of-an-empty-backup.md) | One node's word of a restore set a bank back to the initial weights | mended |
 | [167](167-fedadam-turned-on-is-not-heard-of.md) | A program could not start after FedAdam was turned on or off | mended |

@@ -11,6 +11,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 )
 
@@ -28,6 +29,19 @@ func TestAFounderWaitsForADiskThatFailsToReadItsGenesis(t *testing.T) {
 	c := clustertest.Create(t, clustertest.Small())
 	nodes := c.Nodes()
 	startWithUnreadable(t, c, nodes[0], filepath.Join(nodes[0].DataDir, kit.GenesisFile), nodes[1].Name, nodes[2].Name)
+}
+
+func TestANodeWaitsForADiskThatFailsToReadItsLedgerFolder(t *testing.T) {
+	t.Parallel()
+	if knownbug.Stands(t, "bug 164", `did not go on by itself(?s:.*)opening the ledger folder`) {
+		return
+	}
+	c := clustertest.Up(t, clustertest.Small())
+	node := c.Nodes()[0]
+	must.Do(c.Kill(node.Name))
+	peers := filepath.Join(node.DataDir, "ledger", "peers")
+	must.Do(must.Get(os.OpenFile(peers, os.O_CREATE, 0o600)).Close()) // The node may not have written it yet.
+	startWithUnreadable(t, c, node, peers)
 }
 
 // startWithUnreadable starts a node while a file fails to be read. It then mends that, and starts the others.
