@@ -83,6 +83,7 @@ An independent check attacked this on real processes, for harm to an honest clus
 - A replaced order stopped all three nodes, and each said why.
 
 [The changed test](../checked-tests/chains-of-orders.md) was checked too.
+A [further check](179-a-round-that-closed-beside-other-orders.md#the-attack) tried five nodes, groups, key holders, an existing etcd, and a node that falsely claims another chain. That node could be revoked each time.
 
 ## What is left
 

@@ -32,4 +32,15 @@ A node that has been told of other orders at a close now signs if their node fal
 
 ## The attack
 
-Not yet attacked.
+An independent check attacked it on real processes, and found no loss, wrong answer or crash. It saw the test fail without the fix. The fix changed no existing test.
+
+- **A node that falsely claims another chain can be revoked while it runs.** That node was a changed program, and began to lie just before a round closed. The others stopped, and named it.
+  The revocation took about 3 s, and the round then published with the right average. That held with three nodes, five nodes in two groups, key holders, an existing etcd and an added model.
+  It also held after all the honest nodes had restarted, which was tried with three nodes, with groups and with an existing etcd.
+- The round published without a revocation too, once the liar was killed, was shut down, or stopped lying.
+- The first case, with a disk from an earlier restore, passed with three nodes, with five in two groups, and with key holders.
+- With five nodes and a replaced order, the runbook's steps gave a restored cluster that had the confirmed order.
+- **The runbook left out a step.** If the old disk had closed the round that is now open, or a later one, it is not enough to start its node empty. The rounds stay stopped, and the status says that the ledger has lost writes.
+  That is right, since a round's number would have two sums. The override that the status asks for got the rounds going, twice of twice, and the runbook now names it.
+
+It did not try a liar that replaces an order and then silences the honest node that has it. That is [the cost](#what-it-cost) above.
