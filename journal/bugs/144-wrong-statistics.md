@@ -57,7 +57,7 @@ The check put the words back and wrote the conversion above. Its three tests, fr
 It ran the first tester's cases on a real cluster, with dates expected in seconds. With no cluster, it compared 3,000 random histograms with NumPy's,
 and 2,000 columns of dates and durations with exact arithmetic, in eight units and up to the ends of their range. All agreed.
 
-A second independent check found four faults, each shown on a real cluster, and mended them. Nobody else has attacked these mends yet.
+A second independent check found four faults, each shown on a real cluster, and mended them.
 
 | fault | mend | test that failed without it |
 | --- | --- | --- |
@@ -67,5 +67,9 @@ A second independent check found four faults, each shown on a real cluster, and 
 | A histogram miscounted attoseconds, and seconds beyond 2^53. | Times are compared with edges as whole numbers and fractions. | `test_times_that_one_float_cannot_tell_apart_are_counted_exactly` |
 
 With no cluster, it compared random moments, and quantiles and histograms of times, with exact arithmetic. With the mends all agreed, or were refused as the guide says.
+
+A third independent check attacked those mends on a real cluster, and reran the first tester's cases. It compared the moments of 1,238 columns, and the histograms and quantiles of 320 columns of times, with exact arithmetic.
+They had eight units, missing values, masked arrays and pandas tables. All agreed. It confirmed the cost above: a constant column of 1e-9 is refused.
+The guide said that today's dates are rounded down to the day, but one with a time of day can be rounded to a point within its day. The guide now says so.
 
 A weight with a fraction is refused, and not used. The weight was always declared an `int`, and a fraction was always cut off.

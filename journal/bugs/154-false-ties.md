@@ -35,5 +35,7 @@ The frozen one then got the other's average, with no error. The check added the 
 
 That rule first spared two views of one array that is not constant. A second independent check showed on a real cluster that such a task was accepted,
 and so was one that returned only one name of a private tie, whose other name would be saved untrained. The rule now has no exception.
-The test above and `test_a_private_tie_is_not_saved_half_trained` failed without that. Nobody else has attacked this yet.
+The test above and `test_a_private_tie_is_not_saved_half_trained` failed without that.
 The first tester's case is now refused. FLARE's tests pass, but ties were tried only in Flower.
+
+A third independent check reran both earlier cases, which are refused, and found no way round the rule by reading. It found that tensors could be taken for tied for another reason, which is [bug 181](181-tensors-read-on-demand.md).

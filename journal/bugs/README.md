@@ -186,3 +186,4 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [178](178-nearly-full-nodes-keep-their-shards.md) | With several models, nearly full nodes keep their shards, and the rounds stop | mended |
 | [179](179-a-round-that-closed-beside-other-orders.md) | A round that closed beside a node with other orders never published | mended |
 | [180](180-a-stalled-model-stops-the-others.md) | A model that fills the disks and lacks its quorum stops the others | mended |
+| [181](181-tensors-read-on-demand.md) | tensors that are read on demand were taken for tied | mended |

@@ -42,3 +42,4 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed tests: a fetch's patience, and the transport's pools](patience-and-keys.md)
 - [Changed tests: several models on small disks](small-disks.md)
 - [Changed test: an unreadable kit](unreadable-kit.md)
+- [Changed tests: a tie that is returned under one name](ties.md)

@@ -10,6 +10,6 @@ That check then changed one of the new tests, and a second independent check jud
 The verdict: it is as strict. Each of the three calls now has its answers checked, and the new refusals are held to the same assertions, that nothing is sent or published.
 But the median is checked only to 1 part in 2,048, which hid that whole days were no longer exact. `test_a_quantile_of_a_few_whole_units_is_exact` now covers that.
 
-The second check changed `test_a_frozen_tensor_is_not_taken_for_tied_to_the_one_that_training_returns` ([bug 154](../bugs/154-false-ties.md)), and nobody else has checked this yet.
+The second check changed `test_a_frozen_tensor_is_not_taken_for_tied_to_the_one_that_training_returns` ([bug 154](../bugs/154-false-ties.md)), and [a third checked that](ties.md).
 It had wanted a view accepted when training returns one name, which was the rest of the bug. It now wants that refused, and the view accepted when both are returned.
 Its helper `run_task` now gives each new run an ID of its own, since the mod remembers the last run's ID.

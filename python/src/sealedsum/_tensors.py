@@ -176,7 +176,8 @@ def plain_name(name: str) -> str:
 
 def ties(tensors: Tensors) -> dict[str, list[str]]:
     """Returns, for each tensor, the other names under which the same memory appears."""
-    places = {name: _place(tensor) for name, tensor in tensors.items()}
+    held = dict(tensors)  # `numpy.load` reads each on demand, and a freed one's memory would be used again.
+    places = {name: _place(tensor) for name, tensor in held.items()}
     names: dict[object, list[str]] = {}
     for name, place in places.items():
         names.setdefault(place, []).append(name)
