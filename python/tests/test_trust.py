@@ -243,7 +243,7 @@ def test_a_new_name_does_not_take_a_site_back_to_its_initial_weights(
         (bank,) = cluster.banks()
         task = Task(bank, initial, 0, options, restore=True)
         command("model", "reshape", "--kit", cluster.operator_kit, "default", tmp_path / "renamed")
-        task.submit({"scale": make_base(1)["scale"]}, 1)
+        task.submit(dict.fromkeys(initial, make_base(1)["scale"]), 1)
         with pytest.raises(BadUpdate, match="only renames"):
             Task(bank, initial, 1, options, restore=True)
 
