@@ -82,6 +82,38 @@ func TestTheFirstOfTwoVotersGoesOnWhenTheSecondHasLostItsDisk(t *testing.T) {
 	}
 }
 
+// The promotion is long past, so nothing has been committed without b for as long.
+func TestTheSecondOfTwoVotersGoesOnWhenTheFirstHasLostItsDisk(t *testing.T) {
+	if knownbug.Stands(t, "bug 177", "b has every write, and the override .*--first-round") {
+		return
+	}
+	applied := Membership{At: Position{2, 9}, Members: membersNamed("aB")}.With(membersNamed("ab"))
+	applied.At.Index = 9000
+	a, b := Report{Name: "a", Log: &Summary{}, From: Peer{Name: "a"}}, idle("b", 9000)
+	b.Log = Log{Base: applied.At, Term: 2, Commit: 9000}.Summarize(applied)
+	b.Override, b.DisksAreCurrent, b.Gone = true, true, []string{"c"}
+	if _, action := surveyed(b, a); action.Kind == Wait {
+		t.Errorf("b has every write, and the override waits: %s", action.Reason)
+	}
+}
+
+// b overrides with a's log while a stops, and is later lost. No disk was put back, yet a's lacks all that b committed.
+func TestAVoterThatMissedAnOverrideDoesNotGoOnFromBeforeIt(t *testing.T) {
+	if knownbug.Stands(t, "bug 183", "both voters override from the same log") {
+		return
+	}
+	applied := Membership{At: Position{2, 9}, Members: membersNamed("aB")}.With(membersNamed("ab"))
+	a, b := idle("a", 9), Report{Name: "b", Log: &Summary{}, From: Peer{Name: "b"}}
+	a.Log = Log{Base: applied.At, Term: 2, Commit: 9}.Summarize(applied)
+	b.Override, b.DisksAreCurrent, b.Gone = true, true, []string{"c"}
+	m, _ := surveyed(b, a)
+	first := m.Next(Input{Now: time.Minute, Own: b, Fetched: a.Log.Last})
+	a.Override, a.DisksAreCurrent, a.Gone = true, true, []string{"b", "c"}
+	if _, second := surveyed(a); first.Kind == Override && second.Kind == Override {
+		t.Error("both voters override from the same log, and neither has a first round")
+	}
+}
+
 // Only the operator's word for the first voter's disk lets two voters go on without a first round (bug 177).
 func TestTwoVotersWaitUnlessTheFirstIsVouchedFor(t *testing.T) {
 	grown := func(before, after string) Membership {

@@ -1,0 +1,31 @@
+# Bug 183: A voter that missed an override publishes a round again
+
+Status: open.
+
+## How it showed
+
+An independent check of the fix of [bug 177](177-the-second-of-two-voters.md) found it on real processes. An override had left two voters, a and b, of which b got its vote last.
+
+1. b loses its disk. Both are given the override with `--disks-are-current`. b acts, with a's log, and a is killed at that moment.
+2. A node c is added. b and c publish round 101, and a bank fetches it.
+3. b and c are lost, and a starts again. Its `/readyz` offers `--disks-are-current`. Its disk was never put back, so the operator gives that.
+4. Round 101 opens again, and publishes with other banks. The bank that had fetched it gets `verification_failed` and a proof of the two results.
+
+It also showed when a had been named as gone in b's override, and turned up later.
+
+## The cause
+
+Recovery takes voters that are too few to commit to have committed nothing. But one of them may have carried out an override, and a voter that missed it has no note of that on its disk.
+
+For two voters that were left by a removal, this is older than the fix of bug 177: the round publishes twice without that fix too. For two that were left by an override, step 3 used to need `--first-round`.
+
+## The fix
+
+None has been tried, for lack of time. A voter could note on its disk that it has handed its log to a node that is to override, and need `--first-round` until it has joined that ledger.
+That would not help a voter that was named as gone. Only the operator can know of that override, and the runbook now says so.
+
+The fix of bug 177 was not undone. Without it, one lost disk costs receipts. This bug takes the loss of every node of the running ledger, and undoing that fix would close it for only one kind of pair.
+
+## The tests
+
+`TestAVoterThatMissedAnOverrideDoesNotGoOnFromBeforeIt` shows recovery's decisions, and is expected to fail.

@@ -1,0 +1,9 @@
+# Changed tests: two voters after an override
+
+Somebody who did not write the mend of [bug 177](../bugs/177-the-second-of-two-voters.md) has checked these. The last two are cases of the script that found the bug, which is not part of the project.
+
+| test | the change | verdict |
+| --- | --- | --- |
+| `TestTheFirstOfTwoVotersGoesOnWhenTheSecondHasLostItsDisk` | It is no longer expected to fail. | As strict. It fails without the fix. |
+| The case with one survivor and one new node | Three more banks submit, and not four. | As strict. The quorum is four, so the round publishes only if the earlier receipt was kept. |
+| The case with two nodes left of three | It asked that the ledger go on with no operator. It now asks that it does not, and then gives an override. | Not as strict. It tests the fix, but what the first case asked for is still not so. The bug is now marked as partly mended. |
