@@ -61,6 +61,5 @@ For the same bug, every bank keeps its last 16 manifests with their lists of ban
 
 The protocol is now 10, kits and data folders are 4, and backups are 5. Nothing converts older ones.
 A ledger leader's Raft messages carry 8 bytes for each seal, and each revocation of a node adds about two seals ([bug 1](bugs/01-revoked-node-replaces-the-ledger.md)).
-The ledger's header, and what voters tell each other of their logs, name the voter that was promoted last ([bug 177](bugs/177-the-second-of-two-voters.md)).
 A framework's metrics take twice the cells, in a part of their own, so all banks must upgrade together.
 `Scoring` needs a summed model of its own.

@@ -14,7 +14,6 @@ Call the newest log that a restarted node has heard of L. If a write beyond L wa
    A voter that found its database rotten while it ran has lost nothing if its write-ahead log is whole and ends no later than L ([bug 122](bugs/122-no-leader-after-rot.md)).
    A leader counts a change of voters only once it has applied it. So if the last change was a promotion, or a removal is under way, the majority is that of
    one voter fewer. The database's header records whether it was a promotion. Without that, two empty disks of four needed an operator for no reason.
-   It also records who was promoted. If that is the second of two voters, and only its log is lost, the ledger still waits, but `--disks-are-current` is enough ([bug 177](bugs/177-the-second-of-two-voters.md)).
 3. **If L names fewer than five voters, every node must answer**, unless an operator has drained or revoked it and it is down. L may be an old disk from a time when
    few voters were left, and any node may have had a vote since. A node without a vote may also remember a later commit. This is not asked while so many voters
    have kept running that the others are no majority, since a process that has run all along cannot have an old disk.

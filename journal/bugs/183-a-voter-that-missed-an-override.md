@@ -17,15 +17,16 @@ It also showed when a had been named as gone in b's override, and turned up late
 
 Recovery takes voters that are too few to commit to have committed nothing. But one of them may have carried out an override, and a voter that missed it has no note of that on its disk.
 
-For two voters that were left by a removal, this is older than the fix of bug 177: the round publishes twice without that fix too. For two that were left by an override, step 3 used to need `--first-round`.
+For two voters that were left by a removal, this is older than the fix of bug 177: the round publishes twice without that fix too. For two that were left by an override, step 3 needs `--first-round`, now that that fix is undone.
 
 ## The fix
 
 None has been tried, for lack of time. A voter could note on its disk that it has handed its log to a node that is to override, and need `--first-round` until it has joined that ledger.
 That would not help a voter that was named as gone. Only the operator can know of that override, and the runbook now says so.
 
-The fix of bug 177 was not undone. Without it, one lost disk costs receipts. This bug takes the loss of every node of the running ledger, and undoing that fix would close it for only one kind of pair.
+The fix of bug 177 was undone, which closes this for a pair that a promotion has made. It is open for a pair that a removal has left.
 
 ## The tests
 
-`TestAVoterThatMissedAnOverrideDoesNotGoOnFromBeforeIt` shows recovery's decisions, and is expected to fail.
+`TestAVoterThatMissedAnOverrideDoesNotGoOnFromBeforeIt` shows recovery's decisions for such a pair, and is expected to fail.
+`TestNorDoesOneOfTwoVotersThatAPromotionHasMade` has the other pair, and passes.

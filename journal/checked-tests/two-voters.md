@@ -7,3 +7,5 @@ Somebody who did not write the mend of [bug 177](../bugs/177-the-second-of-two-v
 | `TestTheFirstOfTwoVotersGoesOnWhenTheSecondHasLostItsDisk` | It is no longer expected to fail. | As strict. It fails without the fix. |
 | The case with one survivor and one new node | Three more banks submit, and not four. | As strict. The quorum is four, so the round publishes only if the earlier receipt was kept. |
 | The case with two nodes left of three | It asked that the ledger go on with no operator. It now asks that it does not, and then gives an override. | Not as strict. It tests the fix, but what the first case asked for is still not so. The bug is now marked as partly mended. |
+
+That mend has since been undone. The first test is expected to fail again, and `TestTwoVotersWaitUnlessTheFirstIsVouchedFor` went with the mend.

@@ -56,15 +56,13 @@ type Summary struct {
 	// the voters was a promotion, or a removal is under way.
 	Unsettled bool   `json:",omitempty"`
 	Origin    uint64 `json:",omitempty"` // see Membership
-	// Promoted is the ID of that one voter, if it is known and no removal is under way.
-	Promoted uint64 `json:",omitempty"`
 }
 
 // Summarize adds the log's changes of membership to those already applied. A
 // change that may not be committed counts in the way that asks for more voters:
 // a promotion has happened, and a removal has not.
 func (l Log) Summarize(applied Membership) *Summary {
-	members, unsettled, promoted := slices.Clone(applied.Members), applied.Grown, applied.Promoted
+	members, unsettled := slices.Clone(applied.Members), applied.Grown
 	for _, e := range l.Entries {
 		var change raftpb.ConfChange
 		if e.GetIndex() <= applied.At.Index || e.GetType() != raftpb.EntryConfChange ||
@@ -72,13 +70,7 @@ func (l Log) Summarize(applied Membership) *Summary {
 			continue
 		}
 		var detail membership.ConfigChangeContext
-		kind, i := change.GetType(), members.Index(change.GetNodeId())
-		if kind == raftpb.ConfChangeRemoveNode && i >= 0 && !members[i].Learner {
-			promoted = 0
-		} else if kind == raftpb.ConfChangeAddNode && i >= 0 && members[i].Learner {
-			promoted = members[i].ID
-		}
-		switch {
+		switch kind, i := change.GetType(), members.Index(change.GetNodeId()); {
 		case kind == raftpb.ConfChangeRemoveNode && i >= 0 && e.GetIndex() <= l.Commit:
 			unsettled = unsettled && members[i].Learner
 			members = slices.Delete(members, i, i+1)
@@ -90,7 +82,7 @@ func (l Log) Summarize(applied Membership) *Summary {
 			members = append(members, MemberOf(&detail.Member))
 		}
 	}
-	return &Summary{l.Last(), l.Term, members.Sorted(), unsettled, applied.Origin, promoted}
+	return &Summary{l.Last(), l.Term, members.Sorted(), unsettled, applied.Origin}
 }
 
 // after orders logs as Raft does, and the founders' first logs by their origins.
@@ -114,12 +106,6 @@ func (s *Summary) fewestToCommit() int {
 		voters--
 	}
 	return voters/2 + 1
-}
-
-// isSecondOfTwo reports whether a node was promoted beside the only voter. That one is then in every majority.
-func (s *Summary) isSecondOfTwo(name string) bool {
-	voters := s.Members.Voters()
-	return len(voters) == 2 && s.Promoted != 0 && voters.Named(name).ID == s.Promoted
 }
 
 // ConfState returns the members as Raft describes them.

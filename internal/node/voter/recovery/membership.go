@@ -123,8 +123,6 @@ type Membership struct {
 	At      Position
 	Members Members
 	Grown   bool `json:",omitempty"` // the last change of the voters was a promotion
-	// Promoted is the ID of the member that got its vote in that change, or zero if that is not known.
-	Promoted uint64 `json:",omitempty"`
 	// Origin is a random number in a restored ledger, which tells it from another that was restored with
 	// the same first round. Each founder draws one, and all of them then take the log with the highest.
 	Origin uint64 `json:",omitempty"`
@@ -143,12 +141,7 @@ func (m Membership) Supersedes(old Membership) bool { return m.At.After(old.At) 
 // With returns the membership after at most one change.
 func (m Membership) With(members Members) Membership {
 	if before, now := len(m.Members.Voters()), len(members.Voters()); now != before {
-		m.Grown, m.Promoted = now > before, 0
-		for _, voter := range members.Voters() {
-			if now == before+1 && m.Members.Voters().Index(voter.ID) < 0 {
-				m.Promoted = voter.ID
-			}
-		}
+		m.Grown = now > before
 	}
 	m.Members = members
 	return m

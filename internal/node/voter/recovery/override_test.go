@@ -70,6 +70,9 @@ func TestWhenANodeOverrides(t *testing.T) {
 
 // Before b had its vote, a committed alone, and after that nothing was committed without a. So a has every write.
 func TestTheFirstOfTwoVotersGoesOnWhenTheSecondHasLostItsDisk(t *testing.T) {
+	if knownbug.Stands(t, "bug 177", "a has every write, and the override .*--first-round") {
+		return
+	}
 	promotion, _ := proto.Marshal(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(uint64('b'))})
 	log := Log{Base: Position{2, 8}, Term: 2, Commit: 9, Entries: []*raftpb.Entry{
 		{Term: new(uint64(2)), Index: new(uint64(9)), Type: raftpb.EntryConfChange.Enum(), Data: promotion},
@@ -97,11 +100,26 @@ func TestTheSecondOfTwoVotersGoesOnWhenTheFirstHasLostItsDisk(t *testing.T) {
 	}
 }
 
-// b overrides with a's log while a stops, and is later lost. No disk was put back, yet a's lacks all that b committed.
+// b overrides without a, and is later lost. Then a turns up. No disk was put back, yet a's lacks all that b committed.
 func TestAVoterThatMissedAnOverrideDoesNotGoOnFromBeforeIt(t *testing.T) {
 	if knownbug.Stands(t, "bug 183", "both voters override from the same log") {
 		return
 	}
+	applied := Membership{At: Position{2, 9}, Members: membersNamed("abc")}.With(membersNamed("ab"))
+	overrides := func(name, other string) bool {
+		r := idle(name, 9)
+		r.Log = Log{Base: applied.At, Term: 2, Commit: 9}.Summarize(applied)
+		r.Override, r.DisksAreCurrent, r.Gone = true, true, []string{other, "c"}
+		_, action := surveyed(r)
+		return action.Kind == Override
+	}
+	if overrides("b", "a") && overrides("a", "b") {
+		t.Error("both voters override from the same log, and neither has a first round")
+	}
+}
+
+// b overrides with a's log while a stops, and is later lost. A fix of bug 177 once let a go on too.
+func TestNorDoesOneOfTwoVotersThatAPromotionHasMade(t *testing.T) {
 	applied := Membership{At: Position{2, 9}, Members: membersNamed("aB")}.With(membersNamed("ab"))
 	a, b := idle("a", 9), Report{Name: "b", Log: &Summary{}, From: Peer{Name: "b"}}
 	a.Log = Log{Base: applied.At, Term: 2, Commit: 9}.Summarize(applied)
@@ -111,46 +129,6 @@ func TestAVoterThatMissedAnOverrideDoesNotGoOnFromBeforeIt(t *testing.T) {
 	a.Override, a.DisksAreCurrent, a.Gone = true, true, []string{"b", "c"}
 	if _, second := surveyed(a); first.Kind == Override && second.Kind == Override {
 		t.Error("both voters override from the same log, and neither has a first round")
-	}
-}
-
-// Only the operator's word for the first voter's disk lets two voters go on without a first round (bug 177).
-func TestTwoVotersWaitUnlessTheFirstIsVouchedFor(t *testing.T) {
-	grown := func(before, after string) Membership {
-		return Membership{At: Position{2, 9}, Members: membersNamed(before)}.With(membersNamed(after))
-	}
-	removal, _ := proto.Marshal(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64('a'))})
-	leaving := []*raftpb.Entry{
-		{Term: new(uint64(2)), Index: new(uint64(10)), Type: raftpb.EntryConfChange.Enum(), Data: removal},
-	}
-	for name, tc := range map[string]struct {
-		applied Membership
-		entries []*raftpb.Entry
-		change  func(a, b *Report)
-		goesOn  bool
-	}{
-		"the second is empty":       {applied: grown("aB", "ab"), goesOn: true},
-		"a learner has come since":  {applied: grown("aB", "ab").With(membersNamed("abC")), goesOn: true},
-		"the first is empty":        {applied: grown("Ab", "ab")},
-		"nobody knows which is new": {applied: Membership{Members: membersNamed("ab"), Grown: true}},
-		"the first is leaving":      {applied: grown("aB", "ab"), entries: leaving},
-		"no override":               {applied: grown("aB", "ab"), change: func(a, _ *Report) { a.Override = false }},
-		"no word on the disks":      {applied: grown("aB", "ab"), change: func(a, _ *Report) { a.DisksAreCurrent = false }},
-		"the first is damaged":      {applied: grown("aB", "ab"), change: func(a, _ *Report) { a.Damaged = true }},
-		"a later commit was seen": {
-			applied: grown("aB", "ab"),
-			change:  func(_, b *Report) { b.Membership = Membership{At: Position{2, 50}, Members: membersNamed("ab")} },
-		},
-	} {
-		a, b := idle("a", 9), Report{Name: "b", Log: &Summary{}, From: Peer{Name: "b"}}
-		a.Log = Log{Base: Position{2, 9}, Term: 2, Commit: 9, Entries: tc.entries}.Summarize(tc.applied)
-		a.Override, a.DisksAreCurrent = true, true
-		if tc.change != nil {
-			tc.change(&a, &b)
-		}
-		if _, action := surveyed(a, b); (action.Kind == Override) != tc.goesOn || !tc.goesOn && action.Kind != Wait {
-			t.Errorf("promise 10, %s: %+v", name, action)
-		}
 	}
 }
 
