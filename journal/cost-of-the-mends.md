@@ -56,6 +56,7 @@ For the same bug, every bank keeps its last 16 manifests with their lists of ban
 - A node with an empty disk serves no bank and signs nothing until two others answer, or the only one that is not revoked ([bug 135](bugs/135-deleted-order-goes-unnoticed.md)).
 - A forger that spoils the last round's record and hides its manifest stops the rounds until a restore ([bug 130](bugs/130-forged-links.md)). Each published round's record has two more hashes.
 - On disks that are nearly full, a model waits for another's round to publish, if that has its quorum ([bug 174](bugs/174-room-for-another-models-sums.md)).
+  That may take until that round's deadline or, if it is stuck, until an operator abandons it. The waiting model's own round may meanwhile close without some banks.
 
 ## Formats
 

@@ -24,10 +24,22 @@ Pieces that a node fetches to repair a round are not held to this, and nor are u
 
 ## What it cost
 
-On disks that are too small for both, the second model gets `overloaded` a little sooner, until the first one's round has published or is abandoned.
+On disks that are too small for both, the second model may get no receipt at all, until the first one's round has published or is abandoned. That may take until that round's deadline, or, if it is stuck, until an operator acts.
+Meanwhile a round of the second model that has its quorum can close without the banks that were refused.
 
 ## The attack
 
 At first the fix kept that room from a round's first receipt. An independent check found that a round which could never close then stopped the other models, which is [bug 180](180-a-stalled-model-stops-the-others.md).
 With disks that had room to spare, a small model published twelve rounds beside a stalled large one, also with one node of three dead.
 By reading: a round that has its quorum and cannot publish for another reason, such as absent key holders, still keeps its room until it is abandoned.
+
+A second independent check compared real nodes with and without this fix, after that of bug 180. A large model filled the disks and had its quorum. A small model's round needed about 1 MB. No average was wrong, but three cases are worse with the fix:
+
+| the large model's round | without the fix | with it |
+| --- | --- | --- |
+| open, on three nodes with 14 MB of 30 free (three runs) | both models publish | the small model's first round cannot get all its receipts until the large round publishes; at a deadline of 60 s it closed with 10 banks of 12, and the next round went well |
+| open, with one node of five dead (one run) | both models publish | the small model gets no receipt until the large round is closed and publishes |
+| closed and stuck, since all copies of its pieces and sums were damaged (one run) | the small model publishes all four rounds that were tried | it publishes three, and is then refused with 13 MB free, while every node says that it is ready |
+
+The refusal speaks of the small model's quota, and does not name the round that keeps the room. With 50 MB on each disk and the same five receipts, nothing waited.
+The fix stays, since these waits lose nothing, and without it a round with receipts may never publish.

@@ -25,4 +25,7 @@ Bug 172 is open again.
 
 ## The attack
 
-Not yet attacked. One lead is left, from reading the code: a node that refuses a model for its quota has always stayed fit, so that model's shards do not move off it either.
+An independent check saw the test fail without the fix, and pass 16 times with it. It then let a large model fill the disks of three, four and five real nodes, killed one node (of five, also two),
+and closed that model's round. The round published each time, and a small model went on, as they did before the fixes of bugs 172 and 174.
+
+One lead is left, from reading the code: a node that refuses a model for its quota has always stayed fit, so that model's shards do not move off it either.

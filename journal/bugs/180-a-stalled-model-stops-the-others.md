@@ -26,4 +26,5 @@ With groups, a node may learn of the quorum a few seconds late, and keeps no roo
 
 ## The attack
 
-Not yet attacked.
+An independent check saw the test fail without the fix, and pass 16 times with it. A round that has its quorum still stops the other models on full disks: see [the attack on bug 174](174-room-for-another-models-sums.md#the-attack).
+Groups, key holders and rounds that wait for more weight were not tried.

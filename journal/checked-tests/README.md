@@ -40,7 +40,7 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed test: receipts in other names](receipts-in-other-names.md)
 - [Changed tests: chains of orders that differ](chains-of-orders.md)
 - [Changed tests: a fetch's patience, and the transport's pools](patience-and-keys.md)
-- [Changed tests: several models on small disks](small-disks.md)
+- [Changed tests: several models on small disks, and the backup's lying link](small-disks.md)
 - [Changed test: an unreadable kit](unreadable-kit.md)
 - [Changed tests: a tie that is returned under one name](ties.md)
 - [Changed tests: two voters after an override](two-voters.md)
