@@ -42,4 +42,4 @@ A second independent check compared real nodes with and without this fix, after 
 | closed and stuck, since all copies of its pieces and sums were damaged (one run) | the small model publishes all four rounds that were tried | it publishes three, and is then refused with 13 MB free, while every node says that it is ready |
 
 The refusal speaks of the small model's quota, and does not name the round that keeps the room. With 50 MB on each disk and the same five receipts, nothing waited.
-The fix stays, since these waits lose nothing, and without it a round with receipts may never publish.
+The fix stays, since these waits lose nothing, and without it a round with receipts may never publish. They are [bug 184](184-room-that-is-kept-stops-a-small-model.md).

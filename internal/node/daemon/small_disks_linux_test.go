@@ -330,3 +330,46 @@ func TestAModelThatFillsTheDisksAndLacksItsQuorumStopsNoOther(t *testing.T) {
 		x.play(n)
 	}
 }
+
+// The disks have room for the small model's round many times over, but keep it for the large model's sums.
+func TestAModelThatFillsTheDisksAndHasItsQuorumStopsNoOther(t *testing.T) {
+	if ranWithOwnMounts(t) || knownbug.Stands(t, "bug 184", "the small model is refused in round") {
+		return
+	}
+	const banks, quorum, parameters, storeBytes = 12, 3, 1_000_000, 30e6
+	x := onSmallDisks(t, banks, quorum, storeBytes, storeBytes, storeBytes)
+	ctx, large, receipts := clustertest.Context(t), x.addModel("large", parameters), 0
+	// forLackOfRoom tries until an update has its receipt, or a node says that it has no room.
+	forLackOfRoom := func(submit func() error) error {
+		for {
+			err := submit()
+			must.Do(context.Cause(ctx))
+			if err == nil || errors.Is(err, client.ErrDuplicate) {
+				return nil
+			} else if strings.Contains(err.Error(), "disk") {
+				return err
+			}
+			time.Sleep(timing.Retry)
+		}
+	}
+	for receipts < banks && forLackOfRoom(func() error {
+		_, err := large[receipts].Submit(ctx, 1, 1, make([]float32, parameters))
+		return err
+	}) == nil {
+		receipts++
+	}
+	if receipts < quorum || receipts == banks {
+		t.Fatalf("the disks have the wrong size for this test: %d banks have receipts", receipts)
+	}
+	for n := uint64(1); n <= policy.DefaultRetainRounds; n++ {
+		for i := range banks {
+			bank := must.Get(client.Open(x.BankKit(i), client.Options{Patience: 2 * time.Second}))
+			err := forLackOfRoom(func() error { return x.submit(ctx, bank, n) })
+			must.Do(bank.Close())
+			if err != nil {
+				t.Fatalf("the small model is refused in round %d: %v", n, err)
+			}
+		}
+		x.wantAverage(n, x.banks)
+	}
+}
