@@ -12,7 +12,9 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -80,6 +82,52 @@ func TestBanksMendASpoiltRoundFromTheManifestThatOneHasFetched(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Bug 15. Nodes mend only a record that is there, and take a missing one for a round that they have let go.
+func TestBanksFetchARoundWhoseRecordAForgerHasDeleted(t *testing.T) {
+	t.Parallel()
+	if knownbug.Stands(t, "bug 15", "promise 4: banks are told that the latest round has expired") {
+		return
+	}
+	t.Run("after a fetch", func(t *testing.T) {
+		inMemory(t, specOf(3, 4, 0), func(w *world) {
+			publishUnfetched(w)
+			must.Get(w.bank(0).Fetch(w.Context(), 1, wait))
+			must.Get(w.ledger.Update(w.Context(), func(s *rules.State) (*rules.Change, error) {
+				head := s.Head
+				return &rules.Change{Head: &head, Drop: []round.Number{1}}, nil
+			}))
+			time.Sleep(time.Minute)
+			_, _ = w.bank(0).Fetch(w.Context(), 1, wait) // so that it can show its manifest
+			if _, err := w.bank(1).Fetch(w.Context(), 1, wait); refusal.Is(err, refusal.Expired) {
+				w.Fatalf("promise 4: banks are told that the latest round has expired, and no disk is lost: %v", err)
+			}
+			w.expect(1, 0, 1, 2, 3)
+		})
+	})
+}
+
+// One bank's short copy lets the others fetch. They must still be asked for their receipts, or no audit is possible.
+func TestABanksCopyDoesNotKeepTheFullManifestFromBeingMadeAgain(t *testing.T) {
+	inMemory(t, specOf(3, 4, 0), func(w *world) {
+		w.submit(1, 0, 1, 2, 3)
+		w.within(wait, "the retirement", func(s *rules.State) bool { return s.Rounds[1].Phase == round.Retired })
+		must.Get(w.bank(0).Fetch(w.Context(), 1, wait))
+		w.submit(2, 0, 1, 2, 3) // so the banks delete their ciphertext of round 1, and no longer ask about it
+		time.Sleep(time.Minute)
+		w.stop(nodeName(0), nodeName(1), nodeName(2))
+		for i := range 3 {
+			must.Do(os.RemoveAll(filepath.Join(w.diskOf(nodeName(i)), "manifests")))
+		}
+		for i := range 3 {
+			w.start(nodeName(i))
+		}
+		fetchInTurn(w)
+		if err := askForFullManifest(w); err != nil {
+			w.Errorf("every bank has fetched round 1, and it has no full manifest: %v", err)
+		}
+	})
 }
 
 // showManifest has the last bank show a manifest to every node, unasked.

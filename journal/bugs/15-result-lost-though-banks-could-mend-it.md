@@ -53,7 +53,7 @@ and writes the record without its signature. The honest node has the same disk a
 It is the stopping of the service that `SECURITY.md` admits, and it deletes no file from an honest disk.
 
 **After a fetch, the round is mended unless the forger stops the service outright.** A forger can delete the round's record, or keep spoiling it. Nodes mend only a record that is there.
-With the record deleted, the banks are told that the round has expired even if no disk is lost, which we ran. So that is the stopping of the service that `SECURITY.md` admits.
+With the record deleted, the banks are told that the round has expired even if no disk is lost. `TestBanksFetchARoundWhoseRecordAForgerHasDeleted` shows it, and is expected to fail. That is the stopping of the service that `SECURITY.md` admits.
 The same holds, by reading, for a forged head, and for a record with another number of shards, or with a live liar as its only replica. To serve a round in spite of those, nodes would have to answer readers without the ledger. That was not built.
 
 If the salt is spoilt, the full manifest is gone, since no bank is told the salt. Banks can fetch the round, but it cannot be audited. The short copy is only in the nodes' memory, and only while the round is retained.
@@ -155,4 +155,10 @@ It found the claim that no fix is possible too wide: it holds only before any fe
 By reading, it found two more narrow cases, each of which needs a forger and the lost disks. A bank does not check whether the second signature's certificate is revoked, and nodes do, so a liar with an old certificate can leave it a receipt that will not count.
 And a node that comes to hold the first shard only after it has stored its drafts does not give the sums to the holders.
 
-The mend from a bank's copy of the manifest came after the ninth check.
+A tenth check attacked the mend from a bank's copy of the manifest, on real processes. It found [bug 182](182-short-copy-starves-the-full-manifest.md), and no way for a bank alone to change a record.
+A bank showed true manifests and damaged ones, also while the round was published and a node was dead, with one group and with two. No node mended a record.
+After a restore, a bank showed the manifest of a round that was given up, and the old manifest of a number that was used again. No record changed, and neither was served. An override was only read.
+
+With the vouchers, the salt and the total weight spoilt, and every disk's copy lost, banks mended the round and got the right average: with a node down, with key holders, and with two groups.
+Where the result was lost, fetches with `--retry-for 6s` often failed, since a bank offers its pieces only after 6 s. One round stayed lost, since it had truly retired and a bank had deleted its ciphertext.
+By reading, a node that has the manifest in its cache does not mend a spoilt record, and then refuses the shards if the results were spoilt. That takes a forger, who can stop the service anyway.

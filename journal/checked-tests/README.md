@@ -44,3 +44,5 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed test: an unreadable kit](unreadable-kit.md)
 - [Changed tests: a tie that is returned under one name](ties.md)
 - [Changed tests: two voters after an override](two-voters.md)
+- [Changed tests: several models on small disks](small-disks.md)
+- [Changed tests: a bank's copy of a manifest](short-copies.md)

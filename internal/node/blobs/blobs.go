@@ -114,7 +114,7 @@ func New(c Config) *Store {
 
 		retirements: retirements{rounds: map[round.Number]retirement{}},
 		resent:      resent{sums: map[Shard]*resentSum{}},
-		short:       shownManifests{rounds: map[round.Number]*Manifest{}},
+		short:       shownManifests{rounds: map[round.Number]*shownManifest{}},
 		shown:       shownReceipts{rounds: map[round.Number]map[round.Bank]record.Entry{}},
 	}
 }

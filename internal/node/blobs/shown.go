@@ -7,6 +7,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -17,15 +18,20 @@ import (
 // shownManifests has at most one short manifest for each retained round.
 type shownManifests struct {
 	mu     sync.Mutex
-	rounds map[round.Number]*Manifest
+	rounds map[round.Number]*shownManifest
+}
+
+type shownManifest struct {
+	manifest *Manifest
+	asked    map[round.Bank]bool // for their receipts
 }
 
 // TakeManifest keeps a short manifest that a bank has shown. The caller has checked its vouchers.
 func (s *Store) TakeManifest(state *rules.State, m *record.Manifest) {
 	s.short.mu.Lock()
 	defer s.short.mu.Unlock()
-	s.short.rounds[m.Round] = &Manifest{Manifest: m, Encoded: m.Bytes(), Hash: m.Hash()}
-	maps.DeleteFunc(s.short.rounds, func(n round.Number, _ *Manifest) bool { return state.Rounds[n] == nil })
+	s.short.rounds[m.Round] = &shownManifest{&Manifest{Manifest: m, Encoded: m.Bytes(), Hash: m.Hash()}, map[round.Bank]bool{}}
+	maps.DeleteFunc(s.short.rounds, func(n round.Number, _ *shownManifest) bool { return state.Rounds[n] == nil })
 }
 
 // ManifestForBanks is Manifest for a caller that can do with a short one.
@@ -35,11 +41,30 @@ func (s *Store) ManifestForBanks(ctx context.Context, state *rules.State, n roun
 		return m, nil
 	}
 	s.short.mu.Lock()
-	m = s.short.rounds[n]
+	short := s.short.rounds[n]
 	s.short.mu.Unlock()
 	// If the record is spoilt again, the refusal has a bank show its copy again, which mends it.
-	if m == nil || !state.Records(m.Manifest) || state.CheckVouchers(m.Manifest) != nil {
+	if short == nil || !state.Records(short.manifest.Manifest) || state.CheckVouchers(short.manifest.Manifest) != nil {
 		return nil, err
 	}
-	return m, nil
+	return short.manifest, nil
+}
+
+// AskForReceipt goes before a short copy is served. It refuses each bank of the round once, so that the bank shows
+// its receipt. Only the receipts make the full manifest again, and a bank that has been served does not call back.
+func (s *Store) AskForReceipt(n round.Number, bank round.Bank) error {
+	s.short.mu.Lock()
+	defer s.short.mu.Unlock()
+	short := s.short.rounds[n]
+	if short == nil || short.asked[bank] {
+		return nil
+	}
+	if _, isListed := short.manifest.Entry(bank); !isListed {
+		return nil
+	}
+	short.asked[bank] = true
+	refused := refusal.From(refusal.New(refusal.Unavailable,
+		"%s needs this bank's receipt to make the manifest of round %d again; show it, and try again", s.self, n))
+	refused.InDoubt = true
+	return refused
 }

@@ -69,6 +69,11 @@ func (s *Server) manifest(c *call) error {
 		return refusal.New(refusal.Unavailable,
 			"no node that answers holds the full manifest of round %d; try again", c.round)
 	}
+	if m.Detail != record.Full {
+		if err := s.Node.Blobs.AskForReceipt(c.round, c.bankIfAny()); err != nil {
+			return err
+		}
+	}
 	return c.sendManifest(m, detail)
 }
 
