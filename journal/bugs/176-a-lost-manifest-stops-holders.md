@@ -35,4 +35,5 @@ By reading, the copy gives a lying node nothing new, since that node could alway
 If the nodes have forked and are slow too, the bank does not learn of the fork in this call, but it signs only the hash that it has fetched itself. No fork and no lying node was run.
 
 It found one new fault, in a test with the nodes in one process. **If the nodes answered `overloaded` for those 4 s, the submit failed**, however long its caller would have waited (§B1). The bank now uses its own copy then too.
-`TestASubmitWithKeyHoldersOutlastsNodesTooBusyForThePreviousManifest` failed before that. Nobody else has checked this change.
+`TestASubmitWithKeyHoldersOutlastsNodesTooBusyForThePreviousManifest` failed before that. A second independent check saw that test fail without the change and pass with it.
+By reading, it gives a lying node nothing new, since that node could already answer `unavailable`. It was not run on real processes.

@@ -28,6 +28,8 @@ Without it, that case asks for `--first-round` and waits. That is [bug 183](183-
 
 A round that publishes twice is worse than an open round that an operator knowingly gives up, so the fix was undone. It could come back once bug 183 is mended. Until then, add a third node soon after an override.
 
+A second check confirmed that recovery's code is just as it was before the fix, and reran the cases of bug 183.
+
 ## The tests
 
 `TestTheFirstOfTwoVotersGoesOnWhenTheSecondHasLostItsDisk` and `TestTheSecondOfTwoVotersGoesOnWhenTheFirstHasLostItsDisk` show recovery's decisions, and are expected to fail.

@@ -1,4 +1,4 @@
-# Bug 181: tensors that are read on demand were taken for tied
+# Bug 181: Tensors that are read on demand were taken for tied
 
 Status: mended.
 
@@ -26,4 +26,5 @@ Such a file is in memory as a whole while its ties are found.
 
 ## The attack
 
-Nobody else has attacked this fix yet.
+An independent check reran the case on a real cluster, and saw the test fail without the fix. With no cluster, it tried compressed files, a shelf, mapped files and PyTorch tensors that are made on demand, in three sizes.
+None was taken for tied, and true ties were still found. FLARE was not run.

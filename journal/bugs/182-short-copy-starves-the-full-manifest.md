@@ -27,4 +27,10 @@ While a round has no full manifest, each of its banks makes up to two more calls
 
 ## The attack
 
-Nobody has attacked this fix yet.
+An independent check saw the test fail without the fix, and found no fault on real processes. With every disk's manifests deleted:
+
+- The case that showed the bug passed. With six nodes in two groups, each fetch took under a second, and all six had the full manifest again.
+- A bank that had lost its state, and so its receipt, still fetched the right average, and the next round published. The full manifest then stayed lost.
+- With key holders and a spoilt record, all the banks fetched the round, and the next one published.
+
+By reading, a bank that shows its copy again does not make a node refuse the others again, since a node that can serve a copy takes no other.

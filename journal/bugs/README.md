@@ -186,7 +186,7 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [178](178-nearly-full-nodes-keep-their-shards.md) | With several models, nearly full nodes keep their shards, and the rounds stop | mended |
 | [179](179-a-round-that-closed-beside-other-orders.md) | A round that closed beside a node with other orders never published | mended |
 | [180](180-a-stalled-model-stops-the-others.md) | A model that fills the disks and lacks its quorum stops the others | mended |
-| [181](181-tensors-read-on-demand.md) | tensors that are read on demand were taken for tied | mended |
+| [181](181-tensors-read-on-demand.md) | Tensors that are read on demand were taken for tied | mended |
 | [182](182-short-copy-starves-the-full-manifest.md) | A bank's short copy keeps a lost manifest from being made again | mended |
 | [183](183-a-voter-that-missed-an-override.md) | A voter that missed an override publishes a round again | open |
 | [184](184-room-that-is-kept-stops-a-small-model.md) | The room that is kept for one model's sums stops a small model | open |

@@ -9,4 +9,4 @@ The last fix of [bug 154](../bugs/154-false-ties.md) changed one test and its he
 
 That check also found that the new rule made `test_a_new_name_does_not_take_a_site_back_to_its_initial_weights` in `python/tests/test_trust.py` fail every time.
 Its setting up returned a tie under one name, which is now refused on purpose. It now returns both names, with the same value, so the same update is sent.
-Its cases and its assertion are unchanged, and all three cases fail without the check of a new shape. Nobody else has checked this change yet.
+Its cases and its assertion are unchanged, and all three cases fail without the check of a new shape. Another check found it as strict: it too saw all three cases pass, and fail without that check.

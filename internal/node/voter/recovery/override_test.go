@@ -118,6 +118,26 @@ func TestAVoterThatMissedAnOverrideDoesNotGoOnFromBeforeIt(t *testing.T) {
 	}
 }
 
+// a overrides without c while b stops, and is later lost. Then c turns up beside b.
+func TestTwoOfThreeVotersThatMissedAnOverrideDoNotGoOnFromBeforeIt(t *testing.T) {
+	if knownbug.Stands(t, "bug 183", "a and b both override from the same log") {
+		return
+	}
+	applied := Membership{At: Position{2, 9}, Members: membersNamed("abc")}
+	overrides := func(name, other, gone string) bool {
+		own, heard := idle(name, 9), idle(other, 9)
+		for _, r := range []*Report{&own, &heard} {
+			r.Log = Log{Base: applied.At, Term: 2, Commit: 9}.Summarize(applied)
+			r.Override, r.DisksAreCurrent, r.Gone = true, true, []string{gone}
+		}
+		_, action := surveyed(own, heard)
+		return action.Kind == Override
+	}
+	if overrides("a", "b", "c") && overrides("b", "c", "a") {
+		t.Error("a and b both override from the same log, and neither has a first round")
+	}
+}
+
 // b overrides with a's log while a stops, and is later lost. A fix of bug 177 once let a go on too.
 func TestNorDoesOneOfTwoVotersThatAPromotionHasMade(t *testing.T) {
 	applied := Membership{At: Position{2, 9}, Members: membersNamed("aB")}.With(membersNamed("ab"))
