@@ -41,7 +41,7 @@ The node waits only during the first step of its start. It still exits if the di
 - a later read of the kit's `genesis.json`, after the first has worked. By reading, the same holds for its certificate and key, which the ledger reads again.
 
 By reading, a running node also exits if a failed read halts its ledger.
-§F11 allows none of these exits: it names a ledger that cannot be *written*. The check of the promises is more lenient, since under failing system calls it excuses any exit that says "the ledger failed".
+§F11 allows none of these exits: it names a ledger that cannot be *written*. Under failing system calls, the check of the promises used to excuse any exit that said "the ledger failed". It now excuses only one that names a failed write.
 
 After those exits the node started again and rounds went on. Run nodes under a service manager that restarts them.
 No fix has been tried, for lack of time. The node could repeat all of its start after an I/O error. `TestANodeWaitsForADiskThatFailsToReadItsLedgerFolder` shows the first case, and is expected to fail.

@@ -519,6 +519,13 @@ def known_answers(h):
         yield known, f"{e['op']} of round {e.get('round')} by {e.get('who')} answered {e['code']}: {said(e)}"
 
 
+# etcd's words for a write that failed. It also halts if it cannot open or list what it wants to read.
+LEDGER_NOT_WRITTEN = re.compile(
+    "the ledger failed.*failed to "
+    "(save |sync |fsync |commit tx|rename tmp database|purge .*error:(remove|unlinkat) )"
+)
+
+
 def stays_up(h):
     """F11"""
     for e in h.by_op["exit"] if h.model == FIRST else ():
@@ -527,7 +534,7 @@ def stays_up(h):
         ledger = any(
             f["kind"] == "full" or (f["kind"].endswith(("-db", "-wal")) and f["running"]) for f in faults
         )
-        ledger |= "the ledger failed" in e["message"] and any(
+        ledger |= bool(LEDGER_NOT_WRITTEN.search(e["message"])) and any(
             f["kind"] in ("few-files", "failing-calls") for f in faults
         )
         ledger &= e["node"].startswith("node")  # a key holder has none
