@@ -1433,3 +1433,180 @@ No sum was wrong, no receipt was lost, no published round changed, and no run st
 
 A script outside the project also held the first 15 records against the status's count of receipts and its newest round, and looked at each failure's `retry` and each call's length. It found the early fetch, and nothing else.
 Calls outlast `--retry-for`, since an attempt that has begun goes on: a `submit` by up to 30 s, on these overloaded cores.
+
+## The whole check, at 3f484f6
+
+This was `make check-promises ARGS='--jobs 20 --seconds 150'`, once, with new seeds, in 9 minutes on 32 cores, by somebody who wrote none of the product. The programs call themselves a4626791, which is 3f484f6 and one stricter check.
+The project's tests shared the machine for most of the time, with a load of up to 480, so the runs had few rounds. **None of 15 runs had a violation, but two of 83 cases failed, so the check as a whole failed.**
+No sum was wrong, no receipt was lost, no published round changed, and no run stalled. The two campaigns passed, and so did the case of bug 115. §V5 was not checked, and no run happened to reach §F13 or §H5.
+
+- `nodes-that-cannot-keep-up-say-so-and-hold-no-straggler-back` left out all five stragglers. That is [bug 120](bugs/120-a-rush-holds-a-straggler-back.md).
+- `harrowgate-with-stragglers-a-kill-and-a-burst` failed because **no node said `overloaded` in the burst, though 256 of the 300 banks missed that round (§Q10). The cause is not established, and the product is not cleared.**
+  Both rounds had the right sum and every receipt, the burst closed on time, and its five stragglers were in. The assertions on memory and exits were not reached. The table blames all the case's promises.
+
+To find that cause, the case was played five more times, while another thread read the kernel's queues. All five passed, which does not undo the failure. The first two shared the machine with each other, and so did the last three.
+
+| programs | `overloaded` | receipts | most connections that waited for the nodes to accept them | for the proxies |
+| --- | --- | --- | --- | --- |
+| these | 143 | 80 | 75 | 28 |
+| 653fd0b | 5 | 38 | 962 | 0 |
+| these | 202 | 35 | 188 | 16 |
+| these | 165 | 29 | 497 | 11 |
+| 653fd0b | 154 | 45 | 357 | 1 |
+
+So in these five the banks did reach the nodes. The older programs once came close to the same failure, and the gate's code has not changed since them. A likely cause is that starved nodes spend their time on new connections,
+where a bank waits before any queue that could refuse it. That would be a fault of the product. It is not shown, since the run that failed kept no such figures.
+
+**The stricter check** is `stays_up`. While a node cannot open files or its disk gives errors, it now excuses only an exit that names a failed *write* to the ledger. The whole check does not play those faults, so one more run did:
+seed 673301, `--nodes 3 --seconds 90 --only few-files failing-calls`, with 133 rounds, 917 receipts, 11 faults and 6,098 calls. It had one violation, of §F11, which the former check would have reported too.
+A node exited as it started, because its disk failed to remove `temp` from the ledger's folder. That is one more step of the start that does not wait, as in [bug 164](bugs/164-a-failed-read-of-the-kit.md). Nothing was lost.
+
+`sealedsum version 0.1.0+a4626791 (protocol 10, kit 4, data 4, backup 5)`
+
+| seed | cluster | rounds | receipts | faults | calls | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 673283 | `--nodes 5 --edges 0.6` | 18 | 83 | 2 | 2,951 | 0 |
+| 673284 | `--nodes 3 --edges 0.6` | 40 | 181 | 8 | 3,607 | 0 |
+| 673285 | `--nodes 7 --groups 2 --disasters 0.3` | 17 | 83 | 6 | 2,294 | 0 |
+| 673286 | `--nodes 3 --holders 4 --disasters 0.3` | 15 | 76 | 7 | 3,362 | 0 |
+| 673287 | `--nodes 5 --models cards counts --disasters 0.3` | 96 | 427 | 4 | 8,900 | 0 |
+| 673288 | `--nodes 5 --profile standard --lifetime 240 --drills 0.5` | 23 | 104 | 32 | 2,348 | 0 |
+| 673289 | `--nodes 3 --edges 0 --drills 0 --disasters 0.3` | 19 | 91 | 9 | 2,922 | 0 |
+| 673290 | `--nodes 5 --holders 4 --models cards --drills 0.4` | 50 | 253 | 7 | 5,082 | 0 |
+| 673291 | `--nodes 7 --edges 0.6` | 11 | 54 | 6 | 2,166 | 0 |
+| 673292 | `--nodes 3 --only lost-before-drain wrong-clock` | 24 | 122 | 5 | 3,059 | 0 |
+| 673293 | `--nodes 5 --only lost-before-drain wrong-clock standby rolling impatient` | 21 | 101 | 3 | 2,241 | 0 |
+| 673294 | `--nodes 3 --holders 4 --only holder-shifts old-holder bank-state impatient` | 19 | 105 | 35 | 3,194 | 0 |
+| 673295 | `--nodes 3 --models cards --only reshape kill` | 59 | 269 | 5 | 4,750 | 0 |
+| 673296 | `--nodes 4 --only rot-in-turn` | 24 | 112 | 12 | 2,140 | 0 |
+| 673297 | `--nodes 3 --only revoke suspend rotate kill` | 22 | 97 | 10 | 2,826 | 0 |
+| all | | 458 | 2,158 | 151 | 51,842 | 0 |
+
+81 of 83 cases passed. Overrides that a cluster asked for: 1, and 1 for a node that was lost for good.
+
+| promise | result |
+| --- | --- |
+| §S1 | **broken** by open bug 13; otherwise held in part: only the campaign sees an fsync (answers: 2,143, cases: 1) |
+| §S2 | **broken** by open bug 177; otherwise held in part: only the campaign cuts the power (occasions: 4, cases: 1) |
+| §S3 | held in part: given up on fewer than five nodes (cases: 2) |
+| §S4 | **broken** by open bug 1, 7, 13, 14, 15; otherwise held (answers: 2,946, cases: 3) |
+| §S5 | held (occasions: 40) |
+| §S6 | held (cases: 1) |
+| §S7 | held in part: only the campaign fails an fsync (occasions: 3, cases: 1) |
+| §S8 | held (cases: 1) |
+| §S9 | held (cases: 1) |
+| §C1 | **broken** by open bug 7, 13, 14; otherwise **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-a-burst` |
+| §C2 | held (answers: 3,991, cases: 1) |
+| §C3 | held (answers: 2,158) |
+| §C4 | **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-a-burst` |
+| §C5 | **broken** by open bug 1, 7, 104, 183; otherwise held (answers: 11,015, cases: 5) |
+| §C6 | **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-a-burst` |
+| §C7 | held (occasions: 207) |
+| §C8 | held (occasions: 1,193, cases: 1) |
+| §C9 | **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-a-burst` |
+| §C10 | held (cases: 1) |
+| §R1 | **broken** by open bug 1, 7, 104; otherwise **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-a-burst` |
+| §R2 | held (answers: 3,623, cases: 1) |
+| §R3 | **broken** by open bug 1, 7; otherwise held (answers: 19,862, cases: 4) |
+| §R4 | held (answers: 345, cases: 1) |
+| §R5 | **broken** by open bug 15; otherwise held (answers: 463, cases: 1) |
+| §R6 | held (answers: 48,745) |
+| §R7 | held (answers: 6,640, cases: 1) |
+| §R8 | held (cases: 1) |
+| §Q1 | **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-a-burst` |
+| §Q2 | **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-a-burst` |
+| §Q3 | **broken** by open bug 14; otherwise **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-a-burst` |
+| §Q4 | held (answers: 893) |
+| §Q5 | held (occasions: 981, cases: 1) |
+| §Q6 | held (answers: 216, cases: 2) |
+| §Q7 | held (answers: 1,369, cases: 1) |
+| §Q8 | held (answers: 2,412, cases: 1) |
+| §Q9 | held (answers: 207) |
+| §Q10 | **broken** by open bug 115, 120, 137; otherwise **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-a-burst`, `nodes-that-cannot-keep-up-say-so-and-hold-no-straggler-back` |
+| §F1 | held (answers: 47, cases: 1) |
+| §F2 | **broken** by open bug 1, 7, 20, 177; otherwise held (occasions: 6, cases: 6) |
+| §F3 | **broken** by open bug 146; otherwise held in part: given up where lost disks may be a majority, a small cluster has lost a node, or key holders meet two histories (answers: 546, cases: 1) |
+| §F4 | **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-a-burst` |
+| §F5 | held (occasions: 2, cases: 2) |
+| §F6 | **given up** for §F2 |
+| §F7 | held (occasions: 35) |
+| §F8 | held (occasions: 14, cases: 1) |
+| §F9 | held in part: only the campaign fails or hangs a disk (occasions: 4, cases: 1) |
+| §F10 | held in part: only the campaign slows a link (occasions: 10, cases: 1) |
+| §F11 | **broken** by open bug 164; otherwise held in part: given up for a node that runs through a lossy override (answers: 1, cases: 2) |
+| §F12 | held (occasions: 981, cases: 1) |
+| §F13 | not checked |
+| §F14 | **broken** by open bug 104, 177, 183; otherwise held (occasions: 8, cases: 1) |
+| §F15 | **a check of it failed**: `harrowgate-with-stragglers-a-kill-and-a-burst` |
+| §F16 | held in part: only the limit of a minute (cases: 1) |
+| §F17 | held in part: one member, and only kills and lost disks (cases: 2) |
+| §A1 | held (occasions: 3) |
+| §A2 | held (occasions: 3, cases: 2) |
+| §A3 | held (occasions: 6, cases: 3) |
+| §A4 | **broken** by open bug 146; otherwise held (occasions: 3) |
+| §A5 | **broken** by open bug 1; otherwise held (answers: 45, cases: 3) |
+| §A6 | held (occasions: 4, cases: 1) |
+| §A7 | held (answers: 1) |
+| §A8 | held (occasions: 7, cases: 1) |
+| §A9 | held (occasions: 5, cases: 6) |
+| §A10 | held (occasions: 5, cases: 5) |
+| §A11 | held (answers: 146, cases: 1) |
+| §A12 | **broken** by open bug 160; otherwise held in part: a round is given up after an expulsion (occasions: 24, cases: 1) |
+| §A13 | held (occasions: 1) |
+| §A14 | held (cases: 2) |
+| §A15 | held (cases: 1) |
+| §K1 | held in part: only letters (cases: 1) |
+| §K2 | held (occasions: 4, cases: 1) |
+| §K3 | held (cases: 1) |
+| §K4 | held in part: a round is given up after an expulsion (occasions: 7, cases: 3) |
+| §K5 | held (answers: 207) |
+| §K6 | held (cases: 1) |
+| §K7 | held in part: only another bound (cases: 4) |
+| §K8 | held (cases: 1) |
+| §K9 | held in part: no expired certificate (cases: 1) |
+| §K10 | held (cases: 1) |
+| §M1 | held (occasions: 117, cases: 1) |
+| §M2 | held (occasions: 3, cases: 1) |
+| §M3 | held (cases: 1) |
+| §M4 | **broken** by open bug 172, 184; otherwise held in part: only memory (cases: 1) |
+| §X1 | held in part: only the key is searched for (occasions: 30) |
+| §X2 | held in part: only a fixed list of lies (cases: 4) |
+| §X3 | **broken** by open bug 55; otherwise held in part: only one operator's orders (cases: 1) |
+| §X4 | held in part: only a fixed list of lies (cases: 1) |
+| §X5 | held in part: no derived values (answers: 6,640, cases: 1) |
+| §X6 | held (answers: 458, cases: 3) |
+| §X7 | **broken** by open bug 135; otherwise held in part: only a revoked node, and a deleted order (cases: 4) |
+| §X8 | held (cases: 1) |
+| §X9 | **broken** by open bug 139; otherwise held in part: a flood and nonsense, but no signed lie (cases: 1) |
+| §X10 | held in part: no attack on decrypted output (cases: 1) |
+| §X11 | held in part: requests are seen, but not timed (cases: 1) |
+| §X12 | held in part: only from loopback (cases: 1) |
+| §X13 | held (cases: 1) |
+| §X14 | held (cases: 1) |
+| §X15 | held in part: only a fixed list of lies (cases: 3) |
+| §H1 | **broken** by open bug 20, 47, 55; otherwise held in part: only that one set is unmasked (cases: 2) |
+| §H2 | held (occasions: 9, cases: 1) |
+| §H3 | held in part: what holders learn cannot be seen (cases: 1) |
+| §H4 | **broken** by open bug 146; otherwise held (cases: 1) |
+| §H5 | **broken** by open bug 20; otherwise not checked |
+| §H6 | held in part: one holder of four, whose shares were spoilt (cases: 1) |
+| §H7 | held (cases: 2) |
+| §H8 | held (cases: 1) |
+| §B1 | held (answers: 48,745, cases: 1) |
+| §B2 | **broken** by open bug 160; otherwise held (cases: 1) |
+| §B3 | held (occasions: 60) |
+| §B4 | held (cases: 3) |
+| §B5 | held (cases: 4) |
+| §B6 | held (cases: 2) |
+| §B7 | held (cases: 2) |
+| §B8 | held (cases: 2) |
+| §B9 | held in part: not FLARE's server (cases: 2) |
+| §B10 | held (cases: 1) |
+| §B11 | held (cases: 1) |
+| §B12 | held in part: no bank has heard of another bound (cases: 2) |
+| §B13 | held (cases: 1) |
+| §V1 | held in part: there is no earlier release (cases: 1) |
+| §V2 | held (cases: 1) |
+| §V3 | held (answers: 4, cases: 1) |
+| §V4 | held in part: only what these scripts use (occasions: 8,396) |
+| §V5 | not checked |
