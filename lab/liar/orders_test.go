@@ -23,7 +23,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// restartNodes is in the power of a forger, since nodes exit when they meet a record that they cannot read.
+// restartNodes is in the power of a forger, since nodes exit when they see the ledger go back.
 func (v *victim) restartNodes() {
 	for _, node := range v.Nodes() {
 		must.Do(v.Stop(v.ctx, node.Name))
