@@ -30,4 +30,4 @@ An independent check found, by running it, that the first form of this fix could
 With that mended, the tester's script undid no reshape in some 60 tries, and both commands got through while one node was paused.
 
 By reading, a lying node can still bring the bug about, if both operators call it first. It holds the reshape back, and names the end of the chain that will follow it. `publish` then signs the old shape for that place.
-The node files the reshape, and later the stale order. The log shows both. That was not run, and is not mended.
+The node files the reshape, and later the stale order. The log shows both. A later check ran that, and it is [bug 188](188-an-order-that-is-held-back.md).
