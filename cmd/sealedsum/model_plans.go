@@ -143,7 +143,7 @@ func (k newKey) orderFor(ctx context.Context, c *remote.Cluster) (order policy.I
 		return policy.Instruction{Amend: &policy.Amendment{Key: &k.Key, KeyPlan: new(k.plans[k.ID])}}, nil
 	}
 	if request := k.requestFor(shape, c.First == nil); request != shape.Plan.Request {
-		ledger, err := operate.Snapshot(ctx, c)
+		ledger, err := c.AgreedPolicy(ctx)
 		if err != nil {
 			return order, err
 		}

@@ -32,8 +32,13 @@ An independent check found another way, and ran it. After the failed fetch, a no
 and throws the result away. That counted as delivered, and the bank signed the same values again. Now only a result that is returned counts. `TestARoundThatTheCallerWasNotGivenFreesNoValues` failed before.
 By reading, a node could also hold a fetch up for 30 s or more after the note, until its caller gave up. The note now comes last.
 
-The command writes its output after the note. If that write fails, or the command is killed just then, the round still counts as delivered. No node can bring that about, and the program should fetch again.
+The command wrote its output after the note. If that write failed, or the command was killed just then, the round still counted as delivered. That is [mended too](#the-commands-output).
 
 It read the training loops and the statistics for honest work that the mend would stop, and found none: the loops train on, and later sums of statistics have other noise in each round.
 
 A second check attacked these mends by reading, and found no fault. Only `Fetch` writes the note, after all else has succeeded. A note that is missing can only have values refused.
+
+## The command's output
+
+The command now writes its output first, and the note only if that has succeeded. For that the Go client has one more option, `Deliver`. If the note then cannot be written, the command fails although its output is there.
+`fetch-that-cannot-write.txtar` in `cmd/sealedsum/testdata` failed before. No client can know whether a program went on to read a result that it was given.

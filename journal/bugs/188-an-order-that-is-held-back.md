@@ -1,6 +1,6 @@
 # Bug 188: A node that holds an order back has `publish` undo a reshape, or order a revoked bank's key
 
-Status: open.
+Status: mended.
 
 ## How it showed
 
@@ -14,8 +14,17 @@ from the chain without that one, and signs for the later place. The node then fi
 
 ## The fix
 
-There is none yet. The command should sign only for a place that the chain of two nodes has reached.
+The command works an order out, and signs it, only for a place that the chain of two nodes has reached. A node that names a later place is passed over.
 
 ## The tests
 
-None is in the repository yet.
+`TestOneNodeCannotHaveANewKeyUndoAReshapeThatItHoldsBack` and `TestOneNodeCannotHaveAKeyOrderedAfterARevocationThatItHoldsBack` in `lab/liar` are the reader's two cases. Both failed before.
+They run the real `publish`, but sign the other operator's order themselves. The case of [bug 163](163-an-order-outlived-by-a-round.md), an operator on a long link while rounds go on, still passes.
+
+## What it cost
+
+`publish` of a key and `model reshape` read the chain of orders once more, for each model.
+
+## The attack
+
+Not yet made.

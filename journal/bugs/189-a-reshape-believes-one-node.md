@@ -1,6 +1,6 @@
 # Bug 189: `model reshape` takes the limits that it keeps from one node
 
-Status: open.
+Status: mended.
 
 ## How it showed
 
@@ -13,8 +13,16 @@ The command reads the model's present shape from one node's snapshot, and not fr
 
 ## The fix
 
-There is none yet. The command should read the shape from the signed orders, as `publish` does.
+`model reshape`, `model add` and `publish` now plan from settings, terms, a roster and a shape that two nodes give alike. So the key and the key holders that a new shape names no longer come from one node either.
 
 ## The tests
 
-None is in the repository yet.
+`TestOneNodeCannotHaveAReshapeBringBackOldLimits` in `lab/liar` is the reader's case. It failed before.
+
+## What it cost
+
+Each of these commands reads a status and a second snapshot. They needed two nodes before, too.
+
+## The attack
+
+Not yet made.

@@ -44,6 +44,10 @@ func OrderAfresh(
 	outcome, err := giveTwice(ctx, c, &what, func(conn *api.Conn) (*api.Outcome, error) {
 		tip, err := conn.Tip(ctx)
 		if err == nil && (after == nil || *after != tip.Position) {
+			// A node that holds an order back can name the end that will follow it, of which workOut would know nothing.
+			if err := confirmPlace(ctx, c, tip.Position); err != nil {
+				return nil, err
+			}
 			after = &tip.Position
 			what, failure = workOut()
 			if failure != nil {
@@ -59,6 +63,15 @@ func OrderAfresh(
 		return conn.OrderAt(ctx, policy.Tip{Position: *after, Moment: tip.Moment}, c.Credentials(), what)
 	})
 	return outcome, cmp.Or(failure, err)
+}
+
+// confirmPlace fails unless the chain that two nodes have carried out has come as far as a place.
+func confirmPlace(ctx context.Context, c *remote.Cluster, place round.Position) error {
+	orders, err := c.Orders(ctx)
+	if err == nil && place.Count > uint64(len(orders)) {
+		return refusal.New(refusal.Unavailable, "a node speaks of order %d, which has not been carried out", place.Count)
+	}
+	return err
 }
 
 // giveTwice has two nodes carry out an order, and joins their answers.
