@@ -34,6 +34,7 @@ While a round has no full manifest, each node refuses each of its banks once ([b
 - An override must be given on every node that is left. If one voter of three is gone, or two of five, it needs `--first-round` or `--disks-are-current`.
 - After the loss of a majority, `--gone` must name every dead node, with a vote or not. A node that ran through a lossy override exits once.
 - A node whose ledger fails takes up to 30 s longer to exit. One that starts can keep banks waiting for 2 s, while it asks for orders that it may lack.
+- A node opens its store before it starts its ledger, so its vote returns that much later ([bug 164](bugs/164-a-failed-read-of-the-kit.md)). That was not timed.
 - With an existing etcd, a node that starts waits for two others. So two nodes of three do not go on by themselves after a restart.
 - With key holders, the first round after a restore needs an operator if its banks trained from different results.
 - A bank that hears from no node at all gives up a call after about 11 s, and no longer after 2 s.

@@ -30,18 +30,27 @@ By reading, so did a node that could not list its data folder. Both are now read
 `TestAFounderWaitsForADiskThatFailsToReadItsGenesis` failed before that. No test has the listing fail.
 
 A second independent check had chosen system calls of a real node fail as it started, one file or folder at a time. The node waited when it could not list its data folder or read its key.
-It stayed up when it could not list the ledger's folder. But it exited in the cases below.
+It stayed up when it could not list the ledger's folder. But it exited in other cases.
+
+## The second fix
+
+Those cases were a read of `peers` or `relied` in the ledger's folder, the listing of the store, and a second read of the kit's `genesis.json`.
+After an I/O error the node now closes its ports and repeats all of its start, as a new process would.
+It opens its store before it starts its ledger, and no longer after. So a node that waits for its store does not vote.
+
+`TestANodeWaitsForADiskThatFailsToReadItsLedgerFolder` fails without this fix. The other cases have no test of their own.
+The check's script was run again, and the node waited for `peers`, `relied` and the store's listing. It also waited when it could not remove `temp` from the ledger's folder.
+That run did not aim at the second read of the genesis.
+
+It cost this: a node's vote returns later by the time that it takes to open its store, which was not measured.
+A start that fails at the ledger now leaves a store behind, so `init` then calls that data folder used.
 
 ## What is left
 
-The node waits only during the first step of its start. It still exits if the disk fails one of these:
+**A voter exits if etcd cannot list its folder of snapshots.** etcd does that as it starts and every 30 s, to delete old files, and halts on any error. `TestAFailedListingDoesNotEndTheNode`, in `internal/node/voter`, shows it, and is expected to fail.
+By reading, other failed reads halt etcd too, and so does a failed read of the node's certificate just as its member begins to serve.
 
-- a read of `peers` or `relied` in the ledger's folder;
-- the listing of its store;
-- a later read of the kit's `genesis.json`, after the first has worked. By reading, the same holds for its certificate and key, which the ledger reads again.
-
-By reading, a running node also exits if a failed read halts its ledger.
 §F11 allows none of these exits: it names a ledger that cannot be *written*. Under failing system calls, the check of the promises used to excuse any exit that said "the ledger failed". It now excuses only one that names a failed write.
 
-After those exits the node started again and rounds went on. Run nodes under a service manager that restarts them.
-No fix has been tried, for lack of time. The node could repeat all of its start after an I/O error. `TestANodeWaitsForADiskThatFailsToReadItsLedgerFolder` shows the first case, and is expected to fail.
+No fix was built for these. etcd halts with its locks held, so only a new process can go on, and its message does not tell a read from a write.
+The node could delete etcd's old files itself, but a mistake there could lose the ledger's log, while an exit loses nothing. Run nodes under a service manager that restarts them.

@@ -11,7 +11,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 )
 
@@ -33,9 +32,6 @@ func TestAFounderWaitsForADiskThatFailsToReadItsGenesis(t *testing.T) {
 
 func TestANodeWaitsForADiskThatFailsToReadItsLedgerFolder(t *testing.T) {
 	t.Parallel()
-	if knownbug.Stands(t, "bug 164", `did not go on by itself(?s:.*)opening the ledger folder`) {
-		return
-	}
 	c := clustertest.Up(t, clustertest.Small())
 	node := c.Nodes()[0]
 	must.Do(c.Kill(node.Name))
