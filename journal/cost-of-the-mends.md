@@ -59,6 +59,7 @@ While a round has no full manifest, each node refuses each of its banks once ([b
 - A forger that spoils the last round's record and hides its manifest stops the rounds until a restore ([bug 130](bugs/130-forged-links.md)). Each published round's record has two more hashes.
 - On disks that are nearly full, a model waits for another's round to publish, if that has its quorum ([bug 174](bugs/174-room-for-another-models-sums.md)).
   That may take until that round's deadline or, if it is stuck, until an operator abandons it. The waiting model's own round may meanwhile close without some banks.
+  The round that is waited for has only the room that its sums still need, and no more ([bug 184](bugs/184-room-that-is-kept-stops-a-small-model.md)).
 
 ## Formats
 

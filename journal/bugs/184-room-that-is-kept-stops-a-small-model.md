@@ -1,6 +1,6 @@
 # Bug 184: The room that is kept for one model's sums stops a small model
 
-Status: open.
+Status: partly mended.
 
 ## How it showed
 
@@ -9,14 +9,40 @@ A small model that needed about 1 MB was refused with 13 MB free, until the larg
 
 ## The cause
 
-The large model's pieces leave room for its sums, and for nothing else. Since the mend of bug 174, no other model may use that room.
+The large model's pieces did leave room for its sums and for the small model's next round. But it then wrote its partial sums, 3.5 MB in the test, and the node went on keeping room for all 13.3 MB of its sums.
+So the partial sums counted twice, and that used up the small model's room.
 
 ## The fix
 
-None has been tried, for lack of time. A model's pieces could also leave room for a round of each other model.
+The room that a node keeps from other models no longer includes the partial sums that it has on its disk and in use. It still includes one more partial sum of each shard, and the results.
 
-The mend of bug 174 was not undone, since that bug was worse: a round that had given receipts might never publish.
+Holding simultaneous uploads to the quota was tried first. It changed nothing in three runs, and was dropped.
 
 ## The tests
 
-`TestAModelThatFillsTheDisksAndHasItsQuorumStopsNoOther` in `internal/node/daemon` is expected to fail. It is skipped where a user may not mount a disk.
+`TestAModelThatFillsTheDisksAndHasItsQuorumStopsNoOther` in `internal/node/daemon` fails without the fix. The test of bug 174 still passes. Both are skipped where a user may not mount a disk.
+
+The first of these was read by somebody who did not write it. It failed for this bug and no other reason. But it would also have taken a late deletion of the last round's pieces for the bug, so it now waits for that between rounds.
+It does not check that the large round can still publish. The test of bug 174 does.
+
+The three cases of the independent check were run again, once each. In the first, both models now publish. The other two are as they were: see below.
+Two more runs killed a node, of three and of five, and then closed the large round. Both models published.
+
+## What it cost
+
+A round on full disks has less slack for its sums. It has as much as when a single model fills the disks before its first partial sum.
+
+## What is left
+
+While a model has filled the disks and its round has its quorum, another can still be refused:
+
+- Room is kept only for its next round, and not for the results that it retains. In `TestAModelThatFillsTheDisksLeavesRoomForAnothersRetainedResults`, which is expected to fail, it is refused in its fourth or fifth round.
+- If a node dies, the others take on its shards and keep room for their sums too. With one node of five dead, the small model got no receipt until the large round had published.
+- Damaged partial sums still count twice. With all copies damaged, the small model was refused in its fourth round.
+
+No fix was built for these. To keep room for all retained results would shut the large model out sooner, and would not help in the other two cases.
+The mend of bug 174 was not undone, since that bug was worse: a round that had given receipts might never publish.
+
+## The attack
+
+None yet.

@@ -57,7 +57,7 @@ func (m *machine) mayStore(asker *model, bytes, free int64) bool {
 		// when it gets its last receipt.
 		if r := state.Current(); r != nil && (r.Phase != round.Open ||
 			state.ReceiptCount(r) >= r.Quorum && !state.AwaitsWeight(r)) {
-			sums[i] = blobs.RoomForSums(r, node)
+			sums[i] = md.node.Blobs.RoomForSumsToCome(r)
 		}
 		othersNeed += max(uses[i].needs, sums[i])
 	}

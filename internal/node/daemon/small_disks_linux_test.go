@@ -24,6 +24,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
@@ -331,28 +332,29 @@ func TestAModelThatFillsTheDisksAndLacksItsQuorumStopsNoOther(t *testing.T) {
 	}
 }
 
-// The disks have room for the small model's round many times over, but keep it for the large model's sums.
+// forLackOfRoom tries until an update has its receipt, or a node says that it has no room.
+func (x *smallDisks) forLackOfRoom(ctx context.Context, submit func() error) error {
+	for {
+		err := submit()
+		must.Do(context.Cause(ctx))
+		if err == nil || errors.Is(err, client.ErrDuplicate) {
+			return nil
+		} else if strings.Contains(err.Error(), "disk") {
+			return err
+		}
+		time.Sleep(timing.Retry)
+	}
+}
+
+// The disks have room for the small model's rounds, unless the large model's partial sums are counted twice.
 func TestAModelThatFillsTheDisksAndHasItsQuorumStopsNoOther(t *testing.T) {
-	if ranWithOwnMounts(t) || knownbug.Stands(t, "bug 184", "the small model is refused in round") {
+	if ranWithOwnMounts(t) {
 		return
 	}
 	const banks, quorum, parameters, storeBytes = 12, 3, 1_000_000, 30e6
 	x := onSmallDisks(t, banks, quorum, storeBytes, storeBytes, storeBytes)
 	ctx, large, receipts := clustertest.Context(t), x.addModel("large", parameters), 0
-	// forLackOfRoom tries until an update has its receipt, or a node says that it has no room.
-	forLackOfRoom := func(submit func() error) error {
-		for {
-			err := submit()
-			must.Do(context.Cause(ctx))
-			if err == nil || errors.Is(err, client.ErrDuplicate) {
-				return nil
-			} else if strings.Contains(err.Error(), "disk") {
-				return err
-			}
-			time.Sleep(timing.Retry)
-		}
-	}
-	for receipts < banks && forLackOfRoom(func() error {
+	for receipts < banks && x.forLackOfRoom(ctx, func() error {
 		_, err := large[receipts].Submit(ctx, 1, 1, make([]float32, parameters))
 		return err
 	}) == nil {
@@ -364,12 +366,55 @@ func TestAModelThatFillsTheDisksAndHasItsQuorumStopsNoOther(t *testing.T) {
 	for n := uint64(1); n <= policy.DefaultRetainRounds; n++ {
 		for i := range banks {
 			bank := must.Get(client.Open(x.BankKit(i), client.Options{Patience: 2 * time.Second}))
-			err := forLackOfRoom(func() error { return x.submit(ctx, bank, n) })
+			err := x.forLackOfRoom(ctx, func() error { return x.submit(ctx, bank, n) })
 			must.Do(bank.Close())
 			if err != nil {
 				t.Fatalf("the small model is refused in round %d: %v", n, err)
 			}
 		}
 		x.wantAverage(n, x.banks)
+		// In the last rounds, the room is enough for only one round's pieces.
+		for _, node := range x.Nodes() {
+			pieces := filepath.Join(node.DataDir, "store", "rounds", fmt.Sprint(n), "pieces", "*")
+			for len(must.Get(filepath.Glob(pieces))) > 0 {
+				if !clock.Sleep(ctx, 50*time.Millisecond) {
+					t.Fatalf("%s keeps the pieces of round %d", node.Name, n)
+				}
+			}
+		}
+	}
+}
+
+// Pieces leave room for another model's next round, but not for the results that it retains after that.
+func TestAModelThatFillsTheDisksLeavesRoomForAnothersRetainedResults(t *testing.T) {
+	if ranWithOwnMounts(t) || knownbug.Stands(t, "bug 184", "the small model is refused in round") {
+		return
+	}
+	const banks, quorum, parameters = 24, 4, 8000
+	updateBytes, _ := planned(t, banks, quorum)
+	x := onSmallDisks(t, banks, quorum, 22*updateBytes, 22*updateBytes, 22*updateBytes)
+	ctx, small, receipts := clustertest.Context(t), x.addModel("small", parameters), 0
+	for receipts < banks && x.forLackOfRoom(ctx, func() error {
+		bank := must.Get(client.Open(x.BankKit(receipts), client.Options{Patience: 2 * time.Second}))
+		defer bank.Close()
+		return x.submit(ctx, bank, 1)
+	}) == nil {
+		receipts++
+	}
+	if receipts < quorum || receipts == banks {
+		t.Fatalf("the disks have the wrong size for this test: %d banks have receipts", receipts)
+	}
+	for n := uint64(1); n <= policy.DefaultRetainRounds+1; n++ {
+		ctx := clustertest.Context(t)
+		for _, bank := range small {
+			err := x.forLackOfRoom(ctx, func() error {
+				_, err := bank.Submit(ctx, n, 1, slices.Repeat([]float32{smallValue(n, "")}, parameters))
+				return err
+			})
+			if err != nil {
+				t.Fatalf("the small model is refused in round %d: %v", n, err)
+			}
+		}
+		must.Get(small[0].Fetch(ctx, n, clustertest.Patience))
 	}
 }
