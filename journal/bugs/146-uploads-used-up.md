@@ -21,6 +21,7 @@ Deleting a bank's oldest pieces was rejected: it may hold their acks, and could 
 ## The tests
 
 `TestAnOutageOfHoldersDoesNotUseUpABanksUploads`, in `lab/liar`, failed without the fix. `TestADelayedRoundTakesAFewMoreUploads` checks the limit of a delayed round, in memory only.
+It was not at first seen to fail. It has since been run with that part of the fix taken out, and failed for each of its four delays.
 No test has holders that are present and fail their probe; that was [tried by hand](#the-attack).
 
 ## What it cost

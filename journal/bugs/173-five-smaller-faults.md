@@ -37,7 +37,7 @@ Independent testers left these as [leads](../testers-leads.md). Each was then se
 4. `test_a_damaged_note_of_steps_withholds_the_metrics_and_fails_no_task` in `python/tests/test_statistics_hold_up.py`.
 5. `open-a-past-round.txtar` in `cmd/sealedsum/testdata`.
 
-Each fails without its fix.
+Each fails without its fix. For the fifth, this file said so before it had been tried. It has since been run with the fix taken out, and failed: the command called an abandoned round `open`.
 
 ## What it cost
 
