@@ -8,11 +8,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
@@ -43,6 +45,31 @@ func checkDataFormat(dataDir string) error {
 
 func markDataFormat(dataDir string) error {
 	return durable.MkdirAll(filepath.Join(dataDir, fmt.Sprintf(formatMarker, version.Data.Current)), 0o700)
+}
+
+// federationMarker begins the name of another empty folder. The rest is the hash of the federation's genesis.
+const federationMarker = "federation-"
+
+// checkFederation refuses a data folder that another federation's node has used. This node would take that
+// ledger for its own, and apply its own settings to it.
+func checkFederation(dataDir string, k *kit.Kit) error {
+	entries, err := os.ReadDir(dataDir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, entry := range entries {
+		found, _ := strings.CutPrefix(entry.Name(), federationMarker)
+		var genesis round.Hash
+		if found != entry.Name() && genesis.UnmarshalText([]byte(found)) == nil && genesis != k.Federation.Genesis {
+			return fmt.Errorf("%s has the data of another federation than this kit's; "+
+				"give the node its own kit, or an empty data folder", dataDir)
+		}
+	}
+	return nil
+}
+
+func markFederation(dataDir string, k *kit.Kit) error {
+	return durable.MkdirAll(filepath.Join(dataDir, federationMarker+k.Federation.Genesis.String()), 0o700)
 }
 
 // peersToAsk limits the calls that a node of a large cluster makes when it starts.
