@@ -10,12 +10,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -84,12 +88,9 @@ func TestBanksMendASpoiltRoundFromTheManifestThatOneHasFetched(t *testing.T) {
 	}
 }
 
-// Bug 15. Nodes mend only a record that is there, and take a missing one for a round that they have let go.
+// Bug 15. Nodes took a missing record for a round that they had let go.
 func TestBanksFetchARoundWhoseRecordAForgerHasDeleted(t *testing.T) {
 	t.Parallel()
-	if knownbug.Stands(t, "bug 15", "promise 4: banks are told that the latest round has expired") {
-		return
-	}
 	t.Run("after a fetch", func(t *testing.T) {
 		inMemory(t, specOf(3, 4, 0), func(w *world) {
 			publishUnfetched(w)
@@ -104,6 +105,94 @@ func TestBanksFetchARoundWhoseRecordAForgerHasDeleted(t *testing.T) {
 				w.Fatalf("promise 4: banks are told that the latest round has expired, and no disk is lost: %v", err)
 			}
 			w.expect(1, 0, 1, 2, 3)
+		})
+	})
+}
+
+func (w *world) deleteRecords(forge func(*round.Head), numbers ...round.Number) {
+	must.Get(w.ledger.Update(w.Context(), func(s *rules.State) (*rules.Change, error) {
+		head := s.Head
+		forge(&head)
+		return &rules.Change{Head: &head, Retire: numbers, Drop: numbers}, nil
+	}))
+	time.Sleep(time.Minute)
+}
+
+// Bug 15. No bank has fetched either round. With seven nodes the results are not where the new record puts them.
+func TestDeletedRecordsArePutBackFromTheNodesManifests(t *testing.T) {
+	t.Parallel()
+	inGroups := specOf(7, 6, 0)
+	inGroups.Federation.GroupBanks, inGroups.Federation.Model = 3, model.Flat(10_000)
+	for name, spec := range map[string]dealer.Spec{
+		"three nodes": specOf(3, 4, 0), "key holders": specOf(3, 4, 4), "groups": inGroups,
+	} {
+		t.Run(name, func(t *testing.T) {
+			inMemory(t, spec, func(w *world) {
+				banks := []int{0, 1, 2, 3, 4, 5}[:len(spec.Banks)]
+				for _, n := range []round.Number{1, 2} {
+					w.submit(uint64(n), banks...)
+					w.within(wait, "the retirement", isRetired(n))
+				}
+				w.deleteRecords(func(*round.Head) {}, 1, 2)
+				for _, node := range spec.Nodes {
+					w.stop(string(node.Config.Name))
+					w.start(string(node.Config.Name))
+				}
+				must.Get(w.bank(0).Fetch(w.Context(), client.Latest, wait))
+				w.expect(1, banks...)
+				w.expect(2, banks...)
+				w.play(3, banks[:3]...) // its deadline has passed, so it closes at its quorum
+			})
+		})
+	}
+}
+
+// Bug 15. The round is not gone for good, since a backup may have it.
+func TestARoundWithNoRecordAndNoManifestIsNotCalledExpired(t *testing.T) {
+	inMemory(t, specOf(3, 4, 0), func(w *world) {
+		spoilAndLose(w, spoilAll) // or the nodes would make the manifest again from the receipts
+		w.deleteRecords(func(*round.Head) {}, 1)
+		ctx, cancel := context.WithTimeout(w.Context(), 30*time.Second)
+		defer cancel()
+		if _, err := w.operator.Round(ctx, 1); !refusal.Is(err, refusal.Unavailable) {
+			w.Errorf("promise 4: the latest round cannot have expired, and a reader is told: %v", err)
+		}
+	})
+}
+
+// The ledger then has fewer rounds than are retained, and nobody has lied.
+func TestARoundThatExpiredStaysSoWhenMoreAreRetained(t *testing.T) {
+	spec := specOf(3, 4, 0)
+	spec.Federation.RetainRounds = 1
+	inMemory(t, spec, func(w *world) {
+		w.play(1, 0, 1, 2, 3)
+		w.play(2, 0, 1, 2, 3)
+		w.within(wait, "the expiry", func(s *rules.State) bool { return s.Rounds[1] == nil })
+		for _, retained := range []int{3, 5} {
+			must.Get(operate.Amend(w.Context(), w.operator, policy.Amendment{RetainRounds: &retained}))
+		}
+		ctx, cancel := context.WithTimeout(w.Context(), 30*time.Second)
+		defer cancel()
+		if _, err := w.bank(0).Fetch(ctx, 1, 0); !refusal.Is(err, refusal.Expired) || w.state().Rounds[1] != nil {
+			w.Errorf("round 1 has expired, and the bank is told: %v", err)
+		}
+	})
+}
+
+// Bug 15. A backup may honestly lack a round, and any node can write that the cluster was restored.
+func TestAForgedRestoreDoesNotMakeADeletedRoundExpire(t *testing.T) {
+	t.Parallel()
+	if knownbug.Stands(t, "bug 15", "promise 4: banks are told that the latest round has expired") {
+		return
+	}
+	t.Run("before any fetch", func(t *testing.T) {
+		inMemory(t, specOf(3, 4, 0), func(w *world) {
+			w.submit(1, 0, 1, 2, 3)
+			w.within(wait, "the retirement", isRetired(1))
+			w.deleteRecords(func(h *round.Head) { h.Newest, h.RestoredAt = 99, 100 }, 1, 2)
+			if _, err := w.bank(1).Fetch(w.Context(), 1, wait); refusal.Is(err, refusal.Expired) {
+				w.Fatalf("promise 4: banks are told that the latest round has expired, and no disk is lost: %v", err)
+			}
 		})
 	})
 }

@@ -43,17 +43,27 @@ A bank that has fetched the round keeps its short manifest, and shows it to a no
 If the round's record does not say the same, the node writes the record again from it (`rules/mend.go`). It never replaces a record that proves itself, and it drops any voucher whose signature is false.
 The node then serves that copy to the other banks, and asks for their pieces by it (`blobs/shown.go`). The copy is not stored, and no node or bank deletes anything on the strength of it.
 
+A forger can also delete a published round's record, and banks were then told that the round had expired. Honest nodes let a round go only while as many later ones stay as are retained.
+So a node now counts those, against the shortest retention that an operator has ever signed (`LacksRecord` in `rules/mend.go`). If there are too few, it answers `unavailable`.
+It also looks for the manifest that two nodes have vouched for, on its disk and on the others', and writes the record again from it, as a retired round's. It does that when a reader asks about the round, and the reader's next try succeeds.
+
 ## What is left
 
 **A round is lost if every honest disk with its manifest or draft is lost, and a forger spoils its record before any bank has fetched it.** The liar cannot bring that about alone.
 The record then had the only copy of the vouchers, the results' hashes and the salt that an honest party could read. `TestBanksMendALostRoundWhoseVouchersAreDeletedToo` shows it, and is expected to fail.
 
-A forger can also take the vouchers out of the record, or delete the record. Before any fetch, that has no fix. Take a run in which one node is dead, the liar is the second voucher, and it never signs. Take another in which it signs,
+A forger can also take the vouchers out of the record, or delete the record, before an honest node has stored the manifest. Before any fetch, that has no fix. Take a run in which one node is dead, the liar is the second voucher, and it never signs. Take another in which it signs,
 and writes the record without its signature. The honest node has the same disk and the same one signature in both, and to serve the round on that would let one node publish, against promise 12.
 It is the stopping of the service that `SECURITY.md` admits, and it deletes no file from an honest disk.
 
-**After a fetch, the round is mended unless the forger stops the service outright.** A forger can delete the round's record, or keep spoiling it. Nodes mend only a record that is there.
-With the record deleted, the banks are told that the round has expired even if no disk is lost. `TestBanksFetchARoundWhoseRecordAForgerHasDeleted` shows it, and is expected to fail. That is the stopping of the service that `SECURITY.md` admits.
+**After a fetch, the round is mended unless the forger stops the service outright.** A forger can keep deleting or spoiling the round's record. A deleted record is put back only from a node's manifest, and not from a bank's short copy.
+Until a reader has asked for the round, a backup lacks it.
+
+Banks can still be told that a deleted round has expired, if the forger also writes that the cluster was restored, which stops the rounds. A backup may honestly lack a round, so nodes believe the ledger about all rounds from before a restore.
+`TestAForgedRestoreDoesNotMakeADeletedRoundExpire` shows it, and is expected to fail. By reading, so it is with a round from before a true restore, with one that is older than the shortest retention that was ever set, and if the forger invents later rounds.
+The later rounds' signatures are not checked, so that no honest expiry depends on them. A lying node can also say `expired` itself, to a bank that asks it.
+
+That is the stopping of the service that `SECURITY.md` admits.
 The same holds, by reading, for a forged head, and for a record with another number of shards, or with a live liar as its only replica. To serve a round in spite of those, nodes would have to answer readers without the ledger. That was not built.
 
 If the salt is spoilt, the full manifest is gone, since no bank is told the salt. Banks can fetch the round, but it cannot be audited. The short copy is only in the nodes' memory, and only while the round is retained.
@@ -89,7 +99,12 @@ For a bank's copy of the manifest: `TestBanksMendALostRoundWhoseVouchersOnlyABan
 For a bank that lies with it: `TestABankCannotMendARecordWithAFalseOrPaddedManifest` and `TestAShownManifestChangesNoSoundRecord`. All run in memory, with one group.
 A bank's copy now lets some tests of the receipts fetch the round, so those also require the full manifest, which only the receipts can make.
 
+For a deleted record: `TestBanksFetchARoundWhoseRecordAForgerHasDeleted`, which was a known bug's test, `TestDeletedRecordsArePutBackFromTheNodesManifests`, also with key holders and with groups on seven nodes,
+and `TestARoundWithNoRecordAndNoManifestIsNotCalledExpired`. All three run in memory, and fail without the fix. `TestARoundThatExpiredStaysSoWhenMoreAreRetained` shows that it goes no further.
+
 ## The cost
+
+A record that is put back has a new placement, so nodes may copy the round's result. Its time of publication is that of the close.
 
 A bank's disk usually holds the last update until the next receipt. While one of three nodes is down it holds one for each retained round. A submit asks two nodes about each kept round after its receipt, for at most 2 s in all.
 Each node calls every result replica once for each round, and with several groups writes one more note. If one of those dies just after the retirement, sums and ciphertext stay until it is back or replaced, or the round expires.

@@ -4,6 +4,7 @@ package download
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -22,6 +23,7 @@ type Service struct {
 	Blobs *blobs.Store
 	// Lacking returns the shards of a bank's update that this node can get from nowhere.
 	Lacking func(round.Number, round.Bank) []int
+	Log     *slog.Logger
 
 	halves halvesCache
 	sent   sentShards
@@ -36,6 +38,7 @@ func (d *Service) Latest(ctx context.Context, bank round.Bank) (*api.RoundInfo, 
 	if err := state.CheckLatest(); err != nil {
 		return nil, err
 	}
+	d.putBack(ctx, state, state.Latest)
 	r, err := retained(state, state.Latest)
 	if err != nil {
 		return nil, err
@@ -51,9 +54,11 @@ func (d *Service) Round(ctx context.Context, number round.Number, bank round.Ban
 	}
 	r := state.Rounds[number]
 	if r == nil {
+		d.putBack(ctx, state, number)
 		_, err := retained(state, number)
 		refused := refusal.From(err)
-		refused.InDoubt = bank != "" && refusal.Is(err, refusal.Expired, refusal.Abandoned) && !d.isOver(ctx, state, number)
+		refused.InDoubt = bank != "" && (state.LacksRecord(number) ||
+			refusal.Is(err, refusal.Expired, refusal.Abandoned) && !d.isOver(ctx, state, number))
 		return nil, refused
 	}
 	info := view.RoundInfo(state, r, bank)
@@ -85,10 +90,32 @@ func (d *Service) Placement(ctx context.Context, number round.Number, bank round
 	return view.RoundInfo(state, state.Rounds[number], bank), nil
 }
 
+// putBack writes a round's record again if a forger has deleted it, and some node has the manifest.
+// The reader is refused either way, and asks again.
+func (d *Service) putBack(ctx context.Context, state *rules.State, number round.Number) {
+	if !state.LacksRecord(number) {
+		return
+	}
+	m, err := d.Blobs.VouchedManifest(ctx, state, number)
+	if err != nil {
+		return
+	}
+	change, _ := d.View.Update(ctx, func(s *rules.State) (*rules.Change, error) {
+		return s.PutBackRecord(m.Manifest), nil
+	})
+	if change != nil {
+		d.Log.Error("a round's record was deleted, and has been put back from its manifest", "round", number)
+	}
+}
+
 // retained returns a round whose results may be read.
 func retained(s *rules.State, number round.Number) (*round.Round, error) {
 	if err := s.Readable(number); err != nil {
 		return nil, err
+	}
+	if s.LacksRecord(number) {
+		return nil, refusal.New(refusal.Unavailable,
+			"the ledger has lost the record of round %d, which has not expired; try again, and tell the operator", number)
 	}
 	if s.Rounds[number] == nil {
 		return nil, refusal.New(refusal.Expired,

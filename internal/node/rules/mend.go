@@ -3,6 +3,7 @@ package rules
 import (
 	"slices"
 
+	"github.com/sealedsum/sealedsum/internal/node/place"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -27,6 +28,43 @@ func (s *State) MendRecord(m *record.Manifest) *Change {
 	if own, err := s.BareManifest(m.Round); err == nil && own.Hash() != m.Hash() {
 		return nil
 	}
+	return s.rewrite(r, m)
+}
+
+// LacksRecord reports whether a published round has no record, although it cannot have expired. Honest nodes let a
+// round go only while as many later ones stay as are retained. Only a backup may lack others, and so may a restore.
+func (s *State) LacksRecord(n round.Number) bool {
+	if s.Rounds[n] != nil || s.Readable(n) != nil || n < max(s.RestoredAt, s.ResumedAt) {
+		return false
+	}
+	later := 0
+	for _, r := range s.Rounds {
+		if r.Number > n && r.IsPublished() {
+			later++
+		}
+	}
+	return later < s.LeastRetained()
+}
+
+// PutBackRecord makes a record from a manifest, if a forger has deleted it. The caller has checked the vouchers.
+// The placement is lost, so there is a new one, and any other node may be a former replica that has the result.
+func (s *State) PutBackRecord(m *record.Manifest) *Change {
+	if !s.LacksRecord(m.Round) || len(s.Nodes) < round.Replicas {
+		return nil
+	}
+	replicas := place.Results(s.Nodes, len(m.Shards))
+	r := &round.Round{
+		Number: m.Round, Banks: m.BankCount, PublishedAt: m.ClosedAt,
+		ResultReplicas: replicas, Groups: [][]round.ReplicaSet{replicas}, GroupBanks: []int{m.BankCount},
+	}
+	for _, node := range s.Nodes {
+		r.Former = append(r.Former, node.Name)
+	}
+	return s.rewrite(r, m)
+}
+
+// rewrite makes a round's record say what a manifest does. It returns nil if that does not make it sound.
+func (s *State) rewrite(r *round.Round, m *record.Manifest) *Change {
 	c := s.edit()
 	mended := c.editRound(r)
 	mended.Previous, mended.PreviousManifest, mended.Shortcuts = m.Previous, m.PreviousManifest, m.Shortcuts
