@@ -85,20 +85,38 @@ An independent check attacked this on real processes, for harm to an honest clus
 [The changed test](../checked-tests/chains-of-orders.md) was checked too.
 A [further check](179-a-round-that-closed-beside-other-orders.md#the-attack) tried five nodes, groups, key holders, an existing etcd, and a node that falsely claims another chain. That node could be revoked each time.
 
+## Asking now and then
+
+A node that kept running, and was only kept from the ledger while an order was given and deleted, asked nobody until a round closed. Every node now asks all the others every 65 s or so, and waits as at its start if it is shown an order.
+`TestANodeThatKeepsRunningHearsOfAnOrderThatItMissed` fails without that. It runs several nodes' controllers in one process.
+
+That costs one small call a minute from each node to each other, for each model. A node that is silent is then asked every 5 s, as after any question.
+If a question falls just between a true order and its arrival at the asker, that node's banks wait until it has asked again, which takes 2 s if another node hangs.
+
 ## What is left
 
 A node with an old disk goes on without those that do not answer in 2 s. So a liar can [hide an order from it](../../SECURITY.md#orders-that-a-node-has-not-seen) if every honest node that has the order is out of reach, or restarting, at its start.
 It then serves banks without the order until that is back in its view, or one of them answers. It signs for a round only if they are out of reach at the close too, and have handed nothing over.
 With more than three nodes the same holds for an empty disk, if two others answer that lack the order or lie, or if [one does and the rest seem revoked](162-no-second-other.md#what-it-cost).
-`TestANodeWithAnOldDiskWaitsForAnOrderWhoseWitnessIsOutOfReach` is marked as a known bug.
+`TestANodeWithAnOldDiskWaitsForAnOrderWhoseWitnessIsOutOfReach` and `TestANodeWithAnEmptyDiskAmongFiveWaitsForAnOrderWhoseWitnessesAreOutOfReach` are marked as known bugs.
 
 [Bug 13's argument](13-invented-or-deleted-receipt.md#what-is-left) holds for that, with an order in place of the receipt. L and A must be able to take an order while B is down. B must be able to return while A is dead.
 B sees the same whether L hides an order or there is none. To wait would stop an honest cluster of three whenever one node restarts while another is dead.
 
-Two parts lie outside that argument. Both are by reading, and have not been tried:
+Two parts lie outside that argument. A node that keeps running can serve banks without a hidden order until its next question, for about a minute. To ask at each call of a bank would not close that either, by the argument above.
 
-- Chains that confirm different restores are not compared. So the liar can file in the order's place a confirmation of a restore, which an operator and the authority have signed and it has kept back.
-- A node that keeps running, and is only kept from the ledger while an order is given and deleted, asks nobody until a round closes or another node asks it. Nodes could ask each other all the time.
+And chains that confirm different restores are not compared. So the liar can file in the order's place a confirmation of a restore, which an operator and the authority have signed and it has kept back.
+`TestANodeWaitsForAnOrderWhosePlaceAKeptBackResumptionHasTaken` shows it, and is expected to fail. Three fixes were built, and run with several controllers in one process. None was kept.
+Each made that test pass, and each made a sound node refuse banks when nobody lied, because another node still had an order that an override had lost.
+
+| what was built | when it stopped an honest node |
+| --- | --- |
+| Chains are compared whichever restore they confirm. | With a first round of 2 and of 100. `TestOrdersFromBeforeARestoreKeepNoNodeWaiting` failed too. |
+| A node's answer names the restore that its ledger shows, even before that is confirmed. | With a first round of 2 and of 100. The node with the lost order sees that restore too. |
+| An answer says in which round its node's last order was signed. Chains are also compared if that is the round just before the restore's first. | With a first round of 2, which was the very next, as an operator may choose. An order from before the override then names the same round as one from after it. `TestOrdersFromBeforeARestoreKeepNoNodeWaiting` failed too. |
+
+The honest case is `TestAnOrderThatAnOverrideHasLostStopsNoOtherNodeAfterTheResumption`. There the node with the lost order never gives way. How long a real one would hold up the others was not measured.
+The third fix might do if every signed order named the restore after which it was given. That changes the format of orders, and was not built.
 
 ## The attack
 

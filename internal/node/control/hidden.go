@@ -23,8 +23,8 @@ import (
 // A node whose disk was empty has nothing but the others' word. So it also waits until two of them answer, of which
 // one is honest, or until the only other does, if all the rest are revoked.
 // Any other node goes on without those that are silent, or one dead node of three would stop the rounds.
-// That is why it keeps asking those, and waits again once one shows an order. Every node also asks before it signs for
-// a round, when it goes by what silent ones handed over too.
+// That is why it keeps asking those, and waits again once one shows an order. Every node also asks all the others about
+// once a minute, and before it signs for a round, when it goes by what silent ones handed over too.
 //
 // The liar can also file, in an order's place, another that it has kept back. So the answers name a place in each
 // node's own chain, and a node waits in the same way while one is not in its own. Only an operator knows which is right.

@@ -10,6 +10,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/rules/rulestest"
 	"github.com/sealedsum/sealedsum/internal/node/view"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -64,6 +65,77 @@ func TestANodeGoesOnWaitingForAnOrderWhoseWitnessFallsSilent(t *testing.T) {
 		x.start("b") // It has lost the order too.
 		a.expectWait("")
 	})
+}
+
+// Bug 135. Every node has answered a, and then b takes an order that never shows in a's ledger. No round closes.
+func TestANodeThatKeepsRunningHearsOfAnOrderThatItMissed(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		withOrder := x.start("b")
+		x.order(suspension("bank-7"))
+		orders := x.state().Orders
+		x.hideOrders()
+		x.start("b") // as it was before the order
+		x.start("c")
+		a := x.start("a")
+		a.run(a.keepInTouch)
+		a.expectWait("")
+		x.nodes.Store(withOrder.self, withOrder)
+		a.expectWait("b shows an order 1")
+		x.nodes.Delete(withOrder.self) // An honest ledger that is only late needs no more word from b either.
+		x.file(orders)
+		a.expectWait("")
+	})
+}
+
+// Bug 135. The operator confirms a restore, and the liar keeps that back. It files it in the place of a later order.
+func TestANodeWaitsForAnOrderWhosePlaceAKeptBackResumptionHasTaken(t *testing.T) {
+	if knownbug.Stands(t, "bug 135", "a node names the key without the order") {
+		return
+	}
+	withCluster(t, 3, nil, func(x *cluster) {
+		x.start("b")
+		x.skipTo(100)
+		keptBack := must.Get(resumption()(x.state()))
+		x.order(suspension("bank-7"))
+		x.hideOrders()
+		x.file(keptBack.Orders)
+		x.start("c")
+		a := x.start("a")
+		a.run(a.keepInTouch)
+		if pass(never); a.speaksOfOrders() {
+			t.Error("promise 10: a node names the key without the order")
+		}
+	})
+}
+
+// Bug 135. b has an order that an override has lost, and nobody lies. With round 2 as the first, that order
+// is signed at the same moment as one that was given after the override.
+func TestAnOrderThatAnOverrideHasLostStopsNoOtherNodeAfterTheResumption(t *testing.T) {
+	for _, first := range []round.Number{2, 100} {
+		t.Run(fmt.Sprint("first round ", first), func(t *testing.T) {
+			withCluster(t, 3, nil, func(x *cluster) {
+				x.start("b")
+				x.order(suspension("bank-7"))
+				x.hideOrders()
+				x.skipTo(first)
+				x.start("c")
+				a := x.start("a")
+				a.run(a.keepInTouch)
+				must.Get(a.View.Update(x.Context(), resumption()))
+				a = x.start("a")
+				a.run(a.keepInTouch)
+				a.expectWait("")
+			})
+		})
+	}
+}
+
+func resumption() ledger.Rule {
+	return rulestest.Order(kits, "ops", policy.Instruction{Resume: true}, rules.Handover{})
+}
+
+func (x *cluster) skipTo(first round.Number) {
+	x.commit(func(s *rules.State) (*rules.Change, error) { return s.SkipTo(first) })
 }
 
 // replaceOrders leaves the ledger with other orders than the nodes that run have.

@@ -293,6 +293,29 @@ func TestANodeThatStartedWithoutAnOrderAsksAgainBeforeItSigns(t *testing.T) {
 	}
 }
 
+// a has lost its disk, the liar c and an honest d answer without the order, and b and e have it and are out of reach.
+// To a this looks just like a cluster with no such order, in which two nodes of five have died.
+func TestANodeWithAnEmptyDiskAmongFiveWaitsForAnOrderWhoseWitnessesAreOutOfReach(t *testing.T) {
+	if knownbug.Stands(t, "bug 135", "a node with an empty disk names the key without the order") {
+		return
+	}
+	withCluster(t, 5, nil, func(x *cluster) {
+		b, e := x.start("b"), x.start("e")
+		x.order(suspension("bank-7"))
+		x.hideOrders()
+		x.start("c")
+		x.start("d")
+		x.nodes.Delete(b.self)
+		x.nodes.Delete(e.self)
+		a := x.start("a")
+		a.IsNew = func() bool { return true }
+		a.run(a.keepInTouch)
+		if pass(never); a.speaksOfOrders() {
+			t.Error("promise 10: a node with an empty disk names the key without the order")
+		}
+	})
+}
+
 // a was away when the order was given. It cannot tell this from a cluster with no such order, in which b has died.
 func TestANodeWithAnOldDiskWaitsForAnOrderWhoseWitnessIsOutOfReach(t *testing.T) {
 	if knownbug.Stands(t, "bug 135", "a node with an old disk names the key without the order") {

@@ -346,13 +346,11 @@ func (c *Controller) survey(
 
 // keepInTouch greets all the nodes, and then those that have missed a question, until they answer.
 // One that was only cut off would otherwise not hear what this node has signed meanwhile, nor show its orders.
+// Now and then it greets them all again, since an order may have been given and deleted while it had no ledger.
 func (c *Controller) keepInTouch(ctx context.Context) {
-	in := &c.inquiries
+	in, allDue := &c.inquiries, time.Now().Add(timing.Idle)
 	for c.catchUpOnOrders(ctx); ctx.Err() == nil; {
-		select {
-		case <-in.hasMissed:
-		case <-ctx.Done():
-		}
+		clock.Await(ctx, nil, in.hasMissed, time.Until(allDue))
 		if !clock.Sleep(ctx, greetAgainAfter) {
 			return
 		}
@@ -360,6 +358,12 @@ func (c *Controller) keepInTouch(ctx context.Context) {
 		missed := maps.Clone(in.missed)
 		clear(in.missed)
 		in.mu.Unlock()
+		if time.Until(allDue) <= 0 {
+			allDue = time.Now().Add(timing.Idle)
+			for _, node := range c.toAsk() {
+				missed[node.Name] = true
+			}
+		}
 		nodes := slices.DeleteFunc(c.others(true), func(node round.Node) bool { return !missed[node.Name] })
 		end := c.endOfOrders()
 		answers := c.survey(ctx, nodes, api.Lists{}, end)
