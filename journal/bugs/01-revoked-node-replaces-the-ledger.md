@@ -84,6 +84,7 @@ Two small fixes were built, and run on real processes. Neither was kept.
 
 A larger fix has not been tried: members compare a cryptographic hash of their records at one revision, before one that has missed a seal answers, leads or gives copies.
 It needs a hash that compaction does not change, and two members that agree, or one liar's word would make a sound member give up its database.
+A last review of these cases found no smaller fix, and built nothing. So neither this one nor the chain of hashes above has been tried, and neither has been shown to be impossible.
 
 Two earlier fixes were built and rejected too. In one, a node was no witness while its own orders lacked a revocation that it had been shown. An order that was never carried out would have kept it from being one until it restarted.
 In the other, nodes passed on the witnesses by which they had taken a log, and refused any ledger that rested on one that had been revoked by then. That also refused sound ledgers, as it went by clocks.

@@ -67,8 +67,23 @@ So a liar could keep a handover out with almost no traffic, and then stop the wi
 And every handover waited in one queue for the disk. Now a handover takes none of that memory, a node may have only two under way, and only one of them waits for the disk.
 That costs up to 8 MB beyond the buffers for each node that lies. `TestALiarThatHoldsTheMemoryForMessagesKeepsNoHandoverOut` and `TestAFloodOfHandoversDoesNotHoldUpAnHonestOne` fail without it.
 
-A flood that takes the processor's time still works, as the handshakes and the small handovers show. Neither handshakes nor a node's calls are metered. A meter for each has not been tried.
-It would raise the liar's price and not end the attack, since a node can also fill another's link. A node so flooded is to the others as one that is paused, and the argument above holds.
+A flood that takes the processor's time still works, as the handshakes and the small handovers show. Neither handshakes nor a node's calls are metered.
+
+A meter for each was built, run on real processes, and not kept. Each allowed 100 at once and then 50 a second, with a queue of 5 s. One counted a node's questions and handovers by its name.
+The other counted handshakes by the caller's address, since no name is known until the work is done. An honest node then asked five questions on new connections, and made five handovers.
+All shared three cores of a busy machine. Each cell is one run, and counts the calls of those ten that failed or took over 2 s.
+
+| the flood | without the meters | with them |
+| --- | --- | --- |
+| none | 0 | 0 |
+| small handovers on 240 connections, after one large one | 0, the slowest in 0.12 s | 0, the slowest in 0.05 s |
+| 2,000 handshakes at a time, from an address of their own | 1 | 0, the slowest in 0.01 s |
+| the same, from 250 addresses | 1 | 3 |
+| the same, from the honest node's address | 0, the slowest in 1.9 s | 9 |
+
+So the meter of handshakes stops a liar that has one address of its own, and not one that has many. Where callers share an address, as behind a gateway, it shuts the honest ones out, and a handshake needs no kit.
+The flood of handovers made no call late this time even without a meter, so these runs show no gain from that one. Both tests of the known bugs still failed, since neither needs a flood.
+No meter ends the attack, since a node can also fill another's link. A node so flooded is to the others as one that is paused, and the argument above holds.
 
 ## The tests
 

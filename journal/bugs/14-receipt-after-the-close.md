@@ -26,7 +26,7 @@ A liar can vouch with one honest node, and confirm a later receipt with another,
 in the other order, and the same argument holds: the second node cannot tell it from a round that is still open while the first node is dead.
 A node does not ask again for each receipt, which would be a call to every node for every bank. So the hole lasts up to 7 s longer than the argument needs, once they are within reach again.
 To ask each time would not close it, since the liar chooses when to pass on the late upload, and would do so during the outage. To wait for the answer would break promise 10.
-The liar can cause that outage by [a flood](13-invented-or-deleted-receipt.md#floods) that is heavy enough.
+The liar can cause that outage by [a flood](13-invented-or-deleted-receipt.md#floods) that is heavy enough. Meters against floods were tried, and not kept.
 
 ## The tests
 
