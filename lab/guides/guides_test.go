@@ -43,6 +43,7 @@ func TestRestore(t *testing.T) {
 	f.run(g.command("sealedsum deal"))
 	for _, node := range nodes {
 		f.acceptKit(node)
+		g.says("Run it as the user that the node runs as")
 		f.run(g.command("sealedsumd restore"), "/etc/sealedsum", "members/nodes/"+node, "/backups/federation", "backup")
 		f.must(f.cluster().Launch(node))
 	}
@@ -275,6 +276,7 @@ func TestLostMachineInAPowerCut(t *testing.T) {
 		g.says("Stop the nodes that are left, give each of them the same command, and start them again")
 		f.must(f.first.Stop(clustertest.Context(t), "node-1", "node-2"))
 		for _, kit := range f.kits("nodes/*") {
+			g.says("Run it as the user that the node runs as")
 			f.run(g.command("sealedsumd override")+flag, "/etc/sealedsum", kit)
 		}
 		f.must(f.first.Launch("node-1", "node-2"))

@@ -3,6 +3,8 @@
 package inbox
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -74,7 +76,34 @@ func Receive(k *kit.Kit, bundle *mail.Bundle) error {
 	if err := k.AddKeys(keys); err != nil || hasOnlyKeys {
 		return err
 	}
+	if answersRequest {
+		if err := takeNewFounders(k.Dir, letter.Files); err != nil {
+			return err
+		}
+	}
 	return k.TakeCertificate(letter)
+}
+
+// takeNewFounders is for a node that has asked, in the kit that it had, to be a founder of a restored cluster.
+// It gets the founders and the addresses that a new kit would. Its own settings are kept in a second file.
+func takeNewFounders(dir string, files map[string][]byte) error {
+	var genesis struct{ Refounded bool }
+	if json.Unmarshal(files[kit.GenesisFile], &genesis) != nil || !genesis.Refounded {
+		return nil
+	}
+	path := filepath.Join(dir, kit.NodeFile)
+	settings, err := os.ReadFile(path)
+	if err == nil && !bytes.Equal(settings, files[kit.NodeFile]) {
+		err = durable.WriteFile(path+".old", settings, 0o644)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	own := map[string][]byte{}
+	for _, name := range []string{kit.GenesisFile, kit.NodeFile, kit.FederationFile} {
+		own[name] = files[name]
+	}
+	return writeFiles(dir, own)
 }
 
 func unsealKeys(dir string, answersRequest bool, l *mail.Letter, bundle *mail.Bundle) ([]kit.NewKey, error) {

@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"errors"
-	"path/filepath"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
@@ -14,16 +13,11 @@ import (
 // renewCertificate takes the node's own letter out of the ledger whenever an operator has published some.
 // Once its certificate is near its end, it also looks every minute, in case it has missed one.
 func (m *machine) renewCertificate(ctx context.Context) {
-	// A read-only kit can be replaced from outside, and the ledger's copy of the certificate must follow.
-	isReadOnly := filepath.Dir(m.kit.CertificateFile()) == m.kit.Spare
 	for orders, due := -1, time.Now(); ctx.Err() == nil; {
 		state, changed := m.ledger.Head()
 		isDue := !time.Now().Before(due)
 		if isDue {
 			due = time.Now().Add(timing.Idle)
-			if isReadOnly {
-				m.kit.CertificateFile()
-			}
 		}
 		var err error
 		switch isNews := isDue || len(state.Orders) != orders; {
@@ -36,6 +30,12 @@ func (m *machine) renewCertificate(ctx context.Context) {
 		}
 		if err != nil && ctx.Err() == nil {
 			m.log.Warn("cannot pick up a renewed certificate", "error", err)
+		}
+		// A renewal goes to whichever folder can be written just then, and a read-only kit can be replaced from outside.
+		if m.ledgerCertFile != "" && (isDue || len(state.Orders) != orders) {
+			if err := m.kit.CopyCertificateTo(m.ledgerCertFile); err != nil {
+				m.log.Warn("the ledger still has the old certificate: restart this node before that expires", "error", err)
+			}
 		}
 		orders = len(state.Orders)
 		clock.Await(ctx, changed, nil, time.Until(due))

@@ -23,6 +23,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/mail"
 	tensors "github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
@@ -186,5 +187,31 @@ func TestARunningNodeWhoseCertificateHasExpiredAsksForItsRenewal(t *testing.T) {
 		if !clock.Sleep(ctx, 10*time.Millisecond) {
 			t.Fatal("promise 10: the node stays out until somebody restarts it")
 		}
+	}
+}
+
+// Bug 195. The ledger was given the spare copy while the kit was read-only, and the renewal goes into the kit.
+func TestTheLedgersCertificateFollowsARenewalThatGoesElsewhere(t *testing.T) {
+	withRenewing(t, func(x *renewing) { x.renewWithLedgersFileIn(x.TempDir()) })
+}
+
+// The rest of bug 195. A folder that is not there stands for a kit that has become read-only for good.
+func TestTheLedgersCertificateIsRenewedThoughItsFileCannotBeWritten(t *testing.T) {
+	if knownbug.Stands(t, "bug 195", "the ledger's file does not have the renewal") {
+		return
+	}
+	withRenewing(t, func(x *renewing) { x.renewWithLedgersFileIn(filepath.Join(x.TempDir(), "unwritable")) })
+}
+
+func (x *renewing) renewWithLedgersFileIn(dir string) {
+	x.ledgerCertFile = filepath.Join(dir, identity.CertFile)
+	go x.renewCertificate(x.Context())
+	time.Sleep(time.Second)
+	expires := x.expires().Add(time.Hour)
+	x.publish(x.renew(expires))
+	time.Sleep(100 * time.Millisecond)
+	text, _ := os.ReadFile(x.ledgerCertFile)
+	if cert, err := identity.ParseCertificate(text); err != nil || !cert.NotAfter.Equal(expires) {
+		x.Errorf("the ledger's file does not have the renewal (%v)", err)
 	}
 }

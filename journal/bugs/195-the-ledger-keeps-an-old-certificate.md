@@ -1,0 +1,31 @@
+# Bug 195: The ledger keeps an old certificate if the kit becomes read-only or writable while the node runs
+
+Status: partly mended.
+
+## How it showed
+
+An independent tester of the operator's tools found it. A node's kit was read-only just when its renewal came. The node took the renewal, but its ledger went on showing the old certificate.
+After that had expired, the node still said that it was ready, and no other node that restarted could rejoin. No data was lost.
+
+## The cause
+
+The ledger's etcd reads the certificate from a file that is chosen at the start. A renewal goes into the kit or into the data folder, whichever can be written when it comes, and so could go to the other file.
+
+## The fix
+
+The node remembers the ledger's file, and brings it up to date after each order and every minute.
+
+That cannot help if the kit was writable at the start, and stays read-only until the old certificate ends. The node then logs every minute that it must be restarted.
+Always giving etcd a copy in the data folder would close that. It was not built: after new private keys, that copy would not match the key for up to a minute, on every node.
+
+## The tests
+
+`TestTheLedgersCertificateFollowsARenewalThatGoesElsewhere` fails without the fix. `TestTheLedgersCertificateIsRenewedThoughItsFileCannotBeWritten` is expected to fail.
+
+## What it cost
+
+Every node reads its certificate's file once a minute.
+
+## The attack
+
+Not yet made.
