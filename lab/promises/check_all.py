@@ -38,7 +38,8 @@ RUNS = [
     "--nodes 3 --only revoke suspend rotate kill",
 ]
 
-ALONE = "harrowgate-with-stragglers-a-kill-and-a-burst"  # its 300 processes would starve any other job
+# Their 300 processes would starve any other job.
+ALONE = "harrowgate-with-stragglers-a-kill-and-a-burst", "a-burst-at-starved-nodes-gets-receipts-or-refusals"
 
 # These use the project's own harness, which can do what these scripts cannot: cut the power, fail an fsync,
 # slow a link, and change the answers of a node that is one of many.
@@ -90,7 +91,7 @@ IN_PART = {
 BUGS = {
     1: "S4 C5 R1 R3 F2 A5", 7: "S4 C1 C5 R1 R3 F2", 13: "S1 S4 C1", 14: "S4 C1 Q3", 15: "S4 R5",
     20: "F2 H1 H5", 47: "H1", 55: "X3 H1", 104: "F14 C5 R1", 115: "Q10",
-    120: "Q10", 135: "X7", 137: "Q10",
+    120: "Q10", 135: "X7", 137: "Q10", 200: "Q10",
     139: "X9", 146: "H4 F3 A4",
     160: "A12 B2", 164: "F11", 172: "M4", 177: "S2 F2 F14", 183: "F14 C5", 184: "M4",
     195: "K2 F13",
@@ -232,11 +233,12 @@ def main():
     names = [name for name in names if any(fnmatch.fnmatch(name, pattern) for pattern in options.only)]
     with ThreadPoolExecutor(options.jobs) as pool:
         jobs = [pool.submit(run, options, options.seed + i, RUNS[i % len(RUNS)]) for i in range(options.runs)]
-        jobs += [pool.submit(case, options, name) for name in names if name != ALONE]
+        jobs += [pool.submit(case, options, name) for name in names if name not in ALONE]
         for job in jobs:
             job.result()
-    if ALONE in names:
-        case(options, ALONE)
+    for name in names:
+        if name in ALONE:
+            case(options, name)
     return report(options)
 
 

@@ -3,9 +3,11 @@
 HARROWGATE_PARAMETERS sets the size of the model. Each 100,000 parameters need up to 5 GB of disk.
 """
 
+import contextlib
 import os
 import random
 import signal
+import subprocess
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -207,3 +209,61 @@ def nodes_that_cannot_keep_up_say_so_and_hold_no_straggler_back(f):
     outcome = play(f, 1, starts, speeds, narrow_the_links, FEW, FEW_SIZE)
     expect(count_overloaded(f) > before, "the cluster never said that it was overloaded")
     judge_burst(f, deadline, stragglers, *outcome)
+
+
+@contextlib.contextmanager
+def starved(f):
+    """Have all the nodes share one core with twenty busy processes."""
+    cores = os.sched_getaffinity(0)
+
+    def confine(pids, cores):
+        for pid in pids:
+            for thread in Path(f"/proc/{pid}/task").iterdir():
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(thread.name), cores)
+
+    nodes = [f.processes[node].pid for node in f.nodes]
+    busy = [subprocess.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(20)]
+    try:
+        confine(nodes + [process.pid for process in busy], {min(cores)})
+        yield
+    finally:
+        for process in busy:
+            process.kill()
+            process.wait()
+        confine(nodes, cores)
+
+
+@case("Q10", nodes=5, edit=lambda text: federation(text, quorum=20))
+def a_burst_at_starved_nodes_gets_receipts_or_refusals(f):
+    """Bug 200. The first round shows that these nodes can give receipts. A faster core may hide the bug."""
+    deadline = 20
+    for bank in CAPS:
+        write_tensor(f.folder / f"update-{bank}", update(1, bank, SIZE))
+
+    def rush(number, starts):
+        """Return how many receipts came by the deadline, and how often a node said `overloaded`."""
+        f.settle()
+        before = count_overloaded(f)
+        f.must("round", "open", "--kit", f.operator, "--round", number)
+        due = now() + deadline
+
+        def submit(bank):
+            time.sleep(starts[bank])
+            args = "--kit", f.kit(bank), "--round", number, "--weight", CAPS[bank], "--retry-for", "10m"
+            return f.call("submit", "submit", *args, f.folder / f"update-{bank}", kill_after=900)
+
+        with ThreadPoolExecutor(len(starts)) as pool:
+            with starved(f):
+                answers = pool.map(submit, starts)
+                time.sleep(max(0, due - now()))
+            in_time = sum(answer["code"] == "ok" and answer["end"] < due for answer in answers)
+        refused = count_overloaded(f) - before
+        print(f"  {len(starts)} banks: {in_time} receipts in time, and `overloaded` {refused:.0f} times")
+        return in_time, refused
+
+    f.order("settings", "settings", "--deadline", f"{deadline}s")
+    in_time, _ = rush(1, {bank: i / 2 for i, bank in enumerate(RANKED[:30])})
+    expect(in_time >= 20, "the case is wrong: the nodes are too slow even for banks that come in turn")
+    in_time, refused = rush(2, dict.fromkeys(CAPS, 1))
+    expect(in_time or refused >= 20, "no bank got a receipt in time, and hardly any was told of the overload")

@@ -1,0 +1,51 @@
+# Bug 200: A burst at nodes that are short of processor time starves the ledger, and no bank gets a receipt
+
+Status: open.
+
+## How it showed
+
+An independent check [looked for the cause of an overload that no node announced](../promise-checks.md#the-overload-that-was-not-announced), at facee1e6. Five nodes had banks with 4 MB each, a quorum of 20 and a deadline of 20 s.
+The nodes were slowed, so that together they got about a quarter of a core. The last column counts what came while they were slow.
+
+| what slowed the nodes | banks | runs | `overloaded` | receipts |
+| --- | --- | --- | --- | --- |
+| nothing | 300 at once | 1 | 0 | all 300, in 12 s |
+| they shared a core with 20 busy processes, for 20 s | 30, two in a second | 3 | 0 | all 30 |
+| the same | 300 at once | 4 | 0 | **none** |
+| the same, for 60 s | 300 at once | 1 | 14 | **none** |
+| signals stopped and continued them, for 20 s | 30 at once | 1 | 0 | 11 |
+| the same | 300 at once | 3 | 0 | **none** |
+
+The round closed a few seconds after the nodes had their time back, and most banks got `round_closed`. It showed with the script's proxy and relay, and with neither.
+That breaks §Q10: the burst starves the deadline, and overload is not an explicit answer. It costs time and a place in a round. These runs did not fetch the sums.
+
+## The cause
+
+Nothing limits the work that comes before admission. A bank must first hear the round's key from two nodes, and each reads the ledger for that. The ledger runs in the node's own process, beside its TLS handshakes.
+In the run of 60 s, handshakes took 48% of one node's time, and its handlers 16%. So the reads time out, and the nodes answer `unavailable`, mostly with "cannot reach a majority of the ledger". They did so 11,066 times in that run.
+
+The banks then add to the load. One that waits asks a further node every 500 ms (`remote/mail.go`). It pings each silent node on another connection after 700 ms (`transport/liveness.go`), which made 11,529 pings.
+It pauses for at most a second before it begins again (`remote/backoff.go`). Few banks get as far as the queues that say `overloaded`, so this is not [bug 120](120-a-rush-holds-a-straggler-back.md), which is in those queues.
+
+## The test
+
+`TestABankSparesNodesThatHaveBeenTooSlowForAMinute`, in `internal/bank/remote`, is marked as a known bug. It shows only the banks' part, with a model of the nodes: after a minute of refusals,
+one bank still makes about five requests a second. It failed 300 times of 300. A mend in the nodes alone would need another test.
+
+With real processes, the case `a-burst-at-starved-nodes-gets-receipts-or-refusals` of `lab/promises` shows it. It failed three times of three. A faster core may hide it.
+
+## The fix
+
+Two changes to the bank were tried, in two bursts each, to test the cause. **Neither was kept.**
+
+| what was changed | `overloaded` | receipts in time |
+| --- | --- | --- |
+| a connection is kept after a refusal | 0 and 1 | none |
+| a bank waits 8 s before it pings or asks a further node, and 20 s for the key | 67 and 95 | 9 and 8 |
+
+In the second the nodes also got about 40% more processor time, so the comparison is rough. It would make each paused node cost every bank 8 s or more.
+A mend should grow these waits only while all nodes are slow, or limit the handshakes that a node does at once.
+
+## The attack
+
+Not attacked yet.
