@@ -1610,3 +1610,192 @@ A node exited as it started, because its disk failed to remove `temp` from the l
 | §V3 | held (answers: 4, cases: 1) |
 | §V4 | held in part: only what these scripts use (occasions: 8,396) |
 | §V5 | not checked |
+
+## The whole check, at facee1e6
+
+This was `make check-promises ARGS='--jobs 10 --seconds 150'`, once, with new seeds, in 16 minutes on 8 cores, by somebody who wrote none of the product. The case of `--release` ran beside it on the same cores, so the runs had few rounds.
+**None of 15 runs had a violation, but one of 84 cases failed, so the check as a whole failed.** No sum was wrong, no receipt was lost, no published round changed, and no run stalled. Mends that came after that commit are not covered, and the table does not know of bugs from 185 on.
+
+- `nodes-that-cannot-keep-up-say-so-and-hold-no-straggler-back` left out all five stragglers. That is [bug 120](bugs/120-a-rush-holds-a-straggler-back.md).
+- A further load found [bug 200](bugs/200-a-burst-starves-the-ledger.md), which breaks §Q10 too. It now has a case, which the 84 do not include.
+
+The last check had not reached three promises. These trials are in addition to the table.
+
+| promise | what was done | result |
+| --- | --- | --- |
+| §V5 | The release was built twice, once from an empty cache. It was signed with a new key, and verified as the guide says. | The 26 files were the same. The signature was good, and was refused for a changed list. |
+| §F13 | Seed 227601, `--nodes 3 --only rolling`: 60 restarts, 135 rounds and 6,123 calls. | no violation |
+| §F13, §H5 | Seed 227602, `--nodes 5 --holders 4 --only old-holder rolling kill`: 25 restarts, 4 old disks of a holder, 4 kills, 104 rounds and 5,635 calls. | no violation |
+| §H5 | In each of three rounds, `strace` first made every fsync fail at two of four holders. Then all holders were killed after each receipt, and the nodes too after the last. | No receipt was given while the fsyncs failed. Each round published with all its banks and the right sum. |
+
+No holder's power was cut, and [bug 20](bugs/20-old-disk-of-a-holder.md) still breaks §H5.
+
+### The overload that was not announced
+
+Harrowgate's burst was played alone, with a trace of each bank's connections and of its waits for a core. **Two different things make most banks miss the round while no node says `overloaded`.** Each row is one run.
+The nodes' time is what they used in the 20 s. A bank's wait is the median, over the banks that missed the round, of its longest-waiting thread.
+
+| the banks' priority | other busy processes | the nodes' time | a bank's wait for a core | `overloaded` | banks that missed it | the stragglers |
+| --- | --- | --- | --- | --- | --- | --- |
+| lowest, as in the case | 0 | 13 s | 1.7 s | 95 | 179 | in at 15 to 21 s |
+| lowest | 32 | 10 s | 11 s | **0** | 277 | in at 11 s |
+| lowest | 100, and the nodes were never stopped | 8 s | 12 s | **0** | 278 | in at 10 s |
+| usual | 32 | 13 s | 0.5 s | 162 | 124 | in at 20 to 21 s |
+| usual | 0 | 5 s | 0.5 s | **0** | 275 | all left out |
+
+- **The script starves its own banks on a busy machine** (second and third rows). The nodes then keep up, and have nothing to refuse. The stragglers, which run at the usual priority, get in.
+  The failure at 3f484f6 had these signs, on a machine with a load of up to 480. So this is its likely cause, though that run kept no figures that could prove it.
+  The case itself, with 32 busy processes during its burst, left out 218 banks and said `overloaded` once. With its banks at the usual priority it said so 302 times, and failed because a straggler was left out. The case was not changed.
+- **Nodes with too little time stall before admission** (last row). That is a fault of the product, [bug 200](bugs/200-a-burst-starves-the-ledger.md). It leaves the stragglers out too, which the failures at 2054542 and 3f484f6 did not.
+
+### The results
+
+`sealedsum version 0.1.0+facee1e6 (protocol 10, kit 4, data 4, backup 5)`
+
+| seed | cluster | rounds | receipts | faults | calls | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 227521 | `--nodes 5 --edges 0.6` | 28 | 122 | 4 | 2,412 | 0 |
+| 227522 | `--nodes 3 --edges 0.6` | 34 | 151 | 31 | 2,476 | 0 |
+| 227523 | `--nodes 7 --groups 2 --disasters 0.3` | 19 | 92 | 34 | 1,479 | 0 |
+| 227524 | `--nodes 3 --holders 4 --disasters 0.3` | 21 | 98 | 32 | 1,886 | 0 |
+| 227525 | `--nodes 5 --models cards counts --disasters 0.3` | 80 | 352 | 3 | 5,721 | 0 |
+| 227526 | `--nodes 5 --profile standard --lifetime 240 --drills 0.5` | 19 | 84 | 8 | 1,869 | 0 |
+| 227527 | `--nodes 3 --edges 0 --drills 0 --disasters 0.3` | 18 | 75 | 5 | 1,919 | 0 |
+| 227528 | `--nodes 5 --holders 4 --models cards --drills 0.4` | 32 | 146 | 7 | 3,409 | 0 |
+| 227529 | `--nodes 7 --edges 0.6` | 43 | 193 | 6 | 3,894 | 0 |
+| 227530 | `--nodes 3 --only lost-before-drain wrong-clock` | 29 | 131 | 5 | 2,309 | 0 |
+| 227531 | `--nodes 5 --only lost-before-drain wrong-clock standby rolling impatient` | 31 | 141 | 7 | 2,354 | 0 |
+| 227532 | `--nodes 3 --holders 4 --only holder-shifts old-holder bank-state impatient` | 13 | 65 | 4 | 1,588 | 0 |
+| 227533 | `--nodes 3 --models cards --only reshape kill` | 55 | 244 | 3 | 3,850 | 0 |
+| 227534 | `--nodes 4 --only rot-in-turn` | 27 | 124 | 12 | 2,006 | 0 |
+| 227535 | `--nodes 3 --only revoke suspend rotate kill` | 25 | 105 | 8 | 2,094 | 0 |
+| all | | 474 | 2,123 | 169 | 39,266 | 0 |
+
+83 of 84 cases passed. Overrides that a cluster asked for: 0, and 1 for a node that was lost for good.
+
+| promise | result |
+| --- | --- |
+| §S1 | **broken** by open bug 13; otherwise held in part: only the campaign sees an fsync (answers: 2,108, cases: 1) |
+| §S2 | **broken** by open bug 177; otherwise held in part: only the campaign cuts the power (occasions: 3, cases: 1) |
+| §S3 | held in part: given up on fewer than five nodes (cases: 2) |
+| §S4 | **broken** by open bug 1, 7, 13, 14, 15; otherwise held (answers: 2,896, cases: 3) |
+| §S5 | held (occasions: 34) |
+| §S6 | held (cases: 1) |
+| §S7 | held in part: only the campaign fails an fsync (occasions: 1, cases: 1) |
+| §S8 | held (cases: 1) |
+| §S9 | held (cases: 1) |
+| §C1 | **broken** by open bug 7, 13, 14; otherwise held (answers: 5,966, cases: 2) |
+| §C2 | held (answers: 4,133, cases: 1) |
+| §C3 | held (answers: 2,123) |
+| §C4 | held (answers: 4,332, cases: 1) |
+| §C5 | **broken** by open bug 1, 7, 104, 183; otherwise held (answers: 10,865, cases: 5) |
+| §C6 | held (answers: 3,858, cases: 8) |
+| §C7 | held (occasions: 172) |
+| §C8 | held (occasions: 1,214, cases: 1) |
+| §C9 | held (answers: 107, cases: 2) |
+| §C10 | held (cases: 1) |
+| §R1 | **broken** by open bug 1, 7, 104; otherwise held (answers: 10,865, cases: 5) |
+| §R2 | held (answers: 3,858, cases: 1) |
+| §R3 | **broken** by open bug 1, 7; otherwise held (answers: 15,864, cases: 4) |
+| §R4 | held (answers: 360, cases: 1) |
+| §R5 | **broken** by open bug 15; otherwise held (answers: 448, cases: 1) |
+| §R6 | held (answers: 36,838) |
+| §R7 | held (answers: 4,070, cases: 1) |
+| §R8 | held (cases: 1) |
+| §Q1 | held (answers: 474, cases: 1) |
+| §Q2 | held (answers: 357, occasions: 3, cases: 3) |
+| §Q3 | **broken** by open bug 14; otherwise held (answers: 1,126, cases: 1) |
+| §Q4 | held (answers: 930) |
+| §Q5 | held (occasions: 962, cases: 1) |
+| §Q6 | held (answers: 225, cases: 2) |
+| §Q7 | held (answers: 536, cases: 1) |
+| §Q8 | held (answers: 2,380, cases: 1) |
+| §Q9 | held (answers: 176) |
+| §Q10 | **broken** by open bug 115, 120, 137; otherwise **a check of it failed**: `nodes-that-cannot-keep-up-say-so-and-hold-no-straggler-back` |
+| §F1 | held (answers: 38, cases: 1) |
+| §F2 | **broken** by open bug 1, 7, 20, 177; otherwise held (occasions: 6, cases: 6) |
+| §F3 | **broken** by open bug 146; otherwise held in part: given up where lost disks may be a majority, a small cluster has lost a node, or key holders meet two histories (answers: 501, cases: 1) |
+| §F4 | held (cases: 2) |
+| §F5 | held (occasions: 2, cases: 2) |
+| §F6 | **given up** for §F2 |
+| §F7 | held (occasions: 31) |
+| §F8 | held (occasions: 14, cases: 1) |
+| §F9 | held in part: only the campaign fails or hangs a disk (occasions: 1, cases: 1) |
+| §F10 | held in part: only the campaign slows a link (occasions: 15, cases: 1) |
+| §F11 | **broken** by open bug 164; otherwise held in part: given up for a node that runs through a lossy override (answers: 3, cases: 2) |
+| §F12 | held (occasions: 962, cases: 1) |
+| §F13 | held (occasions: 5) |
+| §F14 | **broken** by open bug 104, 177, 183; otherwise held (occasions: 3, cases: 1) |
+| §F15 | held in part: the ledger's size is not followed (cases: 4) |
+| §F16 | held in part: only the limit of a minute (cases: 1) |
+| §F17 | held in part: one member, and only kills and lost disks (cases: 2) |
+| §A1 | held (occasions: 3) |
+| §A2 | held (occasions: 5, cases: 2) |
+| §A3 | held (occasions: 5, cases: 3) |
+| §A4 | **broken** by open bug 146; otherwise held (occasions: 2) |
+| §A5 | **broken** by open bug 1; otherwise held (answers: 84, cases: 3) |
+| §A6 | held (occasions: 3, cases: 1) |
+| §A7 | held (answers: 2) |
+| §A8 | held (occasions: 4, cases: 1) |
+| §A9 | held (occasions: 2, cases: 6) |
+| §A10 | held (occasions: 2, cases: 5) |
+| §A11 | held (answers: 107, cases: 1) |
+| §A12 | **broken** by open bug 160; otherwise held in part: a round is given up after an expulsion (occasions: 25, cases: 1) |
+| §A13 | held (occasions: 3) |
+| §A14 | held (cases: 2) |
+| §A15 | held (cases: 1) |
+| §K1 | held in part: only letters (cases: 1) |
+| §K2 | held (occasions: 8, cases: 1) |
+| §K3 | held (cases: 1) |
+| §K4 | held in part: a round is given up after an expulsion (occasions: 5, cases: 3) |
+| §K5 | held (answers: 176) |
+| §K6 | held (cases: 1) |
+| §K7 | held in part: only another bound (cases: 4) |
+| §K8 | held (cases: 1) |
+| §K9 | held in part: no expired certificate (cases: 1) |
+| §K10 | held (cases: 1) |
+| §M1 | held (occasions: 91, cases: 1) |
+| §M2 | held (occasions: 2, cases: 1) |
+| §M3 | held (cases: 1) |
+| §M4 | **broken** by open bug 172, 184; otherwise held in part: only memory (cases: 1) |
+| §X1 | held in part: only the key is searched for (occasions: 30) |
+| §X2 | held in part: only a fixed list of lies (cases: 4) |
+| §X3 | **broken** by open bug 55; otherwise held in part: only one operator's orders (cases: 1) |
+| §X4 | held in part: only a fixed list of lies (cases: 1) |
+| §X5 | held in part: no derived values (answers: 4,070, cases: 1) |
+| §X6 | held (answers: 474, cases: 3) |
+| §X7 | **broken** by open bug 135; otherwise held in part: only a revoked node, and a deleted order (cases: 4) |
+| §X8 | held (cases: 1) |
+| §X9 | **broken** by open bug 139; otherwise held in part: a flood and nonsense, but no signed lie (cases: 1) |
+| §X10 | held in part: no attack on decrypted output (cases: 1) |
+| §X11 | held in part: requests are seen, but not timed (cases: 1) |
+| §X12 | held in part: only from loopback (cases: 1) |
+| §X13 | held (cases: 1) |
+| §X14 | held (cases: 1) |
+| §X15 | held in part: only a fixed list of lies (cases: 3) |
+| §H1 | **broken** by open bug 20, 47, 55; otherwise held in part: only that one set is unmasked (cases: 2) |
+| §H2 | held (occasions: 6, cases: 1) |
+| §H3 | held in part: what holders learn cannot be seen (cases: 1) |
+| §H4 | **broken** by open bug 146; otherwise held (cases: 1) |
+| §H5 | **broken** by open bug 20; otherwise held in part: no power is cut (occasions: 1) |
+| §H6 | held in part: one holder of four, whose shares were spoilt (cases: 1) |
+| §H7 | held (cases: 2) |
+| §H8 | held (cases: 1) |
+| §B1 | held (answers: 36,838, cases: 1) |
+| §B2 | **broken** by open bug 160; otherwise held (cases: 1) |
+| §B3 | held (occasions: 81) |
+| §B4 | held (cases: 3) |
+| §B5 | held (cases: 4) |
+| §B6 | held (cases: 2) |
+| §B7 | held (cases: 2) |
+| §B8 | held (cases: 2) |
+| §B9 | held in part: not FLARE's server (cases: 2) |
+| §B10 | held (cases: 1) |
+| §B11 | held (cases: 1) |
+| §B12 | held in part: no bank has heard of another bound (cases: 2) |
+| §B13 | held (cases: 1) |
+| §V1 | held in part: there is no earlier release (cases: 1) |
+| §V2 | held (cases: 1) |
+| §V3 | held (answers: 8, cases: 1) |
+| §V4 | held in part: only what these scripts use (occasions: 7,768) |
+| §V5 | held (cases: 1) |

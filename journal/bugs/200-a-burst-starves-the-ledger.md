@@ -17,6 +17,7 @@ The nodes were slowed, so that together they got about a quarter of a core. The 
 | the same | 300 at once | 3 | 0 | **none** |
 
 The round closed a few seconds after the nodes had their time back, and most banks got `round_closed`. It showed with the script's proxy and relay, and with neither.
+Signals are the harsher way: with them, and a little less time, even banks that came in turn got only 5 or 6 receipts.
 That breaks §Q10: the burst starves the deadline, and overload is not an explicit answer. It costs time and a place in a round. These runs did not fetch the sums.
 
 ## The cause
