@@ -32,6 +32,8 @@ While a round has no full manifest, each node refuses each of its banks once ([b
 - After a full stop, the ledger waits for every node that may hold its last writes. If one is gone, an operator must override. Run five nodes or more.
 - With one of three nodes dead, a second that has an old or empty disk waits for it, or for an operator.
 - An override must be given on every node that is left. If one voter of three is gone, or two of five, it needs `--first-round` or `--disks-are-current`.
+- With one voter of two gone, or two of four, an override needs `--first-round`, and so gives up the open round. It also waits until every sound voter has written a note,
+  and one with `--first-round` that is cut short after that must be given again ([bug 183](bugs/183-a-voter-that-missed-an-override.md)).
 - After the loss of a majority, `--gone` must name every dead node, with a vote or not. A node that ran through a lossy override exits once.
 - A node whose ledger fails takes up to 30 s longer to exit. One that starts can keep banks waiting for 2 s, while it asks for orders that it may lack.
 - A node opens its store before it starts its ledger, so its vote returns that much later ([bug 164](bugs/164-a-failed-read-of-the-kit.md)). That was not timed.
@@ -64,7 +66,7 @@ While a round has no full manifest, each node refuses each of its banks once ([b
 
 ## Formats
 
-The protocol is now 10, kits and data folders are 4, and backups are 5. Nothing converts older ones.
+The protocol is now 12, kits and data folders are 4, and backups are 5. Nothing converts older ones.
 A ledger leader's Raft messages carry 8 bytes for each seal, and each revocation of a node adds about two seals ([bug 1](bugs/01-revoked-node-replaces-the-ledger.md)).
 A framework's metrics take twice the cells, in a part of their own, so all banks must upgrade together.
 `Scoring` needs a summed model of its own.

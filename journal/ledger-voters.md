@@ -47,7 +47,8 @@ from bringing their old ledger back. A node that loses its seat deletes its log 
 **The override** is for a voter that stays missing when there is no quorum. The operator names those that are gone. The node waits
 for all the others, takes the newest log, commits all of it, becomes the only voter and hands out votes again. Terms
 and revisions leap, so the missing log is the older and no revision is reused. If a write may be lost, it also
-[gives up the rounds in doubt](bugs/06-override-loses-writes.md).
+[gives up the rounds in doubt](bugs/06-override-loses-writes.md). An override lets one node commit alone, so the
+other voters must first [note it on their disks](bugs/183-a-voter-that-missed-an-override.md).
 
 ## Moving votes
 

@@ -47,6 +47,8 @@ They have the same disks, and get the same messages, as in a cluster that never 
 - One node whose disk has gone back to a time when the revoked node was the only other voter. It looks like a restart of one of two voters while the third node is dead.
 - Nodes with empty disks whose kit names no node that knows, and is not revoked.
 
+Seeds 4359 and 4624 of `TestDisasters` meet this too. One node's disk goes back to a time when the only voters were the revoked node and another, whose disk is now empty or old.
+
 **A node that is cut off, beside a revoked voter with a changed program.** If the two were a majority of the voters that the node knows, the revoked one need not override. It leads, or votes, as if nothing had happened.
 The node gets the same messages as in a cluster whose other voters have died, and where nobody was revoked. That cluster must go on, so no rule can stop it in only one of the two. This has no test of its own.
 

@@ -26,6 +26,12 @@ Voters that have a majority left all hear each other. For every other case, a no
 Seed 9100733 then showed another way. Two logs ended with the removal of a voter, and only one knew that it was committed. Two nodes each went by the log that they heard first, and so disagreed on which of them was the first voter.
 A node is now no voter, for this purpose, if any log that is as new as the newest has removed it (`TestVotersAgreeWhoOverridesWhileOneIsBeingRemoved`).
 
+Seed 2063 showed a third way, once the mend of bug 183 had changed the simulation's draws. A node's log named five voters, and it then heard that only three had been left, of which two were gone.
+It counted those two against the five, took them for a minority, and did not wait for the node that had just overridden. It now counts them against the three (`TestALostMajorityIsCountedAmongTheVotersThatWereLeft`).
+In seed 1035 a gone voter turned up just after an override, and told another node that the one that had acted had no vote. That node took itself for the first, fetched the overridden log, and overrode too.
+It now starts again if the log that it fetches has been overridden since its survey (`TestScripts`). And a node that hears from one that was named as gone must hear every other (`TestAGoneVoterThatTurnsUpLeadsToNoSecondOverride`).
+By reading, a gone voter that turns up in the middle of a survey can still mislead a node that has the newest log itself. No test shows that.
+
 ## What is left
 
 Two nodes can still both override if neither knows of the other, and no node that they hear does. That takes disks or kits from times that have no living node in common, and an operator who names all their other nodes as gone.

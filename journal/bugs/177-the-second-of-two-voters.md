@@ -26,9 +26,19 @@ Going on with no operator was not built. An old copy of the first voter's disk, 
 An independent check found that the first voter need not have every write: the second may have carried out an override that the first missed. With the fix a round then published twice, in two runs of two.
 Without it, that case asks for `--first-round` and waits. That is [bug 183](183-a-voter-that-missed-an-override.md).
 
-A round that publishes twice is worse than an open round that an operator knowingly gives up, so the fix was undone. It could come back once bug 183 is mended. Until then, add a third node soon after an override.
+A round that publishes twice is worse than an open round that an operator knowingly gives up, so the fix was undone. Add a third node soon after an override.
 
 A second check confirmed that recovery's code is just as it was before the fix, and reran the cases of bug 183.
+
+## Why it stays open
+
+Bug 183 is now mended for every voter that an override hears. That is not enough to bring the fix back. Take two voters a and b, and two runs:
+
+- b loses its disk. a has every write, and should go on.
+- b overrides with `--gone a` and a first round, publishes with a new node, and both lose their disks. Then a turns up. It must not go on.
+
+In both, a has the same disk, and hears the same empty b. So any rule that keeps the open round in the first run goes back in the second. The same holds with a and b exchanged.
+Two voters that a removal has left do go on in both, which is part of what is left of bug 183. A fix of this bug would extend that to the pairs that an override leaves, which now wait.
 
 ## The tests
 

@@ -1,6 +1,6 @@
 # Bug 183: A voter that missed an override publishes a round again
 
-Status: open.
+Status: partly mended.
 
 ## How it showed
 
@@ -13,26 +13,6 @@ An independent check of the fix of [bug 177](177-the-second-of-two-voters.md) fo
 
 It also showed when a had been named as gone in b's override, and turned up later.
 
-## The cause
-
-Recovery takes voters that are too few to commit to have committed nothing. But one of them may have carried out an override, and a voter that missed it has no note of that on its disk.
-
-For two voters that were left by a removal, this is older than the fix of bug 177: the round publishes twice without that fix too. For two that were left by an override, steps 1 and 3 need `--first-round`, now that that fix is undone.
-
-## The fix
-
-None has been tried, for lack of time. A voter could note on its disk that it has handed its log to a node that is to override, and need `--first-round` until it has joined that ledger.
-That would not help a voter that was named as gone. Only the operator can know of that override, and the runbook now says so.
-
-The fix of bug 177 was undone, which closes this for a pair that a promotion has made. It is open for a pair that a removal has left, and for three voters. More voters were not tried.
-
-## The tests
-
-`TestAVoterThatMissedAnOverrideDoesNotGoOnFromBeforeIt` shows recovery's decisions for a pair that a removal has left, and `TestTwoOfThreeVotersThatMissedAnOverrideDoNotGoOnFromBeforeIt` for three voters. Both are expected to fail.
-`TestNorDoesOneOfTwoVotersThatAPromotionHasMade` has the other pair, and passes.
-
-## The attack
-
 A second independent check reran the cases on real processes, with the fix of bug 177 undone. In all three with a pair that a promotion had made, the nodes waited and asked for `--first-round`.
 With a pair that a removal had left, the round still published twice.
 
@@ -43,3 +23,57 @@ It found that **the bug is not confined to pairs**. In a new cluster of three, a
 3. b starts again, and c turns up. They are given an override with `--disks-are-current`, and round 3 publishes with other banks. The bank that had fetched it gets `verification_failed`.
 
 In another run a overrode alone, with `--first-round`, and b and c turned up after it was lost. They too went on from before that override, and published a round that it had given up.
+
+## The cause
+
+Recovery took voters that are too few to commit to have committed nothing. But one of them may have carried out an override, and a voter that missed it had no note of that on its disk. With an empty disk in the place of that node, the others even went on with no operator.
+
+For two voters that were left by a removal, this is older than the fix of bug 177: the round publishes twice without that fix too. For two that were left by an override, steps 1 and 3 need `--first-round`, now that that fix is undone.
+
+## The fix
+
+An override now has two steps (`voter/recovery/announcements.go`).
+
+1. The node *announces* it, with the highest term that it has heard of. Every other voter that answers and has kept its log writes that to its disk. The node acts only once all of them have.
+2. A later comparison of logs looks at these notes. Unless the newest log is from a later term, and so shows how the ledger went on, the node that announced must show that it never acted.
+   Otherwise the voters wait, and an override needs `--first-round`. That holds whether the node is gone, or answers with an empty or an old disk.
+
+The node shows it by a note of its own, which it writes before it announces and deletes before the new ledger runs. So a crash between the two steps costs no receipt.
+An override with a first round writes no such note. A voter deletes the notes about others when it next votes, and takes a damaged note for a damaged log.
+
+The voters that are named as gone get no note, so they must be too few to go on by themselves. One of two and two of four are enough for that. So an override with half of the voters gone now needs `--first-round`.
+
+**A simpler rule was not taken:** to demand `--first-round` whenever an override goes on without some voter, and delete `--disks-are-current`. Every power cut that kills one machine would then drop confirmed receipts,
+against §S4 and §F14. Nor would it be enough. If the node that overrode comes back with an empty disk, the voters go on with no override at all, as §S2 says that they must after the loss of one disk.
+
+## What is left
+
+An override with `--first-round` may name half of the voters as gone, or more, and nothing can be written to their disks. If they turn up after all, and every disk that saw the override is lost, they can go on from before it.
+That needs `--disks-are-current`, or the other voters' names on empty disks. A round that was given up then publishes, and later the numbers from the first round on are used again.
+
+No rule for the nodes can mend this. Those voters have the same disks, and get the same answers, as in a cluster that has merely lost one disk in a power cut, where they must go on and keep every receipt.
+Only the operator knows better. So `--disks-are-current` now also says that no disk was named as gone before, and the runbook has such a disk moved away.
+If the operator gives `--first-round` instead, it must be above the rounds of the lost ledger too, as always. The new ledger then outranks the lost one, should a disk of that turn up.
+
+A copy of the overriding node's disk that was taken between its announcement and its acting has its note, and passes for a node that never acted.
+
+## The tests
+
+`TestAVoterThatMissedAnOverrideDoesNotGoOnFromBeforeIt` and `TestTwoOfThreeVotersThatMissedAnOverrideDoNotGoOnFromBeforeIt` were expected to fail. They now have more cases, and pass.
+`TestAVoterThatMissedAnOverrideRemembersThatItWasAnnounced` runs on real processes. The simulation's `TestMissedOverrides` also interrupts overrides, and catches three planted bugs, each of which takes out a part of the fix.
+`TestAMajorityThatWasNamedAsGoneDoesNotGoOnFromBeforeTheOverride` shows what is left, and is expected to fail.
+
+The cases above were run again on real processes. With the three voters of steps 1 to 3, and with both kinds of pair, the nodes now wait and ask for `--first-round`. The run in which a overrode alone still goes back.
+The announcement changed the draws of `TestDisasters`, and some of its seeds then failed. In seeds 5352 and 3379 a late answer to an announcement cost a long timeout and a new survey, so it is now repeated sooner.
+Seeds 2063 and 1035 showed older faults of [bug 104](104-two-overrides-at-once.md), which are mended. Seeds 4359 and 4624 meet what is left of [bug 1](01-revoked-node-replaces-the-ledger.md#what-is-left), and still fail.
+
+## What it cost
+
+- With one voter of two gone, or two of four, an override gives up the open round, though the others have every write. The lost voter's kit on an empty disk avoids that, unless [bug 177](177-the-second-of-two-voters.md) is in the way.
+- An override waits for a voter that cannot write its note, or that has not been told who is gone. One with a first round that is cut short after its announcement must be given again.
+- A lying node can announce an override to a voter that has no leader. The next full stop then needs `--first-round`, unless that voter has restarted beside a running ledger before.
+- A voter's report has one more field, and its folder may have one more file. The protocol is now 12.
+
+## The attack
+
+None yet.

@@ -38,6 +38,86 @@ func RunDisasters(seed uint64, logf func(format string, args ...any)) Outcome {
 	})
 }
 
+// RunMissedOverrides plays one seed in which a node overrides, and the other voters stop before they have joined it.
+// It takes some writes and is lost. The others come back, with those that were named as gone.
+// They may wait. They may not go on from before the override, unless the operator gives up rounds.
+func RunMissedOverrides(seed uint64, logf func(format string, args ...any)) Outcome {
+	return play(seed, logf, func(w *world) {
+		w.found(pick(w, 3, 3, 4, 5, 5, 6))
+		w.mustRecover(w.now)
+		voters := w.settledVoters()
+		if w.Violation != "" {
+			return
+		}
+		w.calm = true
+		voters = w.shuffled(voters)
+		gone := voters[:1+w.IntN(len(voters)/2)]
+		for _, n := range gone {
+			w.kill(n)
+		}
+		left, order := without(w.nodes, gone...), overriding{gone: names(gone), disksAreCurrent: true}
+		if w.oneIn(3) {
+			order.firstRound = w.nextFirstRound()
+		}
+		w.tell(left, order)
+		if order.firstRound == 0 && w.oneIn(2) && !w.interruptOverride(left, order) {
+			return
+		}
+		if !w.waitUntil(recoverWithin, func() bool { return w.Counts["override"]+w.Counts["lossy override"] > 0 }) {
+			w.violate("the override did not act: %v", w.nodes)
+			return
+		}
+		w.loseOverrider(w.newest(left))
+		w.mustRecover(w.now)
+	})
+}
+
+// interruptOverride stops all nodes just after the announcement, which may cost no round.
+// It reports whether the override is then given again. Otherwise the gone nodes turn up.
+func (w *world) interruptOverride(left []*node, order overriding) bool {
+	w.waitUntil(recoverWithin, func() bool {
+		return slices.ContainsFunc(left, (*node).hasNotedAnother)
+	})
+	w.note("interrupted override", nil)
+	if w.oneIn(2) {
+		w.tell(left, order)
+		return true
+	}
+	w.restart(left...)
+	w.reviveAll()
+	w.mustRecover(w.now)
+	return false
+}
+
+func (n *node) hasNotedAnother() bool {
+	return slices.ContainsFunc(without(n.w.nodes, n), func(other *node) bool { return n.disk.announcements[other.Name] > 0 })
+}
+
+// loseOverrider lets it run alone for a while. It then stays away, or has an empty disk or one from before.
+func (w *world) loseOverrider(overrider *node) {
+	w.note("missed override", overrider)
+	others := without(w.nodes, overrider)
+	for _, n := range others {
+		w.kill(n)
+	}
+	w.wait(3 * time.Second)
+	w.restart(overrider)
+	overrider.disk = pick(w, disk{}, overrider.oldDisks[len(overrider.oldDisks)-1])
+	var gone []*node
+	if w.oneIn(2) {
+		overrider.dead, gone = true, []*node{overrider}
+	}
+	for _, n := range others {
+		n.dead = false
+	}
+	w.tell(without(w.nodes, gone...), overriding{gone: names(gone), disksAreCurrent: true})
+	if w.writes(20 * time.Second) {
+		w.violate("the voters went on from before an override: %v", w.nodes)
+	}
+	w.giveUp(gone...)
+	w.reviveAll()
+}
+
 // RunRot plays one seed in which the databases of all running voters but one rot within moments. Half of the time,
 // the sound one has been cut off. The ledger may then wait, since the others' logs may not reach back to its
 // database. Otherwise it must go on. It may never lose a write.

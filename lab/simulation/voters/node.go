@@ -37,6 +37,7 @@ type disk struct {
 	ledgerCopy
 	membership    recovery.Membership // the newest heard of, when the members last changed
 	hasRevocation bool                // its orders revoke the thief
+	announcements recovery.Announcements
 }
 
 type node struct {
@@ -117,7 +118,10 @@ func (p *process) next(in recovery.Input) {
 	switch a := p.machine.Next(in); a.Kind {
 	case recovery.SurveyAll:
 		p.survey(without(p.w.machines, p.node), a)
-	case recovery.Survey:
+	case recovery.Survey, recovery.Announce:
+		if a.WithOwnNote {
+			p.disk.announcements = p.disk.announcements.With(p.Name, a.Term)
+		}
 		var nodes []*node
 		for _, peer := range a.Peers {
 			nodes = append(nodes, p.w.node(peer.Name))
@@ -129,7 +133,7 @@ func (p *process) next(in recovery.Input) {
 		}
 		p.fetch(a)
 	case recovery.Vote:
-		p.order = nil
+		p.order, p.disk.announcements = nil, p.disk.announcements.OnVoting(p.Name, p.idle.log.Last())
 		p.startServer()
 	case recovery.Wait:
 		p.reason = a.Reason
@@ -145,7 +149,7 @@ func (p *process) useDisk(a recovery.Action) error {
 		return p.readDisk()
 	case recovery.DropLog:
 		p.w.note("drop the log", p)
-		p.disk, p.idle = disk{membership: p.membership, hasRevocation: p.disk.hasRevocation}, &ledgerCopy{}
+		p.disk.ledgerCopy, p.disk.membership, p.idle = ledgerCopy{}, p.membership, &ledgerCopy{}
 		return nil
 	}
 	c := p.fetched
@@ -249,6 +253,7 @@ func (p *process) call(to *node, serve func(q *process, reply func(func()))) {
 
 func (p *process) report() recovery.Report {
 	r := recovery.Report{Name: p.Name, From: p.Peer, Run: p.run, Membership: p.membership}
+	r.Announcements = p.disk.announcements
 	if p.server != nil {
 		p.server.describe(&r)
 	} else if p.idle != nil {
@@ -293,6 +298,9 @@ func (p *process) survey(nodes []*node, a recovery.Action) {
 	p.after(timeout, end)
 	for _, n := range nodes {
 		p.call(n, func(q *process, reply func(func())) {
+			if a.Kind == recovery.Announce && q.report().MayHoldWrites() && q.listensTo(p.node) {
+				q.disk.announcements = q.disk.announcements.With(p.Name, a.Term)
+			}
 			r, ok := q.report(), q.server != nil || q.idle != nil
 			reply(func() {
 				answers++

@@ -41,6 +41,10 @@ func TestDisasters(t *testing.T) {
 		"a thief's override")
 }
 
+func TestMissedOverrides(t *testing.T) {
+	playSeeds(t, RunMissedOverrides, "missed override", "interrupted override", "override", "lossy override")
+}
+
 func TestRotAtAMajority(t *testing.T) { playSeeds(t, RunRot, "mended", "keep its own entries") }
 
 func TestRotAmongBadDisks(t *testing.T) {
@@ -140,6 +144,14 @@ var disasterBugs = []plantedBug{
 		"|| !$ && m.first.restsOnDisks"},
 }
 
+// TestMissedOverrides must catch these.
+var overrideBugs = []plantedBug{
+	{"a lost voter has not overridden (bug 183)", "announcements.go", "if newest.Term <=", "if !$ && newest.Term <="},
+	{"a node that answers has not overridden (bug 183)", "announcements.go", "return heard[name]",
+		"return $ && heard[name].Log != nil || heard[name]"},
+	{"an interrupted override costs the round", "machine.go", "WithOwnNote: ", "WithOwnNote: !$ && "},
+}
+
 // TestPlantedBugsAreCaught builds this package again on patched copies of the sources.
 func TestPlantedBugsAreCaught(t *testing.T) {
 	if testing.Short() {
@@ -148,7 +160,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	t.Parallel()
 	source, dir := must.Get(filepath.Abs("../../../internal/node/voter/recovery")), t.TempDir()
 	files := map[string]string{"planted.go": "package recovery\nimport \"os\"\nvar planted = os.Getenv(\"PLANTED_BUG\")\n"}
-	bugs := slices.Concat(plantedBugs, outageBugs, disasterBugs)
+	bugs := slices.Concat(plantedBugs, outageBugs, disasterBugs, overrideBugs)
 	for _, bug := range bugs {
 		if files[bug.file] == "" {
 			files[bug.file] = string(must.Get(os.ReadFile(filepath.Join(source, bug.file))))
@@ -178,6 +190,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			test = "^TestOutages$"
 		} else if slices.Contains(disasterBugs, bug) {
 			test = "^TestDisasters$"
+		} else if slices.Contains(overrideBugs, bug) {
+			test = "^TestMissedOverrides$"
 		}
 		cmd := exec.Command(binary, "-test.run="+test, "-seeds=3000")
 		cmd.Env = append(os.Environ(), "PLANTED_BUG="+bug.name)

@@ -19,6 +19,7 @@ func idle(name string, index uint64) Report {
 }
 
 // surveyed returns a machine that has run for a minute, and what it does on hearing some reports.
+// An override begins with Announce.
 func surveyed(own Report, others ...Report) (*Machine, Action) {
 	m := new(Machine)
 	m.Next(Input{Own: own})
@@ -61,7 +62,7 @@ func TestWhenANodeOverrides(t *testing.T) {
 		"the first of them has done so":    {[]Report{told(b, true, "c"), alone}, "has lost writes"},
 	} {
 		_, action := surveyed(tc.reports[0], tc.reports[1:]...)
-		if (action.Kind == Override) != (tc.waitsOn == "") ||
+		if (action.Kind == Announce) != (tc.waitsOn == "") ||
 			tc.waitsOn != "" && (action.Kind != Wait || !strings.Contains(action.Reason, tc.waitsOn)) {
 			t.Errorf("%s: %+v", name, action)
 		}
@@ -102,39 +103,69 @@ func TestTheSecondOfTwoVotersGoesOnWhenTheFirstHasLostItsDisk(t *testing.T) {
 
 // b overrides without a, and is later lost. Then a turns up. No disk was put back, yet a's lacks all that b committed.
 func TestAVoterThatMissedAnOverrideDoesNotGoOnFromBeforeIt(t *testing.T) {
-	if knownbug.Stands(t, "bug 183", "both voters override from the same log") {
-		return
+	for _, voters := range []string{"ab", "abcd"} {
+		var half []Report
+		for name := range strings.SplitSeq(voters[:len(voters)/2], "") {
+			r := idle(name, 9)
+			r.Log.Members = membersNamed(voters)
+			r.Override, r.DisksAreCurrent, r.Gone = true, true, strings.Split(voters[len(voters)/2:], "")
+			half = append(half, r)
+		}
+		if _, action := surveyed(half[0], half[1:]...); !needsFirstRound(action) {
+			t.Errorf("each half of %s can override from the same log, and neither has a first round: %+v", voters, action)
+		}
 	}
-	applied := Membership{At: Position{2, 9}, Members: membersNamed("abc")}.With(membersNamed("ab"))
-	overrides := func(name, other string) bool {
-		r := idle(name, 9)
-		r.Log = Log{Base: applied.At, Term: 2, Commit: 9}.Summarize(applied)
-		r.Override, r.DisksAreCurrent, r.Gone = true, true, []string{other, "c"}
-		_, action := surveyed(r)
-		return action.Kind == Override
-	}
-	if overrides("b", "a") && overrides("a", "b") {
-		t.Error("both voters override from the same log, and neither has a first round")
-	}
+}
+
+func needsFirstRound(a Action) bool {
+	return a.Kind == Wait && strings.Contains(a.Reason, "--first-round") && !strings.Contains(a.Reason, "--disks-are-current")
+}
+
+func toldThatDisksAreCurrent(r Report, gone ...string) Report {
+	r.Override, r.DisksAreCurrent, r.Gone = true, true, gone
+	return r
 }
 
 // a overrides without c while b stops, and is later lost. Then c turns up beside b.
 func TestTwoOfThreeVotersThatMissedAnOverrideDoNotGoOnFromBeforeIt(t *testing.T) {
+	a, b, c := idle("a", 9), idle("b", 9), idle("c", 12) // c has entries that were never committed.
+	_, first := surveyed(toldThatDisksAreCurrent(a, "c"), b)
+	if first.Kind != Announce || !slices.Equal(first.Peers, []Peer{b.From}) || !first.WithOwnNote {
+		t.Fatalf("a does not announce its override to b: %+v", first)
+	}
+	b.Announcements = b.Announcements.With("a", first.Term)
+	for name, reports := range map[string][]Report{
+		"a is gone":           {toldThatDisksAreCurrent(b, "a"), toldThatDisksAreCurrent(c, "a")},
+		"only c is told that": {toldThatDisksAreCurrent(c, "a"), b},
+		"a has an empty disk": {c, b, {Name: "a", Log: &Summary{}}},
+		"a has an old disk":   {c, b, a},
+	} {
+		if _, action := surveyed(reports[0], reports[1:]...); !needsFirstRound(action) {
+			t.Errorf("%s, and the voters go on from before its override: %+v", name, action)
+		}
+	}
+
+	a.Announcements = b.Announcements.OnVoting("a", a.Log.Last)
+	if _, action := surveyed(c, b, a); action.Kind != Survey {
+		t.Errorf("a stopped before it acted, and the voters do not go on: %+v", action)
+	}
+	c.Log.Last.Term++
+	if _, action := surveyed(c, b, Report{Name: "a", Log: &Summary{}}); action.Kind != Survey {
+		t.Errorf("the ledger has gone on since the announcement, and the voters do not: %+v", action)
+	}
+}
+
+// a overrides alone, with a first round, and is later lost. Then b and c turn up, though they were named as gone for good.
+func TestAMajorityThatWasNamedAsGoneDoesNotGoOnFromBeforeTheOverride(t *testing.T) {
 	if knownbug.Stands(t, "bug 183", "a and b both override from the same log") {
 		return
 	}
-	applied := Membership{At: Position{2, 9}, Members: membersNamed("abc")}
-	overrides := func(name, other, gone string) bool {
-		own, heard := idle(name, 9), idle(other, 9)
-		for _, r := range []*Report{&own, &heard} {
-			r.Log = Log{Base: applied.At, Term: 2, Commit: 9}.Summarize(applied)
-			r.Override, r.DisksAreCurrent, r.Gone = true, true, []string{gone}
-		}
-		_, action := surveyed(own, heard)
-		return action.Kind == Override
-	}
-	if overrides("a", "b", "c") && overrides("b", "c", "a") {
-		t.Error("a and b both override from the same log, and neither has a first round")
+	a := idle("a", 9)
+	a.Override, a.SkipsRounds, a.Gone = true, true, []string{"b", "c"}
+	_, first := surveyed(a)
+	_, second := surveyed(toldThatDisksAreCurrent(idle("b", 9), "a"), idle("c", 9))
+	if first.Kind == Announce && second.Kind == Announce {
+		t.Error("a and b both override from the same log, and b has no first round")
 	}
 }
 
@@ -147,7 +178,7 @@ func TestNorDoesOneOfTwoVotersThatAPromotionHasMade(t *testing.T) {
 	m, _ := surveyed(b, a)
 	first := m.Next(Input{Now: time.Minute, Own: b, Fetched: a.Log.Last})
 	a.Override, a.DisksAreCurrent, a.Gone = true, true, []string{"b", "c"}
-	if _, second := surveyed(a); first.Kind == Override && second.Kind == Override {
+	if _, second := surveyed(a); first.Kind == Announce && second.Kind == Announce {
 		t.Error("both voters override from the same log, and neither has a first round")
 	}
 }
@@ -162,7 +193,7 @@ func TestANodeWithoutAVoteLeavesTheOverrideToAVoter(t *testing.T) {
 	if _, action := surveyed(a, b, c, d, e); action.Kind != Wait {
 		t.Errorf("promise 4: a second ledger may start: %+v", action)
 	}
-	if _, action := surveyed(b, a, c, d, e); action.Kind != Override {
+	if _, action := surveyed(b, a, c, d, e); action.Kind != Announce {
 		t.Errorf("the first voter does not override: %+v", action)
 	}
 }
@@ -188,13 +219,13 @@ func TestNodesWithoutAVoteStartNoSecondLedger(t *testing.T) {
 	if _, action := surveyed(a, late, early); action.Kind != Wait {
 		t.Errorf("promise 4: one voter has not heard of the node without a vote, which does %+v", action)
 	}
-	if _, action := surveyed(early, a, late); action.Kind != Override {
+	if _, action := surveyed(early, a, late); action.Kind != Announce {
 		t.Errorf("the first voter does not override: %+v", action)
 	}
 
 	learner := node("l", "lvwx", true)
 	learner.Log.Members[0].Learner = true
-	if _, action := surveyed(learner); action.Kind != Override {
+	if _, action := surveyed(learner); action.Kind != Announce {
 		t.Errorf("all the voters are gone, and the node with the last log does %+v", action)
 	}
 }
@@ -238,7 +269,7 @@ func TestWithNoVoterLeftOnlyOneNodeOverrides(t *testing.T) {
 	learner := told("z", log)
 	overrides := func(own Report) bool {
 		m, action := surveyed(own, learner)
-		return action.Kind == FetchLog && m.Next(Input{Now: time.Minute, Own: own, Fetched: log.Last}).Kind == Override
+		return action.Kind == FetchLog && m.Next(Input{Now: time.Minute, Own: own, Fetched: log.Last}).Kind == Announce
 	}
 	if overrides(told("a", Summary{})) && overrides(told("b", Summary{})) {
 		t.Error("promise 4: both a and b go on to override")
@@ -284,7 +315,7 @@ func TestNoNodeOverridesBesideOneThatItKnowsOf(t *testing.T) {
 			if action.Kind == FetchLog {
 				action = m.Next(Input{Now: time.Minute, Own: own, Fetched: Position{2, 9}})
 			}
-			if action.Kind != Override {
+			if action.Kind != Announce {
 				continue
 			}
 			for _, other := range overriders {
@@ -310,7 +341,7 @@ func TestTwoNodesThatKnowNothingOfEachOtherDoNotBothOverride(t *testing.T) {
 		_, action := surveyed(Report{
 			Name: name, Log: log, Override: true, SkipsRounds: true, Gone: []string{"y", "z"}, Nodes: log.Members.Peers(),
 		})
-		return action.Kind == Override
+		return action.Kind == Announce
 	}
 	if overrides("a") && overrides("b") {
 		t.Error("promise 4: both a and b go on to override")
@@ -334,5 +365,25 @@ func TestVotersAgreeWhoOverridesWhileOneIsBeingRemoved(t *testing.T) {
 		if _, action := surveyed(c, b, newest[0], newest[1]); action.Kind != FetchLog {
 			t.Errorf("c hears %s first, and does %+v", newest[0].Name, action)
 		}
+	}
+}
+
+// The log of d names five voters, and d then hears that only b, c and itself were left. Seed 2063 of TestDisasters had this.
+func TestALostMajorityIsCountedAmongTheVotersThatWereLeft(t *testing.T) {
+	d := idle("d", 9)
+	d.Log.Members, d.Membership = membersNamed("abcde"), Membership{At: Position{2, 15}, Members: membersNamed("bcd")}
+	d.Override, d.SkipsRounds, d.Gone, d.Nodes = true, true, []string{"b", "c"}, d.Log.Members.Peers()
+	if _, action := surveyed(d); action.Kind != Wait || !strings.Contains(action.Reason, "no answer from a, e") {
+		t.Errorf("promise 4: a may have overridden unheard, and d does %+v", action)
+	}
+}
+
+// a has overridden without c. Then c turns up, with a log in which a has no vote.
+func TestAGoneVoterThatTurnsUpLeadsToNoSecondOverride(t *testing.T) {
+	b, c := idle("b", 9), idle("c", 15)
+	c.Log.Members = membersNamed("bc")
+	b.Override, b.SkipsRounds, b.Gone, b.Nodes = true, true, []string{"c"}, b.Log.Members.Peers()
+	if _, action := surveyed(b, c); action.Kind != Wait || !strings.Contains(action.Reason, "no answer from a") {
+		t.Errorf("promise 4: a may have overridden unheard, and b does %+v", action)
 	}
 }
