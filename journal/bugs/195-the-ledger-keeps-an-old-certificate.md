@@ -13,10 +13,11 @@ The ledger's etcd reads the certificate from a file that is chosen at the start.
 
 ## The fix
 
-The node remembers the ledger's file, and brings it up to date after each order and every minute.
+The node remembers the ledger's file, and brings it up to date whenever the certificate changes, and every minute.
 
 That cannot help if the kit was writable at the start, and stays read-only until the old certificate ends. The node then logs every minute that it must be restarted.
-Always giving etcd a copy in the data folder would close that. It was not built: after new private keys, that copy would not match the key for up to a minute, on every node.
+Always giving etcd a copy in the data folder would close that. It was not built, since it moves the fault to a more common one: a data disk that is full when the renewal or new private keys come would then leave
+the ledger with the old certificate, on nodes that have no such trouble today.
 
 ## The tests
 

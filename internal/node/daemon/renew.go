@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"time"
 
@@ -10,9 +11,13 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
+// keysCheck is how often a node looks whether its kit has been given new private keys. That is three calls of stat.
+const keysCheck = 250 * time.Millisecond
+
 // renewCertificate takes the node's own letter out of the ledger whenever an operator has published some.
 // Once its certificate is near its end, it also looks every minute, in case it has missed one.
 func (m *machine) renewCertificate(ctx context.Context) {
+	var copied *x509.Certificate
 	for orders, due := -1, time.Now(); ctx.Err() == nil; {
 		state, changed := m.ledger.Head()
 		isDue := !time.Now().Before(due)
@@ -32,13 +37,15 @@ func (m *machine) renewCertificate(ctx context.Context) {
 			m.log.Warn("cannot pick up a renewed certificate", "error", err)
 		}
 		// A renewal goes to whichever folder can be written just then, and a read-only kit can be replaced from outside.
-		if m.ledgerCertFile != "" && (isDue || len(state.Orders) != orders) {
+		// After new private keys, no handshake of the ledger works until its file has their certificate.
+		if cert := m.kit.Credentials.Certificate(); m.ledgerCertFile != "" && (isDue || cert != copied) {
+			copied = cert
 			if err := m.kit.CopyCertificateTo(m.ledgerCertFile); err != nil {
 				m.log.Warn("the ledger still has the old certificate: restart this node before that expires", "error", err)
 			}
 		}
 		orders = len(state.Orders)
-		clock.Await(ctx, changed, nil, time.Until(due))
+		clock.Await(ctx, changed, nil, min(time.Until(due), keysCheck))
 	}
 }
 

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"log/slog"
 	"net"
@@ -201,6 +202,25 @@ func TestTheLedgersCertificateIsRenewedThoughItsFileCannotBeWritten(t *testing.T
 		return
 	}
 	withRenewing(t, func(x *renewing) { x.renewWithLedgersFileIn(filepath.Join(x.TempDir(), "unwritable")) })
+}
+
+// Bug 204. The ledger reads the key from the kit, and the certificate from a copy. No order says that they are new.
+func TestTheLedgersCertificateFollowsNewPrivateKeys(t *testing.T) {
+	withRenewing(t, func(x *renewing) {
+		x.ledgerCertFile = filepath.Join(x.kit.Spare, identity.CertFile)
+		must.Do(os.MkdirAll(x.kit.Spare, 0o700))
+		go x.renewCertificate(x.Context())
+		time.Sleep(1700 * time.Millisecond)
+		authority, dir := must.Get(identity.LoadAuthority(dealer.AuthorityDir(x.dir))), x.TempDir()
+		must.Do(authority.Issue(dir, identity.Subject{Role: identity.Node, Name: "a"}))
+		for _, name := range []string{identity.CertFile, identity.KeyFile} {
+			must.Do(os.Rename(filepath.Join(dir, name), filepath.Join(x.kit.Dir, name)))
+		}
+		time.Sleep(time.Second)
+		if _, err := tls.LoadX509KeyPair(x.ledgerCertFile, filepath.Join(x.kit.Dir, identity.KeyFile)); err != nil {
+			x.Errorf("a second after new private keys, the ledger can make no handshake: %v", err)
+		}
+	})
 }
 
 func (x *renewing) renewWithLedgersFileIn(dir string) {
