@@ -158,7 +158,7 @@ func (c *checker) checkCluster(ctx context.Context) {
 		c.fail("round", err)
 		return
 	}
-	agreed, terms := c.kit.Federation.Terms, round.Terms{Quorum: status.Quorum, LargestPortion: status.LargestPortion}
+	agreed, terms := c.choices.terms(), round.Terms{Quorum: status.Quorum, LargestPortion: status.LargestPortion}
 	if status.Phase == "" {
 		c.warn("terms", "there is no round to compare with this kit's terms, which are %s", agreed)
 	} else if err := terms.CheckAgreed(status.NewestRound, agreed); err != nil {

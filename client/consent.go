@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
@@ -14,12 +15,46 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
+// choices is what the bank has agreed to. Each call reads that again, since a program may keep
+// its kit open for months, and the bank may run 'terms accept' or 'model accept' meanwhile.
+type choices struct {
+	dir         string
+	leastQuorum int
+
+	mu   sync.Mutex // is held while reading, so that an older reading never replaces a newer
+	last kit.Choices
+}
+
+func (c *choices) read() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f, err := kit.ReadFederation(c.dir)
+	if err != nil {
+		return err
+	}
+	if f.Terms.Quorum < 1 {
+		return fmt.Errorf("the %s in %s names no quorum among its terms; get a new one from whoever dealt the kit",
+			kit.FederationFile, c.dir)
+	}
+	f.Terms.Quorum = max(f.Terms.Quorum, c.leastQuorum)
+	c.last = kit.Choices{Terms: &f.Terms, WholeDownloads: f.WholeDownloads, Accepted: f.Accepted}
+	return nil
+}
+
+func (c *choices) get() kit.Choices {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.last
+}
+
+func (c *choices) terms() round.Terms { return *c.get().Terms }
+
 // checkConsent refuses a shape whose limits the bank has not agreed to. The bank began
 // with those of its key, and may since have accepted others. A model may only move
 // forward through that list: the rounds before a change stay readable, but an operator
 // cannot go back to a bound that the model has outgrown.
 func (b *Bank) checkConsent(shape *policy.OrderedShape) error {
-	accepted := b.kit.Federation.Accepted[cmp.Or(b.cluster.Model(), policy.FirstModel)]
+	accepted := b.choices.get().Accepted[cmp.Or(b.cluster.Model(), policy.FirstModel)]
 	// An added model keeps its limits through a rotation, so the key that counts is that of its first shape.
 	first, shapes := b.kit.Federation.Plan.Limits(), b.shapes.all()
 	for _, key := range b.keys() {
