@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -70,5 +71,38 @@ func TestAProgramThatKeepsItsKitOpenFollowsTheLimitsThatTheBankAccepts(t *testin
 		if _, err := bank.Submit(w.Context(), 2, 1, constant(bank, 12)); err != nil {
 			w.Errorf("the bank has accepted the new bound, and its program got %v", err)
 		}
+	})
+}
+
+// Bug 185. No loop starts without the latest base, and the next round needs every bank.
+func TestStricterTermsLeaveABankTheRoundsThatItHasAgreedTo(t *testing.T) {
+	inMemory(t, specOf(3, 5, 0), func(w *world) {
+		const neverFetched, fetchedOnly, absent = 1, 3, 4
+		w.play(1, 0, 1, 2)
+		must.Do(w.fetch(fetchedOnly, 1))
+		for i := range 5 {
+			w.acceptQuorum(i, 5)
+		}
+		for _, i := range []int{0, neverFetched, fetchedOnly} {
+			if err := errors.Join(w.fetch(i, client.Latest), w.fetch(i, 1)); err != nil {
+				w.Errorf("%s agreed to round 1, and cannot fetch it: %v", bankName(i), err)
+			}
+		}
+		w.expectRefusal(promiseOfTerms, "a round that it never agreed to", w.fetch(absent, 1), client.ErrTerms, "quorum of 5")
+		w.acceptQuorum(absent, 3)
+		must.Do(w.fetch(absent, 1))
+		w.acceptQuorum(absent, 5)
+		if err := w.fetch(absent, 1); err != nil {
+			w.Errorf("a bank that has consented to one round cannot fetch it again: %v", err)
+		}
+
+		// None of that is consent to a later round.
+		w.expectRefusal(promiseOfTerms, "submitting", w.offer(0, 2, 1), client.ErrTerms, "quorum of 5")
+		for i := 1; i <= 3; i++ {
+			w.acceptQuorum(i, 3)
+			w.submit(2, i)
+		}
+		_, err := w.bank(0).Fetch(w.Context(), 2, wait)
+		w.expectRefusal(promiseOfTerms, "a later round", err, client.ErrTerms, "quorum of 5")
 	})
 }

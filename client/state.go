@@ -31,6 +31,7 @@ import (
 //	first-use/KEY.json               the earliest round in which each key is known to be in use
 //	offers/ROUND-KEY-VALUES.json     a note that some values went to a round, and to which key holders, for 256 results
 //	signed/ROUND-VALUES-COUNT.json   a note of each encryption that the bank has signed, for 256 results
+//	terms/ROUND.json                 the terms that it first signed for each of the last 256 such rounds
 //	left-out/ROUND.json              a note that such an offer was said to have come to nothing
 //	delivered/ROUND.json             a note that the caller has been given the result of such an offer's round
 //	abandoned/ROUND.json             a note that the round was said to be abandoned, until it fetches a later one
@@ -46,7 +47,7 @@ type stateDir string
 
 const (
 	outboxDir, receiptsDir, resultsDir, firstUseDir = "outbox", "receipts", "results", "first-use"
-	witnessesDir, noticesDir, forksDir              = "witnesses", "notices", "forks"
+	witnessesDir, noticesDir, forksDir, termsDir    = "witnesses", "notices", "forks", "terms"
 )
 
 var errDamaged = errors.New("is damaged")
@@ -180,6 +181,14 @@ func (d stateDir) keepReceipt(r *api.Receipt, sentAt time.Time, confirmations ..
 			"the cluster has given this bank two different receipts for round %d; tell the operator", r.Round)
 	}
 	return d.keepNewest(receiptsDir, keptRounds)
+}
+
+// noteTerms keeps the terms with which the bank is about to sign an update for round n.
+func (d stateDir) noteTerms(n round.Number, terms round.Terms) error {
+	if _, err := writeOnce(d.recordPath(termsDir, n), &terms); err != nil && !errors.Is(err, errDamaged) {
+		return err
+	}
+	return d.keepNewest(termsDir, keptRounds)
 }
 
 // checkResult refuses a manifest hash that is not the one accepted for round n.

@@ -1,0 +1,32 @@
+# Bug 185: After stricter terms, a bank could not fetch the latest base
+
+Status: mended.
+
+## How it showed
+
+An independent tester of the clients found it. The banks ran `terms accept` with a higher quorum, and the operator raised the quorum. Every earlier round
+was then refused with `terms`, even one that the bank had taken part in and fetched. No training loop could start again, so the rounds stopped.
+
+## The cause
+
+`fetch` held every round to the terms that the kit has now.
+
+## The fix
+
+A bank also passes a round to which it has already agreed. Either it has accepted that very manifest, or the manifest has its update and keeps to
+the terms that it signed for that round. It notes those in its state folder, before it signs.
+
+Any other weaker round is still refused, as [the guarantees](../../docs/guarantees.md) promise. So a bank that neither took part in the latest round nor fetched it, or has lost its state folder,
+must consent to that round: it accepts the old terms, fetches once, and accepts the new ones again. The rounds wait for that if their quorum needs the bank.
+The client cannot do that by itself, since it has only the nodes' word for whether a round published before the bank changed its terms.
+[The guide](../../docs/administration.md#terms) now gives the order of commands that avoids it.
+
+## The tests
+
+`TestStricterTermsLeaveABankTheRoundsThatItHasAgreedTo`, in `client`, fails without the fix. It also shows that a later weak round is refused, and that the consent above works.
+
+## What it cost
+
+A bank writes one more small file for each round that it signs for, and keeps 256.
+
+## The attack
