@@ -35,7 +35,7 @@ func newDescribeCommand() *cobra.Command {
 				return err
 			}
 			number = cmp.Or(number, newestRound)
-			layout, precision, digest := layoutOf(bank, number), bank.PrecisionIn(number), bank.InitialDigest()
+			layout, precision, digest := layoutOf(bank, number), bank.PrecisionIn(number), bank.InitialDigestIn(number)
 			bound, holders, normLimit := bank.BoundIn(number), bank.Holders(number), bank.NormLimit(number)
 			result := map[string]any{
 				"bank": bank.Name(), "name": cmp.Or(options.Model, policy.FirstModel), "bound": bound, "model": layout,

@@ -192,6 +192,7 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [184](184-room-that-is-kept-stops-a-small-model.md) | The room that is kept for one model's sums stops a small model | partly mended |
 | [185](185-stricter-terms-hide-the-base.md) | After stricter terms, a bank could not fetch the latest base | mended |
 | [186](186-an-open-kit-ignores-new-terms.md) | A Go program that kept its kit open ignored `terms accept` and `model accept` | mended |
+| [187](187-the-open-round-after-a-reshape.md) | After a reshape, no Flower or FLARE app could complete the open round | mended |
 | [188](188-an-order-that-is-held-back.md) | A node that holds an order back has `publish` undo a reshape, or order a revoked bank's key | mended |
 | [189](189-a-reshape-believes-one-node.md) | `model reshape` takes the limits that it keeps from one node | mended |
 | [191](191-a-kept-node-has-the-old-founders.md) | A node that is kept for a restore goes on with the old founders | mended |
