@@ -65,6 +65,7 @@ While a round has no full manifest, each node refuses each of its banks once ([b
   The round that is waited for has only the room that its sums still need, and no more ([bug 184](bugs/184-room-that-is-kept-stops-a-small-model.md)).
 - Each call of the Go client reads the kit's terms and consents again, and fails while they cannot be read ([bug 186](bugs/186-an-open-kit-ignores-new-terms.md)).
 - A bank writes one more small file for each round that it signs for ([bug 185](bugs/185-stricter-terms-hide-the-base.md)).
+- A training program stops at its first save if its state folder cannot be locked, as on some network file systems ([bug 143](bugs/143-older-program-overwrites-the-head.md)).
 
 ## Formats
 

@@ -20,7 +20,9 @@ saved beside the checkpoint, with `-refused-` in its name, so neither is lost. A
 
 A lock for the program's whole life would have kept the replacement from starting while the old program is paused.
 
-On a file system that locks no folder, a program that is paused between that last look and the rename can still overwrite the file.
+On a file system that locks no folder, a program that was paused between that last look and the rename could at first still overwrite the file.
+A program now refuses to replace the head or the last update if it cannot take the lock. It keeps its head beside the checkpoint, and stops before it submits.
+The lock must hold for every program that uses the folder. A network file system that grants it on each machine separately looks like a local disk, so do not share a state folder between machines.
 
 ## The tests
 
@@ -30,10 +32,12 @@ In `python/tests/frameworks/test_loop_loses_nothing.py`:
   `test_a_program_that_wakes_up_after_saving_its_head_leaves_the_newer_last_update` fail without the fix.
 - `test_a_program_takes_no_fault_of_its_own_checkpoint_for_another_program` shows that an interrupted write, a deleted file and a damaged one stop nothing.
 
+`test_where_no_folder_can_be_locked_a_paused_program_overwrites_no_head`, in `python/tests/test_checkpoint.py`, fails without the refusal.
+
 ## What it cost
 
 Of two programs, the one that saves second stops, even if it is the newer. Each write of the head or of the last update reads the head once more.
-Nothing deletes the refused heads.
+Nothing deletes the refused heads. A training program cannot use a state folder that cannot be locked.
 
 ## The attack
 

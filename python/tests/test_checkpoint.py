@@ -1,6 +1,7 @@
 """The folder of checkpoints."""
 
 import errno
+import fcntl
 from pathlib import Path
 from typing import Any
 
@@ -54,3 +55,26 @@ def test_a_damaged_head_is_still_replaced(tmp_path: Path) -> None:
         path.write_bytes(damaged)
         file.write(head(2))
         assert rounds_in(tmp_path) == [2]
+
+
+def test_where_no_folder_can_be_locked_a_paused_program_overwrites_no_head(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    old, new = HeadFile(tmp_path / "head"), HeadFile(tmp_path / "head")
+    old.write(head(2))
+    new.read()
+    look, saved = old.check, [2]
+
+    def no_lock(*_: Any) -> None:
+        raise OSError(errno.ENOLCK, "No locks available")
+
+    def look_and_pause() -> None:
+        look()
+        new.write(head(8))
+        saved.append(8)
+
+    monkeypatch.setattr(fcntl, "flock", no_lock)
+    monkeypatch.setattr(old, "check", look_and_pause)
+    with pytest.raises(CheckpointError, match=r"cannot lock.*own head is in"):
+        old.write(head(3))
+    assert rounds_in(tmp_path) == sorted([saved[-1], 3])

@@ -51,7 +51,7 @@ def read(path: Path) -> Checkpoint | None:
     return checkpoint
 
 
-def write(path: Path, checkpoint: Checkpoint, check: Callable[[], None] = lambda: None) -> None:
+def write(path: Path, checkpoint: Checkpoint, check: Callable[[], None] | None = None) -> None:
     tensors = {name: np.asarray(array, order="C") for name, array in checkpoint.tensors.items()}
     metadata = {"format": FORMAT, "round": str(checkpoint.round), "sha256": _checksum(checkpoint)}
     replace(path, safetensors.numpy.save(tensors, metadata), check)
@@ -117,14 +117,22 @@ class HeadFile:
 
 
 @contextmanager
-def _only_writer(folder: Path) -> Iterator[None]:
+def _only_writer(folder: Path, *, must_lock: bool) -> Iterator[None]:
     """Waits for other writers, and then deletes what killed ones have left."""
     descriptor = os.open(folder, os.O_RDONLY)
     try:
-        with suppress(OSError):  # Some network file systems lock no folder. Nothing is deleted there.
+        try:
             fcntl.flock(descriptor, fcntl.LOCK_EX)
-            for leftover in folder.glob(f"{UNFINISHED}*"):
-                leftover.unlink()
+        except OSError as error:  # Some network file systems lock no folder. Nothing is deleted there.
+            if must_lock:
+                raise CheckpointError(
+                    f"cannot lock {folder} ({error.strerror}), so a save could overwrite another program's. "
+                    "Move the state folder to a local disk, and name it with state_dir=."
+                ) from error
+        else:
+            with suppress(OSError):
+                for leftover in folder.glob(f"{UNFINISHED}*"):
+                    leftover.unlink()
         yield
     finally:
         with suppress(OSError):  # Closing is not enough if the program has forked meanwhile.
@@ -132,20 +140,22 @@ def _only_writer(folder: Path) -> Iterator[None]:
         os.close(descriptor)
 
 
-def replace(path: Path, content: bytes, check: Callable[[], None] = lambda: None) -> None:
+def replace(path: Path, content: bytes, check: Callable[[], None] | None = None) -> None:
     """Writes a file so that a crash or a power cut leaves either the old content or the new.
 
     It calls check at the last moment, while no other program writes in the folder. That may raise.
+    If it cannot keep other programs out, the check would mean nothing, and it raises `CheckpointError`.
     """
     path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-    with _only_writer(path.parent):
+    with _only_writer(path.parent, must_lock=check is not None):
         descriptor, temporary = tempfile.mkstemp(dir=path.parent, prefix=UNFINISHED)
         try:
             with os.fdopen(descriptor, "wb") as file:
                 file.write(content)
                 file.flush()
                 os.fsync(file.fileno())
-            check()
+            if check is not None:
+                check()
             Path(temporary).replace(path)
         finally:
             Path(temporary).unlink(missing_ok=True)
