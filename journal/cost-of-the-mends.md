@@ -66,6 +66,7 @@ While a round has no full manifest, each node refuses each of its banks once ([b
 - Each call of the Go client reads the kit's terms and consents again, and fails while they cannot be read ([bug 186](bugs/186-an-open-kit-ignores-new-terms.md)).
 - A bank writes one more small file for each round that it signs for ([bug 185](bugs/185-stricter-terms-hide-the-base.md)).
 - A training program stops at its first save if its state folder cannot be locked, as on some network file systems ([bug 143](bugs/143-older-program-overwrites-the-head.md)).
+- A FLARE job no longer ends when some sites fail, so read its log. With `statistics=`, a site that fails before it has metrics holds the others up for `wait` ([bug 190](bugs/190-one-site-ends-a-flare-job.md)).
 
 ## Formats
 

@@ -1,0 +1,31 @@
+# Bug 190: In FLARE, one site's failed task ended the whole job
+
+Status: mended.
+
+## How it showed
+
+An independent tester of the clients found it. One of four sites had NaN in one update, or its bank was suspended. The round had its quorum of three, and yet the job
+ended with `FATAL_SYSTEM_ERROR`. Nothing was lost or wrong.
+
+## The cause
+
+By default FLARE's `FedAvg` needs an answer from every site that it selected, and `SealedSumRecipe` left it so.
+
+## The fix
+
+The recipe has FLARE pass over a failed task, as Flower does. The job still fails if no site of a round answers. A job that is not built from the recipe
+should give its `FedAvg` `ignore_result_error=True`.
+
+With `statistics=`, the other sites would then have waited for the failed site's metrics. So a site whose update is refused still sends them, as one that is too late does.
+
+## The tests
+
+`test_a_job_goes_on_without_a_suspended_bank` and `test_a_site_whose_update_is_refused_keeps_nobody_waiting_for_its_metrics`, in
+`python/tests/frameworks/test_flare_site_fails.py`, fail without the fix.
+
+## What it cost
+
+A job whose failing sites leave no quorum now runs through its rounds and publishes none. Its log has each failure.
+With `statistics=`, a site that sends no metrics, as when it fails before its script has answered, holds the others up for `wait`, which is an hour by default. They cannot tell it from a slow one.
+
+## The attack
