@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/sealedsum/sealedsum/cmd/internal/decimal"
 	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
 
@@ -46,5 +47,5 @@ func newRootCommand() *cobra.Command {
 	)
 	root.AddCommand(newLabCommands()...)
 	addHelp(root)
-	return root
+	return decimal.Flags(root)
 }
