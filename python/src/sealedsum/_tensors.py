@@ -192,6 +192,31 @@ def _place(tensor: Any) -> object:
     return object()  # It is tied to nothing.
 
 
+def overlap(tensors: Tensors, some: Iterable[str], others: Iterable[str]) -> tuple[str, str] | None:
+    """Returns one of some and one of others that lie in the same stretch of memory, if there are such."""
+    held = dict(tensors)  # as in `ties`
+    spans = {name: _span(held[name]) for name in others}
+    for name in some:
+        device, start, end = _span(held[name])
+        for other, (its_device, its_start, its_end) in spans.items():
+            if device == its_device and start < its_end and its_start < end:
+                return name, other
+    return None
+
+
+def _span(tensor: Any) -> tuple[str, int, int]:
+    """Returns a tensor's device, and the addresses at which it begins and ends."""
+    if hasattr(tensor, "data_ptr") and tensor.numel():
+        device, first, size = str(tensor.device), tensor.data_ptr(), tensor.element_size()
+        strides = [stride * size for stride in tensor.stride()]
+    elif isinstance(tensor, np.ndarray) and tensor.size:
+        device, first, size, strides = "cpu", tensor.ctypes.data, tensor.itemsize, list(tensor.strides)
+    else:
+        return "", 0, 0
+    reach = [(length - 1) * stride for length, stride in zip(tensor.shape, strides, strict=True)]
+    return device, first + sum(min(r, 0) for r in reach), first + sum(max(r, 0) for r in reach) + size
+
+
 def matching(names: Iterable[str], patterns: Patterns) -> set[str]:
     """A pattern that matches nothing is an error, since a misspelling could share a private layer."""
     names, found = list(names), set[str]()
