@@ -67,6 +67,7 @@ While a round has no full manifest, each node refuses each of its banks once ([b
 - A bank writes one more small file for each round that it signs for ([bug 185](bugs/185-stricter-terms-hide-the-base.md)).
 - A training program stops at its first save if its state folder cannot be locked, as on some network file systems ([bug 143](bugs/143-older-program-overwrites-the-head.md)).
 - A FLARE job no longer ends when some sites fail, so read its log. With `statistics=`, a site that fails before it has metrics holds the others up for `wait` ([bug 190](bugs/190-one-site-ends-a-flare-job.md)).
+- A script of Flower or FLARE must return every private floating-point tensor of `initial`, even a frozen one, apart from running statistics ([bug 203](bugs/203-a-result-without-the-head.md)).
 
 ## Formats
 

@@ -1,0 +1,47 @@
+"""A task of Flower or FLARE fails, before it sends anything, if it would undo a script's training."""
+
+from typing import Any
+
+import numpy as np
+import pytest
+import torch
+
+import sealedsum
+from sealedsum import LocalCluster
+from sealedsum._site import Options, Task
+from support import PATIENCE_S
+
+WEIGHT = np.arange(6, dtype=np.float32).reshape(2, 3) / 8
+
+
+def task(cluster: LocalCluster, initial: dict[str, Any]) -> Task:
+    options = Options(shared=None, clip=False, max_lag=0, wait=PATIENCE_S, optimizer=None)
+    return Task(cluster.banks()[0], initial, 0, options, restore=True)
+
+
+def test_a_private_view_of_a_shared_tensor_is_refused() -> None:
+    """Bug 202. Loading it would overwrite the average."""
+    with sealedsum.local_cluster({"base": WEIGHT}, banks=2) as cluster:
+        both: list[Any] = [WEIGHT, torch.tensor(WEIGHT, dtype=torch.bfloat16)]
+        for base in both:
+            for head in (base.T, base[1], base[:, 2]):
+                with pytest.raises(sealedsum.BadUpdate, match="is a view of"):
+                    task(cluster, {"base": base, "head": head})
+        copies = task(cluster, {"base": WEIGHT, "head": WEIGHT.T.copy()})
+        with pytest.raises(sealedsum.BadUpdate, match="is tied to"):
+            copies.submit({"base": WEIGHT + 1, "head": WEIGHT.T + 1}, 1)
+        assert cluster.banks()[0].status().receipts == 0
+
+        flat = torch.zeros(12)
+        neighbours = task(cluster, {"base": flat[:6].view(2, 3), "head": flat[6:].view(3, 2)})
+        assert neighbours.submit({"base": WEIGHT, "head": WEIGHT.T + 1}, 1)
+
+
+def test_a_result_without_the_head_is_refused() -> None:
+    """Bug 203. The next task would hand the script its untrained head again."""
+    with sealedsum.local_cluster({"base": WEIGHT}, banks=2) as cluster:
+        first = task(cluster, {"base": WEIGHT, "head": np.zeros(2), "steps": np.zeros((), np.int64)})
+        with pytest.raises(sealedsum.BadUpdate, match='does not return private "head"'):
+            first.submit({"base": WEIGHT + 1}, 1)
+        assert cluster.banks()[0].status().receipts == 0
+        assert first.submit({"base": WEIGHT + 1, "head": np.ones(2)}, 1)
