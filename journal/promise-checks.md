@@ -1630,6 +1630,17 @@ The last check had not reached three promises. These trials are in addition to t
 
 No holder's power was cut, and [bug 20](bugs/20-old-disk-of-a-holder.md) still breaks §H5.
 
+Six more runs had the programs of 25d19dd, for 130 s each. The first four play the kinds of episode that the whole check leaves out.
+
+| seed | cluster | rounds | faults | calls | violations |
+| --- | --- | --- | --- | --- | --- |
+| 227611 | `--nodes 3 --only storm storm-and-disk` | 42 | 79 | 4,130 | 0 |
+| 227612 | `--nodes 5 --only storm storm-and-disk` | 42 | 88 | 3,832 | 0 |
+| 227613 | `--nodes 3 --only few-files failing-calls` | 80 | 9 | 4,456 | 0 |
+| 227614 | `--nodes 3 --holders 4 --only killed-catching-up long-absence` | 39 | 13 | 3,348 | 0 |
+| 227615 | `--nodes 5 --edges 0.6` | 51 | 9 | 4,396 | 0 |
+| 227616 | `--nodes 3 --models cards --drills 0.5 --edges 0.4` | 123 | 10 | 7,725 | 0 |
+
 ### The overload that was not announced
 
 Harrowgate's burst was played alone, with a trace of each bank's connections and of its waits for a core. **Two different things make most banks miss the round while no node says `overloaded`.** Each row is one run.
