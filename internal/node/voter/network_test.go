@@ -3,9 +3,11 @@
 package voter
 
 import (
+	"bytes"
 	"crypto/tls"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 )
 
@@ -18,6 +20,7 @@ type network struct {
 	changed sync.Cond          // a link was restored, or a node died
 	cut     map[[2]string]bool // from, to
 	lives   map[string]int     // how often each node has died
+	noRaft  atomic.Value       // the name of a node that no new call of Raft's reaches or leaves
 }
 
 func (w *network) block(from, to string) {
@@ -115,6 +118,9 @@ func (w *network) pump(dst, src net.Conn, from, to string) {
 	for {
 		n, err := src.Read(buf)
 		if !w.pass(from, to) {
+			return
+		}
+		if name := w.noRaft.Load(); (name == from || name == to) && bytes.Contains(buf[:n], []byte("T /raft")) {
 			return
 		}
 		if _, writeErr := dst.Write(buf[:n]); err != nil || writeErr != nil {

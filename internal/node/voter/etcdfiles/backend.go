@@ -35,13 +35,17 @@ type Backend struct {
 	header      Header                              // guarded by the lock of the backend's BatchTx
 	membership  atomic.Pointer[recovery.Membership] // the header's, for those who must not wait for that lock
 	seals       atomic.Pointer[[]string]            // likewise
+	takings     atomic.Pointer[map[uint64]Taking]   // likewise
+	seat        seat
+	supplanted  atomic.Bool
 	damage      atomic.Pointer[error]
 	badLogReads atomic.Int32 // how many scrubs in a row could not read the log
 }
 
 // NewServer prepares etcd on a copy that Install has just written. It calls changed,
-// which must not block, after every write to the database and on finding damage.
-func NewServer(cfg config.ServerConfig, c *Copy, changed func()) (*Backend, error) {
+// which must not block, after every write to the database, on finding damage, and when it is supplanted.
+// process is the number by which this process takes its vote.
+func NewServer(cfg config.ServerConfig, c *Copy, process uint64, changed func()) (*Backend, error) {
 	cfg.DataDir = c.dataDir()
 	srv, err := etcdserver.NewServer(cfg)
 	if err != nil {
@@ -50,6 +54,8 @@ func NewServer(cfg config.ServerConfig, c *Copy, changed func()) (*Backend, erro
 	b := &Backend{Backend: srv.Backend(), Server: srv, changed: changed, start: c.Header.At, header: c.Header}
 	b.membership.Store(new(c.Header.Membership))
 	b.seals.Store(new(c.Header.Seals))
+	b.seat = seat{uint64(srv.MemberID()), process, c.Log.Last()}
+	b.noteTakings(c.Header)
 	b.useStamps()
 	if err := errors.Join(srv.KV().Restore(b), b.Damage()); err != nil {
 		srv.Cleanup()
@@ -247,9 +253,16 @@ type checkedBatchTx struct {
 	b *Backend
 }
 
-// LockInsideApply is called while etcd applies the entry after its applied
-// index. The entry has the term of the one before, since a term starts with an
-// empty entry. Members and alarms change only on this same goroutine.
+// applying is the entry after etcd's applied index. It has the term of the one
+// before, since a term starts with an empty entry.
+func (b *Backend) applying() recovery.Position {
+	return recovery.Position{
+		Term: max(b.start.Term, b.Server.Term()), Index: max(b.start.Index, b.Server.AppliedIndex()) + 1,
+	}
+}
+
+// LockInsideApply is called while etcd applies an entry. Members, alarms and
+// takings change only on this same goroutine.
 func (tx checkedBatchTx) LockInsideApply() {
 	srv := tx.b.Server
 	members := tx.b.Members()
@@ -262,8 +275,7 @@ func (tx checkedBatchTx) LockInsideApply() {
 
 	tx.BatchTx.LockInsideApply()
 	s := tx.b.header.withMembers(members)
-	s.At = recovery.Position{Term: max(tx.b.start.Term, srv.Term()), Index: max(tx.b.start.Index, srv.AppliedIndex()) + 1}
-	s.Alarms = alarms
+	s.At, s.Alarms, s.Takings = tx.b.applying(), alarms, tx.b.Takings()
 	if version != nil {
 		s.Version = version.String()
 	}

@@ -25,11 +25,12 @@ var headerKey = []byte("sealedsum-header")
 // its header is damaged. etcd's own notes of the position, the members and
 // the alarms have no checksum, so they are never read back.
 type Header struct {
-	recovery.Membership          // as of the last entry that could have changed a record
-	Removed             []uint64 `json:",omitempty"` // the most recently removed members
-	Alarms              [][]byte `json:",omitempty"`
-	Version             string   `json:",omitempty"` // the etcd version that the cluster runs at
-	Seals               []string `json:",omitempty"` // see SealKey
+	recovery.Membership                   // as of the last entry that could have changed a record
+	Removed             []uint64          `json:",omitempty"` // the most recently removed members
+	Alarms              [][]byte          `json:",omitempty"`
+	Version             string            `json:",omitempty"` // the etcd version that the cluster runs at
+	Seals               []string          `json:",omitempty"` // see SealKey
+	Takings             map[uint64]Taking `json:",omitempty"` // the last for each member
 	Compacted           int64
 	Records             digest
 }

@@ -3,6 +3,7 @@ package etcdfiles
 import (
 	"context"
 	"crypto/sha256"
+	"maps"
 	"math"
 	"reflect"
 	"slices"
@@ -39,7 +40,10 @@ func claimsToLead(m *raftpb.Message) bool {
 
 // raftField gives a field of etcd's Raft node, for which etcd has no method.
 func (b *Backend) raftField(name string) reflect.Value {
-	field := reflect.ValueOf(b.Server).Elem().FieldByName("r").FieldByName(name)
+	return exposed(reflect.ValueOf(b.Server).Elem().FieldByName("r").FieldByName(name))
+}
+
+func exposed(field reflect.Value) reflect.Value {
 	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem()
 }
 
@@ -52,7 +56,7 @@ func (b *Backend) useStamps() {
 	field := b.raftField("transport")
 	transport := field.Interface().(*rafthttp.Transport)
 	transport.RemoveAllPeers() // Each has kept the old receiver.
-	transport.Raft = &stampChecker{Raft: b.Server, seals: b.Seals, lacks: map[uint64]bool{}}
+	transport.Raft = &stampChecker{Raft: b.Server, db: b, seals: b.Seals, lacks: map[uint64]bool{}}
 	for _, m := range b.Server.Cluster().Members() {
 		if m.ID != b.Server.MemberID() {
 			transport.AddPeer(m.ID, m.PeerURLs)
@@ -67,19 +71,25 @@ type stamper struct {
 	log raft.Storage
 }
 
-// Send puts the stamp in the field for a snapshot, which these messages do not use.
+// Send puts the stamp in the fields for a snapshot and a vote, which these messages do not use.
+// Besides the seals, it says which process last took the receiver's vote: see takings.go.
 func (s stamper) Send(messages []*raftpb.Message) {
-	stamp := sync.OnceValue(s.stamp)
+	stamp := sync.OnceValues(s.stamp)
 	for _, m := range messages {
 		if claimsToLead(m) {
-			m.Snapshot = &raftpb.Snapshot{Data: stamp()}
+			seals, takings := stamp()
+			t := takings[m.GetTo()]
+			m.Snapshot = &raftpb.Snapshot{Data: seals}
+			if t.At.Index != 0 {
+				m.Vote, m.Snapshot.Metadata = &t.Process, &raftpb.SnapshotMetadata{Term: &t.At.Term, Index: &t.At.Index}
+			}
 		}
 	}
 	s.Transporter.Send(messages)
 }
 
 // stamp covers the entries that are not applied yet, since a new leader may not know that they are committed.
-func (s stamper) stamp() (stamp []byte) {
+func (s stamper) stamp() (stamp []byte, takings map[uint64]Taking) {
 	first, _ := s.log.FirstIndex()
 	last, _ := s.log.LastIndex()
 	var entries []*raftpb.Entry
@@ -89,11 +99,19 @@ func (s stamper) stamp() (stamp []byte) {
 	for _, seal := range slices.Concat(s.db.Seals(), withSealsOf(nil, entries, last)) {
 		stamp = append(stamp, stampOf(seal)...)
 	}
-	return stamp
+	takings = map[uint64]Taking{}
+	maps.Copy(takings, s.db.Takings())
+	for _, e := range entries {
+		if member, taking := takingIn(e); member != 0 && taking.At.After(takings[member].At) {
+			takings[member] = taking
+		}
+	}
+	return stamp, takings
 }
 
 type stampChecker struct {
 	rafthttp.Raft
+	db    *Backend
 	seals func() []string
 
 	mu sync.Mutex
@@ -104,7 +122,11 @@ type stampChecker struct {
 
 // Process leaves a removed member to etcd, which tells it so.
 func (c *stampChecker) Process(ctx context.Context, m *raftpb.Message) error {
+	stamped := stampedTaking(m)
 	if claimsToLead(m) && !c.IsIDRemoved(m.GetFrom()) && c.lacksSeal(m) {
+		return nil
+	}
+	if c.db != nil && !c.IsIDRemoved(m.GetFrom()) && !c.db.admits(m, stamped) {
 		return nil
 	}
 	return c.Raft.Process(ctx, m)
@@ -117,7 +139,7 @@ func (c *stampChecker) lacksSeal(m *raftpb.Message) bool {
 	if m.Snapshot != nil {
 		seals := c.seals()
 		c.lacks[m.GetFrom()] = len(seals) > 0 && !hasStamp(m.Snapshot.Data, stampOf(seals[len(seals)-1]))
-		m.Snapshot = nil
+		m.Snapshot, m.Vote = nil, nil
 	}
 	return c.lacks[m.GetFrom()]
 }

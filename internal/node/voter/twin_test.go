@@ -1,0 +1,125 @@
+//go:build unix
+
+package voter
+
+import (
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
+)
+
+// moveElsewhere gives a node's address and an empty disk to its next process.
+// It returns the present one as a node that nobody calls.
+func (n *node) moveElsewhere() *node {
+	old := &node{c: n.c, name: n.name, cfg: n.cfg, process: n.swap(nil)}
+	n.c.t.Cleanup(func() { kill(old) })
+	n.cfg.Dir = filepath.Join(filepath.Dir(n.cfg.Dir), "elsewhere")
+	return old
+}
+
+// pickThree names the voters by their parts. The leader is the one that is moved, or else the first of the others.
+func pickThree(c *cluster, moveLeader bool) (moved, first, second *node) {
+	leader := c.leader()
+	others := c.without(leader)
+	if moveLeader {
+		return leader, others[0], others[1]
+	}
+	return others[0], leader, others[1]
+}
+
+// Bug 192. The new process and one voter commit a write. The third voter and the old process are a majority too.
+func TestAFrozenVoterDoesNotWakeWithAVoteThatAnotherProcessHasTaken(t *testing.T) {
+	t.Parallel()
+	for name, moveLeader := range map[string]bool{"follower": false, "leader": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 3)
+			moved, first, second := pickThree(c, moveLeader)
+			c.verify(c.nodes...)
+			moved.signal(syscall.SIGSTOP)
+			old := moved.moveElsewhere()
+			start(moved)
+			c.awaitVoters(c.nodes...)
+			c.verify(c.nodes...)
+
+			// The third voter has only its disk to tell it of the new process.
+			kill(second)
+			c.write(first)
+			start(second)
+			c.awaitVoters(c.nodes...)
+			c.isolate(second)
+			c.write(first)
+			kill(first, moved)
+			moved.swap(old.swap(nil))
+			c.heal()
+			moved.signal(syscall.SIGCONT)
+			c.refuses(second)
+			c.refuses(moved)
+
+			// The old process is now the only one, and is not shut out.
+			start(first)
+			c.awaitVoters(c.nodes...)
+			c.verify(c.nodes...)
+		})
+	}
+}
+
+func TestOfTwoRunningProcessesTheOneAtTheNodesAddressKeepsTheVote(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	moved, first, _ := pickThree(c, false)
+	c.verify(c.nodes...)
+	old := moved.moveElsewhere()
+	start(moved)
+	c.awaitVoters(c.nodes...)
+	c.awaitReason(old, "another process")
+	c.verify(c.nodes...)
+
+	kill(moved)
+	moved.swap(old.swap(nil))
+	c.awaitVoters(c.nodes...)
+	kill(first)
+	c.verify(c.without(first)...)
+}
+
+func TestAVoteThatWasTakenWithNoQuorumIsRecordedAfterwards(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	moved, first, second := pickThree(c, false)
+	c.verify(c.nodes...)
+	moved.signal(syscall.SIGSTOP)
+	old := moved.moveElsewhere()
+	kill(first, second)
+	start(c.nodes...)
+	c.awaitVoters(c.nodes...)
+	c.verify(c.nodes...)
+	old.signal(syscall.SIGCONT)
+	c.awaitReason(old, "another process")
+	c.verify(c.nodes...)
+}
+
+// What is left of bug 192. The third voter answers the comparison of logs, and hears nothing of Raft after it.
+func TestAVoteThatWasTakenWithNoQuorumIsNotUsedTwice(t *testing.T) {
+	t.Parallel()
+	if knownbug.Stands(t, "bug 192", "without a true quorum") {
+		return
+	}
+	c := startCluster(t, 3)
+	moved, first, second := pickThree(c, false)
+	c.verify(c.nodes...)
+	c.network.noRaft.Store(second.name)
+	moved.signal(syscall.SIGSTOP)
+	old := moved.moveElsewhere()
+	kill(first)
+	start(moved, first)
+	c.write(first)
+	kill(first, moved)
+	moved.swap(old.swap(nil))
+	c.network.noRaft.Store("")
+	moved.signal(syscall.SIGCONT)
+	if out, err := second.call(call{Timeout: patience / 3}); err == nil {
+		t.Fatalf("%v answered %+v without a true quorum", second, out)
+	}
+}
