@@ -73,5 +73,6 @@ While a round has no full manifest, each node refuses each of its banks once ([b
 
 The protocol is now 12, kits and data folders are 4, and backups are 5. Nothing converts older ones.
 A ledger leader's Raft messages carry 8 bytes for each seal, and each revocation of a node adds about two seals ([bug 1](bugs/01-revoked-node-replaces-the-ledger.md)).
+They also say which process has the receiver's vote, and a voter's start takes one more commit ([bug 192](bugs/192-two-processes-with-one-vote.md)).
 A framework's metrics take twice the cells, in a part of their own, so all banks must upgrade together.
 `Scoring` needs a summed model of its own.

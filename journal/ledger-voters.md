@@ -27,7 +27,7 @@ Every start goes one of two ways. Both end by writing a new data folder and rena
 database as of that entry. The entry was proposed after the node's earlier run ended, so it follows
 everything that run acknowledged, and the leader's record of it is not ahead of the copy. A vote that
 the node has forgotten can no longer elect anyone: any majority includes a member that holds the new
-entry, and refuses a candidate without it.
+entry, and refuses a candidate without it. If the earlier run has not ended, [the entry stops it](bugs/192-two-processes-with-one-vote.md).
 
 **There is none.** The node asks every node it knows for its last entry, highest term and membership.
 It goes on only when all voters named by the newest log have answered, and none has a leader, which

@@ -1,0 +1,58 @@
+# Bug 192: Two processes of one voter share its vote, and a round publishes twice
+
+Status: partly mended.
+
+## How it showed
+
+An independent tester of the core found it with unchanged programs, on seven nodes. A voter's machine froze, and its node was started on another, at the same address and with an empty disk.
+The network then split, and the frozen machine woke on the side that did not have the new one. Each side had three of five votes, and each published round 2, with other banks. It showed three times of three.
+
+## The cause
+
+A voter that restarts keeps its member in Raft. [The argument for that](../ledger-voters.md) assumed that its earlier run had ended, and nothing made sure of it.
+
+## The fix
+
+Each process draws a random number. Before it gets a copy of the ledger, the other voters commit an entry that gives the member's vote to that number. The database's header keeps the last such entry of each member.
+A leader or a candidate puts it in the stamp of each message to that member, even if it has not applied it yet. The code is in `voter/etcdfiles/takings.go`.
+
+A process stops etcd when a message, an entry or a snapshot shows that another has taken its vote since it started, and Raft never sees that message. So the old process acknowledges nothing from that entry on, and votes for no
+candidate that has the entry. A candidate that lacks it cannot win, because a majority committed it without either process.
+
+The old process then asks who answers at its node's address. While another process does, it waits and says why. Otherwise it recovers as after any restart, and may take the vote back.
+
+No member refuses another, and no clock or counter on a disk is used. So an old disk, a full stop, an override or a restore cannot shut an only process out. An entry that is late, or that a lying node has forged, makes it recover once more.
+
+If the old process leads, and still reaches the others, the new one does not get the vote until the old one is switched off.
+
+## What is still open
+
+With no quorum, a process gets its vote by comparing logs, and nothing can be committed first. It writes the entry as soon as there is a leader, but its own vote then counts towards that commit.
+So the bug stands if voters that make a majority with the old process answer the comparison, and are cut off before the entry reaches them. That is the time of one election, unless only Raft's calls fail.
+It also stands while two running processes have both passed a comparison, and neither's entry is committed.
+
+Two ways to close that were worked out on paper, and not built:
+
+- A new member for each restart needs a quorum to add it, which is just what is missing here.
+- The voters could remember which process took part in a comparison, and refuse any other. They forget that when they restart, and would have to learn it again from reports that can be late.
+  A late report would make them refuse the honest, only process, after any power cut. That is worse than the bug, unless a second mechanism mends it.
+
+Switch the old machine off before you start its node elsewhere. The runbook and the operations guide now say so.
+
+## The tests
+
+In `internal/node/voter`, these fail without the fix:
+
+- `TestAFrozenVoterDoesNotWakeWithAVoteThatAnotherProcessHasTaken`, for a follower and for a leader. It also shows that the old process votes again once it is the only one.
+- `TestOfTwoRunningProcessesTheOneAtTheNodesAddressKeepsTheVote`
+- `TestAVoteThatWasTakenWithNoQuorumIsRecordedAfterwards`
+
+`TestWhatStopsAProcessWhoseVoteIsTaken`, in `etcdfiles`, has each kind of message. `TestAVoteThatWasTakenWithNoQuorumIsNotUsedTwice` shows what is open, and is expected to fail.
+In the tester's case the second side now gives no receipt. The voters' simulation has one process for each node, and does not cover this.
+
+## What it cost
+
+One more commit when a voter starts, and about 30 bytes in a leader's messages to it. The call for a copy names the process, which is part of protocol 12. The database's header has one more field, which may be absent.
+A lying node can make a voter recover again, as often as it likes. It could stop the ledger before, too.
+
+## The attack
