@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
-	"github.com/sealedsum/sealedsum/internal/shared/must"
 )
 
 // Bug 192.
@@ -18,7 +17,8 @@ func TestWhatStopsAProcessWhoseVoteIsTaken(t *testing.T) {
 	const member, own, other = 1, 7, 8
 	at := func(term uint64) recovery.Position { return recovery.Position{Term: term, Index: 1} }
 	entry := func(of, process, term uint64) []*raftpb.Entry {
-		data := must.Get(proto.Marshal(&pb.InternalRaftRequest{DeleteRange: TakingRequest(of, process)}))
+		data, err := proto.Marshal(&pb.InternalRaftRequest{DeleteRange: TakingRequest(of, process)})
+		must(t, err)
 		return []*raftpb.Entry{{Term: &term, Index: new(uint64(1)), Data: data}}
 	}
 	for name, tc := range map[string]struct {
@@ -38,14 +38,14 @@ func TestWhatStopsAProcessWhoseVoteIsTaken(t *testing.T) {
 		"another member's":               {kind: raftpb.MsgApp, logged: entry(3, other, 3), carried: entry(3, other, 3)},
 	} {
 		sender, log := senderWith(t, nil), raft.NewMemoryStorage()
-		must.Do(log.Append(tc.logged))
+		must(t, log.Append(tc.logged))
 		sender.log = log
 		sender.db.takings.Store(&map[uint64]Taking{member: tc.applied})
 		db, to := &Backend{seat: seat{member, own, at(2)}, changed: func() {}}, &wire{}
 		receiver := &stampChecker{Raft: to, db: db, seals: func() []string { return nil }, lacks: map[uint64]bool{}}
 		m := &raftpb.Message{Type: &tc.kind, From: new(uint64(2)), To: new(uint64(member)), Entries: tc.carried}
 		sender.Send([]*raftpb.Message{m})
-		must.Do(receiver.Process(t.Context(), m))
+		must(t, receiver.Process(t.Context(), m))
 		if db.IsSupplanted() != tc.stops || (to.taken == nil) != tc.stops || to.taken.GetVote() != 0 {
 			t.Errorf("%s: it should stop: %v; Raft was given %v", name, tc.stops, to.taken)
 		}
