@@ -91,6 +91,10 @@ func runNode(config string) error {
 	http.Handle("/nodes", handle(func(nodes []Node) (bool, error) { v.SetNodes(nodes); return true, nil }))
 	http.Handle("/call", handle(func(c call) (outcome, error) { return c.run(v.Conn()) }))
 	http.Handle("/churn", handle(func(c churn) (bool, error) { return true, c.run(v.Conn()) }))
+	http.Handle("/taken", handle(func(struct{}) (bool, error) {
+		s := v.running()
+		return s != nil && s.db.Takings()[s.id()].Process == v.process, nil
+	}))
 	go http.Serve(control, nil)
 	json.NewEncoder(os.Stdout).Encode(addresses{cfg.ListenClient, cfg.ListenPeer, control.Addr().String()})
 

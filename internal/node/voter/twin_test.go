@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 )
@@ -36,8 +37,8 @@ func TestAFrozenVoterDoesNotWakeWithAVoteThatAnotherProcessHasTaken(t *testing.T
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, 3)
-			moved, first, second := pickThree(c, moveLeader)
 			c.verify(c.nodes...)
+			moved, first, second := pickThree(c, moveLeader)
 			moved.signal(syscall.SIGSTOP)
 			old := moved.moveElsewhere()
 			start(moved)
@@ -69,8 +70,8 @@ func TestAFrozenVoterDoesNotWakeWithAVoteThatAnotherProcessHasTaken(t *testing.T
 func TestOfTwoRunningProcessesTheOneAtTheNodesAddressKeepsTheVote(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	moved, first, _ := pickThree(c, false)
 	c.verify(c.nodes...)
+	moved, first, _ := pickThree(c, false)
 	old := moved.moveElsewhere()
 	start(moved)
 	c.awaitVoters(c.nodes...)
@@ -87,14 +88,16 @@ func TestOfTwoRunningProcessesTheOneAtTheNodesAddressKeepsTheVote(t *testing.T) 
 func TestAVoteThatWasTakenWithNoQuorumIsRecordedAfterwards(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	moved, first, second := pickThree(c, false)
 	c.verify(c.nodes...)
+	moved, first, second := pickThree(c, false)
 	moved.signal(syscall.SIGSTOP)
 	old := moved.moveElsewhere()
 	kill(first, second)
 	start(c.nodes...)
 	c.awaitVoters(c.nodes...)
-	c.verify(c.nodes...)
+	c.await("the ledger names the new process", func() (taken bool) {
+		return moved.post("/taken", time.Second, nil, &taken) == nil && taken
+	})
 	old.signal(syscall.SIGCONT)
 	c.awaitReason(old, "another process")
 	c.verify(c.nodes...)
@@ -107,8 +110,8 @@ func TestAVoteThatWasTakenWithNoQuorumIsNotUsedTwice(t *testing.T) {
 		return
 	}
 	c := startCluster(t, 3)
-	moved, first, second := pickThree(c, false)
 	c.verify(c.nodes...)
+	moved, first, second := pickThree(c, false)
 	c.network.noRaft.Store(second.name)
 	moved.signal(syscall.SIGSTOP)
 	old := moved.moveElsewhere()
@@ -119,7 +122,7 @@ func TestAVoteThatWasTakenWithNoQuorumIsNotUsedTwice(t *testing.T) {
 	moved.swap(old.swap(nil))
 	c.network.noRaft.Store("")
 	moved.signal(syscall.SIGCONT)
-	if out, err := second.call(call{Timeout: patience / 3}); err == nil {
+	if out, err := second.call(call{Timeout: patience}); err == nil {
 		t.Fatalf("%v answered %+v without a true quorum", second, out)
 	}
 }
