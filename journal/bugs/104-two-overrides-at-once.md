@@ -30,7 +30,7 @@ Seed 2063 showed a third way, once the mend of bug 183 had changed the simulatio
 It counted those two against the five, took them for a minority, and did not wait for the node that had just overridden. It now counts them against the three (`TestALostMajorityIsCountedAmongTheVotersThatWereLeft`).
 In seed 1035 a gone voter turned up just after an override, and told another node that the one that had acted had no vote. That node took itself for the first, fetched the overridden log, and overrode too.
 It now starts again if the log that it fetches has been overridden since its survey (`TestScripts`). And a node that hears from one that was named as gone must hear every other (`TestAGoneVoterThatTurnsUpLeadsToNoSecondOverride`).
-By reading, a gone voter that turns up in the middle of a survey can still mislead a node that has the newest log itself. No test shows that.
+Seed 1467 was alike, but the second node had the newest log itself. A node that has announced an override now stays the first (`TestANodeThatHasAnnouncedAnOverrideStaysTheFirst`).
 
 ## What is left
 

@@ -387,3 +387,19 @@ func TestAGoneVoterThatTurnsUpLeadsToNoSecondOverride(t *testing.T) {
 		t.Errorf("promise 4: a may have overridden unheard, and b does %+v", action)
 	}
 }
+
+// While b's survey is under way, a answers and then overrides, and a gone voter tells b that a had lost its vote.
+// Seed 1467 of TestDisasters had this.
+func TestANodeThatHasAnnouncedAnOverrideStaysTheFirst(t *testing.T) {
+	a, b := idle("a", 9), idle("b", 9)
+	for _, r := range []*Report{&a, &b} {
+		r.Override, r.SkipsRounds, r.Gone, r.Nodes = true, true, []string{"c"}, r.Log.Members.Peers()
+	}
+	b.Membership, b.Announcements = Membership{At: Position{2, 15}, Members: membersNamed("bc")}, Announcements{"a": 2}
+	if _, action := surveyed(b, a); action.Kind != Wait || !strings.Contains(action.Reason, "waiting for a") {
+		t.Errorf("promise 4: a may have overridden, and b does %+v", action)
+	}
+	if _, action := surveyed(a, b); action.Kind != Announce {
+		t.Errorf("a was cut short and is told again, and does %+v", action)
+	}
+}
