@@ -32,7 +32,7 @@ While a round has no full manifest, each node refuses each of its banks once ([b
 - After a full stop, the ledger waits for every node that may hold its last writes. If one is gone, an operator must override. Run five nodes or more.
 - With one of three nodes dead, a second that has an old or empty disk waits for it, or for an operator.
 - An override must be given on every node that is left. If one voter of three is gone, or two of five, it needs `--first-round` or `--disks-are-current`.
-- With one voter of two gone, or two of four, an override needs `--first-round`, and so gives up the open round. It also waits until every sound voter has written a note,
+- With half of the voters and half of all nodes gone, an override needs `--first-round`, and so gives up the open round. It also waits until every sound voter has written a note,
   and one with `--first-round` that is cut short after that must be given again ([bug 183](bugs/183-a-voter-that-missed-an-override.md)).
 - After the loss of a majority, `--gone` must name every dead node, with a vote or not. A node that ran through a lossy override exits once.
 - A node whose ledger fails takes up to 30 s longer to exit. One that starts can keep banks waiting for 2 s, while it asks for orders that it may lack.

@@ -42,13 +42,15 @@ The node shows it by a note of its own, which it writes before it announces and 
 An override with a first round writes no such note. A voter deletes the notes about others when it next votes, and takes a damaged note for a damaged log.
 
 The voters that are named as gone get no note, so they must be too few to go on by themselves. One of two and two of four are enough for that. So an override with half of the voters gone now needs `--first-round`.
+That rule at first made `TestAnOverrideKeepsWhatAVoterThatStartsLaterHolds` fail now and then: one node of three had just lost its vote, so the loss of one other cost the open round.
+It now holds only if half of all the nodes are gone too (`TestOneGoneNodeOfThreeCostsNoRoundThoughAnotherHadLostItsVote`).
 
 **A simpler rule was not taken:** to demand `--first-round` whenever an override goes on without some voter, and delete `--disks-are-current`. Every power cut that kills one machine would then drop confirmed receipts,
 against §S4 and §F14. Nor would it be enough. If the node that overrode comes back with an empty disk, the voters go on with no override at all, as §S2 says that they must after the loss of one disk.
 
 ## What is left
 
-An override with `--first-round` may name half of the voters as gone, or more, and nothing can be written to their disks. If they turn up after all, and every disk that saw the override is lost, they can go on from before it.
+An override may name half of the voters as gone if it hears most nodes, or more with `--first-round`, and nothing can be written to their disks. If they turn up after all, and every disk that saw the override is lost, they can go on from before it.
 That needs `--disks-are-current`, or the other voters' names on empty disks. A round that was given up then publishes, and later the numbers from the first round on are used again.
 
 No rule for the nodes can mend this. Those voters have the same disks, and get the same answers, as in a cluster that has merely lost one disk in a power cut, where they must go on and keep every receipt.
@@ -69,7 +71,7 @@ Seeds 2063, 1035 and 1467 showed faults of [bug 104](104-two-overrides-at-once.m
 
 ## What it cost
 
-- With one voter of two gone, or two of four, an override gives up the open round, though the others have every write. The lost voter's kit on an empty disk avoids that, unless [bug 177](177-the-second-of-two-voters.md) is in the way.
+- With half of the voters and half of all nodes gone, an override gives up the open round, though the others have every write. The lost voter's kit on an empty disk avoids that, unless [bug 177](177-the-second-of-two-voters.md) is in the way.
 - An override waits for a voter that cannot write its note, or that has not been told who is gone. One with a first round that is cut short after its announcement must be given again.
 - A lying node can announce an override to a voter that has no leader. The next full stop then needs `--first-round`, unless that voter has restarted beside a running ledger before.
 - A voter's report has one more field, and its folder may have one more file. The protocol is now 12.

@@ -138,6 +138,7 @@ var disasterBugs = []plantedBug{
 	{"a log with few voters excuses the other nodes (bug 4)", "witnesses.go",
 		"if len(voters) <", "if !$ && len(voters) <"},
 	{"an override waits for nobody (bug 5)", "machine.go", "&& !awaited &&", "&& ($ || !awaited) &&"},
+	{"an override waits for nobody (bug 5)", "machine.go", "len(silent) > 0 {", "!$ && len(silent) > 0 {"},
 	{"an override gives up no round (bug 6)", "compare.go", "!hasRoomToLeap(c.term)\n",
 		"!hasRoomToLeap(c.term)\nc.inDoubt = c.inDoubt && !$\n"},
 	{"an override trusts every disk (bug 6)", "machine.go", "|| m.first.restsOnDisks",

@@ -403,3 +403,12 @@ func TestANodeThatHasAnnouncedAnOverrideStaysTheFirst(t *testing.T) {
 		t.Errorf("a was cut short and is told again, and does %+v", action)
 	}
 }
+
+// a was down for long enough to lose its vote. Then the power fails, and only c is lost.
+func TestOneGoneNodeOfThreeCostsNoRoundThoughAnotherHadLostItsVote(t *testing.T) {
+	a, b := idle("a", 5), toldThatDisksAreCurrent(idle("b", 9), "c")
+	b.Candidates, b.Nodes, b.Log.Members = b.Log.Members.Peers(), b.Log.Members.Peers(), membersNamed("bc")
+	if _, action := surveyed(b, a); action.Kind != Announce {
+		t.Errorf("b has every write, and does %+v", action)
+	}
+}
