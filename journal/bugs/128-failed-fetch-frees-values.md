@@ -42,3 +42,6 @@ A second check attacked these mends by reading, and found no fault. Only `Fetch`
 
 The command now writes its output first, and the note only if that has succeeded. For that the Go client has one more option, `Deliver`. If the note then cannot be written, the command fails although its output is there.
 `fetch-that-cannot-write.txtar` in `cmd/sealedsum/testdata` failed before. No client can know whether a program went on to read a result that it was given.
+
+An independent check ran the command into a full device, a missing folder, a pipe that was closed, and a pipe that nobody read until the command was killed. None left a note, and the next fetch that succeeded did.
+With `--restored`, it tried the full device and a file, with the same results. The test fails if the note comes first.

@@ -27,4 +27,7 @@ They run the real `publish`, but sign the other operator's order themselves. The
 
 ## The attack
 
-Not yet made.
+An independent check found no fault. By reading, the chain that confirms a place is the longer of two nodes', so one liar cannot shorten it, and an order that is signed for a false hash cannot be filed. Both tests fail without the check.
+
+On three honest processes it ran `publish` of a key, `model add`, and `model reshape` of the first and of an added model. All succeeded with a node dead, with one frozen, and while another command changed a setting two or three times a second.
+With the frozen node, `publish` for six models took 25 s. Rounds then published rightly.

@@ -25,4 +25,6 @@ Each of these commands reads a status and a second snapshot. They needed two nod
 
 ## The attack
 
-Not yet made.
+An independent check found no fault, in the runs of [bug 188](188-an-order-that-is-held-back.md#the-attack). By reading, the plans use no field that the agreed snapshot leaves out. The test fails without the fix.
+
+By reading, two things still come from one node's snapshot. One is whether a bank is new, and so gets a least weight by default, when it is enrolled. The other is the checks by which `publish` refuses a file before it signs anything.

@@ -25,4 +25,7 @@ Such a node's own changes to `node.toml` must be made again. The former file is 
 
 ## The attack
 
-Not yet made.
+An independent check reran the tester's case and its control, which pass. The test fails without the fix. By reading, only an answer to the kit's own request replaces the files, and a repeated command leaves `node.toml.old` alone.
+
+The tester had found a second way to the same end, which the fix left. `deal --add` gives more seeds to the original kits that still lie in the deal's folder, and a restore with those then waits for the added nodes, or for ever.
+The guide said that the original kits will do if no node has been removed. It now also requires that none has been added. The programs do not check that.

@@ -29,4 +29,6 @@ Every node reads its certificate's file once a minute.
 
 ## The attack
 
-Not yet made.
+An independent check reran the tester's two cases, with one node's kit turning read-only for a moment, and turning writable. After the old certificate had ended, the two other nodes restarted and rejoined.
+A first run of the second case showed nothing, since the busy machine let a bank's 25 s certificate end first. The test fails without the fix.
+It found no new fault. A write that has failed is repeated only after a minute.

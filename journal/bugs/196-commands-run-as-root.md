@@ -25,4 +25,4 @@ Nothing.
 
 ## The attack
 
-Not yet made.
+An independent check ran the tester's override and restore as the nodes' user, as the guides now say, and both pass. The programs are unchanged, so an operator who runs them as root still has to `chown` the files. systemd itself was not run.

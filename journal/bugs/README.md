@@ -203,7 +203,7 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [195](195-the-ledger-keeps-an-old-certificate.md) | The ledger keeps an old certificate if the kit becomes read-only or writable while the node runs | partly mended |
 | [196](196-commands-run-as-root.md) | An override or a restore that is run as root keeps the node from starting | mended |
 | [197](197-a-state-of-copies.md) | `SharedBase` loaded nothing into a model whose `state_dict()` gives copies | mended |
-| [198](198-another-federations-ledger.md) | Nodes take another federation's ledger for their own, and expire its rounds | mended |
+| [198](198-another-federations-ledger.md) | Nodes take another federation's ledger for their own, and expire its rounds | partly mended |
 | [199](199-long-whole-numbers.md) | `Statistics` rounded whole numbers above 2^53 | mended |
 | [200](200-a-burst-starves-the-ledger.md) | A burst at nodes that are short of processor time starves the ledger, and no bank gets a receipt | open |
 | [202](202-a-transposed-tie.md) | In Flower and FLARE, a private view of a shared tensor overwrote every average | mended |

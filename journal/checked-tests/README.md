@@ -46,3 +46,4 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed tests: two voters after an override](two-voters.md)
 - [Changed tests: several models on small disks](small-disks.md)
 - [Changed tests: a bank's copy of a manifest](short-copies.md)
+- [Changed tests: the user that runs a restore or an override](the-nodes-user.md)
