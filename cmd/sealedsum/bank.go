@@ -55,7 +55,7 @@ func weightsCommand(mayEnrol bool, cmd *cobra.Command) *cobra.Command {
 		if *limit == 0 {
 			return errors.New("--cap must be at least 1; to keep a bank out, use 'sealedsum bank suspend'")
 		}
-		ledger, err := operate.Snapshot(ctx, c)
+		ledger, err := c.AgreedPolicy(ctx)
 		if err != nil {
 			return err
 		}

@@ -28,3 +28,5 @@ Each of these commands reads a status and a second snapshot. They needed two nod
 An independent check found no fault, in the runs of [bug 188](188-an-order-that-is-held-back.md#the-attack). By reading, the plans use no field that the agreed snapshot leaves out. The test fails without the fix.
 
 By reading, two things still come from one node's snapshot. One is whether a bank is new, and so gets a least weight by default, when it is enrolled. The other is the checks by which `publish` refuses a file before it signs anything.
+
+The first was then run, and mended in the same way: `bank cap` and `bank enrol` take the roster from two nodes. `TestOneNodeCannotHideABankFromTheCommandThatSetsItsCap` failed before.

@@ -124,3 +124,17 @@ func TestOneNodeCannotHaveAReshapeBringBackOldLimits(t *testing.T) {
 		}
 	}
 }
+
+// The roster decides whether a name is known, and which least weight a bank gets.
+func TestOneNodeCannotHideABankFromTheCommandThatSetsItsCap(t *testing.T) {
+	v := newVictim(t, nil)
+	forged := must.Get(operate.Snapshot(v.ctx, v.operator))
+	forged.Members = nil
+	liar := v.standIn(0, v.OperatorKit(), func(w http.ResponseWriter, r *http.Request) bool {
+		return r.URL.RequestURI() == "/v1/ledger" && json.NewEncoder(w).Encode(forged) == nil
+	})
+	for range 20 { // The command picks the node that it asks.
+		must.Do(kit.SetNodes(v.OperatorKit(), []kit.Address{liar, v.operator.Federation().Nodes[1]}))
+		v.wantOutput("bank cap --cap 999 bank-0001", v.OperatorKit(), "revision")
+	}
+}
