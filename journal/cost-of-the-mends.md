@@ -58,6 +58,7 @@ While a round has no full manifest, each node refuses each of its banks once ([b
 - With key holders, `max_lag` has no effect, and a holder needs about five times the disk.
 - Nodes whose chains of orders differ serve no bank until an operator stops one side ([bug 135](bugs/135-deleted-order-goes-unnoticed.md#asking-on-and-comparing-chains)).
 - Each node calls every other about once a minute for each model, to hear of orders that it has missed ([bug 135](bugs/135-deleted-order-goes-unnoticed.md#asking-now-and-then)).
+- Each node reads all the nodes' letters and writes them to one more file, at each start and each `publish` ([bug 205](bugs/205-a-full-stop-and-a-lost-renewal.md)).
 - A node with an empty disk serves no bank and signs nothing until two others answer, or the only one that is not revoked ([bug 135](bugs/135-deleted-order-goes-unnoticed.md)).
 - A forger that spoils the last round's record and hides its manifest stops the rounds until a restore ([bug 130](bugs/130-forged-links.md)). Each published round's record has two more hashes.
 - On disks that are nearly full, a model waits for another's round to publish, if that has its quorum ([bug 174](bugs/174-room-for-another-models-sums.md)).

@@ -22,7 +22,7 @@ so every route of the API would refuse it, and it is never handed to them. It do
 The one answer is the authority's letter for that very key, after a fresh look at the revocations. So a revoked key gets nothing, and nor does one that the authority has not renewed.
 Whoever has stolen a key that the authority did renew gets its new certificate. That was never secret: the node shows it to anybody who connects. A stolen key must be revoked, as before.
 
-Banks, operators and key holders do not do this, and still need `join accept` after such a loss. Nor does it help if the ledger has no majority without the nodes whose certificates have expired.
+Banks, operators and key holders do not do this, and still need `join accept` after such a loss. Nor did it help while the ledger waited for a node whose certificate had expired, which is [bug 205](205-a-full-stop-and-a-lost-renewal.md).
 
 ## The tests
 

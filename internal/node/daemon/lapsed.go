@@ -130,6 +130,10 @@ func (m *machine) renewalFor(r *http.Request, turn chan struct{}) (*mail.Signed,
 	// An old view could miss a revocation.
 	state, err := m.first().node.View.Fresh(ctx)
 	if err != nil {
+		// The ledger may be waiting for this very caller.
+		if signed := m.keptLetter(caller); signed != nil {
+			return signed, m.checkWithoutLedger(ctx, caller, r.TLS.PeerCertificates[0])
+		}
 		return nil, err
 	}
 	if err := state.CheckRevoked(string(identity.Node), caller.Name, caller.Serial); err != nil {

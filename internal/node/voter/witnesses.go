@@ -342,6 +342,15 @@ func (v *Voter) countWitnesses() {
 		w.believe(false, nil)
 		return
 	}
+	unheard := v.unheard(informed)
+	w.mu.Lock()
+	w.believesAll, w.unheard, w.newest = len(unheard) == 0, unheard, newest
+	w.mu.Unlock()
+	v.activity.Note()
+}
+
+// unheard is recovery.Unheard for the nodes that this one knows of.
+func (v *Voter) unheard(informed map[string]bool) []string {
 	known, _ := v.known.membership()
 	v.mu.Lock()
 	own, gone := *cmp.Or(v.copy, &etcdfiles.Copy{}), v.overriding.Gone
@@ -350,13 +359,24 @@ func (v *Voter) countWitnesses() {
 	if len(voters) == 0 { // Any node may have had a vote.
 		voters = namesOf(v.cfg.Seeds)
 	}
-	unheard := recovery.Unheard(informed, voters, namesOf(v.known.present()), func(name string) bool {
+	return recovery.Unheard(informed, voters, namesOf(v.known.present()), func(name string) bool {
 		return name == v.cfg.Self.Name || slices.Contains(gone, name) || v.cfg.Revocations.HasNode(name)
 	})
-	w.mu.Lock()
-	w.believesAll, w.unheard, w.newest = len(unheard) == 0, unheard, newest
-	w.mu.Unlock()
-	v.activity.Note()
+}
+
+// AskWhoIsRevoked greets all the nodes that could have carried out a revocation, but for some that are
+// excused, and returns those that did not answer. What the others say goes to Config.Revocations. It needs no ledger.
+func (v *Voter) AskWhoIsRevoked(ctx context.Context, isExcused func(name string) bool) (silent []string) {
+	ctx, cancel := context.WithTimeout(ctx, timing.ProbeTimeout)
+	defer cancel()
+	awaited, answered := v.unheard(nil), map[string]bool{}
+	asked := slices.DeleteFunc(v.known.others(nil), func(p Peer) bool { return !slices.Contains(awaited, p.Name) })
+	for answer := range peers.All(ctx, asked, v.swapGreetings) {
+		if answer.Err == nil {
+			answered[answer.Value] = true
+		}
+	}
+	return slices.DeleteFunc(v.unheard(nil), func(name string) bool { return answered[name] || isExcused(name) })
 }
 
 func namesOf(nodes []Peer) (names []string) {
@@ -411,8 +431,26 @@ func (v *Voter) serveGreeting(w http.ResponseWriter, req *http.Request) error {
 	return err
 }
 
+// swapGreetings returns the name of the node that answered at p's address.
+func (v *Voter) swapGreetings(ctx context.Context, p Peer) (string, error) {
+	if !transport.IsAddress(p.PeerURL) {
+		return "", errors.New("it has no address")
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, p.PeerURL+greetingPath, bytes.NewReader(v.ownGreeting()))
+	if err != nil {
+		return "", err
+	}
+	resp, err := v.greeter.Do(req)
+	if err != nil {
+		return "", err
+	}
+	defer resp.Body.Close()
+	cert := resp.TLS.PeerCertificates[0]
+	return nameOf(cert), v.hear(cert, resp.Body)
+}
+
 // greet swaps greetings with a few of some nodes. It waits for the slower only so long, and they still count later.
-func (v *Voter) greet(ctx context.Context, client *http.Client, others []Peer) {
+func (v *Voter) greet(ctx context.Context, others []Peer) {
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	// Up to half of them are those that it waits for, which in a large cluster would seldom be drawn.
 	for i, first := 0, 0; i < len(others) && first < greetedAtOnce/2; i++ {
@@ -421,25 +459,10 @@ func (v *Voter) greet(ctx context.Context, client *http.Client, others []Peer) {
 			first++
 		}
 	}
-	swap := func(ctx context.Context, p Peer) (struct{}, error) {
-		if !transport.IsAddress(p.PeerURL) {
-			return struct{}{}, errors.New("it has no address")
-		}
-		req, err := http.NewRequestWithContext(ctx, http.MethodPost, p.PeerURL+greetingPath, bytes.NewReader(v.ownGreeting()))
-		if err != nil {
-			return struct{}{}, err
-		}
-		resp, err := client.Do(req)
-		if err != nil {
-			return struct{}{}, err
-		}
-		defer resp.Body.Close()
-		return struct{}{}, v.hear(resp.TLS.PeerCertificates[0], resp.Body)
-	}
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		for range peers.All(ctx, others[:min(len(others), greetedAtOnce)], swap) {
+		for range peers.All(ctx, others[:min(len(others), greetedAtOnce)], v.swapGreetings) {
 		}
 	}()
 	clock.Await(ctx, done, nil, timing.ProbeTimeout)
@@ -447,10 +470,10 @@ func (v *Voter) greet(ctx context.Context, client *http.Client, others []Peer) {
 
 // findWitnesses greets other nodes until enough have answered. From then on it greets those that it refuses and,
 // while this node leads, those that are marked down, since they may not know where the cluster is.
-func (v *Voter) findWitnesses(ctx context.Context, client *http.Client) {
+func (v *Voter) findWitnesses(ctx context.Context) {
 	for ctx.Err() == nil {
 		for began := time.Now(); ctx.Err() == nil && !v.witnesses.areEnough(); {
-			v.greet(ctx, client, v.known.others(nil))
+			v.greet(ctx, v.known.others(nil))
 			clock.Sleep(ctx, min(timing.QuickRetry+time.Since(began)/4, timing.SlowRetry))
 		}
 		clock.Await(ctx, nil, v.greetNow, quietPause)
@@ -464,6 +487,6 @@ func (v *Voter) findWitnesses(ctx context.Context, client *http.Client) {
 				due = append(due, n.Peer)
 			}
 		}
-		v.greet(ctx, client, due)
+		v.greet(ctx, due)
 	}
 }
