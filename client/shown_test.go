@@ -147,6 +147,26 @@ func TestDeletedRecordsArePutBackFromTheNodesManifests(t *testing.T) {
 	}
 }
 
+// Bug 206. The new record has one group, and the banks' signatures are in the files of two.
+func TestARecordThatIsPutBackKeepsTheSignaturesOfAllGroups(t *testing.T) {
+	spec := specOf(6, 6, 0)
+	spec.Federation.GroupBanks, spec.Federation.Model = 3, model.Flat(10_000)
+	inMemory(t, spec, func(w *world) {
+		w.submit(1, 0, 1, 2, 3, 4, 5)
+		w.within(wait, "the retirement", isRetired(1))
+		w.deleteRecords(func(*round.Head) {}, 1)
+		w.expect(1, 0, 1, 2, 3, 4, 5)
+		m := must.Get(w.operator.Manifest(w.Context(), 1, record.Full, wait))
+		if lacking := must.Get(operate.Consents(w.Context(), w.operator, m)).Lacking(m); lacking != nil {
+			w.Errorf("the round would fail an audit, for lack of the signatures of %v", lacking)
+		}
+		time.Sleep(time.Minute)
+		if disks := must.Get(w.operator.Status(w.Context())).Disks; !disks.SafeToRemoveOne {
+			w.Errorf("the nodes never finish their copies: %+v", disks)
+		}
+	})
+}
+
 // Bug 15. The round is not gone for good, since a backup may have it.
 func TestARoundWithNoRecordAndNoManifestIsNotCalledExpired(t *testing.T) {
 	inMemory(t, specOf(3, 4, 0), func(w *world) {

@@ -210,3 +210,4 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [203](203-a-result-without-the-head.md) | A FLARE script that sent only its base lost its head in every round | mended |
 | [204](204-new-keys-cut-a-node-off.md) | New private keys cut a node with a read-only kit off the ledger for up to a minute | mended |
 | [205](205-a-full-stop-and-a-lost-renewal.md) | With read-only kits, a full stop and one lost disk stop the cluster for good | mended |
+| [206](206-signatures-of-a-record-that-is-put-back.md) | A record that is put back hides the signatures of all groups but one | mended |

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
+	"sync"
 
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -33,7 +35,7 @@ func (s *Store) Consents(n round.Number) ([]byte, error) {
 	var failures []error
 	isUnread := false
 	if r := state.Rounds[n]; r != nil && r.IsPublished() {
-		for group := range r.Groups {
+		for _, group := range s.groupsOfConsents(r) {
 			id := round.GroupID{Round: n, Group: group}
 			data, err := s.Load(consentsFile(id), nil)
 			if err != nil {
@@ -52,6 +54,22 @@ func (s *Store) Consents(n round.Number) ([]byte, error) {
 		return nil, s.refuseFile(fmt.Sprintf("the signatures of round %d", n), failures...)
 	}
 	return all, nil
+}
+
+// groupsOfConsents lists a round's groups, and any more whose signatures are on this disk.
+// A record that was deleted and put back has one group, however many the round had.
+func (s *Store) groupsOfConsents(r *round.Round) (groups []int) {
+	for group := range r.Groups {
+		groups = append(groups, group)
+	}
+	names, _ := s.disk.List(roundFolder(r.Number)) // The record's own groups must not depend on this.
+	for _, name := range names {
+		number, isConsents := strings.CutPrefix(name, consents+"-")
+		if group, err := strconv.Atoi(number); isConsents && err == nil && group >= len(r.Groups) {
+			groups = append(groups, group)
+		}
+	}
+	return groups
 }
 
 // replaceConsents returns the content for a file of signatures that could not be loaded. It takes
@@ -78,12 +96,21 @@ func (s *Store) replaceConsents(ctx context.Context, f File) ([]byte, error) {
 	for _, replicas := range r.Groups[id.Group] {
 		sources = append(sources, replicas[:]...)
 	}
+	// After a record has been put back, each node may have only some of them.
+	var mu sync.Mutex
+	found := record.Consents{}
+	pickWithEarlier := func(encoded []byte) ([]byte, error) {
+		mu.Lock()
+		defer mu.Unlock()
+		found.Add(state.Verifier, m.Manifest, encoded)
+		return pick(found.Bytes())
+	}
 	ask := func(ctx context.Context, peer round.Node) ([]byte, error) {
 		encoded, err := s.fetcher.peers.Consents(ctx, peer, f.Round)
 		if err != nil {
 			return nil, err
 		}
-		return pick(encoded)
+		return pickWithEarlier(encoded)
 	}
 	data, err := s.fetcher.askInTurn(ctx, state, append(sources, r.Former...), f, ask)
 	if err == nil {
