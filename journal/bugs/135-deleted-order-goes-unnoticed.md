@@ -158,3 +158,9 @@ The [wait for the others' word](#waiting-for-the-others-word) came after these c
 - **With one node of three revoked, a node that lost its disk waited for ever.** That is [bug 162](162-no-second-other.md), and is mended.
 - These went on, each with an added model: the runbook's override with one survivor of three or of five, a restore followed by an empty disk and an old one, and new nodes after revocations.
 - Rounds published when a suspension, a new quorum or a revocation was given just after they had closed, while one node was paused.
+
+A later check attacked [the question that comes once a minute](#asking-now-and-then), on real processes with three nodes. It played no liar, and found no harm. Each node was asked for the latest round and for its readiness about three times a second.
+
+- None refused in 140 s, during which 748 orders were given. None refused after a cluster with two models had been idle for 140 s.
+- An override lost an order that only a node which was cut off still had. When that node was in reach again it exited once, and joined. The others refused nothing in 150 s.
+- A node that was paused for 70 s, while two orders were given, became ready again, and a round published.

@@ -177,3 +177,10 @@ After a restore, a bank showed the manifest of a round that was given up, and th
 With the vouchers, the salt and the total weight spoilt, and every disk's copy lost, banks mended the round and got the right average: with a node down, with key holders, and with two groups.
 Where the result was lost, fetches with `--retry-for 6s` often failed, since a bank offers its pieces only after 6 s. One round stayed lost, since it had truly retired and a bank had deleted its ciphertext.
 By reading, a node that has the manifest in its cache does not mend a spoilt record, and then refuses the shards if the results were spoilt. That takes a forger, who can stop the service anyway.
+
+An eleventh check attacked the putting back of a deleted record, on real processes. It found no honest state in which a node takes a record for deleted. It asked about old rounds some 2,200 times while the retention was lowered and raised,
+rounds were abandoned, a model was added, and nodes came back with an old disk and an empty one, and through a restore and an override. All but the override also ran with an existing etcd. No expired round came back.
+With the last two records deleted, banks fetched the right averages, also with key holders and with two groups. Each cluster went on, and was then backed up and restored. With groups it found [bug 206](206-signatures-of-a-record-that-is-put-back.md).
+
+A forger can bring an expired round's record back. With one later record deleted, too few are left, and a question about an expired round puts that back too. It stays until it expires again, which is late if the retention has been raised.
+Banks are then told `unavailable` in place of `expired`, and the status says that the result is lost. Rounds and backups went on. That was left, since the forger could write the same record itself.

@@ -45,6 +45,9 @@ That run did not aim at the second read of the genesis.
 It cost this: a node's vote returns later by the time that it takes to open its store, which was not measured.
 A start that fails at the ledger now leaves a store behind, so `init` then calls that data folder used.
 
+A third independent check had one system call fail in each thread of a real node as it started: the first of its kind, or the third. It aimed at reads of the genesis, the certificate, the key, `peers` and `relied`,
+at the listing of the store, and at syncs of the store and of the ledger's folder. The same process became ready in all 16 starts, in 9 of them after repeating its start. In the others the fault may not have struck.
+
 ## What is left
 
 **A voter exits if etcd cannot list its folder of snapshots.** etcd does that as it starts and every 30 s, to delete old files, and halts on any error. `TestAFailedListingDoesNotEndTheNode`, in `internal/node/voter`, shows it, and is expected to fail.

@@ -45,4 +45,6 @@ The mend of bug 174 was not undone, since that bug was worse: a round that had g
 
 ## The attack
 
-None yet.
+An independent check looked for a round that the smaller room keeps from publishing. On three real nodes, one model filled the disks and had its quorum, and another published until it was refused.
+Then a node was killed, in two runs, or all were restarted, or all were restarted with every partial sum damaged. The first model's round published with the right average in all four. Groups and key holders were not run.
+[The changed test](../checked-tests/records-starts-and-room.md) was checked too.
