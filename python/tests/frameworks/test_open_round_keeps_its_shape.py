@@ -65,3 +65,24 @@ def test_the_first_round_keeps_its_pinned_weights(tmp_path: Path) -> None:
         with pytest.raises(sealedsum.BadUpdate, match="must start from"):
             task(cluster, 0, {name: array + 1 for name, array in base(3).items()})
         task(cluster, 0, base(3))
+
+
+@pytest.mark.parametrize("open_round", [1, 2])
+def test_a_task_that_comes_early_takes_no_added_tensor_for_private(open_round: int, tmp_path: Path) -> None:
+    """In the checkpoint, it would stop every task of the new shape."""
+    old = base(3) | {"head": np.zeros(2, np.float32)}
+    added = {"added": np.zeros(2, np.float32)}
+    options = Options([*base(3), *added], clip=False, max_lag=0, wait=PATIENCE_S, optimizer=None)
+    with sealedsum.local_cluster(base(3), banks=1) as cluster:
+        if open_round == 2:
+            task(cluster, 0, old)
+        eventually(lambda: cluster.banks()[0].status().open_round == open_round)
+        safetensors.numpy.save_file(base(3) | added, tmp_path / "shape")
+        command("model", "reshape", "--kit", cluster.operator_kit, "default", tmp_path / "shape")
+        for restore in True, False:
+            with pytest.raises(sealedsum.BadUpdate, match='does not share "added" yet'):
+                Task(cluster.banks()[0], old | added, open_round - 1, options, restore=restore)
+        task(cluster, open_round - 1, old)
+        in_time = Task(cluster.banks()[0], old | added, open_round, options, restore=True)
+        assert in_time.model["head"].tolist() == [open_round] * 2
+        assert in_time.submit(in_time.model, 1)
