@@ -69,6 +69,11 @@ While a round has no full manifest, each node refuses each of its banks once ([b
 - A training program stops at its first save if its state folder cannot be locked, as on some network file systems ([bug 143](bugs/143-older-program-overwrites-the-head.md)).
 - A FLARE job no longer ends when some sites fail, so read its log. With `statistics=`, a site that fails before it has metrics holds the others up for `wait` ([bug 190](bugs/190-one-site-ends-a-flare-job.md)).
 - A script of Flower or FLARE must return every private floating-point tensor of `initial`, even a frozen one, apart from running statistics ([bug 203](bugs/203-a-result-without-the-head.md)).
+- Each task of Flower or FLARE makes two more calls, and one that will fail for its shape or head first waits for the last round. An app of a new shape cannot evaluate until a round of that shape is open ([bug 187](bugs/187-the-open-round-after-a-reshape.md)).
+- An old app whose `shared=` also matches a tensor that the next shape adds must narrow it to complete the open round ([bug 207](bugs/207-an-early-app-keeps-a-shared-tensor.md)).
+- `SharedBase` refuses a model whose `state_dict()` gives copies, as with `FullyShardedDataParallel`, and each load calls that once more ([bug 197](bugs/197-a-state-of-copies.md)).
+- A column of whole numbers above 2^53 is sorted in Python, which is slower. That was not timed ([bug 199](bugs/199-long-whole-numbers.md)).
+- A private and a shared tensor that interleave in memory are refused even if they do not touch, until `initial` returns copies ([bug 202](bugs/202-a-transposed-tie.md)).
 
 ## Formats
 

@@ -1,6 +1,6 @@
 # Bug 185: After stricter terms, a bank could not fetch the latest base
 
-Status: mended.
+Status: partly mended.
 
 ## How it showed
 
@@ -25,8 +25,18 @@ The client cannot do that by itself, since it has only the nodes' word for wheth
 
 `TestStricterTermsLeaveABankTheRoundsThatItHasAgreedTo`, in `client`, fails without the fix. It also shows that a later weak round is refused, and that the consent above works.
 
+`test_a_bank_that_missed_the_last_round_starts_under_its_stricter_terms`, in `python/tests/frameworks/test_stricter_terms.py`, shows what is left, and is expected to fail.
+
 ## What it cost
 
 A bank writes one more small file for each round that it signs for, and keeps 256.
 
 ## The attack
+
+An independent check ran the tester's case again, and the loops went on. It then tried to get a weak round past stricter terms on real nodes, with and without key holders.
+Each of these was refused: a round for which the bank came too late, one that it had refused at `submit`, one that it had only crossed along the chain, and the next round.
+So was a round with the same number in another model, which was tried without holders only. No lying node was run. By reading, one gains nothing: only a fetch that passes every check notes a manifest,
+only the bank's own signing notes terms, and the terms and the list of banks are in the manifest that two nodes vouch for.
+
+The check changed the status to partly mended. A bank that missed the latest round still stops the rounds that need it, until somebody acts, and advice in a guide is no fix.
+Nobody has tried to have `terms accept` fetch the latest round first. That command would then need the cluster and the bank's state folder.

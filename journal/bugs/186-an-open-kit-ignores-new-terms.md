@@ -28,3 +28,7 @@ A call that is under way may finish under the terms with which it began, as a co
 Each call reads two small files. A program's calls fail while its kit's `federation.json` or `choices.json` cannot be read.
 
 ## The attack
+
+An independent check ran the tester's Go program again, and it followed both commands. The rest was reading. The choices are replaced in one step, so no call sees half a file.
+Sending a lost piece again does not look at the terms, so stricter ones do not keep a bank from mending a round. It found no fault.
+A program that opens its kit by a relative path must not change its working directory, even if its state folder is elsewhere.

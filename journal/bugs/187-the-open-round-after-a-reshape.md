@@ -30,3 +30,9 @@ Each task asks for the status once more, and runs `describe` once more. A task t
 An app of the new shape can no longer evaluate before a round of that shape is open.
 
 ## The attack
+
+An independent check ran the tester's case again on a real SuperLink, and it passed. It then ran tasks of both shapes on real nodes, with a tensor added, a tensor dropped,
+and a bound that the bank had not accepted. The old app completed the open round each time. But an app with an added tensor that started too early spoiled its checkpoint, which is [bug 207](207-an-early-app-keeps-a-shared-tensor.md).
+
+By reading, the new order of a task's steps keeps every check: the base is still held to the round that the cluster has said to be published, and consent is still checked before the head is touched.
+No lying node was run, and no job of FLARE.

@@ -23,3 +23,6 @@ The library that reads flags takes a leading zero to mean octal. That held for e
 Nothing.
 
 ## The attack
+
+An independent check ran the tester's case again, and tried `08`, `00`, `0_1`, signs and a leading space. None was read as another number. `0x1` and `0o1` still name their base.
+A search of the commands found no list of whole numbers, and no other place that guesses a number's base. It found no fault.

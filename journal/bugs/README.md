@@ -190,7 +190,7 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [182](182-short-copy-starves-the-full-manifest.md) | A bank's short copy keeps a lost manifest from being made again | mended |
 | [183](183-a-voter-that-missed-an-override.md) | A voter that missed an override publishes a round again | partly mended |
 | [184](184-room-that-is-kept-stops-a-small-model.md) | The room that is kept for one model's sums stops a small model | partly mended |
-| [185](185-stricter-terms-hide-the-base.md) | After stricter terms, a bank could not fetch the latest base | mended |
+| [185](185-stricter-terms-hide-the-base.md) | After stricter terms, a bank could not fetch the latest base | partly mended |
 | [186](186-an-open-kit-ignores-new-terms.md) | A Go program that kept its kit open ignored `terms accept` and `model accept` | mended |
 | [187](187-the-open-round-after-a-reshape.md) | After a reshape, no Flower or FLARE app could complete the open round | mended |
 | [188](188-an-order-that-is-held-back.md) | A node that holds an order back has `publish` undo a reshape, or order a revoked bank's key | mended |
@@ -211,3 +211,4 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [204](204-new-keys-cut-a-node-off.md) | New private keys cut a node with a read-only kit off the ledger for up to a minute | mended |
 | [205](205-a-full-stop-and-a-lost-renewal.md) | With read-only kits, a full stop and one lost disk stop the cluster for good | mended |
 | [206](206-signatures-of-a-record-that-is-put-back.md) | A record that is put back hides the signatures of all groups but one | mended |
+| [207](207-an-early-app-keeps-a-shared-tensor.md) | An app of the new shape that started early took an added tensor for private | mended |
