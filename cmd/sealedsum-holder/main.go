@@ -71,6 +71,9 @@ func initialise(cmd *cobra.Command, dir, name string) error {
 	if err := identity.CheckName(name); err != nil {
 		return err
 	}
+	if err := kit.CheckFormat(dir); err != nil {
+		return err
+	}
 	config, err := kit.ReadHolderConfig(dir)
 	if err != nil {
 		return err

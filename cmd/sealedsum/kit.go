@@ -47,6 +47,9 @@ func newKitEncryptCommand() *cobra.Command {
 			return errors.New("a node's kit cannot be encrypted, because its ledger reads the key file itself: " +
 				"keep it on an encrypted disk")
 		}
+		if err := kit.CheckFormat(*dir); err != nil {
+			return err
+		}
 		if err := durable.MkdirAll(*dir, 0o700); err != nil {
 			return err
 		}

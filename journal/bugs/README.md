@@ -206,6 +206,7 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [198](198-another-federations-ledger.md) | Nodes take another federation's ledger for their own, and expire its rounds | partly mended |
 | [199](199-long-whole-numbers.md) | `Statistics` rounded whole numbers above 2^53 | mended |
 | [200](200-a-burst-starves-the-ledger.md) | A burst at nodes that are short of processor time starves the ledger, and no bank gets a receipt | open |
+| [201](201-read-only-kits-and-other-formats.md) | Three small faults of read-only kits, and of kits of another format | mended |
 | [202](202-a-transposed-tie.md) | In Flower and FLARE, a private view of a shared tensor overwrote every average | mended |
 | [203](203-a-result-without-the-head.md) | A FLARE script that sent only its base lost its head in every round | mended |
 | [204](204-new-keys-cut-a-node-off.md) | New private keys cut a node with a read-only kit off the ledger for up to a minute | mended |

@@ -219,7 +219,15 @@ func (f *federation) addNode(name string) {
 	f.acceptKit(name)
 	f.start(name)
 	for _, kit := range f.kits("banks/*", "operator") {
-		f.run(g.command("sealedsum node refresh"), "KIT", kit)
+		f.run(g.command("sealedsum node refresh --kit KIT"), "KIT", kit)
+	}
+	// Bug 201: a node asks the nodes in its kit for a renewal that it has lost.
+	f.run("cp kits/authority/federation.json .")
+	for _, kit := range f.kits("nodes/*") {
+		f.run(g.command("sealedsum node refresh --kit KIT --from"), "KIT", kit)
+		if !strings.Contains(string(must.Get(os.ReadFile(filepath.Join(kit, "federation.json")))), name) {
+			f.Errorf("%s does not name the new node", kit)
+		}
 	}
 }
 

@@ -108,11 +108,8 @@ func readDealt(dir string) (Federation, error) {
 		return Federation{}, err
 	}
 	// The version is read first, because another format might look damaged to this program.
-	var header struct{ Version int }
-	if json.Unmarshal(text, &header) == nil {
-		if err := version.Kit.Check(path, header.Version); err != nil {
-			return Federation{}, err
-		}
+	if err := checkFormat(path, text); err != nil {
+		return Federation{}, err
 	}
 	var file federationFile
 	if err := json.Unmarshal(text, &file); err != nil {
@@ -122,6 +119,22 @@ func readDealt(dir string) (Federation, error) {
 		return Federation{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return file.Federation, nil
+}
+
+// CheckFormat refuses a kit, or an authority's folder, of another format.
+// A folder that is no kit yet passes, and so does a damaged one.
+func CheckFormat(dir string) error {
+	path := filepath.Join(dir, FederationFile)
+	text, _ := os.ReadFile(path)
+	return checkFormat(path, text)
+}
+
+func checkFormat(path string, text []byte) error {
+	var header struct{ Version int }
+	if json.Unmarshal(text, &header) != nil {
+		return nil
+	}
+	return version.Kit.Check(path, header.Version)
 }
 
 // Kit is an opened kit.
