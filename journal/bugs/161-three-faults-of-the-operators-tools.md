@@ -1,6 +1,6 @@
 # Bug 161: Three faults of the operator's tools: a refused key, an unlisted renewal and a backup's false alarm
 
-Status: mended.
+Status: partly mended.
 
 ## How it showed
 
@@ -41,3 +41,12 @@ An independent check found no fault. The tester's three cases pass, and the thre
 3. Of the backup, it ran only the tester's case and the tests.
 
 By reading only: which certificate is newer now depends on the authority's clock. If that is set back between two renewals, by more than the time between them, the second is not shown as waiting.
+
+## A clock that was set back
+
+A test confirmed that, and it is mended for two renewals. A letter's edition is ahead of the authority's clock after such a change. The nodes then give its certificate the start of the one that was published before,
+so it counts as the newer. `TestARenewalThatStartsBeforeTheLastOneIsListedAsWaiting` fails without that. It costs one more read of the ledger for each such letter.
+Until the clock has caught up, a member that gets new private keys may be listed with its old certificate. Nobody has attacked this mend yet.
+
+It stays if the member's certificate was never published, because it came with the kit or with new private keys. A certificate has no edition. So the nodes cannot tell that case from a member that has
+had a newer certificate by hand since the letter was made, and to list that member as waiting would be wrong with a right clock. `TestARenewalThatStartsBeforeTheDealtCertificateIsListedAsWaiting` is expected to fail.

@@ -1,6 +1,6 @@
 # Bug 45: After a restore, rounds go on under an expelled bank's key
 
-Status: mended.
+Status: partly mended.
 
 ## How it showed
 
@@ -40,6 +40,7 @@ It costs availability. With three nodes, one that starts waits for both the othe
 
 A disk from before the restore cannot know that it is old, so its node's answer counts. It and a lying node can thus mislead a third node whose disk is also old or empty.
 No node can prevent that: the three hold just what a cluster that was never restored would hold. It is the limit of [bug 7](07-evidence-of-a-loss.md), and the guide's first step, that the old cluster be gone for good, rules it out.
+`TestWithAnExistingEtcdTwoDisksFromBeforeARestoreNameNoOldKey` shows it, and is expected to fail.
 
 ## The tests
 

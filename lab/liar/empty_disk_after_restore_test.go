@@ -14,10 +14,12 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -41,6 +43,29 @@ func TestWithAnExistingEtcdADiskFromBeforeARestoreNamesNoOldKey(t *testing.T) {
 	must.Do(os.CopyFS(old, os.DirFS(v.Nodes()[1].DataDir)))
 	must.Do(v.Start(v.ctx, "node-2"))
 	v.loseADiskAfterARestore(loseLedger, old)
+}
+
+// The rest of bug 45. With the liar, the two hold just what a cluster that was never restored would hold.
+func TestWithAnExistingEtcdTwoDisksFromBeforeARestoreNameNoOldKey(t *testing.T) {
+	t.Parallel()
+	if knownbug.Stands(t, "bug 45", "the expelled bank's key opened|an honest node names the expelled bank's key") {
+		return
+	}
+	v, loseLedger := startWithAnExistingEtcd(t)
+	old := t.TempDir()
+	for _, node := range v.Nodes()[1:] {
+		must.Do(v.Kill(node.Name))
+		must.Do(os.CopyFS(filepath.Join(old, node.Name), os.DirFS(node.DataDir)))
+		must.Do(v.Start(v.ctx, node.Name))
+	}
+	kept, underOldKey := v.restoreFromBeforeAnExpulsion(loseLedger)
+	must.Do(v.Kill("node-2", "node-3"))
+	for _, node := range v.Nodes()[1:] {
+		must.Do(os.RemoveAll(node.DataDir))
+		must.Do(os.CopyFS(node.DataDir, os.DirFS(filepath.Join(old, node.Name))))
+	}
+	must.Do(v.Start(v.ctx, "node-2", "node-3"))
+	v.hideTheRestore(kept, underOldKey)
 }
 
 // The third node could be lying about a restore, and nobody would know better.
@@ -125,6 +150,18 @@ func startWithAnExistingEtcd(t *testing.T) (v *victim, loseLedger func()) {
 // loses its disk and with it the note of the restore. A lying node then takes the restore out of the ledger.
 // The honest node comes back with an old disk if one is given, and else with an empty one.
 func (v *victim) loseADiskAfterARestore(loseLedger func(), oldDisk string) {
+	kept, underOldKey := v.restoreFromBeforeAnExpulsion(loseLedger)
+	must.Do(v.Kill("node-2"))
+	must.Do(os.RemoveAll(v.Nodes()[1].DataDir))
+	if oldDisk != "" {
+		must.Do(os.CopyFS(v.Nodes()[1].DataDir, os.DirFS(oldDisk)))
+	}
+	must.Do(v.Start(v.ctx, "node-2"))
+	v.hideTheRestore(kept, underOldKey)
+}
+
+// restoreFromBeforeAnExpulsion returns the key that the expelled bank has kept, and a round under it.
+func (v *victim) restoreFromBeforeAnExpulsion(loseLedger func()) (*ckks.Key, *round.Round) {
 	backup, underOldKey := filepath.Join(v.t.TempDir(), "backup"), v.forger().state().Rounds[1]
 	v.wantOutput("backup --out "+backup, v.OperatorKit(), "")
 	kept, file, _ := v.expelFourthBank()
@@ -139,13 +176,10 @@ func (v *victim) loseADiskAfterARestore(loseLedger func(), oldDisk string) {
 	// The first node lies, so it passes over its own note.
 	must.Do(os.Remove(filepath.Join(v.Nodes()[0].DataDir, "store", "restored")))
 	must.Do(v.Start(v.ctx))
-	must.Do(v.Kill("node-2"))
-	must.Do(os.RemoveAll(v.Nodes()[1].DataDir))
-	if oldDisk != "" {
-		must.Do(os.CopyFS(v.Nodes()[1].DataDir, os.DirFS(oldDisk)))
-	}
-	must.Do(v.Start(v.ctx, "node-2"))
+	return kept, underOldKey
+}
 
+func (v *victim) hideTheRestore(kept *ckks.Key, underOldKey *round.Round) {
 	f := v.forger()
 	f.write(func(_ *rules.State, c *rules.Change) { c.Head.RestoredAt = 0 })
 	f.callOpen(2, underOldKey)

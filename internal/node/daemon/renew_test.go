@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"log/slog"
 	"net"
@@ -20,6 +21,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
 	"github.com/sealedsum/sealedsum/internal/node/postbox"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
@@ -234,4 +236,60 @@ func (x *renewing) renewWithLedgersFileIn(dir string) {
 	if cert, err := identity.ParseCertificate(text); err != nil || !cert.NotAfter.Equal(expires) {
 		x.Errorf("the ledger's file does not have the renewal (%v)", err)
 	}
+}
+
+// renewWithSlowClock returns letters that are newer than any made in the next day, whose certificates start later.
+func (x *renewing) renewWithSlowClock() (bundle *mail.Bundle, edition uint64) {
+	authority := dealer.AuthorityDir(x.dir)
+	must.Do(kit.WriteEdition(authority, uint64(time.Now().Add(24*time.Hour).Unix())))
+	defer func() { must.Do(kit.WriteEdition(authority, 0)); time.Sleep(10 * time.Minute) }()
+	return x.renew(x.expires().Add(2 * time.Hour))
+}
+
+// callWith has the node's postbox note a call, and returns what it then lists for the node.
+func (x *renewing) callWith(cert *x509.Certificate) api.Certificate {
+	ctx, stop := context.WithTimeout(x.Context(), time.Minute)
+	defer stop()
+	x.postbox.Saw(x.kit.Credentials.Self(), cert)
+	x.postbox.Run(ctx)
+	list := must.Get(x.postbox.Certificates(x.Context()))
+	return list[slices.IndexFunc(list, func(c api.Certificate) bool { return c.Name == "a" })]
+}
+
+func (x *renewing) ownCertificate(bundle *mail.Bundle) *x509.Certificate {
+	signed := x.ownLetter(bundle)
+	return must.Get(signed.Peek()).Cert()
+}
+
+// Bug 161. The authority's clock was set back between two renewals.
+func TestARenewalThatStartsBeforeTheLastOneIsListedAsWaiting(t *testing.T) {
+	withRenewing(t, func(x *renewing) {
+		second, edition := x.renewWithSlowClock()
+		first, firstEdition := x.renew(x.expires().Add(time.Hour))
+		x.publish(first, firstEdition)
+		x.publish(second, edition)
+		must.Do(x.postbox.Put(x.Context(), second)) // The operator publishes it again.
+		old, renewed := x.ownCertificate(first), x.ownCertificate(second)
+		if c := x.callWith(old); !c.Seen.Equal(old.NotAfter) || !c.Issued.Equal(renewed.NotAfter) {
+			x.Errorf("the renewal is not listed as waiting: %+v", c)
+		}
+		if c := x.callWith(renewed); !c.Seen.Equal(renewed.NotAfter) || !c.Issued.Equal(renewed.NotAfter) {
+			x.Errorf("the renewal is not listed as picked up: %+v", c)
+		}
+	})
+}
+
+// The rest of bug 161. The member's certificate came with its kit, and so was never published.
+func TestARenewalThatStartsBeforeTheDealtCertificateIsListedAsWaiting(t *testing.T) {
+	if knownbug.Stands(t, "bug 161", "the renewal is not listed as waiting") {
+		return
+	}
+	withRenewing(t, func(x *renewing) {
+		bundle, edition := x.renewWithSlowClock()
+		x.shorten(x.expires())
+		x.publish(bundle, edition)
+		if c := x.callWith(x.kit.Credentials.Certificate()); !c.Issued.Equal(x.ownCertificate(bundle).NotAfter) {
+			x.Errorf("the renewal is not listed as waiting: %+v", c)
+		}
+	})
 }
