@@ -6,7 +6,7 @@ import (
 )
 
 // Announcements is what a node has on its disk about overrides that were about to be carried out: for each node that
-// announced one, the highest term that it had heard of. A voter that stops before it has joined the new ledger
+// announced one, the term that its new ledger was to leap from. A voter that stops before it has joined that ledger
 // is thus not taken for one that has missed nothing. The map is never changed in place.
 //
 // A node also notes its own announcement, unless that gives up rounds, and deletes the note before the new ledger

@@ -155,6 +155,23 @@ func TestTwoOfThreeVotersThatMissedAnOverrideDoNotGoOnFromBeforeIt(t *testing.T)
 	}
 }
 
+// a and b have old disks, so a overrides with a first round, while b stops. Then a loses its disk, and c turns up.
+func TestAGoneVoterWithALaterTermDoesNotHideAnAnnouncement(t *testing.T) {
+	a, b, c := idle("a", 9), idle("b", 9), idle("c", 12)
+	a.Override, a.SkipsRounds, a.FirstRound, a.Gone = true, true, 100, []string{"c"}
+	_, first := surveyed(a, b)
+	b.Announcements = b.Announcements.With("a", first.Term)
+	c.Log.Last.Term++
+	if _, action := surveyed(c, b, Report{Name: "a", Log: &Summary{}}); !needsFirstRound(action) {
+		t.Errorf("the voters go on from before the override: %+v", action)
+	}
+	a = idle("a", 11)
+	a.Log.Last.Term = FirstTerm(100) + OverrideLeap
+	if _, unaccounted := announcers(map[string]Report{"a": a, "b": b}, a.Log.Last); len(unaccounted) > 0 {
+		t.Error("the overridden log does not account for the announcement")
+	}
+}
+
 // a overrides alone, with a first round, and is later lost. Then b and c turn up, though they were named as gone for good.
 func TestAMajorityThatWasNamedAsGoneDoesNotGoOnFromBeforeTheOverride(t *testing.T) {
 	if knownbug.Stands(t, "bug 183", "a and b both override from the same log") {
