@@ -64,3 +64,6 @@ It read one case of each kind. In none of those had a voter been told. The lists
 
 A third check only read the lists and the wider rule for `--gone`, for an honest cluster that would wait for ever. It found none: each new wait names a node, and ends once that is started, named as gone, or started without the override.
 It ran no new case.
+
+A fourth check killed and paused nodes at each step of an override, on real processes, as [bug 183](183-a-voter-that-missed-an-override.md#the-attack) tells. After each, a round published rightly and all nodes became ready.
+It only read the three rules that came with that bug's mend, and the rule that a node which has announced stays the first. It found no fault in them.

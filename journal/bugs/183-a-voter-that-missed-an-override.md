@@ -34,7 +34,7 @@ For two voters that were left by a removal, this is older than the fix of bug 17
 
 An override now has two steps (`voter/recovery/announcements.go`).
 
-1. The node *announces* it, with the highest term that it has heard of. Every other voter that answers and has kept its log writes that to its disk. The node acts only once all of them have.
+1. The node *announces* it, with the highest term that it has heard of or, with a first round, the first term of its new epoch. Every other voter that answers and has kept its log writes that to its disk. The node acts only once all of them have.
 2. A later comparison of logs looks at these notes. Unless the newest log is from a later term, and so shows how the ledger went on, the node that announced must show that it never acted.
    Otherwise the voters wait, and an override needs `--first-round`. That holds whether the node is gone, or answers with an empty or an old disk.
 
@@ -43,7 +43,7 @@ An override with a first round writes no such note. A voter deletes the notes ab
 
 The voters that are named as gone get no note, so they must be too few to go on by themselves. One of two and two of four are enough for that. So an override with half of the voters gone now needs `--first-round`.
 That rule at first made `TestAnOverrideKeepsWhatAVoterThatStartsLaterHolds` fail now and then: one node of three had just lost its vote, so the loss of one other cost the open round.
-It now holds only if half of all the nodes are gone too (`TestOneGoneNodeOfThreeCostsNoRoundThoughAnotherHadLostItsVote`).
+It now holds only if half of all the nodes are gone too (`TestOneGoneNodeOfThreeCostsNoRoundThoughAnotherHadLostItsVote`). Where that spares the round, the nodes without a vote that have a log must note the override as well.
 
 **A simpler rule was not taken:** to demand `--first-round` whenever an override goes on without some voter, and delete `--disks-are-current`. Every power cut that kills one machine would then drop confirmed receipts,
 against §S4 and §F14. Nor would it be enough. If the node that overrode comes back with an empty disk, the voters go on with no override at all, as §S2 says that they must after the loss of one disk.
@@ -58,6 +58,7 @@ Only the operator knows better. So `--disks-are-current` now also says that no d
 If the operator gives `--first-round` instead, it must be above the rounds of the lost ledger too, as always. The new ledger then outranks the lost one, should a disk of that turn up.
 
 A copy of the overriding node's disk that was taken between its announcement and its acting has its note, and passes for a node that never acted.
+A node that has no log takes no note. So half of the voters can also go back beside nodes that answered the override with no log, and stopped before they had joined it.
 
 ## The tests
 
@@ -78,4 +79,24 @@ Seeds 2063, 1035 and 1467 showed faults of [bug 104](104-two-overrides-at-once.m
 
 ## The attack
 
-None yet.
+An independent check attacked it on real processes, and found three ways in which a round still published twice, or after it was given up. Each showed twice, and each is mended, the last only in the runbook.
+
+- **A node that had lost its vote was counted, but not told.** In a cluster of three, a is down for long enough to lose its vote. After a power cut, a and b are given an override without c. b acts, and a is killed at that moment.
+  b and a new node publish round 3, and are lost. Then c turns up beside a, and round 3 publishes again, with `--disks-are-current` or with b's name on an empty disk. With a as a voter, the nodes waited.
+  The override relied on a's answer, but was announced only to voters. Now a notes it too, and the nodes wait (`TestANodeThatHadLostItsVoteIsToldOfTheOverrideThatReliesOnIt`).
+- **One gone voter could hide the note.** a and b have old disks, and so are given an override with a first round. c, which is gone, has seen a later election. b is killed as a acts, a later loses its disk, and c turns up.
+  Its later term passed for proof that the ledger had gone on, and a round that was given up published, with no operator. Without that election, the nodes waited.
+  Such an override now announces its new epoch, and they wait (`TestAGoneVoterWithALaterTermDoesNotHideAnAnnouncement`).
+- **The runbook's new advice lacked a condition.** It had the lost one of two voters started with an empty disk, and said that every receipt is then kept. If the other's disk was an old copy, round 3 published twice. With a current disk the receipt was kept.
+  That step takes the same word as `--disks-are-current`, though no node asks for it. The runbook now says so. The nodes behave as before.
+
+Both new tests fail without their mends. Nobody else has attacked these mends.
+
+It also interrupted overrides at four moments: after the node's own note, after another's, as it acts, and just after. It killed that node, another, or all, or paused one for 9 seconds, or had the gone nodes turn up.
+It did so with three voters, with and without a first round, and killed nodes among five voters too. Without a first round the open round always kept its receipt, and no wait outlasted the command that `/readyz` asked for.
+If an override with a first round has already acted, and is given again on the node that acted, that node stops and asks for a higher first round.
+
+It reran 25 of the earlier cases. The one in which a overrode alone still goes back, and five that were written for the undone fix of bug 177 wait for a first round. No other published a round twice.
+
+By reading, the reason for what is left holds, and it found no rule for the nodes that closes it. The rule about half of the voters buys little, though. Those voters still go on beside empty disks,
+and an operator who knows that they were named as gone may no longer give `--disks-are-current` anyway. It guards against an operator who does not know, and costs the open round to one who has no kit of a lost voter.

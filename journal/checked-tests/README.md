@@ -49,3 +49,4 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed tests: the user that runs a restore or an override](the-nodes-user.md)
 - [Changed tests: deleted records, failed starts, and room for sums](records-starts-and-room.md)
 - [Changed test: a frozen tensor that training does not return](frozen-tensors.md)
+- [Changed tests: an override is announced before it acts](announced-overrides.md)

@@ -429,3 +429,20 @@ func TestOneGoneNodeOfThreeCostsNoRoundThoughAnotherHadLostItsVote(t *testing.T)
 		t.Errorf("b has every write, and does %+v", action)
 	}
 }
+
+// In that case b overrides while a stops, and is later lost. Then c turns up beside a.
+func TestANodeThatHadLostItsVoteIsToldOfTheOverrideThatReliesOnIt(t *testing.T) {
+	a, b, c := idle("a", 5), toldThatDisksAreCurrent(idle("b", 9), "c"), idle("c", 9)
+	for _, r := range []*Report{&b, &c} {
+		r.Candidates, r.Nodes, r.Log.Members = r.Log.Members.Peers(), r.Log.Members.Peers(), membersNamed("bc")
+	}
+	if _, first := surveyed(b, a); slices.Contains(first.Peers, a.From) {
+		a.Announcements = a.Announcements.With("b", first.Term)
+	}
+	if _, action := surveyed(toldThatDisksAreCurrent(c, "b"), a); !needsFirstRound(action) {
+		t.Errorf("b is gone, and c goes on from before its override: %+v", action)
+	}
+	if _, action := surveyed(c, a, Report{Name: "b", Log: &Summary{}}); !needsFirstRound(action) {
+		t.Errorf("b has an empty disk, and c goes on from before its override: %+v", action)
+	}
+}
