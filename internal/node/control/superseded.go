@@ -27,7 +27,11 @@ func (c *Controller) rejoin(ctx context.Context, since time.Time) time.Time {
 	}
 	probe, cancel := context.WithTimeout(ctx, timing.ProbeTimeout)
 	defer cancel()
-	switch health, err := c.Peers.Health(probe, c.View.Self); {
+	ask := c.HealthAt
+	if ask == nil {
+		ask = c.Peers.Health
+	}
+	switch health, err := ask(probe, c.View.Self); {
 	case err == nil && !strings.HasPrefix(health.Problem, supersededProblem): // This process would have said so.
 		return time.Now()
 	case err != nil && time.Since(since) < unansweredRejoin:

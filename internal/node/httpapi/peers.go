@@ -109,6 +109,11 @@ func (p *Peers) Health(ctx context.Context, of round.Node) (*api.Health, error) 
 	if string(of.Name) == p.credentials.Self().Name {
 		return p.health(), nil
 	}
+	return p.HealthAt(ctx, of)
+}
+
+// HealthAt calls even this node's own address, where another process may answer.
+func (p *Peers) HealthAt(ctx context.Context, of round.Node) (*api.Health, error) {
 	conn, _ := p.conn(of)
 	return conn.Health(ctx)
 }
