@@ -24,6 +24,7 @@ It does not exit, because a lying node can forge that record. [Bug 192](192-two-
 ## The tests
 
 `TestRoundsGoOnAfterOtherProcessesHaveJoinedAsTheNodes` in `aggregator`, and `TestASupersededNodeSaysSoAndJoinsAgainUnlessAnotherHasItsAddress` in `control`. Both fail without the fix.
+`TestOfTwoRunningProcessesTheOneAtTheNodesAddressKeepsItsName`, in `daemon`, runs one kit twice. It fails without the mend below.
 The tester's three cases now pass, with the embedded ledger and with an existing etcd.
 
 ## What it cost
@@ -31,3 +32,14 @@ The tester's three cases now pass, with the embedded ledger and with an existing
 Nothing while each kit runs once. A second process that keeps running, reaches the ledger and gets no answer at the node's address voids the node's acks every 30 s, until it is switched off.
 
 ## The attack
+
+An independent check found that the fix, as first written, never called the node's address. A node answers its calls to itself in memory, and the tests' stand-in for the network did not.
+So each of two running processes believed that it had the address. They joined in turns, about once a second, and voided each other's acks: 38 joins in 38 s after a frozen machine woke, and 42 in 41 s with an existing etcd.
+Rounds still published, but more slowly. Before the fix there were no such joins.
+
+The call now goes over the network (`HealthAt`). In the same two cases, and with a stray second process that keeps running, there is then no further join. The tester's three cases still pass.
+Nobody has attacked that mend yet.
+
+In the runs under [bug 192](192-two-processes-with-one-vote.md#the-attack), no node that ran only once took itself for superseded.
+
+By reading only: if a node's host name leads each machine to itself, as an entry in `/etc/hosts` can, both processes still answer themselves. They then take the name, and the vote, in turns until one is switched off.
