@@ -49,3 +49,6 @@ A second check ran two leads from the first. One failed read of the checkpoint l
 
 A program that is paused in the middle of a save holds the folder's lock, and its replacement waits for it, with no message. That costs only time: once the old program
 was killed, the replacement went on from the saved head. The wait stays, since without the lock the old program could wake up and overwrite the file.
+
+A third check made the lock fail inside a running program. That stopped with its head kept aside, the checkpoint unchanged and nothing submitted, and went on when called again
+with a lock that worked. It had no network file system to try.

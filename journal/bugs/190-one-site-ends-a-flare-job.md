@@ -1,6 +1,6 @@
 # Bug 190: In FLARE, one site's failed task ended the whole job
 
-Status: mended.
+Status: partly mended. With `statistics=`, a site that sends no metrics holds the others up.
 
 ## How it showed
 
@@ -29,3 +29,9 @@ A job whose failing sites leave no quorum now runs through its rounds and publis
 With `statistics=`, a site that sends no metrics, as when it fails before its script has answered, holds the others up for `wait`, which is an hour by default. They cannot tell it from a slow one.
 
 ## The attack
+
+An independent check ran the tester's cases with `statistics=`. The jobs went on and published their rounds. It also found [bug 209](209-a-late-site-holds-up-a-flare-job.md).
+
+**The wait for a failed site's metrics remains.** It ends after `wait` and, by reading, comes again in each round for as long as the site fails. Before the fix such a job ended at once.
+The check made no attempt at a mend. A site that stopped waiting sooner would also give up on a slow one, and only the server knows the difference.
+`test_a_site_that_fails_before_it_has_metrics_keeps_nobody_waiting` is expected to fail.

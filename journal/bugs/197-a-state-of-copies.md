@@ -27,3 +27,10 @@ Such models are refused, and not made to work. A copy of a tensor that the load 
 Each load calls `state_dict()` once more.
 
 ## The attack
+
+An independent check ran two banks as processes, with a restart. These passed: batch, weight and spectral normalization, an LSTM, a transformer layer, bfloat16, a frozen layer,
+buffers that are complex, boolean, infinite or empty, a tie, a transposed tie, `torch.compile`, `DataParallel`, and a hook that only detaches.
+
+**The fix refused an honest model at each restart:** one with a module whose `get_extra_state` returns a tensor that changes, such as a count of steps. That tensor is made anew for each
+`state_dict()`. Before the fix, it was silently not restored. `SharedBase` now hands it to the module's `set_extra_state`, as `load_state_dict` does.
+`test_the_extra_state_of_a_module_is_restored_and_stops_no_restart` fails without that. Extra state that is not a tensor is in no checkpoint, as before.

@@ -1,6 +1,6 @@
 # Bug 202: In Flower and FLARE, a private view of a shared tensor overwrote every average
 
-Status: mended.
+Status: partly mended. If `initial` returns copies, a view other than a transpose is not noticed.
 
 ## How it showed
 
@@ -13,7 +13,7 @@ Two names counted as tied only if they had the same shape and strides.
 
 ## The fix
 
-A task fails with `BadUpdate` if a private tensor of `initial` lies in the same stretch of memory as a shared one. If `initial` returns copies, the check after training now
+A task fails with `BadUpdate` if a private tensor of `initial` shares memory with a shared one. If `initial` returns copies, the check after training now
 knows a transpose too. It does not know other views, such as a slice, so `initial` should return the `state_dict()` of a real model.
 
 ## The tests
@@ -22,6 +22,15 @@ knows a transpose too. It does not know other views, such as a slice, so `initia
 
 ## What it cost
 
-Tensors that interleave without touching, such as two blocks of columns of one matrix, are refused as well, until `initial` returns copies of them.
+A model with such a view must take it in its forward pass, or share both tensors.
 
 ## The attack
+
+An independent check ran the tester's case again, and the task is refused.
+
+**The fix refused honest tensors that interleave without touching,** such as a matrix's last column and the others. It now compares the places of the values themselves.
+`test_columns_of_one_matrix_are_not_taken_for_views_of_each_other` fails without that.
+
+**With copies in `initial` and a private slice of a shared tensor, the bug remains.** In FLARE's simulator, two sites trained that slice from 0.3 and 0.9 where the average was 0.6, with no error.
+The package then has only values to go by. Looking for a private tensor's values inside the shared ones was considered and not built: it would refuse honest models, since Adam's first
+step gives every bias that starts at zero one of two values. `test_a_private_slice_of_a_shared_tensor_is_refused_if_initial_gives_copies` is expected to fail.

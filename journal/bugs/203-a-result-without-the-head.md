@@ -27,3 +27,10 @@ One step of `test_a_frozen_tensor_is_not_taken_for_tied_to_the_one_that_training
 A script that leaves frozen tensors out of its result, while `initial` has them, must change. The package cannot tell it from one that trains them.
 
 ## The attack
+
+An independent check ran the tester's case again, and the task is refused. It also [checked the changed test](../checked-tests/a-result-without-the-head.md).
+
+A complex head that was not returned still passed, since it did not count as learned. It does now, and `test_a_result_without_a_complex_head_is_refused` fails without that.
+
+A bank whose checkpoint already has a frozen tensor must return that tensor. If it leaves it out of `initial` instead, it gets `CheckpointError`, since the checkpoint is then of another model.
+The guide now says so.

@@ -195,7 +195,7 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [187](187-the-open-round-after-a-reshape.md) | After a reshape, no Flower or FLARE app could complete the open round | mended |
 | [188](188-an-order-that-is-held-back.md) | A node that holds an order back has `publish` undo a reshape, or order a revoked bank's key | mended |
 | [189](189-a-reshape-believes-one-node.md) | `model reshape` takes the limits that it keeps from one node | mended |
-| [190](190-one-site-ends-a-flare-job.md) | In FLARE, one site's failed task ended the whole job | mended |
+| [190](190-one-site-ends-a-flare-job.md) | In FLARE, one site's failed task ended the whole job | partly mended |
 | [191](191-a-kept-node-has-the-old-founders.md) | A node that is kept for a restore goes on with the old founders | mended |
 | [192](192-two-processes-with-one-vote.md) | Two processes of one voter share its vote, and a round publishes twice | partly mended |
 | [193](193-a-superseded-node-says-it-is-ready.md) | A node that another process has superseded goes on as ready, and no bank gets a receipt | mended |
@@ -207,9 +207,11 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [199](199-long-whole-numbers.md) | `Statistics` rounded whole numbers above 2^53 | mended |
 | [200](200-a-burst-starves-the-ledger.md) | A burst at nodes that are short of processor time starves the ledger, and no bank gets a receipt | open |
 | [201](201-read-only-kits-and-other-formats.md) | Three small faults of read-only kits, and of kits of another format | mended |
-| [202](202-a-transposed-tie.md) | In Flower and FLARE, a private view of a shared tensor overwrote every average | mended |
+| [202](202-a-transposed-tie.md) | In Flower and FLARE, a private view of a shared tensor overwrote every average | partly mended |
 | [203](203-a-result-without-the-head.md) | A FLARE script that sent only its base lost its head in every round | mended |
 | [204](204-new-keys-cut-a-node-off.md) | New private keys cut a node with a read-only kit off the ledger for up to a minute | mended |
 | [205](205-a-full-stop-and-a-lost-renewal.md) | With read-only kits, a full stop and one lost disk stop the cluster for good | mended |
 | [206](206-signatures-of-a-record-that-is-put-back.md) | A record that is put back hides the signatures of all groups but one | mended |
 | [207](207-an-early-app-keeps-a-shared-tensor.md) | An app of the new shape that started early took an added tensor for private | mended |
+| [208](208-a-complex-parameter.md) | A complex parameter that was marked as shared was never averaged | mended |
+| [209](209-a-late-site-holds-up-a-flare-job.md) | In FLARE, a site that missed the first sum of metrics held up every later round | mended |

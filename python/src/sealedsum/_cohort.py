@@ -29,6 +29,10 @@ class Cohort:
     def has_begun(self) -> bool:
         return self._read()[0] != 0
 
+    def leaves_out_the_bank(self) -> bool:
+        banks = self._read()[1]
+        return banks is not None and self._bank.name not in banks
+
     def begin(self, round: int) -> None:
         """Lets this round choose the banks."""
         if self._read()[0] != round:

@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Mapping
 from difflib import get_close_matches
 from fnmatch import fnmatchcase
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -113,7 +114,8 @@ def to_layout(tensors: Tensors, layout: Mapping[str, tuple[int, ...]]) -> Tensor
 
 def is_learned(name: str, tensor: Any) -> bool:
     """Counters and running statistics are not learned: a few batches make them again."""
-    return is_floating(tensor) and not is_statistic(name)
+    is_complex = "complex" in str(getattr(tensor, "dtype", ""))
+    return (is_complex or is_floating(tensor)) and not is_statistic(name)
 
 
 def is_statistic(name: str) -> bool:
@@ -193,28 +195,30 @@ def _place(tensor: Any) -> object:
 
 
 def overlap(tensors: Tensors, some: Iterable[str], others: Iterable[str]) -> tuple[str, str] | None:
-    """Returns one of some and one of others that lie in the same stretch of memory, if there are such."""
+    """Returns one of some and one of others that have a value in the same place, if there are such."""
     held = dict(tensors)  # as in `ties`
-    spans = {name: _span(held[name]) for name in others}
+    outlines = {name: _outline(held[name]) for name in others}
     for name in some:
-        device, start, end = _span(held[name])
-        for other, (its_device, its_start, its_end) in spans.items():
-            if device == its_device and start < its_end and its_start < end:
+        device, outline = _outline(held[name])
+        for other, (its_device, its_outline) in outlines.items():
+            if device == its_device and np.shares_memory(outline, its_outline):
                 return name, other
     return None
 
 
-def _span(tensor: Any) -> tuple[str, int, int]:
-    """Returns a tensor's device, and the addresses at which it begins and ends."""
-    if hasattr(tensor, "data_ptr") and tensor.numel():
-        device, first, size = str(tensor.device), tensor.data_ptr(), tensor.element_size()
-        strides = [stride * size for stride in tensor.stride()]
-    elif isinstance(tensor, np.ndarray) and tensor.size:
-        device, first, size, strides = "cpu", tensor.ctypes.data, tensor.itemsize, list(tensor.strides)
-    else:
-        return "", 0, 0
-    reach = [(length - 1) * stride for length, stride in zip(tensor.shape, strides, strict=True)]
-    return device, first + sum(min(r, 0) for r in reach), first + sum(max(r, 0) for r in reach) + size
+def _outline(tensor: Any) -> tuple[str, NDArray[Any]]:
+    """Returns a tensor's device, and an array with its addresses there, which must never be read."""
+    if not (hasattr(tensor, "data_ptr") and tensor.numel()):
+        return "cpu", tensor if isinstance(tensor, np.ndarray) else np.empty(0)
+    size = tensor.element_size()
+    interface = {
+        "version": 3,
+        "data": (tensor.data_ptr(), True),
+        "typestr": f"|V{size}",
+        "shape": tuple(tensor.shape),
+        "strides": tuple(stride * size for stride in tensor.stride()),
+    }
+    return str(tensor.device), np.asarray(SimpleNamespace(__array_interface__=interface))
 
 
 def matching(names: Iterable[str], patterns: Patterns) -> set[str]:

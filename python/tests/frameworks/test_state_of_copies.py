@@ -40,3 +40,26 @@ def test_a_load_that_does_not_reach_the_model_stops_the_program() -> None:
 
         # Nothing is lost with a copy of a tensor that never changes.
         SharedBase(bank, make_model("head.bias"), shared="base").run(lambda: 1, until_round=2)
+
+
+class CountsItsSteps(nn.Linear):
+    steps = 0
+
+    def get_extra_state(self) -> torch.Tensor:
+        return torch.tensor(self.steps)
+
+    def set_extra_state(self, state: torch.Tensor) -> None:
+        self.steps = int(state)
+
+
+def test_the_extra_state_of_a_module_is_restored_and_stops_no_restart() -> None:
+    """Its tensor is made anew for each state_dict(), and has a loader of its own."""
+    with sealedsum.local_cluster(shared_tensors(make_model(), "base"), banks=1) as cluster:
+        for round in (1, 2):
+            head = CountsItsSteps(2, 1)
+            model = nn.DataParallel(nn.ModuleDict({"base": nn.Linear(2, 2), "head": head}))
+            shared = SharedBase(cluster.banks()[0], model, shared="base")
+            shared.catch_up(wait=PATIENCE_S)
+            head.steps += 1
+            shared.exchange(weight=1, wait=PATIENCE_S)
+            assert head.steps == round

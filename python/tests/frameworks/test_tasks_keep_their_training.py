@@ -1,5 +1,6 @@
 """A task of Flower or FLARE fails, before it sends anything, if it would undo a script's training."""
 
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -45,3 +46,41 @@ def test_a_result_without_the_head_is_refused() -> None:
             first.submit({"base": WEIGHT + 1}, 1)
         assert cluster.banks()[0].status().receipts == 0
         assert first.submit({"base": WEIGHT + 1, "head": np.ones(2)}, 1)
+
+
+def test_a_result_without_a_complex_head_is_refused() -> None:
+    with sealedsum.local_cluster({"base": WEIGHT}, banks=2) as cluster:
+        first = task(cluster, {"base": WEIGHT, "head": np.zeros(2, np.complex64)})
+        with pytest.raises(sealedsum.BadUpdate, match='does not return private "head"'):
+            first.submit({"base": WEIGHT + 1}, 1)
+
+
+def test_columns_of_one_matrix_are_not_taken_for_views_of_each_other() -> None:
+    """That is how scikit-learn's LogisticRegression keeps its coefficients and its intercepts."""
+    with sealedsum.local_cluster({"base": WEIGHT}, banks=2) as cluster:
+        both: list[Any] = [np.zeros((2, 4)), torch.zeros(2, 4)]
+        for matrix in both:
+            columns = task(cluster, {"base": matrix[:, :-1], "head": matrix[:, -1]})
+        assert columns.submit({"base": WEIGHT, "head": np.ones(2)}, 1)
+
+
+class Overwritten(Exception):
+    """A site that loads its model does not get the average."""
+
+
+@pytest.mark.xfail(strict=True, raises=Overwritten, reason="bug 202")
+def test_a_private_slice_of_a_shared_tensor_is_refused_if_initial_gives_copies() -> None:
+    def train(given: dict[str, Any], step: float) -> dict[str, Any]:
+        base = given["base"].copy()
+        base[:1] = given["head"]  # The model's head is the first row of its base.
+        return {"base": base + step, "head": base[:1] + step}
+
+    options = Options(shared=None, clip=False, max_lag=0, wait=PATIENCE_S, optimizer=None)
+    copies = {"base": WEIGHT, "head": WEIGHT[:1].copy()}
+    with sealedsum.local_cluster({"base": WEIGHT}, banks=2) as cluster, suppress(sealedsum.BadUpdate):
+        for bank, step in zip(cluster.banks(), (1, 3), strict=True):
+            first = Task(bank, copies, 0, options, restore=True)
+            first.submit(train(first.model, step), 1)
+        second = Task(cluster.banks()[0], copies, 1, options, restore=True)
+        if not np.allclose(train(second.model, 0)["base"], WEIGHT + 2, atol=0.01):
+            raise Overwritten

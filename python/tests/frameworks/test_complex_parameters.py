@@ -1,0 +1,24 @@
+"""Complex numbers cannot be averaged, so a bank must not believe that they are."""
+
+import pytest
+import torch
+from torch import nn
+
+import sealedsum
+from sealedsum.torch import SharedBase, shared_tensors
+from support import PATIENCE_S
+
+
+def test_a_complex_parameter_that_is_marked_as_shared_is_refused() -> None:
+    base = nn.Linear(2, 2)
+    model = nn.ModuleDict({"base": base})
+    base.register_buffer("rotations", torch.ones(2, dtype=torch.cfloat))  # A constant is not learned.
+    with sealedsum.local_cluster(shared_tensors(model, "base"), banks=1) as cluster:
+        base.spectrum = nn.Parameter(torch.ones(2, dtype=torch.cfloat))
+        (bank,) = cluster.banks()
+        with pytest.raises(sealedsum.BadUpdate, match=r'"base\.spectrum" is complex'):
+            shared_tensors(model, "base")
+        with pytest.raises(sealedsum.BadUpdate, match=r'"base\.spectrum" is complex'):
+            SharedBase(bank, model, shared="base")
+        shared = SharedBase(bank, model, shared="base", private="*.spectrum")
+        assert shared.exchange(weight=1, wait=PATIENCE_S).receipt
