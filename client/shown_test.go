@@ -167,6 +167,50 @@ func TestARecordThatIsPutBackKeepsTheSignaturesOfAllGroups(t *testing.T) {
 	})
 }
 
+// Bug 206. The nodes that stay have a sound file for the new record's one group, with only some banks in it.
+func TestADrainAfterARecordIsPutBackKeepsTheSignaturesOfAllGroups(t *testing.T) {
+	spec := specOf(6, 6, 0)
+	spec.Federation.GroupBanks, spec.Federation.Model = 3, model.Flat(10_000)
+	inMemory(t, spec, func(w *world) {
+		w.submit(1, 0, 1, 2, 3, 4, 5)
+		w.within(wait, "the retirement", isRetired(1))
+		secondGroup := w.state().Rounds[1].Groups[1][0]
+		w.deleteRecords(func(*round.Head) {}, 1)
+		w.expect(1, 0, 1, 2, 3, 4, 5)
+		for _, node := range secondGroup {
+			must.Get(operate.SetDraining(w.Context(), w.operator, node, true))
+			time.Sleep(time.Minute)
+			w.stop(string(node))
+		}
+		m := must.Get(w.operator.Manifest(w.Context(), 1, record.Full, wait))
+		consents, err := operate.Consents(w.Context(), w.operator, m)
+		if lacking := consents.Lacking(m); lacking != nil {
+			w.Errorf("the round would fail an audit, for lack of the signatures of %v (%v)", lacking, err)
+		}
+	})
+}
+
+// Bug 210. The nodes have only some signatures of the round's one group, as after a restore from a backup that lacked the rest.
+func TestNobodyWaitsForSignaturesThatNoNodeHas(t *testing.T) {
+	spec := specOf(6, 6, 0)
+	spec.Federation.GroupBanks, spec.Federation.Model = 3, model.Flat(10_000)
+	inMemory(t, spec, func(w *world) {
+		w.submit(1, 0, 1, 2, 3, 4, 5)
+		w.within(wait, "the retirement", isRetired(1))
+		time.Sleep(time.Minute) // The drafts go.
+		for _, node := range w.state().Rounds[1].Groups[1][0] {
+			must.Do(os.Remove(filepath.Join(w.diskOf(string(node)), "rounds", "1", "consents-1")))
+		}
+		w.deleteRecords(func(*round.Head) {}, 1)
+		w.expect(1, 0, 1, 2, 3, 4, 5)
+		time.Sleep(time.Minute)
+		status := must.Get(w.operator.Status(w.Context()))
+		if !status.Disks.SafeToRemoveOne || !status.IsLost(1, round.LostConsents) {
+			w.Errorf("the nodes wait, or do not name the loss: %+v, %q", status.Disks, status.Warnings)
+		}
+	})
+}
+
 // Bug 15. The round is not gone for good, since a backup may have it.
 func TestARoundWithNoRecordAndNoManifestIsNotCalledExpired(t *testing.T) {
 	inMemory(t, specOf(3, 4, 0), func(w *world) {

@@ -46,5 +46,7 @@ The mend of bug 174 was not undone, since that bug was worse: a round that had g
 ## The attack
 
 An independent check looked for a round that the smaller room keeps from publishing. On three real nodes, one model filled the disks and had its quorum, and another published until it was refused.
-Then a node was killed, in two runs, or all were restarted, or all were restarted with every partial sum damaged. The first model's round published with the right average in all four. Groups and key holders were not run.
+Then a node was killed, in two runs, or all were restarted, or all were restarted with every partial sum damaged. The first model's round published with the right average in all four.
+Another check did the same on six nodes in two groups (a restart of all, one with damaged partial sums, and a dead node), and on three nodes with four key holders (a restart of all, and a dead node).
+The first model's round published with the right average in all five. The other model was refused in its sixth round with groups, and in its second or third with key holders, which is the part that is left.
 [The changed test](../checked-tests/records-starts-and-room.md) was checked too.

@@ -24,8 +24,20 @@ A node serves every file of signatures that it has of the round. A node that lac
 
 A node lists the round's folder when it is asked for signatures, and checks a fetched signature twice.
 
-A node that had the first group's file keeps it as it is. So, by reading, the other groups' signatures may stay only where they were, and are not copied if those nodes leave before the round expires. Take a backup after a record has been put back.
+A node whose file has too few banks asks the others for the rest when it starts, when it becomes a replica, and before a drain ends.
 
 ## The attack
 
-Not yet made.
+An independent check ran six real nodes in two groups, with and without key holders, and no forger. It damaged two copies of a group's signatures, emptied the disk with the third once they were repaired,
+paused a node, and drained a whole group. Every audit passed, and so did that of a backup. The fix changed no existing test.
+
+It then had a record put back, and drained the three nodes of the second group. Each drain ended, and half of the round's signatures left with those nodes, in two runs of two. Without the deletion they were kept.
+The nodes that stayed had the first group's file, and took it for the whole.
+
+That is mended too. A file with fewer banks than the round's only group counts as checked only once the node has tried to complete it (`lacksBanks`).
+`TestADrainAfterARecordIsPutBackKeepsTheSignaturesOfAllGroups` fails without that, and the case on real nodes now passes. Nobody has attacked this second mend.
+
+By reading, two gaps are left. A node tries once for each drain, and keeps its short file if those with the rest do not answer just then.
+And one that was a replica all along does not try until it restarts or there is a drain, so nodes that are revoked instead can take signatures with them. Take a backup after a record has been put back.
+
+The check also found [bug 210](210-waiting-for-signatures-that-no-node-has.md).

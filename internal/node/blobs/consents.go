@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -72,7 +73,14 @@ func (s *Store) groupsOfConsents(r *round.Round) (groups []int) {
 	return groups
 }
 
-// replaceConsents returns the content for a file of signatures that could not be loaded. It takes
+// lacksBanks reports whether a file is the signatures of a round's only group, and has too few.
+// It is then from before the record was put back, or from a backup that lacked some.
+func lacksBanks(state *rules.State, f File, data []byte) bool {
+	r := state.Rounds[f.Round]
+	return f.kind == consents && f.Index == 0 && r != nil && len(r.Groups) == 1 && record.CountConsents(data) < r.BanksIn
+}
+
+// replaceConsents returns the content for a file of signatures that could not be loaded, or lacks banks. It takes
 // them from the ledger while that has the receipts, and otherwise from a draft or a replica, present or former.
 func (s *Store) replaceConsents(ctx context.Context, f File) ([]byte, error) {
 	state, id := s.state(), round.GroupID{Round: f.Round, Group: f.Index}
@@ -99,6 +107,9 @@ func (s *Store) replaceConsents(ctx context.Context, f File) ([]byte, error) {
 	// After a record has been put back, each node may have only some of them.
 	var mu sync.Mutex
 	found := record.Consents{}
+	if own, err := s.Consents(f.Round); err == nil {
+		found.Add(state.Verifier, m.Manifest, own)
+	}
 	pickWithEarlier := func(encoded []byte) ([]byte, error) {
 		mu.Lock()
 		defer mu.Unlock()

@@ -48,6 +48,15 @@ func (all Consents) Add(v round.Verifier, m *Manifest, encoded []byte) {
 	}
 }
 
+// CountConsents says how many consents are encoded, without checking them.
+func CountConsents(encoded []byte) (count int) {
+	for d := (&decoder{rest: encoded}); len(d.rest) > 0; count++ {
+		d.section()
+		d.consent()
+	}
+	return count
+}
+
 // Lacking returns the banks of a manifest that have no consent here.
 func (all Consents) Lacking(m *Manifest) (banks []round.Bank) {
 	for _, e := range m.Banks {
