@@ -66,11 +66,7 @@ func (m *machine) keptLetter(to identity.Identity) *mail.Signed {
 // that could know, each time. It does not wait for those that are asking for their own renewals: their disks are
 // empty, or older than the letters here, and two of them would wait for each other.
 func (m *machine) checkWithoutLedger(ctx context.Context, caller identity.Identity, cert *x509.Certificate) error {
-	m.askedForRenewal.Store(caller.Name, time.Now())
-	silent := m.voter.AskWhoIsRevoked(ctx, func(name string) bool {
-		at, hasAsked := m.askedForRenewal.Load(name)
-		return hasAsked && time.Since(at.(time.Time)) < timing.Idle
-	})
+	silent := m.voter.AskWhoIsRevoked(ctx, caller.Name)
 	if err := m.revocations.Check(cert); err != nil {
 		return refusal.New(refusal.Forbidden, "%v", err)
 	}

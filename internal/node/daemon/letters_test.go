@@ -101,3 +101,33 @@ func TestARevokedNodeGetsNoRenewalFromANodeWithAnOldDiskAndNoLedger(t *testing.T
 	must.Do(c.Launch(current.Name))
 	askUntil(func(err error) bool { return refusal.Is(err, refusal.Forbidden) })
 }
+
+// A node that is back may have carried out a revocation since it asked for its renewal.
+func TestANodeThatIsBackWithItsRenewalIsAskedWhoIsRevoked(t *testing.T) {
+	t.Parallel()
+	ctx, c := clustertest.Context(t), clustertest.Up(t, clustertest.Small())
+	caller, keeper, back := c.Nodes()[0], c.Nodes()[1], c.Nodes()[2]
+	publishRenewal(t, c)
+	awaitFile(ctx, t, c.Nodes(), "letters", "certificate")
+	askUntilItWaitsFor := func(silent, asking devcluster.Node) {
+		t.Helper()
+		conn := api.Dial(keeper.URL, must.Get(identity.Load(asking.Dir)).LapsedClientTLS(keeper.Name), nil)
+		defer conn.CloseIdle()
+		for {
+			err := conn.Call(ctx, http.MethodGet, "/v1/peer/renewal", nil, nil)
+			if err == nil {
+				t.Fatalf("%s got its renewal while %s was silent", asking.Name, silent.Name)
+			} else if strings.Contains(err.Error(), "until these answer: "+silent.Name) {
+				return
+			} else if !clock.Sleep(ctx, 50*time.Millisecond) {
+				t.Fatal(err)
+			}
+		}
+	}
+	must.Do(c.Kill())
+	must.Do(c.Launch(keeper.Name))
+	askUntilItWaitsFor(caller, back)
+	must.Do(c.Start(ctx))
+	must.Do(c.Kill(caller.Name, back.Name))
+	askUntilItWaitsFor(back, caller)
+}

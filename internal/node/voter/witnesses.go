@@ -124,6 +124,9 @@ type witnesses struct {
 	isMisled bool
 	reliedOn map[string]hearing // the witnesses of the runs that took another node's log
 
+	// lapsed has, by name, the time.Time at which each node last asked for its renewal, if it has not greeted since.
+	lapsed sync.Map
+
 	mu          sync.Mutex
 	believesAll bool
 	unheard     []string          // whom it waits for, once any node has answered
@@ -297,6 +300,7 @@ func (v *Voter) hear(cert *x509.Certificate, body io.Reader) error {
 		return fmt.Errorf("%s greets as %s", nameOf(cert), g.From.Name)
 	}
 	w := &v.witnesses
+	w.lapsed.Delete(g.From.Name)
 	w.changing.Lock()
 	defer w.changing.Unlock()
 	wereSound := !slices.ContainsFunc(slices.Collect(maps.Values(w.heard)), v.isRevoked)
@@ -364,9 +368,13 @@ func (v *Voter) unheard(informed map[string]bool) []string {
 	})
 }
 
-// AskWhoIsRevoked greets all the nodes that could have carried out a revocation, but for some that are
-// excused, and returns those that did not answer. What the others say goes to Config.Revocations. It needs no ledger.
-func (v *Voter) AskWhoIsRevoked(ctx context.Context, isExcused func(name string) bool) (silent []string) {
+// AskWhoIsRevoked greets all the nodes that could have carried out a revocation, and returns those that did not
+// answer. What the others say goes to Config.Revocations. It needs no ledger.
+//
+// It asks for the sake of a node whose certificate has lapsed. That one need not answer, now or for a minute,
+// unless it greets meanwhile: it is then back, and could carry out a revocation.
+func (v *Voter) AskWhoIsRevoked(ctx context.Context, lapsed string) (silent []string) {
+	v.witnesses.lapsed.Store(lapsed, time.Now())
 	ctx, cancel := context.WithTimeout(ctx, timing.ProbeTimeout)
 	defer cancel()
 	awaited, answered := v.unheard(nil), map[string]bool{}
@@ -376,7 +384,10 @@ func (v *Voter) AskWhoIsRevoked(ctx context.Context, isExcused func(name string)
 			answered[answer.Value] = true
 		}
 	}
-	return slices.DeleteFunc(v.unheard(nil), func(name string) bool { return answered[name] || isExcused(name) })
+	return slices.DeleteFunc(v.unheard(nil), func(name string) bool {
+		at, hasLapsed := v.witnesses.lapsed.Load(name)
+		return answered[name] || hasLapsed && time.Since(at.(time.Time)) < timing.Idle
+	})
 }
 
 func namesOf(nodes []Peer) (names []string) {
