@@ -46,7 +46,7 @@ By reading only: which certificate is newer now depends on the authority's clock
 
 A test confirmed that, and it is mended for two renewals. A letter's edition is ahead of the authority's clock after such a change. The nodes then give its certificate the start of the one that was published before,
 so it counts as the newer. `TestARenewalThatStartsBeforeTheLastOneIsListedAsWaiting` fails without that. It costs one more read of the ledger for each such letter.
-Until the clock has caught up, a member that gets new private keys may be listed with its old certificate. Nobody has attacked this mend yet.
+Until the clock has caught up, a member that gets new private keys may be listed with its old certificate. An independent check saw the test fail without the mend, and the tester's case of the renewal still pass. It only read the rest, and set back no real clock.
 
 It stays if the member's certificate was never published, because it came with the kit or with new private keys. A certificate has no edition. So the nodes cannot tell that case from a member that has
 had a newer certificate by hand since the letter was made, and to list that member as waiting would be wrong with a right clock. `TestARenewalThatStartsBeforeTheDealtCertificateIsListedAsWaiting` is expected to fail.

@@ -30,3 +30,4 @@ An independent check found no fault, in the runs of [bug 188](188-an-order-that-
 By reading, two things still come from one node's snapshot. One is whether a bank is new, and so gets a least weight by default, when it is enrolled. The other is the checks by which `publish` refuses a file before it signs anything.
 
 The first was then run, and mended in the same way: `bank cap` and `bank enrol` take the roster from two nodes. `TestOneNodeCannotHideABankFromTheCommandThatSetsItsCap` failed before.
+An independent check of that found no fault. Both commands worked on three real nodes with one of them paused, cut off or dead, and so did six `bank cap` at once. It tried no other liar than the test's.

@@ -33,4 +33,5 @@ One more step for each node, before the last node that its kit names is removed.
 
 ## The attack
 
-Not yet made.
+An independent check found no fault. The tester's cases pass, with the guide's new command and the new flag. Every command whose help has `--retry-for` also has `--state-dir`.
+An operator with a read-only kit and an expired certificate in it ran ten commands with that flag, among them `publish`, `revoke` and `backup`. All worked.

@@ -25,4 +25,5 @@ Each node makes twelve more calls of `stat` a second.
 
 ## The attack
 
-Not yet made.
+An independent check found no fault. The tester's case passes: three nodes with read-only kits got new keys within 7 s, and all were ready after each. The test fails without the fix.
+By reading, the faster loop reads the ledger no more often than before, and a copy that fails, as on a full disk, is tried again only after a minute.

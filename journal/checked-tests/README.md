@@ -51,3 +51,4 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed test: a frozen tensor that training does not return](frozen-tensors.md)
 - [Changed tests: an override is announced before it acts](announced-overrides.md)
 - [Changed test: a result without the head](a-result-without-the-head.md)
+- [Changed tests: adding a node, and disks from before a restore](adding-a-node.md)
