@@ -98,6 +98,10 @@ func TestAVoteThatWasTakenWithNoQuorumIsRecordedAfterwards(t *testing.T) {
 	c.await("the ledger names the new process", func() (taken bool) {
 		return moved.post("/taken", time.Second, nil, &taken) == nil && taken
 	})
+	// Only a leader or a candidate tells the old process, and the new one sends nothing to its own member.
+	c.isolate(moved)
+	c.write(first)
+	c.heal()
 	old.signal(syscall.SIGCONT)
 	c.awaitReason(old, "another process")
 	c.verify(c.nodes...)
