@@ -73,7 +73,7 @@ While a round has no full manifest, each node refuses each of its banks once ([b
 - An old app whose `shared=` also matches a tensor that the next shape adds must narrow it to complete the open round ([bug 207](bugs/207-an-early-app-keeps-a-shared-tensor.md)).
 - `SharedBase` refuses a model whose `state_dict()` gives copies, as with `FullyShardedDataParallel`, and each load calls that once more ([bug 197](bugs/197-a-state-of-copies.md)).
 - A column of whole numbers above 2^53 is sorted in Python, which is slower. That was not timed ([bug 199](bugs/199-long-whole-numbers.md)).
-- A complex parameter inside a shared module must be marked as private ([bug 208](bugs/208-a-complex-parameter.md)).
+- A complex parameter inside a shared module must be marked as private ([bug 208](bugs/208-a-complex-parameter.md)). A complex buffer counts as part of the head, so its size must stay that of the checkpoint.
 
 ## Formats
 

@@ -26,3 +26,13 @@ An old app that has such a tensor as a private one, under a wide `shared=` such 
 An app with no `shared=` is not checked. It can share an added tensor only if the dealt model had it and a shape in between dropped it.
 
 ## The attack
+
+An independent check ran the first case again on a real SuperLink, and it passes. Both tests fail with the check taken out.
+It then ran nine sequences of shapes and apps, with each task as a process of its own. Among them were wrapped names, two new shapes at once, a shape that was taken back, and `shared="*"`.
+The only honest app that was newly refused is the one under "What it cost", and it completed the round with a narrower `shared=`. The fix changed no existing test.
+
+Two cases still end in `CheckpointError`, with nothing sent and the checkpoint as it was:
+
+- A new app that comes early and also lacks `shared=`. It cannot be told from an old app in which that tensor is private. If the bank has a checkpoint, it goes on with its head once the old round is over and `shared=` is given.
+  If this was its first task, it completes the old round, and then needs `restore_head=False`.
+- A new shape that shares a tensor which the checkpoint has as a private one. That does not come from this fix, or from that of bug 187.

@@ -24,3 +24,13 @@ Both raise `BadUpdate` for a complex parameter that is marked as shared. A compl
 Such a parameter, even a frozen one, must be marked as private or kept as real numbers.
 
 ## The attack
+
+An independent check ran ten models at two banks, each a process, with a restart. The first case is refused, and so is a frozen complex parameter.
+Complex buffers, a private complex64 parameter and extra state all worked. A private complex128 tensor stops the program at its first save, since safetensors has no such type.
+
+**It found one way round.** If a hook detaches the tensors of `state_dict()`, none of them is a `Parameter`, and the banks again ended with 0.3 and 0.9.
+The check now looks for the tensor among the model's own parameters. `test_a_complex_parameter_is_refused_though_a_hook_detaches_the_state` fails without that.
+
+The same change made every private complex tensor count as part of the head ([bug 203](203-a-result-without-the-head.md)), even a constant buffer.
+So a program now gets `CheckpointError` if such a buffer has a new size, or if it is all that is private and the checkpoint is lost. Both went on before. A buffer of real numbers has always been treated so.
+Register it with `persistent=False` from the start to keep it out of the checkpoint.

@@ -25,3 +25,7 @@ A site that is not in the first sum does not wait for averages, and reports none
 The server gets no averages from such a site.
 
 ## The attack
+
+An independent check ran the first case again in FLARE's simulator. One site missed the first sum, and the job published its four rounds in 26 seconds, with `wait` at 20. Each site kept its head and got the right base.
+It only read the paths for a site that joins later, a first sum that is abandoned and a damaged file of the sum's banks, and found no new wait. It did not run a job in which an operator sets the roster.
+The fixes of bugs 208 and 209 changed no existing test.

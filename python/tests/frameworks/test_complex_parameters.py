@@ -22,3 +22,16 @@ def test_a_complex_parameter_that_is_marked_as_shared_is_refused() -> None:
             SharedBase(bank, model, shared="base")
         shared = SharedBase(bank, model, shared="base", private="*.spectrum")
         assert shared.exchange(weight=1, wait=PATIENCE_S).receipt
+
+
+def test_a_complex_parameter_is_refused_though_a_hook_detaches_the_state() -> None:
+    def detach(_: nn.Module, state: dict[str, torch.Tensor], *__: object) -> None:
+        state.update({name: tensor.detach() for name, tensor in state.items()})
+
+    model = nn.Linear(2, 2)
+    model.register_state_dict_post_hook(detach)  # type: ignore[no-untyped-call]
+    model.register_buffer("rotations", torch.ones(2, dtype=torch.cfloat))
+    assert list(shared_tensors(model, "*")) == ["weight", "bias"]
+    model.spectrum = nn.Parameter(torch.ones(2, dtype=torch.cfloat))
+    with pytest.raises(sealedsum.BadUpdate, match='"spectrum" is complex'):
+        shared_tensors(model, "*")
