@@ -52,3 +52,4 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed tests: an override is announced before it acts](announced-overrides.md)
 - [Changed test: a result without the head](a-result-without-the-head.md)
 - [Changed tests: adding a node, and disks from before a restore](adding-a-node.md)
+- [Changed tests: two processes of one node](two-processes.md)
