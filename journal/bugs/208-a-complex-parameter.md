@@ -34,3 +34,9 @@ The check now looks for the tensor among the model's own parameters. `test_a_com
 The same change made every private complex tensor count as part of the head ([bug 203](203-a-result-without-the-head.md)), even a constant buffer.
 So a program now gets `CheckpointError` if such a buffer has a new size, or if it is all that is private and the checkpoint is lost. Both went on before. A buffer of real numbers has always been treated so.
 Register it with `persistent=False` from the start to keep it out of the checkpoint.
+
+Another independent check attacked that mend with 13 models and hooks. A detached parameter is refused if it is frozen, tied, transposed, parametrized or inside `DataParallel`. A buffer and a private parameter still pass.
+An empty complex buffer is wrongly refused if the model also has an empty private complex parameter.
+
+**At 3fffaca0 it found another way round:** a hook that copies the complex tensors, and no others. Two banks on a real cluster ended with 0.3 and 0.9, and no error.
+If the hook uses `copy.deepcopy`, the code before that mend had refused the model. A hook that copies every tensor is refused at the first load ([bug 197](197-a-state-of-copies.md)).
