@@ -59,6 +59,12 @@ While a round has no full manifest, each node refuses each of its banks once ([b
 - Nodes whose chains of orders differ serve no bank until an operator stops one side ([bug 135](bugs/135-deleted-order-goes-unnoticed.md#asking-on-and-comparing-chains)).
 - Each node calls every other about once a minute for each model, to hear of orders that it has missed ([bug 135](bugs/135-deleted-order-goes-unnoticed.md#asking-now-and-then)).
 - Each node reads all the nodes' letters and writes them to one more file, at each start and each `publish` ([bug 205](bugs/205-a-full-stop-and-a-lost-renewal.md)).
+- A node looks at its certificate's file four times a second ([bug 204](bugs/204-new-keys-cut-a-node-off.md)).
+- A lying node can make a voter recover again, as often as it likes ([bug 192](bugs/192-two-processes-with-one-vote.md)). A stray second process of a node can void its acks every 30 s ([bug 193](bugs/193-a-superseded-node-says-it-is-ready.md)).
+- Each federation needs an existing etcd of its own, and whoever can write to that can keep nodes from starting ([bug 198](bugs/198-another-federations-ledger.md)).
+- `publish` of a key, `model reshape`, `model add`, `bank cap` and `bank enrol` read from a second node before they sign. With one node frozen, `publish` for six models took 25 s ([bug 188](bugs/188-an-order-that-is-held-back.md), [bug 189](bugs/189-a-reshape-believes-one-node.md)).
+- Nodes need `node refresh --from` before the last node that their kits name is removed ([bug 201](bugs/201-read-only-kits-and-other-formats.md)).
+- If some of a round's signatures are lost, drains may lose the rest ([bug 210](bugs/210-waiting-for-signatures-that-no-node-has.md)).
 - A node with an empty disk serves no bank and signs nothing until two others answer, or the only one that is not revoked ([bug 135](bugs/135-deleted-order-goes-unnoticed.md)).
 - A forger that spoils the last round's record and hides its manifest stops the rounds until a restore ([bug 130](bugs/130-forged-links.md)). Each published round's record has two more hashes.
 - On disks that are nearly full, a model waits for another's round to publish, if that has its quorum ([bug 174](bugs/174-room-for-another-models-sums.md)).
@@ -69,6 +75,7 @@ While a round has no full manifest, each node refuses each of its banks once ([b
 - A training program stops at its first save if its state folder cannot be locked, as on some network file systems ([bug 143](bugs/143-older-program-overwrites-the-head.md)).
 - A FLARE job no longer ends when some sites fail, so read its log. With `statistics=`, a site that fails before it has metrics holds the others up for `wait` ([bug 190](bugs/190-one-site-ends-a-flare-job.md)).
 - A script of Flower or FLARE must return every private floating-point tensor of `initial`, even a frozen one, apart from running statistics ([bug 203](bugs/203-a-result-without-the-head.md)).
+- In Flower and FLARE, a private view of a shared tensor is refused ([bug 202](bugs/202-a-transposed-tie.md)). A FLARE site that missed the first sum reports no averages ([bug 209](bugs/209-a-late-site-holds-up-a-flare-job.md)).
 - Each task of Flower or FLARE makes two more calls, and one that will fail for its shape or head first waits for the last round. An app of a new shape cannot evaluate until a round of that shape is open ([bug 187](bugs/187-the-open-round-after-a-reshape.md)).
 - An old app whose `shared=` also matches a tensor that the next shape adds must narrow it to complete the open round ([bug 207](bugs/207-an-early-app-keeps-a-shared-tensor.md)).
 - `SharedBase` refuses a model whose `state_dict()` gives copies, as with `FullyShardedDataParallel`, and each load calls that once more ([bug 197](bugs/197-a-state-of-copies.md)).

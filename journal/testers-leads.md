@@ -29,9 +29,48 @@ Four more belong to [other bugs](bugs/README.md), and were not tried again here:
 None of these was run. As they are described, each costs time, and none loses data or gives a wrong answer.
 
 - Changing the addresses in `node.toml`, node by node, stopped the ledger once. No guide describes that procedure.
-- A node with a read-only kit and new private keys gives etcd its new certificate only within a minute.
 - A bank that is dealt while a key is unpublished gets `wrong_key` until that key is published.
 - A key holder cannot retire its old key if it has shares of a model that a restore has lost.
 - A summed model's abandoned first round can become a bank's first sum although the bank sent nothing. By the code, it then refuses later rounds, and names `new_rows=True` as the way on.
 
-The testers also named things that they never tried: two processes with one node's kit, an external etcd of several members, 50 nodes or more, a real SuperLink, and FLARE under faults. Those were not tried here either.
+The testers also named things that they never tried: two processes with one node's kit, an external etcd of several members, 50 nodes or more, a real SuperLink, and FLARE under faults. Later testers tried all of those, FLARE only in its simulator.
+A lead that stood in this list, about a read-only kit and new private keys, became [bug 204](bugs/204-new-keys-cut-a-node-off.md).
+
+## Later leads
+
+The testers of facee1e6, and the checks of the mends that followed, left these. Nobody has followed them up, so none has a number or a test. Those that were only read may be wrong.
+
+### The nodes
+
+- By reading: after [bug 198](bugs/198-another-federations-ledger.md), an order by the other federation's operator may spoil the true chain of orders for good.
+- Seen in [bug 193](bugs/193-a-superseded-node-says-it-is-ready.md): a bank that keeps getting a void ack does not turn to the third replica.
+- A node whose `node.toml` has an address that its certificate lacks says that it is ready, but the next node that is moved then waits for it. No page says how to move a node.
+- Seen once, with no control: one node of three was paused for 70 s and lost its vote, and another was killed just before it woke. The ledger then waited for the dead one, and said so.
+- Seen in one run, beside 32 busy processes: a straggler had sent only 5% at the close. That may be [bug 120](bugs/120-a-rush-holds-a-straggler-back.md).
+
+### The operator's tools
+
+- Seen twice: after new authorities and a restore, a key file from before them is refused as "damaged". A new rotation works. The steps of a restore do not say so.
+- A model that is added again under its old name after a restore is accepted, and banks that knew the old one get `verification_failed`. Only [the page on models](../docs/models.md) warns of it.
+- A restore over a `ledger/` that has survived on a mount of its own says "just start the node", and the node says to run the restore again.
+- `bank enrol --model` accepts a bank that the first model lacks. That bank is then `forbidden`.
+
+### The clients
+
+The first two could give a wrong head with no error.
+
+- By reading: with `restore_head=False`, a FLARE site that is not selected in a job's first round keeps its old head.
+- By reading: Flower and FLARE cast a saved head to the type in `initial`, so an array of integers there truncates it.
+- By reading: new private keys make the kept last update unreadable, so after an abandonment that bank trains from the same base again.
+- A new shape that moves a tensor between base and head gives `CheckpointError`, and its remedy resets the whole head. The check of [bug 207](bugs/207-an-early-app-keeps-a-shared-tensor.md#the-attack) saw that for a private tensor that became shared.
+- Seen: a Go call that is cancelled, or whose client is closed, sometimes returns an error with no code.
+- By reading: calls of `Options.Progress` can overlap between concurrent transfers, against its comment.
+
+### What they did not run
+
+- Two processes with one key holder's kit, or on one data folder. A power cut at a key holder.
+- [Bug 192](bugs/192-two-processes-with-one-vote.md) with three nodes or a slow failover, and [bug 200](bugs/200-a-burst-starves-the-ledger.md) at full size.
+- With an existing etcd, the expiry of nodes' certificates, and partitions between its own members. Old disks in large clusters.
+- The last mend of [bug 135](bugs/135-deleted-order-goes-unnoticed.md) with a liar, five nodes or an existing etcd. A record that is put back with three groups or more, or after it has rotted.
+- systemd, containers, Kubernetes, haproxy and the alerts themselves. Running clusters of mixed builds, and an old bank's state with the newest client.
+- FLARE outside its simulator, a restore or an override under Flower or FLARE, and the privacy budget.

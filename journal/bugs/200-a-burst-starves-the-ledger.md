@@ -47,6 +47,10 @@ Two changes to the bank were tried, in two bursts each, to test the cause. **Nei
 In the second the nodes also got about 40% more processor time, so the comparison is rough. It would make each paused node cost every bank 8 s or more.
 A mend should grow these waits only while all nodes are slow, or limit the handshakes that a node does at once.
 
+## What it cost
+
+Nothing, since no change was kept.
+
 ## The attack
 
-Not attacked yet.
+There was none, since there is no fix to attack.

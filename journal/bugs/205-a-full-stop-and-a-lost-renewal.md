@@ -43,9 +43,13 @@ While the ledger is down, an expired key that has a letter can make a node greet
 An independent check ran real nodes with read-only kits and expired certificates, and found one fault, in the minute's excuse.
 A node asked, got its letter, came back and took part in a revocation. A node that was cut off still excused it, and so gave the revoked node its letter. After the minute it refused.
 Once the cut had healed, the revoked node could not start. The excuse now ends with the node's next greeting. The same run then passes, and `TestANodeThatIsBackWithItsRenewalIsAskedWhoIsRevoked` failed before.
-Nobody else has attacked that mend. By reading, a node that comes back without ever reaching the one that excused it keeps its excuse for the minute.
+By reading, a node that comes back without ever reaching the one that excused it keeps its excuse for the minute.
 
-The rest held.
+A second check attacked that mend on real nodes, and found no fault. The run above passed. Two nodes of five lost their disks and asked in turn. While the first was back, the second was given its letter.
+Once the first had been killed, the second was refused, and the refusal named it. The ledger came back within 6 s of their start, also when the first had lost its disk again.
+So it did when one node of three lost its disk in two full stops in a row. The new test fails with the mend taken out.
+
+The rest of the first check found no fault.
 
 - After a full stop the ledger came back with two disks lost of five, and four of nine. So it did when one node's `letters` were rotten or gone, and while 40 connections kept asking with a node's expired key.
 - With five nodes, one lost for good and another without its disk, it came back after an override. With four nodes it waited for a stopped one that had no vote, as it does when no renewal is lost.
