@@ -75,6 +75,7 @@ Seeds 2063, 1035 and 1467 showed faults of [bug 104](104-two-overrides-at-once.m
 - With half of the voters and half of all nodes gone, an override gives up the open round, though the others have every write. The lost voter's kit on an empty disk avoids that, unless [bug 177](177-the-second-of-two-voters.md) is in the way.
 - An override waits for a voter that cannot write its note, or that has not been told who is gone. One with a first round that is cut short after its announcement must be given again.
 - A lying node can announce an override to a voter that has no leader. The next full stop then needs `--first-round`, unless that voter has restarted beside a running ledger before.
+  So can a revoked one, to a node that has neither heard of the revocation nor has that node on its list.
 - A voter's report has one more field, and its folder may have one more file. The protocol is now 12.
 
 ## The attack
@@ -90,7 +91,7 @@ An independent check attacked it on real processes, and found three ways in whic
 - **The runbook's new advice lacked a condition.** It had the lost one of two voters started with an empty disk, and said that every receipt is then kept. If the other's disk was an old copy, round 3 published twice. With a current disk the receipt was kept.
   That step takes the same word as `--disks-are-current`, though no node asks for it. The runbook now says so. The nodes behave as before.
 
-Both new tests fail without their mends. Nobody else has attacked these mends.
+Both new tests fail without their mends. [Another check](#the-attack-on-the-mends) has attacked these mends.
 
 It also interrupted overrides at four moments: after the node's own note, after another's, as it acts, and just after. It killed that node, another, or all, or paused one for 9 seconds, or had the gone nodes turn up.
 It did so with three voters, with and without a first round, and killed nodes among five voters too. Without a first round the open round always kept its receipt, and no wait outlasted the command that `/readyz` asked for.
@@ -100,3 +101,21 @@ It reran 25 of the earlier cases. The one in which a overrode alone still goes b
 
 By reading, the reason for what is left holds, and it found no rule for the nodes that closes it. The rule about half of the voters buys little, though. Those voters still go on beside empty disks,
 and an operator who knows that they were named as gone may no longer give `--disks-are-current` anyway. It guards against an operator who does not know, and costs the open round to one who has no kit of a lost voter.
+
+## The attack on the mends
+
+Another independent check found, on real processes, that **an honest override could wait for ever**, while `/readyz` led the operator in a circle.
+
+1. a is down, and loses its vote. Meanwhile d is added and b is revoked. After a power cut c is lost, and a and d are given the override.
+2. d says that a does not know of it, and must be started without the override.
+3. Without it, a lacks the operator's word that c is gone, believes nobody, and refuses the note. d then says that a must be given the override.
+
+Before nodes without a vote were told, d acted in step 3. The same wait showed when a was a voter with an old disk, and the override had a first round.
+
+A node that does not have the announcing one on its list now takes the note, unless it knows that one to be revoked. A note can only make nodes wait.
+In both cases d now acts, and a joins once it is given the override again, as its `/readyz` asks. In the first, the open round keeps its receipt.
+`TestANodeThatBelievesNobodyYetNotesTheOverrideOfOneThatItDoesNotKnow` fails without this mend. Nobody else has attacked it.
+
+The check also had the node without a vote not told, cut off, killed during the announcement, and unable to write its note, and had the gone voter turn up after the announcement.
+Each time the open round kept its receipt, once the fault had ended or the command that `/readyz` asked for was given. For a node that cannot write, that advice is wrong: it asks for the command, and does not name the disk.
+An override with a first round that was cut short could be given again with a lower one, or be followed by a restore with the same one. Each of these cases ran once.

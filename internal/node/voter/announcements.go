@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 
 	"github.com/sealedsum/sealedsum/internal/node/voter/etcdfiles"
@@ -42,7 +43,13 @@ func (v *Voter) takeAnnouncement(req *http.Request, r *recovery.Report) error {
 	case name == v.cfg.Self.Name || v.cfg.Revocations != nil && nameOf(req.TLS.PeerCertificates[0]) != name:
 		return errors.New("a node announces only its own override")
 	}
-	if err := v.checkPeer(*req.TLS); err != nil { // A report alone is also given to a node that may be revoked.
+	check := v.checkPeer // A report alone is also given to a node that may be revoked.
+	if !slices.ContainsFunc(v.knownNodes(), func(p Peer) bool { return p.Name == name }) {
+		// That node may act only once this one runs without the override, and so without the operator's word
+		// on who is gone. A note can only make nodes wait, so it is enough that no revocation is known.
+		check = v.revocation.checkPeer
+	}
+	if err := check(*req.TLS); err != nil {
 		return err
 	}
 	r.Announcements = r.Announcements.With(name, term)

@@ -9,6 +9,8 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -320,5 +322,23 @@ func TestANodeThatWasCutOffNeitherFollowsARevokedOneNorVouchesForIt(t *testing.T
 	}
 	if g.greets(k, a); !a.witnesses.areEnough() || !a.isRevoked(g.certs["r"]) || a.mayFollow(overridden) {
 		t.Errorf("a has now heard k too, and says %q", a.witnesses.obstacle())
+	}
+}
+
+// Bug 183. A node that does not know of the one that overrides is started without the override, and then
+// believes nobody. The override waited for its note, and the two pieces of advice led in a circle.
+func TestANodeThatBelievesNobodyYetNotesTheOverrideOfOneThatItDoesNotKnow(t *testing.T) {
+	t.Parallel()
+	g := newGreeters(t, "abcdr")
+	v := g.start("a", "abc", "r")
+	v.known.saved.Nodes, v.revocation.check = v.cfg.Seeds[:3], v.cfg.Revocations.Check
+	for name, want := range map[string]bool{"b": false, "d": true, "r": false} {
+		req := httptest.NewRequest(http.MethodGet, "/?term=7&overrider="+name, nil)
+		req.TLS = &tls.ConnectionState{PeerCertificates: []*x509.Certificate{g.certs[name]}}
+		report := v.idleReport()
+		err := v.takeAnnouncement(req, &report)
+		if noted := g.restart(v).announcements[name] == 7; noted != want || (err == nil) != want {
+			t.Errorf("the override of %s is noted: %v, and the answer is %v", name, noted, err)
+		}
 	}
 }
