@@ -38,7 +38,10 @@ So each of two running processes believed that it had the address. They joined i
 Rounds still published, but more slowly. Before the fix there were no such joins.
 
 The call now goes over the network (`HealthAt`). In the same two cases, and with a stray second process that keeps running, there is then no further join. The tester's three cases still pass.
-Nobody has attacked that mend yet.
+
+Another independent check attacked that mend on real processes, with an existing etcd. There was no join in turns beside a stray process with two models, after the node had been paused for 36 s, or after its address had moved as a DNS name does.
+But if the old machine had once taken its name back, it kept its connection to itself, and still answered itself after the move. The two then joined in turns, 37 and 25 times in two runs of about 25 s. Rounds still published rightly.
+A node now closes that connection after each call, and there was no further join (`TestANodeCallsItsOwnAddressAfresh`, which fails without that). Nobody else has attacked this last change.
 
 In the runs under [bug 192](192-two-processes-with-one-vote.md#the-attack), no node that ran only once took itself for superseded.
 

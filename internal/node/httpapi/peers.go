@@ -115,6 +115,9 @@ func (p *Peers) Health(ctx context.Context, of round.Node) (*api.Health, error) 
 // HealthAt calls even this node's own address, where another process may answer.
 func (p *Peers) HealthAt(ctx context.Context, of round.Node) (*api.Health, error) {
 	conn, _ := p.conn(of)
+	if string(of.Name) == p.credentials.Self().Name {
+		defer conn.CloseIdle() // A connection that stays open would not follow the address to another machine.
+	}
 	return conn.Health(ctx)
 }
 
