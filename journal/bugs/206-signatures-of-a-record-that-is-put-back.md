@@ -24,7 +24,7 @@ A node serves every file of signatures that it has of the round. A node that lac
 
 A node lists the round's folder when it is asked for signatures, and checks a fetched signature twice.
 
-A node whose file has too few banks asks the others for the rest when it starts, when it becomes a replica, and before a drain ends.
+A node whose file has too few banks asks the others for the rest when the record is put back, when it starts, when it becomes a replica, and before a drain ends.
 
 ## The attack
 
@@ -35,9 +35,15 @@ It then had a record put back, and drained the three nodes of the second group. 
 The nodes that stayed had the first group's file, and took it for the whole.
 
 That is mended too. A file with fewer banks than the round's only group counts as checked only once the node has tried to complete it (`lacksBanks`).
-`TestADrainAfterARecordIsPutBackKeepsTheSignaturesOfAllGroups` fails without that, and the case on real nodes now passes. Nobody has attacked this second mend.
+`TestADrainAfterARecordIsPutBackKeepsTheSignaturesOfAllGroups` fails without that, and the case on real nodes now passes.
 
-By reading, two gaps are left. A node tries once for each drain, and keeps its short file if those with the rest do not answer just then.
-And one that was a replica all along does not try until it restarts or there is a drain, so nodes that are revoked instead can take signatures with them. Take a backup after a record has been put back.
+Another check attacked that mend on six and nine real nodes. After a record was put back, it emptied the disks of the second group one at a time, each when the status said that it was safe.
+With a model of one shard, half of the round's signatures were gone after the third, and the audit failed. Without the deletion, or with a model that had a shard on every node, they were kept.
+The new record's replicas had checked their files before it was put back, and did not look again.
 
-The check also found [bug 210](210-waiting-for-signatures-that-no-node-has.md).
+That is mended as well. A check of signatures that was made while the round had several groups does not count once it has one (`isVerifiedSince` in `blobs/consents.go`).
+`TestNoDiskIsSafeToRemoveWithTheLastSignaturesOfAGroup` fails without that, and the case on real nodes now passes. Nobody has attacked this third mend.
+
+By reading, a gap is left. A node tries once each time, and keeps its short file if those with the rest do not answer just then. The status may then call their disks safe to remove. Take a backup after a record has been put back.
+
+The first check also found [bug 210](210-waiting-for-signatures-that-no-node-has.md).

@@ -25,4 +25,10 @@ The signatures that are left of such a round are not copied to a node that has n
 
 ## The attack
 
-Not yet made.
+An independent check ran the first case again on six real nodes, and it passed. It then left the only copy of a group's signatures on a paused node.
+The status said that no node that is up had them, and called no disk safe to remove. When the node went on, the file was copied and the warning went. The fix changed no existing test.
+
+It also ran the cost above. After a restore from a backup with half of a round's signatures, it emptied each disk in turn when the status said that it was safe. No node had any of that half in the end, so keep such a backup.
+The status named no loss until a disk had been emptied.
+
+By reading, the fix can lose more after a record has been put back. If every node with one group's signatures is down, a drain no longer waits for a node that has the last copy of another group's. This was not run.

@@ -80,6 +80,21 @@ func lacksBanks(state *rules.State, f File, data []byte) bool {
 	return f.kind == consents && f.Index == 0 && r != nil && len(r.Groups) == 1 && record.CountConsents(data) < r.BanksIn
 }
 
+// groupsFor counts the groups of the round whose signatures a file has. It is 0 for any other file.
+func groupsFor(state *rules.State, f File) int {
+	if r := state.Rounds[f.Round]; f.kind == consents && r != nil {
+		return len(r.Groups)
+	}
+	return 0
+}
+
+// isVerifiedSince is the inventory's, except that signatures must be checked again once a record that
+// was put back has merged their round's groups. The file that was whole until then lacks banks.
+func (s *Store) isVerifiedSince(f File, orders uint64) bool {
+	groups := groupsFor(s.state(), f)
+	return s.inventory.isVerifiedSince(f, orders) && (groups != 1 || s.inventory.get(f).verified.groups <= 1)
+}
+
 // replaceConsents returns the content for a file of signatures that could not be loaded, or lacks banks. It takes
 // them from the ledger while that has the receipts, and otherwise from a draft or a replica, present or former.
 func (s *Store) replaceConsents(ctx context.Context, f File) ([]byte, error) {

@@ -87,7 +87,7 @@ func (s *Store) unfinishedIn(state *rules.State, r *round.Round, revision int64,
 
 func (s *Store) countUnverified(files []File, since uint64) (count int) {
 	for _, f := range files {
-		if !s.inventory.isVerifiedSince(f, since) && !s.isLostSince(f, since) {
+		if !s.isVerifiedSince(f, since) && !s.isLostSince(f, since) {
 			count++
 		}
 	}

@@ -14,9 +14,20 @@ import (
 type moment struct {
 	time   time.Time
 	orders uint64
+	// groups is what groupsFor gave, if the moment is that of a read or a write.
+	groups int
 }
 
-func now(state *rules.State) moment { return moment{time.Now(), state.FederationOrders()} }
+func now(state *rules.State) moment {
+	return moment{time: time.Now(), orders: state.FederationOrders()}
+}
+
+// nowFor is now, for a read or a write of a file.
+func nowFor(state *rules.State, f File) moment {
+	m := now(state)
+	m.groups = groupsFor(state, f)
+	return m
+}
 
 // entry is what this process has learnt about one file.
 type entry struct {
