@@ -35,3 +35,16 @@ def test_a_complex_parameter_is_refused_though_a_hook_detaches_the_state() -> No
     model.spectrum = nn.Parameter(torch.ones(2, dtype=torch.cfloat))
     with pytest.raises(sealedsum.BadUpdate, match='"spectrum" is complex'):
         shared_tensors(model, "*")
+
+
+def test_a_complex_parameter_is_refused_though_a_hook_copies_it() -> None:
+    def copy(_: nn.Module, state: dict[str, torch.Tensor], *__: object) -> None:
+        state.update({name: tensor.detach().clone() for name, tensor in state.items() if tensor.is_complex()})
+
+    model = nn.Sequential(nn.Linear(2, 2))
+    model.register_state_dict_post_hook(copy)  # type: ignore[no-untyped-call]
+    model[0].register_buffer("rotations", torch.ones(2, dtype=torch.cfloat))
+    assert list(shared_tensors(model, "*")) == ["0.weight", "0.bias"]
+    model[0].spectrum = nn.Parameter(torch.ones(2, dtype=torch.cfloat))
+    with pytest.raises(sealedsum.BadUpdate, match='spectrum" is complex'):
+        shared_tensors(model, "*")
