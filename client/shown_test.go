@@ -220,6 +220,46 @@ func TestNoDiskIsSafeToRemoveWithTheLastSignaturesOfAGroup(t *testing.T) {
 	})
 }
 
+// Bug 206. The nodes with the rest have nothing to give at first, as if they had not yet seen the record.
+func TestAShortFileOfSignaturesIsTriedAgain(t *testing.T) {
+	spec := specOf(6, 6, 0)
+	spec.Federation.GroupBanks, spec.Federation.Model = 3, model.Flat(1000) // one shard, so three replicas
+	inMemory(t, spec, func(w *world) {
+		w.submit(1, 0, 1, 2, 3, 4, 5)
+		w.within(wait, "the retirement", isRetired(1))
+		time.Sleep(time.Minute) // The drafts go.
+		secondGroup := w.state().Rounds[1].Groups[1][0]
+		fileOf := func(node round.NodeName) string {
+			return filepath.Join(w.diskOf(string(node)), "rounds", "1", "consents-1")
+		}
+		for _, node := range secondGroup {
+			must.Do(os.Rename(fileOf(node), fileOf(node)+".away"))
+		}
+		// The record is back before the nodes' next pass, in which they would forget what they have checked.
+		must.Get(w.ledger.Update(w.Context(), func(*rules.State) (*rules.Change, error) {
+			return &rules.Change{Drop: []round.Number{1}}, nil
+		}))
+		time.Sleep(100 * time.Millisecond)
+		w.expect(1, 0, 1, 2, 3, 4, 5)
+		time.Sleep(100 * time.Millisecond)
+		for _, node := range secondGroup {
+			must.Do(os.Rename(fileOf(node)+".away", fileOf(node)))
+		}
+		time.Sleep(time.Minute)
+		if disks := must.Get(w.operator.Status(w.Context())).Disks; !disks.SafeToRemoveOne {
+			w.Fatalf("the nodes wait: %s", disks.Why)
+		}
+		for _, node := range secondGroup {
+			must.Do(os.Remove(fileOf(node)))
+		}
+		m := must.Get(w.operator.Manifest(w.Context(), 1, record.Full, wait))
+		consents, err := operate.Consents(w.Context(), w.operator, m)
+		if lacking := consents.Lacking(m); lacking != nil {
+			w.Errorf("the round would fail an audit, for lack of the signatures of %v (%v)", lacking, err)
+		}
+	})
+}
+
 // Bug 210. The nodes have only some signatures of the round's one group, as after a restore from a backup that lacked the rest.
 func TestNobodyWaitsForSignaturesThatNoNodeHas(t *testing.T) {
 	spec := specOf(6, 6, 0)

@@ -42,8 +42,11 @@ With a model of one shard, half of the round's signatures were gone after the th
 The new record's replicas had checked their files before it was put back, and did not look again.
 
 That is mended as well. A check of signatures that was made while the round had several groups does not count once it has one (`isVerifiedSince` in `blobs/consents.go`).
-`TestNoDiskIsSafeToRemoveWithTheLastSignaturesOfAGroup` fails without that, and the case on real nodes now passes. Nobody has attacked this third mend.
+`TestNoDiskIsSafeToRemoveWithTheLastSignaturesOfAGroup` fails without that, and the case on real nodes now passes.
 
-By reading, a gap is left. A node tries once each time, and keeps its short file if those with the rest do not answer just then. The status may then call their disks safe to remove. Take a backup after a record has been put back.
+With one try, a replica still kept its short file in three runs of five, probably because the others had not yet seen the record. So it tries again after a second.
+`TestAShortFileOfSignaturesIsTriedAgain` fails without that, and all three replicas then had the whole file in four runs of four. Nobody has attacked these last two mends.
+
+By reading, a gap is left. A node tries only twice each time, and keeps its short file if those with the rest do not answer just then. The status may then call their disks safe to remove. Take a backup after a record has been put back.
 
 The first check also found [bug 210](210-waiting-for-signatures-that-no-node-has.md).
