@@ -1,6 +1,6 @@
 # Bug 206: A record that is put back hides the signatures of all groups but one
 
-Status: mended.
+Status: partly mended.
 
 ## How it showed
 
@@ -47,6 +47,7 @@ That is mended as well. A check of signatures that was made while the round had 
 With one try, a replica still kept its short file in three runs of five, probably because the others had not yet seen the record. So it tries again after a second.
 `TestAShortFileOfSignaturesIsTriedAgain` fails without that, and all three replicas then had the whole file in four runs of four. Nobody has attacked these last two mends.
 
-By reading, a gap is left. A node tries only twice each time, and keeps its short file if those with the rest do not answer just then. The status may then call their disks safe to remove. Take a backup after a record has been put back.
+**A gap is left.** A node tries only twice each time, and keeps its short file if those with the rest do not answer just then. The status then calls their disks safe to remove.
+A later check showed that in memory, ten times of ten, with the second group's nodes stopped until 10 s after the record was put back. It did not run real processes, and tried no mend. Take a backup after a record has been put back.
 
 The first check also found [bug 210](210-waiting-for-signatures-that-no-node-has.md).

@@ -1,6 +1,6 @@
 # Bug 211: A shared complex parameter that a hook copies is never averaged
 
-Status: mended.
+Status: partly mended. A hook that both copies and renames the parameter gets past the check.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ The check knew a complex parameter only by its memory, which a copy does not sha
 
 ## The fix
 
-It also looks the name up in the tensor's module. Such a model is refused, as in bug 208. A hook that both copies and renames the parameter would still get past it, by reading.
+It also looks the name up in the tensor's module. Such a model is refused, as in bug 208. A hook that both copies and renames the parameter still gets past it.
 
 ## The test
 
@@ -24,4 +24,4 @@ Nothing.
 
 ## The attack
 
-Not yet made.
+An independent check tried only the case that is left, and with no cluster. With such a hook, `shared_tensors` left the parameter out and raised no error. It tried no mend.
