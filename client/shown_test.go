@@ -281,6 +281,94 @@ func TestNobodyWaitsForSignaturesThatNoNodeHas(t *testing.T) {
 	})
 }
 
+// putBackWithoutSecondGroup publishes a round of two groups, and has its record put back while
+// the nodes with the second group's signatures are down. It returns each group's nodes.
+func putBackWithoutSecondGroup(w *world) (first, second []round.NodeName) {
+	w.submit(1, 0, 1, 2, 3, 4, 5)
+	w.within(wait, "the retirement", isRetired(1))
+	time.Sleep(time.Minute) // The drafts go.
+	groups := w.state().Rounds[1].Groups
+	first, second = groups[0][0][:], groups[1][0][:]
+	for _, node := range second {
+		w.stop(string(node))
+	}
+	must.Get(w.ledger.Update(w.Context(), func(*rules.State) (*rules.Change, error) {
+		return &rules.Change{Drop: []round.Number{1}}, nil
+	}))
+	time.Sleep(100 * time.Millisecond)
+	w.expect(1, 0, 1, 2, 3, 4, 5)
+	return first, second
+}
+
+// expectAllSignatures fails if the nodes that run cannot give every bank's signature of round 1.
+func expectAllSignatures(w *world, when string) {
+	m := must.Get(w.operator.Manifest(w.Context(), 1, record.Full, wait))
+	consents, err := operate.Consents(w.Context(), w.operator, m)
+	if lacking := consents.Lacking(m); lacking != nil {
+		w.Fatalf("%s: the round would fail an audit, for lack of the signatures of %v (%v)", when, lacking, err)
+	}
+}
+
+// Bug 206. The replicas ask for the rest only twice, and then take their short files for checked.
+func TestSignaturesThatWereOutOfReachAreCopiedBeforeTheirDisksAreSafeToRemove(t *testing.T) {
+	if knownbug.Stands(t, "bug 206", "once the disks are emptied: .* for lack of the signatures of") {
+		return
+	}
+	spec := specOf(6, 6, 0)
+	spec.Federation.GroupBanks, spec.Federation.Model = 3, model.Flat(1000) // one shard, so three replicas
+	inMemory(t, spec, func(w *world) {
+		_, second := putBackWithoutSecondGroup(w)
+		time.Sleep(20 * time.Second)
+		for _, node := range second {
+			w.start(string(node))
+		}
+		time.Sleep(20 * time.Second)
+		expectAllSignatures(w, "at first")
+		for _, node := range second {
+			if disks := must.Get(w.operator.Status(w.Context())).Disks; !disks.SafeToRemoveOne {
+				w.Fatalf("the nodes wait: %s", disks.Why)
+			}
+			w.stop(string(node))
+			must.Do(os.RemoveAll(w.diskOf(string(node))))
+			w.start(string(node))
+			time.Sleep(20 * time.Second)
+		}
+		expectAllSignatures(w, "once the disks are emptied")
+	})
+}
+
+// Bug 210. The new replicas cannot make the whole file, so they call it lost and copy none of it.
+func TestADrainKeepsOneGroupsSignaturesWhileAnothersAreOutOfReach(t *testing.T) {
+	if knownbug.Stands(t, "bug 210", "after the drains: .* for lack of the signatures of") {
+		return
+	}
+	spec := specOf(9, 6, 0)
+	spec.Federation.GroupBanks, spec.Federation.Model = 3, model.Flat(1000) // one shard, so three replicas
+	inMemory(t, spec, func(w *world) {
+		first, second := putBackWithoutSecondGroup(w)
+		time.Sleep(20 * time.Second)
+		var drained []string
+		for _, node := range first {
+			must.Get(operate.SetDraining(w.Context(), w.operator, node, true))
+			time.Sleep(20 * time.Second)
+			state, holdings := w.state(), map[round.NodeName]round.Holding{}
+			for _, other := range state.UsableNodes() {
+				holdings[other] = must.Get(w.node(string(other)).Blobs.Holding())
+			}
+			if state.StillNeeded(node, rules.Handover{Holdings: holdings}) != "" {
+				break // A drain may wait for the nodes that are down.
+			}
+			drained = append(drained, string(node))
+		}
+		w.stop(drained...)
+		for _, node := range second {
+			w.start(string(node))
+		}
+		time.Sleep(20 * time.Second)
+		expectAllSignatures(w, "after the drains")
+	})
+}
+
 // Bug 15. The round is not gone for good, since a backup may have it.
 func TestARoundWithNoRecordAndNoManifestIsNotCalledExpired(t *testing.T) {
 	inMemory(t, specOf(3, 4, 0), func(w *world) {

@@ -47,7 +47,6 @@ The testers of facee1e6, and the checks of the mends that followed, left these. 
 - A node whose `node.toml` has an address that its certificate lacks says that it is ready, but the next node that is moved then waits for it. No page says how to move a node.
 - Seen once, with no control: one node of three was paused for 70 s and lost its vote, and another was killed just before it woke. The ledger then waited for the dead one, and said so.
 - Seen in one run, beside 32 busy processes: a straggler had sent only 5% at the close. That may be [bug 120](bugs/120-a-rush-holds-a-straggler-back.md).
-- By reading: after a record has been put back, if every node with one group's signatures is down, a drain does not wait for the last copy of another group's ([bug 210](bugs/210-waiting-for-signatures-that-no-node-has.md#the-attack)).
 - Seen: if a node cannot write its note of an override, `/readyz` asks for the command again, and does not name the disk ([bug 183](bugs/183-a-voter-that-missed-an-override.md#the-attack-on-the-mends)).
 
 ### The operator's tools
@@ -74,7 +73,7 @@ The first two could give a wrong head with no error.
 - Two processes with one key holder's kit, or on one data folder. A power cut at a key holder.
 - [Bug 192](bugs/192-two-processes-with-one-vote.md) with three nodes or a slow failover, and [bug 200](bugs/200-a-burst-starves-the-ledger.md) at full size.
 - With an existing etcd, the expiry of nodes' certificates, and partitions between its own members. Old disks in large clusters.
-- An attack on the last mends of bugs 183, 193 and 206. With the embedded ledger, a node whose address moves. An override on a disk that is really full.
+- New cases against the last mends of bugs 183 and 193, which were only read and run again. With the embedded ledger, a node whose address moves. An override on a disk that is really full.
 - The last mend of [bug 135](bugs/135-deleted-order-goes-unnoticed.md) with a liar, five nodes or an existing etcd. A record that is put back with three groups or more, or after it has rotted.
 - systemd, containers, Kubernetes, haproxy and the alerts themselves. Running clusters of mixed builds, and an old bank's state with the newest client.
 - FLARE outside its simulator, a restore or an override under Flower or FLARE, and the privacy budget.

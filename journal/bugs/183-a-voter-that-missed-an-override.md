@@ -114,7 +114,8 @@ Before nodes without a vote were told, d acted in step 3. The same wait showed w
 
 A node that does not have the announcing one on its list now takes the note, unless it knows that one to be revoked. A note can only make nodes wait.
 In both cases d now acts, and a joins once it is given the override again, as its `/readyz` asks. In the first, the open round keeps its receipt.
-`TestANodeThatBelievesNobodyYetNotesTheOverrideOfOneThatItDoesNotKnow` fails without this mend. Nobody else has attacked it.
+`TestANodeThatBelievesNobodyYetNotesTheOverrideOfOneThatItDoesNotKnow` fails without this mend.
+A third check ran the case with an old disk again on real processes, and that of the gone voter that turns up. Both passed. By reading, it found no harm beyond the wait under "What it cost".
 
 The check also had the node without a vote not told, cut off, killed during the announcement, and unable to write its note, and had the gone voter turn up after the announcement.
 Each time the open round kept its receipt, once the fault had ended or the command that `/readyz` asked for was given. For a node that cannot write, that advice is wrong: it asks for the command, and does not name the disk.

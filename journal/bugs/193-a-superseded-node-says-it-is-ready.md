@@ -41,7 +41,8 @@ The call now goes over the network (`HealthAt`). In the same two cases, and with
 
 Another independent check attacked that mend on real processes, with an existing etcd. There was no join in turns beside a stray process with two models, after the node had been paused for 36 s, or after its address had moved as a DNS name does.
 But if the old machine had once taken its name back, it kept its connection to itself, and still answered itself after the move. The two then joined in turns, 37 and 25 times in two runs of about 25 s. Rounds still published rightly.
-A node now closes that connection after each call, and there was no further join (`TestANodeCallsItsOwnAddressAfresh`, which fails without that). Nobody else has attacked this last change.
+A node now closes that connection after each call, and there was no further join (`TestANodeCallsItsOwnAddressAfresh`, which fails without that).
+A third check ran that case again, and there was no join in turns. By reading, the change closes only idle connections to the node's own address, and only while the node is superseded.
 
 In the runs under [bug 192](192-two-processes-with-one-vote.md#the-attack), no node that ran only once took itself for superseded.
 

@@ -45,9 +45,13 @@ That is mended as well. A check of signatures that was made while the round had 
 `TestNoDiskIsSafeToRemoveWithTheLastSignaturesOfAGroup` fails without that, and the case on real nodes now passes.
 
 With one try, a replica still kept its short file in three runs of five, probably because the others had not yet seen the record. So it tries again after a second.
-`TestAShortFileOfSignaturesIsTriedAgain` fails without that, and all three replicas then had the whole file in four runs of four. Nobody has attacked these last two mends.
+`TestAShortFileOfSignaturesIsTriedAgain` fails without that, and all three replicas then had the whole file in four runs of four.
 
 **A gap is left.** A node tries only twice each time, and keeps its short file if those with the rest do not answer just then. The status then calls their disks safe to remove.
 A later check showed that in memory, ten times of ten, with the second group's nodes stopped until 10 s after the record was put back. It did not run real processes, and tried no mend. Take a backup after a record has been put back.
+
+The last check showed it on six real nodes, in two runs of two. It paused the second group's nodes for about 45 s while the record was put back. It later emptied their disks, each when the status called that safe, and the audit then failed.
+Without the deletion the signatures were kept. `TestSignaturesThatWereOutOfReachAreCopiedBeforeTheirDisksAreSafeToRemove` is expected to fail. No mend was tried, for lack of time.
+That check found no new harm in the last two mends, by reading and in those runs. They only have a short file checked again, and asked for once more. They changed no existing test.
 
 The first check also found [bug 210](210-waiting-for-signatures-that-no-node-has.md).

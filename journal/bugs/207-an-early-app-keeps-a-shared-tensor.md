@@ -36,3 +36,6 @@ Two cases still end in `CheckpointError`, with nothing sent and the checkpoint a
 - A new app that comes early and also lacks `shared=`. It cannot be told from an old app in which that tensor is private. If the bank has a checkpoint, it goes on with its head once the old round is over and `shared=` is given.
   If this was its first task, it completes the old round, and then needs `restore_head=False`.
 - A new shape that shares a tensor which the checkpoint has as a private one. That does not come from this fix, or from that of bug 187.
+
+A later check judged, by reading, that neither breaks a promise. No training is lost without that error, and the old checkpoint is kept.
+[The guide](../../docs/bank-guide.md#several-models-and-new-shapes) says to start the new app once its round is open, and with `shared=`. It also names the second case.

@@ -1,6 +1,6 @@
 # Bug 210: A node waits for signatures that no node has
 
-Status: mended.
+Status: partly mended. The wait is gone, but a drain can now lose signatures.
 
 ## How it showed
 
@@ -31,4 +31,13 @@ The status said that no node that is up had them, and called no disk safe to rem
 It also ran the cost above. After a restore from a backup with half of a round's signatures, it emptied each disk in turn when the status said that it was safe. No node had any of that half in the end, so keep such a backup.
 The status named no loss until a disk had been emptied.
 
-By reading, the fix can lose more after a record has been put back. If every node with one group's signatures is down, a drain no longer waits for a node that has the last copy of another group's. This was not run.
+## What is left
+
+**The fix can lose signatures that the round needs.** Another independent check showed that on nine real nodes in two groups, in two runs of two.
+
+1. A node's kit deletes a round's record. The three nodes with the second group's signatures go down, and the record is put back.
+2. The three nodes with the first group's are drained. Their successors cannot make the whole file, so they call it lost and copy none of it. Each drain ends.
+3. The second group's nodes come back. The first group's signatures are on no node, and the audit fails.
+
+Without the deletion all were kept. With `blobs/lost.go` as it was before the fix, the first drain waited instead.
+`TestADrainKeepsOneGroupsSignaturesWhileAnothersAreOutOfReach` is expected to fail. No mend was tried, for lack of time. One would have a node store the signatures that it has found before it calls the rest lost.

@@ -25,3 +25,6 @@ Nothing.
 ## The attack
 
 An independent check tried only the case that is left, and with no cluster. With such a hook, `shared_tensors` left the parameter out and raised no error. It tried no mend.
+
+Another showed that case on a real cluster: two banks ended with 0.3 and 0.9, and no error. `test_a_complex_parameter_is_refused_though_a_hook_copies_and_renames_it` is expected to fail.
+It found no harm in the fix. The finder's five hooks were refused. With `torch.compile`, `DataParallel`, activation checkpointing and a module that is used twice, a shared complex parameter was refused, and a complex buffer or a private parameter was not.

@@ -48,3 +48,15 @@ def test_a_complex_parameter_is_refused_though_a_hook_copies_it() -> None:
     model[0].spectrum = nn.Parameter(torch.ones(2, dtype=torch.cfloat))
     with pytest.raises(sealedsum.BadUpdate, match='spectrum" is complex'):
         shared_tensors(model, "*")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 211")
+def test_a_complex_parameter_is_refused_though_a_hook_copies_and_renames_it() -> None:
+    def rename(_: nn.Module, state: dict[str, torch.Tensor], *__: object) -> None:
+        state["renamed"] = state.pop("spectrum").detach().clone()
+
+    model = nn.Linear(2, 2)
+    model.register_state_dict_post_hook(rename)  # type: ignore[no-untyped-call]
+    model.spectrum = nn.Parameter(torch.ones(2, dtype=torch.cfloat))
+    with pytest.raises(sealedsum.BadUpdate):
+        shared_tensors(model, "*")
