@@ -262,6 +262,9 @@ func TestAShortFileOfSignaturesIsTriedAgain(t *testing.T) {
 
 // Bug 210. The nodes have only some signatures of the round's one group, as after a restore from a backup that lacked the rest.
 func TestNobodyWaitsForSignaturesThatNoNodeHas(t *testing.T) {
+	if knownbug.Stands(t, "bug 210", "the nodes wait, or do not name the loss") {
+		return
+	}
 	spec := specOf(6, 6, 0)
 	spec.Federation.GroupBanks, spec.Federation.Model = 3, model.Flat(10_000)
 	inMemory(t, spec, func(w *world) {
@@ -337,11 +340,8 @@ func TestSignaturesThatWereOutOfReachAreCopiedBeforeTheirDisksAreSafeToRemove(t 
 	})
 }
 
-// Bug 210. The new replicas cannot make the whole file, so they call it lost and copy none of it.
+// The new replicas cannot make the whole file. Under the undone fix of bug 210 they called it lost, and copied none.
 func TestADrainKeepsOneGroupsSignaturesWhileAnothersAreOutOfReach(t *testing.T) {
-	if knownbug.Stands(t, "bug 210", "after the drains: .* for lack of the signatures of") {
-		return
-	}
 	spec := specOf(9, 6, 0)
 	spec.Federation.GroupBanks, spec.Federation.Model = 3, model.Flat(1000) // one shard, so three replicas
 	inMemory(t, spec, func(w *world) {

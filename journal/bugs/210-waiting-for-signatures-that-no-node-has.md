@@ -1,6 +1,6 @@
 # Bug 210: A node waits for signatures that no node has
 
-Status: partly mended. The wait is gone, but a drain can now lose signatures.
+Status: open. Its fix was undone, since it let a drain lose signatures.
 
 ## How it showed
 
@@ -11,17 +11,17 @@ That node stayed "not finished", so the status did not say that a disk could be 
 
 A node takes a file of signatures only if it has all the group's banks. But it called the file lost only if no node had any of them. Some, but not all, was neither.
 
-## The fix
+## The fix that was undone
 
-The signatures are lost if all the nodes have answered, and what they have between them does not make the file (`blobs/lost.go`). The rules about silent nodes and damaged answers are as they were.
+It called the signatures lost if all the nodes had answered, and what they had between them did not make the file (`blobs/lost.go`, in 9d5cc8f).
 
 ## The test
 
-`TestNobodyWaitsForSignaturesThatNoNodeHas` in `client` runs in memory, and fails without the fix. The check's case passes too.
+`TestNobodyWaitsForSignaturesThatNoNodeHas` in `client` runs in memory, and is expected to fail. It passed with the fix, and so did the check's case.
 
 ## What it cost
 
-The signatures that are left of such a round are not copied to a node that has none, so drains may lose them. The round fails an audit with or without them, and the status names the loss.
+Nothing, now that it is undone. With it, the signatures that were left of such a round were not copied to a node that had none.
 
 ## The attack
 
@@ -31,13 +31,13 @@ The status said that no node that is up had them, and called no disk safe to rem
 It also ran the cost above. After a restore from a backup with half of a round's signatures, it emptied each disk in turn when the status said that it was safe. No node had any of that half in the end, so keep such a backup.
 The status named no loss until a disk had been emptied.
 
-## What is left
+## Why it was undone
 
-**The fix can lose signatures that the round needs.** Another independent check showed that on nine real nodes in two groups, in two runs of two.
+**The fix could lose signatures that the round needs.** Another independent check showed that on nine real nodes in two groups, in two runs of two.
 
 1. A node's kit deletes a round's record. The three nodes with the second group's signatures go down, and the record is put back.
 2. The three nodes with the first group's are drained. Their successors cannot make the whole file, so they call it lost and copy none of it. Each drain ends.
 3. The second group's nodes come back. The first group's signatures are on no node, and the audit fails.
 
 Without the deletion all were kept. With `blobs/lost.go` as it was before the fix, the first drain waited instead.
-`TestADrainKeepsOneGroupsSignaturesWhileAnothersAreOutOfReach` is expected to fail. No mend was tried, for lack of time. One would have a node store the signatures that it has found before it calls the rest lost.
+A wait is better than a loss, so that file is as it was. `TestADrainKeepsOneGroupsSignaturesWhileAnothersAreOutOfReach` failed with the fix, and passes now. A better fix, which is untried, would have a node store the signatures that it has found before it calls the rest lost.

@@ -215,5 +215,5 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [207](207-an-early-app-keeps-a-shared-tensor.md) | An app of the new shape that started early took an added tensor for private | mended |
 | [208](208-a-complex-parameter.md) | A complex parameter that was marked as shared was never averaged | mended |
 | [209](209-a-late-site-holds-up-a-flare-job.md) | In FLARE, a site that missed the first sum of metrics held up every later round | mended |
-| [210](210-waiting-for-signatures-that-no-node-has.md) | A node waits for signatures that no node has | partly mended |
+| [210](210-waiting-for-signatures-that-no-node-has.md) | A node waits for signatures that no node has | open |
 | [211](211-a-copied-complex-parameter.md) | A shared complex parameter that a hook copies is never averaged | partly mended |

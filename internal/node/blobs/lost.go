@@ -3,7 +3,6 @@ package blobs
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"strings"
 
@@ -28,7 +27,6 @@ func (s *Store) isLost(ctx context.Context, state *rules.State, f File) bool {
 		return false // it can still be made from the ledger and the pieces, or nobody needs it
 	}
 	var m *Manifest
-	found := record.Consents{}
 	if f.kind == consents {
 		var err error
 		m, err = s.Manifest(ctx, state, f.Round)
@@ -50,25 +48,17 @@ func (s *Store) isLost(ctx context.Context, state *rules.State, f File) bool {
 			var encoded []byte
 			encoded, err = s.fetcher.peers.Consents(ctx, node, f.Round)
 			if err == nil {
-				return addIfSound(found, state, m, encoded)
+				return hasOnlyOtherGroups(state, m, f.Index, encoded)
 			}
 		default:
 			_, err = s.fetcher.peers.File(ctx, node, f.Round, f.Index, f.hash)
 		}
 		return refusal.Is(err, refusal.NotHeld)
 	}
-	mayBeHeld := slices.ContainsFunc(state.Nodes, func(node round.Node) bool {
+	return !slices.ContainsFunc(state.Nodes, func(node round.Node) bool {
 		isGivenUp := state.Revoked.Has(round.RevocationOfNode(node.Name))
 		return !isGivenUp && (!node.Down || node.Draining) && !isNotHeld(node)
 	})
-	if mayBeHeld || f.kind != consents {
-		return !mayBeHeld
-	}
-	// Signatures are lost if all that the nodes have between them do not make the file.
-	own, _ := s.Consents(f.Round) // this node may have none
-	id := round.GroupID{Round: f.Round, Group: f.Index}
-	_, err := state.ConsentsOfGroup(state.Rounds[f.Round], id, m.Manifest, append(found.Bytes(), own...))
-	return err != nil
 }
 
 // unaskedNodes names the nodes whose word isLost does without because they are down.
@@ -98,12 +88,16 @@ func (s *Store) hasReturned(unasked string) bool {
 	})
 }
 
-// addIfSound adds to found the signatures that a node has sent, and reports whether they are all sound.
+// hasOnlyOtherGroups reports whether a node has sent sound signatures of a round, and none of one group.
 // An answer that is damaged says nothing of what its disk has.
-func addIfSound(found record.Consents, state *rules.State, m *Manifest, encoded []byte) bool {
+func hasOnlyOtherGroups(state *rules.State, m *Manifest, group int, encoded []byte) bool {
 	sent := record.Consents{}
 	sent.Add(state.Verifier, m.Manifest, encoded)
-	maps.Copy(found, sent)
+	for bank := range sent {
+		if state.GroupOf(state.Rounds[m.Round], bank).Group == group {
+			return false
+		}
+	}
 	return len(sent) > 0 && len(sent.Bytes()) == len(encoded)
 }
 
