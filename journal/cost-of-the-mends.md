@@ -4,22 +4,22 @@ Each [bug's file](bugs/README.md) says what its own mend cost. This page has wha
 
 ## Speed
 
-We played `workloads/one-machine.toml` on 3bbdef7 and 653fd0b alternately, three times each, on a machine of 32 cores that ran nothing else.
+We played `workloads/one-machine.toml` on 3bbdef7 and 74e7104 alternately, three times each, on a machine of 32 cores that ran nothing else.
 It has 300 banks, 5 million parameters, six nodes and a kill. Every run passed every check.
 
-| | 3bbdef7 | 653fd0b |
+| | 3bbdef7 | 74e7104 |
 | --- | --- | --- |
-| p99 added wait, worst round | 3.0, 1.8, 1.5 s | 2.5, 1.7, 2.7 s |
-| p50 receipt wait, all rounds | 26 to 31 ms | 30 to 35 ms |
-| from the close to the result, all rounds | 0.10 to 0.17 s | 0.13 to 0.19 s |
-| the nodes' processor time | 281, 258, 271 s | 277, 281, 278 s |
-| fsyncs in a round without a kill | about 8,040 | about 9,780 |
+| p99 added wait, worst round | 4.5, 2.4, 1.7 s | 1.6, 2.2, 1.8 s |
+| p50 receipt wait, all rounds | 27 to 29 ms | 30 to 34 ms |
+| from the close to the result, all rounds | 0.10 to 0.15 s, and once 0.41 s | 0.12 to 0.17 s |
+| the nodes' processor time | 294, 266, 261 s | 273, 273, 264 s |
+| fsyncs in a round without a kill | about 8,040 | about 9,800 |
 
-So there are a fifth more fsyncs, a receipt takes about 4 ms longer, and a close about 30 ms. The added wait and the processor time show no change above the noise.
-An earlier comparison with da5dcf9 had the same number of fsyncs, and worst waits of 5.5, 2.3 and 3.0 s before, and 1.7, 2.1 and 4.5 s after.
+So there are a fifth more fsyncs, and a receipt takes about 3 ms longer. The added wait, the close and the processor time show no change above the noise.
+Earlier comparisons, with 653fd0b and da5dcf9, had about as many fsyncs. In the first of those a receipt took 4 ms longer, and a close 30 ms.
 
 Key holders, groups, `standard` and slow disks were not timed. Each node that signs for a round now asks every other node first, which is up to 20,000 small calls at a close
-on 100 nodes ([bug 12](bugs/12-forged-summary.md)). Nor are the mends after 653fd0b in these figures: those of bugs 141 and later, and the last ones of bugs 1, 13, 15, 130 and 135.
+on 100 nodes ([bug 12](bugs/12-forged-summary.md)). Two changes to the programs came after 74e7104: the fix of bug 210 was undone, and that of bug 212 reads one more small file for each draft.
 
 The mends also add writes that are synced: a draft of each manifest at the nodes that sign it, a sealed sum each round at a key holder, and a note at a bank for each upload and each fetch.
 With key holders, three nodes also send each holder all of a round's sealed sums before they vouch, and wait up to 2 s for that ([bug 15](bugs/15-result-lost-though-banks-could-mend-it.md)).

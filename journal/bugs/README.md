@@ -217,3 +217,4 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [209](209-a-late-site-holds-up-a-flare-job.md) | In FLARE, a site that missed the first sum of metrics held up every later round | mended |
 | [210](210-waiting-for-signatures-that-no-node-has.md) | A node waits for signatures that no node has | open |
 | [211](211-a-copied-complex-parameter.md) | A shared complex parameter that a hook copies is never averaged | partly mended |
+| [212](212-a-draft-goes-beside-a-rotten-file.md) | A node deletes a sound draft beside a finished file that has rotted | mended |

@@ -81,12 +81,21 @@ func (s *Store) deleteDrafts(n round.Number) error {
 	var failures []error
 	for _, name := range names {
 		group, err := strconv.Atoi(name)
-		if name == manifestDraft && s.HoldsManifest(n) ||
-			err == nil && s.Holds(consentsFile(round.GroupID{Round: n, Group: group})) {
+		if name == manifestDraft && s.isSoundNow(manifestFile(n)) ||
+			err == nil && s.isSoundNow(consentsFile(round.GroupID{Round: n, Group: group})) {
 			failures = append(failures, s.disk.Remove(draftName(n, name)))
 		}
 	}
 	return errors.Join(failures...)
+}
+
+// isSoundNow reads a file again, since it may have rotted unseen since it was written.
+func (s *Store) isSoundNow(f File) bool {
+	if !s.Holds(f) {
+		return false
+	}
+	_, err := s.Load(f, nil)
+	return err == nil
 }
 
 // shownReceipts has what banks have shown of the retired rounds whose manifests could not be found.

@@ -3,6 +3,7 @@ package blobs
 import (
 	"testing"
 
+	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -23,5 +24,23 @@ func TestTheKeySumsOfAManifestAreFoundAmongThoseThatCameLate(t *testing.T) {
 		if published.Seal(); !pickKeySums(new(record.Manifest), all, published.Hash()) {
 			t.Errorf("the seats %07b are not found", seats)
 		}
+	}
+}
+
+// Bug 212. The finished file has rotted since it was written, and nothing has read it.
+func TestADraftOutlastsAFinishedFileThatHasRotted(t *testing.T) {
+	x := newFixture(t, round.Retired)
+	finished := consentsFile(round.GroupID{Round: 1})
+	must.Do(x.real.Put(draftName(1, "0"), withChecksum(consentsContent())))
+	must.Do(x.Put(finished, consentsContent()))
+	x.rot(finished)
+	must.Do(x.deleteDrafts(1))
+	if x.draft(1, "0") == nil {
+		t.Fatal("the only sound copy on this disk is deleted")
+	}
+	must.Do(x.Put(finished, consentsContent()))
+	must.Do(x.deleteDrafts(1))
+	if x.draft(1, "0") != nil {
+		t.Error("the draft stays beside a sound file")
 	}
 }
