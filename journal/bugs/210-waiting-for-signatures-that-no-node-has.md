@@ -41,3 +41,7 @@ The status named no loss until a disk had been emptied.
 
 Without the deletion all were kept. With `blobs/lost.go` as it was before the fix, the first drain waited instead.
 A wait is better than a loss, so that file is as it was. `TestADrainKeepsOneGroupsSignaturesWhileAnothersAreOutOfReach` failed with the fix, and passes now. A better fix, which is untried, would have a node store the signatures that it has found before it calls the rest lost.
+
+An independent check then ran both cases on real nodes, once each. The first case waits again, and names no loss. In the second, the first drain was still waiting after about four minutes, when the check gave up.
+In another run the second group's nodes came back while it waited. All three drains then ended, and the audit passed. By reading, if those nodes never come back, the drain waits until the round expires.
+It also [checked the two tests](../checked-tests/an-undone-fix.md).

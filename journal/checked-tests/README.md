@@ -53,3 +53,4 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed test: a result without the head](a-result-without-the-head.md)
 - [Changed tests: adding a node, and disks from before a restore](adding-a-node.md)
 - [Changed tests: two processes of one node](two-processes.md)
+- [Changed tests: the undone fix of bug 210](an-undone-fix.md)
