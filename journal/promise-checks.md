@@ -1810,3 +1810,203 @@ The nodes' time is what they used in the 20 s. A bank's wait is the median, over
 | §V3 | held (answers: 8, cases: 1) |
 | §V4 | held in part: only what these scripts use (occasions: 7,768) |
 | §V5 | held (cases: 1) |
+
+## The last check, at 74e71042 and 0721bda2
+
+Somebody who wrote none of the product made these runs, with new seeds, on 16 cores of a machine whose load reached 500. No run or case was repeated, and no script was changed.
+The two commits differ only in documents, tests and the report's list of bugs. **Two later changes to the nodes are not covered:** e1382540, which undoes the fix of bug 210, and 4643341e, the fix of bug 212.
+
+### Storms and campaigns, at 74e71042
+
+**In 3,557 faults no sum was wrong, no published round changed, and no receipt was lost beyond [what is excused](../lab/promises/README.md#what-is-excused). One run stalled.**
+The runs began new faults for 660 s, and the last three for 420 s. The campaigns had `--banks 6 --parameters 9000`.
+Most faults were kills, stops, pauses and cut links. The 14 runs of the script had 237 single old or empty disks and 9 restores, and the campaigns had 13 more restores.
+
+| seed | cluster | rounds | faults | violations |
+| --- | --- | --- | --- | --- |
+| 731101 | `--nodes 3 --only storm-and-disk` | 75 | 258 | 0 |
+| 731102 | `--nodes 3 --only storm storm-and-disk` | 79 | 245 | 0 |
+| 731103 | `--nodes 3 --holders 4 --only storm-and-disk` | 57 | 390 | 0 |
+| 731104 | `--nodes 3 --holders 4 --only storm storm-and-disk` | 56 | 411 | 0 |
+| 731105 | `--nodes 5 --only storm-and-disk` | 68 | 221 | 0 |
+| 731106 | `--nodes 5 --only storm storm-and-disk killed-catching-up` | 74 | 172 | 0 |
+| 731107 | `--nodes 5 --holders 4 --only storm storm-and-disk` | 56 | 314 | 0 |
+| 731108 | `--nodes 7 --groups 2 --only storm storm-and-disk` | 67 | 192 | 0 |
+| 731109 | `--nodes 7 --only storm-and-disk` | 74 | 193 | 0 |
+| 731110 | `--nodes 3 --only storm-and-disk lossy-override needless-override revoked-runs revoked-restart disk-from-before-restore old-disks` | 121 | 70 | 0 |
+| 731111 | `--nodes 5 --edges 0.5 --disasters 0.6` | 75 | 14 | 0 |
+| 731112 | `campaign --nodes 3 --restores --holders 4` | 75 | 266 | 0 |
+| 731113 | `campaign --nodes 5 --disasters --calamities` | 144 | 133 | 0 |
+| 731114 | `campaign --nodes 7 --restores --group-banks 2` | 115 | 185 | 0 |
+| 731201 | `--nodes 3 --holders 4 --only storm-and-disk` | 42 | 344 | 0 |
+| 731202 | `--nodes 3 --models cards --only storm storm-and-disk` | 82 | 108 | 1 |
+| 731203 | `--nodes 3 --only restore override lose-node revoke wipe rollback kill pause cut` | 58 | 41 | 0 |
+| all | | 1,318 | 3,557 | 1 |
+
+- **Run 731202 stalled (`recovers`, §F1 and §F3), and its record shows that the script was the cause.** Two banks were revoked and one suspended, so the round needed four of the other five. Two of those got `unavailable` five times during a storm, and then rightly `stale`.
+  `Load.insist` counts every try against the three that it allows for `stale`, so neither bank submitted again. The round stayed open with three receipts, and the status said so. The script has not been mended, so other seeds can stall in the same way.
+- **The script's runs had 29 exits.** Each was of a node for which an order to revoke or drain it had been given. Each said that it was revoked, and had status 1.
+- **Run 731203 twice needed an override for a node that was lost for good.** Both times others of the few voters had been killed before it was drained. That wait is excused, and nothing was lost.
+
+### The whole check, at 0721bda2
+
+This was `make check-promises ARGS='--jobs 12 --seconds 150'`, once, without `--release`.
+**None of 15 runs had a violation, but one of 84 cases failed, so the check as a whole failed.** The case is `a-burst-at-starved-nodes-gets-receipts-or-refusals`, which shows open [bug 200](bugs/200-a-burst-starves-the-ledger.md):
+none of 300 banks got a receipt in time, and no node said `overloaded`. The case of bug 120 passed this time, though that bug is open too.
+
+The runs had seven exits, all of which the script excuses. Two were of revoked nodes, and four of voters that could not write their ledger on a full disk.
+**The seventh breaks §F11 as it is worded, and is bug 213.** In run 531560 a voter's database file was cut short while it ran. The file is mapped into memory, so the node crashed with a bus error and status 2.
+That repeated in two of two trials on three nodes, and not in one without the damage. Each time the cluster was whole again once the node was started, and the earlier round was right. The row of §F11 was completed by hand.
+
+Both overrides for a lost node came in run 531563, which plays that wait on purpose.
+
+
+`sealedsum version 0.1.0+0721bda2 (protocol 12, kit 4, data 4, backup 5)`
+
+| seed | cluster | rounds | receipts | faults | calls | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 531554 | `--nodes 5 --edges 0.6` | 40 | 178 | 9 | 3,792 | 0 |
+| 531555 | `--nodes 3 --edges 0.6` | 32 | 149 | 5 | 3,350 | 0 |
+| 531556 | `--nodes 7 --groups 2 --disasters 0.3` | 20 | 96 | 6 | 2,421 | 0 |
+| 531557 | `--nodes 3 --holders 4 --disasters 0.3` | 22 | 104 | 5 | 2,674 | 0 |
+| 531558 | `--nodes 5 --models cards counts --disasters 0.3` | 184 | 799 | 2 | 13,981 | 0 |
+| 531559 | `--nodes 5 --profile standard --lifetime 240 --drills 0.5` | 32 | 146 | 12 | 3,408 | 0 |
+| 531560 | `--nodes 3 --edges 0 --drills 0 --disasters 0.3` | 37 | 161 | 20 | 3,073 | 0 |
+| 531561 | `--nodes 5 --holders 4 --models cards --drills 0.4` | 54 | 249 | 2 | 5,308 | 0 |
+| 531562 | `--nodes 7 --edges 0.6` | 24 | 110 | 9 | 2,720 | 0 |
+| 531563 | `--nodes 3 --only lost-before-drain wrong-clock` | 37 | 167 | 7 | 3,578 | 0 |
+| 531564 | `--nodes 5 --only lost-before-drain wrong-clock standby rolling impatient` | 32 | 150 | 9 | 3,088 | 0 |
+| 531565 | `--nodes 3 --holders 4 --only holder-shifts old-holder bank-state impatient` | 31 | 163 | 35 | 3,410 | 0 |
+| 531566 | `--nodes 3 --models cards --only reshape kill` | 105 | 459 | 7 | 7,242 | 0 |
+| 531567 | `--nodes 4 --only rot-in-turn` | 58 | 258 | 28 | 3,509 | 0 |
+| 531568 | `--nodes 3 --only revoke suspend rotate kill` | 41 | 174 | 21 | 3,382 | 0 |
+| all | | 749 | 3,363 | 177 | 64,936 | 0 |
+
+83 of 84 cases passed. Overrides that a cluster asked for: 0, and 2 for a node that was lost for good.
+
+| promise | result |
+| --- | --- |
+| §S1 | **broken** by open bug 13; otherwise held in part: only the campaign sees an fsync (answers: 3,343, cases: 1) |
+| §S2 | **broken** by open bug 177; otherwise held in part: only the campaign cuts the power (occasions: 2, cases: 1) |
+| §S3 | held in part: given up on fewer than five nodes (occasions: 1, cases: 2) |
+| §S4 | **broken** by open bug 1, 7, 13, 14, 15, 198; otherwise held (answers: 4,636, cases: 3) |
+| §S5 | **broken** by open bug 206, 210; otherwise held (occasions: 60) |
+| §S6 | held (cases: 1) |
+| §S7 | held in part: only the campaign fails an fsync (occasions: 7, cases: 1) |
+| §S8 | held (cases: 1) |
+| §S9 | held (cases: 1) |
+| §C1 | **broken** by open bug 7, 13, 14, 192; otherwise held (answers: 9,343, cases: 2) |
+| §C2 | held (answers: 6,356, cases: 1) |
+| §C3 | held (answers: 3,363) |
+| §C4 | held (answers: 6,749, cases: 1) |
+| §C5 | **broken** by open bug 1, 7, 104, 183, 192; otherwise held (answers: 16,772, cases: 5) |
+| §C6 | held (answers: 6,000, cases: 8) |
+| §C7 | held (occasions: 399) |
+| §C8 | held (occasions: 1,860, cases: 1) |
+| §C9 | **broken** by open bug 206, 210; otherwise held (answers: 180, cases: 2) |
+| §C10 | held (cases: 1) |
+| §R1 | **broken** by open bug 1, 7, 104, 192; otherwise held (answers: 16,772, cases: 5) |
+| §R2 | held (answers: 6,000, cases: 1) |
+| §R3 | **broken** by open bug 1, 7, 192; otherwise held (answers: 28,319, cases: 4) |
+| §R4 | held (answers: 604, cases: 1) |
+| §R5 | **broken** by open bug 15; otherwise held (answers: 924, cases: 1) |
+| §R6 | held (answers: 61,097) |
+| §R7 | held (answers: 6,699, cases: 1) |
+| §R8 | held (cases: 1) |
+| §Q1 | held (answers: 749, cases: 1) |
+| §Q2 | held (answers: 590, occasions: 6, cases: 3) |
+| §Q3 | **broken** by open bug 14; otherwise held (answers: 1,581, cases: 1) |
+| §Q4 | held (answers: 1,333) |
+| §Q5 | held (occasions: 1,465, cases: 1) |
+| §Q6 | held (answers: 391, cases: 2) |
+| §Q7 | held (answers: 879, cases: 1) |
+| §Q8 | held (answers: 3,764, cases: 1) |
+| §Q9 | held (answers: 739) |
+| §Q10 | **broken** by open bug 115, 120, 137, 200; otherwise **a check of it failed**: `a-burst-at-starved-nodes-gets-receipts-or-refusals` |
+| §F1 | **broken** by open bug 192; otherwise held (answers: 70, cases: 1) |
+| §F2 | **broken** by open bug 1, 7, 20, 177, 192, 198; otherwise held (occasions: 5, cases: 6) |
+| §F3 | **broken** by open bug 146; otherwise held in part: given up where lost disks may be a majority, a small cluster has lost a node, or key holders meet two histories (answers: 821, cases: 1) |
+| §F4 | held (occasions: 1, cases: 2) |
+| §F5 | **broken** by open bug 192, 198; otherwise held (occasions: 4, cases: 2) |
+| §F6 | **given up** for §F2 |
+| §F7 | held (occasions: 52) |
+| §F8 | held (occasions: 29, cases: 1) |
+| §F9 | held in part: only the campaign fails or hangs a disk (occasions: 7, cases: 1) |
+| §F10 | held in part: only the campaign slows a link (occasions: 14, cases: 1) |
+| §F11 | **broken** by open bug 164, and by bug 213 in run 531560; otherwise held in part: given up for a node that runs through a lossy override (answers: 7, cases: 2) |
+| §F12 | held (occasions: 1,465, cases: 1) |
+| §F13 | **broken** by open bug 195; otherwise not checked |
+| §F14 | **broken** by open bug 104, 177, 183; otherwise held (occasions: 10, cases: 1) |
+| §F15 | held in part: the ledger's size is not followed (cases: 4) |
+| §F16 | held in part: only the limit of a minute (cases: 1) |
+| §F17 | held in part: one member, and only kills and lost disks (cases: 2) |
+| §A1 | held (occasions: 13) |
+| §A2 | **broken** by open bug 206, 210; otherwise held (occasions: 3, cases: 2) |
+| §A3 | held (occasions: 4, cases: 3) |
+| §A4 | **broken** by open bug 146; otherwise held (occasions: 6) |
+| §A5 | **broken** by open bug 1; otherwise held (answers: 2, cases: 3) |
+| §A6 | held (occasions: 7, cases: 1) |
+| §A7 | held (answers: 1) |
+| §A8 | held (occasions: 7, cases: 1) |
+| §A9 | held (occasions: 3, cases: 6) |
+| §A10 | **broken** by open bug 45; otherwise held (occasions: 3, cases: 5) |
+| §A11 | held (answers: 180, cases: 1) |
+| §A12 | **broken** by open bug 160, 185; otherwise held in part: a round is given up after an expulsion (occasions: 48, cases: 1) |
+| §A13 | not checked |
+| §A14 | held (cases: 2) |
+| §A15 | held (cases: 1) |
+| §K1 | held in part: only letters (cases: 1) |
+| §K2 | **broken** by open bug 161, 195; otherwise held (occasions: 10, cases: 1) |
+| §K3 | held (cases: 1) |
+| §K4 | **broken** by open bug 45; otherwise held in part: a round is given up after an expulsion (occasions: 15, cases: 3) |
+| §K5 | held (answers: 739) |
+| §K6 | held (cases: 1) |
+| §K7 | held in part: only another bound (cases: 4) |
+| §K8 | held (cases: 1) |
+| §K9 | held in part: no expired certificate (cases: 1) |
+| §K10 | held (cases: 1) |
+| §M1 | held (occasions: 198, cases: 1) |
+| §M2 | held (occasions: 7, cases: 1) |
+| §M3 | held (cases: 1) |
+| §M4 | **broken** by open bug 172, 184; otherwise held in part: only memory (cases: 1) |
+| §X1 | held in part: only the key is searched for (occasions: 30) |
+| §X2 | held in part: only a fixed list of lies (cases: 4) |
+| §X3 | **broken** by open bug 55; otherwise held in part: only one operator's orders (cases: 1) |
+| §X4 | held in part: only a fixed list of lies (cases: 1) |
+| §X5 | held in part: no derived values (answers: 6,699, cases: 1) |
+| §X6 | held (answers: 749, cases: 3) |
+| §X7 | **broken** by open bug 45, 135; otherwise held in part: only a revoked node, and a deleted order (cases: 4) |
+| §X8 | held (cases: 1) |
+| §X9 | **broken** by open bug 139; otherwise held in part: a flood and nonsense, but no signed lie (cases: 1) |
+| §X10 | held in part: no attack on decrypted output (cases: 1) |
+| §X11 | held in part: requests are seen, but not timed (cases: 1) |
+| §X12 | held in part: only from loopback (cases: 1) |
+| §X13 | held (cases: 1) |
+| §X14 | held (cases: 1) |
+| §X15 | held in part: only a fixed list of lies (cases: 3) |
+| §H1 | **broken** by open bug 20, 47, 55; otherwise held in part: only that one set is unmasked (cases: 2) |
+| §H2 | held (occasions: 9, cases: 1) |
+| §H3 | held in part: what holders learn cannot be seen (cases: 1) |
+| §H4 | **broken** by open bug 146; otherwise held (occasions: 4, cases: 1) |
+| §H5 | **broken** by open bug 20; otherwise held in part: no power is cut (occasions: 1) |
+| §H6 | held in part: one holder of four, whose shares were spoilt (cases: 1) |
+| §H7 | held (cases: 2) |
+| §H8 | held (cases: 1) |
+| §B1 | held (answers: 61,097, cases: 1) |
+| §B2 | **broken** by open bug 160; otherwise held (cases: 1) |
+| §B3 | held (occasions: 27) |
+| §B4 | held (cases: 3) |
+| §B5 | **broken** by open bug 185, 190, 202, 211; otherwise held (cases: 4) |
+| §B6 | held (cases: 2) |
+| §B7 | held (cases: 2) |
+| §B8 | held (cases: 2) |
+| §B9 | held in part: not FLARE's server (cases: 2) |
+| §B10 | held (cases: 1) |
+| §B11 | held (cases: 1) |
+| §B12 | held in part: no bank has heard of another bound (cases: 2) |
+| §B13 | held (cases: 1) |
+| §V1 | held in part: there is no earlier release (cases: 1) |
+| §V2 | held (cases: 1) |
+| §V3 | held (answers: 2, cases: 1) |
+| §V4 | held in part: only what these scripts use (occasions: 12,560) |
+| §V5 | not checked |
