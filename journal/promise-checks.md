@@ -1814,7 +1814,7 @@ The nodes' time is what they used in the 20 s. A bank's wait is the median, over
 ## The last check, at 74e71042 and 0721bda2
 
 Somebody who wrote none of the product made these runs, with new seeds, on 16 cores of a machine whose load reached 500. No run or case was repeated, and no script was changed.
-The two commits differ only in documents, tests and the report's list of bugs. **Two later changes to the nodes are not covered:** e1382540, which undoes the fix of bug 210, and 4643341e, the fix of bug 212.
+The two commits differ only in documents, tests and the report's list of bugs. **Two later changes to the nodes had only [six short runs](#six-short-runs-at-34e6f82a):** e1382540, which undoes the fix of bug 210, and 4643341e, the fix of bug 212.
 
 ### Storms and campaigns, at 74e71042
 
@@ -2010,3 +2010,17 @@ Both overrides for a lost node came in run 531563, which plays that wait on purp
 | §V3 | held (answers: 2, cases: 1) |
 | §V4 | held in part: only what these scripts use (occasions: 12,560) |
 | §V5 | not checked |
+
+### Six short runs, at 34e6f82a
+
+These have the two later changes. Each began new episodes for at most 40 s, so they are a small check, and none aims at bug 210 or 212. Their one exit was of a revoked node.
+
+| seed | cluster | rounds | faults | violations |
+| --- | --- | --- | --- | --- |
+| 731301 | `--nodes 3 --episodes 1 --only storm-and-disk` | 22 | 27 | 0 |
+| 731302 | `--nodes 3 --holders 4 --episodes 1 --only storm-and-disk` | 15 | 75 | 0 |
+| 731303 | `--nodes 5 --episodes 1 --only storm-and-disk` | 34 | 27 | 0 |
+| 731304 | `--nodes 7 --groups 2 --episodes 1 --only storm-and-disk` | 36 | 16 | 0 |
+| 731305 | `--nodes 4 --episodes 1 --only rot-in-turn` | 14 | 4 | 0 |
+| 731306 | `--nodes 6 --groups 2 --only restore resize wipe sums consents manifests kill` | 20 | 9 | 0 |
+| all | | 141 | 158 | 0 |
