@@ -1,0 +1,20 @@
+# Bug 213: A running voter crashes if its database is cut short
+
+Status: open.
+
+## How it showed
+
+The last independent check of the promises looked into an exit that its script excuses. A fault had truncated the ledger's database under a running node, which ended with SIGBUS. That is against §F11.
+It repeated in two runs of two, and not without the fault. After a restart the cluster was whole, and the round was right.
+
+## The cause
+
+etcd maps that file into memory, and a read beyond its end is a fault of the process.
+
+## The fix
+
+None was tried. Such a fault in etcd's own goroutines cannot be caught from outside them. It would take a change to etcd, or running it as a process of its own.
+
+## The test
+
+`TestAVoterOutlivesADatabaseThatIsCutShort` is expected to fail. It tries several clusters, since about one node in six did not end. Those were not looked into; one of them logged next to nothing afterwards, so its ledger may have hung.
