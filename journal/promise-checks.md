@@ -2024,3 +2024,13 @@ These have the two later changes. Each began new episodes for at most 40 s, so t
 | 731305 | `--nodes 4 --episodes 1 --only rot-in-turn` | 14 | 4 | 0 |
 | 731306 | `--nodes 6 --groups 2 --only restore resize wipe sums consents manifests kill` | 20 | 9 | 0 |
 | all | | 141 | 158 | 0 |
+
+## New simulated seeds, after the last check
+
+| commit | simulation | seeds | failed |
+| --- | --- | --- | --- |
+| 74e71042 | rounds, `TestSeeds` | 40,700,001 to 40,750,000 | one, which is [bug 212](bugs/212-a-draft-goes-beside-a-rotten-file.md) |
+| 64bf49ac | voters, `TestSeeds` and `TestMissedOverrides` | 410,001 to 411,000 | none |
+| 64bf49ac | voters, `TestDisasters` | 410,001 to 418,000 | three, in the way of [what is left of bug 1](bugs/01-revoked-node-replaces-the-ledger.md#what-is-left) |
+
+The 50,000 came before the fix of bug 212, and before that of bug 210 was undone. No new seeds with key holders or generated liars were run.

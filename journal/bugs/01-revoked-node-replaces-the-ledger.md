@@ -48,6 +48,8 @@ They have the same disks, and get the same messages, as in a cluster that never 
 - Nodes with empty disks whose kit names no node that knows, and is not revoked.
 
 Seeds 4359 and 4624 of `TestDisasters` meet this too. One node's disk goes back to a time when the only voters were the revoked node and another, whose disk is now empty or old.
+Seeds 410005, 411571 and 417328, of 8,000 new ones, fail with the same violation just after nodes with old or empty disks start beside the revoked one. They were not traced further.
+Before the mends of bugs 183 and 104, the same 8,000 had other draws. None failed in that way, and five went on with a ledger from before a restore or an override.
 
 **A node that is cut off, beside a revoked voter with a changed program.** If the two were a majority of the voters that the node knows, the revoked one need not override. It leads, or votes, as if nothing had happened.
 The node gets the same messages as in a cluster whose other voters have died, and where nobody was revoked. That cluster must go on, so no rule can stop it in only one of the two. This has no test of its own.
