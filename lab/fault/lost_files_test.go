@@ -371,3 +371,20 @@ func TestALostManifestStopsNeitherBackupsNorTheRemovalOfADeadNode(t *testing.T) 
 		t.Errorf("a dead node cannot be removed: %s", why)
 	}
 }
+
+// Two replicas publish a round, and their disks rot before the third has anything. No bank is there to send again.
+func TestAResultOutlivesRotOnBothDisksBeforeTheThirdHasIt(t *testing.T) {
+	w := newWorld(t, 3, workload.Kill, workload.Bitrot)
+	w.settled()
+	restart := w.apply(workload.Kill, "node-3")
+	w.submit(1, 0, 1, 2, 3)
+	publication := must.Get(w.operator.Await(w.ctx, 1, clustertest.Patience))
+	w.apply(workload.Bitrot, "node-1", "node-2")
+	w.must(operate.Audit(w.ctx, w.operator, publication))
+	restart()
+	w.untilRetired(1)
+	// From here on, only what has reached a disk is left.
+	w.apply(workload.Kill)()
+	w.must(w.cluster.WaitReady(w.ctx))
+	w.check(1)
+}

@@ -109,7 +109,7 @@ func New(c Config) *Store {
 		},
 		inventory: &inventory{entries: map[File]entry{}, lostFiles: map[File]bool{}},
 		turns:     turns{taken: map[File]chan struct{}{}},
-		results:   results{own: map[Shard]ownResult{}, aggregates: map[File][]byte{}},
+		results:   results{own: map[Shard]ownResult{}, aggregates: map[File][]byte{}, sums: map[Shard]spareSum{}},
 		partials:  partials{own: map[round.GroupShard][]record.PartialSum{}, changed: make(chan struct{})},
 
 		retirements: retirements{rounds: map[round.Number]retirement{}},

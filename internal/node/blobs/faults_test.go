@@ -231,6 +231,35 @@ func TestAReaderGetsAnotherNodesCopyAndOnlyTheNewestAggregateStaysInMemory(t *te
 	})
 }
 
+func TestASumStaysInMemoryUntilItsRoundNeedsItNoLonger(t *testing.T) {
+	for name, end := range map[string]func(*fixture){
+		"it retires":            func(x *fixture) { x.ledger.Rounds[1].Phase = round.Retired },
+		"a later one publishes": func(x *fixture) { x.ledger.Latest = 2 },
+		"it is abandoned":       func(x *fixture) { delete(x.ledger.Rounds, 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onMemoryDisk(t, round.Published, func(t *testing.T, x *fixture, _ *blobstest.Disk) {
+				data := []byte("the sum")
+				sum := firstShard.Result(round.HashOf(data))
+				x.ledger.Rounds[1].Results[0].Sum = sum.hash
+				must.Do(x.PutResult(firstShard, x.ledger.Rounds[1].Results[0], round.Hash{}, content, data))
+				x.deleteUnneeded(x.ledger)
+				x.rot(sum)
+				if got, err := x.File(1, 0, sum.hash); !bytes.Equal(got, data) {
+					t.Errorf("another node cannot get the sum: %v", err)
+				}
+				if _, err := x.verify(t.Context(), sum, nil); err != nil || !x.Holds(sum) {
+					t.Errorf("the disk's copy was not mended: %v", err)
+				}
+				end(x)
+				if x.deleteUnneeded(x.ledger); len(x.results.sums) > 0 {
+					t.Error("the sum stays in memory")
+				}
+			})
+		})
+	}
+}
+
 func TestSignaturesAreServedOnlyOfAPublishedRound(t *testing.T) {
 	onMemoryDisk(t, round.Retired, func(t *testing.T, x *fixture, _ *blobstest.Disk) {
 		if got, err := x.Consents(1); !bytes.Equal(got, cases[2].data) {

@@ -22,6 +22,14 @@ type results struct {
 	// aggregates are kept in memory until a later round publishes, since every bank
 	// will ask for them. They include those that only other nodes keep on disk.
 	aggregates map[File][]byte
+	// sums has those that this node has added up, until their round retires or a later one publishes.
+	// A round may publish before its third replica has anything, and rot on two disks would then take its sums.
+	sums map[Shard]spareSum
+}
+
+type spareSum struct {
+	file File
+	data []byte
 }
 
 type ownResult struct {
@@ -44,12 +52,31 @@ func (r *results) cache(state *rules.State, f File, aggregate []byte) {
 	}
 }
 
+// spare returns a sum that is kept in case the disk's copy is damaged, or nil.
+func (r *results) spare(f File) []byte {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if sum := r.sums[f.Shard]; sum.file == f {
+		return sum.data
+	}
+	return nil
+}
+
+func (r *results) keepSpare(f File, sum []byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.sums[f.Shard] = spareSum{f, sum}
+}
+
 // forgetOld frees the memory that earlier rounds no longer need.
 func (r *results) forgetOld(state *rules.State) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	maps.DeleteFunc(r.own, func(id Shard, _ ownResult) bool { return isGone(state, id.Round) })
 	maps.DeleteFunc(r.aggregates, func(f File, _ []byte) bool { return f.Round < state.Latest || isGone(state, f.Round) })
+	maps.DeleteFunc(r.sums, func(id Shard, sum spareSum) bool {
+		return id.Round < state.Latest || isUnneeded(state, id.Partial(sum.file.hash))
+	})
 }
 
 // Result returns the result of a shard, once both of its files have been made durable here.
@@ -67,7 +94,7 @@ func (s *Store) IsMadeFrom(id Shard, r round.Result, basis round.Hash) bool {
 	return s.results.own[id] == ownResult{r, basis}
 }
 
-// PutResult stores a result that this node has folded.
+// PutResult stores a result that this node has folded. It keeps the bytes, so the caller must not change them.
 func (s *Store) PutResult(id Shard, r round.Result, basis round.Hash, aggregate, sum []byte) error {
 	var g errgroup.Group
 	g.Go(func() error { return s.Put(id.Result(r.Aggregate), aggregate) })
@@ -75,6 +102,7 @@ func (s *Store) PutResult(id Shard, r round.Result, basis round.Hash, aggregate,
 	if err := g.Wait(); err != nil {
 		return err
 	}
+	s.results.keepSpare(id.Result(r.Sum), sum)
 	s.noteResult(id, ownResult{r, basis}, aggregate)
 	return nil
 }
