@@ -25,6 +25,7 @@ The mends also add writes that are synced: a draft of each manifest at the nodes
 With key holders, three nodes also send each holder all of a round's sealed sums before they vouch, and wait up to 2 s for that ([bug 15](bugs/15-result-lost-though-banks-could-mend-it.md)).
 A program whose replaced certificate was refused resumes no TLS session with that node until it restarts ([bug 159](bugs/159-old-certificate-on-busy-connections.md)). That was not timed.
 For the same bug, every bank keeps its last 16 manifests with their lists of banks.
+A node that becomes a replica of a round just while it deletes that round's pieces fetches some twice ([bug 214](bugs/214-a-new-replica-deletes-its-pieces.md)). That was not timed.
 While a round has no full manifest, each node refuses each of its banks once ([bug 182](bugs/182-short-copy-starves-the-full-manifest.md)).
 
 ## Availability

@@ -219,4 +219,5 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [211](211-a-copied-complex-parameter.md) | A shared complex parameter that a hook copies is never averaged | partly mended |
 | [212](212-a-draft-goes-beside-a-rotten-file.md) | A node deletes a sound draft beside a finished file that has rotted | mended |
 | [213](213-a-database-that-is-cut-short.md) | A running voter crashes if its database is cut short | open |
+| [214](214-a-new-replica-deletes-its-pieces.md) | A new replica deletes the pieces that it has just fetched | mended |
 | [217](217-rot-just-as-a-round-publishes.md) | Rot on two disks takes the sum of a round that has just published | mended |

@@ -93,6 +93,8 @@ type Store struct {
 
 	damageFound clock.Signal
 	repairs     atomic.Int64
+	// clearing is the round whose pieces Run is deleting before its retirement, or 0.
+	clearing atomic.Uint64
 }
 
 // New returns a store that knows nothing of its disk yet.
