@@ -221,3 +221,4 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [213](213-a-database-that-is-cut-short.md) | A running voter crashes if its database is cut short | open |
 | [214](214-a-new-replica-deletes-its-pieces.md) | A new replica deletes the pieces that it has just fetched | mended |
 | [217](217-rot-just-as-a-round-publishes.md) | Rot on two disks takes the sum of a round that has just published | mended |
+| [224](224-two-processes-on-one-data-folder.md) | Second processes on the nodes' data folders replace the ledger | mended |
