@@ -83,6 +83,9 @@ While a round has no full manifest, each node refuses each of its banks once ([b
 - `SharedBase` refuses a model whose `state_dict()` gives copies, as with `FullyShardedDataParallel`, and each load calls that once more ([bug 197](bugs/197-a-state-of-copies.md)).
 - A column of whole numbers above 2^53 is sorted in Python, which is slower. That was not timed ([bug 199](bugs/199-long-whole-numbers.md)).
 - A complex parameter inside a shared module must be marked as private ([bug 208](bugs/208-a-complex-parameter.md)). A complex buffer counts as part of the head, so its size must stay that of the checkpoint.
+  In a model with a complex parameter, a complex buffer that a hook both copies and renames must be marked as private too ([bug 211](bugs/211-a-copied-complex-parameter.md)).
+- With `restore_head=False`, a FLARE site writes one more small file, and no longer notices a state folder that was lost during a job ([bug 215](bugs/215-a-late-flare-site-keeps-its-head.md)).
+- A program stops if its untrained model's types cannot hold the saved head ([bug 216](bugs/216-a-head-cut-down-to-integers.md)).
 
 ## Formats
 

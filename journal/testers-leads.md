@@ -58,15 +58,13 @@ The testers of facee1e6, and the checks of the mends that followed, left these. 
 
 ### The clients
 
-The first two could give a wrong head with no error.
-
-- By reading: with `restore_head=False`, a FLARE site that is not selected in a job's first round keeps its old head.
-- By reading: Flower and FLARE cast a saved head to the type in `initial`, so an array of integers there truncates it.
 - By reading: new private keys make the kept last update unreadable, so after an abandonment that bank trains from the same base again.
 - A new shape that moves a tensor between base and head gives `CheckpointError`, and its remedy resets the whole head. The check of [bug 207](bugs/207-an-early-app-keeps-a-shared-tensor.md#the-attack) saw that for a private tensor that became shared.
 - Seen: a Go call that is cancelled, or whose client is closed, sometimes returns an error with no code.
 - By reading: calls of `Options.Progress` can overlap between concurrent transfers, against its comment.
-- Seen: an empty complex buffer is wrongly refused if the model also has an empty private complex parameter ([bug 208](bugs/208-a-complex-parameter.md#the-attack)).
+
+Three more were followed up, and are mended. With `restore_head=False`, a FLARE site that was not selected in a job's first round kept its old head ([bug 215](bugs/215-a-late-flare-site-keeps-its-head.md)).
+An array of integers in `initial` truncated a saved head ([bug 216](bugs/216-a-head-cut-down-to-integers.md)). An empty complex buffer was wrongly refused (with [bug 211](bugs/211-a-copied-complex-parameter.md)).
 
 ### What they did not run
 

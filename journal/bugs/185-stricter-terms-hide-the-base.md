@@ -39,4 +39,7 @@ So was a round with the same number in another model, which was tried without ho
 only the bank's own signing notes terms, and the terms and the list of banks are in the manifest that two nodes vouch for.
 
 The check changed the status to partly mended. A bank that missed the latest round still stops the rounds that need it, until somebody acts, and advice in a guide is no fix.
-Nobody has tried to have `terms accept` fetch the latest round first. That command would then need the cluster and the bank's state folder.
+
+**Having `terms accept` fetch the latest round first would not mend it.** That was tried by hand on a real cluster: the bank fetched round 1, and then accepted the stricter terms. It could still fetch round 1.
+But the open round keeps the old terms, so the bank refuses to join it. Once that round had published without the bank, its `fetch` failed with `terms` as before.
+To pass that round too, the bank would have to accept a weaker round that published after it changed its terms, which the guarantees rule out. So the change was not built.

@@ -40,4 +40,4 @@ An empty complex buffer is wrongly refused if the model also has an empty privat
 
 **At 3fffaca0 it found another way round:** a hook that copies the complex tensors, and no others. Two banks on a real cluster ended with 0.3 and 0.9, and no error.
 If the hook uses `copy.deepcopy`, the code before that mend had refused the model. A hook that copies every tensor is refused at the first load ([bug 197](197-a-state-of-copies.md)).
-That is [bug 211](211-a-copied-complex-parameter.md), which is mended in part.
+That is [bug 211](211-a-copied-complex-parameter.md), whose mend also lets the empty buffer pass.

@@ -216,9 +216,11 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [208](208-a-complex-parameter.md) | A complex parameter that was marked as shared was never averaged | mended |
 | [209](209-a-late-site-holds-up-a-flare-job.md) | In FLARE, a site that missed the first sum of metrics held up every later round | mended |
 | [210](210-waiting-for-signatures-that-no-node-has.md) | A node waits for signatures that no node has | open |
-| [211](211-a-copied-complex-parameter.md) | A shared complex parameter that a hook copies is never averaged | partly mended |
+| [211](211-a-copied-complex-parameter.md) | A shared complex parameter that a hook copies is never averaged | mended |
 | [212](212-a-draft-goes-beside-a-rotten-file.md) | A node deletes a sound draft beside a finished file that has rotted | mended |
 | [213](213-a-database-that-is-cut-short.md) | A running voter crashes if its database is cut short | open |
 | [214](214-a-new-replica-deletes-its-pieces.md) | A new replica deletes the pieces that it has just fetched | mended |
+| [215](215-a-late-flare-site-keeps-its-head.md) | With `restore_head=False`, a FLARE site that missed the first round kept its old head | mended |
+| [216](216-a-head-cut-down-to-integers.md) | A saved head was cut down to the untrained model's type | mended |
 | [217](217-rot-just-as-a-round-publishes.md) | Rot on two disks takes the sum of a round that has just published | mended |
 | [224](224-two-processes-on-one-data-folder.md) | Second processes on the nodes' data folders replace the ledger | mended |

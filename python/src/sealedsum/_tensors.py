@@ -127,6 +127,20 @@ def check_shape(name: str, tensor: Any, needed: tuple[int, ...]) -> None:
         raise BadUpdate(f'tensor "{name}" has shape {shape(tensor)}, but must have {needed}')
 
 
+def can_hold(tensor: Any, values: NDArray[Any]) -> bool:
+    """Whether values stay the same in a tensor's type, but for the rounding of a floating-point one."""
+    dtype = to_numpy(tensor).dtype
+    if dtype == values.dtype:
+        return True
+    if values.dtype.kind == "c" and dtype.kind != "c":
+        return not values.imag.any() and can_hold(tensor, values.real)
+    with np.errstate(all="ignore"):
+        cast = values.astype(dtype)
+    if dtype.kind in "fc":
+        return np.array_equal(np.isfinite(cast), np.isfinite(values))
+    return np.array_equal(cast, values)
+
+
 def root_mean_square(arrays: Arrays) -> float:
     squares = sum(float(np.square(array).sum(dtype=np.float64)) for array in arrays.values())
     return float(np.sqrt(squares / max(sum(array.size for array in arrays.values()), 1)))

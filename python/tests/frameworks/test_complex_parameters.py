@@ -50,7 +50,6 @@ def test_a_complex_parameter_is_refused_though_a_hook_copies_it() -> None:
         shared_tensors(model, "*")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 211")
 def test_a_complex_parameter_is_refused_though_a_hook_copies_and_renames_it() -> None:
     def rename(_: nn.Module, state: dict[str, torch.Tensor], *__: object) -> None:
         state["renamed"] = state.pop("spectrum").detach().clone()
@@ -60,3 +59,16 @@ def test_a_complex_parameter_is_refused_though_a_hook_copies_and_renames_it() ->
     model.spectrum = nn.Parameter(torch.ones(2, dtype=torch.cfloat))
     with pytest.raises(sealedsum.BadUpdate):
         shared_tensors(model, "*")
+
+
+def test_complex_buffers_pass_beside_a_private_complex_parameter() -> None:
+    def disguise(_: nn.Module, state: dict[str, torch.Tensor], *__: object) -> None:
+        state["copied"] = state["copied"].clone()
+        state["renamed"] = state.pop("rotations")
+
+    model = nn.Linear(2, 2)
+    model.register_state_dict_post_hook(disguise)  # type: ignore[no-untyped-call]
+    for name, size in ("copied", 2), ("rotations", 2), ("empty", 0):
+        model.register_buffer(name, torch.ones(size, dtype=torch.cfloat))
+    model.own = nn.ParameterList(torch.ones(size, dtype=torch.cfloat) for size in (0, 2))
+    assert list(shared_tensors(model, "*", private="own")) == ["weight", "bias"]
