@@ -78,6 +78,7 @@ While a round has no full manifest, each node refuses each of its banks once ([b
 - A FLARE job no longer ends when some sites fail, so read its log. With `statistics=`, a site that fails before it has metrics holds the others up for `wait` ([bug 190](bugs/190-one-site-ends-a-flare-job.md)).
 - A script of Flower or FLARE must return every private floating-point tensor of `initial`, even a frozen one, apart from running statistics ([bug 203](bugs/203-a-result-without-the-head.md)).
 - In Flower and FLARE, a private view of a shared tensor is refused ([bug 202](bugs/202-a-transposed-tie.md)). A FLARE site that missed the first sum reports no averages ([bug 209](bugs/209-a-late-site-holds-up-a-flare-job.md)).
+- After training, a task of Flower or FLARE looks for slices, which took about 2 s for 100 million values. A script that copies a trained slice into a private tensor is refused too ([bug 202](bugs/202-a-transposed-tie.md#slices-among-copies)).
 - Each task of Flower or FLARE makes two more calls, and one that will fail for its shape or head first waits for the last round. An app of a new shape cannot evaluate until a round of that shape is open ([bug 187](bugs/187-the-open-round-after-a-reshape.md)).
 - An old app whose `shared=` also matches a tensor that the next shape adds must narrow it to complete the open round ([bug 207](bugs/207-an-early-app-keeps-a-shared-tensor.md)).
 - `SharedBase` refuses a model whose `state_dict()` gives copies, as with `FullyShardedDataParallel`, and each load calls that once more ([bug 197](bugs/197-a-state-of-copies.md)).

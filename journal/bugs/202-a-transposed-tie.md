@@ -1,6 +1,6 @@
 # Bug 202: In Flower and FLARE, a private view of a shared tensor overwrote every average
 
-Status: partly mended. If `initial` returns copies, a view other than a transpose is not noticed.
+Status: partly mended. If `initial` returns copies, a slice is noticed only after a round has published, and some views are not noticed at all.
 
 ## How it showed
 
@@ -14,7 +14,7 @@ Two names counted as tied only if they had the same shape and strides.
 ## The fix
 
 A task fails with `BadUpdate` if a private tensor of `initial` shares memory with a shared one. If `initial` returns copies, the check after training now
-knows a transpose too. It does not know other views, such as a slice, so `initial` should return the `state_dict()` of a real model.
+knows a transpose too. A [later mend](#slices-among-copies) added most slices. `initial` should still return the `state_dict()` of a real model.
 
 ## The tests
 
@@ -31,6 +31,33 @@ An independent check ran the tester's case again, and the task is refused.
 **The fix refused honest tensors that interleave without touching,** such as a matrix's last column and the others. It now compares the places of the values themselves.
 `test_columns_of_one_matrix_are_not_taken_for_views_of_each_other` fails without that.
 
-**With copies in `initial` and a private slice of a shared tensor, the bug remains.** In FLARE's simulator, two sites trained that slice from 0.3 and 0.9 where the average was 0.6, with no error.
+**With copies in `initial` and a private slice of a shared tensor, the bug remained.** In FLARE's simulator, two sites trained that slice from 0.3 and 0.9 where the average was 0.6, with no error.
 The package then has only values to go by. Looking for a private tensor's values inside the shared ones was considered and not built: it would refuse honest models, since Adam's first
-step gives every bias that starts at zero one of two values. `test_a_private_slice_of_a_shared_tensor_is_refused_if_initial_gives_copies` is expected to fail.
+step gives every bias that starts at zero one of two values.
+
+## Slices among copies
+
+The later mend, in `_slices.py`, avoids that by counting only values that the script was given apart, and returned alike. Two biases that start at zero are given alike.
+Once a round has published, the shared one is an average with noise, and an honest script does not bring it to the private one's values bit for bit.
+
+After training it takes up to 256 values of each tensor that has moved. It looks for them in the tensors on the other side, as a block with its axes in any order, or as a reshaped run.
+Either may be the larger, the private tensor or the shared one. A match fails the task with `BadUpdate`, before anything is saved or sent, if by a rough estimate chance would give it less than once in 2^48.
+
+**The tests.** `test_no_update_is_sent_once_a_slice_has_overwritten_an_average`, in `python/tests/frameworks/test_slices_among_copies.py`, has six cases, and each fails without the mend.
+The case above was run again in FLARE's simulator, and both sites were refused in the second round.
+
+Honest models were tried against the check alone, with simulated noise: small BERT and GPT-2 models from Hugging Face, the latter with tied embeddings, LoRA, Opacus, and an LSTM.
+They ran in float32 and bfloat16, with AdamW and SGD, and with tensors shared at random. None of 576 results was refused. Nor was any of 18,792 from a model made to mislead it,
+whose heads start as copies of slices, and whose biases start at zero and take one step of Adam.
+
+**What it cost.** The check took about 2 s of one core for 100 million values that had all moved. A script that copies a trained slice into a private tensor on purpose is refused too, as a whole copy already was.
+
+**What is left,** if `initial` returns copies:
+
+- The first average is still overwritten in the script, before the task is refused. An evaluation returns no tensors, so one that comes before that reports on the wrong model.
+  No check of values can prevent that: in the first round, an honest script whose head starts as a copy and takes the same step is given and returns the very same numbers.
+  `test_a_private_slice_of_a_shared_tensor_is_refused_if_initial_gives_copies` shows that, and is expected to fail.
+- A slice of one or two values is never refused, nor one of a few more if they are round or in bfloat16. Honest models match so by chance.
+- The search does not cover a slice with a step, tensors that overlap only in part, or a slice that training leaves as it is. FLARE's differences may round a match away.
+
+This mend has not yet been attacked.
