@@ -38,7 +38,7 @@ A lead that stood in this list, about a read-only kit and new private keys, beca
 
 ## Later leads
 
-The testers of facee1e6, and the checks of the mends that followed, left these. Nobody has followed them up, so none has a number or a test. Those that were only read may be wrong.
+The testers of facee1e6, and the checks of the mends that followed, left these. Nobody has followed up those in the lists, so none has a number or a test. Those that were only read may be wrong.
 
 ### The nodes
 

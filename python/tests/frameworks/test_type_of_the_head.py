@@ -20,7 +20,13 @@ def task(bank: sealedsum.Bank, head: Any, *, restore: bool = True) -> Task:
 
 
 def test_a_task_does_not_cut_the_head_down_to_the_type_in_initial() -> None:
-    cases = [(int, 0.75), (bool, 0.75), (np.int8, 300), (np.float16, 1e6), (float, np.complex64(1j))]
+    cases: list[tuple[Any, Any]] = [
+        (int, 0.75),
+        (bool, 0.75),
+        (np.int8, 300),
+        (np.float16, 1e6),
+        (float, np.complex64(1j)),
+    ]
     with sealedsum.local_cluster(BASE, banks=2) as cluster:
         bank = cluster.banks()[0]
         for kind, value in cases:
