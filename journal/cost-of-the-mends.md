@@ -87,6 +87,7 @@ While a round has no full manifest, each node refuses each of its banks once ([b
   In a model with a complex parameter, a complex buffer that a hook both copies and renames must be marked as private too ([bug 211](bugs/211-a-copied-complex-parameter.md)).
 - With `restore_head=False`, a FLARE site writes one more small file, and no longer notices a state folder that was lost during a job ([bug 215](bugs/215-a-late-flare-site-keeps-its-head.md)).
 - A program stops if its untrained model's types cannot hold the saved head ([bug 216](bugs/216-a-head-cut-down-to-integers.md)).
+- A renewal that seals an unpublished key to a revoked bank is refused until that bank is struck off ([bug 218](bugs/218-a-renewal-for-an-expelled-bank.md)).
 
 ## Formats
 

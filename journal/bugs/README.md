@@ -223,4 +223,5 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [215](215-a-late-flare-site-keeps-its-head.md) | With `restore_head=False`, a FLARE site that missed the first round kept its old head | mended |
 | [216](216-a-head-cut-down-to-integers.md) | A saved head was cut down to the untrained model's type | mended |
 | [217](217-rot-just-as-a-round-publishes.md) | Rot on two disks takes the sum of a round that has just published | mended |
+| [218](218-a-renewal-for-an-expelled-bank.md) | A restored authority's renewal gives an expelled bank the newest key | mended |
 | [224](224-two-processes-on-one-data-folder.md) | Second processes on the nodes' data folders replace the ledger | mended |

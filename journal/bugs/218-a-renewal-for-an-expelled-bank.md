@@ -1,0 +1,34 @@
+# Bug 218: A restored authority's renewal gives an expelled bank the newest key
+
+Status: mended.
+
+## How it showed
+
+An independent tester of the operator's tools expelled a bank, and put the authority's folder back from a copy made before `key rotate --without`.
+`publish` refused the next renewal, and said to copy the lost key from a bank. The renewal after that had this key sealed to the expelled bank, and `publish` took it.
+Such a file is not secret, and with it the expelled bank had the key of all later rounds. No sum was wrong.
+
+## The cause
+
+A renewal repeats the newest keys for every bank on the register, and the old copy had not struck the bank off. `publish` looked for revoked banks only in a file with a new key.
+
+## The fix
+
+`publish` refuses any file that seals its newest key to a bank whose name or serial number was revoked before that key came into use. A key that no order names yet counts as later than all.
+The refusal gives the `key rotate --strike-off` that replaces the key. A renewal between a revocation and the next key passes as before.
+The guide, and the refusal that says to copy the key, now also say to strike those banks off again.
+
+The authority is offline, so nothing can stop it from writing such a file. Whoever sends it out before `publish` has taken it gives the key away until the next one is in use.
+
+## The test
+
+The script `renewal-from-an-old-authority-gives-no-revoked-bank-a-key` in `TestKeysAndPlans` fails without the fix. It has a revoked name and a revoked serial number, and does what the refusal says.
+The tester's case now passes.
+
+## What it cost
+
+A renewal is also refused if the authority made a key, a bank was revoked before that key was published, and the bank has not been struck off. That key had to be replaced anyway. No format has changed.
+
+## The attack
+
+Not yet made.
