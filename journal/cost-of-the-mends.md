@@ -32,6 +32,7 @@ While a round has no full manifest, each node refuses each of its banks once ([b
 
 - After a full stop, the ledger waits for every node that may hold its last writes. If one is gone, an operator must override. Run five nodes or more.
 - With one of three nodes dead, a second that has an old or empty disk waits for it, or for an operator.
+- With two voters and a dead node, a voter that has lost its disk and a node without a vote that restarts now wait for the dead one, or for an operator ([bug 222](bugs/222-a-node-without-a-vote-believes-a-thief.md)).
 - An override must be given on every node that is left. If one voter of three is gone, or two of five, it needs `--first-round` or `--disks-are-current`.
 - With half of the voters and half of all nodes gone, an override needs `--first-round`, and so gives up the open round. It also waits until every sound voter has written a note,
   and one with `--first-round` that is cut short after that must be given again ([bug 183](bugs/183-a-voter-that-missed-an-override.md)).

@@ -2032,6 +2032,6 @@ These have the two later changes. Each began new episodes for at most 40 s, so t
 | 74e71042 | rounds, `TestSeeds` | 40,700,001 to 40,750,000 | one, which is [bug 212](bugs/212-a-draft-goes-beside-a-rotten-file.md) |
 | 4643341e | rounds, `TestSeeds` | 40,800,001 to 40,850,000 | two, which are [bug 214](bugs/214-a-new-replica-deletes-its-pieces.md) |
 | 64bf49ac | voters, `TestSeeds` and `TestMissedOverrides` | 410,001 to 411,000 | none |
-| 64bf49ac | voters, `TestDisasters` | 410,001 to 418,000 | three, in the way of [what is left of bug 1](bugs/01-revoked-node-replaces-the-ledger.md#what-is-left) |
+| 64bf49ac | voters, `TestDisasters` | 410,001 to 418,000 | three, which are [bug 222](bugs/222-a-node-without-a-vote-believes-a-thief.md) |
 
 The first 50,000 came before the fix of bug 212, and before that of bug 210 was undone. No new seeds with key holders or generated liars were run.

@@ -15,7 +15,7 @@ Revocations were only in memory, and came from the ledger. A node opened its por
 
 - Each node keeps the signed orders on its disk, and loads them before it opens a port. It puts back those that the ledger has lost or that were overwritten.
 - A disk may be old or empty, so a node that starts swaps the signed revocations with other nodes, on the ledger's peer port. That needs no quorum. It believes nobody until two have answered that remember the cluster and wait for no
-  witnesses themselves, or all the voters that its disk knows of (`recovery.Unheard`). If those are fewer than five, and most of them are starting or silent, it waits for the other nodes too. An empty disk knows of all the nodes in its kit. Revoked nodes are not waited for, nor those that an operator has told this node to be gone.
+  witnesses themselves, or all the voters that its disk knows of (`recovery.Unheard`). If those are fewer than five, and most of them are starting or silent, or one has answered that is no such witness, it waits for the other nodes too. An empty disk knows of all the nodes in its kit. Revoked nodes are not waited for, nor those that an operator has told this node to be gone.
   An earlier mend believed a lone witness after 2 s. That is deleted.
 - Nodes can still be misled if all that they know of have missed a revocation. So a node notes its witnesses before it takes a log, and through which nodes word of an override came to it, and when.
   It passes that on with the word. If a greeting shows that one of them had been revoked by then, and its own orders lack that, it starts again and sets its ledger aside.
@@ -47,9 +47,7 @@ They have the same disks, and get the same messages, as in a cluster that never 
 - One node whose disk has gone back to a time when the revoked node was the only other voter. It looks like a restart of one of two voters while the third node is dead.
 - Nodes with empty disks whose kit names no node that knows, and is not revoked.
 
-Seeds 4359 and 4624 of `TestDisasters` meet this too. One node's disk goes back to a time when the only voters were the revoked node and another, whose disk is now empty or old.
-Seeds 410005, 411571 and 417328, of 8,000 new ones, fail with the same violation just after nodes with old or empty disks start beside the revoked one. They were not traced further.
-Before the mends of bugs 183 and 104, the same 8,000 had other draws. None failed in that way, and five went on with a ledger from before a restore or an override.
+Seeds 4359, 4624, 410005, 411571 and 417328 of `TestDisasters` had been put down to this. Traced, they all took another route, where a node did know of one with the revocation. That is [bug 222](222-a-node-without-a-vote-believes-a-thief.md), and is mended.
 
 **A node that is cut off, beside a revoked voter with a changed program.** If the two were a majority of the voters that the node knows, the revoked one need not override. It leads, or votes, as if nothing had happened.
 The node gets the same messages as in a cluster whose other voters have died, and where nobody was revoked. That cluster must go on, so no rule can stop it in only one of the two. This has no test of its own.

@@ -68,7 +68,7 @@ A node that has no log takes no note. So half of the voters can also go back bes
 
 The cases above were run again on real processes. With the three voters of steps 1 to 3, and with both kinds of pair, the nodes now wait and ask for `--first-round`. The run in which a overrode alone still goes back.
 The announcement changed the draws of `TestDisasters`, and some of its seeds then failed. In seeds 5352 and 3379 a late answer to an announcement cost a long timeout and a new survey, so it is now repeated sooner.
-Seeds 2063, 1035 and 1467 showed faults of [bug 104](104-two-overrides-at-once.md), which are mended. Seeds 4359 and 4624 meet what is left of [bug 1](01-revoked-node-replaces-the-ledger.md#what-is-left), and still fail.
+Seeds 2063, 1035 and 1467 showed faults of [bug 104](104-two-overrides-at-once.md), which are mended. Seeds 4359 and 4624 showed [bug 222](222-a-node-without-a-vote-believes-a-thief.md), which is mended.
 
 ## What it cost
 

@@ -163,6 +163,13 @@ func TestWhomANodeThatStartsBelieves(t *testing.T) {
 		{"abr", "listed r: b? c?", "bcrs", true},
 		{"ac", "listed c:", "bcrs", true},
 		{"ac", "listed c?", "", true},
+		// Bug 222. At "noted", a node without a log has noted that b and r are the voters. Only c may know better.
+		{"", "noted listed r: b?", "", false},
+		{"", "noted listed r: B:", "", false},
+		{"", "noted listed r: b? b:", "bcrs", false},
+		{"", "noted listed r: b? c?", "bcrs", false},
+		{"", "noted listed r: b? c:r", "bcs", false},
+		{"", "noted listed gone r:", "bcrs", false},
 		{"", "r:", "", false},
 		{"", "r: C: S:", "", false},
 		{"", "r: C: S: B:", "bcrs", false},
@@ -173,6 +180,10 @@ func TestWhomANodeThatStartsBelieves(t *testing.T) {
 			switch from, revoked, _ := strings.Cut(strings.ReplaceAll(step, "?", ":"), ":"); step {
 			case "listed":
 				v.known.saved.Nodes = v.cfg.Seeds[:4]
+			case "noted":
+				v.known.saved.Membership = recovery.Membership{
+					At: recovery.Genesis, Members: recovery.Members{newMember(1, v.cfg.Seeds[1]), newMember(2, v.cfg.Seeds[3])},
+				}
 			case "gone":
 				v.overriding.Gone = []string{"b"}
 			case "copy":

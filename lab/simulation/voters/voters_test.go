@@ -41,6 +41,16 @@ func TestDisasters(t *testing.T) {
 		"a thief's override")
 }
 
+// Bug 222. In each seed, the disk of a node without a vote names two voters: the thief, and one with a bad disk.
+func TestANodeWithoutAVoteTakesNoThiefsWordAlone(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{4359, 4624, 410005, 411571, 417328} {
+		if outcome := RunDisasters(seed, nil); outcome.Violation != "" {
+			t.Errorf("seed %d, %s", seed, outcome.Violation)
+		}
+	}
+}
+
 func TestMissedOverrides(t *testing.T) {
 	playSeeds(t, RunMissedOverrides, "missed override", "interrupted override", "override", "lossy override")
 }

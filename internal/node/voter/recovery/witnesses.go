@@ -50,7 +50,13 @@ func Unheard(heard map[string]bool, voters, nodes []string, isGone func(name str
 		return nil
 	}
 	awaited := slices.Clone(voters)
-	if len(voters) < manyVoters && inDoubt > len(voters)/2 {
+	// One of two voters is enough, if it has answered and may have an old disk. A node without a vote would otherwise
+	// rest on the other one's word alone, and could then be the first one's second witness.
+	isUnsure := func(name string) bool {
+		isInformed, wasHeard := heard[name]
+		return wasHeard && !isInformed
+	}
+	if len(voters) < manyVoters && (inDoubt > len(voters)/2 || slices.ContainsFunc(voters, isUnsure)) {
 		awaited = append(awaited, nodes...)
 	}
 	slices.Sort(awaited)
