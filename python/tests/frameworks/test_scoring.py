@@ -63,3 +63,22 @@ def test_training_goes_on_without_scores(
         command("round", "abandon", "--kit", c.operator_kit, "--model=statistics", "--round=1", "--reason=x")
         assert learner.run(c.kits[0], wait=0.2) == {}
     assert caplog.text.count("has no scores") == ROUNDS
+
+
+def test_a_loop_does_not_get_the_scores_of_another_model(caplog: pytest.LogCaptureFixture) -> None:
+    """Bug 221. Both loops choose the same round for their scores, and the first to answer counts."""
+    base = {"base": torch.zeros(4)}
+    with sealedsum.local_cluster(base, banks=1) as cluster:
+        cluster.add_model("cards", base)
+        cluster.add_model("scores", sealedsum.Scoring.layout())
+
+        def run(model: str, probabilities: list[float], meanwhile: Any = None) -> dict[int, float]:
+            scoring = sealedsum.Scoring(cluster.banks("scores")[0], lambda: ([0, 1], probabilities))
+            shared = SharedBase(cluster.banks(model)[0], torch.nn.ParameterDict(base), shared="base")
+            shared.run(lambda: 1, after_round=meanwhile, scoring=scoring, until_round=1)
+            return {round: scores.roc_auc for round, scores in scoring.history.items()}
+
+        first: dict[int, float] = {}
+        second = run("cards", [0.9, 0.1], lambda _: first.update(run("default", [0.1, 0.9])))
+    assert (first, second) == ({1: 1}, {})
+    assert "did not all ask the same" in caplog.text

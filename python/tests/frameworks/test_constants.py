@@ -1,0 +1,65 @@
+"""Bug 223: a constant of the base, such as an attention mask, gets none of a round's noise."""
+
+from typing import Any
+
+import numpy as np
+import pytest
+import torch
+
+import sealedsum
+from sealedsum._site import Options, Task
+from sealedsum.torch import SharedBase, shared_tensors
+from support import PATIENCE_S
+
+MASK = np.tril(np.ones((16, 16), np.float32))
+
+
+def make_model() -> torch.nn.Module:
+    model = torch.nn.Linear(2, 2)
+    model.register_buffer("mask", torch.tensor(MASK))
+    model.register_buffer("edges", torch.linspace(0.1, 0.9, 64))
+    return model
+
+
+def task(bank: sealedsum.Bank, initial: dict[str, Any], after: int) -> Task:
+    options = Options(shared=None, clip=False, max_lag=0, wait=PATIENCE_S, optimizer=None)
+    return Task(bank, initial, after, options, restore=True)
+
+
+@pytest.mark.parametrize("adam", [None, sealedsum.FedAdam()])
+def test_constant_buffers_stay_exact_through_rounds_and_restarts(adam: sealedsum.FedAdam | None) -> None:
+    base = shared_tensors(make_model(), "*")
+    with sealedsum.local_cluster(adam.layout(base) if adam else base, banks=1) as cluster:
+        for until in (2, 2, 3):
+            model = make_model()
+            shared = SharedBase(cluster.banks()[0], model, shared="*", optimizer=adam)
+            shared.run(lambda: 1, until_round=until)
+            for name, constant in make_model().named_buffers():
+                assert torch.equal(model.get_buffer(name), constant)
+
+
+def test_a_task_keeps_a_mask_exact() -> None:
+    initial: dict[str, Any] = {"mask": MASK, "weight": np.zeros(2, np.float32)}
+    with sealedsum.local_cluster(initial, banks=1) as cluster:
+        for after in range(3):
+            given = task(cluster.banks()[0], initial, after)
+            assert np.array_equal(given.model["mask"], MASK)
+            assert given.submit(given.model | {"weight": given.model["weight"] + 0.25}, 1)
+
+
+def test_a_tensor_that_only_another_bank_trains_gets_the_average() -> None:
+    with sealedsum.local_cluster({"mask": MASK}, banks=2) as cluster:
+        for bank, step in zip(cluster.banks(), (0, 1), strict=True):
+            assert task(bank, {"mask": MASK}, 0).submit({"mask": MASK + step}, 1)
+        assert np.allclose(task(cluster.banks()[0], {"mask": MASK}, 1).model["mask"], MASK + 0.5, atol=0.01)
+
+
+def test_steps_within_the_error_bound_are_not_undone() -> None:
+    with sealedsum.local_cluster(shared_tensors(make_model(), "*"), banks=1, tolerance=1e-3) as cluster:
+        (bank,), model = cluster.banks(), make_model()
+        shared = SharedBase(bank, model, shared="*")
+        model.get_buffer("mask").add_(1e-6)
+        shared.exchange(weight=1, wait=PATIENCE_S)
+        average = bank.fetch(1).tensors["mask"]
+        assert np.array_equal(model.get_buffer("mask"), average)
+        assert np.array_equal(task(bank, make_model().state_dict(), 1).model["mask"], average)
