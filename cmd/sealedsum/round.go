@@ -76,10 +76,21 @@ func newRoundResumeCommand() *cobra.Command {
 	}
 	first := cmd.Flags().Uint64("first-round", 0, "the number that 'sealedsumd restore' or 'override' was given")
 	file := cmd.Flags().String("confirmation", "", "the `file` that the authority wrote with 'sealedsum key confirm'")
+	despite := cmd.Flags().Bool("despite-lost-rounds", false,
+		"go on even from a round that an earlier resume gave up, and that banks may refuse")
 	require(cmd, "first-round")
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
 		if err := checkPublishedKey(ctx, c, cmd.Flag("kit").Value.String()); err != nil {
 			return err
+		}
+		if err := checkNoRevokedNode(ctx, cmp.Or(c.First, c)); err != nil {
+			return err
+		}
+		lost := readLostRounds(cmd, c)
+		if !*despite {
+			if err := lost.checkLatest(ctx, c); err != nil {
+				return err
+			}
 		}
 		confirmation, err := confirmationFor(round.Number(*first), *file, cmd.Flag("kit").Value.String(), c.Credentials())
 		if err != nil {
@@ -88,6 +99,9 @@ func newRoundResumeCommand() *cobra.Command {
 		outcome, err := operate.Resume(ctx, c, confirmation)
 		if err != nil {
 			return err
+		}
+		if err := lost.note(ctx, c); err != nil {
+			cmd.PrintErrln("Warning: your kit cannot note which rounds are lost, and will not remind you of them:", err)
 		}
 		return printOutcome(cmd, outcome, "Rounds go on")
 	})
@@ -112,6 +126,24 @@ func checkPublishedKey(ctx context.Context, c *remote.Cluster, dir string) error
 	}
 	return refusal.New(refusal.BadRequest, "you published key %s after the backup, so the rounds would go on under "+
 		"one that it replaced; repeat any revocation, and then publish that key's file or a new key", key)
+}
+
+// checkNoRevokedNode refuses a restored cluster that counts on a node which this kit knows as revoked.
+// Banks keep a revocation across a restore, and would refuse every round that this node vouches for.
+func checkNoRevokedNode(ctx context.Context, first *remote.Cluster) error {
+	ledger, err := operate.Snapshot(ctx, first)
+	if err != nil {
+		return err
+	}
+	for _, node := range ledger.Head.Nodes {
+		r := round.RevocationOfNode(node.Name)
+		if first.Notices().Revoked.Has(r) && !slices.Contains(ledger.Revoked, r) {
+			return refusal.New(refusal.BadRequest, "%s was removed or revoked by an order that this cluster has lost, "+
+				"and banks refuse what it signs; run 'sealedsum revoke --node %[1]s', resume, and then replace that "+
+				"node. Or restore again, with other names and a higher first round", node.Name)
+		}
+	}
+	return nil
 }
 
 func printRoundState(cmd *cobra.Command, number uint64, state string) error {

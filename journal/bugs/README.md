@@ -225,7 +225,9 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [217](217-rot-just-as-a-round-publishes.md) | Rot on two disks takes the sum of a round that has just published | mended |
 | [218](218-a-renewal-for-an-expelled-bank.md) | A restored authority's renewal gives an expelled bank the newest key | mended |
 | [219](219-a-tensor-that-comes-late.md) | `SharedBase` neither saved nor averaged a tensor that the model gained later | mended |
+| [220](220-a-drained-name-comes-back.md) | A restore brings back a name that was drained after the backup | partly mended |
 | [221](221-another-models-scores.md) | Two models' loops got each other's scores | mended |
 | [222](222-a-node-without-a-vote-believes-a-thief.md) | A node without a vote follows a revoked node, though it knows of one that has the revocation | mended |
 | [223](223-noise-in-a-mask.md) | One round's noise removed an attention mask | mended |
 | [224](224-two-processes-on-one-data-folder.md) | Second processes on the nodes' data folders replace the ledger | mended |
+| [225](225-a-newer-backup-after-a-resume.md) | Banks refuse the rounds that a second restore brings back | partly mended |

@@ -1,0 +1,72 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+)
+
+// lostRounds is an operator's note of the rounds that resumes have given up in one model.
+// Banks refuse those for good, even if a later restore brings them back.
+type lostRounds struct {
+	path    string
+	resumes policy.Notices
+}
+
+// readLostRounds only warns of a note that it cannot read, since that must not hold up a restore.
+func readLostRounds(cmd *cobra.Command, c *remote.Cluster) lostRounds {
+	flags := kitFlags{dir: cmd.Flag("kit").Value.String(), stateDir: cmd.Flag("state-dir").Value.String()}
+	l := lostRounds{path: filepath.Join(flags.stateFolder(), "lost-rounds-"+cmp.Or(c.Model(), policy.FirstModel))}
+	data, err := os.ReadFile(l.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return l
+	}
+	if err != nil || !durable.DecodeRecord(data, &l.resumes.All) {
+		cmd.PrintErrf("Warning: %s cannot be read, so your kit forgets which rounds it has given up.\n", l.path)
+	}
+	return l
+}
+
+// checkLatest refuses a cluster whose latest round, the base of the next, has been given up.
+func (l lostRounds) checkLatest(ctx context.Context, c *remote.Cluster) error {
+	ledger, err := operate.Snapshot(ctx, c)
+	if err != nil || !l.resumes.IsLost(ledger.Head.Latest) {
+		return err
+	}
+	return refusal.New(refusal.BadRequest, "an earlier resume gave up round %d, which is this cluster's latest, and "+
+		"banks that heard of that refuse the round for good; restore a backup from after that resume, or the one that "+
+		"it went on from. Or add --despite-lost-rounds: those banks can then submit, but cannot fetch that round as "+
+		"their base", ledger.Head.Latest)
+}
+
+// note adds the resumes that are in the cluster's chain of orders.
+func (l lostRounds) note(ctx context.Context, c *remote.Cluster) error {
+	orders, err := c.Orders(ctx)
+	if err != nil {
+		return err
+	}
+	for _, signed := range orders {
+		if o := signed.Peek(); o.Resume {
+			l.resumes = l.resumes.With(policy.Notice{Hash: signed.Hash(), At: o.At})
+		}
+	}
+	data, err := durable.EncodeRecord(l.resumes.All)
+	if err == nil {
+		err = durable.MkdirAll(filepath.Dir(l.path), 0o700)
+	}
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(l.path, data, 0o600)
+}

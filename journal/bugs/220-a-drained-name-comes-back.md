@@ -1,0 +1,39 @@
+# Bug 220: A restore brings back a name that was drained after the backup
+
+Status: partly mended.
+
+## How it showed
+
+An independent tester of the operator's tools took a backup, drained `node-1`, lost the cluster, and restored it with the backup's cluster file, which names that node.
+No command objected, and rounds published. Banks that had heard of the drain got `verification_failed` for each round that needed the signature of `node-1`, 9 of 10 in one run.
+Other banks fetched those rounds. No sum was wrong.
+
+## The cause
+
+A bank keeps a revocation across a restore, on purpose: an old backup must not bring a stolen node back. `sealedsumd restore` refuses only the names that the backup knows as revoked.
+The operator's kit remembered the drain, but `round resume` did not look.
+
+## The fix
+
+`round resume` refuses while the cluster lists a node whose name the operator's kit knows as revoked, and the cluster does not. No round has opened by then.
+The operator revokes the name again and resumes, or restores onto other names. The guide now says to use no such name, and to repeat drains as revocations.
+
+## What is left
+
+A kit learns of a revocation only when it calls the cluster. An operator whose kit has not done so since the drain is not stopped. Nor is one who adds a node under that name after the resume,
+or who uses a node's old kit whose serial number alone was revoked. Repeating every revocation, as the guide says, prevents those.
+
+In the first case neither the backup, the authority nor that kit has any trace of the order, so no command can know. Only banks do, and they must not give way.
+
+## The tests
+
+The script `a-name-that-was-drained-after-the-backup` in `TestResume` fails without the fix. It does what the refusal says, and a bank that heard of the drain then fetches three rounds.
+The tester's case now stops at the refusal. `TestAnOperatorWhoMissedADrainDoesNotResumeWithThatNode` is expected to fail.
+
+## What it cost
+
+One more call in `round resume`. A cluster that goes on with that name revoked has one node fewer until it is replaced. No format has changed.
+
+## The attack
+
+Not yet made.

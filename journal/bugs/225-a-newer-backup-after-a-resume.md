@@ -1,0 +1,38 @@
+# Bug 225: Banks refuse the rounds that a second restore brings back
+
+Status: partly mended.
+
+## How it showed
+
+An independent tester of the operator's tools restored a backup with round 1, resumed, and played a round. Then it restored a newer backup, with rounds 1 to 3.
+No command objected. Banks that had fetched the round in between got `abandoned` for rounds 2 and 3, and other banks fetched them. No sum was wrong, and the cluster kept the rounds.
+
+## The cause
+
+A resume is an operator's signed word that the rounds after the backup's latest are lost, and a bank keeps that for good. Nothing told the operator that this is final.
+
+## The fix
+
+`round resume` notes in the operator's state folder which rounds the resumes of a model have given up. It refuses a cluster whose latest round is among those.
+The operator restores a backup that agrees with the earlier resume. As there may be none left, `--despite-lost-rounds` goes on all the same. A note that cannot be read or written gives only a warning.
+The guide now says that a resume is final.
+
+## What is left
+
+Those banks still refuse those rounds after `--despite-lost-rounds`, or after a resume with a kit that has no such note, such as another operator's.
+
+We have not tried to have banks take a round back. A bank leaves lost rounds out when it checks that all its rounds lie on one chain, so that would change the check against forks.
+It would also turn `abandoned`, which banks act on, into an answer that can be withdrawn.
+
+## The tests
+
+The script `a-backup-with-rounds-that-were-given-up` in `TestResume` fails without the fix, and goes on both from a backup taken after the first resume and with the flag.
+In the tester's case the second resume is now refused. Its check that every bank can fetch round 3 still fails. `TestABankFetchesARoundThatASecondRestoreBringsBack` is expected to fail.
+
+## What it cost
+
+Two more calls in `round resume`, a flag, and a small file for each model, `lost-rounds-MODEL`. No existing format has changed.
+
+## The attack
+
+Not yet made.
