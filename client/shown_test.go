@@ -262,9 +262,6 @@ func TestAShortFileOfSignaturesIsTriedAgain(t *testing.T) {
 
 // Bug 210. The nodes have only some signatures of the round's one group, as after a restore from a backup that lacked the rest.
 func TestNobodyWaitsForSignaturesThatNoNodeHas(t *testing.T) {
-	if knownbug.Stands(t, "bug 210", "the nodes wait, or do not name the loss") {
-		return
-	}
 	spec := specOf(6, 6, 0)
 	spec.Federation.GroupBanks, spec.Federation.Model = 3, model.Flat(10_000)
 	inMemory(t, spec, func(w *world) {
@@ -312,11 +309,8 @@ func expectAllSignatures(w *world, when string) {
 	}
 }
 
-// Bug 206. The replicas ask for the rest only twice, and then take their short files for checked.
+// Bug 206. The replicas asked for the rest only twice, and then took their short files for checked.
 func TestSignaturesThatWereOutOfReachAreCopiedBeforeTheirDisksAreSafeToRemove(t *testing.T) {
-	if knownbug.Stands(t, "bug 206", "once the disks are emptied: .* for lack of the signatures of") {
-		return
-	}
 	spec := specOf(6, 6, 0)
 	spec.Federation.GroupBanks, spec.Federation.Model = 3, model.Flat(1000) // one shard, so three replicas
 	inMemory(t, spec, func(w *world) {
@@ -337,6 +331,45 @@ func TestSignaturesThatWereOutOfReachAreCopiedBeforeTheirDisksAreSafeToRemove(t 
 			time.Sleep(20 * time.Second)
 		}
 		expectAllSignatures(w, "once the disks are emptied")
+	})
+}
+
+// Bug 210. Half of the signatures are lost for good. The other half must outlast every disk that had it.
+func TestTheSignaturesThatAreLeftAreCopiedToEmptyDisks(t *testing.T) {
+	spec := specOf(6, 6, 0)
+	spec.Federation.GroupBanks, spec.Federation.Model = 3, model.Flat(1000) // one shard, so three replicas
+	inMemory(t, spec, func(w *world) {
+		first, second := putBackWithoutSecondGroup(w)
+		for _, node := range second {
+			must.Do(os.Remove(filepath.Join(w.diskOf(string(node)), "rounds", "1", "consents-1")))
+			w.start(string(node))
+		}
+		time.Sleep(20 * time.Second)
+		for _, node := range first {
+			if disks := must.Get(w.operator.Status(w.Context())).Disks; !disks.SafeToRemoveOne {
+				w.Fatalf("the nodes wait: %s", disks.Why)
+			}
+			w.stop(string(node))
+			must.Do(os.RemoveAll(w.diskOf(string(node))))
+			w.start(string(node))
+			time.Sleep(20 * time.Second)
+		}
+		m := must.Get(w.operator.Manifest(w.Context(), 1, record.Full, wait))
+		if consents, err := operate.Consents(w.Context(), w.operator, m); len(consents) != 3 {
+			w.Errorf("the nodes had three banks' signatures, and now have %d (%v)", len(consents), err)
+		}
+	})
+}
+
+// Bug 206. A node that said that it holds none would let another, which has seen the record again, call them lost.
+func TestANodeThatLacksARecordDoesNotDenyHavingItsSignatures(t *testing.T) {
+	inMemory(t, specOf(3, 4, 0), func(w *world) {
+		w.submit(1, 0, 1, 2, 3)
+		w.within(wait, "the retirement", isRetired(1))
+		w.deleteRecords(func(*round.Head) {}, 1)
+		if _, err := w.node(nodeName(0)).Blobs.Consents(1); !refusal.Is(err, refusal.Unavailable) {
+			w.Errorf("the node has the signatures on its disk, and says: %v", err)
+		}
 	})
 }
 

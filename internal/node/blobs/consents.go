@@ -2,6 +2,7 @@ package blobs
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -32,6 +34,9 @@ func (s *Store) HeldConsents(r *round.Round) []int {
 // that this node has, in its files or still in its view of the ledger. The caller checks them.
 func (s *Store) Consents(n round.Number) ([]byte, error) {
 	state := s.state()
+	if state.LacksRecord(n) { // The disk may have them, so the caller must not take them for lost.
+		return nil, refusal.New(refusal.Unavailable, "%s lacks the record of round %d; try again", s.self, n)
+	}
 	var all []byte
 	var failures []error
 	isUnread := false
@@ -97,6 +102,7 @@ func (s *Store) isVerifiedSince(f File, orders uint64) bool {
 
 // replaceConsents returns the content for a file of signatures that could not be loaded, or lacks banks. It takes
 // them from the ledger while that has the receipts, and otherwise from a draft or a replica, present or former.
+// If it finds only some, it stores those and fails.
 func (s *Store) replaceConsents(ctx context.Context, f File) ([]byte, error) {
 	state, id := s.state(), round.GroupID{Round: f.Round, Group: f.Index}
 	r := state.Rounds[f.Round]
@@ -119,6 +125,12 @@ func (s *Store) replaceConsents(ctx context.Context, f File) ([]byte, error) {
 	for _, replicas := range r.Groups[id.Group] {
 		sources = append(sources, replicas[:]...)
 	}
+	sources = append(sources, r.Former...)
+	if s.inventory.get(f).lostAt != (moment{}) && s.keptConsents(state, f) != nil {
+		// Each pass asks again, and a node that hangs would hold up every other repair.
+		unasked := strings.Fields(unaskedNodes(state))
+		sources = slices.DeleteFunc(sources, func(name round.NodeName) bool { return slices.Contains(unasked, string(name)) })
+	}
 	// After a record has been put back, each node may have only some of them.
 	var mu sync.Mutex
 	found := record.Consents{}
@@ -128,7 +140,9 @@ func (s *Store) replaceConsents(ctx context.Context, f File) ([]byte, error) {
 	pickWithEarlier := func(encoded []byte) ([]byte, error) {
 		mu.Lock()
 		defer mu.Unlock()
-		found.Add(state.Verifier, m.Manifest, encoded)
+		if found.Add(state.Verifier, m.Manifest, encoded); len(r.Groups) == 1 && len(found) < len(m.Banks) {
+			return nil, errors.New("some signatures are lacking") // pick would check them all again, to say the same
+		}
 		return pick(found.Bytes())
 	}
 	ask := func(ctx context.Context, peer round.Node) ([]byte, error) {
@@ -138,9 +152,38 @@ func (s *Store) replaceConsents(ctx context.Context, f File) ([]byte, error) {
 		}
 		return pickWithEarlier(encoded)
 	}
-	data, err := s.fetcher.askInTurn(ctx, state, append(sources, r.Former...), f, ask)
-	if err == nil {
-		s.repairs.Add(1)
+	data, err := s.fetcher.askInTurn(ctx, state, sources, f, ask)
+	if err != nil {
+		mu.Lock()
+		defer mu.Unlock()
+		return nil, errors.Join(err, s.keepFound(state, m, f, found))
 	}
-	return data, err
+	s.repairs.Add(1)
+	return data, nil
+}
+
+// keepFound adds to a file that stays short the signatures that were found, since their nodes may be about to leave.
+// It goes round Put, so that the file never counts as sound. Only the loop that deletes folders calls it.
+func (s *Store) keepFound(state *rules.State, m *Manifest, f File, found record.Consents) error {
+	own, err := s.Load(f, nil)
+	if err != nil && !isAbsent(err) {
+		return err
+	}
+	found.Add(state.Verifier, m.Manifest, own)
+	data := found.Bytes()
+	isNew := len(found) > record.CountConsents(own) || len(found) > 0 && s.inventory.get(f).writeFailed
+	if !isNew || !lacksBanks(state, f, data) || state.Rounds[f.Round].Phase != round.Retired {
+		return nil
+	}
+	err = s.disk.write(f.name(), f.encode(data))
+	s.inventory.update(f, func(e *entry) { e.writeFailed = err != nil })
+	return err
+}
+
+// keptConsents returns a file of signatures that lacks banks, if it is durable on this disk.
+func (s *Store) keptConsents(state *rules.State, f File) []byte {
+	if data, err := s.Load(f, nil); err == nil && lacksBanks(state, f, data) && !s.inventory.get(f).writeFailed {
+		return data
+	}
+	return nil
 }

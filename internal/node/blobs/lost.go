@@ -1,6 +1,7 @@
 package blobs
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -15,6 +16,7 @@ import (
 
 // A file is lost if it cannot be made again, and the nodes say that they have no sound copy. Nothing waits for
 // such a file, and the status names it. The node goes on asking for it, so a copy that turns up is still used.
+// So it is with the rest of a file of signatures that lacks banks, once it has all that the other nodes have.
 
 // maxLossesShown bounds a node's account of itself.
 const maxLossesShown = 256
@@ -27,12 +29,14 @@ func (s *Store) isLost(ctx context.Context, state *rules.State, f File) bool {
 		return false // it can still be made from the ledger and the pieces, or nobody needs it
 	}
 	var m *Manifest
+	var kept []byte
 	if f.kind == consents {
 		var err error
 		m, err = s.Manifest(ctx, state, f.Round)
 		if err != nil {
 			return s.isLost(ctx, state, manifestFile(f.Round)) // nobody can check or use the signatures without it
 		}
+		kept = s.keptConsents(state, f)
 	}
 	isNotHeld := func(node round.Node) bool {
 		ctx, cancel := context.WithTimeout(ctx, timing.ProbeTimeout)
@@ -41,14 +45,14 @@ func (s *Store) isLost(ctx context.Context, state *rules.State, f File) bool {
 		switch {
 		case node.Name == s.self:
 			_, err = s.Load(f, nil)
-			return isAbsent(err)
+			return isAbsent(err) || kept != nil
 		case f.kind == manifest:
 			_, err = s.fetcher.peers.ArchivedManifest(ctx, node, f.Round)
 		case f.kind == consents:
 			var encoded []byte
 			encoded, err = s.fetcher.peers.Consents(ctx, node, f.Round)
 			if err == nil {
-				return hasOnlyOtherGroups(state, m, f.Index, encoded)
+				return kept != nil && bytes.Equal(encoded, kept) || addsNothing(state, m, f.Index, kept, encoded)
 			}
 		default:
 			_, err = s.fetcher.peers.File(ctx, node, f.Round, f.Index, f.hash)
@@ -88,13 +92,14 @@ func (s *Store) hasReturned(unasked string) bool {
 	})
 }
 
-// hasOnlyOtherGroups reports whether a node has sent sound signatures of a round, and none of one group.
+// addsNothing reports whether a node has sent sound signatures of a round, and of one group only those that are kept.
 // An answer that is damaged says nothing of what its disk has.
-func hasOnlyOtherGroups(state *rules.State, m *Manifest, group int, encoded []byte) bool {
-	sent := record.Consents{}
+func addsNothing(state *rules.State, m *Manifest, group int, kept, encoded []byte) bool {
+	own, sent := record.Consents{}, record.Consents{}
+	own.Add(state.Verifier, m.Manifest, kept)
 	sent.Add(state.Verifier, m.Manifest, encoded)
 	for bank := range sent {
-		if state.GroupOf(state.Rounds[m.Round], bank).Group == group {
+		if _, isKept := own[bank]; !isKept && state.GroupOf(state.Rounds[m.Round], bank).Group == group {
 			return false
 		}
 	}
