@@ -1,6 +1,6 @@
 # Bug 206: A record that is put back hides the signatures of all groups but one
 
-Status: partly mended.
+Status: mended.
 
 ## How it showed
 
@@ -24,7 +24,7 @@ A node serves every file of signatures that it has of the round. A node that lac
 
 A node lists the round's folder when it is asked for signatures, and checks a fetched signature twice.
 
-A node whose file has too few banks asks the others for the rest when the record is put back, when it starts, when it becomes a replica, and before a drain ends.
+A node whose file has too few banks goes on asking the others for the rest. [Bug 210](210-waiting-for-signatures-that-no-node-has.md#what-it-cost) has the cost of that.
 
 ## The attack
 
@@ -47,11 +47,14 @@ That is mended as well. A check of signatures that was made while the round had 
 With one try, a replica still kept its short file in three runs of five, probably because the others had not yet seen the record. So it tries again after a second.
 `TestAShortFileOfSignaturesIsTriedAgain` fails without that, and all three replicas then had the whole file in four runs of four.
 
-**A gap is left.** A node tries only twice each time, and keeps its short file if those with the rest do not answer just then. The status then calls their disks safe to remove.
-A later check showed that in memory, ten times of ten, with the second group's nodes stopped until 10 s after the record was put back. It did not run real processes, and tried no mend. Take a backup after a record has been put back.
+**That left a gap.** A node tried only twice each time, and kept its short file if those with the rest did not answer just then. The status then called their disks safe to remove.
+A later check showed that in memory, ten times of ten, with the second group's nodes stopped until 10 s after the record was put back.
 
 The last check showed it on six real nodes, in two runs of two. It paused the second group's nodes for about 45 s while the record was put back. It later emptied their disks, each when the status called that safe, and the audit then failed.
-Without the deletion the signatures were kept. `TestSignaturesThatWereOutOfReachAreCopiedBeforeTheirDisksAreSafeToRemove` is expected to fail. No mend was tried, for lack of time.
+Without the deletion the signatures were kept.
 That check found no new harm in the last two mends, by reading and in those runs. They only have a short file checked again, and asked for once more. They changed no existing test.
+
+The gap is closed by [the second fix of bug 210](210-waiting-for-signatures-that-no-node-has.md#the-second-fix), which replaces the two tries. A short file never counts as checked.
+`TestSignaturesThatWereOutOfReachAreCopiedBeforeTheirDisksAreSafeToRemove` was a known bug's test. It fails without that fix, and passes with it. So does the last check's case on real nodes.
 
 The first check also found [bug 210](210-waiting-for-signatures-that-no-node-has.md).

@@ -1,6 +1,6 @@
 # Bug 210: A node waits for signatures that no node has
 
-Status: open. Its fix was undone, since it let a drain lose signatures.
+Status: mended. A first fix was undone, since it let a drain lose signatures.
 
 ## How it showed
 
@@ -15,15 +15,29 @@ A node takes a file of signatures only if it has all the group's banks. But it c
 
 It called the signatures lost if all the nodes had answered, and what they had between them did not make the file (`blobs/lost.go`, in 9d5cc8f).
 
-## The test
+The signatures that were left of such a round were then not copied to a node that had none.
 
-`TestNobodyWaitsForSignaturesThatNoNodeHas` in `client` runs in memory, and is expected to fail. It passed with the fix, and so did the check's case.
+## The second fix
+
+A node that cannot make the whole file of a retired round with one group stores the signatures that it has found (`keepFound` in `blobs/consents.go`). That short file never counts as sound, so the node goes on asking.
+It calls the rest lost only once its disk has every signature that the other nodes send (`blobs/lost.go`). As with any lost file, a node that is down is not asked unless it is draining, and the finding lapses when that node is back.
+
+A node whose view lacks a retained round's record now answers `unavailable` when it is asked for the signatures. It used to say that it had none, although they were on its disk.
+
+## The tests
+
+These run in memory, in `client`, and fail without the second fix: `TestNobodyWaitsForSignaturesThatNoNodeHas`, which was a known bug's test,
+`TestTheSignaturesThatAreLeftAreCopiedToEmptyDisks` and `TestANodeThatLacksARecordDoesNotDenyHavingItsSignatures`.
+`TestADrainKeepsOneGroupsSignaturesWhileAnothersAreOutOfReach`, which failed with the first fix, passes with the second. REAL
 
 ## What it cost
 
-Nothing, now that it is undone. With it, the signatures that were left of such a round were not copied to a node that had none.
+While a retained round lacks signatures, each of its replicas asks the other nodes for them about once a second, and logs a warning, as for any lost file. That lasts until the round expires, and was not timed.
+It includes a round that a backup had without all its signatures, whose loss the status now names from the restore on. By reading, a node that hangs can then hold up a replica's other repairs for 30 s at a time, until it is marked down.
 
 ## The attack
+
+These checks were of the first fix.
 
 An independent check ran the first case again on six real nodes, and it passed. It then left the only copy of a group's signatures on a paused node.
 The status said that no node that is up had them, and called no disk safe to remove. When the node went on, the file was copied and the warning went. The fix changed no existing test.
@@ -40,8 +54,8 @@ The status named no loss until a disk had been emptied.
 3. The second group's nodes come back. The first group's signatures are on no node, and the audit fails.
 
 Without the deletion all were kept. With `blobs/lost.go` as it was before the fix, the first drain waited instead.
-A wait is better than a loss, so that file is as it was. `TestADrainKeepsOneGroupsSignaturesWhileAnothersAreOutOfReach` failed with the fix, and passes now. A better fix, which is untried, would have a node store the signatures that it has found before it calls the rest lost.
+A wait is better than a loss, so that file was put back as it had been. `TestADrainKeepsOneGroupsSignaturesWhileAnothersAreOutOfReach` failed with the fix, and passes now.
 
-An independent check then ran both cases on real nodes, once each. The first case waits again, and names no loss. In the second, the first drain was still waiting after about four minutes, when the check gave up.
-In another run the second group's nodes came back while it waited. All three drains then ended, and the audit passed. By reading, if those nodes never come back, the drain waits until the round expires.
+Before the second fix, an independent check ran both cases on real nodes, once each. The first case waited again, and named no loss. In the second, the first drain was still waiting after about four minutes, when the check gave up.
+In another run the second group's nodes came back while it waited. All three drains then ended, and the audit passed. By reading, if those nodes never come back, the drain would have waited until the round expired.
 It also [checked the two tests](../checked-tests/an-undone-fix.md).

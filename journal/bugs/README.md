@@ -211,11 +211,11 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [203](203-a-result-without-the-head.md) | A FLARE script that sent only its base lost its head in every round | mended |
 | [204](204-new-keys-cut-a-node-off.md) | New private keys cut a node with a read-only kit off the ledger for up to a minute | mended |
 | [205](205-a-full-stop-and-a-lost-renewal.md) | With read-only kits, a full stop and one lost disk stop the cluster for good | mended |
-| [206](206-signatures-of-a-record-that-is-put-back.md) | A record that is put back hides the signatures of all groups but one | partly mended |
+| [206](206-signatures-of-a-record-that-is-put-back.md) | A record that is put back hides the signatures of all groups but one | mended |
 | [207](207-an-early-app-keeps-a-shared-tensor.md) | An app of the new shape that started early took an added tensor for private | mended |
 | [208](208-a-complex-parameter.md) | A complex parameter that was marked as shared was never averaged | mended |
 | [209](209-a-late-site-holds-up-a-flare-job.md) | In FLARE, a site that missed the first sum of metrics held up every later round | mended |
-| [210](210-waiting-for-signatures-that-no-node-has.md) | A node waits for signatures that no node has | open |
+| [210](210-waiting-for-signatures-that-no-node-has.md) | A node waits for signatures that no node has | mended |
 | [211](211-a-copied-complex-parameter.md) | A shared complex parameter that a hook copies is never averaged | mended |
 | [212](212-a-draft-goes-beside-a-rotten-file.md) | A node deletes a sound draft beside a finished file that has rotted | mended |
 | [213](213-a-database-that-is-cut-short.md) | A running voter crashes if its database is cut short | open |
