@@ -452,6 +452,24 @@ func TestAForgedRestoreDoesNotMakeADeletedRoundExpire(t *testing.T) {
 	})
 }
 
+// Bug 15. A backup lacks a round that expired while it was copied. The restored ledger then has fewer than are retained.
+func TestARoundThatExpiredBeforeARestoreStaysSo(t *testing.T) {
+	spec := specOf(3, 4, 0)
+	spec.Federation.RetainRounds = 2
+	inMemory(t, spec, func(w *world) {
+		for n := range uint64(3) {
+			w.play(n+1, 0, 1, 2, 3)
+		}
+		w.within(wait, "the expiry", func(s *rules.State) bool { return s.Rounds[1] == nil })
+		w.deleteRecords(func(h *round.Head) { h.Newest, h.RestoredAt = 99, 100 }, 2, 4)
+		ctx, cancel := context.WithTimeout(w.Context(), 30*time.Second)
+		defer cancel()
+		if _, err := w.operator.Round(ctx, 1); !refusal.Is(err, refusal.Expired) || w.state().Rounds[1] != nil {
+			w.Errorf("round 1 has expired, and a reader is told: %v (it has a record: %t)", err, w.state().Rounds[1] != nil)
+		}
+	})
+}
+
 // One bank's short copy lets the others fetch. They must still be asked for their receipts, or no audit is possible.
 func TestABanksCopyDoesNotKeepTheFullManifestFromBeingMadeAgain(t *testing.T) {
 	inMemory(t, specOf(3, 4, 0), func(w *world) {

@@ -116,7 +116,16 @@ Each made that test pass, and each made a sound node refuse banks when nobody li
 | An answer says in which round its node's last order was signed. Chains are also compared if that is the round just before the restore's first. | With a first round of 2, which was the very next, as an operator may choose. An order from before the override then names the same round as one from after it. `TestOrdersFromBeforeARestoreKeepNoNodeWaiting` failed too. |
 
 The honest case is `TestAnOrderThatAnOverrideHasLostStopsNoOtherNodeAfterTheResumption`. There the node with the lost order never gives way. How long a real one would hold up the others was not measured.
-The third fix might do if every signed order named the restore after which it was given. That changes the format of orders, and was not built.
+
+A fourth fix changed the format of orders. Each named the first round of the restore after which it was given, and chains were also compared if the other node's last order named the restore that this node's chain confirms.
+It was run in the same way, three times. The known bug's test passed, and so did both honest cases above. It was not kept, for two reasons, each of which showed in all three runs.
+
+- **The liar gets round it.** The operator learns of the restore from the ledger's head, which any node can write. The liar takes the restore out while the order is given, and the order then looks like one from before it.
+  `TestANodeWaitsForAnOrderThatWasGivenWhileTheRestoreWasHidden` shows that. It fails with and without the fix, and is expected to fail.
+- **It stopped an honest node.** An operator may give an order after a restore, and then restore again with the same first round, since no round has opened. A disk from the first try then kept a sound node waiting.
+  `TestAnOrderFromARestoreThatWasMadeAgainStopsNoOtherNode` failed with the fix, and passes without it.
+
+An order would have to name the restore on the operator's own word, and by something that no second restore shares. Every operator would then have to be told of each restore by another way than the cluster. That was not built.
 
 ## The attack
 

@@ -63,6 +63,16 @@ Banks can still be told that a deleted round has expired, if the forger also wri
 `TestAForgedRestoreDoesNotMakeADeletedRoundExpire` shows it, and is expected to fail. By reading, so it is with a round from before a true restore, with one that is older than the shortest retention that was ever set, and if the forger invents later rounds.
 The later rounds' signatures are not checked, so that no honest expiry depends on them. A lying node can also say `expired` itself, to a bank that asks it.
 
+Two fixes for the forged restore were built, and each was run three times in memory. In both, a restore counted only once an operator had confirmed it. Each made that test pass, and neither was kept.
+
+| what was built | what it did when nobody lied |
+| --- | --- |
+| Until the confirmation, nodes put missing records back. | A round that had expired got a record again. |
+| Until the confirmation, nodes only answer `unavailable`. | A reader of a round that had expired was told that it had not, and waited until its time ran out. |
+
+The honest case is `TestARoundThatExpiredBeforeARestoreStaysSo`. It writes the ledger as a restore leaves it if a round expired while the backup was copied, and runs no real restore.
+Until the confirmation, that ledger is just like the forger's. The second fix would thus cost honest readers a wait until `round resume`. By reading, it would gain nothing against a forger who invents later rounds instead.
+
 That is the stopping of the service that `SECURITY.md` admits.
 The same holds, by reading, for a forged head, and for a record with another number of shards, or with a live liar as its only replica. To serve a round in spite of those, nodes would have to answer readers without the ledger. That was not built.
 

@@ -130,6 +130,55 @@ func TestAnOrderThatAnOverrideHasLostStopsNoOtherNodeAfterTheResumption(t *testi
 	}
 }
 
+// Bug 135. The liar takes the restore out of the head while the order is given, so the operator is not told of it.
+func TestANodeWaitsForAnOrderThatWasGivenWhileTheRestoreWasHidden(t *testing.T) {
+	if knownbug.Stands(t, "bug 135", "a node names the key without the order") {
+		return
+	}
+	withCluster(t, 3, nil, func(x *cluster) {
+		showRestore := func(first round.Number) {
+			x.commit(func(s *rules.State) (*rules.Change, error) {
+				head := s.Head
+				head.RestoredAt = first
+				return &rules.Change{Head: &head}, nil
+			})
+		}
+		x.start("b")
+		x.skipTo(2)
+		keptBack := must.Get(resumption()(x.state()))
+		showRestore(0)
+		x.order(suspension("bank-7"))
+		showRestore(2)
+		x.hideOrders()
+		x.file(keptBack.Orders)
+		x.start("c")
+		a := x.start("a")
+		a.run(a.keepInTouch)
+		if pass(never); a.speaksOfOrders() {
+			t.Error("promise 10: a node names the key without the order")
+		}
+	})
+}
+
+// Bug 135. Nobody lies. b has an order from a restore that was never resumed.
+// The restore was made again with the same first round, which leaves the ledger as it is here.
+func TestAnOrderFromARestoreThatWasMadeAgainStopsNoOtherNode(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		x.start("b")
+		x.skipTo(100)
+		x.order(suspension("bank-7"))
+		x.hideOrders()
+		x.start("c")
+		a := x.start("a")
+		a.run(a.keepInTouch)
+		state, _ := a.View.State()
+		x.file(must.Get(resumption()(state)).Orders)
+		a = x.start("a")
+		a.run(a.keepInTouch)
+		a.expectWait("")
+	})
+}
+
 func resumption() ledger.Rule {
 	return rulestest.Order(kits, "ops", policy.Instruction{Resume: true}, rules.Handover{})
 }
