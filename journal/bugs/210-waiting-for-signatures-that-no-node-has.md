@@ -28,7 +28,10 @@ A node whose view lacks a retained round's record now answers `unavailable` when
 
 These run in memory, in `client`, and fail without the second fix: `TestNobodyWaitsForSignaturesThatNoNodeHas`, which was a known bug's test,
 `TestTheSignaturesThatAreLeftAreCopiedToEmptyDisks` and `TestANodeThatLacksARecordDoesNotDenyHavingItsSignatures`.
-`TestADrainKeepsOneGroupsSignaturesWhileAnothersAreOutOfReach`, which failed with the first fix, passes with the second. REAL
+`TestADrainKeepsOneGroupsSignaturesWhileAnothersAreOutOfReach`, which failed with the first fix, passes with the second.
+
+On real nodes, once each, the first case now names the loss and nothing waits. The half that was left outlasted the emptying of every disk in turn.
+In the case that undid the first fix, all three drains ended while the second group was down, and the audit passed once it was back. Seeds 41,300,001 to 41,302,000 of the simulation passed.
 
 ## What it cost
 
