@@ -31,7 +31,7 @@ With no quorum, a process gets its vote by comparing logs, and nothing can be co
 So the bug stands if voters that make a majority with the old process answer the comparison, and are cut off before the entry reaches them. That is the time of one election, unless only Raft's calls fail.
 It also stands while two running processes have both passed a comparison, and neither's entry is committed.
 
-Two ways to close that were worked out on paper, and not built:
+Two ways to close that were worked out on paper. The second was [built later](#the-fix-that-was-not-kept).
 
 - A new member for each restart needs a quorum to add it, which is just what is missing here.
 - The voters could remember which process took part in a comparison, and refuse any other. They forget that when they restart, and would have to learn it again from reports that can be late.
@@ -71,3 +71,20 @@ By reading only:
 
 - A stopped process that gets no answer at its node's address recovers at once, so two processes can take the vote in turns.
 - A process that is stopped, and gets its vote back by comparing logs, does not record that if the other's entry is in its log but not yet applied. That belongs to what is still open.
+
+## The fix that was not kept
+
+The second way was built, in about 90 lines, with a mechanism against late reports. Before a process takes its vote by comparing logs, it leaves a claim with every voter, in memory. Until a voter's log has a later entry for that member,
+the voter drops the appends and the requests for votes of any other process, and its own stamps tell such a process to stop. Each stamp also names its sender's process. A process that is stopped by mistake recovers again, and so renews its claim.
+
+With that, `TestAVoteThatWasTakenWithNoQuorumIsNotUsedTwice` passed, and so did the other three tests of two processes, in one run each. Two new tests on three real processes failed:
+
+| test | with the claims | without them |
+| --- | --- | --- |
+| No call of Raft's gets through for a while. One voter restarts, and so forgets the claim, while the node's address leads to the old process. It then makes a majority with that process. | answers without a true quorum, 4 runs of 4 | the same, 3 of 3 |
+| Each node has one process. After a full stop and before the first election, a voter gets a dead process's claim, which the test sends. Another voter then dies. | no answer in 30 s, 3 runs of 3 | answers, 3 of 3 |
+
+So the claims make the bug rarer, and do not remove it. And they give a cluster that has no second process a new way to stop: the process that is stopped by mistake needs the dead voter to recover again.
+Both need a narrow coincidence, as the bug itself does. The claims would also change the protocol and the path of every message of Raft's, in code that the voters' simulation does not run. They were left out, and so were the two tests.
+
+Voters could hand claims on in their reports, or keep them on disk. That was not built. It would make late claims more common, and would not help once every voter that had the claim has restarted with an old disk.
