@@ -42,7 +42,7 @@ The testers of facee1e6, and the checks of the mends that followed, left these. 
 
 ### The nodes
 
-- By reading: after [bug 198](bugs/198-another-federations-ledger.md), an order by the other federation's operator may spoil the true chain of orders for good.
+- By reading: after [bug 198](bugs/198-another-federations-ledger.md), an order by the other federation's operator may spoil the true chain of orders for good. This one was [tried later](bugs/198-another-federations-ledger.md#another-federations-orders), and did not show.
 - Seen in [bug 193](bugs/193-a-superseded-node-says-it-is-ready.md): a bank that keeps getting a void ack does not turn to the third replica.
 - A node whose `node.toml` has an address that its certificate lacks says that it is ready, but the next node that is moved then waits for it. No page says how to move a node.
 - Seen once, with no control: one node of three was paused for 70 s and lost its vote, and another was killed just before it woke. The ledger then waited for the dead one, and said so.

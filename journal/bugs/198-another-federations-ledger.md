@@ -36,7 +36,7 @@ An independent check reran all of the tester's cases on real processes. No forei
 The node with a trial's disk exits and says why. After a full stop the other four wait for it. Once its folder had been emptied, all five were ready, and both true rounds were fetched.
 Nodes that started while the existing etcd was down or frozen were ready within 2 s of its return. The test fails without the check of the folder.
 
-**Two ways are left**, because the mark names a federation and not a ledger. In each, one disk of five replaced the four sound logs, and two published rounds could not be fetched, in two runs of two.
+**Two ways were left**, because the mark names a federation and not a ledger. In each, one disk of five replaced the four sound logs, and two published rounds could not be fetched, in two runs of two.
 
 - The trial used the same kits: its disks were emptied, and `init` was run again, which the guide forbids. The banks that had receipts got `verification_failed`. With its own disk left in place, that case passes.
 - The trial's folder has no mark, as one from an older program has none. The check deleted the mark to show this.
@@ -45,6 +45,38 @@ Nodes that started while the existing etcd was down or frozen were ready within 
 
 A restored ledger has a random number, by which recovery tells two restores apart. The check gave every new ledger one. The five real nodes then waited, and went on with the true ledger once the trial's folder had been emptied.
 But `TestFoundingHappensOnce` failed: two disks from before the first start then count as lost, and an honest cluster no longer goes on by itself. And in the test below, whose ledgers run only briefly,
-the voters still waited after the stray disk had been emptied. Both may be mendable, but that changes how every cluster is founded and recovers, and was not tried.
+the voters still waited after the stray disk had been emptied. The next fix is narrower.
 
-`TestOneDiskFromAnotherFoundingDoesNotReplaceTheLedger` shows the first way, and is expected to fail. The voters see no difference between the two.
+## The second fix
+
+- Every new ledger gets that random number, its origin. Where two logs that have been in use have different origins, and no restore or lossy override orders them, the voters wait.
+  They say that the cluster "was founded twice", and name the disks of each side. They go on once the stray folder has been emptied.
+- A founder's first log holds nothing, so it counts as the beginning of any ledger, whatever its origin. Two disks from before the first start are therefore old disks, as before, and not lost ones.
+- A node judges another's word against the end of its own log, and not only against what its database has applied. In a ledger that has only just begun, a sound node could otherwise believe the stray one, and then object to its own log.
+  That may be why the voters still waited in the first attempt, but six runs without this point did not show it again.
+
+`TestOneDiskFromAnotherFoundingDoesNotReplaceTheLedger` was expected to fail, and now passes unchanged. `TestARottenVoterMayContinueAFoundersFirstDatabase` fails without the second point, and `TestANodeWhoseLogIsInUseRemembersNoOtherFounding` without the third.
+The voters' simulation has a new `TestFoundedTwice`. With an origin for every founder, each of its seven kinds of run passed 3,000 seeds. `TestDisasters` now founds its first ledger without one again, so that the seeds of bug 222 still show that bug.
+In both of the check's cases, run once each, the five real nodes waited and named the stray disk. Once it had been emptied, both true rounds were fetched.
+
+It costs each founder one copy of an empty database at the first start. No format changes, since restored ledgers had the number already.
+By reading: if a founder's disk is replaced, or `init` is run on it again, in the moment between two founders' starts, one ledger could have two origins. The voters might then wait at a later full stop until one side is emptied.
+
+## What is still open
+
+**The trial's disk also has the trial's orders.** With the same kits they bear the true operator's signature, and name nothing but the genesis, which is the same too. If that disk joins a ledger that is running, the node takes the true log.
+But it then puts back the orders that this ledger seems to have lost. On five real nodes, the trial's `retain_rounds` of 2 expired three of five true rounds.
+`TestADiskFromATrialDoesNotBringTheTrialsOrders` shows it on three, and is expected to fail.
+
+No fix for that was tried. A node could stay out until it has compared its disk's origin with the running ledger's. But it needs its kept orders before it opens a port, to know who is revoked, and it must still bring them to a restored ledger, whose origin differs too.
+
+By reading only, a trial's log can still replace the ledger in two cases:
+
+- Older programs founded both, so neither has an origin.
+- The trial had a restore or an override with `--first-round`, and so passes for the later ledger. The voters wait if most of those that its log names have other disks. They do not if it names only one or two, as just after an override.
+
+## Another federation's orders
+
+A tester suspected that an order by the other federation's operator spoils the true chain of orders for good. That now takes an existing etcd with no mark, so the mark was deleted, and the other operator gave two orders.
+It was run twice, with no true order before and with one. Both times the true nodes came back, took their own operator's next order, and published two more rounds, with a full stop between them.
+While a foreign order lay beyond the end of the true chain, the status warned that a node may be lying.

@@ -8,18 +8,14 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/voter/electorate"
 	"github.com/sealedsum/sealedsum/internal/node/voter/etcdfiles"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 )
 
-// The rest of bug 198. The same kits have founded two clusters, and one disk from the other comes back.
+// Bug 198. The same kits have founded two clusters, and one disk from the other comes back.
 func TestOneDiskFromAnotherFoundingDoesNotReplaceTheLedger(t *testing.T) {
 	if testing.Short() {
 		t.Skip("long: run 'make test-long'")
 	}
 	t.Parallel()
-	if knownbug.Stands(t, "bug 198", `LOST: n1 answers from the ledger of the other founding`) {
-		return
-	}
 	c := startCluster(t, 3)
 	stray, sound := c.nodes[0], c.nodes[1:]
 	term := func(n *node) uint64 {

@@ -106,6 +106,12 @@ func (g greeters) start(name, voters string, revoked ...string) *Voter {
 	must(g.T, v.folder.Open())
 	if len(members) > 0 {
 		must(g.T, v.folder.Found(members, name))
+		// All are of one ledger. With origins of their own, they would refuse each other for that reason alone.
+		first, err := v.folder.Load()
+		must(g.T, err)
+		first.Header.Origin = 0
+		_, err = v.folder.Install(first, name)
+		must(g.T, err)
 	}
 	return g.restart(v)
 }

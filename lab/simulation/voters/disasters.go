@@ -1,6 +1,7 @@
 package voters
 
 import (
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -18,6 +19,7 @@ import (
 // a write is lost and some of those disks do not show it, which no server can notice.
 func RunDisasters(seed uint64, logf func(format string, args ...any)) Outcome {
 	return play(seed, logf, func(w *world) {
+		w.lacksFirstOrigin = true // With one, the seeds of bug 222 would no longer come to it.
 		w.found(pick(w, 3, 3, 4, 5, 5, 6, 7))
 		w.mustRecover(w.now)
 		for range 4 {
@@ -486,9 +488,34 @@ func (w *world) restore([]*node) {
 // restoreTwice gives one first round twice. A disk from in between then comes back, after more elections.
 func (w *world) restoreTwice([]*node) {
 	w.note("restore twice", nil)
+	w.foundTwice(recovery.FirstTerm(w.nextFirstRound()))
+}
+
+// RunFoundedTwice plays one seed in which a cluster is founded again with the same kits (bug 198).
+func RunFoundedTwice(seed uint64, logf func(format string, args ...any)) Outcome {
+	return play(seed, logf, func(w *world) {
+		w.found(pick(w, 3, 3, 4, 5, 5, 6, 7))
+		w.mustRecover(w.now)
+		w.foundTwice(0)
+		w.reviveAll()
+		w.mustRecover(w.now)
+	})
+}
+
+// foundTwice begins two ledgers after one term, and then puts back a disk of the first.
+func (w *world) foundTwice(term uint64) {
 	w.calm = true
-	term := recovery.FirstTerm(w.nextFirstRound())
 	restore := func() {
+		if term == 0 { // A late message of the first ledger would fit the second, but none outlasts the emptying of disks.
+			for _, n := range w.nodes {
+				w.kill(n)
+			}
+			w.after(5*time.Second, func() {}) // The world needs a next event.
+			w.wait(4 * time.Second)
+			for _, n := range w.nodes {
+				n.dead = false
+			}
+		}
 		w.restart(w.nodes...)
 		w.foundAfter(term, w.beginHistory(w.history[:w.IntN(len(w.history))]))
 		w.mustRecover(w.now)
@@ -549,6 +576,8 @@ func (w *world) foundAfter(term uint64, writes []uint64) {
 		if first.Members.Has(n.Name) {
 			if term > 0 {
 				first.Origin = w.Uint64() | 1
+			} else if !w.lacksFirstOrigin { // This takes nothing from the seed, so that its later choices stay.
+				first.Origin = rand.NewPCG(w.nextID+uint64(w.longestGap), uint64(n.Name[0])).Uint64() | 1
 			}
 			n.disk.ledgerCopy = ledgerCopy{database{applied: first, writes: writes}, recovery.Log{}.From(first.At)}
 		}

@@ -59,6 +59,7 @@ type process struct {
 	machine    recovery.Machine
 	run        string
 	membership recovery.Membership
+	ownEnd     recovery.Membership
 	idle       *ledgerCopy // as last read from the disk; nil while Raft runs
 	fetched    ledgerCopy
 	wholeLog   *recovery.Summary // see recovery.Report.BeforeDamage
@@ -160,6 +161,7 @@ func (p *process) useDisk(a recovery.Action) error {
 		c = *p.idle
 	}
 	if a.WithOwnEntries {
+		c.db.applied.Origin = p.wholeLog.Origin
 		if c.log = p.disk.log.From(c.db.applied.At); c.log.Last() != p.wholeLog.Last {
 			p.tooOld = p.fetched.log.Last()
 			return errDamaged
@@ -185,7 +187,7 @@ func (p *process) readDisk() error {
 	if before == nil || before.log.Last() != p.idle.log.Last() {
 		p.run = fmt.Sprint(p.w.newID())
 	}
-	p.learnOwn(p.idle.db.applied)
+	p.learnOwn(*p.idle)
 	return nil
 }
 
@@ -199,22 +201,23 @@ func (p *process) install(c ledgerCopy, term uint64) error {
 	}
 	c.log.Term = max(c.log.Term, term)
 	p.disk.ledgerCopy, p.idle, p.wholeLog = c, &c, nil
-	p.learnOwn(c.db.applied)
+	p.learnOwn(c)
 	return nil
 }
 
-func (p *process) learnOwn(m recovery.Membership) {
-	if m.Rivals(p.membership) {
+func (p *process) learnOwn(c ledgerCopy) {
+	p.ownEnd = recovery.Membership{At: c.log.Last(), Origin: c.db.applied.Origin}
+	if p.ownEnd.Rivals(p.membership) {
 		p.membership = recovery.Membership{}
 	}
-	p.learn(m)
+	p.learn(c.db.applied)
 }
 
 func (p *process) learn(m recovery.Membership) {
 	if p.node != p.w.thief && p.w.isStolen(m.At) {
 		p.w.violate("%s follows the ledger of a revoked node", p.Name)
 	}
-	if m.Supersedes(p.membership) {
+	if m.Supersedes(p.membership) && !m.Rivals(p.ownEnd) {
 		if !slices.Equal(m.Members, p.membership.Members) {
 			p.after(p.w.upTo(100*time.Millisecond), func() { p.disk.membership = p.membership })
 		}

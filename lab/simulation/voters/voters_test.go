@@ -55,6 +55,8 @@ func TestMissedOverrides(t *testing.T) {
 	playSeeds(t, RunMissedOverrides, "missed override", "interrupted override", "override", "lossy override")
 }
 
+func TestFoundedTwice(t *testing.T) { playSeeds(t, RunFoundedTwice) }
+
 func TestRotAtAMajority(t *testing.T) { playSeeds(t, RunRot, "mended", "keep its own entries") }
 
 func TestRotAmongBadDisks(t *testing.T) {

@@ -60,6 +60,8 @@ type world struct {
 	forgetful *node
 	// firstRound is the highest that an operator has given to a restore or an override.
 	firstRound uint64
+	// lacksFirstOrigin has the cluster founded as by an older program.
+	lacksFirstOrigin bool
 
 	machines   []*node // all nodes
 	thief      *node   // the one that is revoked, if any

@@ -90,6 +90,10 @@ func (s *Summary) after(other *Summary) bool {
 	return s.Last.After(other.Last) || s.Last == other.Last && s.Origin > other.Origin
 }
 
+// isOfLedger reports whether the log is, or is the beginning of, the ledger with that origin.
+// A new cluster's first entry holds nothing, so every founder's begins every such ledger.
+func (s *Summary) isOfLedger(origin uint64) bool { return s.Origin == origin || s.Last == Genesis }
+
 // end is where the log ends, and in which ledger.
 func (s *Summary) end() Membership { return Membership{At: s.Last, Origin: s.Origin} }
 

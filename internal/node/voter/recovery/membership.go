@@ -123,8 +123,9 @@ type Membership struct {
 	At      Position
 	Members Members
 	Grown   bool `json:",omitempty"` // the last change of the voters was a promotion
-	// Origin is a random number in a restored ledger, which tells it from another that was restored with
-	// the same first round. Each founder draws one, and all of them then take the log with the highest.
+	// Origin is a random number, which tells a ledger from another that was founded with the same kits, or restored
+	// with the same first round. Each founder draws one, and all of them then take the log with the highest.
+	// It is zero in a ledger that an older program founded.
 	Origin uint64 `json:",omitempty"`
 }
 
