@@ -13,9 +13,11 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/receive"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 	"github.com/sealedsum/sealedsum/lab/history"
 )
 
@@ -67,6 +69,17 @@ func (t *Turn) Await(ctx context.Context) (p *remote.Publication) {
 			return err
 		})
 	return p
+}
+
+// KeepMending offers the pieces that a published round has lost, until ctx ends.
+// A real bank does that while its download is held up, and at its next call.
+func (t *Turn) KeepMending(ctx context.Context) {
+	const every = 6 * time.Second
+	for clock.Sleep(ctx, every) {
+		if need := t.Cluster.NeedOfUpdate(ctx, t.Number, timing.LedgerRequest); need.IsLacking() {
+			t.resend(ctx, need)
+		}
+	}
 }
 
 // resend sends some lost pieces of the update that has the bank's receipt.
