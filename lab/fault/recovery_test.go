@@ -180,6 +180,19 @@ func TestReceiptOnABareMajoritySurvivesALostDisk(t *testing.T) {
 	}
 }
 
+// Two voters of three go back to before two receipts. The third has those, so nothing may be lost.
+func TestReceiptsOutliveTwoOldDisksOfThreeIfTheThirdHasThem(t *testing.T) {
+	w := newWorld(t, 3, workload.Rollback)
+	w.settled()
+	w.must(w.rig.Snapshot("node-1", "node-2"))
+	w.submit(1, 0, 1)
+	w.settled()
+	w.apply(workload.Rollback, "node-1", "node-2")()
+	w.submit(1, 2, 3)
+	w.check(1)
+	w.settled()
+}
+
 func TestOneWayCutsOfTheLeader(t *testing.T) {
 	if testing.Short() {
 		t.Skip("long: run 'make test-long'")
