@@ -69,7 +69,7 @@ While a round has no full manifest, each node refuses each of its banks once ([b
 - `publish` of a key, `model reshape`, `model add`, `bank cap` and `bank enrol` read from a second node before they sign. With one node frozen, `publish` for six models took 25 s ([bug 188](bugs/188-an-order-that-is-held-back.md), [bug 189](bugs/189-a-reshape-believes-one-node.md)).
 - Nodes need `node refresh --from` before the last node that their kits name is removed ([bug 201](bugs/201-read-only-kits-and-other-formats.md)).
 - A node cannot start while an earlier process still hangs on its data folder, even in another container ([bug 224](bugs/224-two-processes-on-one-data-folder.md)).
-- A node keeps its shards of the newest sum in memory until the round retires ([bug 217](bugs/217-rot-just-as-a-round-publishes.md)).
+- A node keeps its shards of the newest sum in memory until the round retires ([bug 217](bugs/217-rot-just-as-a-round-publishes.md)). With 50 million parameters and one of three nodes dead, that took 167 MB more.
 - A node with an empty disk serves no bank and signs nothing until two others answer, or the only one that is not revoked ([bug 135](bugs/135-deleted-order-goes-unnoticed.md)).
 - A forger that spoils the last round's record and hides its manifest stops the rounds until a restore ([bug 130](bugs/130-forged-links.md)). Each published round's record has two more hashes.
 - On disks that are nearly full, a model waits for another's round to publish, if that has its quorum ([bug 174](bugs/174-room-for-another-models-sums.md)).

@@ -18,3 +18,5 @@ None was tried. Such a fault in etcd's own goroutines cannot be caught from outs
 ## The test
 
 `TestAVoterOutlivesADatabaseThatIsCutShort` is expected to fail. It tries several clusters, since about one node in six did not end. Those were not looked into; one of them logged next to nothing afterwards, so its ledger may have hung.
+
+An independent check has [read and run the test](../checked-tests/three-mends-at-the-nodes.md).

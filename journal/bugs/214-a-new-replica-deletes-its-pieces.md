@@ -36,4 +36,5 @@ A node that becomes a replica just while it deletes that round's pieces fetches 
 
 ## The attack
 
-Not yet made.
+An independent check found no fault. All three cases of the test fail with the fix taken out. By reading, a write that began before the check stops the removal, and a later one is refused and tried again. Pieces are refused only during one removal.
+On real processes, eight rounds each lost a replica before their last upload, and all were right and retired. None was seen waiting for its dead replica, so they do not show the race itself.

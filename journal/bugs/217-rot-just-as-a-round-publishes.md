@@ -29,8 +29,16 @@ The run with the third replica killed passed four times of four with the fix.
 
 ## What it cost
 
-A node holds its shards of one sum in memory for longer. That is usually for a few seconds, and until the next round publishes if a replica is down and there is no spare. It was not measured.
+A node holds its shards of one sum in memory for longer. That is usually for a few seconds, and until the next round publishes if a replica is down and there is no spare.
+With three nodes and 50 million parameters, a sum has 131 MB. With one node dead, the others' resident memory in each round grew by 167 MB, from about 550 MB. With none dead, one run showed no growth.
 
 ## The attack
 
-Not yet made.
+An independent check found no fault in the fix. On real processes:
+
+- With the third replica killed, the workload's first round passed twice with the fix, and hung twice without. With a slow link or a late disk, or with nothing else, it passed 33 times of 33.
+  By reading, the two nodes whose results publish a round have both kept the sum, and keep it until a third has reported its own copy.
+- Two nodes lost their sums and could not write them again, while the third was dead. The audit and a backup were served from memory. The status never called it safe to remove a disk.
+  Once the third had its copy, the round retired on the two nodes' earlier reports. But the partial sums and the bank's ciphertext stayed until all three disks had the result.
+- A drain was only read. It counts only files that were read from a disk or written to one.
+- The workloads that wipe or roll back two disks could fail in a like way. That is [bug 226](226-two-lost-disks-in-the-workloads.md).

@@ -27,4 +27,9 @@ A node cannot start while an earlier process of its own still hangs on the same 
 
 ## The attack
 
-Not yet made.
+An independent check found no way to harm a running node's folder. On real processes, the tester's script lost no round. From another network namespace, `run`, `override`, `init` and `restore` were each refused, and `run` also beside a frozen node.
+Thirty quick restarts never met the lock.
+
+Key holders have no such lock. With two processes on each of four holders' folders, and some of them killed, eight rounds were right. By reading, a pledge is a file that only one process can create, so two cannot pledge differently.
+
+One slip is not refused. If a folder is emptied under a node that has not ended, `init` goes ahead. `restore` then waits for the lock without a word, and ignores SIGTERM meanwhile. Stop the node first.

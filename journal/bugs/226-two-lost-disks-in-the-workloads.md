@@ -1,0 +1,36 @@
+# Bug 226: Workloads that lose two disks can fail by their timing
+
+Status: mended.
+
+## How it showed
+
+An independent check of [bug 217](217-rot-just-as-a-round-publishes.md) asked whether other workloads of `TestWorkloads` could fail now and then. It found two ways, on real processes. Neither has been seen in continuous integration.
+
+1. The first fault of `rollback.toml` or `wipe.toml` was moved to the publication, as if it had come late, and the third replica's disk was slowed. One run of four hung with each. The last fault of `groups.toml` is of the same kind.
+2. The first round of `rollback.toml` was left as it is, and the node that led the ledger was frozen for one to two seconds before the close. Three runs of twenty hung. The ledger had lost the close, and the nodes would not go on.
+
+## The cause
+
+In both, the test asked for more than [the guarantees](../../docs/guarantees.md#the-limits) give.
+
+1. If two disks are lost just after a round publishes, the banks must send their last pieces again. A real bank does so while its download is held up, and at its next call. The bench's banks did so only until they had the manifest.
+2. That workload had four nodes, and so three voters, and it rolled two of those back. That is safe only if the third has every write, and nothing made sure of that. The loss itself is [bug 7](07-evidence-of-a-loss.md), which has its own test.
+
+## The fix
+
+Only the bench and the tests have changed.
+
+1. In a round in which one fault wipes or rolls back two disks, the bench's banks go on offering lost pieces until the audit ends. After any other fault, rot included, they do not, so they hide no other loss. The round must still publish, and be read and audited.
+2. `rollback.toml` has five nodes, as the guarantee asks. Its seed, faults and limits are the same. What it showed of three voters is now shown by `TestReceiptsOutliveTwoOldDisksOfThreeIfTheThirdHasThem`, which first waits until the third has the receipts.
+
+## The tests
+
+With the first change, the late fault beside a slow disk passed 20 runs of 20. With the second, 36 runs of 36 with a frozen node passed. These runs depend on timing, so they are not among the tests.
+
+## What it cost
+
+Nothing in the product.
+
+## The attack
+
+Not yet made.
