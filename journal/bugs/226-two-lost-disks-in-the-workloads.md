@@ -21,11 +21,12 @@ In both, the test asked for more than [the guarantees](../../docs/guarantees.md#
 Only the bench and the tests have changed.
 
 1. In a round in which one fault wipes or rolls back two disks, the bench's banks go on offering lost pieces until the audit ends. After any other fault, rot included, they do not, so they hide no other loss. The round must still publish, and be read and audited.
-2. `rollback.toml` has five nodes, as the guarantee asks. Its seed, faults and limits are the same. What it showed of three voters is now shown by `TestReceiptsOutliveTwoOldDisksOfThreeIfTheThirdHasThem`, which first waits until the third has the receipts.
+2. Nothing was changed for the second way, which is bug 7. With five nodes the workload passed 36 runs of 36 beside a frozen node, but that is an easier test, so it keeps its four. It has never failed so without a freeze that was put there on purpose.
+   `TestReceiptsOutliveTwoOldDisksOfThreeIfTheThirdHasThem` is new, and shows the case that is promised.
 
 ## The tests
 
-With the first change, the late fault beside a slow disk passed 20 runs of 20. With the second, 36 runs of 36 with a frozen node passed. These runs depend on timing, so they are not among the tests.
+With the change, the late fault beside a slow disk passed 20 runs of 20. These runs depend on timing, so they are not among the tests.
 
 ## What it cost
 
