@@ -2033,5 +2033,6 @@ These have the two later changes. Each began new episodes for at most 40 s, so t
 | 4643341e | rounds, `TestSeeds` | 40,800,001 to 40,850,000 | two, which are [bug 214](bugs/214-a-new-replica-deletes-its-pieces.md) |
 | 64bf49ac | voters, `TestSeeds` and `TestMissedOverrides` | 410,001 to 411,000 | none |
 | 64bf49ac | voters, `TestDisasters` | 410,001 to 418,000 | three, which are [bug 222](bugs/222-a-node-without-a-vote-believes-a-thief.md) |
+| 1f1db446 | rounds, `TestSeeds`, with the fixes of bugs 214 and 217 | 40,900,001 to 40,912,000 | none |
 
 The first 50,000 came before the fix of bug 212, and before that of bug 210 was undone. No new seeds with key holders or generated liars were run.
