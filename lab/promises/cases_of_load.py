@@ -1,11 +1,13 @@
 """Single cases about clocks, links, limits and the ledger's disks."""
 
+import contextlib
 import http.client
 import json
 import os
 import random
 import re
 import shutil
+import signal
 import tempfile
 import threading
 import time
@@ -414,3 +416,75 @@ def a_caller_one_protocol_ahead_is_served(f):
     number, f.protocol = f.play()["round"], str(int(f.protocol) + 1)
     for path in "/v1/status", "/v1/latest", f"/v1/rounds/{number}/manifest":
         expect(f.ask(f.nodes[0], f.kit(BANKS[0]), "GET", path)[0] == 200, f"{path} is refused")
+
+
+def ends(f, node, seconds=60):
+    """Return a node's exit status and last words, or nothing if it goes on running."""
+    give_up = now() + seconds
+    while f.processes[node].poll() is None and now() < give_up:
+        time.sleep(0.05)
+    f.note_exits([node])
+    return None if node in f.processes else (f.events[-1]["status"], f.events[-1]["message"])
+
+
+@case("F13", nodes=3)
+def a_node_that_is_ready_again_carries_a_round_while_the_next_is_stopped(f):
+    """A receipt that was given without one node must be published without the next, and without its bank."""
+    manifests = [f.play()]
+    f.settle()
+    for node in f.nodes * 2:
+        number = manifests[-1]["round"] + 1
+        f.signal(node, signal.SIGTERM)
+        expect((end := ends(f, node)) and end[0] == 0, f"SIGTERM did not end {node} well: {end}")
+        f.play(BANKS[1:QUORUM] if len(manifests) > 1 else BANKS[:QUORUM])
+        manifests.append(f.right(BANKS[0], number))
+        expect(len(manifests[-1]["banks"]) == QUORUM, "a receipt was lost")
+        f.wait(lambda status, number=number: status["open_round"] > number)
+        expect(f.submit(BANKS[0], number + 1)["code"] == "ok", f"no receipt is given without {node}")
+        shutil.rmtree(f.kit(BANKS[0]) / "state" / "outbox")
+        f.start(node)
+        give_up = now() + 60
+        while not f.readiness(node)[0]:
+            expect(now() < give_up, f"{node} does not get ready: {f.readiness(node)[1]}")
+            time.sleep(0.01)
+    expect([f.right(BANKS[-1], m["round"]) for m in manifests] == manifests, "a round has changed")
+    expect(sum(e["op"] == "exit" for e in f.events) == 2 * len(f.nodes), "a node stopped by itself")
+
+
+def revoke_and_see_off(f, node, how):
+    """Revoke a node that is `how` just then. Once it can reach the others, it must exit and say why."""
+    f.settle()
+    with f.cut(f.apart([node])) if how == "cut off" else contextlib.nullcontext():
+        if how == "paused":
+            f.signal(node, signal.SIGSTOP)
+        elif how in ("stopped", "wiped"):
+            f.kill(node)
+        f.nodes.remove(node)  # so that nothing starts it again
+        answer = f.order("revoke", "revoke", "--node", node, "--wait", "1s")
+        expect(answer["code"] == "ok", f"the revocation failed: {answer.get('message')}")
+        if how != "running":
+            f.right(BANKS[0], f.play()["round"])
+    if how == "wiped":
+        shutil.rmtree(f.data(node))
+    if how in ("stopped", "wiped"):
+        f.strays.append(node)
+        f.start(node)
+    f.signal(node, signal.SIGCONT)
+    began, end = now(), ends(f, node)
+    expect(
+        end and end[0] == 1 and "revoked" in end[1], f"{node} was {how} when it was revoked, and then: {end}"
+    )
+    print(f"  {node} was {how}, and exited after {now() - began:.1f} s")
+    f.strays.clear()
+    f.right(BANKS[0], f.play()["round"])
+    answer = f.order("drain", "node", "drain", node, again=["bad_request"])
+    expect(answer["code"] == "ok", f"the drain failed: {answer.get('message')}")
+
+
+@case("A13 A5", nodes=8)
+def a_revoked_node_exits_wherever_it_was_at_the_time(f):
+    f.play()
+    for how in "running", "cut off", "paused", "stopped", "wiped":
+        f.settle()
+        revoke_and_see_off(f, f.leader(), how)
+    expect(sum(e["op"] == "exit" for e in f.events) == 5, "a node that was not revoked has stopped")

@@ -3,7 +3,6 @@
 import contextlib
 import hashlib
 import http.client
-import itertools
 import json
 import os
 import random
@@ -241,14 +240,14 @@ class Load:
 
     def insist(self, bank, number, twin=False, after=None):
         """Call again while the answer is "perhaps", or while a new shape is on its way."""
-        for tries in itertools.count():
+        stale = 0
+        while True:
             code = self.submit(bank, number, twin, after=after)
-            if code == "stale" and tries < 3:
-                after = None
+            if code == "stale" and stale < 3:
+                stale, after = stale + 1, None
                 self.fetch(self.cluster.kit(bank), bank + "-twin" * twin)
             elif code not in {*PERHAPS, "bad_update"} or self.stopping.wait(0.1) or number < self.newest - 3:
                 return code
-        return None
 
     def spoil_state(self, rng, bank):
         state, how = self.state(bank), rng.choice(["flip", "truncate", "delete"])
