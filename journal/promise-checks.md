@@ -2036,3 +2036,221 @@ These have the two later changes. Each began new episodes for at most 40 s, so t
 | 1f1db446 | rounds, `TestSeeds`, with the fixes of bugs 214 and 217 | 40,900,001 to 40,912,000 | none |
 
 The first 50,000 came before the fix of bug 212, and before that of bug 210 was undone. No new seeds with key holders or generated liars were run.
+
+## The whole check, at fce3a141
+
+This was `check_all.py --seed 846301 --jobs 8 --seconds 150`, once, with new seeds, by somebody who wrote none of the product. A release was built beside it on the same 8 cores, so the runs had few rounds.
+**None of 15 runs had a violation, but two of 84 cases failed, so the check as a whole failed.** No sum was wrong, no published round changed, no receipt was lost beyond [what is excused](../lab/promises/README.md#what-is-excused), and no run stalled.
+The two cases show open bugs. In that of [bug 120](bugs/120-a-rush-holds-a-straggler-back.md) all five stragglers were left out, and in that of [bug 200](bugs/200-a-burst-starves-the-ledger.md) none of 300 banks got a receipt in time.
+
+This check found no new bug. **Others found [bugs 214 to 226](bugs/README.md) at the same time, and it met none of them.** The table of results knows only the bugs that were open before those.
+
+These trials reach what the whole check missed, this time or the last.
+
+| promise | what was done | result |
+| --- | --- | --- |
+| §V5 | The release of fce3a141 was built twice, once from an empty cache. It was signed with a new key, and verified as the guide says. | The 26 files were the same. The signature was good, and was refused for a changed list. |
+| §F13 | A new case gives each of three nodes SIGTERM twice, each as soon as the one before is ready again, and plays a round while it is down. The further runs had 41 such restarts under load. | The case passed three times of three, and the runs had no violation. |
+| §A13 | A new case revokes the leader while it runs, is cut off, is paused or is stopped, and once wipes its disk too. The further runs waited for 24 revoked nodes under load. | The case passed three times of three. Every node exited with status 1, and said that it was revoked. |
+| §A13 | Eighteen single trials at fce3a141 had three to nine nodes, an existing etcd, a revocation by serial number, old and empty disks, two revoked nodes, or only two nodes in reach. | Each node exited within 2 s of being able to reach the others. |
+| §H5 | Run 846322 gave a key holder an old disk three times. | no violation |
+
+With an existing etcd, one more trial ended in an error of the script. It took a node that was cut off from the others to be still running, but that node had read of its revocation in etcd, and had rightly exited.
+
+### The script's count of tries
+
+The stall of run 731202 was the script's, as its record shows. Two banks named a base, got `unavailable` five times, and then rightly got `stale`, since a later round had published. They did not try again.
+`Load.insist` now counts only `stale` answers against its three tries. No check, limit or excuse was changed. Given those six answers, the old code gives up, and the new code submits again. Both give up at the fourth `stale`.
+The whole check had the old code, and the further runs had the new. Seed 731202 passed with it, but a seed does not fix the timing, so that alone shows little.
+
+### Further runs, as the fixes came in
+
+These began new episodes for 110 to 330 s. None was repeated, apart from 731202. At b3ce6402, 80 cases were also played, and passed. They include the two new ones, and leave out the three of overload, `sealedsum bench` and the two campaigns.
+Changes after 4a9435c5 are not covered.
+
+| seed | commit | cluster | rounds | faults | calls | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 731202 | e31f9a12 | `--nodes 3 --models cards --only storm storm-and-disk` | 155 | 134 | 15,149 | 0 |
+| 846321 | e31f9a12 | `--nodes 3 --only rolling revoked-runs revoked-restart` | 139 | 27 | 9,077 | 0 |
+| 846322 | e31f9a12 | `--nodes 5 --holders 4 --only rolling revoked-runs old-holder` | 112 | 31 | 8,687 | 0 |
+| 846323 | e31f9a12 | `--nodes 5 --only storm storm-and-disk killed-catching-up` | 77 | 129 | 7,528 | 0 |
+| 846324 | e31f9a12 | `--nodes 3 --only few-files failing-calls long-absence` | 99 | 13 | 6,895 | 0 |
+| 846325 | e31f9a12 | `--nodes 5 --only two-old-disks old-disks lossy-override needless-override disk-from-before-restore lost-result leaked-key eleven-revoked` | 90 | 15 | 8,870 | 0 |
+| 846331 | e77ca3ba | `--nodes 4 --only rot-in-turn` | 147 | 80 | 8,324 | 0 |
+| 846332 | e77ca3ba | `--nodes 3 --only rot-in-turn` | 124 | 72 | 7,931 | 0 |
+| 846333 | e77ca3ba | `--nodes 5 --only eleven standby checkpoints late-voter` | 79 | 13 | 8,184 | 0 |
+| 846334 | e77ca3ba | `--nodes 3 --holders 4 --only storm storm-and-disk` | 57 | 280 | 7,604 | 0 |
+| 846335 | e77ca3ba | `--nodes 3 --only restore override lose-node revoke rotate renew wipe rollback sums kill pause cut` | 73 | 39 | 7,615 | 0 |
+| 846336 | e77ca3ba | `--nodes 6 --groups 2 --only resize regroup sums pieces partials consents manifests wipe kill cut` | 104 | 51 | 7,193 | 0 |
+| 846341 | 1f1db446 | `--nodes 3 --only revoked-runs revoked-restart lost-before-drain rolling` | 116 | 24 | 9,266 | 0 |
+| 846342 | 1f1db446 | `--nodes 5 --only revoked-runs revoked-restart eleven-revoked two-old-disks late-voter` | 92 | 11 | 8,282 | 0 |
+| 846343 | 1f1db446 | `--nodes 3 --only storm storm-and-disk` | 68 | 151 | 7,160 | 0 |
+| 846344 | 1f1db446 | `--nodes 7 --groups 2 --only storm storm-and-disk` | 73 | 159 | 6,518 | 0 |
+| 846345 | 1f1db446 | `--nodes 4 --only lose-node override restore resize wipe rollback kill cut` | 76 | 41 | 7,613 | 0 |
+| 846346 | 1f1db446 | `--nodes 3 --lifetime 100 --only expired-node eleven-expired leaked-key` | 148 | 5 | 11,049 | 0 |
+| 846351 | b3ce6402 | `--nodes 3 --holders 4 --models cards --only restore wipe kill` | 108 | 25 | 11,223 | 0 |
+| 846352 | b3ce6402 | `--nodes 6 --groups 2 --only restore resize consents wipe kill` | 45 | 43 | 5,544 | 0 |
+| 846361 | 4a9435c5 | `--nodes 3 --only storm-and-disk` | 80 | 64 | 4,419 | 0 |
+| 846362 | 4a9435c5 | `--nodes 3 --only disk-from-before-restore lossy-override needless-override old-disks` | 79 | 12 | 5,423 | 0 |
+| 846363 | 4a9435c5 | `--nodes 5 --only disk-from-before-restore two-old-disks late-voter` | 46 | 7 | 4,076 | 0 |
+| 846364 | 4a9435c5 | `--nodes 4 --only restore override rollback wipe kill cut` | 51 | 26 | 4,634 | 0 |
+| all | | | 2,238 | 1,452 | 188,264 | 0 |
+
+- **They had 50 exits.** One was of a voter that could not commit to its ledger while its disk gave errors. All the others said that the node was revoked, after an order to revoke or drain it.
+- **The cluster asked for four overrides that give up rounds.** Each time two of three voters had lost their logs at once, for which §F3 is given up. Three were in `rot-in-turn`, whose second rot came within a second of the first,
+  while the status said that no disk was safe to remove. Run 846314 of the whole check needed one in that episode too, but its record was not kept.
+- **Four more overrides were for a node that was lost for good**, with fewer than five voters. That wait is excused, and nothing was lost.
+
+### The results
+
+The rows of §F13, §H5 and §V5 were completed by hand.
+
+`sealedsum version 0.1.0+fce3a141 (protocol 12, kit 4, data 4, backup 5)`
+
+| seed | cluster | rounds | receipts | faults | calls | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 846301 | `--nodes 5 --edges 0.6` | 27 | 121 | 5 | 2,846 | 0 |
+| 846302 | `--nodes 3 --edges 0.6` | 27 | 121 | 16 | 2,659 | 0 |
+| 846303 | `--nodes 7 --groups 2 --disasters 0.3` | 27 | 117 | 6 | 2,751 | 0 |
+| 846304 | `--nodes 3 --holders 4 --disasters 0.3` | 36 | 181 | 14 | 4,475 | 0 |
+| 846305 | `--nodes 5 --models cards counts --disasters 0.3` | 154 | 692 | 7 | 13,848 | 0 |
+| 846306 | `--nodes 5 --profile standard --lifetime 240 --drills 0.5` | 25 | 121 | 4 | 2,812 | 0 |
+| 846307 | `--nodes 3 --edges 0 --drills 0 --disasters 0.3` | 30 | 136 | 13 | 2,570 | 0 |
+| 846308 | `--nodes 5 --holders 4 --models cards --drills 0.4` | 38 | 188 | 4 | 3,652 | 0 |
+| 846309 | `--nodes 7 --edges 0.6` | 26 | 122 | 7 | 2,032 | 0 |
+| 846310 | `--nodes 3 --only lost-before-drain wrong-clock` | 41 | 185 | 8 | 3,170 | 0 |
+| 846311 | `--nodes 5 --only lost-before-drain wrong-clock standby rolling impatient` | 21 | 99 | 7 | 2,071 | 0 |
+| 846312 | `--nodes 3 --holders 4 --only holder-shifts old-holder bank-state impatient` | 22 | 113 | 25 | 2,443 | 0 |
+| 846313 | `--nodes 3 --models cards --only reshape kill` | 63 | 282 | 7 | 5,080 | 0 |
+| 846314 | `--nodes 4 --only rot-in-turn` | 16 | 75 | 8 | 1,917 | 0 |
+| 846315 | `--nodes 3 --only revoke suspend rotate kill` | 23 | 101 | 7 | 2,404 | 0 |
+| all | | 576 | 2,654 | 138 | 54,730 | 0 |
+
+82 of 84 cases passed. Overrides that a cluster asked for: 1, and 1 for a node that was lost for good.
+
+| promise | result |
+| --- | --- |
+| §S1 | **broken** by open bug 13; otherwise held in part: only the campaign sees an fsync (answers: 2,602, cases: 1) |
+| §S2 | **broken** by open bug 177; otherwise held in part: only the campaign cuts the power (occasions: 5, cases: 1) |
+| §S3 | held in part: given up on fewer than five nodes (cases: 2) |
+| §S4 | **broken** by open bug 1, 7, 13, 14, 15, 198; otherwise held (answers: 3,556, cases: 3) |
+| §S5 | **broken** by open bug 206, 210; otherwise held (occasions: 41) |
+| §S6 | held (cases: 1) |
+| §S7 | held in part: only the campaign fails an fsync (occasions: 2, cases: 1) |
+| §S8 | held (cases: 1) |
+| §S9 | held (cases: 1) |
+| §C1 | **broken** by open bug 7, 13, 14, 192; otherwise held (answers: 7,179, cases: 2) |
+| §C2 | held (answers: 5,026, cases: 1) |
+| §C3 | held (answers: 2,654) |
+| §C4 | held (answers: 5,153, cases: 1) |
+| §C5 | **broken** by open bug 1, 7, 104, 183, 192; otherwise held (answers: 12,886, cases: 5) |
+| §C6 | held (answers: 4,577, cases: 8) |
+| §C7 | held (occasions: 322) |
+| §C8 | held (occasions: 1,393, cases: 1) |
+| §C9 | **broken** by open bug 206; otherwise held (answers: 126, cases: 2) |
+| §C10 | held (cases: 1) |
+| §R1 | **broken** by open bug 1, 7, 104, 192; otherwise held (answers: 12,886, cases: 5) |
+| §R2 | held (answers: 4,577, cases: 1) |
+| §R3 | **broken** by open bug 1, 7, 192; otherwise held (answers: 21,479, cases: 4) |
+| §R4 | held (answers: 438, cases: 1) |
+| §R5 | **broken** by open bug 15; otherwise held (answers: 568, cases: 1) |
+| §R6 | held (answers: 51,394) |
+| §R7 | held (answers: 6,096, cases: 1) |
+| §R8 | held (cases: 1) |
+| §Q1 | held (answers: 576, cases: 1) |
+| §Q2 | held (answers: 428, occasions: 6, cases: 3) |
+| §Q3 | **broken** by open bug 14; otherwise held (answers: 1,423, cases: 1) |
+| §Q4 | held (answers: 1,208) |
+| §Q5 | held (occasions: 1,140, cases: 1) |
+| §Q6 | held (answers: 291, cases: 2) |
+| §Q7 | held (answers: 2,029, cases: 1) |
+| §Q8 | held (answers: 2,993, cases: 1) |
+| §Q9 | held (answers: 210) |
+| §Q10 | **broken** by open bug 115, 120, 137, 200; otherwise **a check of it failed**: `a-burst-at-starved-nodes-gets-receipts-or-refusals`, `nodes-that-cannot-keep-up-say-so-and-hold-no-straggler-back` |
+| §F1 | **broken** by open bug 192; otherwise held (answers: 55, cases: 1) |
+| §F2 | **broken** by open bug 1, 7, 20, 177, 192, 198; otherwise held (occasions: 7, cases: 6) |
+| §F3 | **broken** by open bug 146; otherwise held in part: given up where lost disks may be a majority, a small cluster has lost a node, or key holders meet two histories (answers: 613, cases: 1) |
+| §F4 | held (cases: 2) |
+| §F5 | **broken** by open bug 192, 198; otherwise held (occasions: 3, cases: 2) |
+| §F6 | **given up** for §F2 |
+| §F7 | held (occasions: 42) |
+| §F8 | held (occasions: 12, cases: 1) |
+| §F9 | held in part: only the campaign fails or hangs a disk (occasions: 3, cases: 1) |
+| §F10 | held in part: only the campaign slows a link (occasions: 18, cases: 1) |
+| §F11 | **broken** by open bug 164, 213; otherwise held in part: given up for a node that runs through a lossy override (answers: 3, cases: 2) |
+| §F12 | held (occasions: 1,140, cases: 1) |
+| §F13 | **broken** by open bug 195; otherwise held in the trials above |
+| §F14 | **broken** by open bug 104, 177, 183; otherwise held (occasions: 15, cases: 1) |
+| §F15 | held in part: the ledger's size is not followed (cases: 4) |
+| §F16 | held in part: only the limit of a minute (cases: 1) |
+| §F17 | held in part: one member, and only kills and lost disks (cases: 2) |
+| §A1 | held (occasions: 8) |
+| §A2 | **broken** by open bug 206, 210; otherwise held (occasions: 4, cases: 2) |
+| §A3 | held (occasions: 4, cases: 3) |
+| §A4 | **broken** by open bug 146; otherwise held (occasions: 4) |
+| §A5 | **broken** by open bug 1; otherwise held (answers: 26, cases: 3) |
+| §A6 | held (occasions: 2, cases: 1) |
+| §A7 | held (answers: 1) |
+| §A8 | held (occasions: 4, cases: 1) |
+| §A9 | held (occasions: 3, cases: 6) |
+| §A10 | **broken** by open bug 45; otherwise held (occasions: 3, cases: 5) |
+| §A11 | held (answers: 126, cases: 1) |
+| §A12 | **broken** by open bug 160, 185; otherwise held in part: a round is given up after an expulsion (occasions: 26, cases: 1) |
+| §A13 | held (occasions: 1) |
+| §A14 | held (cases: 2) |
+| §A15 | held (cases: 1) |
+| §K1 | held in part: only letters (cases: 1) |
+| §K2 | **broken** by open bug 161, 195; otherwise held (occasions: 7, cases: 1) |
+| §K3 | held (cases: 1) |
+| §K4 | **broken** by open bug 45; otherwise held in part: a round is given up after an expulsion (occasions: 6, cases: 3) |
+| §K5 | held (answers: 210) |
+| §K6 | held (cases: 1) |
+| §K7 | held in part: only another bound (cases: 4) |
+| §K8 | held (cases: 1) |
+| §K9 | held in part: no expired certificate (cases: 1) |
+| §K10 | held (cases: 1) |
+| §M1 | held (occasions: 146, cases: 1) |
+| §M2 | held (occasions: 3, cases: 1) |
+| §M3 | held (cases: 1) |
+| §M4 | **broken** by open bug 172, 184; otherwise held in part: only memory (cases: 1) |
+| §X1 | held in part: only the key is searched for (occasions: 30) |
+| §X2 | held in part: only a fixed list of lies (cases: 4) |
+| §X3 | **broken** by open bug 55; otherwise held in part: only one operator's orders (cases: 1) |
+| §X4 | held in part: only a fixed list of lies (cases: 1) |
+| §X5 | held in part: no derived values (answers: 6,096, cases: 1) |
+| §X6 | held (answers: 576, cases: 3) |
+| §X7 | **broken** by open bug 45, 135; otherwise held in part: only a revoked node, and a deleted order (cases: 4) |
+| §X8 | held (cases: 1) |
+| §X9 | **broken** by open bug 139; otherwise held in part: a flood and nonsense, but no signed lie (cases: 1) |
+| §X10 | held in part: no attack on decrypted output (cases: 1) |
+| §X11 | held in part: requests are seen, but not timed (cases: 1) |
+| §X12 | held in part: only from loopback (cases: 1) |
+| §X13 | held (cases: 1) |
+| §X14 | held (cases: 1) |
+| §X15 | held in part: only a fixed list of lies (cases: 3) |
+| §H1 | **broken** by open bug 20, 47, 55; otherwise held in part: only that one set is unmasked (cases: 2) |
+| §H2 | held (occasions: 12, cases: 1) |
+| §H3 | held in part: what holders learn cannot be seen (cases: 1) |
+| §H4 | **broken** by open bug 146; otherwise held (occasions: 4, cases: 1) |
+| §H5 | **broken** by open bug 20; otherwise held in part in the trials above: no power is cut |
+| §H6 | held in part: one holder of four, whose shares were spoilt (cases: 1) |
+| §H7 | held (cases: 2) |
+| §H8 | held (cases: 1) |
+| §B1 | held (answers: 51,394, cases: 1) |
+| §B2 | **broken** by open bug 160; otherwise held (cases: 1) |
+| §B3 | held (occasions: 22) |
+| §B4 | held (cases: 3) |
+| §B5 | **broken** by open bug 185, 190, 202, 211; otherwise held (cases: 4) |
+| §B6 | held (cases: 2) |
+| §B7 | held (cases: 2) |
+| §B8 | held (cases: 2) |
+| §B9 | held in part: not FLARE's server (cases: 2) |
+| §B10 | held (cases: 1) |
+| §B11 | held (cases: 1) |
+| §B12 | held in part: no bank has heard of another bound (cases: 2) |
+| §B13 | held (cases: 1) |
+| §V1 | held in part: there is no earlier release (cases: 1) |
+| §V2 | held (cases: 1) |
+| §V3 | held (answers: 3, cases: 1) |
+| §V4 | held in part: only what these scripts use (occasions: 9,738) |
+| §V5 | held in the trial above |
