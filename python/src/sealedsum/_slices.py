@@ -47,13 +47,15 @@ def find(given: Model, trained: Model, private: list[str], shared: list[str]) ->
     if not private or not shared:
         return None
     with np.errstate(all="ignore"):  # Training may have diverged, which is for a later check to say.
-        if pair := _find(given, trained, private, shared):
+        if pair := _find(given, trained, private, shared, wholes_are_shared=True):
             return pair
-        pair = _find(given, trained, shared, private)
+        pair = _find(given, trained, shared, private, wholes_are_shared=False)
     return (pair[1], pair[0]) if pair else None
 
 
-def _find(given: Model, trained: Model, parts: list[str], wholes: list[str]) -> tuple[str, str] | None:
+def _find(
+    given: Model, trained: Model, parts: list[str], wholes: list[str], *, wholes_are_shared: bool
+) -> tuple[str, str] | None:
     samples = [_sample(name, given[name], trained[name]) for name in parts]
     samples = [sample for sample in samples if len(np.unique(sample.trained)) > 2]
     wanted = np.zeros(BUCKETS, bool)  # With this, one pass over a tensor serves all the samples.
@@ -65,7 +67,8 @@ def _find(given: Model, trained: Model, parts: list[str], wholes: list[str]) -> 
         for sample in samples:
             firsts = near[near_values == sample.trained[0]][:MOST_PLACES]
             for places in _matches(sample, values, trained[whole].shape, firsts):
-                bits = _bits(sample, values, _flat(given[whole])[places])
+                before = _flat(given[whole])[places]
+                bits = _bits(sample, values, before, average=before if wholes_are_shared else sample.given)
                 if bits > MARGIN_BITS + math.log2(values.size):
                     return sample.name, whole
     return None
@@ -106,14 +109,15 @@ def _strides(shape: tuple[int, ...]) -> tuple[int, ...]:
     return tuple(math.prod(shape[axis + 1 :]) for axis, size in enumerate(shape) if size > 1)
 
 
-def _bits(sample: _Sample, values: Floats, given: Floats) -> float:
+def _bits(sample: _Sample, values: Floats, given: Floats, *, average: Floats) -> float:
     """Estimates how unlikely a match is by chance. Given is what the script was given in its places.
 
     Only values that were given apart say anything, by more than the script's type rounds away.
+    Nor has anything been overwritten where the result is still the average, as in FedProx's copy of that.
     Each counts for the binary digits of its change in training, and for less if it is a common value.
     """
     precision = max(map(_digits, sample.trained))
-    apart = np.abs(given - sample.given) > np.ldexp(0.5, np.frexp(sample.given)[1] - precision)
+    apart = _differ(given, sample.given, precision) & _differ(average, sample.trained, precision)
     trained = sample.trained[apart]
     counts = {value: np.count_nonzero(values == value) for value in np.unique(trained)}
     bits = 0.0
@@ -121,6 +125,11 @@ def _bits(sample: _Sample, values: Floats, given: Floats) -> float:
         rarity = math.log2(values.size / counts[value]) if counts[value] > 1 else math.inf
         bits += min(_digits(change), precision, rarity)
     return bits
+
+
+def _differ(values: Floats, rounded: Floats, precision: int) -> NDArray[np.bool_]:
+    """Where values differ by more than rounding to that many binary digits can explain."""
+    return np.asarray(np.abs(values - rounded) > np.ldexp(0.5, np.frexp(rounded)[1] - precision))
 
 
 def _digits(value: float) -> int:

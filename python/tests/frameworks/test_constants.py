@@ -63,3 +63,14 @@ def test_steps_within_the_error_bound_are_not_undone() -> None:
         average = bank.fetch(1).tensors["mask"]
         assert np.array_equal(model.get_buffer("mask"), average)
         assert np.array_equal(task(bank, make_model().state_dict(), 1).model["mask"], average)
+
+
+def test_adam_gathers_no_steps_for_a_tensor_while_it_is_kept_exact() -> None:
+    """Those would all be taken at once, when a frozen layer is first trained."""
+    adam, model = sealedsum.FedAdam(lr=0.3), make_model()
+    with sealedsum.local_cluster(adam.layout(shared_tensors(model, "*")), banks=1) as cluster:
+        (bank,) = cluster.banks()
+        SharedBase(bank, model, shared="*", optimizer=adam).run(lambda: 1, until_round=4)
+        sent = bank.fetch(4).tensors
+        assert np.allclose(sent["fedadam/start/mask"], MASK, rtol=0, atol=2 * bank.error_bound)
+        assert np.allclose(sent["fedadam/mean/mask"], 0, rtol=0, atol=2 * bank.error_bound)

@@ -83,3 +83,14 @@ def test_an_average_that_only_rounds_to_a_private_copy_is_not_refused() -> None:
     given = {"base": frozen + np.float32(1e-6), "head": np.append(frozen, 0)}
     trained = {"base": frozen, "head": np.append(frozen, 1)}
     assert _slices.find(given, trained, ["head"], ["base"]) is None
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_a_private_copy_of_the_average_is_not_refused_if_training_moves_few_rows(dtype: torch.dtype) -> None:
+    """FedProx's anchor for a large embedding has the same values wherever training did not reach."""
+    average, old = torch.randn(2, 1000, 4, generator=torch.Generator().manual_seed(0)) / 16
+    anchor = average.to(dtype).float().numpy()
+    base = anchor.copy()
+    base[np.abs(base).max(axis=1).argmin()] += 0.01
+    given = {"base": average.numpy(), "anchor": old.to(dtype).float().numpy()}
+    assert _slices.find(given, {"base": base, "anchor": anchor}, ["anchor"], ["base"]) is None
