@@ -1,15 +1,17 @@
 """Bug 223: a constant of the base, such as an attention mask, gets none of a round's noise."""
 
+from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pytest
+import safetensors.numpy
 import torch
 
 import sealedsum
 from sealedsum._site import Options, Task
 from sealedsum.torch import SharedBase, shared_tensors
-from support import PATIENCE_S
+from support import PATIENCE_S, command
 
 MASK = np.tril(np.ones((16, 16), np.float32))
 
@@ -74,3 +76,14 @@ def test_adam_gathers_no_steps_for_a_tensor_while_it_is_kept_exact() -> None:
         sent = bank.fetch(4).tensors
         assert np.allclose(sent["fedadam/start/mask"], MASK, rtol=0, atol=2 * bank.error_bound)
         assert np.allclose(sent["fedadam/mean/mask"], 0, rtol=0, atol=2 * bank.error_bound)
+
+
+def test_a_mask_stays_exact_when_the_next_round_has_a_finer_tolerance(tmp_path: Path) -> None:
+    initial, file = {"mask": MASK}, tmp_path / "base"
+    safetensors.numpy.save_file(initial, file)
+    with sealedsum.local_cluster(initial, banks=1, tolerance=1e-3) as cluster:
+        command("model", "reshape", "--kit", cluster.operator_kit, "default", file, "--tolerance", "1e-5")
+        for after in range(3):
+            given = task(cluster.banks()[0], initial, after)
+            assert np.array_equal(given.model["mask"], MASK)
+            assert given.submit(given.model, 1)
