@@ -60,4 +60,8 @@ whose heads start as copies of slices, and whose biases start at zero and take o
 - A slice of one or two values is never refused, nor one of a few more if they are round or in bfloat16. Honest models match so by chance.
 - The search does not cover a slice with a step, tensors that overlap only in part, or a slice that training leaves as it is. FLARE's differences may round a match away.
 
-This mend has not yet been attacked.
+**The attack on this mend.** An independent check saw both sites refused again in FLARE's simulator. It saw no refusal of GPT-2, Llama, BERT, LoRA, Opacus or batch normalization on a real cluster.
+
+**But the mend refused an honest script in its second round.** That kept FedProx's anchor, a copy of the average, in a private buffer, and trained few rows of a large embedding. The other rows matched the anchor.
+A value now counts only where the shared tensor has left the average, since nothing has been overwritten elsewhere. The script then ran all its four rounds.
+`test_a_private_copy_of_the_average_is_not_refused_if_training_moves_few_rows` fails without that.

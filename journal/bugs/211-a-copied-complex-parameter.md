@@ -30,9 +30,11 @@ A complex buffer that a hook both copies and renames must be marked as private, 
 
 ## The attack
 
-These attacks came before the later mend.
+These attacks came before the later mend, except for the last paragraph's.
 
 An independent check tried only the case that is left, and with no cluster. With such a hook, `shared_tensors` left the parameter out and raised no error. It tried no mend.
 
 Another showed that case on a real cluster: two banks ended with 0.3 and 0.9, and no error.
 It found no harm in the fix. The finder's five hooks were refused. With `torch.compile`, `DataParallel`, activation checkpointing and a module that is used twice, a shared complex parameter was refused, and a complex buffer or a private parameter was not.
+
+After the later mend, an independent check ran the renamed case again on a real cluster, and both banks were refused. A complex buffer in the base, beside a private complex parameter, was not.

@@ -30,4 +30,5 @@ One small file. With `restore_head=False`, a site that loses its state folder an
 
 ## The attack
 
-Not yet attacked.
+An independent check ran two jobs with `restore_head=False` in FLARE's simulator, with a PyTorch model that has batch normalization. The first had one thread for two sites.
+In both, each site began with the untrained head and kept its training from round to round. A restart outside the simulator was only read in the code. It found no fault.

@@ -30,4 +30,5 @@ Such a program now stops at its second task, or when it is started again, until 
 
 ## The attack
 
-Not yet attacked.
+An independent check restarted `SharedBase` on a real cluster with GPT-2, Llama in bfloat16, BERT, LoRA, Opacus and batch normalization, and then ran tasks from those checkpoints.
+It also restored heads with boolean and complex tensors, and heads that had been saved in float64, float16 and bfloat16. None was refused.

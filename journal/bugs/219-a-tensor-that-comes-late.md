@@ -27,4 +27,5 @@ A model must have all its tensors before `SharedBase` is made. A cache that come
 
 ## The attack
 
-Not yet attacked.
+An independent check ran the tester's case again, and it is refused. On a real cluster, it then changed a model with tied buffers after `SharedBase` was made: to three other floating-point types,
+with `torch.compile` and `DataParallel`, with `load_state_dict(assign=True)`, and with a cache that is not persistent. None was refused. Nor were GPT-2, Llama and BERT with tied embeddings, LoRA, or a model that Opacus wraps.

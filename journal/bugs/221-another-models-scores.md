@@ -26,4 +26,5 @@ The question's hash is another, so there are no scores until all banks have this
 
 ## The attack
 
-Not yet attacked.
+An independent check ran the tester's case again, and got no wrong score. From the code alone: a loop of your own that does not pass the name asks about `default`.
+So two such loops on one summed model can still get each other's scores.

@@ -34,4 +34,13 @@ A mask that has already taken noise is not repaired. [The guide](../../docs/bank
 
 ## The attack
 
-Not yet attacked.
+An independent check ran the tester's case again, and a mask in FLARE's simulator. Both stayed exact. With GPT-2, Llama, BERT, LoRA, Opacus and batch normalization, each with and without FedAdam,
+two banks on a real cluster had the same base after every round. It found two faults, and mended them. Their tests are in the same file, and each fails without its mend.
+
+- **A new shape with a finer tolerance still removed the mask.** The last round of the old shape was judged by the new shape's error bound, and its noise was loaded.
+  A bank now takes the bound of the round that it loads, which costs one local command in each round. Test: `test_a_mask_stays_exact_when_the_next_round_has_a_finer_tolerance`.
+- **FedAdam's state went on stepping under a tensor that was kept exact.** When such a tensor was first trained, by 1e-6 in the tenth round, it jumped by 0.1 with `lr=0.3`.
+  Its state now stays as at the start, and the move was 0.002, which is one step from one round's noise. Test: `test_adam_gathers_no_steps_for_a_tensor_while_it_is_kept_exact`.
+
+**Banks can now hold slightly different bases,** if one keeps a tensor exact and another loads its average. That was seen when only one bank trained the tensor by tiny steps, and when only one bank's model made the buffer that `initial=`'s file has.
+Without FedAdam they differed by less than the error bound, which was 1e-5. With it they differed for one round by Adam's step: 6e-5 with the default `lr`, and 0.002 with `lr=0.3`.
