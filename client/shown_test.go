@@ -281,6 +281,27 @@ func TestNobodyWaitsForSignaturesThatNoNodeHas(t *testing.T) {
 	})
 }
 
+// Bug 210. The first group's are lost. A replica of the second then has its signatures in two files, and sends both.
+func TestNobodyWaitsForSignaturesBecauseANodeHasOthersTwice(t *testing.T) {
+	spec := specOf(6, 6, 0)
+	spec.Federation.GroupBanks, spec.Federation.Model = 3, model.Flat(10_000)
+	inMemory(t, spec, func(w *world) {
+		w.submit(1, 0, 1, 2, 3, 4, 5)
+		w.within(wait, "the retirement", isRetired(1))
+		time.Sleep(time.Minute) // The drafts go.
+		for _, node := range w.state().Rounds[1].Groups[0][0] {
+			must.Do(os.Remove(filepath.Join(w.diskOf(string(node)), "rounds", "1", "consents-0")))
+		}
+		w.deleteRecords(func(*round.Head) {}, 1)
+		w.expect(1, 0, 1, 2, 3, 4, 5)
+		time.Sleep(time.Minute)
+		status := must.Get(w.operator.Status(w.Context()))
+		if !status.Disks.SafeToRemoveOne || !status.IsLost(1, round.LostConsents) {
+			w.Errorf("the nodes wait, or do not name the loss: %+v, %q", status.Disks, status.Warnings)
+		}
+	})
+}
+
 // putBackWithoutSecondGroup publishes a round of two groups, and has its record put back while
 // the nodes with the second group's signatures are down. It returns each group's nodes.
 func putBackWithoutSecondGroup(w *world) (first, second []round.NodeName) {

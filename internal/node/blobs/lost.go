@@ -93,7 +93,7 @@ func (s *Store) hasReturned(unasked string) bool {
 }
 
 // addsNothing reports whether a node has sent sound signatures of a round, and of one group only those that are kept.
-// An answer that is damaged says nothing of what its disk has.
+// An answer that is damaged says nothing of what its disk has. After a record was put back, a node may send some twice.
 func addsNothing(state *rules.State, m *Manifest, group int, kept, encoded []byte) bool {
 	own, sent := record.Consents{}, record.Consents{}
 	own.Add(state.Verifier, m.Manifest, kept)
@@ -103,7 +103,7 @@ func addsNothing(state *rules.State, m *Manifest, group int, kept, encoded []byt
 			return false
 		}
 	}
-	return len(sent) > 0 && len(sent.Bytes()) == len(encoded)
+	return len(sent) > 0 && sent.Covers(encoded)
 }
 
 // Losses lists the files that this node must hold, and that it has found to be lost.

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 
@@ -46,6 +47,20 @@ func (all Consents) Add(v round.Verifier, m *Manifest, encoded []byte) {
 			}
 		}
 	}
+}
+
+// Covers reports whether encoded has nothing but these consents. It may have one more than once.
+func (all Consents) Covers(encoded []byte) bool {
+	for len(encoded) > 0 {
+		bank := round.Bank((&decoder{rest: encoded}).section())
+		consent, known := all[bank]
+		rest, isSame := bytes.CutPrefix(encoded, Consents{bank: consent}.Bytes())
+		if !known || !isSame {
+			return false
+		}
+		encoded = rest
+	}
+	return true
 }
 
 // CountConsents says how many consents are encoded, without checking them.
