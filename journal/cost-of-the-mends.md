@@ -59,7 +59,7 @@ While a round has no full manifest, each node refuses each of its banks once ([b
 - A bank that is told without proof that its round is abandoned reports that only when its patience is over ([bug 158](bugs/158-fetch-gives-up-before-the-resume.md)).
 - With key holders, `max_lag` has no effect, and a holder needs about five times the disk.
 - Nodes whose chains of orders differ serve no bank until an operator stops one side ([bug 135](bugs/135-deleted-order-goes-unnoticed.md#asking-on-and-comparing-chains)).
-- While a retained round lacks some banks' signatures, its replicas ask the other nodes for them about once a second ([bug 210](bugs/210-waiting-for-signatures-that-no-node-has.md#what-it-cost)). That was not timed.
+- While a retained round lacks some banks' signatures, its replicas ask the other nodes for them about once a second ([bug 210](bugs/210-waiting-for-signatures-that-no-node-has.md#what-it-cost)). That was not timed. The drain of a dead replica then waits until that node is revoked.
 - Each node calls every other about once a minute for each model, to hear of orders that it has missed ([bug 135](bugs/135-deleted-order-goes-unnoticed.md#asking-now-and-then)).
 - Each node reads all the nodes' letters and writes them to one more file, at each start and each `publish` ([bug 205](bugs/205-a-full-stop-and-a-lost-renewal.md)).
 - A node looks at its certificate's file four times a second ([bug 204](bugs/204-new-keys-cut-a-node-off.md)).

@@ -56,5 +56,6 @@ That check found no new harm in the last two mends, by reading and in those runs
 
 The gap is closed by [the second fix of bug 210](210-waiting-for-signatures-that-no-node-has.md#the-second-fix), which replaces the two tries. A short file never counts as checked.
 `TestSignaturesThatWereOutOfReachAreCopiedBeforeTheirDisksAreSafeToRemove` was a known bug's test. It fails without that fix, and passes with it. So does the last check's case on real nodes.
+An independent check ran that case again, and it passed. It also [attacked that fix](210-waiting-for-signatures-that-no-node-has.md#of-the-second-fix), and lost no signature.
 
 The first check also found [bug 210](210-waiting-for-signatures-that-no-node-has.md).

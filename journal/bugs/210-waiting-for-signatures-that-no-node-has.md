@@ -38,9 +38,34 @@ In the case that undid the first fix, all three drains ended while the second gr
 While a retained round lacks signatures, each of its replicas asks the other nodes for them about once a second, and logs a warning, as for any lost file. That lasts until the round expires, and was not timed.
 It includes a round that a backup had without all its signatures, whose loss the status now names from the restore on. By reading, a node that hangs can then hold up a replica's other repairs for 30 s at a time, until it is marked down.
 
+While a round lacks signatures, the drain of a dead replica waits until that node is started or revoked, as for any lost file. Before the second fix it ended at once.
+
 ## The attack
 
-These checks were of the first fix.
+### Of the second fix
+
+An independent check ran it on four to nine real nodes. The cases of both bugs passed, and so did the one that undid the first fix.
+
+**The bug still showed if the first group's signatures were the lost ones.** It took a record that was put back, and showed in the one run on six real nodes. With the second group's lost instead, nothing waited.
+A node of the second group stored what it had found beside its own file, and so sent each signature twice. The others took that for a damaged answer, and never called the rest lost.
+
+That is mended: an answer may repeat a signature (`Covers` in `record/consents.go`). `TestNobodyWaitsForSignaturesBecauseANodeHasOthersTwice` fails without that, and the case on real nodes now passes.
+`TestConsentsCoverRepeatsAndNoDamage` shows that a damaged answer still does not count.
+
+The other cases began with a restore from a backup that lacked signatures, and nobody lied.
+
+| case | what happened |
+| --- | --- |
+| The backup had none of a round's signatures. | The status named the loss. An emptied disk, a drain and a backup waited for nothing. |
+| A replica could not rename its short file into place, and then could not sync its folder. | No disk was called safe to remove until the fault ended. The file was then stored. |
+| A node was paused, with and without a drain of it. | Five rounds were published each time, and their pieces were deleted within about a second. The delay of other repairs was not timed. |
+| A node was killed, and then drained. | The drain waited in two runs of two, once for four minutes, and ended when the node was revoked. Meanwhile it named a live node as lacking files, and the status named no loss. It ended at once with a whole backup, and before the second fix. |
+
+The last is the documented rule for lost files, so it was kept, and is listed above as a cost.
+By reading only, a forger who gives the record several groups again can make a short file pass for one group's whole file. A node never checked the banks in a file of a round with several groups, so that is not new, and it overwrites nothing.
+The check also [went through the tests](../checked-tests/signatures-that-some-nodes-have.md).
+
+### Of the first fix
 
 An independent check ran the first case again on six real nodes, and it passed. It then left the only copy of a group's signatures on a paused node.
 The status said that no node that is up had them, and called no disk safe to remove. When the node went on, the file was copied and the warning went. The fix changed no existing test.
