@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -135,15 +136,24 @@ func checkNoRevokedNode(ctx context.Context, first *remote.Cluster) error {
 	if err != nil {
 		return err
 	}
+	var names []string
 	for _, node := range ledger.Head.Nodes {
 		r := round.RevocationOfNode(node.Name)
 		if first.Notices().Revoked.Has(r) && !slices.Contains(ledger.Revoked, r) {
-			return refusal.New(refusal.BadRequest, "%s was removed or revoked by an order that this cluster has lost, "+
-				"and banks refuse what it signs; run 'sealedsum revoke --node %[1]s', resume, and then replace that "+
-				"node. Or restore again, with other names and a higher first round", node.Name)
+			names = append(names, string(node.Name))
 		}
 	}
-	return nil
+	if names == nil {
+		return nil
+	}
+	if len(names) > 1 && len(ledger.Head.Nodes)-len(names) < 2 { // An order takes two nodes.
+		return refusal.New(refusal.BadRequest, "%s were removed or revoked by orders that this cluster has lost, "+
+			"and banks refuse what they sign; too few nodes are left without them, so restore again, with other "+
+			"names and a higher first round", strings.Join(names, ", "))
+	}
+	return refusal.New(refusal.BadRequest, "%s was removed or revoked by an order that this cluster has lost, "+
+		"and banks refuse what it signs; run 'sealedsum revoke --node %[1]s', resume, and then replace that "+
+		"node. Or restore again, with other names and a higher first round", names[0])
 }
 
 func printRoundState(cmd *cobra.Command, number uint64, state string) error {

@@ -31,4 +31,10 @@ A renewal is also refused if the authority made a key, a bank was revoked before
 
 ## The attack
 
-Not yet made.
+An independent check ran the tester's case again, and these on the real programs, with an added model. It found no fault.
+
+- Renewals pass between a revocation and the next key, after that key, after a bank with a revoked serial number has come back with new private keys, and before and after a reshape of the first model.
+- A restored authority's renewal is refused after a reshape too.
+- If the cluster is restored from a backup that lacks the newest key, a renewal with a letter for a revoked bank is refused, as that key's own file already was. The new key that the refusal asks for works, and both models resume.
+
+`cert renew --without` also gets a renewal past the refusal. The rounds then keep the key that is in the refused file, so that is safe only if nobody else has seen that file.

@@ -36,4 +36,8 @@ One more call in `round resume`. A cluster that goes on with that name revoked h
 
 ## The attack
 
-Not yet made.
+An independent check ran the tester's case again, and the same with an added model. There `resume` is refused for either model. After the revocation both go on, and the node can be replaced. It found two faults, and mended them.
+
+- **The script in `TestResume` failed three times in six**, and that of the open part had the same mistake. They killed the drained node, which may have exited by itself. [They now stop it](../checked-tests/a-drained-node-exits.md).
+- **With two drained names among three, the refusal said to revoke them**, one after the other. That left a cluster that could take no order, and commands that said to try again. A second restore worked.
+  If several such names would leave fewer than two nodes, the refusal now lists them, and says only to restore again. The script `too-many-names-that-were-drained` fails without that. It refuses nothing that passed before.

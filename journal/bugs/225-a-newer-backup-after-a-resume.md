@@ -35,4 +35,11 @@ Two more calls in `round resume`, a flag, and a small file for each model, `lost
 
 ## The attack
 
-Not yet made.
+An independent check ran the tester's case again, and these on the real programs. It found no fault.
+
+- One backup is restored twice with no refusal. A newer one is then refused only for the added model, whose round had been given up. The flag works there, and so does an override afterwards.
+- A note that is empty, cut short, changed or random gives a warning, and is written anew. A note that cannot be written gives a warning. A read-only kit keeps its note in `--state-dir`.
+
+Whoever repeats a resume that needed the flag needs it again, until a new round has published.
+
+The Python tests that restore, override or renew still pass. So do the campaign's restore and override, and eleven such cases of `lab/promises`. Its random runs found no violation in four overrides with a first round and two restores.

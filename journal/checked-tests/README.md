@@ -57,3 +57,4 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Tests of bugs 213, 214, 217 and 224](three-mends-at-the-nodes.md)
 - [Changed test: a renamed complex parameter](a-renamed-complex-parameter.md)
 - [Changed tests: signatures that only some nodes have](signatures-that-some-nodes-have.md)
+- [Changed tests: a drained node exits by itself](a-drained-node-exits.md)
