@@ -56,12 +56,13 @@ func (l lostRounds) note(ctx context.Context, c *remote.Cluster) error {
 	if err != nil {
 		return err
 	}
+	resumes := l.resumes
 	for _, signed := range orders {
 		if o := signed.Peek(); o.Resume {
-			l.resumes = l.resumes.With(policy.Notice{Hash: signed.Hash(), At: o.At})
+			resumes = resumes.With(policy.Notice{Hash: signed.Hash(), At: o.At})
 		}
 	}
-	data, err := durable.EncodeRecord(l.resumes.All)
+	data, err := durable.EncodeRecord(resumes.All)
 	if err == nil {
 		err = durable.MkdirAll(filepath.Dir(l.path), 0o700)
 	}
