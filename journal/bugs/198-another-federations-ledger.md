@@ -60,7 +60,13 @@ The voters' simulation has a new `TestFoundedTwice`. With an origin for every fo
 In both of the check's cases, run once each, the five real nodes waited and named the stray disk. Once it had been emptied, both true rounds were fetched.
 
 It costs each founder one copy of an empty database at the first start. No format changes, since restored ledgers had the number already.
-By reading: if a founder's disk is replaced, or `init` is run on it again, in the moment between two founders' starts, one ledger could have two origins. The voters might then wait at a later full stop until one side is emptied.
+
+Another independent check attacked this fix on real processes, and found [bug 227](227-one-ledger-with-two-origins.md): `init` run again during a founding could give one ledger two origins. With that mended, these passed:
+
+- Sixteen foundings, of three nodes and of six, in which random nodes were killed. Each had one origin, and came back from a full stop.
+- Full stops after which one or two founders of three had a disk from before the first start.
+- A founding by older and newer programs together, a rolling upgrade of a ledger with no origin, and going back to the older program.
+- An override, and then a restore after which a disk from before it came back.
 
 ## What is still open
 

@@ -44,4 +44,7 @@ The same was already true with three voters. No format has changed.
 
 ## The attack
 
-Not yet made.
+An independent check found no fault. By reading, the new condition matters only to a node that knows of exactly two voters and is neither, and two informed witnesses still end its wait.
+
+It ran the case of the cost on four real nodes, just after an override had left two voters. The two nodes waited for the dead one, and named it. After `--gone` they asked for `--first-round` too.
+The program from before the fix also waited there, and asked for the same. The check could not keep a node without a vote running beside two voters in any other way, since a drained one stops. It ran no thief.

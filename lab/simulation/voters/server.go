@@ -95,6 +95,7 @@ func (s *server) log() recovery.Log {
 }
 
 func (s *server) describe(r *recovery.Report) {
+	r.IsRunning = true
 	if s.db.applied.At.After(r.Membership.At) {
 		r.Membership = s.db.applied
 	}

@@ -17,3 +17,26 @@ func TestARottenVoterMayContinueAFoundersFirstDatabase(t *testing.T) {
 		t.Errorf("promise 10: only c has the writes, and the obstacle is %q", c.obstacle)
 	}
 }
+
+// Bug 227. The member of a runs, but has no leader yet. Then c is initialized again, and draws a higher origin.
+func TestFoundersTakeTheOriginOfAMemberThatRuns(t *testing.T) {
+	first := func(name string, origin uint64) Report {
+		return Report{Name: name, Log: &Summary{Last: Genesis, Term: 1, Members: membersNamed("abc"), Origin: origin}}
+	}
+	running := first("a", 5)
+	running.IsRunning = true
+	for _, test := range []struct {
+		own, other, a Report
+		want          string
+	}{
+		{first("b", 3), first("c", 7), running, "a"},
+		{first("c", 7), first("b", 3), running, "a"},
+		{first("b", 5), first("c", 7), running, "b"}, // It has taken that log, and may now vote.
+		{first("b", 3), first("c", 7), first("a", 5), "c"},
+	} {
+		if c := compare(test.own, []Report{test.other, test.a}); c.obstacle != "" || c.newest.Name != test.want {
+			t.Errorf("%s would take the log of %s, not of %s; the obstacle is %q",
+				test.own.Name, c.newest.Name, test.want, c.obstacle)
+		}
+	}
+}

@@ -124,7 +124,8 @@ type Membership struct {
 	Members Members
 	Grown   bool `json:",omitempty"` // the last change of the voters was a promotion
 	// Origin is a random number, which tells a ledger from another that was founded with the same kits, or restored
-	// with the same first round. Each founder draws one, and all of them then take the log with the highest.
+	// with the same first round. Each founder draws one, and all of them then take the log with the highest,
+	// or that of a member which already runs.
 	// It is zero in a ledger that an older program founded.
 	Origin uint64 `json:",omitempty"`
 }
