@@ -1,6 +1,6 @@
 # Bug 226: Workloads that lose two disks can fail by their timing
 
-Status: mended.
+Status: partly mended. The second way is [bug 7](07-evidence-of-a-loss.md), which is open, so the first round of `rollback.toml` can still fail if its third voter stalls.
 
 ## How it showed
 
@@ -20,13 +20,15 @@ In both, the test asked for more than [the guarantees](../../docs/guarantees.md#
 
 Only the bench and the tests have changed.
 
-1. In a round in which one fault wipes or rolls back two disks, the bench's banks go on offering lost pieces until the audit ends. After any other fault, rot included, they do not, so they hide no other loss. The round must still publish, and be read and audited.
+1. If one fault wipes or rolls back two disks after the close, the bench's banks go on offering lost pieces until the audit ends. A bank whose receipt was 10 s old at the fault does not, unless an earlier fault of the round had struck or a node had been unfit. After any other fault, rot included, no bank does. The round must still publish, and be read and audited.
 2. Nothing was changed for the second way, which is bug 7. With five nodes the workload passed 36 runs of 36 beside a frozen node, but that is an easier test, so it keeps its four. It has never failed so without a freeze that was put there on purpose.
    `TestReceiptsOutliveTwoOldDisksOfThreeIfTheThirdHasThem` is new, and shows the case that is promised.
 
 ## The tests
 
-With the change, the late fault beside a slow disk passed 20 runs of 20. These runs depend on timing, so they are not among the tests.
+`TestBanksBringBackAResultThatOnlyTwoLostDisksHad` keeps the third replica dead for a round, and empties the other two stores as the download begins. Without the banks' help it hangs until its limit.
+`TestBanksHelpAfterAPublicationOnlyWhereNothingIsPromisedWithoutThem` has the cases in which they may and may not help.
+With the first form of the change, the late fault beside a slow disk passed 20 runs of 20.
 
 ## What it cost
 
@@ -34,4 +36,7 @@ Nothing in the product.
 
 ## The attack
 
-Not yet made.
+An independent check found that the first form of the fix was less strict than the test that it replaced, narrowed it, and added the two tests above. [Its verdicts](../checked-tests/two-lost-disks.md) say how.
+
+It also rolled back two nodes of three at the publication, on a loaded machine, while one node's link carried 0.03 MB/s. Seven runs of sixteen failed. In five the ledger had lost writes, and in one of those the round published twice. The other two hung, and their logs were not kept.
+That is bug 7, for which the third voter need only be slow.

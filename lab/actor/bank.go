@@ -122,6 +122,8 @@ type Turn struct {
 	traffic  Traffic
 	receipt  *history.Update
 
+	// receiptAt is on the recorder's clock.
+	receiptAt        atomic.Int64
 	runs, failedRuns atomic.Int64
 }
 
@@ -221,6 +223,7 @@ func (t *Turn) SubmitOnce(ctx context.Context, limit time.Duration, u remote.Upl
 		defer t.mu.Unlock()
 		if t.receipt == nil {
 			t.receipt = e.Receipt
+			t.receiptAt.Store(int64(t.Now()))
 			t.Receipts.Add(1)
 		}
 		return err

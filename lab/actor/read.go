@@ -73,9 +73,14 @@ func (t *Turn) Await(ctx context.Context) (p *remote.Publication) {
 
 // KeepMending offers the pieces that a published round has lost, until ctx ends.
 // A real bank does that while its download is held up, and at its next call.
-func (t *Turn) KeepMending(ctx context.Context) {
+// This one does so only while since gives a time other than 0, and its receipt is no older than that.
+func (t *Turn) KeepMending(ctx context.Context, since func() time.Duration) {
 	const every = 6 * time.Second
+	defer t.Cluster.CloseIdle()
 	for clock.Sleep(ctx, every) {
+		if from := since(); from == 0 || time.Duration(t.receiptAt.Load()) < from {
+			continue
+		}
 		if need := t.Cluster.NeedOfUpdate(ctx, t.Number, timing.LedgerRequest); need.IsLacking() {
 			t.resend(ctx, need)
 		}

@@ -266,6 +266,7 @@ func (in *Injector) follow(r *roundFaults, p *pending) {
 			s.Why = err.Error()
 			return
 		}
+		s.Done = time.Now()
 		s.Unread = p.At.Kind == workload.AtDownload &&
 			!slices.ContainsFunc(nodes, func(node string) bool { return slices.Contains(awaited, node) })
 		in.logf("round %d: %s struck %v", r.n, p.Fault, nodes)

@@ -23,6 +23,8 @@ type Strike struct {
 	At       time.Time `json:"at,omitzero"`
 	AfterS   float64   `json:"after_s,omitempty"` // since the opening
 	HealedAt time.Time `json:"healed_at,omitzero"`
+	// Done is when the fault had surely struck, which it began to do at At.
+	Done time.Time `json:"-"`
 	// Unread is set if a fault during the download struck only nodes from which
 	// no reader wanted anything, as when the ledger's leader holds no shard.
 	Unread bool `json:"unread,omitempty"`
