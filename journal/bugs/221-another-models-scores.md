@@ -14,7 +14,7 @@ The question that is summed with the scores named the round of training, and not
 ## The fix
 
 The question names the trained model too. A loop whose round has another model's answers logs that the questions were mixed, and has no scores for that round.
-A loop of your own passes the name as `scoring.score(round, model)`.
+A loop of your own must pass the name, as `scoring.score(round, model)`.
 
 ## The tests
 
@@ -26,5 +26,8 @@ The question's hash is another, so there are no scores until all banks have this
 
 ## The attack
 
-An independent check ran the tester's case again, and got no wrong score. From the code alone: a loop of your own that does not pass the name asks about `default`.
-So two such loops on one summed model can still get each other's scores.
+An independent check ran the tester's case again, and got no wrong score. But a loop of your own that did not pass the name asked about `default`.
+A second check ran two such loops on one summed model, and the model whose true score was 0 got the other's 1.
+
+The name is now required, so `scoring.score(round)` raises `TypeError`. `test_a_loop_of_your_own_must_name_the_model_that_it_scores` fails without that.
+The package cannot check that the name is true: two loops that give the same one ask the same question.

@@ -82,3 +82,18 @@ def test_a_loop_does_not_get_the_scores_of_another_model(caplog: pytest.LogCaptu
         second = run("cards", [0.9, 0.1], lambda _: first.update(run("default", [0.1, 0.9])))
     assert (first, second) == ({1: 1}, {})
     assert "did not all ask the same" in caplog.text
+
+
+def test_a_loop_of_your_own_must_name_the_model_that_it_scores() -> None:
+    """Bug 221. Two loops that named none asked the same question, and got each other's scores."""
+    with sealedsum.local_cluster(sealedsum.Scoring.layout(), banks=1) as cluster:
+        (bank,) = cluster.banks()
+        good = sealedsum.Scoring(bank, lambda: ([0, 1], [0.1, 0.9]))
+        bad = sealedsum.Scoring(bank, lambda: ([0, 1], [0.9, 0.1]))
+        good.prepare()
+        bad.prepare()
+        with pytest.raises(TypeError, match="model"):
+            good.score(1)  # type: ignore[call-arg]
+        good.score(1, "default")
+        assert bad.score(1, "cards") is None
+    assert good.history[1].roc_auc == 1
