@@ -92,8 +92,8 @@ While a round has no full manifest, each node refuses each of its banks once ([b
 - A program stops if its untrained model's types cannot hold the saved head ([bug 216](bugs/216-a-head-cut-down-to-integers.md)).
 - A renewal that seals an unpublished key to a revoked bank is refused until that bank is struck off ([bug 218](bugs/218-a-renewal-for-an-expelled-bank.md)).
 - `SharedBase` stops if the model gains a tensor later, even a cache, unless that is not persistent ([bug 219](bugs/219-a-tensor-that-comes-late.md)).
-- A loop's scores name the trained model, so there are none until all banks have upgraded ([bug 221](bugs/221-another-models-scores.md)).
-- With a shared buffer or mask, each start or task decrypts the last update once more. A bank that does not train such a tensor ignores a move within the error bound, so its base can differ from the others' by that, or by FedAdam's step from it ([bug 223](bugs/223-noise-in-a-mask.md)).
+- A loop's scores name the trained model, so there are none until all banks have upgraded, and a loop of your own must pass that name ([bug 221](bugs/221-another-models-scores.md)).
+- With a shared buffer or mask, each start or task decrypts the last update once more. A bank that does not train such a tensor ignores a move within the error bound, so its base can differ from the others' by that, or by FedAdam's step from it ([bug 223](bugs/223-noise-in-a-mask.md)). Such moves never add up ([bug 228](bugs/228-small-moves-never-add-up.md)).
 - `round resume` makes three more calls, and has two more refusals, each with a way on ([bug 220](bugs/220-a-drained-name-comes-back.md), [bug 225](bugs/225-a-newer-backup-after-a-resume.md)).
 
 ## Formats

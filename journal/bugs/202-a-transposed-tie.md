@@ -65,3 +65,7 @@ whose heads start as copies of slices, and whose biases start at zero and take o
 **But the mend refused an honest script in its second round.** That kept FedProx's anchor, a copy of the average, in a private buffer, and trained few rows of a large embedding. The other rows matched the anchor.
 A value now counts only where the shared tensor has left the average, since nothing has been overwritten elsewhere. The script then ran all its four rounds.
 `test_a_private_copy_of_the_average_is_not_refused_if_training_moves_few_rows` fails without that.
+
+**Can a test fail by chance?** A second check ran that script again, and replayed the training of the tests in `test_slices_among_copies.py` with simulated noise. The threshold is 48 bits.
+The six cases that must be refused scored at least 220 in 200 runs each. Their first rounds, and 1,574 runs of the honest model, scored no evidence at all.
+The examples were not replayed. The threshold remains an estimate, and no proof that an honest script is never refused.

@@ -1,6 +1,6 @@
 # Bug 223: One round's noise removed an attention mask
 
-Status: mended.
+Status: mended. The fix caused [bug 228](228-small-moves-never-add-up.md), which is open.
 
 ## How it showed
 
@@ -44,3 +44,7 @@ two banks on a real cluster had the same base after every round. It found two fa
 
 **Banks can now hold slightly different bases,** if one keeps a tensor exact and another loads its average. That was seen when only one bank trained the tensor by tiny steps, and when only one bank's model made the buffer that `initial=`'s file has.
 Without FedAdam they differed by less than the error bound, which was 1e-5. With it they differed for one round by Adam's step: 6e-5 with the default `lr`, and 0.002 with `lr=0.3`.
+
+**A second check** tried to break those two mends by reading them and running their tests, and found no fault. With weights of 99 and 1 it found that the difference between the banks
+can last, and that real moves can be lost. That is [bug 228](228-small-moves-never-add-up.md), which also says why this fix stays.
+Noise alone did not come to the bound: among 2 million values of a mask, in each of three rounds, the largest was 0.87 of it.

@@ -87,3 +87,20 @@ def test_a_mask_stays_exact_when_the_next_round_has_a_finer_tolerance(tmp_path: 
             given = task(cluster.banks()[0], initial, after)
             assert np.array_equal(given.model["mask"], MASK)
             assert given.submit(given.model, 1)
+
+
+class Frozen(Exception):
+    """A tensor has not followed its average."""
+
+
+@pytest.mark.xfail(strict=True, raises=Frozen, reason="bug 228")
+def test_small_moves_add_up_in_a_tensor_that_only_a_light_bank_trains() -> None:
+    """Each round moves the average by a fifth of the tolerance, so eight must move it beyond that."""
+    with sealedsum.local_cluster({"mask": MASK}, banks=2, tolerance=1e-3) as cluster:
+        banks = cluster.banks()
+        for after in range(8):
+            for bank, step, weight in zip(banks, (0, 0.02), (99, 1), strict=True):
+                given = task(bank, {"mask": MASK}, after)
+                assert given.submit({"mask": given.model["mask"] + step}, weight)
+        if (task(banks[0], {"mask": MASK}, 8).model["mask"] - MASK).mean() < 1e-3:
+            raise Frozen
