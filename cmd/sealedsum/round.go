@@ -146,9 +146,9 @@ func checkNoRevokedNode(ctx context.Context, first *remote.Cluster) error {
 	if names == nil {
 		return nil
 	}
-	if len(names) > 1 && len(ledger.Head.Nodes)-len(names) < 2 { // An order takes two nodes.
+	if len(names) > 1 { // An order takes two nodes, and the ledger most of its voters.
 		return refusal.New(refusal.BadRequest, "%s were removed or revoked by orders that this cluster has lost, "+
-			"and banks refuse what they sign; too few nodes are left without them, so restore again, with other "+
+			"and banks refuse what they sign; revoking them all could stop the cluster, so restore again, with other "+
 			"names and a higher first round", strings.Join(names, ", "))
 	}
 	return refusal.New(refusal.BadRequest, "%s was removed or revoked by an order that this cluster has lost, "+

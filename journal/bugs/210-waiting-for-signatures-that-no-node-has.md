@@ -52,6 +52,9 @@ A node of the second group stored what it had found beside its own file, and so 
 That is mended: an answer may repeat a signature (`Covers` in `record/consents.go`). `TestNobodyWaitsForSignaturesBecauseANodeHasOthersTwice` fails without that, and the case on real nodes now passes.
 `TestConsentsCoverRepeatsAndNoDamage` shows that a damaged answer still does not count.
 
+A further independent check of that mend found no fault. It ran the case once on six real nodes, and then emptied each disk of the second group when the status called that safe. Every node had all the remaining signatures each time.
+By reading, each byte of an answer must still belong to a signature that was checked. A liar gains nothing by a repeat, since it could always leave signatures out.
+
 The other cases began with a restore from a backup that lacked signatures, and nobody lied.
 
 | case | what happened |
