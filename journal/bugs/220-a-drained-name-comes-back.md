@@ -42,6 +42,6 @@ An independent check ran the tester's case again, and the same with an added mod
 - **With two drained names among three, the refusal said to revoke them**, one after the other. That left a cluster that could take no order, and commands that said to try again. A second restore worked.
   If several such names would leave fewer than two nodes, the refusal now lists them, and says only to restore again. The script `too-many-names-that-were-drained` fails without that. It refuses nothing that passed before.
 
-A second independent check followed the refusal's advice with two drained names among four. In two runs of two, the second revocation came just after the first and did not finish. In the run whose logs were read, it took one of the two voters that were left. Four nodes have three voters, and a revoked node exits at once.
+A second independent check followed the refusal's advice with two drained names among four. In two runs of two the ledger then stopped answering: once after the resume, and once during the second revocation. In the latter, that revocation came 0.2 s after the first, and took one of the two voters that were left. Four nodes have three voters, and a revoked node exits at once.
 So the refusal now says to restore again whenever there are several such names. The script `two-drained-names-among-four` fails without that. Only the advice has changed.
 By reading, an operator who has already revoked all but one of them is still told to revoke the last.
