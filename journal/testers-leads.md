@@ -45,7 +45,7 @@ The testers of facee1e6, and the checks of the mends that followed, left these. 
 - By reading: after [bug 198](bugs/198-another-federations-ledger.md), an order by the other federation's operator may spoil the true chain of orders for good. This one was [tried later](bugs/198-another-federations-ledger.md#another-federations-orders), and did not show.
 - Seen in [bug 193](bugs/193-a-superseded-node-says-it-is-ready.md): a bank that keeps getting a void ack does not turn to the third replica.
 - A node whose `node.toml` has an address that its certificate lacks says that it is ready, but the next node that is moved then waits for it. No page says how to move a node.
-- Just after an override has left two voters, and while the dead node is not drained, a plain restart of one voter waits for the dead node or for another override, and says so. Seen once each before and after the mends of bugs 198 and 222.
+- Just after an override has left two voters, and while the dead node is not drained, a plain restart of one voter waits for the dead node or for another override, and says so. Seen once each before and after the mends of bugs 198 and 222. A later check saw it in ten runs of ten, both before and after bug 198's second fix.
 - Seen once, with no control: one node of three was paused for 70 s and lost its vote, and another was killed just before it woke. The ledger then waited for the dead one, and said so.
 - Seen in one run, beside 32 busy processes: a straggler had sent only 5% at the close. That may be [bug 120](bugs/120-a-rush-holds-a-straggler-back.md).
 - Seen: if a node cannot write its note of an override, `/readyz` asks for the command again, and does not name the disk ([bug 183](bugs/183-a-voter-that-missed-an-override.md#the-attack-on-the-mends)).
