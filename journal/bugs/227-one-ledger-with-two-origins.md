@@ -36,7 +36,7 @@ An independent check found no fault in this fix, or in the one that it mends.
 
 It founded 459 clusters of real nodes, and 512 in the voter package's harness, with three, five or seven nodes, on cores that were overloaded. The starts were plain or staggered, or one founder was late, killed or paused, or all were killed, or links were cut.
 Each founding was followed by a full stop. Every cluster had one origin, and no start took more than 11 s once the faults had ended. So many runs cannot rule out a fault that shows once in a thousand.
-After the third fix of bug 198 it founded 148 more on real nodes, each with an order and a restart of one node. No node was refused.
+After the third fix of bug 198 it founded 152 more on real nodes, each with an order and a restart of one node. No node was refused.
 
 Each of the seven kinds of run in the voters' simulation passed 3,000 new seeds. The steered case passed again. The test fails without `firstLogToTake`, but by reading no test would notice if a real member stopped saying that it runs.
 
