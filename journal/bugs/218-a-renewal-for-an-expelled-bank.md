@@ -25,6 +25,9 @@ The authority is offline, so nothing can stop it from writing such a file. Whoev
 The script `renewal-from-an-old-authority-gives-no-revoked-bank-a-key` in `TestKeysAndPlans` fails without the fix. It has a revoked name and a revoked serial number, and does what the refusal says.
 The tester's case now passes.
 
+`TestAnExpelledBankGetsNoNewKey` failed with the fix, since it had such a renewal published. To let through a key that no order names yet was tried, and the script above then failed: that key's own file can be published afterwards.
+So that test now expects the refusal. What else it checked of the renewal is in `TestARenewalLeavesOutAnExpelledBank` and `TestARenewalNeverMovesTheRoundsToAKeyThatWasNotPublished`.
+
 ## What it cost
 
 A renewal is also refused if the authority made a key, a bank was revoked before that key was published, and the bank has not been struck off. That key had to be replaced anyway. No format has changed.

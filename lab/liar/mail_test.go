@@ -208,14 +208,31 @@ func TestAnExpelledBankGetsNoNewKey(t *testing.T) {
 	must.Do(os.WriteFile(file, must.Get(json.Marshal(bundle)), 0o644))
 	v.wantOutput("publish "+file, v.OperatorKit(), "should have 8 letters")
 
-	// A renewal never moves the rounds to that key, and the bank cannot ask for its letter.
+	// A renewal has that key too, so it is refused as well.
 	must.Get(v.dealer().Renew(file, time.Now().Add(time.Hour)))
-	if output := v.run("publish "+file, v.OperatorKit()); !strings.Contains(output, `"left_out":["bank-0004"]`) ||
-		strings.Contains(output, `"key"`) {
-		t.Error(output)
-	}
+	v.wantOutput("publish "+file, v.OperatorKit(), "--strike-off bank-0004")
 	_, err := remoteOf(v.BankKit(3)).Conn("node-1").Mail(v.ctx, 0, 1)
 	v.want("its mail", err, refusal.Forbidden, "revoked")
+}
+
+func TestARenewalLeavesOutAnExpelledBank(t *testing.T) {
+	v := newVictim(t, nil)
+	must.Get(operate.Revoke(v.ctx, v.operator, round.Revocation{Role: "bank", Name: "bank-0004"}))
+	file := filepath.Join(t.TempDir(), "mail")
+	must.Get(v.dealer().Renew(file, time.Now().Add(time.Hour)))
+	v.wantOutput("publish "+file, v.OperatorKit(), `"left_out":["bank-0004"]`)
+	_, err := remoteOf(v.BankKit(3)).Conn("node-1").Mail(v.ctx, 0, 1)
+	v.want("its mail", err, refusal.Forbidden, "revoked")
+}
+
+func TestARenewalNeverMovesTheRoundsToAKeyThatWasNotPublished(t *testing.T) {
+	v := newVictim(t, nil)
+	file, _ := v.newKey(nil)
+	must.Get(v.dealer().Renew(file, time.Now().Add(time.Hour)))
+	if output := v.run("publish "+file, v.OperatorKit()); !strings.Contains(output, `"letters"`) ||
+		strings.Contains(output, `"error"`) || strings.Contains(output, `"key"`) {
+		t.Error(output)
+	}
 }
 
 func TestAKeyWithOtherLimitsNeedsEachBanksConsent(t *testing.T) {
