@@ -80,10 +80,16 @@ The putting back of orders is unchanged. One liar cannot make a node exit, since
 A ledger that has had a restore, or an override with `--first-round`, raises no objection, since an old disk must still bring its orders there.
 
 `TestADiskFromATrialDoesNotBringTheTrialsOrders` was expected to fail, and had no way to end but that failure. It now waits for the node's exit, twice, and then has it join with an empty disk. Without the fix it still loses round 1.
-`TestWhoseWordOfAnotherFoundingKeepsANodeFromStarting` shows that the check goes no further. In the case on five real nodes, run once, that node stayed out and all five rounds were fetched. Nobody else has attacked this fix yet.
+`TestWhoseWordOfAnotherFoundingKeepsANodeFromStarting` shows that the check goes no further. In the case on five real nodes, run once, that node stayed out and all five rounds were fetched.
 
 It costs a node that has orders one question to each voter as it starts, and up to 5 s if most of them neither answer nor refuse the connection. No format changes.
 By reading: should one ledger ever have two origins, a voter of the minority exits at its next start, and needs an empty disk. The majority runs on.
+
+An independent check attacked this fix on real processes, once for each case, and the tester's case passed again. No honest node with orders exited after a restart, a full stop, an old disk,
+an empty or rotten ledger folder, an override, a restore, or a disk from before that restore. With one of five nodes paused, a restarted node was ready in 0.4 s. Growth, drains and lying nodes were not run.
+
+**The check can miss a trial's disk although the others run.** On overloaded cores, one run of the test lost round 1. The node had started a quarter of a second after the kill, so the limit of 5 s was not the cause.
+The cause is not known. See [the check of the tests](../checked-tests/a-trials-orders.md).
 
 ## What is still open
 
