@@ -66,7 +66,6 @@ While a round has no full manifest, each node refuses each of its banks once ([b
 - A lying node can make a voter recover again, as often as it likes ([bug 192](bugs/192-two-processes-with-one-vote.md)). A stray second process of a node can void its acks every 30 s ([bug 193](bugs/193-a-superseded-node-says-it-is-ready.md)).
 - Each federation needs an existing etcd of its own, and whoever can write to that can keep nodes from starting ([bug 198](bugs/198-another-federations-ledger.md)).
 - After a full stop, one disk from another founding keeps the ledger waiting until an operator empties it ([bug 198](bugs/198-another-federations-ledger.md#the-second-fix)).
-- A node that has kept orders starts up to 5 s later if most voters neither answer nor refuse its connection ([bug 198](bugs/198-another-federations-ledger.md#the-third-fix)).
 - `publish` of a key, `model reshape`, `model add`, `bank cap` and `bank enrol` read from a second node before they sign. With one node frozen, `publish` for six models took 25 s ([bug 188](bugs/188-an-order-that-is-held-back.md), [bug 189](bugs/189-a-reshape-believes-one-node.md)).
 - Nodes need `node refresh --from` before the last node that their kits name is removed ([bug 201](bugs/201-read-only-kits-and-other-formats.md)).
 - A node cannot start while an earlier process still hangs on its data folder, even in another container ([bug 224](bugs/224-two-processes-on-one-data-folder.md)).

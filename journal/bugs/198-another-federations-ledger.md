@@ -68,40 +68,20 @@ Another independent check attacked this fix on real processes, and found [bug 22
 - A founding by older and newer programs together, a rolling upgrade of a ledger with no origin, and going back to the older program.
 - An override, and then a restore after which a disk from before it came back.
 
-## The third fix
+## A third fix, which was undone
 
-**The trial's disk also has the trial's orders.** With the same kits they bear the true operator's signature, and name nothing but the genesis, which is the same too. When that disk joined a ledger that was running, the node took the true log.
-But it then put back the orders that this ledger seemed to have lost. On five real nodes, the trial's `retain_rounds` of 2 expired three of five true rounds.
+It was for the trial's orders, below. As it started, a node with kept orders asked its voters which ledger they ran, and exited if most of them ran one of another origin (cd3c142). The case on five real nodes then passed, and an independent check saw no honest node exit.
 
-Now a node that has kept orders asks the voters that it remembers which ledger they run (`voter/founding.go`). It does so as it starts, before it greets them, answers anybody or connects to the ledger.
-It exits, and says that the cluster "was founded twice", if most of them, and at least two, run a ledger with another origin than its own log has. It deletes nothing, so its next start ends in the same way.
-
-The putting back of orders is unchanged. One liar cannot make a node exit, since it takes two, each known by its certificate. Nor can it do so through what the node remembers, since the node's own log decides.
-A ledger that has had a restore, or an override with `--first-round`, raises no objection, since an old disk must still bring its orders there.
-
-`TestADiskFromATrialDoesNotBringTheTrialsOrders` was expected to fail, and had no way to end but that failure. It now waits for the node's exit, twice, and then has it join with an empty disk. Without the fix it still loses round 1.
-`TestWhoseWordOfAnotherFoundingKeepsANodeFromStarting` shows that the check goes no further. In the case on five real nodes, run once, that node stayed out and all five rounds were fetched.
-
-It costs a node that has orders one question to each voter as it starts, and up to 5 s if most of them neither answer nor refuse the connection. No format changes.
-By reading: should one ledger ever have two origins, a voter of the minority exits at its next start, and needs an empty disk. The majority runs on.
-
-An independent check attacked this fix on real processes, once for each case, and the tester's case passed again. No honest node with orders exited after a restart, a full stop, an old disk,
-an empty or rotten ledger folder, an override, a restore, or a disk from before that restore. With one of five nodes paused, a restarted node was ready in 0.4 s. Growth, drains and lying nodes were not run.
-
-**The check can miss a trial's disk although the others run.** On overloaded cores, one run of the test lost round 1. The node had started a quarter of a second after the kill, so the limit of 5 s was not the cause.
-The cause is not known. See [the check of the tests](../checked-tests/a-trials-orders.md).
+But the node asked only once, and took silence for no objection, so it still brought the orders if the others were paused just then. And on overloaded cores it missed the disk in one run of six, although the others ran.
+The cause of that was not found. Its test could thus fail now and then, and loosening the test would have hidden a real loss, so the fix was undone. See [the check of its tests](../checked-tests/a-trials-orders.md).
 
 ## What is still open
 
-**The check is made once, and silence is no objection.** If the running voters are paused or cut off just as the node starts, it goes on, and brings the trial's orders once they are back.
-`TestADiskFromATrialThatStartsAloneDoesNotBringTheTrialsOrders` shows it, and is expected to fail. The node cannot simply wait for their answers: after a full stop each would wait for the others, and an override must work without them.
-Holding back only its use of the ledger, and the orders that it shows, was not tried. That would change every restart, and the defence against [deleted orders](135-deleted-order-goes-unnoticed.md).
+**The trial's disk also has the trial's orders.** With the same kits they bear the true operator's signature, and name nothing but the genesis, which is the same too. If that disk joins a ledger that is running, the node takes the true log.
+But it then puts back the orders that this ledger seems to have lost. On five real nodes, the trial's `retain_rounds` of 2 expired three of five true rounds.
+`TestADiskFromATrialDoesNotBringTheTrialsOrders` shows it on three, and is expected to fail.
 
-By reading only, the trial's orders also still come in these cases:
-
-- The node had no vote in the trial, and so has no log. Or its note of the voters is lost, or most of those have no vote in the true ledger.
-- Either ledger has had a restore or an override with `--first-round`, or older programs founded both.
-- The cluster has fewer than three voters, or uses an existing etcd.
+The one fix that was tried for it is above. Another has not been tried: a node could stay out until it has compared its disk's origin with the running ledger's. But it needs its kept orders before it opens a port, to know who is revoked, and it must still bring them to a restored ledger, whose origin differs too.
 
 By reading only, a trial's log can still replace the ledger in two cases:
 
