@@ -36,6 +36,21 @@ None of these was run. As they are described, each costs time, and none loses da
 The testers also named things that they never tried: two processes with one node's kit, an external etcd of several members, 50 nodes or more, a real SuperLink, and FLARE under faults. Later testers tried all of those, FLARE only in its simulator.
 A lead that stood in this list, about a read-only kit and new private keys, became [bug 204](bugs/204-new-keys-cut-a-node-off.md).
 
+## Two revocations back to back
+
+The check of [bug 220](bugs/220-a-drained-name-comes-back.md#the-attack) suspected that revoking two of three voters, one just after the other, stops the ledger, and that `revoke` does not refuse it. That is so. It was tried at 46ca4cac, with no restore and no fault.
+
+| nodes | between the two commands | what followed |
+| --- | --- | --- |
+| 4 | no wait | In three trials of three the ledger stopped, and the second command said to try again. |
+| 3 | no wait | The same, in one trial. |
+| 4 | 15 s, and 30 s | The ledger went on in both. |
+| 5 | no wait | The ledger went on, in one trial. |
+
+A revoked node exits at once, and the first one's vote has not moved by then. Against §A5, the rounds then wait for an operator.
+In the one trial that went further, [the override](../docs/runbook.md#sealedsumledgerunavailable) with `--gone node-1,node-2 --disks-are-current` brought the ledger back with both orders. The earlier round was unchanged, and the next published.
+It is not mended. Revoke voters one at a time, and wait until the first one's vote has moved.
+
 ## Later leads
 
 The testers of facee1e6, and the checks of the mends that followed, left these. Nobody has followed up those in the lists, so none has a number or a test. Those that were only read may be wrong.

@@ -45,3 +45,6 @@ An independent check ran the tester's case again, and the same with an added mod
 A second independent check followed the refusal's advice with two drained names among four. In two runs of two the ledger then stopped answering: once after the resume, and once during the second revocation. In the latter, that revocation came 0.2 s after the first, and took one of the two voters that were left. Four nodes have three voters, and a revoked node exits at once.
 So the refusal now says to restore again whenever there are several such names. The script `two-drained-names-among-four` fails without that. Only the advice has changed.
 By reading, an operator who has already revoked all but one of them is still told to revoke the last.
+
+A third independent check read that change (dc1ac47a), and found no fault in it. It refuses the same resumes as before, and all four scripts of `TestResume` passed. The new advice is on the safe side: with five nodes, two revocations back to back did not stop the ledger in one trial.
+With four they did, in three trials of three and with no restore, so [the cause is in `revoke` itself](../testers-leads.md#two-revocations-back-to-back).

@@ -22,3 +22,17 @@ These ran with the race detector, on five cores of a heavily loaded machine.
 | `TestReceiptsOutliveTwoOldDisksOfThreeIfTheThirdHasThem` | 25 runs of 25 passed. It waits until the third node has the same revision, and has summed and reported both receipts. |
 | `TestAResultOutlivesRotOnBothDisksBeforeTheThirdHasIt` | 25 runs of 25 passed. The rot passes over files that are deleted meanwhile. |
 | `TestASecondProcessIsKeptOffARunningNodesDataFolder` | 25 runs of 25 passed. It has no fixed wait of its own, and the second process takes any free ports. |
+
+## A check of the narrower form
+
+A third person read 6d7caf88, and changed nothing.
+
+**It is as strict as the test before 273781bd wherever a promise applies.** No bank helps after a publication unless one fault took two disks, and ended no earlier than 0.1 s before the close.
+Even then a receipt that was 10 s old gets no help in a healthy cluster, which is the case of §S3. The round must still publish, and be read and audited.
+"Healthy" is taken narrowly: one node that was down or slow at any time in the round before the fault lets every bank help, even if it holds none of the lost pieces. §S3 promises nothing then.
+
+**By reading, its timing rules add no failure that the old test did not have**, since the old banks never helped. A result is published only after its close, so a fault that takes a published result always counts as after the close.
+Two ways to fail by timing are left. One is bug 7, as above. The other needs a receipt that is 10 s old, and a third replica that still lacks its piece although the status shows every node as fit.
+That would break §S3, so the test should fail then. It was not seen, and not provoked.
+
+Without the race detector, on a loaded machine, the three workloads passed twice each, and the two new tests three times each.
