@@ -49,7 +49,7 @@ The check of [bug 220](bugs/220-a-drained-name-comes-back.md#the-attack) suspect
 
 A revoked node exits at once, and the first one's vote has not moved by then. Against §A5, the rounds then wait for an operator.
 In the one trial that went further, [the override](../docs/runbook.md#sealedsumledgerunavailable) with `--gone node-1,node-2 --disks-are-current` brought the ledger back with both orders. The earlier round was unchanged, and the next published.
-It is not mended. Revoke voters one at a time, and wait until the first one's vote has moved.
+It is [bug 229](bugs/229-two-revocations-back-to-back.md), and is not mended. Revoke voters one at a time, and wait until the first one's vote has moved.
 
 ## Later leads
 

@@ -234,3 +234,4 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [226](226-two-lost-disks-in-the-workloads.md) | Workloads that lose two disks can fail by their timing | partly mended |
 | [227](227-one-ledger-with-two-origins.md) | A founder that is initialized again gives one ledger two origins, and the next full stop needs an operator | mended |
 | [228](228-small-moves-never-add-up.md) | Small moves never add up in a tensor that most banks keep exact | open |
+| [229](229-two-revocations-back-to-back.md) | Two revocations back to back stop a ledger of three voters | open |
