@@ -62,3 +62,4 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed tests: the bench's banks after two lost disks](two-lost-disks.md)
 - [Changed tests: a bank's tries, two new cases, and the scripts of a drained node](a-banks-tries-and-two-new-cases.md)
 - [Changed tests: a trial's orders, and the name of a scored model](a-trials-orders.md)
+- [Changed tests: a refused renewal, and two revocations back to back](a-refused-renewal-and-two-revocations.md)
