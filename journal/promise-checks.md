@@ -2254,3 +2254,218 @@ The rows of §F13, §H5 and §V5 were completed by hand.
 | §V3 | held (answers: 3, cases: 1) |
 | §V4 | held in part: only what these scripts use (occasions: 9,738) |
 | §V5 | held in the trial above |
+
+## The whole check, at 83edd273
+
+Somebody who wrote none of the product ran `check_all.py --seed 957301 --jobs 12 --seconds 120` once, and 24 further runs beside it, all with new seeds. No script was changed, and no run was repeated.
+CI and a simulation shared the machine, whose load passed 600, so the runs had few rounds.
+
+**In 3,960 faults no sum was wrong, no published round changed, no receipt was lost beyond [what is excused](../lab/promises/README.md#what-is-excused), and no run stalled.
+But three of 86 cases failed, so the check as a whole failed, and one further run had a violation.** Two bugs are new: 230, below, and [229](bugs/229-two-revocations-back-to-back.md), which was found by hand just before.
+§V5 was not checked, since no release was built. It held at fce3a141.
+
+### What failed
+
+- **Two cases show open bugs.** In that of [bug 120](bugs/120-a-rush-holds-a-straggler-back.md) all five stragglers were left out, and in that of [bug 200](bugs/200-a-burst-starves-the-ledger.md) none of 300 banks got a receipt in time.
+- **`a-revoked-node-exits-wherever-it-was-at-the-time` failed at its first step, most likely through the script.** The revoked node did exit in time, with status 1. The script looks for the word "revoked" in the last line of the log and what follows it, cut to 1,500 characters.
+  That line was a longer trace of etcd hanging up on a caller, so whatever the node said next was cut off. The log was not kept, so its reason was not seen, and the case counts as failed. The script is not mended.
+  Six copies without the cut were then played, to look for such a trace. None had one. All 29 nodes that they revoked exited and said why; four copies passed, and two were stopped unfinished after 150 s.
+- **In run 957332 a node exited (`stays_up`, §F11).** Just after a restore it had got its disk from before that, with orders that the backup lacked. The operator's first new order came before it had put those back, so it exited once at the resume.
+  That exit is [given up](../lab/promises/promises.md#given-up) since [bug 131](bugs/131-a-node-sleeps-through-an-override.md#the-attack), but the script does not excuse it. Started again, the node caught up, and the rounds went on.
+
+**The logs of that run showed bug 230.** Until its exit, that node also carried out the operator's new orders at the end of its own old chain. The other nodes took those records for tampering.
+A script that slows such a node at its start repeated this in two trials of ten, and in none of ten without the old disk. In one of the two, the status still said "A node may be lying" after every node had been restarted.
+In both, every order that the operator had given after the restore was in the log, and the next round published.
+
+Eight earlier trials of that script had, by mistake, restored onto other ports. In the one whose logs were read, the node with the old disk had not joined in the 15 s that it ran, and said that the others did not answer. That was not followed up.
+
+### Further runs
+
+Runs 957321 to 957336 began new episodes for 600 s, and the others for 330 s. Most faults were kills, stops, pauses and cut links.
+There were also 279 single old or empty disks, 95 damaged files, 15 restores and 15 old disks of key holders. Runs 957331 to 957333 played overrides.
+
+| seed | cluster | rounds | faults | calls | violations |
+| --- | --- | --- | --- | --- | --- |
+| 957321 | `--nodes 3 --only storm-and-disk` | 49 | 207 | 8,882 | 0 |
+| 957322 | `--nodes 3 --only storm storm-and-disk` | 49 | 273 | 9,278 | 0 |
+| 957323 | `--nodes 3 --holders 4 --only storm-and-disk` | 46 | 366 | 9,260 | 0 |
+| 957324 | `--nodes 3 --holders 4 --only storm storm-and-disk` | 38 | 356 | 9,156 | 0 |
+| 957325 | `--nodes 3 --holders 4 --only storm-and-disk` | 49 | 347 | 9,504 | 0 |
+| 957326 | `--nodes 5 --only storm-and-disk` | 55 | 138 | 7,468 | 0 |
+| 957327 | `--nodes 5 --only storm storm-and-disk killed-catching-up` | 50 | 195 | 7,784 | 0 |
+| 957328 | `--nodes 5 --holders 4 --only storm storm-and-disk` | 36 | 257 | 7,790 | 0 |
+| 957329 | `--nodes 7 --groups 2 --only storm storm-and-disk` | 48 | 214 | 7,483 | 0 |
+| 957330 | `--nodes 7 --only storm-and-disk` | 53 | 192 | 7,488 | 0 |
+| 957331 | `--nodes 3 --only lossy-override needless-override revoked-runs revoked-restart disk-from-before-restore old-disks` | 75 | 20 | 9,582 | 0 |
+| 957332 | `--nodes 3 --only restore override lose-node revoke wipe rollback kill pause cut` | 35 | 37 | 8,761 | 1 |
+| 957333 | `--nodes 5 --only two-old-disks old-disks lossy-override disk-from-before-restore lost-result late-voter` | 58 | 11 | 8,270 | 0 |
+| 957334 | `--nodes 3 --only rot-in-turn` | 89 | 58 | 7,718 | 0 |
+| 957335 | `--nodes 3 --holders 4 --models cards --only restore old-holder wipe kill` | 140 | 30 | 14,661 | 0 |
+| 957336 | `--nodes 7 --groups 2 --only restore sums pieces partials consents manifests ledgers wipe kill` | 24 | 25 | 6,104 | 0 |
+| 957341 | `--nodes 3 --holders 4 --only storm-and-disk` | 52 | 245 | 6,827 | 0 |
+| 957342 | `--nodes 3 --holders 4 --only storm storm-and-disk` | 47 | 264 | 6,933 | 0 |
+| 957343 | `--nodes 3 --only storm-and-disk` | 74 | 120 | 7,224 | 0 |
+| 957344 | `--nodes 5 --only storm-and-disk` | 78 | 105 | 6,878 | 0 |
+| 957345 | `--nodes 7 --only storm storm-and-disk` | 50 | 162 | 6,228 | 0 |
+| 957346 | `--nodes 3 --models cards --only storm storm-and-disk` | 163 | 136 | 15,151 | 0 |
+| 957347 | `--nodes 5 --only rot-in-turn sums pieces partials manifests ledgers wipe kill` | 116 | 67 | 7,169 | 0 |
+| 957348 | `--nodes 3 --only rolling revoked-runs revoked-restart` | 111 | 24 | 7,763 | 0 |
+| all | | 1,585 | 3,849 | 203,362 | 1 |
+
+- **They had 21 exits.** One is that of run 957332. All the others said that the node was revoked, after an order to revoke or drain it.
+- **The cluster asked for one override that gives up rounds**, in run 957331, when two of three voters had lost their logs at once. §F3 is given up for that.
+- **One more override was for a node that was lost for good**, in run 957332, with three voters. That wait is excused, and nothing was lost.
+
+### The results
+
+The rows of §F2, §F11, §A5, §A7, §H5 and §V3 were completed by hand.
+
+`sealedsum version 0.1.0+83edd273 (protocol 12, kit 4, data 4, backup 5)`
+
+| seed | cluster | rounds | receipts | faults | calls | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 957301 | `--nodes 5 --edges 0.6` | 17 | 81 | 4 | 3,156 | 0 |
+| 957302 | `--nodes 3 --edges 0.6` | 13 | 62 | 3 | 2,669 | 0 |
+| 957303 | `--nodes 7 --groups 2 --disasters 0.3` | 31 | 158 | 6 | 4,213 | 0 |
+| 957304 | `--nodes 3 --holders 4 --disasters 0.3` | 14 | 70 | 10 | 2,373 | 0 |
+| 957305 | `--nodes 5 --models cards counts --disasters 0.3` | 99 | 458 | 7 | 10,396 | 0 |
+| 957306 | `--nodes 5 --profile standard --lifetime 240 --drills 0.5` | 17 | 82 | 3 | 1,974 | 0 |
+| 957307 | `--nodes 3 --edges 0 --drills 0 --disasters 0.3` | 14 | 74 | 12 | 1,690 | 0 |
+| 957308 | `--nodes 5 --holders 4 --models cards --drills 0.4` | 36 | 199 | 4 | 6,370 | 0 |
+| 957309 | `--nodes 7 --edges 0.6` | 12 | 66 | 2 | 2,029 | 0 |
+| 957310 | `--nodes 3 --only lost-before-drain wrong-clock` | 23 | 107 | 5 | 3,045 | 0 |
+| 957311 | `--nodes 5 --only lost-before-drain wrong-clock standby rolling impatient` | 26 | 128 | 8 | 2,453 | 0 |
+| 957312 | `--nodes 3 --holders 4 --only holder-shifts old-holder bank-state impatient` | 19 | 93 | 31 | 3,508 | 0 |
+| 957313 | `--nodes 3 --models cards --only reshape kill` | 41 | 197 | 2 | 3,773 | 0 |
+| 957314 | `--nodes 4 --only rot-in-turn` | 18 | 92 | 8 | 2,084 | 0 |
+| 957315 | `--nodes 3 --only revoke suspend rotate kill` | 12 | 54 | 6 | 2,183 | 0 |
+| all | | 392 | 1,921 | 111 | 51,916 | 0 |
+
+83 of 86 cases passed. Overrides that a cluster asked for: 1, and 1 for a node that was lost for good.
+
+| promise | result |
+| --- | --- |
+| §S1 | **broken** by open bug 13; otherwise held in part: only the campaign sees an fsync (answers: 1,906, cases: 1) |
+| §S2 | **broken** by open bug 177; otherwise held in part: only the campaign cuts the power (occasions: 1, cases: 1) |
+| §S3 | held in part: given up on fewer than five nodes (occasions: 1, cases: 2) |
+| §S4 | **broken** by open bug 1, 7, 13, 14, 15, 198; otherwise held (answers: 2,595, cases: 3) |
+| §S5 | held (occasions: 32) |
+| §S6 | held (cases: 1) |
+| §S7 | held in part: only the campaign fails an fsync (occasions: 3, cases: 1) |
+| §S8 | held (cases: 1) |
+| §S9 | held (cases: 1) |
+| §C1 | **broken** by open bug 7, 13, 14, 192; otherwise held (answers: 5,071, cases: 2) |
+| §C2 | held (answers: 3,422, cases: 1) |
+| §C3 | held (answers: 1,921) |
+| §C4 | held (answers: 3,557, cases: 1) |
+| §C5 | **broken** by open bug 1, 7, 104, 183, 192; otherwise held (answers: 11,990, cases: 5) |
+| §C6 | held (answers: 3,165, cases: 8) |
+| §C7 | held (occasions: 234) |
+| §C8 | held (occasions: 985, cases: 1) |
+| §C9 | held (answers: 113, cases: 2) |
+| §C10 | held (cases: 1) |
+| §R1 | **broken** by open bug 1, 7, 104, 192, 225; otherwise held (answers: 11,990, cases: 5) |
+| §R2 | held (answers: 3,165, cases: 1) |
+| §R3 | **broken** by open bug 1, 7, 192; otherwise held (answers: 20,801, cases: 4) |
+| §R4 | held (answers: 303, cases: 1) |
+| §R5 | **broken** by open bug 15; otherwise held (answers: 396, cases: 1) |
+| §R6 | **broken** by open bug 220; otherwise held (answers: 48,140) |
+| §R7 | held (answers: 6,246, cases: 1) |
+| §R8 | held (cases: 1) |
+| §Q1 | held (answers: 392, cases: 1) |
+| §Q2 | held (answers: 289, occasions: 6, cases: 3) |
+| §Q3 | **broken** by open bug 14; otherwise held (answers: 882, cases: 1) |
+| §Q4 | held (answers: 728) |
+| §Q5 | held (occasions: 792, cases: 1) |
+| §Q6 | held (answers: 207, cases: 2) |
+| §Q7 | **broken** by open bug 225; otherwise held (answers: 633, cases: 1) |
+| §Q8 | held (answers: 2,141, cases: 1) |
+| §Q9 | held (answers: 123) |
+| §Q10 | **broken** by open bug 115, 120, 137, 200; otherwise **a check of it failed**: `a-burst-at-starved-nodes-gets-receipts-or-refusals`, `nodes-that-cannot-keep-up-say-so-and-hold-no-straggler-back` |
+| §F1 | **broken** by open bug 192; otherwise held (answers: 46, cases: 1) |
+| §F2 | **broken** by open bug 1, 7, 20, 177, 192, 198, 230; otherwise held (occasions: 4, cases: 6) |
+| §F3 | **broken** by open bug 146; otherwise held in part: given up where lost disks may be a majority, a small cluster has lost a node, or key holders meet two histories (answers: 465, cases: 1) |
+| §F4 | held (occasions: 1, cases: 2) |
+| §F5 | **broken** by open bug 192, 198; otherwise held (occasions: 3, cases: 2) |
+| §F6 | **given up** for §F2 |
+| §F7 | held (occasions: 29) |
+| §F8 | held (occasions: 13, cases: 1) |
+| §F9 | held in part: only the campaign fails or hangs a disk (occasions: 4, cases: 1) |
+| §F10 | held in part: only the campaign slows a link (occasions: 10, cases: 1) |
+| §F11 | **broken** by open bug 164, 213; otherwise held in part: given up for a node that runs through a lossy override, or whose kept orders a restore has replaced, as in run 957332 (answers: 2, cases: 2) |
+| §F12 | held (occasions: 792, cases: 1) |
+| §F13 | **broken** by open bug 195; otherwise held (occasions: 5, cases: 1) |
+| §F14 | **broken** by open bug 104, 177, 183; otherwise held (occasions: 14, cases: 1) |
+| §F15 | held in part: the ledger's size is not followed (cases: 4) |
+| §F16 | held in part: only the limit of a minute (cases: 1) |
+| §F17 | held in part: one member, and only kills and lost disks (cases: 2) |
+| §A1 | held (occasions: 3) |
+| §A2 | held (occasions: 2, cases: 2) |
+| §A3 | held (occasions: 2, cases: 3) |
+| §A4 | **broken** by open bug 146; otherwise held (occasions: 2) |
+| §A5 | **broken** by open bug 1, 229; otherwise **a check of it failed**: `a-revoked-node-exits-wherever-it-was-at-the-time` |
+| §A6 | held (occasions: 2, cases: 1) |
+| §A7 | held in the further runs (answers: 41) |
+| §A8 | held (occasions: 4, cases: 1) |
+| §A9 | **broken** by open bug 225; otherwise held (occasions: 1, cases: 6) |
+| §A10 | **broken** by open bug 45, 220; otherwise held (occasions: 1, cases: 5) |
+| §A11 | held (answers: 113, cases: 1) |
+| §A12 | **broken** by open bug 160, 185; otherwise held in part: a round is given up after an expulsion (occasions: 20, cases: 1) |
+| §A13 | **a check of it failed**: `a-revoked-node-exits-wherever-it-was-at-the-time` |
+| §A14 | held (cases: 2) |
+| §A15 | held (cases: 1) |
+| §K1 | held in part: only letters (cases: 1) |
+| §K2 | **broken** by open bug 161, 195; otherwise held (occasions: 6, cases: 1) |
+| §K3 | held (cases: 1) |
+| §K4 | **broken** by open bug 45; otherwise held in part: a round is given up after an expulsion (occasions: 6, cases: 3) |
+| §K5 | held (answers: 123) |
+| §K6 | held (cases: 1) |
+| §K7 | held in part: only another bound (cases: 4) |
+| §K8 | held (cases: 1) |
+| §K9 | held in part: no expired certificate (cases: 1) |
+| §K10 | held (cases: 1) |
+| §M1 | held (occasions: 103, cases: 1) |
+| §M2 | held (occasions: 2, cases: 1) |
+| §M3 | held (cases: 1) |
+| §M4 | **broken** by open bug 172, 184; otherwise held in part: only memory (cases: 1) |
+| §X1 | held in part: only the key is searched for (occasions: 30) |
+| §X2 | held in part: only a fixed list of lies (cases: 4) |
+| §X3 | **broken** by open bug 55; otherwise held in part: only one operator's orders (cases: 1) |
+| §X4 | held in part: only a fixed list of lies (cases: 1) |
+| §X5 | held in part: no derived values (answers: 6,246, cases: 1) |
+| §X6 | held (answers: 392, cases: 3) |
+| §X7 | **broken** by open bug 45, 135; otherwise held in part: only a revoked node, and a deleted order (cases: 4) |
+| §X8 | held (cases: 1) |
+| §X9 | **broken** by open bug 139; otherwise held in part: a flood and nonsense, but no signed lie (cases: 1) |
+| §X10 | held in part: no attack on decrypted output (cases: 1) |
+| §X11 | held in part: requests are seen, but not timed (cases: 1) |
+| §X12 | held in part: only from loopback (cases: 1) |
+| §X13 | held (cases: 1) |
+| §X14 | held (cases: 1) |
+| §X15 | held in part: only a fixed list of lies (cases: 3) |
+| §H1 | **broken** by open bug 20, 47, 55; otherwise held in part: only that one set is unmasked (cases: 2) |
+| §H2 | held (occasions: 6, cases: 1) |
+| §H3 | held in part: what holders learn cannot be seen (cases: 1) |
+| §H4 | **broken** by open bug 146; otherwise held (cases: 1) |
+| §H5 | **broken** by open bug 20; otherwise held in part in the further runs: no power is cut (occasions: 15) |
+| §H6 | held in part: one holder of four, whose shares were spoilt (cases: 1) |
+| §H7 | held (cases: 2) |
+| §H8 | held (cases: 1) |
+| §B1 | held (answers: 48,140, cases: 1) |
+| §B2 | **broken** by open bug 160; otherwise held (cases: 1) |
+| §B3 | held (occasions: 28) |
+| §B4 | held (cases: 3) |
+| §B5 | **broken** by open bug 185, 190, 202, 228; otherwise held (cases: 4) |
+| §B6 | held (cases: 2) |
+| §B7 | held (cases: 2) |
+| §B8 | held (cases: 2) |
+| §B9 | held in part: not FLARE's server (cases: 2) |
+| §B10 | held (cases: 1) |
+| §B11 | held (cases: 1) |
+| §B12 | held in part: no bank has heard of another bound (cases: 2) |
+| §B13 | held (cases: 1) |
+| §V1 | held in part: there is no earlier release (cases: 1) |
+| §V2 | held (cases: 1) |
+| §V3 | **broken** by open bug 230; otherwise held (answers: 3, cases: 1) |
+| §V4 | held in part: only what these scripts use (occasions: 7,821) |
+| §V5 | not checked |
