@@ -5,7 +5,7 @@ Each [bug's file](bugs/README.md) says what its own mend cost. This page has wha
 ## Speed
 
 We played `workloads/one-machine.toml` on 3bbdef7 and 74e7104 alternately, three times each, on a machine of 32 cores that ran nothing else.
-It has 300 banks, 5 million parameters, six nodes and a kill. Every run passed every check.
+It has 300 banks, 5 million parameters, six nodes and a kill. Every run passed every check. The mends after 74e7104, among them those of bugs 214 to 227, were not timed.
 
 | | 3bbdef7 | 74e7104 |
 | --- | --- | --- |

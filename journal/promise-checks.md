@@ -2034,8 +2034,12 @@ These have the two later changes. Each began new episodes for at most 40 s, so t
 | 64bf49ac | voters, `TestSeeds` and `TestMissedOverrides` | 410,001 to 411,000 | none |
 | 64bf49ac | voters, `TestDisasters` | 410,001 to 418,000 | three, which are [bug 222](bugs/222-a-node-without-a-vote-believes-a-thief.md) |
 | 1f1db446 | rounds, `TestSeeds`, with the fixes of bugs 214 and 217 | 40,900,001 to 40,912,000 | none |
+| 1a77f62f | rounds, `TestSeeds` | 41,500,001 to 41,508,000, and with key holders 1,041,500,001 to 1,041,501,000 | none |
+| 90b9a9a9 to 8406484f | rounds, `TestSeeds` | 41,600,001 to 41,650,000 | none |
+| 8406484f | generated liars, `TestLiars` | 41,700,001 to 41,700,400 | none |
 
-The first 50,000 came before the fix of bug 212, and before that of bug 210 was undone. No new seeds with key holders or generated liars were run.
+The first 50,000 came before the fix of bug 212, and before that of bug 210 was undone. The last 50,000 ran while the checkout moved on, but no code that they simulate changed then or later.
+A hundred of those did not start at first, since a file went while they were being built, and ran afterwards.
 
 ## The whole check, at fce3a141
 
@@ -2261,7 +2265,7 @@ Somebody who wrote none of the product ran `check_all.py --seed 957301 --jobs 12
 CI and a simulation shared the machine, whose load passed 600, so the runs had few rounds.
 
 **In 3,960 faults no sum was wrong, no published round changed, no receipt was lost beyond [what is excused](../lab/promises/README.md#what-is-excused), and no run stalled.
-But three of 86 cases failed, so the check as a whole failed, and one further run had a violation.** Two bugs are new: 230, below, and [229](bugs/229-two-revocations-back-to-back.md), which was found by hand just before.
+But three of 86 cases failed, so the check as a whole failed, and one further run had a violation.** Two bugs are new: [230](bugs/230-new-orders-on-an-old-chain.md), below, and [229](bugs/229-two-revocations-back-to-back.md), which was found by hand just before.
 §V5 was not checked, since no release was built. It held at fce3a141.
 
 ### What failed

@@ -235,3 +235,4 @@ Whatever is still open is also in [the known issues](../../README.md#known-issue
 | [227](227-one-ledger-with-two-origins.md) | A founder that is initialized again gives one ledger two origins, and the next full stop needs an operator | mended |
 | [228](228-small-moves-never-add-up.md) | Small moves never add up in a tensor that most banks keep exact | open |
 | [229](229-two-revocations-back-to-back.md) | Two revocations back to back stop a ledger of three voters | open |
+| [230](230-new-orders-on-an-old-chain.md) | A node with a disk from before a restore adds new orders to its old chain | open |

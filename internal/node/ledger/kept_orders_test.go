@@ -13,6 +13,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -301,6 +302,29 @@ func TestANodeThatIsTooLateToPutItsOrdersBackGivesThemUp(t *testing.T) {
 		}
 		if s := late.sync(); s.Position() != healthy.sync().Position() || len(late.ended) > 0 {
 			t.Errorf("promise 10: the node goes on with the lost orders, and says of the open round: %v", s.Readable(100))
+		}
+	})
+}
+
+// As above, and the operator's next order goes to that node.
+func TestANodeThatIsTooLateToPutItsOrdersBackAddsNoneToThem(t *testing.T) {
+	if knownbug.Stands(t, "bug 230", "an honest node is taken for a liar") {
+		return
+	}
+	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
+		lostCluster := start(t, store.Leap(0))
+		lostCluster.commit(order(suspend("bank-0")))
+		kept := lostCluster.sync().Policy
+		healthy.commit(skipTo100)
+		late := startNamed(t, store, kept)
+		healthy.commit(order(suspend("bank-1")))
+		late.sync()
+		if sign := healthy.sync().Tampering; sign != "" {
+			t.Fatalf("before that order: %s", sign)
+		}
+		_, _ = late.Update(t.Context(), order(suspend("bank-2"))) // It may refuse.
+		if sign := healthy.sync().Tampering; sign != "" {
+			t.Fatalf("an honest node is taken for a liar: %s", sign)
 		}
 	})
 }
