@@ -438,7 +438,7 @@ func TestAFalseShortcutDoesNotJoinTwoHistories(t *testing.T) {
 		w.submit(6, 0, 1, 2)
 		w.within(wait, "round 7", func(s *rules.State) bool { return s.Newest == 7 })
 		w.forgeRound(7, func(r *round.Round) { r.Shortcuts = []round.Link{{Round: 5}} })
-		got := fmt.Sprint(w.node(nodeName(0)).Control.Objection())
+		got := fmt.Sprint(w.node(nodeName(0)).Witness.Objection())
 		if !strings.Contains(got, "round 5, which an operator gave up") {
 			w.Errorf("%s: to a shortcut to an abandoned round, a node's objection is %q", promise, got)
 		}
@@ -473,7 +473,7 @@ func TestANodeVouchesForOneStatementARoundEvenAfterARestart(t *testing.T) {
 			if vouches := s.CheckVouchers(m) == nil; vouches != (m.Statement() == statement) {
 				w.Errorf("%s: that the node vouches for this statement is %v", noForgery, vouches)
 			}
-			if got := fmt.Sprint(w.node(honest).Control.Objection()); !strings.Contains(got, objection) {
+			if got := fmt.Sprint(w.node(honest).Witness.Objection()); !strings.Contains(got, objection) {
 				w.Errorf("%s: the node's objection is %q, want %q", noForgery, got, objection)
 			}
 		}
@@ -503,7 +503,7 @@ func TestNodesNeitherFoldNorVouchForAForgedReceipt(t *testing.T) {
 		if s.Latest != 0 || s.IsReported(round.GroupShard{GroupID: round.GroupID{Round: 1}}, 4) {
 			w.Errorf("%s: an update that its bank never sent is in a sum", noForgery)
 		}
-		err := w.node(nodeName(0)).Control.Objection()
+		err := w.node(nodeName(0)).Witness.Objection()
 		if !strings.Contains(fmt.Sprint(err), "a receipt in the ledger is forged") {
 			w.Errorf("%s: the node's objection to a forged receipt is %v", noForgery, err)
 		}

@@ -304,7 +304,7 @@ func TestANodeObjectsToALedgerThatTakesSomethingBack(t *testing.T) {
 		expect := func(objection string) {
 			w.Helper()
 			time.Sleep(5 * time.Second)
-			if got := fmt.Sprint(w.node(nodeName(0)).Control.Objection()); !strings.Contains(got, objection) {
+			if got := fmt.Sprint(w.node(nodeName(0)).Witness.Objection()); !strings.Contains(got, objection) {
 				w.Errorf("%s: the node's objection is %q, want %q", noForgery, got, objection)
 			}
 		}

@@ -185,7 +185,7 @@ func (p peers) FinalSums(ctx context.Context, of round.Node, r round.Number, sha
 func (p peers) Testimony(ctx context.Context, of round.Node, q *api.Inquiry) (*api.Testimony, error) {
 	defer p.enter()()
 	return callPeer(ctx, p, opCall, of, "testimony", func(_ context.Context, n *aggregator.Node) (*api.Testimony, error) {
-		return n.Control.Testify(round.NodeName(p.name), q)
+		return n.Witness.Testify(round.NodeName(p.name), q)
 	})
 }
 

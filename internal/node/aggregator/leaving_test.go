@@ -13,7 +13,7 @@ func TestANodeThatIsStoppingDoesNotSpeakForTheCluster(t *testing.T) {
 	withWholeNodes(t, clusterShape{nodes: 3, banks: 40, quorum: 20, diskBytes: 24 * updateBytes}, func(x *wholeNodes) {
 		x.mustSubmit(1, 0)
 		node := must.Get(x.node(nodeName(0)))
-		node.Control.HandOver(x.Context())
+		node.Witness.HandOver(x.Context())
 		if _, err := node.Status.Status(x.Context()); !refusal.Is(err, refusal.Unavailable) {
 			t.Errorf("it does not send the operator to another node: %v", err)
 		}

@@ -5,11 +5,11 @@ import (
 	"log/slog"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
-	"github.com/sealedsum/sealedsum/internal/node/control"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/relay"
 	"github.com/sealedsum/sealedsum/internal/node/speed"
 	"github.com/sealedsum/sealedsum/internal/node/view"
+	"github.com/sealedsum/sealedsum/internal/node/witness"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -25,7 +25,7 @@ type MachineConfig struct {
 	Ledger *ledger.Ledger
 	// Voters, if set, names the ledger's voters.
 	Voters func() []string
-	// IsNew and KitNodes are as in control.Config.
+	// IsNew and KitNodes are as in witness.Config.
 	IsNew    func() bool
 	KitNodes []round.NodeName
 	Peers    speed.Peers
@@ -40,8 +40,8 @@ type Machine struct {
 	speed      *speed.Judge
 	mailboxes  relay.Mailboxes
 	diskHealth blobs.DiskHealth
-	// firstControl hands over what the node has witnessed, in all its models.
-	firstControl *control.Controller
+	// firstWitness hands over what the node has witnessed, in all its models.
+	firstWitness *witness.Service
 }
 
 // NewMachine returns a machine that runs no model yet.

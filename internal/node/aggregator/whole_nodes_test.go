@@ -448,7 +448,7 @@ func (p directPeers) FinalSums(_ context.Context, to round.Node, r round.Number,
 }
 
 func (p directPeers) Testimony(_ context.Context, to round.Node, q *api.Inquiry) (*api.Testimony, error) {
-	return onNode(p, to, func(n *Node) (*api.Testimony, error) { return n.Control.Testify(p.self, q) })
+	return onNode(p, to, func(n *Node) (*api.Testimony, error) { return n.Witness.Testify(p.self, q) })
 }
 
 func (p directPeers) Trial(context.Context, round.Node, int) error { return nil }

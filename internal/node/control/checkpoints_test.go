@@ -20,10 +20,10 @@ func hasCheckpoint(receipts int) func(*rules.State) bool {
 	}
 }
 
-func (x *cluster) replicasOf(shard int) round.ReplicaSet { return x.state().Rounds[1].Groups[0][shard] }
+func (x *cluster) replicasOf(shard int) round.ReplicaSet { return x.State().Rounds[1].Groups[0][shard] }
 
 func (x *cluster) checkpoint() {
-	x.commit(func(s *rules.State) (*rules.Change, error) { return s.Checkpoint(firstGroup), nil })
+	x.Commit(func(s *rules.State) (*rules.Change, error) { return s.Checkpoint(firstGroup), nil })
 }
 
 func sumOf(shard, receipts int) (record.PartialSum, []byte) {
@@ -55,14 +55,14 @@ func TestTheFirstShardsReplicasTakeTurnsAtMarkingACheckpoint(t *testing.T) {
 	const what = "promise 11, the checkpoint"
 	withCluster(t, 4, nil, func(x *cluster) {
 		var nodes []*node
-		for _, node := range x.state().Nodes {
+		for _, node := range x.State().Nodes {
 			if !x.replicasOf(0).Has(node.Name) {
 				nodes = append(nodes, x.start(node.Name))
 			}
 		}
-		nodes[0].run(nodes[0].markCheckpoints)
-		x.receive(0)
-		x.expectAfter(never, what+" of a node that is no replica", hasCheckpoint(1))
+		nodes[0].RunLoops(nodes[0].markCheckpoints)
+		x.Receive(0)
+		x.ExpectAfter(never, what+" of a node that is no replica", hasCheckpoint(1))
 	})
 	for rank := range round.Replicas {
 		withCluster(t, 3, nil, func(x *cluster) {
@@ -70,17 +70,17 @@ func TestTheFirstShardsReplicasTakeTurnsAtMarkingACheckpoint(t *testing.T) {
 			replicas := x.replicasOf(0)
 			for _, name := range replicas[rank:] {
 				n := x.start(name)
-				n.run(n.markCheckpoints)
+				n.RunLoops(n.markCheckpoints)
 				nodes = append(nodes, n)
 			}
 			pass(never) // a round that has no receipt needs none
-			x.receive(0)
+			x.Receive(0)
 			pass(time.Second)
-			x.receive(1) // which does not put it off
-			x.expectAfter(checkpointAfter-time.Second+time.Duration(rank)*backupTurn, what, hasCheckpoint(2))
+			x.Receive(1) // which does not put it off
+			x.ExpectAfter(checkpointAfter-time.Second+time.Duration(rank)*backupTurn, what, hasCheckpoint(2))
 			pass(time.Second)
 			for i, n := range nodes {
-				n.expectWrites(int64(1-min(i, 1)), what)
+				n.ExpectWrites(int64(1-min(i, 1)), what)
 			}
 		})
 	}
@@ -89,36 +89,36 @@ func TestTheFirstShardsReplicasTakeTurnsAtMarkingACheckpoint(t *testing.T) {
 func TestCheckpointsComeSoonerInAShortRoundAndLaterWhileTheLastIsNotAgreed(t *testing.T) {
 	withCluster(t, 3, func(s *policy.Settings) { s.Deadline = 8 * time.Second }, func(x *cluster) {
 		first, second := x.start(x.replicasOf(0)[0]), x.start(x.replicasOf(0)[1])
-		first.run(first.markCheckpoints, first.reportPartials)
-		second.run(second.reportPartials)
-		x.receive(0)
-		x.expectAfter(2*time.Second, "the first checkpoint", hasCheckpoint(1))
-		x.receive(1)
-		x.expectAfter(unagreedFactor*2*time.Second, "one after a checkpoint that has no sums", hasCheckpoint(2))
+		first.RunLoops(first.markCheckpoints, first.reportPartials)
+		second.RunLoops(second.reportPartials)
+		x.Receive(0)
+		x.ExpectAfter(2*time.Second, "the first checkpoint", hasCheckpoint(1))
+		x.Receive(1)
+		x.ExpectAfter(unagreedFactor*2*time.Second, "one after a checkpoint that has no sums", hasCheckpoint(2))
 
 		// Sums that come in time do not delay the next.
-		x.receive(2)
+		x.Receive(2)
 		pass(time.Second)
 		first.storeSums(2, 0, 1)
 		second.storeSums(2, 0, 1)
-		x.expectAfter(time.Second, "one after a checkpoint whose sums are agreed", hasCheckpoint(3))
+		x.ExpectAfter(time.Second, "one after a checkpoint whose sums are agreed", hasCheckpoint(3))
 	})
 }
 
 func TestAnotherNodesCheckpointStartsTheWaitAgain(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		first := x.start(x.replicasOf(0)[0])
-		stop := first.run(first.markCheckpoints)
-		x.receive(0)
+		stop := first.RunLoops(first.markCheckpoints)
+		x.Receive(0)
 		stop()
 
 		// A node that was held up meanwhile sees that checkpoint and a later receipt at once.
-		timers, stale := groupTimers{checkpointWantedAt: time.Now().Add(-time.Hour)}, x.state()
+		timers, stale := groupTimers{checkpointWantedAt: time.Now().Add(-time.Hour)}, x.State()
 		x.checkpoint()
-		x.receive(1)
+		x.Receive(1)
 		first.markGroup(x.Context(), stale, firstGroup, &timers, 0)
-		first.expectWrites(0, "a node whose view was old")
-		if wait := first.markGroup(x.Context(), x.state(), firstGroup, &timers, 0); wait != checkpointAfter {
+		first.ExpectWrites(0, "a node whose view was old")
+		if wait := first.markGroup(x.Context(), x.State(), firstGroup, &timers, 0); wait != checkpointAfter {
 			t.Errorf("it looks again after %v", wait)
 		}
 	})
@@ -130,13 +130,13 @@ func TestAGroupAnnouncesItsReceiptsOnceTheOthersWaitForThem(t *testing.T) {
 	}
 	withCluster(t, 6, func(s *policy.Settings) { s.GroupBanks = 4 }, func(x *cluster) {
 		second := x.start(x.replicasOf(0)[1])
-		second.run(second.markCheckpoints, second.watchDeadline)
-		x.receive(0)
-		x.expectAfter(checkpointAfter+backupTurn, "before the deadline, with the checkpoint", isAnnounced(1))
+		second.RunLoops(second.markCheckpoints, second.watchDeadline)
+		x.Receive(0)
+		x.ExpectAfter(checkpointAfter+backupTurn, "before the deadline, with the checkpoint", isAnnounced(1))
 		pass(time.Minute)
 		for bank := range 2 {
-			x.receive(2*bank + 2)
-			x.expectAfter(backupTurn, "after the deadline, in its turn", isAnnounced(bank+2))
+			x.Receive(2*bank + 2)
+			x.ExpectAfter(backupTurn, "after the deadline, in its turn", isAnnounced(bank+2))
 			pass(time.Second)
 		}
 	})
@@ -152,35 +152,35 @@ func TestOneReportUsuallyCoversAllOfANodesPartialSums(t *testing.T) {
 				both = x.start(name)
 			}
 		}
-		both.run(both.reportPartials)
-		one.run(one.reportPartials)
+		both.RunLoops(both.reportPartials)
+		one.RunLoops(one.reportPartials)
 		next := func(bank int) {
-			x.receive(bank)
+			x.Receive(bank)
 			x.checkpoint()
 			pass(time.Second)
 		}
 		next(0)
 		both.storeSums(1, 0)
-		pass(reportDelay / 3)
+		pass(timing.ReportDelay / 3)
 		both.storeSums(1, 1)
-		x.expectAfter(0, "promise 11, the report of every sum", both.hasReported(0, 1))
-		both.expectWrites(1, "two sums")
+		x.ExpectAfter(0, "promise 11, the report of every sum", both.hasReported(0, 1))
+		both.ExpectWrites(1, "two sums")
 		one.storeSums(1, 0)
-		x.expectAfter(0, "a report that lacks only what the node stands by for", one.hasReported(0, 1))
+		x.ExpectAfter(0, "a report that lacks only what the node stands by for", one.hasReported(0, 1))
 
 		next(1)
 		both.storeSums(2, 0)
-		x.expectAfter(reportDelay, "a report whose other sum is late", both.hasReported(0, 2))
+		x.ExpectAfter(timing.ReportDelay, "a report whose other sum is late", both.hasReported(0, 2))
 
 		// A sum that is no longer the one that is due still lets a new replica start from it.
 		next(2)
 		both.storeSums(2, 1)
-		x.expectAfter(reportDelay, "the report of an older sum", both.hasReported(1, 2))
+		x.ExpectAfter(timing.ReportDelay, "the report of an older sum", both.hasReported(1, 2))
 
-		both.line.isFull.Store(true)
+		both.Line.IsFull.Store(true)
 		both.storeSums(3, 0, 1)
 		pass(0)
-		both.line.isFull.Store(false)
-		x.expectAfter(timing.Retry, "a report that failed once", both.hasReported(1, 3))
+		both.Line.IsFull.Store(false)
+		x.ExpectAfter(timing.Retry, "a report that failed once", both.hasReported(1, 3))
 	})
 }

@@ -20,10 +20,6 @@ func (p skewedPeers) Health(ctx context.Context, of round.Node) (*api.Health, er
 	return nil, ctx.Err()
 }
 
-func (skewedPeers) Testimony(context.Context, round.Node, *api.Inquiry) (*api.Testimony, error) {
-	return nil, errBroken
-}
-
 // The answers are old by the time that the probe of the hanging neighbour has ended.
 func TestANeighbourThatHangsDoesNotSetTheAgreedClockBack(t *testing.T) {
 	const year = 365 * 24 * time.Hour
@@ -40,7 +36,7 @@ func TestANeighbourThatHangsDoesNotSetTheAgreedClockBack(t *testing.T) {
 		withCluster(t, 4, nil, func(x *cluster) {
 			a := x.start("a")
 			a.Peers = c.peers
-			a.findUnfit(x.Context(), a.neighbours(x.state()))
+			a.findUnfit(x.Context(), a.neighbours(x.State()))
 			pass(time.Second)
 			if got := time.Until(a.View.AgreedNow()); got > c.want || got < c.want-c.less {
 				x.Errorf("with the neighbours %v the agreed clock is %v ahead, want %v", c.peers, got, c.want)

@@ -28,10 +28,6 @@ func (c clocks) Health(ctx context.Context, of round.Node) (*api.Health, error) 
 	return &api.Health{Round: c.round, RoundAge: time.Duration(rate * float64(time.Since(c.opened)))}, nil
 }
 
-func (clocks) Testimony(context.Context, round.Node, *api.Inquiry) (*api.Testimony, error) {
-	return nil, errBroken
-}
-
 func TestDeadlineComesWhenASecondClockReachesIt(t *testing.T) {
 	const deadline, never = time.Minute, 10 * time.Minute
 	state := &rules.State{Head: round.Head{Newest: 2, Nodes: []round.Node{{Name: "a"}, {Name: "b"}, {Name: "self"}}}}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs/blobstest"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/node/nodetest"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/view"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -30,7 +31,7 @@ func isDown(name round.NodeName) func(*rules.State) bool {
 }
 
 func (x *cluster) markDown(name round.NodeName, down bool) {
-	x.commit(func(s *rules.State) (*rules.Change, error) {
+	x.Commit(func(s *rules.State) (*rules.Change, error) {
 		node, _ := s.Node(name)
 		return s.MarkDown(name, node.Incarnation, down), nil
 	})
@@ -56,12 +57,12 @@ func TestANodeSaysWhyItIsUnfit(t *testing.T) {
 			expect("it has finished no " + word + " for 11s")
 			pass(time.Second)
 		}
-		a.line.isCut.Store(true)
+		a.Line.IsCut.Store(true)
 		pass(2 * timing.MaxStaleness)
 		expect("cannot reach a majority of the ledger")
-		a.line.isCut.Store(false)
+		a.Line.IsCut.Store(false)
 		pass(time.Second)
-		a.disk.Fail(blobstest.Put, "", fmt.Errorf("pieces/%s is broken", round.HashOf(nil)))
+		a.Disk.Fail(blobstest.Put, "", fmt.Errorf("pieces/%s is broken", round.HashOf(nil)))
 		a.Blobs.WriteNote("note", 1)
 		expect("it cannot write: pieces/HASH is broken")
 	})
@@ -80,10 +81,10 @@ func TestANeighbourIsMarkedDownOnceItHasBeenUnfitForLongEnough(t *testing.T) {
 		withCluster(t, 3, nil, func(x *cluster) {
 			a := x.start("a")
 			x.answerFor("b", c.health)
-			a.run(a.trackNodes)
-			x.expectAfter(c.want, "promise 10, the mark on "+c.what, isDown("b"))
-			if isDown("b")(x.state()) {
-				a.expectLogged(1, "node=b down=true")
+			a.RunLoops(a.trackNodes)
+			x.ExpectAfter(c.want, "promise 10, the mark on "+c.what, isDown("b"))
+			if isDown("b")(x.State()) {
+				a.ExpectLogged(1, "node=b down=true")
 			}
 		})
 	}
@@ -93,12 +94,12 @@ func TestOneGoodAnswerStartsTheCountAgain(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		a := x.start("a")
 		x.answerFor("b", nil)
-		a.run(a.trackNodes)
+		a.RunLoops(a.trackNodes)
 		pass(replaceAfter - 2*timing.ProbeEvery)
 		x.answerFor("b", &api.Health{})
 		pass(timing.ProbeEvery)
 		x.answerFor("b", nil)
-		x.expectAfter(timing.ProbeEvery+replaceAfter, "the mark", isDown("b"))
+		x.ExpectAfter(timing.ProbeEvery+replaceAfter, "the mark", isDown("b"))
 	})
 }
 
@@ -106,7 +107,7 @@ func TestAnIdleNodeProbesRarelyAndMarksNoLaterForThat(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		a, probes := x.start("a"), make(chan time.Time, 100)
 		x.answers.Store(round.NodeName("b"), func() *api.Health { probes <- time.Now(); return &api.Health{} })
-		a.run(a.trackNodes)
+		a.RunLoops(a.trackNodes)
 		pass(20 * time.Second)
 		for len(probes) > 0 {
 			<-probes
@@ -115,7 +116,7 @@ func TestAnIdleNodeProbesRarelyAndMarksNoLaterForThat(t *testing.T) {
 			t.Errorf("an idle node probes after %v", time.Since(last))
 		}
 		x.answerFor("b", nil)
-		x.expectAfter(timing.ProbeEvery+replaceAfter, "the mark by an idle node", isDown("b"))
+		x.ExpectAfter(timing.ProbeEvery+replaceAfter, "the mark by an idle node", isDown("b"))
 	})
 }
 
@@ -125,8 +126,8 @@ func TestANodeThatIsUnwellItselfJudgesNobody(t *testing.T) {
 		"its writes hang": func(a *node) { a.hang(blobstest.Put, outage) },
 		"its reads hang":  func(a *node) { a.hang(blobstest.Get, outage) },
 		"it is cut off": func(a *node) {
-			a.line.isCut.Store(true)
-			time.AfterFunc(outage, func() { a.line.isCut.Store(false) })
+			a.Line.IsCut.Store(true)
+			time.AfterFunc(outage, func() { a.Line.IsCut.Store(false) })
 		},
 		"it is paused": func(a *node) {
 			until := time.Now().Add(outage)
@@ -136,12 +137,12 @@ func TestANodeThatIsUnwellItselfJudgesNobody(t *testing.T) {
 		withCluster(t, 3, nil, func(x *cluster) {
 			a := x.start("a")
 			x.answerFor("b", nil)
-			a.run(a.trackNodes)
+			a.RunLoops(a.trackNodes)
 			begin(a)
 			pass(outage + replaceAfter)
-			isEarly := isDown("b")(x.state())
+			isEarly := isDown("b")(x.State())
 			pass(2 * timing.ProbeEvery)
-			if isEarly || !isDown("b")(x.state()) {
+			if isEarly || !isDown("b")(x.State()) {
 				t.Errorf("after %s, a node does not count from when it was well again", what)
 			}
 		})
@@ -155,17 +156,17 @@ func TestANodeClearsItsOwnMarkOnlyOnceItIsFit(t *testing.T) {
 			x.markDown(other, true)
 		}
 		a := x.start("a")
-		a.disk.Fail(blobstest.Put, "", errBroken)
+		a.Disk.Fail(blobstest.Put, "", errBroken)
 		a.Blobs.WriteNote("note", 1)
 		x.markDown("a", true)
-		a.run(a.trackNodes)
+		a.RunLoops(a.trackNodes)
 		isUp := func(s *rules.State) bool { return !isDown("a")(s) }
-		x.expectAfter(never, "a node whose disk fails is up", isUp)
-		a.disk.Intercept(nil)
-		x.expectAfter(timing.ProbeEvery, "a node whose disk works again is up", isUp)
-		a.expectLogged(1, "marked a node")
+		x.ExpectAfter(never, "a node whose disk fails is up", isUp)
+		a.Disk.Intercept(nil)
+		x.ExpectAfter(timing.ProbeEvery, "a node whose disk works again is up", isUp)
+		a.ExpectLogged(1, "marked a node")
 		a.mark(x.Context(), a.View.Self, true) // of an incarnation that is over
-		a.expectLogged(1, "marked a node")
+		a.ExpectLogged(1, "marked a node")
 	})
 }
 
@@ -185,8 +186,8 @@ func cutOffTwoNodes(t *testing.T, voters ...string) {
 		}
 		x.markDown("a", true)
 		x.markDown("b", true)
-		a.run(a.trackNodes)
-		x.expectAfter(never, "promise 10, a mark by a node that is cut off", func(s *rules.State) bool {
+		a.RunLoops(a.trackNodes)
+		x.ExpectAfter(never, "promise 10, a mark by a node that is cut off", func(s *rules.State) bool {
 			return slices.ContainsFunc(s.Nodes, func(n round.Node) bool { return n.Down == slices.Contains(sound, n.Name) })
 		})
 	})
@@ -196,16 +197,16 @@ func TestANodeClearsTheMarkOfANeighbourOnceThatIsFit(t *testing.T) {
 	withCluster(t, 5, nil, func(x *cluster) {
 		a := x.start("a")
 		a.Voters = func() []string { return []string{"a", "b", "c", "d", "e"} }
-		b := a.neighbours(x.state())[0].Name
+		b := a.neighbours(x.State())[0].Name
 		x.answerFor(b, &api.Health{Problem: "its disk hangs"})
 		x.markDown(b, true)
-		a.run(a.trackNodes)
+		a.RunLoops(a.trackNodes)
 		pass(never)
-		wasDown := isDown(b)(x.state())
+		wasDown := isDown(b)(x.State())
 		x.answerFor(b, &api.Health{})
 		pass(quietProbeEvery)
-		if !wasDown || isDown(b)(x.state()) {
-			t.Errorf("it was down while unfit: %t; it is down though fit: %t", wasDown, isDown(b)(x.state()))
+		if !wasDown || isDown(b)(x.State()) {
+			t.Errorf("it was down while unfit: %t; it is down though fit: %t", wasDown, isDown(b)(x.State()))
 		}
 	})
 }
@@ -217,7 +218,7 @@ func TestANodeHearsWhomItsFitNeighboursFindSlow(t *testing.T) {
 		a.Heard = func(slow []round.NodeName) { heard = append(heard, slow...) }
 		x.answerFor("b", &api.Health{FindsSlow: []round.NodeName{"c"}})
 		x.answerFor("c", &api.Health{FindsSlow: []round.NodeName{"b"}, Problem: "its disk hangs"})
-		a.findUnfit(x.Context(), a.neighbours(x.state()))
+		a.findUnfit(x.Context(), a.neighbours(x.State()))
 		if !slices.Equal(heard, []round.NodeName{"c"}) {
 			t.Errorf("it heard of %v", heard)
 		}
@@ -254,14 +255,14 @@ func TestEveryNodeThatIsUpHasThreeWatchers(t *testing.T) {
 
 // startModel gives a node an added model, whose ledger shares its line.
 func (n *node) startModel() (*Controller, *ledger.Ledger) {
-	first := kits.Policy(n.x.genesis)
+	first := kits.Policy(n.x.Genesis)
 	first.Model = "cards"
 	l := n.View.Ledger.ForModel(first, n.Log)
 	go l.Run(n.x.Context())
 	v := view.New(n.View.Self, l, n.Log)
 	v.FirstModel = n.View
 	must.Do(v.Join(n.x.Context(), func(*rules.State) {}))
-	return New(Config{View: v, Peers: n, Log: n.Log}), l
+	return New(Config{View: v, Peers: n, Witness: n.Witness, Log: n.Log}), l
 }
 
 func TestAnAddedModelCopiesTheMarksAndProbesNobody(t *testing.T) {
@@ -270,21 +271,21 @@ func TestAnAddedModelCopiesTheMarksAndProbesNobody(t *testing.T) {
 		model, modelsLedger := b.startModel()
 		var probes atomic.Int64
 		x.answers.Store(round.NodeName("c"), func() *api.Health { probes.Add(1); return nil })
-		b.run(model.trackNodes)
-		b.line.writes.Store(0)
-		cards := &cluster{T: x.T, ledger: modelsLedger}
+		b.RunLoops(model.trackNodes)
+		b.Line.Writes.Store(0)
+		cards := &nodetest.Cluster{T: x.T, Ledger: modelsLedger}
 
 		x.markDown("c", true)
-		cards.expectAfter(stepTurns.Length, "the mark in the added model", isDown("c"))
+		cards.ExpectAfter(stepTurns.Length, "the mark in the added model", isDown("c"))
 		x.markDown("c", false)
-		cards.expectAfter(stepTurns.Length, "its end", func(s *rules.State) bool { return !isDown("c")(s) })
-		b.expectWrites(2, "two changes")
+		cards.ExpectAfter(stepTurns.Length, "its end", func(s *rules.State) bool { return !isDown("c")(s) })
+		b.ExpectWrites(2, "two changes")
 
-		b.line.isFull.Store(true)
+		b.Line.IsFull.Store(true)
 		x.markDown("c", true)
 		pass(stepTurns.Length)
-		b.line.isFull.Store(false)
-		cards.expectAfter(2*timing.Retry+stepTurns.Length, "the mark after a failed write", isDown("c"))
+		b.Line.IsFull.Store(false)
+		cards.ExpectAfter(2*timing.Retry+stepTurns.Length, "the mark after a failed write", isDown("c"))
 		if probes.Load() > 0 {
 			t.Error("an added model sends probes")
 		}

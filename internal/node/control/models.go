@@ -28,7 +28,7 @@ func (c *Controller) copyNodes(ctx context.Context) {
 			continue
 		}
 		c.View.AwaitHead(ctx, state, c.turn(first))
-		_, err := c.update(ctx, "copy the list of nodes", func(s *rules.State) (*rules.Change, error) {
+		_, err := c.View.Attempt(ctx, "copy the list of nodes", func(s *rules.State) (*rules.Change, error) {
 			return s.CopyNodes(first), nil
 		})
 		if err != nil {

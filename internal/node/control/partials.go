@@ -2,11 +2,11 @@ package control
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/node/witness"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -31,7 +31,7 @@ func (c *Controller) reportPartials(ctx context.Context) {
 		if waitingSince.IsZero() {
 			waitingSince = time.Now()
 		}
-		if left := reportDelay - time.Since(waitingSince); !complete && left > 0 {
+		if left := timing.ReportDelay - time.Since(waitingSince); !complete && left > 0 {
 			clock.Await(ctx, headChanged, stored, left)
 			continue
 		}
@@ -47,25 +47,14 @@ func (c *Controller) reportPartials(ctx context.Context) {
 }
 
 func (c *Controller) commitPartialReport(ctx context.Context, report *record.PartialReport) {
-	var asked *inquiry
-	change, err := c.update(ctx, "report partial sums", func(s *rules.State) (*rules.Change, error) {
+	var asked *witness.Inquiry
+	change, err := c.View.Attempt(ctx, "report partial sums", func(s *rules.State) (*rules.Change, error) {
 		asked = nil
 		id := round.GroupID{Round: report.Round, Group: report.Group}
 		if due := s.NewPartialReport(id, c.self, report.Sums); due != nil && due.Final {
-			if err := c.checkBeforeFinalSum(ctx, s, s.Rounds[id.Round]); err != nil {
+			var err error
+			if asked, err = c.Witness.ClearFinalSum(ctx, s, id); asked != nil || err != nil {
 				return nil, err
-			}
-			if r := s.Rounds[id.Round]; len(r.Groups) > 1 && !r.IsPublished() {
-				q := c.inquire(ctx, s, listsOf(s, r, id.Group))
-				if err := c.verdict(q); errors.Is(err, errStillAsking) {
-					asked = q
-					return nil, nil
-				} else if err != nil {
-					return nil, err
-				}
-				if err := c.Blobs.DraftConsents(s, id); err != nil {
-					return nil, err
-				}
 			}
 		}
 		return s.ReportPartials(id, c.self, report.Sums, c.Signer, time.Now())
@@ -74,10 +63,8 @@ func (c *Controller) commitPartialReport(ctx context.Context, report *record.Par
 		// A failure shows in the node's health, and the round has no need of the note unless a node lies.
 		_ = c.Blobs.NoteFinalSums(round.GroupID{Round: report.Round, Group: report.Group}, change.Partial.Sums)
 	}
-	if asked != nil {
-		<-asked.done // and the loop makes the report again
-	}
-	if err != nil || asked != nil && asked.isMoot {
+	isMoot := asked != nil && asked.Await() // and the loop makes the report again
+	if err != nil || isMoot {
 		clock.Sleep(ctx, timing.Retry)
 	}
 }

@@ -18,18 +18,14 @@ func isIn(phase round.Phase) func(*rules.State) bool {
 	return func(s *rules.State) bool { return s.Rounds[1].Phase == phase }
 }
 
-func (x *cluster) abandon() {
-	x.order(policy.Instruction{Abandon: &policy.Abandonment{Round: x.state().Newest, Reason: "a test"}})
-}
-
 func TestARoundClosesAtItsDeadlineWhateverTheCadence(t *testing.T) {
 	for _, cadence := range []time.Duration{0, 30 * time.Second, time.Minute, 80 * time.Second} {
 		withCluster(t, 3, func(s *policy.Settings) { s.Cadence = cadence }, func(x *cluster) {
 			a := x.start("a")
-			a.run(a.watchDeadline, a.takeSteps)
-			x.receive(0)
-			x.expectAfter(time.Minute, "the close with a cadence of "+cadence.String(), isIn(round.Closed))
-			a.expectLogged(1, "number=1 phase=closed")
+			a.RunLoops(a.watchDeadline, a.takeSteps)
+			x.Receive(0)
+			x.ExpectAfter(time.Minute, "the close with a cadence of "+cadence.String(), isIn(round.Closed))
+			a.ExpectLogged(1, "number=1 phase=closed")
 		})
 	}
 }
@@ -38,13 +34,13 @@ func TestEachRoundIsTimedFromItsOwnOpening(t *testing.T) {
 	for _, cadence := range []time.Duration{30 * time.Second, 80 * time.Second} {
 		withCluster(t, 3, func(s *policy.Settings) { s.Cadence = cadence }, func(x *cluster) {
 			a := x.start("a")
-			a.run(a.watchDeadline, a.takeSteps)
+			a.RunLoops(a.watchDeadline, a.takeSteps)
 			for n := range round.Number(2) {
-				x.abandon()
-				x.expectAfter(cadence, "the next opening", func(s *rules.State) bool { return s.Newest == n+2 })
+				x.Abandon()
+				x.ExpectAfter(cadence, "the next opening", func(s *rules.State) bool { return s.Newest == n+2 })
 			}
-			x.receive(0)
-			x.expectAfter(time.Minute, "the close", func(s *rules.State) bool { return s.Rounds[3].Phase == round.Closed })
+			x.Receive(0)
+			x.ExpectAfter(time.Minute, "the close", func(s *rules.State) bool { return s.Rounds[3].Phase == round.Closed })
 		})
 	}
 }
@@ -57,9 +53,9 @@ func TestARestartDoesNotRestartTheDeadline(t *testing.T) {
 		warnings  int
 	}{
 		"nothing has happened": {func(*node) {}, ran, 0},
-		"the disk was wiped":   {func(a *node) { must.Do(a.disk.Remove(openingFile)) }, 0, 0},
-		"the note has rotted":  {func(a *node) { must.Do(a.disk.Put(openingFile, []byte("{}"))) }, 0, 1},
-		"a later round opened": {func(a *node) { a.x.abandon(); a.x.step() }, 0, 0},
+		"the disk was wiped":   {func(a *node) { must.Do(a.Disk.Remove(openingFile)) }, 0, 0},
+		"the note has rotted":  {func(a *node) { must.Do(a.Disk.Put(openingFile, []byte("{}"))) }, 0, 1},
+		"a later round opened": {func(a *node) { a.x.Abandon(); a.x.Step() }, 0, 0},
 		"the clock was set back": {func(a *node) {
 			must.Do(a.Blobs.WriteNote(openingFile, opening{1, time.Now().Add(time.Hour)}))
 		}, 0, 0},
@@ -72,15 +68,15 @@ func TestARestartDoesNotRestartTheDeadline(t *testing.T) {
 			if n, age := a.NewestSeen(); n != 0 || age != 0 {
 				t.Errorf("before it has looked, a node has seen round %d for %v", n, age)
 			}
-			a.RoundAge(x.state())
+			a.RoundAge(x.State())
 			pass(ran)
 			c.meanwhile(a)
-			again := x.prepare("a", a.disk)
-			again.Recall(x.state())
-			if age := again.RoundAge(x.state()); age != c.age {
+			again := x.prepare("a", a.Disk)
+			again.Recall(x.State())
+			if age := again.RoundAge(x.State()); age != c.age {
 				t.Errorf("%s, and the round's age is %v, want %v", what, age, c.age)
 			}
-			again.expectLogged(c.warnings, "cannot recall when the round opened")
+			again.ExpectLogged(c.warnings, "cannot recall when the round opened")
 		})
 	}
 }
@@ -88,22 +84,22 @@ func TestARestartDoesNotRestartTheDeadline(t *testing.T) {
 func TestOnlyTheFirstLiveNodeTriesAStep(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		a, b := x.start("a"), x.start("b")
-		stopA := a.run(a.takeSteps)
-		b.run(b.takeSteps)
+		stopA := a.RunLoops(a.takeSteps)
+		b.RunLoops(b.takeSteps)
 		isOpen := func(s *rules.State) bool { return s.Current() != nil }
-		x.abandon()
-		x.expectAfter(0, "the next opening", isOpen)
+		x.Abandon()
+		x.ExpectAfter(0, "the next opening", isOpen)
 		pass(time.Second)
-		a.expectWrites(1, "the first node")
-		b.expectWrites(0, "the second node")
+		a.ExpectWrites(1, "the first node")
+		b.ExpectWrites(0, "the second node")
 
 		// Each step has its own turn, even one that follows another at once.
 		stopA()
-		x.abandon()
+		x.Abandon()
 		pass(stepTurns.Length / 2)
-		x.step()
-		x.abandon()
-		x.expectAfter(stepTurns.Length, "the next opening without the first node", isOpen)
+		x.Step()
+		x.Abandon()
+		x.ExpectAfter(stepTurns.Length, "the next opening without the first node", isOpen)
 	})
 }
 
@@ -111,44 +107,44 @@ func TestAFailedStepIsTriedAgainAndLoggedUnlessTheCauseIsPlain(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		const warning = "cannot take the next step"
 		a := x.start("a")
-		a.line.isFull.Store(true)
-		stop := a.run(a.takeSteps)
-		x.abandon()
-		a.expectLogged(1, warning)
-		a.line.isFull.Store(false)
-		x.expectAfter(timing.Retry, "the second attempt", func(s *rules.State) bool { return s.Newest == 2 })
-		a.expectLogged(1, warning)
+		a.Line.IsFull.Store(true)
+		stop := a.RunLoops(a.takeSteps)
+		x.Abandon()
+		a.ExpectLogged(1, warning)
+		a.Line.IsFull.Store(false)
+		x.ExpectAfter(timing.Retry, "the second attempt", func(s *rules.State) bool { return s.Newest == 2 })
+		a.ExpectLogged(1, warning)
 		stop()
 
 		failing := func(*rules.State) (*rules.Change, error) { return nil, errBroken }
 		stopped, cancel := context.WithCancel(x.Context())
 		cancel()
-		a.update(stopped, "stop", failing)
-		a.line.isCut.Store(true)
+		a.View.Attempt(stopped, "stop", failing)
+		a.Line.IsCut.Store(true)
 		pass(2 * timing.MaxStaleness)
-		a.update(x.Context(), "reach the ledger", failing)
-		a.expectLogged(1, "cannot")
+		a.View.Attempt(x.Context(), "reach the ledger", failing)
+		a.ExpectLogged(1, "cannot")
 	})
 }
 
 func TestAMiscountIsShownWhileItLastsAndLoggedOnce(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		a, b := x.start("a"), x.prepare("b", blobstest.New()).join()
-		a.run(a.takeSteps, a.report)
-		b.run(b.report)
-		x.receive(0)
-		x.step()
+		a.RunLoops(a.takeSteps, a.Witness.Run)
+		b.RunLoops(b.Witness.Run)
+		x.Receive(0)
+		x.Step()
 		for _, n := range []*node{a, b} {
-			n.storeResults(func(r *round.Result) { r.Fingerprint[0] = 1 }, 0, 1)
+			n.StoreResults(func(r *round.Result) { r.Fingerprint[0] = 1 }, 0, 1)
 		}
 		pass(never)
-		if err := a.Miscount(); err == nil || !strings.Contains(err.Error(), "receipts") || x.state().Latest != 0 {
+		if err := a.Miscount(); err == nil || !strings.Contains(err.Error(), "receipts") || x.State().Latest != 0 {
 			t.Errorf("promise 2, that a miscount does not publish: %v", err)
 		}
-		x.abandon()
+		x.Abandon()
 		if err := a.Miscount(); err != nil {
 			t.Errorf("the round was abandoned, and the node still says: %v", err)
 		}
-		a.expectLogged(1, "refusing to publish")
+		a.ExpectLogged(1, "refusing to publish")
 	})
 }

@@ -38,7 +38,7 @@ func (c *Controller) rejoin(ctx context.Context, since time.Time) time.Time {
 		return since
 	}
 	rule := func(s *rules.State) (*rules.Change, error) { return s.Join(c.View.Self), nil }
-	if change, _ := c.update(ctx, "join again", rule); change == nil {
+	if change, _ := c.View.Attempt(ctx, "join again", rule); change == nil {
 		return since
 	}
 	c.Log.Warn("joined again")

@@ -27,7 +27,7 @@ func TestASupersededNodeSaysSoAndJoinsAgainUnlessAnotherHasItsAddress(t *testing
 				x.answerFor("a", tc.atItsAddress)
 				other := a.View.Self
 				other.AckKey, _, _ = ed25519.GenerateKey(nil)
-				x.commit(func(s *rules.State) (*rules.Change, error) { return s.Join(other), nil })
+				x.Commit(func(s *rules.State) (*rules.Change, error) { return s.Join(other), nil })
 				if tc.waits > 0 {
 					go a.watchNeighbours(x.Context())
 					pass(tc.waits)
@@ -41,7 +41,7 @@ func TestASupersededNodeSaysSoAndJoinsAgainUnlessAnotherHasItsAddress(t *testing
 					x.answerFor("a", &api.Health{Problem: supersededProblem}) // The address comes back.
 				}
 				pass(10 * time.Second)
-				me, _ := x.state().Node("a")
+				me, _ := x.State().Node("a")
 				if a.Problem() != "" || !me.AckKey.Equal(a.View.Self.AckKey) || me.Incarnation != a.View.Incarnation() {
 					t.Errorf("it has not joined again: %q, incarnation %d, %+v", a.Problem(), a.View.Incarnation(), me)
 				}

@@ -93,7 +93,7 @@ func (s *Server) complain(c *call) error {
 		return err
 	}
 	if complaint.Proof != nil {
-		if err := s.Node.Control.Examine(c.Context(), c.bank(), complaint.Round, complaint.Proof); err != nil {
+		if err := s.Node.Witness.Examine(c.Context(), c.bank(), complaint.Round, complaint.Proof); err != nil {
 			return err
 		}
 		c.w.WriteHeader(http.StatusNoContent)
@@ -185,7 +185,7 @@ func (c *call) testify(n *aggregator.Node) error {
 		return err
 	}
 	q.Commitment.By = c.caller
-	return c.sendJSON(n.Control.Testify(round.NodeName(c.caller.Name), q))
+	return c.sendJSON(n.Witness.Testify(round.NodeName(c.caller.Name), q))
 }
 
 // bankIfAny returns "" for a caller who is not a bank.

@@ -18,12 +18,12 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/admission"
 	"github.com/sealedsum/sealedsum/internal/node/aggregator"
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
-	"github.com/sealedsum/sealedsum/internal/node/control"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/status"
 	"github.com/sealedsum/sealedsum/internal/node/view"
+	"github.com/sealedsum/sealedsum/internal/node/witness"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
@@ -74,7 +74,7 @@ func startBeside(t *testing.T, kits *roundtest.Federation, showing ...round.Node
 	files := blobs.New(blobs.Config{View: v, Log: log})
 	return &Server{Config: Config{
 		Node: &aggregator.Node{
-			View: v, Control: control.New(control.Config{View: v, Blobs: files, Peers: peers}),
+			View: v, Witness: witness.New(witness.Config{View: v, Blobs: files, Peers: peers}),
 			Status: status.New(status.Config{Log: log}),
 		},
 		Admission: admission.New(admission.Config{Self: "a", Supplies: admission.NewSupplies(1 << 20), Log: log}),
@@ -99,7 +99,7 @@ func TestANodeThatIsShownAnOrderThatItLacksServesNoBank(t *testing.T) {
 					}
 				}
 			}
-			if err := s.Node.Control.LackedOrder(); (err != nil) != (showing != nil) ||
+			if err := s.Node.Witness.LackedOrder(); (err != nil) != (showing != nil) ||
 				err != nil && !strings.Contains(err.Error(), "b shows an order 1") {
 				t.Errorf("with an order from %v, the node says: %v", showing, err)
 			}
@@ -121,7 +121,7 @@ func TestANodeThatWaitsForAnOrderTakesTheRevocationOfTheOnlyNodeThatShowsIt(t *t
 		synctest.Test(t, func(t *testing.T) {
 			kits := roundtest.New()
 			s := startBeside(t, kits, tc.showing...)
-			if s.Node.Control.AwaitOrders(t.Context()) == nil {
+			if s.Node.Witness.AwaitOrders(t.Context()) == nil {
 				t.Fatal("the node does not wait")
 			}
 			order := must.Get(s.state().Tip().Sign(kits.Operator("olga"), time.Now(),

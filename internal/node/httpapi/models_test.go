@@ -14,12 +14,12 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/aggregator"
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
-	"github.com/sealedsum/sealedsum/internal/node/control"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/rules/rulestest"
 	"github.com/sealedsum/sealedsum/internal/node/view"
+	"github.com/sealedsum/sealedsum/internal/node/witness"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
@@ -74,7 +74,7 @@ func TestADrainWaitsForEveryAddedModel(t *testing.T) {
 			v.FirstModel = first
 			must.Do(v.Join(t.Context(), func(*rules.State) {}))
 			files := blobs.New(blobs.Config{View: v, Log: log})
-			node := &aggregator.Node{View: v, Control: control.New(control.Config{View: v, Blobs: files, Peers: peers})}
+			node := &aggregator.Node{View: v, Witness: witness.New(witness.Config{View: v, Blobs: files, Peers: peers})}
 			return &Server{Config: Config{Node: node, Peers: peers, Voters: func() []string { return nil }, Log: log}}
 		}
 		s := serverOf(first, nil)

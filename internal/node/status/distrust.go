@@ -13,7 +13,7 @@ import (
 // have written, or returns "".
 func (s *Service) Tampering(state *rules.State) string {
 	what := state.Tampering
-	if err := s.Control.Objection(); err != nil {
+	if err := s.Witness.Objection(); err != nil {
 		what = err.Error()
 	}
 	if what == "" {

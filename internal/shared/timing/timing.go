@@ -70,3 +70,6 @@ const (
 	// Shutdown is how long requests under way may take once a node is told to stop.
 	Shutdown = LedgerRequest + DiskSync
 )
+
+// ReportDelay is how long finished shards wait for the node's others, so that one report usually covers them all.
+const ReportDelay = 150 * time.Millisecond

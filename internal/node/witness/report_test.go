@@ -1,4 +1,4 @@
-package control
+package witness
 
 import (
 	"crypto/x509"
@@ -23,19 +23,6 @@ import (
 )
 
 const noForgery = "promise 12, that a node vouches for one statement a round"
-
-// storeResults has a node store the results of some shards of the newest round, as package fold does.
-func (n *node) storeResults(change func(*round.Result), shards ...int) {
-	s := n.x.state()
-	for _, shard := range shards {
-		data := fmt.Append(nil, shard)
-		result := round.Result{Sum: round.HashOf(data), Aggregate: round.HashOf(data)}
-		if change != nil {
-			change(&result)
-		}
-		must.Do(n.Blobs.PutResult(blobs.Shard{Round: s.Newest, Index: shard}, result, s.Basis(s.Current()), data, data))
-	}
-}
 
 func (n *node) hasResults(shards int) func(*rules.State) bool {
 	return func(s *rules.State) bool { return len(s.CurrentReport(s.Newest, n.self).Results) == shards }
@@ -62,9 +49,9 @@ func (n *node) expectObjection(want string) {
 func withClosedRound(t *testing.T, test func(x *cluster, a *node, stop func())) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		a := x.start("a")
-		stop := a.run(a.report)
-		x.receive(0)
-		x.step()
+		stop := a.RunLoops(a.report)
+		x.Receive(0)
+		x.Step()
 		test(x, a, stop)
 	})
 }
@@ -72,48 +59,48 @@ func withClosedRound(t *testing.T, test func(x *cluster, a *node, stop func())) 
 func TestOneReportUsuallyCoversAllOfANodesResults(t *testing.T) {
 	withClosedRound(t, func(x *cluster, a *node, _ func()) {
 		pass(time.Second)
-		a.storeResults(nil, 0)
-		pass(reportDelay / 3)
-		a.storeResults(nil, 1)
-		x.expectAfter(0, "the report of every result", a.vouches)
+		a.StoreResults(nil, 0)
+		pass(timing.ReportDelay / 3)
+		a.StoreResults(nil, 1)
+		x.ExpectAfter(0, "the report of every result", a.vouches)
 		pass(never)
-		a.expectWrites(1, "two results")
+		a.ExpectWrites(1, "two results")
 
 		// Each round has a wait of its own, and a signature of its own even for the same results.
-		x.abandon()
-		x.step()
-		x.receive(0)
-		x.step()
-		a.storeResults(nil, 0)
-		x.expectAfter(reportDelay, "a report whose other result is late", a.hasResults(1))
-		a.line.isFull.Store(true)
-		a.storeResults(nil, 1)
+		x.Abandon()
+		x.Step()
+		x.Receive(0)
+		x.Step()
+		a.StoreResults(nil, 0)
+		x.ExpectAfter(timing.ReportDelay, "a report whose other result is late", a.hasResults(1))
+		a.Line.IsFull.Store(true)
+		a.StoreResults(nil, 1)
 		pass(0)
-		a.line.isFull.Store(false)
-		x.expectAfter(timing.Retry, "a report that failed once", a.hasResults(2))
-		x.abandon()
-		x.step()
-		x.receive(0)
-		x.step()
-		a.storeResults(nil, 0, 1)
-		x.expectAfter(0, "the voucher of a later round", a.vouches)
-		a.expectLogged(0, "cannot recall")
+		a.Line.IsFull.Store(false)
+		x.ExpectAfter(timing.Retry, "a report that failed once", a.hasResults(2))
+		x.Abandon()
+		x.Step()
+		x.Receive(0)
+		x.Step()
+		a.StoreResults(nil, 0, 1)
+		x.ExpectAfter(0, "the voucher of a later round", a.vouches)
+		a.ExpectLogged(0, "cannot recall")
 	})
 }
 
 func TestANodeSignsNothingUntilItsCommitmentIsOnItsDisk(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		a := x.start("a")
-		a.run(a.report)
-		a.disk.Fail(blobstest.Put, commitmentFile, errBroken)
-		x.receive(0)
-		x.step()
-		a.storeResults(nil, 0, 1)
-		x.expectAfter(never, noForgery+", a voucher that a restart would forget", a.vouches)
+		a.RunLoops(a.report)
+		a.Disk.Fail(blobstest.Put, commitmentFile, errBroken)
+		x.Receive(0)
+		x.Step()
+		a.StoreResults(nil, 0, 1)
+		x.ExpectAfter(never, noForgery+", a voucher that a restart would forget", a.vouches)
 
 		var writes atomic.Int64
-		a.disk.Intercept(func(blobstest.Operation, string) error { writes.Add(1); return nil })
-		x.expectAfter(timing.Retry, "the voucher once the disk works", a.vouches)
+		a.Disk.Intercept(func(blobstest.Operation, string) error { writes.Add(1); return nil })
+		x.ExpectAfter(timing.Retry, "the voucher once the disk works", a.vouches)
 		pass(never)
 		if writes.Load() != 1 {
 			t.Errorf("one commitment took %d writes", writes.Load())
@@ -152,16 +139,16 @@ func TestANodeVouchesAgainWithARenewedCertificate(t *testing.T) {
 		stop()
 		signer := new(changingSigner)
 		a.Signer = signer
-		a.storeResults(nil, 0, 1)
-		a.run(a.report)
-		if a.log.Count("cannot sign a report") == 0 {
+		a.StoreResults(nil, 0, 1)
+		a.RunLoops(a.report)
+		if a.Logged.Count("cannot sign a report") == 0 {
 			t.Error("a node that cannot sign does not say so")
 		}
 		for range 2 {
 			renewed := kits.Issue(identity.Subject{Role: identity.Node, Name: "a"})
 			signer.Store(renewed)
 			pass(timing.Idle)
-			if a.voucherIn(x.state()) != renewed.Self().Serial {
+			if a.voucherIn(x.State()) != renewed.Self().Serial {
 				t.Error("promise 10: a round could wait for ever on a voucher whose certificate has ended")
 			}
 		}
@@ -176,38 +163,38 @@ func TestAVoucherOutlivesTheRenewalOfItsKeysCertificate(t *testing.T) {
 		subject.NotAfter = time.Now().Add(time.Hour)
 		must.Do(authority.Issue(dir, subject))
 		a.Signer = must.Get(identity.Load(dir))
-		a.storeResults(nil, 0, 1)
-		a.run(a.report)
-		x.expectAfter(0, "the first voucher", a.vouches)
+		a.StoreResults(nil, 0, 1)
+		a.RunLoops(a.report)
+		x.ExpectAfter(0, "the first voucher", a.vouches)
 
 		path := filepath.Join(dir, identity.CertFile)
 		renewed := must.Get(authority.Renew(must.Get(os.ReadFile(path)), subject.NotAfter.Add(time.Hour)))
 		must.Do(durable.WriteFile(path, renewed, 0o644))
 		pass(time.Hour + time.Second)
-		s := x.state()
+		s := x.State()
 		report := s.CurrentReport(s.Newest, a.self)
 		message := record.VoucherMessage(s.ManifestOf(s.Current()).Statement(), report.Results)
 		if err := s.CheckSignedByNode(a.self, record.PurposeVoucher, message, report.Signature, time.Now()); err != nil {
 			t.Errorf("promise 10: the closed round waits for ever: %v", err)
 		}
-		a.line.writes.Store(0)
+		a.Line.Writes.Store(0)
 		pass(never)
-		a.expectWrites(0, "with a voucher that counts")
+		a.ExpectWrites(0, "with a voucher that counts")
 	})
 }
 
 func TestANodeDoesNotGoBackToAnEarlierRound(t *testing.T) {
 	withClosedRound(t, func(x *cluster, a *node, stop func()) {
 		stop()
-		must.Do(a.Blobs.WriteNote(commitmentFile, commitment{Round: 2, Orders: x.state().Position()}))
+		must.Do(a.Blobs.WriteNote(commitmentFile, commitment{Round: 2, Orders: x.State().Position()}))
 		a.loadCommitment()
-		a.Recall(x.state())
+		a.Recall(x.State())
 		a.vouching.checked = nil
-		a.run(a.report)
-		a.storeResults(nil, 0, 1)
-		x.expectAfter(never, noForgery+", a voucher for a round before the last that it vouched for", a.vouches)
+		a.RunLoops(a.report)
+		a.StoreResults(nil, 0, 1)
+		x.ExpectAfter(never, noForgery+", a voucher for a round before the last that it vouched for", a.vouches)
 		a.expectObjection("has changed round 1")
-		a.expectLogged(1, "refusing to vouch")
+		a.ExpectLogged(1, "refusing to vouch")
 	})
 }
 
@@ -215,11 +202,11 @@ func TestEachNewObjectionIsLoggedOnce(t *testing.T) {
 	withClosedRound(t, func(x *cluster, a *node, _ func()) {
 		for times := range 2 {
 			a.expectObjection("<nil>")
-			a.expectLogged(times, "refusing to vouch")
-			x.forge(func(r *round.Round) { r.Salt[0]++ })
+			a.ExpectLogged(times, "refusing to vouch")
+			x.Forge(func(r *round.Round) { r.Salt[0]++ })
 			pass(never)
 			a.expectObjection("has changed round 1")
-			x.forge(func(r *round.Round) { r.Salt[0]-- })
+			x.Forge(func(r *round.Round) { r.Salt[0]-- })
 		}
 	})
 }
@@ -227,12 +214,12 @@ func TestEachNewObjectionIsLoggedOnce(t *testing.T) {
 func TestANodeWhoseCommitmentHasRottedSaysSoAndCarriesOn(t *testing.T) {
 	withClosedRound(t, func(x *cluster, a *node, stop func()) {
 		stop()
-		must.Do(a.disk.Put(commitmentFile, []byte("{}")))
-		again := x.prepare("a", a.disk).join()
-		again.run(again.report)
-		again.storeResults(nil, 0, 1)
-		x.expectAfter(0, "the voucher", again.vouches)
-		again.expectLogged(1, "cannot recall what this node vouched for")
+		must.Do(a.Disk.Put(commitmentFile, []byte("{}")))
+		again := x.prepare("a", a.Disk).join()
+		again.RunLoops(again.report)
+		again.StoreResults(nil, 0, 1)
+		x.ExpectAfter(0, "the voucher", again.vouches)
+		again.ExpectLogged(1, "cannot recall what this node vouched for")
 	})
 }
 
@@ -249,24 +236,24 @@ func TestBanksMayBelieveThatARoundDidNotPublishOnlyIfARestoreLostIt(t *testing.T
 // A node that forges the ledger can have this one copy a result, or add up another list.
 func TestANodeVouchesOnlyForResultsThatItMadeFromTheRoundsOwnList(t *testing.T) {
 	withClosedRound(t, func(x *cluster, a *node, _ func()) {
-		a.storeResults(nil, 0)
+		a.StoreResults(nil, 0)
 		must.Do(a.Blobs.PutResult(blobs.Shard{Round: 1, Index: 1}, round.Result{}, round.Hash{1}, nil, nil))
-		x.expectAfter(never, "promise 12, that no node can forge a result, a voucher for another list's sum", a.vouches)
+		x.ExpectAfter(never, "promise 12, that no node can forge a result, a voucher for another list's sum", a.vouches)
 	})
 }
 
 func TestANodeNamesNoReplacedKeyForARoundThatItHasSeenClosed(t *testing.T) {
 	withCluster(t, 3, func(s *policy.Settings) { s.Key.ID = round.KeyID{1} }, func(x *cluster) {
-		a, next := x.start("a"), x.genesis.Settings.Key
+		a, next := x.start("a"), x.Genesis.Settings.Key
 		a.expectObjection("<nil>")
-		a.run(a.report)
+		a.RunLoops(a.report)
 		next.ID = round.KeyID{2}
-		x.order(policy.Instruction{Amend: &policy.Amendment{Key: &next}})
-		whileOpen := a.KeyForUploads(x.state(), 1)
-		x.receive(0)
-		x.step()
-		x.forge(func(r *round.Round) { r.Phase = round.Open })
-		if got := a.KeyForUploads(x.state(), 1); whileOpen != (round.KeyID{1}) || got != (round.KeyID{}) {
+		x.Order(policy.Instruction{Amend: &policy.Amendment{Key: &next}})
+		whileOpen := a.KeyForUploads(x.State(), 1)
+		x.Receive(0)
+		x.Step()
+		x.Forge(func(r *round.Round) { r.Phase = round.Open })
+		if got := a.KeyForUploads(x.State(), 1); whileOpen != (round.KeyID{1}) || got != (round.KeyID{}) {
 			t.Errorf("promise 12, that no node brings back an old key: it names %v, and for the forged round %v", whileOpen, got)
 		}
 	})

@@ -1,4 +1,4 @@
-package control
+package witness
 
 import (
 	"cmp"
@@ -60,7 +60,7 @@ func removes(name round.NodeName) func(*policy.Order) bool {
 
 type inquiries struct {
 	greeting sync.Once
-	greeted  *inquiry
+	greeted  *Inquiry
 	// hasAllOrders is closed once no node shows an order that this one lacks, and replaced if one does. See hidden.go.
 	hasAllOrders atomic.Pointer[chan struct{}]
 	shown        atomic.Pointer[shownOrder]
@@ -69,14 +69,14 @@ type inquiries struct {
 	known, saved map[round.NodeName]acquaintance
 	// heard has what each node has committed to. After a restart the node asks again.
 	heard  map[round.NodeName]api.Commitment
-	recent []*inquiry
+	recent []*Inquiry
 	// missed has the nodes that are to be greeted again: they have not answered, or may have other orders.
 	missed    map[round.NodeName]bool
 	hasMissed clock.Signal
 }
 
-// inquiry is one question to all the nodes. Its findings may be read once it is done.
-type inquiry struct {
+// Inquiry is one question to all the nodes. Its findings may be read once it is done.
+type Inquiry struct {
 	about api.Lists
 	done  chan struct{}
 	// against says what each node holds against the lists.
@@ -90,12 +90,18 @@ type inquiry struct {
 	isMoot bool
 }
 
-func (c *Controller) recallAcquaintances() {
+// Await returns once the nodes have been asked. It reports whether the round has ended meanwhile.
+func (q *Inquiry) Await() (isMoot bool) {
+	<-q.done
+	return q.isMoot
+}
+
+func (w *Service) recallAcquaintances() {
 	known := map[round.NodeName]acquaintance{}
-	if err := c.Blobs.ReadNote(acquaintancesFile, &known); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		c.Log.Warn("cannot recall which nodes this one knows, so taking the ledger's word", "error", err)
+	if err := w.Blobs.ReadNote(acquaintancesFile, &known); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		w.Log.Warn("cannot recall which nodes this one knows, so taking the ledger's word", "error", err)
 	}
-	in := &c.inquiries
+	in := &w.inquiries
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	maps.Copy(in.known, known)
@@ -109,15 +115,15 @@ func (c *Controller) recallAcquaintances() {
 }
 
 // saveAcquaintances is called only by the loop in report.go.
-func (c *Controller) saveAcquaintances() error {
-	in := &c.inquiries
+func (w *Service) saveAcquaintances() error {
+	in := &w.inquiries
 	in.mu.Lock()
 	known, isSaved := maps.Clone(in.known), maps.Equal(in.known, in.saved)
 	in.mu.Unlock()
 	if isSaved {
 		return nil
 	}
-	if err := c.Blobs.WriteNote(acquaintancesFile, known); err != nil {
+	if err := w.Blobs.WriteNote(acquaintancesFile, known); err != nil {
 		return err
 	}
 	in.mu.Lock()
@@ -127,21 +133,21 @@ func (c *Controller) saveAcquaintances() error {
 }
 
 // firstModel returns the state that has the true list of nodes, and the orders about them.
-func (c *Controller) firstModel() *rules.State {
-	state, _ := cmp.Or(c.View.FirstModel, c.View).State()
+func (w *Service) firstModel() *rules.State {
+	state, _ := cmp.Or(w.View.FirstModel, w.View).State()
 	return state
 }
 
-func (c *Controller) isRevoked(name round.NodeName) bool {
-	return c.firstModel().Revoked.Has(round.RevocationOfNode(name))
+func (w *Service) isRevoked(name round.NodeName) bool {
+	return w.firstModel().Revoked.Has(round.RevocationOfNode(name))
 }
 
 // toAsk returns the other nodes, each at the ledger's address and at the one that it gave itself.
 // Only an operator's order makes this node forget one.
-func (c *Controller) toAsk() []round.Node { return c.others(false) }
+func (w *Service) toAsk() []round.Node { return w.others(false) }
 
-func (c *Controller) others(evenLeftBehind bool) []round.Node {
-	state, in := c.firstModel(), &c.inquiries
+func (w *Service) others(evenLeftBehind bool) []round.Node {
+	state, in := w.firstModel(), &w.inquiries
 	nodes := slices.Clone(state.Nodes[:min(len(state.Nodes), api.MaxNodes)])
 	listed := map[round.NodeName]string{}
 	for _, node := range nodes {
@@ -158,30 +164,30 @@ func (c *Controller) others(evenLeftBehind bool) []round.Node {
 			nodes = append(nodes, round.Node{Name: name, PeerURL: met.URL})
 		}
 	}
-	return slices.DeleteFunc(nodes, func(n round.Node) bool { return n.Name == c.self || c.isRevoked(n.Name) })
+	return slices.DeleteFunc(nodes, func(n round.Node) bool { return n.Name == w.self || w.isRevoked(n.Name) })
 }
 
 // ownWord is what this node says of itself, in a question and in an answer.
-func (c *Controller) ownWord() api.Word {
-	seen := c.vouching.seen.Load()
-	c.witness.mu.Lock()
-	defer c.witness.mu.Unlock()
-	lists := maps.Clone(c.witness.Rounds[seen.Round].Lists)
-	return api.Word{URL: c.View.Self.PeerURL, Commitment: api.Commitment{
+func (w *Service) ownWord() api.Word {
+	seen := w.vouching.seen.Load()
+	w.memory.mu.Lock()
+	defer w.memory.mu.Unlock()
+	lists := maps.Clone(w.memory.Rounds[seen.Round].Lists)
+	return api.Word{URL: w.View.Self.PeerURL, Commitment: api.Commitment{
 		Lists: api.Lists{Round: seen.Round, Groups: len(lists), Hashes: lists}, Statement: seen.Statement,
 	}}
 }
 
 // forgetRevokedKeys drops what was said with a key that has been revoked. Its node may go on with a new one.
-func (c *Controller) forgetRevokedKeys() {
-	revoked, in := c.firstModel().Revoked, &c.inquiries
+func (w *Service) forgetRevokedKeys() {
+	revoked, in := w.firstModel().Revoked, &w.inquiries
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	maps.DeleteFunc(in.heard, func(_ round.NodeName, said api.Commitment) bool { return revoked.Bars(said.By) })
 }
 
-func (c *Controller) hear(from round.NodeName, word api.Word) {
-	state, in := c.firstModel(), &c.inquiries
+func (w *Service) hear(from round.NodeName, word api.Word) {
+	state, in := w.firstModel(), &w.inquiries
 	if state.Revoked.Bars(word.Commitment.By) {
 		return
 	}
@@ -198,28 +204,28 @@ func (c *Controller) hear(from round.NodeName, word api.Word) {
 	}
 	if len(met.URL) <= maxURLBytes && (!isKnown || met != before) {
 		in.known[from] = met
-		c.Blobs.Stored.Raise() // so that it is noted on the disk
+		w.Blobs.Stored.Raise() // so that it is noted on the disk
 	}
 }
 
 // Testify answers another node's question. It needs no ledger, so a forger cannot keep this node from answering.
-func (c *Controller) Testify(from round.NodeName, q *api.Inquiry) (*api.Testimony, error) {
-	if !c.hasRecalled() {
-		return nil, refusal.New(refusal.Unavailable, "%s is starting; try again", c.self)
+func (w *Service) Testify(from round.NodeName, q *api.Inquiry) (*api.Testimony, error) {
+	if !w.hasRecalled() {
+		return nil, refusal.New(refusal.Unavailable, "%s is starting; try again", w.self)
 	}
-	state, _ := c.View.State()
+	state, _ := w.View.State()
 	// Witness notes a receipt and then looks at what was heard. With the other order here, one sees the other.
-	c.hear(from, q.Word)
+	w.hear(from, q.Word)
 	if len(q.Handover) > 0 {
-		return c.takeHandover(from, q)
+		return w.takeHandover(from, q)
 	}
 	if !state.Extends(q.Orders) {
-		c.greetAgain(from)
+		w.greetAgain(from)
 	}
-	c.witness.mu.Lock()
-	receipts := maps.Clone(c.witness.Rounds[q.About.Round].Receipts)
-	isOver := q.About.Round <= c.witness.Over
-	c.witness.mu.Unlock()
+	w.memory.mu.Lock()
+	receipts := maps.Clone(w.memory.Rounds[q.About.Round].Receipts)
+	isOver := q.About.Round <= w.memory.Over
+	w.memory.mu.Unlock()
 	// What the asker is known to have, or does not ask about, is left out. That is usually all.
 	listed := map[int]map[round.Bank]round.Hash{}
 	maps.DeleteFunc(receipts, func(bank round.Bank, digest round.Hash) bool {
@@ -237,19 +243,19 @@ func (c *Controller) Testify(from round.NodeName, q *api.Inquiry) (*api.Testimon
 		}
 		return !isAsked || listed[id.Group][bank] == digest
 	})
-	word := c.ownWord()
-	state, _ = c.View.State() // which is at least as new as any that made the node forget
+	word := w.ownWord()
+	state, _ = w.View.State() // which is at least as new as any that made the node forget
 	_, isGivenUp := state.Gaps.Of(q.About.Round)
 	isOver = isOver || isGivenUp || q.About.Round < word.Commitment.Round
-	_, isOutOfTouch := c.View.OutOfTouch()
+	_, isOutOfTouch := w.View.OutOfTouch()
 	return &api.Testimony{
-		Word: word, Receipts: receipts, IsOver: isOver, NextOrder: c.orderAfter(q.Orders), IsOutOfTouch: isOutOfTouch,
+		Word: word, Receipts: receipts, IsOver: isOver, NextOrder: w.orderAfter(q.Orders), IsOutOfTouch: isOutOfTouch,
 		Chain: state.PositionAt(min(q.Orders.Count, uint64(len(state.Orders)))), ResumedAt: state.ResumedAt,
 	}, nil
 }
 
-func (c *Controller) greetAgain(name round.NodeName) {
-	in := &c.inquiries
+func (w *Service) greetAgain(name round.NodeName) {
+	in := &w.inquiries
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.missed[name] = true
@@ -277,18 +283,18 @@ func listsOf(state *rules.State, r *round.Round, only ...int) api.Lists {
 }
 
 // greet makes this node known to the others, and hears what they have committed to while it was away.
-func (c *Controller) greet(ctx context.Context) *inquiry {
-	in := &c.inquiries
+func (w *Service) greet(ctx context.Context) *Inquiry {
+	in := &w.inquiries
 	in.greeting.Do(func() {
-		in.greeted = &inquiry{done: make(chan struct{}), orders: c.endOfOrders()}
-		go c.conduct(ctx, nil, in.greeted)
+		in.greeted = &Inquiry{done: make(chan struct{}), orders: w.endOfOrders()}
+		go w.conduct(ctx, nil, in.greeted)
 	})
 	return in.greeted
 }
 
 // inquire asks all the nodes about some lists that a state has, unless this node has done so.
-func (c *Controller) inquire(ctx context.Context, state *rules.State, about api.Lists) *inquiry {
-	in := &c.inquiries
+func (w *Service) inquire(ctx context.Context, state *rules.State, about api.Lists) *Inquiry {
+	in := &w.inquiries
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for _, q := range in.recent {
@@ -298,22 +304,22 @@ func (c *Controller) inquire(ctx context.Context, state *rules.State, about api.
 			return q
 		}
 	}
-	q := &inquiry{
+	q := &Inquiry{
 		about: about, done: make(chan struct{}), against: map[round.NodeName]string{}, orders: state.Position(),
 	}
 	in.recent = append(in.recent[max(len(in.recent)+1-keptInquiries, 0):], q)
-	go c.conduct(ctx, state, q)
+	go w.conduct(ctx, state, q)
 	return q
 }
 
 // survey asks some nodes, also for an order that follows end, and notes those that do not answer.
-func (c *Controller) survey(
+func (w *Service) survey(
 	ctx context.Context, nodes []round.Node, about api.Lists, end round.Position,
 ) []*api.Testimony {
-	state, question := c.firstModel(), &api.Inquiry{Word: c.ownWord(), About: about, Orders: end}
+	state, question := w.firstModel(), &api.Inquiry{Word: w.ownWord(), About: about, Orders: end}
 	answers := peers.Survey(ctx, nodes, timing.ProbeTimeout,
 		func(ctx context.Context, node round.Node) (*api.Testimony, error) {
-			return c.Peers.Testimony(ctx, node, question)
+			return w.Peers.Testimony(ctx, node, question)
 		})
 	missed := map[round.NodeName]bool{}
 	for _, node := range nodes {
@@ -323,11 +329,11 @@ func (c *Controller) survey(
 		if answer != nil && state.Revoked.Bars(answer.Commitment.By) {
 			answers[i] = nil // a thief still answers at the address that it gave
 		} else if answer != nil {
-			c.hear(nodes[i].Name, answer.Word)
+			w.hear(nodes[i].Name, answer.Word)
 			delete(missed, nodes[i].Name)
 		}
 	}
-	if in := &c.inquiries; len(missed) > 0 {
+	if in := &w.inquiries; len(missed) > 0 {
 		in.mu.Lock()
 		defer in.mu.Unlock()
 		maps.Copy(in.missed, missed)
@@ -347,9 +353,9 @@ func (c *Controller) survey(
 // keepInTouch greets all the nodes, and then those that have missed a question, until they answer.
 // One that was only cut off would otherwise not hear what this node has signed meanwhile, nor show its orders.
 // Now and then it greets them all again, since an order may have been given and deleted while it had no ledger.
-func (c *Controller) keepInTouch(ctx context.Context) {
-	in, allDue := &c.inquiries, time.Now().Add(timing.Idle)
-	for c.catchUpOnOrders(ctx); ctx.Err() == nil; {
+func (w *Service) keepInTouch(ctx context.Context) {
+	in, allDue := &w.inquiries, time.Now().Add(timing.Idle)
+	for w.catchUpOnOrders(ctx); ctx.Err() == nil; {
 		clock.Await(ctx, nil, in.hasMissed, time.Until(allDue))
 		if !clock.Sleep(ctx, greetAgainAfter) {
 			return
@@ -360,50 +366,50 @@ func (c *Controller) keepInTouch(ctx context.Context) {
 		in.mu.Unlock()
 		if time.Until(allDue) <= 0 {
 			allDue = time.Now().Add(timing.Idle)
-			for _, node := range c.toAsk() {
+			for _, node := range w.toAsk() {
 				missed[node.Name] = true
 			}
 		}
-		nodes := slices.DeleteFunc(c.others(true), func(node round.Node) bool { return !missed[node.Name] })
-		end := c.endOfOrders()
-		answers := c.survey(ctx, nodes, api.Lists{}, end)
-		if slices.ContainsFunc(answers, func(a *api.Testimony) bool { return c.showsNext(end, a) || c.differs(a) }) {
-			c.noteNextOrders(end, nodes, answers)
-			c.catchUpOnOrders(ctx)
+		nodes := slices.DeleteFunc(w.others(true), func(node round.Node) bool { return !missed[node.Name] })
+		end := w.endOfOrders()
+		answers := w.survey(ctx, nodes, api.Lists{}, end)
+		if slices.ContainsFunc(answers, func(a *api.Testimony) bool { return w.showsNext(end, a) || w.differs(a) }) {
+			w.noteNextOrders(end, nodes, answers)
+			w.catchUpOnOrders(ctx)
 		}
-		c.forgetDifferentChains()
+		w.forgetDifferentChains()
 	}
 }
 
 // forgetDifferentChains has a question put again that failed only on other orders. Their node may have been stopped
 // or have given way since, and the closed round would wait for ever.
-func (c *Controller) forgetDifferentChains() {
-	in := &c.inquiries
+func (w *Service) forgetDifferentChains() {
+	in := &w.inquiries
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	before := len(in.recent)
-	in.recent = slices.DeleteFunc(in.recent, func(q *inquiry) bool { return q.onlyChainsDiffer.Load() })
+	in.recent = slices.DeleteFunc(in.recent, func(q *Inquiry) bool { return q.onlyChainsDiffer.Load() })
 	if len(in.recent) < before {
-		c.Blobs.Stored.Raise() // which wakes the loop that vouches
+		w.Blobs.Stored.Raise() // which wakes the loop that vouches
 	}
 }
 
 // conduct takes at most timing.ProbeTimeout, unless some node has done with the round.
-func (c *Controller) conduct(ctx context.Context, state *rules.State, q *inquiry) {
-	defer c.Blobs.Stored.Raise() // which wakes the loop that vouches
+func (w *Service) conduct(ctx context.Context, state *rules.State, q *Inquiry) {
+	defer w.Blobs.Stored.Raise() // which wakes the loop that vouches
 	defer close(q.done)
-	nodes, n := c.toAsk(), q.about.Round
-	answers := c.survey(ctx, nodes, q.about, q.orders)
+	nodes, n := w.toAsk(), q.about.Round
+	answers := w.survey(ctx, nodes, q.about, q.orders)
 	if state == nil && ctx.Err() == nil {
-		c.noteNextOrders(q.orders, nodes, answers)
+		w.noteNextOrders(q.orders, nodes, answers)
 	}
 	listed, isPassed := map[round.Bank]round.Hash{}, false
 	for group := range q.about.Hashes {
 		maps.Copy(listed, digestsOf(state, round.GroupID{Round: n, Group: group}))
 	}
-	handed, otherChains := c.handedOver(), map[round.NodeName]string{}
+	handed, otherChains := w.handedOver(), map[round.NodeName]string{}
 	for i, answer := range answers {
-		hasMoreOrders := n != 0 && c.showsNext(q.orders, answer)
+		hasMoreOrders := n != 0 && w.showsNext(q.orders, answer)
 		if seen, isHanded := handed[nodes[i].Name]; answer == nil && isHanded && n != 0 {
 			answer = testimonyFrom(seen, q.about, state.Members)
 			hasMoreOrders = seen.Orders > q.orders.Count && seen.ResumedAt >= state.ResumedAt
@@ -414,12 +420,12 @@ func (c *Controller) conduct(ctx context.Context, state *rules.State, q *inquiry
 		if hasMoreOrders {
 			q.against[nodes[i].Name] = fmt.Sprintf("has an order %d, which the ledger lacks", q.orders.Count+1)
 		}
-		if differs := c.differs(answer); differs || hasMoreOrders {
+		if differs := w.differs(answer); differs || hasMoreOrders {
 			if differs {
 				otherChains[nodes[i].Name] = fmt.Sprintf("has another order %d than this node", answer.Chain.Count)
 			}
 			q.lacksOrder.Store(true)
-			c.greetAgain(nodes[i].Name)
+			w.greetAgain(nodes[i].Name)
 		}
 		if answer.IsOver {
 			q.against[nodes[i].Name], isPassed = "has seen the round end", true
@@ -433,7 +439,7 @@ func (c *Controller) conduct(ctx context.Context, state *rules.State, q *inquiry
 	q.onlyChainsDiffer.Store(len(q.against) == 0 && len(otherChains) > 0)
 	maps.Copy(q.against, otherChains)
 	for isPassed && ctx.Err() == nil {
-		if fresh, err := c.View.Fresh(ctx); err == nil {
+		if fresh, err := w.View.Fresh(ctx); err == nil {
 			q.isMoot = fresh.Current() == nil || fresh.Current().Number != n
 			return
 		}
@@ -443,20 +449,20 @@ func (c *Controller) conduct(ctx context.Context, state *rules.State, q *inquiry
 }
 
 // verdict returns nil once all the nodes have been asked, and none but revoked ones hold anything against the lists.
-func (c *Controller) verdict(q *inquiry) error {
+func (w *Service) verdict(q *Inquiry) error {
 	select {
 	case <-q.done:
 	default:
 		return errStillAsking
 	}
-	if c.IsLeaving() {
+	if w.IsLeaving() {
 		return errLeaving
 	}
 	if q.isMoot {
 		return errStillAsking // the view will soon show that there is nothing to sign
 	}
 	for _, name := range slices.Sorted(maps.Keys(q.against)) {
-		if !c.isRevoked(name) {
+		if !w.isRevoked(name) {
 			return fmt.Errorf("round %d: %s says that it %s", q.about.Round, name, q.against[name])
 		}
 	}
@@ -464,19 +470,19 @@ func (c *Controller) verdict(q *inquiry) error {
 }
 
 // dissenter returns the first node that has not been revoked, and whose commitment is against something.
-func (c *Controller) dissenter(isAgainst func(api.Commitment) bool) (round.NodeName, bool) {
-	c.forgetRevokedKeys()
-	in := &c.inquiries
+func (w *Service) dissenter(isAgainst func(api.Commitment) bool) (round.NodeName, bool) {
+	w.forgetRevokedKeys()
+	in := &w.inquiries
 	in.mu.Lock()
 	heard := maps.Clone(in.heard)
 	in.mu.Unlock()
-	for name, seen := range c.handedOver() {
+	for name, seen := range w.handedOver() {
 		if seen.Commitment.Round > heard[name].Round {
 			heard[name] = seen.Commitment
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(heard)) {
-		if !c.isRevoked(name) && isAgainst(heard[name]) {
+		if !w.isRevoked(name) && isAgainst(heard[name]) {
 			return name, true
 		}
 	}
@@ -484,19 +490,19 @@ func (c *Controller) dissenter(isAgainst func(api.Commitment) bool) (round.NodeN
 }
 
 // checkWithOthers returns nil once this node may vouch for the round that it has committed to.
-func (c *Controller) checkWithOthers(ctx context.Context, state *rules.State) error {
-	v := &c.vouching
-	if len(v.checked.ShardsOf(c.self)) == 0 {
+func (w *Service) checkWithOthers(ctx context.Context, state *rules.State) error {
+	v := &w.vouching
+	if len(v.checked.ShardsOf(w.self)) == 0 {
 		return errStillAsking // it has nothing to sign, so it troubles nobody
 	}
-	c.greet(ctx)
-	if err := c.verdict(c.inquire(ctx, state, v.lists)); err != nil {
+	w.greet(ctx)
+	if err := w.verdict(w.inquire(ctx, state, v.lists)); err != nil {
 		return err
 	}
 	if !v.hasAllOrders {
 		return errStillAsking
 	}
-	if name, found := c.dissenter(func(theirs api.Commitment) bool {
+	if name, found := w.dissenter(func(theirs api.Commitment) bool {
 		return theirs.Round == v.wanted.Round && theirs.Statement != v.wanted.Statement
 	}); found {
 		return fmt.Errorf("round %d: %s says that it has seen it close in another way", v.wanted.Round, name)
@@ -505,14 +511,14 @@ func (c *Controller) checkWithOthers(ctx context.Context, state *rules.State) er
 }
 
 // checkNotLeftOut refuses a receipt if another node may have signed for its round without it.
-func (c *Controller) checkNotLeftOut(ctx context.Context, state *rules.State, r *round.Round, e record.Entry) error {
+func (w *Service) checkNotLeftOut(ctx context.Context, state *rules.State, r *round.Round, e record.Entry) error {
 	select {
-	case <-c.greet(context.WithoutCancel(ctx)).done:
+	case <-w.greet(context.WithoutCancel(ctx)).done:
 	case <-ctx.Done():
-		return refusal.New(refusal.Unavailable, "%s is starting; try another node", c.self)
+		return refusal.New(refusal.Unavailable, "%s is starting; try another node", w.self)
 	}
-	if c.IsLeaving() {
-		return refusal.New(refusal.Unavailable, "%s is stopping; try another node", c.self)
+	if w.IsLeaving() {
+		return refusal.New(refusal.Unavailable, "%s is stopping; try another node", w.self)
 	}
 	id := state.GroupOf(r, e.Bank)
 	listWithIt := sync.OnceValue(func() (list round.Hash) {
@@ -521,7 +527,7 @@ func (c *Controller) checkNotLeftOut(ctx context.Context, state *rules.State, r 
 		}
 		return list
 	})
-	name, found := c.dissenter(func(theirs api.Commitment) bool {
+	name, found := w.dissenter(func(theirs api.Commitment) bool {
 		return theirs.Round > r.Number || theirs.Round == r.Number &&
 			(listWithIt() == round.Hash{} || theirs.Hashes[id.Group] != listWithIt())
 	})
@@ -529,11 +535,11 @@ func (c *Controller) checkNotLeftOut(ctx context.Context, state *rules.State, r 
 		return nil
 	}
 	if r.IsPublished() {
-		if m, err := c.Blobs.Manifest(ctx, state, r.Number); err == nil && slices.Contains(m.Banks, e) {
+		if m, err := w.Blobs.Manifest(ctx, state, r.Number); err == nil && slices.Contains(m.Banks, e) {
 			return nil
 		}
 	}
 	return refusal.New(refusal.Unavailable,
 		"%s has heard from %s that round %d has closed, and not that the receipt is in it; try another node",
-		c.self, name, r.Number)
+		w.self, name, r.Number)
 }

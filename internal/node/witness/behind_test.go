@@ -1,4 +1,4 @@
-package control
+package witness
 
 import (
 	"strings"
@@ -28,7 +28,7 @@ func TestANodeWhoseStoreIsAheadOfTheLedgerServesNoBank(t *testing.T) {
 				err != nil && (!refusal.Is(err, refusal.Unavailable) || !strings.Contains(err.Error(), want)) {
 				t.Errorf("promise 5, that rounds never go back: a bank is told %v, want %q", err, want)
 			}
-			x.order(policy.Instruction{Abandon: &policy.Abandonment{Round: 1, Reason: "the ledger lost it"}})
+			x.Order(policy.Instruction{Abandon: &policy.Abandonment{Round: 1, Reason: "the ledger lost it"}})
 			if err := a.View.Behind(); (err == nil) != (seen.Round < 2) {
 				t.Errorf("with round 1 given up, and %q in the store: %v", want, err)
 			}
@@ -49,7 +49,7 @@ func TestACloseThatANodeOnlyWitnessedShowsThatTheLedgerIsBehind(t *testing.T) {
 
 func TestARevokedNodeConfirmsOnlyTheReceiptsOfRoundsThatHadOpened(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
-		s := *must.Get(x.ledger.Sync(x.Context()))
+		s := *must.Get(x.Ledger.Sync(x.Context()))
 		s.Revoked = round.Revocations{round.RevocationOfNode("b"): {Newest: 2, Latest: 1}}
 		for n, want := range map[round.Number]bool{1: true, 2: true, 3: false} {
 			proof := &record.Proof{Entry: record.Entry{Bank: "bank-0", Weight: 1}}

@@ -1,4 +1,4 @@
-package control
+package witness
 
 import (
 	"fmt"
@@ -32,14 +32,14 @@ func (n *node) expectWait(why string) {
 func TestANodeThatWentOnWithoutAnAnswerStopsOnceItIsShownAnOrder(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		b := x.start("b")
-		x.order(suspension("bank-6"))
-		x.order(suspension("bank-7"))
-		orders := x.state().Orders
+		x.Order(suspension("bank-6"))
+		x.Order(suspension("bank-7"))
+		orders := x.State().Orders
 		x.hideOrders()
 		x.start("c")
 		x.nodes.Delete(b.self)
 		a := x.start("a")
-		a.run(a.keepInTouch)
+		a.RunLoops(a.keepInTouch)
 		a.expectWait("")
 		x.nodes.Store(b.self, b)
 		a.expectWait("b shows an order 1")
@@ -54,11 +54,11 @@ func TestANodeThatWentOnWithoutAnAnswerStopsOnceItIsShownAnOrder(t *testing.T) {
 func TestANodeGoesOnWaitingForAnOrderWhoseWitnessFallsSilent(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		b := x.start("b")
-		x.order(suspension("bank-7"))
+		x.Order(suspension("bank-7"))
 		x.hideOrders()
 		x.start("c")
 		a := x.start("a")
-		a.run(a.keepInTouch)
+		a.RunLoops(a.keepInTouch)
 		a.expectWait("b shows an order 1")
 		x.nodes.Delete(b.self)
 		a.expectWait("b shows an order 1")
@@ -71,13 +71,13 @@ func TestANodeGoesOnWaitingForAnOrderWhoseWitnessFallsSilent(t *testing.T) {
 func TestANodeThatKeepsRunningHearsOfAnOrderThatItMissed(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		withOrder := x.start("b")
-		x.order(suspension("bank-7"))
-		orders := x.state().Orders
+		x.Order(suspension("bank-7"))
+		orders := x.State().Orders
 		x.hideOrders()
 		x.start("b") // as it was before the order
 		x.start("c")
 		a := x.start("a")
-		a.run(a.keepInTouch)
+		a.RunLoops(a.keepInTouch)
 		a.expectWait("")
 		x.nodes.Store(withOrder.self, withOrder)
 		a.expectWait("b shows an order 1")
@@ -95,13 +95,13 @@ func TestANodeWaitsForAnOrderWhosePlaceAKeptBackResumptionHasTaken(t *testing.T)
 	withCluster(t, 3, nil, func(x *cluster) {
 		x.start("b")
 		x.skipTo(100)
-		keptBack := must.Get(resumption()(x.state()))
-		x.order(suspension("bank-7"))
+		keptBack := must.Get(resumption()(x.State()))
+		x.Order(suspension("bank-7"))
 		x.hideOrders()
 		x.file(keptBack.Orders)
 		x.start("c")
 		a := x.start("a")
-		a.run(a.keepInTouch)
+		a.RunLoops(a.keepInTouch)
 		if pass(never); a.speaksOfOrders() {
 			t.Error("promise 10: a node names the key without the order")
 		}
@@ -115,15 +115,15 @@ func TestAnOrderThatAnOverrideHasLostStopsNoOtherNodeAfterTheResumption(t *testi
 		t.Run(fmt.Sprint("first round ", first), func(t *testing.T) {
 			withCluster(t, 3, nil, func(x *cluster) {
 				x.start("b")
-				x.order(suspension("bank-7"))
+				x.Order(suspension("bank-7"))
 				x.hideOrders()
 				x.skipTo(first)
 				x.start("c")
 				a := x.start("a")
-				a.run(a.keepInTouch)
+				a.RunLoops(a.keepInTouch)
 				must.Get(a.View.Update(x.Context(), resumption()))
 				a = x.start("a")
-				a.run(a.keepInTouch)
+				a.RunLoops(a.keepInTouch)
 				a.expectWait("")
 			})
 		})
@@ -137,7 +137,7 @@ func TestANodeWaitsForAnOrderThatWasGivenWhileTheRestoreWasHidden(t *testing.T) 
 	}
 	withCluster(t, 3, nil, func(x *cluster) {
 		showRestore := func(first round.Number) {
-			x.commit(func(s *rules.State) (*rules.Change, error) {
+			x.Commit(func(s *rules.State) (*rules.Change, error) {
 				head := s.Head
 				head.RestoredAt = first
 				return &rules.Change{Head: &head}, nil
@@ -145,15 +145,15 @@ func TestANodeWaitsForAnOrderThatWasGivenWhileTheRestoreWasHidden(t *testing.T) 
 		}
 		x.start("b")
 		x.skipTo(2)
-		keptBack := must.Get(resumption()(x.state()))
+		keptBack := must.Get(resumption()(x.State()))
 		showRestore(0)
-		x.order(suspension("bank-7"))
+		x.Order(suspension("bank-7"))
 		showRestore(2)
 		x.hideOrders()
 		x.file(keptBack.Orders)
 		x.start("c")
 		a := x.start("a")
-		a.run(a.keepInTouch)
+		a.RunLoops(a.keepInTouch)
 		if pass(never); a.speaksOfOrders() {
 			t.Error("promise 10: a node names the key without the order")
 		}
@@ -166,15 +166,15 @@ func TestAnOrderFromARestoreThatWasMadeAgainStopsNoOtherNode(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		x.start("b")
 		x.skipTo(100)
-		x.order(suspension("bank-7"))
+		x.Order(suspension("bank-7"))
 		x.hideOrders()
 		x.start("c")
 		a := x.start("a")
-		a.run(a.keepInTouch)
+		a.RunLoops(a.keepInTouch)
 		state, _ := a.View.State()
 		x.file(must.Get(resumption()(state)).Orders)
 		a = x.start("a")
-		a.run(a.keepInTouch)
+		a.RunLoops(a.keepInTouch)
 		a.expectWait("")
 	})
 }
@@ -184,12 +184,12 @@ func resumption() ledger.Rule {
 }
 
 func (x *cluster) skipTo(first round.Number) {
-	x.commit(func(s *rules.State) (*rules.Change, error) { return s.SkipTo(first) })
+	x.Commit(func(s *rules.State) (*rules.Change, error) { return s.SkipTo(first) })
 }
 
 // replaceOrders leaves the ledger with other orders than the nodes that run have.
 func (x *cluster) replaceOrders(with ...policy.Instruction) {
-	p := kits.Policy(x.genesis)
+	p := kits.Policy(x.Genesis)
 	for _, what := range with {
 		tip := policy.Tip{Position: p.Position(), Moment: round.Moment{Newest: 1}}
 		p = must.Get(p.With(must.Get(tip.Sign(kits.Operator("ops"), time.Now(), what))))
@@ -206,13 +206,13 @@ func TestNodesWithDifferentOrdersBothStop(t *testing.T) {
 			x.start("c")
 			x.start("a")
 			b := x.start("b")
-			b.run(b.keepInTouch)
-			x.order(suspension("bank-6"))
-			x.order(suspension("bank-7"))
+			b.RunLoops(b.keepInTouch)
+			x.Order(suspension("bank-6"))
+			x.Order(suspension("bank-7"))
 			x.replaceOrders(kept[:i+1]...)
 			x.start("c")
 			a := x.start("a")
-			a.run(a.keepInTouch)
+			a.RunLoops(a.keepInTouch)
 			a.expectWait("b says that it has another order")
 			b.expectWait("a says that it has another order")
 			x.nodes.Delete(b.self)
@@ -225,18 +225,18 @@ func TestNodesWithDifferentOrdersBothStop(t *testing.T) {
 func TestANodeSignsForNoRoundWhileAnotherHasDifferentOrders(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		b := x.start("b")
-		x.order(suspension("bank-7"))
-		x.receive(0)
-		x.step()
+		x.Order(suspension("bank-7"))
+		x.Receive(0)
+		x.Step()
 		x.replaceOrders(suspension("bank-6"))
 		x.nodes.Delete(b.self)
 		a := x.start("a")
-		x.ledger = a.View.Ledger // The test's own reader holds to the first chain.
+		x.Ledger = a.View.Ledger // The test's own reader holds to the first chain.
 		a.speaksOfOrders()
 		x.nodes.Store(b.self, b)
-		a.run(a.report)
-		a.storeResults(nil, 0, 1)
-		x.expectAfter(never, "a voucher without the order", a.vouches)
+		a.RunLoops(a.report)
+		a.StoreResults(nil, 0, 1)
+		x.ExpectAfter(never, "a voucher without the order", a.vouches)
 		if said := fmt.Sprint(a.Objection()); !strings.Contains(said, "b says that it has another order 1") {
 			t.Errorf("the node says: %s", said)
 		}
@@ -247,20 +247,20 @@ func TestANodeSignsForNoRoundWhileAnotherHasDifferentOrders(t *testing.T) {
 func TestANodeSignsOnceTheNodeWithDifferentOrdersIsStopped(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		b := x.start("b")
-		x.order(suspension("bank-7"))
-		x.receive(0)
-		x.step()
+		x.Order(suspension("bank-7"))
+		x.Receive(0)
+		x.Step()
 		x.replaceOrders(suspension("bank-6"))
 		x.start("c")
 		a := x.start("a")
-		x.ledger = a.View.Ledger
-		a.run(a.keepInTouch)
-		a.run(a.report)
-		a.storeResults(nil, 0, 1)
-		x.expectAfter(never, "a voucher beside other orders", a.vouches)
+		x.Ledger = a.View.Ledger
+		a.RunLoops(a.keepInTouch)
+		a.RunLoops(a.report)
+		a.StoreResults(nil, 0, 1)
+		x.ExpectAfter(never, "a voucher beside other orders", a.vouches)
 		x.nodes.Delete(b.self)
 		a.expectWait("")
-		x.expectAfter(0, "a voucher", a.vouches)
+		x.ExpectAfter(0, "a voucher", a.vouches)
 	})
 }
 
@@ -268,11 +268,11 @@ func TestANodeSignsOnceTheNodeWithDifferentOrdersIsStopped(t *testing.T) {
 func TestOrdersFromBeforeARestoreKeepNoNodeWaiting(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		x.start("b")
-		x.order(suspension("bank-7"))
+		x.Order(suspension("bank-7"))
 		x.replaceOrders(suspension("bank-6"))
 		x.forgeRestore(100)
 		a := x.start("a")
-		a.run(a.keepInTouch)
+		a.RunLoops(a.keepInTouch)
 		if pass(never); !a.speaksOfOrders() || a.LackedOrder() != nil {
 			t.Fatal("the node would not take the operator's confirmation:", a.LackedOrder())
 		}
@@ -286,12 +286,12 @@ func TestOrdersFromBeforeARestoreKeepNoNodeWaiting(t *testing.T) {
 func TestANodeWaitsForAnOrderWhoseOperatorAnotherModelHasRevokedSince(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		x.start("b")
-		x.order(suspension("bank-7"))
+		x.Order(suspension("bank-7"))
 		x.hideOrders()
-		p := kits.Policy(x.genesis)
+		p := kits.Policy(x.Genesis)
 		revoke := policy.Instruction{Revoke: &round.Revocation{Role: "operator", Name: "ops"}}
 		signed := must.Get(policy.Tip{Position: p.Position()}.Sign(kits.Operator("eve"), time.Now(), revoke))
-		first := ledger.New(x.store, p, "a", new(must.Log).Logger())
+		first := ledger.New(x.Store, p, "a", new(must.Log).Logger())
 		first.Recall(must.Get(p.With(signed)))
 		go first.Run(x.Context())
 		a := x.start("a")

@@ -1,4 +1,4 @@
-package control
+package witness
 
 import (
 	"context"
@@ -38,8 +38,8 @@ type roundSeen struct {
 	Lists map[int]round.Hash `json:"lists"`
 }
 
-// witness keeps the testimony on the disk. Callers that wait at the same time share one write.
-type witness struct {
+// memory keeps the testimony on the disk. Callers that wait at the same time share one write.
+type memory struct {
 	mu sync.Mutex
 	testimony
 	// changes counts the changes to the testimony, and saved those that are on the disk.
@@ -52,30 +52,30 @@ type noteWrite struct {
 	err  error
 }
 
-func (c *Controller) recallTestimony() {
+func (w *Service) recallTestimony() {
 	var t testimony
-	if err := c.Blobs.ReadNote(witnessFile, &t); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		c.Log.Warn("cannot recall which receipts this node has seen, so taking the ledger's word", "error", err)
+	if err := w.Blobs.ReadNote(witnessFile, &t); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		w.Log.Warn("cannot recall which receipts this node has seen, so taking the ledger's word", "error", err)
 	}
-	c.witness.mu.Lock()
-	defer c.witness.mu.Unlock()
-	c.witness.testimony = t
+	w.memory.mu.Lock()
+	defer w.memory.mu.Unlock()
+	w.memory.testimony = t
 }
 
 // of returns what has been seen of round n, with maps that can be added to. The caller holds the lock.
-func (w *witness) of(n round.Number) roundSeen {
-	if seen, known := w.Rounds[n]; known {
+func (mem *memory) of(n round.Number) roundSeen {
+	if seen, known := mem.Rounds[n]; known {
 		return seen
 	}
 	return roundSeen{Receipts: map[round.Bank]round.Hash{}, Lists: map[int]round.Hash{}}
 }
 
-func (w *witness) put(n round.Number, seen roundSeen) {
-	if w.Rounds == nil {
-		w.Rounds = map[round.Number]roundSeen{}
+func (mem *memory) put(n round.Number, seen roundSeen) {
+	if mem.Rounds == nil {
+		mem.Rounds = map[round.Number]roundSeen{}
 	}
-	w.Rounds[n] = seen
-	w.changes++
+	mem.Rounds[n] = seen
+	mem.changes++
 }
 
 // listOf returns the hash of a group's list of banks in a closed round, if the view has that list.
@@ -85,16 +85,16 @@ func listOf(state *rules.State, id round.GroupID) (round.Hash, bool) {
 }
 
 // observe adds what a view shows of one round to the testimony.
-func (w *witness) observe(state *rules.State, r *round.Round) {
+func (mem *memory) observe(state *rules.State, r *round.Round) {
 	if r == nil || state.Unreadable != nil {
 		return
 	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if r.Number <= w.Over {
+	mem.mu.Lock()
+	defer mem.mu.Unlock()
+	if r.Number <= mem.Over {
 		return
 	}
-	seen, isNews := w.of(r.Number), false
+	seen, isNews := mem.of(r.Number), false
 	for _, receipt := range state.ReceiptsInView(r.Number) {
 		if _, known := seen.Receipts[receipt.Bank]; !known && !seen.Closed && state.CheckReceipt(r, receipt) == nil {
 			seen.Receipts[receipt.Bank], isNews = receipt.Digest, true
@@ -111,53 +111,53 @@ func (w *witness) observe(state *rules.State, r *round.Round) {
 		}
 	}
 	if isNews {
-		w.put(r.Number, seen)
+		mem.put(r.Number, seen)
 	}
 }
 
 // forget drops the rounds that an operator has given up, and those that have retired and
 // lie before the one that the node has committed to. It is saved with the next change.
-func (w *witness) forget(state *rules.State, committed round.Number) {
+func (mem *memory) forget(state *rules.State, committed round.Number) {
 	first := max(committed, 1)
 	for n, r := range state.Rounds {
 		if r.Phase != round.Retired {
 			first = min(first, n)
 		}
 	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.Over = max(w.Over, first-1)
-	if extra := len(w.Rounds) - spareRounds - state.Settings.RetainRounds; extra > 0 {
-		w.Over = max(w.Over, slices.Sorted(maps.Keys(w.Rounds))[extra-1])
+	mem.mu.Lock()
+	defer mem.mu.Unlock()
+	mem.Over = max(mem.Over, first-1)
+	if extra := len(mem.Rounds) - spareRounds - state.Settings.RetainRounds; extra > 0 {
+		mem.Over = max(mem.Over, slices.Sorted(maps.Keys(mem.Rounds))[extra-1])
 	}
-	maps.DeleteFunc(w.Rounds, func(n round.Number, _ roundSeen) bool {
+	maps.DeleteFunc(mem.Rounds, func(n round.Number, _ roundSeen) bool {
 		_, isGivenUp := state.Gaps.Of(n)
-		return isGivenUp || n <= w.Over
+		return isGivenUp || n <= mem.Over
 	})
 }
 
 // condense drops the receipts of the published rounds before the one that the node has committed to, if their
 // lists have them all. The node signs for no other lists. Rounds do not retire while one of three nodes is
 // down, and the note would otherwise grow with each. It is saved with the next change.
-func (w *witness) condense(state *rules.State, committed round.Number) {
+func (mem *memory) condense(state *rules.State, committed round.Number) {
 	for n, r := range state.Rounds {
-		if n >= committed || r.Phase != round.Published || state.Unreadable != nil || !w.isCondensable(state, r) ||
-			w.check(state, r) != nil {
+		if n >= committed || r.Phase != round.Published || state.Unreadable != nil || !mem.isCondensable(state, r) ||
+			mem.check(state, r) != nil {
 			continue
 		}
-		w.mu.Lock()
-		if seen, known := w.Rounds[n]; known {
+		mem.mu.Lock()
+		if seen, known := mem.Rounds[n]; known {
 			clear(seen.Receipts)
 		}
-		w.mu.Unlock()
+		mem.mu.Unlock()
 	}
 }
 
 // isCondensable reports whether the node has receipts of a round, and both it and the view have every group's list.
-func (w *witness) isCondensable(state *rules.State, r *round.Round) bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	seen := w.Rounds[r.Number]
+func (mem *memory) isCondensable(state *rules.State, r *round.Round) bool {
+	mem.mu.Lock()
+	defer mem.mu.Unlock()
+	seen := mem.Rounds[r.Number]
 	if len(seen.Receipts) == 0 || len(seen.Lists) != len(r.Groups) {
 		return false
 	}
@@ -170,7 +170,7 @@ func (w *witness) isCondensable(state *rules.State, r *round.Round) bool {
 }
 
 // check refuses a view of a round that goes against the testimony. The view must have been observed.
-func (w *witness) check(state *rules.State, r *round.Round) error {
+func (mem *memory) check(state *rules.State, r *round.Round) error {
 	if r.Phase == round.Open {
 		return nil // the view may be older than the testimony
 	}
@@ -184,9 +184,9 @@ func (w *witness) check(state *rules.State, r *round.Round) error {
 		}
 		lists[group], isListed[group] = listOf(state, id)
 	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	seen := w.of(r.Number)
+	mem.mu.Lock()
+	defer mem.mu.Unlock()
+	seen := mem.of(r.Number)
 	var gone []round.Bank
 	for bank, digest := range seen.Receipts {
 		if isListed[state.GroupOf(r, bank).Group] && listed[bank] != digest {
@@ -197,7 +197,7 @@ func (w *witness) check(state *rules.State, r *round.Round) error {
 		return fmt.Errorf("the ledger has changed round %d: the receipt of %s, which this node has seen, is gone",
 			r.Number, slices.Min(gone))
 	}
-	hasChanged := r.Number <= w.Over
+	hasChanged := r.Number <= mem.Over
 	for group, list := range seen.Lists {
 		hasChanged = hasChanged || group >= len(r.Groups) || isListed[group] && lists[group] != list
 	}
@@ -208,21 +208,21 @@ func (w *witness) check(state *rules.State, r *round.Round) error {
 }
 
 // HasSeenClosed reports whether this node has seen round n close, whatever the ledger says now.
-func (c *Controller) HasSeenClosed(n round.Number) bool {
-	w := &c.witness
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return n <= max(w.Over, c.vouching.seen.Load().Round) || w.Rounds[n].Closed
+func (w *Service) HasSeenClosed(n round.Number) bool {
+	mem := &w.memory
+	mem.mu.Lock()
+	defer mem.mu.Unlock()
+	return n <= max(mem.Over, w.vouching.seen.Load().Round) || mem.Rounds[n].Closed
 }
 
 // checkNotReopened fails if the node has seen the open round close, and so takes no uploads for it.
-func (c *Controller) checkNotReopened() error {
-	before, _ := c.View.State()
-	if !c.HasSeenClosed(before.Newest) || c.View.Behind() != nil {
+func (w *Service) checkNotReopened() error {
+	before, _ := w.View.State()
+	if !w.HasSeenClosed(before.Newest) || w.View.Behind() != nil {
 		return nil
 	}
 	// Only a view that is read after the testimony cannot be older than it.
-	state, _ := c.View.State()
+	state, _ := w.View.State()
 	if r := state.Rounds[before.Newest]; r == nil || r.Phase != round.Open {
 		return nil
 	}
@@ -231,27 +231,27 @@ func (c *Controller) checkNotReopened() error {
 
 // Witness returns nil once a receipt is on this node's disk, so that the node will
 // never sign for its round without it. Only then may the node tell a bank of it.
-func (c *Controller) Witness(ctx context.Context, state *rules.State, receipt *record.Receipt) error {
-	r, w := state.Rounds[receipt.Round], &c.witness
+func (w *Service) Witness(ctx context.Context, state *rules.State, receipt *record.Receipt) error {
+	r, mem := state.Rounds[receipt.Round], &w.memory
 	if r == nil || state.Unreadable != nil || state.CheckReceipt(r, receipt) != nil {
-		return refusal.New(refusal.Unavailable, "%s cannot confirm the receipt; try another node", c.self)
+		return refusal.New(refusal.Unavailable, "%s cannot confirm the receipt; try another node", w.self)
 	}
-	w.observe(state, r)
-	if !w.admit(state, r, receipt, c.HasSeenClosed(r.Number)) {
+	mem.observe(state, r)
+	if !mem.admit(state, r, receipt, w.HasSeenClosed(r.Number)) {
 		return refusal.New(refusal.Unavailable,
-			"%s has seen round %d close, and has not seen that receipt in it; try another node", c.self, r.Number)
+			"%s has seen round %d close, and has not seen that receipt in it; try another node", w.self, r.Number)
 	}
-	if err := c.saveTestimony(ctx); err != nil {
-		return refusal.New(refusal.Unavailable, "%s cannot note the receipt on its disk; try another node", c.self)
+	if err := w.saveTestimony(ctx); err != nil {
+		return refusal.New(refusal.Unavailable, "%s cannot note the receipt on its disk; try another node", w.self)
 	}
-	return c.checkNotLeftOut(ctx, state, r, receipt.Entry)
+	return w.checkNotLeftOut(ctx, state, r, receipt.Entry)
 }
 
 // admit adds a receipt that the view may lack. After the close it must be in the list that the node saw then.
-func (w *witness) admit(state *rules.State, r *round.Round, receipt *record.Receipt, isClosed bool) bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	seen := w.of(r.Number)
+func (mem *memory) admit(state *rules.State, r *round.Round, receipt *record.Receipt, isClosed bool) bool {
+	mem.mu.Lock()
+	defer mem.mu.Unlock()
+	seen := mem.of(r.Number)
 	if digest, known := seen.Receipts[receipt.Bank]; known {
 		return digest == receipt.Digest
 	}
@@ -265,20 +265,20 @@ func (w *witness) admit(state *rules.State, r *round.Round, receipt *record.Rece
 	}
 	// The list's hash would not do, since other nodes are told only of receipts.
 	seen.Receipts[receipt.Bank] = receipt.Digest
-	w.put(r.Number, seen)
+	mem.put(r.Number, seen)
 	return true
 }
 
 // saveTestimony returns nil once all that was seen before the call is on the disk.
-func (c *Controller) saveTestimony(ctx context.Context) error {
+func (w *Service) saveTestimony(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, timing.LedgerRequest)
 	defer cancel()
-	w := &c.witness
-	w.mu.Lock()
-	wanted := w.changes
-	w.mu.Unlock()
+	mem := &w.memory
+	mem.mu.Lock()
+	wanted := mem.changes
+	mem.mu.Unlock()
 	for {
-		write := c.startSaving(wanted)
+		write := w.startSaving(wanted)
 		if write == nil {
 			return nil
 		}
@@ -294,30 +294,30 @@ func (c *Controller) saveTestimony(ctx context.Context) error {
 }
 
 // startSaving returns the write that is under way, or a new one, or nil if so many changes have been saved.
-func (c *Controller) startSaving(changes uint64) *noteWrite {
-	w := &c.witness
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.saved >= changes {
+func (w *Service) startSaving(changes uint64) *noteWrite {
+	mem := &w.memory
+	mem.mu.Lock()
+	defer mem.mu.Unlock()
+	if mem.saved >= changes {
 		return nil
 	}
-	if w.writing != nil {
-		return w.writing
+	if mem.writing != nil {
+		return mem.writing
 	}
-	note := testimony{Over: w.Over, Rounds: map[round.Number]roundSeen{}}
-	for n, seen := range w.Rounds {
+	note := testimony{Over: mem.Over, Rounds: map[round.Number]roundSeen{}}
+	for n, seen := range mem.Rounds {
 		note.Rounds[n] = roundSeen{maps.Clone(seen.Receipts), seen.Closed, maps.Clone(seen.Lists)}
 	}
-	write, covered := &noteWrite{done: make(chan struct{})}, w.changes
-	w.writing = write
+	write, covered := &noteWrite{done: make(chan struct{})}, mem.changes
+	mem.writing = write
 	go func() {
 		defer close(write.done)
-		write.err = c.Blobs.WriteNote(witnessFile, note)
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		w.writing = nil
+		write.err = w.Blobs.WriteNote(witnessFile, note)
+		mem.mu.Lock()
+		defer mem.mu.Unlock()
+		mem.writing = nil
 		if write.err == nil {
-			w.saved = covered
+			mem.saved = covered
 		}
 	}()
 	return write
@@ -325,11 +325,27 @@ func (c *Controller) startSaving(changes uint64) *noteWrite {
 
 // checkBeforeFinalSum returns nil if this node may sign that some sums cover the whole of a closed group.
 // The nodes that vouch for the round may never see that group's receipts, and take the word of two such signatures.
-func (c *Controller) checkBeforeFinalSum(ctx context.Context, state *rules.State, r *round.Round) error {
-	c.witness.observe(state, r)
-	if err := errors.Join(c.witness.check(state, r),
-		checkBeliefs(state, r.Number, c.vouching.seen.Load().Published)); err != nil {
+func (w *Service) checkBeforeFinalSum(ctx context.Context, state *rules.State, r *round.Round) error {
+	w.memory.observe(state, r)
+	if err := errors.Join(w.memory.check(state, r),
+		checkBeliefs(state, r.Number, w.vouching.seen.Load().Published)); err != nil {
 		return err
 	}
-	return c.saveTestimony(ctx)
+	return w.saveTestimony(ctx)
+}
+
+// ClearFinalSum returns two nils if this node may sign that some sums cover the whole of a closed group.
+// If it has yet to hear the other nodes, it returns the question, to be awaited before the next call.
+func (w *Service) ClearFinalSum(ctx context.Context, state *rules.State, id round.GroupID) (*Inquiry, error) {
+	r := state.Rounds[id.Round]
+	if err := w.checkBeforeFinalSum(ctx, state, r); err != nil || len(r.Groups) == 1 || r.IsPublished() {
+		return nil, err
+	}
+	q := w.inquire(ctx, state, listsOf(state, r, id.Group))
+	if err := w.verdict(q); errors.Is(err, errStillAsking) {
+		return q, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return nil, w.Blobs.DraftConsents(state, id)
 }

@@ -1,4 +1,4 @@
-package control
+package witness
 
 import (
 	"testing"
@@ -14,18 +14,11 @@ import (
 
 const noDroppedReceipt = "promise 2, that a round does not publish without a receipted update"
 
-// deleteReceipts takes all of the newest round's receipts out of the ledger, as any node can.
-func (x *cluster) deleteReceipts() {
-	x.commit(func(s *rules.State) (*rules.Change, error) {
-		return &rules.Change{Head: new(s.Head), Retire: []round.Number{s.Newest}}, nil
-	})
-}
-
-func (n *node) restart() *node { return n.x.prepare(n.self, n.disk).join() }
+func (n *node) restart() *node { return n.x.prepare(n.self, n.Disk).join() }
 
 // confirm has the node confirm the receipt of a bank in round 1.
 func (n *node) confirm(bank round.Bank) error {
-	s := n.x.state()
+	s := n.x.State()
 	receipt, _ := s.ReceiptOf(1, bank)
 	return n.Witness(n.x.Context(), s, receipt)
 }
@@ -35,19 +28,19 @@ func twoGroups(s *policy.Settings) { s.GroupBanks = 1 }
 func TestANodeRemembersAReceiptThroughARestart(t *testing.T) {
 	for name, see := range map[string]func(*node){
 		"that it confirmed": func(a *node) { must.Do(a.confirm("bank-0")) },
-		"that it only read": func(a *node) { a.run(a.report)() },
+		"that it only read": func(a *node) { a.RunLoops(a.report)() },
 	} {
 		withCluster(t, 3, nil, func(x *cluster) {
 			a := x.start("a")
-			x.receive(0)
+			x.Receive(0)
 			see(a)
-			x.deleteReceipts()
-			x.receive(1)
-			x.step()
+			x.DeleteReceipts()
+			x.Receive(1)
+			x.Step()
 			a = a.restart()
-			a.run(a.report)
-			a.storeResults(nil, 0, 1)
-			x.expectAfter(never, noDroppedReceipt+", a voucher without a receipt "+name, a.vouches)
+			a.RunLoops(a.report)
+			a.StoreResults(nil, 0, 1)
+			x.ExpectAfter(never, noDroppedReceipt+", a voucher without a receipt "+name, a.vouches)
 			a.expectObjection("the receipt of bank-0")
 		})
 	}
@@ -56,53 +49,24 @@ func TestANodeRemembersAReceiptThroughARestart(t *testing.T) {
 func TestANodeConfirmsOnlyWhatIsOnItsDiskAndWasThereAtTheClose(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		a := x.start("a")
-		x.receive(0)
-		a.disk.Fail(blobstest.Put, witnessFile, errBroken)
+		x.Receive(0)
+		a.Disk.Fail(blobstest.Put, witnessFile, errBroken)
 		if a.confirm("bank-0") == nil {
 			t.Error("it confirms a receipt that a restart would make it forget")
 		}
-		a.disk.Intercept(nil)
-		x.step()
+		a.Disk.Intercept(nil)
+		x.Step()
 		must.Do(a.confirm("bank-0"))
 		a = a.restart()
-		x.receive(1)
+		x.Receive(1)
 		for _, phase := range []round.Phase{round.Closed, round.Open} {
-			x.forge(func(r *round.Round) { r.Phase = phase })
+			x.Forge(func(r *round.Round) { r.Phase = phase })
 			if a.confirm("bank-1") == nil || !a.HasSeenClosed(1) {
 				t.Errorf("promise 7: it confirms a receipt from after the close, in a round that is now called %s", phase)
 			}
 			must.Do(a.confirm("bank-0"))
 		}
 	})
-}
-
-func TestANodeSignsNoFinalSumOfAGroupWithoutAReceiptThatItSaw(t *testing.T) {
-	for _, isDeleted := range []bool{false, true} {
-		withCluster(t, 6, twoGroups, func(x *cluster) {
-			a := x.start("a")
-			x.receive(0, 2)
-			a.run(a.report)()
-			if isDeleted {
-				x.deleteReceipts()
-			}
-			x.forge(func(r *round.Round) { r.Phase = round.Closed })
-			a = a.restart()
-			s := x.state()
-			if err := a.checkBeforeFinalSum(x.Context(), s, s.Current()); (err != nil) != isDeleted {
-				t.Errorf("%s: with the receipts deleted (%t), the answer is %v", noDroppedReceipt, isDeleted, err)
-			}
-			if !a.restart().HasSeenClosed(1) && !isDeleted {
-				t.Error("it would sign a final sum, and forget that the round has closed")
-			}
-			if isDeleted {
-				a.run(a.reportPartials)
-				x.expectAfter(never, noDroppedReceipt+", a signature that the group is empty", func(s *rules.State) bool {
-					g, _ := s.Group(firstGroup)
-					return len(g.Sums) > 0
-				})
-			}
-		})
-	}
 }
 
 // Node a and the liar confirm a receipt while b is away. The liar deletes it, and b is then its second voucher.
@@ -121,17 +85,17 @@ func TestNoRoundPublishesWithoutAReceiptWhoseWitnessIsOutOfReach(t *testing.T) {
 func deleteReceiptWhileAway(t *testing.T, then func(*cluster)) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		a := x.start("a")
-		x.receive(0)
+		x.Receive(0)
 		must.Do(a.confirm("bank-0"))
 		then(x)
-		x.deleteReceipts()
-		x.receive(1)
-		x.step()
+		x.DeleteReceipts()
+		x.Receive(1)
+		x.Step()
 		b := x.start("b")
-		b.run(b.report)
-		b.storeResults(nil, 0, 1)
+		b.RunLoops(b.report)
+		b.StoreResults(nil, 0, 1)
 		pass(never)
-		if b.vouches(x.state()) {
+		if b.vouches(x.State()) {
 			x.Error("b vouches for a round without a confirmed receipt")
 		}
 	})
@@ -152,12 +116,12 @@ func TestNoLateReceiptIsConfirmedWhileTheVoucherIsOutOfReach(t *testing.T) {
 
 func reopenWhileAway(t *testing.T, then func(*cluster)) {
 	withClosedRound(t, func(x *cluster, a *node, stop func()) {
-		a.storeResults(nil, 0, 1)
-		x.expectAfter(0, "the voucher", a.vouches)
+		a.StoreResults(nil, 0, 1)
+		x.ExpectAfter(0, "the voucher", a.vouches)
 		stop()
 		then(x)
-		x.forge(func(r *round.Round) { r.Phase = round.Open })
-		x.receive(1)
+		x.Forge(func(r *round.Round) { r.Phase = round.Open })
+		x.Receive(1)
 		if x.start("b").confirm("bank-1") == nil {
 			x.Error("b confirms a receipt in a round that a has vouched for")
 		}
@@ -168,36 +132,18 @@ func reopenWhileAway(t *testing.T, then func(*cluster)) {
 func TestANodeVouchesForNoRoundWhoseNumberHasLeapt(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		a := x.start("a")
-		a.run(a.report)
-		x.commit(func(s *rules.State) (*rules.Change, error) {
+		a.RunLoops(a.report)
+		x.Commit(func(s *rules.State) (*rules.Change, error) {
 			head := s.Head
 			head.Newest, head.Latest = 1<<40, 1<<40
 			return &rules.Change{Head: &head, Drop: []round.Number{1}}, nil
 		})
-		x.step()
-		x.receive(0)
-		x.step()
-		a.storeResults(nil, 0, 1)
-		x.expectAfter(never, "a voucher for a round with a huge number", a.vouches)
+		x.Step()
+		x.Receive(0)
+		x.Step()
+		a.StoreResults(nil, 0, 1)
+		x.ExpectAfter(never, "a voucher for a round with a huge number", a.vouches)
 		a.expectObjection("far beyond")
-	})
-}
-
-// Nobody is down or slow here. The liar gives the group to nodes that have not followed it.
-func TestANodeThatIsGivenAGroupSignsNoSumWithoutAConfirmedReceipt(t *testing.T) {
-	withCluster(t, 6, twoGroups, func(x *cluster) {
-		groups := x.state().Current().Groups
-		a, b := x.start(groups[0][0][0]), x.start(groups[1][0][0])
-		a.run(a.report, a.reportPartials)
-		b.run(b.report, b.reportPartials)
-		x.receive(0)
-		must.Do(a.confirm("bank-0"))
-		x.deleteReceipts()
-		x.forge(func(r *round.Round) { r.Phase, r.Groups = round.Closed, [][]round.ReplicaSet{groups[1], groups[1]} })
-		pass(never)
-		if g, _ := x.state().Group(firstGroup); len(g.Sums) > 0 {
-			x.Errorf("%s signs that a group with a confirmed receipt is empty", b.self)
-		}
 	})
 }
 
@@ -205,15 +151,15 @@ func TestANodeThatIsGivenAGroupSignsNoSumWithoutAConfirmedReceipt(t *testing.T) 
 func TestANodeObjectsToARoundThatHasBeenOpenedAgain(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		a := x.start("a")
-		a.run(a.report)
-		x.receive(0)
+		a.RunLoops(a.report)
+		x.Receive(0)
 		must.Do(a.Objection())
-		x.step()
+		x.Step()
 		must.Do(a.Objection())
-		x.forge(func(r *round.Round) { r.Phase = round.Open })
+		x.Forge(func(r *round.Round) { r.Phase = round.Open })
 		a.expectObjection("round 1 is open in the ledger")
-		x.order(policy.Instruction{Abandon: &policy.Abandonment{Round: 1, Reason: "it was forged"}})
-		x.step()
+		x.Order(policy.Instruction{Abandon: &policy.Abandonment{Round: 1, Reason: "it was forged"}})
+		x.Step()
 		must.Do(a.Objection())
 	})
 }
@@ -222,22 +168,22 @@ func TestANodeObjectsToARoundThatHasBeenOpenedAgain(t *testing.T) {
 func TestTheNoteKeepsNoReceiptsOfRoundsThatHavePublished(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		a := x.start("a")
-		a.run(a.report)
+		a.RunLoops(a.report)
 		for n := range round.Number(4) {
-			x.receive(0, 1)
-			x.step()
-			x.commit(func(s *rules.State) (*rules.Change, error) {
+			x.Receive(0, 1)
+			x.Step()
+			x.Commit(func(s *rules.State) (*rules.Change, error) {
 				r, head := *s.Current(), s.Head
 				r.Phase, r.Results, head.Latest = round.Published, make([]round.Result, r.Shards()), n+1
 				return &rules.Change{Head: &head, Rounds: []*round.Round{&r}}, nil
 			})
 			if n == 1 {
-				x.deleteReceipts()
+				x.DeleteReceipts()
 				pass(time.Second) // in which the node lists the ledger again
 			}
-			x.step()
+			x.Step()
 		}
-		x.receive(0)
+		x.Receive(0)
 		var note testimony
 		must.Do(a.Blobs.ReadNote(witnessFile, &note))
 		// The list of round 2 lacks its receipts, and round 4 is the one that the node has committed to.
@@ -248,10 +194,10 @@ func TestTheNoteKeepsNoReceiptsOfRoundsThatHavePublished(t *testing.T) {
 		}
 		a = a.restart()
 		must.Do(a.confirm("bank-1"))
-		x.commit(func(s *rules.State) (*rules.Change, error) {
+		x.Commit(func(s *rules.State) (*rules.Change, error) {
 			return &rules.Change{Head: new(s.Head), Retire: []round.Number{1}}, nil
 		})
-		if s := x.state(); a.checkBeforeFinalSum(x.Context(), s, s.Rounds[1]) == nil {
+		if s := x.State(); a.checkBeforeFinalSum(x.Context(), s, s.Rounds[1]) == nil {
 			x.Error(noDroppedReceipt + ": it would sign for round 1 without its receipts")
 		}
 	})
@@ -260,17 +206,17 @@ func TestTheNoteKeepsNoReceiptsOfRoundsThatHavePublished(t *testing.T) {
 // The node has seen nothing of round 1, which may have published.
 func TestANodeVouchesForNoRoundThatPassesOverAnother(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
-		x.commit(func(s *rules.State) (*rules.Change, error) {
+		x.Commit(func(s *rules.State) (*rules.Change, error) {
 			second, head := *s.Current(), s.Head
 			second.Number, head.Newest = 2, 2
 			return &rules.Change{Head: &head, Rounds: []*round.Round{&second}, Drop: []round.Number{1}}, nil
 		})
-		x.receive(0)
-		x.step()
+		x.Receive(0)
+		x.Step()
 		a := x.start("a")
-		a.run(a.report)
-		a.storeResults(nil, 0, 1)
-		x.expectAfter(never, "promise 12, a voucher for a second history", a.vouches)
+		a.RunLoops(a.report)
+		a.StoreResults(nil, 0, 1)
+		x.ExpectAfter(never, "promise 12, a voucher for a second history", a.vouches)
 		a.expectObjection("passes over round 1")
 	})
 }

@@ -1,4 +1,4 @@
-package control
+package witness
 
 import (
 	"context"
@@ -64,35 +64,35 @@ type vouching struct {
 	provenPublished atomic.Uint64              // see provePublished
 }
 
-func (c *Controller) loadCommitment() {
-	v := &c.vouching
-	err := c.Blobs.ReadNote(commitmentFile, &v.durable)
+func (w *Service) loadCommitment() {
+	v := &w.vouching
+	err := w.Blobs.ReadNote(commitmentFile, &v.durable)
 	v.wanted = v.durable
 	v.seen.Store(new(v.wanted))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		c.Log.Warn("cannot recall what this node vouched for last, so taking the ledger's word", "error", err)
+		w.Log.Warn("cannot recall what this node vouched for last, so taking the ledger's word", "error", err)
 	}
 }
 
 // extendCommitment checks the ledger against the node's commitment, and extends that to the
 // newest order and the closed round. It fails only if the disk does.
-func (c *Controller) extendCommitment(ctx context.Context, state *rules.State) error {
-	v := &c.vouching
-	c.witness.forget(state, v.durable.Round)
-	c.witness.condense(state, v.durable.Round)
-	c.witness.observe(state, state.Rounds[state.Latest])
-	c.witness.observe(state, state.Current())
-	c.recheckWithNewOrders(state)
-	objection := v.examine(state, &c.witness)
+func (w *Service) extendCommitment(ctx context.Context, state *rules.State) error {
+	v := &w.vouching
+	w.memory.forget(state, v.durable.Round)
+	w.memory.condense(state, v.durable.Round)
+	w.memory.observe(state, state.Rounds[state.Latest])
+	w.memory.observe(state, state.Current())
+	w.recheckWithNewOrders(state)
+	objection := v.examine(state, &w.memory)
 	v.seen.Store(new(v.wanted))
 	v.isCleared = false
 	var draftErr error
 	if v.checked != nil {
-		err := c.checkWithOthers(ctx, state)
-		if v.prepared != v.wanted.Statement && len(v.checked.ShardsOf(c.self)) > 0 {
-			if wrong := c.checkLinks(ctx, state, v.checked); wrong != nil {
+		err := w.checkWithOthers(ctx, state)
+		if v.prepared != v.wanted.Statement && len(v.checked.ShardsOf(w.self)) > 0 {
+			if wrong := w.checkLinks(ctx, state, v.checked); wrong != nil {
 				err = wrong
-			} else if draftErr = c.saveDrafts(ctx, state, v.checked); draftErr == nil {
+			} else if draftErr = w.saveDrafts(ctx, state, v.checked); draftErr == nil {
 				v.prepared = v.wanted.Statement
 			}
 		}
@@ -102,27 +102,27 @@ func (c *Controller) extendCommitment(ctx context.Context, state *rules.State) e
 		}
 	}
 	if before := v.objection.Swap(&objection); objection != nil && (before == nil || *before == nil) {
-		c.Log.Error("refusing to vouch", "error", objection)
+		w.Log.Error("refusing to vouch", "error", objection)
 	}
 	var err error
 	if v.wanted != v.durable {
-		err = c.Blobs.WriteNote(commitmentFile, v.wanted)
+		err = w.Blobs.WriteNote(commitmentFile, v.wanted)
 	}
 	if err == nil {
 		v.durable = v.wanted
 	}
-	return errors.Join(err, draftErr, c.saveTestimony(ctx), c.saveAcquaintances())
+	return errors.Join(err, draftErr, w.saveTestimony(ctx), w.saveAcquaintances())
 }
 
 // saveDrafts keeps what a forged retirement would delete. With several groups, their own replicas keep the signatures.
-func (c *Controller) saveDrafts(ctx context.Context, state *rules.State, r *round.Round) error {
+func (w *Service) saveDrafts(ctx context.Context, state *rules.State, r *round.Round) error {
 	var g errgroup.Group
-	if r.Key.Holders != nil && r.ResultReplicas[0].Has(c.self) { // Two of these will vouch, and one of those is honest.
-		g.Go(func() error { c.Holders.LodgeSums(ctx, r); return nil })
+	if r.Key.Holders != nil && r.ResultReplicas[0].Has(w.self) { // Two of these will vouch, and one of those is honest.
+		g.Go(func() error { w.Holders.LodgeSums(ctx, r); return nil })
 	}
-	g.Go(func() error { return c.Blobs.DraftManifest(state, r) })
+	g.Go(func() error { return w.Blobs.DraftManifest(state, r) })
 	if len(r.Groups) == 1 {
-		g.Go(func() error { return c.Blobs.DraftConsents(state, round.GroupID{Round: r.Number}) })
+		g.Go(func() error { return w.Blobs.DraftConsents(state, round.GroupID{Round: r.Number}) })
 	}
 	return g.Wait()
 }
@@ -130,13 +130,13 @@ func (c *Controller) saveDrafts(ctx context.Context, state *rules.State, r *roun
 // checkLinks refuses a round that names other earlier manifests than two nodes have vouched for. A round takes its
 // links from the head, which any node can write. The record of the round before proves its manifest even if every copy
 // is lost. Only a forger spoils that record, so the round then waits until the manifest is found.
-func (c *Controller) checkLinks(ctx context.Context, state *rules.State, r *round.Round) error {
+func (w *Service) checkLinks(ctx context.Context, state *rules.State, r *round.Round) error {
 	if r.Previous == 0 {
 		return nil
 	}
 	m, err := state.BareManifest(r.Previous)
 	if err != nil {
-		m = c.lookForManifest(ctx, state, r.Previous)
+		m = w.lookForManifest(ctx, state, r.Previous)
 	}
 	if m == nil {
 		return fmt.Errorf("round %d follows round %d, whose record proves no manifest, and no node shows one: %w",
@@ -150,12 +150,12 @@ func (c *Controller) checkLinks(ctx context.Context, state *rules.State, r *roun
 }
 
 // lookForManifest returns nil unless it soon finds a manifest of round n that two nodes have vouched for.
-func (c *Controller) lookForManifest(ctx context.Context, state *rules.State, n round.Number) *record.Manifest {
+func (w *Service) lookForManifest(ctx context.Context, state *rules.State, n round.Number) *record.Manifest {
 	ctx, cancel := context.WithTimeout(ctx, timing.ProbeTimeout)
 	defer cancel()
 	found := make(chan *record.Manifest, 1)
 	go func() { // the disk may hang
-		if m, err := c.Blobs.VouchedManifest(ctx, state, n); err == nil {
+		if m, err := w.Blobs.VouchedManifest(ctx, state, n); err == nil {
 			found <- m.Manifest
 		}
 		close(found)
@@ -169,7 +169,7 @@ func (c *Controller) lookForManifest(ctx context.Context, state *rules.State, n 
 }
 
 // examine returns what is wrong with the ledger, if anything.
-func (v *vouching) examine(state *rules.State, w *witness) error {
+func (v *vouching) examine(state *rules.State, mem *memory) error {
 	if state.ResumedAt > v.wanted.Resumed {
 		v.wanted.Orders, v.wanted.Resumed = state.Position(), state.ResumedAt
 	}
@@ -210,7 +210,7 @@ func (v *vouching) examine(state *rules.State, w *witness) error {
 	if state.IsFarBeyond(r.Number, v.wanted.Published) {
 		return fmt.Errorf("round %d is far beyond the last that this node knows to have published", r.Number)
 	}
-	if err := w.check(state, r); err != nil {
+	if err := mem.check(state, r); err != nil {
 		return err
 	}
 	if err := checkNoneSkipped(state, r); err != nil {
@@ -239,13 +239,13 @@ func checkNoneSkipped(state *rules.State, r *round.Round) error {
 
 // provePublished is for a node that was slow or away, and whose view passed over the close of the latest
 // round. That it published counts only with two vouchers, and to find those may take a call to another node.
-func (c *Controller) provePublished(ctx context.Context) {
+func (w *Service) provePublished(ctx context.Context) {
 	for ctx.Err() == nil {
-		state, headChanged := c.View.Head()
-		if seen := c.vouching.seen.Load(); state.Latest > max(seen.Round, seen.Published) {
-			if _, err := c.Blobs.Manifest(ctx, state, state.Latest); err == nil {
-				c.vouching.provenPublished.Store(uint64(state.Latest))
-				c.Blobs.Stored.Raise() // so that it is noted on the disk
+		state, headChanged := w.View.Head()
+		if seen := w.vouching.seen.Load(); state.Latest > max(seen.Round, seen.Published) {
+			if _, err := w.Blobs.Manifest(ctx, state, state.Latest); err == nil {
+				w.vouching.provenPublished.Store(uint64(state.Latest))
+				w.Blobs.Stored.Raise() // so that it is noted on the disk
 			}
 		}
 		clock.Await(ctx, headChanged, nil, timing.Idle)
@@ -262,19 +262,19 @@ func checkOrdersRemain(state *rules.State, seen round.Position) error {
 // FreshOrders is the view's Fresh, for an answer that rests on the chain of orders. Banks and operators
 // believe such an answer from two nodes. One that forges the ledger can delete the newest orders and
 // make the others restart, and they must not then be its second.
-func (c *Controller) FreshOrders(ctx context.Context) (*rules.State, error) {
-	if _, err := c.View.Current(); err != nil {
+func (w *Service) FreshOrders(ctx context.Context) (*rules.State, error) {
+	if _, err := w.View.Current(); err != nil {
 		return nil, err
 	}
-	if err := c.AwaitOrders(ctx); err != nil {
+	if err := w.AwaitOrders(ctx); err != nil {
 		return nil, err
 	}
-	return c.ordersThatRemain(ctx)
+	return w.ordersThatRemain(ctx)
 }
 
-func (c *Controller) ordersThatRemain(ctx context.Context) (*rules.State, error) {
-	seen := c.vouching.seen.Load().Orders // This is read first, since another order may come meanwhile.
-	state, err := c.View.Fresh(ctx)
+func (w *Service) ordersThatRemain(ctx context.Context) (*rules.State, error) {
+	seen := w.vouching.seen.Load().Orders // This is read first, since another order may come meanwhile.
+	state, err := w.View.Fresh(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -286,9 +286,9 @@ func (c *Controller) ordersThatRemain(ctx context.Context) (*rules.State, error)
 
 // KeyForUploads is the state's, but names no replaced key for a round that this node has seen closed.
 // A node that forges the ledger can open that round again.
-func (c *Controller) KeyForUploads(state *rules.State, n round.Number) round.KeyID {
+func (w *Service) KeyForUploads(state *rules.State, n round.Number) round.KeyID {
 	key := state.KeyForUploads(n)
-	if n <= c.vouching.seen.Load().Round && key != state.BaseKeyIn(^round.Number(0)) {
+	if n <= w.vouching.seen.Load().Round && key != state.BaseKeyIn(^round.Number(0)) {
 		return round.KeyID{}
 	}
 	return key
@@ -310,23 +310,23 @@ func checkBeliefs(state *rules.State, n, published round.Number) error {
 }
 
 // vouch signs a report, if it is about the closed round that the node has committed to.
-func (c *Controller) vouch(report *rules.Report) {
-	v := &c.vouching
+func (w *Service) vouch(report *rules.Report) {
+	v := &w.vouching
 	if v.checked == nil || v.checked.Number != report.Round || !v.isCleared ||
 		v.durable.Statement != v.wanted.Statement || v.prepared != v.wanted.Statement || len(report.Results) == 0 {
 		return
 	}
 	// A node that forges the ledger can make this one copy a result, or add up another list.
 	for index, result := range report.Results {
-		if !c.Blobs.IsMadeFrom(blobs.Shard{Round: report.Round, Index: index}, result, v.basis) {
+		if !w.Blobs.IsMadeFrom(blobs.Shard{Round: report.Round, Index: index}, result, v.basis) {
 			return
 		}
 	}
 	// A renewal keeps the serial number, and the voucher must not lapse with the old certificate.
-	if cert := c.Signer.Certificate(); !cert.Equal(v.signedBy) || !maps.Equal(v.voucher.Results, report.Results) {
-		voucher, err := record.Vouch(c.Signer, v.durable.Statement, report.Results)
+	if cert := w.Signer.Certificate(); !cert.Equal(v.signedBy) || !maps.Equal(v.voucher.Results, report.Results) {
+		voucher, err := record.Vouch(w.Signer, v.durable.Statement, report.Results)
 		if err != nil {
-			c.Log.Error("cannot sign a report", "error", err)
+			w.Log.Error("cannot sign a report", "error", err)
 			return
 		}
 		v.voucher, v.signedBy = voucher, cert
@@ -335,9 +335,9 @@ func (c *Controller) vouch(report *rules.Report) {
 }
 
 // Objection returns why this node will not vouch for the current round, or nil.
-func (c *Controller) Objection() error {
-	if err := c.vouching.objection.Load(); err != nil && *err != nil {
+func (w *Service) Objection() error {
+	if err := w.vouching.objection.Load(); err != nil && *err != nil {
 		return *err
 	}
-	return c.checkNotReopened()
+	return w.checkNotReopened()
 }

@@ -1,4 +1,4 @@
-package control
+package witness
 
 import (
 	"context"
@@ -36,15 +36,15 @@ const (
 
 var errLeaving = errors.New("this node is stopping, and signs nothing more")
 
-// handovers are shared by a machine's controllers. The first model's passes them, since it is always served.
+// handovers are shared by a machine's models. The first model's passes them, since it is always served.
 type handovers struct {
-	first     *Controller
+	first     *Service
 	isLeaving atomic.Bool
 	writing   chan struct{} // is full while the note is being written
 	taking    sync.Map      // has each node whose handover is being taken
 
 	mu     sync.Mutex
-	models []*Controller // those that have read their notes
+	models []*Service // those that have read their notes
 	with   map[round.NodeName]exchange
 }
 
@@ -57,17 +57,17 @@ type exchange struct {
 	Ours round.Hash `json:"ours"`
 }
 
-func (c *Controller) recallHandovers() {
-	h, with := c.handovers, map[round.NodeName]exchange{}
-	if c == h.first {
-		if err := c.Blobs.ReadNote(handoversFile, &with); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			c.Log.Warn("cannot recall what other nodes have handed over", "error", err)
+func (w *Service) recallHandovers() {
+	h, with := w.handovers, map[round.NodeName]exchange{}
+	if w == h.first {
+		if err := w.Blobs.ReadNote(handoversFile, &with); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			w.Log.Warn("cannot recall what other nodes have handed over", "error", err)
 		}
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	maps.Copy(h.with, with)
-	h.models = append(h.models, c)
+	h.models = append(h.models, w)
 }
 
 // own returns what this node has to hand over, and its hash.
@@ -76,26 +76,26 @@ func (h *handovers) own() (api.Handover, round.Hash) {
 	models := h.models
 	h.mu.Unlock()
 	all := api.Handover{}
-	for _, c := range models {
-		seen := api.Seen{Commitment: c.ownWord().Commitment, Receipts: map[round.Number]map[round.Bank]round.Hash{}}
-		state, _ := c.View.State()
+	for _, w := range models {
+		seen := api.Seen{Commitment: w.ownWord().Commitment, Receipts: map[round.Number]map[round.Bank]round.Hash{}}
+		state, _ := w.View.State()
 		seen.Orders, seen.ResumedAt = uint64(len(state.Orders)), state.ResumedAt
-		c.witness.mu.Lock()
-		seen.Over = c.witness.Over
-		for n, r := range c.witness.Rounds {
+		w.memory.mu.Lock()
+		seen.Over = w.memory.Over
+		for n, r := range w.memory.Rounds {
 			if n >= seen.Commitment.Round && len(r.Receipts) > 0 {
 				seen.Receipts[n] = maps.Clone(r.Receipts)
 			}
 		}
-		c.witness.mu.Unlock()
-		all[c.modelID()] = seen
+		w.memory.mu.Unlock()
+		all[w.modelID()] = seen
 	}
 	encoded, _ := json.Marshal(all) // numbers, names and hashes always encode
 	return all, round.HashOf(encoded)
 }
 
-func (c *Controller) modelID() string {
-	state, _ := c.View.State()
+func (w *Service) modelID() string {
+	state, _ := w.View.State()
 	return state.Genesis.String()
 }
 
@@ -125,29 +125,29 @@ func (h *handovers) keep(with round.NodeName, e exchange) error {
 }
 
 // takeHandover answers a node that is about to stop.
-func (c *Controller) takeHandover(from round.NodeName, q *api.Inquiry) (*api.Testimony, error) {
-	if !c.handovers.first.hasRecalled() { // The note would be written without the handovers that it has.
-		return nil, refusal.New(refusal.Unavailable, "%s is starting; try again", c.self)
+func (w *Service) takeHandover(from round.NodeName, q *api.Inquiry) (*api.Testimony, error) {
+	if !w.handovers.first.hasRecalled() { // The note would be written without the handovers that it has.
+		return nil, refusal.New(refusal.Unavailable, "%s is starting; try again", w.self)
 	}
 	// A liar's would otherwise fill the queue for the disk, and an honest one would come too late.
-	if _, isBusy := c.handovers.taking.LoadOrStore(from, true); isBusy {
-		return nil, refusal.New(refusal.Overloaded, "%s is still taking your last handover; try again", c.self)
+	if _, isBusy := w.handovers.taking.LoadOrStore(from, true); isBusy {
+		return nil, refusal.New(refusal.Overloaded, "%s is still taking your last handover; try again", w.self)
 	}
-	defer c.handovers.taking.Delete(from)
-	own, hash := c.handovers.own()
-	if err := c.handovers.keep(from, exchange{q.Handover, q.Commitment.By, hash}); err != nil {
-		return nil, refusal.New(refusal.Unavailable, "%s cannot note the handover on its disk", c.self)
+	defer w.handovers.taking.Delete(from)
+	own, hash := w.handovers.own()
+	if err := w.handovers.keep(from, exchange{q.Handover, q.Commitment.By, hash}); err != nil {
+		return nil, refusal.New(refusal.Unavailable, "%s cannot note the handover on its disk", w.self)
 	}
-	return &api.Testimony{Word: c.ownWord(), Handover: own}, nil
+	return &api.Testimony{Word: w.ownWord(), Handover: own}, nil
 }
 
 // IsLeaving reports whether HandOver has begun. The node can then say nothing of how the rounds stand.
-func (c *Controller) IsLeaving() bool { return c.handovers.isLeaving.Load() }
+func (w *Service) IsLeaving() bool { return w.handovers.isLeaving.Load() }
 
-// HandOver is for the first model's controller, when the node must stop because of its ledger. The node signs
+// HandOver is for the first model's service, when the node must stop because of its ledger. The node signs
 // nothing afterwards and serves no bank, but should go on answering other nodes until this returns.
-func (c *Controller) HandOver(ctx context.Context) {
-	h := c.handovers
+func (w *Service) HandOver(ctx context.Context) {
+	h := w.handovers
 	// Whoever signs first notes what, and then looks at this. With the other order here, one sees the other.
 	h.isLeaving.Store(true)
 	h.mu.Lock()
@@ -158,16 +158,16 @@ func (c *Controller) HandOver(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, handOverWithin)
 	defer cancel()
 	select {
-	case <-c.recalled:
+	case <-w.recalled:
 	case <-time.After(timing.ProbeTimeout):
 		return // it has signed nothing since its start
 	}
 	own, hash := h.own()
-	question := &api.Inquiry{Word: c.ownWord(), Handover: own}
-	for nodes := c.toAsk(); ; {
+	question := &api.Inquiry{Word: w.ownWord(), Handover: own}
+	for nodes := w.toAsk(); ; {
 		answers := peers.Survey(ctx, nodes, timing.ProbeTimeout,
 			func(ctx context.Context, node round.Node) (*api.Testimony, error) {
-				return c.Peers.Testimony(ctx, node, question)
+				return w.Peers.Testimony(ctx, node, question)
 			})
 		for i, answer := range answers {
 			if answer != nil && len(answer.Handover) > 0 {
@@ -189,9 +189,9 @@ func (c *Controller) HandOver(ctx context.Context) {
 }
 
 // handedOver returns what each node has last handed over of this model.
-func (c *Controller) handedOver() map[round.NodeName]api.Seen {
-	h, model, all := c.handovers, c.modelID(), map[round.NodeName]api.Seen{}
-	revoked := c.firstModel().Revoked
+func (w *Service) handedOver() map[round.NodeName]api.Seen {
+	h, model, all := w.handovers, w.modelID(), map[round.NodeName]api.Seen{}
+	revoked := w.firstModel().Revoked
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for name, e := range h.with {

@@ -1,4 +1,4 @@
-package control
+package witness
 
 import (
 	"context"
@@ -34,16 +34,16 @@ const witnessesNeeded = 2
 
 // orderAfter returns the order that follows a place in this node's chain, if any
 // does. It needs no ledger, since a forger can keep that from this node.
-func (c *Controller) orderAfter(at round.Position) *policy.SignedOrder {
-	state, _ := c.View.State()
+func (w *Service) orderAfter(at round.Position) *policy.SignedOrder {
+	state, _ := w.View.State()
 	if at.Count >= uint64(len(state.Orders)) || state.PositionAt(at.Count) != at {
 		return nil
 	}
 	return state.Orders[at.Count]
 }
 
-func (c *Controller) endOfOrders() round.Position {
-	state, _ := c.View.State()
+func (w *Service) endOfOrders() round.Position {
+	state, _ := w.View.State()
 	return state.Position()
 }
 
@@ -64,14 +64,14 @@ type shownOrder struct {
 }
 
 // noteNextOrders takes the nodes' answers to a question that named the end of this one's chain.
-func (c *Controller) noteNextOrders(end round.Position, nodes []round.Node, answers []*api.Testimony) {
+func (w *Service) noteNextOrders(end round.Position, nodes []round.Node, answers []*api.Testimony) {
 	shown, answered := &shownOrder{after: end}, map[round.NodeName]bool{}
 	for i, answer := range answers {
 		if answer == nil {
 			continue
 		}
 		answered[nodes[i].Name] = true
-		if showsNext := c.showsNext(end, answer); showsNext || c.differs(answer) {
+		if showsNext := w.showsNext(end, answer); showsNext || w.differs(answer) {
 			by := identity.Identity{Role: identity.Node, Name: string(nodes[i].Name), Serial: answer.Commitment.By.Serial}
 			if showsNext {
 				shown.witnesses = append(shown.witnesses, by)
@@ -82,26 +82,26 @@ func (c *Controller) noteNextOrders(end round.Position, nodes []round.Node, answ
 			shown.by = append(shown.by, by)
 		}
 	}
-	if len(answered) < witnessesNeeded && c.IsNew != nil && c.IsNew() {
-		shown.silent = slices.DeleteFunc(c.possibleWitnesses(nodes), func(name round.NodeName) bool { return answered[name] })
+	if len(answered) < witnessesNeeded && w.IsNew != nil && w.IsNew() {
+		shown.silent = slices.DeleteFunc(w.possibleWitnesses(nodes), func(name round.NodeName) bool { return answered[name] })
 		shown.isUnheard = len(answered) == 0 || len(shown.silent) > 0
 	}
-	c.holdToSilentWitnesses(shown, answered)
-	c.inquiries.shown.Store(shown)
-	if hasAll, had := len(shown.by) == 0 && !shown.isUnheard, c.HasAllOrders(); hasAll && !had {
-		close(*c.inquiries.hasAllOrders.Load())
+	w.holdToSilentWitnesses(shown, answered)
+	w.inquiries.shown.Store(shown)
+	if hasAll, had := len(shown.by) == 0 && !shown.isUnheard, w.HasAllOrders(); hasAll && !had {
+		close(*w.inquiries.hasAllOrders.Load())
 	} else if had && !hasAll {
-		c.inquiries.hasAllOrders.Store(new(make(chan struct{})))
+		w.inquiries.hasAllOrders.Store(new(make(chan struct{})))
 	}
 }
 
-func (c *Controller) holdToSilentWitnesses(shown *shownOrder, answered map[round.NodeName]bool) {
-	last := c.inquiries.shown.Load()
+func (w *Service) holdToSilentWitnesses(shown *shownOrder, answered map[round.NodeName]bool) {
+	last := w.inquiries.shown.Load()
 	if last == nil || last.after != shown.after {
 		return
 	}
 	for _, node := range last.witnesses {
-		if !answered[round.NodeName(node.Name)] && !c.firstModel().Revoked.Bars(node) {
+		if !answered[round.NodeName(node.Name)] && !w.firstModel().Revoked.Bars(node) {
 			if shown.witnesses = append(shown.witnesses, node); !shown.isUnheard { // Otherwise it waits anyway.
 				shown.by = append(shown.by, node)
 			}
@@ -111,41 +111,41 @@ func (c *Controller) holdToSilentWitnesses(shown *shownOrder, answered map[round
 
 // differs reports whether a node says that it has another order than this one in some place. A disk from before a
 // restore or an override has that honestly, and gives way by itself. Its orders confirm another restore, or none.
-func (c *Controller) differs(answer *api.Testimony) bool {
-	state, _ := c.View.State()
+func (w *Service) differs(answer *api.Testimony) bool {
+	state, _ := w.View.State()
 	return answer != nil && answer.ResumedAt == state.ResumedAt && !state.Extends(answer.Chain)
 }
 
 // possibleWitnesses adds to the nodes that were asked those which a forger may have taken off the ledger's list.
-func (c *Controller) possibleWitnesses(asked []round.Node) []round.NodeName {
-	names := slices.Clone(c.KitNodes)
+func (w *Service) possibleWitnesses(asked []round.Node) []round.NodeName {
+	names := slices.Clone(w.KitNodes)
 	for _, node := range asked {
 		names = append(names, node.Name)
 	}
-	if c.Voters != nil {
-		for _, voter := range c.Voters() {
+	if w.Voters != nil {
+		for _, voter := range w.Voters() {
 			names = append(names, round.NodeName(voter))
 		}
 	}
 	slices.Sort(names)
-	return slices.DeleteFunc(slices.Compact(names), func(n round.NodeName) bool { return n == c.self || c.isRevoked(n) })
+	return slices.DeleteFunc(slices.Compact(names), func(n round.NodeName) bool { return n == w.self || w.isRevoked(n) })
 }
 
 // isExcused reports whether the node goes on for now, since the order that it is shown may be one that a restore gave
 // up. The operator must be able to resume. Any node can forge a restore, so this one signs nothing and asks on.
-func (c *Controller) isExcused() bool {
-	state, _ := c.View.State()
-	shown := c.inquiries.shown.Load()
+func (w *Service) isExcused() bool {
+	state, _ := w.View.State()
+	shown := w.inquiries.shown.Load()
 	return shown != nil && !shown.isCurrent && !shown.isUnheard && state.RestoredAt > state.ResumedAt
 }
 
 // showsNext reports whether an answer has an order that a node can have accepted after end. Only the revocations
 // before that place count, in this model's own chain: the order may have been given before any other.
-func (c *Controller) showsNext(end round.Position, answer *api.Testimony) bool {
+func (w *Service) showsNext(end round.Position, answer *api.Testimony) bool {
 	if answer == nil || answer.NextOrder == nil {
 		return false
 	}
-	state, _ := c.View.State()
+	state, _ := w.View.State()
 	o, by, err := answer.NextOrder.Open(state.Verifier, nil)
 	if err == nil && o.After == end && state.Position() == end {
 		if err = state.Revoked.CheckAt(by, round.AtAnyMoment); err == nil {
@@ -156,11 +156,11 @@ func (c *Controller) showsNext(end round.Position, answer *api.Testimony) bool {
 }
 
 // LackedOrder says for which order or which nodes this one waits, or returns nil.
-func (c *Controller) LackedOrder() error {
-	state, _ := c.View.State()
-	_, isOutOfTouch := c.View.OutOfTouch() // It cannot then know what the ledger lacks.
-	switch shown := c.inquiries.shown.Load(); {
-	case shown == nil || c.isExcused():
+func (w *Service) LackedOrder() error {
+	state, _ := w.View.State()
+	_, isOutOfTouch := w.View.OutOfTouch() // It cannot then know what the ledger lacks.
+	switch shown := w.inquiries.shown.Load(); {
+	case shown == nil || w.isExcused():
 	case shown.differsAt > 0:
 		return fmt.Errorf("%s says that it has another order %d than this node: either it lies, or some node has "+
 			"replaced an order in the ledger; find out which orders were confirmed", shown.by[0].Name, shown.differsAt)
@@ -176,22 +176,22 @@ func (c *Controller) LackedOrder() error {
 
 // FreshOrdersToTake is FreshOrders before an order is carried out. It does not wait if that revokes the only node
 // which shows another, or a liar that has kept an order back could never be revoked once all have restarted.
-func (c *Controller) FreshOrdersToTake(ctx context.Context, o *policy.Order) (*rules.State, error) {
-	shown := c.inquiries.shown.Load()
+func (w *Service) FreshOrdersToTake(ctx context.Context, o *policy.Order) (*rules.State, error) {
+	shown := w.inquiries.shown.Load()
 	isSpared := func(node identity.Identity) bool {
 		r := o.Revoke.Canonical()
 		return r != round.RevocationOfNode(round.NodeName(node.Name)) && r != round.Revocation{Serial: node.Serial}
 	}
 	if o.Revoke == nil || shown == nil || shown.isUnheard || slices.ContainsFunc(shown.by, isSpared) {
-		return c.FreshOrders(ctx)
+		return w.FreshOrders(ctx)
 	}
-	return c.ordersThatRemain(ctx)
+	return w.ordersThatRemain(ctx)
 }
 
 // HasAllOrders reports whether the node had all the orders that the others could show it, when it last asked.
-func (c *Controller) HasAllOrders() bool {
+func (w *Service) HasAllOrders() bool {
 	select {
-	case <-*c.inquiries.hasAllOrders.Load():
+	case <-*w.inquiries.hasAllOrders.Load():
 		return true
 	default:
 		return false
@@ -199,56 +199,56 @@ func (c *Controller) HasAllOrders() bool {
 }
 
 // recheckWithNewOrders has the closed round checked again if it was checked without an order that was hidden.
-func (c *Controller) recheckWithNewOrders(state *rules.State) {
-	v := &c.vouching
-	v.hasAllOrders = v.hasAllOrders && c.HasAllOrders()
+func (w *Service) recheckWithNewOrders(state *rules.State) {
+	v := &w.vouching
+	v.hasAllOrders = v.hasAllOrders && w.HasAllOrders()
 	if (!v.hasAllOrders || !v.isCleared) && state.Position() != v.wanted.Orders {
 		v.checked = nil
 	}
-	if !v.hasAllOrders && c.HasAllOrders() {
-		now, _ := c.View.State()
+	if !v.hasAllOrders && w.HasAllOrders() {
+		now, _ := w.View.State()
 		v.hasAllOrders = state.Position() == now.Position()
 	}
 }
 
 // catchUpOnOrders greets the other nodes, again and again while one shows an order that this node lacks.
-func (c *Controller) catchUpOnOrders(ctx context.Context) {
+func (w *Service) catchUpOnOrders(ctx context.Context) {
 	select {
-	case <-c.greet(ctx).done:
+	case <-w.greet(ctx).done:
 	case <-ctx.Done():
 	}
-	for asked := 1; ctx.Err() == nil && !c.HasAllOrders(); asked++ {
-		if why := c.LackedOrder(); asked == 10 && why != nil && len(c.inquiries.shown.Load().by) > 0 {
-			c.Log.Error("serving no bank and signing nothing, since another node shows an order that the ledger lacks",
+	for asked := 1; ctx.Err() == nil && !w.HasAllOrders(); asked++ {
+		if why := w.LackedOrder(); asked == 10 && why != nil && len(w.inquiries.shown.Load().by) > 0 {
+			w.Log.Error("serving no bank and signing nothing, since another node shows an order that the ledger lacks",
 				"reason", why)
 		} else if asked == 10 && why != nil {
-			c.Log.Warn("serving no bank and signing nothing, until more nodes answer", "reason", why)
+			w.Log.Warn("serving no bank and signing nothing, until more nodes answer", "reason", why)
 		}
 		clock.Sleep(ctx, min(timing.QuickRetry<<min(asked-1, 10), timing.SlowRetry))
-		nodes, end := c.toAsk(), c.endOfOrders()
-		if answers := c.survey(ctx, nodes, api.Lists{}, end); ctx.Err() == nil {
-			c.noteNextOrders(end, nodes, answers)
-			c.Blobs.Stored.Raise() // which wakes the loop that vouches
+		nodes, end := w.toAsk(), w.endOfOrders()
+		if answers := w.survey(ctx, nodes, api.Lists{}, end); ctx.Err() == nil {
+			w.noteNextOrders(end, nodes, answers)
+			w.Blobs.Stored.Raise() // which wakes the loop that vouches
 		}
 	}
 }
 
 // AwaitOrders waits a little for HasAllOrders, and then refuses.
-func (c *Controller) AwaitOrders(ctx context.Context) error {
-	if c.HasAllOrders() {
+func (w *Service) AwaitOrders(ctx context.Context) error {
+	if w.HasAllOrders() {
 		return nil
 	}
-	if _, err := c.View.Current(); err != nil {
+	if _, err := w.View.Current(); err != nil {
 		return err
 	}
-	c.greet(context.WithoutCancel(ctx))
-	if c.isExcused() {
+	w.greet(context.WithoutCancel(ctx))
+	if w.isExcused() {
 		return nil
 	}
-	clock.Await(ctx, *c.inquiries.hasAllOrders.Load(), nil, 2*timing.ProbeTimeout)
-	if !c.HasAllOrders() && !c.isExcused() {
+	clock.Await(ctx, *w.inquiries.hasAllOrders.Load(), nil, 2*timing.ProbeTimeout)
+	if !w.HasAllOrders() && !w.isExcused() {
 		return refusal.New(refusal.Unavailable,
-			"%s may lack orders that other nodes have; try another node, and tell the operator", c.self)
+			"%s may lack orders that other nodes have; try another node, and tell the operator", w.self)
 	}
 	return nil
 }

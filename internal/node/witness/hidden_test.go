@@ -1,4 +1,4 @@
-package control
+package witness
 
 import (
 	"context"
@@ -24,13 +24,13 @@ func suspension(bank round.Bank) policy.Instruction {
 
 // hideOrders deletes all the orders. No node of these tests puts any back by itself.
 func (x *cluster) hideOrders() {
-	must.Get(x.store.Txn(x.Context(), nil, []ledger.Op{{Key: "sealedsum/v1/state/order/"}}))
+	must.Get(x.Store.Txn(x.Context(), nil, []ledger.Op{{Key: "sealedsum/v1/state/order/"}}))
 	pass(time.Second)
 }
 
 // file writes the first orders of a chain.
 func (x *cluster) file(orders []*policy.SignedOrder) {
-	x.commit(func(s *rules.State) (*rules.Change, error) {
+	x.Commit(func(s *rules.State) (*rules.Change, error) {
 		return &rules.Change{Head: &s.Head, Orders: orders, FirstOrder: 1}, nil
 	})
 	pass(2 * timing.SlowRetry)
@@ -45,12 +45,12 @@ func (n *node) speaksOfOrders() bool {
 func TestANodeWithAnEmptyDiskWaitsForTheOrdersThatOthersShowIt(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		x.start("b")
-		x.order(suspension("bank-6"))
-		x.order(suspension("bank-7"))
-		orders := x.state().Orders
+		x.Order(suspension("bank-6"))
+		x.Order(suspension("bank-7"))
+		orders := x.State().Orders
 		x.hideOrders()
 		a := x.start("a")
-		a.run(a.keepInTouch)
+		a.RunLoops(a.keepInTouch)
 		for i := range orders {
 			if pass(never); a.speaksOfOrders() {
 				t.Fatalf("promise 10: the node names the key with %d orders of 2", i)
@@ -60,7 +60,7 @@ func TestANodeWithAnEmptyDiskWaitsForTheOrdersThatOthersShowIt(t *testing.T) {
 		if !a.speaksOfOrders() {
 			t.Error("the node still waits")
 		}
-		a.expectLogged(1, "shows an order that the ledger lacks")
+		a.ExpectLogged(1, "shows an order that the ledger lacks")
 	})
 }
 
@@ -71,25 +71,25 @@ func TestANodeWithAnEmptyDiskSignsForNoRoundThatLeavesOutAHiddenOrder(t *testing
 			withCluster(t, 3, nil, func(x *cluster) {
 				x.start("b")
 				if isLeftOut {
-					x.order(policy.Instruction{Abandon: &policy.Abandonment{Round: 1, Reason: "a test"}})
-					x.order(suspension("bank-7"))
-					x.step()
+					x.Order(policy.Instruction{Abandon: &policy.Abandonment{Round: 1, Reason: "a test"}})
+					x.Order(suspension("bank-7"))
+					x.Step()
 				} else {
-					x.order(suspension("bank-6"))
-					x.order(suspension("bank-7"))
+					x.Order(suspension("bank-6"))
+					x.Order(suspension("bank-7"))
 				}
-				x.receive(0)
-				x.step()
-				x.forge(func(r *round.Round) { r.Orders = 1 })
-				orders := x.state().Orders
+				x.Receive(0)
+				x.Step()
+				x.Forge(func(r *round.Round) { r.Orders = 1 })
+				orders := x.State().Orders
 				x.hideOrders()
 				x.file(orders[:1])
 				a := x.start("a")
-				a.run(a.report, a.keepInTouch)
-				a.storeResults(nil, 0, 1)
-				x.expectAfter(never, "a voucher without the order", a.vouches)
+				a.RunLoops(a.report, a.keepInTouch)
+				a.StoreResults(nil, 0, 1)
+				x.ExpectAfter(never, "a voucher without the order", a.vouches)
 				x.file(orders)
-				if pass(never); a.vouches(x.state()) == isLeftOut {
+				if pass(never); a.vouches(x.State()) == isLeftOut {
 					t.Errorf("with the order, it vouches: %v (%v)", isLeftOut, a.Objection())
 				}
 			})
@@ -112,9 +112,9 @@ func TestWhichShownOrdersAStartingNodeWaitsFor(t *testing.T) {
 		sign := func(by string, tip policy.Tip) *policy.SignedOrder {
 			return must.Get(tip.Sign(kits.Operator(by), time.Now(), suspension("bank-7")))
 		}
-		early := x.state().Tip()
-		x.order(policy.Instruction{Revoke: &round.Revocation{Role: "operator", Name: "eve"}})
-		tip := x.state().Tip()
+		early := x.State().Tip()
+		x.Order(policy.Instruction{Revoke: &round.Revocation{Role: "operator", Name: "eve"}})
+		tip := x.State().Tip()
 		for name, order := range map[string]*policy.SignedOrder{
 			"one without a signature":   {Text: sign("ops", tip).Text},
 			"one that breaks a rule":    must.Get(tip.Sign(kits.Operator("ops"), time.Now(), suspension("nobody"))),
@@ -129,10 +129,10 @@ func TestWhichShownOrdersAStartingNodeWaitsFor(t *testing.T) {
 		}
 		a := x.start("a")
 		a.Peers = showing{a.Peers, sign("ops", tip)}
-		if a.run(a.keepInTouch); a.speaksOfOrders() {
+		if a.RunLoops(a.keepInTouch); a.speaksOfOrders() {
 			t.Error("the node does not wait for the next order")
 		}
-		if x.order(suspension("bank-6")); !a.speaksOfOrders() {
+		if x.Order(suspension("bank-6")); !a.speaksOfOrders() {
 			t.Error("the node waits for an order that was never filed, though another has its place")
 		}
 	})
@@ -142,13 +142,13 @@ func TestWhichShownOrdersAStartingNodeWaitsFor(t *testing.T) {
 func TestANodeThatCannotReachTheLedgerKeepsNoneFromStarting(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		b := x.start("b")
-		x.order(suspension("bank-7"))
-		b.line.isCut.Store(true)
+		x.Order(suspension("bank-7"))
+		b.Line.IsCut.Store(true)
 		x.hideOrders()
 		x.forgeRestore(100)
 		pass(never)
 		a := x.start("a")
-		if a.run(a.keepInTouch); !a.speaksOfOrders() || a.LackedOrder() != nil {
+		if a.RunLoops(a.keepInTouch); !a.speaksOfOrders() || a.LackedOrder() != nil {
 			t.Error("the node waits for an order that nobody will put back")
 		}
 		if x.forgeRestore(0); a.speaksOfOrders() {
@@ -158,7 +158,7 @@ func TestANodeThatCannotReachTheLedgerKeepsNoneFromStarting(t *testing.T) {
 }
 
 func (x *cluster) forgeRestore(first round.Number) {
-	x.commit(func(s *rules.State) (*rules.Change, error) {
+	x.Commit(func(s *rules.State) (*rules.Change, error) {
 		head := s.Head
 		head.RestoredAt = first
 		return &rules.Change{Head: &head}, nil
@@ -169,8 +169,8 @@ func (x *cluster) forgeRestore(first round.Number) {
 func TestANodeWaitsForAnOrderThatIsShownByOneWithoutItsLedger(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		b := x.start("b")
-		x.order(suspension("bank-7"))
-		b.line.isCut.Store(true)
+		x.Order(suspension("bank-7"))
+		b.Line.IsCut.Store(true)
 		x.hideOrders()
 		if pass(never); x.start("a").speaksOfOrders() {
 			t.Error("promise 10: the node names the key without the order")
@@ -182,14 +182,14 @@ func TestANodeWaitsForAnOrderThatIsShownByOneWithoutItsLedger(t *testing.T) {
 func TestANodeWithAnEmptyDiskWaitsUntilTwoOthersAnswer(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		b := x.start("b")
-		x.order(suspension("bank-7"))
-		orders := x.state().Orders
+		x.Order(suspension("bank-7"))
+		orders := x.State().Orders
 		x.hideOrders()
 		x.start("c")
 		x.nodes.Delete(b.self)
 		a := x.start("a")
 		a.IsNew = func() bool { return true }
-		a.run(a.keepInTouch)
+		a.RunLoops(a.keepInTouch)
 		expectWait := func(why string) {
 			t.Helper()
 			if pass(never); a.speaksOfOrders() {
@@ -235,11 +235,11 @@ func TestANodeWithAnEmptyDiskTakesTheWordOfOneOtherOnlyIfTheRestAreRevoked(t *te
 				a := x.start("a")
 				a.IsNew = func() bool { return true }
 				tellOfB(a)
-				a.run(a.keepInTouch)
+				a.RunLoops(a.keepInTouch)
 				if pass(never); a.speaksOfOrders() || !strings.Contains(fmt.Sprint(a.LackedOrder()), "do not answer: [b]") {
 					t.Errorf("promise 10: the node does not say that it waits for b: %v", a.LackedOrder())
 				}
-				x.order(policy.Instruction{Revoke: new(round.RevocationOfNode("b"))})
+				x.Order(policy.Instruction{Revoke: new(round.RevocationOfNode("b"))})
 				if pass(never); !a.speaksOfOrders() {
 					t.Error("promise 10: the node waits for a second other, and there is none")
 				}
@@ -256,35 +256,35 @@ func TestANodeThatStartedWithoutAnOrderAsksAgainBeforeItSigns(t *testing.T) {
 				withCluster(t, 3, nil, func(x *cluster) {
 					b := x.start("b")
 					if isLeftOut {
-						x.order(policy.Instruction{Abandon: &policy.Abandonment{Round: 1, Reason: "a test"}})
-						x.order(suspension("bank-7"))
-						x.step()
+						x.Order(policy.Instruction{Abandon: &policy.Abandonment{Round: 1, Reason: "a test"}})
+						x.Order(suspension("bank-7"))
+						x.Step()
 					} else {
-						x.order(suspension("bank-6"))
-						x.order(suspension("bank-7"))
+						x.Order(suspension("bank-6"))
+						x.Order(suspension("bank-7"))
 					}
-					x.receive(0)
-					x.step()
-					x.forge(func(r *round.Round) { r.Orders = 1 })
-					orders := x.state().Orders
+					x.Receive(0)
+					x.Step()
+					x.Forge(func(r *round.Round) { r.Orders = 1 })
+					orders := x.State().Orders
 					x.hideOrders()
 					x.file(orders[:1])
 					x.nodes.Delete(b.self)
 					a := x.start("a")
-					a.run(a.keepInTouch)
+					a.RunLoops(a.keepInTouch)
 					if isHandedOver {
 						b.HandOver(x.Context())
 					} else {
 						x.nodes.Store(b.self, b)
 					}
-					a.run(a.report)
-					a.storeResults(nil, 0, 1)
-					x.expectAfter(never, "a voucher without the order", a.vouches)
+					a.RunLoops(a.report)
+					a.StoreResults(nil, 0, 1)
+					x.ExpectAfter(never, "a voucher without the order", a.vouches)
 					if said := fmt.Sprint(a.Objection()); !strings.Contains(said, "b says that it has an order 2") {
 						t.Errorf("the node says: %s", said)
 					}
 					x.file(orders)
-					if pass(never); a.vouches(x.state()) == isLeftOut {
+					if pass(never); a.vouches(x.State()) == isLeftOut {
 						t.Errorf("with the order, it vouches: %v (%v)", isLeftOut, a.Objection())
 					}
 				})
@@ -301,7 +301,7 @@ func TestANodeWithAnEmptyDiskAmongFiveWaitsForAnOrderWhoseWitnessesAreOutOfReach
 	}
 	withCluster(t, 5, nil, func(x *cluster) {
 		b, e := x.start("b"), x.start("e")
-		x.order(suspension("bank-7"))
+		x.Order(suspension("bank-7"))
 		x.hideOrders()
 		x.start("c")
 		x.start("d")
@@ -309,7 +309,7 @@ func TestANodeWithAnEmptyDiskAmongFiveWaitsForAnOrderWhoseWitnessesAreOutOfReach
 		x.nodes.Delete(e.self)
 		a := x.start("a")
 		a.IsNew = func() bool { return true }
-		a.run(a.keepInTouch)
+		a.RunLoops(a.keepInTouch)
 		if pass(never); a.speaksOfOrders() {
 			t.Error("promise 10: a node with an empty disk names the key without the order")
 		}
@@ -323,7 +323,7 @@ func TestANodeWithAnOldDiskWaitsForAnOrderWhoseWitnessIsOutOfReach(t *testing.T)
 	}
 	withCluster(t, 3, nil, func(x *cluster) {
 		b := x.start("b")
-		x.order(suspension("bank-7"))
+		x.Order(suspension("bank-7"))
 		x.hideOrders()
 		x.start("c")
 		x.nodes.Delete(b.self)

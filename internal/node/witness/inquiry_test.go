@@ -1,4 +1,4 @@
-package control
+package witness
 
 import (
 	"context"
@@ -16,7 +16,7 @@ import (
 )
 
 func (x *cluster) forgeNodes(change func([]round.Node) []round.Node) {
-	x.commit(func(s *rules.State) (*rules.Change, error) {
+	x.Commit(func(s *rules.State) (*rules.Change, error) {
 		head := s.Head
 		head.Nodes = change(slices.Clone(head.Nodes))
 		return &rules.Change{Head: &head}, nil
@@ -33,25 +33,25 @@ func TestAForgerCannotHideAWitnessFromANodeThatHasMetIt(t *testing.T) {
 	} {
 		withCluster(t, 3, nil, func(x *cluster) {
 			a, b := x.start("a"), x.start("b")
-			stop := b.run(b.report)
+			stop := b.RunLoops(b.report)
 			<-a.greet(x.Context()).done
 			pass(time.Second)
 			stop()
-			x.receive(0)
+			x.Receive(0)
 			must.Do(a.confirm("bank-0"))
-			x.deleteReceipts()
-			x.receive(1)
-			x.step()
+			x.DeleteReceipts()
+			x.Receive(1)
+			x.Step()
 			x.forgeNodes(hide)
 			b = b.restart()
-			b.run(b.report)
-			b.storeResults(nil, 0, 1)
-			x.expectAfter(never, noDroppedReceipt+", a voucher", b.vouches)
+			b.RunLoops(b.report)
+			b.StoreResults(nil, 0, 1)
+			x.ExpectAfter(never, noDroppedReceipt+", a voucher", b.vouches)
 			b.expectObjection("a says that it has seen the receipt of bank-0")
 
 			// That is only its word, so it must count for nothing once the node is revoked.
-			x.order(policy.Instruction{Revoke: new(round.RevocationOfNode("a"))})
-			x.expectAfter(0, "the voucher", b.vouches)
+			x.Order(policy.Instruction{Revoke: new(round.RevocationOfNode("a"))})
+			x.ExpectAfter(0, "the voucher", b.vouches)
 		})
 	}
 }
@@ -67,7 +67,7 @@ func TestANodeForgetsAnotherOnlyOnAnOperatorsOrder(t *testing.T) {
 		if !isAsked() {
 			t.Error("a forger can have a node forgotten")
 		}
-		x.commit(func(s *rules.State) (*rules.Change, error) {
+		x.Commit(func(s *rules.State) (*rules.Change, error) {
 			signed, err := s.Tip().Sign(kits.Operator("ops"), time.Now(), policy.Instruction{Remove: "a"})
 			return &rules.Change{Head: new(s.Head), Orders: []*policy.SignedOrder{signed}, FirstOrder: 1}, err
 		})
@@ -85,12 +85,12 @@ func TestWhatWasSaidWithAStolenKeyStopsNothingOnceThatKeyIsRevoked(t *testing.T)
 			commitment := api.Commitment{Lists: api.Lists{Round: closed}, By: by}
 			must.Get(b.Testify("a", &api.Inquiry{Word: api.Word{Commitment: commitment}}))
 		}
-		x.receive(0)
+		x.Receive(0)
 		say(stolen, 1<<40)
 		if b.confirm("bank-0") == nil {
 			t.Fatal("the node does not heed another's word")
 		}
-		x.order(policy.Instruction{Revoke: &round.Revocation{Serial: stolen.Serial}})
+		x.Order(policy.Instruction{Revoke: &round.Revocation{Serial: stolen.Serial}})
 		if err := b.confirm("bank-0"); err != nil {
 			t.Errorf("after the revocation: %v", err)
 		}
@@ -117,12 +117,12 @@ func TestNodesThatDoNotAnswerDelayAVoucherOnlyBriefly(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		a := x.start("a")
 		a.Peers = silentPeers{a.Peers}
-		a.run(a.report)
-		x.receive(0)
-		x.step()
-		a.storeResults(nil, 0, 1)
+		a.RunLoops(a.report)
+		x.Receive(0)
+		x.Step()
+		a.StoreResults(nil, 0, 1)
 		must.Do(a.Objection())
-		x.expectAfter(timing.ProbeTimeout, "the voucher", a.vouches)
+		x.ExpectAfter(timing.ProbeTimeout, "the voucher", a.vouches)
 	})
 }
 
@@ -131,32 +131,32 @@ func TestANodeThatWasAskedAboutARoundSignsNothingAgainstIt(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		a, b := x.start("a"), x.start("b")
 		<-b.greet(x.Context()).done
-		stop := a.run(a.report)
-		x.receive(0)
-		x.step()
-		a.storeResults(nil, 0, 1)
-		x.expectAfter(0, "the voucher", a.vouches)
+		stop := a.RunLoops(a.report)
+		x.Receive(0)
+		x.Step()
+		a.StoreResults(nil, 0, 1)
+		x.ExpectAfter(0, "the voucher", a.vouches)
 		stop()
 		x.nodes.Delete(round.NodeName("a"))
-		x.forge(func(r *round.Round) { r.Phase = round.Open })
-		x.receive(1)
+		x.Forge(func(r *round.Round) { r.Phase = round.Open })
+		x.Receive(1)
 		for _, phase := range []round.Phase{round.Open, round.Closed} {
-			x.forge(func(r *round.Round) { r.Phase = phase })
+			x.Forge(func(r *round.Round) { r.Phase = phase })
 			if b.confirm("bank-1") == nil {
 				t.Errorf("promise 7: b confirms a late receipt in a round that is called %s", phase)
 			}
 		}
-		b.run(b.report)
-		b.storeResults(nil, 0, 1)
-		x.expectAfter(never, noForgery+", a voucher for another list", b.vouches)
+		b.RunLoops(b.report)
+		b.StoreResults(nil, 0, 1)
+		x.ExpectAfter(never, noForgery+", a voucher for another list", b.vouches)
 		b.expectObjection("a says that it has seen it close in another way")
 	})
 }
 
 func TestANodeThatWasAwayStillConfirmsAReceiptThatIsInTheVouchedList(t *testing.T) {
 	withClosedRound(t, func(x *cluster, a *node, _ func()) {
-		a.storeResults(nil, 0, 1)
-		x.expectAfter(0, "the voucher", a.vouches)
+		a.StoreResults(nil, 0, 1)
+		x.ExpectAfter(0, "the voucher", a.vouches)
 		must.Do(x.start("b").confirm("bank-0"))
 	})
 }
@@ -164,15 +164,15 @@ func TestANodeThatWasAwayStillConfirmsAReceiptThatIsInTheVouchedList(t *testing.
 // With 30,000 banks the answers would otherwise be large.
 func TestATestimonyLeavesOutWhatTheAskerHas(t *testing.T) {
 	withCluster(t, 6, twoGroups, func(x *cluster) {
-		r := x.state().Current()
+		r := x.State().Current()
 		a := x.start(r.Groups[0][0][0])
-		x.receive(0, 2)
+		x.Receive(0, 2)
 		must.Do(a.confirm("bank-0"))
 		wrong := api.Lists{Round: 1, Groups: 2, Hashes: map[int]round.Hash{0: {}}}
 		for _, c := range []struct {
 			about api.Lists
 			want  int
-		}{{listsOf(x.state(), r), 0}, {listsOf(x.state(), r, 1), 0}, {wrong, 2}} {
+		}{{listsOf(x.State(), r), 0}, {listsOf(x.State(), r, 1), 0}, {wrong, 2}} {
 			if got := must.Get(a.Testify("b", &api.Inquiry{About: c.about})).Receipts; len(got) != c.want {
 				t.Errorf("asked about %v, it sends %d receipts, want %d", c.about, len(got), c.want)
 			}
@@ -185,16 +185,16 @@ func TestANodeThatWasCutOffAtTheCloseHearsOfItOnceItIsWithinReach(t *testing.T) 
 		a, b := x.start("a"), x.start("b")
 		<-b.greet(x.Context()).done
 		x.nodes.Delete(round.NodeName("b"))
-		a.run(a.report, a.keepInTouch)
-		x.receive(0)
-		x.step()
-		a.storeResults(nil, 0, 1)
-		x.expectAfter(0, "the voucher", a.vouches)
+		a.RunLoops(a.report, a.keepInTouch)
+		x.Receive(0)
+		x.Step()
+		a.StoreResults(nil, 0, 1)
+		x.ExpectAfter(0, "the voucher", a.vouches)
 		pass(never)
 		x.nodes.Store(round.NodeName("b"), b)
 		pass(greetAgainAfter)
-		x.forge(func(r *round.Round) { r.Phase = round.Open })
-		x.receive(1)
+		x.Forge(func(r *round.Round) { r.Phase = round.Open })
+		x.Receive(1)
 		if b.confirm("bank-1") == nil {
 			t.Error("promise 7: b confirms a receipt in a round that a has vouched for")
 		}
@@ -205,22 +205,22 @@ func TestANodeThatWasCutOffAtTheCloseHearsOfItOnceItIsWithinReach(t *testing.T) 
 func TestAWitnessThatWasMadeToForgetARoundDoesNotClearIt(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		a := x.start("a")
-		x.receive(0)
+		x.Receive(0)
 		must.Do(a.confirm("bank-0"))
-		s := x.state()
+		s := x.State()
 		for n := range round.Number(spareRounds + s.Settings.RetainRounds + 1) {
 			invented := *s.Current()
 			invented.Number, invented.Phase = n+2, round.Closed
-			a.witness.observe(s, &invented)
+			a.memory.observe(s, &invented)
 		}
-		a.witness.forget(s, 0)
-		x.deleteReceipts()
-		x.receive(1)
-		x.step()
+		a.memory.forget(s, 0)
+		x.DeleteReceipts()
+		x.Receive(1)
+		x.Step()
 		b := x.start("b")
-		b.run(b.report)
-		b.storeResults(nil, 0, 1)
-		x.expectAfter(never, noDroppedReceipt+", a voucher", b.vouches)
+		b.RunLoops(b.report)
+		b.StoreResults(nil, 0, 1)
+		x.ExpectAfter(never, noDroppedReceipt+", a voucher", b.vouches)
 		b.expectObjection("a says that it has seen the round end")
 	})
 }
@@ -229,9 +229,9 @@ func TestAWitnessThatWasMadeToForgetARoundDoesNotClearIt(t *testing.T) {
 // The node takes the receipt on the strength of that list, and is never shown enough to commit to it.
 func TestANodeTestifiesToAReceiptThatItConfirmedAfterTheClose(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
-		a, open := x.start("a"), *x.state().Current()
+		a, open := x.start("a"), *x.State().Current()
 		show := func(r round.Round, latest round.Number) {
-			x.commit(func(s *rules.State) (*rules.Change, error) {
+			x.Commit(func(s *rules.State) (*rules.Change, error) {
 				head := s.Head
 				head.Latest = latest
 				return &rules.Change{Head: &head, Rounds: []*round.Round{&r}}, nil
@@ -240,29 +240,29 @@ func TestANodeTestifiesToAReceiptThatItConfirmedAfterTheClose(t *testing.T) {
 		retired := open
 		retired.Phase, retired.Results = round.Retired, make([]round.Result, open.Shards())
 		show(retired, 1)
-		a.run(a.report)()
+		a.RunLoops(a.report)()
 		show(open, 0)
-		x.receive(0)
-		x.forge(func(r *round.Round) { r.Phase = round.Closed })
+		x.Receive(0)
+		x.Forge(func(r *round.Round) { r.Phase = round.Closed })
 		must.Do(a.confirm("bank-0"))
 
 		show(open, 0)
-		x.deleteReceipts()
-		x.receive(1)
-		x.step()
+		x.DeleteReceipts()
+		x.Receive(1)
+		x.Step()
 		b := x.start("b")
-		b.run(b.report)
-		b.storeResults(nil, 0, 1)
-		x.expectAfter(never, noDroppedReceipt+", a voucher", b.vouches)
+		b.RunLoops(b.report)
+		b.StoreResults(nil, 0, 1)
+		x.ExpectAfter(never, noDroppedReceipt+", a voucher", b.vouches)
 		b.expectObjection("a says that it has seen the receipt of bank-0")
 	})
 }
 
 // resume skips to a round, as a restore does, and opens it.
 func (x *cluster) resume(first round.Number) {
-	x.commit(func(s *rules.State) (*rules.Change, error) { return s.SkipTo(first) })
-	x.order(kits.Resume(&x.state().Policy, first))
-	x.step()
+	x.Commit(func(s *rules.State) (*rules.Change, error) { return s.SkipTo(first) })
+	x.Order(kits.Resume(&x.State().Policy, first))
+	x.Step()
 }
 
 // The nodes last heard from each other at their start, which came before the order to resume.
@@ -271,15 +271,15 @@ func TestAForgerCannotHideAWitnessInTheFirstRoundAfterARestore(t *testing.T) {
 		a, b := x.start("a"), x.start("b")
 		<-a.greet(x.Context()).done
 		x.resume(10)
-		x.receive(0)
-		must.Do(a.Witness(x.Context(), x.state(), x.state().ReceiptsInView(10)[0]))
-		x.deleteReceipts()
-		x.receive(1)
-		x.step()
+		x.Receive(0)
+		must.Do(a.Witness(x.Context(), x.State(), x.State().ReceiptsInView(10)[0]))
+		x.DeleteReceipts()
+		x.Receive(1)
+		x.Step()
 		x.forgeNodes(withoutTheFirst)
-		b.run(b.report)
-		b.storeResults(nil, 0, 1)
-		x.expectAfter(never, noDroppedReceipt+", a voucher", b.vouches)
+		b.RunLoops(b.report)
+		b.StoreResults(nil, 0, 1)
+		x.ExpectAfter(never, noDroppedReceipt+", a voucher", b.vouches)
 		b.expectObjection("a says that it has seen the receipt of bank-0")
 	})
 }
@@ -312,7 +312,7 @@ func TestANodeThatWasCutOffOnceAfterARestoreIsAskedAgain(t *testing.T) {
 		x.forgeNodes(func(nodes []round.Node) []round.Node { return nodes[2:] })
 		link, _ := x.nodes.LoadAndDelete(round.NodeName("a"))
 		c.survey(x.Context(), c.toAsk(), api.Lists{}, round.Position{})
-		defer c.run(c.keepInTouch)()
+		defer c.RunLoops(c.keepInTouch)()
 		time.Sleep(time.Minute)
 		x.nodes.Store(round.NodeName("a"), link)
 		time.Sleep(time.Minute)

@@ -1,4 +1,4 @@
-package control
+package witness
 
 import (
 	"context"
@@ -15,24 +15,24 @@ import (
 
 // noteIfBehind holds the ledger that a node finds at its start against its own store. The voters cannot
 // tell if enough of their ledger folders are old, but the store may be newer than those.
-func (c *Controller) noteIfBehind(s *rules.State) {
-	recalled := c.vouching.durable
-	c.witness.mu.Lock()
-	for n, seen := range c.witness.Rounds { // A round can publish before a slow node has committed to it.
+func (w *Service) noteIfBehind(s *rules.State) {
+	recalled := w.vouching.durable
+	w.memory.mu.Lock()
+	for n, seen := range w.memory.Rounds { // A round can publish before a slow node has committed to it.
 		if seen.Closed && len(seen.Receipts) > 0 {
 			recalled.Round = max(recalled.Round, n)
 		}
 	}
-	c.witness.mu.Unlock()
+	w.memory.mu.Unlock()
 	if err := recalled.checkReached(s); err != nil {
-		c.Log.Error("stopping the rounds", "error", err)
-		c.View.NoteBehind(recalled.checkReached)
+		w.Log.Error("stopping the rounds", "error", err)
+		w.View.NoteBehind(recalled.checkReached)
 	}
 	// A round that the ledger has as closed will publish just as it did before.
 	if isNotClosed(s, recalled.Round) {
-		c.lost = recalled.Round
+		w.lost = recalled.Round
 	}
-	c.lost = max(c.lost, c.witness.lastWithLostReceipt(s))
+	w.lost = max(w.lost, w.memory.lastWithLostReceipt(s))
 }
 
 func isNotClosed(s *rules.State, n round.Number) bool {
@@ -41,10 +41,10 @@ func isNotClosed(s *rules.State, n round.Number) bool {
 }
 
 // lastWithLostReceipt returns the last round that could still close without a receipt that the node has seen, or 0.
-func (w *witness) lastWithLostReceipt(s *rules.State) (last round.Number) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for n, seen := range w.Rounds {
+func (mem *memory) lastWithLostReceipt(s *rules.State) (last round.Number) {
+	mem.mu.Lock()
+	defer mem.mu.Unlock()
+	for n, seen := range mem.Rounds {
 		if !isNotClosed(s, n) || n > s.Newest+1 { // A round further ahead counts only by its close.
 			continue
 		}
@@ -58,64 +58,64 @@ func (w *witness) lastWithLostReceipt(s *rules.State) (last round.Number) {
 	return last
 }
 
-// stopIfBehind returns once the other nodes are bound by what this one's store has shown. They
+// StopIfBehind returns once the other nodes are bound by what this one's store has shown. They
 // may be enough to publish without it.
-func (c *Controller) stopIfBehind(ctx context.Context) {
-	for c.lost != 0 && c.stopFor(ctx, c.lost) != nil && clock.Sleep(ctx, timing.Retry) {
+func (w *Service) StopIfBehind(ctx context.Context) {
+	for w.lost != 0 && w.stopFor(ctx, w.lost) != nil && clock.Sleep(ctx, timing.Retry) {
 	}
 }
 
-func (c *Controller) stopFor(ctx context.Context, n round.Number) error {
-	change, err := c.update(ctx, "stop the rounds", func(s *rules.State) (*rules.Change, error) {
-		return s.StopFor(n, c.Signer)
+func (w *Service) stopFor(ctx context.Context, n round.Number) error {
+	change, err := w.View.Attempt(ctx, "stop the rounds", func(s *rules.State) (*rules.Change, error) {
+		return s.StopFor(n, w.Signer)
 	})
 	if change != nil {
-		c.Log.Error("stopped the rounds on every node, because the ledger has lost writes", "round", n)
+		w.Log.Error("stopped the rounds on every node, because the ledger has lost writes", "round", n)
 	}
 	return err
 }
 
 // Examine stops the rounds if a bank's proof shows that the ledger has gone back. Its receipt is for round n,
 // and may be one that this node has asked for.
-func (c *Controller) Examine(ctx context.Context, from round.Bank, n round.Number, proof *record.Proof) error {
-	s, err := c.View.Fresh(ctx)
+func (w *Service) Examine(ctx context.Context, from round.Bank, n round.Number, proof *record.Proof) error {
+	s, err := w.View.Fresh(ctx)
 	if err != nil {
 		return err
 	}
-	if c.Blobs.WantsReceipt(n) && proof.Entry.Bank == from && isConfirmed(s, n, proof) {
-		return c.Blobs.TakeReceipt(ctx, s, n, proof, c.Holders)
+	if w.Blobs.WantsReceipt(n) && proof.Entry.Bank == from && isConfirmed(s, n, proof) {
+		return w.Blobs.TakeReceipt(ctx, s, n, proof, w.Holders)
 	}
 	m, err := record.ParseManifest(proof.Manifest)
 	if err == nil && m.Detail == record.Short && m.Round == n && s.Readable(n) == nil {
-		return c.takeManifest(ctx, s, m)
+		return w.takeManifest(ctx, s, m)
 	}
 	var lost round.Number
-	if err == nil && s.LacksCloseOf(m, c.View.AgreedNow()) {
+	if err == nil && s.LacksCloseOf(m, w.View.AgreedNow()) {
 		lost = m.Round
 	}
-	if lacks, err := c.lacksReceipt(ctx, s, n, proof); err != nil {
+	if lacks, err := w.lacksReceipt(ctx, s, n, proof); err != nil {
 		return err
 	} else if lacks {
 		lost = max(lost, n)
 	}
-	return c.stopFor(ctx, lost)
+	return w.stopFor(ctx, lost)
 }
 
 // takeManifest uses a bank's copy of a manifest if two nodes have vouched for it, and this node can find no other.
-func (c *Controller) takeManifest(ctx context.Context, s *rules.State, m *record.Manifest) error {
+func (w *Service) takeManifest(ctx context.Context, s *rules.State, m *record.Manifest) error {
 	if s.Rounds[m.Round] == nil || s.TrimVouchers(m) != nil {
 		return nil
 	}
-	if _, err := c.Blobs.ManifestForBanks(ctx, s, m.Round); err == nil {
+	if _, err := w.Blobs.ManifestForBanks(ctx, s, m.Round); err == nil {
 		return nil
 	}
-	change, err := c.update(ctx, "mend a round's record", func(s *rules.State) (*rules.Change, error) {
+	change, err := w.View.Attempt(ctx, "mend a round's record", func(s *rules.State) (*rules.Change, error) {
 		return s.MendRecord(m), nil
 	})
 	if change != nil {
-		c.Log.Error("a round's record was forged, and has been mended from a bank's manifest", "round", m.Round)
+		w.Log.Error("a round's record was forged, and has been mended from a bank's manifest", "round", m.Round)
 	}
-	c.Blobs.TakeManifest(s, m)
+	w.Blobs.TakeManifest(s, m)
 	return err
 }
 
@@ -134,25 +134,25 @@ func isConfirmed(s *rules.State, n round.Number, proof *record.Proof) bool {
 
 // lacksReceipt believes a receipt only for the open round or the next. One node signs it, and
 // could otherwise have this one stop the rounds up to any number, even after its revocation.
-func (c *Controller) lacksReceipt(
+func (w *Service) lacksReceipt(
 	ctx context.Context, s *rules.State, n round.Number, proof *record.Proof,
 ) (bool, error) {
 	if !isNotClosed(s, n) || n > s.Newest+1 {
 		return false, nil
 	}
 	by, err := s.Verifier.Verify(identity.Node, api.PurposeReceipt, proof.Entry.ReceiptMessage(n), proof.Receipt)
-	if err != nil || s.CheckMayVouch(by, c.View.AgreedNow()) != nil {
+	if err != nil || s.CheckMayVouch(by, w.View.AgreedNow()) != nil {
 		return false, nil
 	}
 	if r := s.Rounds[n]; r != nil {
 		// If the round retires meanwhile, its receipts go. But then it has published, and there is nothing to stop.
-		receipt, err := c.View.Ledger.Receipt(ctx, s.GroupOf(r, proof.Entry.Bank), proof.Entry.Bank)
+		receipt, err := w.View.Ledger.Receipt(ctx, s.GroupOf(r, proof.Entry.Bank), proof.Entry.Bank)
 		if err != nil || receipt != nil && receipt.Entry == proof.Entry {
 			return false, err
 		}
 	}
 	// The stop will name this node. If the receipt was made up, only this line names the one to revoke.
-	c.Log.Error("a bank has shown a receipt that the ledger lacks", "round", n, "bank", proof.Entry.Bank,
+	w.Log.Error("a bank has shown a receipt that the ledger lacks", "round", n, "bank", proof.Entry.Bank,
 		"signed_by", by.Name)
 	return true, nil
 }

@@ -1,4 +1,4 @@
-package control
+package witness
 
 import (
 	"context"
@@ -12,17 +12,13 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
-// reportDelay is how long finished shards wait for the node's others, so that one
-// report usually covers them all.
-const reportDelay = 150 * time.Millisecond
-
 // report tells the ledger which results, manifests and signatures are durable here.
-func (c *Controller) report(ctx context.Context) {
+func (w *Service) report(ctx context.Context) {
 	var waitingSince time.Time
 	for ctx.Err() == nil {
-		state, changed := c.View.State()
+		state, changed := w.View.State()
 		pause, waiting := timing.Idle, false
-		if c.extendCommitment(ctx, state) != nil {
+		if w.extendCommitment(ctx, state) != nil {
 			pause = timing.Retry // the failure shows in the node's health
 		}
 		for _, r := range slices.Backward(state.SortedRounds()) {
@@ -30,19 +26,19 @@ func (c *Controller) report(ctx context.Context) {
 			if stage < rules.AwaitingResults || stage == rules.AwaitingNothing {
 				continue // there is nothing to vouch for yet, or no more use for a report
 			}
-			report, complete := c.reportOf(r)
-			c.vouch(&report)
+			report, complete := w.reportOf(r)
+			w.vouch(&report)
 			if state.Report(report) == nil {
 				continue
 			}
 			if waitingSince.IsZero() {
 				waitingSince = time.Now()
 			}
-			if left := reportDelay - time.Since(waitingSince); !complete && left > 0 {
+			if left := timing.ReportDelay - time.Since(waitingSince); !complete && left > 0 {
 				pause, waiting = left, true
 				continue
 			}
-			_, err := c.update(ctx, "report results", func(s *rules.State) (*rules.Change, error) {
+			_, err := w.View.Attempt(ctx, "report results", func(s *rules.State) (*rules.Change, error) {
 				return s.Report(report), nil
 			})
 			if err != nil {
@@ -52,19 +48,19 @@ func (c *Controller) report(ctx context.Context) {
 		if !waiting {
 			waitingSince = time.Time{}
 		}
-		clock.Await(ctx, changed, c.Blobs.Stored, pause)
+		clock.Await(ctx, changed, w.Blobs.Stored, pause)
 	}
 }
 
 // reportOf returns what this node holds of a round, and whether that is every shard that it should.
-func (c *Controller) reportOf(r *round.Round) (report rules.Report, complete bool) {
+func (w *Service) reportOf(r *round.Round) (report rules.Report, complete bool) {
 	report = rules.Report{
-		Round: r.Number, Node: c.self, Incarnation: c.View.Incarnation(),
-		Results: map[int]round.Result{}, HasManifest: c.Blobs.HoldsManifest(r.Number), Consents: c.Blobs.HeldConsents(r),
+		Round: r.Number, Node: w.self, Incarnation: w.View.Incarnation(),
+		Results: map[int]round.Result{}, HasManifest: w.Blobs.HoldsManifest(r.Number), Consents: w.Blobs.HeldConsents(r),
 	}
-	shards := r.ShardsOf(c.self)
+	shards := r.ShardsOf(w.self)
 	for _, index := range shards {
-		if result, ok := c.Blobs.Result(blobs.Shard{Round: r.Number, Index: index}); ok {
+		if result, ok := w.Blobs.Result(blobs.Shard{Round: r.Number, Index: index}); ok {
 			report.Results[index] = result
 		}
 	}

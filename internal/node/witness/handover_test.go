@@ -1,10 +1,9 @@
-package control
+package witness
 
 import (
 	"encoding/json"
 	"fmt"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -28,21 +27,21 @@ func (n *node) leave() time.Duration {
 // expectNoVoucherWithoutTheReceipt closes round 1 without bank-0.
 func (n *node) expectNoVoucherWithoutTheReceipt() {
 	n.x.Helper()
-	n.x.deleteReceipts()
-	n.x.receive(1)
-	n.x.step()
-	n.run(n.report)
-	n.storeResults(nil, 0, 1)
-	n.x.expectAfter(never, noDroppedReceipt+", a voucher", n.vouches)
+	n.x.DeleteReceipts()
+	n.x.Receive(1)
+	n.x.Step()
+	n.RunLoops(n.report)
+	n.StoreResults(nil, 0, 1)
+	n.x.ExpectAfter(never, noDroppedReceipt+", a voucher", n.vouches)
 	n.expectObjection("a says that it has seen the receipt of bank-0")
 }
 
 func TestAWitnessThatIsKeptFromJoiningStillTestifies(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		a := x.start("a")
-		x.receive(0)
+		x.Receive(0)
 		must.Do(a.confirm("bank-0"))
-		x.prepare("a", a.disk).ReadNotes()
+		x.prepare("a", a.Disk).ReadNotes()
 		x.start("b").expectNoVoucherWithoutTheReceipt()
 	})
 }
@@ -50,7 +49,7 @@ func TestAWitnessThatIsKeptFromJoiningStillTestifies(t *testing.T) {
 func TestAWitnessThatIsStoppedThroughItsLedgerIsStillHeard(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		a, b := x.start("a"), x.start("b")
-		x.receive(0)
+		x.Receive(0)
 		must.Do(a.confirm("bank-0"))
 		if took := a.leave(); took != 0 {
 			t.Errorf("it stays for %v, for a node that is simply dead", took)
@@ -65,11 +64,11 @@ func TestAWitnessStaysUntilANodeThatWasStoppedBeforeItIsBack(t *testing.T) {
 		a, b := x.start("a"), x.start("b")
 		b.leave()
 		a = a.restart()
-		x.receive(0)
+		x.Receive(0)
 		must.Do(a.confirm("bank-0"))
 		go a.leave()
 		pass(handOverWithin / 2)
-		b = x.prepare("b", b.disk)
+		b = x.prepare("b", b.Disk)
 		b.ReadNotes()
 		pass(never)
 		b.restart().expectNoVoucherWithoutTheReceipt()
@@ -84,7 +83,7 @@ func TestANodeDoesNotStayForEverToHandOver(t *testing.T) {
 			t.Errorf("it has nothing new to tell, and stays for %v", took)
 		}
 		a = a.restart()
-		x.receive(0)
+		x.Receive(0)
 		must.Do(a.confirm("bank-0"))
 		if took := a.leave(); took != handOverWithin {
 			t.Errorf("it stays for %v, want %v", took, handOverWithin)
@@ -95,15 +94,15 @@ func TestANodeDoesNotStayForEverToHandOver(t *testing.T) {
 func TestANodeThatHandedOverAndStaysDeadHoldsUpNoRound(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		a, b := x.start("a"), x.start("b")
-		x.receive(0)
+		x.Receive(0)
 		must.Do(a.confirm("bank-0"))
 		a.leave()
-		x.receive(1)
+		x.Receive(1)
 		must.Do(b.confirm("bank-1"))
-		x.step()
-		b.run(b.report)
-		b.storeResults(nil, 0, 1)
-		x.expectAfter(0, "the voucher", b.vouches)
+		x.Step()
+		b.RunLoops(b.report)
+		b.StoreResults(nil, 0, 1)
+		x.ExpectAfter(0, "the voucher", b.vouches)
 	})
 }
 
@@ -111,14 +110,14 @@ func TestANodeSignsNothingAfterItsHandover(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		a := x.start("a")
 		a.leave()
-		x.receive(0)
+		x.Receive(0)
 		if a.confirm("bank-0") == nil || a.View.Behind() == nil {
 			t.Error("it serves banks, or confirms a receipt of which it has told nobody")
 		}
-		x.step()
-		a.run(a.report)
-		a.storeResults(nil, 0, 1)
-		x.expectAfter(never, "a voucher of which it has told nobody", a.vouches)
+		x.Step()
+		a.RunLoops(a.report)
+		a.StoreResults(nil, 0, 1)
+		x.ExpectAfter(never, "a voucher of which it has told nobody", a.vouches)
 	})
 }
 
@@ -128,11 +127,11 @@ func TestAHandoverCountsForNothingOnceItsKeyIsRevoked(t *testing.T) {
 		q := &api.Inquiry{Handover: api.Handover{b.modelID(): {Commitment: api.Commitment{Lists: api.Lists{Round: 99}}}}}
 		q.Commitment.By = stolen
 		must.Get(b.Testify("a", q))
-		x.receive(0)
+		x.Receive(0)
 		if b = b.restart(); b.confirm("bank-0") == nil {
 			t.Fatal("the handover counts for nothing anyway")
 		}
-		x.order(policy.Instruction{Revoke: &round.Revocation{Serial: stolen.Serial}})
+		x.Order(policy.Instruction{Revoke: &round.Revocation{Serial: stolen.Serial}})
 		must.Do(b.confirm("bank-0"))
 	})
 }
@@ -141,13 +140,13 @@ func TestAHandoverCountsForNothingOnceItsKeyIsRevoked(t *testing.T) {
 func TestNoLateReceiptIsConfirmedOnceTheVoucherIsStoppedThroughItsLedger(t *testing.T) {
 	withClosedRound(t, func(x *cluster, a *node, stop func()) {
 		b := x.start("b")
-		a.storeResults(nil, 0, 1)
-		x.expectAfter(0, "the voucher", a.vouches)
+		a.StoreResults(nil, 0, 1)
+		x.ExpectAfter(0, "the voucher", a.vouches)
 		stop()
 		b.leave()
 		a.leave()
-		x.forge(func(r *round.Round) { r.Phase = round.Open })
-		x.receive(1)
+		x.Forge(func(r *round.Round) { r.Phase = round.Open })
+		x.Receive(1)
 		if b.restart().confirm("bank-1") == nil {
 			t.Error("promise 7: b confirms a receipt in a round that a has vouched for")
 		}
@@ -157,15 +156,15 @@ func TestNoLateReceiptIsConfirmedOnceTheVoucherIsStoppedThroughItsLedger(t *test
 func TestANodeVouchesOnlyOnceItsDraftsAreOnItsDisk(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		a := x.start("a")
-		a.disk.Fail(blobstest.Put, "drafts", errBroken)
-		x.receive(0)
-		x.step()
-		a.run(a.report)
-		a.storeResults(nil, 0, 1)
-		x.expectAfter(never, "a voucher for a round whose manifest a forger could take away", a.vouches)
-		a.disk.Intercept(nil)
+		a.Disk.Fail(blobstest.Put, "drafts", errBroken)
+		x.Receive(0)
+		x.Step()
+		a.RunLoops(a.report)
+		a.StoreResults(nil, 0, 1)
+		x.ExpectAfter(never, "a voucher for a round whose manifest a forger could take away", a.vouches)
+		a.Disk.Intercept(nil)
 		pass(time.Second)
-		x.expectAfter(0, "the voucher", a.vouches)
+		x.ExpectAfter(0, "the voucher", a.vouches)
 	})
 }
 
@@ -177,7 +176,7 @@ func TestAHandoverCannotGrowOnTheDisk(t *testing.T) {
 			q.Handover[strconv.Itoa(i)] = api.Seen{}
 		}
 		_, _ = b.Testify("c", q)
-		if note, _ := b.disk.Get(handoversFile, nil); len(note) > 4<<20 {
+		if note, _ := b.Disk.Get(handoversFile, nil); len(note) > 4<<20 {
 			t.Errorf("a request of 550 kB has taken %d bytes of the disk", len(note))
 		}
 	})
@@ -206,7 +205,7 @@ func TestALargeHonestHandoverIsTaken(t *testing.T) {
 func TestAHandoverOfOneModelOutlivesOneThatLacksIt(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		a, b := x.start("a"), x.start("b")
-		x.receive(0)
+		x.Receive(0)
 		must.Do(a.confirm("bank-0"))
 		a.leave()
 		must.Get(b.Testify("a", &api.Inquiry{Handover: api.Handover{"another model": {}}}))
@@ -218,12 +217,12 @@ func TestAHandoverOfOneModelOutlivesOneThatLacksIt(t *testing.T) {
 func TestAHandoverToAStandInErasesNoOther(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		a, b := x.start("a"), x.start("b")
-		x.receive(0)
+		x.Receive(0)
 		must.Do(a.confirm("bank-0"))
 		a.leave()
-		b = x.prepare("b", b.disk)
+		b = x.prepare("b", b.Disk)
 		config := b.Config
-		config.First = b.Controller
+		config.First = b.Service
 		standIn := New(config)
 		standIn.ReadNotes()
 		_, _ = standIn.Testify("c", &api.Inquiry{Handover: api.Handover{"any": {}}}) // It may refuse.
@@ -235,7 +234,7 @@ func TestAHandoverToAStandInErasesNoOther(t *testing.T) {
 func TestAFloodOfHandoversDoesNotHoldUpAnHonestOne(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		a, q := x.start("a"), &api.Inquiry{Handover: api.Handover{"model": {}}}
-		a.disk.Intercept(func(blobstest.Operation, string) error { time.Sleep(100 * time.Millisecond); return nil })
+		a.Disk.Intercept(func(blobstest.Operation, string) error { time.Sleep(100 * time.Millisecond); return nil })
 		for range 200 {
 			go a.Testify("c", q)
 		}
@@ -248,18 +247,15 @@ func TestAFloodOfHandoversDoesNotHoldUpAnHonestOne(t *testing.T) {
 }
 
 // Bug 148.
-func TestANodeThatHandsOverSaysSoAndAccusesNobody(t *testing.T) {
+func TestANodeThatHandsOverAccusesNobody(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		a := x.start("a")
 		a.leave()
-		if problem := a.Problem(); !strings.Contains(problem, "it is stopping") {
-			t.Errorf("it must not be ready, and its problem is %q", problem)
-		}
-		x.receive(0)
-		x.step()
-		a.run(a.report)
-		a.storeResults(nil, 0, 1)
-		x.expectAfter(never, "a voucher", a.vouches)
+		x.Receive(0)
+		x.Step()
+		a.RunLoops(a.report)
+		a.StoreResults(nil, 0, 1)
+		x.ExpectAfter(never, "a voucher", a.vouches)
 		if err := a.Objection(); err != nil {
 			t.Errorf("the status would say that a node may be lying: %v", err)
 		}

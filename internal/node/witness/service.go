@@ -1,0 +1,112 @@
+// Package witness keeps a node from trusting the ledger, which any one node can forge. It notes on the disk
+// the receipts and closes that the node sees, asks the other nodes what they have seen, and signs nothing against that.
+package witness
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+
+	"github.com/sealedsum/sealedsum/internal/node/blobs"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/node/view"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Peers calls other nodes.
+type Peers interface {
+	// Testimony is answered by Service.Testify.
+	Testimony(ctx context.Context, of round.Node, q *api.Inquiry) (*api.Testimony, error)
+}
+
+// Holders calls a round's key holders.
+type Holders interface {
+	blobs.Holders
+	// LodgeSums gives them a closed round's key sums to keep.
+	LodgeSums(ctx context.Context, r *round.Round)
+}
+
+// Config is all that a Service needs.
+type Config struct {
+	View   *view.View
+	Blobs  *blobs.Store
+	Peers  Peers
+	Signer round.Signer
+	// Voters, if set, names the ledger's voters. For an external ledger it names none.
+	Voters func() []string
+	// Holders is used only in rounds that have key holders.
+	Holders Holders
+	// IsNew, if set, reports whether the node began with an empty disk, and has not had all the orders since.
+	IsNew func() bool
+	// KitNodes are the nodes that this one's kit names, which no forger can strike out.
+	KitNodes []round.NodeName
+	// First is the machine's service of the first model, or nil if this is that one.
+	First *Service
+	Log   *slog.Logger
+}
+
+// Service is one node's witness of one model.
+type Service struct {
+	Config
+	self      round.NodeName
+	vouching  vouching
+	memory    memory
+	inquiries inquiries
+	handovers *handovers
+	recalled  chan struct{} // is closed once the notes have been read
+	// lost is the last round of which the node's store had more, at its start, than the ledger.
+	lost round.Number
+}
+
+// New returns a service, which does nothing until Run is called.
+func New(c Config) *Service {
+	w := &Service{Config: c, self: c.View.Self.Name, recalled: make(chan struct{})}
+	w.vouching.seen.Store(new(commitment))
+	w.inquiries.known, w.inquiries.heard = map[round.NodeName]acquaintance{}, map[round.NodeName]api.Commitment{}
+	w.inquiries.missed, w.inquiries.hasMissed = map[round.NodeName]bool{}, clock.NewSignal()
+	w.inquiries.hasAllOrders.Store(new(make(chan struct{})))
+	w.handovers = &handovers{first: w, writing: make(chan struct{}, 1), with: map[round.NodeName]exchange{}}
+	if c.First != nil {
+		w.handovers = c.First.handovers
+	}
+	return w
+}
+
+// ReadNotes reads what the node has seen, met and vouched for, unless it has. From then on it testifies. That must
+// not wait until it has joined, which a forger can put off. It must not be called twice at once.
+func (w *Service) ReadNotes() {
+	if w.hasRecalled() {
+		return
+	}
+	w.loadCommitment()
+	w.recallTestimony()
+	w.recallAcquaintances()
+	w.recallHandovers()
+	close(w.recalled)
+}
+
+func (w *Service) hasRecalled() bool {
+	select {
+	case <-w.recalled:
+		return true
+	default:
+		return false
+	}
+}
+
+// Recall holds the node's notes against the ledger. It must be called before the node serves any bank, and before Run.
+func (w *Service) Recall(s *rules.State) {
+	w.ReadNotes()
+	w.noteIfBehind(s)
+}
+
+// Run does the work of a node that has joined, until ctx ends.
+func (w *Service) Run(ctx context.Context) {
+	var wg sync.WaitGroup
+	for _, loop := range []func(context.Context){w.report, w.provePublished, w.keepInTouch} {
+		wg.Go(func() { loop(ctx) })
+	}
+	wg.Wait()
+}
