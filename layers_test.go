@@ -38,7 +38,7 @@ var onlyImporters = map[string][]string{
 	"go.etcd.io/etcd/server/v3/storage/backend": {"internal/node/voter/etcdfiles"},
 	"github.com/prometheus/client_golang":       {"internal/node/status/metrics", "cmd/sealedsum-holder"},
 	"github.com/spf13/cobra":                    {"cmd", "lab/cmd"},
-	module + "internal/shared/must":             {"lab/simulation"}, // which only tests run
+	module + "internal/shared/must":             {"lab/simulation", "internal/node/nodetest"}, // which only tests run
 }
 
 // pure packages touch no socket or disk.

@@ -25,7 +25,7 @@ type MachineConfig struct {
 	Ledger *ledger.Ledger
 	// Voters, if set, names the ledger's voters.
 	Voters func() []string
-	// IsNew and KitNodes are as in witness.Config.
+	// IsNew and KitNodes are as in orders.GateConfig.
 	IsNew    func() bool
 	KitNodes []round.NodeName
 	Peers    speed.Peers

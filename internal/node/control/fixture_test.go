@@ -9,6 +9,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs/blobstest"
 	"github.com/sealedsum/sealedsum/internal/node/nodetest"
+	"github.com/sealedsum/sealedsum/internal/node/orders"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/witness"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -49,7 +50,8 @@ type node struct {
 func (x *cluster) prepare(name round.NodeName, disk *blobstest.Disk) *node {
 	n := &node{Node: x.Prepare(name, disk), x: x}
 	signer, log := kits.Node(name), n.Logged.Logger()
-	w := witness.New(witness.Config{View: n.View, Blobs: n.Blobs, Peers: n, Signer: signer, Log: log})
+	gate := orders.NewGate(orders.GateConfig{View: n.View})
+	w := witness.New(witness.Config{View: n.View, Blobs: n.Blobs, Orders: gate, Peers: n, Signer: signer, Log: log})
 	n.Controller = New(Config{View: n.View, Blobs: n.Blobs, Peers: n, Signer: signer, Witness: w, Log: log})
 	x.nodes.Store(name, n)
 	return n

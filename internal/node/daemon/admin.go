@@ -69,7 +69,7 @@ func (d timedDisk) PutAll(names []string, data [][]byte) error {
 func (m *machine) ready(w http.ResponseWriter, _ *http.Request) {
 	state, _ := m.ledger.State()
 	problem, expired := m.health().Problem, m.kit.Credentials.CheckExpiry()
-	unheard := cmp.Or(m.checkHeardOfRestores(), m.lackedOrder())
+	unheard := cmp.Or(m.restores.CheckHeard(), m.lackedOrder())
 	switch {
 	case expired != nil:
 		// The connections that it has may last, but nobody can open another.
@@ -107,7 +107,7 @@ func (m *machine) healthOf(md *model) *api.Health {
 		if m.voter.LacksCopies() {
 			h.Unfinished++
 		}
-		if other := m.calledRevoked.Load(); other != nil {
+		if other := m.membership.CalledRevoked(); other != nil {
 			// To a revoked node the voters only seem to be missing, so the voter's advice would be wrong.
 			status.Reason = *other + " says that this node has been revoked: see 'sealedsum log'"
 		}
@@ -117,7 +117,7 @@ func (m *machine) healthOf(md *model) *api.Health {
 	}
 	if md == m.first() {
 		m.addModelsHealth(h)
-		h.LastRestore = m.wordOnRestores()
+		h.LastRestore = m.restores.Word(m.membership)
 	}
 	// Where there is no /proc, the figures stay zero.
 	if self, err := procfs.Self(); err == nil {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/orders"
 	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
@@ -68,7 +69,7 @@ func fetchRenewal(ctx context.Context, k *kit.Kit, others []kit.Address, log *sl
 			log.Info("took in the authority's letter", "from", from)
 			return nil
 		}
-		if len(failures) < peersToAsk {
+		if len(failures) < orders.PeersToAsk {
 			failures = append(failures, fmt.Errorf("%s gave no renewal: %v", from, err))
 		}
 	}

@@ -52,7 +52,7 @@ func (m *machine) renewCertificate(ctx context.Context) {
 // askForRenewal is for a node that was paused or cut off until its certificate had expired. The ledger is closed to it.
 func (m *machine) askForRenewal(ctx context.Context) error {
 	var others []kit.Address
-	for _, node := range m.somePeers() {
+	for _, node := range m.membership.SomePeers() {
 		others = append(others, kit.Address{Name: string(node.Name), URL: node.PeerURL})
 	}
 	return fetchRenewal(ctx, m.kit, others, m.log)

@@ -19,6 +19,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
+	"github.com/sealedsum/sealedsum/internal/node/orders"
 	"github.com/sealedsum/sealedsum/internal/node/postbox"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -68,7 +69,9 @@ func newRenewing(t *testing.T) *renewing {
 	must.Do(err)
 	m, genesis := &machine{kit: k, config: config, log: slog.New(slog.DiscardHandler)}, must.Get(k.Genesis())
 	m.ledger = ledger.New(ledgertest.NewMemory(), must.Get(genesis.Policy(k.Credentials)), "a", m.log)
-	m.postbox, m.revocations = postbox.New(m.ledger, k.Credentials, k.Federation.Genesis), newRevocations(m.ledger, "a")
+	m.postbox = postbox.New(m.ledger, k.Credentials, k.Federation.Genesis)
+	m.revocations = orders.NewRevocations(m.ledger, "a")
+	m.membership = &orders.Membership{Kit: k, Ledger: m.ledger, Revocations: m.revocations}
 	must.Do(m.ledger.Create(t.Context(), genesis))
 	go m.ledger.Run(t.Context())
 	return &renewing{t, m, dir}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/sealedsum/sealedsum/internal/node/orders"
 	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
@@ -72,9 +73,6 @@ func markFederation(dataDir string, k *kit.Kit) error {
 	return durable.MkdirAll(filepath.Join(dataDir, federationMarker+k.Federation.Genesis.String()), 0o700)
 }
 
-// peersToAsk limits the calls that a node of a large cluster makes when it starts.
-const peersToAsk = 4
-
 // checkPeers stops a node that the others would refuse to talk to, before it touches the
 // ledger. It takes a majority of those asked, so that one faulty node cannot keep the rest
 // from starting. A node that does not answer raises no objection.
@@ -82,11 +80,11 @@ func checkPeers(ctx context.Context, k *kit.Kit) error {
 	others := slices.DeleteFunc(slices.Clone(k.Federation.Nodes), func(a kit.Address) bool {
 		return a.Name == k.Credentials.Self().Name
 	})
-	others = others[max(len(others)-peersToAsk, 0):]
+	others = others[max(len(others)-orders.PeersToAsk, 0):]
 	ctx, cancel := context.WithTimeout(ctx, timing.ProbeTimeout)
 	defer cancel()
 	ask := func(ctx context.Context, peer kit.Address) (struct{}, error) {
-		return struct{}{}, ping(ctx, k, peer.Name, peer.URL)
+		return struct{}{}, orders.Ping(ctx, k, peer.Name, peer.URL)
 	}
 	majority, pending, refused := len(others)/2+1, len(others), 0
 	for answer := range peers.All(ctx, others, ask) {

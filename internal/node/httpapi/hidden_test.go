@@ -20,6 +20,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
+	"github.com/sealedsum/sealedsum/internal/node/orders"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/status"
 	"github.com/sealedsum/sealedsum/internal/node/view"
@@ -72,9 +73,10 @@ func startBeside(t *testing.T, kits *roundtest.Federation, showing ...round.Node
 		peers.conns[node.Name] = api.Dial(node.PeerURL, kits.Node("a").ClientTLS(string(node.Name)), network)
 	}
 	files := blobs.New(blobs.Config{View: v, Log: log})
+	gate := orders.NewGate(orders.GateConfig{View: v})
 	return &Server{Config: Config{
 		Node: &aggregator.Node{
-			View: v, Witness: witness.New(witness.Config{View: v, Blobs: files, Peers: peers}),
+			View: v, Orders: gate, Witness: witness.New(witness.Config{View: v, Blobs: files, Orders: gate, Peers: peers}),
 			Status: status.New(status.Config{Log: log}),
 		},
 		Admission: admission.New(admission.Config{Self: "a", Supplies: admission.NewSupplies(1 << 20), Log: log}),
@@ -99,7 +101,7 @@ func TestANodeThatIsShownAnOrderThatItLacksServesNoBank(t *testing.T) {
 					}
 				}
 			}
-			if err := s.Node.Witness.LackedOrder(); (err != nil) != (showing != nil) ||
+			if err := s.Node.Orders.Lacked(); (err != nil) != (showing != nil) ||
 				err != nil && !strings.Contains(err.Error(), "b shows an order 1") {
 				t.Errorf("with an order from %v, the node says: %v", showing, err)
 			}

@@ -16,6 +16,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
+	"github.com/sealedsum/sealedsum/internal/node/orders"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/rules/rulestest"
 	"github.com/sealedsum/sealedsum/internal/node/view"
@@ -74,7 +75,8 @@ func TestADrainWaitsForEveryAddedModel(t *testing.T) {
 			v.FirstModel = first
 			must.Do(v.Join(t.Context(), func(*rules.State) {}))
 			files := blobs.New(blobs.Config{View: v, Log: log})
-			node := &aggregator.Node{View: v, Witness: witness.New(witness.Config{View: v, Blobs: files, Peers: peers})}
+			node := &aggregator.Node{View: v, Orders: orders.NewGate(orders.GateConfig{View: v})}
+			node.Witness = witness.New(witness.Config{View: v, Blobs: files, Orders: node.Orders, Peers: peers})
 			return &Server{Config: Config{Node: node, Peers: peers, Voters: func() []string { return nil }, Log: log}}
 		}
 		s := serverOf(first, nil)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs/blobstest"
 	"github.com/sealedsum/sealedsum/internal/node/nodetest"
+	"github.com/sealedsum/sealedsum/internal/node/orders"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -42,7 +43,10 @@ type node struct {
 // prepare returns a node that has not joined yet.
 func (x *cluster) prepare(name round.NodeName, disk *blobstest.Disk) *node {
 	n := &node{Node: x.Prepare(name, disk), x: x}
-	n.Service = New(Config{View: n.View, Blobs: n.Blobs, Peers: n, Signer: kits.Node(name), Log: n.Logged.Logger()})
+	n.Service = New(Config{
+		View: n.View, Blobs: n.Blobs, Peers: n, Signer: kits.Node(name), Log: n.Logged.Logger(),
+		Orders: orders.NewGate(orders.GateConfig{View: n.View}),
+	})
 	x.nodes.Store(name, n)
 	return n
 }

@@ -106,7 +106,7 @@ func (h *handovers) keep(with round.NodeName, e exchange) error {
 	}
 	h.writing <- struct{}{}
 	defer func() { <-h.writing }()
-	revoked := h.first.firstModel().Revoked
+	revoked := h.first.View.FirstState().Revoked
 	h.mu.Lock()
 	if revoked.Bars(h.with[with].By) {
 		delete(h.with, with)
@@ -191,7 +191,7 @@ func (w *Service) HandOver(ctx context.Context) {
 // handedOver returns what each node has last handed over of this model.
 func (w *Service) handedOver() map[round.NodeName]api.Seen {
 	h, model, all := w.handovers, w.modelID(), map[round.NodeName]api.Seen{}
-	revoked := w.firstModel().Revoked
+	revoked := w.View.FirstState().Revoked
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for name, e := range h.with {

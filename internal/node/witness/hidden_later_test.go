@@ -20,7 +20,7 @@ import (
 func (n *node) expectWait(why string) {
 	n.x.Helper()
 	pass(never)
-	serves, said := n.HasAllOrders() && n.speaksOfOrders(), n.LackedOrder()
+	serves, said := n.Orders.HasAll() && n.speaksOfOrders(), n.Orders.Lacked()
 	if why == "" && (!serves || said != nil) {
 		n.x.Fatalf("%s waits: %v", n.self, said)
 	} else if why != "" && (serves || !strings.Contains(fmt.Sprint(said), why)) {
@@ -273,8 +273,8 @@ func TestOrdersFromBeforeARestoreKeepNoNodeWaiting(t *testing.T) {
 		x.forgeRestore(100)
 		a := x.start("a")
 		a.RunLoops(a.keepInTouch)
-		if pass(never); !a.speaksOfOrders() || a.LackedOrder() != nil {
-			t.Fatal("the node would not take the operator's confirmation:", a.LackedOrder())
+		if pass(never); !a.speaksOfOrders() || a.Orders.Lacked() != nil {
+			t.Fatal("the node would not take the operator's confirmation:", a.Orders.Lacked())
 		}
 		resume := rulestest.Order(kits, "ops", policy.Instruction{Resume: true}, rules.Handover{})
 		must.Get(a.View.Update(x.Context(), resume))
@@ -296,7 +296,7 @@ func TestANodeWaitsForAnOrderWhoseOperatorAnotherModelHasRevokedSince(t *testing
 		go first.Run(x.Context())
 		a := x.start("a")
 		a.View.FirstModel = view.New(a.View.Self, first, new(must.Log).Logger())
-		if <-a.greet(x.Context()).done; a.HasAllOrders() {
+		if <-a.greet(x.Context()).done; a.Orders.HasAll() {
 			t.Error("promise 10: the node serves banks without the order")
 		}
 	})

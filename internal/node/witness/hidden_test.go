@@ -148,7 +148,7 @@ func TestANodeThatCannotReachTheLedgerKeepsNoneFromStarting(t *testing.T) {
 		x.forgeRestore(100)
 		pass(never)
 		a := x.start("a")
-		if a.RunLoops(a.keepInTouch); !a.speaksOfOrders() || a.LackedOrder() != nil {
+		if a.RunLoops(a.keepInTouch); !a.speaksOfOrders() || a.Orders.Lacked() != nil {
 			t.Error("the node waits for an order that nobody will put back")
 		}
 		if x.forgeRestore(0); a.speaksOfOrders() {
@@ -188,14 +188,14 @@ func TestANodeWithAnEmptyDiskWaitsUntilTwoOthersAnswer(t *testing.T) {
 		x.start("c")
 		x.nodes.Delete(b.self)
 		a := x.start("a")
-		a.IsNew = func() bool { return true }
+		a.Orders.IsNew = func() bool { return true }
 		a.RunLoops(a.keepInTouch)
 		expectWait := func(why string) {
 			t.Helper()
 			if pass(never); a.speaksOfOrders() {
 				t.Fatal("promise 10: a node with an empty disk names the key without the order")
 			}
-			if said := fmt.Sprint(a.LackedOrder()); !strings.Contains(said, why) {
+			if said := fmt.Sprint(a.Orders.Lacked()); !strings.Contains(said, why) {
 				t.Errorf("the node says %q, and not %q", said, why)
 			}
 		}
@@ -205,7 +205,7 @@ func TestANodeWithAnEmptyDiskWaitsUntilTwoOthersAnswer(t *testing.T) {
 		x.nodes.Delete(b.self)
 		expectWait("do not answer: [b]")
 		x.nodes.Store(b.self, b)
-		if x.file(orders); !a.speaksOfOrders() || a.LackedOrder() != nil {
+		if x.file(orders); !a.speaksOfOrders() || a.Orders.Lacked() != nil {
 			t.Error("the node still waits")
 		}
 	})
@@ -216,7 +216,7 @@ func TestADeadNodeKeepsNoneWithAnEmptyDiskWaitingIfTwoOthersAnswer(t *testing.T)
 		x.start("b")
 		x.start("c")
 		a := x.start("a")
-		if a.IsNew = func() bool { return true }; !a.speaksOfOrders() {
+		if a.Orders.IsNew = func() bool { return true }; !a.speaksOfOrders() {
 			t.Error("promise 10: the node waits for the dead one")
 		}
 	})
@@ -225,19 +225,19 @@ func TestADeadNodeKeepsNoneWithAnEmptyDiskWaitingIfTwoOthersAnswer(t *testing.T)
 // Bug 162. Two nodes of three can go on, and no second other will ever answer. But a forger can also strike b out.
 func TestANodeWithAnEmptyDiskTakesTheWordOfOneOtherOnlyIfTheRestAreRevoked(t *testing.T) {
 	for name, tellOfB := range map[string]func(*node){
-		"the kit names b": func(a *node) { a.KitNodes = []round.NodeName{"a", "b", "c"} },
-		"b has a vote":    func(a *node) { a.Voters = func() []string { return []string{"b", "c"} } },
+		"the kit names b": func(a *node) { a.Orders.KitNodes = []round.NodeName{"a", "b", "c"} },
+		"b has a vote":    func(a *node) { a.Orders.Voters = func() []string { return []string{"b", "c"} } },
 	} {
 		t.Run(name, func(t *testing.T) {
 			withCluster(t, 3, nil, func(x *cluster) {
 				x.start("c")
 				x.forgeNodes(func(nodes []round.Node) []round.Node { return slices.Delete(nodes, 1, 2) })
 				a := x.start("a")
-				a.IsNew = func() bool { return true }
+				a.Orders.IsNew = func() bool { return true }
 				tellOfB(a)
 				a.RunLoops(a.keepInTouch)
-				if pass(never); a.speaksOfOrders() || !strings.Contains(fmt.Sprint(a.LackedOrder()), "do not answer: [b]") {
-					t.Errorf("promise 10: the node does not say that it waits for b: %v", a.LackedOrder())
+				if pass(never); a.speaksOfOrders() || !strings.Contains(fmt.Sprint(a.Orders.Lacked()), "do not answer: [b]") {
+					t.Errorf("promise 10: the node does not say that it waits for b: %v", a.Orders.Lacked())
 				}
 				x.Order(policy.Instruction{Revoke: new(round.RevocationOfNode("b"))})
 				if pass(never); !a.speaksOfOrders() {
@@ -308,7 +308,7 @@ func TestANodeWithAnEmptyDiskAmongFiveWaitsForAnOrderWhoseWitnessesAreOutOfReach
 		x.nodes.Delete(b.self)
 		x.nodes.Delete(e.self)
 		a := x.start("a")
-		a.IsNew = func() bool { return true }
+		a.Orders.IsNew = func() bool { return true }
 		a.RunLoops(a.keepInTouch)
 		if pass(never); a.speaksOfOrders() {
 			t.Error("promise 10: a node with an empty disk names the key without the order")

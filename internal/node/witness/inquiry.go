@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -61,9 +60,6 @@ func removes(name round.NodeName) func(*policy.Order) bool {
 type inquiries struct {
 	greeting sync.Once
 	greeted  *Inquiry
-	// hasAllOrders is closed once no node shows an order that this one lacks, and replaced if one does. See hidden.go.
-	hasAllOrders atomic.Pointer[chan struct{}]
-	shown        atomic.Pointer[shownOrder]
 
 	mu           sync.Mutex
 	known, saved map[round.NodeName]acquaintance
@@ -132,14 +128,8 @@ func (w *Service) saveAcquaintances() error {
 	return nil
 }
 
-// firstModel returns the state that has the true list of nodes, and the orders about them.
-func (w *Service) firstModel() *rules.State {
-	state, _ := cmp.Or(w.View.FirstModel, w.View).State()
-	return state
-}
-
 func (w *Service) isRevoked(name round.NodeName) bool {
-	return w.firstModel().Revoked.Has(round.RevocationOfNode(name))
+	return w.View.FirstState().Revoked.Has(round.RevocationOfNode(name))
 }
 
 // toAsk returns the other nodes, each at the ledger's address and at the one that it gave itself.
@@ -147,7 +137,7 @@ func (w *Service) isRevoked(name round.NodeName) bool {
 func (w *Service) toAsk() []round.Node { return w.others(false) }
 
 func (w *Service) others(evenLeftBehind bool) []round.Node {
-	state, in := w.firstModel(), &w.inquiries
+	state, in := w.View.FirstState(), &w.inquiries
 	nodes := slices.Clone(state.Nodes[:min(len(state.Nodes), api.MaxNodes)])
 	listed := map[round.NodeName]string{}
 	for _, node := range nodes {
@@ -180,14 +170,14 @@ func (w *Service) ownWord() api.Word {
 
 // forgetRevokedKeys drops what was said with a key that has been revoked. Its node may go on with a new one.
 func (w *Service) forgetRevokedKeys() {
-	revoked, in := w.firstModel().Revoked, &w.inquiries
+	revoked, in := w.View.FirstState().Revoked, &w.inquiries
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	maps.DeleteFunc(in.heard, func(_ round.NodeName, said api.Commitment) bool { return revoked.Bars(said.By) })
 }
 
 func (w *Service) hear(from round.NodeName, word api.Word) {
-	state, in := w.firstModel(), &w.inquiries
+	state, in := w.View.FirstState(), &w.inquiries
 	if state.Revoked.Bars(word.Commitment.By) {
 		return
 	}
@@ -249,7 +239,7 @@ func (w *Service) Testify(from round.NodeName, q *api.Inquiry) (*api.Testimony, 
 	isOver = isOver || isGivenUp || q.About.Round < word.Commitment.Round
 	_, isOutOfTouch := w.View.OutOfTouch()
 	return &api.Testimony{
-		Word: word, Receipts: receipts, IsOver: isOver, NextOrder: w.orderAfter(q.Orders), IsOutOfTouch: isOutOfTouch,
+		Word: word, Receipts: receipts, IsOver: isOver, NextOrder: w.Orders.After(q.Orders), IsOutOfTouch: isOutOfTouch,
 		Chain: state.PositionAt(min(q.Orders.Count, uint64(len(state.Orders)))), ResumedAt: state.ResumedAt,
 	}, nil
 }
@@ -286,7 +276,7 @@ func listsOf(state *rules.State, r *round.Round, only ...int) api.Lists {
 func (w *Service) greet(ctx context.Context) *Inquiry {
 	in := &w.inquiries
 	in.greeting.Do(func() {
-		in.greeted = &Inquiry{done: make(chan struct{}), orders: w.endOfOrders()}
+		in.greeted = &Inquiry{done: make(chan struct{}), orders: w.Orders.End()}
 		go w.conduct(ctx, nil, in.greeted)
 	})
 	return in.greeted
@@ -316,7 +306,7 @@ func (w *Service) inquire(ctx context.Context, state *rules.State, about api.Lis
 func (w *Service) survey(
 	ctx context.Context, nodes []round.Node, about api.Lists, end round.Position,
 ) []*api.Testimony {
-	state, question := w.firstModel(), &api.Inquiry{Word: w.ownWord(), About: about, Orders: end}
+	state, question := w.View.FirstState(), &api.Inquiry{Word: w.ownWord(), About: about, Orders: end}
 	answers := peers.Survey(ctx, nodes, timing.ProbeTimeout,
 		func(ctx context.Context, node round.Node) (*api.Testimony, error) {
 			return w.Peers.Testimony(ctx, node, question)
@@ -371,10 +361,10 @@ func (w *Service) keepInTouch(ctx context.Context) {
 			}
 		}
 		nodes := slices.DeleteFunc(w.others(true), func(node round.Node) bool { return !missed[node.Name] })
-		end := w.endOfOrders()
+		end := w.Orders.End()
 		answers := w.survey(ctx, nodes, api.Lists{}, end)
-		if slices.ContainsFunc(answers, func(a *api.Testimony) bool { return w.showsNext(end, a) || w.differs(a) }) {
-			w.noteNextOrders(end, nodes, answers)
+		if slices.ContainsFunc(answers, func(a *api.Testimony) bool { return w.Orders.ShowsNext(end, a) || w.Orders.Differs(a) }) {
+			w.Orders.Hear(end, nodes, answers)
 			w.catchUpOnOrders(ctx)
 		}
 		w.forgetDifferentChains()
@@ -401,7 +391,7 @@ func (w *Service) conduct(ctx context.Context, state *rules.State, q *Inquiry) {
 	nodes, n := w.toAsk(), q.about.Round
 	answers := w.survey(ctx, nodes, q.about, q.orders)
 	if state == nil && ctx.Err() == nil {
-		w.noteNextOrders(q.orders, nodes, answers)
+		w.Orders.Hear(q.orders, nodes, answers)
 	}
 	listed, isPassed := map[round.Bank]round.Hash{}, false
 	for group := range q.about.Hashes {
@@ -409,7 +399,7 @@ func (w *Service) conduct(ctx context.Context, state *rules.State, q *Inquiry) {
 	}
 	handed, otherChains := w.handedOver(), map[round.NodeName]string{}
 	for i, answer := range answers {
-		hasMoreOrders := n != 0 && w.showsNext(q.orders, answer)
+		hasMoreOrders := n != 0 && w.Orders.ShowsNext(q.orders, answer)
 		if seen, isHanded := handed[nodes[i].Name]; answer == nil && isHanded && n != 0 {
 			answer = testimonyFrom(seen, q.about, state.Members)
 			hasMoreOrders = seen.Orders > q.orders.Count && seen.ResumedAt >= state.ResumedAt
@@ -420,7 +410,7 @@ func (w *Service) conduct(ctx context.Context, state *rules.State, q *Inquiry) {
 		if hasMoreOrders {
 			q.against[nodes[i].Name] = fmt.Sprintf("has an order %d, which the ledger lacks", q.orders.Count+1)
 		}
-		if differs := w.differs(answer); differs || hasMoreOrders {
+		if differs := w.Orders.Differs(answer); differs || hasMoreOrders {
 			if differs {
 				otherChains[nodes[i].Name] = fmt.Sprintf("has another order %d than this node", answer.Chain.Count)
 			}

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
+	"github.com/sealedsum/sealedsum/internal/node/orders"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/view"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -34,14 +35,10 @@ type Config struct {
 	Blobs  *blobs.Store
 	Peers  Peers
 	Signer round.Signer
-	// Voters, if set, names the ledger's voters. For an external ledger it names none.
-	Voters func() []string
+	// Orders is told what the other nodes answer.
+	Orders *orders.Gate
 	// Holders is used only in rounds that have key holders.
 	Holders Holders
-	// IsNew, if set, reports whether the node began with an empty disk, and has not had all the orders since.
-	IsNew func() bool
-	// KitNodes are the nodes that this one's kit names, which no forger can strike out.
-	KitNodes []round.NodeName
 	// First is the machine's service of the first model, or nil if this is that one.
 	First *Service
 	Log   *slog.Logger
@@ -66,7 +63,6 @@ func New(c Config) *Service {
 	w.vouching.seen.Store(new(commitment))
 	w.inquiries.known, w.inquiries.heard = map[round.NodeName]acquaintance{}, map[round.NodeName]api.Commitment{}
 	w.inquiries.missed, w.inquiries.hasMissed = map[round.NodeName]bool{}, clock.NewSignal()
-	w.inquiries.hasAllOrders.Store(new(make(chan struct{})))
 	w.handovers = &handovers{first: w, writing: make(chan struct{}, 1), with: map[round.NodeName]exchange{}}
 	if c.First != nil {
 		w.handovers = c.First.handovers

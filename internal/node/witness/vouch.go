@@ -17,7 +17,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
-	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
@@ -257,31 +256,6 @@ func checkOrdersRemain(state *rules.State, seen round.Position) error {
 		return nil
 	}
 	return fmt.Errorf("order %d, which this node has seen, is gone from the ledger", seen.Count)
-}
-
-// FreshOrders is the view's Fresh, for an answer that rests on the chain of orders. Banks and operators
-// believe such an answer from two nodes. One that forges the ledger can delete the newest orders and
-// make the others restart, and they must not then be its second.
-func (w *Service) FreshOrders(ctx context.Context) (*rules.State, error) {
-	if _, err := w.View.Current(); err != nil {
-		return nil, err
-	}
-	if err := w.AwaitOrders(ctx); err != nil {
-		return nil, err
-	}
-	return w.ordersThatRemain(ctx)
-}
-
-func (w *Service) ordersThatRemain(ctx context.Context) (*rules.State, error) {
-	seen := w.vouching.seen.Load().Orders // This is read first, since another order may come meanwhile.
-	state, err := w.View.Fresh(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if err := checkOrdersRemain(state, seen); err != nil {
-		return nil, refusal.New(refusal.Unavailable, "%v; tell the operator", err)
-	}
-	return state, nil
 }
 
 // KeyForUploads is the state's, but names no replaced key for a round that this node has seen closed.

@@ -1,4 +1,4 @@
-package daemon
+package orders
 
 import (
 	"cmp"
@@ -18,9 +18,9 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// revocations tells the embedded ledger who is revoked: by the orders in this node's view, which starts
+// Revocations tells the embedded ledger who is revoked: by the orders in this node's view, which starts
 // from those on its disk, or by what other nodes have shown it. It implements voter.Revocations.
-type revocations struct {
+type Revocations struct {
 	view  *ledger.Ledger
 	self  string
 	heard atomic.Pointer[policy.Notices]
@@ -38,14 +38,15 @@ type shownOrder struct {
 	by identity.Identity
 }
 
-func newRevocations(view *ledger.Ledger, self string) *revocations {
-	r := &revocations{view: view, self: self, allShown: map[round.Revocation]map[round.Hash]shownOrder{}}
+// NewRevocations is for the first model's ledger.
+func NewRevocations(view *ledger.Ledger, self string) *Revocations {
+	r := &Revocations{view: view, self: self, allShown: map[round.Revocation]map[round.Hash]shownOrder{}}
 	r.heard.Store(new(policy.Notices))
 	return r
 }
 
 // Encode also passes on what this node has only been shown. Another may take it for a witness on the strength of that.
-func (r *revocations) Encode() json.RawMessage {
+func (r *Revocations) Encode() json.RawMessage {
 	state, _ := r.view.State()
 	orders, resume := slices.Clone(state.Notices), lastResume(state.Notices)
 	for revocation, shown := range r.shown.Range {
@@ -71,7 +72,7 @@ func givesWay(o, resume *policy.Order) bool {
 	return resume != nil && o.At.Newest <= resume.At.Newest && o.Time.Before(resume.Time)
 }
 
-func (r *revocations) Count() (n int) {
+func (r *Revocations) Count() (n int) {
 	state, _ := r.view.State()
 	for revocation := range state.Revoked {
 		if revocation.Role == string(identity.Node) || revocation.Serial != "" {
@@ -81,7 +82,7 @@ func (r *revocations) Count() (n int) {
 	return n
 }
 
-func (r *revocations) Learn(data json.RawMessage) {
+func (r *Revocations) Learn(data json.RawMessage) {
 	var orders []*policy.SignedOrder
 	if json.Unmarshal(data, &orders) != nil {
 		orders = nil
@@ -114,7 +115,7 @@ func (r *revocations) Learn(data json.RawMessage) {
 // CheckCaughtUp refuses a bank whose revocation this node has been shown, until its own orders reach that place.
 // A node with an empty disk would otherwise serve the bank while a liar keeps the order out of the ledger.
 // An order that was signed and never filed has its place taken by the next, so it stops nobody for good.
-func (r *revocations) CheckCaughtUp(bank identity.Identity) error {
+func (r *Revocations) CheckCaughtUp(bank identity.Identity) error {
 	state, _ := r.view.State()
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -131,7 +132,7 @@ func (r *revocations) CheckCaughtUp(bank identity.Identity) error {
 	return nil
 }
 
-func (r *revocations) noteShown(hash round.Hash, o shownOrder) {
+func (r *Revocations) noteShown(hash round.Hash, o shownOrder) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	revocation := o.Revoke.Canonical()
@@ -150,7 +151,7 @@ func lastResume(notices []*policy.SignedOrder) *policy.Order {
 	return nil
 }
 
-func (r *revocations) WereMissed(cert *x509.Certificate, before time.Time) bool {
+func (r *Revocations) WereMissed(cert *x509.Certificate, before time.Time) bool {
 	earlier := round.Revocations{}
 	for revocation, signed := range r.shown.Range {
 		if signed.(*policy.SignedOrder).Peek().Time.Before(before) {
@@ -161,7 +162,7 @@ func (r *revocations) WereMissed(cert *x509.Certificate, before time.Time) bool 
 	return checkCertificate(earlier, cert) != nil && checkCertificate(state.Revoked, cert) == nil
 }
 
-func (r *revocations) WereKept(cert *x509.Certificate, before time.Time) bool {
+func (r *Revocations) WereKept(cert *x509.Certificate, before time.Time) bool {
 	state, _ := r.view.State()
 	if checkCertificate(state.Revoked, cert) == nil {
 		return false
@@ -173,14 +174,14 @@ func (r *revocations) WereKept(cert *x509.Certificate, before time.Time) bool {
 	return checkCertificate(notices.Revoked, cert) != nil
 }
 
-func (r *revocations) HasNode(name string) bool {
+func (r *Revocations) HasNode(name string) bool {
 	state, _ := r.view.State()
 	revocation := round.RevocationOfNode(round.NodeName(name))
 	return state.Revoked.Has(revocation) || r.heard.Load().Revoked.Has(revocation)
 }
 
 // Check does not hold others' word against this node itself. See revoked.go for that.
-func (r *revocations) Check(cert *x509.Certificate) error {
+func (r *Revocations) Check(cert *x509.Certificate) error {
 	state, _ := r.view.State()
 	if id, _ := identity.Of(cert); id.Name == r.self {
 		return checkCertificate(state.Revoked, cert)

@@ -1,4 +1,4 @@
-package daemon
+package orders
 
 import (
 	"crypto/x509"
@@ -42,12 +42,12 @@ func TestWhichShownRevocationsANodeBelieves(t *testing.T) {
 	} {
 		view := ledger.New(nil, first, "a", slog.New(slog.DiscardHandler))
 		view.Recall(must.Get(first.With(tc.own)))
-		r := newRevocations(view, "a")
+		r := NewRevocations(view, "a")
 		r.Learn(must.Get(json.Marshal([]*policy.SignedOrder{nil, tc.shown})))
 		if r.WereKept(b, now) != (tc.own == plain) || r.WereKept(b, now.Add(-time.Hour)) {
 			t.Errorf("%s: kept %v", name, r.WereKept(b, now))
 		}
-		next := newRevocations(ledger.New(nil, first, "c", slog.New(slog.DiscardHandler)), "c")
+		next := NewRevocations(ledger.New(nil, first, "c", slog.New(slog.DiscardHandler)), "c")
 		if next.Learn(r.Encode()); next.HasNode("b") != tc.isRevoked {
 			t.Errorf("%s: passed on %v", name, next.HasNode("b"))
 		}
@@ -70,7 +70,7 @@ func TestAShownRevocationKeepsABankOutOnlyWhileItsPlaceIsEmpty(t *testing.T) {
 	bank := identity.Identity{Role: identity.Bank, Name: "bank-1", Serial: "abc"}
 	for _, revocation := range []round.Revocation{{Role: "bank", Name: bank.Name}, {Serial: bank.Serial}} {
 		view := ledger.New(nil, first, "a", slog.New(slog.DiscardHandler))
-		r := newRevocations(view, "a")
+		r := NewRevocations(view, "a")
 		r.Learn(must.Get(json.Marshal([]*policy.SignedOrder{revoke(revocation)})))
 		if r.CheckCaughtUp(bank) == nil {
 			t.Errorf("%s: promise 10: a node that lacks the order serves the bank", revocation)
@@ -105,7 +105,7 @@ func TestAShownRevocationThatProvesVoidNeitherBarsABankNorHidesAnother(t *testin
 		kept := must.Get(first.With(tc.own))
 		for _, hidden := range []*policy.SignedOrder{nil, sign("olga", kept.Position(), 100, revoke)} {
 			view := ledger.New(nil, first, "a", slog.New(slog.DiscardHandler))
-			r := newRevocations(view, "a")
+			r := NewRevocations(view, "a")
 			r.Learn(must.Get(json.Marshal([]*policy.SignedOrder{tc.void, hidden})))
 			view.Recall(kept)
 			if err := r.CheckCaughtUp(bank); (err != nil) != (hidden != nil) {

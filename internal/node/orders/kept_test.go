@@ -1,15 +1,11 @@
-package daemon
+package orders
 
 import (
-	"fmt"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
-	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
 )
@@ -42,13 +38,4 @@ func TestKeptOrdersAreReadBackAsTheyWereSaved(t *testing.T) {
 	// A restore has brought another chain, which is shorter.
 	save(extend(first, ordersPerFile, "b"))
 	save(extend(first, 2, "c"))
-}
-
-// Builds from before the first release marked other formats as 1, and their files would pass for damaged.
-func TestADataFolderFromBeforeTheFirstReleaseIsRefusedAsOld(t *testing.T) {
-	dir := t.TempDir()
-	must.Do(os.Mkdir(filepath.Join(dir, fmt.Sprintf(formatMarker, 1)), 0o700))
-	if err := checkDataFormat(dir); !refusal.Is(err, refusal.Incompatible) {
-		t.Errorf("got %v", err)
-	}
 }

@@ -1,4 +1,6 @@
-package daemon
+// Package orders keeps a node true to the operators' orders, whatever another node does to the ledger. It has
+// the node's own copy of them, what other nodes have shown it, and the gate that is shut while it may lack one.
+package orders
 
 import (
 	"cmp"
@@ -6,14 +8,16 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
-	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -25,11 +29,20 @@ import (
 // ordersPerFile bounds what one new order makes a node write.
 const ordersPerFile = 256
 
+// Kept is the copy of every model's orders in a data folder.
+type Kept struct {
+	DataDir string
+	Log     *slog.Logger
+
+	isNew atomic.Bool // is set while newDiskMarker is there
+	saved sync.Map    // has each model's round.Position on the disk
+}
+
 // keptOrders is the folder of one model's orders. Its files are numbered from 0.
 type keptOrders string
 
-func (m *machine) keptOrders(model string) keptOrders {
-	return keptOrders(filepath.Join(m.config.DataDir, "orders", cmp.Or(model, policy.FirstModel)))
+func (k *Kept) folder(model string) keptOrders {
+	return keptOrders(filepath.Join(k.DataDir, "orders", cmp.Or(model, policy.FirstModel)))
 }
 
 func (dir keptOrders) file(number int) string { return filepath.Join(string(dir), fmt.Sprint(number)) }
@@ -70,27 +83,27 @@ func (dir keptOrders) save(p *policy.Policy, saved round.Position) error {
 	return err
 }
 
-// recallOrders starts a ledger's view from the orders that this node has kept.
-func (m *machine) recallOrders(l *ledger.Ledger, first policy.Policy) {
-	kept, err := m.keptOrders(first.Model).apply(first)
+// Recall starts a ledger's view from the orders that this node has kept.
+func (k *Kept) Recall(l *ledger.Ledger, first policy.Policy) {
+	kept, err := k.folder(first.Model).apply(first)
 	if err != nil {
-		m.log.Warn("cannot recall all the orders, so taking the other nodes' word for the rest", "error", err)
+		k.Log.Warn("cannot recall all the orders, so taking the other nodes' word for the rest", "error", err)
 	}
 	l.Recall(kept)
 }
 
-// keepOrders saves the chain whenever it changes. The first time it writes all of it, which mends any rot.
-func (m *machine) keepOrders(ctx context.Context, l *ledger.Ledger) {
+// Keep saves the chain whenever it changes. The first time it writes all of it, which mends any rot.
+func (k *Kept) Keep(ctx context.Context, l *ledger.Ledger) {
 	for saved := (round.Position{}); ctx.Err() == nil; {
 		state, changed := l.Head()
 		if state.HeadRevision != 0 && len(state.Orders) > 0 && state.Position() != saved {
-			if err := m.keptOrders(state.Model).save(&state.Policy, saved); err != nil {
-				m.log.Debug("could not save the orders", "error", err) // The store raises the alert about the disk.
+			if err := k.folder(state.Model).save(&state.Policy, saved); err != nil {
+				k.Log.Debug("could not save the orders", "error", err) // The store raises the alert about the disk.
 				clock.Sleep(ctx, timing.SlowRetry)
 				continue
 			}
 			saved = state.Position()
-			m.savedOrders.Store(state.Model, saved)
+			k.saved.Store(state.Model, saved)
 		}
 		clock.Await(ctx, changed, nil, timing.Idle)
 	}
@@ -100,45 +113,39 @@ func (m *machine) keepOrders(ctx context.Context, l *ledger.Ledger) {
 // disk until the node has had all the orders, since a forger could make it restart meanwhile.
 const newDiskMarker = "may-lack-orders"
 
-// markNewDisk must come before the store is made. A founder has the orders with which the cluster began.
-func (m *machine) markNewDisk() error {
+// Open must come before the store is made, since that is how the next start tells that the disk is not empty.
+func (k *Kept) Open(isDiskEmpty bool) error {
 	var err error
-	if !m.mayHave(storeDir) && !m.mayHave(kit.GenesisFile) {
-		err = durable.MkdirAll(filepath.Join(m.config.DataDir, newDiskMarker), 0o700)
+	if isDiskEmpty {
+		err = durable.MkdirAll(filepath.Join(k.DataDir, newDiskMarker), 0o700)
 	}
-	m.isNew.Store(m.mayHave(newDiskMarker))
+	k.isNew.Store(durable.MayExist(filepath.Join(k.DataDir, newDiskMarker)))
 	return err
 }
 
-func (m *machine) kitNodes() (names []round.NodeName) {
-	for _, node := range m.kit.Federation.Nodes {
-		names = append(names, round.NodeName(node.Name))
-	}
-	return names
-}
+// IsNew reports whether the node began with an empty disk, and has not had all the orders since.
+func (k *Kept) IsNew() bool { return k.isNew.Load() }
 
-// excuseNewDisk is for an operator who says that nodes are gone for good. There may then be no two others to answer.
-func excuseNewDisk(dataDir string) error {
-	return errors.Join(durable.MkdirAll(filepath.Join(dataDir, storeDir), 0o700), // or the next start would mark it
-		os.RemoveAll(filepath.Join(dataDir, newDiskMarker)))
-}
+// ExcuseNewDisk is for an operator who says that nodes are gone for good. There may then be no two others to answer.
+func ExcuseNewDisk(dataDir string) error { return os.RemoveAll(filepath.Join(dataDir, newDiskMarker)) }
 
-// unmarkNewDisk waits until every model has all its orders, and has them on the disk.
-func (m *machine) unmarkNewDisk(ctx context.Context) {
-	mayLackOrders := func(md *model) bool {
-		if !md.node.Witness.HasAllOrders() {
+// AwaitAll ends IsNew once every model has all its orders, and has them on the disk. The function
+// returns the gates of the models that run, the first one's first, and whether no model has yet to start.
+func (k *Kept) AwaitAll(ctx context.Context, models func() (gates []*Gate, areAll bool)) {
+	mayLackOrders := func(g *Gate) bool {
+		if !g.HasAll() {
 			return true
 		}
-		state, _ := md.ledger.State()
-		saved, _ := m.savedOrders.Load(state.Model)
+		state, _ := g.View.State()
+		saved, _ := k.saved.Load(state.Model)
 		return len(state.Orders) > 0 && saved != state.Position()
 	}
-	for m.isNew.Load() && clock.Sleep(ctx, timing.Retry) {
-		if mayLackOrders(m.first()) { // This comes first, since its orders name the other models.
+	for k.IsNew() && clock.Sleep(ctx, timing.Retry) {
+		if gates, _ := models(); mayLackOrders(gates[0]) { // This comes first, since its orders name the other models.
 			continue
 		}
-		if state, _ := m.ledger.State(); m.hasJoinedAll(state) && !slices.ContainsFunc(m.models.all(), mayLackOrders) {
-			m.isNew.Store(os.RemoveAll(filepath.Join(m.config.DataDir, newDiskMarker)) != nil)
+		if gates, areAll := models(); areAll && !slices.ContainsFunc(gates, mayLackOrders) {
+			k.isNew.Store(ExcuseNewDisk(k.DataDir) != nil)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package daemon
+package orders
 
 import (
 	"context"
@@ -9,8 +9,11 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 
+	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/peers"
+	"github.com/sealedsum/sealedsum/internal/node/view"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
@@ -23,13 +26,29 @@ import (
 // order would be no proof either, since a node can keep an order that was never carried out.
 const witnessesOfRevocation = 2
 
-// awaitRevocation ends the node if it hears that the others no longer listen to
+// PeersToAsk limits the calls that a node of a large cluster makes when it starts.
+const PeersToAsk = 4
+
+// Membership finds out whether this node has been revoked.
+type Membership struct {
+	Kit *kit.Kit
+	// Ledger is the first model's.
+	Ledger      *ledger.Ledger
+	Revocations *Revocations
+
+	calledRevoked atomic.Pointer[string]
+}
+
+// CalledRevoked names the one node that says that this one is revoked, if there is just one.
+func (m *Membership) CalledRevoked() *string { return m.calledRevoked.Load() }
+
+// AwaitRevocation ends the node if it hears that the others no longer listen to
 // it. Otherwise it would take them for dead.
-func (m *machine) awaitRevocation(ctx context.Context) error {
+func (m *Membership) AwaitRevocation(ctx context.Context) error {
 	for checked := int64(0); ctx.Err() == nil; {
-		state, changed := m.ledger.State()
+		state, changed := m.Ledger.State()
 		if state.HeadRevision != checked {
-			self := m.kit.Credentials.Self()
+			self := m.Kit.Credentials.Self()
 			if err := state.CheckRevoked(string(self.Role), self.Name, self.Serial); err != nil {
 				return fmt.Errorf("this node is no longer part of the cluster: %w", err)
 			}
@@ -43,15 +62,15 @@ func (m *machine) awaitRevocation(ctx context.Context) error {
 	return nil
 }
 
-// askWhetherRevoked ends a node that was revoked while it was stopped or cut off. The ledger is closed
+// AskWhetherRevoked ends a node that was revoked while it was stopped or cut off. The ledger is closed
 // to such a node, so it cannot read of that, and would go on saying that the other voters are missing.
-func (m *machine) askWhetherRevoked(ctx context.Context) error {
+func (m *Membership) AskWhetherRevoked(ctx context.Context, first *view.View) error {
 	for ; ctx.Err() == nil; clock.Sleep(ctx, timing.ProbeTimeout) {
-		if _, outOfTouch := m.first().node.View.OutOfTouch(); !outOfTouch {
+		if _, outOfTouch := first.OutOfTouch(); !outOfTouch {
 			m.calledRevoked.Store(nil)
 			continue
 		}
-		asked := m.somePeers()
+		asked := m.SomePeers()
 		var witnesses []string
 		var said *refusal.Error
 		for i, answer := range peers.Survey(ctx, asked, timing.Handshake, m.refusalOf) {
@@ -72,31 +91,31 @@ func (m *machine) askWhetherRevoked(ctx context.Context) error {
 	return nil
 }
 
-// somePeers draws a few different nodes from the kit and the view, leaving out any that it knows to be revoked.
-func (m *machine) somePeers() []round.Node {
-	state, _ := m.ledger.State()
+// SomePeers draws a few different nodes from the kit and the view, leaving out any that it knows to be revoked.
+func (m *Membership) SomePeers() []round.Node {
+	state, _ := m.Ledger.State()
 	known := map[round.NodeName]round.Node{}
-	for _, a := range m.kit.Federation.Nodes {
+	for _, a := range m.Kit.Federation.Nodes {
 		known[round.NodeName(a.Name)] = round.Node{Name: round.NodeName(a.Name), PeerURL: a.URL}
 	}
 	for _, node := range state.Nodes {
 		known[node.Name] = node
 	}
 	others := slices.DeleteFunc(slices.Collect(maps.Values(known)), func(node round.Node) bool {
-		return string(node.Name) == m.config.Name || m.revocations.HasNode(string(node.Name))
+		return string(node.Name) == m.Revocations.self || m.Revocations.HasNode(string(node.Name))
 	})
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	return others[:min(len(others), peersToAsk)]
+	return others[:min(len(others), PeersToAsk)]
 }
 
 // refusalOf returns a node's refusal of a ping, or nil if there was none.
-func (m *machine) refusalOf(ctx context.Context, node round.Node) (*refusal.Error, error) {
-	refused, _ := errors.AsType[*refusal.Error](ping(ctx, m.kit, string(node.Name), node.PeerURL))
+func (m *Membership) refusalOf(ctx context.Context, node round.Node) (*refusal.Error, error) {
+	refused, _ := errors.AsType[*refusal.Error](Ping(ctx, m.Kit, string(node.Name), node.PeerURL))
 	return refused, nil
 }
 
-// ping uses a connection of its own, on which only the named node can answer.
-func ping(ctx context.Context, k *kit.Kit, name, url string) error {
+// Ping uses a connection of its own, on which only the named node can answer.
+func Ping(ctx context.Context, k *kit.Kit, name, url string) error {
 	conn := api.Dial(url, k.Credentials.ClientTLS(name), nil)
 	defer conn.CloseIdle()
 	return conn.Call(ctx, http.MethodGet, api.PingPath, nil, nil)

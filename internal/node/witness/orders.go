@@ -1,0 +1,103 @@
+package witness
+
+import (
+	"context"
+
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// The greetings of inquiry.go also tell package orders whether this node lacks any.
+
+// recheckWithNewOrders has the closed round checked again if it was checked without an order that was hidden.
+func (w *Service) recheckWithNewOrders(state *rules.State) {
+	v := &w.vouching
+	v.hasAllOrders = v.hasAllOrders && w.Orders.HasAll()
+	if (!v.hasAllOrders || !v.isCleared) && state.Position() != v.wanted.Orders {
+		v.checked = nil
+	}
+	if !v.hasAllOrders && w.Orders.HasAll() {
+		now, _ := w.View.State()
+		v.hasAllOrders = state.Position() == now.Position()
+	}
+}
+
+// catchUpOnOrders greets the other nodes, again and again while one shows an order that this node lacks.
+func (w *Service) catchUpOnOrders(ctx context.Context) {
+	select {
+	case <-w.greet(ctx).done:
+	case <-ctx.Done():
+	}
+	for asked := 1; ctx.Err() == nil && !w.Orders.HasAll(); asked++ {
+		if why := w.Orders.Lacked(); asked == 10 && why != nil && w.Orders.IsShownOne() {
+			w.Log.Error("serving no bank and signing nothing, since another node shows an order that the ledger lacks",
+				"reason", why)
+		} else if asked == 10 && why != nil {
+			w.Log.Warn("serving no bank and signing nothing, until more nodes answer", "reason", why)
+		}
+		clock.Sleep(ctx, min(timing.QuickRetry<<min(asked-1, 10), timing.SlowRetry))
+		nodes, end := w.toAsk(), w.Orders.End()
+		if answers := w.survey(ctx, nodes, api.Lists{}, end); ctx.Err() == nil {
+			w.Orders.Hear(end, nodes, answers)
+			w.Blobs.Stored.Raise() // which wakes the loop that vouches
+		}
+	}
+}
+
+// AwaitOrders waits a little for HasAllOrders, and then refuses.
+func (w *Service) AwaitOrders(ctx context.Context) error {
+	if w.Orders.HasAll() {
+		return nil
+	}
+	if _, err := w.View.Current(); err != nil {
+		return err
+	}
+	w.greet(context.WithoutCancel(ctx))
+	if w.Orders.IsExcused() {
+		return nil
+	}
+	clock.Await(ctx, w.Orders.Opened(), nil, 2*timing.ProbeTimeout)
+	if !w.Orders.HasAll() && !w.Orders.IsExcused() {
+		return refusal.New(refusal.Unavailable,
+			"%s may lack orders that other nodes have; try another node, and tell the operator", w.self)
+	}
+	return nil
+}
+
+// FreshOrdersToTake is FreshOrders before an order is carried out. It does not wait if that revokes the only node
+// which shows another, or a liar that has kept an order back could never be revoked once all have restarted.
+func (w *Service) FreshOrdersToTake(ctx context.Context, o *policy.Order) (*rules.State, error) {
+	if w.Orders.IsEndedBy(o) {
+		return w.ordersThatRemain(ctx)
+	}
+	return w.FreshOrders(ctx)
+}
+
+// FreshOrders is the view's Fresh, for an answer that rests on the chain of orders. Banks and operators
+// believe such an answer from two nodes. One that forges the ledger can delete the newest orders and
+// make the others restart, and they must not then be its second.
+func (w *Service) FreshOrders(ctx context.Context) (*rules.State, error) {
+	if _, err := w.View.Current(); err != nil {
+		return nil, err
+	}
+	if err := w.AwaitOrders(ctx); err != nil {
+		return nil, err
+	}
+	return w.ordersThatRemain(ctx)
+}
+
+func (w *Service) ordersThatRemain(ctx context.Context) (*rules.State, error) {
+	seen := w.vouching.seen.Load().Orders // This is read first, since another order may come meanwhile.
+	state, err := w.View.Fresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkOrdersRemain(state, seen); err != nil {
+		return nil, refusal.New(refusal.Unavailable, "%v; tell the operator", err)
+	}
+	return state, nil
+}
