@@ -3,28 +3,15 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
-	"time"
 
-	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
-)
-
-const (
-	// keptWitnesses is how many manifests a bank keeps with their vouchers, to prove a
-	// fork with. Of older ones it keeps only the hash.
-	keptWitnesses = 16
-	// keptRounds is how many of those hashes it keeps, and how many receipts. An older
-	// round is still held to what the bank saw, because the chain leads back to it.
-	keptRounds = 256
 )
 
 var errGoneBack = refusal.New(refusal.Unavailable, "the cluster no longer has a round that it has shown this bank, "+
@@ -44,17 +31,17 @@ func (b *Bank) checkChainWith(ctx context.Context, m *record.Manifest, notices p
 		return refusal.New(refusal.Abandoned,
 			"round %d was lost when the cluster was restored from a backup, or overridden; use a later round", m.Round)
 	}
-	files, err := b.state.files(resultsDir, ".json")
+	fetched, err := b.state.Fetched()
 	if err != nil {
 		return err
 	}
-	seen := slices.DeleteFunc(slices.Sorted(maps.Values(files)), notices.IsLost)
+	seen := slices.DeleteFunc(fetched, notices.IsLost)
 	i, isSeen := slices.BinarySearch(seen, m.Round)
 	if isSeen {
 		return b.followBack(ctx, m, m.Round, nil)
 	}
 	if i < len(seen) {
-		later, err := b.witness(ctx, seen[i])
+		later, err := b.fetchedManifest(ctx, seen[i])
 		if err == nil {
 			err = b.followBack(ctx, later, m.Round, m)
 		}
@@ -76,16 +63,16 @@ func (b *Bank) checkChainWith(ctx context.Context, m *record.Manifest, notices p
 	return nil
 }
 
-// witness returns the manifest of a round that this bank has fetched.
-func (b *Bank) witness(ctx context.Context, n round.Number) (*record.Manifest, error) {
-	if m, err := b.state.witness(n); m != nil || err != nil {
+// fetchedManifest returns the manifest of a round that this bank has fetched.
+func (b *Bank) fetchedManifest(ctx context.Context, n round.Number) (*record.Manifest, error) {
+	if m, err := b.state.Manifest(n); m != nil || err != nil {
 		return m, err
 	}
 	m, err := b.cluster.Manifest(ctx, n, record.Bare, 0)
 	if err != nil {
 		return nil, err
 	}
-	return m, b.state.checkResult(n, m.Hash())
+	return m, b.state.CheckResult(n, m.Hash())
 }
 
 // followBack follows the chain from later back to round n, whose manifest is earlier
@@ -118,7 +105,7 @@ func (b *Bank) followBack(ctx context.Context, later *record.Manifest, n round.N
 	if earlier != nil {
 		return b.compare(later, n, earlier.Hash(), earlier)
 	}
-	hash, err := readRecord[round.Hash](b.state.recordPath(resultsDir, n))
+	hash, err := b.state.Result(n)
 	if hash == nil {
 		return err
 	}
@@ -128,7 +115,7 @@ func (b *Bank) followBack(ctx context.Context, later *record.Manifest, n round.N
 // compare refuses a manifest that contradicts an earlier round, and keeps the proof.
 func (b *Bank) compare(later *record.Manifest, n round.Number, hash round.Hash, earlier *record.Manifest) (err error) {
 	if earlier == nil {
-		earlier, err = b.state.witness(n)
+		earlier, err = b.state.Manifest(n)
 	}
 	contradiction := later.Contradicts(n, hash)
 	if contradiction == "" && earlier != nil {
@@ -139,8 +126,9 @@ func (b *Bank) compare(later *record.Manifest, n round.Number, hash round.Hash, 
 	}
 	proof := "This bank no longer has the earlier manifest to prove it"
 	if earlier != nil {
-		path := b.state.path(forksDir, fmt.Sprintf("%d-%.16s.json", later.Round, later.Hash()))
-		if err = keepProof(path, record.Fork{Earlier: bare(earlier), Later: bare(later)}); err == nil {
+		var path string
+		path, err = b.state.KeepFork(later, record.Fork{Earlier: bare(earlier), Later: bare(later)})
+		if err == nil {
 			proof = fmt.Sprintf("The nodes' signatures prove it: run 'sealedsum audit --proof %s'", path)
 		}
 	}
@@ -152,11 +140,10 @@ func (b *Bank) compare(later *record.Manifest, n round.Number, hash round.Hash, 
 // enough of their disks are old, only banks know that the ledger has gone back. The caller has an error of its own.
 func (b *Bank) showProof(ctx context.Context, n round.Number) {
 	var proof record.Proof
-	newest, _ := b.state.highestRound(witnessesDir)
-	if m, _ := b.state.witness(newest); m != nil {
+	if m := b.state.NewestManifest(); m != nil {
 		proof.Manifest = bare(m)
 	}
-	receipt, _ := b.state.receipt(n)
+	receipt, _ := b.state.Receipt(n)
 	if receipt != nil {
 		proof.Receipt, proof.Entry = receipt.Signature, receipt.Entry
 	}
@@ -170,10 +157,10 @@ func (b *Bank) showProof(ctx context.Context, n round.Number) {
 // proofsOf returns the manifest of round n and the receipt for it, or whichever this bank has.
 func (b *Bank) proofsOf(n round.Number) (proofs []*record.Proof) {
 	var sums []round.KeySum
-	if m, _ := b.state.witness(n); m != nil {
+	if m, _ := b.state.Manifest(n); m != nil {
 		proofs, sums = append(proofs, &record.Proof{Manifest: m.Bytes()}), m.KeySums
 	}
-	if receipt, _ := b.state.receipt(n); receipt != nil {
+	if receipt, _ := b.state.Receipt(n); receipt != nil {
 		proofs = append(proofs, &record.Proof{
 			Receipt: receipt.Signature, Entry: receipt.Entry, Confirmations: receipt.Confirmations, KeySums: sums,
 		})
@@ -185,75 +172,4 @@ func bare(m *record.Manifest) []byte {
 	shortened := *m
 	shortened.Detail = record.Bare
 	return shortened.Bytes()
-}
-
-func keepProof(path string, fork record.Fork) error {
-	text, _ := json.Marshal(fork) // bytes always encode
-	if err := makeFolderFor(path); err != nil {
-		return err
-	}
-	return durable.WriteFile(path, text, 0o600)
-}
-
-// witness returns nil if the manifest of round n is no longer kept.
-func (d stateDir) witness(n round.Number) (*record.Manifest, error) {
-	encoded, err := readRecord[[]byte](d.recordPath(witnessesDir, n))
-	if encoded == nil {
-		return nil, err
-	}
-	return record.ParseManifest(*encoded)
-}
-
-// keepManifest records a manifest that has passed every check, and refuses a second for its round.
-func (d stateDir) keepManifest(m *record.Manifest) error {
-	if err := d.keepResult(m.Round, m.Hash()); err != nil {
-		return err
-	}
-	kept := m.Bytes() // with its list of banks, in case the nodes lose theirs
-	if _, err := writeOnce(d.recordPath(witnessesDir, m.Round), &kept); err != nil {
-		return err
-	}
-	return errors.Join(d.keepNewest(witnessesDir, keptWitnesses), d.keepNewest(resultsDir, keptRounds))
-}
-
-// notices returns every notice that this bank has ever accepted.
-func (d stateDir) notices() (all []policy.Notice, err error) {
-	files, err := d.files(noticesDir, ".json")
-	for name := range files {
-		notice, err := readRecord[policy.Notice](d.path(noticesDir, name))
-		if err != nil {
-			return nil, err
-		}
-		if notice != nil {
-			all = append(all, *notice)
-		}
-	}
-	return all, err
-}
-
-func (d stateDir) keepNotices(all, kept []policy.Notice) error {
-	for _, notice := range all {
-		if slices.ContainsFunc(kept, func(n policy.Notice) bool { return n.Hash == notice.Hash }) {
-			continue
-		}
-		_, err := writeOnce(d.recordPath(noticesDir, fmt.Sprint(notice.At.Latest, "-", notice.Hash)), &notice)
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// unpublishedAt returns the last time, by this bank's own clock, at which round n is
-// known not to have published: when the bank began an upload to it or to an earlier round.
-// It reads every receipt, because one node can see to it that the nearest has no time, or an old one.
-// One that cannot be read is passed over, or rot in any old receipt would stop every fetch.
-func (d stateDir) unpublishedAt(n round.Number) (last time.Time, err error) {
-	files, err := d.files(receiptsDir, ".json")
-	for _, receipted := range files {
-		if receipt, _ := d.receipt(receipted); receipted <= n && receipt != nil && receipt.SentAt.After(last) {
-			last = receipt.SentAt
-		}
-	}
-	return last, err
 }

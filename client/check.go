@@ -4,15 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/bank/inbox"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
-	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -126,15 +123,8 @@ func (c *checker) checkMail(ctx context.Context) {
 		c.kit.Credentials.Certificate().NotAfter.Format(time.DateOnly))
 }
 
-// checkState makes a file in the same way as a receipt is kept.
 func (c *checker) checkState() {
-	probe := c.state.path(outboxDir, "check")
-	err := makeFolderFor(probe)
-	if err == nil {
-		err = durable.Create(probe, nil, 0o600)
-	}
-	os.Remove(probe)
-	if err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := c.outbox().CheckWritable(); err != nil {
 		c.fail("state", fmt.Errorf("receipts cannot be kept: %w", err))
 		return
 	}
@@ -167,7 +157,7 @@ func (c *checker) checkCluster(ctx context.Context) {
 		c.pass("terms", "round %d has %s, which keeps to this kit's terms", status.NewestRound, terms)
 	}
 	c.checkHolders(status)
-	if published, err := c.state.highestRound(resultsDir); err != nil {
+	if published, err := c.state.LastFetched(); err != nil {
 		c.fail("state", err)
 	} else if published > status.NewestRound {
 		c.fail("round", refusal.New(refusal.VerificationFailed,

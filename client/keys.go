@@ -90,7 +90,7 @@ func (b *Bank) readKey(file kit.KeyFile) (key installedKey, err error) {
 		}
 		return key, nil
 	}
-	firstUse, err := b.state.firstUse(key.ID())
+	firstUse, err := b.state.FirstUse(key.ID())
 	if firstUse != 0 {
 		key.fromRound, key.isInUse = min(key.fromRound, firstUse), true
 	}
@@ -150,7 +150,7 @@ func (b *Bank) keyOf(m *record.Manifest) (*ckks.Key, error) {
 			"must hand it the base: see \"A bank that joins later\" in docs/credentials.md", m.Round, base)
 	}
 	for _, newer := range b.keys()[i+1:] {
-		firstUse, err := b.state.firstUse(newer.ID())
+		firstUse, err := b.state.FirstUse(newer.ID())
 		if err != nil {
 			return nil, err
 		}

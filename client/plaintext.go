@@ -1,11 +1,14 @@
 package client
 
 import (
+	"crypto/hmac"
+	"crypto/sha256"
 	"math"
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // plaintext is a model's flat vector: floats if the model is averaged, and integers if it is summed.
@@ -45,4 +48,13 @@ func (v integers) encrypt(e *ckks.Encryptor, dst []byte, index, each int) error 
 
 func valuesOf[T any](values []T, index, each int) []T {
 	return values[index*each : min((index+1)*each, len(values))]
+}
+
+// plaintextTag lets a second Submit tell whether it has the same values as a kept spool.
+// It is a keyed hash, so that someone who reads the label cannot test guesses of the values.
+func plaintextTag(key *ckks.Key, values plaintext) round.Hash {
+	mac := hmac.New(sha256.New, key.Marshal())
+	digest := round.HashOf(values.memory()) // which is quicker than SHA-256
+	mac.Write(digest[:])
+	return round.Hash(mac.Sum(nil))
 }

@@ -27,7 +27,7 @@ func (b *Bank) Status(ctx context.Context) (*Status, error) {
 		if err != nil {
 			return nil, err
 		}
-		seen, err := b.state.highestRound(resultsDir)
+		seen, err := b.state.LastFetched()
 		if err != nil {
 			return nil, err
 		}
@@ -44,7 +44,7 @@ func (b *Bank) OpenRound(ctx context.Context) (uint64, error) {
 			if err != nil {
 				return 0, err
 			}
-			if past, err := b.state.isPast(s.OpenRound); err != nil {
+			if past, err := b.state.IsPast(s.OpenRound); err != nil {
 				return 0, err
 			} else if s.OpenRound != 0 && !past {
 				return uint64(s.OpenRound), nil

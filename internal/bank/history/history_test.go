@@ -1,4 +1,4 @@
-package client
+package history
 
 import (
 	"errors"
@@ -10,6 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/bank/notes"
+	"github.com/sealedsum/sealedsum/internal/bank/spool"
+
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -19,28 +22,28 @@ import (
 const oneSum = "promise 12, that no node can have a bank send its update to two sums"
 
 // note writes a record for each of some rounds.
-func (d stateDir) note(folder string, rounds ...round.Number) {
+func (d Dir) note(folder string, rounds ...round.Number) {
 	for _, n := range rounds {
-		must.Get(writeOnce(d.recordPath(folder, n), &n))
+		must.Get(notes.WriteOnce(d.recordPath(folder, n), &n))
 	}
 }
 
-func (d stateDir) rounds(folder string) []round.Number {
+func (d Dir) rounds(folder string) []round.Number {
 	return slices.Sorted(maps.Values(must.Get(d.files(folder, ".json"))))
 }
 
 func TestAFetchedRoundDeletesOnlyTheRecordsThatItHasOvertaken(t *testing.T) {
-	d := stateDir(t.TempDir())
-	left := map[string][]round.Number{outboxDir: {1, 3}, offersDir: {1, 2, 3}, abandonedDir: {2, 3}, claimsDir: {1, 3}}
+	d := Dir(t.TempDir())
+	left := map[string][]round.Number{"outbox": {1, 3}, offersDir: {1, 2, 3}, abandonedDir: {2, 3}, claimsDir: {1, 3}}
 	for folder := range left {
 		d.note(folder, 1, 2, 3)
 		for _, stray := range []string{"notes.json", "9.tmp"} {
 			must.Do(os.WriteFile(d.path(folder, stray), nil, 0o600))
 		}
 	}
-	d.dropSpools(2)
-	d.dropOffers()
-	d.dropBeliefs(2, false)
+	spool.In(string(d)).Drop(2)
+	d.DropOffers()
+	d.DropBeliefs(2, false)
 	for folder, want := range left {
 		if _, err := os.Stat(d.path(folder, "notes.json")); err != nil || !slices.Equal(d.rounds(folder), want) {
 			t.Errorf("%s: after round 2, %s has the rounds %v, want %v: %v", oneSum, folder, d.rounds(folder), want, err)
@@ -49,49 +52,49 @@ func TestAFetchedRoundDeletesOnlyTheRecordsThatItHasOvertaken(t *testing.T) {
 }
 
 func TestAnOfferIsKeptForAsLongAsTheResultsAfterIt(t *testing.T) {
-	d := stateDir(t.TempDir())
+	d := Dir(t.TempDir())
 	d.note(offersDir, 1, 2, 3)
-	must.Do(makeFolderFor(d.recordPath(resultsDir, 0)))
+	must.Do(notes.MakeFolderFor(d.recordPath(resultsDir, 0)))
 	for n := range keptRounds {
 		must.Do(os.WriteFile(d.recordPath(resultsDir, 2+n), nil, 0o600))
 	}
-	d.dropOffers()
+	d.DropOffers()
 	if left := d.rounds(offersDir); !slices.Equal(left, []round.Number{2, 3}) {
 		t.Errorf("%s: with results from round 2 on, the offers left are those of %v", oneSum, left)
 	}
 }
 
 func TestABankBelievesOnlyWhatItHasHeardSinceItsLastResult(t *testing.T) {
-	d := stateDir(t.TempDir())
+	d := Dir(t.TempDir())
 	expect := func(after string, base, want round.Number) {
 		t.Helper()
-		if got := must.Get(d.believedLatest(9, origin{base: base})); got != want {
+		if got := must.Get(d.BelievedLatest(9, Origin{Base: base})); got != want {
 			t.Errorf("%s: after %s, the last round that may have published is %d, want %d", oneSum, after, got, want)
 		}
 	}
 	abandoned := refusal.New(refusal.Abandoned, "a test")
-	d.noteAbandoned(3, refusal.New(refusal.NotPublished, "a test"))
-	d.noteAbandoned(Latest, abandoned)
-	if expect("no news", newest, 8); len(d.rounds(abandonedDir)) > 0 {
+	d.NoteAbandoned(3, refusal.New(refusal.NotPublished, "a test"))
+	d.NoteAbandoned(0, abandoned)
+	if expect("no news", NoBase, 8); len(d.rounds(abandonedDir)) > 0 {
 		t.Errorf("it has notes of the rounds %v", d.rounds(abandonedDir))
 	}
-	d.noteAbandoned(5, abandoned)
-	expect("an abandoned round", newest, 4)
+	d.NoteAbandoned(5, abandoned)
+	expect("an abandoned round", NoBase, 4)
 	d.note(resultsDir, 5)
-	expect("the result of that very round", newest, 8)
+	expect("the result of that very round", NoBase, 8)
 	d.note(claimsDir, 7)
-	expect("a claim, with no base", newest, 8)
+	expect("a claim, with no base", NoBase, 8)
 	expect("a claim, with a base", 8, 6)
 }
 
 func TestALagReachesBackNoFurtherThanTheNotesOfClaims(t *testing.T) {
 	const base, claimed = 1, 2
 	for _, fetched := range []round.Number{claimed, claimed + keptRounds, claimed + keptRounds + 1} {
-		d := stateDir(t.TempDir())
+		d := Dir(t.TempDir())
 		d.note(claimsDir, claimed)
 		d.note(resultsDir, fetched)
-		d.dropBeliefs(fetched, true)
-		if got := must.Get(d.believedLatest(fetched+1, origin{base, math.MaxUint64})); got >= fetched {
+		d.DropBeliefs(fetched, true)
+		if got := must.Get(d.BelievedLatest(fetched+1, Origin{base, math.MaxUint64})); got >= fetched {
 			t.Errorf("%s: an update from round %d may follow round %d", oneSum, base, got)
 		}
 		if isKept := len(d.rounds(claimsDir)) > 0; isKept != (fetched <= claimed+keptRounds) {
@@ -101,24 +104,24 @@ func TestALagReachesBackNoFurtherThanTheNotesOfClaims(t *testing.T) {
 }
 
 func TestABankNotesThatItWasLeftOutOnlyOfARoundThatHasItsValues(t *testing.T) {
-	d := stateDir(t.TempDir())
+	d := Dir(t.TempDir())
 	d.note(offersDir, 1, 2, 3)
-	d.noteLeftOut(1, refusal.New(refusal.RoundClosed, "a test"))
-	d.noteLeftOut(2, refusal.New(refusal.Unavailable, "a test"))
-	d.noteLeftOut(4, refusal.New(refusal.RoundClosed, "a test"))
+	d.NoteLeftOut(1, refusal.New(refusal.RoundClosed, "a test"))
+	d.NoteLeftOut(2, refusal.New(refusal.Unavailable, "a test"))
+	d.NoteLeftOut(4, refusal.New(refusal.RoundClosed, "a test"))
 	must.Do(os.WriteFile(d.recordPath(leftOutDir, 3), []byte("rot"), 0o600))
 	for n, want := range map[round.Number]bool{1: true, 2: false, 3: true, 4: false} {
-		if d.wasLeftOut(n) != want {
+		if d.WasLeftOut(n) != want {
 			t.Errorf("promise 13, that no two sums differ by one update: round %d counts as left out: %v", n, !want)
 		}
 	}
 }
 
 func TestACallerHearsOfNoLostRoundThatTheBankCouldNotNote(t *testing.T) {
-	d, abandoned := stateDir(t.TempDir()), refusal.New(refusal.Abandoned, "a test")
+	d, abandoned := Dir(t.TempDir()), refusal.New(refusal.Abandoned, "a test")
 	d.note(offersDir, 1)
 	for folder, note := range map[string]func(round.Number, error) error{
-		abandonedDir: d.noteAbandoned, leftOutDir: d.noteLeftOut,
+		abandonedDir: d.NoteAbandoned, leftOutDir: d.NoteLeftOut,
 	} {
 		must.Do(os.Symlink("nowhere/at/all", d.path("", folder)))
 		if err := note(1, abandoned); err == nil || errors.Is(err, abandoned) {
@@ -128,12 +131,12 @@ func TestACallerHearsOfNoLostRoundThatTheBankCouldNotNote(t *testing.T) {
 }
 
 func TestARoundHadNotPublishedWhenTheLastUploadUpToItBegan(t *testing.T) {
-	d := stateDir(t.TempDir())
+	d := Dir(t.TempDir())
 	for _, n := range []round.Number{2, 4} {
-		must.Do(d.keepReceipt(&api.Receipt{Round: n}, time.Unix(int64(n), 0)))
+		must.Do(d.KeepReceipt(&api.Receipt{Round: n}, time.Unix(int64(n), 0)))
 	}
 	for n, want := range map[round.Number]time.Time{1: {}, 2: time.Unix(2, 0), 3: time.Unix(2, 0), 5: time.Unix(4, 0)} {
-		if got := must.Get(d.unpublishedAt(n)); !got.Equal(want) {
+		if got := must.Get(d.UnpublishedAt(n)); !got.Equal(want) {
 			t.Errorf("promise 12, that an expired node cannot date a round back: round %d gives %v, want %v", n, got, want)
 		}
 	}
@@ -142,19 +145,19 @@ func TestARoundHadNotPublishedWhenTheLastUploadUpToItBegan(t *testing.T) {
 // A node can answer any upload with "duplicate" and a receipt of its own making, which has no time.
 // It can also have given the bank a receipt for a round long before that round opens.
 func TestOneNodesReceiptDoesNotSetABanksClockBack(t *testing.T) {
-	d, sent := stateDir(t.TempDir()), time.Unix(100, 0)
+	d, sent := Dir(t.TempDir()), time.Unix(100, 0)
 	for n, at := range map[round.Number]time.Time{2: sent, 3: {}, 4: time.Unix(1, 0)} {
-		must.Do(d.keepReceipt(&api.Receipt{Round: n}, at))
+		must.Do(d.KeepReceipt(&api.Receipt{Round: n}, at))
 	}
 	for _, n := range []round.Number{3, 4} {
-		if got := must.Get(d.unpublishedAt(n)); !got.Equal(sent) {
+		if got := must.Get(d.UnpublishedAt(n)); !got.Equal(sent) {
 			t.Errorf("promise 12, that an expired node cannot date a round back: round %d gives %v, want %v", n, got, sent)
 		}
 	}
 }
 
 func TestOfTwoResultsThatRaceForOneRoundOnlyOneIsKept(t *testing.T) {
-	d := stateDir(t.TempDir())
+	d := Dir(t.TempDir())
 	errs := make([]error, 8)
 	var wg sync.WaitGroup
 	for i := range errs {
@@ -164,16 +167,5 @@ func TestOfTwoResultsThatRaceForOneRoundOnlyOneIsKept(t *testing.T) {
 	isRefused := func(err error) bool { return refusal.Is(err, refusal.VerificationFailed) }
 	if others := slices.DeleteFunc(errs, isRefused); len(others) != 1 || others[0] != nil {
 		t.Errorf("promise 4, that a round has one result: beside the refusals there are %v", others)
-	}
-}
-
-func TestABankSendsNoMoreCiphertextsThanItsKeyHas(t *testing.T) {
-	defer func() {
-		if recover() != nil {
-			t.Error("promise 12: a node that asks for more can make a bank panic")
-		}
-	}()
-	if _, _, err := new(spool).Ciphertexts(t.Context(), round.Span{Count: 1}); err == nil {
-		t.Error("promise 12: a node can make a bank send what it never encrypted")
 	}
 }

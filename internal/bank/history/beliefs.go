@@ -1,0 +1,105 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/bank/notes"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// NoBase stands for the base of an update whose caller named none.
+const NoBase = ^round.Number(0)
+
+// Origin is the caller's word on where an update comes from: the round that it was trained from, or NoBase
+// if it gave none, and how many rounds late it may be. The bank cannot tell the base from what it has
+// fetched, because one node can keep a program from loading a round that it has fetched.
+type Origin struct {
+	Base round.Number
+	Lag  uint64
+}
+
+// BelievedLatest returns the last round before n that an update may follow. That is none that the bank
+// was told to be abandoned since its last result, and none after the base that may have an update of its own.
+func (d Dir) BelievedLatest(n round.Number, from Origin) (round.Number, error) {
+	fetched, err := d.highestRound(resultsDir)
+	latest := min(from.Base, max(n, 1)-1)
+	latest = min(latest+round.Number(min(from.Lag, keptRounds)), max(n, 1)-1) // older notes are gone
+	countsAfter := map[string]round.Number{abandonedDir: fetched}
+	if from.Base != NoBase {
+		// The caller cannot have trained from a round that it never fetched, whatever it says.
+		// A claim is as good as a receipt, since a node can file it and keep the receipt back.
+		trained := min(from.Base, fetched)
+		countsAfter[receiptsDir], countsAfter[claimsDir] = trained, trained
+	}
+	for folder, after := range countsAfter {
+		files, listErr := d.files(folder, ".json")
+		for _, noted := range files {
+			if noted > after {
+				latest = min(latest, noted-1)
+			}
+		}
+		err = errors.Join(err, listErr)
+	}
+	return latest, err
+}
+
+// NoteAbandoned returns err. If that tells the caller that round n was abandoned, it first makes a note.
+func (d Dir) NoteAbandoned(n round.Number, err error) error {
+	if !refusal.Is(err, refusal.Abandoned) || n == 0 {
+		return err
+	}
+	if _, failure := notes.WriteOnce(d.recordPath(abandonedDir, n), &n); failure != nil {
+		return failure
+	}
+	return err
+}
+
+// NoteClaim must succeed before the bank signs a claim for round n, which may follow round latest.
+// It then reads the other notes again, since a node can hold an upload up until a second call has begun.
+// Each call writes before it reads, so at least one of the two sees the other.
+func (d Dir) NoteClaim(n, latest round.Number, from Origin) error {
+	if _, err := notes.WriteOnce(d.recordPath(claimsDir, fmt.Sprint(n, "-", latest)), &latest); err != nil {
+		return err
+	}
+	now, err := d.BelievedLatest(n, from)
+	if err == nil && now < latest {
+		return refusal.New(refusal.Stale, "this bank has meanwhile signed an update for round %d, which this one "+
+			"must not follow; fetch the latest round, and train from that", now+1)
+	}
+	return err
+}
+
+// LaterClaim returns a round after n for which the bank has signed a claim that may follow round n, or 0.
+func (d Dir) LaterClaim(n round.Number) (round.Number, error) {
+	claims, err := d.files(claimsDir, ".json")
+	for _, name := range slices.Sorted(maps.Keys(claims)) {
+		if claims[name] <= n {
+			continue
+		}
+		latest, err := notes.Read[round.Number](d.path(claimsDir, name))
+		if err != nil {
+			return 0, err
+		}
+		if latest != nil && *latest >= n {
+			return claims[name], nil
+		}
+	}
+	return 0, err
+}
+
+// DropBeliefs deletes the notes that a fetched round has overtaken. A claim counts for as long as a lag can
+// reach back to it, unless its round turns out not to have the bank's update.
+func (d Dir) DropBeliefs(fetched round.Number, hasOwnUpdate bool) {
+	d.drop(abandonedDir, ".json", max(fetched, 1)-1)
+	claims, _ := d.files(claimsDir, ".json")
+	for name, n := range claims {
+		if n == fetched && !hasOwnUpdate || n < fetched && fetched-n > keptRounds {
+			os.Remove(d.path(claimsDir, name))
+		}
+	}
+}
