@@ -11,6 +11,7 @@ nav:
   - Start:
       - What SealedSum is: README.md
       - Security: SECURITY.md
+      - Known issues: docs/known-issues.md
       - Changelog: CHANGELOG.md
   - Data scientists:
       - A bank's guide: docs/bank-guide.md
@@ -24,7 +25,6 @@ nav:
       - Setting up: docs/operations.md
       - Joining, renewal and new keys: docs/credentials.md
       - Sizing: docs/sizing.md
-      - Joining, renewal and new keys: docs/credentials.md
       - Administration: docs/administration.md
       - Key holders: docs/holders.md
       - Several models: docs/models.md

@@ -26,7 +26,7 @@ two updates from one base apart. To sign the base, and have nodes refuse a secon
 
 ## Promise 13 said too much
 
-*The promise has its first wording again. What falls short of it is [a known issue](../README.md#known-issues).*
+*The promise has its first wording again. What falls short of it is [a known issue](../docs/known-issues.md).*
 
 It said that no bank can read another's update, even with all the nodes. SECURITY.md also said that two nodes can forge a result, and nobody had put the two together.
 Banks train from the result. So two nodes give every bank but one a model that cannot learn, and the next true sum is that bank's step. No upload is opened, and every holder is honest.

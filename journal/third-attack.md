@@ -56,7 +56,7 @@ All of this is in [SECURITY.md](../SECURITY.md), and was reasoned and not tested
 
 ## The words of promise 12
 
-*The promise has its first wording again. What falls short of it is [a known issue](../README.md#known-issues).*
+*The promise has its first wording again. What falls short of it is [a known issue](../docs/known-issues.md).*
 
 The promise is that one node or operator cannot make a bank accept anything but the sum of a quorum of real updates, under its terms. That held, and
 the documents had not weakened it. They said too much beside it. The heading was "No single party can forge or expose", although one bank can shift the model as it likes, and one node can show

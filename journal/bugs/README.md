@@ -2,7 +2,7 @@
 
 Independent checks of commit 3bbdef7 found bugs 1 to 89, which are in order, worst first. Later numbers were found while those were being mended.
 Each file says how the bug showed, what caused it, how it was mended, which test shows it, what the mend cost, and what an independent attack on it found.
-Whatever is still open is also in [the known issues](../../README.md#known-issues).
+Whatever is still open is also in [the known issues](../../docs/known-issues.md).
 
 | bug | what happened | state |
 | --- | --- | --- |

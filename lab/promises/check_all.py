@@ -87,7 +87,7 @@ IN_PART = {
 }  # fmt: skip
 
 # The promises that each bug breaks. No run need meet such a bug, so the report names it for as long as the
-# README's known issues do.
+# known issues do.
 BUGS = {
     1: "S4 C5 R1 R3 F2 A5", 7: "S4 C1 C5 R1 R3 F2", 13: "S1 S4 C1", 14: "S4 C1 Q3", 15: "S4 R5",
     45: "A10 K4 X7", 161: "K2",
@@ -104,8 +104,8 @@ BUGS = {
 
 
 def open_bugs():
-    issues = (HERE.parents[1] / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
-    return sorted({int(number) for number in re.findall(r"\bbug (\d+)", issues, re.I)})
+    issues = (HERE.parents[1] / "docs/known-issues.md").read_text()
+    return sorted({int(number) for number in re.findall(r"journal/bugs/(\d+)", issues)})
 
 
 def play(options, name, *command):
