@@ -28,7 +28,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
 
-var record = flag.Bool("record", false, "replace this release's folder in "+releasesDir)
+var record = flag.Bool("record", false, "write this release's folder in "+releasesDir)
 
 // TestRecordThisRelease is `make release-fixtures`.
 func TestRecordThisRelease(t *testing.T) {
@@ -36,8 +36,9 @@ func TestRecordThisRelease(t *testing.T) {
 		return
 	}
 	out := must.Get(filepath.Abs(filepath.Join(releasesDir, version.Release)))
-	must.Do(os.RemoveAll(out))
-	must.Do(os.MkdirAll(out, 0o755))
+	if err := os.Mkdir(out, 0o755); err != nil {
+		t.Fatalf("a release is recorded only once: %v", err)
+	}
 	for _, page := range []string{"protocol.md", "ciphertexts.md"} {
 		vectors := regexp.MustCompile(`(?s)# Test vectors\n.*?\n(## |$)`).Find(must.Get(os.ReadFile("docs/" + page)))
 		text := fmt.Appendf(nil, "# The test vectors of %s, from docs/%s\n\n%s\n", version.Release, page,
@@ -45,22 +46,45 @@ func TestRecordThisRelease(t *testing.T) {
 		must.Do(os.WriteFile(filepath.Join(out, page), text, 0o644))
 	}
 	for name, change := range map[string]func(*devcluster.Spec){
-		"compact":  func(*devcluster.Spec) {},
-		"holders":  func(s *devcluster.Spec) { s.Holders = 4 },
-		"standard": func(s *devcluster.Spec) { s.Federation.Profile = plan.Standard },
+		withHistory: func(s *devcluster.Spec) { s.Nodes, s.Caps = 5, append(s.Caps, 1000) },
+		plain + "-screen": func(s *devcluster.Spec) {
+			s.Holders, s.Federation.NormLimit, s.Federation.Model = 4, 400, model.Flat(4000)
+		},
+		plain + "-compact":  func(*devcluster.Spec) {},
+		plain + "-holders":  func(s *devcluster.Spec) { s.Holders = 4 },
+		plain + "-standard": func(s *devcluster.Spec) { s.Federation.Profile = plan.Standard },
 	} {
 		t.Run(name, func(t *testing.T) {
 			spec := clustertest.Small()
 			spec.Caps, spec.Federation.Quorum = slices.Repeat([]uint64{1000}, keptBanks), keptBanks
 			spec.Federation.Name, spec.Federation.Model = "test-keys-not-secret", model.Flat(1000)
 			change(&spec)
-			recordFederation(t, spec, filepath.Join(out, name+archiveSuffix))
+			play := playPlainRounds
+			if name == withHistory {
+				play = playHistory
+			}
+			recordFederation(t, spec, play, filepath.Join(out, name+archiveSuffix))
 		})
 	}
+	run(t, releasesDir, "sh", "-c", "sha256sum "+version.Release+"/* >>SHA256SUMS")
 }
 
-// recordFederation plays the rounds that releases_test.go describes, stops everything, and packs the folders.
-func recordFederation(t *testing.T, spec devcluster.Spec, archive string) {
+// playPlainRounds plays the rounds that releases_test.go describes.
+func playPlainRounds(t *testing.T, c *devcluster.Cluster) {
+	run(t, c.Dir, "sealedsum", "settings", "--kit", c.OperatorKit(), "--deadline", "2h") // so that there is an order
+	var manifests []string
+	for round := uint64(1); round <= 2; round++ {
+		submit(t, c, round, 0, 1, 2)
+		fetch(t, c, round, 0)
+		manifests = append(manifests, fetch(t, c, round, 1).Manifest.Hash)
+	}
+	must.Do(os.WriteFile(filepath.Join(c.Dir, manifestsFile), must.Get(json.Marshal(manifests)), 0o644))
+	run(t, c.Dir, "sealedsum", "backup", "--kit", c.OperatorKit(), "--out", "backup")
+	submit(t, c, 3, 0)
+}
+
+// recordFederation plays some rounds, stops everything, and packs the folders.
+func recordFederation(t *testing.T, spec devcluster.Spec, play func(*testing.T, *devcluster.Cluster), archive string) {
 	takeTurn(t)
 	port := firstKeptPort
 	spec.Configure = func(c *kit.NodeConfig) {
@@ -76,16 +100,7 @@ func recordFederation(t *testing.T, spec devcluster.Spec, archive string) {
 
 	c := open(t, dealt.Dir)
 	start(t, c)
-	run(t, c.Dir, "sealedsum", "settings", "--kit", c.OperatorKit(), "--deadline", "2h") // so that there is an order
-	var manifests []string
-	for round := uint64(1); round <= 2; round++ {
-		submit(t, c, round, 0, 1, 2)
-		fetch(t, c, round, 0)
-		manifests = append(manifests, fetch(t, c, round, 1).Manifest.Hash)
-	}
-	must.Do(os.WriteFile(filepath.Join(c.Dir, manifestsFile), must.Get(json.Marshal(manifests)), 0o644))
-	run(t, c.Dir, "sealedsum", "backup", "--kit", c.OperatorKit(), "--out", "backup")
-	submit(t, c, 3, 0)
+	play(t, c)
 	must.Do(c.Down())
 
 	// The ledger's reserve is 64 MB of zeros, which a voter makes again. Most of the

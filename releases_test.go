@@ -27,6 +27,7 @@ const (
 	releasesDir   = "testdata/releases"
 	archiveSuffix = ".test-keys.tar.xz"
 	manifestsFile = "manifests.json"
+	plain         = "plain" // the kind of federation that is described above
 	keptBanks     = 3
 	// A ledger records its voters' addresses, so these federations cannot be given free ports. They
 	// take turns at those from firstKeptPort up, which lie below the ports of every other test.
@@ -59,11 +60,16 @@ func submit(t *testing.T, c *devcluster.Cluster, round uint64, banks ...int) {
 func fetch(t *testing.T, c *devcluster.Cluster, round uint64, i int) *client.Aggregate {
 	t.Helper()
 	bank := clustertest.Bank(t, c, i)
+	return wantAverage(t, bank, round, bank.Parameters())
+}
+
+func wantAverage(t *testing.T, bank *client.Bank, round uint64, parameters int) *client.Aggregate {
+	t.Helper()
 	got, err := bank.Fetch(clustertest.Context(t), round, clustertest.Patience)
 	if err != nil {
 		t.Fatalf("%s fetching round %d: %v", bank.Name(), round, err)
 	}
-	want := make([]float64, bank.Parameters())
+	want := make([]float64, parameters)
 	for b := range keptBanks {
 		for at, v := range update(b, round, len(want)) {
 			want[at] += float64(v) * float64(b+1) / (1 + 2 + 3)
@@ -117,10 +123,10 @@ func start(t *testing.T, c *devcluster.Cluster) {
 	}
 }
 
-// onEachFederation unpacks each federation of each release, and runs a test on it. No node is running yet.
-func onEachFederation(t *testing.T, test func(*testing.T, *devcluster.Cluster)) {
+// onEachFederation unpacks each release's federations of one kind, and runs a test on each. No node is running yet.
+func onEachFederation(t *testing.T, kind string, test func(*testing.T, *devcluster.Cluster)) {
 	clustertest.Binaries(t) // which may take long, so it comes before the turn
-	for _, archive := range must.Get(filepath.Glob(filepath.Join(releasesDir, "*", "*"+archiveSuffix))) {
+	for _, archive := range must.Get(filepath.Glob(filepath.Join(releasesDir, "*", kind+"*"+archiveSuffix))) {
 		t.Run(strings.TrimSuffix(strings.TrimPrefix(archive, releasesDir+"/"), archiveSuffix), func(t *testing.T) {
 			if testing.Short() && !strings.HasSuffix(t.Name(), "compact") {
 				t.Skip("long: run 'make test-long'")
@@ -148,16 +154,23 @@ func wantOldRounds(t *testing.T, c *devcluster.Cluster) (whole int64) {
 	return whole
 }
 
-func TestThisReleaseLeftItsFederationsAndVectors(t *testing.T) {
-	for _, file := range []string{"compact" + archiveSuffix, "protocol.md", "ciphertexts.md"} {
-		if _, err := os.Stat(filepath.Join(releasesDir, version.Release, file)); err != nil {
-			t.Errorf("%v: run 'make release-fixtures'", err)
+// A folder that was recorded again, by later code, would no longer show that the old one opens.
+func TestWhatWasReleasedIsKeptUnchanged(t *testing.T) {
+	run(t, releasesDir, "sha256sum", "--check", "--strict", "SHA256SUMS")
+	listed := string(must.Get(os.ReadFile(filepath.Join(releasesDir, "SHA256SUMS"))))
+	for _, path := range must.Get(filepath.Glob(filepath.Join(releasesDir, "*", "*"))) {
+		if !strings.Contains(listed, strings.TrimPrefix(path, releasesDir+"/")+"\n") {
+			t.Errorf("%s is not in SHA256SUMS", path)
 		}
+	}
+	isReleased := strings.Contains(string(must.Get(os.ReadFile("CHANGELOG.md"))), "\n## "+version.Release)
+	if isReleased && !strings.Contains(listed, " "+version.Release+"/") {
+		t.Errorf("%s has left no federations: run 'make release-fixtures'", version.Release)
 	}
 }
 
 func TestAReleasesFederationGoesOn(t *testing.T) {
-	onEachFederation(t, func(t *testing.T, c *devcluster.Cluster) {
+	onEachFederation(t, plain, func(t *testing.T, c *devcluster.Cluster) {
 		vouched := filepath.Join(c.Nodes()[0].DataDir, "store", "vouched")
 		vouchedBefore := string(must.Get(os.ReadFile(vouched)))
 		start(t, c)
@@ -192,28 +205,46 @@ func TestAReleasesFederationGoesOn(t *testing.T) {
 			t.Errorf("the bank no longer keeps its receipts beside the release's: %v", err)
 		}
 
-		// A node replaces a file that it cannot read and carries on, so only its log may show that.
-		complaint := regexp.MustCompile(`.*(damaged|checksum|cannot recall).*`)
-		for _, n := range append(c.Nodes(), c.Holders()...) {
-			if line := complaint.Find(must.Get(os.ReadFile(n.LogPath()))); line != nil {
-				t.Errorf("%s could not read a file of the release: %s", n.Name, line)
-			}
-		}
+		wantNoUnreadFile(t, c)
 	})
 }
 
-func TestAReleasesBackupIsRestored(t *testing.T) {
-	onEachFederation(t, func(t *testing.T, c *devcluster.Cluster) {
-		const first = 100
-		run(t, c.Dir, "sealedsum", "audit", "--kit", c.OperatorKit(), "--export", "backup")
-		for _, n := range c.Nodes() {
-			must.Do(os.RemoveAll(n.DataDir))
-			run(t, c.Dir, "sealedsumd", "restore", "--kit", n.Dir, "--first-round", fmt.Sprint(first), "backup")
+// A node replaces a file that it cannot read and carries on, so only its log may show that.
+func wantNoUnreadFile(t *testing.T, c *devcluster.Cluster) {
+	t.Helper()
+	complaint := regexp.MustCompile(`.*(damaged|checksum|cannot recall).*`)
+	for _, n := range append(c.Nodes(), c.Holders()...) {
+		if line := complaint.Find(must.Get(os.ReadFile(n.LogPath()))); line != nil {
+			t.Errorf("%s could not read a file of the release: %s", n.Name, line)
 		}
-		start(t, c)
+	}
+}
+
+const firstAfterRestore = 100
+
+// restore audits the backup, and starts the nodes from it on empty disks.
+func restore(t *testing.T, c *devcluster.Cluster) {
+	t.Helper()
+	run(t, c.Dir, "sealedsum", "audit", "--kit", c.OperatorKit(), "--export", "backup")
+	for _, n := range c.Nodes() {
+		must.Do(os.RemoveAll(n.DataDir))
+		run(t, c.Dir, "sealedsumd", "restore", "--kit", n.Dir, "--first-round", fmt.Sprint(firstAfterRestore), "backup")
+	}
+	start(t, c)
+}
+
+// resume lets rounds open again, and plays one.
+func resume(t *testing.T, c *devcluster.Cluster) {
+	t.Helper()
+	run(t, c.Dir, "sealedsum", "round", "resume", "--kit", c.OperatorKit(), "--first-round", fmt.Sprint(firstAfterRestore))
+	submit(t, c, firstAfterRestore, 0, 1, 2)
+	fetch(t, c, firstAfterRestore, 1)
+}
+
+func TestAReleasesBackupIsRestored(t *testing.T) {
+	onEachFederation(t, plain, func(t *testing.T, c *devcluster.Cluster) {
+		restore(t, c)
 		wantOldRounds(t, c)
-		run(t, c.Dir, "sealedsum", "round", "resume", "--kit", c.OperatorKit(), "--first-round", fmt.Sprint(first))
-		submit(t, c, first, 0, 1, 2)
-		fetch(t, c, first, 1)
+		resume(t, c)
 	})
 }
