@@ -3,15 +3,20 @@
 import hashlib
 import os
 from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
 
+import numpy as np
 import safetensors
-import safetensors.numpy
+from numpy.typing import NDArray
 
 from sealedsum import _fedadam, _tensors
 from sealedsum._records import Arrays
 from sealedsum._tensors import Tensors
 from sealedsum._waiting import T
-from sealedsum.errors import BadRequest
+from sealedsum.errors import BadRequest, BadUpdate
+
+FLOATS = {"F64": "<f8", "F32": "<f4", "F16": "<f2"}
 
 
 def digest_of(base: Tensors) -> str:
@@ -37,13 +42,21 @@ def trained(tensors: Mapping[str, T]) -> dict[str, T]:
 def read(path: str | os.PathLike[str], layout: Mapping[str, tuple[int, ...]]) -> Arrays:
     """Returns the base in a safetensors file, which may have other tensors too."""
     try:
-        tensors = safetensors.numpy.load_file(path)
-    except (safetensors.SafetensorError, OSError, TypeError) as error:
-        raise BadRequest(
-            f"cannot read the initial weights in {path} as float32 or float16: {error}"
-        ) from error
+        tensors = dict(safetensors.deserialize(Path(path).read_bytes()))  # type: ignore[no-untyped-call]
+    except (safetensors.SafetensorError, OSError) as error:
+        raise BadRequest(f"cannot read the initial weights in {path}: {error}") from error
     wanted = trained(layout)
     found = _tensors.find(wanted, tensors, missing=f"is not in {path}")
-    return _tensors.to_float32(
-        _tensors.to_layout({name: tensors[own] for name, own in found.items()}, wanted)
-    )
+    base = {name: _decode(own, tensors[own]) for name, own in found.items()}
+    return _tensors.to_float32(_tensors.to_layout(base, wanted))
+
+
+def _decode(name: str, tensor: Mapping[str, Any]) -> NDArray[Any]:
+    kind, data = tensor["dtype"], tensor["data"]
+    if kind == "BF16":  # NumPy lacks it. It is the upper half of a float32.
+        return (np.frombuffer(data, "<u2").astype(np.uint32) << 16).view(np.float32).reshape(tensor["shape"])
+    if kind not in FLOATS:
+        raise BadUpdate(
+            f'the initial weights have "{name}" as {kind}: save it as float32, float16 or bfloat16'
+        )
+    return np.frombuffer(data, FLOATS[kind]).reshape(tensor["shape"]).copy()
