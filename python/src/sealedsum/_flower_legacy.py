@@ -6,6 +6,8 @@ from flwr.app import ArrayRecord, MessageType, MetricRecord, RecordDict
 from flwr.common import Code
 from flwr.compat.common.recorddict_compat import recorddict_to_evaluateres, recorddict_to_fitres
 
+from sealedsum._metrics import numbers
+from sealedsum._waiting import log
 from sealedsum.errors import BadUpdate
 
 
@@ -33,5 +35,8 @@ def translate_result(content: RecordDict, names: list[str], weight_key: str) -> 
 def _metrics(result: Any, weight_key: str, **more: float) -> MetricRecord:
     if result.status.code != Code.OK:
         raise BadUpdate(f"the client failed: {result.status.message}")
-    numbers = {name: value for name, value in result.metrics.items() if type(value) in (int, float)}
-    return MetricRecord({**numbers, **more, weight_key: result.num_examples})
+    metrics, own = numbers(result.metrics), numbers({**more, weight_key: result.num_examples})
+    for name in own:
+        if name in metrics and metrics[name] != own[name]:
+            log.warning('the metric "%s" is left out, since the result itself has a value of that name', name)
+    return MetricRecord(metrics | own)
