@@ -1,6 +1,6 @@
 # Bug 192: Two processes of one voter share its vote, and a round publishes twice
 
-Status: partly mended.
+Status: mended.
 
 ## How it showed
 
@@ -25,19 +25,8 @@ No member refuses another, and no clock or counter on a disk is used. So an old 
 
 If the old process leads, and still reaches the others, the new one does not get the vote until the old one is switched off.
 
-## What is still open
-
-With no quorum, a process gets its vote by comparing logs, and nothing can be committed first. It writes the entry as soon as there is a leader, but its own vote then counts towards that commit.
-So the bug stands if voters that make a majority with the old process answer the comparison, and are cut off before the entry reaches them. That is the time of one election, unless only Raft's calls fail.
-It also stands while two running processes have both passed a comparison, and neither's entry is committed.
-
-Two ways to close that were worked out on paper. The second was [built later](#the-fix-that-was-not-kept).
-
-- A new member for each restart needs a quorum to add it, which is just what is missing here.
-- The voters could remember which process took part in a comparison, and refuse any other. They forget that when they restart, and would have to learn it again from reports that can be late.
-  A late report would make them refuse the honest, only process, after any power cut. That is worse than the bug, unless a second mechanism mends it.
-
-Switch the old machine off before you start its node elsewhere. The runbook and the operations guide now say so.
+With no quorum, a process gets its vote by comparing logs, and nothing can be committed first. That left the bug open if voters that make a majority with the old process answered the comparison, and were then cut off.
+So voters that have compared their logs now [start a new etcd cluster](../new-cluster-after-a-stop.md), in which the old process has no part.
 
 ## The tests
 
@@ -47,8 +36,8 @@ In `internal/node/voter`, these fail without the fix:
 - `TestOfTwoRunningProcessesTheOneAtTheNodesAddressKeepsTheVote`
 - `TestAVoteThatWasTakenWithNoQuorumIsRecordedAfterwards`
 
-`TestWhatStopsAProcessWhoseVoteIsTaken`, in `etcdfiles`, has each kind of message. `TestAVoteThatWasTakenWithNoQuorumIsNotUsedTwice` shows what is open, and is expected to fail.
-In the tester's case the second side now gives no receipt. The voters' simulation has one process for each node, and does not cover this.
+`TestWhatStopsAProcessWhoseVoteIsTaken`, in `etcdfiles`, has each kind of message. `TestAVoteThatWasTakenWithNoQuorumIsNotUsedTwice` has the case with no quorum, and fails without the new cluster.
+In the tester's case the second side now gives no receipt. `TestTwins`, in the voters' simulation, runs two processes of one node on the real Raft.
 
 ## What it cost
 
@@ -70,11 +59,11 @@ The old one then acknowledges nothing either, but it competes for Raft's streams
 By reading only:
 
 - A stopped process that gets no answer at its node's address recovers at once, so two processes can take the vote in turns.
-- A process that is stopped, and gets its vote back by comparing logs, does not record that if the other's entry is in its log but not yet applied. That belongs to what is still open.
+- A process that is stopped, and gets its vote back by comparing logs, does not record that if the other's entry is in its log but not yet applied.
 
 ## The fix that was not kept
 
-The second way was built, in about 90 lines, with a mechanism against late reports. Before a process takes its vote by comparing logs, it leaves a claim with every voter, in memory. Until a voter's log has a later entry for that member,
+Before the new cluster, another way was built for the case with no quorum, in about 90 lines, with a mechanism against late reports. Before a process takes its vote by comparing logs, it leaves a claim with every voter, in memory. Until a voter's log has a later entry for that member,
 the voter drops the appends and the requests for votes of any other process, and its own stamps tell such a process to stop. Each stamp also names its sender's process. A process that is stopped by mistake recovers again, and so renews its claim.
 
 With that, `TestAVoteThatWasTakenWithNoQuorumIsNotUsedTwice` passed, and so did the other three tests of two processes, in one run each. Two new tests on three real processes failed:

@@ -197,7 +197,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [189](189-a-reshape-believes-one-node.md) | `model reshape` takes the limits that it keeps from one node | mended |
 | [190](190-one-site-ends-a-flare-job.md) | In FLARE, one site's failed task ended the whole job | partly mended |
 | [191](191-a-kept-node-has-the-old-founders.md) | A node that is kept for a restore goes on with the old founders | mended |
-| [192](192-two-processes-with-one-vote.md) | Two processes of one voter share its vote, and a round publishes twice | partly mended |
+| [192](192-two-processes-with-one-vote.md) | Two processes of one voter share its vote, and a round publishes twice | mended |
 | [193](193-a-superseded-node-says-it-is-ready.md) | A node that another process has superseded goes on as ready, and no bank gets a receipt | mended |
 | [194](194-a-leading-zero.md) | The commands read a number with a leading zero as octal | mended |
 | [195](195-the-ledger-keeps-an-old-certificate.md) | The ledger keeps an old certificate if the kit becomes read-only or writable while the node runs | partly mended |

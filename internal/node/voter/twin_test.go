@@ -7,8 +7,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 )
 
 // moveElsewhere gives a node's address and an empty disk to its next process.
@@ -107,12 +105,9 @@ func TestAVoteThatWasTakenWithNoQuorumIsRecordedAfterwards(t *testing.T) {
 	c.verify(c.nodes...)
 }
 
-// What is left of bug 192. The third voter answers the comparison of logs, and hears nothing of Raft after it.
+// The third voter answers the comparison of logs, and hears nothing of Raft after it.
 func TestAVoteThatWasTakenWithNoQuorumIsNotUsedTwice(t *testing.T) {
 	t.Parallel()
-	if knownbug.Stands(t, "bug 192", "without a true quorum") {
-		return
-	}
 	c := startCluster(t, 3)
 	c.verify(c.nodes...)
 	moved, first, second := pickThree(c, false)

@@ -65,6 +65,8 @@ type process struct {
 	wholeLog   *recovery.Summary // see recovery.Report.BeforeDamage
 	tooOld     recovery.Position
 	server     *server
+	cluster    uint64 // see recovery.Report.Cluster
+	leftAs     uint64
 	reason     string
 	order      *overriding // until it is carried out or dropped
 
@@ -75,6 +77,10 @@ type process struct {
 }
 
 func (n *node) String() string {
+	if p := n.process; p != nil && n.w.twin != nil {
+		r := p.report()
+		return fmt.Sprintf("%s(twin %t, cluster %x, log %v)", n.Name, n == n.w.twin, r.Cluster&0xffff, r.Log)
+	}
 	if p := n.process; p != nil && p.server == nil {
 		return fmt.Sprintf("%s(%s)", n.Name, p.reason)
 	}
@@ -118,10 +124,15 @@ func (p *process) next(in recovery.Input) {
 	in.Now, in.Own = p.w.now, p.report()
 	switch a := p.machine.Next(in); a.Kind {
 	case recovery.SurveyAll:
-		p.survey(without(p.w.machines, p.node), a)
+		p.survey(without(p.w.machines, p.w.node(p.Name)), a)
 	case recovery.Survey, recovery.Announce:
 		if a.WithOwnNote {
 			p.disk.announcements = p.disk.announcements.With(p.Name, a.Term)
+		}
+		if a.Kind == recovery.Survey {
+			if p.cluster = a.Cluster; a.Cluster != 0 {
+				p.order = nil
+			}
 		}
 		var nodes []*node
 		for _, peer := range a.Peers {
@@ -130,7 +141,7 @@ func (p *process) next(in recovery.Input) {
 		p.survey(nodes, a)
 	case recovery.FetchCommitted, recovery.FetchLog:
 		if a.Kind == recovery.FetchCommitted {
-			p.order = nil
+			p.order, p.cluster = nil, 0
 		}
 		p.fetch(a)
 	case recovery.Vote:
@@ -169,6 +180,7 @@ func (p *process) useDisk(a recovery.Action) error {
 		p.w.note("keep its own entries", p)
 	}
 	if a.Kind == recovery.Override {
+		p.cluster = a.Cluster
 		return p.override(c, a.Term)
 	}
 	return p.install(c, a.Term)
@@ -247,6 +259,7 @@ func (p *process) followMembership() {
 
 // call runs serve on another node's process, if the request reaches one.
 func (p *process) call(to *node, serve func(q *process, reply func(func()))) {
+	to = p.w.route(p.node, to)
 	p.w.send(p.node, to, func() {
 		if q := to.process; q != nil && p.listensTo(to) && !q.bars(p.node) {
 			serve(q, func(receive func()) { p.w.send(to, p.node, p.ifAlive(receive)) })
@@ -257,6 +270,7 @@ func (p *process) call(to *node, serve func(q *process, reply func(func()))) {
 func (p *process) report() recovery.Report {
 	r := recovery.Report{Name: p.Name, From: p.Peer, Run: p.run, Membership: p.membership}
 	r.Announcements = p.disk.announcements
+	r.Cluster, r.MemberID = p.cluster, p.leftAs
 	if p.server != nil {
 		p.server.describe(&r)
 	} else if p.idle != nil {
@@ -329,14 +343,25 @@ func (p *process) fetch(a recovery.Action) {
 				p.w.note("send a damaged copy", q)
 				c.db.rotten, err = true, errDamaged
 			}
-			reply(func() { finish(recovery.Input{Fetched: c.log.Last(), Err: err}, func() { p.fetched = c }) })
+			reply(func() {
+				finish(recovery.Input{Fetched: c.log.Last(), Err: err}, func() {
+					if p.fetched = c; err == nil && a.Kind == recovery.FetchCommitted {
+						p.cluster = a.Cluster
+					}
+				})
+			})
 		}
 		switch s := q.server; {
-		case !q.listensTo(p.node):
+		case !q.listensTo(p.node), a.Kind == recovery.FetchCommitted && a.Cluster != q.cluster:
 			answer(ledgerCopy{}, errFailed)
 		case a.Kind == recovery.FetchCommitted && s != nil:
+			defer func() { p.w.noteTaking(p) }()
 			s.propose(func() {
 				p.w.note("copy from a quorum", p)
+				if p.w.isTaken(p, nil, s.db.writes, nil) {
+					answer(ledgerCopy{}, errFailed)
+					return
+				}
 				if s.db.applied.Members.Has(p.Name) {
 					answer(ledgerCopy{db: s.db}, nil)
 				} else {

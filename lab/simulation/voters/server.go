@@ -26,16 +26,17 @@ var quiet = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 
 // server stands for etcd: the real Raft, and a database that lists the writes.
 type server struct {
-	p        *process
-	w        *world
-	id       uint64
-	raft     *raft.RawNode
-	storage  *raft.MemoryStorage
-	start    recovery.Log
-	db       database
-	waiting  map[uint64]func() // by write, what to do once it is applied here
-	heardAt  time.Duration     // when a leader was last heard, or an election begun
-	caughtUp bool              // it has applied a write that it proposed itself
+	p           *process
+	w           *world
+	id          uint64
+	raft        *raft.RawNode
+	storage     *raft.MemoryStorage
+	start       recovery.Log
+	db          database
+	startWrites []uint64
+	waiting     map[uint64]func() // by write, what to do once it is applied here
+	heardAt     time.Duration     // when a leader was last heard, or an election begun
+	caughtUp    bool              // it has applied a write that it proposed itself
 }
 
 func check(err error) {
@@ -60,7 +61,7 @@ func (p *process) startServer() {
 		PreVote: true, CheckQuorum: true, MaxInflightMsgs: 16, MaxSizePerMsg: pick[uint64](p.w, 50, 1<<20),
 	})
 	check(err)
-	p.server, p.idle = s, nil
+	p.server, p.idle, p.leftAs, s.startWrites = s, nil, 0, writesOf(c.db.writes, c.log.Entries)
 	p.w.note("start Raft", p)
 	s.tick()
 }
@@ -71,6 +72,38 @@ func (s *server) stop() {
 	}
 	s.p.learn(s.db.applied)
 	s.p.disk, s.p.server = s.p.diskNow(), nil
+}
+
+func (s *server) leave() {
+	s.stop()
+	s.p.cluster = 0
+	s.p.next(recovery.Input{})
+}
+
+func (s *server) inTouch() bool { return s.p.votes() && s.lead() != 0 }
+
+func (s *server) watchCluster() {
+	if s.inTouch() {
+		return
+	}
+	p, voters, reports := s.p, s.db.applied.Members.Voters(), []recovery.Report(nil)
+	for _, m := range voters {
+		if n := s.w.node(m.Name); m.Name != p.Name {
+			p.call(n, func(q *process, reply func(func())) {
+				r := q.report()
+				reply(func() { reports = append(reports, r) })
+			})
+		}
+	}
+	p.after(heartbeat, func() {
+		if s.running() && !s.inTouch() && recovery.MustLeave(p.cluster, len(voters), reports) {
+			s.w.note("leave the cluster", p)
+			if s.caughtUp {
+				p.leftAs = s.id
+			}
+			s.leave()
+		}
+	})
 }
 
 func (s *server) running() bool { return s.p.process == s.p && s.p.server == s }
@@ -118,14 +151,14 @@ func (s *server) tick() {
 	}
 	p, w := s.p, s.w
 	if p.membership.Removes(s.id, s.start.Last()) || p.disk.db.rotten && w.oneIn(20) { // The scrub takes a while.
-		s.stop()
-		p.next(recovery.Input{})
+		s.leave()
 		return
 	}
 	w.after(heartbeat, s.tick)
 	if p.paused {
 		return
 	}
+	s.watchCluster()
 	switch silence := w.now - s.heardAt; {
 	case s.leads():
 		s.heardAt = w.now
@@ -191,13 +224,23 @@ func (s *server) send(m *raftpb.Message) {
 	if i < 0 {
 		return
 	}
-	to, db := s.w.node(members[i].Name), s.db
+	to, db, cluster := s.w.route(s.p.node, s.w.node(members[i].Name)), s.db, s.p.cluster
+	if s.w.noRaft == to || s.w.noRaft == s.p.node {
+		return
+	}
+	stamp := s.stampFor(to, m)
 	db.rotten = s.p.disk.db.rotten
 	if m.GetType() == raftpb.MsgSnap {
 		s.w.after(time.Second, func() { s.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFinish) })
 	}
 	s.w.send(s.p.node, to, func() {
-		if q := to.process; q != nil && q.listensTo(s.p.node) && q.server != nil && q.server.id == m.GetTo() {
+		if q := to.process; q != nil && q.listensTo(s.p.node) && q.server != nil && q.server.id == m.GetTo() &&
+			q.cluster == cluster {
+			if s.w.isTaken(q, q.server.startWrites, stamp, m.Entries) {
+				s.w.note("lose the vote to a twin", q)
+				q.server.leave()
+				return
+			}
 			q.server.receive(proto.CloneOf(m), db)
 		}
 	})
@@ -223,6 +266,7 @@ func (s *server) receive(m *raftpb.Message, sendersDB database) {
 		p.install(ledgerCopy{sendersDB, p.idle.log.From(sendersDB.applied.At)}, 0) == nil {
 		p.startServer()
 	} else {
+		p.cluster = 0
 		p.next(recovery.Input{Err: errFailed})
 	}
 }
@@ -270,6 +314,7 @@ func (s *server) placeVotes() {
 	}
 	state := electorate.State{Leader: s.p.Name, Members: s.db.applied.Members, Live: map[string]recovery.Report{}}
 	for _, n := range s.w.nodes {
+		n = s.w.route(s.p.node, n)
 		q := n.process
 		reachable := s.w.reaches(s.p.node, n)
 		// A voter that only the leader cannot reach keeps its vote.

@@ -55,6 +55,8 @@ func TestMissedOverrides(t *testing.T) {
 	playSeeds(t, RunMissedOverrides, "missed override", "interrupted override", "override", "lossy override")
 }
 
+func TestTwins(t *testing.T) { playSeeds(t, RunTwins, "leave the cluster", "lose the vote to a twin") }
+
 func TestFoundedTwice(t *testing.T) { playSeeds(t, RunFoundedTwice) }
 
 func TestRotAtAMajority(t *testing.T) { playSeeds(t, RunRot, "mended", "keep its own entries") }
@@ -165,6 +167,11 @@ var overrideBugs = []plantedBug{
 	{"an interrupted override costs the round", "machine.go", "WithOwnNote: ", "WithOwnNote: !$ && "},
 }
 
+// TestTwins must catch these.
+var twinBugs = []plantedBug{
+	{"every cluster has one id (bug 192)", "clusters.go", "\tslices.Sort(runs)\n", "slices.Sort(runs)\nif $ { return 1 }\n"},
+}
+
 // TestPlantedBugsAreCaught builds this package again on patched copies of the sources.
 func TestPlantedBugsAreCaught(t *testing.T) {
 	if testing.Short() {
@@ -173,7 +180,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	t.Parallel()
 	source, dir := must.Get(filepath.Abs("../../../internal/node/voter/recovery")), t.TempDir()
 	files := map[string]string{"planted.go": "package recovery\nimport \"os\"\nvar planted = os.Getenv(\"PLANTED_BUG\")\n"}
-	bugs := slices.Concat(plantedBugs, outageBugs, disasterBugs, overrideBugs)
+	bugs := slices.Concat(plantedBugs, outageBugs, disasterBugs, overrideBugs, twinBugs)
 	for _, bug := range bugs {
 		if files[bug.file] == "" {
 			files[bug.file] = string(must.Get(os.ReadFile(filepath.Join(source, bug.file))))
@@ -205,6 +212,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			test = "^TestDisasters$"
 		} else if slices.Contains(overrideBugs, bug) {
 			test = "^TestMissedOverrides$"
+		} else if slices.Contains(twinBugs, bug) {
+			test = "^TestTwins$"
 		}
 		cmd := exec.Command(binary, "-test.run="+test, "-seeds=3000")
 		cmd.Env = append(os.Environ(), "PLANTED_BUG="+bug.name)

@@ -63,6 +63,11 @@ type world struct {
 	// lacksFirstOrigin has the cluster founded as by an older program.
 	lacksFirstOrigin bool
 
+	// See twins.go.
+	twin, noRaft *node
+	callsTwin    map[*node]bool
+	takings      map[uint64]*process
+
 	machines   []*node // all nodes
 	thief      *node   // the one that is revoked, if any
 	stolenTerm uint64  // that of its override

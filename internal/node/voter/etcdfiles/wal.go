@@ -1,6 +1,7 @@
 package etcdfiles
 
 import (
+	"cmp"
 	"errors"
 	"syscall"
 
@@ -14,8 +15,8 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
 )
 
-// clusterID is the same everywhere, because certificates keep federations apart.
-const clusterID = 0x5ea1ed
+// noCluster is the id in a log on which no member will talk to another, such as a founder's first.
+const noCluster = 0x5ea1ed
 
 func init() {
 	// etcd keeps several segments and allocates each in full. At its default
@@ -75,7 +76,7 @@ func walError(err error) error {
 // writeWAL creates a durable log for member id. It records a vote for id
 // itself, since the node may have voted in l.Term and must not do so again.
 func writeWAL(dir string, id uint64, l recovery.Log, members recovery.Members) error {
-	metadata, err := proto.Marshal(&etcdserverpb.Metadata{NodeID: &id, ClusterID: new(uint64(clusterID))})
+	metadata, err := proto.Marshal(&etcdserverpb.Metadata{NodeID: &id, ClusterID: new(cmp.Or(l.Cluster, noCluster))})
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,8 @@ type Log struct {
 	Entries []*raftpb.Entry
 	Term    uint64 // the highest term seen, which may have no entries
 	Commit  uint64
+	// Cluster is the id with which etcd is to start on this log. It is never read from a disk: see clusters.go.
+	Cluster uint64 `json:"-"`
 }
 
 func positionOf(e *raftpb.Entry) Position { return Position{e.GetTerm(), e.GetIndex()} }
