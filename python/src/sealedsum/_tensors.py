@@ -66,7 +66,7 @@ def to_array(tensor: Any) -> NDArray[Any]:
     if isinstance(tensor, list | tuple) and any(isinstance(row, np.ma.MaskedArray) for row in tensor):
         return np.ma.stack(tensor)
     if hasattr(tensor, "detach"):  # PyTorch, on any device
-        tensor = tensor.detach().cpu()
+        tensor = tensor.detach().to("cpu", copy=True)  # PyTorch never resizes memory that NumPy has seen.
         if str(tensor.dtype).startswith(("torch.bfloat16", "torch.float8")):  # which NumPy lacks
             tensor = tensor.float()
         tensor = tensor.numpy()
@@ -193,19 +193,25 @@ def plain_name(name: str) -> str:
 def ties(tensors: Tensors) -> dict[str, list[str]]:
     """Returns, for each tensor, the other names under which the same memory appears."""
     held = dict(tensors)  # `numpy.load` reads each on demand, and a freed one's memory would be used again.
-    places = {name: _place(tensor) for name, tensor in held.items()}
+    places = {name: place(tensor) for name, tensor in held.items()}
     names: dict[object, list[str]] = {}
-    for name, place in places.items():
-        names.setdefault(place, []).append(name)
-    return {name: [twin for twin in names[place] if twin != name] for name, place in places.items()}
+    for name, where in places.items():
+        names.setdefault(where, []).append(name)
+    return {name: [twin for twin in names[where] if twin != name] for name, where in places.items()}
 
 
-def _place(tensor: Any) -> object:
-    if hasattr(tensor, "data_ptr") and tensor.numel():
+def place(tensor: Any) -> object:
+    """Returns what is equal for two tensors only if they are the same memory, seen in the same way."""
+    if _has_memory(tensor):
         return tensor.device, tensor.data_ptr(), tensor.shape, tensor.stride()
     if isinstance(tensor, np.ndarray) and tensor.size:
         return tensor.ctypes.data, tensor.shape, tensor.strides
     return object()  # It is tied to nothing.
+
+
+def _has_memory(tensor: Any) -> bool:
+    """Whether it is a tensor of PyTorch that is neither sparse nor empty."""
+    return str(getattr(tensor, "layout", "")) == "torch.strided" and tensor.numel() > 0
 
 
 def overlap(tensors: Tensors, some: Iterable[str], others: Iterable[str]) -> tuple[str, str] | None:
@@ -222,7 +228,7 @@ def overlap(tensors: Tensors, some: Iterable[str], others: Iterable[str]) -> tup
 
 def _outline(tensor: Any) -> tuple[str, NDArray[Any]]:
     """Returns a tensor's device, and an array with its addresses there, which must never be read."""
-    if not (hasattr(tensor, "data_ptr") and tensor.numel()):
+    if not _has_memory(tensor):
         return "cpu", tensor if isinstance(tensor, np.ndarray) else np.empty(0)
     size = tensor.element_size()
     interface = {

@@ -1,0 +1,161 @@
+"""What each of a model's tensors is. A live model is asked, since names and values can mislead.
+
+PyTorch is not imported here, since the package works without it, and whoever has a model has imported it.
+"""
+
+import sys
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from enum import Enum
+from functools import cached_property
+from importlib import import_module
+from typing import Any
+
+from sealedsum import _tensors
+from sealedsum._tensors import Patterns, Tensors
+from sealedsum.errors import BadRequest
+
+
+class Role(Enum):
+    TRAINED = "trained"
+    """A parameter that gets gradients."""
+    FROZEN = "frozen"
+    """A parameter that gets none."""
+    BUFFER = "buffer"
+    """No parameter: a constant, or something that the model measures."""
+    STATISTIC = "statistic"
+    """A running statistic of a normalization layer. It describes one bank's data, and never leaves it."""
+
+
+@dataclass(frozen=True, eq=False)
+class Roles:
+    """A model's tensors, and the role of each."""
+
+    tensors: dict[str, Any]
+    """The tensors themselves, and not copies."""
+    of: dict[str, Role]
+    aliases: dict[str, str] = field(default_factory=dict)
+    """The model's names, by those that another library gives the same tensors."""
+    has_adapters: bool = False
+    """Whether it is a pretrained model with adapters, so that its frozen tensors come from a file."""
+
+    @classmethod
+    def of_module(cls, module: Any) -> "Roles":
+        """Asks a `torch.nn.Module`. Names lack the parts that wrappers add."""
+        found = list(entries(module))
+        originals = _originals(module, found)
+        # A hook that copies and renames a parameter leaves no trace, but for the parameter's absence.
+        listed = set(map(id, originals))
+        unlisted = any(id(parameter) not in listed for parameter in module.parameters())
+        unknown = Role.TRAINED if unlisted else Role.BUFFER
+        tensors = {name: tensor for name, tensor, _ in found}
+        roles = {
+            name: unknown if original is None else _role(name, original)
+            for (name, _, _), original in zip(found, originals, strict=True)
+        }
+        adapted = [part for part in module.modules() if hasattr(part, "peft_config")]
+        return cls(tensors, roles, _adapter_names(adapted[0], tensors) if adapted else {}, bool(adapted))
+
+    @classmethod
+    def declared(
+        cls,
+        tensors: Tensors,
+        *,
+        frozen: Patterns = (),
+        buffers: Patterns = (),
+        statistics: Patterns | None = None,
+    ) -> "Roles":
+        """Takes the caller's word. Any other tensor is trained, unless its type cannot have a gradient.
+
+        Without statistics, those are the tensors that have PyTorch's or Keras's names for them.
+        """
+        held = dict(tensors)
+        roles = {name: Role.TRAINED if _is_continuous(held[name]) else Role.BUFFER for name in held}
+        if statistics is None:
+            named = (name for name in held if _tensors.is_statistic(name) and not _is_parameter(held[name]))
+            roles |= dict.fromkeys(named, Role.STATISTIC)
+        for role, patterns in (Role.FROZEN, frozen), (Role.BUFFER, buffers), (Role.STATISTIC, statistics):
+            roles |= dict.fromkeys(_tensors.matching(held, patterns or ()), role)
+        return cls(held, roles)
+
+    @cached_property
+    def ties(self) -> dict[str, list[str]]:
+        """For each tensor, the other names under which the same memory appears."""
+        return _tensors.ties(self.tensors)
+
+    def is_learned(self, name: str) -> bool:
+        """Counters and running statistics are not learned: a few batches make them again."""
+        return _is_continuous(self.tensors[name]) and self.of[name] is not Role.STATISTIC
+
+    def view_among(self, some: Iterable[str], others: Iterable[str]) -> tuple[str, str] | None:
+        """Returns one of some and one of others that have a value in the same place, if there are such."""
+        return _tensors.overlap(self.tensors, some, others)
+
+
+def entries(module: Any) -> Iterator[tuple[str, Any, Any]]:
+    """Yields the plain name of each tensor of a `torch.nn.Module`, the tensor, and the module that has it."""
+    nn = sys.modules["torch"].nn
+    parallel = (nn.DataParallel, nn.parallel.DistributedDataParallel)
+    for name, tensor in module.state_dict(keep_vars=True).items():
+        if not isinstance(tensor, sys.modules["torch"].Tensor):
+            continue
+        parts, part, owner = [], module, module
+        for word in name.split("."):
+            if word != "_orig_mod" and not (word == "module" and isinstance(part, parallel)):
+                parts.append(word)
+            owner, part = part, getattr(part, word, part)
+        plain = ".".join(parts)
+        if nn.parameter.is_lazy(tensor):
+            raise BadRequest(f'tensor "{plain}" has no shape yet: run the model on one batch first')
+        if tensor.is_meta or hasattr(tensor, "device_mesh"):
+            raise BadRequest(
+                f'tensor "{plain}" is sharded or offloaded, so this process does not have its values: '
+                "pass a model without fully_shard, and without offloading"
+            )
+        yield plain, tensor, owner
+
+
+def has_a_loader(name: str, owner: Any) -> bool:
+    """Whether a tensor is what `get_extra_state` makes, and `set_extra_state` takes back."""
+    none = sys.modules["torch"].nn.Module.set_extra_state
+    return name.split(".")[-1] == "_extra_state" and getattr(type(owner), "set_extra_state", none) is not none
+
+
+def _originals(module: Any, found: list[tuple[str, Any, Any]]) -> list[Any]:
+    """Returns the parameter or buffer behind each entry, or None. A hook may detach, copy or rename it."""
+    own = {id(tensor): tensor for tensor in (*module.buffers(), *module.parameters())}
+    by_place = {_tensors.place(tensor): tensor for tensor in own.values()}
+    originals = []
+    for name, tensor, owner in found:
+        named = getattr(owner, name.split(".")[-1], None)
+        if id(tensor) in own or has_a_loader(name, owner):
+            originals.append(tensor)
+        else:
+            originals.append(by_place.get(_tensors.place(tensor), own.get(id(named))))
+    return originals
+
+
+def _role(name: str, original: Any) -> Role:
+    if _is_parameter(original):
+        return Role.TRAINED if original.requires_grad else Role.FROZEN
+    # Libraries have their own classes of normalization, and all keep PyTorch's names for these buffers.
+    return Role.STATISTIC if name.split(".")[-1] in _tensors.STATISTICS else Role.BUFFER
+
+
+def _adapter_names(adapted: Any, tensors: Tensors) -> dict[str, str]:
+    """Asks PEFT what its adapter file calls the model's tensors."""
+    adapter = getattr(adapted, "active_adapter", None)
+    if not isinstance(adapter, str):
+        return {}
+    as_saved = import_module("peft").get_peft_model_state_dict
+    in_file = as_saved(adapted, adapter_name=adapter, save_embedding_layers=False)
+    own = {_tensors.place(tensor): name for name, tensor in tensors.items()}
+    return {name: own[place] for name, tensor in in_file.items() if (place := _tensors.place(tensor)) in own}
+
+
+def _is_parameter(tensor: Any) -> bool:
+    return "torch" in sys.modules and isinstance(tensor, sys.modules["torch"].nn.Parameter)
+
+
+def _is_continuous(tensor: Any) -> bool:
+    return "complex" in str(getattr(tensor, "dtype", "")) or _tensors.is_floating(tensor)
