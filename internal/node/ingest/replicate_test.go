@@ -1,0 +1,85 @@
+package ingest
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+)
+
+// The five digits of each case, in base three, say what becomes of the three writes and the two copies.
+func TestAPieceIsAckedOnlyByTwoDisksThatHaveIt(t *testing.T) {
+	for i := range 243 {
+		var o [5]outcome
+		for k, rest := 0, i; k < len(o); k, rest = k+1, rest/3 {
+			o[k] = outcomes[rest%3]
+		}
+		t.Run(fmt.Sprintf("%q", o), func(t *testing.T) {
+			withCluster(t, func(x *cluster) {
+				x.a.disk.writes, x.b.disk.writes, x.c.disk.writes, x.b.copies, x.c.copies = o[0], o[1], o[2], o[3], o[4]
+				var sound []*node
+				for _, n := range []*node{x.a, x.b, x.c} {
+					if n.disk.writes == succeeds && n.copies == succeeds {
+						sound = append(sound, n)
+					}
+				}
+				u := x.upload(0)
+				acks, err := u.sendTo(x.a)
+				if len(sound) >= 2 {
+					u.expectAcks(acks, sound[:2]...)
+				} else {
+					u.expectAcks(acks)
+					x.expectRefusal("without two sound replicas", err, refusal.Unavailable)
+				}
+				if synctest.Wait(); u.releases.Load() != 1 {
+					x.Errorf("the buffer was released %d times", u.releases.Load())
+				}
+				if len(sound) == 3 && x.c.offered.Load() != 0 {
+					x.Error("the standby got a copy that nobody needed")
+				}
+
+				// What a failure has left behind is no obstacle, and is not stored twice.
+				for _, n := range x.nodes {
+					n.disk.writes, n.copies = succeeds, succeeds
+				}
+				acks = must.Get(u.sendTo(x.a))
+				u.expectAcks(acks, x.a, x.b)
+				must.Get(u.commitAt(x.a, acks))
+				if a, b := x.a.stored.Load(), x.b.stored.Load(); a != 1 || b != 1 {
+					x.Errorf("the piece was stored %d and %d times", a, b)
+				}
+			})
+		})
+	}
+}
+
+// timeUpload returns how long a bank waits for the acks, which must be of a and of one other node.
+func (x *cluster) timeUpload(u *upload, other *node) time.Duration {
+	x.Helper()
+	began := time.Now()
+	u.expectAcks(must.Get(u.sendTo(x.a)), x.a, other)
+	return time.Since(began)
+}
+
+func TestTheStandbyOvertakesALateCopy(t *testing.T) {
+	withCluster(t, func(x *cluster) {
+		x.b.delay = time.Hour
+		u := x.upload(0)
+		if took := x.timeUpload(u, x.c); took != time.Second {
+			x.Errorf("the first piece took %v", took)
+		}
+		if took := x.timeUpload(x.upload(1), x.c); took != 0 {
+			x.Errorf("the next piece waited %v for the node that is still late", took)
+		}
+		if synctest.Wait(); u.releases.Load() != 0 {
+			x.Error("the buffer was released while the late copy could still read it")
+		}
+		time.Sleep(lateCopyGrace)
+		if synctest.Wait(); u.releases.Load() != 1 {
+			x.Error("the late copy was not given up")
+		}
+	})
+}
