@@ -22,9 +22,9 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
-	"github.com/sealedsum/sealedsum/internal/shared/mail"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/lab/history"
@@ -49,6 +49,7 @@ type Bank struct {
 	nodes nodesFile
 	// fetched is the last round that it downloaded.
 	fetched round.Number
+	outbox  outbox
 }
 
 // nodesFile stands in for the file in which a bank's commands remember the nodes.
@@ -122,6 +123,10 @@ type Turn struct {
 	traffic  Traffic
 	receipt  *history.Update
 
+	// signed is a receipt as a node gave it. isFull is set until settle takes it up, if that is wanted.
+	signed atomic.Pointer[api.Receipt]
+	isFull atomic.Bool
+
 	// receiptAt is on the recorder's clock.
 	receiptAt        atomic.Int64
 	runs, failedRuns atomic.Int64
@@ -136,6 +141,11 @@ type Traffic struct {
 	UpBytes    int64         `json:"up_bytes"`
 	DownBytes  int64         `json:"down_bytes"`
 	AckedBytes int64         `json:"acked_bytes"`
+	// Prepared is when it had the round's key, Confirmed when a second node had
+	// signed its receipt, and Submitted when a real submit would have returned.
+	Prepared  time.Duration `json:"prepared_ns,omitempty"`
+	Confirmed time.Duration `json:"confirmed_ns,omitempty"`
+	Submitted time.Duration `json:"submitted_ns,omitempty"`
 	// AggregateBytes is how much of the aggregate it needed, without repeats and without the manifest.
 	AggregateBytes int64 `json:"aggregate_bytes"`
 	// ForgedBytes is the size of the pieces that it sent in order to be refused.
@@ -184,12 +194,6 @@ func (t *Turn) Upload(u *Update) remote.Upload {
 		}}
 }
 
-// AskForKey makes the calls with which a real bank finds out, before it uploads, which key the round has.
-// These banks know it already, so only the calls' cost matters, and not their answer.
-func (t *Turn) AskForKey(ctx context.Context) {
-	_, _ = t.Cluster.BaseKeyOf(ctx, t.Number, 0, func(*mail.Bundle) {})
-}
-
 // Submit uploads until the answer is final.
 func (t *Turn) Submit(ctx context.Context, u remote.Upload) history.Outcome {
 	for limit := t.CallLimit; ; {
@@ -197,6 +201,7 @@ func (t *Turn) Submit(ctx context.Context, u remote.Upload) history.Outcome {
 		outcome := t.SubmitOnce(ctx, limit, u)
 		limit = nextLimit(limit, time.Since(began))
 		if (outcome != history.Unknown && outcome != refusal.RoundNotOpen) || !clock.Sleep(ctx, RetryPause) {
+			t.settle(ctx)
 			return outcome
 		}
 	}
@@ -223,6 +228,7 @@ func (t *Turn) SubmitOnce(ctx context.Context, limit time.Duration, u remote.Upl
 		defer t.mu.Unlock()
 		if t.receipt == nil {
 			t.receipt = e.Receipt
+			t.signed.Store(receipt)
 			t.receiptAt.Store(int64(t.Now()))
 			t.Receipts.Add(1)
 		}

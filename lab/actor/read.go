@@ -60,6 +60,9 @@ func (s *keptShard) part(part api.Part) *keptPart {
 // Await is the real client's wait for the round's manifest. It returns nil if
 // the bank gets none.
 func (t *Turn) Await(ctx context.Context) (p *remote.Publication) {
+	if t.Key.Holders() != nil && t.First != nil {
+		defer t.askMeanwhile(ctx, sharesEvery, timing.QueueWait)()
+	}
 	t.Call(ctx, 0, history.Event{Op: history.Manifest, Round: t.Number, Bank: t.Name},
 		func(ctx context.Context, e *history.Event) (err error) {
 			p, err = t.Cluster.AwaitAndMend(ctx, t.Number, Forever, t.resend)
@@ -75,9 +78,8 @@ func (t *Turn) Await(ctx context.Context) (p *remote.Publication) {
 // A real bank does that while its download is held up, and at its next call.
 // This one does so only while since gives a time other than 0, and its receipt is no older than that.
 func (t *Turn) KeepMending(ctx context.Context, since func() time.Duration) {
-	const every = 6 * time.Second
 	defer t.Cluster.CloseIdle()
-	for clock.Sleep(ctx, every) {
+	for clock.Sleep(ctx, mendEvery) {
 		if from := since(); from == 0 || time.Duration(t.receiptAt.Load()) < from {
 			continue
 		}
@@ -126,9 +128,12 @@ func (r *Result) takeManifest(p *remote.Publication, key *ckks.Key) round.Hash {
 func (t *Turn) Download(ctx context.Context, p *remote.Publication) {
 	t.Call(ctx, 0, history.Event{Op: history.Download, Round: t.Number, Bank: t.Name},
 		func(ctx context.Context, _ *history.Event) error {
+			stop := t.askMeanwhile(ctx, mendEvery, timing.LedgerRequest)
 			err := t.Cluster.Receive(ctx, p, reader{t, t.fetched == p.Manifest.Previous})
+			stop()
 			if err == nil {
 				t.fetched = t.Number
+				t.tidyAfter(ctx, p)
 			}
 			return err
 		})

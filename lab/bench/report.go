@@ -100,8 +100,11 @@ type Timeline struct {
 	Bank         string             `json:"bank"`
 	Behaviour    workload.Behaviour `json:"behaviour"`
 	StartS       float64            `json:"start_s"`
+	KeyS         float64            `json:"key_s"`
 	FirstByteS   float64            `json:"first_byte_s"`
 	LastByteS    float64            `json:"last_byte_s"`
+	FiledS       float64            `json:"filed_s"`     // one node had signed the receipt
+	ConfirmedS   float64            `json:"confirmed_s"` // two had
 	ReceiptS     float64            `json:"receipt_s"`
 	ManifestS    float64            `json:"manifest_s"`
 	DoneS        float64            `json:"done_s"`
@@ -181,6 +184,9 @@ func (m *mergedRound) timelines(r *RoundReport) []Timeline {
 			Bank:       string(t.Bank),
 			Behaviour:  part.Behaviour,
 			StartS:     part.Start.Seconds(),
+			KeyS:       m.seconds(t.Prepared),
+			ConfirmedS: m.seconds(t.Confirmed),
+			ReceiptS:   m.seconds(t.Submitted),
 			FirstByteS: m.seconds(t.FirstByte),
 			LastByteS:  m.seconds(t.LastByte),
 		}
@@ -193,7 +199,7 @@ func (m *mergedRound) timelines(r *RoundReport) []Timeline {
 			continue
 		}
 		if e.Receipt != nil {
-			line.ReceiptS = cmp.Or(line.ReceiptS, m.seconds(e.End))
+			line.FiledS = cmp.Or(line.FiledS, m.seconds(e.End))
 		}
 		switch {
 		case e.Outcome == history.OK && e.Op == history.Manifest:
@@ -251,7 +257,7 @@ func (m *mergedRound) measureIngest(r *RoundReport, lines []Timeline) {
 			continue
 		}
 		receipts, lastReceiptAt = receipts+1, max(lastReceiptAt, line.ReceiptS)
-		if line.ReceiptS <= deadline {
+		if line.FiledS <= deadline {
 			inTime++
 		}
 		window := int(line.ReceiptS / rateWindowS)

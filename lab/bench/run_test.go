@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -114,6 +115,11 @@ func TestKinds(t *testing.T) {
 			r := pass(t, w, play(t, w, ownOptions(t))).Rounds[0]
 			if r.BanksIn != 4 || r.Delayed || r.IngestMBS <= 0 || r.RoundTimeS.P50 <= 0 || r.BytesUpPerBank < r.UpdateBytes {
 				t.Errorf("%+v", r)
+			}
+			for _, l := range r.SlowestReceipts {
+				if !slices.IsSorted([]float64{l.KeyS, l.FiledS, l.ConfirmedS, l.ReceiptWaitS + l.StartS + 1e-6}) {
+					t.Errorf("the receipt wait does not include the confirmation: %+v", l)
+				}
 			}
 		})
 	}

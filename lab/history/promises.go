@@ -15,6 +15,11 @@ import (
 func checkSaved(r *record, complain complain) (applied int) {
 	for _, n := range r.rounds {
 		waived := n.isAbandoned() || (n.excused && n.manifest == nil)
+		for _, e := range only(n.events, Confirm) {
+			if e.Outcome != OK && e.Outcome != Unknown && !waived {
+				complain("no second node stood by a receipt: %s: %s", e, e.Note)
+			}
+		}
 		for _, e := range only(n.events, Submit, OK, refusal.Duplicate) {
 			if e.Receipt == nil || waived {
 				continue // the concern of checkRefused, or of checkAbandoned

@@ -37,6 +37,7 @@ const (
 	Abandon  Op = "abandon"  // an operator gives up a round
 	Revoke   Op = "revoke"   // an operator expels Bank
 	Rotate   Op = "rotate"   // an operator orders Key; the answer, the first round not yet open, is in Round
+	Confirm  Op = "confirm"  // Bank has a second node sign its receipt
 	Renew    Op = "renew"    // an operator publishes certificates that last until Expires
 	Collect  Op = "collect"  // Bank or a node has had its chance to pick up its letter; it holds Key and Expires
 	Expel    Op = "expel"    // an operator revokes the node in Nodes
