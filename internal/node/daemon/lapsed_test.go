@@ -33,7 +33,7 @@ func publishRenewal(t *testing.T, c *devcluster.Cluster) {
 func expire(c *devcluster.Cluster, dir string) []byte {
 	path, authority := filepath.Join(dir, identity.CertFile), must.Get(identity.LoadAuthority(c.AuthorityDir()))
 	was := must.Get(os.ReadFile(path))
-	must.Do(os.WriteFile(path, must.Get(authority.Renew(was, time.Now().Add(-time.Minute))), 0o644))
+	must.Do(os.WriteFile(path, must.Get(authority.Renew(was, time.Now().Add(-time.Minute), 0)), 0o644))
 	return was
 }
 

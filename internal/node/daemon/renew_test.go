@@ -99,7 +99,7 @@ func (x *renewing) publish(bundle *mail.Bundle, edition uint64) {
 func (x *renewing) shorten(expires time.Time) {
 	path := filepath.Join(x.kit.Dir, identity.CertFile)
 	authority := must.Get(identity.LoadAuthority(dealer.AuthorityDir(x.dir)))
-	must.Do(durable.WriteFile(path, must.Get(authority.Renew(must.Get(os.ReadFile(path)), expires)), 0o644))
+	must.Do(durable.WriteFile(path, must.Get(authority.Renew(must.Get(os.ReadFile(path)), expires, x.kit.Edition())), 0o644))
 }
 
 func (x *renewing) ownLetter(bundle *mail.Bundle) mail.Signed {
@@ -282,11 +282,8 @@ func TestARenewalThatStartsBeforeTheLastOneIsListedAsWaiting(t *testing.T) {
 	})
 }
 
-// The rest of bug 161. The member's certificate came with its kit, and so was never published.
+// The member's certificate came with its kit, and so was never published.
 func TestARenewalThatStartsBeforeTheDealtCertificateIsListedAsWaiting(t *testing.T) {
-	if knownbug.Stands(t, "bug 161", "the renewal is not listed as waiting") {
-		return
-	}
 	withRenewing(t, func(x *renewing) {
 		bundle, edition := x.renewWithSlowClock()
 		x.shorten(x.expires())

@@ -168,7 +168,7 @@ func TestAVoucherOutlivesTheRenewalOfItsKeysCertificate(t *testing.T) {
 		x.ExpectAfter(0, "the first voucher", a.vouches)
 
 		path := filepath.Join(dir, identity.CertFile)
-		renewed := must.Get(authority.Renew(must.Get(os.ReadFile(path)), subject.NotAfter.Add(time.Hour)))
+		renewed := must.Get(authority.Renew(must.Get(os.ReadFile(path)), subject.NotAfter.Add(time.Hour), 0))
 		must.Do(durable.WriteFile(path, renewed, 0o644))
 		pass(time.Hour + time.Second)
 		s := x.State()
