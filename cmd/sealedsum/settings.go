@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -26,7 +27,10 @@ func newSettingsCommand() *cobra.Command {
 	// internal/admin/dealer/clusterfile.go.
 	cadence := flags.Duration("cadence", 0, "from one opening to the next; 0 is as soon as the last publishes")
 	manual := flags.Bool("manual", false, "an operator opens each round; --manual=false ends that")
-	retain := flags.Int("retain-rounds", 0, "published aggregates to keep; lowering it deletes the others at once")
+	retain := flags.Int("retain-rounds", 0, "published aggregates to keep; a round that has opened keeps a higher count")
+	// --expire-now frees the disks and the ledger at once. It is off because that cannot be undone.
+	// Use it when they are full, after a backup. See journal/operators-slips.md.
+	expireNow := flags.Bool("expire-now", false, "with --retain-rounds, delete the older aggregates at once, for good")
 	groupBanks := flags.Int("group-banks", 0, "the least number of banks in a group, if a round has several")
 	lowBits := flags.Int("low-bits", 0,
 		"bits of each value that a bank with the last average downloads; 0 is the default, and 64 is all")
@@ -38,6 +42,10 @@ func newSettingsCommand() *cobra.Command {
 			Manual:  valueIfSet(cmd, "manual", manual), RetainRounds: valueIfSet(cmd, "retain-rounds", retain),
 			GroupBanks:   valueIfSet(cmd, "group-banks", groupBanks),
 			ReplaceAfter: valueIfSet(cmd, "replace-after", replaceAfter), LowBits: valueIfSet(cmd, "low-bits", lowBits),
+			ExpireNow: *expireNow,
+		}
+		if a.ExpireNow && a.RetainRounds == nil {
+			return usageError(cmd, errors.New("--expire-now deletes for good, so give --retain-rounds too"))
 		}
 		if a == (policy.Amendment{}) {
 			return showSettings(cmd, c)
@@ -46,7 +54,15 @@ func newSettingsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printOutcome(cmd, outcome, "The new settings apply")
+		warn(cmd, outcome)
+		return printResult(cmd, outcome, func(w io.Writer) {
+			fmt.Fprintf(w, "The new settings apply from round %d.\n", outcome.NextRound)
+			if a.ExpireNow {
+				fmt.Fprintf(w, "All but the newest %d of the published rounds are being deleted.\n", *retain)
+			} else if a.RetainRounds != nil {
+				fmt.Fprintln(w, "Earlier rounds are retained for as long as they would have been, or longer.")
+			}
+		})
 	})
 }
 

@@ -233,7 +233,7 @@ func TestDrainDoesNotWaitForAManifestThatTheLeavingNodeLacksToo(t *testing.T) {
 	w := newWorld(t, 4, workload.Kill)
 	w.wholeRound(1)
 	w.wholeRound(2)
-	w.operate("settings", "--retain-rounds=1")
+	w.operate("settings", "--retain-rounds=1", "--expire-now")
 	w.until("round 1 has expired", func(s *api.Status) bool { return s.Rounds[0].Round == 2 })
 	w.loseTheFirstManifestAndDrain()
 }

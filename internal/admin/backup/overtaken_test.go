@@ -24,7 +24,9 @@ func TestABackupThatTheRoundsOvertakeBeginsAgain(t *testing.T) {
 	c := clustertest.Up(t, clustertest.Small())
 	ctx, k, dir := clustertest.Context(t), must.Get(kit.Open(c.OperatorKit())), t.TempDir()
 	direct := clustertest.Operator(t, c)
-	must.Get(operate.Order(ctx, direct, policy.Instruction{Amend: &policy.Amendment{RetainRounds: new(1)}}))
+	must.Get(operate.Order(ctx, direct, policy.Instruction{
+		Amend: &policy.Amendment{RetainRounds: new(1), ExpireNow: true},
+	}))
 	play := func(n round.Number) { // and wait until it is the only round that any node retains
 		clustertest.Submit(t, c, uint64(n), 0, 1, 2, 3)
 		must.Get(direct.Await(ctx, n, clustertest.Patience))

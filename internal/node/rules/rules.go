@@ -241,7 +241,7 @@ func (s *State) areConsentsKept(r *round.Round) bool {
 // expire drops the oldest round beyond retention. Its manifest stays.
 func (s *State) expire() *Change {
 	published := slices.DeleteFunc(s.SortedRounds(), func(r *round.Round) bool { return !r.IsPublished() })
-	if len(published) <= s.Settings.RetainRounds {
+	if len(published) == 0 || len(published) <= s.RetentionOf(published[0].Number) {
 		return nil
 	}
 	oldest := published[0]

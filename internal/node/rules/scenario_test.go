@@ -206,6 +206,9 @@ func (f *federation) administer(command string, args []string) string {
 		return f.order(policy.Instruction{Revoke: &round.Revocation{Role: args[1], Name: name}})
 	case "quorum": // BANKS
 		return f.order(policy.Instruction{Amend: &policy.Amendment{Quorum: new(int(number(0)))}})
+	case "retain": // ROUNDS, and then "now" to expire the others at once
+		a := policy.Amendment{RetainRounds: new(int(number(0))), ExpireNow: len(args) > 1}
+		return f.order(policy.Instruction{Amend: &a})
 	case "as": // OPERATOR, who gives the orders from now on
 		f.operator = name
 	case "propose": // QUORUM LARGEST_SHARE
