@@ -22,11 +22,22 @@ func newBackupCommand() *cobra.Command {
 	}
 	out := cmd.Flags().String("out", "", "the folder")
 	require(cmd, "out")
+	// --new begins a backup where one should have been. It is off because a disk that is not mounted looks the same.
+	// Use it after deleting a backup on purpose, or with a read-only kit. See journal/operators-slips.md.
+	isNew := cmd.Flags().Bool("new", false, "begin a new backup, even if the folder has had one that is gone")
 	return federationCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
+		kit := kitFlags{dir: cmd.Flag("kit").Value.String(), stateDir: cmd.Flag("state-dir").Value.String()}
+		places := backup.PlacesIn(kit.stateFolder())
+		if !*isNew {
+			if err := places.Check(*out); err != nil {
+				return err
+			}
+		}
 		index, err := backup.From(c).Backup(ctx, *out)
 		if err != nil {
 			return err
 		}
+		places.Keep(*out)
 		return printIndex(cmd, *out, index)
 	})
 }

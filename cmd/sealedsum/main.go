@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"os/signal"
@@ -21,7 +22,9 @@ func main() {
 
 	allowPrompts()
 	root := newRootCommand()
-	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error { return checkRepeatedFlags(cmd, os.Args[1:]) }
+	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+		return cmp.Or(checkRepeatedFlags(cmd, os.Args[1:]), checkLocalPaths(cmd))
+	}
 	if err := root.ExecuteContext(ctx); err != nil {
 		printFailure(os.Stdout, os.Stderr, hasJSONFlag(os.Args[1:]), err)
 		os.Exit(1)

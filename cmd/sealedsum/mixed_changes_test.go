@@ -295,7 +295,7 @@ func (m *mix) backUpOrRestore() {
 	must.Do(m.c.WaitReady(clustertest.Context(m.T)))
 	if m.backup == nil && m.latest.round == m.round && m.sums.hasPublished == m.hasSums && m.fate.IntN(3) == 0 {
 		must.Do(os.RemoveAll(filepath.Join(m.c.Dir, "backup")))
-		m.call("operator", "backup --out backup")
+		m.call("operator", "backup --new --out backup")
 		m.backup = &mixedBackup{latest: m.latest}
 	}
 	if m.backup == nil || m.fate.IntN(3) > 0 {

@@ -406,7 +406,7 @@ def a_backup_has_what_a_node_that_is_cut_off_has_missed(f):
             f.order("suspend", "bank", "cap", "--cap", (cap := CAP - 1 - f.nodes.index(node)), BANKS[-1])
             latest = f.play()["round"]
             shutil.rmtree(f.folder / "backup", ignore_errors=True)
-            f.backup()
+            f.backup("--new")
         last = json.loads(read(f.folder / "backup/index.json"))["last"]
         expect(last == latest, f"the backup ends at round {last}, and not at {latest}")
         expect(

@@ -217,8 +217,8 @@ class Federation(Cluster):
         nodes = self.status()["nodes"]
         return next(node["name"] for node in nodes if node["health"]["ledger_role"] == "leader")
 
-    def backup(self):
-        answer = self.order("backup", "backup", "--out", self.folder / "backup")
+    def backup(self, *flags):
+        answer = self.order("backup", "backup", "--out", self.folder / "backup", *flags)
         expect(answer["code"] == "ok", f"the backup failed: {answer.get('message')}")
 
     def restore(self, first):
