@@ -90,6 +90,7 @@ func behindHAProxy(t *testing.T, domain string) *devcluster.Cluster {
 		}
 		return node + domain + ":" + port, nil
 	}
+	spec.Nodes = 5
 	c := clustertest.Up(t, spec)
 
 	// The configuration is the one that operators are given, with this cluster's addresses.

@@ -90,7 +90,7 @@ func trace(t *testing.T, cmd *exec.Cmd, mayGoOn func(thread int, call syscallInf
 
 const killedCluster = `
 federation = {name = "test", profile = "compact", parameters = 1000, bound = 8.0, quorum = 3, deadline = "1h",` +
-	` allow_exposing_heavy_banks = true}
+	` allow_exposing_heavy_banks = true, allow_fewer_than_five_nodes = true}
 node = [{name = "n1", host = "n1.test"}, {name = "n2", host = "n2.test"}, {name = "n3", host = "n3.test"}%s]
 bank = [{name = "alder", cap = 10}, {name = "birch", cap = 10}, {name = "cedar", cap = 10}%s]
 `

@@ -169,6 +169,7 @@ func (c *consortium) hold() uint64 {
 func (c *consortium) found() {
 	must.Do(os.Mkdir(filepath.Join(c.dir, "requests"), 0o755))
 	file := fmt.Sprintf(`[federation]
+allow_fewer_than_five_nodes = true
 name = "years"
 profile = "compact"
 parameters = 1000

@@ -1,10 +1,10 @@
-# Three nodes on one machine, for trying SealedSum. They share a disk, so this survives the
+# Five nodes on one machine, for trying SealedSum. They share a disk, so this survives the
 # loss of a container but not of the machine. In this folder:
 #
 #   docker load -i ../../dist/release/sealedsumd-*-linux-amd64.oci.tar
 #   export IMAGE=localhost/sealedsumd:VERSION OWNER=$(id -u):$(id -g)
 #   sealedsum deal cluster.toml --out kits --make-keys
-#   for n in 1 2 3; do docker compose run --rm node-$n init --kit /etc/sealedsum; done   # once, ever
+#   for n in 1 2 3 4 5; do docker compose run --rm node-$n init --kit /etc/sealedsum; done   # once, ever
 #   docker compose up -d
 #   sealedsum status --kit kits/operator
 #
@@ -32,3 +32,11 @@ services:
     <<: *node
     volumes: ["./kits/nodes/node-3:/etc/sealedsum"]
     ports: ["127.0.0.1:7430:7400"]
+  node-4:
+    <<: *node
+    volumes: ["./kits/nodes/node-4:/etc/sealedsum"]
+    ports: ["127.0.0.1:7440:7400"]
+  node-5:
+    <<: *node
+    volumes: ["./kits/nodes/node-5:/etc/sealedsum"]
+    ports: ["127.0.0.1:7450:7400"]

@@ -9,4 +9,9 @@ rule_files:
 scrape_configs:
   - job_name: sealedsum
     static_configs:
-      - targets: [node-1.example.org:7401, node-2.example.org:7401, node-3.example.org:7401]
+      - targets:
+          - node-1.example.org:7401
+          - node-2.example.org:7401
+          - node-3.example.org:7401
+          - node-4.example.org:7401
+          - node-5.example.org:7401

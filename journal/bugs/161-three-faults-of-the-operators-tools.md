@@ -50,3 +50,9 @@ Until the clock has caught up, a member that gets new private keys may be listed
 
 It stays if the member's certificate was never published, because it came with the kit or with new private keys. A certificate has no edition. So the nodes cannot tell that case from a member that has
 had a newer certificate by hand since the letter was made, and to list that member as waiting would be wrong with a right clock. `TestARenewalThatStartsBeforeTheDealtCertificateIsListedAsWaiting` is expected to fail.
+
+## The rest, mended
+
+Each certificate now states the authority's edition, as its subject's serial number, and the postbox orders certificates by that. One with none is the oldest, and two of those
+still go by their starts. That deleted `succeed` and its read of the ledger. Editions alone would have been wrong after an authority is restored to lower ones, so the
+postbox also follows the kit's other rule: a certificate that both starts and ends later replaces the other. The test above has lost its mark.

@@ -166,7 +166,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [158](158-fetch-gives-up-before-the-resume.md) | A fetch gives up at once between a restore and the resume | mended |
 | [159](159-old-certificate-on-busy-connections.md) | After new private keys and `revoke --serial`, a running member keeps calling with its old certificate | mended |
 | [160](160-a-newcomer-cannot-start.md) | A bank that replaces an expelled one cannot start by itself, if the quorum needs it | open |
-| [161](161-three-faults-of-the-operators-tools.md) | Three faults of the operator's tools: a refused key, an unlisted renewal and a backup's false alarm | partly mended |
+| [161](161-three-faults-of-the-operators-tools.md) | Three faults of the operator's tools: a refused key, an unlisted renewal and a backup's false alarm | mended |
 | [162](162-no-second-other.md) | With two nodes left, one that loses its disk waits for ever | mended |
 | [163](163-an-order-outlived-by-a-round.md) | A new key or shape is never ordered while rounds are short | mended |
 | [164](164-a-failed-read-of-the-kit.md) | A node exits if its disk fails a read of its kit | partly mended |

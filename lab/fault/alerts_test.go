@@ -381,7 +381,7 @@ func overrideAndLoseAnAddedModelsRound(w *world) {
 func (w *world) newClusterFile() string {
 	dir := w.TempDir()
 	text := `federation = {name = "dev", profile = "compact", parameters = 1000, bound = 8.0, quorum = 4, ` +
-		`deadline = "1h", allow_waiting_for_weight = true}
+		`deadline = "1h", allow_waiting_for_weight = true, allow_fewer_than_five_nodes = true}
 		node_defaults = {bind = "127.0.0.1"}`
 	for bank := range w.banks {
 		text += fmt.Sprintf("\n[[bank]]\nname = %q\ncap = 1000", devcluster.BankName(bank))

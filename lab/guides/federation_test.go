@@ -61,6 +61,7 @@ func newFederation(t *testing.T, faults ...workload.Action) *federation {
 	f.run("mkdir kits requests && mv members/authority kits && ln -s members/operator olga")
 
 	text := "federation = {name = 'dev', profile = 'compact', parameters = 1000, bound = 8.0, quorum = 3, " +
+		"allow_fewer_than_five_nodes = true, " +
 		"deadline = '1h', allow_exposing_heavy_banks = true, requests = 'requests'}\nnode_defaults = {bind = '127.0.0.1'}\n"
 	for bank := range banks {
 		text += fmt.Sprintf("[[bank]]\nname = %q\ncap = 1000\n", devcluster.BankName(bank))
@@ -214,7 +215,7 @@ func (f *federation) addNode(name string) {
 	g := follow(f.T, "operations.md", "Adding a node")
 	g.says("Add its `[[node]]` to the cluster file, and have it send a [request]")
 	f.requestKit(name)
-	f.run(g.command("sealedsum deal"), "node-4", name)
+	f.run(g.command("sealedsum deal"), "node-6", name)
 	g.says("The node runs `join accept`, and then follows step 5 **without `init`**")
 	f.acceptKit(name)
 	f.start(name)

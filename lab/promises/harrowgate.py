@@ -31,7 +31,7 @@ def federation(_, caps=CAPS, size=SIZE, quorum=240):
     return (
         f'[federation]\nname = "harrowgate"\nprofile = "standard"\nparameters = {size}\nbound = 8.0\n'
         f'quorum = {quorum}\nleast_quorum = 20\ndeadline = "{DEADLINE_S}s"\nmanual = true\n'
-        "allow_exposing_heavy_banks = true\n"
+        "allow_exposing_heavy_banks = true\nallow_fewer_than_five_nodes = true\n"
         + "".join(f'[[bank]]\nname = "{bank}"\ncap = {cap}\n' for bank, cap in caps.items())
         + "[node_defaults]\nbuffer_mb = 64\n"
     )

@@ -112,6 +112,10 @@ type federationTable struct {
 	// uneven federation that accepts the wait. It cannot be changed after the deal. See
 	// journal/bugs/62-heavy-bank-holds-a-round.md.
 	WaitForWeight bool `toml:"allow_waiting_for_weight"`
+	// FewNodes allows three or four nodes, which saves machines. It is off because two old disks can then take the
+	// ledger back, and one compromised node can drop a receipt while another is down. Turn it on for a trial, or if the
+	// banks accept that. See journal/fault-model.md.
+	FewNodes bool `toml:"allow_fewer_than_five_nodes"`
 }
 
 type nodeSettings struct {
@@ -172,7 +176,7 @@ func ReadClusterFile(path string) (Spec, error) {
 		spec.Holders = append(spec.Holders, Holder{Name: h.Name, Card: card, Request: request})
 	}
 	spec = spec.withSummedWeights()
-	spec.Applicants = file.applicants
+	spec.Applicants, spec.AllowsFewNodes = file.applicants, file.Federation.FewNodes
 	file.checkTopology()
 	file.checkPortion(spec)
 	if err := errors.Join(file.errs...); err != nil {

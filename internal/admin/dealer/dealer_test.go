@@ -62,20 +62,20 @@ func TestEachSecretGoesOnlyToItsHolder(t *testing.T) {
 		}
 		return nil
 	})
-	if want := 2 + 3 + 2*4 + 1; len(privateKeys) != want { // authorities, nodes, two for each bank, operator
+	if want := 2 + 5 + 2*4 + 1; len(privateKeys) != want { // authorities, nodes, two for each bank, operator
 		t.Errorf("%d private keys, want %d", len(privateKeys), want)
 	}
 
 	bank := must.Get(kit.Open(BankDir(out, "alder")))
 	got := must.Get(ckks.ParseKey(must.Get(bank.SecretKeys())[0]))
-	if got.ID() != key.ID() || len(bank.Federation.Nodes) != 3 {
+	if got.ID() != key.ID() || len(bank.Federation.Nodes) != 5 {
 		t.Errorf("alder has %v and %+v", got, bank.Federation)
 	}
 	if self := must.Get(kit.Open(OperatorDir(out, DefaultOperator))).Credentials.Self(); self.Role != identity.Operator {
 		t.Error(self)
 	}
 	node, config, err := kit.OpenNode(NodeDir(out, "node-2"))
-	if err != nil || config.Zone != "b" || config.DataDir != "/var/lib/sealedsum" || len(config.Ledger.Seeds) != 3 {
+	if err != nil || config.Zone != "b" || config.DataDir != "/var/lib/sealedsum" || len(config.Ledger.Seeds) != 5 {
 		t.Fatalf("%+v, %v", config, err)
 	}
 	if err := node.Credentials.Certificate().VerifyHostname("node-2.example.org"); err != nil {
@@ -95,7 +95,10 @@ func TestEachSecretGoesOnlyToItsHolder(t *testing.T) {
 }
 
 func TestUnsafeSettingsNameTheFixAndWriteNothing(t *testing.T) {
-	const defaults, third = "[node_defaults]", "[[node]]\nname = \"node-3\"\nhost = \"node-3.example.org\"\nzone = \"c\""
+	const defaults = "[node_defaults]"
+	node := func(n int, zone string) string {
+		return fmt.Sprintf("[[node]]\nname = \"node-%d\"\nhost = \"node-%[1]d.example.org\"\nzone = %q", n, zone)
+	}
 	wrongRequest := save(t, must.Get(inbox.NewRequest(t.TempDir(), "birch")))
 	for want, replace := range map[string][]string{
 		`unknown setting "federation.quorom"`: {"quorum", "quorom"},
@@ -113,7 +116,7 @@ func TestUnsafeSettingsNameTheFixAndWriteNothing(t *testing.T) {
 		"not a valid name":            {"birch", "../birch"},
 		"use three zones, or one":     {`zone = "c"`, `zone = "a"`},
 		"some nodes have no zone":     {`zone = "c"`, ""},
-		"at least 3 nodes":            {third, "", `zone = "b"`, `zone = "a"`},
+		"at least 3 nodes":            {node(3, "c"), "", node(4, "a"), "", node(5, "b"), "", `zone = "b"`, `zone = "a"`},
 		"at least 4 apart":            {"node-2.example", "node-1.example"},
 		"do not mix loopback":         {"node-2.example.org", "localhost"},
 		"without a port":              {"node-2.example.org", "node-2:7400"},

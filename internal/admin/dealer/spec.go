@@ -28,6 +28,8 @@ type Spec struct {
 
 	// Applicants has everybody above, if the Spec is from a cluster file.
 	Applicants []Applicant
+	// AllowsFewNodes says that the cluster file accepts the risks of fewer than five nodes.
+	AllowsFewNodes bool
 }
 
 // Federation is what the banks average, and the rules of their rounds.

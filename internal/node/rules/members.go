@@ -56,7 +56,7 @@ func (s *State) Shortfall() string {
 	}
 	if s.isLedgerCrowded() {
 		advice = append(advice, "No further round opens, because the receipts of the rounds that have not retired "+
-			"would fill the ledger: bring back or replace the nodes that are down, or retain fewer rounds, " +
+			"would fill the ledger: bring back or replace the nodes that are down, or retain fewer rounds, "+
 			"with --expire-now.")
 	}
 	if banks := s.banksIn(s.Newest + 1); banks < s.Settings.Quorum {

@@ -207,7 +207,7 @@ func (f *federation) administer(command string, args []string) string {
 	case "quorum": // BANKS
 		return f.order(policy.Instruction{Amend: &policy.Amendment{Quorum: new(int(number(0)))}})
 	case "retain": // ROUNDS, and then "now" to expire the others at once
-		a := policy.Amendment{RetainRounds: new(int(number(0))), ExpireNow: len(args) > 1}
+		a := policy.Amendment{RetainRounds: new(int(number(0))), ExpireNow: slices.Contains(args, "now")}
 		return f.order(policy.Instruction{Amend: &a})
 	case "as": // OPERATOR, who gives the orders from now on
 		f.operator = name
