@@ -41,6 +41,7 @@ test-python: python-package
 
 test-frameworks: python-frameworks
 	cd python && $(VENV)/bin/mypy src tests
+	.ci/type-check $(VENV)/bin/mypy
 	$(VENV)/bin/pytest -rfEs --numprocesses 4 --dist worksteal python/tests/frameworks
 
 example-fraud: python-frameworks
