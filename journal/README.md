@@ -16,6 +16,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [guides-as-tests](guides-as-tests.md) | the operators' guides, run as they are written, under load |
 | [own-calendar](own-calendar.md) | tests in which a certificate expires, without a race against the clock |
 | **The design** | |
+| [fault-model](fault-model.md) | which faults the promises cover, and why five nodes are the default |
 | [exactly-once](exactly-once.md) | why the sum is only a cache |
 | [ledger](ledger.md) | what etcd holds, and how nodes follow it |
 | [ledger-recovery](ledger-recovery.md) | a voter's recovery as a state machine, and its simulation |
