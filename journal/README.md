@@ -100,6 +100,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [python-package](python-package.md) | the package and its integrations |
 | [python-restarts](python-restarts.md) | a job that starts again, and batch normalization |
 | [python-training](python-training.md) | one source of initial weights, FedAdam without a server, and real data |
+| [untrained-model](untrained-model.md) | what Flower and FLARE may assume about a model, and what they must be told |
 | [administration](administration.md) | membership, rotation, backup |
 | [next-disk](next-disk.md) | when it is safe to take a disk away, and the banks' signatures as an ordinary file |
 | [default-terms](default-terms.md) | a largest portion of a third, least weights, and consent to a new bound |

@@ -29,7 +29,7 @@ def make_recipe(
     cluster: sealedsum.LocalCluster, statistics: str | None = "statistics", **options: Any
 ) -> SealedSumRecipe:
     return SealedSumRecipe(
-        initial="task:initial_state",
+        initial="task:initial_model",
         kit=str(cluster.kits[0].with_name("{site}")),
         statistics=statistics,
         min_clients=BANKS,

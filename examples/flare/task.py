@@ -16,11 +16,16 @@ def make_model() -> nn.Module:
     return nn.Sequential(OrderedDict(base=base, head=nn.Linear(16, 1)))
 
 
-def initial_state() -> dict[str, torch.Tensor]:
+def initial_model() -> nn.Module:
     """The untrained model, the same at every bank. Other threads may be using the global generator."""
-    generator = torch.Generator().manual_seed(0)
-    state = make_model().state_dict()
-    return {name: tensor.uniform_(-0.25, 0.25, generator=generator) for name, tensor in state.items()}
+    generator, model = torch.Generator().manual_seed(0), make_model()
+    for tensor in model.state_dict().values():
+        tensor.uniform_(-0.25, 0.25, generator=generator)
+    return model
+
+
+def initial_state() -> dict[str, torch.Tensor]:
+    return initial_model().state_dict()
 
 
 def load_data(bank: int) -> tuple[torch.Tensor, torch.Tensor]:

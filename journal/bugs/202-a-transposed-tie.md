@@ -1,6 +1,6 @@
 # Bug 202: In Flower and FLARE, a private view of a shared tensor overwrote every average
 
-Status: partly mended. If `initial` returns copies, a slice is noticed only after a round has published, and some views are not noticed at all.
+Status: mended, by [asking the model](#asking-the-model). The sections before that one describe checks of values, which have been removed.
 
 ## How it showed
 
@@ -69,3 +69,11 @@ A value now counts only where the shared tensor has left the average, since noth
 **Can a test fail by chance?** A second check ran that script again, and replayed the training of the tests in `test_slices_among_copies.py` with simulated noise. The threshold is 48 bits.
 The six cases that must be refused scored at least 220 in 200 runs each. Their first rounds, and 1,574 runs of the honest model, scored no evidence at all.
 The examples were not replayed. The threshold remains an estimate, and no proof that an honest script is never refused.
+
+## Asking the model
+
+No check of values can be both complete and safe, as the first round shows. Memory can: `initial` may now be the model, its bound `state_dict`, or a real `state_dict()`, and the exact test for shared memory sees every view in those.
+Any other mapping with a private tensor that could be trained is refused before training, unless the caller passes `untied=True`. `_slices.py` and the search for unknown ties are gone, with their 2 s for 100 million values and their false refusals.
+
+`test_a_view_is_refused_before_any_training` and `test_a_head_that_equals_the_base_is_no_view`, in `python/tests/frameworks/test_untrained_model.py`, run through both of Flower's APIs and FLARE.
+A caller who passes `untied=True` wrongly, or who replaces the entries of a `state_dict()` with copies, is believed. [The decision](../untrained-model.md) has the other options.

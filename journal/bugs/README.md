@@ -207,7 +207,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [199](199-long-whole-numbers.md) | `Statistics` rounded whole numbers above 2^53 | mended |
 | [200](200-a-burst-starves-the-ledger.md) | A burst at nodes that are short of processor time starves the ledger, and no bank gets a receipt | open |
 | [201](201-read-only-kits-and-other-formats.md) | Three small faults of read-only kits, and of kits of another format | mended |
-| [202](202-a-transposed-tie.md) | In Flower and FLARE, a private view of a shared tensor overwrote every average | partly mended |
+| [202](202-a-transposed-tie.md) | In Flower and FLARE, a private view of a shared tensor overwrote every average | mended |
 | [203](203-a-result-without-the-head.md) | A FLARE script that sent only its base lost its head in every round | mended |
 | [204](204-new-keys-cut-a-node-off.md) | New private keys cut a node with a read-only kit off the ledger for up to a minute | mended |
 | [205](205-a-full-stop-and-a-lost-renewal.md) | With read-only kits, a full stop and one lost disk stop the cluster for good | mended |
@@ -236,3 +236,6 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [228](228-small-moves-never-add-up.md) | Small moves never add up in a tensor that most banks keep exact | open |
 | [229](229-two-revocations-back-to-back.md) | Two revocations back to back stop a ledger of three voters | open |
 | [230](230-new-orders-on-an-old-chain.md) | A node with a disk from before a restore adds new orders to its old chain | open |
+| [231](231-ages-added-to-amounts.md) | `Statistics` added one bank's ages to another's amounts | mended |
+| [232](232-metrics-that-vanished.md) | Metrics vanished on their way to the framework's server | mended |
+| [233](233-layers-swapped-names.md) | A `NumPyClient`'s layers swapped names if `initial` came from a file | mended |

@@ -211,7 +211,8 @@ def flower_outlives_an_outage_and_its_server_gets_no_banks_own_numbers(f):
         f.order("suspend", "bank", "suspend", bank)
     add_model(f, "statistics", sealedsum.Statistics.layout())
     initial = {"base": np.zeros(PARAMETERS, np.float32), "head": np.zeros(1, np.float32)}
-    app, heads, heard = ClientApp(mods=[SealedSumMod(lambda: dict(initial), statistics="statistics")]), [], []
+    app = ClientApp(mods=[SealedSumMod(initial, untied=True, statistics="statistics")])
+    heads, heard = [], []
     losses = {1: 0.123456, 2: 0.345678, 3: 0.567891, 4: 0.789123}
 
     @app.train()
@@ -274,7 +275,7 @@ FLARE_JOB = """import sys
 from nvflare.recipe import SimEnv
 from sealedsum.flare import SealedSumRecipe
 if __name__ == "__main__":
-    recipe = SealedSumRecipe(initial="task:initial", kit="KITS/{site}", min_clients=4,
+    recipe = SealedSumRecipe(initial="task:initial", untied=True, kit="KITS/{site}", min_clients=4,
                              num_rounds=2, train_script="site_script.py")
     recipe.execute(SimEnv(clients=sys.argv[2:], workspace_root=sys.argv[1]))
 """

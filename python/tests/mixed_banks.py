@@ -21,6 +21,7 @@ from safetensors.numpy import load_file
 
 from sealedsum import Bank, NotPublished, Statistics, _command
 from sealedsum._site import Options, Task
+from sealedsum._untrained import Untrained
 
 Question = tuple[Callable[[Statistics, int], Any], Any, float, float]
 """What each bank calls, the exact answer, and the relative and the absolute error that it may have."""
@@ -72,7 +73,9 @@ class Banks:
     def begin(self, file: str, after: int) -> dict[str, Any]:
         """Begins a task, as Flower and FLARE do."""
         options = Options(shared=["*"], clip=True, max_lag=0, wait=self._wait, optimizer=None)
-        self._task = Task(self._trainer, load_file(file), after, options, restore=True)
+        self._task = Task(
+            self._trainer, Untrained(load_file(file), untied=True), after, options, restore=True
+        )
         return {"step": self._task.step, "tensors": {n: a.tolist() for n, a in self._task.model.items()}}
 
     def finish(self, file: str, weight: int) -> int:

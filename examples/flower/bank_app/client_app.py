@@ -6,7 +6,7 @@ from flwr.clientapp import ClientApp
 from bank_app import task
 from sealedsum.flower import SealedSumMod
 
-app = ClientApp(mods=[SealedSumMod(task.initial_state, statistics="statistics")])  # was: ClientApp()
+app = ClientApp(mods=[SealedSumMod(task.initial_model, statistics="statistics")])  # was: ClientApp()
 
 
 @app.train()

@@ -18,13 +18,18 @@ def add_instructions(content: RecordDict, category: str) -> None:
     content[f"{prefix}.config"] = content["config"]
 
 
+def is_result(content: RecordDict) -> bool:
+    """Whether a `NumPyClient` has answered, which knows no tensor's name."""
+    return "fitres.status" in content or "evaluateres.status" in content
+
+
 def translate_result(content: RecordDict, names: list[str], weight_key: str) -> RecordDict:
     """Returns a `NumPyClient`'s result in the form of the Message API, and any other as it is."""
+    if not is_result(content):
+        return content
     if "evaluateres.status" in content:
         evaluated = recorddict_to_evaluateres(content)
         return RecordDict({"metrics": _metrics(evaluated, weight_key, loss=evaluated.loss)})
-    if "fitres.status" not in content:
-        return content
     metrics = _metrics(recorddict_to_fitres(content, keep_input=True), weight_key)
     arrays = list(content.array_records["fitres.parameters"].values())
     if len(arrays) != len(names):

@@ -172,9 +172,8 @@ def _stack(parts: Sequence[Any], axis: Axis | None) -> Labelled:
 def _join(arrays: list[NDArray[Any]], axis: int) -> NDArray[Any]:
     if len({array.shape for array in arrays}) != 1:
         raise BadUpdate("a table needs columns of one length: fill the shorter ones with NaN")
-    if (
-        len({_times.KINDS.get(array.dtype.kind) for array in arrays}) > 1
-    ):  # NumPy would make a time of an int.
+    # NumPy would make a duration of a whole number.
+    if len({_times.KINDS.get(array.dtype.kind) for array in arrays}) > 1:
         raise BadUpdate(f"the columns are of different kinds. {_tensors.OF_TIMES}")
     stack: Any = np.ma.stack if any(map(np.ma.isMaskedArray, arrays)) else np.stack
     return _tensors.to_array(stack(arrays, axis))

@@ -49,7 +49,7 @@ def main(grid: Grid, context: Context) -> None:
 
 
 if __name__ == "__main__":
-    mod = SealedSumMod(task.initial_state, kits=sys.argv[1] or None, statistics="statistics")
+    mod = SealedSumMod(task.initial_model, kits=sys.argv[1] or None, statistics="statistics")
     client = ClientApp(client_fn, mods=[mod])
     resources: Any = {"init_args": {"num_cpus": 1}, "client_resources": {"num_cpus": 1, "num_gpus": 0}}
     run_simulation(server, client, num_supernodes=BANKS, backend_config=resources)

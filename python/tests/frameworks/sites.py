@@ -36,13 +36,19 @@ def run(
     script: Script,
     rounds: int = 1,
     names: Iterable[str] = (),
+    apart: bool = False,
     **options: Any,
 ) -> Model:
-    """Returns the server's metrics of the last round. A `NumPyClient` takes its arrays for these names."""
+    """Returns the server's metrics of the last round. A `NumPyClient` takes its arrays for these names.
+
+    Flower's nodes have one mod, as in its simulator. If they are apart, each task has its own, as it has in
+    a SuperNode, which starts a process for it.
+    """
     options = {"wait": PATIENCE_S} | options
     if route == "FLARE":
         return _run_flare(cluster, initial, script, rounds, options)
-    mods: list[Any] = [SealedSumMod(initial, **options)]
+    mod = SealedSumMod(initial, **options)
+    mods: list[Any] = [lambda *task: (SealedSumMod(initial, **options) if apart else mod)(*task)]
     if route == "NumPyClient":
         app = ClientApp(lambda context: _Client(context.node_id - 2, script, names).to_client(), mods=mods)
     else:

@@ -1,16 +1,21 @@
 """The FLARE example, in FLARE's simulator."""
 
+import os
 import pickle
 from pathlib import Path
+from typing import Any
 
+import numpy as np
 import pytest
 from nvflare.apis.dxo import from_shareable
 from nvflare.client.config import TransferType
+from nvflare.fuel.utils.constants import FrameworkType
 from nvflare.recipe import SimEnv
 
 import sealedsum
 from example_apps import load, plaintext_bases, plaintext_rounds
 from flare_spy import Spy
+from sealedsum.flare import SealedSumRecipe
 from support import assert_close
 
 pytestmark = pytest.mark.usefixtures("flare_ports")
@@ -70,3 +75,48 @@ def test_a_job_with_fedadam_from_pinned_weights(tmp_path: Path, monkeypatch: pyt
         recipe.execute(SimEnv(clients=[kit.name for kit in cluster.kits], workspace_root=str(tmp_path)))
         before, last = (cluster.banks()[0].fetch(example.ROUNDS + n, wait=60).tensors for n in (-1, 0))
     assert_close({name: last[f"fedadam/start/{name}"] for name in base}, adam.step(before)[0])
+
+
+TASK = """
+import torch
+
+def make():
+    model = torch.nn.Linear(2, 2, bias=False, dtype=torch.{dtype})
+    model.weight.data.zero_()
+    return model
+"""
+SCRIPT = """
+import nvflare.client as flare
+import numpy, torch
+import task_of_{dtype} as task
+
+flare.init()
+site, model = int(flare.get_site_name()[-1]), task.make()
+while flare.is_running():
+    given = flare.receive().params["weight"]
+    assert given.dtype == {given}, given.dtype
+    flare.send(flare.FLModel(params={{"weight": given + site}}, meta={{"NUM_STEPS_CURRENT_ROUND": 1}}))
+"""
+
+
+@pytest.mark.parametrize(
+    ("dtype", "given", "options"),
+    [
+        ("bfloat16", "torch.bfloat16", {}),
+        ("bfloat16", "torch.bfloat16", {"params_transfer_type": TransferType.DIFF}),
+        ("float16", "torch.float16", {"server_expected_format": "numpy"}),
+        ("float32", "numpy.float32", {"framework": FrameworkType.NUMPY}),
+    ],
+)
+def test_a_script_gets_the_kind_of_tensor_that_the_job_declares(
+    dtype: str, given: str, options: dict[str, Any], tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (tmp_path / f"task_of_{dtype}.py").write_text(TASK.format(dtype=dtype))
+    (script := tmp_path / "script.py").write_text(SCRIPT.format(dtype=dtype, given=given))
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), os.pathsep)
+    with sealedsum.local_cluster({"weight": np.zeros((2, 2))}, banks=2) as cluster:
+        kit, initial = str(cluster.kits[0].with_name("{site}")), f"task_of_{dtype}:make"
+        recipe = SealedSumRecipe(initial=initial, kit=kit, min_clients=2, train_script=str(script), **options)
+        recipe.execute(SimEnv(clients=[kit.name for kit in cluster.kits], workspace_root=f"{tmp_path}/work"))
+        assert_close(cluster.banks()[0].fetch(2, wait=60).tensors, {"weight": np.full((2, 2), 3)})

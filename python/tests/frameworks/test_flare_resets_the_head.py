@@ -19,7 +19,10 @@ def initial_state() -> dict[str, Any]:
 
 def head_given(kit: Path, job: str, after: int, simulator: Path | None = None) -> float:
     """Answers a task in a new context, as a site does that has just started, and adds 1 to its head."""
-    load, context = LoadBase(str(kit), f"{__name__}:initial_state", restore_head=False), FLContext()
+    load, context = (
+        LoadBase(str(kit), f"{__name__}:initial_state", restore_head=False, untied=True),
+        FLContext(),
+    )
     context.set_prop(ReservedKey.RUN_NUM, job)
     if simulator:
         workspace = SimpleNamespace(get_app_dir=lambda _: str(simulator))

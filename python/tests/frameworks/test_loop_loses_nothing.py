@@ -17,6 +17,7 @@ from sealedsum import Aggregate, Bank, CheckpointError, FedAdam, LocalCluster, S
 from sealedsum._last_update import LastUpdate
 from sealedsum._rounds import Rounds
 from sealedsum._site import Options, Task
+from sealedsum._untrained import Untrained
 from sealedsum._waiting import Deadline
 from sealedsum.torch import SharedBase
 from support import PATIENCE_S, command, eventually, restore
@@ -36,7 +37,8 @@ def train(model: nn.Module) -> int:
 
 def task(bank: Bank, after: int, optimizer: FedAdam | None = None) -> Task:
     options = Options(shared=None, clip=False, max_lag=0, wait=PATIENCE_S, optimizer=optimizer)
-    return Task(bank, ZEROS | {"head": np.zeros((), np.float32)}, after, options, restore=True)
+    initial = Untrained(ZEROS | {"head": np.zeros((), np.float32)}, untied=True, buffers=())
+    return Task(bank, initial, after, options, restore=True)
 
 
 def finish(task: Task) -> sealedsum.Receipt | None:

@@ -12,6 +12,7 @@ import sealedsum
 from sealedsum import LocalCluster
 from sealedsum._records import Model
 from sealedsum._site import Options, Task
+from sealedsum._untrained import Untrained
 from sealedsum.torch import SharedBase
 from support import PATIENCE_S, command, eventually
 
@@ -28,7 +29,7 @@ def reshape(cluster: LocalCluster, open_round: int, width: int, file: Path) -> N
 
 def task(cluster: LocalCluster, after: int, initial: Model) -> None:
     options = Options(shared=None, clip=False, max_lag=0, wait=PATIENCE_S, optimizer=None)
-    task = Task(cluster.banks()[0], initial, after, options, restore=True)
+    task = Task(cluster.banks()[0], Untrained(initial, untied=True), after, options, restore=True)
     assert task.submit({name: array + 1 for name, array in task.model.items()}, 1)
 
 
@@ -81,8 +82,16 @@ def test_a_task_that_comes_early_takes_no_added_tensor_for_private(open_round: i
         command("model", "reshape", "--kit", cluster.operator_kit, "default", tmp_path / "shape")
         for restore in True, False:
             with pytest.raises(sealedsum.BadUpdate, match='does not share "added" yet'):
-                Task(cluster.banks()[0], old | added, open_round - 1, options, restore=restore)
+                Task(
+                    cluster.banks()[0],
+                    Untrained(old | added, untied=True),
+                    open_round - 1,
+                    options,
+                    restore=restore,
+                )
         task(cluster, open_round - 1, old)
-        in_time = Task(cluster.banks()[0], old | added, open_round, options, restore=True)
+        in_time = Task(
+            cluster.banks()[0], Untrained(old | added, untied=True), open_round, options, restore=True
+        )
         assert in_time.model["head"].tolist() == [open_round] * 2
         assert in_time.submit(in_time.model, 1)

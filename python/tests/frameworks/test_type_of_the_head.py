@@ -8,6 +8,7 @@ import torch
 
 import sealedsum
 from sealedsum._site import Options, Task
+from sealedsum._untrained import Untrained
 from sealedsum.torch import SharedBase
 from support import PATIENCE_S
 
@@ -16,7 +17,7 @@ BASE = {"base": np.zeros(2, np.float32)}
 
 def task(bank: sealedsum.Bank, head: Any, *, restore: bool = True) -> Task:
     options = Options(shared=None, clip=False, max_lag=0, wait=PATIENCE_S, optimizer=None)
-    return Task(bank, BASE | {"head": head}, 0, options, restore=restore)
+    return Task(bank, Untrained(BASE | {"head": head}, untied=True), 0, options, restore=restore)
 
 
 def test_a_task_does_not_cut_the_head_down_to_the_type_in_initial() -> None:
