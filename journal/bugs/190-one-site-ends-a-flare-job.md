@@ -1,6 +1,6 @@
 # Bug 190: In FLARE, one site's failed task ended the whole job
 
-Status: partly mended. With `statistics=`, a site that sends no metrics holds the others up.
+Status: mended. The wait for a failed site's metrics was [removed last](#the-server-asks).
 
 ## How it showed
 
@@ -35,3 +35,13 @@ An independent check ran the tester's cases with `statistics=`. The jobs went on
 **The wait for a failed site's metrics remains.** It ends after `wait` and, by reading, comes again in each round for as long as the site fails. Before the fix such a job ended at once.
 The check made no attempt at a mend. A site that stopped waiting sooner would also give up on a slow one, and only the server knows the difference.
 `test_a_site_that_fails_before_it_has_metrics_keeps_nobody_waiting` is expected to fail.
+
+## The server asks
+
+Only the server knows that every site has answered or failed, so sites no longer wait for the averages inside their task. Each says in its answer that its metrics are in a sum. The aggregator then asks those sites,
+with one of FLARE's auxiliary messages, as the Flower strategy does. A site reads nothing of that message, and answers at once if the sum lacks its quorum.
+
+A second task with an executor of its own would have changed every job that is not built from the recipe. Ending the wait when the round of training publishes would not help where that round needs the failed site too.
+
+`test_a_site_that_fails_before_it_has_metrics_keeps_nobody_waiting` now runs a job in FLARE's simulator, with the default `wait` of an hour and a script that raises at one site.
+A site that falls silent between its answer and the server's question can still hold the server for up to an hour, as in Flower.

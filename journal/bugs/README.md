@@ -195,7 +195,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [187](187-the-open-round-after-a-reshape.md) | After a reshape, no Flower or FLARE app could complete the open round | mended |
 | [188](188-an-order-that-is-held-back.md) | A node that holds an order back has `publish` undo a reshape, or order a revoked bank's key | mended |
 | [189](189-a-reshape-believes-one-node.md) | `model reshape` takes the limits that it keeps from one node | mended |
-| [190](190-one-site-ends-a-flare-job.md) | In FLARE, one site's failed task ended the whole job | partly mended |
+| [190](190-one-site-ends-a-flare-job.md) | In FLARE, one site's failed task ended the whole job | mended |
 | [191](191-a-kept-node-has-the-old-founders.md) | A node that is kept for a restore goes on with the old founders | mended |
 | [192](192-two-processes-with-one-vote.md) | Two processes of one voter share its vote, and a round publishes twice | mended |
 | [193](193-a-superseded-node-says-it-is-ready.md) | A node that another process has superseded goes on as ready, and no bank gets a receipt | mended |

@@ -2,8 +2,8 @@
 
 import copy
 from collections.abc import Callable, Iterable
-from concurrent.futures import ThreadPoolExecutor
 from itertools import count
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -12,6 +12,7 @@ from flwr.client import NumPyClient
 from flwr.clientapp import ClientApp
 from flwr.supercore.task_identity import TaskIdentity
 from nvflare.apis.dxo import DXO, DataKind, MetaKey
+from nvflare.apis.fl_constant import ReservedKey
 from nvflare.apis.fl_context import FLContext
 from nvflare.app_common.abstract.fl_model import FLModel
 from nvflare.app_common.utils.fl_model_utils import FLModelUtils
@@ -94,9 +95,20 @@ def _run_flare(cluster: LocalCluster, initial: Any, script: Script, rounds: int,
     globals()[name := f"initial_{next(RUNS)}"] = initial
     if optimizer := options.pop("optimizer", None):
         options["fedadam"] = vars(optimizer)
-    sites = [(LoadBase(str(kit), f"{__name__}:{name}", **options), FLContext()) for kit in cluster.kits]
+    handlers: Model = {}
+
+    def context_of(site: str) -> FLContext:
+        context, engine = FLContext(), SimpleNamespace()
+        engine.register_aux_message_handler = lambda _, handler: handlers.setdefault(site, handler)
+        engine.send_aux_request = lambda asked, *_: {other: handlers[other]() for other in asked}
+        context.set_prop(ReservedKey.ENGINE, engine)
+        context.set_prop(ReservedKey.IDENTITY_NAME, site)
+        return context
+
+    load_path = f"{__name__}:{name}"
+    sites = [(LoadBase(str(kit), load_path, **options), context_of(kit.name)) for kit in cluster.kits]
     server, latest = ReceiptAggregator(), FLModel(params={ROUND: 0})
-    server.fl_ctx = FLContext()
+    server.fl_ctx = context_of("server")
 
     def answer(bank: int) -> FLModel:
         load, context = sites[bank]
@@ -108,8 +120,7 @@ def _run_flare(cluster: LocalCluster, initial: Any, script: Script, rounds: int,
 
     for _ in range(rounds):
         server.reset_stats()
-        with ThreadPoolExecutor(len(sites) if "statistics" in options else 1) as pool:
-            for result in list(pool.map(answer, range(len(sites)))):
-                server.accept_model(result)
+        for bank in range(len(sites)):
+            server.accept_model(answer(bank))
         latest = server.aggregate_model()
     return latest.metrics or {}

@@ -2,6 +2,7 @@
 
 import os
 import pickle
+import re
 from pathlib import Path
 from typing import Any
 
@@ -30,7 +31,9 @@ def test_training_matches_plaintext_and_the_server_sees_only_receipts(
     statistics = "statistics" if transfer == TransferType.FULL else None
     (seen := tmp_path / "seen").mkdir()
     with example.start_cluster() as cluster:
-        recipe = example.make_recipe(cluster, statistics=statistics, params_transfer_type=transfer)
+        recipe = example.make_recipe(
+            cluster, statistics=statistics, params_transfer_type=transfer, stop_cond="loss < 0"
+        )
         recipe.add_server_input_filter(Spy(str(seen)), tasks=["train"])
         recipe.add_server_output_filter(Spy(str(seen)), tasks=["train"])
         recipe.execute(SimEnv(clients=[kit.name for kit in cluster.kits], workspace_root=str(tmp_path)))
@@ -44,11 +47,15 @@ def test_training_matches_plaintext_and_the_server_sees_only_receipts(
     assert not any(b"numpy" in message or b"torch" in message for message in messages)
 
     # A site reports the loss of the model that it was given. The server must see only that of all the sites.
-    metas = [from_shareable(pickle.loads(message)).meta for message in messages]
-    losses = {round(meta["initial_metrics"]["loss"], 9) for meta in metas if meta.get("initial_metrics")}
+    answers = [
+        dxo for dxo in map(from_shareable, map(pickle.loads, messages)) if "sealedsum_receipt" in dxo.data
+    ]
+    assert not any("loss" in repr(answer.meta) for answer in answers)
+    logged = (tmp_path / "sealedsum/server/log.txt").read_text()  # `stop_cond` has FLARE log the metrics.
+    losses = [float(loss) for loss in re.findall(r"global metrics: {'loss': (.*)}", logged)]
     assert len(losses) == (example.ROUNDS if statistics else 0)
     if statistics:
-        assert sorted(losses)[:-1] == pytest.approx(sorted(loss for _, loss in expected[:-1]), abs=1e-4)
+        assert losses[1:] == pytest.approx([loss for _, loss in expected[:-1]], abs=1e-4)
 
 
 def test_a_second_job_continues_the_base_and_the_heads(

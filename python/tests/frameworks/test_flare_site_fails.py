@@ -1,18 +1,18 @@
 """Bug 190: a FLARE job goes on when one site's task fails."""
 
-import time
+import os
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pytest
-from nvflare.apis.dxo import DXO, DataKind, MetaKey
+from nvflare.apis.dxo import DXO, DataKind, MetaKey, from_shareable
 from nvflare.apis.fl_context import FLContext
 from nvflare.recipe import SimEnv
 
 import sealedsum
 from example_apps import load
-from sealedsum.flare import ROUND, LoadBase, SubmitBase
+from sealedsum.flare import AVERAGES, ROUND, LoadBase, SealedSumRecipe, SubmitBase
 from support import PATIENCE_S, command
 
 pytestmark = pytest.mark.usefixtures("flare_ports")
@@ -47,19 +47,12 @@ def test_a_site_whose_update_is_refused_keeps_nobody_waiting_for_its_metrics() -
         assert cluster.banks("statistics")[0].fetch(1, wait=PATIENCE_S).manifest.banks
 
 
-class HeldUp(Exception):
-    """A site has used up its `wait`."""
-
-
-def answer_a_task(kit: Path, wait: float) -> None:
-    load, context = LoadBase(str(kit), f"{__name__}:initial_state", wait=wait), FLContext()
-    load.statistics = "statistics"
+def answer_a_task(kit: Path) -> DXO:
+    """If the site waited for the other's metrics, it would be for longer than the test may take."""
+    load, context = LoadBase(str(kit), f"{__name__}:initial_state", statistics="statistics"), FLContext()
     load.process(DXO(DataKind.WEIGHTS, {ROUND: 0}).to_shareable(), context)
     trained = DXO(DataKind.WEIGHTS, initial_state(), {MetaKey.INITIAL_METRICS: {"loss": 0.5}})
-    started = time.monotonic()
-    SubmitBase().process(trained.to_shareable(), context)
-    if time.monotonic() - started >= wait:
-        raise HeldUp
+    return from_shareable(SubmitBase().process(trained.to_shareable(), context))
 
 
 def test_a_site_that_missed_the_first_sum_does_not_wait_for_later_ones() -> None:
@@ -69,12 +62,40 @@ def test_a_site_that_missed_the_first_sum_does_not_wait_for_later_ones() -> None
         first, late = cluster.banks("statistics")
         sealedsum.Statistics(first, round=1).sum([1])
         late.fetch(1, wait=PATIENCE_S)
-        answer_a_task(cluster.kits[1], PATIENCE_S)
+        assert AVERAGES not in answer_a_task(cluster.kits[1]).meta
 
 
-@pytest.mark.xfail(strict=True, raises=HeldUp, reason="bug 190")
-def test_a_site_that_fails_before_it_has_metrics_keeps_nobody_waiting() -> None:
-    """The second site's task fails before its script runs, so it does nothing here."""
-    with sealedsum.local_cluster(initial_state(), banks=2) as cluster:
+ONE_FAILS = """
+import nvflare.client as flare
+
+flare.init()
+site = int(flare.get_site_name()[-1])
+while flare.is_running():
+    given = flare.receive()
+    if site == 3:
+        raise RuntimeError("this site has no data today")
+    flare.send(flare.FLModel(params={"base": given.params["base"] + site}, metrics={"loss": site}))
+"""
+
+
+def test_a_site_that_fails_before_it_has_metrics_keeps_nobody_waiting(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The sum of the metrics needs all three sites, and `wait` is longer than the test may take."""
+    (tmp_path / "task_of_zeros.py").write_text("import numpy\ninitial = {'base': numpy.zeros(4, 'f4')}")
+    (script := tmp_path / "script.py").write_text(ONE_FAILS)
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), os.pathsep)
+    with sealedsum.local_cluster(initial_state(), banks=3) as cluster:
         cluster.add_model("statistics", sealedsum.Statistics.layout())
-        answer_a_task(cluster.kits[0], 20)
+        recipe = SealedSumRecipe(
+            initial="task_of_zeros:initial",
+            kit=str(cluster.kits[0].with_name("{site}")),
+            statistics="statistics",
+            min_clients=3,
+            num_rounds=1,
+            train_script=str(script),
+        )
+        recipe.execute(SimEnv(clients=[kit.name for kit in cluster.kits], workspace_root=f"{tmp_path}/work"))
+        assert [cluster.banks(model)[0].status().receipts for model in ("default", "statistics")] == [2, 2]
+    assert "the federation's metrics are missing" in "".join(map(Path.read_text, tmp_path.rglob("log.txt")))
