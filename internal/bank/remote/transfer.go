@@ -11,6 +11,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
+	"github.com/sealedsum/sealedsum/internal/shared/transport"
 )
 
 // maxDamaged is how often a piece or a shard may arrive damaged before the client
@@ -157,16 +158,23 @@ func (t *transfer) paced(
 		_, healthy := t.nodes.health(other)
 		return other != name && (healthy || t.hasDelivered(other) && !t.hasDelivered(name))
 	}
+	var observer transport.Observer
 	timeLeft := func() time.Duration {
 		now := t.env.Now()
 		left := max(t.pace.timeLeft(name, started, now, node.RoundTrip()), atLeast-now.Sub(started))
+		// A piece whose node says nothing is left to the transport, which is as quick to give up a node that has
+		// stopped, and can tell that from a freeze of the bank's link. After one, the piece gets as long again.
+		if !t.isDownload && observer.IsSilent() && now.Sub(started) >= lateUpload.least {
+			atLeast = max(atLeast, 2*now.Sub(started))
+			return lookAgain
+		}
 		if left <= 0 && !slices.ContainsFunc(replicas[:], isBetter) {
 			return timing.Retry
 		}
 		return left
 	}
 	t.pace.start(name, started)
-	err := t.unlessLate(ctx, timeLeft, func(ctx context.Context) error { return call(ctx, node) })
+	err := t.unlessLate(observer.Observe(ctx), timeLeft, func(ctx context.Context) error { return call(ctx, node) })
 	t.pace.end(name, started, t.env.Now(), err == nil)
 	switch {
 	case err == nil:

@@ -37,13 +37,13 @@ type servedCall struct {
 }
 
 type (
-	socketKey struct{}
-	callKey   struct{}
+	connKey struct{}
+	callKey struct{}
 )
 
 // ConnContext is for the http.Server of a listener from [Listen].
 func ConnContext(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, socketKey{}, socketOf(conn))
+	return context.WithValue(ctx, connKey{}, conn)
 }
 
 func socketOf(conn net.Conn) *batchingSocket {
@@ -63,13 +63,18 @@ func socketOf(conn net.Conn) *batchingSocket {
 // Serve passes a request to h, and remembers it meanwhile.
 func (all *Calls) Serve(h http.Handler, w http.ResponseWriter, r *http.Request) {
 	if name := r.Header.Get(headerCall); name != "" && len(name) <= maxCallName {
-		c := new(servedCall)
-		c.socket, _ = r.Context().Value(socketKey{}).(*batchingSocket)
+		conn, _ := r.Context().Value(connKey{}).(net.Conn)
+		c := &servedCall{socket: socketOf(conn)}
 		// net/http may repeat a request under the same name, and it is then the later one that counts.
 		all.byName.Store(name, c)
 		defer all.byName.CompareAndDelete(name, c)
 		r = r.WithContext(context.WithValue(r.Context(), callKey{}, c))
 		r.Body = servedBody{r.Body, c}
+		if c.socket != nil && r.Header.Get(headerHeartbeat) == "1" {
+			beating := startHeartbeat(w, conn, c)
+			defer beating.stop()
+			w = beating
+		}
 	}
 	h.ServeHTTP(w, r)
 }
@@ -96,14 +101,17 @@ func Answering(r *http.Request) {
 // can ask after another's call.
 func (all *Calls) AnswerPing(w http.ResponseWriter, r *http.Request) {
 	found, _ := all.byName.Load(r.Header.Get(headerAskAfter))
-	switch c, ok := found.(*servedCall); {
-	case !ok || c.isAnswering.Load():
-	case c.isReading.Load() && c.socket != nil:
-		w.Header().Set(headerCallState, strconv.FormatInt(c.socket.reads.Load(), 10))
-	default:
-		w.Header().Set(headerCallState, working)
+	if c, ok := found.(*servedCall); ok && !c.isAnswering.Load() {
+		w.Header().Set(headerCallState, c.state())
 	}
 	w.WriteHeader(http.StatusNoContent)
+}
+
+func (c *servedCall) state() string {
+	if c.isReading.Load() && c.socket != nil {
+		return strconv.FormatInt(c.socket.reads.Load(), 10)
+	}
+	return working
 }
 
 // askAfter returns the state of a call. It is taken to be working unless the node says otherwise.

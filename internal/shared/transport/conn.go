@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
@@ -69,7 +70,7 @@ func (c *Conn) ping(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.latencies.note(c.node, time.Since(start))
+	c.latencies.notePing(c.node, time.Since(start))
 	c.heard()
 	return resp.Body.Close()
 }
@@ -90,6 +91,9 @@ type Request struct {
 // that has stopped, but not on one that is only slow.
 func (c *Conn) Do(ctx context.Context, r Request, read func(*http.Response) error) error {
 	c.unused.Store(false)
+	if o, ok := ctx.Value(observerKey{}).(*Observer); ok {
+		o.conn.Store(c)
+	}
 	ctx, watch := c.liveness.watch(ctx, r.Quiet)
 	defer watch.stop()
 	err := c.do(ctx, r, watch, read)
@@ -108,15 +112,29 @@ func (c *Conn) Do(ctx context.Context, r Request, read func(*http.Response) erro
 }
 
 func (c *Conn) do(ctx context.Context, r Request, watch *watchdog, read func(*http.Response) error) error {
+	var size int64
+	for _, part := range r.Body {
+		size += int64(len(part))
+	}
 	// The end of a handshake is a sign of life, and saves a ping and the handshake that it would need.
 	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
 		watch.socket.Store(socketOf(got.Conn))
 		if !got.Reused {
 			watch.progress()
+			c.heard()
+		}
+		if size >= leastBatchBytes {
+			dropUnsentOnClose(socketOf(got.Conn))
 		}
 	}}
-	if r.Interim != nil {
-		trace.Got1xxResponse = func(_ int, h textproto.MIMEHeader) error { r.Interim(http.Header(h)); return nil }
+	trace.Got1xxResponse = func(_ int, h textproto.MIMEHeader) error {
+		c.heard()
+		if r.Interim != nil {
+			r.Interim(http.Header(h))
+		} else if state := h.Get(headerCallState); state != "" && state != working {
+			watch.progress()
+		}
+		return nil
 	}
 	req, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, trace), r.Method, c.url+r.Path, nil)
 	if err != nil {
@@ -126,13 +144,14 @@ func (c *Conn) do(ctx context.Context, r Request, watch *watchdog, read func(*ht
 		req.Header = r.Header.Clone()
 	}
 	req.Header.Set(headerCall, watch.name)
+	if r.Quiet == 0 && r.Interim == nil {
+		req.Header.Set(headerHeartbeat, "1")
+	}
 	// Every call is safe to repeat. Saying so lets net/http resend one that met
 	// a pooled connection which the node had already closed.
 	req.Header["Idempotency-Key"] = nil
-	for _, part := range r.Body {
-		req.ContentLength += int64(len(part))
-	}
-	if req.ContentLength > 0 {
+	if size > 0 {
+		req.ContentLength = size
 		body := &borrowedBody{watch: watch}
 		defer body.end()
 		req.GetBody = func() (io.ReadCloser, error) { return body.reader(r.Body), nil }
@@ -150,6 +169,17 @@ func (c *Conn) do(ctx context.Context, r Request, watch *watchdog, read func(*ht
 	}
 	resp.Body = progressReader{resp.Body, watch}
 	return read(resp)
+}
+
+// dropUnsentOnClose keeps the kernel from sending the rest of a call that was given up,
+// which would fill the link for the calls that take its place.
+func dropUnsentOnClose(s *batchingSocket) {
+	if s == nil {
+		return
+	}
+	if socket, ok := s.Conn.(*net.TCPConn); ok {
+		_ = socket.SetLinger(0) // It fails only on a closed socket.
+	}
 }
 
 // borrowedBody cuts net/http off from the caller's bytes when the call ends. It
@@ -208,5 +238,33 @@ type progressReader struct {
 
 func (r progressReader) Read(p []byte) (int, error) {
 	r.watch.progress()
-	return r.ReadCloser.Read(p)
+	n, err := r.ReadCloser.Read(p)
+	if n > 0 {
+		r.watch.liveness.heard()
+	}
+	return n, err
+}
+
+// Observer lets the maker of a call see how its node is doing. The zero value is ready to use.
+type Observer struct{ conn atomic.Pointer[Conn] }
+
+type observerKey struct{}
+
+// Observe returns the context for the call.
+func (o *Observer) Observe(ctx context.Context) context.Context {
+	return context.WithValue(ctx, observerKey{}, o)
+}
+
+// IsSilent reports whether the node has just said nothing, in this call or any other. One that is only slow does.
+func (o *Observer) IsSilent() bool {
+	c := o.conn.Load()
+	return c != nil && !c.liveness.wasJustHeard()
+}
+
+// RoundTrip is [Conn.RoundTrip], or 0 if no call has begun.
+func (o *Observer) RoundTrip() time.Duration {
+	if c := o.conn.Load(); c != nil {
+		return c.RoundTrip()
+	}
+	return 0
 }

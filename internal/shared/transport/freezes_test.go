@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
@@ -95,9 +94,6 @@ func TestAPieceCrossesALinkThatFreezesWhileOneNodeOfThreeIsDead(t *testing.T) {
 
 func TestAPieceCrossesALinkThatFreezesForTwelveSeconds(t *testing.T) {
 	t.Parallel()
-	if knownbug.Stands(t, "bug 115", `must be sent again: .*the node has stopped answering`) {
-		return
-	}
 	sendPieceThrough(t, 12*time.Second)
 }
 
@@ -221,6 +217,51 @@ func TestAnAnswerFromBeforeAFreezeDoesNotShowThatTheLinkWorks(t *testing.T) {
 		})
 		if err := conns[2].Do(t.Context(), Request{Method: http.MethodPut, Path: "/"}, ignore); err != nil {
 			t.Errorf("the piece must be sent again: %v", err)
+		}
+	})
+}
+
+// longFreeze stands still for a while from the first second on. A piece then needs one more of TCP's pauses.
+type longFreeze struct {
+	since  time.Time
+	freeze time.Duration
+}
+
+func (l longFreeze) RoundTrip(r *http.Request) (*http.Response, error) {
+	due := time.Since(l.since)
+	if r.Method == http.MethodPut || due >= time.Second/2 {
+		due = max(due, time.Second+l.freeze)
+		if r.URL.Hostname() == "c" {
+			due = max(due, time.Second+l.freeze*3/2)
+		}
+	}
+	if !clock.Sleep(r.Context(), due-time.Since(l.since)) {
+		return nil, r.Context().Err()
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+}
+
+func TestAPieceOutlastsALongFreezeAfterWhichItsNodeIsHeardLast(t *testing.T) {
+	t.Parallel()
+	for _, freeze := range []time.Duration{4 * time.Second, 11 * time.Second, 25 * time.Second} {
+		sendPieceOver(t, func() http.RoundTripper { return longFreeze{time.Now(), freeze} })
+	}
+}
+
+func TestACallEndsEvenIfNoNodeEverAnswers(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute) // for the last ping to end
+		paused := pausedNodes("abc")
+		dialer := Dialer{Wrap: func(http.RoundTripper) http.RoundTripper { return &paused }}
+		var conn *Conn
+		for _, node := range []string{"a", "b", "c"} {
+			conn = dialer.Dial("https://"+node+":1", &tls.Config{ServerName: node})
+		}
+		start := time.Now()
+		err := conn.Do(t.Context(), Request{Method: http.MethodGet, Path: "/"}, nil)
+		if took := time.Since(start); !errors.Is(err, errStopped) || took > maxFreeze+timing.ProbeTimeout {
+			t.Errorf("the call ended after %v: %v", took, err)
 		}
 	})
 }

@@ -18,6 +18,8 @@ type latencies struct {
 	// quickestConnect is the network's own delay, because the node's kernel answers a
 	// TCP handshake however busy the node is.
 	quickestConnect time.Duration
+	// pings has each node's last two, the later one first.
+	pings map[string][2]sample
 }
 
 func (l *latencies) noteConnect(took time.Duration) {
@@ -49,8 +51,19 @@ func (l *latencies) note(node string, took time.Duration) {
 	l.samples[node] = sample{took, time.Now()}
 }
 
-// expected is how long a node may take to answer a ping: as long as it last
-// did, or as two nodes lately have. One slow node says nothing about the rest.
+// notePing is note for a ping, which a later handshake does not wipe out: a full link may let that pass first.
+func (l *latencies) notePing(node string, took time.Duration) {
+	l.note(node, took)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.pings == nil {
+		l.pings = map[string][2]sample{}
+	}
+	l.pings[node] = [2]sample{{took, time.Now()}, l.pings[node][0]}
+}
+
+// expected is how long a node may take to answer a ping: as long as its last word took, or both its last
+// pings, or as two nodes lately have. One slow node says nothing about the rest, nor one pause about a link.
 func (l *latencies) expected(node string) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -60,5 +73,9 @@ func (l *latencies) expected(node string) time.Duration {
 			slowest, second = max(slowest, s.took), max(second, min(slowest, s.took))
 		}
 	}
-	return max(second, l.samples[node].took)
+	expected := max(second, l.samples[node].took)
+	if pings := l.pings[node]; time.Since(pings[0].at) < latencyMemory {
+		expected = max(expected, min(pings[0].took, pings[1].took))
+	}
+	return expected
 }

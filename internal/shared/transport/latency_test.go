@@ -31,7 +31,7 @@ func TestASlowNodeIsBelievedDeadOnlyIfOthersAreQuick(t *testing.T) {
 					ping:     func(context.Context) error { time.Sleep(slow); return nil },
 					expected: func() time.Duration { return seen.expected("a") },
 				}
-				if got := l.alive(); got != c.alive {
+				if got := l.alive(t.Context()); got != c.alive {
 					t.Errorf("alive is %v, want %v", got, c.alive)
 				}
 				time.Sleep(slow) // for the ping to end

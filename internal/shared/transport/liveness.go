@@ -8,18 +8,21 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // No timeout can tell a paused node from a busy one: under overload an honest
-// answer takes many seconds. So a call that has gone silent pings the node on
-// another connection, and is given up only if the ping fails too.
+// answer takes many seconds. So a node that is slow to answer says that it is still there (heartbeat.go).
+// A call that hears nothing pings it on another connection, and is given up only if the ping fails too.
 const (
 	// With this, a paused node costs each bank about 2 s, once (journal/stopped-or-slow.md).
 	silenceBeforePing = 700 * time.Millisecond
 	// A node that has stopped is given up after one ProbeTimeout in all.
 	minPingTimeout = timing.ProbeTimeout - silenceBeforePing
 	maxPingTimeout = 10 * time.Second
+	// thaw is the part of that time which is left once other nodes have shown that the caller's link works.
+	thaw = minPingTimeout / 2
 	// maxSilence ends a call that its node never finishes. calls.go ends one whose connection is lost.
 	maxSilence = 2 * timing.Stall
 )
@@ -37,19 +40,32 @@ type liveness struct {
 	// expected is how long a ping may take without meaning anything.
 	expected func() time.Duration
 	// awaitUplink, if set, returns when the caller's own link is no longer a likely cause of a late ping.
-	awaitUplink func(ping <-chan struct{})
+	// It says for how long that link stood still.
+	awaitUplink func(context.Context) time.Duration
 
 	mu       sync.Mutex
 	failed   bool
-	pinging  chan struct{} // closed when the ping under way has ended
+	pinging  *ping // nil unless one is under way
 	pingedAt time.Time
-	heardAt  time.Time // of the last answer to any call
+	heardAt  time.Time     // of the last word in any call
+	nextWord chan struct{} // if not nil, it is closed at the next
+}
+
+type ping struct {
+	done chan struct{}
+	err  error
+	// isUnanswered tells a ping that ran out of time from one that was refused.
+	isUnanswered bool
 }
 
 func (l *liveness) heard() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.heardAt = time.Now()
+	l.heardAt, l.failed = time.Now(), false
+	if l.nextWord != nil {
+		close(l.nextWord)
+		l.nextWord = nil
+	}
 }
 
 func (l *liveness) fail() {
@@ -76,56 +92,84 @@ func (l *liveness) suspect() bool {
 }
 
 // startPing pings the node unless a ping is under way. The caller holds l.mu.
-func (l *liveness) startPing() <-chan struct{} {
+func (l *liveness) startPing() *ping {
 	if l.pinging != nil {
 		return l.pinging
 	}
-	done := make(chan struct{})
-	l.pinging = done
+	p, began := &ping{done: make(chan struct{})}, time.Now()
+	l.pinging = p
 	go func() {
-		defer close(done)
+		defer close(p.done)
 		ctx, cancel := context.WithTimeout(context.Background(), maxPingTimeout)
 		defer cancel()
-		err := l.ping(ctx)
+		p.err = l.ping(ctx)
+		p.isUnanswered = ctx.Err() != nil
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.pinging, l.pingedAt, l.failed = nil, time.Now(), err != nil
+		l.pinging, l.pingedAt, l.failed = nil, time.Now(), p.err != nil && !l.heardAt.After(began)
 	}()
-	return done
+	return p
 }
 
-// alive reports whether the node has just answered, or answers a ping. Where
-// pings are slow, it sends fewer and waits longer.
-func (l *liveness) alive() bool {
-	expected := l.expected()
-	l.mu.Lock()
-	if !l.failed && time.Since(l.heardAt) < max(silenceBeforePing, expected) {
+// answers pings the node until it says anything, on any connection. It is false if a ping is refused, or ctx ends.
+func (l *liveness) answers(ctx context.Context) bool {
+	for ctx.Err() == nil {
+		l.mu.Lock()
+		if l.nextWord == nil {
+			l.nextWord = make(chan struct{})
+		}
+		word, p := l.nextWord, l.startPing()
 		l.mu.Unlock()
-		return true
-	}
-	done, timeout := l.startPing(), min(max(4*expected, minPingTimeout), maxPingTimeout)
-	l.mu.Unlock()
-	isLateAfter := func(wait time.Duration) bool {
 		select {
-		case <-done:
-			return false
-		case <-time.After(wait):
+		case <-word:
 			return true
+		case <-ctx.Done():
+		case <-p.done:
+			if !p.isUnanswered {
+				return !l.hasFailed()
+			}
 		}
 	}
-	const thaw = minPingTimeout / 2 // what the ping is still given once the link is seen to work
-	if isLateAfter(timeout - thaw) {
-		if l.awaitUplink != nil {
-			l.awaitUplink(done)
-		}
-		// Other nodes may have shown meanwhile that everything is slow.
-		if isLateAfter(thaw) && isLateAfter(min(4*l.expected(), maxPingTimeout)-timeout) {
-			l.fail()
-		}
-	}
+	return false
+}
+
+// wasJustHeard is true while there is no reason for a ping. Where pings are slow, that lasts longer.
+func (l *liveness) wasJustHeard() bool {
+	recently := max(silenceBeforePing, l.expected())
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return !l.failed
+	return !l.failed && time.Since(l.heardAt) < recently
+}
+
+// alive reports whether the node has just been heard, or answers a ping. Where pings are slow, it waits
+// longer. For as long as the call lasts, it also waits for the caller's own link.
+func (l *liveness) alive(call context.Context) bool {
+	if l.wasJustHeard() {
+		return true
+	}
+	asking, stop := context.WithCancel(context.Background())
+	defer stop()
+	answer := make(chan bool, 1)
+	go func() { answer <- l.answers(asking); stop() }()
+
+	began := time.Now()
+	patience := func() time.Duration { return min(max(4*l.expected(), minPingTimeout), maxPingTimeout) }
+	var frozen time.Duration
+	if clock.Sleep(asking, patience()-thaw) && l.awaitUplink != nil {
+		waiting, cancel := context.WithCancel(call)
+		context.AfterFunc(asking, cancel)
+		frozen = l.awaitUplink(waiting)
+	}
+	// After a freeze each connection goes on only when TCP next repeats a packet, which can take as long again.
+	clock.Sleep(asking, max(thaw, frozen))
+	// Other nodes may have shown meanwhile that everything is slow.
+	clock.Sleep(asking, patience()-time.Since(began))
+	stop()
+	isAlive := <-answer
+	if !isAlive {
+		l.fail()
+	}
+	return isAlive
 }
 
 // watchdog cancels one call if it stops making progress.
@@ -164,7 +208,7 @@ func (w *watchdog) run(quiet time.Duration) {
 		case time.Since(movedAt) > maxSilence:
 			w.cancel(errSilent)
 		case time.Since(movedAt) < max(silenceBeforePing, min(w.liveness.expected(), maxPingTimeout)):
-		case !w.liveness.alive() && w.moves.Load() == seen:
+		case !w.liveness.alive(w.ctx) && w.moves.Load() == seen:
 			w.cancel(errStopped)
 		case time.Since(movedAt) >= silenceBeforeAsking && !w.isAsking.Swap(true):
 			go w.askUntilLost(seen)

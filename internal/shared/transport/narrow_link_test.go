@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
@@ -56,9 +55,6 @@ func copyForTenMinutes(t *testing.T, handshake time.Duration) (err error) {
 
 func TestACopyCrossesACrowdedLinkOnWhichHandshakesAreQuick(t *testing.T) {
 	t.Parallel()
-	if knownbug.Stands(t, "bug 137", `no copy has arrived in ten minutes: .*the node has stopped answering`) {
-		return
-	}
 	if err := copyForTenMinutes(t, 3*time.Second); err != nil {
 		t.Fatalf("it fails even where a handshake is as slow as a ping: %v", err)
 	}

@@ -1,24 +1,36 @@
 package transport
 
 import (
+	"context"
 	"slices"
 	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // uplink tells a silent node from a caller's own link that stands still, behind which every node is silent.
 // It is shared by the Conns of one Dialer. A node has a Dialer for each peer, so it never waits here.
 type uplink struct {
 	mu    sync.Mutex
-	nodes []*Conn // at most uplinkNodes, the one that answered last first
+	nodes []*Conn // at most UplinkNodes, the one that answered last first
 }
 
-const uplinkNodes = 8
+const (
+	// UplinkNodes is how many nodes a caller should dial, so that it can tell their silence from its own link's.
+	UplinkNodes = 8
+	// So many of them are asked at once, and the rest after askAllAfter.
+	firstAsked, askAllAfter = 2, 8 * time.Second
+	// maxFreeze is the longest wait for the link. By then a node has closed the connection.
+	maxFreeze = timing.Stall
+)
 
 // add makes c one of those that can be asked, if there is room.
 func (u *uplink) add(c *Conn) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if len(u.nodes) < uplinkNodes && !slices.ContainsFunc(u.nodes, c.hasSameNode) {
+	if len(u.nodes) < UplinkNodes && !slices.ContainsFunc(u.nodes, c.hasSameNode) {
 		u.nodes = append(u.nodes, c)
 	}
 }
@@ -27,15 +39,17 @@ func (u *uplink) heard(c *Conn) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.nodes = slices.Insert(slices.DeleteFunc(u.nodes, c.hasSameNode), 0, c)
-	u.nodes = u.nodes[:min(len(u.nodes), uplinkNodes)]
+	u.nodes = u.nodes[:min(len(u.nodes), UplinkNodes)]
 }
 
 func (c *Conn) hasSameNode(other *Conn) bool { return c.node == other.node }
 
-// await is for a ping to c that is late. Any answer so far may be from before a freeze, so it pings two others, and
-// returns when either answers, both have failed, or the ping to c ends. It takes two, because one more node
-// may well have stopped. One of the two must be a node that has not failed, and the other may be back.
-func (u *uplink) await(c *Conn, ping <-chan struct{}) {
+// await is for a ping to c that is late. Any answer so far may be from before a freeze, so it pings other nodes. It
+// returns when one answers, with the time that that took. While none does, a call has nowhere better to go.
+//
+// It begins with two, because one more node may well have stopped, and because each ping may need a handshake.
+// One of the two must be a node that has not failed, and the other may be back.
+func (u *uplink) await(ctx context.Context, c *Conn) (frozen time.Duration) {
 	u.mu.Lock()
 	others := slices.DeleteFunc(slices.Clone(u.nodes), c.hasSameNode)
 	u.mu.Unlock()
@@ -48,28 +62,32 @@ func (u *uplink) await(c *Conn, ping <-chan struct{}) {
 			sound = append(sound, l)
 		}
 	}
-	if len(sound) == 0 || len(others) < 2 {
-		return
+	if len(sound) == 0 || len(others) < firstAsked {
+		return 0
 	}
-	start := func(l *liveness) <-chan struct{} {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		return l.startPing()
+	ctx, cancel := context.WithTimeout(ctx, maxFreeze)
+	defer cancel()
+	answered, refused := make(chan time.Duration, len(others)), make(chan struct{}, len(others))
+	for i, l := range append(sound, failed...) {
+		go func() {
+			if i >= firstAsked && !clock.Sleep(ctx, askAllAfter) {
+				return
+			}
+			began := time.Now()
+			if l.answers(ctx) {
+				answered <- time.Since(began)
+			} else if i < firstAsked {
+				refused <- struct{}{}
+			}
+		}()
 	}
-	asked := append(sound, failed...)
-	// A ping that fails says nothing about the link, since a proxy or a resolver on this side may have refused it.
-	for first, second := start(asked[0]), start(asked[1]); first != nil || second != nil; {
-		var ended *liveness
+	// One refusal says nothing about the link, since a proxy or a resolver on this side may have given it.
+	for range firstAsked {
 		select {
-		case <-ping:
-			return
-		case <-first:
-			first, ended = nil, asked[0]
-		case <-second:
-			second, ended = nil, asked[1]
-		}
-		if !ended.hasFailed() {
-			return
+		case frozen = <-answered:
+			return frozen
+		case <-refused:
 		}
 	}
+	return 0
 }

@@ -1,0 +1,81 @@
+package transport
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+)
+
+// A kernel takes a whole piece at once, so its sender cannot see it cross a full link, and a ping would have to
+// cross that link too. So the node tells a caller who asks for it the state of the call, in an interim answer on the
+// call's own connection, until the real answer begins. A node that is paused says nothing (journal/budget.md).
+const (
+	headerHeartbeat = "Sealedsum-Heartbeat"
+	// heartbeatEvery leaves a beat some time on the way before its caller would ping.
+	heartbeatEvery = silenceBeforePing - 300*time.Millisecond
+)
+
+// heartbeat writes straight to the connection, because a ResponseWriter belongs to the handler's goroutine.
+// It stands between the two only to stop before the handler writes.
+type heartbeat struct {
+	http.ResponseWriter
+	conn io.Writer
+	call *servedCall
+
+	mu    sync.Mutex
+	timer *time.Timer // nil once it has stopped
+	last  string
+}
+
+func startHeartbeat(w http.ResponseWriter, conn io.Writer, call *servedCall) *heartbeat {
+	h := &heartbeat{ResponseWriter: w, conn: conn, call: call}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.timer = time.AfterFunc(heartbeatEvery, h.beat)
+	return h
+}
+
+// beat says nothing while the node waits for a body of which no more has come. That call may be lost.
+func (h *heartbeat) beat() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.timer == nil {
+		return
+	}
+	if state := h.call.state(); state == working || state != h.last {
+		h.last = state
+		if _, err := fmt.Fprintf(h.conn, "HTTP/1.1 102 Processing\r\n%s: %s\r\n\r\n", headerCallState, state); err != nil {
+			return
+		}
+	}
+	h.timer.Reset(heartbeatEvery)
+}
+
+func (h *heartbeat) stop() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.timer != nil {
+		h.timer.Stop()
+		h.timer = nil
+	}
+}
+
+func (h *heartbeat) WriteHeader(status int) {
+	h.stop()
+	h.ResponseWriter.WriteHeader(status)
+}
+
+func (h *heartbeat) Write(p []byte) (int, error) {
+	h.stop()
+	return h.ResponseWriter.Write(p)
+}
+
+// FlushError and Unwrap are for http.ResponseController.
+func (h *heartbeat) FlushError() error {
+	h.stop()
+	return http.NewResponseController(h.ResponseWriter).Flush()
+}
+
+func (h *heartbeat) Unwrap() http.ResponseWriter { return h.ResponseWriter }
