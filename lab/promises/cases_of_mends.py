@@ -230,8 +230,14 @@ def a_bank_that_has_accepted_key_holders_uploads_nothing_without_them(f):
 
 
 @case("Q10 Q5", nodes=5, profile="standard", proxied=True)
-def a_bank_whose_link_freezes_sends_little_twice(f):
-    """The mended part of bug 115: 100 kB/s, and still for 3 s in every 8."""
+def a_bank_whose_link_freezes_for_long_sends_little_twice(f):
+    """Bug 115: still for 13 s in every 20."""
+    a_bank_whose_link_freezes_sends_little_twice(f, (13, 20))
+
+
+@case("Q10 Q5", nodes=5, profile="standard", proxied=True)
+def a_bank_whose_link_freezes_sends_little_twice(f, freezes=(3, 8)):
+    """Bug 115: 100 kB/s, and still for 3 s in every 8."""
     f.settle()
     f.order(
         "settings", "settings", "--quorum", len(BANKS)
@@ -240,7 +246,7 @@ def a_bank_whose_link_freezes_sends_little_twice(f):
     whole, slow = f.proxy.sent[BANKS[0]], BANKS[:QUORUM]
     f.wait(lambda status: status["open_round"] == 2)
     f.proxy.sent.clear()
-    f.proxy.speeds, f.proxy.freezes = dict.fromkeys(slow, 100_000), (3, 8)
+    f.proxy.speeds, f.proxy.freezes = dict.fromkeys(slow, 100_000), freezes
     with ThreadPoolExecutor() as pool:
         codes = set(pool.map(lambda bank: f.submit(bank, 2, retry="2m")["code"], slow))
     most = max(f.proxy.sent[bank] for bank in slow) / whole

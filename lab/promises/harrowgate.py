@@ -211,6 +211,21 @@ def nodes_that_cannot_keep_up_say_so_and_hold_no_straggler_back(f):
     judge_burst(f, deadline, stragglers, *outcome)
 
 
+TWENTY = {bank: CAPS[bank] for bank in RANKED[:20]}
+
+
+@case("Q10", nodes=5, proxied=True, edit=lambda text: federation(text, TWENTY, FEW_SIZE, 20))
+def uploads_finish_behind_narrow_links_between_nodes(f):
+    """Bug 137. One copy of everything needs 32 s, and the round waits for every bank."""
+    f.settle()
+    f.peer_speed = 250_000
+    f.rewire()
+    _, _, ends = play(f, 1, dict.fromkeys(TWENTY, 0), {}, lambda: None, TWENTY, FEW_SIZE)
+    print(f"  the first receipt came after {ends[0]:.0f} s, and the last after {ends[-1]:.0f} s")
+    expect(len(ends) == len(TWENTY) and ends[-1] < 2 * 32, f"{len(ends)} banks needed {ends[-1]:.0f} s")
+    f.nobody_exited()
+
+
 @contextlib.contextmanager
 def starved(f):
     """Have all the nodes share one core with twenty busy processes."""

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
@@ -60,8 +61,8 @@ type Config struct {
 	// DiskHealth, if set, is kept together with the other models on the disk, so that
 	// a write which fails for any of them makes the node unfit.
 	DiskHealth *DiskHealth
-	// Late, if set, is told of each node that is slow to send a file.
-	Late func(round.NodeName)
+	// Pace, if set, says when a node is slow to send a file.
+	Pace *peers.Pace
 	// MayStore, if set, says whether this model may take so many of the disk's free bytes.
 	MayStore func(bytes, free int64) bool
 	Log      *slog.Logger
@@ -105,7 +106,7 @@ func New(c Config) *Store {
 		fetcher: &fetcher{
 			self:        c.Self,
 			peers:       c.Peers,
-			late:        c.Late,
+			pace:        c.Pace,
 			slots:       make(chan struct{}, maxFetches),
 			overtakenAt: map[round.NodeName]time.Time{},
 		},

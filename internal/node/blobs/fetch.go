@@ -17,7 +17,7 @@ import (
 const (
 	// maxFetches bounds repair traffic, which competes with the banks'.
 	maxFetches = 8
-	// lateAfter is how long one node may take before the next is asked as well.
+	// lateAfter is the least that one node may take before the next is asked as well.
 	lateAfter = 750 * time.Millisecond
 	// overtakenMemory is how long a node is asked last after another, or the timeout, has overtaken it.
 	overtakenMemory = time.Minute
@@ -27,7 +27,7 @@ const (
 type fetcher struct {
 	self  round.NodeName
 	peers Peers
-	late  func(round.NodeName) // may be nil
+	pace  *peers.Pace // may be nil
 	slots chan struct{}
 
 	mu          sync.Mutex
@@ -76,13 +76,24 @@ type request = peers.Call[[]byte]
 func (x *fetcher) askInTurn(
 	ctx context.Context, state *rules.State, names []round.NodeName, f File, ask request,
 ) ([]byte, error) {
-	hedge := peers.Hedge{LateAfter: lateAfter, AtOnce: 2, Late: x.late, Overtaken: x.noteOvertaken}
+	hedge := peers.Hedge{LateAfter: lateAfter, Pace: x.pace, AtOnce: 2, Overtaken: x.noteOvertaken}
+	if r := state.Rounds[f.Round]; r != nil && !f.hasChecksum() {
+		hedge.Bytes = shardBytes(r, f.Index)
+	}
 	data, err := peers.First(ctx, hedge, x.responsiveFirst(state, names),
 		func(ctx context.Context, peer round.Node) ([]byte, error) { return x.fetchFrom(ctx, peer, ask) })
 	if err != nil {
 		return nil, fmt.Errorf("no node that answers holds %s (%w)", f.name(), err)
 	}
 	return data, nil
+}
+
+// shardBytes is about the size of a shard's piece or sum, or 0 if the round's record does not say.
+func shardBytes(r *round.Round, shard int) int {
+	if r.Params == nil || shard >= r.Shards() {
+		return 0
+	}
+	return r.PieceBytes(shard)
 }
 
 func (x *fetcher) fetchFrom(ctx context.Context, peer round.Node, ask request) ([]byte, error) {

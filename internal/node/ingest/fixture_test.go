@@ -18,6 +18,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/blobs/blobstest"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
+	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/view"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
@@ -59,9 +60,10 @@ func (o outcome) of(work func() error) error {
 // cluster is the three replicas of the one shard of round 1. Banks call a, which copies to b. c stands by.
 type cluster struct {
 	*testing.T
-	ledger  *ledger.Ledger
-	nodes   map[round.NodeName]*node
-	a, b, c *node
+	ledger     *ledger.Ledger
+	nodes      map[round.NodeName]*node
+	a, b, c    *node
+	suspicions atomic.Int64
 }
 
 type node struct {
@@ -133,6 +135,7 @@ func withCluster(t *testing.T, test func(x *cluster)) {
 			must.Do(v.Join(t.Context(), func(*rules.State) {}))
 			n.Service = New(Config{
 				View: v, Peers: x, AckKey: private, Witness: &n.witness,
+				Pace:     peers.NewPace(self.Name, func() int { return 2 }, func(round.NodeName) { x.suspicions.Add(1) }),
 				Blobs:    blobs.New(blobs.Config{Self: self.Name, View: v, Disk: &n.disk, Peers: files{x: x}, Log: log}),
 				RoundAge: func(*rules.State) time.Duration { return 0 },
 				Stored:   func(_ round.Number, _ round.Hash, _ []byte, release func()) { n.stored.Add(1); release() },

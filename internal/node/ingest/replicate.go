@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -15,11 +16,8 @@ import (
 )
 
 const (
-	// A copy is late once it has taken minLate, and lateFactor times as long as copies
-	// to another node do. When all nodes are equally busy none is late, because a
-	// third copy would only add to their load.
-	minLate    = time.Second
-	lateFactor = 3
+	// minLate is the least that a copy may take before a third replica gets one too.
+	minLate = time.Second
 	// lateCopyGrace is how long a copy may go on after two others have been acked.
 	lateCopyGrace = 5 * time.Second
 )
@@ -44,21 +42,24 @@ func (s *Service) replicate(ctx context.Context, run *checkedRun, release func()
 	copyCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timing.Copy)
 	outcomes := make(chan copyOutcome, round.Replicas)
 	untried := s.copies.choose(state, s.self, replicas)
-	late := time.NewTimer(s.copies.lateAfter(s.self, untried[:round.ActiveReplicas]))
+	late := time.NewTimer(minLate)
 	defer late.Stop()
-	var pending []round.NodeName
-	startNext := func() {
+	var pending []*peers.Transfer
+	startNext := func() (t *peers.Transfer) {
 		if len(untried) > 0 {
-			name, state := untried[0], state
-			pending, untried = append(pending, name), untried[1:]
-			go func() { outcomes <- s.copyTo(copyCtx, state, name, run) }()
+			name, state, ctx := untried[0], state, copyCtx
+			ctx, t = s.Pace.Begin(ctx, name, run.bytes, minLate)
+			pending, untried = append(pending, t), untried[1:]
+			go func() { outcomes <- s.copyTo(ctx, state, name, run) }()
 		}
+		return t
 	}
 	for range round.AcksNeeded {
 		startNext()
 	}
 	var acks []record.Ack
 	var failures []error
+	var third *peers.Transfer // begun beside a late one
 	for len(acks) < round.AcksNeeded && len(failures) <= round.Replicas-round.AcksNeeded {
 		// One node may have answered twice, as when a forged record names it twice.
 		if len(pending) == 0 {
@@ -70,8 +71,11 @@ func (s *Service) replicate(ctx context.Context, run *checkedRun, release func()
 		}
 		select {
 		case <-late.C:
-			s.noteLate(pending)
-			startNext()
+			if left := timeLeft(pending); left > 0 {
+				late.Reset(left)
+			} else {
+				third = startNext()
+			}
 		case <-headChanged:
 			// The nodes that this piece is waiting for may just have been replaced for being slow.
 			state, headChanged = s.View.Head()
@@ -80,9 +84,11 @@ func (s *Service) replicate(ctx context.Context, run *checkedRun, release func()
 				startNext()
 			}
 		case o := <-outcomes:
-			i := slices.Index(pending, o.node)
+			i := slices.IndexFunc(pending, func(t *peers.Transfer) bool { return t.Peer == o.node })
+			ended := pending[i]
 			pending = slices.Delete(pending, i, i+1)
 			if o.err == nil {
+				ended.Succeeded()
 				// A node that was replaced and has come back must not count twice.
 				acks = append(slices.DeleteFunc(acks, func(a record.Ack) bool { return a.Node == o.node }), o.ack)
 			} else {
@@ -91,7 +97,16 @@ func (s *Service) replicate(ctx context.Context, run *checkedRun, release func()
 			}
 		}
 	}
-	s.copies.addLate(1, pending...)
+	for _, t := range pending {
+		s.copies.add(t.Peer, 1)
+		switch {
+		case third == nil || len(acks) < round.AcksNeeded:
+		case t == third:
+			t.Needless()
+		default:
+			t.Overtaken()
+		}
+	}
 	go s.finishLateCopies(len(pending), outcomes, cancel, release)
 	if len(acks) < round.AcksNeeded {
 		return nil, s.whyNoCopies(ctx, run, failures)
@@ -104,19 +119,20 @@ func (s *Service) replicate(ctx context.Context, run *checkedRun, release func()
 func (s *Service) finishLateCopies(count int, outcomes <-chan copyOutcome, cancel, release func()) {
 	grace := time.AfterFunc(lateCopyGrace, cancel)
 	for range count {
-		s.copies.addLate(-1, (<-outcomes).node)
+		s.copies.add((<-outcomes).node, -1)
 	}
 	grace.Stop()
 	cancel()
 	release()
 }
 
-func (s *Service) noteLate(names []round.NodeName) {
-	for _, name := range names {
-		if s.Late != nil {
-			s.Late(name)
-		}
+// timeLeft is 0 if any of some copies is late.
+func timeLeft(copies []*peers.Transfer) time.Duration {
+	left := timing.Copy
+	for _, t := range copies {
+		left = min(left, t.TimeLeft())
 	}
+	return left
 }
 
 // newcomers brings a piece's replicas up to date, and returns those that are new.
@@ -136,7 +152,7 @@ func (s *Service) copyTo(ctx context.Context, state *rules.State, name round.Nod
 		// The view is newer than the round's record, and that replica has been removed since.
 		return copyOutcome{node: name, err: refusal.New(refusal.Unavailable, "%s has left the cluster", name)}
 	}
-	o, began := copyOutcome{node: name}, time.Now()
+	o := copyOutcome{node: name}
 	if name == s.self {
 		o.ack, o.err = s.keep(run)
 	} else {
@@ -147,34 +163,23 @@ func (s *Service) copyTo(ctx context.Context, state *rules.State, name round.Nod
 			o.err = refusal.New(refusal.Unavailable, "%s refused the copy: %v", o.node, o.err)
 		}
 	}
-	if o.err == nil || ctx.Err() != nil {
-		s.copies.noteTime(name, time.Since(began))
-	}
 	return o
 }
 
-// copyStats remembers how copies to each node have been going.
-type copyStats struct {
-	mu    sync.Mutex
-	nodes map[round.NodeName]copyStat
-}
-
-type copyStat struct {
-	// late counts the copies that are still under way although two others were acked.
-	late int
-	// usual is a moving average of the time that a copy takes, as it was at measuredAt.
-	usual      time.Duration
-	measuredAt time.Time
+// lateCopies counts, for each node, the copies that are still under way although two others were acked.
+type lateCopies struct {
+	mu     sync.Mutex
+	counts map[round.NodeName]int
 }
 
 // choose orders the replicas in which a piece is to be stored. This node comes first,
 // since it has the bytes already. A node that is down, slow or still busy with a late copy comes last.
-func (c *copyStats) choose(state *rules.State, self round.NodeName, replicas round.ReplicaSet) []round.NodeName {
+func (c *lateCopies) choose(state *rules.State, self round.NodeName, replicas round.ReplicaSet) []round.NodeName {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	rank := func(name round.NodeName) int {
 		switch node, _ := state.Node(name); {
-		case node.Down || node.Slow || c.nodes[name].late > 0:
+		case node.Down || node.Slow || c.counts[name] > 0:
 			return 2
 		case name != self:
 			return 1
@@ -185,36 +190,10 @@ func (c *copyStats) choose(state *rules.State, self round.NodeName, replicas rou
 	return replicas[:]
 }
 
-// lateAfter returns how long copies to the chosen nodes may take before another is tried.
-func (c *copyStats) lateAfter(self round.NodeName, chosen []round.NodeName) time.Duration {
+func (c *lateCopies) add(name round.NodeName, delta int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	var best time.Duration
-	for name, stat := range c.nodes {
-		isOther := name != self && !slices.Contains(chosen, name)
-		if isOther && time.Since(stat.measuredAt) < timing.Transfer && (best == 0 || stat.usual < best) {
-			best = stat.usual
-		}
-	}
-	return max(minLate, lateFactor*best)
-}
-
-func (c *copyStats) noteTime(name round.NodeName, took time.Duration) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	stat := c.nodes[name]
-	stat.usual, stat.measuredAt = stat.usual+(took-stat.usual)/8, time.Now()
-	c.nodes[name] = stat
-}
-
-func (c *copyStats) addLate(delta int, names ...round.NodeName) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, name := range names {
-		stat := c.nodes[name]
-		stat.late += delta
-		c.nodes[name] = stat
-	}
+	c.counts[name] += delta
 }
 
 func (s *Service) whyNoCopies(ctx context.Context, run *checkedRun, failures []error) error {

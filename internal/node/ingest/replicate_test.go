@@ -71,6 +71,9 @@ func TestTheStandbyOvertakesALateCopy(t *testing.T) {
 		if took := x.timeUpload(u, x.c); took != time.Second {
 			x.Errorf("the first piece took %v", took)
 		}
+		if x.suspicions.Load() == 0 {
+			x.Error("the late node is not suspected")
+		}
 		if took := x.timeUpload(x.upload(1), x.c); took != 0 {
 			x.Errorf("the next piece waited %v for the node that is still late", took)
 		}
@@ -80,6 +83,24 @@ func TestTheStandbyOvertakesALateCopy(t *testing.T) {
 		time.Sleep(lateCopyGrace)
 		if synctest.Wait(); u.releases.Load() != 1 {
 			x.Error("the late copy was not given up")
+		}
+	})
+}
+
+// Each copy takes 3 s, whoever gets it. A third one would only make that worse.
+func TestThirdCopiesStopOnLinksThatAreAllNarrow(t *testing.T) {
+	withCluster(t, func(x *cluster) {
+		x.b.delay, x.c.delay = 3*time.Second, 3*time.Second
+		for bank := range 100 {
+			x.timeUpload(x.upload(bank), x.b)
+		}
+		if thirds, trials := x.c.offered.Load(), x.suspicions.Load(); thirds > 3 || trials > 3 {
+			x.Errorf("100 pieces caused %d third copies and %d suspicions", thirds, trials)
+		}
+		x.b.copies, x.b.delay = fails, 0
+		u := x.upload(0)
+		if took := x.timeUpload(u, x.c); took != x.c.delay {
+			x.Errorf("with a replica dead, a piece took %v", took)
 		}
 	})
 }

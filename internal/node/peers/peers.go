@@ -1,5 +1,6 @@
 // Package peers has the three ways in which a node deals with several others. It asks them all at once,
 // or it asks one after another until one succeeds, or it takes turns with them at a step that any could take.
+// A [Pace] says when one of them is late.
 //
 // docs/failures.md says who suspects whom, after how long, and what follows.
 package peers
@@ -64,10 +65,11 @@ func Survey[T any](ctx context.Context, nodes []round.Node, timeout time.Duratio
 type Hedge struct {
 	// LateAfter is how long a node may take before the next is asked as well.
 	LateAfter time.Duration
+	// Pace, if set, may allow it longer, for an answer of about so many Bytes.
+	Pace  *Pace
+	Bytes int
 	// AtOnce is the most calls that may be under way. It is at least 1.
 	AtOnce int
-	// Late, if set, is told of a node that has taken LateAfter, while its call is still under way.
-	Late func(round.NodeName)
 	// Overtaken, if set, is told of the nodes that were asked before the one that succeeded, and had not answered.
 	Overtaken func([]round.NodeName)
 }
@@ -82,43 +84,40 @@ const maxShown = 4
 func First[T any](ctx context.Context, hedge Hedge, untried []round.Node, ask Call[T]) (T, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if hedge.Pace == nil {
+		hedge.Pace = Unmeasured()
+	}
 	type answer struct {
 		from  round.NodeName
 		value T
 		err   error
 	}
 	answers := make(chan answer, len(untried))
-	var underWay []round.NodeName
+	var underWay []*Transfer
 	var failures []string
 	for len(untried)+len(underWay) > 0 && ctx.Err() == nil {
-		var late <-chan time.Time
+		var newest *Transfer
 		if len(untried) > 0 && len(underWay) < hedge.AtOnce {
 			node := untried[0]
-			untried = untried[1:]
-			underWay = append(underWay, node.Name)
-			late = time.After(hedge.LateAfter)
+			var callCtx context.Context
+			callCtx, newest = hedge.Pace.Begin(ctx, node.Name, hedge.Bytes, hedge.LateAfter)
+			untried, underWay = untried[1:], append(underWay, newest)
 			go func() {
-				value, err := ask(ctx, node)
+				value, err := ask(callCtx, node)
 				answers <- answer{node.Name, value, err}
 			}()
 		}
-		select {
-		case <-ctx.Done():
-		case <-late:
-			if hedge.Late != nil {
-				hedge.Late(underWay[len(underWay)-1])
-			}
-		case a := <-answers:
-			i := slices.Index(underWay, a.from)
-			if a.err == nil {
-				if hedge.Overtaken != nil {
-					hedge.Overtaken(underWay[:i])
-				}
-				return a.value, nil
-			}
-			underWay = slices.Delete(underWay, i, i+1)
-			failures = append(failures, fmt.Sprintf("%s: %v", a.from, a.err))
+		a, isAnswered := awaitUnlessLate(ctx, answers, newest)
+		if !isAnswered {
+			continue
 		}
+		i := slices.IndexFunc(underWay, func(t *Transfer) bool { return t.Peer == a.from })
+		if a.err == nil {
+			hedge.settle(underWay, i)
+			return a.value, nil
+		}
+		underWay = slices.Delete(underWay, i, i+1)
+		failures = append(failures, fmt.Sprintf("%s: %v", a.from, a.err))
 	}
 	var none T
 	failures = failures[:min(len(failures), maxShown)]
@@ -129,6 +128,43 @@ func First[T any](ctx context.Context, hedge Hedge, untried []round.Node, ask Ca
 		return none, errors.New("there is no node to ask")
 	}
 	return none, errors.New(strings.Join(failures, "; "))
+}
+
+// awaitUnlessLate returns the next answer, unless ctx ends first or the transfer is late. That may be nil.
+func awaitUnlessLate[T any](ctx context.Context, answers <-chan T, t *Transfer) (none T, isAnswered bool) {
+	for {
+		var look <-chan time.Time
+		if t != nil {
+			left := t.TimeLeft()
+			if left == 0 {
+				return none, false
+			}
+			look = time.After(left)
+		}
+		select {
+		case a := <-answers:
+			return a, true
+		case <-ctx.Done():
+			return none, false
+		case <-look:
+		}
+	}
+}
+
+// settle is told which of the calls under way has succeeded.
+func (h Hedge) settle(underWay []*Transfer, winner int) {
+	underWay[winner].Succeeded()
+	for _, later := range underWay[winner+1:] {
+		later.Needless()
+	}
+	var overtaken []round.NodeName
+	for _, earlier := range underWay[:winner] {
+		earlier.Overtaken()
+		overtaken = append(overtaken, earlier.Peer)
+	}
+	if h.Overtaken != nil {
+		h.Overtaken(overtaken)
+	}
 }
 
 // Turns spreads out the nodes' attempts at a step that any of them could take, so that usually only one is made.

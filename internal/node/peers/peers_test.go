@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -83,11 +84,18 @@ func TestFirstMovesOnFromANodeThatFailsOrIsLate(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			var late, overtaken []round.NodeName
+			noteLate := func(name round.NodeName) {
+				if !slices.Contains(late, name) {
+					late = append(late, name)
+				}
+			}
 			hedge := Hedge{
 				LateAfter: time.Second, AtOnce: c.atOnce,
-				Late:      func(name round.NodeName) { late = append(late, name) },
+				Pace:      NewPace("", func() int { return 9 }, noteLate),
 				Overtaken: func(names []round.NodeName) { overtaken = names },
 			}
+			_, measured := hedge.Pace.Begin(ctx, "another", 0, 0)
+			measured.Succeeded()
 			began := time.Now()
 			from, err := First(ctx, hedge, named(c.nodes), behave)
 			var outcome any = err

@@ -4,7 +4,8 @@
 // A late copy or fetch only raises a suspicion. The evidence is a trial (trial.go), in which
 // the suspect and some other nodes do the same work. So when all nodes are overloaded
 // none is slow, and a node whose own link is slow accuses nobody. A mark takes the
-// trials of two nodes. A wrong one costs some copying, and nothing else.
+// trials of two nodes. A wrong one costs some copying, and nothing else. A trial that
+// finds nothing is charged to the budget of [peers.Pace], which makes suspicions rarer.
 package speed
 
 import (
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
@@ -63,6 +65,8 @@ type Config struct {
 // Judge is one node's opinion of the others' speed.
 type Judge struct {
 	Config
+	// Pace tells the judge of late transfers.
+	Pace *peers.Pace
 	wake clock.Signal
 
 	mu        sync.Mutex
@@ -86,7 +90,13 @@ type history struct {
 
 // New returns a judge, which only collects suspicions until Run is called.
 func New(c Config) *Judge {
-	return &Judge{Config: c, wake: clock.NewSignal(), histories: map[round.NodeName]*history{}}
+	j := &Judge{Config: c, wake: clock.NewSignal(), histories: map[round.NodeName]*history{}}
+	others := func() int {
+		state, _ := c.View.Head()
+		return len(state.Nodes) - 1
+	}
+	j.Pace = peers.NewPace(c.Self, others, j.Suspect)
+	return j
 }
 
 func (j *Judge) edit(name round.NodeName, change func(*history)) {
@@ -196,7 +206,11 @@ func (j *Judge) isStill(node round.Node) bool {
 // investigate tries a suspect until it passes or is marked.
 func (j *Judge) investigate(ctx context.Context, node round.Node) {
 	for failures := 1; failures <= maxFailures && j.isStill(node); failures++ {
-		if !j.answers(ctx, node) || j.try(ctx, node, whenSuspected) != failed {
+		if j.Pace.MostAreLate() || !j.answers(ctx, node) {
+			return
+		}
+		if j.try(ctx, node, whenSuspected) != failed {
+			j.Pace.Waste(whenSuspected.bytes())
 			return
 		}
 		j.edit(node.Name, func(h *history) { h.foundSlow = true })
@@ -220,6 +234,9 @@ func (j *Judge) awaitRecovery(ctx context.Context, node round.Node) {
 	for passes := 0; clock.Sleep(ctx, retrialEvery) && j.isStill(node); {
 		if state, _ := j.View.Head(); !j.isGuardian(state, node) {
 			return
+		}
+		if j.Pace.MostAreLate() {
+			continue
 		}
 		passes++
 		if j.try(ctx, node, whenMarked) != passed {

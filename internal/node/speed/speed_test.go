@@ -152,3 +152,20 @@ func TestANodeThatIsSlowOnlyUnderLoadStopsFlapping(t *testing.T) {
 		t.Errorf("its mark changed %d times in half an hour", marks)
 	}
 }
+
+func TestATrialThatFindsNothingIsChargedAndOneThatFindsASlowNodeIsNot(t *testing.T) {
+	for takes, isCharged := range map[time.Duration]bool{quick: true, slow: false} {
+		synctest.Test(t, func(t *testing.T) {
+			c := &cluster{state: &rules.State{}, changed: make(chan struct{})}
+			c.takes = func(_ int, of round.Node) time.Duration { return when(of.Name == name(1), takes) }
+			for i := range 5 {
+				c.state.Nodes = append(c.state.Nodes, round.Node{Name: name(i)})
+			}
+			j := New(Config{Self: name(0), View: c, Peers: fakePeers{c, 0}, Log: slog.New(slog.DiscardHandler)})
+			j.investigate(t.Context(), c.state.Nodes[1])
+			if got := j.Pace.Overspend(); (got > 1) != isCharged {
+				t.Errorf("after trials of %v, the budget is spent %v times", takes, got)
+			}
+		})
+	}
+}

@@ -19,6 +19,7 @@ const (
 
 // passMark is what a node must do to pass a trial. It must take no longer than least,
 // or than factor times what the others take, and it must do so several times running.
+// The round trips to it do not count.
 type passMark struct {
 	paddingBytes, times int
 	least, factor       time.Duration
@@ -32,6 +33,9 @@ var (
 	// A disk or a link that is held to a rate may also let one short burst through.
 	whenMarked = passMark{paddingBytes: api.TrialBytes, times: 4, least: 250 * time.Millisecond, factor: 2}
 )
+
+// bytes is about what one trial moves.
+func (m passMark) bytes() int { return (references + m.times) * (m.paddingBytes + api.TrialBytes) }
 
 type verdict int
 
@@ -56,7 +60,7 @@ func (j *Judge) try(ctx context.Context, node round.Node, mark passMark) verdict
 		return undecided
 	}
 	for range mark.times {
-		limited, cancel := context.WithTimeout(ctx, max(mark.least, mark.factor*usual))
+		limited, cancel := context.WithTimeout(ctx, max(mark.least, mark.factor*usual)+j.Pace.Distance(node.Name))
 		err := j.Peers.Trial(limited, node, mark.paddingBytes)
 		timedOut := limited.Err() != nil && ctx.Err() == nil
 		cancel()
@@ -71,9 +75,13 @@ func (j *Judge) try(ctx context.Context, node round.Node, mark passMark) verdict
 
 // timeOthers returns how long it takes until most of a few other nodes have done a trial's work.
 func (j *Judge) timeOthers(ctx context.Context, except round.NodeName, paddingBytes int) (_ time.Duration, known bool) {
-	ctx, cancel := context.WithTimeout(ctx, referenceTimeout)
-	defer cancel()
 	others, began := j.chooseOthers(except), time.Now()
+	var distance time.Duration
+	for _, other := range others {
+		distance = max(distance, j.Pace.Distance(other.Name))
+	}
+	ctx, cancel := context.WithTimeout(ctx, referenceTimeout+distance)
+	defer cancel()
 	trial := func(ctx context.Context, other round.Node) (struct{}, error) {
 		return struct{}{}, j.Peers.Trial(ctx, other, paddingBytes)
 	}

@@ -1,0 +1,164 @@
+package peers
+
+import (
+	"context"
+	"crypto/tls"
+	"net/http"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/transport"
+)
+
+const piece, never = 2 << 20, 10 * time.Minute
+
+// paced is the Pace of one node of nine.
+type paced struct {
+	*Pace
+	t        *testing.T
+	suspects []round.NodeName
+}
+
+func withPace(t *testing.T, test func(p *paced)) {
+	synctest.Test(t, func(t *testing.T) {
+		p := &paced{t: t}
+		p.Pace = NewPace("self", func() int { return 8 }, func(name round.NodeName) { p.suspects = append(p.suspects, name) })
+		test(p)
+	})
+}
+
+func (p *paced) begin(name round.NodeName, bytes int) *Transfer {
+	_, t := p.Begin(p.t.Context(), name, bytes, time.Second)
+	return t
+}
+
+// measure has a piece go to each of some peers.
+func (p *paced) measure(takes time.Duration, names ...round.NodeName) {
+	for _, name := range names {
+		t := p.begin(name, piece)
+		time.Sleep(takes)
+		t.Succeeded()
+	}
+}
+
+// expectLate wants the last of some transfers, which never end, to be late after so long.
+func (p *paced) expectLate(what string, want time.Duration, transfers ...*Transfer) {
+	p.t.Helper()
+	began := time.Now()
+	for left := time.Duration(1); left > 0 && time.Since(began) < never; time.Sleep(left) {
+		for _, t := range transfers {
+			t.pace.edit(t.Peer, func(m *measured) { m.usedAt = time.Now() })
+			left = t.TimeLeft()
+		}
+	}
+	if got := time.Since(began); got < want || got > want+lookAgain {
+		p.t.Errorf("%s: it is late after %v, want %v", what, got, want)
+	}
+}
+
+func TestLateFollowsTheRateAndTheDistanceOfAPeer(t *testing.T) {
+	withPace(t, func(p *paced) {
+		p.expectLate("before any measurement", time.Second, p.begin("a", piece))
+		if len(p.suspects) > 0 {
+			t.Errorf("%v is suspected, with nothing to compare it with", p.suspects)
+		}
+		p.measure(2*time.Second, "b", "c", "d")
+		p.measure(500*time.Millisecond, "near")
+		p.measure(20*time.Second, "slow")
+		p.expectLate("a peer like the others", 6*time.Second, p.begin("b", piece))
+		p.expectLate("half as many bytes", 3*time.Second, p.begin("b", piece/2))
+		p.expectLate("a peer that was never used", 6*time.Second, p.begin("e", piece))
+		p.expectLate("a quicker peer", 1500*time.Millisecond, p.begin("near", piece))
+		p.expectLate("a peer that was always slow", 6*time.Second, p.begin("slow", piece))
+		p.edit("near", func(m *measured) { m.roundTrip = 150 * time.Millisecond })
+		p.expectLate("a distant peer", 3*time.Second, p.begin("near", piece))
+		time.Sleep(rateMemory)
+		p.expectLate("once the measurements are old", time.Second, p.begin("b", piece))
+	})
+}
+
+func TestNeedlessWorkMakesTransfersLateLaterUntilItIsPaidFor(t *testing.T) {
+	withPace(t, func(p *paced) {
+		p.measure(time.Second, "a", "b")
+		p.Waste(100 * piece)
+		p.expectLate("far over the budget", maxOverspend*3*time.Second, p.begin("a", piece))
+		time.Sleep(5 * budgetMemory)
+		p.expectLate("some minutes later", 3*time.Second, p.begin("a", piece))
+
+		for range 1000 {
+			p.begin("a", piece).Succeeded()
+		}
+		if p.Waste(25 * piece); p.Overspend() != 1 {
+			t.Errorf("a waste of 2.5%% spends the budget %v times", p.Overspend())
+		}
+		if p.Waste(25 * piece); p.Overspend() < 1.5 {
+			t.Errorf("a waste of 5%% spends the budget %v times", p.Overspend())
+		}
+	})
+}
+
+func TestAnEmptyBudgetDoesNotHoldBackLeavingASlowPeerAmongQuickOnes(t *testing.T) {
+	withPace(t, func(p *paced) {
+		p.measure(40*time.Millisecond, "a", "b", "c")
+		p.Waste(1000 * piece)
+		p.expectLate("with a second slow peer", time.Second, p.begin("b", piece), p.begin("a", piece))
+		if !slices.Equal(p.suspects, []round.NodeName{"b", "a"}) {
+			t.Errorf("%v are suspected", p.suspects)
+		}
+	})
+}
+
+func TestNothingIsLateWhileMostPeersAre(t *testing.T) {
+	withPace(t, func(p *paced) {
+		p.measure(40*time.Millisecond, "a", "b", "c", "d")
+		p.expectLate("with three of four", never, p.begin("a", piece), p.begin("b", piece), p.begin("c", piece))
+		time.Sleep(lateMemory)
+		p.expectLate("once the others have ended", time.Second, p.begin("c", piece))
+	})
+}
+
+type pausedNode struct{}
+
+func (pausedNode) RoundTrip(r *http.Request) (*http.Response, error) {
+	<-r.Context().Done()
+	return nil, r.Context().Err()
+}
+
+func TestASilentPeerIsLateWhateverTheBudgetAndTheOthers(t *testing.T) {
+	withPace(t, func(p *paced) {
+		defer time.Sleep(time.Minute) // for the last ping to end
+		p.measure(5*time.Second, "a", "b", "c", "d")
+		p.Waste(1000 * piece)
+		others := []*Transfer{p.begin("b", piece), p.begin("c", piece), p.begin("d", piece)}
+		time.Sleep(20 * time.Second)
+		dialer := transport.Dialer{Wrap: func(http.RoundTripper) http.RoundTripper { return pausedNode{} }}
+		ctx, transfer := p.Begin(p.t.Context(), "a", piece, time.Second)
+		go dialer.Dial("https://a:1", &tls.Config{}).Do(ctx, transport.Request{Method: http.MethodGet, Path: "/"}, nil)
+		p.expectLate("a paused peer", time.Second, append(others, transfer)...)
+		if !p.MostAreLate() {
+			t.Error("the others should be late")
+		}
+	})
+}
+
+func TestOnlyASecondFetchThatLosesIsChargedFor(t *testing.T) {
+	for second, isCharged := range map[time.Duration]bool{0: false, time.Minute: true} {
+		withPace(t, func(p *paced) {
+			takes := map[round.NodeName]time.Duration{"a": 2 * time.Second, "b": second}
+			hedge := Hedge{LateAfter: time.Second, Pace: p.Pace, Bytes: 4 * piece, AtOnce: 2}
+			_, err := First(p.t.Context(), hedge, named("a b"), func(ctx context.Context, n round.Node) (int, error) {
+				select {
+				case <-time.After(takes[n.Name]):
+				case <-ctx.Done():
+				}
+				return 0, nil
+			})
+			if err != nil || (p.Overspend() > 1) != isCharged {
+				t.Errorf("with a second of %v, the budget is spent %v times: %v", second, p.Overspend(), err)
+			}
+		})
+	}
+}
