@@ -226,7 +226,11 @@ func (n *nemesis) spoilDisks(names []string) (restart func() error) {
 	}
 	restart, err := n.rig.WhileDown(func(node devcluster.Node) error { return puts[node.Name](node.DataDir) }, names...)
 	n.must(err)
-	return restart
+	if slices.ContainsFunc(n.nodes, func(name string) bool { return !slices.Contains(names, name) }) {
+		return restart
+	}
+	e := history.Event{Op: history.Outage, Start: n.Now()}
+	return func() error { n.Add(e); return restart() }
 }
 
 // kill keeps nodes down until restart.

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -256,7 +257,7 @@ func checkQuorum(r *record, complain complain) (applied int) {
 const clockSlack = 50 * time.Millisecond
 
 // checkDeadline requires that a round which lacks a bank stayed open until its
-// deadline. It goes by the recorder's clock alone, since a node could lie about its own.
+// deadline, which long outages put off. It goes by the recorder's clock alone, since a node could lie about its own.
 func checkDeadline(r *record, complain complain) (applied int) {
 	for i, n := range r.rounds {
 		if n.manifest == nil || len(n.manifest.Banks) >= r.Banks-r.revokedAndAbsent(n) || n.isForged() {
@@ -274,12 +275,25 @@ func checkDeadline(r *record, complain complain) (applied int) {
 			continue
 		}
 		applied++
-		if closed := First(n.events, Event.ShowsClosed); closed.End+r.Skew+clockSlack < unopenedAt+r.Deadline {
+		if closed := First(n.events, Event.ShowsClosed); closed.End+r.Skew+clockSlack < r.deadlineAfter(unopenedAt) {
 			complain("round %d opened after %.3f s and lacks a bank, but was closed before its deadline: %s",
 				n.number, unopenedAt.Seconds(), closed)
 		}
 	}
 	return applied
+}
+
+// deadlineAfter is the earliest deadline of a round that opened after some time. An outage of
+// over 15 s does not count towards it, if it begins at least a second before.
+func (r *record) deadlineAfter(unopenedAt time.Duration) time.Duration {
+	deadline, outages := unopenedAt+r.Deadline, only(r.events, Outage)
+	slices.SortFunc(outages, func(a, b Event) int { return cmp.Compare(a.Start, b.Start) })
+	for _, e := range outages {
+		if length := e.End - e.Start; length > 15*time.Second && unopenedAt <= e.Start && e.Start < deadline-time.Second {
+			deadline += length
+		}
+	}
+	return deadline
 }
 
 // lastAnswer returns when the last call began that had the outcome.

@@ -59,6 +59,7 @@ const Skipped = "skipped"
 const (
 	Setup     Op = "setup"     // the first event, with the Terms
 	Fault     Op = "fault"     // a fault, from when it struck until it was healed
+	Outage    Op = "outage"    // a time in which no node ran at all
 	Exit      Op = "exit"      // a node with a sound disk ended by itself
 	Calm      Op = "calm"      // a time with no fault, long enough for a round
 	Excuse    Op = "excuse"    // the round need not publish or be readable, for the reason in Note

@@ -43,6 +43,54 @@ def clock_is_off(f, node, seconds):
     expect(f.wait(off), f"the clock of {node} could not be set")
 
 
+@case("Q2", nodes=5)
+def an_outage_does_not_count_towards_the_deadline_and_a_failover_does(f):
+    deadline, away = 30, 20
+
+    def kill(nodes):
+        f.kill(*nodes)
+        time.sleep(away)
+        f.start(*nodes)
+
+    def pause(nodes):
+        for number in signal.SIGSTOP, signal.SIGCONT:
+            for node in nodes:
+                f.signal(node, number)
+            time.sleep(away * (number == signal.SIGSTOP))
+
+    f.order("settings", "settings", "--deadline", f"{deadline}s")
+    f.play()
+    for what, strikes, outages in (
+        ("all are killed, and later paused", [(kill, f.nodes), (pause, f.nodes)], 2),
+        ("most voters are paused", [(pause, f.nodes[:3])], 1),
+        ("two nodes are killed", [(kill, f.nodes[:2])], 0),
+    ):
+        f.settle()
+        f.play(BANKS)
+        number, opened = f.wait(lambda status: status["open_round"])["open_round"], now()
+        for bank in BANKS[:QUORUM]:
+            expect(f.submit(bank, number)["code"] == "ok", f"{bank} got no receipt")
+        began = now()
+        for strike, nodes in strikes:
+            strike(nodes)
+            status = f.wait(
+                lambda status: all(n.get("health", {}).get("problem", "") == "" for n in status["nodes"])
+            )
+        lost, shown = (now() - began) * bool(outages), f.status()["deadline_in_s"] + now() - opened
+        expect(status and status["open_round"] == number, f"{what}, and the round has closed")
+        expect(f.submit(BANKS[QUORUM], number)["code"] == "ok", f"{what}, and a bank is then shut out")
+        expect(f.wait(lambda status, number=number: status["open_round"] != number), "it does not close")
+        closed = now() - opened
+        print(f"  {what}: the deadline was shown at {shown:.1f} s, and the close seen at {closed:.1f} s")
+        expect(
+            deadline + outages * away - 2 < closed < deadline + lost + 6,
+            f"{what}, and it closed at {closed:.0f} s",
+        )
+        expect(abs(closed - shown) < 3, f"{what}, and the status showed the deadline at {shown:.0f} s")
+        f.right(BANKS[0], number)
+    f.nobody_exited()
+
+
 @case("Q2", nodes=3)
 def one_wrong_clock_closes_and_opens_no_round_early(f):
     f.order("settings", "settings", "--deadline", "4s", "--cadence", "8s")

@@ -193,6 +193,10 @@ def deadline(h):
             o["bank"] for o in h.by_op["revoke"] + h.by_op["suspend"] if h.published_by(o["start"]) < number
         }
         seconds = max([DEADLINE_S, *(s for first, last, s in longer if first <= number <= last)])
+        for outage in h.by_op["outage"]:
+            began, length = outage["since"] - m.get("opened_ms", 0) / 1000, outage["utc"] - outage["since"]
+            if length > 15 and 0 <= began < seconds - 1:
+                seconds += length
         if set(BANKS) - excused - set(m["digests"]):
             yield m["open_ms"] >= 1000 * seconds - 1, f"round {number} closed after {m['open_ms']} ms"
 

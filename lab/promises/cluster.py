@@ -64,6 +64,7 @@ class Cluster:
         self.processes = {}  # of those that should be running
         self.cuts = []  # pairs of nodes; nothing passes from the first to the second
         self.peer_speed = None  # if set, the bytes a second that each node can take from all the others
+        self.dark_since = None  # the wall clock's time, while no node runs
         self.hands_off = threading.RLock()  # held while a process is started, or its disk is changed
         self.wiring = threading.Lock()
         spawn = multiprocessing.get_context("spawn")
@@ -291,6 +292,8 @@ class Cluster:
                     self.signal(node, number)
             for node in set(nodes) & set(self.processes):
                 self.processes.pop(node).wait()
+            if not any(node in self.processes for node in self.named):
+                self.dark_since = self.dark_since or time.time()
 
     def start(self, *nodes):
         with self.hands_off:
@@ -299,6 +302,9 @@ class Cluster:
                 node for node in nodes if node in self.everyone() + self.strays and node not in self.processes
             ]
             verbose = "--log-level", "debug"  # at any other level, a panic in a request leaves no trace
+            if self.dark_since and set(stopped) & set(self.named):
+                self.note("outage", since=self.dark_since)
+                self.dark_since = None
             if stopped:
                 self.rewire()
             for node in stopped:

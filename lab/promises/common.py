@@ -130,7 +130,7 @@ def parse_manifest(data):
         "round": number, "previous": previous, "total_weight": total, "quorum": least,
         "key": statement[struct.calcsize(layout) + 40 * fields[17] :][:16].hex(), "open_ms": closed - opened,
         "hash": blake3(data[: 12 + len(statement) + len(results)]), "previous_manifest": previous_hash.hex(),
-        "banks": [], "digests": {},
+        "banks": [], "digests": {}, "opened_ms": opened,
     }  # fmt: skip
     m["vouchers"] = [f"node-{i}" for i in range(100) if b"%cnode-%d" % (5 + len(str(i)), i) in vouchers]
     names, at = [""], 0

@@ -32,3 +32,36 @@ func TestOneWrongClockHurriesNoRound(t *testing.T) {
 		}
 	}
 }
+
+// longOutages stops the ledger, or every node, for longer than is left of a round that has its quorum.
+func longOutages(seed uint64) Scenario {
+	s := oneWrongClock(seed)
+	s.FaultGap, s.StormLength = 20*time.Second, 3*time.Minute
+	everyNode := func(strike func(*world, *machine, time.Duration)) func(*world, *machine, dice, time.Duration) {
+		return func(w *world, _ *machine, d dice, _ time.Duration) {
+			if time.Now().Before(w.healedAt) {
+				return
+			}
+			length := 16*time.Second + d.upTo(20*time.Second)
+			w.oracle.noteOutage(length)
+			for _, m := range w.machines {
+				strike(w, m, length)
+			}
+		}
+	}
+	s.Faults = []Fault{
+		{"long outage of the ledger", everyNode(func(w *world, m *machine, length time.Duration) {
+			w.stopLedger(m, w.dice(m.name), length)
+		})},
+		{"long outage of the nodes", everyNode((*world).restart)},
+		{"long pause of the nodes", everyNode(func(w *world, m *machine, length time.Duration) {
+			pause(w, m, w.dice(m.name), length)
+		})},
+	}
+	return s
+}
+
+func TestALongOutageShortensNoRound(t *testing.T) {
+	playAll(t, longOutages,
+		"fault: long outage of the ledger", "fault: long outage of the nodes", "fault: long pause of the nodes")
+}

@@ -275,6 +275,7 @@ func (w *world) cutOneWay(m *machine, d dice, length time.Duration) {
 }
 
 func (w *world) stopLedger(_ *machine, _ dice, length time.Duration) {
+	w.oracle.noteOutage(length)
 	for _, m := range w.machines {
 		w.cut(link{m.name, theLedger}, length)
 		w.cut(link{theLedger, m.name}, length)

@@ -31,6 +31,7 @@ type oracle struct {
 	updates map[round.Hash]*update // by digest
 	items   map[round.Hash]*item
 	forged  map[round.Hash]*machine // false partial sums, and who signed each
+	outages []outage
 }
 
 // history is what has happened in a round, including what the ledger forgets.
@@ -244,12 +245,37 @@ func (o *oracle) wrongClocks() (wrong int) {
 	return wrong
 }
 
+// outage is a time in which no node can serve a bank.
+type outage struct{ from, to time.Time }
+
+// noteOutage is told of one that begins now, or goes on.
+func (o *oracle) noteOutage(length time.Duration) {
+	next := outage{time.Now(), time.Now().Add(length)}
+	if last := len(o.outages) - 1; last < 0 || o.outages[last].to.Before(next.from) {
+		o.outages = append(o.outages, next)
+	} else if next.to.After(o.outages[last].to) {
+		o.outages[last].to = next.to
+	}
+}
+
+// deadlineOf is promised to leave out each outage of over 15 s that begins at least a second before it.
+func (o *oracle) deadlineOf(h *history) time.Duration {
+	deadline := o.w.Settings.Deadline
+	for _, out := range o.outages {
+		began, length := out.from.Sub(h.openedAt), out.to.Sub(out.from)
+		if length > 15*time.Second && 0 <= began && began < deadline-time.Second {
+			deadline += length
+		}
+	}
+	return deadline
+}
+
 func (o *oracle) checkClose(r *round.Round) {
 	h := o.history(r.Number)
-	age := time.Since(h.openedAt)
-	if age < o.w.Settings.Deadline && len(h.updates) < len(o.w.Weights) && o.wrongClocks() < 2 {
+	age, deadline := time.Since(h.openedAt), o.deadlineOf(h)
+	if age < deadline && len(h.updates) < len(o.w.Weights) && o.wrongClocks() < 2 {
 		o.w.violate("closed early: round %d closed after %s of %s, with %d of %d banks",
-			r.Number, age, o.w.Settings.Deadline, len(h.updates), len(o.w.Weights))
+			r.Number, age, deadline, len(h.updates), len(o.w.Weights))
 	}
 	h.closed = true
 	if len(h.updates) < o.w.Settings.Quorum {

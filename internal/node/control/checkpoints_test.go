@@ -130,7 +130,7 @@ func TestAGroupAnnouncesItsReceiptsOnceTheOthersWaitForThem(t *testing.T) {
 	}
 	withCluster(t, 6, func(s *policy.Settings) { s.GroupBanks = 4 }, func(x *cluster) {
 		second := x.start(x.replicasOf(0)[1])
-		second.RunLoops(second.markCheckpoints, second.watchDeadline)
+		second.RunLoops(second.markCheckpoints, second.keepTime, second.watchDeadline)
 		x.Receive(0)
 		x.ExpectAfter(checkpointAfter+backupTurn, "before the deadline, with the checkpoint", isAnnounced(1))
 		pass(time.Minute)

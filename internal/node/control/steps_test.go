@@ -22,7 +22,7 @@ func TestARoundClosesAtItsDeadlineWhateverTheCadence(t *testing.T) {
 	for _, cadence := range []time.Duration{0, 30 * time.Second, time.Minute, 80 * time.Second} {
 		withCluster(t, 3, func(s *policy.Settings) { s.Cadence = cadence }, func(x *cluster) {
 			a := x.start("a")
-			a.RunLoops(a.watchDeadline, a.takeSteps)
+			a.RunLoops(a.keepTime, a.watchDeadline, a.takeSteps)
 			x.Receive(0)
 			x.ExpectAfter(time.Minute, "the close with a cadence of "+cadence.String(), isIn(round.Closed))
 			a.ExpectLogged(1, "number=1 phase=closed")
@@ -34,7 +34,7 @@ func TestEachRoundIsTimedFromItsOwnOpening(t *testing.T) {
 	for _, cadence := range []time.Duration{30 * time.Second, 80 * time.Second} {
 		withCluster(t, 3, func(s *policy.Settings) { s.Cadence = cadence }, func(x *cluster) {
 			a := x.start("a")
-			a.RunLoops(a.watchDeadline, a.takeSteps)
+			a.RunLoops(a.keepTime, a.watchDeadline, a.takeSteps)
 			for n := range round.Number(2) {
 				x.Abandon()
 				x.ExpectAfter(cadence, "the next opening", func(s *rules.State) bool { return s.Newest == n+2 })
@@ -57,10 +57,10 @@ func TestARestartDoesNotRestartTheDeadline(t *testing.T) {
 		"the note has rotted":  {func(a *node) { must.Do(a.Disk.Put(openingFile, []byte("{}"))) }, 0, 1},
 		"a later round opened": {func(a *node) { a.x.Abandon(); a.x.Step() }, 0, 0},
 		"the clock was set back": {func(a *node) {
-			must.Do(a.Blobs.WriteNote(openingFile, opening{1, time.Now().Add(time.Hour)}))
+			must.Do(a.Blobs.WriteNote(openingFile, reading{Round: 1, At: time.Now().Add(time.Hour)}))
 		}, 0, 0},
 		"the ledger was restored": {func(a *node) {
-			must.Do(a.Blobs.WriteNote(openingFile, opening{7, time.Now().Add(-time.Hour)}))
+			must.Do(a.Blobs.WriteNote(openingFile, reading{Round: 7, At: time.Now().Add(-time.Hour)}))
 		}, 0, 0},
 	} {
 		withCluster(t, 3, nil, func(x *cluster) {
@@ -68,8 +68,9 @@ func TestARestartDoesNotRestartTheDeadline(t *testing.T) {
 			if n, age := a.NewestSeen(); n != 0 || age != 0 {
 				t.Errorf("before it has looked, a node has seen round %d for %v", n, age)
 			}
-			a.RoundAge(x.State())
+			stop := a.RunLoops(a.keepTime, a.saveReadings)
 			pass(ran)
+			stop()
 			c.meanwhile(a)
 			again := x.prepare("a", a.Disk)
 			again.Recall(x.State())

@@ -41,6 +41,9 @@ const (
 	// MaxStaleness is how long a node may be out of touch with the ledger before it
 	// calls itself unfit. It is longer than any one request waits.
 	MaxStaleness = LedgerRequest + ProbeEvery
+	// Outage is how long the whole cluster may be away before that time stops counting towards a round's
+	// deadline. It outlasts any failover.
+	Outage = 15 * time.Second
 )
 
 // Noticing failures.
