@@ -153,6 +153,8 @@ type Traffic struct {
 	// EnvelopeBytes is the size of the shares for the key holders, which go with its claim.
 	EnvelopeBytes int64                `json:"envelope_bytes,omitempty"`
 	Refusals      map[refusal.Code]int `json:"refusals,omitempty"`
+	// Real is nil unless the bank ran the real commands.
+	Real *RealUse `json:"real,omitempty"`
 }
 
 // NewTurn starts the bank's part in a round.

@@ -54,17 +54,34 @@ func newComparison(key *ckks.Key, manifest *record.Manifest, w *workload.Workloa
 	return c
 }
 
-// compare does one share of the aggregate's ciphertexts, on all cores.
+// compare does one share of the aggregate's ciphertexts.
 func (c *comparison) compare(aggregate []byte, share Share) error {
+	if share.Index != 0 {
+		c.cpu = actor.CPUTimer{} // one bank would set up its decryptor only once
+	}
+	return c.decrypt(aggregate, share, &c.cpu, c.received, func(values []float32, first int) {
+		worst := actor.WorstError(c.plaintexts, values, first)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.compared, c.worst = c.compared+len(values), max(c.worst, worst)
+	})
+}
+
+// checkSame fails unless the whole aggregate decrypts to just the values that a bank got.
+func (c *comparison) checkSame(aggregate []byte, received []float32) error {
+	return c.decrypt(aggregate, Share{0, 1}, new(actor.CPUTimer), received, func([]float32, int) {})
+}
+
+// decrypt gives use the values of each of a share's ciphertexts, on all cores. They must be the received ones, if any.
+func (c *comparison) decrypt(
+	aggregate []byte, share Share, cpu *actor.CPUTimer, received []float32, use func(values []float32, first int),
+) error {
 	plan, size, count := c.key.Plan(), c.key.Params().ShrunkBytes(), c.key.Params().Ciphertexts()
 	if c.err != nil {
 		return refusal.New(refusal.VerificationFailed, "%v", c.err)
 	}
 	if len(aggregate) != count*size {
 		return refusal.New(refusal.VerificationFailed, "the aggregate has %d bytes, not %d", len(aggregate), count*size)
-	}
-	if share.Index != 0 {
-		c.cpu = actor.CPUTimer{} // one bank would set up its decryptor only once
 	}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
@@ -73,17 +90,14 @@ func (c *comparison) compare(aggregate []byte, share Share) error {
 		group.Go(func() (err error) {
 			first := index * plan.ValuesPerCiphertext
 			values := make([]float32, min(plan.ValuesPerCiphertext, plan.Parameters-first))
-			c.cpu.Measure(func() { err = c.decryptor.Decrypt(values, index, aggregate[index*size:][:size]) })
+			cpu.Measure(func() { err = c.decryptor.Decrypt(values, index, aggregate[index*size:][:size]) })
 			if err != nil {
 				return refusal.New(refusal.VerificationFailed, "ciphertext %d: %v", index, err)
 			}
-			if c.received != nil && !slices.Equal(values, c.received[first:][:len(values)]) {
+			if received != nil && !slices.Equal(values, received[first:][:len(values)]) {
 				return refusal.New(refusal.VerificationFailed, "the banks got other values from ciphertext %d than it has", index)
 			}
-			worst := actor.WorstError(c.plaintexts, values, first)
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			c.compared, c.worst = c.compared+len(values), max(c.worst, worst)
+			use(values, first)
 			return nil
 		})
 	}

@@ -116,7 +116,8 @@ func (p *pair) play(fetches bool) (real, played map[string]int) {
 	real = callsDuring(p.cluster, func() { submit(0) })
 	played = callsDuring(p.cluster, func() { turn.BehaveInFull(ctx) })
 	submit(2)
-	if !newMonitor(operator).until(ctx, clustertest.Patience, func(s *api.Status) bool { return s.Phase == round.Retired }) {
+	hasRetired := func(s *api.Status) bool { return s.Phase == round.Retired }
+	if !newMonitor(operator).until(ctx, clustertest.Patience, hasRetired) {
 		p.t.Fatal("the round did not retire")
 	}
 	if !fetches {

@@ -20,7 +20,11 @@ func takesTwoDisks(action workload.Action, count int) bool {
 // losesTwoDisks reports whether round n has such a fault.
 func losesTwoDisks(w *workload.Workload, n int) bool {
 	return slices.ContainsFunc(w.Faults, func(f workload.Fault) bool {
-		return f.Rounds.Has(n) && takesTwoDisks(f.Action, f.Count)
+		count := f.Count
+		if f.Target == workload.WholeSite && len(w.Sites) < round.Replicas {
+			count = round.AcksNeeded // With fewer sites than replicas, one site has two of a shard's.
+		}
+		return f.Rounds.Has(n) && takesTwoDisks(f.Action, count)
 	})
 }
 

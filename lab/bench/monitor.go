@@ -57,7 +57,9 @@ func (m *monitor) look(ctx context.Context) (*api.Status, error) {
 		if h := n.Health; h != nil {
 			m.health[n.Name], m.term = *h, max(m.term, h.LedgerTerm)
 			m.throttled = slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.throttled, h.Throttled))))
-			m.fsyncs[life{string(n.Name), n.Incarnation}] = h.Fsyncs
+			// A node that has just restarted may still be listed with its old incarnation.
+			process := life{string(n.Name), n.Incarnation}
+			m.fsyncs[process] = max(m.fsyncs[process], h.Fsyncs)
 			m.reported.add(string(n.Name), n.Incarnation, h.CPUSeconds, h.PeakRSS)
 		}
 	}

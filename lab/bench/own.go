@@ -1,9 +1,11 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/prometheus/procfs"
@@ -13,6 +15,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/lab/fault"
+	"github.com/sealedsum/sealedsum/lab/fault/wan"
 	"github.com/sealedsum/sealedsum/lab/workload"
 )
 
@@ -36,12 +39,17 @@ func FederationOf(w *workload.Workload) dealer.Federation {
 // An ownCluster is one that the run started on this machine.
 type ownCluster struct {
 	*devcluster.Cluster
-	rig  *fault.Rig
-	keep bool
+	rig *fault.Rig
+	// spread is nil unless the run is in an enclosure.
+	spread *spread
+	keep   bool
 }
 
-func startOwn(ctx context.Context, r *run) (*ownCluster, error) {
-	dir, err := makeDir(r.Dir)
+func startOwn(ctx context.Context, r *run) (_ *ownCluster, err error) {
+	dir := r.Enclosure
+	if dir == "" {
+		dir, err = makeDir(r.Dir)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -56,15 +64,24 @@ func startOwn(ctx context.Context, r *run) (*ownCluster, error) {
 		Caps:         r.w.BankWeights(),
 		LeastWeights: r.w.LeastWeights(),
 		Nodes:        r.w.Cluster.Nodes,
+		Zones:        r.w.NodeSites(),
 		Holders:      r.w.Federation.Holders,
 		Options:      r.Cluster,
+	}
+	if r.Enclosure != "" {
+		own.spread, err = newSpread(r.w, cmp.Or(r.MTU, wan.OrdinaryMTU))
+		if err != nil {
+			return nil, err
+		}
+		if err := own.rig.Spread(own.spread.Network, spec.Nodes, spec.Zones); err != nil {
+			return nil, errors.Join(err, own.spread.Close())
+		}
 	}
 	own.rig.Shim(&spec.Options)
 	r.logf("starting %d nodes for %d banks in %s", spec.Nodes, len(spec.Caps), dir)
 	own.Cluster, err = devcluster.Create(ctx, spec)
 	if err != nil {
-		own.rig.Close()
-		return nil, errors.Join(err, os.RemoveAll(dir))
+		return nil, errors.Join(err, own.closeRig(), os.RemoveAll(dir))
 	}
 	own.rig.Attach(own.Cluster)
 	if err := own.Start(ctx); err != nil {
@@ -85,7 +102,11 @@ func makeDir(parent string) (string, error) {
 	if err := os.MkdirAll(parent, 0o700); err != nil {
 		return "", err
 	}
-	return os.MkdirTemp(parent, "sealedsum-bench-")
+	dir, err := os.MkdirTemp(parent, "sealedsum-bench-")
+	if err != nil {
+		return "", err
+	}
+	return filepath.Abs(dir)
 }
 
 // inMemory reports whether dir is known to be on a file system where fsync does nothing.
@@ -101,9 +122,16 @@ func inMemory(dir string) bool {
 	return holder.FSType == "tmpfs" || holder.FSType == "ramfs"
 }
 
-func (o *ownCluster) close() error {
+func (o *ownCluster) closeRig() error {
 	o.rig.Close()
-	err := errors.Join(o.Kill(), o.Down())
+	if o.spread == nil {
+		return nil
+	}
+	return o.spread.Close()
+}
+
+func (o *ownCluster) close() error {
+	err := errors.Join(o.closeRig(), o.Kill(), o.Down())
 	if !o.keep {
 		err = errors.Join(err, os.RemoveAll(o.Dir))
 	}

@@ -26,6 +26,13 @@ func (r *Report) Print(w io.Writer) {
 				f.Round, f.Fault, strings.Join(f.Nodes, ", "), f.AfterS)
 		}
 	}
+	for _, p := range r.Paths {
+		p.print(w)
+	}
+	if len(r.Rounds) > 1 {
+		fmt.Fprintf(w, "The p99 added wait was %.2f s in the median round, and %.2f s in the worst.\n",
+			r.MedianAddedWaitS, r.WorstAddedWaitS)
+	}
 	fmt.Fprintf(w, "Nodes: %.1f s of CPU in all, and at most %.0f MB resident in any one.\n", r.NodeCPUS, r.PeakNodeRSSMB)
 	fmt.Fprintf(w, "One bank: %.3f core-seconds to encrypt, %.3f to decrypt.\n", r.EncryptCoreS, r.DecryptCoreS)
 	fmt.Fprintf(w, "Times that each check applied: %v.\n", r.Applied)
@@ -59,6 +66,16 @@ func (r RoundReport) print(w io.Writer) {
 		fmt.Fprintf(w, "Round %d: not published%s\n", r.Round, delayed)
 	}
 	fmt.Fprintf(w, "  receipt wait  %v\n", r.ReceiptWaitS)
+	if s := r.SubmitStepsS; s != (Steps{}) {
+		fmt.Fprintf(w, "  its steps     key %.3f s, upload %.3f s, confirmation %.3f s, tidying %.3f s, each at the median\n",
+			s.Key, s.Upload, s.Confirm, s.Tidy)
+	}
+	r.printDistance(w)
+	for _, b := range r.RealBanks {
+		fmt.Fprintf(w, "  real bank     %s: added wait %.3f s, receipt wait %.3f s; "+
+			"submit %.0f MB and %.2f s of CPU, fetch %.0f MB and %.2f s\n",
+			b.Bank, b.AddedWaitS, b.ReceiptWaitS, b.Submit.PeakRSSMB, b.Submit.CPUS, b.Fetch.PeakRSSMB, b.Fetch.CPUS)
+	}
 	fmt.Fprintf(w, "  ingest        %.1f MB/s; in steps of %d s: %.0f\n", r.IngestMBS, rateWindowS, r.ReceiptedMBS)
 	fmt.Fprintf(w, "  per bank      %.2f MB up and %.2f MB down, for an update of %.2f MB and an aggregate of %.2f MB\n",
 		float64(r.BytesUpPerBank)/workload.MB, float64(r.BytesDownPerBank)/workload.MB,
@@ -83,6 +100,29 @@ func (r RoundReport) print(w io.Writer) {
 		fmt.Fprintf(w, "  stalled       %.0f added connections on average\n", r.StalledConnCount)
 	}
 	r.printSlowest(w)
+}
+
+func (p PathReport) print(w io.Writer) {
+	fmt.Fprintf(w, "Path between %s and %s: %g ms", p.Between[0], p.Between[1], p.RoundTripMS)
+	if p.MeasuredMS > 0 {
+		fmt.Fprintf(w, ", measured as %.1f", p.MeasuredMS)
+	}
+	if p.Packets > 0 {
+		fmt.Fprintf(w, "; %.1f MB in %d packets, of which it lost %d", float64(p.Bytes)/workload.MB, p.Packets, p.Lost)
+	}
+	fmt.Fprintln(w, ".")
+}
+
+func (r RoundReport) printDistance(w io.Writer) {
+	if t := r.SiteRoundTrips; t != nil {
+		fmt.Fprintf(w, "  site trips    %.1f round trips between sites fit in the median submit, and %.1f in the close\n",
+			t.Submit, t.Close)
+	}
+	if c := r.Carried; c != nil {
+		fmt.Fprintf(w, "  network       %.2f bytes between sites for each uploaded; "+
+			"%.1f MB in all, carried %.2f ms late with %.1f s of CPU\n",
+			r.SiteBytesPerByte, float64(c.Bytes)/workload.MB, c.LateMS, c.CPUS)
+	}
 }
 
 func (r RoundReport) printSlowest(w io.Writer) {

@@ -40,6 +40,11 @@ type Report struct {
 	EncryptCoreS float64 `json:"encrypt_core_s"`
 	DecryptCoreS float64 `json:"decrypt_core_s"`
 
+	// These are of the rounds' p99 added waits.
+	MedianAddedWaitS float64 `json:"median_added_wait_s"`
+	WorstAddedWaitS  float64 `json:"worst_added_wait_s"`
+
+	Paths  []PathReport   `json:"paths,omitempty"`
 	Faults []fault.Strike `json:"faults,omitempty"`
 	Rounds []RoundReport  `json:"rounds"`
 }
@@ -75,6 +80,13 @@ type RoundReport struct {
 	RoundTimeS      Spread  `json:"round_time_s"`
 	AddedWaitS      Spread  `json:"added_wait_s"`
 	ReceiptWaitS    Spread  `json:"receipt_wait_s"`
+	SubmitStepsS    Steps   `json:"submit_steps_s"`
+	// RealBanks are in those waits only if there are no others.
+	RealBanks []RealBank `json:"real_banks,omitempty"`
+
+	SiteRoundTrips   *SiteTrips `json:"site_round_trips,omitempty"`
+	SiteBytesPerByte float64    `json:"site_bytes_per_uploaded_byte,omitempty"`
+	Carried          *Carried   `json:"network,omitempty"`
 
 	// Refusals counts each refused attempt once, and every request to try again.
 	Refusals map[refusal.Code]int `json:"refusals"`
@@ -118,9 +130,12 @@ func newReport(w *workload.Workload, records []*Record) *Report {
 		Name: w.Name, Violations: []string{}, Generators: len(records), Faults: cluster.Faults, Throttled: cluster.Throttled,
 		Applied:       history.Applied{"progress": 0, "fairness": 0, "safeguards": 0},
 		PeakNodeRSSMB: float64(cluster.PeakRSSBytes) / workload.MB, NodeCPUS: cluster.NodeCPUS,
-		Notes: append([]string{"the banks encrypted before the clock started, and each generator decrypted after it stopped"},
-			cluster.Notes...),
 	}
+	offTheClock := "the banks encrypted before the clock started, and each generator decrypted after it stopped"
+	if w.Limits.RealBanks > 0 {
+		offTheClock = "apart from the real ones, " + offTheClock
+	}
+	report.Notes = append([]string{offTheClock}, cluster.Notes...)
 	if cluster.Throttled != nil {
 		report.Notes = append(report.Notes,
 			fmt.Sprint("the cluster's status named these banks for asking too much: ", cluster.Throttled))
@@ -136,6 +151,25 @@ func newReport(w *workload.Workload, records []*Record) *Report {
 	report.EncryptCoreS /= max(encrypted, 1)
 	report.DecryptCoreS /= max(decrypted, 1)
 	return report
+}
+
+// summarise fills in what follows from all the rounds.
+func (r *Report) summarise() {
+	var waits []float64
+	hadLinks := true
+	for _, round := range r.Rounds {
+		if round.Published {
+			waits = append(waits, round.AddedWaitS.P99)
+		}
+		hadLinks = hadLinks && !slices.ContainsFunc(round.RealBanks, func(b RealBank) bool { return !b.HadLink })
+	}
+	if len(waits) > 0 {
+		slices.Sort(waits)
+		r.MedianAddedWaitS, r.WorstAddedWaitS = waits[len(waits)/2], waits[len(waits)-1]
+	}
+	if !hadLinks {
+		r.Notes = append(r.Notes, "the run held the real banks to no link's speed, so their waits get no allowance for one")
+	}
 }
 
 func (m *mergedRound) measure() RoundReport {
@@ -172,6 +206,8 @@ func (m *mergedRound) measure() RoundReport {
 	m.countTraffic(&r, lines)
 	m.measureIngest(&r, lines)
 	m.measureWaits(&r, lines)
+	m.measureSteps(&r, lines)
+	m.measureDistance(&r)
 	return r
 }
 
@@ -278,14 +314,27 @@ func (m *mergedRound) measureWaits(r *RoundReport, lines []Timeline) {
 		if line.Behaviour == workload.Flood {
 			continue // the cluster is meant to slow it down
 		}
+		real, down, finish := m.traffic[bank].Real, m.ideal.parts[bank].Down, m.ideal.finish[bank]
+		if real != nil && !real.HadLink {
+			down, finish = 0, line.StartS
+		}
 		if line.DoneS > 0 {
 			line.AddedWaitS = line.DoneS - r.IdealCloseS -
-				transfer(cmp.Or(m.traffic[bank].AggregateBytes, r.AggregateBytes), m.ideal.parts[bank].Down)
+				transfer(cmp.Or(m.traffic[bank].AggregateBytes, r.AggregateBytes), down)
 		}
 		// Leaving the slowest banks out must not improve the receipt wait, so each
 		// of them counts with the time that it had waited at the close.
-		if finish := m.ideal.finish[bank]; (line.ReceiptS > 0 && !math.IsInf(finish, 1)) || m.isLeftOut(bank) {
+		hasWaited := (line.ReceiptS > 0 && !math.IsInf(finish, 1)) || m.isLeftOut(bank)
+		if hasWaited {
 			line.ReceiptWaitS = cmp.Or(line.ReceiptS, m.closedAt) - finish
+		}
+		if real != nil {
+			r.RealBanks = append(r.RealBanks, RealBank{line.Bank, line.DoneS, line.AddedWaitS, line.ReceiptWaitS, *real})
+		}
+		if real != nil && m.w.Limits.RealBanks < len(lines) {
+			continue
+		}
+		if hasWaited {
 			senders = append(senders, line)
 		}
 		if line.DoneS > 0 {

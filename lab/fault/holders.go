@@ -2,6 +2,7 @@ package fault
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
@@ -13,7 +14,11 @@ import (
 func (in *Injector) aim(r *roundFaults, p *pending, awaited []string) ([]string, error) {
 	random := in.workload.Rand("fault", p.index, r.n)
 	if p.Target != workload.Holder {
-		return in.targeter.aim(r.ctx, p, random, awaited)
+		nodes, err := in.targeter.aim(r.ctx, p, random, awaited)
+		if err == nil && len(nodes) == 0 {
+			err = errors.New("no node of the site holds a shard") // to a Rig, no nodes would mean all
+		}
+		return nodes, err
 	}
 	var names []string
 	for _, i := range random.Perm(in.workload.Federation.Holders) {

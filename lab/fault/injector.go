@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
-	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/lab/workload"
 )
@@ -39,7 +38,7 @@ type Executor interface {
 // State is how badly faults have harmed a node just now.
 type State int
 
-// A Harmed node still answers, but is cut off or has a faulty disk.
+// A Harmed node still answers, but is cut off or starved, or has a faulty disk.
 const (
 	Dead State = iota
 	Paused
@@ -111,10 +110,12 @@ type pending struct {
 	targets atomic.Pointer[[]string]
 }
 
-// New returns the injector of a workload's faults. kits is the folder of the
-// cluster's deal, and nodes has addresses that no fault cuts, if there are such.
+// A Node is one that faults may strike. Its URL is one that no fault cuts, if there is such.
+type Node struct{ Name, URL, Site string }
+
+// New returns the injector of a workload's faults. kits is the folder of the cluster's deal.
 func New(
-	w *workload.Workload, executor Executor, kits string, nodes []kit.Address, logf func(string, ...any),
+	w *workload.Workload, executor Executor, kits string, nodes []Node, logf func(string, ...any),
 ) (_ *Injector, err error) {
 	in := &Injector{workload: w, executor: executor, logf: logf}
 	if len(w.Faults) > 0 {

@@ -2,6 +2,7 @@ package fault
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/lab/fault/disk"
 )
 
@@ -25,8 +27,8 @@ type node struct {
 	shim    atomic.Pointer[disk.Disk]
 
 	// These may be read without mu, which a kill holds for a long time.
-	kills, pauses, cuts, diskFaults atomic.Int32
-	rottenLedger                    atomic.Pointer[string] // the database in which a record was last made to rot
+	kills, pauses, hindrances, diskFaults atomic.Int32
+	rottenLedger                          atomic.Pointer[string] // the database in which a record was last made to rot
 
 	mu       sync.Mutex
 	random   *rand.Rand
@@ -103,6 +105,33 @@ func (n *node) pause() (undo func() error, err error) {
 		}
 		return nil
 	}, nil
+}
+
+// starvePeriod is the time of which a starved node runs for only a share.
+const starvePeriod = 100 * time.Millisecond
+
+// starve stops the node for part of each period, until it is undone or ctx ends.
+func (n *node) starve(ctx context.Context, tasks *sync.WaitGroup, share float64) (undo func() error) {
+	ctx, cancel := context.WithCancel(ctx)
+	running := time.Duration(share * float64(starvePeriod))
+	n.hindrances.Add(1)
+	tasks.Go(func() {
+		defer n.hindrances.Add(-1)
+		for more := true; more; more = clock.Sleep(ctx, running) {
+			n.signalUnlessPaused(syscall.SIGSTOP)
+			clock.Sleep(ctx, starvePeriod-running)
+			n.signalUnlessPaused(syscall.SIGCONT)
+		}
+	})
+	return func() error { cancel(); return nil }
+}
+
+func (n *node) signalUnlessPaused(s syscall.Signal) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.pauses.Load() == 0 {
+		n.signal(s)
+	}
 }
 
 func (n *node) spoilDisk(condition disk.Condition) (undo func() error, err error) {

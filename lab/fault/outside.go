@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -26,7 +27,9 @@ type Outside struct {
 	Operator *remote.Cluster
 	// Status returns the cluster's latest status without waiting.
 	Status func() *api.Status
-	Logf   func(format string, args ...any)
+	// IsSilent reports whether the banks of a region have found that no node of a site answers.
+	IsSilent func(between workload.Pair) bool
+	Logf     func(format string, args ...any)
 
 	mu      sync.Mutex
 	notices []string
@@ -72,21 +75,31 @@ func (o *Outside) State(name string) State {
 }
 
 // Execute implements Executor. If the operator chooses other nodes than those that
-// were announced, they count too.
+// were announced, they count too, unless the target is a site.
 func (o *Outside) Execute(
 	ctx context.Context, n int, f workload.Fault, targets []string,
 ) (struck []string, _ func() error, _ error) {
+	if f.Action == workload.Cut {
+		return targets, nil, o.awaitCut(ctx, n, f, targets)
+	}
+	announced := targets
 	targets = slices.DeleteFunc(slices.Clone(targets), func(node string) bool { return o.State(node) == Dead })
+	if f.Target != workload.WholeSite {
+		announced = targets
+	}
 	if silences(f.Action) {
 		o.countNamed(targets, +1)
 		defer o.countNamed(targets, -1)
 	}
-	for _, node := range targets {
+	for _, node := range announced {
 		o.announce(n, f, node)
 	}
 	for len(targets) > 0 && clock.Sleep(ctx, watchEvery) {
 		for _, node := range o.affected(ctx, f, targets) {
-			if len(struck) < len(targets) && !slices.Contains(struck, node) && o.blame(node, targets) {
+			if slices.Contains(struck, node) || f.Target == workload.WholeSite && !slices.Contains(targets, node) {
+				continue
+			}
+			if len(struck) < len(targets) && o.blame(node, targets) {
 				struck = append(struck, node)
 			}
 		}
@@ -97,15 +110,20 @@ func (o *Outside) Execute(
 	return struck, nil, fmt.Errorf("it fell due for %v, but its effect was not observed", targets)
 }
 
-// announce adds the line that a shell reads: round, action, node, for_s and, for
-// a slow link, its speed.
+// announce adds the line that a shell reads: round, action, node, for_s and then the speed
+// of a slow link, the share of a starved node, or the place beyond a cut.
 func (o *Outside) announce(n int, f workload.Fault, node string) {
 	line := fmt.Sprintf("%d %s %s never", n, f.Action, node)
 	if f.For != nil {
 		line = fmt.Sprintf("%d %s %s %g", n, f.Action, node, *f.For)
 	}
-	if f.Action == workload.SlowLink {
+	switch f.Action {
+	case workload.SlowLink:
 		line += fmt.Sprint(" ", f.LinkMBs)
+	case workload.Starve:
+		line += fmt.Sprint(" ", f.CPUShare)
+	case workload.Cut:
+		line += " " + f.Between.Beyond(o.siteOf(node))
 	}
 	o.Logf("fault due: %s", line)
 	o.mu.Lock()
@@ -165,6 +183,8 @@ func (o *Outside) affected(ctx context.Context, f workload.Fault, targets []stri
 				shows[i] = now.Incarnation != before.Incarnation || now.Down ||
 					(f.Action == workload.Partition && isTarget && h == nil) ||
 					((isTarget || h == nil) && o.failsPing(ctx, now.Name))
+			case f.Action == workload.Starve:
+				shows[i] = isTarget && (now.Down || now.Slow || o.stalls(ctx, now.Name, f.CPUShare))
 			case f.Action == workload.DiskFull:
 				shows[i] = now.Down || (h != nil && (h.Problem != "" || h.FreeBytes <= 0))
 			case f.Action == workload.SlowDisk || f.Action == workload.SlowLink:
@@ -204,6 +224,60 @@ func (o *Outside) servesSlowly(ctx context.Context, node round.NodeName, linkMBs
 	start := time.Now()
 	data, err := o.Operator.Conn(node).Shard(ctx, info.Round, max(shard, 0), api.Aggregate, nil)
 	return err == nil && float64(len(data))/time.Since(start).Seconds() < slack*linkMBs*workload.MB
+}
+
+// stalls pings a node at odd moments. Of a starved node's answers, (1-share)/2 wait for over half of a stop.
+func (o *Outside) stalls(ctx context.Context, node round.NodeName, share float64) bool {
+	const pings = 40
+	var took []time.Duration
+	for len(took) < pings && clock.Sleep(ctx, rand.N(starvePeriod)) {
+		began := time.Now()
+		o.failsPing(ctx, node)
+		took = append(took, time.Since(began))
+	}
+	if len(took) < pings {
+		return false
+	}
+	slices.Sort(took)
+	late := took[pings-max(int(pings*(1-share)/4), 2)]
+	return float64(late-took[0]) > (1-share)*float64(starvePeriod)/2
+}
+
+func (o *Outside) siteOf(node string) string {
+	nodes := o.Status().Nodes
+	if i := slices.IndexFunc(nodes, func(n api.NodeStatus) bool { return string(n.Name) == node }); i >= 0 {
+		return nodes[i].Zone
+	}
+	return ""
+}
+
+// awaitCut announces a cut to the nodes at its ends, and waits until neither side can reach the other.
+func (o *Outside) awaitCut(ctx context.Context, n int, f workload.Fault, nodes []string) error {
+	for _, node := range nodes {
+		o.announce(n, f, node)
+	}
+	// One side's word would not do, since a busy node may hear nobody in time.
+	deaf := map[string]bool{}
+	for turn := 0; clock.Sleep(ctx, watchEvery); turn++ {
+		node := nodes[turn%len(nodes)]
+		site := o.siteOf(node)
+		deaf[site] = o.cannotReach(ctx, node, f.Between.Beyond(site))
+		if o.IsSilent(f.Between) || deaf[f.Between[0]] && deaf[f.Between[1]] {
+			return nil
+		}
+	}
+	return fmt.Errorf("it fell due between %v, but its effect was not observed", f.Between)
+}
+
+// cannotReach reports whether a node's status lacks all of a site, of which the operator can reach some node.
+func (o *Outside) cannotReach(ctx context.Context, node, site string) bool {
+	status, err := o.Operator.Conn(round.NodeName(node)).Status(ctx)
+	if err != nil {
+		return false
+	}
+	beyond := slices.DeleteFunc(status.Nodes, func(n api.NodeStatus) bool { return n.Zone != site })
+	return !slices.ContainsFunc(beyond, func(n api.NodeStatus) bool { return n.Health != nil }) &&
+		slices.ContainsFunc(beyond, func(n api.NodeStatus) bool { return !o.failsPing(ctx, n.Name) && ctx.Err() == nil })
 }
 
 func (o *Outside) countNamed(nodes []string, more int) {

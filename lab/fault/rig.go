@@ -1,5 +1,5 @@
-// Package fault does harm to the real processes of a local cluster. It needs no
-// root, and the nodes have no hooks for it.
+// Package fault does harm to the real processes of a local cluster. The nodes have no
+// hooks for it, and only package wan needs any special rights.
 //
 // A Rig applies actions to nodes. To set one up, Shim the cluster's options,
 // create the cluster, Attach it, and start it. An Injector follows the faults of a
@@ -21,6 +21,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/lab/fault/disk"
+	"github.com/sealedsum/sealedsum/lab/fault/wan"
 	"github.com/sealedsum/sealedsum/lab/fault/wire"
 	"github.com/sealedsum/sealedsum/lab/workload"
 )
@@ -44,7 +45,7 @@ const (
 	Stop workload.Action = "stop"
 )
 
-// Actions lists all that a Rig can do.
+// Actions lists all that a Rig can do, apart from starving a node and cutting a path.
 var Actions = []workload.Action{
 	workload.Kill, workload.Pause, workload.Partition, workload.Isolate, workload.Wipe, workload.Rollback,
 	workload.Bitrot, workload.DiskFull, workload.SlowDisk, workload.SlowLink,
@@ -73,6 +74,13 @@ type Rig struct {
 	seed    uint64
 	network *wire.Network
 	cluster *devcluster.Cluster
+	// wan and hosts are nil unless the nodes have been spread.
+	wan   *wan.Network
+	hosts map[string]*wan.Host
+	// lifetime ends with Close, which waits for those who starve a node.
+	lifetime context.Context
+	end      context.CancelFunc
+	starving sync.WaitGroup
 
 	mu    sync.Mutex
 	nodes map[string]*node
@@ -83,16 +91,19 @@ type Rig struct {
 // which bytes rot.
 func NewRig(seed int64, actions ...workload.Action) *Rig {
 	r := &Rig{actions: actions, seed: uint64(seed), nodes: map[string]*node{}}
+	r.lifetime, r.end = context.WithCancel(context.Background())
 	r.network = wire.New(func(node string) int { return r.cluster.Pid(node) })
 	return r
 }
 
 func (r *Rig) can(action workload.Action) bool { return slices.Contains(r.actions, action) }
 
-// Shim sets the Advertise and Launch options of the cluster to be. On a system
-// that lacks what a shim needs, the cluster fails with errors.ErrUnsupported.
+// Shim sets the options that say how the cluster to be is reached and launched. On
+// a system that lacks what a shim needs, the cluster fails with errors.ErrUnsupported.
 func (r *Rig) Shim(options *devcluster.Options) {
-	if r.can(workload.SlowLink) ||
+	if r.wan != nil {
+		options.Configure, options.Launch = r.moveToHost, r.start
+	} else if r.can(workload.SlowLink) ||
 		slices.ContainsFunc(r.actions, func(a workload.Action) bool { _, ok := cuts[a]; return ok }) {
 		options.Advertise = r.advertise
 	}
@@ -122,7 +133,7 @@ func (r *Rig) launch(name string, cmd *exec.Cmd) error {
 	if err != nil {
 		return err
 	}
-	return d.Start(cmd)
+	return d.Start(func() error { return r.start(name, cmd) })
 }
 
 func (r *Rig) node(name string) (*node, error) {
@@ -210,7 +221,7 @@ func (r *Rig) State(name string) State {
 		return Dead
 	case n.pauses.Load() > 0:
 		return Paused
-	case n.cuts.Load() > 0 || n.diskFaults.Load() > 0:
+	case n.hindrances.Load() > 0 || n.diskFaults.Load() > 0:
 		return Harmed
 	}
 	return Sound
@@ -220,6 +231,9 @@ func (r *Rig) State(name string) State {
 func (r *Rig) Execute(
 	ctx context.Context, _ int, f workload.Fault, nodes []string,
 ) (struck []string, heal func() error, err error) {
+	if f.Action == workload.Cut {
+		return nodes, r.cutPath(f.Between), nil
+	}
 	if f.Action != workload.Bitrot && f.Action != workload.LedgerRot {
 		heal, err = r.applyAll(f, nodes)
 		return nodes, heal, err
@@ -275,15 +289,13 @@ func (r *Rig) undoable(nodes []string, do func(*node) (undo func() error, err er
 
 func (r *Rig) apply(f workload.Fault, n *node) (undo func() error, err error) {
 	action := f.Action
-	if cut, ok := cuts[action]; ok || action == workload.SlowLink {
-		n.cuts.Add(1)
-		var heal func()
-		if ok {
-			heal = r.network.Cut(n.Name, cut)
-		} else {
-			heal = r.network.Slow(n.Name, f.LinkMBs*workload.MB)
+	if _, ok := cuts[action]; ok || action == workload.SlowLink {
+		heal, err := r.spoilNetwork(f, n.Name)
+		if err != nil {
+			return nil, err
 		}
-		return func() error { heal(); n.cuts.Add(-1); return nil }, nil
+		n.hindrances.Add(1)
+		return func() error { heal(); n.hindrances.Add(-1); return nil }, nil
 	}
 	if condition, ok := conditions[action]; ok {
 		return n.spoilDisk(condition)
@@ -291,6 +303,8 @@ func (r *Rig) apply(f workload.Fault, n *node) (undo func() error, err error) {
 	switch action {
 	case workload.Pause:
 		return n.pause()
+	case workload.Starve:
+		return n.starve(r.lifetime, &r.starving, f.CPUShare), nil
 	case workload.Bitrot:
 		return nil, n.rot()
 	case workload.LedgerRot:
@@ -364,6 +378,8 @@ func (r *Rig) Exits() (exits []Exit) {
 // Close removes the shims, which the cluster cannot run without. Call it once,
 // when nothing else is using the rig.
 func (r *Rig) Close() {
+	r.end()
+	r.starving.Wait()
 	r.network.Close()
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -41,7 +41,7 @@ type targeter struct {
 
 // nodeView is what is known of one node. targeter.mu guards its last three fields.
 type nodeView struct {
-	name               string
+	name, site         string
 	asOperator, asPeer *api.Conn
 	asking             atomic.Bool
 
@@ -50,7 +50,7 @@ type nodeView struct {
 	taken      int64 // bytes, in this round
 }
 
-func newTargeter(executor Executor, kits string, nodes []kit.Address) (*targeter, error) {
+func newTargeter(executor Executor, kits string, nodes []Node) (*targeter, error) {
 	operator, operatorErr := kit.Open(dealer.OperatorDir(kits, dealer.DefaultOperator))
 	peer, peerErr := kit.Open(dealer.NodeDir(kits, nodes[0].Name))
 	if err := errors.Join(operatorErr, peerErr); err != nil {
@@ -60,6 +60,7 @@ func newTargeter(executor Executor, kits string, nodes []kit.Address) (*targeter
 	for _, n := range nodes {
 		t.nodes = append(t.nodes, &nodeView{
 			name:       n.Name,
+			site:       n.Site,
 			asOperator: api.Dial(n.URL, operator.Credentials.ClientTLS(n.Name), nil),
 			asPeer:     api.Dial(n.URL, peer.Credentials.ClientTLS(n.Name), nil),
 		})
@@ -91,7 +92,11 @@ func (p *pending) needsPlacement() bool {
 }
 
 func (p *pending) needsHealth() bool {
-	return p.Target == workload.Leader || p.Target == workload.Busiest
+	return p.needsLeader() || p.Target == workload.Busiest
+}
+
+func (p *pending) needsLeader() bool {
+	return p.Target == workload.Leader || p.Site == workload.LeadersSite
 }
 
 // keepFresh keeps asking for what the round's faults will need in order to aim.
@@ -200,27 +205,36 @@ func (t *targeter) choose(p *pending, order []int, shard int, awaited []string) 
 	if p.needsPlacement() && len(t.placement) == 0 {
 		return nil, errors.New("no node gave the round's placement")
 	}
+	if p.Action == workload.Cut {
+		return t.inSites(p, p.Between...), nil
+	}
 	one := map[bool]int64{true: 1}
 	ranks := map[string][]int64{}
 	for _, i := range order {
 		n, state := t.nodes[i], t.executor.State(t.nodes[i].name)
-		holds := func(replicas round.ReplicaSet) bool { return replicas.Has(round.NodeName(n.name)) }
 		var rank int64
 		switch {
-		case p.Target == workload.Leader:
+		case p.needsLeader():
 			rank = one[state >= Harmed] * n.leadership
-		case p.Action == workload.Bitrot && !slices.ContainsFunc(t.placement, holds):
-			rank = -1 // rot needs ciphertext, and a small round leaves some nodes without any
+		case t.isImmune(p, n):
+			rank = -1
 		case p.Target == workload.Busiest:
 			rank = one[state != Dead] * n.taken
 		case p.Target == workload.SameShard:
-			rank = one[holds(t.placement[shard%len(t.placement)])]
+			rank = one[t.placement[shard%len(t.placement)].Has(round.NodeName(n.name))]
 		}
 		names, ranks[n.name] = append(names, n.name), []int64{rank, one[state != Dead], one[slices.Contains(awaited, n.name)]}
 	}
 	slices.SortStableFunc(names, func(a, b string) int { return slices.Compare(ranks[b], ranks[a]) })
-	if p.Target == workload.Leader && ranks[names[0]][0] < leaderRank {
+	if p.needsLeader() && ranks[names[0]][0] < leaderRank {
 		return nil, errors.New("the ledger had no leader")
+	}
+	if p.Site == workload.LeadersSite {
+		leader := slices.IndexFunc(t.nodes, func(n *nodeView) bool { return n.name == names[0] })
+		return t.inSites(p, t.nodes[leader].site), nil
+	}
+	if p.Target == workload.WholeSite {
+		return t.inSites(p, p.Site), nil
 	}
 	if p.Target == workload.All {
 		return names, nil
@@ -231,4 +245,20 @@ func (t *targeter) choose(p *pending, order []int, shard int, awaited []string) 
 		return nil, errors.New("it would have taken the last sound copy of the ledger")
 	}
 	return names[:count], nil
+}
+
+// isImmune reports whether a fault could do nothing to a node. Rot needs
+// ciphertext, and a small round leaves some nodes without any.
+func (t *targeter) isImmune(p *pending, n *nodeView) bool {
+	holds := func(replicas round.ReplicaSet) bool { return replicas.Has(round.NodeName(n.name)) }
+	return p.Action == workload.Bitrot && !slices.ContainsFunc(t.placement, holds)
+}
+
+func (t *targeter) inSites(p *pending, sites ...string) (names []string) {
+	for _, n := range t.nodes {
+		if slices.Contains(sites, n.site) && !t.isImmune(p, n) {
+			names = append(names, n.name)
+		}
+	}
+	return names
 }

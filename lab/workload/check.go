@@ -43,9 +43,12 @@ func (w *Workload) check() error {
 	p.need(f.Holders == 0 || f.Holders >= 4 && f.Profile == "compact",
 		"federation.holders must be 0, or at least 4 with the compact profile")
 	p.need(f.Holders == 0 || within(f.NormLimit, 0, math.MaxFloat32), "federation.norm_limit must not be negative")
+	p.need(!f.Differences && f.StepBound == nil && f.Bits == nil,
+		"federation.differences, step_bound and bits need models of differences, which this version of SealedSum "+
+			"does not have; leave them out, and the banks send whole weights")
 	p.need(within(w.Weights.Vary, 1, math.MaxFloat64), "weights.vary must be at least 1")
 	p.need(w.Cluster.GroupBanks >= 0, "cluster.group_banks must not be negative")
-	p.need(w.Cluster.Nodes >= replicas, "cluster.nodes must be at least %d", replicas)
+	p.need(w.Cluster.Nodes >= replicas, "cluster.nodes, or the sites' nodes together, must be at least %d", replicas)
 	oneOf(&p, "weights.kind", w.Weights.Kind, Equal, Zipf, OneGiant)
 	p.need(w.Weights.Max >= 1, "weights.max must be at least 1")
 	p.need(w.Weights.Kind != Zipf || within(w.Weights.Skew, 0, math.MaxFloat64), "weights.skew must not be negative")
@@ -65,6 +68,8 @@ func (w *Workload) check() error {
 		inCohorts += g.Count
 	}
 	p.need(inCohorts <= f.Banks, "the groups hold %d banks and do not overlap, but there are only %d", inCohorts, f.Banks)
+	w.checkPlaces(&p)
+	w.Limits.check(&p, max(f.Banks-inCohorts, 0))
 	for i, fault := range w.Faults {
 		fault.check(&p, fmt.Sprintf("fault %d: ", i+1), w)
 	}
@@ -89,8 +94,13 @@ func (g Cohort) check(p *problems, where string, w *Workload) {
 func (f Fault) check(p *problems, where string, w *Workload) {
 	oneOf(p, where+"at", f.At.Kind, AtReceipts, AtBytes, AtDownload, AtTime, AtClose, AtPublish)
 	oneOf(p, where+"action", f.Action, Kill, Pause, Partition, Isolate,
-		Wipe, Rollback, Bitrot, DiskFull, SlowDisk, SlowLink, LedgerRot)
-	oneOf(p, where+"target", f.Target, Aggregator, Busiest, SameShard, Leader, Holder, All)
+		Wipe, Rollback, Bitrot, DiskFull, SlowDisk, SlowLink, LedgerRot, Starve, Cut)
+	f.checkPlace(p, where, w)
+	if f.Action == Starve {
+		p.need(f.CPUShare > 0 && f.CPUShare < 1, "%sstarve needs a cpu_share above 0 and below 1", where)
+	} else {
+		p.need(f.CPUShare == 0, "%scpu_share goes only with starve", where)
+	}
 	if f.Target == Holder {
 		p.need(f.Count >= 1 && f.Count <= w.Federation.Holders, "%scount must be from 1 to the number of holders", where)
 		oneOf(p, where+"action", f.Action, Kill, Pause)
@@ -102,10 +112,27 @@ func (f Fault) check(p *problems, where string, w *Workload) {
 	p.need(f.Action != SlowLink || within(f.LinkMBs, 1e-3, math.MaxFloat32),
 		"%sslow-link needs a link_mb_s of at least 0.001", where)
 	destroys := f.Action == Wipe || f.Action == Rollback || f.Action == Bitrot
-	p.need(!destroys || f.Target != All,
+	strikesAll := f.Target == All || f.Target == WholeSite && len(w.Sites) == 1
+	p.need(!destroys || !strikesAll,
 		"%snothing could survive a %s of all nodes; choose another target", where, f.Action)
 	p.need(f.Action != LedgerRot || f.Target == Leader, "%sthe target of ledger-rot must be leader", where)
 	f.Rounds.check(p, where)
+}
+
+func (f Fault) checkPlace(p *problems, where string, w *Workload) {
+	if f.Action == Cut {
+		p.need(f.Target == "", "%sa cut strikes the path that between names, and takes no target", where)
+		f.Between.check(p, where, w)
+	} else {
+		oneOf(p, where+"target", f.Target, Aggregator, Busiest, SameShard, Leader, Holder, WholeSite, All)
+		p.need(f.Between == nil, "%sbetween goes only with cut", where)
+	}
+	if f.Target != WholeSite {
+		p.need(f.Site == "", `%ssite goes only with target = "site"`, where)
+		return
+	}
+	p.need(len(w.Sites) > 0, `%starget = "site" needs [[site]] tables`, where)
+	p.need(f.Site == LeadersSite || w.IsSite(f.Site), "%ssite = %q: name a site, or write %q", where, f.Site, LeadersSite)
 }
 
 // check allows rounds beyond the last, so that a run is shortened by changing one line.

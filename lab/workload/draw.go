@@ -63,20 +63,25 @@ func (w *Workload) WeightsIn(n int) []uint64 {
 	return weights
 }
 
+// inOrderOf lists the banks as the table with the given index picks them.
+func (w *Workload) inOrderOf(pick Pick, table string, index int) []int {
+	if pick == Random {
+		return w.Rand(table, index).Perm(w.Federation.Banks)
+	}
+	order := w.byRank()
+	if pick == Lightest {
+		slices.Reverse(order)
+	}
+	return order
+}
+
 // bankCohorts returns each bank's cohort, or nil. Cohorts pick in file order from
 // the banks that earlier cohorts left.
 func (w *Workload) bankCohorts() []*Cohort {
 	cohorts := make([]*Cohort, w.Federation.Banks)
 	for i := range w.Cohorts {
 		g := &w.Cohorts[i]
-		order := w.byRank()
-		switch g.Pick {
-		case Lightest:
-			slices.Reverse(order)
-		case Random:
-			order = w.Rand("group", i).Perm(len(order))
-		}
-		order = slices.DeleteFunc(order, func(bank int) bool { return cohorts[bank] != nil })
+		order := slices.DeleteFunc(w.inOrderOf(g.Pick, "group", i), func(bank int) bool { return cohorts[bank] != nil })
 		for _, bank := range order[:g.Count] {
 			cohorts[bank] = g
 		}

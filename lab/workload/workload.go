@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"strconv"
@@ -44,6 +45,10 @@ type Workload struct {
 	Arrival    Arrival    `toml:"arrival"`
 	Cohorts    []Cohort   `toml:"group"`
 	Faults     []Fault    `toml:"fault"`
+	Sites      []Site     `toml:"site"`
+	Regions    []Region   `toml:"region"`
+	Paths      []Path     `toml:"path"`
+	Limits     Limits     `toml:"limits"`
 }
 
 // Federation is the [federation] table.
@@ -59,6 +64,10 @@ type Federation struct {
 	// Both are off by default. See the fields of those names in internal/admin/dealer/clusterfile.go.
 	Holders   int     `toml:"holders"`
 	NormLimit float64 `toml:"norm_limit"`
+	// These are read only so that they get a better refusal than an unknown key.
+	Differences bool     `toml:"differences"`
+	StepBound   *float64 `toml:"step_bound"`
+	Bits        *int     `toml:"bits"`
 }
 
 // cheatsNormLimit is the limit of a workload that names none, and has banks that only the screen can refuse.
@@ -83,6 +92,7 @@ func (f Federation) zerosFrom() int {
 
 // Cluster is the [cluster] table.
 type Cluster struct {
+	// Nodes is the sum of the sites' after Parse, if there are any.
 	Nodes int `toml:"nodes"`
 	// GroupBanks is the cluster's setting of that name, or 0 for its default.
 	GroupBanks int `toml:"group_banks"`
@@ -213,14 +223,21 @@ type Fault struct {
 	At      Trigger   `toml:"at"`
 	Action  Action    `toml:"action"`
 	Target  Target    `toml:"target"`
-	Count   int       `toml:"count"`     // at least 1 after Parse; ignored with All
+	Count   int       `toml:"count"`     // at least 1 after Parse; ignored with All and WholeSite
 	LinkMBs float64   `toml:"link_mb_s"` // with SlowLink
 	For     *Seconds  `toml:"for_s"`     // nil: the fault is never undone
 	Rounds  RoundList `toml:"rounds"`
+
+	Site     string  `toml:"site"`      // with WholeSite: a name, or LeadersSite
+	CPUShare float64 `toml:"cpu_share"` // with Starve
+	Between  Pair    `toml:"between"`   // with Cut, which has no Target
 }
 
 // String describes the fault in a few words.
-func (f Fault) String() string { return fmt.Sprintf("%s %s at %s", f.Action, f.Target, f.At) }
+func (f Fault) String() string {
+	what := strings.TrimSpace(fmt.Sprint(f.Target, " ", f.Site, strings.Join(f.Between, " from ")))
+	return fmt.Sprintf("%s %s at %s", f.Action, what, f.At)
+}
 
 // An Action is what a fault does to a node.
 type Action string
@@ -238,6 +255,8 @@ const (
 	DiskFull  Action = "disk-full"
 	SlowDisk  Action = "slow-disk"
 	SlowLink  Action = "slow-link"
+	Starve    Action = "starve"
+	Cut       Action = "cut"
 )
 
 // A Target says which nodes a fault strikes.
@@ -250,6 +269,7 @@ const (
 	SameShard  Target = "same-shard"
 	Leader     Target = "leader"
 	Holder     Target = "holder"
+	WholeSite  Target = "site"
 	All        Target = "all"
 )
 
@@ -328,16 +348,27 @@ func Load(path string) (*Workload, error) {
 
 // Parse reads and checks a workload. An unknown key or value is an error.
 func Parse(text []byte) (*Workload, error) {
+	const unset = math.MinInt
 	w := &Workload{
 		Rounds:     1,
 		Federation: Federation{Profile: "compact", Bound: 8, Tolerance: 1e-3},
-		Cluster:    Cluster{Nodes: 3},
+		Cluster:    Cluster{Nodes: unset},
 		Weights:    Weights{Kind: Equal, Max: 1, Skew: 1, Vary: 1},
 		Values:     Values{Kind: Gaussian, Scale: 0.05},
 		Arrival:    Arrival{Kind: Uniform},
 	}
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(w); err != nil {
 		return nil, explain(err)
+	}
+	if w.Cluster.Nodes == unset {
+		nodes := 0
+		for _, site := range w.Sites {
+			nodes += site.Nodes
+		}
+		w.Cluster.Nodes = cmp.Or(nodes, replicas)
+	}
+	for i := range w.Regions {
+		w.Regions[i].Pick = cmp.Or(w.Regions[i].Pick, Random)
 	}
 	for i := range w.Cohorts {
 		w.Cohorts[i].setDefaults()
@@ -383,10 +414,10 @@ func (g *Cohort) setDefaults() {
 }
 
 func (f *Fault) setDefaults() {
-	if f.Target == "" {
+	if f.Target == "" && f.Action != Cut {
 		f.Target = Aggregator
 	}
-	if f.Count == 0 || f.Target == All {
+	if f.Count == 0 || f.Target == All || f.Target == WholeSite {
 		f.Count = 1
 	}
 }

@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/sealedsum/sealedsum/lab/bench"
+	"github.com/sealedsum/sealedsum/lab/fault/wan"
 	"github.com/sealedsum/sealedsum/lab/workload"
 )
 
@@ -39,9 +42,14 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&f.share, "share", "0/1", "this generator's number and how many there are")
 	flags.StringVar(&f.Coordinator, "coordinator", "", "host:port where generator 0 meets the others and announces faults")
 	flags.IntVar(&f.Stalled, "stalled", 0, "stalled connections to add, over all generators")
+	flags.IntVar(&f.MTU, "mtu", wan.OrdinaryMTU, "the largest packet in bytes, if the run makes a network for its sites")
 	flags.StringVar(&f.out, "out", "", "write this generator's record here, for 'sealedsum bench merge'")
 	cmd.MarkFlagsMutuallyExclusive("kits", "dir")
-	cmd.AddCommand(newBenchDealCommand(), newBenchMergeCommand())
+	cmd.MarkFlagsMutuallyExclusive("kits", "mtu")
+	cmd.AddCommand(newBenchDealCommand(), newBenchMergeCommand(), &cobra.Command{
+		Use: bench.GeneratorCommand, Hidden: true, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return bench.Generate(cmd.Context(), os.Stdin, os.Stdout) },
+	})
 	return cmd
 }
 
@@ -54,7 +62,23 @@ func runBench(cmd *cobra.Command, path string, f benchFlags) error {
 	if err != nil {
 		return err
 	}
-	f.Log = cmd.ErrOrStderr()
+	if f.MTU < wan.LeastMTU || f.MTU > wan.MostMTU {
+		return fmt.Errorf("--mtu must be from %d to %d", wan.LeastMTU, wan.MostMTU)
+	}
+	f.Log, f.Enclosure = cmd.ErrOrStderr(), os.Getenv(bench.EnclosureVariable)
+	if f.Enclosure != "" {
+		// It must live to clean up. If its parent is killed, each of that one's threads may send it SIGTERM.
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGTERM, syscall.SIGPIPE)
+	}
+	if f.Kits == "" && f.Enclosure == "" && bench.WantsEnclosure(w) {
+		exitCode, err := bench.Enclose(cmd.Context(), f.Options)
+		if err == nil {
+			os.Exit(exitCode)
+		} else if !errors.Is(err, bench.ErrNoEnclosure) {
+			return err
+		}
+		cmd.PrintErrln(err) // Run refuses a workload that cannot do without.
+	}
 	records, err := bench.Run(cmd.Context(), w, f.Options)
 	if err != nil {
 		return err

@@ -36,7 +36,7 @@ func newBenchDealCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&f.out, "out", "", "folder for the kits")
 	flags.StringSliceVar(&f.hosts, "hosts", nil, "the nodes' host names or addresses")
-	flags.StringSliceVar(&f.zones, "zones", nil, "zones, given to the nodes in turn")
+	flags.StringSliceVar(&f.zones, "zones", nil, "zones, given to the nodes in turn (default: the workload's sites)")
 	flags.StringVar(&f.dataDir, "data-dir", "",
 		"absolute folder on each host, in which each node gets its own (default: in its kit)")
 	flags.IntVar(&f.port, "port", dealer.DefaultPort,
@@ -49,6 +49,13 @@ func dealWorkload(cmd *cobra.Command, path string, f benchDealFlags) error {
 	w, err := workload.Load(path)
 	if err != nil {
 		return err
+	}
+	if len(w.Sites) > 0 && len(f.hosts) != w.Cluster.Nodes {
+		return fmt.Errorf("the workload's sites have %d nodes, and --hosts names %d: name a host for each, in the order %v",
+			w.Cluster.Nodes, len(f.hosts), w.NodeSites())
+	}
+	if f.zones == nil {
+		f.zones = w.NodeSites()
 	}
 	spec := dealer.Spec{Federation: bench.FederationOf(w)}
 	for i, weight := range w.BankWeights() {

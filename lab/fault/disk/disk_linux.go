@@ -3,7 +3,6 @@ package disk
 import (
 	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -62,11 +61,11 @@ func New(dataDir string, canLosePower bool) (*Disk, error) {
 	return d, err
 }
 
-// Start starts a process that uses this disk. It must end before the caller's
-// own process does.
-func (d *Disk) Start(cmd *exec.Cmd) error {
+// Start calls start on a thread whose processes use this disk. They must end
+// before the caller's own process does.
+func (d *Disk) Start(start func() error) error {
 	result := make(chan error)
-	d.launcher <- func() { result <- cmd.Start() }
+	d.launcher <- func() { result <- start() }
 	return <-result
 }
 

@@ -34,7 +34,7 @@ func want(t *testing.T, d *Disk, script, ending string) {
 	var out bytes.Buffer
 	cmd := exec.Command("sh", "-c", script)
 	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.Env = d.dir, &out, &out, append(os.Environ(), "LC_ALL=C")
-	if err := d.Start(cmd); err != nil {
+	if err := d.Start(cmd.Start); err != nil {
 		t.Fatal(err)
 	}
 	err := cmd.Wait()

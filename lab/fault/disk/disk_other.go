@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 )
 
 var errNeedsLinux = fmt.Errorf("disk faults need Linux: %w", errors.ErrUnsupported)
@@ -18,7 +17,7 @@ type Disk struct{}
 func New(string, bool) (*Disk, error) { return nil, errNeedsLinux }
 
 // Start fails.
-func (*Disk) Start(*exec.Cmd) error { return errNeedsLinux }
+func (*Disk) Start(func() error) error { return errNeedsLinux }
 
 // Set does nothing.
 func (*Disk) Set(Condition) (mend func()) { return func() {} }
