@@ -40,6 +40,12 @@ func newJoinRequestCommand() *cobra.Command {
 			return usageError(cmd, errors.New("give the name under which you join, and a folder that is "+
 				"nobody else's kit"))
 		}
+		// A bank that has lost its key has nothing to keep, and needs the new one all the more.
+		if _, lost := stateKey(*dir); lost == nil && current.Role == identity.Bank {
+			if err := keepStateKey(*dir); err != nil {
+				return err
+			}
+		}
 		text, err := inbox.NewRequest(*dir, name)
 		if err != nil {
 			return err

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
@@ -8,13 +9,21 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+)
+
+const (
+	// formerStateKeysFile has the state keys of the private keys that a bank has asked to replace, one after another.
+	formerStateKeysFile = "former-state-key.pem"
+	stateKeyBytes       = 32
 )
 
 // newStateCipherCommand is for the Python package, which has no cipher of its own, and never sees the key.
@@ -29,21 +38,17 @@ func newStateCipherCommand() *cobra.Command {
 	decrypts := cmd.Flags().Bool("decrypt", false, "decrypt instead")
 	require(cmd, "kit", "purpose", "out")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		aead, err := stateCipher(*dir)
-		if err != nil {
-			return err
-		}
 		data, err := io.ReadAll(cmd.InOrStdin())
 		if err != nil {
 			return err
 		}
 		if *decrypts {
-			data, err = aead.Open(data[:0], nil, data, []byte(*purpose))
+			data, err = decryptState(*dir, *purpose, data)
 		} else {
-			data = aead.Seal(data[:0], nil, data, []byte(*purpose))
+			data, err = encryptState(*dir, *purpose, data)
 		}
 		if err != nil {
-			return refusal.New(refusal.VerificationFailed, "the %s is damaged, or is another private key's", *purpose)
+			return err
 		}
 		pipe, err := os.OpenFile(*out, os.O_WRONLY, 0)
 		if err != nil {
@@ -61,17 +66,70 @@ func newStateCipherCommand() *cobra.Command {
 	return cmd
 }
 
-// stateCipher is AES-256-GCM with random nonces. Its key is derived from the bank's own private key,
-// so it is as safe as the kit, and no other bank has it.
-func stateCipher(dir string) (cipher.AEAD, error) {
+func encryptState(dir, purpose string, data []byte) ([]byte, error) {
+	key, err := stateKey(dir)
+	if err != nil {
+		return nil, err
+	}
+	aead, err := stateCipher(key)
+	if err != nil {
+		return nil, err
+	}
+	return aead.Seal(data[:0], nil, data, []byte(purpose)), nil
+}
+
+func decryptState(dir, purpose string, data []byte) ([]byte, error) {
+	current, former, err := stateKeys(dir)
+	if err != nil {
+		return nil, err
+	}
+	for key := range slices.Chunk(append(current, former...), stateKeyBytes) {
+		aead, err := stateCipher(key)
+		if err != nil {
+			return nil, err
+		}
+		// An attempt that fails wipes its output, so that must not be the input.
+		plain, err := aead.Open(nil, nil, data, []byte(purpose))
+		if err == nil {
+			return plain, nil
+		}
+	}
+	return nil, refusal.New(refusal.VerificationFailed, "the %s is damaged, or is another kit's", purpose)
+}
+
+// keepStateKey lets a bank read what it has encrypted even after its private key has been replaced.
+// Nothing is encrypted under the old key after that, since it may have leaked.
+func keepStateKey(dir string) error {
+	current, former, err := stateKeys(dir)
+	if err != nil || bytes.HasPrefix(former, current) {
+		return err
+	}
+	return identity.WriteSecret(dir, filepath.Join(dir, formerStateKeysFile), append(current, former...))
+}
+
+func stateKeys(dir string) (current, former []byte, err error) {
+	current, err = stateKey(dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	former, err = identity.ReadSecret(dir, filepath.Join(dir, formerStateKeysFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return current, former, err
+}
+
+// stateKey is derived from the bank's own private key, so it is as safe as the kit, and no other bank has it.
+func stateKey(dir string) ([]byte, error) {
 	secret, err := identity.ReadSecret(dir, filepath.Join(dir, identity.KeyFile))
 	if err != nil {
 		return nil, err
 	}
-	key, err := hkdf.Key(sha256.New, secret, nil, "sealedsum state key 2", 32)
-	if err != nil {
-		return nil, err
-	}
+	return hkdf.Key(sha256.New, secret, nil, "sealedsum state key 2", stateKeyBytes)
+}
+
+// stateCipher is AES-256-GCM with random nonces.
+func stateCipher(key []byte) (cipher.AEAD, error) {
 	block, err := aes.NewCipher(key)
 	if err != nil {
 		return nil, err

@@ -22,10 +22,9 @@ from sealedsum import (
     RoundClosed,
     Status,
     Unavailable,
-    _checkpoint,
     local_cluster,
 )
-from sealedsum._command import EXECUTABLE
+from sealedsum._command import EXECUTABLE, run
 from sealedsum._rounds import LeftOut, Rounds
 from sealedsum._site import Options, Task
 from sealedsum._waiting import Deadline
@@ -291,16 +290,40 @@ def test_the_last_update_is_kept_only_encrypted() -> None:
         assert_close(Task(bank, make_base(0), 0, options, restore=True).model, make_base(0))
 
 
-def test_a_last_update_that_an_earlier_version_kept_in_the_clear_is_used_and_then_deleted() -> None:
+CLUSTER_FILE = """
+node = [{name = "a", host = "a"}, {name = "b", host = "b"}, {name = "c", host = "c"}]
+bank = [{name = "bank-0001", cap = 10, min_weight = 10, fingerprint = "FINGERPRINT"}, OTHERS]
+[federation]
+name = "dev"
+profile = "compact"
+parameters = 4
+bound = 8.0
+quorum = 4
+deadline = "1h"
+requests = "."
+""".replace("OTHERS", ", ".join(f'{{name = "{name}", cap = 10, min_weight = 10}}' for name in "xyz"))
+"""What `deal --add bank-0001` needs to be told. The rest is there only to make it a valid file."""
+
+
+def replace_private_keys(cluster: LocalCluster, bank: Bank, folder: Path) -> None:
+    request = run("join", "request", f"--kit={bank.kit}", f"--out={folder / bank.name}.request")
+    (folder / "cluster.toml").write_text(CLUSTER_FILE.replace("FINGERPRINT", request["fingerprint"]))
+    command("deal", folder / "cluster.toml", "--out", cluster.dir, "--add", bank.name)
+    (answer,) = cluster.dir.rglob(f"{bank.name}.answer")
+    command("join", "accept", "--kit", bank.kit, answer)
+
+
+def test_a_bank_with_new_private_keys_trains_on_from_its_last_update(tmp_path: Path) -> None:
     options = Options(shared=None, clip=False, max_lag=0, wait=PATIENCE_S, optimizer=None)
-    with local_cluster(make_base(0), banks=1) as cluster:
-        (bank,) = cluster.banks()
-        older = bank.checkpoint.with_suffix(".last-update.safetensors")
-        _checkpoint.write(older, _checkpoint.Checkpoint(0, make_base(1)))
-        task = Task(bank, make_base(0), 0, options, restore=True)
-        assert task.submit(make_base(2), 1)
-        assert not older.exists()
-        assert_close(task.model, make_base(1))
+    with local_cluster(make_base(0), banks=2) as cluster:
+        bank = cluster.banks()[0]
+        assert Task(bank, make_base(0), 0, options, restore=True).submit(make_base(1), 1)
+        keys = {(bank.kit / "key.pem").read_bytes()}
+        for _ in range(2):
+            replace_private_keys(cluster, bank, tmp_path)
+            keys.add((bank.kit / "key.pem").read_bytes())
+            assert_close(Task(bank, make_base(0), 0, options, restore=True).model, make_base(1))
+        assert len(keys) == 3
 
 
 def test_the_values_of_a_round_that_an_override_gives_up_go_to_no_other() -> None:

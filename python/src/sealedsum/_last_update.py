@@ -20,26 +20,24 @@ ROUND_BYTES = 8
 class LastUpdate:
     def __init__(self, bank: Bank) -> None:
         self.path = bank.checkpoint.with_suffix(".last-update")
-        self._older = bank.checkpoint.with_suffix(".last-update.safetensors")  # It was not encrypted.
         self._args = ["state-cipher", *flags(kit=bank.kit, purpose=f"last update 2 of {bank.model}")]
 
     def write(self, update: Checkpoint, check: Callable[[], None]) -> None:
         tensors = {name: np.asarray(array, order="C") for name, array in update.tensors.items()}
         parts = [update.round.to_bytes(ROUND_BYTES, "big"), safetensors.numpy.save(tensors)]
         _checkpoint.replace(self.path, _pipe_through(self._args, parts), check)
-        self._older.unlink(missing_ok=True)
 
     def read(self) -> Checkpoint | None:
         try:
             content = self.path.read_bytes()
         except FileNotFoundError:
-            return _checkpoint.read(self._older)
+            return None
         except OSError as error:
             raise CheckpointError(f"cannot read {self.path}: {error}") from error
         try:
             plain = _pipe_through([*self._args, "--decrypt"], [content])
         except VerificationFailed as error:
-            raise CheckpointError(f"{self.path} is damaged, or the bank has new private keys") from error
+            raise CheckpointError(f"{self.path} is damaged, or is another kit's") from error
         round = int.from_bytes(plain[:ROUND_BYTES], "big")
         return Checkpoint(round, safetensors.numpy.load(plain[ROUND_BYTES:]))
 
