@@ -18,6 +18,8 @@ from sealedsum.errors import CheckpointError
 
 UNFINISHED = ".unfinished-"
 FORMAT = "sealedsum-checkpoint-1"
+PAIRS = "real-and-imaginary/"
+"""Safetensors lacks complex128, so such a tensor is stored under this prefix, as pairs of float64."""
 REMEDY = "Put the file back from a backup, or pass restore_head=False to go on with the head as it is now."
 
 
@@ -38,6 +40,8 @@ def read(path: Path) -> Checkpoint | None:
         with safetensors.safe_open(path, "numpy") as file:
             metadata = file.metadata() or {}
             tensors = {name: file.get_tensor(name) for name in file.keys()}  # noqa: SIM118
+        for name in [name for name in tensors if name.startswith(PAIRS)]:
+            tensors[name.removeprefix(PAIRS)] = tensors.pop(name).view(np.complex128)[..., 0]
         checkpoint = Checkpoint(int(metadata["round"]), tensors)
         if metadata["format"] != FORMAT or metadata["sha256"] != _checksum(checkpoint):
             raise ValueError("its checksum or format is wrong")
@@ -53,6 +57,8 @@ def read(path: Path) -> Checkpoint | None:
 
 def write(path: Path, checkpoint: Checkpoint, check: Callable[[], None] | None = None) -> None:
     tensors = {name: np.asarray(array, order="C") for name, array in checkpoint.tensors.items()}
+    for name in [name for name in tensors if tensors[name].dtype == np.complex128]:
+        tensors[PAIRS + name] = np.stack([tensors[name].real, tensors.pop(name).imag], axis=-1)
     metadata = {"format": FORMAT, "round": str(checkpoint.round), "sha256": _checksum(checkpoint)}
     replace(path, safetensors.numpy.save(tensors, metadata), check)
 

@@ -7,10 +7,14 @@ import numpy as np
 
 from sealedsum import _tensors
 from sealedsum._records import Arrays, Model
+from sealedsum._roles import is_running_statistic
 from sealedsum._tensors import Tensors
+from sealedsum.errors import BadUpdate
 
 PREFIX = "fedadam/"
 START, MEAN, SPREAD = f"{PREFIX}start/", f"{PREFIX}mean/", f"{PREFIX}spread/"
+NO_STEP = -0.05
+"""A spread is a root, so never negative. If its first value is below this, no gradient trains the tensor."""
 
 
 # FedAdam is meant to help when the banks' data differ a lot. No gain was measured: a test shows only that it
@@ -40,14 +44,17 @@ class FedAdam:
     def layout(base: Tensors) -> Arrays:
         """Returns the base with room for Adam's state, to deal kits or start a local cluster with."""
         arrays = _tensors.to_float32(base)
-        return arrays | initial_state(arrays)
+        return arrays | initial_state({n: a for n, a in arrays.items() if not is_running_statistic(n)})
 
     def step(self, aggregate: Mapping[str, np.ndarray]) -> tuple[Arrays, Arrays]:
-        """Returns the next base, and the state to send with updates of it."""
+        """Returns the next base, and the state to send with updates of it. Buffers get the plain average."""
         base: Model = {}
         state: Model = {}
         forget_mean, forget_square = self.betas
         for name in (name for name in aggregate if START + name in aggregate):
+            if (aggregate[SPREAD + name].flat[:1] < NO_STEP).any():
+                base[name] = aggregate[name]
+                continue
             start = aggregate[START + name]
             change = aggregate[name] - start
             mean = forget_mean * aggregate[MEAN + name] + (1 - forget_mean) * change
@@ -59,9 +66,30 @@ class FedAdam:
 
 
 def initial_state(base: Arrays) -> Arrays:
-    state = {}
+    state: Arrays = {}
     for name, array in base.items():
-        if not _tensors.is_statistic(name):
-            state[START + name] = array.copy()
-            state |= {MEAN + name: np.zeros_like(array), SPREAD + name: np.zeros_like(array)}
+        state |= {
+            START + name: array.copy(),
+            MEAN + name: np.zeros_like(array),
+            SPREAD + name: np.zeros_like(array),
+        }
+    return state
+
+
+def check_room(layout: Mapping[str, tuple[int, ...]], parameters: list[str]) -> None:
+    """A tensor whose state has another name would take no step, and so keep its initial weights."""
+    with_room = {*parameters, *(name for name in layout if START + name in layout)}
+    needed = {prefix + name for name in with_room for prefix in (START, MEAN, SPREAD)}
+    if wrong := needed ^ {name for name in layout if name.startswith(PREFIX)}:
+        raise BadUpdate(
+            "the federation's room for FedAdam's state is not that of FedAdam.layout(base): "
+            f'see "{min(wrong)}"'
+        )
+
+
+def no_step(update: Arrays, bound: float) -> Arrays:
+    """Returns a state that tells whoever fetches the round to take the plain average of these tensors."""
+    state = initial_state(update)
+    for name in update:
+        state[SPREAD + name].flat[:1] = -min(1, bound)
     return state

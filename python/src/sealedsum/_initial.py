@@ -39,13 +39,12 @@ def trained(tensors: Mapping[str, T]) -> dict[str, T]:
     }
 
 
-def read(path: str | os.PathLike[str], layout: Mapping[str, tuple[int, ...]]) -> Arrays:
+def read(path: str | os.PathLike[str], wanted: Mapping[str, tuple[int, ...]]) -> Arrays:
     """Returns the base in a safetensors file, which may have other tensors too."""
     try:
         tensors = dict(safetensors.deserialize(Path(path).read_bytes()))  # type: ignore[no-untyped-call]
     except (safetensors.SafetensorError, OSError) as error:
         raise BadRequest(f"cannot read the initial weights in {path}: {error}") from error
-    wanted = trained(layout)
     found = _tensors.find(wanted, tensors, missing=f"is not in {path}")
     base = {name: _decode(own, tensors[own]) for name, own in found.items()}
     return _tensors.to_float32(_tensors.to_layout(base, wanted))

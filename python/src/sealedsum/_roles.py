@@ -115,6 +115,11 @@ def entries(module: Any) -> Iterator[tuple[str, Any, Any]]:
         yield plain, tensor, owner
 
 
+def is_running_statistic(buffer: str) -> bool:
+    """Libraries have their own classes of normalization, and all keep PyTorch's names for these buffers."""
+    return buffer.split(".")[-1] in _tensors.STATISTICS
+
+
 def has_a_loader(name: str, owner: Any) -> bool:
     """Whether a tensor is what `get_extra_state` makes, and `set_extra_state` takes back."""
     none = sys.modules["torch"].nn.Module.set_extra_state
@@ -138,8 +143,7 @@ def _originals(module: Any, found: list[tuple[str, Any, Any]]) -> list[Any]:
 def _role(name: str, original: Any) -> Role:
     if _is_parameter(original):
         return Role.TRAINED if original.requires_grad else Role.FROZEN
-    # Libraries have their own classes of normalization, and all keep PyTorch's names for these buffers.
-    return Role.STATISTIC if name.split(".")[-1] in _tensors.STATISTICS else Role.BUFFER
+    return Role.STATISTIC if is_running_statistic(name) else Role.BUFFER
 
 
 def _adapter_names(adapted: Any, tensors: Tensors) -> dict[str, str]:

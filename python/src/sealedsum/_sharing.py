@@ -2,14 +2,18 @@
 
 from collections.abc import Mapping
 from difflib import get_close_matches
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
-from sealedsum import _tensors
+from sealedsum import _storable, _tensors
 from sealedsum._records import Arrays, Model
 from sealedsum._roles import Role, Roles
 from sealedsum._tensors import Tensors
 from sealedsum.errors import BadUpdate
+
+BFLOAT16_EPSILON = 2**-7
 
 
 class Sharing:
@@ -21,24 +25,54 @@ class Sharing:
     """
 
     def __init__(self, layout: Mapping[str, tuple[int, ...]], roles: Roles) -> None:
-        self._layout = layout
+        self._layout, self._roles = layout, roles
         found = _own_names(layout, roles)
         self.statistics = [n for n in layout if n not in found or roles.of[found[n]] is Role.STATISTIC]
         found = {name: own for name, own in found.items() if name not in self.statistics}
         for name, own in found.items():
+            if _storable.is_packed(roles.tensors[own]):
+                raise BadUpdate(f'tensor "{own}" is sparse or quantized, so it cannot be averaged')
             _tensors.check_shape(own, roles.tensors[own], layout[name])
         self.names = {name: [own, *roles.ties[own]] for name, own in found.items()}
         """For each shared tensor of the layout, its names in the model. A tied weight has several."""
         shared = {own for names in self.names.values() for own in names}
         self.private = [name for name in roles.tensors if name not in shared]
+        self._types = {name: _nothing_like(roles.tensors[own]) for name, own in found.items()}
+
+    def with_role(self, *roles: Role) -> list[str]:
+        """Returns the layout's names for the shared tensors that have one of these roles."""
+        return [name for name, names in self.names.items() if self._roles.of[names[0]] in roles]
+
+    def still_frozen(self, base: Arrays) -> Arrays:
+        """Returns the part of a base that was frozen at the start, and has not been unfrozen since."""
+        tensors = {name: self._roles.tensors[self.names[name][0]] for name in self.with_role(Role.FROZEN)}
+        return {name: base[name] for name in tensors if not getattr(tensors[name], "requires_grad", False)}
 
     def base_of(self, model: Tensors) -> Arrays:
         """Returns a copy of the model's shared tensors, under the layout's names."""
+        base = _tensors.to_float32(self._shared_of(model))
+        return {name: array.copy() for name, array in base.items()}
+
+    def update_of(self, model: Tensors, given: Arrays) -> Arrays:
+        """Is `base_of`, with what a type such as bfloat16 rounded off the base that the model was given.
+
+        A light bank's share of a step would otherwise be rounded away in every round.
+        """
+        update = self.base_of(model)
+        for name, tensor in self._shared_of(model).items():
+            loaded = _rounded(_rounded(given[name], self._types[name]), tensor)
+            if loaded is not given[name] and loaded.shape == update[name].shape:
+                rest = np.subtract(given[name], loaded, out=np.zeros_like(loaded), where=np.isfinite(loaded))
+                # A value that training has shrunk, such as a variance, must not change its sign.
+                most = np.where(update[name] == loaded, np.inf, np.abs(update[name]) * BFLOAT16_EPSILON)
+                update[name] += rest.clip(-most, most)
+        return update
+
+    def _shared_of(self, model: Tensors) -> Tensors:
         found = {name: next((own for own in names if own in model), "") for name, names in self.names.items()}
         if missing := [name for name, own in found.items() if not own]:
             raise BadUpdate(f'tensor "{missing[0]}" of the base is missing from the trained model')
-        base = _tensors.to_float32({name: model[own] for name, own in found.items()})
-        return {name: array.copy() for name, array in base.items()}
+        return {name: model[own] for name, own in found.items()}
 
     def placeholders(self, bound: float) -> Arrays:
         return {
@@ -49,20 +83,34 @@ class Sharing:
         }
 
     def spread(self, base: Arrays) -> Model:
-        """Returns a base under all of the model's names for it."""
-        return {own: base[name] for name, names in self.names.items() for own in names}
+        """Returns a base under all of the model's names for it, rounded as the model's types would."""
+        rounded = {name: _rounded(base[name], self._types[name]) for name in self.names}
+        return {own: rounded[name] for name, names in self.names.items() for own in names}
+
+
+def _nothing_like(tensor: Any) -> Any:
+    return tensor.new_empty(0) if hasattr(tensor, "new_empty") else np.empty(0, np.asarray(tensor).dtype)
+
+
+def _rounded(array: NDArray[np.float32], like: Any) -> NDArray[np.float32]:
+    """Returns the array itself if the other tensor's type can hold it."""
+    like = _nothing_like(like)
+    if like.itemsize >= array.itemsize:
+        return array
+    if hasattr(like, "new_tensor"):
+        return np.asarray(like.new_tensor(array, device="cpu").float().numpy())
+    return array.astype(like.dtype).astype(np.float32)
 
 
 def _own_names(layout: Mapping[str, tuple[int, ...]], roles: Roles) -> dict[str, str]:
     """Returns the model's name for each of the layout's. Only room for a statistic may go without."""
     known = roles.aliases | {name: name for name in roles.tensors}
-    plain = set(map(_tensors.plain_name, known))
+    found = _tensors.find_some(layout, known)
     for name in layout:
-        if _tensors.plain_name(name) not in plain and not _tensors.is_statistic(name):
+        if name not in found and not _tensors.is_statistic(name):
             nearest = "".join(get_close_matches(name, roles.tensors, 1, cutoff=0))
             raise BadUpdate(
                 f'tensor "{name}" is missing from the model, whose nearest name is "{nearest}": '
                 "use the federation's model, or deal the kits for shared_tensors(model, ...)"
             )
-    found = _tensors.find([name for name in layout if _tensors.plain_name(name) in plain], known)
     return {name: known[other] for name, other in found.items()}

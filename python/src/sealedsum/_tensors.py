@@ -174,15 +174,23 @@ def clip(arrays: Arrays, bound: float, bank: str) -> Arrays:
 
 def find(wanted: Iterable[str], names: Iterable[str], missing: str = "is missing") -> dict[str, str]:
     """Returns which of names stands for each wanted one, if need be without the parts that wrappers add."""
+    wanted = list(wanted)
+    found = find_some(wanted, names)
+    if absent := [name for name in wanted if name not in found]:
+        raise BadUpdate(f'tensor "{absent[0]}" {missing}')
+    return found
+
+
+def find_some(wanted: Iterable[str], names: Iterable[str]) -> dict[str, str]:
+    """Is `find`, but passes over those that are missing."""
     by_plain_name: dict[str, list[str]] = {}
     for name in names:
         by_plain_name.setdefault(plain_name(name), []).append(name)
     found = {}
     for name in wanted:
         candidates = by_plain_name.get(plain_name(name), [])
-        if name not in candidates and len(candidates) != 1:
-            raise BadUpdate(f'tensor "{name}" {missing}')
-        found[name] = name if name in candidates else candidates[0]
+        if name in candidates or len(candidates) == 1:
+            found[name] = name if name in candidates else candidates[0]
     return found
 
 

@@ -62,7 +62,7 @@ def test_steps_within_the_error_bound_are_not_undone() -> None:
         shared = SharedBase(bank, model, shared="*")
         model.get_buffer("mask").add_(1e-6)
         shared.exchange(weight=1, wait=PATIENCE_S)
-        average = bank.fetch(1).tensors["mask"]
+        average = np.abs(bank.fetch(1).tensors["mask"])  # The noise makes no value negative.
         assert np.array_equal(model.get_buffer("mask"), average)
         assert np.array_equal(task(bank, make_model().state_dict(), 1).model["mask"], average)
 
@@ -89,18 +89,36 @@ def test_a_mask_stays_exact_when_the_next_round_has_a_finer_tolerance(tmp_path: 
             assert given.submit(given.model, 1)
 
 
-class Frozen(Exception):
-    """A tensor has not followed its average."""
-
-
-@pytest.mark.xfail(strict=True, raises=Frozen, reason="bug 228")
-def test_small_moves_add_up_in_a_tensor_that_only_a_light_bank_trains() -> None:
-    """Each round moves the average by a fifth of the tolerance, so eight must move it beyond that."""
+@pytest.mark.parametrize("steps", [(0, 0.02), (0.0001, 0.0002), (0.0003, -0.01)])
+def test_small_moves_add_up_to_their_plain_average(steps: tuple[float, float]) -> None:
+    """Bug 228. Each round moves the average by a fifth of the tolerance at most."""
     with sealedsum.local_cluster({"mask": MASK}, banks=2, tolerance=1e-3) as cluster:
         banks = cluster.banks()
-        for after in range(8):
-            for bank, step, weight in zip(banks, (0, 0.02), (99, 1), strict=True):
+        for after in range(12):
+            for bank, step, weight in zip(banks, steps, (99, 1), strict=True):
                 given = task(bank, {"mask": MASK}, after)
                 assert given.submit({"mask": given.model["mask"] + step}, weight)
-        if (task(banks[0], {"mask": MASK}, 8).model["mask"] - MASK).mean() < 1e-3:
-            raise Frozen
+        for bank in banks:
+            moved = (task(bank, {"mask": MASK}, 12).model["mask"] - MASK).mean()
+            assert moved == pytest.approx(12 * np.average(steps, weights=(99, 1)), abs=3e-4)
+
+
+def test_a_parameter_that_no_bank_changes_stays_exact() -> None:
+    model = torch.nn.ParameterDict({"mask": torch.tensor(MASK), "unused": torch.linspace(-1, 1, 50)})
+    first = shared_tensors(model, "*")
+    with sealedsum.local_cluster(first, banks=1) as cluster:
+        SharedBase(cluster.banks()[0], model, shared="*").run(lambda: 1, until_round=2)
+    torch.testing.assert_close(shared_tensors(model, "*"), first, rtol=0, atol=0)
+
+
+def test_a_bank_that_restores_the_average_by_itself_sends_no_step_twice() -> None:
+    """Its program's values are within the error bound of the average, and yet the tensor has moved."""
+    with sealedsum.local_cluster({"mask": MASK}, banks=2, tolerance=1e-3) as cluster:
+        own, other = cluster.banks()
+        for bank, step in (own, 1.01), (other, 0.99):
+            assert task(bank, {"mask": MASK}, 0).submit({"mask": MASK + step}, 1)
+        restored = own.fetch(1, wait=PATIENCE_S).tensors
+        for bank, initial in (own, restored), (other, {"mask": MASK}):
+            given = task(bank, initial, 1)
+            assert given.submit(given.model, 1)
+        assert np.allclose(own.fetch(2, wait=PATIENCE_S).tensors["mask"], MASK + 1, rtol=0, atol=2e-3)

@@ -27,6 +27,14 @@ def copy_of(model: nn.Module, part: str = "base") -> dict[str, np.ndarray]:
     return {name: tensor.double().numpy() for name, tensor in shared_tensors(model, part).items()}
 
 
+def trained_from_a_common_start(bank: sealedsum.Bank, model: nn.Module) -> SharedBase:
+    trained = {name: tensor.clone() for name, tensor in model.state_dict().items()}
+    model.load_state_dict(make_model(9).state_dict())
+    shared = SharedBase(bank, model, shared="base")
+    model.load_state_dict(trained)
+    return shared
+
+
 def test_one_call_averages_the_base_and_spares_the_rest() -> None:
     dtypes, weights = [torch.float32, torch.float16, torch.bfloat16], [5, 300, 70]
     models = [make_model(seed).to(dtype) for seed, dtype in enumerate(dtypes, start=1)]
@@ -34,7 +42,7 @@ def test_one_call_averages_the_base_and_spares_the_rest() -> None:
     heads = [copy_of(model, "base_head") for model in models]
     parameters = [list(model.parameters()) for model in models]
     with sealedsum.local_cluster(expected, banks=3) as cluster, ThreadPoolExecutor(3) as pool:
-        bases = [SharedBase(b, m, shared="base") for b, m in zip(cluster.banks(), models, strict=True)]
+        bases = list(map(trained_from_a_common_start, cluster.banks(), models))
         assert bases[0].catch_up() is None
         results = list(pool.map(lambda base, weight: base.exchange(weight=weight), bases, weights))
 
@@ -68,10 +76,7 @@ def test_a_decrypted_upload_holds_nothing_private() -> None:
 def test_banks_that_miss_rounds_or_join_late_catch_up() -> None:
     models = [make_model(seed) for seed in range(3)]
     with sealedsum.local_cluster(copy_of(models[0]), banks=3, quorum=1, deadline=0.1) as cluster:
-        steady, slow, late = (
-            SharedBase(bank, model, shared="base")
-            for bank, model in zip(cluster.banks(), models, strict=True)
-        )
+        steady, slow, late = map(trained_from_a_common_start, cluster.banks(), models)
         for round in (1, 2):
             assert steady.exchange(weight=1).manifest.round == round
 
@@ -92,9 +97,7 @@ def test_an_exchange_survives_a_timeout_and_an_abandoned_round() -> None:
     models = [make_model(1), make_model(2)]
     expected = average([copy_of(model) for model in models], [1, 1])
     with ThreadPoolExecutor() as pool, sealedsum.local_cluster(expected, banks=2) as cluster:
-        first, second = (
-            SharedBase(b, m, shared="base") for b, m in zip(cluster.banks(), models, strict=True)
-        )
+        first, second = map(trained_from_a_common_start, cluster.banks(), models)
         with pytest.raises(sealedsum.NotPublished):
             first.exchange(weight=1, wait=0)
         np.testing.assert_equal(copy_of(models[0]), copy_of(make_model(1)))

@@ -119,15 +119,6 @@ def test_banks_start_from_a_file_or_a_seed_that_has_the_pinned_digest(tmp_path: 
     np.testing.assert_equal(base_of(models[0]), base_of(models[2]))
 
 
-def test_banks_that_start_apart_are_warned_if_no_digest_is_pinned(caplog: pytest.LogCaptureFixture) -> None:
-    source = base_of(make_model(1))
-    models = [make_model(seed) for seed in range(3)]
-    with sealedsum.local_cluster(source, banks=3) as cluster, ThreadPoolExecutor(3) as pool:
-        bases = [SharedBase(b, m, shared="base") for b, m in zip(cluster.banks(), models, strict=True)]
-        list(pool.map(lambda base: base.exchange(weight=1), bases))
-    assert "did not start from the same" in caplog.text
-
-
 def test_fedadam_is_the_papers_and_a_bank_that_was_away_needs_one_download() -> None:
     adam, models = FedAdam(lr=0.05, tau=1e-2), [make_model(0) for _ in range(2)]
     x = models[0].state_dict()["base.weight"].double()

@@ -1,0 +1,125 @@
+"""The private tensors that training leaves alone, such as a frozen pretrained model.
+
+The program makes them again at each start, so the checkpoint leaves them out. A file beside it has their
+hashes, to notice when the program makes others.
+"""
+
+import hashlib
+import math
+import sys
+from collections.abc import Callable, Container, Iterable
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from sealedsum import _checkpoint, _storable, _tensors
+from sealedsum._checkpoint import Checkpoint
+from sealedsum._records import Model
+from sealedsum._roles import Role, Roles
+from sealedsum._tensors import Tensors
+from sealedsum._waiting import log
+from sealedsum.errors import CheckpointError
+
+HASH = "sha256/"
+KEPT_BYTES = 32 << 20
+"""So many bytes of the tensors themselves are kept too, once, in case the program made them at random."""
+
+
+class Backbone:
+    """A model has one if it has frozen private parameters. Its private buffers then belong to that too."""
+
+    def __init__(self, checkpoint: Path, roles: Roles, private: list[str]) -> None:
+        self.path, self._roles = checkpoint.with_suffix(".frozen.safetensors"), roles
+        self._frozen = [name for name in private if roles.of[name] is Role.FROZEN]
+        names = [name for name in private if roles.of[name] is not Role.TRAINED] if self._frozen else []
+        self._hashes = {name: _hash(roles.tensors[name]) for name in names}
+        self._glances = {name: _glance(roles.tensors[name]) for name in names}
+        self._is_recorded = False
+
+    def __contains__(self, name: str) -> bool:
+        return name in self._hashes
+
+    def unchanged(self, model: Tensors) -> set[str]:
+        """Returns the tensors that are still as the program made them. Only one that looks new is hashed."""
+        for name, before in list(self._glances.items()):
+            now = _glance(model[name])
+            if now == before or _hash(model[name]) == self._hashes[name]:
+                self._glances[name] = now
+            else:
+                del self._glances[name]
+        return set(self._glances)
+
+    def recorded(self) -> dict[str, bytes]:
+        """Returns the hashes of the tensors beside which the saved head was trained."""
+        saved = _checkpoint.read(self.path)
+        tensors = saved.tensors if saved else {}
+        return {name.removeprefix(HASH): tensors[name].tobytes() for name in tensors if name.startswith(HASH)}
+
+    def check(self, recorded: dict[str, bytes], left_out: Iterable[str]) -> None:
+        """Compares the private tensors that the checkpoint leaves out with those of the last program."""
+        now = {name: self._hashes.get(name) or _hash(self._roles.tensors[name]) for name in left_out}
+        others = [name for name in now if now[name] != recorded.get(name)]
+        if recorded and others and not self._is_another_release(others):
+            raise CheckpointError(
+                f'frozen "{others[0]}" is not the one with which the saved head was trained. If the program '
+                f"makes it at random, use a seed, or load it from {self.path}, which has the smaller frozen "
+                "tensors. If you mean to go on with the new one, move that file away."
+            )
+
+    def without_older_release(self, saved: Model) -> Model:
+        """A checkpoint with no hashes beside it may have a whole pretrained model, which is not the head."""
+        others = [name for name in self._frozen if name in saved and _hash(saved[name]) != self._hashes[name]]
+        if self._is_another_release(others):
+            return {name: array for name, array in saved.items() if name not in self}
+        return saved
+
+    def _is_another_release(self, others: Container[str]) -> bool:
+        """A few frozen layers that differ were more likely made at random, and the head needs those."""
+        sizes = {name: math.prod(_tensors.shape(self._roles.tensors[name])) for name in self._frozen}
+        differing = sum(size for name, size in sizes.items() if name in others)
+        if self._roles.has_adapters and 2 * differing > sum(sizes.values()):
+            log.warning("the frozen model is new since the head was saved; every bank must have the same one")
+            return True
+        return False
+
+    def record(self, model: Tensors, check: Callable[[], None]) -> None:
+        """Writes the file, once in a program's life, and only if it would have other hashes."""
+        if self._is_recorded:
+            return
+        with suppress(CheckpointError):
+            self._is_recorded = self.recorded() == self._hashes
+        if not self._is_recorded:
+            hashes = {HASH + name: np.frombuffer(digest, np.uint8) for name, digest in self._hashes.items()}
+            _checkpoint.keep_copy(self.path)
+            _checkpoint.write(self.path, Checkpoint(0, hashes | self._smallest(model)), check)
+            self._is_recorded = True
+
+    def _smallest(self, model: Tensors) -> Model:
+        kept, room = {}, 0 if self._roles.has_adapters else KEPT_BYTES
+        for name in sorted(self._glances, key=lambda name: math.prod(_tensors.shape(model[name]))):
+            array = _storable.to_array(model[name])
+            if (room := room - array.nbytes) < 0:
+                break
+            kept[name] = array
+        return kept
+
+
+def _hash(tensor: Any) -> bytes:
+    array = np.asarray(_storable.to_array(tensor), order="C")
+    digest = hashlib.sha256(repr((array.dtype.str, array.shape)).encode())
+    digest.update(array.reshape(-1).view(np.uint8).data)
+    return digest.digest()
+
+
+def _glance(tensor: Any) -> object:
+    """Returns something that changes with a tensor, and costs less than the forward pass does.
+
+    PyTorch counts writes, but not those through `.data`, so the bits are added up too, on their own device.
+    """
+    if hasattr(tensor, "detach"):
+        with suppress(RuntimeError):  # Its bytes do not make whole words.
+            words = tensor.detach().reshape(-1).view(sys.modules["torch"].int64)
+            return tensor._version, tensor.shape, int(words.sum())
+    return object()

@@ -1,0 +1,84 @@
+"""One bank with two ranks under DistributedDataParallel."""
+
+import os
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+import pytest
+import torch
+import torch.distributed as dist
+from torch import nn
+from torch.multiprocessing.spawn import spawn
+from torch.nn.parallel import DistributedDataParallel
+
+import sealedsum
+from sealedsum import BadRequest, BadUpdate, Bank, _ranks
+from sealedsum.torch import SharedBase, shared_tensors
+from support import PATIENCE_S
+
+
+class Sum(nn.Module):
+    """Its gradient is its input, at every value."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.base, self.head = nn.Parameter(torch.zeros(4)), nn.Parameter(torch.zeros(2))
+
+    def forward(self, x: float) -> torch.Tensor:
+        return x * (self.base.sum() + self.head.sum())
+
+
+def enter(rank: int, program: Callable[[int, Path], None], kit: Path, store: Path) -> None:
+    os.environ["GLOO_SOCKET_IFNAME"] = "lo"
+    dist.init_process_group("gloo", init_method=f"file://{store}", rank=rank, world_size=2)
+    program(rank, kit)
+    dist.barrier()
+    dist.destroy_process_group()
+
+
+def trains(rank: int, kit: Path) -> None:
+    bank, other = Bank(kit), Bank(kit.with_name("bank-0002"))
+    if rank:
+        bank.submit = bank.fetch = bank.status = None  # type: ignore[method-assign, assignment]
+    base = 0.0
+    for until, unwrapped in (2, False), (3, True):  # The second time is a restart.
+        wrapper = DistributedDataParallel(model := Sum())
+        shared = SharedBase(bank, model if unwrapped else wrapper, shared="base")
+
+        def train(wrapper: nn.Module = wrapper, shared: SharedBase = shared) -> int:
+            nonlocal base
+            wrapper.zero_grad()
+            wrapper(-0.25 * (1 + 2 * rank)).backward()  # The ranks' mean is -0.5.
+            torch.optim.SGD(wrapper.parameters(), lr=1).step()
+            if rank:
+                other.submit({"base": np.full(4, 2.0)}, round=shared.round + 1, weight=3, wait=PATIENCE_S)
+            base = (base + 0.5 + 3 * 2.0) / 4
+            return 1
+
+        shared.run(train, until_round=until)
+        assert shared.round == until
+        np.testing.assert_allclose(model.base.data, base, rtol=0, atol=1e-4)
+        assert model.head.tolist() == [0.5 * until] * 2
+    model.base.data[0] = torch.nan
+    with pytest.raises(BadUpdate, match="NaN"):
+        shared.exchange(weight=1)
+
+
+def misuses(rank: int, kit: Path) -> None:
+    early = SharedBase(Bank(kit), model := Sum(), shared="base")
+    wrapper = DistributedDataParallel(model)
+    with pytest.raises(BadRequest, match="after wrapping"):
+        early.exchange(weight=1)
+    if rank == 0:
+        _ranks.FIRST_MEETING_S = 1
+        with pytest.raises(BadRequest, match="every rank must make SharedBase"):
+            SharedBase(Bank(kit), wrapper, shared="base")
+
+
+@pytest.mark.parametrize("program", [trains, misuses])
+def test_every_rank_has_the_average_or_is_told_what_to_do(
+    program: Callable[[int, Path], None], tmp_path: Path
+) -> None:
+    with sealedsum.local_cluster(shared_tensors(Sum(), "base"), banks=2) as cluster:
+        spawn(enter, (program, cluster.kits[0], tmp_path / "store"), nprocs=2)  # type: ignore[no-untyped-call]
