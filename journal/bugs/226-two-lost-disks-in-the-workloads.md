@@ -1,6 +1,6 @@
 # Bug 226: Workloads that lose two disks can fail by their timing
 
-Status: partly mended. The second way is [bug 7](07-evidence-of-a-loss.md), which is open, so the first round of `rollback.toml` can still fail if its third voter stalls.
+Status: mended. The loss that it met by chance is [bug 7](07-evidence-of-a-loss.md).
 
 ## How it showed
 
@@ -21,7 +21,8 @@ In both, the test asked for more than [the guarantees](../../docs/guarantees.md#
 Only the bench and the tests have changed.
 
 1. If one fault wipes or rolls back two disks after the close, the bench's banks go on offering lost pieces until the audit ends. A bank whose receipt was 10 s old at the fault does not, unless an earlier fault of the round had struck or a node had been unfit. After any other fault, rot included, no bank does. The round must still publish, and be read and audited.
-2. Nothing was changed for the second way, which is bug 7. With five nodes the workload passed 36 runs of 36 beside a frozen node, but that is an easier test, so it keeps its four. It has never failed so without a freeze that was put there on purpose.
+2. With five nodes the workload passed 36 runs of 36 beside a frozen node, but that is an easier test, so it keeps its four. The rig now kills one of the two, has the ledger commit an entry without it, and then kills the other.
+   The third voter has then acknowledged everything, and nothing more can commit without it. To wait for the third voter before killing both would not do, since a write could come in between. The leader goes last, so the gap is one commit.
    `TestReceiptsOutliveTwoOldDisksOfThreeIfTheThirdHasThem` is new, and shows the case that is promised.
 
 ## The tests

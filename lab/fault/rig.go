@@ -73,6 +73,7 @@ type Rig struct {
 	actions []workload.Action
 	seed    uint64
 	network *wire.Network
+	members members // see voters.go
 	cluster *devcluster.Cluster
 	// wan and hosts are nil unless the nodes have been spread.
 	wan   *wan.Network
@@ -205,6 +206,11 @@ func (r *Rig) LoseHeld(node string) { r.network.Lose(node) }
 
 // Prepare implements Executor.
 func (r *Rig) Prepare(faults []workload.Fault) error {
+	if slices.ContainsFunc(faults, r.rollsBackMostVoters) {
+		if err := r.members.connect(r); err != nil {
+			return err
+		}
+	}
 	if slices.ContainsFunc(faults, func(f workload.Fault) bool { return f.Action == workload.Rollback }) {
 		return r.Snapshot()
 	}
@@ -212,7 +218,7 @@ func (r *Rig) Prepare(faults []workload.Fault) error {
 }
 
 // Finish implements Executor. It frees the space that snapshots hold.
-func (r *Rig) Finish() error { return r.each(nil, (*node).dropSnapshot) }
+func (r *Rig) Finish() error { return errors.Join(r.members.close(), r.each(nil, (*node).dropSnapshot)) }
 
 // State implements Executor.
 func (r *Rig) State(name string) State {
@@ -233,6 +239,10 @@ func (r *Rig) Execute(
 ) (struck []string, heal func() error, err error) {
 	if f.Action == workload.Cut {
 		return nodes, r.cutPath(f.Between), nil
+	}
+	if len(nodes) == 2 && r.rollsBackMostVoters(f) {
+		heal, err = r.rollBackTwo(ctx, f, nodes)
+		return nodes, heal, err
 	}
 	if f.Action != workload.Bitrot && f.Action != workload.LedgerRot {
 		heal, err = r.applyAll(f, nodes)
