@@ -53,7 +53,7 @@ func (w *world) loseFirstRound(meanwhile func()) (manifest []byte) {
 	w.state()
 	must.Get(w.ledger.Update(w.Context(), func(s *rules.State) (*rules.Change, error) { return s.SkipTo(10) }))
 	authority := must.Get(dealer.Open(dealer.AuthorityDir(w.dir)))
-	must.Get(operate.Resume(w.Context(), w.operator, must.Get(authority.Confirm(10))))
+	must.Get(operate.Resume(w.Context(), w.operator, must.Get(authority.Confirm(10, 0))))
 	w.within(time.Minute, "round 10", func(s *rules.State) bool { return s.Current() != nil })
 	return manifest
 }

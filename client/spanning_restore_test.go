@@ -72,7 +72,7 @@ func TestABankThatHasSeenOnlyLostRoundsGetsTheRestoredOne(t *testing.T) {
 		time.Sleep(time.Second)
 		w.expectRefusal(onlyTime, "before the order to resume", w.fetch(3, 2), client.ErrUnavailable, "")
 		authority := must.Get(dealer.Open(dealer.AuthorityDir(w.dir)))
-		must.Get(operate.Resume(w.Context(), w.operator, must.Get(authority.Confirm(10))))
+		must.Get(operate.Resume(w.Context(), w.operator, must.Get(authority.Confirm(10, 0))))
 		if _, err := w.bank(3).FetchRestored(w.Context(), 2, wait); err != nil {
 			w.Errorf("the restored result cannot be fetched: %v", err)
 		}
@@ -106,7 +106,7 @@ func TestASubmitIsNotRefusedAsAbandonedForALostRoundBeforeItsOwn(t *testing.T) {
 		must.Get(w.ledger.Update(w.Context(), func(s *rules.State) (*rules.Change, error) { return s.SkipTo(10) }))
 		time.Sleep(time.Second)
 		authority := must.Get(dealer.Open(dealer.AuthorityDir(w.dir)))
-		must.Get(operate.Resume(w.Context(), w.operator, must.Get(authority.Confirm(10))))
+		must.Get(operate.Resume(w.Context(), w.operator, must.Get(authority.Confirm(10, 0))))
 		w.answerWith("/v1/rounds/", func(e *exchange) {
 			var info api.RoundInfo
 			if strings.HasSuffix(e.URL.Path, "/1/manifest") {

@@ -28,6 +28,8 @@ The voters' simulation now runs two processes of one node (`TestTwins`). In the 
 
 - A learner was not part of the id, so two processes both started as that learner. It now waits for a leader.
 - Voters waited for a node that had been told to override, while it waited for them to be ready. A node that is ready now drops its override. Only real processes showed this.
+- A voter that found another not yet ready began afresh. One dead node without a vote makes each survey of all nodes last its whole timeout, so that took three timeouts, and over 20 s in seed 500022 of `TestDisasters`.
+  It now asks only the voters again.
 
 ## What it costs
 

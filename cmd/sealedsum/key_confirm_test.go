@@ -16,15 +16,15 @@ import (
 func TestAnOperatorTakesNoConfirmationFromARetiredAuthority(t *testing.T) {
 	t.Parallel()
 	dir, authority := t.TempDir(), must.Get(identity.NewAuthority("test"))
-	old := must.Get(policy.Confirm(authority, 100, round.KeyID{1}))
+	old := must.Get(policy.Confirm(authority, policy.Confirmation{FirstRound: 100}, round.KeyID{1}))
 	must.Do(authority.Rotate(dir))
 	must.Do(authority.Retire(dir))
-	present := must.Get(policy.Confirm(authority, 100, round.KeyID{2}))
+	present := must.Get(policy.Confirm(authority, policy.Confirmation{FirstRound: 100}, round.KeyID{2}))
 	operator := must.Get(authority.Credentials(identity.Subject{Role: identity.Operator, Name: "olga"}))
 	for c, isGood := range map[*policy.Confirmation]bool{old: false, present: true} {
 		file := filepath.Join(dir, "confirmation.json")
 		must.Do(os.WriteFile(file, must.Get(json.Marshal(c)), 0o600))
-		if _, err := confirmationFor(100, file, dir, operator); (err == nil) != isGood {
+		if _, err := confirmationFor(100, 0, file, dir, operator); (err == nil) != isGood {
 			t.Errorf("the confirmation of key %s: %v", c.Key, err)
 		}
 	}

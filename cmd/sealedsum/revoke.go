@@ -53,6 +53,11 @@ func newRevokeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if r.Role == string(identity.Bank) { // The kit learns of other revocations from any one node.
+			if err := noteSeen(ctx, stateFolderOf(cmd), c); err != nil {
+				cmd.PrintErrln("Warning: your kit cannot note this, and will not repeat it after a restore:", err)
+			}
+		}
 		outcome.Warning = strings.TrimSpace(doubtName(ctx, c, r) + " " + outcome.Warning)
 		warn(cmd, outcome)
 		unconfirmed, err := operate.Spread(ctx, c, outcome.Revision, *wait)

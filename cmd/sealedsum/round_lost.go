@@ -26,8 +26,7 @@ type lostRounds struct {
 
 // readLostRounds only warns of a note that it cannot read, since that must not hold up a restore.
 func readLostRounds(cmd *cobra.Command, c *remote.Cluster) lostRounds {
-	flags := kitFlags{dir: cmd.Flag("kit").Value.String(), stateDir: cmd.Flag("state-dir").Value.String()}
-	l := lostRounds{path: filepath.Join(flags.stateFolder(), "lost-rounds-"+cmp.Or(c.Model(), policy.FirstModel))}
+	l := lostRounds{path: filepath.Join(stateFolderOf(cmd), "lost-rounds-"+cmp.Or(c.Model(), policy.FirstModel))}
 	data, err := os.ReadFile(l.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return l

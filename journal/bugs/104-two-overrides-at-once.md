@@ -1,6 +1,6 @@
 # Bug 104: Two nodes that are told to override both do so
 
-Status: partly mended.
+Status: mended.
 
 ## How it showed
 
@@ -32,11 +32,13 @@ In seed 1035 a gone voter turned up just after an override, and told another nod
 It now starts again if the log that it fetches has been overridden since its survey (`TestScripts`). And a node that hears from one that was named as gone must hear every other (`TestAGoneVoterThatTurnsUpLeadsToNoSecondOverride`).
 Seed 1467 was alike, but the second node had the newest log itself. A node that has announced an override now stays the first (`TestANodeThatHasAnnouncedAnOverrideStaysTheFirst`).
 
-## What is left
+## Two that know nothing of each other
 
 Two nodes can still both override if neither knows of the other, and no node that they hear does. That takes disks or kits from times that have no living node in common, and an operator who names all their other nodes as gone.
 Each then has the same disk, the same order and the same answers as in a cluster of which only its own side is left. There it must override, so no rule can stop it in only one of the two.
-`TestTwoNodesThatKnowNothingOfEachOtherDoNotBothOverride` shows this, and is expected to fail.
+
+But each needs a first round, and so opens no round until it is resumed. One confirmation by the authority used to do for both. It now [names a random id of the restore or override](../safe-restores.md#one-ledger-for-each-first-round), and the authority confirms a number only once.
+`TestTwoNodesThatKnowNothingOfEachOtherOverrideOnlyWithAFirstRound` and the script `one-confirmation-for-two-ledgers` show the two halves.
 
 ## The tests
 

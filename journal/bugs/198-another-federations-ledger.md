@@ -1,6 +1,6 @@
 # Bug 198: Nodes take another federation's ledger for their own, and expire its rounds
 
-Status: partly mended.
+Status: mended, but for [two narrow cases](#what-is-still-open).
 
 ## How it showed
 
@@ -75,18 +75,26 @@ It was for the trial's orders, below. As it started, a node with kept orders ask
 But the node asked only once, and took silence for no objection, so it still brought the orders if the others were paused just then. And on overloaded cores it missed the disk in one run of six, although the others ran.
 The cause of that was not found. Its test could thus fail now and then, and loosening the test would have hidden a real loss, so the fix was undone. See [the check of its tests](../checked-tests/a-trials-orders.md).
 
+## The fourth fix
+
+**The trial's disk also has the trial's orders.** With the same kits they bear the true operator's signature, and name nothing but the genesis, which is the same too. A node put them back into the running ledger,
+and on five real nodes the trial's `retain_rounds` of 2 expired three of five true rounds. The trial's revocations also spread through greetings, and a trial's log that had been overridden passed for the later ledger.
+
+The ledger's head now names its founding, and restores and overrides keep that. With the embedded ledger it is the first origin. A data folder remembers the first founding that it has seen, and every call on a peer port names it.
+A node refuses the calls of another founding, so the stray node gets no witness, log or connection, and gives none. With an existing etcd, it does not start its view instead.
+
+- The first form drew a number at `init`, and checked it only against the head. That left out the clusters of the first release, the revocations and the log.
+  Using the origin covers those clusters too, since their disks and their ledger have it already. Any node writes it into a head that has none.
+- The new test then found that the stray node still told a bank that it was revoked for good, from its kept orders. Such a node now sends callers to another.
+
+`TestADiskFromATrialDoesNotBringTheTrialsOrders` has three cases on real nodes, of which one has a disk without the marker, as the first release left it. `TestOrdersFromAnotherFoundingAreNotPutBack` is for an existing etcd.
+
 ## What is still open
 
-**The trial's disk also has the trial's orders.** With the same kits they bear the true operator's signature, and name nothing but the genesis, which is the same too. If that disk joins a ledger that is running, the node takes the true log.
-But it then puts back the orders that this ledger seems to have lost. On five real nodes, the trial's `retain_rounds` of 2 expired three of five true rounds.
-`TestADiskFromATrialDoesNotBringTheTrialsOrders` shows it on three, and is expected to fail.
+By reading, these are not covered, since nothing on the disks tells the two apart:
 
-The one fix that was tried for it is above. Another has not been tried: a node could stay out until it has compared its disk's origin with the running ledger's. But it needs its kept orders before it opens a port, to know who is revoked, and it must still bring them to a restored ledger, whose origin differs too.
-
-By reading only, a trial's log can still replace the ledger in two cases:
-
-- Older programs founded both, so neither has an origin.
-- The trial had a restore or an override with `--first-round`, and so passes for the later ledger. The voters wait if most of those that its log names have other disks. They do not if it names only one or two, as just after an override.
+- A cluster, or a trial's disk, that the first release had restored, or overridden with a first round, has no founding. Nor has one that is restored from that release's backup, or a trial's disk of that release with an existing etcd.
+- A node with an empty disk has none until it has read the head. If the stray node greets it just then, it can pass the trial's revocations on until it restarts.
 
 ## Another federation's orders
 

@@ -1,6 +1,6 @@
 # Bug 220: A restore brings back a name that was drained after the backup
 
-Status: partly mended.
+Status: closed. What is left is a bank's rightful refusal.
 
 ## How it showed
 
@@ -21,14 +21,14 @@ The operator revokes the name again and resumes, or restores onto other names. T
 ## What is left
 
 A kit learns of a revocation only when it calls the cluster. An operator whose kit has not done so since the drain is not stopped. Nor is one who adds a node under that name after the resume,
-or who uses a node's old kit whose serial number alone was revoked. Repeating every revocation, as the guide says, prevents those.
+or who uses a node's old kit whose serial number alone was revoked. A restore now [repeats the revocations that the kit or the authority knows of](234-a-restore-lets-an-expelled-bank-back-in.md).
 
 In the first case neither the backup, the authority nor that kit has any trace of the order, so no command can know. Only banks do, and they must not give way.
 
 ## The tests
 
 The script `a-name-that-was-drained-after-the-backup` in `TestResume` fails without the fix. It does what the refusal says, and a bank that heard of the drain then fetches three rounds.
-The tester's case now stops at the refusal. `TestAnOperatorWhoMissedADrainDoesNotResumeWithThatNode` is expected to fail.
+The tester's case now stops at the refusal. The script `a-drained-name-that-only-a-bank-knows-of` asserts that bank's refusal, and that the authority does not deal a name that it has struck off.
 
 ## What it cost
 

@@ -1,6 +1,6 @@
 # Bug 229: Two revocations back to back stop a ledger of three voters
 
-Status: open.
+Status: mended, for revocations by name.
 
 ## How it showed
 
@@ -15,8 +15,11 @@ By reading: a revoked node exits at once, and `revoke` returns before that node'
 
 ## The fix
 
-None has been tried, for lack of time. `revoke` could wait until the vote has moved, but a revocation is urgent, and must not be held up lightly.
+A node answers `unavailable` to the revocation of a voter if that would take the ledger's majority, a spare node is up, and another node was revoked less than a minute before. The command tries again, and succeeds once the vote has moved.
 
-## The test
+The first form had no minute. A compromised voter could then have put its own revocation off for ever, by inventing a spare node or by not moving the vote. The minute goes by the times that operators have signed.
+For the same reason, a voter that is merely marked down does not count as missing. A revocation by serial number is not put off, since an order does not say whose that is.
 
-`TestTheLedgerOutlivesTwoRevocationsBackToBack` is expected to fail.
+## The tests
+
+`TestTheLedgerOutlivesTwoRevocationsBackToBack` was expected to fail, and passes. `TestARevocationIsPutOffOnlyWhileAVoteIsAboutToMove` has the rule's cases.

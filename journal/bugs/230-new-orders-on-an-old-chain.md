@@ -1,6 +1,6 @@
 # Bug 230: A node with a disk from before a restore adds new orders to its old chain
 
-Status: open.
+Status: mended.
 
 ## How it showed
 
@@ -14,8 +14,9 @@ Until `round resume` it follows its old chain, and carries out further orders at
 
 ## The fix
 
-None has been tried, for lack of time. Such a node could refuse orders until the resume. But a liar can forge the same signs, and must not be able to keep its own revocation out in that way.
+A node that may have to give up its kept orders first checks that the ledger's chain is a beginning of its own. If not, it answers `unavailable`, and the operator's command goes to another node.
+A liar can forge the same signs, and must not be able to keep its own revocation out in that way. So the revocation of a node is always taken, and can still cause the false alarm.
 
 ## The test
 
-`TestANodeThatIsTooLateToPutItsOrdersBackAddsNoneToThem` is expected to fail. It shows the false sign of tampering on a ledger in memory.
+`TestANodeThatIsTooLateToPutItsOrdersBackAddsNoneToThem` was expected to fail, and passes. It now also asserts the refusal, and that a node's revocation is taken.

@@ -109,7 +109,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [101](101-read-only-kit-loses-its-renewal.md) | A node with a read-only kit loses its renewal with its disk | mended |
 | [102](102-holders-list-of-nodes.md) | One node's word overwrote a key holder's list of nodes | mended |
 | [103](103-failed-read-at-a-holder.md) | A failed read made a key holder overwrite other holders' shares | mended |
-| [104](104-two-overrides-at-once.md) | Two nodes that are told to override both do so | partly mended |
+| [104](104-two-overrides-at-once.md) | Two nodes that are told to override both do so | mended |
 | [105](105-refresh-believes-one-node.md) | `node refresh` replaces a kit's addresses on one node's word | mended |
 | [106](106-waiting-to-confirm-a-lost-receipt.md) | A bank waits out all its patience to confirm a receipt whose round was given up | mended |
 | [107](107-health-check-grows.md) | A node's health check grew with every round | mended |
@@ -203,7 +203,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [195](195-the-ledger-keeps-an-old-certificate.md) | The ledger keeps an old certificate if the kit becomes read-only or writable while the node runs | partly mended |
 | [196](196-commands-run-as-root.md) | An override or a restore that is run as root keeps the node from starting | mended |
 | [197](197-a-state-of-copies.md) | `SharedBase` loaded nothing into a model whose `state_dict()` gives copies | mended |
-| [198](198-another-federations-ledger.md) | Nodes take another federation's ledger for their own, and expire its rounds | partly mended |
+| [198](198-another-federations-ledger.md) | Nodes take another federation's ledger for their own, and expire its rounds | mended |
 | [199](199-long-whole-numbers.md) | `Statistics` rounded whole numbers above 2^53 | mended |
 | [200](200-a-burst-starves-the-ledger.md) | A burst at nodes that are short of processor time starves the ledger, and no bank gets a receipt | open |
 | [201](201-read-only-kits-and-other-formats.md) | Three small faults of read-only kits, and of kits of another format | mended |
@@ -225,17 +225,19 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [217](217-rot-just-as-a-round-publishes.md) | Rot on two disks takes the sum of a round that has just published | mended |
 | [218](218-a-renewal-for-an-expelled-bank.md) | A restored authority's renewal gives an expelled bank the newest key | mended |
 | [219](219-a-tensor-that-comes-late.md) | `SharedBase` neither saved nor averaged a tensor that the model gained later | mended |
-| [220](220-a-drained-name-comes-back.md) | A restore brings back a name that was drained after the backup | partly mended |
+| [220](220-a-drained-name-comes-back.md) | A restore brings back a name that was drained after the backup | closed |
 | [221](221-another-models-scores.md) | Two models' loops got each other's scores | mended |
 | [222](222-a-node-without-a-vote-believes-a-thief.md) | A node without a vote follows a revoked node, though it knows of one that has the revocation | mended |
 | [223](223-noise-in-a-mask.md) | One round's noise removed an attention mask | mended |
 | [224](224-two-processes-on-one-data-folder.md) | Second processes on the nodes' data folders replace the ledger | mended |
-| [225](225-a-newer-backup-after-a-resume.md) | Banks refuse the rounds that a second restore brings back | partly mended |
-| [226](226-two-lost-disks-in-the-workloads.md) | Workloads that lose two disks can fail by their timing | partly mended |
+| [225](225-a-newer-backup-after-a-resume.md) | Banks refuse the rounds that a second restore brings back | closed |
+| [226](226-two-lost-disks-in-the-workloads.md) | Workloads that lose two disks can fail by their timing | mended |
 | [227](227-one-ledger-with-two-origins.md) | A founder that is initialized again gives one ledger two origins, and the next full stop needs an operator | mended |
 | [228](228-small-moves-never-add-up.md) | Small moves never add up in a tensor that most banks keep exact | open |
-| [229](229-two-revocations-back-to-back.md) | Two revocations back to back stop a ledger of three voters | open |
-| [230](230-new-orders-on-an-old-chain.md) | A node with a disk from before a restore adds new orders to its old chain | open |
+| [229](229-two-revocations-back-to-back.md) | Two revocations back to back stop a ledger of three voters | mended |
+| [230](230-new-orders-on-an-old-chain.md) | A node with a disk from before a restore adds new orders to its old chain | mended |
 | [231](231-ages-added-to-amounts.md) | `Statistics` added one bank's ages to another's amounts | mended |
 | [232](232-metrics-that-vanished.md) | Metrics vanished on their way to the framework's server | mended |
 | [233](233-layers-swapped-names.md) | A `NumPyClient`'s layers swapped names if `initial` came from a file | mended |
+| [234](234-a-restore-lets-an-expelled-bank-back-in.md) | A restore lets an expelled bank back in | mended |
+| [235](235-a-resume-beside-a-running-cluster.md) | A resume goes ahead beside a running cluster, or with a round that was used | mended |

@@ -72,7 +72,9 @@ func TestRestore(t *testing.T) {
 // resume has the rounds of both models go on after a restore or an override.
 func (f *federation) resume(g *guide) {
 	f.Helper()
-	f.run(g.command("sealedsum key confirm"))
+	g.says("`sealedsum status` gives")
+	id := f.find(`--restore (\d+)`, f.run("sealedsum status --kit olga"))
+	f.run(g.command("sealedsum key confirm"), "ID", id)
 	resume := g.command("sealedsum round resume")
 	f.run(resume)
 	f.run(resume + " --model cards")

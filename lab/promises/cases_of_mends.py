@@ -64,10 +64,12 @@ def a_restore_onto_other_addresses_needs_the_authoritys_word_and_then_works(f):
     offline, file = f.authority.rename(f.folder / "offline"), f.folder / "confirmation.json"
     resume = "round", "resume", "--first-round", 100
     expect(f.order("resume", *resume)["code"] != "ok", "the rounds were resumed without the authority")
-    f.must("key", "confirm", "--authority", offline, "--first-round", 99, "--out", f.folder / "former.json")
+    restore = re.search(r"--restore (\d+)", json.dumps(f.status()))[1]
+    confirm = "key", "confirm", "--authority", offline, "--restore", restore
+    f.must(*confirm, "--first-round", 99, "--out", f.folder / "former.json")
     answer = f.order("resume", *resume, "--confirmation", f.folder / "former.json")
     expect(answer["code"] != "ok", "the confirmation of another restore was taken")
-    f.must("key", "confirm", "--authority", offline, "--first-round", 100, "--out", file)
+    f.must(*confirm, "--first-round", 100, "--out", file)
     for model in f.models:
         answer = f.order("resume", *resume, "--confirmation", file, model=model)
         expect(answer["code"] == "ok", f"{model} does not resume: {answer.get('message')}")

@@ -30,6 +30,12 @@ func Refound(spec Spec, out string) error {
 	if err != nil {
 		return err
 	}
+	if err := d.checkNoneIsStruckOff(spec.Nodes); err != nil {
+		return err
+	}
+	if err := d.noteFormerNodes(); err != nil {
+		return err
+	}
 	federation.Nodes = spec.public().Nodes
 	d.federationJSON, err = federation.Encode()
 	if err != nil {

@@ -50,12 +50,12 @@ func (d *Dealer) StrikeOff(namesOrSerials ...string) error {
 			return err
 		}
 		m, _ := d.readMember(name) // It may be unknown, or its file damaged.
-		if err := d.noteStruckOff(m.serial()); err != nil {
+		if err := d.noteStruckOff(m.identity().Serial, false); err != nil {
 			return err
 		}
-		err := durable.Rename(d.memberFile(d.ownerOf(name)), d.struckOffFile(name))
+		err := durable.Rename(d.memberFile(cmp.Or(d.owners()[name], name)), d.struckOffFile(name))
 		if errors.Is(err, fs.ErrNotExist) {
-			err = d.noteStruckOff(name)
+			err = d.noteStruckOff(name, true)
 		}
 		if err != nil {
 			return err
@@ -64,23 +64,29 @@ func (d *Dealer) StrikeOff(namesOrSerials ...string) error {
 	return nil
 }
 
-// ownerOf returns the name of the member who has a serial number, or else its argument.
-func (d *Dealer) ownerOf(serial string) string {
+// owners returns the members' names by their serial numbers.
+func (d *Dealer) owners() map[string]string {
+	owners := map[string]string{}
 	files, _ := fs.Glob(os.DirFS(filepath.Join(d.dir, registerDir)), "*.json")
 	for _, file := range files {
 		name := strings.TrimSuffix(file, ".json")
-		if m, _ := d.readMember(name); m.serial() == serial {
-			return name
-		}
+		m, _ := d.readMember(name)
+		owners[m.identity().Serial] = name
 	}
-	return serial
+	return owners
 }
 
-func (d *Dealer) noteStruckOff(nameOrSerial string) error {
-	if _, err := os.Stat(d.struckOffFile(nameOrSerial)); err == nil || nameOrSerial == "" {
+// noteStruckOff leaves the file empty unless a restore must revoke what it names. A node's or an operator's
+// certificate that was only replaced may still be in use, as in the true cluster during a rehearsal.
+func (d *Dealer) noteStruckOff(nameOrSerial string, mustStayOut bool) error {
+	file, text := d.struckOffFile(nameOrSerial), ""
+	if mustStayOut {
+		text = "{}"
+	}
+	if info, err := os.Stat(file); nameOrSerial == "" || err == nil && info.Size() >= int64(len(text)) {
 		return nil
 	}
-	return durable.WriteFile(d.struckOffFile(nameOrSerial), nil, 0o644)
+	return durable.WriteFile(file, []byte(text), 0o644)
 }
 
 // checkNotStruckOff is for a bank that is about to be given the newest key.
@@ -95,11 +101,10 @@ func (d *Dealer) checkNotStruckOff(nameOrSerial string) error {
 		"every file from 'sealedsum key rotate' is published or destroyed, and then delete %s", nameOrSerial, file))
 }
 
-// serial returns that of the member's certificate, or "" if it has none.
-func (m member) serial() string {
-	cert, err := identity.ParseCertificate([]byte(m.Certificate))
-	if err != nil {
-		return ""
+// identity is that of the member's certificate, or zero if it has none.
+func (m member) identity() (id identity.Identity) {
+	if cert, err := identity.ParseCertificate([]byte(m.Certificate)); err == nil {
+		id, _ = identity.Of(cert) // The authority wrote it.
 	}
-	return cert.SerialNumber.Text(16)
+	return id
 }

@@ -129,8 +129,7 @@ func Resume(ctx context.Context, c *remote.Cluster, confirmation *policy.Confirm
 			return err
 		}
 		if first == 0 || ledger.Head.RestoredAt != first {
-			return refusal.New(refusal.BadRequest, "the cluster was not restored with round %d as its first; "+
-				"give the number that 'sealedsumd restore' or 'override' was given", first)
+			return notRestoredWith(first)
 		}
 		tip, err := conn.Tip(ctx)
 		if err != nil || tip.Moment.Newest >= first {

@@ -97,15 +97,19 @@ func (m *machine) withRenewals(next http.Handler) http.Handler {
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(timing.Handshake))
 		answer, err := m.renewalFor(r, turn)
 		if err != nil {
-			problem := api.ProblemOf(refusal.From(err))
-			w.Header().Set("Content-Type", "application/problem+json")
-			w.WriteHeader(problem.Status)
-			_ = json.NewEncoder(w).Encode(problem) // a caller that has gone needs no answer
+			sendProblem(w, err)
 			return
 		}
 		w.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(w).Encode(answer)
 	})
+}
+
+func sendProblem(w http.ResponseWriter, err error) {
+	problem := api.ProblemOf(refusal.From(err))
+	w.Header().Set("Content-Type", "application/problem+json")
+	w.WriteHeader(problem.Status)
+	_ = json.NewEncoder(w).Encode(problem) // a caller that has gone needs no answer
 }
 
 // renewalFor returns the published letter that renews the very key with which a node has called.

@@ -1,14 +1,11 @@
 package daemon_test
 
 import (
-	"context"
 	"testing"
-	"time"
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -19,9 +16,6 @@ func TestTheLedgerOutlivesTwoRevocationsBackToBack(t *testing.T) {
 		t.Skip("long: run 'make test-long'")
 	}
 	t.Parallel()
-	if knownbug.Stands(t, "bug 229", "the ledger takes no order after two revocations") {
-		return
-	}
 	// The first node's vote may move before the second order comes, so one cluster need not show it.
 	for range 10 {
 		spec := clustertest.Small()
@@ -32,10 +26,9 @@ func TestTheLedgerOutlivesTwoRevocationsBackToBack(t *testing.T) {
 			status := must.Get(operator.Status(ctx))
 			voters = append(status.WithLedgerRole("voter"), status.WithLedgerRole("leader")...)
 		}
-		ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
-		defer cancel()
+		ctx := clustertest.Context(t)
 		for _, name := range voters[:2] {
-			_, _ = operate.Revoke(ctx, operator, round.Revocation{Role: "node", Name: name}) // The next order tells.
+			must.Get(operate.Revoke(ctx, operator, round.Revocation{Role: "node", Name: name}))
 		}
 		if _, err := operate.SetCap(ctx, operator, "bank-0001", 999); err != nil {
 			t.Fatalf("the ledger takes no order after two revocations: %v", err)

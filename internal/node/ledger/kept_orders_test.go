@@ -13,9 +13,9 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -308,9 +308,6 @@ func TestANodeThatIsTooLateToPutItsOrdersBackGivesThemUp(t *testing.T) {
 
 // As above, and the operator's next order goes to that node.
 func TestANodeThatIsTooLateToPutItsOrdersBackAddsNoneToThem(t *testing.T) {
-	if knownbug.Stands(t, "bug 230", "an honest node is taken for a liar") {
-		return
-	}
 	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
 		lostCluster := start(t, store.Leap(0))
 		lostCluster.commit(order(suspend("bank-0")))
@@ -322,10 +319,14 @@ func TestANodeThatIsTooLateToPutItsOrdersBackAddsNoneToThem(t *testing.T) {
 		if sign := healthy.sync().Tampering; sign != "" {
 			t.Fatalf("before that order: %s", sign)
 		}
-		_, _ = late.Update(t.Context(), order(suspend("bank-2"))) // It may refuse.
+		if _, err := late.Update(t.Context(), order(suspend("bank-2"))); !refusal.Is(err, refusal.Unavailable) {
+			t.Errorf("the operator is not sent to another node: %v", err)
+		}
 		if sign := healthy.sync().Tampering; sign != "" {
 			t.Fatalf("an honest node is taken for a liar: %s", sign)
 		}
+		// A liar could have forged all of this.
+		late.commit(order(policy.Instruction{Revoke: new(round.RevocationOfNode("d"))}))
 	})
 }
 
@@ -372,4 +373,27 @@ func TestANodeWhoseOrdersTheRestoredLedgerContinuesRunsOn(t *testing.T) {
 			t.Errorf("the node has %d orders of 3, and the alert %q", len(s.Orders), s.Tampering)
 		}
 	})
+}
+
+// With an existing etcd, nothing else keeps a trial's disk out.
+func TestOrdersFromAnotherFoundingAreNotPutBack(t *testing.T) {
+	for founding, isPutBack := range map[uint64]bool{7: true, 9: false} {
+		withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
+			healthy.commit(func(s *rules.State) (*rules.Change, error) { return s.NoteFounding(7), nil })
+			first := kits.Policy(genesis())
+			tip := policy.Tip{Position: first.Position(), Moment: round.Moment{Newest: 1}}
+			l := ledger.New(store, first, "", slog.New(slog.DiscardHandler))
+			l.Recall(must.Get(first.With(must.Get(tip.Sign(kits.Operator("ops"), time.Now(), suspend("bank-0"))))))
+			l.Founding = founding
+			go l.Run(t.Context())
+			go l.KeepOrdersWhole(t.Context())
+			time.Sleep(time.Minute)
+			if l.IsOfAnotherFounding() == isPutBack {
+				t.Errorf("a disk from founding %d is taken for another's: %t", founding, !isPutBack)
+			}
+			if got := len(healthy.sync().Orders) == 1; got != isPutBack {
+				t.Errorf("the order of a disk from founding %d is in the ledger of founding 7: %t", founding, got)
+			}
+		})
+	}
 }

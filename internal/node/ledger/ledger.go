@@ -63,6 +63,8 @@ type Ledger struct {
 	// Failed calls are retried many times a second, and logged less often.
 	readWarnings, writeWarnings rate.Sometimes
 
+	// Founding, unless it is 0, keeps the view from starting on a ledger whose head has another. Set it before Run.
+	Founding uint64
 	// beforeOrders is set by Recall, to the policy that the view would otherwise have started from.
 	beforeOrders *policy.Policy
 	// orderChanged is raised when an order that the view has may no longer be in the ledger.
@@ -201,6 +203,9 @@ func (l *Ledger) Update(ctx context.Context, rule Rule) (*rules.Change, error) {
 			return nil, err
 		}
 		if err == nil {
+			if err := l.checkOnLedgersChain(ctx, state, change); err != nil {
+				return nil, err
+			}
 			guards, ops, err := transaction(state, change)
 			if err != nil {
 				return nil, err

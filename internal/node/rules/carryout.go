@@ -12,7 +12,7 @@ import (
 
 // CarryOut is the rule for an operator's order: it adds the order to the chain,
 // and does to the rounds and the nodes what it asks. It does nothing if things
-// are already as the order asks. Only the removal of a node looks at h.
+// are already as the order asks. Only the removal or revocation of a node looks at h.
 func (s *State) CarryOut(signed *policy.SignedOrder, now time.Time, h Handover) (*Change, error) {
 	o, by, err := signed.Open(s.Verifier, s.Revoked)
 	if err != nil {
@@ -45,7 +45,7 @@ func (s *State) changeFor(o *policy.Order, now time.Time, h Handover) (*Change, 
 	case o.Abandon != nil:
 		return s.abandon(o.Abandon.Round)
 	case o.Revoke != nil:
-		return s.revoke(o)
+		return s.revoke(o, h)
 	case o.Drain != "":
 		return s.drain(o, o.Drain, true)
 	case o.Keep != "":
@@ -54,6 +54,10 @@ func (s *State) changeFor(o *policy.Order, now time.Time, h Handover) (*Change, 
 		return s.remove(o.Remove, h)
 	case o.Resume && !s.awaitsResumption():
 		return nil, nil
+	case o.Resume && s.Model == "":
+		c := s.edit()
+		c.Head.FormerNodes = nil
+		return c, o.Confirmation.CheckRestore(s.Restore)
 	}
 	return s.edit(), nil
 }
@@ -85,7 +89,7 @@ func (s *State) abandon(n round.Number) (*Change, error) {
 
 // revoke stops the open round from waiting for a revoked bank, whose receipt
 // stands if it has one already, and takes a revoked node out of service.
-func (s *State) revoke(o *policy.Order) (*Change, error) {
+func (s *State) revoke(o *policy.Order, h Handover) (*Change, error) {
 	c, name := s.edit(), o.Revoke.Name
 	switch identity.Role(o.Revoke.Role) {
 	case identity.Bank:
@@ -95,6 +99,9 @@ func (s *State) revoke(o *policy.Order) (*Change, error) {
 	case identity.Node:
 		// A node that has taken itself off the list can be revoked all the same.
 		if i, known := s.IndexOf(round.NodeName(name)); known && s.Model == "" {
+			if err := s.checkKeepsMajority(o, h.Voters); err != nil {
+				return nil, err
+			}
 			// Its acks and reports are void, and its shards and its vote move.
 			node := &c.Head.Nodes[i]
 			node.Incarnation, node.AckKey, node.Down, node.Draining = node.Incarnation+1, nil, true, true

@@ -247,6 +247,34 @@ func TestASuspendedBankIsNotWaitedFor(t *testing.T) {
 }
 
 // Every node works the policy out for itself, so a node that files the order for the operator gains nothing.
+// An operator whose own program skips the checks of 'round resume' must get no further.
+func TestNodesResumeOnlyTheConfirmedRestoreAndWithoutThoseStruckOff(t *testing.T) {
+	f := play(t, "next -> 1 open")
+	s := *f.State
+	s.Newest, s.RestoredAt, s.Restore = 8, 9, 97
+	bank, stranger := s.Roster()[0].Bank, round.Revocation{Role: "bank", Name: "enrolled-later"}
+	for what, c := range map[string]struct {
+		id        round.RestoreID
+		struckOff []round.Revocation
+		refusal   string
+	}{
+		"another restore":     {194, nil, "confirmed restore 194"},
+		"a bank":              {97, []round.Revocation{{Role: "bank", Name: string(bank)}}, "struck off"},
+		"the operator itself": {97, []round.Revocation{{Role: "operator", Name: "olga"}}, "struck off"},
+		"a long list":         {97, slices.Repeat([]round.Revocation{stranger}, 1000), ""},
+	} {
+		confirmed := policy.Confirmation{FirstRound: 9, Restore: c.id, StruckOff: c.struckOff}
+		resume := policy.Instruction{Resume: true, Confirmation: f.kits.ConfirmAs(confirmed, s.BaseKeyIn(9))}
+		signed := must.Get(s.Tip().Sign(f.kits.Operator("olga"), time.Now(), resume))
+		change, err := s.CarryOut(signed, time.Now(), rules.Handover{})
+		if c.refusal != "" {
+			expectRefusal(t, "promise 4 and 12, after a restore", what, err, c.refusal)
+		} else if change == nil {
+			t.Errorf("%s: %v", what, err)
+		}
+	}
+}
+
 func TestARestoredClusterGoesOnOnlyUnderTheKeyThatTheAuthorityConfirms(t *testing.T) {
 	const promise = "promise 12, that an expelled bank's key is not used after a restore"
 	f := play(t, "next -> 1 open")

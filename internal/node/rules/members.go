@@ -49,10 +49,14 @@ func (s *State) Shortfall() string {
 			r.Number, r.LargestPortion))
 	}
 	if s.awaitsResumption() {
+		command := "'sealedsum key confirm'"
+		if s.Model == "" {
+			command = policy.CommandToConfirm(s.RestoredAt, s.Restore)
+		}
 		advice = append(advice,
 			"The cluster was restored from a backup, or overridden. "+
 				"Give again every order that 'sealedsum log' lacks, and then run 'sealedsum round resume' "+
-				"with the file from the authority's 'sealedsum key confirm'.")
+				"with the file from the authority's "+command+".")
 	}
 	if s.isLedgerCrowded() {
 		advice = append(advice, "No further round opens, because the receipts of the rounds that have not retired "+

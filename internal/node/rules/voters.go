@@ -1,7 +1,13 @@
 package rules
 
 import (
+	"slices"
+	"time"
+
 	"github.com/sealedsum/sealedsum/internal/node/place"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -15,4 +21,30 @@ func (s *State) MarkVoter(name round.NodeName, votes bool) *Change {
 	c := s.edit()
 	c.Head.Nodes[i].Votes = votes
 	return c
+}
+
+// voteMovesWithin is long for a vote to move off a revoked node, which takes a few seconds.
+const voteMovesWithin = time.Minute
+
+// checkKeepsMajority puts off the revocation of a voter that would stop the ledger, while a spare node is about to get
+// the vote of one that was revoked just before. A compromised node can invent a spare, or keep the vote from
+// moving. So the wait ends by the times that operators have signed.
+func (s *State) checkKeepsMajority(o *policy.Order, voters []round.NodeName) error {
+	name := round.NodeName(o.Revoke.Name)
+	left := slices.DeleteFunc(slices.Clone(voters), func(voter round.NodeName) bool {
+		return voter == name || s.Revoked.Has(round.RevocationOfNode(voter))
+	})
+	if !slices.Contains(voters, name) || 2*len(left) > len(voters) {
+		return nil
+	}
+	isSpare := func(n round.Node) bool { return n.Usable() && !slices.Contains(voters, n.Name) }
+	isRecent := func(signed *policy.SignedOrder) bool {
+		earlier := signed.Peek()
+		isOfNode := earlier.Revoke != nil && earlier.Revoke.Role == string(identity.Node)
+		return isOfNode && o.Time.Sub(earlier.Time).Abs() < voteMovesWithin
+	}
+	if slices.ContainsFunc(s.Nodes, isSpare) && slices.ContainsFunc(s.Notices, isRecent) {
+		return refusal.New(refusal.Unavailable, "the ledger needs the vote of %s until another node has one; try again", name)
+	}
+	return nil
 }

@@ -85,7 +85,7 @@ func TestStrangersAreRefused(t *testing.T) {
 		CertFile: stranger.CertFile, KeyFile: stranger.KeyFile, TrustedCAFile: c.nodes[0].cfg.CAFile,
 	}).ClientConfig()
 	must(t, err)
-	if resp, err := newPeerClient(config).Get("https://" + addrs.Peer + logPath); err == nil {
+	if resp, err := newPeerClient(config, new(strangers)).Get("https://" + addrs.Peer + logPath); err == nil {
 		resp.Body.Close()
 		t.Error("a stranger was answered on the peer port")
 	}

@@ -15,7 +15,7 @@ func TestAVoterAsksNobodyWithoutTLS(t *testing.T) {
 	defer plain.Close()
 	liar := httptest.NewTLSServer(http.RedirectHandler(plain.URL, http.StatusFound))
 	defer liar.Close()
-	v := &Voter{peerClient: newPeerClient(liar.Client().Transport.(*http.Transport).TLSClientConfig)}
+	v := &Voter{peerClient: newPeerClient(liar.Client().Transport.(*http.Transport).TLSClientConfig, new(strangers))}
 	for _, url := range []string{plain.URL, liar.URL} {
 		if v.get(t.Context(), url, func(io.Reader) error { return nil }) == nil {
 			t.Errorf("the answer from %s was believed", url)

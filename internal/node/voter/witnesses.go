@@ -247,7 +247,7 @@ func (v *Voter) explain(reason string) string {
 	if reason == "" && v.witnesses.areEnough() {
 		return ""
 	}
-	return cmp.Or(v.witnesses.obstacle(), reason)
+	return v.strangers.obstacle() + cmp.Or(v.witnesses.obstacle(), reason)
 }
 
 func (w *witnesses) believe(all bool, unheard []string) {

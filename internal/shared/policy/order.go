@@ -121,7 +121,7 @@ func (s *SignedOrder) Open(v round.Verifier, revoked round.Revocations) (*Order,
 	switch {
 	case err != nil:
 		return bad("the order cannot be read (%v); check the client's version", err)
-	case len(s.Text) > maxOrderBytes && o.AddModel == nil && o.Reshape == nil:
+	case len(s.Text) > maxOrderBytes && !o.mayBeLong():
 		return bad("such an order may have at most %d bytes", maxOrderBytes)
 	case o.Instruction.count() != 1:
 		return bad("an order must have exactly one instruction")
@@ -130,6 +130,9 @@ func (s *SignedOrder) Open(v round.Verifier, revoked round.Revocations) (*Order,
 	}
 	return o, by.Identity, revoked.CheckAt(by.Identity, round.AtAnyMoment)
 }
+
+// mayBeLong is true of the instructions that list tensors, or those who are struck off.
+func (i Instruction) mayBeLong() bool { return i.AddModel != nil || i.Reshape != nil || i.Resume }
 
 func (i Instruction) count() (set int) {
 	if i.Resume {

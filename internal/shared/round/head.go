@@ -28,6 +28,12 @@ type Head struct {
 	LatestLinks []Link `json:"latest_links,omitempty"`
 	// RestoredAt is the first round after the last restore from a backup.
 	RestoredAt Number `json:"restored_at,omitempty"`
+	// Restore is the id of that restore, in the first model's head. FormerNodes are the nodes
+	// of the cluster that was lost, until an operator has made sure of that, and resumed.
+	Restore     RestoreID `json:"restore,omitempty"`
+	FormerNodes []Address `json:"former_nodes,omitempty"`
+	// Founding is a random number that tells two clusters with the same kits apart. Restores and overrides keep it.
+	Founding uint64 `json:"founding,omitempty,string"`
 	// Stop is set once a node has found that the ledger has gone back.
 	Stop *Stop `json:"stop,omitempty"`
 }

@@ -2,7 +2,9 @@ package round
 
 import (
 	"crypto/x509"
+	"maps"
 	"math/big"
+	"slices"
 	"strings"
 
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
@@ -54,6 +56,11 @@ type Revocations map[Revocation]Moment
 func (all Revocations) Has(r Revocation) bool {
 	_, revoked := all[r]
 	return revoked
+}
+
+// Sorted lists them in the order of their descriptions.
+func (all Revocations) Sorted() []Revocation {
+	return slices.SortedFunc(maps.Keys(all), func(a, b Revocation) int { return strings.Compare(a.String(), b.String()) })
 }
 
 // Covers reports whether r has been ordered at or before a moment. A node that lies

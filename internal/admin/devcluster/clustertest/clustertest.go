@@ -20,6 +20,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/patience"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
@@ -202,7 +203,11 @@ func Confirm(t testing.TB, c *devcluster.Cluster, first round.Number) *policy.Co
 	if err != nil {
 		t.Fatal(err)
 	}
-	confirmation, err := d.Confirm(first)
+	ledger, err := operate.Snapshot(Context(t), Operator(t, c))
+	if err != nil {
+		t.Fatal(err)
+	}
+	confirmation, err := d.Confirm(first, ledger.Head.Restore)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -76,13 +76,18 @@ func (f *Federation) Policy(g policy.Genesis) policy.Policy {
 
 // Resume returns the instruction to go on with round first, with the authority's word that p has its newest key.
 func (f *Federation) Resume(p *policy.Policy, first round.Number) policy.Instruction {
-	confirmation := succeed(policy.Confirm(f.authority, first, p.BaseKeyIn(first)))
+	confirmation := f.Confirm(first, p.BaseKeyIn(first))
 	return policy.Instruction{Resume: true, Confirmation: confirmation}
 }
 
 // Confirm is the authority's word that the last of some keys is the newest.
 func (f *Federation) Confirm(first round.Number, keys ...round.KeyID) *policy.Confirmation {
-	return succeed(policy.Confirm(f.authority, first, keys...))
+	return f.ConfirmAs(policy.Confirmation{FirstRound: first}, keys...)
+}
+
+// ConfirmAs is Confirm for a confirmation that says more than the first round.
+func (f *Federation) ConfirmAs(c policy.Confirmation, keys ...round.KeyID) *policy.Confirmation {
+	return succeed(policy.Confirm(f.authority, c, keys...))
 }
 
 // Vouch seals a manifest, and has some nodes vouch for all of it.

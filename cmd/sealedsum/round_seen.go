@@ -1,0 +1,165 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// seenFile, in an operator's state folder, has a seen for each round.Head.Founding.
+// So what a trial with the same kits has revoked is not held against the true cluster.
+const seenFile = "seen/clusters"
+
+// seen is what an operator's kit has seen of a cluster, and a restore may lose. It only grows.
+type seen struct {
+	Newest  map[string]round.Number `json:"newest"` // the highest round that had opened, by model
+	Revoked []round.Revocation      `json:"revoked"`
+	Nodes   []round.Address         `json:"nodes"`
+}
+
+func (s seen) with(more seen) seen {
+	newest := map[string]round.Number{}
+	maps.Copy(newest, s.Newest)
+	for model, n := range more.Newest {
+		newest[model] = max(newest[model], n)
+	}
+	for _, r := range more.Revoked {
+		if !slices.Contains(s.Revoked, r) {
+			s.Revoked = append(slices.Clip(s.Revoked), r)
+		}
+	}
+	return seen{newest, s.Revoked, round.JoinAddresses(s.Nodes, more.Nodes)}
+}
+
+func stateFolderOf(cmd *cobra.Command) string {
+	flags := kitFlags{dir: cmd.Flag("kit").Value.String(), stateDir: cmd.Flag("state-dir").Value.String()}
+	return flags.stateFolder()
+}
+
+func readAllSeen(stateDir string) (all map[uint64]seen, err error) {
+	all, path := map[uint64]seen{}, filepath.Join(stateDir, seenFile)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return all, nil
+	}
+	if err == nil && !durable.DecodeRecord(data, &all) {
+		err = fmt.Errorf("%s is damaged: use another operator's kit, or delete that file and repeat every revocation "+
+			"that 'sealedsum log' lacks", path)
+	}
+	return all, err
+}
+
+// readSeen returns what the kit knows of a founding. A cluster that names none may be of any.
+func readSeen(stateDir string, founding uint64) (s seen, err error) {
+	all, err := readAllSeen(stateDir)
+	for _, other := range slices.Sorted(maps.Keys(all)) {
+		if min(other, founding) == 0 || other == founding {
+			s = s.with(all[other])
+		}
+	}
+	return s, err
+}
+
+func addToSeen(stateDir string, founding uint64, more seen) error {
+	path := filepath.Join(stateDir, seenFile)
+	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	unlock, err := durable.Lock(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	all, err := readAllSeen(stateDir)
+	if err != nil {
+		return err
+	}
+	all[founding] = all[founding].with(more)
+	data, _ := durable.EncodeRecord(all) // numbers and strings always encode
+	return durable.WriteFile(path, data, 0o600)
+}
+
+// noteSeen adds the cluster's present state to an operator's kit. One compromised node must not be able to have a
+// bank expelled or a restore refused. So revocations come from the signed orders, and the rest from two nodes.
+func noteSeen(ctx context.Context, stateDir string, c *remote.Cluster) error {
+	first := cmp.Or(c.First, c)
+	if first.Credentials().Self().Role != identity.Operator {
+		return nil
+	}
+	ledger, err := agreedLedger(ctx, first)
+	own := ledger
+	if err == nil && c != first {
+		own, err = agreedLedger(ctx, c)
+	}
+	if err != nil {
+		return err
+	}
+	now := seen{
+		Newest: map[string]round.Number{"": ledger.Head.Newest, c.Model(): own.Head.Newest},
+		Nodes:  round.JoinAddresses(round.AddressesOf(ledger.Head.Nodes), operate.AddressesIn(first.Federation().Nodes)),
+	}
+	before, err := readSeen(stateDir, ledger.Head.Founding)
+	if err == nil && len(before.with(seen{Revoked: ledger.Revoked}).Revoked) > len(before.Revoked) {
+		now.Revoked, err = signedRevocations(ctx, first)
+	}
+	return cmp.Or(addToSeen(stateDir, ledger.Head.Founding, now), err)
+}
+
+// noteSeenInPassing is for the end of a command, which must not wait long for a cluster that has stopped.
+func (f *kitFlags) noteSeenInPassing(ctx context.Context, c *remote.Cluster) {
+	ctx, cancel := context.WithTimeout(ctx, 2*timing.ProbeTimeout)
+	defer cancel()
+	_ = noteSeen(ctx, f.stateFolder(), c) // The next command looks again, and a read-only kit relies on the authority.
+}
+
+// agreedLedger returns a snapshot whose newest round and nodes two nodes name, with the revocations that either does.
+func agreedLedger(ctx context.Context, c *remote.Cluster) (agreed *policy.Snapshot, err error) {
+	err = c.OnTwoNodes(ctx, func(conn *api.Conn) error {
+		answer, err := conn.Snapshot(ctx)
+		if err != nil {
+			return err
+		}
+		if agreed == nil {
+			agreed = answer
+			return nil
+		}
+		if answer.Head.Founding != agreed.Head.Founding {
+			return refusal.New(refusal.BadRequest, "the nodes disagree on the cluster's founding; see 'sealedsum status'")
+		}
+		agreed.Head.Newest = min(agreed.Head.Newest, answer.Head.Newest)
+		agreed.Revoked = append(agreed.Revoked, answer.Revoked...)
+		agreed.Head.Nodes = slices.DeleteFunc(agreed.Head.Nodes, func(n round.Node) bool {
+			other, _ := answer.Head.Node(n.Name)
+			return other.URL != n.URL
+		})
+		return nil
+	})
+	return agreed, err
+}
+
+func signedRevocations(ctx context.Context, first *remote.Cluster) ([]round.Revocation, error) {
+	orders, err := first.Orders(ctx)
+	if err != nil {
+		return nil, err
+	}
+	_, revoked, err := policy.ReadLog(first.Credentials(), first.Genesis, orders)
+	return revoked.Sorted(), err
+}

@@ -1,0 +1,99 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/node/voter"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// A disk from a trial with the same kits has orders that pass for true ones, and perhaps a log that passes for the
+// newest. So a data folder remembers its round.Head.Founding, and its node stays out of a cluster that has another.
+
+// foundingMarker names an empty folder in the data folder.
+const foundingMarker = "founding-%x"
+
+// recallFounding must come before the voter starts. A folder that has no marker yet may still have a voter's notes.
+func (m *machine) recallFounding() error {
+	var marked uint64
+	entries, err := os.ReadDir(m.config.DataDir)
+	for _, entry := range entries {
+		_, _ = fmt.Sscanf(entry.Name(), foundingMarker, &marked) // Most names are of other things.
+	}
+	m.founding.Store(cmp.Or(marked, voter.FoundingIn(filepath.Join(m.config.DataDir, ledgerDir))))
+	return err
+}
+
+// keepFounding returns once both the ledger and the data folder name the founding.
+// The folder keeps the first that it has had, since any node can change the head.
+func (m *machine) keepFounding(ctx context.Context) {
+	for ctx.Err() == nil {
+		state, changed := m.ledger.Head()
+		if state.HeadRevision == 0 {
+			clock.Await(ctx, changed, nil, timing.Idle)
+		} else if err := m.noteFounding(ctx); err == nil {
+			return
+		} else {
+			m.log.Debug("could not note the cluster's founding", "error", err)
+			clock.Sleep(ctx, timing.SlowRetry)
+		}
+	}
+}
+
+func (m *machine) noteFounding(ctx context.Context) error {
+	// With the embedded ledger it must be the voters' number, which disks without a marker go by.
+	drawn := rand.Uint64() | 1
+	if m.voter != nil {
+		drawn = m.voter.Founding()
+	}
+	_, err := m.ledger.Update(ctx, func(s *rules.State) (*rules.Change, error) {
+		return s.NoteFounding(cmp.Or(m.founding.Load(), drawn)), nil
+	})
+	if err != nil {
+		return err
+	}
+	state, err := m.ledger.Sync(ctx)
+	if err != nil {
+		return err
+	}
+	m.founding.CompareAndSwap(0, state.Founding)
+	founding := m.founding.Load()
+	if founding == 0 && state.RestoredAt == 0 {
+		return errors.New("its voter does not know of it yet")
+	} else if founding == 0 {
+		return nil
+	}
+	return durable.MkdirAll(filepath.Join(m.config.DataDir, fmt.Sprintf(foundingMarker, founding)), 0o700)
+}
+
+// unlessStray keeps a node that may have a trial's disk from refusing callers whom only the trial has revoked.
+func (m *machine) unlessStray(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if m.mayBeStray() && r.URL.Path != api.PingPath {
+			sendProblem(w, refusal.New(refusal.Unavailable, "the cluster was founded twice, and the data folder of %s may "+
+				"be from the wrong time; try another node", m.config.Name))
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func (m *machine) mayBeStray() bool {
+	if m.voter == nil {
+		return m.ledger.IsOfAnotherFounding()
+	}
+	state, _ := m.ledger.State()
+	return state.HeadRevision == 0 && m.voter.HasMetStrangers()
+}

@@ -1,0 +1,41 @@
+package rules_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Bug 229. Node a has just been revoked, and b is next.
+func TestARevocationIsPutOffOnlyWhileAVoteIsAboutToMove(t *testing.T) {
+	f, began := play(t, "next -> 1 open"), time.Now()
+	operator := f.kits.Operator("olga")
+	revoke := func(s *rules.State, name round.NodeName, after time.Duration) *policy.SignedOrder {
+		what := policy.Instruction{Revoke: new(round.RevocationOfNode(name))}
+		return must.Get(s.Tip().Sign(operator, began.Add(after), what))
+	}
+	s := *f.State
+	s.Policy = must.Get(s.With(revoke(&s, "a", 0)))
+	s.Nodes = []round.Node{{Name: "a", Down: true}, {Name: "b"}, {Name: "c"}, {Name: "d"}}
+	for what, c := range map[string]struct {
+		voters   []round.NodeName
+		after    time.Duration
+		isPutOff bool
+	}{
+		"a still has its vote":        {[]round.NodeName{"a", "b", "c"}, time.Second, true},
+		"d has no vote yet":           {[]round.NodeName{"b", "c"}, time.Second, true},
+		"the vote has moved":          {[]round.NodeName{"b", "c", "d"}, time.Second, false},
+		"no node is spare":            {[]round.NodeName{"a", "b", "c", "d"}, time.Second, false},
+		"b keeps the vote from going": {[]round.NodeName{"a", "b", "c"}, time.Minute, false},
+	} {
+		change, err := s.CarryOut(revoke(&s, "b", c.after), began, rules.Handover{Voters: c.voters})
+		if refusal.Is(err, refusal.Unavailable) != c.isPutOff || (change == nil) != c.isPutOff {
+			t.Errorf("%s: %v", what, err)
+		}
+	}
+}

@@ -1,0 +1,19 @@
+# Bug 234: A restore lets an expelled bank back in
+
+Status: mended.
+
+## How it showed
+
+A model that tried the operators' guides expelled a bank after a backup, and restored. The bank came back as `active`, and fetched a round. The same operator's kit had revoked it, and the authority had struck it off.
+
+## The cause
+
+The guide had the operator repeat revocations from memory. Operators, key holders and single certificates came back in the same way.
+
+## The fix
+
+`round resume` and `publish` [revoke again what the kit or the authority knows](../safe-restores.md#whoever-was-put-out-stays-out), and nodes take no resume while anybody whom the authority has struck off is still in.
+
+## The tests
+
+The script `whoever-was-put-out-stays-out` in `TestResume`, `TestAConfirmationListsWhoMustStayOut`, and `TestNodesResumeOnlyTheConfirmedRestoreAndWithoutThoseStruckOff`.
