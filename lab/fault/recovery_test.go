@@ -193,6 +193,38 @@ func TestReceiptsOutliveTwoOldDisksOfThreeIfTheThirdHasThem(t *testing.T) {
 	w.settled()
 }
 
+// Bug 226. The third voter has missed two receipts when a workload's rollback of the others falls due.
+func TestAWorkloadRollsBackTwoVotersOnlyOnceTheThirdHasEveryWrite(t *testing.T) {
+	w := newWorld(t, 3, workload.Rollback, workload.Partition)
+	leader := w.leader()
+	other, third := w.namesWithout(leader)[0], w.namesWithout(leader)[1]
+	rollback := workload.Fault{Action: workload.Rollback, Count: 2}
+	w.must(w.rig.Prepare([]workload.Fault{rollback}))
+	defer w.rig.Finish()
+	reconnect := w.apply(workload.Partition, third)
+	w.submit(1, 0, 1)
+	var heal func() error
+	struck := make(chan error, 1)
+	go func() {
+		var err error
+		_, heal, err = w.rig.Execute(w.ctx, 1, rollback, []string{leader, other})
+		struck <- err
+	}()
+	w.poll("the first is dead", func() bool { return w.rig.State(other) == fault.Dead })
+	if w.rig.State(leader) == fault.Dead {
+		t.Fatal("both have gone back, and the third lacks the receipts")
+	}
+	w.rig.LoseHeld(third)
+	reconnect()
+	w.must(<-struck)
+	w.must(heal())
+	// The pieces of those receipts were on the two disks alone, but the ledger must know of them.
+	status := w.until("the ledger answers", func(s *api.Status) bool { return s.OpenRound == 1 })
+	if status.Receipts != 2 {
+		t.Errorf("LOST: the ledger has %d of 2 receipts", status.Receipts)
+	}
+}
+
 func TestOneWayCutsOfTheLeader(t *testing.T) {
 	if testing.Short() {
 		t.Skip("long: run 'make test-long'")

@@ -33,7 +33,7 @@ func TestRestore(t *testing.T) {
 
 	// A Python test follows the steps for banks that trained from different results, which end in a submit.
 	g := follow(t, "administration.md", "Restore", "sealedsum submit")
-	g.says("Make sure that the old cluster is gone for good")
+	g.says("Switch off what is left of the old cluster, for good")
 	f.givesUpBelow.Store(firstRound)
 	f.lose("node-1", "node-2", "node-3")
 	nodes := []string{"east", "north", "west"}
@@ -73,7 +73,7 @@ func TestRestore(t *testing.T) {
 func (f *federation) resume(g *guide) {
 	f.Helper()
 	g.says("`sealedsum status` gives")
-	id := f.find(`--restore (\d+)`, f.run("sealedsum status --kit olga"))
+	id := f.find(`--restore (\d+)`, f.run(g.command("sealedsum status")+" --kit olga"))
 	f.run(g.command("sealedsum key confirm"), "ID", id)
 	resume := g.command("sealedsum round resume")
 	f.run(resume)

@@ -2,6 +2,7 @@ package operate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -105,7 +106,12 @@ func isOfAnother(ctx context.Context, c *remote.Cluster, a round.Address, head r
 	node := At(c, a)
 	defer node.CloseIdle()
 	conn := node.Conn(a.Name)
-	if conn == nil || conn.Call(ctx, http.MethodGet, api.PingPath, nil, nil) != nil {
+	if conn == nil {
+		return false // The address is not one that anybody could call.
+	}
+	// A refusal is an answer too, such as that of a node which runs another version.
+	err := conn.Call(ctx, http.MethodGet, api.PingPath, nil, nil)
+	if _, isRefusal := errors.AsType[*refusal.Error](err); err != nil && !isRefusal {
 		return false
 	}
 	its, err := conn.Snapshot(ctx)
