@@ -218,7 +218,9 @@ func (r *Rig) Prepare(faults []workload.Fault) error {
 }
 
 // Finish implements Executor. It frees the space that snapshots hold.
-func (r *Rig) Finish() error { return errors.Join(r.members.close(), r.each(nil, (*node).dropSnapshot)) }
+func (r *Rig) Finish() error {
+	return errors.Join(r.members.close(), r.each(nil, (*node).dropSnapshot))
+}
 
 // State implements Executor.
 func (r *Rig) State(name string) State {
