@@ -19,7 +19,7 @@ Three tensors `running_mean`, `running_var` and `num_batches_tracked` of one lay
 
 ## What we had not expected
 
-- **The model that is `initial` may be the one that the script trains.** In Flower's simulator the second bank would then start from the first bank's trained head. So `initial` is copied at the first task, but for its frozen tensors.
+- **The model that is `initial` may be the one that the script trains.** In Flower's simulator the second bank would then start from the first bank's trained head. So `initial` is copied at the first task.
 - **Flower carries no bfloat16.** A float32 dictionary and a bfloat16 script look like any float32 model, and lose a light bank's steps. Here alone values are looked at, and only to refuse:
   every shared value that comes back fits the narrow type, and some are the given value rounded, by more than the error bound.
 - **FLARE converts tensors only between the script's format and the server's.** Our server has no tensors, so the recipe declares PyTorch's format for a PyTorch script, and bfloat16 needs no setting.

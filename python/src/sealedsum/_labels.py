@@ -121,15 +121,22 @@ def sort_edges(edges: Any, columns: Labelled) -> NDArray[Any]:
 def pair_rows(first: Any, second: Any) -> tuple[NDArray[Any], NDArray[Any]]:
     """Returns two flat arrays that have each row in the same place."""
     one, other = read(first), read(second)
-    rows = [list(data.axes[0].labels) for data in (one, other) if 0 in data.axes]
-    if len(rows) == 2 and rows[0] != rows[1]:
-        are_the_same = set(rows[0]) == set(rows[1])
-        is_counted = list(range(len(rows[0]))) in rows  # as in a Series that was made of a plain array
-        if are_the_same and not is_counted:
-            return one.sort(one.values).ravel(), other.sort(other.values).ravel()
-        if are_the_same or not is_counted:
-            raise BadUpdate(f"the labels and the scores have different indexes: give both one, {BY_POSITION}")
-    return one.values.ravel(), other.values.ravel()
+    values = other.values
+    for number in sorted(one.axes.keys() & other.axes.keys()):
+        if values.shape[number] > 1:  # A lone column is called "label" in one, and "score" in the other.
+            values = _align(values, number, one.axes[number], other.axes[number])
+    return one.values.ravel(), values.ravel()
+
+
+def _align(values: NDArray[Any], number: int, wanted: Axis, own: Axis) -> NDArray[Any]:
+    """Labels that only count from 0, as those of a Series that was made of a plain array, mean nothing."""
+    lists = [list(wanted.labels), list(own.labels)]
+    are_the_same, is_counted = set(lists[0]) == set(lists[1]), list(range(len(lists[0]))) in lists
+    if lists[0] == lists[1] or (is_counted and not are_the_same):
+        return values
+    if is_counted or not are_the_same:
+        raise BadUpdate(f"the labels and the scores have different indexes: give both one, {BY_POSITION}")
+    return values.take(own.order[wanted.order.argsort()], number)
 
 
 def _axes(data: Any) -> dict[int, Axis]:
@@ -148,7 +155,7 @@ def _is_named(data: Any, values: NDArray[Any]) -> bool:
 
 
 def _has_labels(data: Any) -> bool:
-    if type(data) in (list, tuple):
+    if isinstance(data, list | tuple) and not hasattr(data, "_fields"):
         return any(not isinstance(part, int | float) and _has_labels(part) for part in data)
     return not np.isscalar(data) and bool(read(data).axes)
 

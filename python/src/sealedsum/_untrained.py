@@ -12,7 +12,7 @@ from typing import Any, Protocol
 
 import numpy as np
 
-from sealedsum import _tensors
+from sealedsum import _storable, _tensors
 from sealedsum._member import Member
 from sealedsum._roles import Role, Roles
 from sealedsum._tensors import Patterns, Tensors
@@ -76,12 +76,9 @@ class Untrained:
 
     def _check_statistics(self, member: Member) -> None:
         """A statistic is never averaged, so its name alone must not make a tensor one."""
-        tensors = self.roles.tensors
         asked = set(map(_tensors.plain_name, member.sharing.statistics))
-        for name in (name for name in tensors if _tensors.plain_name(name) in asked):
-            layer = name.removesuffix(name.rpartition(".")[2])
-            parts = {layer + part for part in BATCH_NORM}
-            if name not in parts or not parts <= tensors.keys():
+        for name in sorted(self.roles.tensors.keys() - _of_batch_norm(self.roles.tensors)):
+            if _tensors.plain_name(name) in asked:
                 raise BadUpdate(
                     f'"{name}" is named like a running statistic, which is never averaged, but may be '
                     f"trained: {DECLARE_BUFFERS}"
@@ -157,7 +154,7 @@ def _roles_of_mapping(mapping: Tensors, buffers: Patterns | None) -> Roles:
     tensors = {name: one if hasattr(one, "dtype") else np.asarray(one) for name, one in mapping.items()}
     roles = Roles.declared(tensors)
     if buffers is not None:
-        known = _tensors.matching(tensors, buffers)
+        known = _tensors.matching(tensors, buffers) | _of_batch_norm(tensors)
     elif any(map(_is_parameter, tensors.values())):  # as from `state_dict(keep_vars=True)`
         known = {name for name, tensor in tensors.items() if not _is_parameter(tensor)}
     else:
@@ -168,14 +165,24 @@ def _roles_of_mapping(mapping: Tensors, buffers: Patterns | None) -> Roles:
     return replace(roles, of=of)
 
 
+def _of_batch_norm(tensors: Tensors) -> set[str]:
+    """Returns the buffers of PyTorch's batch normalization, which come three to a layer."""
+    layers = (name.removesuffix(BATCH_NORM[-1]) for name in tensors if name.endswith(BATCH_NORM[-1]))
+    triples = ({layer + part for part in BATCH_NORM} for layer in layers)
+    return {name for triple in triples if triple <= tensors.keys() for name in triple}
+
+
 def _copy(roles: Roles) -> dict[str, Any]:
-    """Keeps ties and types. Frozen tensors need no copy, and may be most of a large model."""
+    """Keeps ties and types."""
     copies: dict[str, Any] = {}
     for name, tensor in roles.tensors.items():
         if twin := next((twin for twin in roles.ties[name] if twin in copies), None):
             copies[name] = copies[twin]
-        elif roles.of[name] is Role.FROZEN:
-            copies[name] = tensor
+        elif _storable.is_packed(tensor):
+            raise BadUpdate(
+                f'tensor "{name}" is sparse or quantized, so it cannot be handed to the script: '
+                "keep it out of the model's state_dict(), as register_buffer does with persistent=False"
+            )
         else:
             copies[name] = (
                 tensor.detach().to("cpu", copy=True) if hasattr(tensor, "detach") else tensor.copy()

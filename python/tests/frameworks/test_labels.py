@@ -114,6 +114,9 @@ def test_scores_match_rows(federation: LocalCluster) -> None:
     table = pd.DataFrame({"label": [0, 0, 1], "score": [0.1, 0.2, 0.9]}, [7, 5, 9])
     scores = [table.score, table.score[::-1], pd.Series(table.score.to_numpy())]
     assert each(federation, lambda s, n: s.scores(table.label, scores[n]).roc_auc) == [1, 1, 1]
+    truth = pd.DataFrame({"fraud": [1, 0], "honest": [0, 1]})
+    guesses = [truth * 0.9, truth[["honest", "fraud"]] * 0.9, truth.to_numpy() * 0.9]
+    assert each(federation, lambda s, n: s.scores(truth, guesses[n]).roc_auc) == [1, 1, 1]
 
 
 CROSSED = pd.crosstab(pd.Series([0, 0, 1], name="truth"), pd.Series([0, 1, 1], name="guess"))
