@@ -44,22 +44,20 @@ func (s *Service) replicate(ctx context.Context, run *checkedRun, release func()
 	untried := s.copies.choose(state, s.self, replicas)
 	late := time.NewTimer(minLate)
 	defer late.Stop()
-	var pending []*peers.Transfer
-	startNext := func() (t *peers.Transfer) {
+	var all, pending []*peers.Transfer
+	startNext := func() {
 		if len(untried) > 0 {
-			name, state, ctx := untried[0], state, copyCtx
-			ctx, t = s.Pace.Begin(ctx, name, run.bytes, minLate)
-			pending, untried = append(pending, t), untried[1:]
+			name, state := untried[0], state
+			ctx, t := s.Pace.Begin(copyCtx, name, run.bytes, minLate)
+			all, pending, untried = append(all, t), append(pending, t), untried[1:]
 			go func() { outcomes <- s.copyTo(ctx, state, name, run) }()
 		}
-		return t
 	}
 	for range round.AcksNeeded {
 		startNext()
 	}
 	var acks []record.Ack
 	var failures []error
-	var third *peers.Transfer // begun beside a late one
 	for len(acks) < round.AcksNeeded && len(failures) <= round.Replicas-round.AcksNeeded {
 		// One node may have answered twice, as when a forged record names it twice.
 		if len(pending) == 0 {
@@ -74,7 +72,7 @@ func (s *Service) replicate(ctx context.Context, run *checkedRun, release func()
 			if left := timeLeft(pending); left > 0 {
 				late.Reset(left)
 			} else {
-				third = startNext()
+				startNext()
 			}
 		case <-headChanged:
 			// The nodes that this piece is waiting for may just have been replaced for being slow.
@@ -85,10 +83,9 @@ func (s *Service) replicate(ctx context.Context, run *checkedRun, release func()
 			}
 		case o := <-outcomes:
 			i := slices.IndexFunc(pending, func(t *peers.Transfer) bool { return t.Peer == o.node })
-			ended := pending[i]
+			pending[i].End(o.err)
 			pending = slices.Delete(pending, i, i+1)
 			if o.err == nil {
-				ended.Succeeded()
 				// A node that was replaced and has come back must not count twice.
 				acks = append(slices.DeleteFunc(acks, func(a record.Ack) bool { return a.Node == o.node }), o.ack)
 			} else {
@@ -97,15 +94,12 @@ func (s *Service) replicate(ctx context.Context, run *checkedRun, release func()
 			}
 		}
 	}
+	peers.Settle(all)
 	for _, t := range pending {
 		s.copies.add(t.Peer, 1)
-		switch {
-		case third == nil || len(acks) < round.AcksNeeded:
-		case t == third:
-			t.Needless()
-		default:
-			t.Overtaken()
-		}
+	}
+	if slices.Equal(pending, all[round.AcksNeeded:]) {
+		cancel() // A third copy that has lost would only hold up others.
 	}
 	go s.finishLateCopies(len(pending), outcomes, cancel, release)
 	if len(acks) < round.AcksNeeded {
@@ -130,7 +124,9 @@ func (s *Service) finishLateCopies(count int, outcomes <-chan copyOutcome, cance
 func timeLeft(copies []*peers.Transfer) time.Duration {
 	left := timing.Copy
 	for _, t := range copies {
-		left = min(left, t.TimeLeft())
+		if left = min(left, t.TimeLeft()); left == 0 {
+			break
+		}
 	}
 	return left
 }

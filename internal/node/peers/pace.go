@@ -1,7 +1,6 @@
 package peers
 
 import (
-	"context"
 	"math"
 	"slices"
 	"sync"
@@ -9,12 +8,11 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
-	"github.com/sealedsum/sealedsum/internal/shared/transport"
 )
 
 // journal/budget.md has the runs behind these numbers.
 const (
-	// A transfer is late at lateFactor times what its peer's rate suggests.
+	// A transfer is late at lateFactor times what its peer's rate suggests, and much later at lateFactor times that.
 	lateFactor = 3
 	// coldRoundTrips is what a new connection needs for its handshakes, and to reach the speed for a piece.
 	coldRoundTrips = 10
@@ -24,24 +22,20 @@ const (
 	rateMemory = 15 * time.Minute
 
 	// The budget is wasteShare of the useful bytes, and spareBytes more. Both sides of it fade over budgetMemory.
-	wasteShare, spareBytes, budgetMemory = 0.03, 2 << 20, time.Minute
-	// maxOverspend bounds how much later a transfer becomes late, so that a peer that has all but stopped still is.
-	maxOverspend = 8
+	wasteShare, spareBytes, budgetMemory = 0.03, 64 << 10, time.Minute
 
 	// So many late peers are a sign of load. Two can be slow machines.
 	manyLate = 3
-	// lateMemory is how long a peer counts as late after a transfer was last found to be.
+	// lateMemory is how long a peer counts as late, or as overtaken, after a transfer last was.
 	lateMemory = 3 * time.Second
-	// lookAgain is how soon a transfer that is not quick is looked at again.
-	lookAgain = timing.Retry / 2
 )
 
 // Pace is what a machine has measured of its transfers with each peer. It alone decides when one is late,
 // which is what starts a third copy, a second fetch or a trial.
 //
-// Those share one budget. Only what proves needless is charged to it, so finding a slow node costs nothing.
-// While it is overspent, transfers are given longer in proportion, and while most peers are late, as long
-// as they need. A peer that has fallen silent is late whatever the budget.
+// Those share one budget. Each is charged when it begins, and paid back if it proves the peer slow. While the budget
+// is overspent, a peer can have only one late transfer, which must be much later. While most peers are late, none is.
+// Neither holds for a peer that has fallen silent, or has just been overtaken, so neither delays a failover.
 type Pace struct {
 	self    round.NodeName
 	others  func() int
@@ -51,13 +45,16 @@ type Pace struct {
 	peers          map[round.NodeName]measured
 	useful, wasted float64 // bytes, as they were at fadedAt
 	fadedAt        time.Time
+	// quickest is the best rate of any transfer that was large enough to show one.
+	quickest measured
 }
 
 type measured struct {
 	roundTrip time.Duration
+	charged   int // its late transfers that have not been settled
 	// secondsPerByte is a moving average, as it was at ratedAt.
-	secondsPerByte          float64
-	ratedAt, usedAt, lateAt time.Time
+	secondsPerByte                       float64
+	ratedAt, usedAt, lateAt, overtakenAt time.Time
 }
 
 // NewPace is given a count of the cluster's other nodes, and a function to tell of a peer that seems slow.
@@ -77,6 +74,16 @@ func (p *Pace) Distance(name round.NodeName) time.Duration {
 	return coldRoundTrips * p.peers[name].roundTrip
 }
 
+// AtBest is how long some bytes would take at the best rate that any link has lately shown, or 0 if none has.
+func (p *Pace) AtBest(bytes int) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.quickest.isRated() {
+		return 0
+	}
+	return time.Duration(p.quickest.secondsPerByte * float64(bytes) * float64(time.Second))
+}
+
 // Waste charges the budget for some bytes that were moved for nothing.
 func (p *Pace) Waste(bytes int) {
 	p.mu.Lock()
@@ -85,12 +92,38 @@ func (p *Pace) Waste(bytes int) {
 	p.wasted += float64(bytes)
 }
 
-// Overspend is how many times the budget has been spent. It is at least 1.
-func (p *Pace) Overspend() float64 {
+// IsOverspent reports whether more has lately been wasted than the budget allows.
+func (p *Pace) IsOverspent() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	return p.isOverspent()
+}
+
+func (p *Pace) isOverspent() bool {
 	p.fade()
-	return min(max(p.wasted/(wasteShare*p.useful+spareBytes), 1), maxOverspend)
+	return p.wasted > wasteShare*p.useful+spareBytes
+}
+
+// charge reports whether the budget allows so many bytes more for a late peer, and if so charges for them.
+func (p *Pace) charge(name round.NodeName, bytes int, isMuchLater bool) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	m := p.peers[name]
+	mayOverspend := isMuchLater && m.charged == 0
+	if p.isOverspent() && !mayOverspend {
+		return false
+	}
+	m.charged++
+	p.peers[name], p.wasted = m, p.wasted+float64(bytes)
+	return true
+}
+
+func (p *Pace) settle(name round.NodeName, refundBytes int) {
+	p.edit(name, func(m *measured) {
+		m.charged--
+		p.fade()
+		p.wasted = max(p.wasted-float64(refundBytes), 0)
+	})
 }
 
 func (p *Pace) fade() {
@@ -104,16 +137,17 @@ func (p *Pace) MostAreLate() bool {
 	enough := min(manyLate, max(p.others(), 2))
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	var used, late int
-	for _, m := range p.peers {
-		if time.Since(m.usedAt) < timing.Transfer {
-			used++
-		}
-		if time.Since(m.lateAt) < lateMemory {
+	var late, timely int
+	for name, m := range p.peers {
+		switch {
+		case name == p.self:
+		case m.charged > 0 || time.Since(m.lateAt) < lateMemory:
 			late++
+		case time.Since(m.usedAt) < timing.Transfer:
+			timely++
 		}
 	}
-	return late >= enough && 2*late > used
+	return late >= enough && late > timely
 }
 
 // usual is how long some bytes should take with a peer, apart from its distance. A peer
@@ -139,90 +173,29 @@ func (p *Pace) usual(name round.NodeName, bytes int) (_ time.Duration, isKnown b
 	return time.Duration(slices.Min(rates) * float64(max(bytes, smallBytes)) * float64(time.Second)), true
 }
 
-func (m measured) isRated() bool { return time.Since(m.ratedAt) < rateMemory }
-
-// edit ignores this node's own disk, which is held to the peers' rates and says nothing of them.
-func (p *Pace) edit(name round.NodeName, change func(*measured)) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if name != p.self {
-		m := p.peers[name]
-		change(&m)
-		p.peers[name] = m
-	}
-}
-
-// Transfer is one copy or fetch. Its methods must not be called concurrently.
-type Transfer struct {
-	Peer round.NodeName
-
-	pace     *Pace
-	bytes    int
-	least    time.Duration
-	began    time.Time
-	observer transport.Observer
-}
-
-// Begin times a transfer of about so many bytes, which is not late before least. It returns the context for the call.
-func (p *Pace) Begin(
-	ctx context.Context, peer round.NodeName, bytes int, least time.Duration,
-) (context.Context, *Transfer) {
-	t := &Transfer{Peer: peer, pace: p, bytes: bytes, least: least, began: time.Now()}
-	p.edit(peer, func(m *measured) { m.usedAt = t.began })
-	return t.observer.Observe(ctx), t
-}
-
-// TimeLeft returns how soon to ask again, or 0 if the transfer is late and another node should be tried as well.
-func (t *Transfer) TimeLeft() time.Duration {
-	p, waited := t.pace, time.Since(t.began)
-	if waited < t.least {
-		return t.least - waited
-	}
-	t.noteRoundTrip()
-	usual, isKnown := p.usual(t.Peer, t.bytes)
-	allowed := lateFactor * usual
-	if !isKnown {
-		allowed = t.least
-	}
-	waited -= p.Distance(t.Peer)
-	isSilent := t.observer.IsSilent()
-	if waited >= max(t.least, allowed) && !isSilent {
-		p.edit(t.Peer, func(m *measured) { m.lateAt = time.Now() })
-	}
-	if waited >= max(t.least, time.Duration(p.Overspend()*float64(allowed))) && !p.MostAreLate() {
-		if isKnown { // Otherwise all the links may be narrow, and a trial would block them for seconds.
-			p.suspect(t.Peer)
-		}
-		return 0
-	}
-	if isSilent {
-		return 0
-	}
-	return lookAgain
-}
-
-func (t *Transfer) noteRoundTrip() {
-	if roundTrip := t.observer.RoundTrip(); roundTrip > 0 {
-		t.pace.edit(t.Peer, func(m *measured) { m.roundTrip = roundTrip })
-	}
-}
-
-// Succeeded notes that the transfer has ended well, and was not overtaken.
-func (t *Transfer) Succeeded() {
-	t.noteRoundTrip()
-	p, secondsPerByte := t.pace, time.Since(t.began).Seconds()/float64(max(t.bytes, smallBytes))
-	p.edit(t.Peer, func(m *measured) {
+// rate notes a transfer that was needed, and has succeeded.
+func (p *Pace) rate(name round.NodeName, bytes int, took time.Duration) {
+	sample := measured{secondsPerByte: took.Seconds() / float64(max(bytes, smallBytes)), ratedAt: time.Now()}
+	p.edit(name, func(m *measured) {
 		if !m.isRated() {
-			m.secondsPerByte = secondsPerByte
+			m.secondsPerByte = sample.secondsPerByte
 		}
-		m.secondsPerByte, m.ratedAt = m.secondsPerByte+(secondsPerByte-m.secondsPerByte)/4, time.Now()
+		m.secondsPerByte, m.ratedAt = m.secondsPerByte+(sample.secondsPerByte-m.secondsPerByte)/4, sample.ratedAt
+		isQuickest := !p.quickest.isRated() || sample.secondsPerByte < p.quickest.secondsPerByte
+		if isQuickest && bytes >= smallBytes/2 {
+			p.quickest = sample
+		}
 		p.fade()
-		p.useful += float64(t.bytes)
+		p.useful += float64(bytes)
 	})
 }
 
-// Overtaken notes that a transfer which was begun later has ended first.
-func (t *Transfer) Overtaken() { t.pace.suspect(t.Peer) }
+func (m measured) isRated() bool { return time.Since(m.ratedAt) < rateMemory }
 
-// Needless notes that the transfer was begun beside a late one, which then ended first.
-func (t *Transfer) Needless() { t.pace.Waste(t.bytes) }
+func (p *Pace) edit(name round.NodeName, change func(*measured)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	m := p.peers[name]
+	change(&m)
+	p.peers[name] = m
+}

@@ -40,7 +40,7 @@ func (p *paced) measure(takes time.Duration, names ...round.NodeName) {
 	for _, name := range names {
 		t := p.begin(name, piece)
 		time.Sleep(takes)
-		t.Succeeded()
+		t.End(nil)
 	}
 }
 
@@ -54,6 +54,7 @@ func (p *paced) expectLate(what string, want time.Duration, transfers ...*Transf
 			left = t.TimeLeft()
 		}
 	}
+	Settle(transfers)
 	if got := time.Since(began); got < want || got > want+lookAgain {
 		p.t.Errorf("%s: it is late after %v, want %v", what, got, want)
 	}
@@ -84,18 +85,49 @@ func TestNeedlessWorkMakesTransfersLateLaterUntilItIsPaidFor(t *testing.T) {
 	withPace(t, func(p *paced) {
 		p.measure(time.Second, "a", "b")
 		p.Waste(100 * piece)
-		p.expectLate("far over the budget", maxOverspend*3*time.Second, p.begin("a", piece))
-		time.Sleep(5 * budgetMemory)
+		p.expectLate("far over the budget", 9*time.Second, p.begin("a", piece))
+		time.Sleep(10 * budgetMemory)
 		p.expectLate("some minutes later", 3*time.Second, p.begin("a", piece))
 
 		for range 1000 {
-			p.begin("a", piece).Succeeded()
+			p.begin("a", piece).End(nil)
 		}
-		if p.Waste(25 * piece); p.Overspend() != 1 {
-			t.Errorf("a waste of 2.5%% spends the budget %v times", p.Overspend())
+		if p.Waste(25 * piece); p.IsOverspent() {
+			t.Error("a waste of 2.5% is too much")
 		}
-		if p.Waste(25 * piece); p.Overspend() < 1.5 {
-			t.Errorf("a waste of 5%% spends the budget %v times", p.Overspend())
+		if p.Waste(15 * piece); !p.IsOverspent() {
+			t.Error("a waste of 4% is allowed")
+		}
+	})
+}
+
+// lateAmong counts the transfers that are late now.
+func lateAmong(transfers []*Transfer) (late int) {
+	for _, t := range transfers {
+		if t.TimeLeft() == 0 {
+			late++
+		}
+	}
+	return late
+}
+
+func TestOnlyAFewOfABurstAreLateUntilOneIsOvertaken(t *testing.T) {
+	withPace(t, func(p *paced) {
+		p.measure(40*time.Millisecond, "a", "b")
+		var burst []*Transfer
+		for range 50 {
+			burst = append(burst, p.begin("a", piece))
+		}
+		time.Sleep(time.Second)
+		if late := lateAmong(burst); late != 1 {
+			t.Errorf("%d are late before any has proved it", late)
+		}
+		beside := p.begin("b", piece)
+		time.Sleep(40 * time.Millisecond)
+		beside.End(nil)
+		Settle([]*Transfer{burst[0], beside})
+		if late := lateAmong(burst); late != len(burst) {
+			t.Errorf("only %d are late once the peer was overtaken", late)
 		}
 	})
 }
@@ -104,7 +136,8 @@ func TestAnEmptyBudgetDoesNotHoldBackLeavingASlowPeerAmongQuickOnes(t *testing.T
 	withPace(t, func(p *paced) {
 		p.measure(40*time.Millisecond, "a", "b", "c")
 		p.Waste(1000 * piece)
-		p.expectLate("with a second slow peer", time.Second, p.begin("b", piece), p.begin("a", piece))
+		p.expectLate("one slow peer", time.Second, p.begin("b", piece))
+		p.expectLate("a second", time.Second, p.begin("a", piece))
 		if !slices.Equal(p.suspects, []round.NodeName{"b", "a"}) {
 			t.Errorf("%v are suspected", p.suspects)
 		}
@@ -144,10 +177,10 @@ func TestASilentPeerIsLateWhateverTheBudgetAndTheOthers(t *testing.T) {
 	})
 }
 
-func TestOnlyASecondFetchThatLosesIsChargedFor(t *testing.T) {
-	for second, isCharged := range map[time.Duration]bool{0: false, time.Minute: true} {
+func TestASecondFetchIsChargedForUnlessItWinsClearly(t *testing.T) {
+	for second, isCharged := range map[time.Duration]bool{0: false, 2 * time.Second: true, time.Minute: true} {
 		withPace(t, func(p *paced) {
-			takes := map[round.NodeName]time.Duration{"a": 2 * time.Second, "b": second}
+			takes := map[round.NodeName]time.Duration{"a": 4 * time.Second, "b": second}
 			hedge := Hedge{LateAfter: time.Second, Pace: p.Pace, Bytes: 4 * piece, AtOnce: 2}
 			_, err := First(p.t.Context(), hedge, named("a b"), func(ctx context.Context, n round.Node) (int, error) {
 				select {
@@ -156,8 +189,8 @@ func TestOnlyASecondFetchThatLosesIsChargedFor(t *testing.T) {
 				}
 				return 0, nil
 			})
-			if err != nil || (p.Overspend() > 1) != isCharged {
-				t.Errorf("with a second of %v, the budget is spent %v times: %v", second, p.Overspend(), err)
+			if err != nil || p.IsOverspent() != isCharged {
+				t.Errorf("with a second of %v, the budget is overspent: %v, %v", second, p.IsOverspent(), err)
 			}
 		})
 	}

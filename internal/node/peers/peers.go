@@ -93,7 +93,8 @@ func First[T any](ctx context.Context, hedge Hedge, untried []round.Node, ask Ca
 		err   error
 	}
 	answers := make(chan answer, len(untried))
-	var underWay []*Transfer
+	var all, underWay []*Transfer
+	defer func() { Settle(all) }()
 	var failures []string
 	for len(untried)+len(underWay) > 0 && ctx.Err() == nil {
 		var newest *Transfer
@@ -101,7 +102,7 @@ func First[T any](ctx context.Context, hedge Hedge, untried []round.Node, ask Ca
 			node := untried[0]
 			var callCtx context.Context
 			callCtx, newest = hedge.Pace.Begin(ctx, node.Name, hedge.Bytes, hedge.LateAfter)
-			untried, underWay = untried[1:], append(underWay, newest)
+			untried, all, underWay = untried[1:], append(all, newest), append(underWay, newest)
 			go func() {
 				value, err := ask(callCtx, node)
 				answers <- answer{node.Name, value, err}
@@ -112,8 +113,9 @@ func First[T any](ctx context.Context, hedge Hedge, untried []round.Node, ask Ca
 			continue
 		}
 		i := slices.IndexFunc(underWay, func(t *Transfer) bool { return t.Peer == a.from })
+		underWay[i].End(a.err)
 		if a.err == nil {
-			hedge.settle(underWay, i)
+			hedge.noteOvertaken(underWay[:i])
 			return a.value, nil
 		}
 		underWay = slices.Delete(underWay, i, i+1)
@@ -151,19 +153,13 @@ func awaitUnlessLate[T any](ctx context.Context, answers <-chan T, t *Transfer) 
 	}
 }
 
-// settle is told which of the calls under way has succeeded.
-func (h Hedge) settle(underWay []*Transfer, winner int) {
-	underWay[winner].Succeeded()
-	for _, later := range underWay[winner+1:] {
-		later.Needless()
-	}
-	var overtaken []round.NodeName
-	for _, earlier := range underWay[:winner] {
-		earlier.Overtaken()
-		overtaken = append(overtaken, earlier.Peer)
+func (h Hedge) noteOvertaken(transfers []*Transfer) {
+	var names []round.NodeName
+	for _, t := range transfers {
+		names = append(names, t.Peer)
 	}
 	if h.Overtaken != nil {
-		h.Overtaken(overtaken)
+		h.Overtaken(names)
 	}
 }
 

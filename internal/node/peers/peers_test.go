@@ -94,8 +94,8 @@ func TestFirstMovesOnFromANodeThatFailsOrIsLate(t *testing.T) {
 				Pace:      NewPace("", func() int { return 9 }, noteLate),
 				Overtaken: func(names []round.NodeName) { overtaken = names },
 			}
-			_, measured := hedge.Pace.Begin(ctx, "another", 0, 0)
-			measured.Succeeded()
+			_, measured := hedge.Pace.Begin(ctx, "another", 1, 0)
+			measured.End(nil)
 			began := time.Now()
 			from, err := First(ctx, hedge, named(c.nodes), behave)
 			var outcome any = err

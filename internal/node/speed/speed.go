@@ -5,7 +5,7 @@
 // the suspect and some other nodes do the same work. So when all nodes are overloaded
 // none is slow, and a node whose own link is slow accuses nobody. A mark takes the
 // trials of two nodes. A wrong one costs some copying, and nothing else. A trial that
-// finds nothing is charged to the budget of [peers.Pace], which makes suspicions rarer.
+// finds nothing is charged to the budget of [peers.Pace], which makes suspicions rare.
 package speed
 
 import (
@@ -31,6 +31,8 @@ const (
 	// A suspect is left alone for a while after its trials, and for longer each time,
 	// because trials add to the load of a cluster that is merely busy.
 	firstRest, longestRest = 3 * time.Second, 24 * time.Second
+	// When the other nodes in a trial are too slow as well, nobody is tried for a while, and for longer each time.
+	firstRecess, longestRecess = 6 * time.Second, 96 * time.Second
 	// hearsayLasts is how long another node's finding counts after it was last heard.
 	hearsayLasts = 3 * time.Second
 
@@ -72,6 +74,9 @@ type Judge struct {
 	mu        sync.Mutex
 	histories map[round.NodeName]*history
 	turn      int // varies the nodes that suspects are compared with
+	// recess is the length of the pause that ends at recessUntil.
+	recess      time.Duration
+	recessUntil time.Time
 }
 
 // history is what a Judge remembers of one node.
@@ -206,7 +211,7 @@ func (j *Judge) isStill(node round.Node) bool {
 // investigate tries a suspect until it passes or is marked.
 func (j *Judge) investigate(ctx context.Context, node round.Node) {
 	for failures := 1; failures <= maxFailures && j.isStill(node); failures++ {
-		if j.Pace.MostAreLate() || !j.answers(ctx, node) {
+		if j.isCrowded(node.Name) || !j.answers(ctx, node) {
 			return
 		}
 		if j.try(ctx, node, whenSuspected) != failed {
@@ -235,7 +240,7 @@ func (j *Judge) awaitRecovery(ctx context.Context, node round.Node) {
 		if state, _ := j.View.Head(); !j.isGuardian(state, node) {
 			return
 		}
-		if j.Pace.MostAreLate() {
+		if j.isCrowded(node.Name) {
 			continue
 		}
 		passes++

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -163,8 +164,33 @@ func TestATrialThatFindsNothingIsChargedAndOneThatFindsASlowNodeIsNot(t *testing
 			}
 			j := New(Config{Self: name(0), View: c, Peers: fakePeers{c, 0}, Log: slog.New(slog.DiscardHandler)})
 			j.investigate(t.Context(), c.state.Nodes[1])
-			if got := j.Pace.Overspend(); (got > 1) != isCharged {
-				t.Errorf("after trials of %v, the budget is spent %v times", takes, got)
+			if got := j.Pace.IsOverspent(); got != isCharged {
+				t.Errorf("after trials of %v, the budget is overspent: %v", takes, got)
+			}
+		})
+	}
+}
+
+func TestTrialsBecomeRareWhileAllLinksAreFull(t *testing.T) {
+	var calls atomic.Int64
+	play(t, 30*time.Minute, func(int, round.Node, time.Duration) time.Duration { calls.Add(1); return slow })
+	// A judge may begin on its three suspects at once. Each takes a health check, and three other nodes.
+	if trials := calls.Load() / 12 / 4; trials > 3*25 {
+		t.Errorf("each judge held %d trials in half an hour", trials)
+	}
+}
+
+func TestNoTrialIsHeldOnLinksThatCouldNotCarryItInTime(t *testing.T) {
+	for takes, want := range map[time.Duration]bool{quick: false, slow: true} {
+		synctest.Test(t, func(t *testing.T) {
+			j := New(Config{Self: name(0), View: &cluster{state: &rules.State{}}})
+			for _, takes := range []time.Duration{slow, takes, slow} {
+				_, transfer := j.Pace.Begin(t.Context(), name(1), api.TrialBytes, time.Second)
+				time.Sleep(takes)
+				transfer.End(nil)
+			}
+			if got := j.isCrowded(name(2)); got != want {
+				t.Errorf("with a best copy of %v, crowded is %v", takes, got)
 			}
 		})
 	}

@@ -91,10 +91,33 @@ func (j *Judge) timeOthers(ctx context.Context, except round.NodeName, paddingBy
 			done++
 		}
 		if 2*done >= len(others) {
+			j.noteCrowded(false)
 			return time.Since(began), true
 		}
 	}
+	j.noteCrowded(ctx.Err() != nil)
 	return 0, false
+}
+
+// isCrowded reports whether a trial of a node would find nothing, and only add to the load.
+func (j *Judge) isCrowded(name round.NodeName) bool {
+	if j.Pace.MostAreLate() || j.Pace.AtBest(api.TrialBytes) > referenceTimeout+j.Pace.Distance(name) {
+		return true
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return time.Now().Before(j.recessUntil)
+}
+
+func (j *Judge) noteCrowded(is bool) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if !is {
+		j.recess, j.recessUntil = 0, time.Time{}
+	} else if !time.Now().Before(j.recessUntil) {
+		j.recess = min(max(2*j.recess, firstRecess), longestRecess)
+		j.recessUntil = time.Now().Add(j.recess)
+	}
 }
 
 // chooseOthers picks different nodes each time, and different ones than other judges do.
