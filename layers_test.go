@@ -45,7 +45,7 @@ var onlyImporters = map[string][]string{
 var pure = []string{
 	"round", "record", "policy", "place", "rules",
 	"plan", "residue", "ckks", "model", "sizing", "admission",
-	"sharing", "sketch", "holders", "relay", "recovery", "electorate",
+	"sharing", "sketch", "holders", "relay", "recovery", "electorate", "decide",
 }
 
 func goList(t *testing.T, args ...string) []string {

@@ -240,14 +240,11 @@ func TestAReceiptForADistantRoundDoesNotLetABankGoBackToTheOldKey(t *testing.T) 
 			case !strings.HasPrefix(e.URL.Path, "/v1/rounds/1000/"):
 				e.deliver()
 			case given != nil: // even if a second node confirms it
-				duplicate := record.Duplicate(distant, round.Bank(bankName(0)))
 				var second api.Receipt
 				must.Do(json.Unmarshal(given, &second))
 				signer := w.nodeKit(e.URL.Hostname()).Credentials
 				second.Signature = must.Get(signer.Sign(api.PurposeReceipt, second.ReceiptMessage(distant)))
-				duplicate.Receipt = must.Get(json.Marshal(second))
-				problem := api.ProblemOf(duplicate)
-				e.status, e.answer = problem.Status, must.Get(json.Marshal(problem))
+				e.status, e.answer = http.StatusOK, must.Get(json.Marshal(second))
 			case strings.HasSuffix(e.URL.Path, "/begin"):
 				e.URL.Path = "/v1/rounds/2/begin"
 				e.deliver()

@@ -124,7 +124,8 @@ access_log none
 cache_log /dev/null
 pinger_enable off
 `, address,
-		writeFile(dir, "hosts", "127.0.0.1 node-1.allowed.test node-2.allowed.test node-3.allowed.test\n"),
+		writeFile(dir, "hosts", "127.0.0.1 node-1.allowed.test node-2.allowed.test node-3.allowed.test\n"+
+			"127.0.0.1 node-4.allowed.test node-5.allowed.test\n"),
 		writeFile(dir, "passwords",
 			"#!/bin/sh\nwhile read line; do [ \"$line\" = 'alder secret' ] && echo OK || echo ERR; done\n"))
 	serve(t, address, exec.Command(squid, "-N", "-d1", "-f", writeFile(dir, "squid.conf", config)))
@@ -175,14 +176,14 @@ func TestOneAddressThatRoutesByNodeName(t *testing.T) {
 	// A node's failure must not be held against the others at its address.
 	must.Do(c.Stop(clustertest.Context(t), "node-2"))
 	playRound(t, c, 2)
-	wantFinding(t, c.BankKit(0), "2 of 3 nodes answered", nil)
+	wantFinding(t, c.BankKit(0), "4 of 5 nodes answered", nil)
 }
 
 func TestProxyAndOneAddressThatRoutesByHostName(t *testing.T) {
 	proxy, c := startSquid(t), behindHAProxy(t, ".allowed.test")
 	useProxy(t, "http://alder:secret@"+proxy)
 	playRound(t, c, 1)
-	wantFinding(t, c.BankKit(0), "3 of 3 nodes answered through the proxy", nil)
+	wantFinding(t, c.BankKit(0), "5 of 5 nodes answered through the proxy", nil)
 	must.Do(c.Stop(clustertest.Context(t), "node-2"))
 	playRound(t, c, 2)
 

@@ -20,6 +20,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
@@ -41,7 +42,7 @@ func TestAnUpdateIsSavedOnlyOnceASecondNodeConfirmsItsReceipt(t *testing.T) {
 						e.deliver()
 						return
 					}
-					receipt := api.Receipt{Round: 1, Entry: record.Entry{
+					receipt := api.Receipt{Round: 1, Witnesses: 2, Entry: record.Entry{
 						Bank: round.Bank(bankName(0)), Weight: claim.Weight, Nonce: claim.Nonce, Digest: claim.Digest(),
 					}}
 					liar := w.nodeKit(nodeName(0)).Credentials
@@ -71,9 +72,10 @@ func TestANodeThatWasAwayForTheCloseStillNotesThatTheRoundPublished(t *testing.T
 		w.play(1, 0, 1, 2)
 		w.start(nodeName(3))
 		time.Sleep(time.Second)
-		var note struct{ Published round.Number }
-		if err := w.node(nodeName(3)).Blobs.ReadNote("vouched", &note); err != nil || note.Published != 1 {
-			w.Errorf("it has noted that round %d published (%v)", note.Published, err)
+		shelf := w.node(nodeName(3)).Blobs.Notes()
+		vouched := durable.NewNote[struct{ Published round.Number }](shelf, "vouched", durable.Forget)
+		if note, isSound := vouched.Read(); note.Published != 1 {
+			w.Errorf("it has noted that round %d published (sound: %v)", note.Published, isSound)
 		}
 	})
 }
@@ -174,7 +176,7 @@ func TestOneNodeThatCallsTheRoundOverEndsNoWaitToConfirmAReceipt(t *testing.T) {
 			case strings.HasSuffix(e.URL.Path, "/commit") && e.status == http.StatusOK:
 				w.within(wait, "retirement", func(s *rules.State) bool { return s.Rounds[1].Phase == round.Retired })
 				first.Store(node)
-			case !strings.HasSuffix(e.URL.Path, "/begin") || first.Load() == nil || first.Load() == node:
+			case !strings.HasSuffix(e.URL.Path, "/confirm") || first.Load() == nil || first.Load() == node:
 			case liar.CompareAndSwap(nil, node) || liar.Load() == node:
 				e.status, e.answer = http.StatusConflict, late
 			case time.Now().Before(reachableAt):
@@ -541,14 +543,12 @@ func TestASecondNodeMustSignTheReceiptThatItConfirms(t *testing.T) {
 					if strings.HasSuffix(e.URL.Path, "/commit") && json.Unmarshal(e.answer, &receipt) == nil {
 						first.CompareAndSwap(nil, &receipt)
 					}
-					if strings.HasSuffix(e.URL.Path, "/begin") && first.Load() != nil {
+					if strings.HasSuffix(e.URL.Path, "/confirm") && first.Load() != nil {
 						receipt = *first.Load()
 						signer := w.nodeKit(e.URL.Hostname()).Credentials
 						receipt.Signature = must.Get(signer.Sign(api.PurposeReceipt, receipt.ReceiptMessage(1)))
 						spoil(first.Load().Signature, &receipt.Signature)
-						duplicate := record.Duplicate(1, receipt.Bank)
-						duplicate.Receipt = must.Get(json.Marshal(receipt))
-						e.answer = must.Get(json.Marshal(api.ProblemOf(duplicate)))
+						e.answer = must.Get(json.Marshal(receipt))
 					}
 				})
 				w.expectRefusal("a second node", "a receipt", w.offer(0, 1, 1), client.ErrUnavailable, "has not signed")

@@ -104,6 +104,13 @@ groups:
           summary: Writes have failed on {{ $labels.instance }}.
           runbook: docs/runbook.md#sealedsumdiskfailing
 
+      - alert: SealedSumNotesDamaged
+        expr: sum without (state) (sealedsum_damaged_notes) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} has found some of its own small files damaged. The status names them.'
+          runbook: docs/runbook.md#sealedsumnotesdamaged
+
       - alert: SealedSumDiskSlow
         expr: histogram_quantile(0.9, rate(sealedsum_fsync_seconds_bucket[5m])) > 2
         for: 5m

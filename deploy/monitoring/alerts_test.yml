@@ -282,6 +282,21 @@ tests:
           - {labels: '{alertname="SealedSumOverloaded"}', value: 1}
           - {labels: '{alertname="SealedSumBadUploads"}', value: 1}
 
+  - name: a node finds a note damaged, and learns it again
+    interval: 1m
+    input_series:
+      - {series: 'sealedsum_damaged_notes{job="sealedsum", instance="node-1", state="in_doubt"}', values: '0 0 1 0x4'}
+      - {series: 'sealedsum_damaged_notes{job="sealedsum", instance="node-1", state="recovered"}', values: '0 0 0 1x4'}
+      - {series: 'up{job="sealedsum", instance="node-1"}', values: '1x7'}
+    promql_expr_test:
+      - eval_time: 1m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 5m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SealedSumNotesDamaged"}', value: 1}
+
   - name: a node lies, and a bank notices
     interval: 1m
     input_series:

@@ -123,7 +123,7 @@ func TestANodeWithAnEmptyDiskServesNoBankOnTheWordOfOneOther(t *testing.T) {
 	}
 }
 
-func startWithAnExistingEtcd(t *testing.T) (v *victim, loseLedger func()) {
+func startWithAnExistingEtcd(t *testing.T, changes ...func(*devcluster.Spec)) (v *victim, loseLedger func()) {
 	dir, subject := t.TempDir(), identity.Subject{Role: identity.Node, Name: "etcd", Hosts: []string{"127.0.0.1"}}
 	must.Do(must.Get(identity.NewAuthority("someone else")).Issue(dir, subject))
 	cert, key := filepath.Join(dir, identity.CertFile), filepath.Join(dir, identity.KeyFile)
@@ -139,6 +139,9 @@ func startWithAnExistingEtcd(t *testing.T) (v *victim, loseLedger func()) {
 		s.External = kit.ExternalLedger{
 			Endpoints: []string{"https://" + etcd.Clients[0].Addr().String()},
 			CertFile:  cert, KeyFile: key, CAFile: filepath.Join(dir, identity.NodeCAFile),
+		}
+		for _, change := range changes {
+			change(s)
 		}
 	})
 	return v, func() {

@@ -144,7 +144,7 @@ func TestBankDoesNotTakeAReceiptThatIsInNoLedger(t *testing.T) {
 		entry := record.Entry{Bank: "bank-0001", Weight: claim.Weight, Nonce: claim.Nonce, Digest: claim.Digest()}
 		n := round.Number(must.Get(strconv.Atoi(strings.Split(r.URL.Path, "/")[3])))
 		signature := must.Get(own.Sign(api.PurposeReceipt, entry.ReceiptMessage(n)))
-		return json.NewEncoder(w).Encode(api.Receipt{Round: n, Entry: entry, Signature: signature}) == nil
+		return json.NewEncoder(w).Encode(api.Receipt{Round: n, Entry: entry, Signature: signature, Witnesses: 2}) == nil
 	})
 	// The ledger sends banks to it, and a bank asks it for the receipt in one case of three.
 	f := v.forger()

@@ -119,6 +119,16 @@ func (r remoteNode) Begin(ctx context.Context, number round.Number, b api.Begin)
 		})
 }
 
+func (r remoteNode) Confirm(ctx context.Context, number round.Number) (*api.Receipt, error) {
+	return askRemote(ctx, r,
+		fmt.Sprint("confirm ", number), func(ctx context.Context, n *aggregator.Node) (*api.Receipt, error) {
+			entry, err := n.Ingest.Confirm(ctx, number, round.Bank(r.name))
+			receipt := r.receipt(number, entry)
+			receipt.Witnesses = n.Witness.Witnesses()
+			return receipt, err
+		})
+}
+
 // Probe finds some banks slow, although simulated links have no speed.
 func (r remoteNode) Probe(ctx context.Context, number round.Number, _ []byte) (api.Probed, error) {
 	took := time.Duration(environment{client: r.client}.IntN(int(time.Second / 2)))

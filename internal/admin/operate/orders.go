@@ -26,7 +26,7 @@ import (
 // It succeeds only once two nodes have said that the order is carried out. The first may only
 // pretend, and keep the signed order for a worse moment. If it was honest, the second does nothing.
 func Order(ctx context.Context, c *remote.Cluster, what policy.Instruction) (*api.Outcome, error) {
-	return giveTwice(ctx, c, &what, func(conn *api.Conn) (*api.Outcome, error) {
+	return giveToWitnesses(ctx, c, &what, func(conn *api.Conn) (*api.Outcome, error) {
 		return conn.Order(ctx, c.Credentials(), what)
 	})
 }
@@ -41,7 +41,7 @@ func OrderAfresh(
 	var what policy.Instruction
 	var after *round.Position
 	var failure error
-	outcome, err := giveTwice(ctx, c, &what, func(conn *api.Conn) (*api.Outcome, error) {
+	outcome, err := giveToWitnesses(ctx, c, &what, func(conn *api.Conn) (*api.Outcome, error) {
 		tip, err := conn.Tip(ctx)
 		if err == nil && (after == nil || *after != tip.Position) {
 			// A node that holds an order back can name the end that will follow it, of which workOut would know nothing.
@@ -74,19 +74,19 @@ func confirmPlace(ctx context.Context, c *remote.Cluster, place round.Position) 
 	return err
 }
 
-// giveTwice has two nodes carry out an order, and joins their answers.
-func giveTwice(
+// giveToWitnesses has two or three nodes carry out an order, and joins their answers.
+func giveToWitnesses(
 	ctx context.Context, c *remote.Cluster, what *policy.Instruction, give func(*api.Conn) (*api.Outcome, error),
 ) (*api.Outcome, error) {
 	var outcome *api.Outcome
-	err := c.OnTwoNodes(ctx, func(conn *api.Conn) error {
+	err := c.OnWitnesses(ctx, func(conn *api.Conn) (int, error) {
 		answer, err := give(conn)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		if outcome == nil {
 			outcome = answer
-			return nil
+			return answer.Witnesses, nil
 		}
 		outcome.Revision, outcome.Models = answer.Revision, slices.Concat(outcome.Models, answer.Models)
 		// The first may have had the order dated far ahead, and would not say so.
@@ -94,7 +94,7 @@ func giveTwice(
 			outcome.NextRound = max(outcome.NextRound, answer.NextRound)
 		}
 		outcome.Waiting, outcome.Warning = cmp.Or(outcome.Waiting, answer.Waiting), cmp.Or(outcome.Warning, answer.Warning)
-		return nil
+		return answer.Witnesses, nil
 	})
 	if err != nil {
 		return nil, err

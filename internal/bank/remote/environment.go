@@ -45,6 +45,7 @@ type Node interface {
 	PutRun(ctx context.Context, n round.Number, ticket string, run []api.Piece) ([]record.Ack, error)
 	AckAgain(ctx context.Context, n round.Number, shard int, hash round.Hash, ticket string) ([]record.Ack, error)
 	Commit(context.Context, round.Number, record.Claim) (*api.Receipt, error)
+	Confirm(context.Context, round.Number) (*api.Receipt, error)
 	AwaitManifest(
 		ctx context.Context, n round.Number, detail record.Detail, wait time.Duration, heard func(api.Pulse),
 	) ([]byte, error)

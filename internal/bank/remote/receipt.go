@@ -3,7 +3,10 @@ package remote
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
@@ -11,84 +14,204 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// ConfirmReceipt returns two nodes' signatures of the same receipt, since the first may have filed nothing.
-// A node gives one only once it has noted it on its disk, and then signs nothing for that round without it.
+// confirmsAtOnce bounds the calls for one receipt. It is room for the witnesses, and for two nodes that are silent.
+const confirmsAtOnce = round.MostWitnesses + 2
+
+// witnesses has, for each node that agrees to something, how many nodes it says must agree.
+type witnesses map[round.NodeName]int
+
+// lacking is how many more must agree. Two are enough only if both say so, since one of them may lie.
+func (w witnesses) lacking() int {
+	content := 0
+	for _, needed := range w {
+		if needed <= round.VouchersNeeded {
+			content++
+		}
+	}
+	if content >= round.VouchersNeeded || content == len(w) {
+		return max(round.VouchersNeeded-content, 0)
+	}
+	return max(round.MostWitnesses-len(w), 0)
+}
+
+func (w witnesses) names() []round.NodeName { return slices.Sorted(maps.Keys(w)) }
+
+// String ends in a verb.
+func (w witnesses) String() string {
+	if len(w) == 1 {
+		return fmt.Sprint(w.names()[0], " says")
+	}
+	return fmt.Sprint(w.names(), " say")
+}
+
+// confirmation is the state of one ConfirmReceipt.
+type confirmation struct {
+	*Cluster
+	receipt *api.Receipt
+	first   round.NodeName // signed it
+	retry   *backoff
+
+	agreed     witnesses
+	signatures map[round.NodeName]identity.Signature
+	// closedAt has the nodes that say that the round is over without the receipt.
+	closedAt map[round.NodeName]bool
+
+	untried []round.NodeName
+	awaited map[round.NodeName]bool
+	answers chan confirmAnswer
+	failure error // the last one since the last pause
+}
+
+type confirmAnswer struct {
+	from    round.NodeName
+	receipt *api.Receipt
+	err     error
+}
+
+// ConfirmReceipt returns different nodes' signatures of the same receipt, since the first may have filed nothing.
+// They are two, or three in a cluster of five nodes or more, and are asked for at the same time.
+// A node gives one only once it has noted it on its disk, and then lets no round be signed without it.
 // Once two nodes say that the round is over without it, as after an override, the bank does not wait for the rest.
 func (c *Cluster) ConfirmReceipt(ctx context.Context, receipt *api.Receipt) ([]identity.Signature, error) {
-	message := receipt.ReceiptMessage(receipt.Round)
-	first, err := c.env.Verify(identity.Node, api.PurposeReceipt, message, receipt.Signature)
+	first, err := c.env.Verify(identity.Node, api.PurposeReceipt, receipt.ReceiptMessage(receipt.Round), receipt.Signature)
 	if err != nil {
 		return nil, err
 	}
-	var agreed []round.NodeName
-	signatures := map[round.NodeName]identity.Signature{round.NodeName(first.Name): receipt.Signature}
-	if c.Notices().Revoked.CheckAt(first.Identity, round.AtAnyMoment) == nil {
-		agreed = append(agreed, round.NodeName(first.Name))
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	x := &confirmation{
+		Cluster: c, receipt: receipt, first: round.NodeName(first.Name), retry: c.backoff(),
+		agreed: witnesses{}, signatures: map[round.NodeName]identity.Signature{}, closedAt: map[round.NodeName]bool{},
+		awaited: map[round.NodeName]bool{}, answers: make(chan confirmAnswer, confirmsAtOnce),
 	}
-	begin := impatientOnce(ctx, c, answerWithin, func(ctx context.Context, node Node) (*api.RoundInfo, error) {
-		return node.Begin(ctx, receipt.Round, api.Begin{})
-	})
-	closedAt := map[round.NodeName]bool{}
-	ask := func(name round.NodeName, node Node) error {
-		_, err := begin(node)
-		if refusal.Is(err, refusal.RoundClosed) {
-			closedAt[name] = true
-		}
-		if second, ok := ReceiptIn(err); ok && second.Round == receipt.Round && second.Entry == receipt.Entry {
-			by, err := c.env.Verify(identity.Node, api.PurposeReceipt, message, second.Signature)
-			if err != nil || round.NodeName(by.Name) != name {
-				return refusal.New(refusal.Unavailable, "%s has not signed the receipt that %s gave", name, first.Name)
-			}
-			signatures[name] = second.Signature
-			return nil
-		}
-		if _, refused := errors.AsType[*refusal.Error](err); err == nil || refused {
-			return refusal.New(refusal.Unavailable, "no second node has the receipt that %s gave (%v)", first.Name, err)
-		}
-		return err
+	// A receipt that does not say how many are needed leaves its node to be asked like any other.
+	if receipt.Witnesses != 0 && c.Notices().Revoked.CheckAt(first.Identity, round.AtAnyMoment) == nil {
+		x.agreed[x.first], x.signatures[x.first] = receipt.Witnesses, receipt.Signature
 	}
-	for retry := c.backoff(); ; {
-		failure := error(refusal.New(refusal.Unavailable, "only %s says that the update is saved", first.Name))
-		others := slices.DeleteFunc(slices.Clone(c.nodes.names()), func(n round.NodeName) bool {
-			return slices.Contains(agreed, n)
-		})
-		for name := range c.nodes.healthyFirst(others) {
-			if _, err := c.try(ctx, name, retry, func(node Node) error { return ask(name, node) }); err != nil {
-				failure = err
-			} else if agreed = append(agreed, name); len(agreed) == round.VouchersNeeded {
-				return []identity.Signature{signatures[agreed[0]], signatures[agreed[1]]}, nil
-			}
-			if ctx.Err() != nil {
-				break
-			}
-		}
-		// With a node down, the second to say so may have to be the one that gave the receipt.
-		for _, name := range agreed {
-			if len(closedAt) == 1 && slices.Contains(c.nodes.names(), name) {
-				_ = ask(name, c.nodes.conn(name)) // It notes what matters.
-			}
-		}
-		if len(closedAt) >= round.VouchersNeeded {
-			return nil, refusal.New(refusal.Unavailable,
+	if err := x.gather(ctx); err != nil {
+		return nil, err
+	}
+	var signatures []identity.Signature
+	for _, name := range x.agreed.names() {
+		signatures = append(signatures, x.signatures[name])
+	}
+	return signatures, nil
+}
+
+// gather keeps as many calls under way as witnesses are lacking, and one more whenever all of those are late.
+func (x *confirmation) gather(ctx context.Context) error {
+	x.listUntried()
+	for spare := 0; x.agreed.lacking() > 0; {
+		if len(x.closedAt) >= round.VouchersNeeded {
+			return refusal.New(refusal.Unavailable,
 				"round %d is over, and no second node has the receipt that %s gave; "+
-					"submit again, to hear what has become of the round", receipt.Round, first.Name)
+					"submit again, to hear what has become of the round", x.receipt.Round, x.first)
 		}
-		if err := retry.wait(ctx, failure); err != nil {
-			return nil, err
+		for len(x.untried) > 0 && len(x.awaited) < min(x.agreed.lacking()+spare, confirmsAtOnce) {
+			x.askNext(ctx)
 		}
-		// The kit may name only one node that still runs, and that one names the others.
-		for _, name := range agreed {
-			if slices.Contains(c.nodes.names(), name) {
-				c.learnReplicas(ctx, c.nodes.conn(name), receipt.Round)
+		if len(x.awaited) > 0 {
+			select {
+			case a := <-x.answers:
+				x.take(ctx, a)
+				continue
+			case <-time.After(askAnotherAfter + callRoundTrips*x.nodes.roundTrip()):
+				spare++
 			}
+		}
+		// A node that hangs must not keep those that have failed from being asked again.
+		if len(x.awaited) == 0 || len(x.untried) == 0 && x.failure != nil {
+			if err := x.pause(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (x *confirmation) listUntried() {
+	others := slices.DeleteFunc(x.nodes.names(), func(name round.NodeName) bool {
+		_, hasAgreed := x.agreed[name]
+		return hasAgreed || x.awaited[name]
+	})
+	x.untried = slices.Collect(x.nodes.healthyFirst(others))
+	// With a node down, the second to say that the round is over may have to be one that gave the receipt.
+	for _, name := range x.agreed.names() {
+		if len(x.closedAt) == 1 && !x.awaited[name] && x.nodes.conn(name) != nil {
+			x.untried = append(x.untried, name)
 		}
 	}
 }
 
-func (c *Cluster) learnReplicas(ctx context.Context, node Node, n round.Number) {
+func (x *confirmation) askNext(ctx context.Context) {
+	name := x.untried[0]
+	x.untried, x.awaited[name] = x.untried[1:], true
+	conn := x.nodes.conn(name)
+	go func() {
+		receipt, err := conn.Confirm(ctx, x.receipt.Round)
+		x.answers <- confirmAnswer{name, receipt, err}
+	}()
+}
+
+func (x *confirmation) take(ctx context.Context, a confirmAnswer) {
+	delete(x.awaited, a.from)
+	if refusal.Is(a.err, refusal.RoundClosed) {
+		x.closedAt[a.from] = true
+	}
+	if _, err := x.try(ctx, a.from, x.retry, func(Node) error { return x.check(a) }); err != nil {
+		x.failure = err
+		return
+	}
+	x.agreed[a.from], x.signatures[a.from] = a.receipt.Witnesses, a.receipt.Signature
+}
+
+// check makes every refusal one that may pass, since one node's word ends nothing.
+func (x *confirmation) check(a confirmAnswer) error {
+	if _, refused := errors.AsType[*refusal.Error](a.err); refused {
+		return refusal.New(refusal.Unavailable, "no %s node has the receipt that %s gave (%v)", x.nth(), x.first, a.err)
+	} else if a.err != nil {
+		return a.err
+	}
+	message := x.receipt.ReceiptMessage(x.receipt.Round)
+	by, err := x.env.Verify(identity.Node, api.PurposeReceipt, message, a.receipt.Signature)
+	if err != nil || round.NodeName(by.Name) != a.from {
+		return refusal.New(refusal.Unavailable, "%s has not signed the receipt that %s gave", a.from, x.first)
+	}
+	return nil
+}
+
+func (x *confirmation) nth() string {
+	if len(x.agreed) < round.VouchersNeeded {
+		return "second"
+	}
+	return "third"
+}
+
+// pause comes once all the nodes have been asked.
+func (x *confirmation) pause(ctx context.Context) error {
+	if x.failure == nil {
+		x.failure = refusal.New(refusal.Unavailable, "only %v that the update is saved", x.agreed)
+	}
+	if err := x.retry.wait(ctx, x.failure); err != nil {
+		return err
+	}
+	x.failure = nil
+	// The kit and the bank's group may name too few nodes that still run, and those name the others.
+	for _, name := range x.agreed.names() {
+		if conn, ok := x.nodes.conn(name).(*api.Conn); ok {
+			x.learnNodes(ctx, conn)
+		}
+	}
+	x.listUntried()
+	return nil
+}
+
+func (c *Cluster) learnNodes(ctx context.Context, conn *api.Conn) {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
-	if info, err := node.Round(ctx, n); err == nil && info.Check(n) == nil {
-		c.learnFrom(node, info.Nodes)
+	if status, err := conn.Status(ctx); err == nil {
+		for _, node := range status.Nodes {
+			c.nodes.addFallbacks([]api.Address{node.Address})
+		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/speed"
 	"github.com/sealedsum/sealedsum/internal/node/view"
 	"github.com/sealedsum/sealedsum/internal/node/witness"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -27,9 +28,13 @@ type MachineConfig struct {
 	Voters func() []string
 	// IsNew and KitNodes are as in orders.GateConfig.
 	IsNew    func() bool
-	KitNodes []round.NodeName
-	Peers    speed.Peers
-	Log      *slog.Logger
+	KitNodes []round.Node
+	// RestoredAt is as in witness.Config.
+	RestoredAt func() (round.Number, error)
+	// Damage, if set, also has the damaged notes of the process's other parts.
+	Damage *durable.Damage
+	Peers  speed.Peers
+	Log    *slog.Logger
 }
 
 // Machine has the parts that a process has once, however many models it runs. A node is slow,
@@ -47,6 +52,9 @@ type Machine struct {
 // NewMachine returns a machine that runs no model yet.
 func NewMachine(c MachineConfig) *Machine {
 	c.Self.AckKey = c.AckKey.Public().(ed25519.PublicKey)
+	if c.Damage == nil {
+		c.Damage = durable.NewDamage(c.Log)
+	}
 	m := &Machine{MachineConfig: c, view: view.New(c.Self, c.Ledger, c.Log)}
 	m.speed = speed.New(speed.Config{Self: c.Self.Name, View: m.view, Peers: c.Peers, Log: c.Log})
 	return m

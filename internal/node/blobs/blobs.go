@@ -19,6 +19,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -61,6 +62,8 @@ type Config struct {
 	// DiskHealth, if set, is kept together with the other models on the disk, so that
 	// a write which fails for any of them makes the node unfit.
 	DiskHealth *DiskHealth
+	// Damage, if set, is shared in the same way.
+	Damage *durable.Damage
 	// Pace, if set, says when a node is slow to send a file.
 	Pace *peers.Pace
 	// MayStore, if set, says whether this model may take so many of the disk's free bytes.
@@ -78,6 +81,7 @@ type Store struct {
 	log  *slog.Logger
 
 	disk      *disk
+	damage    *durable.Damage
 	fetcher   *fetcher
 	inventory *inventory
 	results   results
@@ -102,7 +106,8 @@ type Store struct {
 func New(c Config) *Store {
 	return &Store{
 		Stored: clock.NewSignal(), self: c.Self, view: c.View, log: c.Log, damageFound: clock.NewSignal(),
-		disk: &disk{Disk: c.Disk, mayStore: c.MayStore, log: c.Log, DiskHealth: cmp.Or(c.DiskHealth, new(DiskHealth))},
+		disk:   &disk{Disk: c.Disk, mayStore: c.MayStore, log: c.Log, DiskHealth: cmp.Or(c.DiskHealth, new(DiskHealth))},
+		damage: cmp.Or(c.Damage, durable.NewDamage(c.Log)),
 		fetcher: &fetcher{
 			self:        c.Self,
 			peers:       c.Peers,

@@ -9,6 +9,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/node/place"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -20,12 +21,16 @@ import (
 // finals has the hashes of a node's final sums, by shard and group.
 type finals map[int]map[int]round.Hash
 
-func finalsNote(n round.Number) string { return fmt.Sprintf("%s/%s/finals", roundFolder(n), partial) }
+// finalsNote can be done without, since the group's other replicas have theirs.
+func (s *Store) finalsNote(n round.Number) durable.Note[finals] {
+	return durable.NewNote[finals](s.Notes(), fmt.Sprintf("%s/%s/finals", roundFolder(n), partial), durable.Forget)
+}
 
 // NoteFinalSums adds to that note. Only one goroutine may call it.
 func (s *Store) NoteFinalSums(id round.GroupID, sums []record.PartialSum) error {
 	all, isNews := finals{}, false
-	_ = s.ReadNote(finalsNote(id.Round), &all) // the group's other replicas have notes too
+	noted, _ := s.finalsNote(id.Round).Read()
+	maps.Copy(all, noted)
 	for _, sum := range sums {
 		if all[sum.Shard] == nil {
 			all[sum.Shard] = map[int]round.Hash{}
@@ -40,13 +45,12 @@ func (s *Store) NoteFinalSums(id round.GroupID, sums []record.PartialSum) error 
 	// deleteUnneeded spares the folder meanwhile, or the write would fail as if the disk had.
 	f := Shard{Round: id.Round}.Partial(round.Hash{})
 	defer s.inventory.forget(func(other File) bool { return other == f })
-	return s.put([]File{f}, func() error { return s.WriteNote(finalsNote(id.Round), all) })
+	return s.put([]File{f}, func() error { return s.finalsNote(id.Round).Write(all) })
 }
 
 // FinalSums gives another node the hashes of this one's final sums of a shard, by group.
 func (s *Store) FinalSums(n round.Number, shard int) map[int]round.Hash {
-	var all finals
-	_ = s.ReadNote(finalsNote(n), &all) // it then has none
+	all, _ := s.finalsNote(n).Read()
 	return all[shard]
 }
 

@@ -102,9 +102,9 @@ func (n *node) hang(hanging blobstest.Operation, d time.Duration) {
 		return nil
 	})
 	if hanging == blobstest.Put {
-		go n.Blobs.WriteNote("note", 1)
+		go n.Blobs.Notes().Put("note", []byte{1})
 	} else {
-		go n.Blobs.ReadNote("note", new(int))
+		go n.Blobs.Notes().Get("note", nil)
 	}
 	synctest.Wait()
 }

@@ -63,7 +63,7 @@ func TestANodeSaysWhyItIsUnfit(t *testing.T) {
 		a.Line.IsCut.Store(false)
 		pass(time.Second)
 		a.Disk.Fail(blobstest.Put, "", fmt.Errorf("pieces/%s is broken", round.HashOf(nil)))
-		a.Blobs.WriteNote("note", 1)
+		a.Blobs.Notes().Put("note", []byte{1})
 		expect("it cannot write: pieces/HASH is broken")
 	})
 }
@@ -157,7 +157,7 @@ func TestANodeClearsItsOwnMarkOnlyOnceItIsFit(t *testing.T) {
 		}
 		a := x.start("a")
 		a.Disk.Fail(blobstest.Put, "", errBroken)
-		a.Blobs.WriteNote("note", 1)
+		a.Blobs.Notes().Put("note", []byte{1})
 		x.markDown("a", true)
 		a.RunLoops(a.trackNodes)
 		isUp := func(s *rules.State) bool { return !isDown("a")(s) }

@@ -57,10 +57,10 @@ func TestARestartDoesNotRestartTheDeadline(t *testing.T) {
 		"the note has rotted":  {func(a *node) { must.Do(a.Disk.Put(openingFile, []byte("{}"))) }, 0, 1},
 		"a later round opened": {func(a *node) { a.x.Abandon(); a.x.Step() }, 0, 0},
 		"the clock was set back": {func(a *node) {
-			must.Do(a.Blobs.WriteNote(openingFile, reading{Round: 1, At: time.Now().Add(time.Hour)}))
+			must.Do(a.openingNote().Write(reading{Round: 1, At: time.Now().Add(time.Hour)}))
 		}, 0, 0},
 		"the ledger was restored": {func(a *node) {
-			must.Do(a.Blobs.WriteNote(openingFile, reading{Round: 7, At: time.Now().Add(-time.Hour)}))
+			must.Do(a.openingNote().Write(reading{Round: 7, At: time.Now().Add(-time.Hour)}))
 		}, 0, 0},
 	} {
 		withCluster(t, 3, nil, func(x *cluster) {
@@ -77,7 +77,7 @@ func TestARestartDoesNotRestartTheDeadline(t *testing.T) {
 			if age := again.RoundAge(x.State()); age != c.age {
 				t.Errorf("%s, and the round's age is %v, want %v", what, age, c.age)
 			}
-			again.ExpectLogged(c.warnings, "cannot recall when the round opened")
+			again.ExpectLogged(c.warnings, "a note on the disk is damaged")
 		})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/pprof"
+	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -68,7 +69,8 @@ func (d timedDisk) PutAll(names []string, data [][]byte) error {
 
 func (m *machine) ready(w http.ResponseWriter, _ *http.Request) {
 	state, _ := m.ledger.State()
-	problem, expired := m.health().Problem, m.kit.Credentials.CheckExpiry()
+	health := m.health()
+	problem, expired := health.Problem, m.kit.Credentials.CheckExpiry()
 	unheard := cmp.Or(m.restores.CheckHeard(), m.lackedOrder())
 	switch {
 	case expired != nil:
@@ -79,6 +81,9 @@ func (m *machine) ready(w http.ResponseWriter, _ *http.Request) {
 	case m.voter != nil && m.voter.AwaitsVote():
 		// Whoever restarts nodes in turn would otherwise take the ledger's quorum.
 		http.Error(w, "not ready: waiting for its vote in the ledger", http.StatusServiceUnavailable)
+	case len(health.NotesInDoubt) > 0:
+		http.Error(w, "not ready: its notes are damaged, and two other nodes must make up for them: "+
+			strings.Join(health.NotesInDoubt, ", "), http.StatusServiceUnavailable)
 	case unheard != nil:
 		http.Error(w, "not ready: "+unheard.Error(), http.StatusServiceUnavailable)
 	case state.Newest == 0 && !state.Settings.Manual:

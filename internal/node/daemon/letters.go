@@ -3,8 +3,6 @@ package daemon
 import (
 	"context"
 	"crypto/x509"
-	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -43,17 +41,21 @@ func (m *machine) saveLetters(ctx context.Context) error {
 	if err != nil || len(letters) == 0 { // A restored ledger has none.
 		return err
 	}
-	data, _ := durable.EncodeRecord(letters) // strings and bytes always encode
-	return durable.WriteFile(filepath.Join(m.config.DataDir, lettersFile), data, 0o600)
+	return m.lettersNote().Write(letters)
+}
+
+// lettersNote can be done without, since the other nodes have theirs.
+func (m *machine) lettersNote() durable.Note[[]mail.Signed] {
+	shelf := durable.Shelf{Files: durable.Dir(m.config.DataDir), Damage: m.damage}
+	return durable.NewNote[[]mail.Signed](shelf, lettersFile, durable.Forget)
 }
 
 // keptLetter returns the letter on this disk for another node's key, or nil if it has none that is still of use.
 func (m *machine) keptLetter(to identity.Identity) *mail.Signed {
-	var letters []mail.Signed
-	data, err := os.ReadFile(filepath.Join(m.config.DataDir, lettersFile))
-	if err != nil || m.voter == nil || to.Name == m.config.Name || !durable.DecodeRecord(data, &letters) {
+	if m.voter == nil || to.Name == m.config.Name {
 		return nil
 	}
+	letters, _ := m.lettersNote().Read()
 	for _, signed := range letters {
 		if letter, err := signed.Peek(); err == nil && letter.To() == to && time.Now().Before(letter.Cert().NotAfter) {
 			return &signed

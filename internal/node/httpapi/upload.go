@@ -188,6 +188,14 @@ func (s *Server) commit(c *call) error {
 	return c.sendJSON(s.signReceipt(c.round, entry))
 }
 
+func (s *Server) confirm(c *call) error {
+	entry, err := s.Node.Ingest.Confirm(c.Context(), c.round, c.bank())
+	if err != nil {
+		return err
+	}
+	return c.sendJSON(s.signReceipt(c.round, entry))
+}
+
 // readClaim waits for a claim that arrives slowly. With key holders it carries hundreds of
 // kilobytes of shares, which a slow link could never deliver in the time that readJSON allows.
 func (s *Server) readClaim(c *call, claim *record.Claim) error {
@@ -211,5 +219,5 @@ func (s *Server) readClaim(c *call, claim *record.Claim) error {
 
 func (s *Server) signReceipt(n round.Number, entry record.Entry) (*api.Receipt, error) {
 	signature, err := s.Credentials.Sign(api.PurposeReceipt, entry.ReceiptMessage(n))
-	return &api.Receipt{Round: n, Entry: entry, Signature: signature}, err
+	return &api.Receipt{Round: n, Entry: entry, Signature: signature, Witnesses: s.Node.Witness.Witnesses()}, err
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/rules/rulestest"
 	"github.com/sealedsum/sealedsum/internal/node/view"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
@@ -231,7 +232,9 @@ func (x *Cluster) Prepare(name round.NodeName, disk *blobstest.Disk) *Node {
 	go l.Run(x.Context())
 	ackKey, _, _ := ed25519.GenerateKey(nil) // it cannot fail
 	n.View = view.New(round.Node{Name: name, AckKey: ackKey}, l, n.Logged.Logger())
-	n.Blobs = blobs.New(blobs.Config{Self: name, View: n.View, Disk: disk, Peers: noManifests{}, Log: quiet})
+	n.Blobs = blobs.New(blobs.Config{
+		Self: name, View: n.View, Disk: disk, Peers: noManifests{}, Log: quiet, Damage: durable.NewDamage(n.Logged.Logger()),
+	})
 	return n
 }
 

@@ -38,7 +38,7 @@ type GateConfig struct {
 	// IsNew, if set, reports whether the node began with an empty disk, and has not had all the orders since.
 	IsNew func() bool
 	// KitNodes are the nodes that this one's kit names, which no forger can strike out.
-	KitNodes []round.NodeName
+	KitNodes []round.Node
 }
 
 // Gate says whether a node has all of one model's orders, by what the other nodes have told it. It calls nobody.
@@ -141,9 +141,17 @@ func (g *Gate) Differs(answer *api.Testimony) bool {
 	return answer != nil && answer.ResumedAt == state.ResumedAt && !state.Extends(answer.Chain)
 }
 
+// KitNames names the KitNodes.
+func (g *Gate) KitNames() (names []round.NodeName) {
+	for _, node := range g.KitNodes {
+		names = append(names, node.Name)
+	}
+	return names
+}
+
 // possibleWitnesses adds to the nodes that were asked those which a forger may have taken off the ledger's list.
 func (g *Gate) possibleWitnesses(asked []round.Node) []round.NodeName {
-	names := slices.Clone(g.KitNodes)
+	names := g.KitNames()
 	for _, node := range asked {
 		names = append(names, node.Name)
 	}

@@ -5,11 +5,10 @@ package orders
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -32,36 +31,42 @@ const ordersPerFile = 256
 // Kept is the copy of every model's orders in a data folder.
 type Kept struct {
 	DataDir string
+	Damage  *durable.Damage
 	Log     *slog.Logger
 
-	isNew atomic.Bool // is set while newDiskMarker is there
-	saved sync.Map    // has each model's round.Position on the disk
+	isNew   atomic.Bool // is set while newDiskMarker is there
+	damaged sync.Map    // has the file at which a model's orders broke off
+	saved   sync.Map    // has each model's round.Position on the disk
 }
 
 // keptOrders is the folder of one model's orders. Its files are numbered from 0.
-type keptOrders string
-
-func (k *Kept) folder(model string) keptOrders {
-	return keptOrders(filepath.Join(k.DataDir, "orders", cmp.Or(model, policy.FirstModel)))
+type keptOrders struct {
+	dir    string
+	label  string
+	damage *durable.Damage
 }
 
-func (dir keptOrders) file(number int) string { return filepath.Join(string(dir), fmt.Sprint(number)) }
+func (k *Kept) folder(model string) keptOrders {
+	label := path.Join("orders", cmp.Or(model, policy.FirstModel))
+	return keptOrders{filepath.Join(k.DataDir, label), label, k.Damage}
+}
+
+type ordersFile = durable.Note[[]*policy.SignedOrder]
+
+func (f keptOrders) file(number int) ordersFile {
+	shelf := durable.Shelf{Files: durable.Dir(f.dir), Label: f.label, Damage: f.damage}
+	return durable.NewNote[[]*policy.SignedOrder](shelf, fmt.Sprint(number), durable.Relearn)
+}
 
 // apply returns p after as many of the orders as can be read.
-func (dir keptOrders) apply(p policy.Policy) (policy.Policy, error) {
+func (f keptOrders) apply(p policy.Policy) (policy.Policy, error) {
 	for number := 0; ; number++ {
-		var orders []*policy.SignedOrder
-		data, err := os.ReadFile(dir.file(number))
-		if errors.Is(err, fs.ErrNotExist) {
-			return p, nil
+		orders, isSound := f.file(number).Read()
+		if !isSound {
+			return p, fmt.Errorf("%s/%d is damaged", f.label, number)
 		}
-		if err == nil && !durable.DecodeRecord(data, &orders) {
-			err = fmt.Errorf("%s is damaged", dir.file(number))
-		}
-		if err == nil {
-			p, err = p.With(orders...)
-		}
-		if err != nil || len(orders) < ordersPerFile {
+		var err error
+		if p, err = p.With(orders...); err != nil || len(orders) < ordersPerFile {
 			return p, err
 		}
 	}
@@ -69,30 +74,34 @@ func (dir keptOrders) apply(p policy.Policy) (policy.Policy, error) {
 
 // save writes p's orders, of which those up to saved are on the disk if p has them at all.
 // The last file is never full, so whatever an earlier chain has left after it is not read.
-func (dir keptOrders) save(p *policy.Policy, saved round.Position) error {
+func (f keptOrders) save(p *policy.Policy, saved round.Position) error {
 	from := 0
 	if p.Extends(saved) {
 		from = int(saved.Count) / ordersPerFile
 	}
-	err := durable.MkdirAll(string(dir), 0o700)
+	err := durable.MkdirAll(f.dir, 0o700)
 	for number := from; err == nil && number <= len(p.Orders)/ordersPerFile; number++ {
 		rest := p.Orders[number*ordersPerFile:]
-		data, _ := durable.EncodeRecord(rest[:min(len(rest), ordersPerFile)]) // strings and bytes always encode
-		err = durable.WriteFile(dir.file(number), data, 0o600)
+		err = f.file(number).Write(rest[:min(len(rest), ordersPerFile)])
 	}
 	return err
 }
 
-// Recall starts a ledger's view from the orders that this node has kept.
+// Recall starts a ledger's view from the orders that this node has kept. If it has lost some, it is like
+// a node whose disk was empty, and waits for the others' word.
 func (k *Kept) Recall(l *ledger.Ledger, first policy.Policy) {
-	kept, err := k.folder(first.Model).apply(first)
+	folder := k.folder(first.Model)
+	kept, err := folder.apply(first)
 	if err != nil {
-		k.Log.Warn("cannot recall all the orders, so taking the other nodes' word for the rest", "error", err)
+		k.Log.Warn("cannot recall all the orders, so asking the other nodes for the rest", "error", err)
+	}
+	if file := folder.file(len(kept.Orders) / ordersPerFile); file.IsInDoubt() {
+		k.damaged.Store(first.Model, file)
 	}
 	l.Recall(kept)
 }
 
-// Keep saves the chain whenever it changes. The first time it writes all of it, which mends any rot.
+// Keep saves the chain whenever it changes. The first time it writes all of it.
 func (k *Kept) Keep(ctx context.Context, l *ledger.Ledger) {
 	for saved := (round.Position{}); ctx.Err() == nil; {
 		state, changed := l.Head()
@@ -123,8 +132,15 @@ func (k *Kept) Open(isDiskEmpty bool) error {
 	return err
 }
 
-// IsNew reports whether the node began with an empty disk, and has not had all the orders since.
-func (k *Kept) IsNew() bool { return k.isNew.Load() }
+// IsNew reports whether the node began with an empty disk or with damaged orders, and has not had them all since.
+func (k *Kept) IsNew() bool {
+	for _, file := range k.damaged.Range {
+		if file.(ordersFile).IsInDoubt() {
+			return true
+		}
+	}
+	return k.isNew.Load()
+}
 
 // ExcuseNewDisk is for an operator who says that nodes are gone for good. There may then be no two others to answer.
 func ExcuseNewDisk(dataDir string) error { return os.RemoveAll(filepath.Join(dataDir, newDiskMarker)) }
@@ -137,6 +153,9 @@ func (k *Kept) AwaitAll(ctx context.Context, models func() (gates []*Gate, areAl
 			return true
 		}
 		state, _ := g.View.State()
+		if file, wasDamaged := k.damaged.Load(state.Model); wasDamaged {
+			file.(ordersFile).Relearnt()
+		}
 		saved, _ := k.saved.Load(state.Model)
 		return len(state.Orders) > 0 && saved != state.Position()
 	}
@@ -145,6 +164,9 @@ func (k *Kept) AwaitAll(ctx context.Context, models func() (gates []*Gate, areAl
 			continue
 		}
 		if gates, areAll := models(); areAll && !slices.ContainsFunc(gates, mayLackOrders) {
+			for _, file := range k.damaged.Range { // of a model that a restore has dropped
+				file.(ordersFile).Relearnt()
+			}
 			k.isNew.Store(ExcuseNewDisk(k.DataDir) != nil)
 		}
 	}

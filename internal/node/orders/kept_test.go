@@ -1,9 +1,11 @@
 package orders
 
 import (
+	"log/slog"
 	"testing"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -11,7 +13,7 @@ import (
 )
 
 func TestKeptOrdersAreReadBackAsTheyWereSaved(t *testing.T) {
-	kits, dir := roundtest.New(), keptOrders(t.TempDir())
+	kits, dir := roundtest.New(), (&Kept{DataDir: t.TempDir(), Damage: durable.NewDamage(slog.Default())}).folder("")
 	first := policy.Policy{Verifier: kits.Node("a")}
 	operator := kits.Operator("olga")
 	extend := func(p policy.Policy, to int, node round.NodeName) policy.Policy {

@@ -6,6 +6,7 @@ package orders
 
 import (
 	"context"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -42,6 +43,28 @@ func (r *Restores) Open(isDiskEmpty bool) error {
 		return nil
 	}
 	return durable.MkdirAll(r.marker(), 0o700)
+}
+
+// restoredNote, in the store, has the first round of the restore that filled it. The embedded ledger's terms have that
+// too, and with an existing etcd every start waits for the others' word. So a node can do without it.
+func restoredNote(store durable.Shelf) durable.Note[round.Number] {
+	return durable.NewNote[round.Number](store, "restored", durable.Forget)
+}
+
+// NoteRestore is for a store that a restore has just filled.
+func NoteRestore(store durable.Files, first round.Number) error {
+	return restoredNote(durable.Shelf{Files: store, Damage: durable.NewDamage(slog.Default())}).Write(first)
+}
+
+// Recall sets Noted. If the note is damaged, the node's word counts for nothing until it knows as much as the others.
+func (r *Restores) Recall(store durable.Shelf) error {
+	var isSound bool
+	r.Noted, isSound = restoredNote(store).Read()
+	if err := r.Open(!isSound); err != nil || isSound {
+		return err
+	}
+	_ = restoredNote(store).Write(0) // If that fails, the next start finds the damage again.
+	return nil
 }
 
 // Heard returns the first round of the last restore, by this node's disk and the others' word. It needs IsExternal.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 const (
@@ -68,6 +69,7 @@ func warnings(nodes []api.NodeStatus) (sentences []string) {
 		if node.Health == nil {
 			continue
 		}
+		sentences = append(sentences, damagedNotes(node.Name, node.Health)...)
 		versions = append(versions, node.Health.Version)
 		for _, bank := range node.Health.Throttled {
 			throttled = append(throttled, string(bank))
@@ -88,6 +90,18 @@ func warnings(nodes []api.NodeStatus) (sentences []string) {
 	if len(versions) > 0 && slices.Min(versions) != slices.Max(versions) {
 		sentences = append(sentences,
 			"The nodes run different versions: "+someOf(versions)+". Finish the upgrade before starting another.")
+	}
+	return sentences
+}
+
+func damagedNotes(node round.NodeName, h *api.Health) (sentences []string) {
+	if len(h.NotesInDoubt) > 0 {
+		sentences = append(sentences, fmt.Sprintf("%s has damaged notes (%s), and confirms and signs nothing "+
+			"until two other nodes answer it.", node, someOf(slices.Clone(h.NotesInDoubt))))
+	}
+	if len(h.NotesRecovered) > 0 {
+		sentences = append(sentences, fmt.Sprintf("%s has recovered from damaged notes (%s): check its disk.",
+			node, someOf(slices.Clone(h.NotesRecovered))))
 	}
 	return sentences
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs/blobstest"
+	"github.com/sealedsum/sealedsum/internal/node/witness/decide"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
@@ -22,7 +23,7 @@ func TestANodeWhoseStoreIsAheadOfTheLedgerServesNoBank(t *testing.T) {
 	} {
 		withCluster(t, 3, nil, func(x *cluster) {
 			a := x.prepare("a", blobstest.New())
-			must.Do(a.Blobs.WriteNote(commitmentFile, seen))
+			must.Do(a.notes.commitment.Write(seen))
 			err := a.join().View.Authorize(x.Context(), bank)
 			if (err == nil) != (want == "") ||
 				err != nil && (!refusal.Is(err, refusal.Unavailable) || !strings.Contains(err.Error(), want)) {
@@ -39,8 +40,8 @@ func TestANodeWhoseStoreIsAheadOfTheLedgerServesNoBank(t *testing.T) {
 func TestACloseThatANodeOnlyWitnessedShowsThatTheLedgerIsBehind(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		a := x.prepare("a", blobstest.New())
-		seen := roundSeen{Closed: true, Receipts: map[round.Bank]round.Hash{"bank-0": {1}}}
-		must.Do(a.Blobs.WriteNote(witnessFile, testimony{Rounds: map[round.Number]roundSeen{1: seen}}))
+		seen := decide.RoundSeen{Closed: true, Receipts: map[round.Bank]round.Hash{"bank-0": {1}}}
+		must.Do(a.notes.memory.Write(decide.Memory{Rounds: map[round.Number]decide.RoundSeen{1: seen}}))
 		if a.join().View.Behind() == nil {
 			t.Error("promise 5, that rounds never go back: the node serves a round that it has seen close")
 		}

@@ -1,10 +1,10 @@
 package witness
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
-	"io/fs"
 	"maps"
 	"slices"
 	"sync"
@@ -15,6 +15,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -39,6 +40,7 @@ var errLeaving = errors.New("this node is stopping, and signs nothing more")
 // handovers are shared by a machine's models. The first model's passes them, since it is always served.
 type handovers struct {
 	first     *Service
+	note      durable.Note[map[round.NodeName]exchange]
 	isLeaving atomic.Bool
 	writing   chan struct{} // is full while the note is being written
 	taking    sync.Map      // has each node whose handover is being taken
@@ -53,16 +55,14 @@ type exchange struct {
 	Theirs api.Handover `json:"theirs"`
 	// By is the certificate that it came under. It counts for nothing once that is revoked.
 	By identity.Identity `json:"by"`
-	// Ours is the hash of what that node was given.
+	// Ours is the hash of what that node was given. It is zero if this one has only asked, after damage to its notes.
 	Ours round.Hash `json:"ours"`
 }
 
 func (w *Service) recallHandovers() {
 	h, with := w.handovers, map[round.NodeName]exchange{}
 	if w == h.first {
-		if err := w.Blobs.ReadNote(handoversFile, &with); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			w.Log.Warn("cannot recall what other nodes have handed over", "error", err)
-		}
+		with, _ = h.note.Read()
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -99,29 +99,38 @@ func (w *Service) modelID() string {
 	return state.Genesis.String()
 }
 
-// keep returns nil once an exchange is on the disk.
-func (h *handovers) keep(with round.NodeName, e exchange) error {
-	if encoded, _ := json.Marshal(e.Theirs); len(encoded) > maxHandoverBytes {
+// add takes a node's handover into memory. ours is the hash of what it was given, or zero if that was nothing.
+func (h *handovers) add(from round.NodeName, theirs api.Handover, by identity.Identity, ours round.Hash) error {
+	if encoded, _ := json.Marshal(theirs); len(encoded) > maxHandoverBytes {
 		return errors.New("the handover is too large")
 	}
-	h.writing <- struct{}{}
-	defer func() { <-h.writing }()
 	revoked := h.first.View.FirstState().Revoked
 	h.mu.Lock()
-	if revoked.Bars(h.with[with].By) {
-		delete(h.with, with)
+	defer h.mu.Unlock()
+	if revoked.Bars(h.with[from].By) {
+		delete(h.with, from)
 	}
+	last := h.with[from]
+	e := exchange{Theirs: api.Handover{}, By: by, Ours: cmp.Or(ours, last.Ours)}
+	maps.Copy(e.Theirs, theirs)
 	// A node that stops again at once may not have started its added models.
-	e.Theirs = maps.Clone(e.Theirs)
-	for model, seen := range h.with[with].Theirs {
+	for model, seen := range last.Theirs {
 		if _, isNew := e.Theirs[model]; !isNew && len(e.Theirs) <= policy.MaxAddedModels {
 			e.Theirs[model] = seen
 		}
 	}
-	h.with[with] = e
-	note := maps.Clone(h.with)
+	h.with[from] = e
+	return nil
+}
+
+// save returns nil once all that was added is on the disk.
+func (h *handovers) save() error {
+	h.writing <- struct{}{}
+	defer func() { <-h.writing }()
+	h.mu.Lock()
+	with := maps.Clone(h.with)
 	h.mu.Unlock()
-	return h.first.Blobs.WriteNote(handoversFile, note)
+	return h.note.Write(with)
 }
 
 // takeHandover answers a node that is about to stop.
@@ -135,7 +144,7 @@ func (w *Service) takeHandover(from round.NodeName, q *api.Inquiry) (*api.Testim
 	}
 	defer w.handovers.taking.Delete(from)
 	own, hash := w.handovers.own()
-	if err := w.handovers.keep(from, exchange{q.Handover, q.Commitment.By, hash}); err != nil {
+	if w.handovers.add(from, q.Handover, q.Commitment.By, hash) != nil || w.handovers.save() != nil {
 		return nil, refusal.New(refusal.Unavailable, "%s cannot note the handover on its disk", w.self)
 	}
 	return &api.Testimony{Word: w.ownWord(), Handover: own}, nil
@@ -162,6 +171,7 @@ func (w *Service) HandOver(ctx context.Context) {
 	case <-time.After(timing.ProbeTimeout):
 		return // it has signed nothing since its start
 	}
+	defer h.saveHeard(ctx)
 	own, hash := h.own()
 	question := &api.Inquiry{Word: w.ownWord(), Handover: own}
 	for nodes := w.toAsk(); ; {
@@ -170,22 +180,39 @@ func (w *Service) HandOver(ctx context.Context) {
 				return w.Peers.Testimony(ctx, node, question)
 			})
 		for i, answer := range answers {
-			if answer != nil && len(answer.Handover) > 0 {
-				// If this node's own disk fails, it is no longer a forger alone that keeps it away.
-				_ = h.keep(nodes[i].Name, exchange{answer.Handover, answer.Commitment.By, hash})
+			if answer == nil || len(answer.Handover) == 0 {
+				continue
+			}
+			if h.add(nodes[i].Name, answer.Handover, answer.Commitment.By, hash) == nil {
+				_ = h.save() // If this node's own disk fails, it is no longer a forger alone that keeps it away.
 			}
 		}
 		// A silent node that has never been in a handover was not stopped by its ledger, and may be dead.
 		h.mu.Lock()
 		nodes = slices.DeleteFunc(nodes, func(node round.Node) bool {
-			last, isKnown := h.with[node.Name]
-			return !isKnown || last.Ours == hash
+			ours := h.with[node.Name].Ours
+			return ours == round.Hash{} || ours == hash
 		})
 		h.mu.Unlock()
 		if len(nodes) == 0 || !clock.Sleep(ctx, timing.Retry) {
 			return
 		}
 	}
+}
+
+// saveHeard keeps a liar that stops nodes from making them forget what they have just heard. The disk may hang.
+func (h *handovers) saveHeard(ctx context.Context) {
+	h.mu.Lock()
+	models := h.models
+	h.mu.Unlock()
+	saved := make(chan struct{})
+	go func() {
+		defer close(saved)
+		for _, w := range models {
+			_ = w.saveHeard(false) // as for a handover
+		}
+	}()
+	clock.Await(context.WithoutCancel(ctx), saved, nil, timing.ProbeTimeout)
 }
 
 // handedOver returns what each node has last handed over of this model.
@@ -200,15 +227,4 @@ func (w *Service) handedOver() map[round.NodeName]api.Seen {
 		}
 	}
 	return all
-}
-
-// testimonyFrom returns the answer that a node would have given when it handed over.
-func testimonyFrom(seen api.Seen, about api.Lists, members map[round.Bank]policy.Member) *api.Testimony {
-	receipts := maps.Clone(seen.Receipts[about.Round])
-	maps.DeleteFunc(receipts, func(bank round.Bank, _ round.Hash) bool {
-		member, isMember := members[bank]
-		_, isAsked := about.Hashes[member.Index%max(about.Groups, 1)]
-		return isMember && !isAsked
-	})
-	return &api.Testimony{Receipts: receipts, IsOver: about.Round <= seen.Over || about.Round < seen.Commitment.Round}
 }

@@ -225,7 +225,7 @@ func TestADeadNodeKeepsNoneWithAnEmptyDiskWaitingIfTwoOthersAnswer(t *testing.T)
 // Bug 162. Two nodes of three can go on, and no second other will ever answer. But a forger can also strike b out.
 func TestANodeWithAnEmptyDiskTakesTheWordOfOneOtherOnlyIfTheRestAreRevoked(t *testing.T) {
 	for name, tellOfB := range map[string]func(*node){
-		"the kit names b": func(a *node) { a.Orders.KitNodes = []round.NodeName{"a", "b", "c"} },
+		"the kit names b": func(a *node) { a.Orders.KitNodes = []round.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}} },
 		"b has a vote":    func(a *node) { a.Orders.Voters = func() []string { return []string{"b", "c"} } },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"slices"
 	"sync"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/node/witness/decide"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
@@ -26,6 +26,7 @@ import (
 // it signs for a closed round, it asks all the others what they have witnessed. The question also tells them
 // what it is about to sign, and they then confirm no receipt which that leaves out. A node that
 // does not answer in time is passed over, since the rounds must go on if it is dead. But see handover.go.
+// Package decide has the rules, and says how many must answer.
 
 const (
 	acquaintancesFile = "acquaintances"
@@ -53,6 +54,11 @@ func (met acquaintance) wasFollowedBy(state *rules.State, isWanted func(*policy.
 		func(signed *policy.SignedOrder) bool { return isWanted(signed.Peek()) })
 }
 
+// predatesResume reports whether an operator has confirmed a restore or an override since then.
+func (met acquaintance) predatesResume(state *rules.State) bool {
+	return state.ResumedAt != 0 && met.wasFollowedBy(state, func(o *policy.Order) bool { return o.Resume })
+}
+
 func removes(name round.NodeName) func(*policy.Order) bool {
 	return func(o *policy.Order) bool { return o.Remove == name }
 }
@@ -63,9 +69,13 @@ type inquiries struct {
 
 	mu           sync.Mutex
 	known, saved map[round.NodeName]acquaintance
-	// heard has what each node has committed to. After a restart the node asks again.
-	heard  map[round.NodeName]api.Commitment
-	recent []*Inquiry
+	// answering has the nodes that have spoken since they last missed a question.
+	answering   map[round.NodeName]bool
+	told        map[round.NodeName]toldOrder // see orders.go
+	heard       decide.Heard
+	hasHeard    clock.Signal
+	savingHeard chan struct{} // is full while that note is being written
+	recent      []*Inquiry
 	// missed has the nodes that are to be greeted again: they have not answered, or may have other orders.
 	missed    map[round.NodeName]bool
 	hasMissed clock.Signal
@@ -73,15 +83,14 @@ type inquiries struct {
 
 // Inquiry is one question to all the nodes. Its findings may be read once it is done.
 type Inquiry struct {
-	about api.Lists
-	done  chan struct{}
-	// against says what each node holds against the lists.
-	against map[round.NodeName]string
+	about    api.Lists
+	done     chan struct{}
+	findings *decide.Findings
 	// orders is the end of the chain that was named. lacksOrder is set if some node has more, or others.
 	orders     round.Position
 	lacksOrder atomic.Bool
-	// onlyChainsDiffer is set if nothing is held against the lists but that some nodes have other orders.
-	onlyChainsDiffer atomic.Bool
+	// mayPass is set once the findings are complete, if some are of the passing kind.
+	mayPass atomic.Bool
 	// isMoot is set if the round has published or been given up meanwhile.
 	isMoot bool
 }
@@ -93,10 +102,7 @@ func (q *Inquiry) Await() (isMoot bool) {
 }
 
 func (w *Service) recallAcquaintances() {
-	known := map[round.NodeName]acquaintance{}
-	if err := w.Blobs.ReadNote(acquaintancesFile, &known); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		w.Log.Warn("cannot recall which nodes this one knows, so taking the ledger's word", "error", err)
-	}
+	known, _ := w.notes.acquaintances.Read()
 	in := &w.inquiries
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -119,7 +125,7 @@ func (w *Service) saveAcquaintances() error {
 	if isSaved {
 		return nil
 	}
-	if err := w.Blobs.WriteNote(acquaintancesFile, known); err != nil {
+	if err := w.notes.acquaintances.Write(known); err != nil {
 		return err
 	}
 	in.mu.Lock()
@@ -136,7 +142,9 @@ func (w *Service) isRevoked(name round.NodeName) bool {
 // Only an operator's order makes this node forget one.
 func (w *Service) toAsk() []round.Node { return w.others(false) }
 
-func (w *Service) others(evenLeftBehind bool) []round.Node {
+// others can add the nodes that are greeted, but for which no round waits: those that a restore
+// seems to have left behind, and those that only the kit leads to, since a forger may hide them from the start.
+func (w *Service) others(evenDoubtful bool) []round.Node {
 	state, in := w.View.FirstState(), &w.inquiries
 	nodes := slices.Clone(state.Nodes[:min(len(state.Nodes), api.MaxNodes)])
 	listed := map[round.NodeName]string{}
@@ -150,8 +158,15 @@ func (w *Service) others(evenLeftBehind bool) []round.Node {
 		url, isListed := listed[name]
 		if !isListed && met.wasFollowedBy(state, removes(name)) {
 			delete(in.known, name)
-		} else if (!isListed || url != met.URL) && (isListed || evenLeftBehind || !met.IsLeftBehind) {
+		} else if (!isListed || url != met.URL) && (isListed || evenDoubtful || !met.IsLeftBehind) {
 			nodes = append(nodes, round.Node{Name: name, PeerURL: met.URL})
+		}
+	}
+	for _, node := range w.Orders.KitNodes {
+		_, isMet := in.known[node.Name]
+		url, isListed := listed[node.Name]
+		if isHidden := !isListed || url != node.PeerURL; evenDoubtful && isHidden && !isMet {
+			nodes = append(nodes, node)
 		}
 	}
 	return slices.DeleteFunc(nodes, func(n round.Node) bool { return n.Name == w.self || w.isRevoked(n.Name) })
@@ -168,14 +183,6 @@ func (w *Service) ownWord() api.Word {
 	}}
 }
 
-// forgetRevokedKeys drops what was said with a key that has been revoked. Its node may go on with a new one.
-func (w *Service) forgetRevokedKeys() {
-	revoked, in := w.View.FirstState().Revoked, &w.inquiries
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	maps.DeleteFunc(in.heard, func(_ round.NodeName, said api.Commitment) bool { return revoked.Bars(said.By) })
-}
-
 func (w *Service) hear(from round.NodeName, word api.Word) {
 	state, in := w.View.FirstState(), &w.inquiries
 	if state.Revoked.Bars(word.Commitment.By) {
@@ -183,10 +190,14 @@ func (w *Service) hear(from round.NodeName, word api.Word) {
 	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	// Two messages may overtake each other.
-	if last := in.heard[from]; word.Commitment.Round >= last.Round || state.Revoked.Bars(last.By) {
-		in.heard[from] = word.Commitment
+	if state.Revoked.Bars(in.heard[from].By) {
+		delete(in.heard, from)
 	}
+	if word.Commitment.Round > in.heard[from].Round {
+		in.hasHeard.Raise()
+	}
+	in.heard.Add(from, word.Commitment)
+	in.answering[from] = true
 	before, isKnown := in.known[from]
 	met := acquaintance{URL: word.URL, Orders: before.Orders}
 	if _, isListed := state.Node(from); isListed || !before.wasFollowedBy(state, removes(from)) {
@@ -203,45 +214,26 @@ func (w *Service) Testify(from round.NodeName, q *api.Inquiry) (*api.Testimony, 
 	if !w.hasRecalled() {
 		return nil, refusal.New(refusal.Unavailable, "%s is starting; try again", w.self)
 	}
-	state, _ := w.View.State()
 	// Witness notes a receipt and then looks at what was heard. With the other order here, one sees the other.
 	w.hear(from, q.Word)
 	if len(q.Handover) > 0 {
 		return w.takeHandover(from, q)
 	}
-	if !state.Extends(q.Orders) {
-		w.greetAgain(from)
+	if w.IsLeaving() {
+		_ = w.saveHeard(false) // There may be no later chance.
 	}
-	w.memory.mu.Lock()
-	receipts := maps.Clone(w.memory.Rounds[q.About.Round].Receipts)
-	isOver := q.About.Round <= w.memory.Over
-	w.memory.mu.Unlock()
-	// What the asker is known to have, or does not ask about, is left out. That is usually all.
-	listed := map[int]map[round.Bank]round.Hash{}
-	maps.DeleteFunc(receipts, func(bank round.Bank, digest round.Hash) bool {
-		member, isMember := state.Members[bank]
-		if !isMember || q.About.Groups < 1 {
-			return false
-		}
-		id := round.GroupID{Round: q.About.Round, Group: member.Index % q.About.Groups}
-		theirs, isAsked := q.About.Hashes[id.Group]
-		if _, isRead := listed[id.Group]; isAsked && !isRead {
-			listed[id.Group] = nil
-			if own, _ := listOf(state, id); own == theirs {
-				listed[id.Group] = digestsOf(state, id)
-			}
-		}
-		return !isAsked || listed[id.Group][bank] == digest
-	})
-	word := w.ownWord()
-	state, _ = w.View.State() // which is at least as new as any that made the node forget
-	_, isGivenUp := state.Gaps.Of(q.About.Round)
-	isOver = isOver || isGivenUp || q.About.Round < word.Commitment.Round
-	_, isOutOfTouch := w.View.OutOfTouch()
-	return &api.Testimony{
-		Word: word, Receipts: receipts, IsOver: isOver, NextOrder: w.Orders.After(q.Orders), IsOutOfTouch: isOutOfTouch,
-		Chain: state.PositionAt(min(q.Orders.Count, uint64(len(state.Orders)))), ResumedAt: state.ResumedAt,
-	}, nil
+	seen, word := w.memory.of(q.About.Round), w.ownWord()
+	state, _ := w.View.State() // which is at least as new as any that made the node forget
+	w.noteTheirOrders(state, from, q)
+	t := decide.Answer(seen, w.heard(), word.Commitment.Round, state, q)
+	t.Word, t.IsInDoubt = word, w.isInDoubt()
+	t.NextOrder, t.ResumedAt = w.Orders.After(q.Orders), state.ResumedAt
+	t.Chain = state.PositionAt(min(q.Orders.Count, uint64(len(state.Orders))))
+	_, t.IsOutOfTouch = w.View.OutOfTouch()
+	if q.WantsHandover {
+		t.Handover = w.handoverFor(from)
+	}
+	return t, nil
 }
 
 func (w *Service) greetAgain(name round.NodeName) {
@@ -252,34 +244,28 @@ func (w *Service) greetAgain(name round.NodeName) {
 	in.hasMissed.Raise()
 }
 
-func digestsOf(state *rules.State, id round.GroupID) map[round.Bank]round.Hash {
-	entries, _ := state.GroupEntries(id)
-	digests := make(map[round.Bank]round.Hash, len(entries))
-	for _, e := range entries {
-		digests[e.Bank] = e.Digest
-	}
-	return digests
-}
-
-// listsOf returns the lists of some groups of a closed round, or of all if none is named.
-func listsOf(state *rules.State, r *round.Round, only ...int) api.Lists {
-	lists := api.Lists{Round: r.Number, Groups: len(r.Groups), Hashes: map[int]round.Hash{}}
-	for group := range r.Groups {
-		if len(only) == 0 || slices.Contains(only, group) {
-			lists.Hashes[group], _ = listOf(state, round.GroupID{Round: r.Number, Group: group})
-		}
-	}
-	return lists
-}
-
 // greet makes this node known to the others, and hears what they have committed to while it was away.
 func (w *Service) greet(ctx context.Context) *Inquiry {
 	in := &w.inquiries
 	in.greeting.Do(func() {
 		in.greeted = &Inquiry{done: make(chan struct{}), orders: w.Orders.End()}
-		go w.conduct(ctx, nil, in.greeted)
+		go w.greetAll(ctx, in.greeted)
 	})
 	return in.greeted
+}
+
+func (w *Service) greetAll(ctx context.Context, q *Inquiry) {
+	defer w.Blobs.Stored.Raise() // which wakes the loop that vouches
+	defer close(q.done)
+	nodes := w.toAsk()
+	if answers := w.survey(ctx, nodes, api.Lists{}, q.orders); ctx.Err() == nil {
+		w.Orders.Hear(q.orders, nodes, answers)
+	}
+	for name := range w.roll(nil, nil) {
+		if !slices.ContainsFunc(nodes, func(node round.Node) bool { return node.Name == name }) {
+			w.greetAgain(name)
+		}
+	}
 }
 
 // inquire asks all the nodes about some lists that a state has, unless this node has done so.
@@ -294,9 +280,7 @@ func (w *Service) inquire(ctx context.Context, state *rules.State, about api.Lis
 			return q
 		}
 	}
-	q := &Inquiry{
-		about: about, done: make(chan struct{}), against: map[round.NodeName]string{}, orders: state.Position(),
-	}
+	q := &Inquiry{about: about, done: make(chan struct{}), orders: state.Position()}
 	in.recent = append(in.recent[max(len(in.recent)+1-keptInquiries, 0):], q)
 	go w.conduct(ctx, state, q)
 	return q
@@ -306,7 +290,11 @@ func (w *Service) inquire(ctx context.Context, state *rules.State, about api.Lis
 func (w *Service) survey(
 	ctx context.Context, nodes []round.Node, about api.Lists, end round.Position,
 ) []*api.Testimony {
-	state, question := w.View.FirstState(), &api.Inquiry{Word: w.ownWord(), About: about, Orders: end}
+	return w.ask(ctx, nodes, &api.Inquiry{Word: w.ownWord(), About: about, Orders: end})
+}
+
+func (w *Service) ask(ctx context.Context, nodes []round.Node, question *api.Inquiry) []*api.Testimony {
+	state := w.View.FirstState()
 	answers := peers.Survey(ctx, nodes, timing.ProbeTimeout,
 		func(ctx context.Context, node round.Node) (*api.Testimony, error) {
 			return w.Peers.Testimony(ctx, node, question)
@@ -327,11 +315,12 @@ func (w *Service) survey(
 		in.mu.Lock()
 		defer in.mu.Unlock()
 		maps.Copy(in.missed, missed)
+		maps.DeleteFunc(in.answering, func(name round.NodeName, _ bool) bool { return missed[name] })
 		in.hasMissed.Raise()
 		// A restore may leave nodes behind, with no order that names them. But a forger can leave out one that lives.
 		for name, met := range in.known {
 			_, isListed := state.Node(name)
-			if missed[name] && !isListed && met.wasFollowedBy(state, func(o *policy.Order) bool { return o.Resume }) {
+			if missed[name] && !isListed && met.predatesResume(state) {
 				met.IsLeftBehind = true
 				in.known[name] = met
 			}
@@ -363,74 +352,54 @@ func (w *Service) keepInTouch(ctx context.Context) {
 		nodes := slices.DeleteFunc(w.others(true), func(node round.Node) bool { return !missed[node.Name] })
 		end := w.Orders.End()
 		answers := w.survey(ctx, nodes, api.Lists{}, end)
-		if slices.ContainsFunc(answers, func(a *api.Testimony) bool { return w.Orders.ShowsNext(end, a) || w.Orders.Differs(a) }) {
+		showsMore := func(a *api.Testimony) bool { return w.Orders.ShowsNext(end, a) || w.Orders.Differs(a) }
+		if slices.ContainsFunc(answers, showsMore) {
 			w.Orders.Hear(end, nodes, answers)
 			w.catchUpOnOrders(ctx)
 		}
-		w.forgetDifferentChains()
+		w.forgetPassingFindings()
 	}
 }
 
-// forgetDifferentChains has a question put again that failed only on other orders. Their node may have been stopped
-// or have given way since, and the closed round would wait for ever.
-func (w *Service) forgetDifferentChains() {
-	in := &w.inquiries
+// forgetPassingFindings has a question put again that failed only on other orders, or on hearsay. Its node may have
+// been stopped or revoked or have given way since, and the closed round would wait for ever.
+func (w *Service) forgetPassingFindings() {
+	in, revoked := &w.inquiries, w.View.FirstState().Revoked
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	before := len(in.recent)
-	in.recent = slices.DeleteFunc(in.recent, func(q *Inquiry) bool { return q.onlyChainsDiffer.Load() })
+	in.recent = slices.DeleteFunc(in.recent, func(q *Inquiry) bool {
+		return q.mayPass.Load() && !q.findings.Lasts(revoked)
+	})
 	if len(in.recent) < before {
 		w.Blobs.Stored.Raise() // which wakes the loop that vouches
 	}
 }
 
-// conduct takes at most timing.ProbeTimeout, unless some node has done with the round.
+// conduct takes at most timing.ProbeTimeout, unless too few nodes answer, or one has done with the round.
 func (w *Service) conduct(ctx context.Context, state *rules.State, q *Inquiry) {
 	defer w.Blobs.Stored.Raise() // which wakes the loop that vouches
 	defer close(q.done)
-	nodes, n := w.toAsk(), q.about.Round
-	answers := w.survey(ctx, nodes, q.about, q.orders)
-	if state == nil && ctx.Err() == nil {
-		w.Orders.Hear(q.orders, nodes, answers)
-	}
-	listed, isPassed := map[round.Bank]round.Hash{}, false
-	for group := range q.about.Hashes {
-		maps.Copy(listed, digestsOf(state, round.GroupID{Round: n, Group: group}))
-	}
-	handed, otherChains := w.handedOver(), map[round.NodeName]string{}
-	for i, answer := range answers {
-		hasMoreOrders := n != 0 && w.Orders.ShowsNext(q.orders, answer)
-		if seen, isHanded := handed[nodes[i].Name]; answer == nil && isHanded && n != 0 {
-			answer = testimonyFrom(seen, q.about, state.Members)
-			hasMoreOrders = seen.Orders > q.orders.Count && seen.ResumedAt >= state.ResumedAt
+	q.findings = decide.NewFindings(state, q.about)
+	hasEnded := func(now *rules.State) bool { return now.Current() == nil || now.Current().Number != q.about.Round }
+	for asked := 1; ; asked++ {
+		nodes := w.toAsk()
+		answers := w.survey(ctx, nodes, q.about, q.orders)
+		if w.roll(nodes, answers).MaySign() {
+			w.weigh(state, q, nodes, answers)
+			break
 		}
-		if answer == nil || n == 0 {
-			continue
+		if asked == 1 && ctx.Err() == nil {
+			w.Log.Warn("signing nothing until two other nodes say what they have witnessed", "round", q.about.Round)
 		}
-		if hasMoreOrders {
-			q.against[nodes[i].Name] = fmt.Sprintf("has an order %d, which the ledger lacks", q.orders.Count+1)
-		}
-		if differs := w.Orders.Differs(answer); differs || hasMoreOrders {
-			if differs {
-				otherChains[nodes[i].Name] = fmt.Sprintf("has another order %d than this node", answer.Chain.Count)
-			}
-			q.lacksOrder.Store(true)
-			w.greetAgain(nodes[i].Name)
-		}
-		if answer.IsOver {
-			q.against[nodes[i].Name], isPassed = "has seen the round end", true
-		}
-		for _, bank := range slices.Backward(slices.Sorted(maps.Keys(answer.Receipts))) {
-			if listed[bank] != answer.Receipts[bank] {
-				q.against[nodes[i].Name] = fmt.Sprintf("has seen the receipt of %.64s, which the ledger lacks", bank)
-			}
+		if now, _ := w.View.State(); hasEnded(now) || !clock.Sleep(ctx, timing.Retry) {
+			q.isMoot = true
+			return
 		}
 	}
-	q.onlyChainsDiffer.Store(len(q.against) == 0 && len(otherChains) > 0)
-	maps.Copy(q.against, otherChains)
-	for isPassed && ctx.Err() == nil {
+	for q.findings.MayBeOver && ctx.Err() == nil {
 		if fresh, err := w.View.Fresh(ctx); err == nil {
-			q.isMoot = fresh.Current() == nil || fresh.Current().Number != n
+			q.isMoot = hasEnded(fresh)
 			return
 		}
 		clock.Sleep(ctx, timing.Retry)
@@ -438,7 +407,37 @@ func (w *Service) conduct(ctx context.Context, state *rules.State, q *Inquiry) {
 	q.isMoot = ctx.Err() != nil
 }
 
-// verdict returns nil once all the nodes have been asked, and none but revoked ones hold anything against the lists.
+// weigh fills in the findings. For a silent node it goes by what that has handed over.
+func (w *Service) weigh(state *rules.State, q *Inquiry, nodes []round.Node, answers []*api.Testimony) {
+	f, handed := q.findings, w.handedOver()
+	for i, answer := range answers {
+		name := nodes[i].Name
+		hasMore, differs := w.Orders.ShowsNext(q.orders, answer), w.Orders.Differs(answer)
+		if seen, isHanded := handed[name]; answer == nil && isHanded {
+			answer = decide.AnswerFrom(seen, q.about, state.Members)
+			hasMore = seen.Orders > q.orders.Count && seen.ResumedAt >= state.ResumedAt
+		}
+		if answer == nil {
+			continue
+		}
+		if hasMore {
+			f.Lasting[name] = fmt.Sprintf("has an order %d, which the ledger lacks", q.orders.Count+1)
+		}
+		f.Add(name, answer)
+		if differs {
+			f.Passing[name] = fmt.Sprintf("has another order %d than this node", answer.Chain.Count)
+		}
+		if hasMore || differs {
+			q.lacksOrder.Store(true)
+		}
+		if hasMore || f.Passing[name] != "" {
+			w.greetAgain(name)
+		}
+	}
+	q.mayPass.Store(len(f.Passing) > 0)
+}
+
+// verdict returns nil once the nodes have been asked, and none but revoked ones hold anything against the lists.
 func (w *Service) verdict(q *Inquiry) error {
 	select {
 	case <-q.done:
@@ -451,32 +450,10 @@ func (w *Service) verdict(q *Inquiry) error {
 	if q.isMoot {
 		return errStillAsking // the view will soon show that there is nothing to sign
 	}
-	for _, name := range slices.Sorted(maps.Keys(q.against)) {
-		if !w.isRevoked(name) {
-			return fmt.Errorf("round %d: %s says that it %s", q.about.Round, name, q.against[name])
-		}
+	if err := q.findings.Check(w.View.FirstState().Revoked); err != nil {
+		return fmt.Errorf("round %d: %w", q.about.Round, err)
 	}
 	return nil
-}
-
-// dissenter returns the first node that has not been revoked, and whose commitment is against something.
-func (w *Service) dissenter(isAgainst func(api.Commitment) bool) (round.NodeName, bool) {
-	w.forgetRevokedKeys()
-	in := &w.inquiries
-	in.mu.Lock()
-	heard := maps.Clone(in.heard)
-	in.mu.Unlock()
-	for name, seen := range w.handedOver() {
-		if seen.Commitment.Round > heard[name].Round {
-			heard[name] = seen.Commitment
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(heard)) {
-		if !w.isRevoked(name) && isAgainst(heard[name]) {
-			return name, true
-		}
-	}
-	return "", false
 }
 
 // checkWithOthers returns nil once this node may vouch for the round that it has committed to.
@@ -492,9 +469,7 @@ func (w *Service) checkWithOthers(ctx context.Context, state *rules.State) error
 	if !v.hasAllOrders {
 		return errStillAsking
 	}
-	if name, found := w.dissenter(func(theirs api.Commitment) bool {
-		return theirs.Round == v.wanted.Round && theirs.Statement != v.wanted.Statement
-	}); found {
+	if name, found := w.heard().AgainstStatement(v.wanted.Round, v.wanted.Statement); found {
 		return fmt.Errorf("round %d: %s says that it has seen it close in another way", v.wanted.Round, name)
 	}
 	return nil
@@ -510,17 +485,7 @@ func (w *Service) checkNotLeftOut(ctx context.Context, state *rules.State, r *ro
 	if w.IsLeaving() {
 		return refusal.New(refusal.Unavailable, "%s is stopping; try another node", w.self)
 	}
-	id := state.GroupOf(r, e.Bank)
-	listWithIt := sync.OnceValue(func() (list round.Hash) {
-		if entries, _ := state.GroupEntries(id); slices.Contains(entries, e) {
-			list, _ = listOf(state, id)
-		}
-		return list
-	})
-	name, found := w.dissenter(func(theirs api.Commitment) bool {
-		return theirs.Round > r.Number || theirs.Round == r.Number &&
-			(listWithIt() == round.Hash{} || theirs.Hashes[id.Group] != listWithIt())
-	})
+	name, found := w.heard().AgainstReceipt(state, r, e)
 	if !found {
 		return nil
 	}

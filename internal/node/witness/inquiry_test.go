@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/node/witness/decide"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
@@ -172,7 +173,7 @@ func TestATestimonyLeavesOutWhatTheAskerHas(t *testing.T) {
 		for _, c := range []struct {
 			about api.Lists
 			want  int
-		}{{listsOf(x.State(), r), 0}, {listsOf(x.State(), r, 1), 0}, {wrong, 2}} {
+		}{{decide.ListsOf(x.State(), r), 0}, {decide.ListsOf(x.State(), r, 1), 0}, {wrong, 2}} {
 			if got := must.Get(a.Testify("b", &api.Inquiry{About: c.about})).Receipts; len(got) != c.want {
 				t.Errorf("asked about %v, it sends %d receipts, want %d", c.about, len(got), c.want)
 			}
@@ -208,12 +209,12 @@ func TestAWitnessThatWasMadeToForgetARoundDoesNotClearIt(t *testing.T) {
 		x.Receive(0)
 		must.Do(a.confirm("bank-0"))
 		s := x.State()
-		for n := range round.Number(spareRounds + s.Settings.RetainRounds + 1) {
+		for n := range round.Number(decide.SpareRounds + s.Settings.RetainRounds + 1) {
 			invented := *s.Current()
 			invented.Number, invented.Phase = n+2, round.Closed
 			a.memory.observe(s, &invented)
 		}
-		a.memory.forget(s, 0)
+		a.memory.tidy(s, 0)
 		x.DeleteReceipts()
 		x.Receive(1)
 		x.Step()

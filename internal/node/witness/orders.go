@@ -2,12 +2,16 @@ package witness
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
@@ -98,6 +102,53 @@ func (w *Service) ordersThatRemain(ctx context.Context) (*rules.State, error) {
 	}
 	if err := checkOrdersRemain(state, seen); err != nil {
 		return nil, refusal.New(refusal.Unavailable, "%v; tell the operator", err)
+	}
+	return state, nil
+}
+
+// toldOrder is the end of a node's chain, just after that node had carried out an order.
+type toldOrder struct {
+	end round.Position
+	by  identity.Identity
+}
+
+// SpreadOrder tells all the nodes of an order that this one has just carried out, if the cluster has three witnesses.
+// A forger could otherwise keep it from two that run, and have them name a replaced key until they next ask.
+func (w *Service) SpreadOrder(ctx context.Context) {
+	if w.Witnesses() > round.VouchersNeeded {
+		w.ask(ctx, w.toAsk(), &api.Inquiry{Word: w.ownWord(), Orders: w.Orders.End(), IsNewOrder: true})
+	}
+}
+
+func (w *Service) noteTheirOrders(state *rules.State, from round.NodeName, q *api.Inquiry) {
+	if state.Extends(q.Orders) {
+		return
+	}
+	w.greetAgain(from)
+	in := &w.inquiries
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if q.IsNewOrder && q.Orders.Count >= in.told[from].end.Count {
+		in.told[from] = toldOrder{q.Orders, q.Commitment.By}
+	}
+}
+
+// FreshOrdersForKey is FreshOrders, but also refuses while the ledger lacks an order that was spread.
+func (w *Service) FreshOrdersForKey(ctx context.Context) (*rules.State, error) {
+	in := &w.inquiries
+	in.mu.Lock()
+	told := maps.Clone(in.told) // This is read first, since another order may come meanwhile.
+	in.mu.Unlock()
+	state, err := w.FreshOrders(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range slices.Sorted(maps.Keys(told)) {
+		isVoid := w.isRevoked(name) || w.View.FirstState().Revoked.Bars(told[name].by)
+		if !isVoid && !state.Extends(told[name].end) {
+			return nil, refusal.New(refusal.Unavailable, "%s has heard from %s of an order %d, which the ledger lacks; "+
+				"try another node, and tell the operator", w.self, name, told[name].end.Count)
+		}
 	}
 	return state, nil
 }

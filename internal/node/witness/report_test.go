@@ -84,7 +84,7 @@ func TestOneReportUsuallyCoversAllOfANodesResults(t *testing.T) {
 		x.Step()
 		a.StoreResults(nil, 0, 1)
 		x.ExpectAfter(0, "the voucher of a later round", a.vouches)
-		a.ExpectLogged(0, "cannot recall")
+		a.ExpectLogged(0, "damaged")
 	})
 }
 
@@ -186,7 +186,7 @@ func TestAVoucherOutlivesTheRenewalOfItsKeysCertificate(t *testing.T) {
 func TestANodeDoesNotGoBackToAnEarlierRound(t *testing.T) {
 	withClosedRound(t, func(x *cluster, a *node, stop func()) {
 		stop()
-		must.Do(a.Blobs.WriteNote(commitmentFile, commitment{Round: 2, Orders: x.State().Position()}))
+		must.Do(a.notes.commitment.Write(commitment{Round: 2, Orders: x.State().Position()}))
 		a.loadCommitment()
 		a.Recall(x.State())
 		a.vouching.checked = nil
@@ -208,18 +208,6 @@ func TestEachNewObjectionIsLoggedOnce(t *testing.T) {
 			a.expectObjection("has changed round 1")
 			x.Forge(func(r *round.Round) { r.Salt[0]-- })
 		}
-	})
-}
-
-func TestANodeWhoseCommitmentHasRottedSaysSoAndCarriesOn(t *testing.T) {
-	withClosedRound(t, func(x *cluster, a *node, stop func()) {
-		stop()
-		must.Do(a.Disk.Put(commitmentFile, []byte("{}")))
-		again := x.prepare("a", a.Disk).join()
-		again.RunLoops(again.report)
-		again.StoreResults(nil, 0, 1)
-		x.ExpectAfter(0, "the voucher", again.vouches)
-		again.ExpectLogged(1, "cannot recall what this node vouched for")
 	})
 }
 

@@ -11,8 +11,10 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/orders"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/view"
+	"github.com/sealedsum/sealedsum/internal/node/witness/decide"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -39,6 +41,8 @@ type Config struct {
 	Orders *orders.Gate
 	// Holders is used only in rounds that have key holders.
 	Holders Holders
+	// RestoredAt, if set, is the first round of the last restore or override, by what no write to the ledger can change.
+	RestoredAt func() (round.Number, error)
 	// First is the machine's service of the first model, or nil if this is that one.
 	First *Service
 	Log   *slog.Logger
@@ -48,6 +52,7 @@ type Config struct {
 type Service struct {
 	Config
 	self      round.NodeName
+	notes     notes
 	vouching  vouching
 	memory    memory
 	inquiries inquiries
@@ -59,11 +64,14 @@ type Service struct {
 
 // New returns a service, which does nothing until Run is called.
 func New(c Config) *Service {
-	w := &Service{Config: c, self: c.View.Self.Name, recalled: make(chan struct{})}
+	w := &Service{Config: c, self: c.View.Self.Name, notes: notesOn(c.Blobs.Notes()), recalled: make(chan struct{})}
 	w.vouching.seen.Store(new(commitment))
-	w.inquiries.known, w.inquiries.heard = map[round.NodeName]acquaintance{}, map[round.NodeName]api.Commitment{}
+	w.inquiries.known, w.inquiries.heard = map[round.NodeName]acquaintance{}, decide.Heard{}
+	w.inquiries.answering, w.inquiries.told = map[round.NodeName]bool{}, map[round.NodeName]toldOrder{}
+	w.inquiries.hasHeard, w.inquiries.savingHeard = clock.NewSignal(), make(chan struct{}, 1)
 	w.inquiries.missed, w.inquiries.hasMissed = map[round.NodeName]bool{}, clock.NewSignal()
 	w.handovers = &handovers{first: w, writing: make(chan struct{}, 1), with: map[round.NodeName]exchange{}}
+	w.handovers.note = durable.NewNote[map[round.NodeName]exchange](c.Blobs.Notes(), handoversFile, durable.Relearn)
 	if c.First != nil {
 		w.handovers = c.First.handovers
 	}
@@ -77,7 +85,8 @@ func (w *Service) ReadNotes() {
 		return
 	}
 	w.loadCommitment()
-	w.recallTestimony()
+	w.recallMemory()
+	w.recallHeard()
 	w.recallAcquaintances()
 	w.recallHandovers()
 	close(w.recalled)
@@ -101,7 +110,7 @@ func (w *Service) Recall(s *rules.State) {
 // Run does the work of a node that has joined, until ctx ends.
 func (w *Service) Run(ctx context.Context) {
 	var wg sync.WaitGroup
-	for _, loop := range []func(context.Context){w.report, w.provePublished, w.keepInTouch} {
+	for _, loop := range []func(context.Context){w.report, w.provePublished, w.keepInTouch, w.keepHeard, w.relearn} {
 		wg.Go(func() { loop(ctx) })
 	}
 	wg.Wait()

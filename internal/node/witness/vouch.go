@@ -5,7 +5,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/node/witness/decide"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
@@ -65,20 +65,19 @@ type vouching struct {
 
 func (w *Service) loadCommitment() {
 	v := &w.vouching
-	err := w.Blobs.ReadNote(commitmentFile, &v.durable)
+	v.durable, _ = w.notes.commitment.Read()
 	v.wanted = v.durable
 	v.seen.Store(new(v.wanted))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		w.Log.Warn("cannot recall what this node vouched for last, so taking the ledger's word", "error", err)
-	}
 }
 
 // extendCommitment checks the ledger against the node's commitment, and extends that to the
-// newest order and the closed round. It fails only if the disk does.
+// newest order and the closed round. It fails only if the disk does, or has.
 func (w *Service) extendCommitment(ctx context.Context, state *rules.State) error {
 	v := &w.vouching
-	w.memory.forget(state, v.durable.Round)
-	w.memory.condense(state, v.durable.Round)
+	if w.isInDoubt() {
+		return errInDoubt
+	}
+	w.memory.tidy(state, v.durable.Round)
 	w.memory.observe(state, state.Rounds[state.Latest])
 	w.memory.observe(state, state.Current())
 	w.recheckWithNewOrders(state)
@@ -105,12 +104,12 @@ func (w *Service) extendCommitment(ctx context.Context, state *rules.State) erro
 	}
 	var err error
 	if v.wanted != v.durable {
-		err = w.Blobs.WriteNote(commitmentFile, v.wanted)
+		err = w.notes.commitment.Write(v.wanted)
 	}
 	if err == nil {
 		v.durable = v.wanted
 	}
-	return errors.Join(err, draftErr, w.saveTestimony(ctx), w.saveAcquaintances())
+	return errors.Join(err, draftErr, w.saveMemory(ctx), w.saveAcquaintances())
 }
 
 // saveDrafts keeps what a forged retirement would delete. With several groups, their own replicas keep the signatures.
@@ -209,7 +208,7 @@ func (v *vouching) examine(state *rules.State, mem *memory) error {
 	if state.IsFarBeyond(r.Number, v.wanted.Published) {
 		return fmt.Errorf("round %d is far beyond the last that this node knows to have published", r.Number)
 	}
-	if err := mem.check(state, r); err != nil {
+	if err := mem.of(r.Number).Check(state, r); err != nil {
 		return err
 	}
 	if err := checkNoneSkipped(state, r); err != nil {
@@ -219,7 +218,7 @@ func (v *vouching) examine(state *rules.State, mem *memory) error {
 		v.voucher = record.Voucher{}
 	}
 	v.wanted.Round, v.wanted.Statement, v.checked, v.basis = r.Number, statement, r, state.Basis(r)
-	v.lists = listsOf(state, r)
+	v.lists = decide.ListsOf(state, r)
 	return nil
 }
 
@@ -262,7 +261,8 @@ func checkOrdersRemain(state *rules.State, seen round.Position) error {
 // A node that forges the ledger can open that round again.
 func (w *Service) KeyForUploads(state *rules.State, n round.Number) round.KeyID {
 	key := state.KeyForUploads(n)
-	if n <= w.vouching.seen.Load().Round && key != state.BaseKeyIn(^round.Number(0)) {
+	mayBeClosed := n <= w.vouching.seen.Load().Round || w.isInDoubt()
+	if mayBeClosed && key != state.BaseKeyIn(^round.Number(0)) {
 		return round.KeyID{}
 	}
 	return key

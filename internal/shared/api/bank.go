@@ -88,6 +88,11 @@ func (c *Conn) Commit(ctx context.Context, n round.Number, claim record.Claim) (
 	return callFor[Receipt](ctx, c, http.MethodPost, fmt.Sprintf("/v1/rounds/%d/commit", n), claim)
 }
 
+// Confirm asks a node for its own signature of the receipt that the bank has in round n.
+func (c *Conn) Confirm(ctx context.Context, n round.Number) (*Receipt, error) {
+	return callFor[Receipt](ctx, c, http.MethodPost, fmt.Sprintf("/v1/rounds/%d/confirm", n), nil)
+}
+
 // SendShares gives a node the envelope of an upload again, for key holders that have lost their shares.
 func (c *Conn) SendShares(ctx context.Context, n round.Number, envelope json.RawMessage) error {
 	return c.Call(ctx, http.MethodPost, fmt.Sprintf("/v1/rounds/%d/shares", n), envelope, nil)

@@ -25,6 +25,8 @@ type Outcome struct {
 	Warning string `json:"warning,omitempty"`
 	// Waiting says why a node has not been removed yet, or why new terms do not apply yet.
 	Waiting string `json:"waiting,omitempty"`
+	// Witnesses is how many nodes must carry the order out, by this node's word.
+	Witnesses int `json:"witnesses,omitempty"`
 	// Models names the added models, in the answer to an order of the first.
 	Models []string `json:"models,omitempty"`
 }

@@ -105,6 +105,10 @@ type Inquiry struct {
 	About Lists `json:"about"`
 	// Orders is the end of the chain, at the node that asks.
 	Orders round.Position `json:"orders,omitzero"`
+	// IsNewOrder says that it has just carried out the last of them.
+	IsNewOrder bool `json:"is_new_order,omitempty"`
+	// WantsHandover is set by a node whose notes were damaged.
+	WantsHandover bool `json:"wants_handover,omitempty"`
 	// Handover is set by a node that is about to stop. It then asks for the other's, and for nothing else.
 	Handover Handover `json:"handover,omitempty"`
 }
@@ -131,6 +135,10 @@ type Testimony struct {
 	Receipts map[round.Bank]round.Hash `json:"receipts,omitempty"`
 	// IsOver says that the node has done with the round, and may have forgotten its receipts.
 	IsOver bool `json:"is_over,omitempty"`
+	// Conflict names a node that has told this one of a later close than the asker's, or of another for its round.
+	Conflict round.NodeName `json:"conflict,omitempty"`
+	// IsInDoubt says that the node's notes were damaged, so it may have seen more.
+	IsInDoubt bool `json:"is_in_doubt,omitempty"`
 	// NextOrder is the order that follows those of the Inquiry, if the node has one.
 	NextOrder *policy.SignedOrder `json:"next_order,omitempty"`
 	// Chain is the place in the node's own chain after as many orders as the Inquiry has, or its end if that is

@@ -314,19 +314,18 @@ class SecondBank:
         fingerprint = key.format.add_fingerprints([bytes.fromhex(piece["fingerprint"]) for piece in pieces])
         statement = receipt_statement(round, sender, digest, fingerprint)
         first = subject(kit.verify_json("node", "receipt", statement, receipt["signature"]).certificate)
-        self._confirm(round, statement, [node for node in info["piece_replicas"][0] if node != first])
+        self._confirm(round, statement, {first: receipt["witnesses"]}, info["piece_replicas"][0])
         self.sent[round] = sender
         return receipt
 
-    def _confirm(self, round: int, statement: bytes, others: list[str]) -> None:
-        try:
-            self.cluster.call("POST", f"/v1/rounds/{round}/begin", {}, others)
-        except RefusalError as refusal:
-            if refusal.code != "duplicate":
-                raise
-            self.kit.verify_json("node", "receipt", statement, refusal.problem["receipt"]["signature"])
-        else:
-            raise AssertionError("no second node has the receipt")
+    def _confirm(self, round: int, statement: bytes, needed: dict[str, int], nodes: list[str]) -> None:
+        while len(needed) < min(max(2, *needed.values()), 3):
+            others = [node for node in nodes if node not in needed]
+            receipt = json.loads(self.cluster.call("POST", f"/v1/rounds/{round}/confirm", None, others))
+            signature = self.kit.verify_json("node", "receipt", statement, receipt["signature"])
+            signer = subject(signature.certificate)
+            assert signer not in needed, "a node has passed on another's signature"
+            needed[signer] = receipt["witnesses"]
 
     def _begin(self, round: int, request: Json) -> Json:
         while True:

@@ -85,6 +85,10 @@ func (s sink) node(h *api.Health) {
 	s.gauge("unfinished_shards",
 		"0 only when it has verified all that it must hold, in every model.", float64(h.Unfinished))
 	s.gauge("lacking_pieces", "Receipted pieces that it can get from nowhere; a lower bound.", float64(len(h.Lacking)))
+	for state, notes := range map[string][]string{"in_doubt": h.NotesInDoubt, "recovered": h.NotesRecovered} {
+		s.labelled("damaged_notes", "Its own small files that it has found damaged. A recovered one counts for an hour.",
+			"state", state, float64(len(notes)))
+	}
 	s.gauge("disk_free_bytes", "Room for pieces, above the reserve.", float64(h.FreeBytes))
 	s.gauge("buffer_bytes", "Memory that requests under way hold.", float64(h.BufferBytes))
 	s.gauge("throttled_banks", "Banks that it has lately slowed down for asking too much. The status names them.",

@@ -184,8 +184,7 @@ func TestTheNoteKeepsNoReceiptsOfRoundsThatHavePublished(t *testing.T) {
 			x.Step()
 		}
 		x.Receive(0)
-		var note testimony
-		must.Do(a.Blobs.ReadNote(witnessFile, &note))
+		note, _ := a.notes.memory.Read()
 		// The list of round 2 lacks its receipts, and round 4 is the one that the node has committed to.
 		for n, want := range map[round.Number]int{1: 0, 2: 2, 3: 0, 4: 2, 5: 1} {
 			if got := len(note.Rounds[n].Receipts); got != want {

@@ -1,0 +1,168 @@
+package client_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// liarOfFive has a node say that it has seen nothing, and that two witnesses are enough.
+func (w *world) liarOfFive(liar string) {
+	w.intercept(func(e *exchange) {
+		if e.deliver(); e.URL.Hostname() != liar || e.status != http.StatusOK {
+			return
+		}
+		var answer map[string]any
+		if json.Unmarshal(e.answer, &answer) == nil {
+			delete(answer, "receipts")
+			delete(answer, "next_order")
+			if answer["witnesses"] != nil {
+				answer["witnesses"] = 2
+			}
+			e.answer = must.Get(json.Marshal(answer))
+		}
+	})
+}
+
+// byRole returns all the nodes, the replicas of the round's one shard first.
+func (w *world) byRole() (names []string) {
+	for _, name := range w.state().Current().Groups[0][0] {
+		names = append(names, string(name))
+	}
+	for _, node := range w.state().Nodes {
+		if !slices.Contains(names, string(node.Name)) {
+			names = append(names, string(node.Name))
+		}
+	}
+	return names
+}
+
+// withhold keeps the ledger's changes from some nodes for a while, as its leader can. It then has them start
+// again, so that they never see what has been deleted meanwhile.
+func (w *world) withhold(nodes []string, meanwhile func(ctx context.Context)) {
+	for _, name := range nodes {
+		w.node(name).kv.lag.Store(int64(time.Minute))
+	}
+	ctx, cancel := context.WithTimeout(w.Context(), 30*time.Second)
+	defer cancel()
+	meanwhile(ctx)
+	var stopping sync.WaitGroup
+	for _, name := range nodes {
+		stopping.Go(func() { w.stop(name) })
+	}
+	stopping.Wait()
+	for _, name := range nodes {
+		w.start(name)
+	}
+}
+
+// Bug 13. The liar shows the receipt to as few nodes as it can, and deletes it. One of them then goes down.
+func TestOfFiveNodesALiarAndOneThatIsDownCostNoReceipt(t *testing.T) {
+	for _, honestWitnesses := range []int{1, 2} {
+		t.Run(fmt.Sprint(honestWitnesses, " honest nodes see it"), func(t *testing.T) {
+			inMemory(t, specOf(5, 4, 0), func(w *world) {
+				nodes, bank := w.byRole(), w.bank(0)
+				liar, down := nodes[0], nodes[1]
+				w.liarOfFive(liar)
+				// The key is agreed on first, which takes three nodes too.
+				withheld, isSaved := make(chan struct{}), make(chan bool, 1)
+				lie, began := w.tamper, make(chan struct{})
+				atCommit := sync.OnceFunc(func() { close(began); <-withheld })
+				w.intercept(func(e *exchange) {
+					if strings.HasSuffix(e.URL.Path, "/commit") {
+						atCommit()
+					}
+					lie(e)
+				})
+				submitting, giveUp := context.WithCancel(w.Context())
+				go func() {
+					_, err := bank.Submit(submitting, 1, 1, constant(bank, 0))
+					isSaved <- err == nil
+				}()
+				<-began
+				var wasSaved bool
+				w.withhold(nodes[1+honestWitnesses:], func(ctx context.Context) {
+					defer context.AfterFunc(ctx, giveUp)()
+					close(withheld)
+					wasSaved = <-isSaved
+					w.stop(liar, down)
+					must.Get(w.ledger.Update(w.Context(), func(s *rules.State) (*rules.Change, error) {
+						return &rules.Change{Head: new(s.Head), Retire: []round.Number{1}}, nil
+					}))
+					must.Do(os.Remove(filepath.Join(w.diskOf(liar), "witnessed")))
+					w.start(liar)
+				})
+				if wasSaved != (honestWitnesses == 2) {
+					w.Errorf("the bank is told that its update is saved: %v", wasSaved)
+				}
+				time.Sleep(wait)
+				w.submit(1, 1, 2, 3)
+				time.Sleep(wait)
+				if isPublished := w.state().Latest == 1; isPublished == wasSaved {
+					w.Errorf("promises 2 and 10: the update was saved: %v; the round publishes without it: %v",
+						wasSaved, isPublished)
+				}
+			})
+		})
+	}
+}
+
+// Bug 135.
+func TestOfFiveNodesALiarAndOneOtherConfirmNoOrder(t *testing.T) {
+	inMemory(t, specOf(5, 4, 0), func(w *world) {
+		nodes := w.byRole()
+		w.liarOfFive(nodes[0])
+		w.withhold(nodes[2:], func(ctx context.Context) {
+			_, err := operate.SetCap(ctx, w.operator, round.Bank(bankName(3)), 0)
+			if len(w.state().Orders) == 0 {
+				w.Fatal("the order was not even filed")
+			}
+			if err == nil {
+				w.Error("promise 10: the operator is told that an order holds, which only one honest node has")
+			}
+		})
+		must.Get(operate.SetCap(w.Context(), w.operator, round.Bank(bankName(3)), 0))
+	})
+}
+
+// The lost nodes swallow every call, so each is waited for as long as anybody is willing to.
+func TestALostSiteStopsNeitherReceiptsNorRounds(t *testing.T) {
+	for _, size := range []struct{ nodes, lost, groupBanks int }{{5, 2, 0}, {12, 4, 0}, {12, 4, 2}} {
+		t.Run(fmt.Sprintf("%+v", size), func(t *testing.T) {
+			spec := specOf(size.nodes, 4, 0)
+			spec.Federation.GroupBanks, spec.Federation.Quorum = size.groupBanks, 4 // They take turns, so none may be late.
+			for i := range spec.Nodes {
+				spec.Nodes[i].Config.Zone = fmt.Sprint("site-", i%3)
+			}
+			inMemory(t, spec, func(w *world) {
+				w.play(1, 0, 1, 2, 3)
+				for i := range size.lost {
+					w.stop(nodeName(3 * i))
+				}
+				w.intercept(func(e *exchange) {
+					if w.node(e.URL.Hostname()).ctx.Err() != nil {
+						clock.Sleep(e.Context(), timing.ProbeTimeout)
+					}
+					e.deliver()
+				})
+				w.play(2, 0, 1, 2, 3)
+				w.play(3, 0, 1, 2, 3)
+			})
+		})
+	}
+}

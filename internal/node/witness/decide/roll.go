@@ -1,0 +1,59 @@
+// Package decide has the rules for what a node may confirm, sign and pass over, since the ledger may be forged.
+// It has no clock, socket, disk or lock. The scripts in testdata play them, and journal/three-witnesses.md argues them.
+//
+// A node confirms a receipt only if [Memory.Admit] takes it, and [Heard.AgainstReceipt] finds nothing. It signs for
+// a closed round only if [Memory.Check] passes, the others' answers leave [Findings] empty, and [Roll.MaySign].
+package decide
+
+import "github.com/sealedsum/sealedsum/internal/shared/round"
+
+const (
+	// nodesForThreeWitnesses is the smallest cluster that still has three nodes when two, or a site, are lost.
+	nodesForThreeWitnesses = 5
+	// othersToHear is how many other nodes include an honest one.
+	othersToHear = 2
+)
+
+// Peer is what a node knows of another.
+type Peer struct {
+	// HasAnswered is about the question in hand. IsInDoubt is set if it said that it has lost some of its memory.
+	HasAnswered, IsInDoubt bool
+	// IsGone is set if it has been silent ever since a restore or an override, which may have left it behind.
+	IsGone bool
+}
+
+// Roll has every other node that the kit names or that has ever spoken, unless an order has revoked it.
+// The ledger's list and its marks have no say, since one node can write those.
+type Roll map[round.NodeName]Peer
+
+func (r Roll) count(is func(Peer) bool) (n int) {
+	for _, p := range r {
+		if is(p) {
+			n++
+		}
+	}
+	return n
+}
+
+// Witnesses is how many nodes must confirm a receipt or an order. Of three, one may lie and one be out of reach,
+// and the last still tells whoever is about to sign. After a restore, three would need a fourth to bear a fault.
+func (r Roll) Witnesses() int {
+	nodes, present := 1+len(r), 1+r.count(func(p Peer) bool { return !p.IsGone })
+	if nodes >= nodesForThreeWitnesses && present > round.MostWitnesses {
+		return round.MostWitnesses
+	}
+	return round.VouchersNeeded
+}
+
+func (r Roll) hasHeardEnough() bool {
+	return r.count(func(p Peer) bool { return p.HasAnswered && !p.IsInDoubt }) >= othersToHear
+}
+
+// MaySign reports whether the node may pass over those that are silent. If it is the one that is cut off, it
+// may hear only the liar. A small cluster must take that risk, or one dead node would stop it.
+func (r Roll) MaySign() bool { return r.Witnesses() == round.VouchersNeeded || r.hasHeardEnough() }
+
+// HasRelearnt reports whether the answers make up for a damaged note. If all have answered, nobody knows more.
+func (r Roll) HasRelearnt() bool {
+	return r.hasHeardEnough() || r.count(func(p Peer) bool { return !p.HasAnswered && !p.IsGone }) == 0
+}
