@@ -32,7 +32,7 @@ A node whose disk says that it and the revoked node are the only voters is still
 
 ## The tests
 
-`TestANodeWithoutAVoteTakesNoThiefsWordAlone` plays the five seeds, which all fail without the fix. A change to the simulation can change their draws, so `TestWhomANodeThatStartsBelieves` has six new cases too.
+`TestANodeWithoutAVoteTakesNoThiefsWordAlone` played the five seeds, until a change to the simulation changed their draws. It now sets the case up directly. Its first seed fails without the fix, and that is a planted bug. `TestWhomANodeThatStartsBelieves` has six new cases too.
 Two of them fail without the fix, and four show that the wait ends. The case has not been run on real processes.
 
 With the fix, no seed failed in `TestDisasters` (1 to 8,000, and 410,001 to 418,000), nor in 2,000 each of the voters' `TestSeeds`, `TestMissedOverrides` and `TestRotAmongBadDisks`, or 1,000 of `TestOutages`.

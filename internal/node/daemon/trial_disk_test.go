@@ -36,7 +36,7 @@ func TestADiskFromATrialDoesNotBringTheTrialsOrders(t *testing.T) {
 				must.Get(exec.Command(filepath.Join(clustertest.Binaries(t), "sealedsumd"), args...).Output())
 			}
 			trial := clustertest.Operator(t, c)
-			must.Get(operate.Amend(ctx, trial, policy.Amendment{RetainRounds: new(1)}))
+			must.Get(operate.Amend(ctx, trial, policy.Amendment{RetainRounds: new(1), ExpireNow: true}))
 			must.Get(operate.Revoke(ctx, trial, round.Revocation{Role: "bank", Name: "bank-0001"}))
 			awaitFile(ctx, t, c.Nodes(), filepath.Join("orders", policy.FirstModel, "0"), "revoke")
 			markers := filepath.Join(stray.DataDir, "founding-*")

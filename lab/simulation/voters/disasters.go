@@ -1,7 +1,6 @@
 package voters
 
 import (
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -19,7 +18,6 @@ import (
 // a write is lost and some of those disks do not show it, which no server can notice.
 func RunDisasters(seed uint64, logf func(format string, args ...any)) Outcome {
 	return play(seed, logf, func(w *world) {
-		w.lacksFirstOrigin = true // With one, the seeds of bug 222 would no longer come to it.
 		w.found(pick(w, 3, 3, 4, 5, 5, 6, 7))
 		w.mustRecover(w.now)
 		for range 4 {
@@ -574,11 +572,7 @@ func (w *world) foundAfter(term uint64, writes []uint64) {
 	for _, n := range w.nodes {
 		n.disk = disk{}
 		if first.Members.Has(n.Name) {
-			if term > 0 {
-				first.Origin = w.Uint64() | 1
-			} else if !w.lacksFirstOrigin { // This takes nothing from the seed, so that its later choices stay.
-				first.Origin = rand.NewPCG(w.nextID+uint64(w.longestGap), uint64(n.Name[0])).Uint64() | 1
-			}
+			first.Origin = w.Uint64() | 1
 			n.disk.ledgerCopy = ledgerCopy{database{applied: first, writes: writes}, recovery.Log{}.From(first.At)}
 		}
 	}

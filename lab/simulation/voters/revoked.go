@@ -102,8 +102,51 @@ func (p *process) listensTo(n *node) bool { return n == p.node || p.believes && 
 // Left out is a disk from a time when the thief was the only other voter:
 // see journal/bugs/01-revoked-node-replaces-the-ledger.md.
 func (w *world) revokedNode(voters []*node) {
-	w.note("revoked node", nil)
 	thief := pick(w, voters...)
+	w.steal(thief)
+	all := w.shuffled(w.nodes)
+	sound := w.newest(all)
+	ignorant := without(all, sound)[:1+w.IntN(2)]
+	for _, n := range ignorant {
+		n.disk = disk{}
+		if old := pick(w, n.oldDisks...); old.namesAVoterBesides(n, thief) {
+			n.disk = old
+		}
+	}
+	w.startFirst(ignorant, sound)
+}
+
+// RunThiefOfTwoVoters is revokedNode for a node without a vote, whose old disk
+// names two voters: the thief, and one whose disk is empty.
+func RunThiefOfTwoVoters(seed uint64, logf func(format string, args ...any)) Outcome {
+	return play(seed, logf, func(w *world) {
+		w.found(4)
+		w.mustRecover(w.now)
+		voters := w.shuffled(w.settledVoters())
+		if w.Violation != "" {
+			return
+		}
+		thief, emptied, sound, bystander := voters[0], voters[1], voters[2], without(w.nodes, voters...)[0]
+		bystander.draining = true // So it does not get the vote that is freed.
+		w.kill(sound)
+		if !w.waitUntil(recoverWithin, func() bool { return len(bystander.diskNow().membership.Members) == 2 }) {
+			return
+		}
+		w.note("two voters", nil)
+		old := bystander.diskNow()
+		w.reviveAll()
+		w.mustRecover(w.now)
+		w.settledVoters()
+		bystander.draining = false
+		w.steal(thief)
+		emptied.disk, bystander.disk = disk{}, old
+		w.startFirst([]*node{emptied, bystander}, sound)
+	})
+}
+
+// steal revokes a voter, stops the honest nodes, and has the thief override.
+func (w *world) steal(thief *node) {
+	w.note("revoked node", nil)
 	w.isolate([]*node{thief})
 	w.wait(5 * time.Second)
 	w.thief, w.nodes = thief, without(w.nodes, thief)
@@ -118,15 +161,11 @@ func (w *world) revokedNode(voters []*node) {
 	clear(w.cut)
 	w.tell([]*node{thief}, overriding{firstRound: w.nextFirstRound(), gone: names(w.nodes)})
 	w.wait(10 * time.Second)
+}
 
-	all := w.shuffled(w.nodes)
-	sound := w.newest(all)
-	ignorant := without(all, sound)[:1+w.IntN(2)]
+// startFirst starts the nodes that have lost the revocation well before the others.
+func (w *world) startFirst(ignorant []*node, sound *node) {
 	for _, n := range ignorant {
-		n.disk = disk{}
-		if old := pick(w, n.oldDisks...); old.namesAVoterBesides(n, thief) {
-			n.disk = old
-		}
 		n.dead = false
 		n.start()
 	}

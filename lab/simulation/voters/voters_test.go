@@ -41,14 +41,9 @@ func TestDisasters(t *testing.T) {
 		"a thief's override")
 }
 
-// Bug 222. In each seed, the disk of a node without a vote names two voters: the thief, and one with a bad disk.
+// Bug 222.
 func TestANodeWithoutAVoteTakesNoThiefsWordAlone(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []uint64{4359, 4624, 410005, 411571, 417328} {
-		if outcome := RunDisasters(seed, nil); outcome.Violation != "" {
-			t.Errorf("seed %d, %s", seed, outcome.Violation)
-		}
-	}
+	playSeeds(t, RunThiefOfTwoVoters, "two voters", "a thief's override")
 }
 
 func TestMissedOverrides(t *testing.T) {
@@ -167,6 +162,12 @@ var overrideBugs = []plantedBug{
 	{"an interrupted override costs the round", "machine.go", "WithOwnNote: ", "WithOwnNote: !$ && "},
 }
 
+// TestANodeWithoutAVoteTakesNoThiefsWordAlone must catch this.
+var thiefBugs = []plantedBug{
+	{"one of two voters is no reason to wait (bug 222)", "witnesses.go", "|| slices.ContainsFunc(voters, isUnsure)",
+		"|| !$ && slices.ContainsFunc(voters, isUnsure)"},
+}
+
 // TestTwins must catch these.
 var twinBugs = []plantedBug{
 	{"every cluster has one id (bug 192)", "clusters.go", "\tslices.Sort(runs)\n", "slices.Sort(runs)\nif $ { return 1 }\n"},
@@ -180,7 +181,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	t.Parallel()
 	source, dir := must.Get(filepath.Abs("../../../internal/node/voter/recovery")), t.TempDir()
 	files := map[string]string{"planted.go": "package recovery\nimport \"os\"\nvar planted = os.Getenv(\"PLANTED_BUG\")\n"}
-	bugs := slices.Concat(plantedBugs, outageBugs, disasterBugs, overrideBugs, twinBugs)
+	bugs := slices.Concat(plantedBugs, outageBugs, disasterBugs, overrideBugs, twinBugs, thiefBugs)
 	for _, bug := range bugs {
 		if files[bug.file] == "" {
 			files[bug.file] = string(must.Get(os.ReadFile(filepath.Join(source, bug.file))))
@@ -214,6 +215,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			test = "^TestMissedOverrides$"
 		} else if slices.Contains(twinBugs, bug) {
 			test = "^TestTwins$"
+		} else if slices.Contains(thiefBugs, bug) {
+			test = "^TestANodeWithoutAVoteTakesNoThiefsWordAlone$"
 		}
 		cmd := exec.Command(binary, "-test.run="+test, "-seeds=3000")
 		cmd.Env = append(os.Environ(), "PLANTED_BUG="+bug.name)

@@ -60,8 +60,6 @@ type world struct {
 	forgetful *node
 	// firstRound is the highest that an operator has given to a restore or an override.
 	firstRound uint64
-	// lacksFirstOrigin has the cluster founded as by an older program.
-	lacksFirstOrigin bool
 
 	// See twins.go.
 	twin, noRaft *node
