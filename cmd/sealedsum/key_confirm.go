@@ -26,7 +26,7 @@ func newKeyConfirmCommand() *cobra.Command {
 			"replaced an expelled bank's key, so 'sealedsum round resume' needs this file.\n\n" +
 			"The file is for one restore, whose id an operator reads in 'sealedsum status'. It also lists\n" +
 			"whom the authority has struck off, so use the newest copy of the authority's folder.",
-		Example: "  sealedsum key confirm --authority authority --first-round 5000 --restore 421950097 --out confirmed.json",
+		Example: "  sealedsum key confirm --authority authority --first-round 5000 --restore 421950097 --out ok.json",
 	}
 	dir := cmd.Flags().String("authority", "", "the authority `folder` that 'deal' wrote")
 	first := cmd.Flags().Uint64("first-round", 0, "the number that 'sealedsumd restore' or 'override' was given")

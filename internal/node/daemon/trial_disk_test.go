@@ -74,7 +74,7 @@ func TestADiskFromATrialDoesNotBringTheTrialsOrders(t *testing.T) {
 			must.Do(os.Rename(trialsDisk, stray.DataDir))
 			must.Do(c.Launch(stopped...))
 			if len(stopped) > 1 {
-				awaitReadiness(ctx, t, c.Nodes()[1], "founded twice, and this node's data folder is from one time and that of node-1")
+				awaitReadiness(ctx, t, c.Nodes()[1], "is from one time and that of node-1 from the other")
 			} else {
 				awaitReadiness(ctx, t, stray, "founded twice")
 				play(3) // The others go on, with the bank that the trial revoked.

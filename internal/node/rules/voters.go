@@ -44,7 +44,7 @@ func (s *State) checkKeepsMajority(o *policy.Order, voters []round.NodeName) err
 		return isOfNode && o.Time.Sub(earlier.Time).Abs() < voteMovesWithin
 	}
 	if slices.ContainsFunc(s.Nodes, isSpare) && slices.ContainsFunc(s.Notices, isRecent) {
-		return refusal.New(refusal.Unavailable, "the ledger needs the vote of %s until another node has one; try again", name)
+		return refusal.New(refusal.Unavailable, "the ledger needs the vote of %s until another has one; try again", name)
 	}
 	return nil
 }

@@ -49,9 +49,10 @@ func (c *Confirmation) CheckRestore(id round.RestoreID) error {
 	if c.Restore == id {
 		return nil
 	}
-	return refusal.New(refusal.BadRequest, "the authority has confirmed restore %d, and this cluster is from restore %d. "+
-		"Only one may go on with round %d: go on with the other, or switch it off and restore or override again with "+
-		"a first round far above all that it may have opened", c.Restore, id, c.FirstRound)
+	return refusal.New(refusal.BadRequest,
+		"the authority has confirmed restore %d, and this cluster is from restore %d. "+
+			"Only one may go on with round %d: go on with the other, or switch it off and restore or override again with "+
+			"a first round far above all that it may have opened", c.Restore, id, c.FirstRound)
 }
 
 // IsRetired reports whether an authority that has since been retired signed it. A chain keeps such a

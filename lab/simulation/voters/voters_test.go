@@ -170,7 +170,8 @@ var thiefBugs = []plantedBug{
 
 // TestTwins must catch these.
 var twinBugs = []plantedBug{
-	{"every cluster has one id (bug 192)", "clusters.go", "\tslices.Sort(runs)\n", "slices.Sort(runs)\nif $ { return 1 }\n"},
+	{"every cluster has one id (bug 192)", "clusters.go", "\tslices.Sort(runs)\n",
+		"slices.Sort(runs)\nif $ { return 1 }\n"},
 }
 
 // TestPlantedBugsAreCaught builds this package again on patched copies of the sources.
