@@ -93,7 +93,7 @@ func TestADiskFromATrialDoesNotBringTheTrialsOrders(t *testing.T) {
 	}
 }
 
-// awaitReadiness waits until a node gives a reason for not being ready.
+// awaitReadiness waits until a node gives a reason for not being ready, and no other advice.
 func awaitReadiness(ctx context.Context, t *testing.T, node devcluster.Node, reason string) {
 	t.Helper()
 	var said []byte
@@ -105,5 +105,8 @@ func awaitReadiness(ctx context.Context, t *testing.T, node devcluster.Node, rea
 			said, _ = io.ReadAll(resp.Body)
 			resp.Body.Close()
 		}
+	}
+	if strings.Contains(string(said), "override") {
+		t.Errorf("%s advises an override, which could start the trial's ledger: %s", node.Name, said)
 	}
 }

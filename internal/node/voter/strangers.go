@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/voter/etcdfiles"
 	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
@@ -21,7 +22,7 @@ const foundingHeader = "Sealedsum-Founding"
 // strangers has the nodes whose last call, or answer, showed another founding.
 type strangers struct {
 	own   func() uint64 // see Config.Founding
-	names sync.Map
+	names sync.Map      // has the time.Time of that call
 }
 
 func (s *strangers) founding() uint64 {
@@ -33,7 +34,7 @@ func (s *strangers) founding() uint64 {
 
 func (s *strangers) note(name string, isStranger bool) {
 	if isStranger {
-		s.names.Store(name, true)
+		s.names.Store(name, time.Now())
 	} else {
 		s.names.Delete(name)
 	}
@@ -54,18 +55,23 @@ func (s *strangers) refuse(w http.ResponseWriter, req *http.Request) bool {
 	return isStranger
 }
 
-// obstacle is empty if no stranger is known.
+// strangerLife outlasts the longest survey. A stranger that has been switched off is then only a silent node.
+const strangerLife = 20 * time.Second
+
+// obstacle is empty if no stranger has been heard lately.
 func (s *strangers) obstacle() string {
 	var names []string
-	for name := range s.names.Range {
-		names = append(names, name.(string))
+	for name, at := range s.names.Range {
+		if time.Since(at.(time.Time)) < strangerLife {
+			names = append(names, name.(string))
+		}
 	}
 	if names == nil {
 		return ""
 	}
 	slices.Sort(names)
 	return fmt.Sprintf("the cluster was founded twice, and this node's data folder is from one time and that of %s "+
-		"from the other: move away the data folders that are from the earlier one; ", strings.Join(names, ", "))
+		"from the other: move away the data folders that are from the earlier one", strings.Join(names, ", "))
 }
 
 // introducer names this node's founding in each call.
@@ -84,7 +90,7 @@ func (t introducer) RoundTrip(req *http.Request) (*http.Response, error) {
 	return resp, err
 }
 
-// HasMetStrangers reports whether another node's data folder was from another founding, when it was last heard.
+// HasMetStrangers reports whether another node's data folder has lately shown another founding.
 func (v *Voter) HasMetStrangers() bool { return v.strangers.obstacle() != "" }
 
 // Founding returns the number that the founders drew for this node's ledger. It is 0 until that ledger

@@ -247,7 +247,7 @@ func (v *Voter) explain(reason string) string {
 	if reason == "" && v.witnesses.areEnough() {
 		return ""
 	}
-	return v.strangers.obstacle() + cmp.Or(v.witnesses.obstacle(), reason)
+	return cmp.Or(v.strangers.obstacle(), v.witnesses.obstacle(), reason)
 }
 
 func (w *witnesses) believe(all bool, unheard []string) {
