@@ -29,11 +29,18 @@ func startWithLostOrder(t *testing.T, kv ledger.KV) node {
 }
 
 func startWithOrder(t *testing.T, kv ledger.KV, operator string, what policy.Instruction) node {
+	return startSince(t, kv, operator, what, nil)
+}
+
+func startSince(
+	t *testing.T, kv ledger.KV, operator string, what policy.Instruction, since *policy.SinceRestore,
+) node {
 	first := kits.Policy(genesis())
 	tip := policy.Tip{Position: first.Position(), Moment: round.Moment{Newest: 1}}
 	lost := must.Get(tip.Sign(kits.Operator(operator), time.Now(), what))
 	n := node{ledger.New(kv, first, "", slog.New(slog.DiscardHandler)), t, make(chan error, 1)}
 	n.Recall(must.Get(first.With(lost)))
+	n.SinceRestore.Store(since)
 	go func() { n.ended <- n.Run(t.Context()) }()
 	go n.KeepOrdersWhole(t.Context())
 	time.Sleep(time.Minute)
@@ -84,6 +91,20 @@ func TestKeptOrdersGiveWayOnlyToARestoreThatAnOperatorHasSigned(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Bug 135. A node that lies has filed the order to resume in the place of the kept one.
+func TestAnOrderThatWasGivenAfterARestoreDoesNotGiveWayToIt(t *testing.T) {
+	for restore, givesWay := range map[round.Number]bool{100: false, 50: true} {
+		withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
+			since := &policy.SinceRestore{FirstRound: restore, After: healthy.sync().Position()}
+			healthy.commit(skipTo100, order(policy.Instruction{Resume: true}))
+			kept, _ := startSince(t, store, "ops", suspend("bank-0"), since).State()
+			if isLost := kept.Members["bank-0"].Cap != 0; isLost != givesWay {
+				t.Errorf("promise 10: an order from after restore %d gives way to restore 100: %v", restore, isLost)
+			}
+		})
+	}
 }
 
 // switchboard is a KV whose store can be changed.

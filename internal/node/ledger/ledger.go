@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -65,6 +66,8 @@ type Ledger struct {
 
 	// Founding, unless it is 0, keeps the view from starting on a ledger whose head has another. Set it before Run.
 	Founding uint64
+	// SinceRestore, if set, keeps the orders that the node has taken since a restore from giving way to that restore.
+	SinceRestore atomic.Pointer[policy.SinceRestore]
 	// beforeOrders is set by Recall, to the policy that the view would otherwise have started from.
 	beforeOrders *policy.Policy
 	// orderChanged is raised when an order that the view has may no longer be in the ledger.

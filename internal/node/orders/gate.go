@@ -136,9 +136,16 @@ func (g *Gate) holdToSilentWitnesses(shown *shownNext, answered map[round.NodeNa
 
 // Differs reports whether a node says that it has another order than this one in some place. A disk from before a
 // restore or an override has that honestly, and gives way by itself. Its orders confirm another restore, or none.
+// But orders that a node has taken since the restore which this one's confirm do not give way.
 func (g *Gate) Differs(answer *api.Testimony) bool {
 	state, _ := g.View.State()
-	return answer != nil && answer.ResumedAt == state.ResumedAt && !state.Extends(answer.Chain)
+	if answer == nil || state.Extends(answer.Chain) {
+		return false
+	}
+	if answer.ResumedAt < state.ResumedAt && answer.SinceRestore != nil {
+		return answer.SinceRestore.Outranks(&state.Policy)
+	}
+	return answer.ResumedAt == state.ResumedAt
 }
 
 // KitNames names the KitNodes.

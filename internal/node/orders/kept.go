@@ -34,9 +34,10 @@ type Kept struct {
 	Damage  *durable.Damage
 	Log     *slog.Logger
 
-	isNew   atomic.Bool // is set while newDiskMarker is there
-	damaged sync.Map    // has the file at which a model's orders broke off
-	saved   sync.Map    // has each model's round.Position on the disk
+	isNew    atomic.Bool // is set while newDiskMarker is there
+	damaged  sync.Map    // has the file at which a model's orders broke off
+	recalled sync.Map    // has where each model's chain ended at the start
+	saved    sync.Map    // has each model's round.Position on the disk
 }
 
 // keptOrders is the folder of one model's orders. Its files are numbered from 0.
@@ -53,9 +54,17 @@ func (k *Kept) folder(model string) keptOrders {
 
 type ordersFile = durable.Note[[]*policy.SignedOrder]
 
+func (f keptOrders) shelf() durable.Shelf {
+	return durable.Shelf{Files: durable.Dir(f.dir), Label: f.label, Damage: f.damage}
+}
+
+// sinceRestore can be done without, since other nodes have taken the same orders.
+func (f keptOrders) sinceRestore() durable.Note[policy.SinceRestore] {
+	return durable.NewNote[policy.SinceRestore](f.shelf(), "since-restore", durable.Forget)
+}
+
 func (f keptOrders) file(number int) ordersFile {
-	shelf := durable.Shelf{Files: durable.Dir(f.dir), Label: f.label, Damage: f.damage}
-	return durable.NewNote[[]*policy.SignedOrder](shelf, fmt.Sprint(number), durable.Relearn)
+	return durable.NewNote[[]*policy.SignedOrder](f.shelf(), fmt.Sprint(number), durable.Relearn)
 }
 
 // apply returns p after as many of the orders as can be read.
@@ -99,23 +108,56 @@ func (k *Kept) Recall(l *ledger.Ledger, first policy.Policy) {
 		k.damaged.Store(first.Model, file)
 	}
 	l.Recall(kept)
+	since, _ := folder.sinceRestore().Read()
+	l.SinceRestore.Store(&since)
+	k.recalled.Store(first.Model, kept.Position())
 }
 
-// Keep saves the chain whenever it changes. The first time it writes all of it.
-func (k *Kept) Keep(ctx context.Context, l *ledger.Ledger) {
+// Keep saves the chain whenever it changes. The first time it writes all of it. It must come after Recall.
+// The function gives the first round of the last restore or override, by what no write to the ledger can change.
+func (k *Kept) Keep(ctx context.Context, l *ledger.Ledger, restoredAt func() (round.Number, error)) {
+	state, _ := l.Head()
+	folder := k.folder(state.Model)
+	recalled, _ := k.recalled.Load(state.Model)
+	// before is where the chain ended when the node last knew which restore was the last.
+	before, _ := recalled.(round.Position)
 	for saved := (round.Position{}); ctx.Err() == nil; {
 		state, changed := l.Head()
-		if state.HeadRevision != 0 && len(state.Orders) > 0 && state.Position() != saved {
-			if err := k.folder(state.Model).save(&state.Policy, saved); err != nil {
-				k.Log.Debug("could not save the orders", "error", err) // The store raises the alert about the disk.
-				clock.Sleep(ctx, timing.SlowRetry)
-				continue
+		var err error
+		if first, unknown := restoredAt(); unknown == nil {
+			if err = folder.noteRestore(l, policy.SinceRestore{FirstRound: first, After: before}); err == nil {
+				before = state.Position()
 			}
-			saved = state.Position()
-			k.saved.Store(state.Model, saved)
+		}
+		hasOrders := state.HeadRevision != 0 && len(state.Orders) > 0
+		if err == nil && hasOrders && state.Position() != saved {
+			if err = folder.save(&state.Policy, saved); err == nil {
+				saved = state.Position()
+				k.saved.Store(state.Model, saved)
+			}
+		}
+		if err != nil {
+			k.Log.Debug("could not save the orders", "error", err) // The store raises the alert about the disk.
+			clock.Sleep(ctx, timing.SlowRetry)
+			continue
 		}
 		clock.Await(ctx, changed, nil, timing.Idle)
 	}
+}
+
+// noteRestore does nothing unless the restore is news.
+func (f keptOrders) noteRestore(l *ledger.Ledger, since policy.SinceRestore) error {
+	if since.FirstRound <= l.SinceRestore.Load().FirstRound {
+		return nil
+	}
+	err := durable.MkdirAll(f.dir, 0o700)
+	if err == nil {
+		err = f.sinceRestore().Write(since)
+	}
+	if err == nil {
+		l.SinceRestore.Store(&since)
+	}
+	return err
 }
 
 // newDiskMarker names an empty folder in the data folder. It is there from a start with an empty

@@ -2,9 +2,12 @@ package orders
 
 import (
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/node/nodetest"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
@@ -40,4 +43,30 @@ func TestKeptOrdersAreReadBackAsTheyWereSaved(t *testing.T) {
 	// A restore has brought another chain, which is shorter.
 	save(extend(first, ordersPerFile, "b"))
 	save(extend(first, 2, "c"))
+}
+
+func TestANodeNotesWhereItsOrdersEndedWhenItLearnsOfARestore(t *testing.T) {
+	nodetest.WithCluster(t, 3, nil, func(x *nodetest.Cluster) {
+		dir, quiet := t.TempDir(), slog.New(slog.DiscardHandler)
+		var restoredAt atomic.Uint64
+		start := func() *ledger.Ledger {
+			first := nodetest.Kits.Policy(x.Genesis)
+			l, k := ledger.New(x.Store, first, "a", quiet), &Kept{DataDir: dir, Damage: durable.NewDamage(quiet), Log: quiet}
+			k.Recall(l, first)
+			go l.Run(x.Context())
+			go k.Keep(x.Context(), l, func() (round.Number, error) { return round.Number(restoredAt.Load()), nil })
+			nodetest.Pass(time.Second)
+			return l
+		}
+		running := start()
+		x.Order(policy.Instruction{Cap: &policy.CapChange{Bank: "bank-6"}})
+		want := policy.SinceRestore{FirstRound: 100, After: x.State().Position()}
+		restoredAt.Store(100)
+		x.Order(policy.Instruction{Cap: &policy.CapChange{Bank: "bank-7"}})
+		for _, l := range []*ledger.Ledger{running, start()} {
+			if got := *l.SinceRestore.Load(); got != want {
+				x.Errorf("it has noted %+v, want %+v", got, want)
+			}
+		}
+	})
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/rules/rulestest"
 	"github.com/sealedsum/sealedsum/internal/node/view"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -89,12 +88,10 @@ func TestANodeThatKeepsRunningHearsOfAnOrderThatItMissed(t *testing.T) {
 
 // Bug 135. The operator confirms a restore, and the liar keeps that back. It files it in the place of a later order.
 func TestANodeWaitsForAnOrderWhosePlaceAKeptBackResumptionHasTaken(t *testing.T) {
-	if knownbug.Stands(t, "bug 135", "a node names the key without the order") {
-		return
-	}
 	withCluster(t, 3, nil, func(x *cluster) {
-		x.start("b")
+		b := x.start("b")
 		x.skipTo(100)
+		b.learnOfRestore(100)
 		keptBack := must.Get(resumption()(x.State()))
 		x.Order(suspension("bank-7"))
 		x.hideOrders()
@@ -114,10 +111,11 @@ func TestAnOrderThatAnOverrideHasLostStopsNoOtherNodeAfterTheResumption(t *testi
 	for _, first := range []round.Number{2, 100} {
 		t.Run(fmt.Sprint("first round ", first), func(t *testing.T) {
 			withCluster(t, 3, nil, func(x *cluster) {
-				x.start("b")
+				b := x.start("b")
 				x.Order(suspension("bank-7"))
 				x.hideOrders()
 				x.skipTo(first)
+				b.learnOfRestore(first)
 				x.start("c")
 				a := x.start("a")
 				a.RunLoops(a.keepInTouch)
@@ -132,9 +130,6 @@ func TestAnOrderThatAnOverrideHasLostStopsNoOtherNodeAfterTheResumption(t *testi
 
 // Bug 135. The liar takes the restore out of the head while the order is given, so the operator is not told of it.
 func TestANodeWaitsForAnOrderThatWasGivenWhileTheRestoreWasHidden(t *testing.T) {
-	if knownbug.Stands(t, "bug 135", "a node names the key without the order") {
-		return
-	}
 	withCluster(t, 3, nil, func(x *cluster) {
 		showRestore := func(first round.Number) {
 			x.Commit(func(s *rules.State) (*rules.Change, error) {
@@ -143,8 +138,9 @@ func TestANodeWaitsForAnOrderThatWasGivenWhileTheRestoreWasHidden(t *testing.T) 
 				return &rules.Change{Head: &head}, nil
 			})
 		}
-		x.start("b")
+		b := x.start("b")
 		x.skipTo(2)
+		b.learnOfRestore(2)
 		keptBack := must.Get(resumption()(x.State()))
 		showRestore(0)
 		x.Order(suspension("bank-7"))
@@ -160,23 +156,34 @@ func TestANodeWaitsForAnOrderThatWasGivenWhileTheRestoreWasHidden(t *testing.T) 
 	})
 }
 
-// Bug 135. Nobody lies. b has an order from a restore that was never resumed.
-// The restore was made again with the same first round, which leaves the ledger as it is here.
-func TestAnOrderFromARestoreThatWasMadeAgainStopsNoOtherNode(t *testing.T) {
-	withCluster(t, 3, nil, func(x *cluster) {
-		x.start("b")
-		x.skipTo(100)
-		x.Order(suspension("bank-7"))
-		x.hideOrders()
-		x.start("c")
-		a := x.start("a")
-		a.RunLoops(a.keepInTouch)
-		state, _ := a.View.State()
-		x.file(must.Get(resumption()(state)).Orders)
-		a = x.start("a")
-		a.RunLoops(a.keepInTouch)
-		a.expectWait("")
-	})
+// Bug 135. Nobody lies. b has an order from a restore that was never resumed, and the restore was made again.
+// With the same first round, all that any node can see is as if the liar had replaced the order.
+func TestAnOrderFromARestoreThatWasMadeAgainStopsOtherNodesOnlyIfTheFirstRoundIsTheSame(t *testing.T) {
+	for again, why := range map[round.Number]string{101: "", 100: "b says that it has another order 1"} {
+		withCluster(t, 3, nil, func(x *cluster) {
+			b := x.start("b")
+			x.skipTo(100)
+			b.learnOfRestore(100)
+			x.Order(suspension("bank-7"))
+			x.hideOrders()
+			if again != 100 {
+				x.skipTo(again)
+			}
+			x.start("c")
+			state, _ := x.start("a").View.State()
+			x.file(must.Get(resumption()(state)).Orders)
+			a := x.start("a")
+			a.RunLoops(a.keepInTouch)
+			a.expectWait(why)
+			x.nodes.Delete(b.self)
+			a.expectWait("")
+		})
+	}
+}
+
+// learnOfRestore does what orders.Kept does when the node's disk or voter tells it of a restore.
+func (n *node) learnOfRestore(first round.Number) {
+	n.View.Ledger.SinceRestore.Store(&policy.SinceRestore{FirstRound: first, After: n.Orders.End()})
 }
 
 func resumption() ledger.Rule {

@@ -229,6 +229,7 @@ func (w *Service) Testify(from round.NodeName, q *api.Inquiry) (*api.Testimony, 
 	t.Word, t.IsInDoubt = word, w.isInDoubt()
 	t.NextOrder, t.ResumedAt = w.Orders.After(q.Orders), state.ResumedAt
 	t.Chain = state.PositionAt(min(q.Orders.Count, uint64(len(state.Orders))))
+	t.SinceRestore = w.View.Ledger.SinceRestore.Load()
 	_, t.IsOutOfTouch = w.View.OutOfTouch()
 	if q.WantsHandover {
 		t.Handover = w.handoverFor(from)

@@ -145,6 +145,8 @@ type Testimony struct {
 	// earlier. ResumedAt is the first round after the last restore that its orders confirm.
 	Chain     round.Position `json:"chain,omitzero"`
 	ResumedAt round.Number   `json:"resumed_at,omitempty"`
+	// SinceRestore says which of its orders no restore that it knows of can have given up.
+	SinceRestore *policy.SinceRestore `json:"since_restore,omitempty"`
 	// IsOutOfTouch says that the node cannot reach the ledger, so a restore may have given NextOrder up.
 	IsOutOfTouch bool `json:"is_out_of_touch,omitempty"`
 	// Handover answers that of an Inquiry.
