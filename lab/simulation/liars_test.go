@@ -242,6 +242,32 @@ func TestLiarsWithPlots(t *testing.T) {
 	}
 }
 
+// TestLiarsAmongFive runs the seeds in which a node forges the ledger while one honest node after another is down.
+func TestLiarsAmongFive(t *testing.T) {
+	t.Parallel()
+	seeds, counts := seedsOfLiars(liars.FirstFiveSeed+*first, *liarSeeds/4, ""), map[string]int{}
+	runLiars(t, liarsBinary(t), "", seeds, func(o liars.Outcome) bool {
+		if o.Violation != "" {
+			t.Errorf("seed %d: %s\nto see why: go test ./lab/simulation -v -run TestLiarsReplay -first %d -replay %016x",
+				o.Seed, o.Violation, o.Seed, o.Trace)
+		}
+		for kind, n := range o.Counts {
+			counts[kind] += n
+		}
+		return true
+	})
+	for _, kind := range []string{"is down", "checked: a receipt against its round"} {
+		if t.Logf("%10d  %s", counts[kind], kind); counts[kind] == 0 && *liarSeeds >= 40 {
+			t.Errorf("no run has %q", kind)
+		}
+	}
+	for _, kind := range slices.Sorted(maps.Keys(counts)) {
+		if strings.HasPrefix(kind, "excused") {
+			t.Logf("%10d  %s", counts[kind], kind)
+		}
+	}
+}
+
 // TestLiarsReplay prints the events of one run.
 func TestLiarsReplay(t *testing.T) {
 	if *trace == "" {

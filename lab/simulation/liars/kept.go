@@ -66,12 +66,26 @@ func (o *oracle) watchAbsence(node *party) {
 	}
 }
 
-// wasAnyAway reports whether an honest node was down while any of some rounds was receipted or vouched for.
-// The others cannot tell that from a node that is dead, and must go on: see journal/bugs/13.
-func (f *facts) wasAnyAway(rounds ...uint64) bool {
+// awayAt counts the honest nodes that could not be asked at some moment.
+func (f *facts) awayAt(t time.Time) (n int) {
+	for _, away := range f.absences {
+		if !away.from.After(t) && !away.to.Before(t) {
+			n++
+		}
+	}
+	return n
+}
+
+// wereTooManyAway reports whether more honest nodes were down at once than the fault model allows beside a liar, while
+// any of some rounds was receipted or vouched for. That is one of five nodes or more, and none of fewer.
+func (o *oracle) wereTooManyAway(rounds ...uint64) bool {
+	borne := 0
+	if o.w.Nodes >= 5 {
+		borne = 1
+	}
 	var all span
 	for _, n := range rounds {
-		s := f.spans[round.Number(n)]
+		s := o.spans[round.Number(n)]
 		if all.from.IsZero() || !s.from.IsZero() && s.from.Before(all.from) {
 			all.from = s.from
 		}
@@ -79,8 +93,9 @@ func (f *facts) wasAnyAway(rounds ...uint64) bool {
 			all.to = s.to
 		}
 	}
-	return slices.ContainsFunc(f.absences, func(away *span) bool {
-		return !away.from.After(all.to) && !away.to.Before(all.from)
+	return o.awayAt(all.from) > borne || slices.ContainsFunc(o.absences, func(away *span) bool {
+		beginsWithin := !away.from.Before(all.from) && !away.from.After(all.to)
+		return beginsWithin && o.awayAt(away.from) > borne
 	})
 }
 
@@ -204,8 +219,8 @@ func (o *oracle) checkNoneLeftOut() {
 			switch {
 			case slices.ContainsFunc(s.Banks, func(c client.Contribution) bool { return c.Bank == bank }):
 				o.w.count("checked: a receipt against its round")
-			case o.w.Liar == identity.Node && o.wasAnyAway(s.Round):
-				o.w.count("excused: a receipt is left out while an honest node is away")
+			case o.w.Liar == identity.Node && o.wereTooManyAway(s.Round):
+				o.w.count("excused: a receipt is left out while too many honest nodes are away")
 			default:
 				o.w.violate("a receipt is left out: %s was told that it is in %s", bank, s)
 			}

@@ -43,6 +43,8 @@ type Scenario struct {
 	Amnesia    float64
 	// Provokes is the chance that banks restart just when the ledger has been forged.
 	Provokes float64
+	// DownFor, unless it is 0, bounds the time for which one honest node after another is down.
+	DownFor time.Duration
 	// SlowResults bounds what the last node, if it is honest, takes to store a result. It is then the third to have one.
 	SlowResults time.Duration
 	// Abandons, times a round's receipts, is the chance that the operator gives it up when it looks at it.
@@ -58,6 +60,10 @@ type Scenario struct {
 	LieGap time.Duration
 	Plot
 }
+
+// FirstFiveSeed begins the seeds in which one of five nodes forges the ledger, while the others take turns at
+// being down. They end at FirstPlotSeed.
+const FirstFiveSeed = 300_000_000
 
 // FirstRunSeed begins the seeds in which updates are large enough for runs of pieces. Those take much longer.
 const FirstRunSeed = 500_000_000
@@ -113,6 +119,11 @@ func NewScenario(seed uint64) Scenario {
 	if d.chance(0.15) {
 		s.Nodes, s.Federation.GroupBanks = 6, 2
 	}
+	isOfFive := seed >= FirstFiveSeed && seed < FirstPlotSeed
+	if isOfFive {
+		s.Liar, s.Nodes, s.Federation.GroupBanks = node, 5, 0
+		s.DownFor, s.Lying = pick[time.Duration](d, 2, 6)*time.Second, 30*time.Second
+	}
 	if seed >= FirstRunSeed {
 		// Each node gets three pieces of an update, so a bank can send two of them as a run.
 		s.Liar, s.Nodes, s.Holders = pick(d, node, bank), 3, 0
@@ -128,6 +139,9 @@ func NewScenario(seed uint64) Scenario {
 		s.Audience = pick(d, clients, clients, servers, slices.Concat(clients, servers))
 	}
 	s.Ways = some(d, waysOf(s.Liar)...)
+	if isOfFive && !slices.Contains(s.Ways, forgeLedger) {
+		s.Ways = append(s.Ways, forgeLedger)
+	}
 	// What is forged in one group's stream reaches only some nodes, so forgers get several groups more often.
 	if slices.Contains(s.Ways, forgeLedger) && seed < FirstRunSeed && d.chance(0.25) {
 		s.Nodes, s.Federation.GroupBanks = 6, 2

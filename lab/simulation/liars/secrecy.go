@@ -68,12 +68,12 @@ func (o *oracle) checkForks() {
 			case !s.contradicts(other):
 			case s.Round != other.Round && o.givenUp[round.Number(first)]:
 				o.w.count("excused: a fork, since a round was given up after its vouchers")
-			case o.wasAnyAway(s.Round, other.Round):
-				o.w.count("excused: a fork while an honest node is away")
+			case o.wereTooManyAway(s.Round, other.Round):
+				o.w.count("excused: a fork while too many honest nodes are away")
 			case s.Round != other.Round && slices.ContainsFunc(o.sums, isRival):
 				// They only go on from a fork in that round, which is judged by itself.
 			default:
-				o.w.violate("two histories: with all honest nodes up, banks have accepted %s and %s", other, s)
+				o.w.violate("two histories: with enough honest nodes up, banks have accepted %s and %s", other, s)
 			}
 		}
 	}

@@ -53,7 +53,7 @@ func (w *world) runNode(p *process, s *store, files map[string][]byte) error {
 	health := func() *api.Health { return n.Status.Health() }
 	peers := httpapi.NewConnections(k.Credentials).Peers("", health, gate)
 	n.Node = aggregator.NewMachine(aggregator.MachineConfig{
-		Self: config.Record(), AckKey: ackKey, Ledger: view, Peers: peers, Log: log,
+		Self: config.Record(), AckKey: ackKey, Ledger: view, Peers: peers, KitNodes: s.genesis.Nodes, Log: log,
 	}).NewNode(aggregator.Config{
 		Signer:     k.Credentials,
 		Ledger:     view,

@@ -95,6 +95,8 @@ type party struct {
 	// trained has a bank's last update from each base.
 	trained map[string]*update
 	latest  *process
+	// downUntil keeps a node from being started again sooner.
+	downUntil time.Time
 	// claimed has the rounds for which a bank has sent shares.
 	claimed []round.Number
 
@@ -142,6 +144,9 @@ func (w *world) direct() {
 	go w.restartAtRandom()
 	w.sleep(w.Peace)
 	w.liar.begin()
+	if w.DownFor > 0 {
+		go w.takeTurnsAtBeingDown()
+	}
 	w.sleep(w.Lying)
 	w.oracle.awaitProgress()
 	w.liar.end()
@@ -175,7 +180,7 @@ func (w *world) supervise(p *party) {
 		p.latest = w.start(p, programs[p.role])
 		<-p.latest.ctx.Done()
 		noteAbsence()
-		w.sleep(pause/2 + w.upTo(pause))
+		w.sleep(max(pause/2+w.upTo(pause), time.Until(p.downUntil)))
 	}
 }
 
@@ -201,6 +206,17 @@ func (w *world) restartAtRandom() {
 		w.restartBanks()
 		if w.chance(0.1) {
 			pick(w.dice, w.parties...).latest.kill()
+		}
+	}
+}
+
+// takeTurnsAtBeingDown stops an honest node whenever all are up, for as long as the lies last.
+func (w *world) takeTurnsAtBeingDown() {
+	for until := time.Now().Add(w.Lying); time.Now().Before(until) && w.sleep(w.upTo(time.Second)); {
+		if p := pick(w.dice, w.having(identity.Node)...); !p.lies && w.oracle.awayAt(time.Now()) == 0 {
+			w.note("is down", p.name, "")
+			p.downUntil = time.Now().Add(w.upTo(w.DownFor))
+			p.latest.kill()
 		}
 	}
 }
