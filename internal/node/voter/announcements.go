@@ -81,6 +81,7 @@ func (v *Voter) recallAnnouncements() error {
 	err := v.folder.ReadNote(announcedNote, &v.announcements)
 	if errors.Is(err, etcdfiles.ErrDamaged) {
 		v.log.Warn("this node may have missed an override, and its note of that is damaged", "error", err)
+		v.keepDamaged(announcedNote)
 		v.damaged, err = true, nil
 	}
 	return err

@@ -274,11 +274,16 @@ func (v *Voter) recallWitnesses() error {
 	w.heard, w.told = map[string]*x509.Certificate{}, map[string]recovery.Witness{}
 	w.reliedOn, w.refused, w.parted = map[string]hearing{}, map[string]string{}, map[string]bool{}
 	var wasMisled bool
-	if err := v.readNote(misledNote, &wasMisled); err != nil || !wasMisled {
+	err := v.folder.ReadNote(misledNote, &wasMisled)
+	if errors.Is(err, etcdfiles.ErrDamaged) { // It is written only if the node was misled.
+		v.keepDamaged(misledNote)
+		wasMisled, err = true, nil
+	}
+	if err != nil || !wasMisled {
 		return cmp.Or(err, v.readNote(reliedOnNote, &w.reliedOn))
 	}
 	v.log.Warn("setting aside what a revoked node may have put in this node's ledger folder")
-	err := v.folder.KeepAsContradicted()
+	err = v.folder.KeepAsContradicted()
 	if err == nil {
 		err = v.folder.RemoveLog()
 	}

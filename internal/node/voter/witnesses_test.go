@@ -21,6 +21,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/voter/etcdconn"
 	"github.com/sealedsum/sealedsum/internal/node/voter/etcdfiles"
 	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 )
 
@@ -356,6 +357,25 @@ func TestANodeThatBelievesNobodyYetNotesTheOverrideOfOneThatItDoesNotKnow(t *tes
 		err := v.takeAnnouncement(req, &report)
 		if noted := g.restart(v).announcements[name] == 7; noted != want || (err == nil) != want {
 			t.Errorf("the override of %s is noted: %v, and the answer is %v", name, noted, err)
+		}
+	}
+}
+
+// The note that a node was misled is there only if it was, so damage to it must not let the node keep its log.
+func TestADamagedNoteIsKeptAndReported(t *testing.T) {
+	t.Parallel()
+	g := newGreeters(t, "abc")
+	for _, note := range []string{misledNote, reliedOnNote, peersNote, announcedNote} {
+		v := g.start("a", "abc")
+		dir := durable.Dir(v.folder)
+		must(t, dir.Put(note, []byte("rot")))
+		v.cfg.Damage = durable.NewDamage(v.log)
+		if keepsLog := hasLog(g.restart(v)); keepsLog != (note != misledNote) {
+			t.Errorf("with the note %s damaged, it keeps its log: %v", note, keepsLog)
+		}
+		kept, _ := dir.Get(note+durable.DamagedSuffix, nil)
+		if _, reported := v.cfg.Damage.Report(); string(kept) != "rot" || !slices.Contains(reported, "ledger/"+note) {
+			t.Errorf("of the note %s it has kept %q, and it reports %v", note, kept, reported)
 		}
 	}
 }

@@ -94,14 +94,15 @@ func (n Note[T]) Write(value T) error {
 		return fmt.Errorf("%s: %w", n.label(), ErrInDoubt)
 	}
 	if found.needsCopy {
-		if err := n.keepDamaged(); err != nil {
+		if err := n.KeepDamaged(); err != nil {
 			return err
 		}
 	}
 	return n.shelf.Put(n.name, data)
 }
 
-func (n Note[T]) keepDamaged() error {
+// KeepDamaged makes the copy now, for a note that is not written through Write.
+func (n Note[T]) KeepDamaged() error {
 	if damaged, err := n.shelf.Get(n.name, nil); err == nil { // What cannot be read cannot be kept.
 		if err := n.shelf.Put(n.name+DamagedSuffix, damaged); err != nil {
 			return err
