@@ -1,6 +1,9 @@
 # Bug 135: An order that is deleted from the ledger can go unnoticed
 
-Status: partly mended.
+Status: mended for five nodes or more, apart from [one case after an override](#an-order-to-resume-that-was-kept-back); a limit of the fault model for fewer.
+
+With five nodes or more an order takes [three witnesses](../three-witnesses.md), which tell all the other nodes of it.
+"What is left" is from before that, and from before the fix that follows it.
 
 ## How it showed
 
@@ -126,6 +129,21 @@ It was run in the same way, three times. The known bug's test passed, and so did
   `TestAnOrderFromARestoreThatWasMadeAgainStopsNoOtherNode` failed with the fix, and passes without it.
 
 An order would have to name the restore on the operator's own word, and by something that no second restore shares. Every operator would then have to be told of each restore by another way than the cluster. That was not built.
+
+## An order to resume that was kept back
+
+A fifth fix was kept, at every size of cluster. It is the fourth, but on the node's own word. A node knows of a restore from its disk and its voter's terms, which no write to the ledger changes.
+It notes where its chain ended when it learnt of that (`orders/MODEL/since-restore`). The orders after that place do not give way to that restore's `round resume`, and other nodes compare chains with it.
+Both known bugs' tests pass with it, and fail without it. So does `TestAnOrderThatWasGivenAfterARestoreDoesNotGiveWayToIt`. They run in one process; we did not play this liar against real ones.
+
+It has the fourth fix's second fault. If a restore is made again with the same first round, a disk from the first try that has other orders keeps the nodes waiting, until it is stopped. The runbook already named that cause and its remedy.
+No node can tell it from the attack: the two tests write the same ledger. So we chose the wait, and `TestAnOrderFromARestoreThatWasMadeAgainStopsNoOtherNode` was replaced by one that wants no wait only with a higher first round.
+The restore's random id would tell the honest case apart, but it is in the head, and the operator reads it from one node. A liar could have another id confirmed, and so pass for the honest case.
+
+**What is left.** `round resume` signs at whatever end of the chain a node names. After an override, a liar can name an earlier end, and so displace orders from before the override, with those after them.
+The authority's confirmation still demands its newest key and all whom it has struck off. After a restore the founders start with no orders, so none of theirs gives way.
+
+A node whose chain differs is still let go while it is silent, since to stop it is how an operator chooses. A liar that keeps stopping both honest witnesses may find a moment in which another node signs.
 
 ## The attack
 
