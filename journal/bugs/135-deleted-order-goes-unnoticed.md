@@ -1,6 +1,6 @@
 # Bug 135: An order that is deleted from the ledger can go unnoticed
 
-Status: mended for five nodes or more, apart from [one case after an override](#an-order-to-resume-that-was-kept-back); a limit of the fault model for fewer.
+Status: mended for five nodes or more, apart from [two narrow cases](#an-order-to-resume-that-was-kept-back); a limit of the fault model for fewer.
 
 With five nodes or more an order takes [three witnesses](../three-witnesses.md), which tell all the other nodes of it.
 "What is left" is from before that, and from before the fix that follows it.
@@ -140,8 +140,9 @@ It has the fourth fix's second fault. If a restore is made again with the same f
 No node can tell it from the attack: the two tests write the same ledger. So we chose the wait, and `TestAnOrderFromARestoreThatWasMadeAgainStopsNoOtherNode` was replaced by one that wants no wait only with a higher first round.
 The restore's random id would tell the honest case apart, but it is in the head, and the operator reads it from one node. A liar could have another id confirmed, and so pass for the honest case.
 
-**What is left.** `round resume` signs at whatever end of the chain a node names. After an override, a liar can name an earlier end, and so displace orders from before the override, with those after them.
-The authority's confirmation still demands its newest key and all whom it has struck off. After a restore the founders start with no orders, so none of theirs gives way.
+`round resume` signs at whatever end of the chain a node names, so a liar could also displace orders from before an override. A node that finds all its orders in the overridden ledger therefore lets none of them give way.
+
+**What is left.** A liar that keeps some order out of the ledger for the whole time from an override to its `round resume` makes it look lost, and can still displace it. The authority's confirmation demands its newest key and all whom it has struck off.
 
 A node whose chain differs is still let go while it is silent, since to stop it is how an operator chooses. A liar that keeps stopping both honest witnesses may find a moment in which another node signs.
 

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
@@ -125,7 +126,10 @@ func (k *Kept) Keep(ctx context.Context, l *ledger.Ledger, restoredAt func() (ro
 		state, changed := l.Head()
 		var err error
 		if first, unknown := restoredAt(); unknown == nil {
-			if err = folder.noteRestore(l, policy.SinceRestore{FirstRound: first, After: before}); err == nil {
+			if first > l.SinceRestore.Load().FirstRound {
+				err = folder.noteRestore(l, policy.SinceRestore{FirstRound: first, After: before})
+			}
+			if err == nil {
 				before = state.Position()
 			}
 		}
@@ -136,6 +140,9 @@ func (k *Kept) Keep(ctx context.Context, l *ledger.Ledger, restoredAt func() (ro
 				k.saved.Store(state.Model, saved)
 			}
 		}
+		if err == nil && hasKeptAll(ctx, l, state) {
+			err = folder.noteRestore(l, policy.SinceRestore{FirstRound: state.RestoredAt, After: state.PositionAt(0)})
+		}
 		if err != nil {
 			k.Log.Debug("could not save the orders", "error", err) // The store raises the alert about the disk.
 			clock.Sleep(ctx, timing.SlowRetry)
@@ -145,11 +152,15 @@ func (k *Kept) Keep(ctx context.Context, l *ledger.Ledger, restoredAt func() (ro
 	}
 }
 
-// noteRestore does nothing unless the restore is news.
+// hasKeptAll reports whether it is news that the restore which awaits its operator has lost none of the node's orders.
+// A node that lies could otherwise have the order to resume signed for an earlier place, and displace them.
+func hasKeptAll(ctx context.Context, l *ledger.Ledger, state *rules.State) bool {
+	since := l.SinceRestore.Load()
+	isAwaited := since.FirstRound == state.RestoredAt && state.RestoredAt > state.ResumedAt
+	return isAwaited && since.After.Count > 0 && l.HasFiled(ctx, &state.Policy)
+}
+
 func (f keptOrders) noteRestore(l *ledger.Ledger, since policy.SinceRestore) error {
-	if since.FirstRound <= l.SinceRestore.Load().FirstRound {
-		return nil
-	}
 	err := durable.MkdirAll(f.dir, 0o700)
 	if err == nil {
 		err = f.sinceRestore().Write(since)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/nodetest"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
@@ -67,6 +68,21 @@ func TestANodeNotesWhereItsOrdersEndedWhenItLearnsOfARestore(t *testing.T) {
 			if got := *l.SinceRestore.Load(); got != want {
 				x.Errorf("it has noted %+v, want %+v", got, want)
 			}
+		}
+
+		// The ledger shows the override, at first without the orders.
+		orders := x.State().Orders
+		must.Get(x.Store.Txn(x.Context(), nil, []ledger.Op{{Key: "sealedsum/v1/state/order/"}}))
+		nodetest.Pass(time.Second)
+		x.Commit(func(s *rules.State) (*rules.Change, error) { return s.SkipTo(100) })
+		if got := *running.SinceRestore.Load(); got != want {
+			x.Errorf("with orders that the override may have lost, it has noted %+v", got)
+		}
+		x.Commit(func(s *rules.State) (*rules.Change, error) {
+			return &rules.Change{Head: &s.Head, Orders: orders, FirstOrder: 1}, nil
+		})
+		if got := *start().SinceRestore.Load(); got.FirstRound != 100 || got.After.Count != 0 {
+			x.Errorf("with orders that the override has kept, it has noted %+v", got)
 		}
 	})
 }

@@ -7,7 +7,7 @@ import "github.com/sealedsum/sealedsum/internal/shared/round"
 type SinceRestore struct {
 	// FirstRound names the restore, or is 0.
 	FirstRound round.Number `json:"first_round"`
-	// After is where its chain ended before.
+	// After is where its chain ended before, or its start if the restored ledger was found to have all of that too.
 	After round.Position `json:"after"`
 }
 
