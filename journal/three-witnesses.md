@@ -1,0 +1,88 @@
+# Three witnesses
+
+## The problem
+
+Bugs [13](bugs/13-invented-or-deleted-receipt.md), [14](bugs/14-receipt-after-the-close.md) and [135](bugs/135-deleted-order-goes-unnoticed.md) had one cause.
+Two nodes confirmed a receipt or an order, so only one of them had to be honest. If that one was out of reach when another signed, the liar won.
+On three nodes no code can help that. We had let it stand for every size, and a review of the ledger pointed out that five nodes need not.
+
+The aim: with five nodes or more, one liar and one node down cost no receipt, give no false one, and hide no order. A lost site, two of five or four of twelve, must still stop nothing.
+
+## The argument
+
+L is the liar. It can show each node any ledger, say anything in any answer, and stop honest nodes through their ledger. At any moment one honest node may be out of reach:
+dead, late, or cut off, perhaps together with L. It need not be the same one all the time.
+
+**Who must witness.** Any three nodes. Two of them are honest, and have the receipt on their disks. They need not be replicas, nor in the bank's group: a node that does not follow
+the group reads that one receipt from the ledger, and notes it like any other.
+
+**Whom a signer may pass over.** It asks all the others, and passes over those that are silent for 2 s, as before. But it must hear at least two.
+
+- If the signer S is not the one that is cut off, it hears every honest node but one. So it hears a witness, or is one.
+- If S is the one that is cut off, it hears only L, and does not sign.
+
+So no honest node signs for a list that lacks the receipt, and a round needs one honest signature (bug 13).
+
+**A late receipt.** Before S signed, it told every honest node but one, D. Those confirm nothing that is not in its list. L and D are two, and the bank needs three (bug 14).
+That must outlast S's death and a restart of the others, which L can cause. So a node now writes down any word that goes beyond its own commitment (`store/heard`).
+It does so a second later, or at once if its ledger stops it. In an honest cluster its own view shows the same close by then, and nothing is written.
+
+**A second close.** S signs, and dies. D is back, and L shows it another close. D asks the others, which were never shown a close, and so had nothing of their own to say.
+They now pass on what they have heard: "S has told me of another". Two signers that ask at the same time reach some common honest node, which objects to the later one.
+
+**How the bank knows that it needs three.** Every receipt has its node's word on that. Two signatures are enough only if both nodes say so, and one of any two is honest.
+
+**What the liar can say about who is down.** Nothing that counts. A node counts those in its kit and those that have ever spoken to it, less those that a signed order has revoked or removed.
+It ignores the ledger's list and its marks. It greets the kit's nodes at the kit's addresses until it has met them, so L cannot hide one from the start.
+
+**Orders.** Three nodes carry an order out before the operator is told that it holds. A node that starts or signs then hears an honest one that has it.
+A node that keeps running asked only once a minute, so each of the three now also tells all the others before it answers. Those name no key until their ledger has the order.
+That leaves L and D without it, so a bank takes a key from three nodes too.
+
+**Groups.** With several groups, a final sum's signer asks about its own group, and a voucher about all. Both go through the same question, so the same holds.
+
+**Zones** play no part. Five nodes in three sites are 2, 2 and 1, so a lost site can leave only two zones, and three witnesses in different zones would stop the receipts.
+
+**Four nodes** are like three: two witnesses. Five with one revoked are four.
+
+**After a restore or an override** the old nodes may be gone with no order that names them. A node that has been silent ever since does not count, and with fewer than four left two witnesses are enough again.
+The node knows of the restore from the signed `round resume`, or before that from its own disk and voter, and not from the head.
+
+## What it does not cover
+
+- A liar and two honest nodes out of reach, such as a whole site. The signer sees just what it would see if a site were lost and nobody lied, and must then sign (`limit-a-liar-and-two-down.txt`).
+- A liar and one node down among three or four (`limit-three-nodes.txt`).
+- A node with a new or empty disk has heard nothing, and so counts as the one that is out of reach until the next close.
+- A node that is cut off with the liar from the very moment of a restore takes the others for gone.
+
+## Options
+
+| option | why not |
+| --- | --- |
+| Pass over no silent node | It mends three nodes too, and one dead node stops the rounds |
+| Three witnesses in different zones | It would also bear a liar and a lost site among twelve. But see above for five, and the zones in the ledger are L's word |
+| Three witnesses, but two if a node finds that it can reach no two others | It keeps two survivors of five going. But a node that is cut off with the liar finds just the same |
+| The second witness asks the third | The bank's code would stay as it was. It adds a round trip |
+| Three witnesses of four nodes | Probably sound by the same argument, and not tried. Four nodes would then need three for a receipt, and the fault model promises nothing for them |
+
+## What it costs
+
+- A cluster of five or more needs three nodes that can write, and that a bank can reach. With five voters it needed three already. With three voters or an existing etcd, two used to do.
+- One more call and one more signature for each receipt, at the same time as the other. The first node's word comes with the commit.
+- `confirm` is a call of its own. It used to be a `begin` whose refusal was taken for success, and which always read the ledger afresh. Now a node whose view has the receipt reads nothing.
+- A close makes the same calls as before, and waits as long for a silent node: 2 s, or 0.5 s once the transport suspects it.
+- An order makes three nodes call all the others, and waits for a silent one in the same way at each.
+- A liar can now hold up a round through an honest node, which repeats its word. The status names both, and it ends with the liar's revocation.
+
+We have measured none of this in time. The tests count signatures and outcomes.
+
+## Wrong guesses
+
+- That three witnesses were the whole fix. They leave the signer that is cut off with the liar, the second close, and the word that a restart forgets. Each has its own test in `witness/five_test.go`.
+- That a restart could be ignored, as a second node down. The liar can cause one.
+- The first test on real processes restarted the last witness after the deletion. That node saw that the ledger was behind its own disk, and stopped the rounds, so the test waited in vain for an objection.
+
+## The tests
+
+The scripts in `internal/node/witness/decide/testdata` play the rules alone. `witness/five_test.go` has five nodes' services, and `client/five_nodes_test.go` the whole product in memory, with a
+node that lies in its answers and withholds the ledger. `lab/liar/five_nodes_test.go` has real processes.
