@@ -110,7 +110,7 @@ func TestANodeThatRestartsWithoutItsLedgerTestifiesForAnAddedModel(t *testing.T)
 	awaitTestimony := func(ctx context.Context, model string) (*api.Testimony, error) {
 		for ; ; time.Sleep(20 * time.Millisecond) {
 			probe, cancel := context.WithTimeout(ctx, timing.ProbeTimeout) // A node that takes longer is passed over.
-			answer, err := asker.Peers(model, nil, nil).Testimony(probe, at, &api.Inquiry{About: api.Lists{Round: 1}})
+			answer, err := asker.Peers(model, nil).Testimony(probe, at, &api.Inquiry{About: api.Lists{Round: 1}})
 			cancel()
 			if err == nil || ctx.Err() != nil {
 				return answer, err

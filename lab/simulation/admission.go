@@ -20,7 +20,7 @@ import (
 // This file puts the real package admission in front of each node, as package httpapi
 // does. Its methods of process are called without the world's lock.
 
-// newAdmission gives some nodes room for only a piece or two, so that queues form and the gate shuts.
+// newAdmission gives some nodes room for only a piece or two, so that queues form and the door shuts.
 func (w *world) newAdmission(m *machine, log *slog.Logger) *admission.Controller {
 	return admission.New(admission.Config{
 		Self: m.record.Name, Supplies: admission.NewSupplies(pick(newDice(w.Seed, 1), 3000, 12_000, 1<<30, 1<<30)),
@@ -50,27 +50,38 @@ func serving(ctx context.Context) *process { return ctx.Value(processKey{}).(*pr
 
 func (p *process) loadOf(number round.Number) admission.Round {
 	state, _ := p.node.View.State()
-	r := state.Rounds[number]
-	if r == nil {
-		return admission.Round{}
-	}
-	return admission.Round{Number: number, Deadline: r.Deadline, UpdateBytes: r.Params.WholeUpdateBytes()}
+	return admission.RoundIn(state, number, p.admission.Self)
 }
 
 func (p *process) begin(
 	ctx context.Context, number round.Number, bank round.Bank, b api.Begin,
-) (*api.RoundInfo, error) {
-	info, err := p.node.Ingest.Begin(ctx, number, bank, b)
+) (info *api.RoundInfo, err error) {
+	begin := func() (err error) {
+		info, err = p.node.Ingest.Begin(ctx, number, bank, b)
+		return err
+	}
+	if b.Weight == 0 {
+		err = begin()
+		return info, err
+	}
+	ticket, err := p.admission.Admit(ctx, admission.Visit{
+		Bank: bank, Token: b.Ticket, Work: begin,
+		Round: func() admission.Round {
+			state, _ := p.node.View.State()
+			return admission.UploadIn(state, number, p.admission.Self, bank)
+		},
+		Pulse: func(pulse api.Pulse) error {
+			if b.Heard != nil {
+				b.Heard(pulse)
+			}
+			return nil
+		},
+	})
 	if err != nil {
 		return nil, err
 	}
-	load := p.loadOf(number)
-	ticket, err := p.admission.Admit(ctx, bank, load, b.Ticket, func() bool { return p.node.Ingest.HasTimeForAll(number) })
-	info.Ticket, info.Wait = ticket.Token, !ticket.Admitted
-	if load.Number != 0 {
-		info.UpdateBytes, info.ProbeBytes = load.UpdateBytes, load.ProbeBytes()
-	}
-	return info, err
+	info.Ticket, info.UpdateBytes = ticket.Token, p.loadOf(number).UpdateBytes
+	return info, nil
 }
 
 // probe finds that the bank's padding took as long as it is told.
@@ -97,6 +108,13 @@ func (p *process) withRun(
 	lease, err := p.admission.Acquire(ctx, r)
 	if err != nil {
 		return err
+	}
+	if r.Use == admission.BankPiece {
+		if err := lease.Work(ctx); err != nil {
+			lease.Done(err)
+			lease.Release()
+			return err
+		}
 	}
 	leased := ingest.Run{Round: run.Round, QueuePlace: lease.Place}
 	var letGo []func()
@@ -161,8 +179,11 @@ func (p *process) keepCopy(ctx context.Context, run ingest.Run) (answer api.Acks
 	r := admission.Request{Caller: admission.Caller{Kind: admission.Node}, Use: admission.PeerPiece, Place: run.QueuePlace}
 	err = p.withRun(ctx, r, run, func(run ingest.Run, release func()) error {
 		defer release()
+		header, _ := record.ParseHeader(run.Pieces[0].Data) // KeepCopy refuses a bad one.
+		stored := p.admission.NoteCopy(header.Bank)
 		ack, err := p.node.Ingest.KeepCopy(ctx, run)
-		answer = api.Acks{Acks: []record.Ack{ack}, Behind: p.admission.IsBehind()}
+		stored(err == nil)
+		answer = api.Acks{Acks: []record.Ack{ack}}
 		return err
 	})
 	return answer, err

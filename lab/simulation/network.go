@@ -123,9 +123,6 @@ func (p peers) KeepCopy(ctx context.Context, to round.Node, run ingest.Run) (rec
 	if err != nil {
 		return record.Ack{}, err
 	}
-	if answer.Behind {
-		p.admission.NoteBehind(to.Name)
-	}
 	return answer.Acks[0], nil
 }
 

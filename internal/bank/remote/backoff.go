@@ -12,7 +12,11 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
-// backoff spaces out the attempts at one thing, and decides when to give up.
+// The pause between attempts doubles up to a second. After that it is a part of the time that they have been failing
+// for, so that a long outage costs a bank only that part more, and thousands of banks do not keep a node from starting.
+const pausesInOutage, longestPause = 8, 8 * time.Second
+
+// backoff spaces out the attempts at one thing, and decides when to give up. It is a bank's only rule for retries.
 type backoff struct {
 	env      Environment
 	patience time.Duration // 0 is unlimited
@@ -57,7 +61,11 @@ func (b *backoff) wait(ctx context.Context, failure error) error {
 	if ctx.Err() == nil || b.cause == nil {
 		b.cause = failure
 	}
-	b.pause = min(max(2*b.pause, timing.QuickRetry), timing.SlowRetry)
+	longest := min(max(b.env.Now().Sub(b.since)/pausesInOutage, timing.SlowRetry), longestPause)
+	if refusal.Is(b.refused, refusal.Overloaded) {
+		longest = timing.SlowRetry // A node has made the bank wait already, or says how long it should.
+	}
+	b.pause = min(max(2*b.pause, timing.QuickRetry), longest)
 	pause := b.pause/2 + time.Duration(b.env.IntN(int(b.pause/2)))
 	if refusal.Is(failure, refusal.Overloaded) {
 		pause += refusal.From(failure).RetryAfter()

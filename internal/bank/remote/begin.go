@@ -3,104 +3,174 @@ package remote
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+	"github.com/sealedsum/sealedsum/internal/shared/transport"
 )
 
-// awaitAdmission is Begin for a bank that will wait until the cluster has room.
-// On a cluster that has room it takes one round trip. It also returns the size of a
-// probe, or 0 if the bank's link has been measured meanwhile, and whether the bank had to wait.
-func (c *Cluster) awaitAdmission(
-	ctx context.Context, n round.Number, b api.Begin,
-) (info *api.RoundInfo, probeBytes int, waited bool, err error) {
-	firstCall := impatientOnce(ctx, c, answerWithin, func(ctx context.Context, node Node) (*api.RoundInfo, error) {
+// A busy node makes a bank wait before it does any work for it. The bank waits in its first call of the
+// round, which is for the key, or else in begin. It uses one connection, and the node's pulses show that it lives.
+
+// queueGrace is how late a pulse may be. It is long, because to move costs a busy cluster a handshake.
+const queueGrace = 2 * time.Second
+
+// ticket is what a bank has got from the queue for one round.
+type ticket struct {
+	round round.Number
+	token string
+	// isIn says that the bank has been let in, and hasWaited that the cluster was busy.
+	isIn, hasWaited bool
+}
+
+// tickets keeps the ticket of the round that was last asked about.
+type tickets struct {
+	mu   sync.Mutex
+	last ticket
+}
+
+// update changes the ticket for round n, and returns it.
+func (t *tickets) update(n round.Number, change func(*ticket)) ticket {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.last.round != n {
+		t.last = ticket{round: n}
+	}
+	change(&t.last)
+	return t.last
+}
+
+func (t *tickets) of(n round.Number) ticket { return t.update(n, func(*ticket) {}) }
+
+// letIn keeps a token with which the bank has been let in, if there is one.
+func (t *tickets) letIn(n round.Number, token string) {
+	if token != "" {
+		t.update(n, func(t *ticket) { t.token, t.isIn = token, true })
+	}
+}
+
+// queueCall is a call that a node holds until it has room for the bank.
+type queueCall func(ctx context.Context, token string, heard func(api.Pulse)) error
+
+// waitAt repeats a call at one node for as long as that says that the bank is in its queue. The node has firstWord
+// to be heard from. It may be lying, so after twice that the bank moves on, and its ticket keeps its place.
+func (c *Cluster) waitAt(
+	ctx context.Context, node Node, n round.Number, firstWord time.Duration, call queueCall,
+) error {
+	stayFor := min(2*firstWord, timing.Stall)
+	var mu sync.Mutex
+	began := c.env.Now()
+	due := began.Add(firstWord)
+	expectWithin := func(d time.Duration) {
+		mu.Lock()
+		defer mu.Unlock()
+		due = c.env.Now().Add(d)
+	}
+	timeLeft := func() time.Duration {
+		mu.Lock()
+		defer mu.Unlock()
+		return min(due.Add(callRoundTrips*node.RoundTrip()).Sub(c.env.Now()), queueGrace)
+	}
+	heard := func(p api.Pulse) {
+		// An honest node has answered by then, so pulses cannot hold a bank for ever.
+		if c.env.Now().Sub(began) < stayFor+api.MaxWait+firstWord {
+			expectWithin(p.Next + queueGrace)
+		}
+		if p.Position > 0 {
+			c.noteWaiting(n, p)
+		}
+	}
+	for {
+		asked := c.env.Now()
+		err := c.unlessLate(ctx, timeLeft, func(ctx context.Context) error {
+			return call(transport.As(ctx, transport.Newcomer), c.tickets.of(n).token, heard)
+		})
+		if !refusal.Is(err, refusal.Overloaded) {
+			return err
+		}
+		refused := refusal.From(err)
+		c.tickets.update(n, func(t *ticket) { t.token, t.hasWaited = cmp.Or(refused.Ticket, t.token), true })
+		if refused.ProbeBytes > 0 {
+			c.tickets.letIn(n, probeLink(ctx, node, n, min(refused.ProbeBytes, len(probePadding))))
+		}
+		// A node that refuses at once has no queue to stand in.
+		if now := c.env.Now(); now.Sub(began) >= stayFor || now.Sub(asked) < timing.RoundTrip || ctx.Err() != nil {
+			return err
+		}
+		expectWithin(transport.NewcomerWait)
+	}
+}
+
+func (c *Cluster) noteWaiting(n round.Number, p api.Pulse) {
+	c.tickets.update(n, func(t *ticket) {
+		t.hasWaited = true
+		if c.Waiting != nil {
+			c.Waiting(p.Position, p.Wait)
+		}
+	})
+}
+
+// Begin asks whether the bank may upload to round n with this key and weight. If the bank has not been let in
+// yet, it waits until the cluster has room. With no weight it only asks how the round stands, and never waits.
+func (c *Cluster) Begin(ctx context.Context, n round.Number, b api.Begin) (*api.RoundInfo, error) {
+	t, firstWord := c.tickets.of(n), answerWithin
+	call := func(ctx context.Context, node Node) (*api.RoundInfo, error) {
+		b := b
+		b.Ticket = cmp.Or(b.Ticket, t.token)
 		return node.Begin(ctx, n, b)
-	})
-	info, err = c.roundInfo(ctx, n, func(node Node) (*api.RoundInfo, error) {
-		if b.Ticket == "" {
-			info, err := firstCall(node)
-			if err != nil {
-				return nil, err
-			}
-			b.Ticket, probeBytes = info.Ticket, min(info.ProbeBytes, len(probePadding))
-			if !info.Wait {
-				return info, nil
-			}
+	}
+	ask := impatientOnce(ctx, c, answerWithin, call)
+	if t.hasWaited { // A slow answer then says nothing about one node.
+		ask, firstWord = func(node Node) (*api.RoundInfo, error) { return call(ctx, node) }, transport.NewcomerWait
+	}
+	if !t.isIn && b.Weight != 0 {
+		ask = func(node Node) (info *api.RoundInfo, err error) {
+			err = c.waitAt(ctx, node, n, firstWord, func(ctx context.Context, token string, heard func(api.Pulse)) error {
+				b := b
+				b.Ticket, b.Heard = cmp.Or(b.Ticket, token), heard
+				info, err = node.Begin(ctx, n, b)
+				return err
+			})
+			firstWord = min(2*firstWord, transport.NewcomerWait)
+			return info, err
 		}
-		waited = true
-		// The probe runs beside the wait, so it delays nobody who is admitted anyway.
-		waiting, stop := context.WithCancel(ctx)
-		probed := make(chan string, 1)
-		go func() {
-			ticket := ""
-			ticket, probeBytes = probeLink(waiting, node, n, probeBytes)
-			if ticket != "" {
-				stop()
-			}
-			probed <- ticket
-		}()
-		info, err := node.Begin(waiting, n, b)
-		stop()
-		if ticket := <-probed; ticket != "" {
-			b.Ticket = ticket
-			info, err = node.Begin(ctx, n, b)
-		}
-		if err == nil && info.Wait {
-			return nil, refusal.New(refusal.Overloaded, "the cluster is busy with earlier uploads; try again shortly")
-		}
+	}
+	info, err := c.roundInfo(ctx, n, ask)
+	if err == nil {
+		c.tickets.letIn(n, info.Ticket)
+	}
+	return info, err
+}
+
+// awaitAdmission is Begin for a bank that needs a ticket. On a cluster that has room it takes one round trip.
+func (c *Cluster) awaitAdmission(ctx context.Context, n round.Number, b api.Begin) (*api.RoundInfo, error) {
+	info, err := c.Begin(ctx, n, b)
+	if err != nil || info.Ticket != "" {
 		return info, err
+	}
+	// That node takes none of this bank's pieces, so it cannot tell whether there is room for them.
+	c.nodes.prefer(func(name round.NodeName) bool {
+		return slices.ContainsFunc(info.PieceReplicas, func(set round.ReplicaSet) bool {
+			return slices.Contains(set.Active(), name)
+		})
 	})
-	return info, probeBytes, waited, err
-}
-
-// placed is an admitted upload's standing in the nodes' queues.
-type placed struct {
-	mu         sync.Mutex
-	ticket     string
-	probeBytes int // 0 once the link has been measured, or while it is being measured
-}
-
-func (p *placed) current() string {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.ticket
-}
-
-// improve has the link measured when a node is first too busy for a piece. A rush of
-// small updates passes the gate before its load shows, so nobody has been measured there.
-func (p *placed) improve(ctx context.Context, node Node, n round.Number, outcome error) {
-	if !refusal.Is(outcome, refusal.Overloaded) {
-		return
-	}
-	p.mu.Lock()
-	bytes := p.probeBytes
-	p.probeBytes = 0
-	p.mu.Unlock()
-	if bytes > 0 {
-		ticket, bytes := probeLink(ctx, node, n, bytes)
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.ticket, p.probeBytes = cmp.Or(ticket, p.ticket), bytes
-	}
+	return c.Begin(ctx, n, b)
 }
 
 var probePadding [4 << 20]byte
 
-// probeLink lets a node measure the bank's link. It returns a better ticket if the
-// link is slow. If the node gave no verdict, it returns the size for a later attempt.
-func probeLink(ctx context.Context, node Node, n round.Number, bytes int) (ticket string, bytesLater int) {
+// probeLink lets a node measure the bank's link. It returns a ticket if the link is too slow for the bank to wait.
+func probeLink(ctx context.Context, node Node, n round.Number, bytes int) (token string) {
 	const maxProbes = 3
-	for i := 0; i < maxProbes && bytes > 0; i++ {
-		probed, err := node.Probe(ctx, n, probePadding[:bytes])
-		if err != nil {
-			return "", bytes
-		}
-		if !probed.Again {
-			return probed.Ticket, 0
+	for range maxProbes {
+		if probed, err := node.Probe(ctx, n, probePadding[:bytes]); err != nil || !probed.Again {
+			return probed.Ticket
 		}
 	}
-	return "", 0
+	return ""
 }

@@ -32,7 +32,11 @@ type Cluster struct {
 	// several nodes, and one answers again without the round. Set it before the first call.
 	AfterOutage func(ctx context.Context, n round.Number)
 	// ProofsOf, if set, returns the manifest and the receipt that the bank has of round n. Set it before the first call.
-	ProofsOf    func(n round.Number) []*record.Proof
+	ProofsOf func(n round.Number) []*record.Proof
+	// Waiting, if set, is told now and then how the bank stands while a busy cluster makes
+	// it wait to begin an upload: its position in one node's queue, and how much longer that node expects it
+	// to wait. Each is 0 while it is not known. Calls do not overlap. Set it before the first call.
+	Waiting     func(position int, wait time.Duration)
 	failedWaits atomic.Int64 // since a node last answered one
 
 	// Detail is how much of a manifest Await fetches. Banks need only the short list.
@@ -42,10 +46,11 @@ type Cluster struct {
 	noticesMu sync.Mutex
 	notices   policy.Notices
 
-	env    Environment
-	bank   round.Bank
-	nodes  nodeList
-	memory Memory // may be nil
+	env     Environment
+	bank    round.Bank
+	nodes   nodeList
+	tickets tickets
+	memory  Memory // may be nil
 	// firstReplica says which of each shard's replicas is asked first. It stays the
 	// same, so that a download resumes the TLS sessions of the upload.
 	firstReplica int

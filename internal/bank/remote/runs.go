@@ -97,12 +97,11 @@ func (s *uploader) sendRun(ctx context.Context, r shardRequest) (err error) {
 			return refusal.New(refusal.BadUpdate, "a run is not sent twice")
 		}
 		tried = true
-		acks, err := node.PutRun(ctx, s.Round, s.place.current(), pieces)
+		acks, err := node.PutRun(ctx, s.Round, s.ticket, pieces)
 		for _, shard := range r.run {
 			s.claim.Pieces[shard].Acks = acks
 			s.mayBeHeld[shard] = !isLate(ctx) && !refusal.Is(err, refusal.BadUpdate, refusal.Overloaded)
 		}
-		s.place.improve(ctx, node, s.Round, err)
 		return err
 	})
 	if refusal.Is(err, refusal.BadUpdate) {

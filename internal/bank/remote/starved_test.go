@@ -13,7 +13,6 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/mail"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -43,9 +42,6 @@ func (s *starvedNodes) RoundTrip(r *http.Request) (*http.Response, error) {
 // a case in lab/promises shows the rest.
 func TestABankSparesNodesThatHaveBeenTooSlowForAMinute(t *testing.T) {
 	t.Parallel()
-	if knownbug.Stands(t, "bug 200", `in the second minute, one bank made \d+ calls and \d+ pings`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		nodes := &starvedNodes{}
 		env := &network{Credentials: roundtest.New().Bank("bank")}

@@ -1,12 +1,12 @@
 // Package admission decides which requests a node works on, in which order, and
 // with how much memory. It has four parts:
 //
-//   - The gate (gate.go) holds new uploads back while the cluster is busy with
-//     earlier ones, and gives each a signed ticket (ticket.go).
+//   - The door (door.go) holds new uploads back while the node's gauges (gauge.go) show that it is busy
+//     with earlier ones. Admit (admit.go) waits there, and gives each a signed ticket (ticket.go).
 //   - Probes (probe.go) measure the links of the banks that wait there, so that a
 //     bank which needs most of the round starts at once.
-//   - Leases (lease.go) bound memory, and serve the earliest ticket first. A piece that
-//     arrives slowly moves to the disk instead (spill.go).
+//   - Leases (lease.go) bound memory, and turns (turns.go) the pieces that are being stored. Both
+//     serve the earliest ticket first. A piece that arrives slowly moves to the disk instead (spill.go).
 //   - Meters (meter.go) slow down a bank that calls far more than a round needs.
 //
 // Nothing here believes what a bank says about itself. The package touches no
@@ -31,23 +31,14 @@ type Config struct {
 	Log      *slog.Logger
 }
 
-// Round is what admission needs to know of a round.
-type Round struct {
-	Number   round.Number
-	Deadline time.Duration
-	// UpdateBytes is the size of one bank's whole upload.
-	UpdateBytes int64
-	// UploadBytes and DownloadBytes are how much of one update, and of the
-	// aggregate, this node is a replica for.
-	UploadBytes, DownloadBytes int
-}
-
 // Controller is one node's admission for one model.
 type Controller struct {
 	Config
-	gate          gate
+	door          door
 	turns, probes *queue
 	pools         [uses]*queue
+	// pieces times banks' pieces, without their way here, and copies those of other nodes.
+	pieces, copies, reads gauge
 
 	mu       sync.Mutex
 	accounts map[Caller]*account // only owners of a certificate get one, which bounds the map
@@ -85,29 +76,38 @@ type account struct {
 
 // upload is what the node remembers of a bank's upload to one round.
 type upload struct {
-	round  round.Number
-	ticket Ticket // the best that this node has issued or verified
-	probes int
-	pieces map[round.Hash]bool // that the bank has sent here
+	round   round.Number
+	ticket  Ticket // the best that this node has issued or verified
+	letInAt Place  // when it last passed the door
+	probes  int
+	pieces  map[round.Hash]bool // that the bank has sent here
 }
 
 // Supplies are the memory, the scratch space and the turns that a machine has for all its models.
 type Supplies struct {
-	bufferBytes   int
-	turns, probes supply
-	pools         [uses]supply
-	scratch       *queue // bytes of slow pieces on the disk; nobody waits for those, so one queue serves all
-	spares        spareBuffers
+	// These may be replaced before the first use. By default the processor is never short, and the
+	// round trip to the farthest other node is 0.
+	ProcessorIsShort func() bool
+	RoundTrip        func() time.Duration
+
+	bufferBytes int
+	turns       turnSupply
+	probes      supply
+	pools       [uses]supply
+	scratch     *queue // bytes of slow pieces on the disk; nobody waits for those, so one queue serves all
+	spares      spareBuffers
 }
 
 // NewSupplies gives pieces in flight so many bytes of memory. Downloads and large
 // messages may take three eighths as much again.
 func NewSupplies(bufferBytes int) *Supplies {
 	return &Supplies{
-		bufferBytes: bufferBytes,
-		turns:       supply{size: turns},
-		probes:      supply{size: probesAtOnce},
-		scratch:     newQueue(scratchFactor * bufferBytes),
+		bufferBytes:      bufferBytes,
+		ProcessorIsShort: func() bool { return false },
+		RoundTrip:        func() time.Duration { return 0 },
+		turns:            turnSupply{supply: supply{size: firstTurns}},
+		probes:           supply{size: probesAtOnce},
+		scratch:          newQueue(scratchFactor * bufferBytes),
 		pools: [uses]supply{
 			BankPiece: {size: bufferBytes * 2 / 3},
 			PeerPiece: {size: bufferBytes / 3},
@@ -117,11 +117,12 @@ func NewSupplies(bufferBytes int) *Supplies {
 	}
 }
 
-// New returns the admission of a model that has just started. It has a gate, tickets and meters of its own.
+// New returns the admission of a model that has just started. It has a door, tickets and meters of its own.
 func New(c Config) *Controller {
 	s := c.Supplies
 	a := &Controller{Config: c, accounts: map[Caller]*account{}}
-	a.gate.line, a.turns, a.probes = newQueue(1), s.turns.addQueue(), s.probes.addQueue()
+	a.door.measure, a.door.places = a.measure, firstPlaces
+	a.turns, a.probes = s.turns.addQueue(), s.probes.addQueue()
 	for use := range a.pools {
 		a.pools[use] = s.pools[use].addQueue()
 	}

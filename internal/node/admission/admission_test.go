@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -43,35 +44,33 @@ func newNode() *Controller {
 	})
 }
 
-func never() bool { return false }
-
 func bankName(i int) round.Bank { return round.Bank(fmt.Sprint("bank-", i)) }
 
-// keepShut has two nodes say that they are behind, until the returned function is called.
+// keepShut has a piece overdue at a node, until the returned function is called.
 func keepShut(a *Controller) (open func()) {
-	ctx, open := context.WithCancel(context.Background())
-	go func() {
-		for ctx.Err() == nil {
-			a.NoteBehind("a")
-			a.NoteBehind("b")
-			select {
-			case <-ctx.Done():
-			case <-time.After(backlogMemory / 2):
-			}
-		}
-	}()
-	synctest.Wait()
-	return open
+	end := a.pieces.begin()
+	time.Sleep(time.Second)
+	return sync.OnceFunc(func() { end(false) })
 }
 
-// awaitTicket asks until the bank is admitted, as a client does.
-func awaitTicket(ctx context.Context, a *Controller, bank round.Bank, timeForAll func() bool) (ticket Ticket) {
-	for !ticket.Admitted {
-		if next, err := a.Admit(ctx, bank, large, ticket.Token, timeForAll); err == nil {
-			ticket = next
-		}
+// visit is a bank's call at a node that takes its pieces.
+func visit(bank round.Bank, r Round, token string) Visit {
+	r.IsOpen, r.IsReplica, r.MayUpload = true, true, true
+	return Visit{
+		Bank: bank, Token: token, Round: func() Round { return r },
+		Pulse: func(api.Pulse) error { return nil }, Work: func() error { return nil },
 	}
-	return ticket
+}
+
+// awaitTicket asks until the bank is admitted or ctx ends, as a client does.
+func awaitTicket(ctx context.Context, a *Controller, v Visit) Ticket {
+	for {
+		ticket, err := a.Admit(ctx, v)
+		if err == nil || ctx.Err() != nil {
+			return ticket
+		}
+		v.Token = refusal.From(err).Ticket
+	}
 }
 
 func piece(bank round.Bank, token string, hash byte) Request {
@@ -85,91 +84,11 @@ func piece(bank round.Bank, token string, hash byte) Request {
 	}
 }
 
-func TestIdleGateHoldsNobodyForLong(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		a, start := newNode(), time.Now()
-		awaitTicket(t.Context(), a, "first", never)
-		if time.Since(start) > 0 {
-			t.Fatalf("the first upload waited %v", time.Since(start))
-		}
-		var rush sync.WaitGroup
-		for i := range 500 {
-			rush.Go(func() { awaitTicket(t.Context(), a, bankName(i), never) })
-		}
-		rush.Wait()
-		if time.Since(start) < time.Second || time.Since(start) > 3*time.Second {
-			t.Errorf("a rush took %v", time.Since(start))
-		}
-	})
-}
-
-func TestBusyGateServesTheLongestWaitFirstWhereverItBegan(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		elsewhere, a := newNode(), newNode()
-		defer keepShut(elsewhere)()
-		var tokens []string
-		for i := range 4 {
-			ticket, _ := elsewhere.Admit(t.Context(), bankName(i), large, "", never)
-			_, err := elsewhere.Admit(t.Context(), bankName(i), large, ticket.Token, never)
-			if ticket.Admitted || !refusal.Is(err, refusal.Overloaded) {
-				t.Fatalf("a busy gate gave %+v, and then said %v", ticket, err)
-			}
-			tokens = append(tokens, ticket.Token)
-		}
-		open, passed := keepShut(a), make(chan int, 4)
-		for _, i := range []int{0, 3, 1, 2} {
-			go func() {
-				_, _ = a.Admit(t.Context(), bankName(i), Round{Number: 1, UpdateBytes: 20e6}, tokens[i], never)
-				passed <- i
-			}()
-			synctest.Wait()
-		}
-		open()
-		if order := []int{<-passed, <-passed, <-passed, <-passed}; !slices.IsSorted(order) {
-			t.Errorf("let in %v", order)
-		}
-	})
-}
-
-func TestBusyGateOpensOnceThereIsTimeForAll(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		a, start := newNode(), time.Now()
-		defer keepShut(a)()
-		var line sync.WaitGroup
-		for i := range 100 {
-			line.Go(func() {
-				awaitTicket(t.Context(), a, bankName(i), func() bool { return time.Since(start) >= time.Second })
-				if time.Since(start) != time.Second {
-					t.Errorf("admitted after %v", time.Since(start))
-				}
-			})
-		}
-		line.Wait()
-	})
-}
-
-func TestOnlyTwoNodesShutTheGateAndOnlyForAWhile(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var g gate
-		g.noteBehind("a")
-		if g.isShut() {
-			t.Error("one slow node shut the gate")
-		}
-		g.noteBehind("b")
-		if !g.isShut() {
-			t.Error("two slow nodes left it open")
-		}
-		time.Sleep(backlogMemory)
-		if g.isShut() {
-			t.Error("the gate stayed shut with nothing under way")
-		}
-	})
-}
-
-func TestOnlyABanksOwnAdmittedTicketPassesAShutGate(t *testing.T) {
+func TestOnlyABanksOwnAdmittedTicketPassesAShutDoor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		issuer := newNode()
-		own, anothers := awaitTicket(t.Context(), issuer, "alder", never), awaitTicket(t.Context(), issuer, "birch", never)
+		own := awaitTicket(t.Context(), issuer, visit("alder", large, ""))
+		anothers := awaitTicket(t.Context(), issuer, visit("birch", large, ""))
 		otherRound, _ := issuer.issue("alder", 2, 1, true)
 		waiting, _ := newNode().issue("alder", 1, 1, false)
 		altered, _ := base64.StdEncoding.DecodeString(waiting.Token)
@@ -180,12 +99,14 @@ func TestOnlyABanksOwnAdmittedTicketPassesAShutGate(t *testing.T) {
 		} {
 			a := newNode()
 			open := keepShut(a)
+			go awaitTicket(t.Context(), a, visit("cedar", large, ""))
+			synctest.Wait()
 			lease, err := a.Acquire(t.Context(), piece("alder", token, 0))
 			if (err == nil) != passes || passes && lease.Place != own.Place {
 				t.Errorf("with the token %q: %v", token, err)
 			}
 			open()
-			time.Sleep(backlogMemory)
+			time.Sleep(doorPoll)
 			if _, err := a.Acquire(t.Context(), piece("alder", token, 1)); err != nil {
 				t.Errorf("an idle node needs no ticket, but said: %v", err)
 			}
@@ -193,7 +114,7 @@ func TestOnlyABanksOwnAdmittedTicketPassesAShutGate(t *testing.T) {
 	})
 }
 
-func TestOnlyAFewBanksThatAreSlowTwiceSkipTheGate(t *testing.T) {
+func TestOnlyAFewBanksThatAreSlowTwiceSkipTheLine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, banks := newNode(), 0
 		skips := func(mbPerS ...float64) bool {
@@ -209,7 +130,7 @@ func TestOnlyAFewBanksThatAreSlowTwiceSkipTheGate(t *testing.T) {
 			return false
 		}
 		if skips(50) || skips(5, 50) || skips(5) || !skips(5, 5) {
-			t.Error("a bank must skip the gate if, and only if, two probes were slow")
+			t.Error("a bank must skip the line if, and only if, two probes were slow")
 		}
 		stragglers := 1
 		for banks < 100 {
@@ -218,7 +139,7 @@ func TestOnlyAFewBanksThatAreSlowTwiceSkipTheGate(t *testing.T) {
 			}
 		}
 		if stragglers != 12 {
-			t.Errorf("%d of 100 slow banks skipped the gate", stragglers)
+			t.Errorf("%d of 100 slow banks skipped the line", stragglers)
 		}
 	})
 }

@@ -2,7 +2,6 @@ package admission
 
 import (
 	"context"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -33,15 +32,6 @@ const (
 	// downloadParts keeps one bank to an eighth of the memory for downloads, or to one
 	// file if that is more. A bank that stopped reading would otherwise hold it all.
 	downloadParts = 4 * 8
-	// turns is how many banks' pieces a node works on at once: enough to keep its
-	// disk and its links busy. The rest wait unread, so that a busy node finishes
-	// updates instead of advancing all of them a little.
-	turns = 16
-	// A large piece takes a turn for each turnBytes. Otherwise more updates would be half
-	// done at once than a node can keep in memory until their receipts.
-	turnBytes = 2 << 20
-	// maxTurnReading is how long a piece may take to arrive before it gives up its turn.
-	maxTurnReading = 100 * time.Millisecond
 	// MaxSilenceWhenBusy is how long a silent sender may keep memory that another is waiting for.
 	MaxSilenceWhenBusy = timing.QueueWait / 2
 	// A bank may have only so many pieces that take this long, while others wait. Our
@@ -76,20 +66,21 @@ type Lease struct {
 	// Place is where the request stood in the queue.
 	Place Place
 
-	a                                *Controller
-	pool                             *queue
-	caller                           Caller
-	since                            time.Time // when it was granted
-	bytes                            int
-	sizes                            []int
-	bufs                             []*buffer
-	leave, refund, endTurn, giveBack func()
-	spilled                          atomic.Bool
+	a                       *Controller
+	pool                    *queue
+	caller                  Caller
+	since                   time.Time // when it was granted
+	bytes                   int
+	sizes                   []int
+	bufs                    []*buffer
+	leave, refund, giveBack func()
+	endWork                 func(succeeded bool)
+	spilled                 atomic.Bool
 }
 
 // Acquire is the one call by which a request may come to hold a piece or any other
-// large buffer. It waits for the caller's meter, for a turn if the request is a
-// bank's piece, and for memory. If that takes too long it returns the refusal Overloaded.
+// large buffer. It waits for the caller's meter, and for memory.
+// If that takes too long it returns the refusal Overloaded.
 func (a *Controller) Acquire(ctx context.Context, r Request) (_ *Lease, err error) {
 	nothing := func() {}
 	l := &Lease{
@@ -100,7 +91,7 @@ func (a *Controller) Acquire(ctx context.Context, r Request) (_ *Lease, err erro
 		bytes:    r.Bytes,
 		leave:    nothing,
 		refund:   nothing,
-		endTurn:  nothing,
+		endWork:  func(bool) {},
 		giveBack: nothing,
 	}
 	l.sizes = r.Sizes
@@ -132,13 +123,11 @@ func (l *Lease) wait(ctx context.Context, r Request) error {
 	if r.Use == BankPiece {
 		if ticket := l.a.ticket(round.Bank(r.Caller.Name), r.Round.Number, r.Token); ticket.Admitted {
 			l.Place = ticket.Place
-		} else if l.a.gate.isShut() {
+		} else if l.a.Waiting() > 0 && l.a.measure().strain > 1 {
 			return refusal.New(refusal.Overloaded,
 				"the cluster is busy with earlier uploads; call begin, and send the ticket that it gives")
 		}
-		if err := l.takeTurn(ctx, l.Place); err != nil {
-			return err
-		}
+		defer l.a.pieces.begin()(false) // a wait for memory is a sign of load too
 	}
 	if r.Bytes > 0 {
 		giveBack, err := l.pool.take(ctx, r.Bytes, l.Place)
@@ -148,14 +137,6 @@ func (l *Lease) wait(ctx context.Context, r Request) error {
 		l.giveBack = giveBack
 	}
 	return nil
-}
-
-func (l *Lease) takeTurn(ctx context.Context, place Place) error {
-	endTurn, err := l.a.turns.take(ctx, max(1, (l.bytes+turnBytes/2)/turnBytes), place)
-	if err == nil {
-		l.endTurn = endTurn
-	}
-	return err
 }
 
 // enter counts a request against its caller's quota.
@@ -206,20 +187,21 @@ func (l *Lease) Retain(i int) (release func()) {
 	return l.bufs[i].release
 }
 
-// Receive runs read, which fills the buffer from the network. A slow sender gives
-// up its turn meanwhile, or stragglers would block everyone. Afterwards it goes to
-// the front of the queue: it holds memory, so no new piece should be read before it.
-func (l *Lease) Receive(ctx context.Context, read func() error) error {
-	slow := time.AfterFunc(maxTurnReading, l.endTurn)
-	err := read()
-	if slow.Stop() || err != nil || l.pool != l.a.pools[BankPiece] {
+// Work is for a bank's piece that has arrived. It waits for a turn to store and copy it, which lasts until Done.
+// So the time that a piece spends on a slow bank's link costs nobody a turn, and is not taken for load.
+func (l *Lease) Work(ctx context.Context) error {
+	endTiming := l.a.pieces.begin()
+	endTurn, err := l.a.takeTurn(ctx, l.bytes, l.Place)
+	if err != nil {
+		endTiming(false)
 		return err
 	}
-	// Those that wait for memory hold turns. If this piece waited for one of theirs, neither would move.
-	if l.pool.wanted() {
-		return nil
+	l.endWork = func(succeeded bool) {
+		endTiming(succeeded)
+		endTurn(succeeded)
+		l.a.door.free(round.Bank(l.caller.Name))
 	}
-	return l.takeTurn(ctx, math.MinInt64)
+	return nil
 }
 
 // MustYield reports whether a piece that is still arriving must give its memory to
@@ -240,7 +222,7 @@ func (l *Lease) Done(outcome error) {
 	if outcome != nil && !refusal.Is(outcome, refusal.BadUpdate) {
 		l.refund()
 	}
-	l.endTurn()
+	l.endWork(outcome == nil)
 	l.leave()
 }
 

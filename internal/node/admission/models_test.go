@@ -22,7 +22,10 @@ func crowd(ctx context.Context, a *Controller, banks int, holds time.Duration) (
 				request := piece(bankName(i), ticket.Token, 0)
 				request.Round, request.Pieces = r, []round.Hash{{byte(n), byte(n >> 8)}}
 				if lease, err := a.Acquire(ctx, request); err == nil {
-					_ = lease.Receive(ctx, func() error { time.Sleep(holds); return nil })
+					if holds < time.Second {
+						_ = lease.Work(ctx)
+					}
+					time.Sleep(holds)
 					served.Add(1)
 					lease.Done(nil)
 					lease.Release()
@@ -35,7 +38,7 @@ func crowd(ctx context.Context, a *Controller, banks int, holds time.Duration) (
 
 func TestBusyModelCannotStarveAnother(t *testing.T) {
 	// Short pieces compete for turns, and long ones for memory.
-	for _, holds := range []time.Duration{maxTurnReading / 2, time.Second} {
+	for _, holds := range []time.Duration{50 * time.Millisecond, time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			busy := newNode()
 			quiet := New(busy.Config)
@@ -45,8 +48,11 @@ func TestBusyModelCannotStarveAnother(t *testing.T) {
 			time.Sleep(3 * time.Second)
 
 			began := time.Now()
-			ticket := awaitTicket(ctx, quiet, "latecomer", never)
+			ticket := awaitTicket(ctx, quiet, visit("latecomer", large, ""))
 			lease, err := quiet.Acquire(ctx, piece("latecomer", ticket.Token, 1))
+			if err == nil {
+				err = lease.Work(ctx)
+			}
 			if waited := time.Since(began); err != nil || waited > 2*holds {
 				t.Errorf("behind 2,000 banks of another model, a piece waited %s: %v", waited, err)
 			} else {

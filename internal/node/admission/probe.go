@@ -9,7 +9,7 @@ import (
 
 // A straggler is a bank whose upload needs more than a quarter of the deadline. It
 // cannot make up for time in a queue, and it costs the others little, so it skips the
-// gate and its pieces go first. A node finds out by timing some padding that it asks
+// line and its pieces go first. A node finds out by timing some padding that it asks
 // a waiting bank to send.
 const (
 	stragglerFraction = 4
@@ -20,7 +20,7 @@ const (
 	probesAtOnce = 4
 	// A bank must be slow twice. The first probe may only show TCP's slow start, or a busy moment.
 	probesNeeded = 2
-	// Each gate lets a few stragglers by, and one more for so many banks that it has
+	// Each door lets a few stragglers by, and one more for so many banks that it has
 	// measured. This bounds the harm of banks that dawdle on purpose, and of a node so
 	// busy that every link looks slow.
 	fewStragglers, banksPerStraggler = 2, 10
@@ -36,6 +36,14 @@ type census struct {
 func (r Round) ProbeBytes() int {
 	bytes := float64(r.UpdateBytes) * stragglerFraction * probeTime.Seconds() / r.Deadline.Seconds()
 	return max(min(int(bytes), maxProbeBytes), 1)
+}
+
+// wantsProbe reports whether a bank that has to wait should have its link measured. Where the processor
+// is short, every link would look slow, and the probes would take the time of uploads.
+func (a *Controller) wantsProbe(bank round.Bank, r Round) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return r.IsReplica && a.upload(bank, r.Number).probes == 0 && !a.Supplies.ProcessorIsShort()
 }
 
 // Probe measures a waiting bank's link. When it is that bank's turn, it calls
@@ -91,7 +99,7 @@ func (a *Controller) countProbe(bank round.Bank, n round.Number) (probes int, is
 	return u.probes, true
 }
 
-// countStraggler reports whether the gate may let one more straggler by.
+// countStraggler reports whether the door may let one more straggler by.
 func (a *Controller) countStraggler(n round.Number) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()

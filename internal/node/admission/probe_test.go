@@ -33,6 +33,6 @@ func TestAProbeForAnOldRoundDoesNotResetTheCountOfStragglers(t *testing.T) {
 		}
 	}
 	if want := fewStragglers + banks/banksPerStraggler; admitted != want {
-		t.Errorf("%d of %d dawdling banks skipped the gate, and not %d", admitted, banks, want)
+		t.Errorf("%d of %d dawdling banks skipped the line, and not %d", admitted, banks, want)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
@@ -45,6 +44,13 @@ type waiter struct {
 // take waits for an amount, or returns the refusal Overloaded. The wait is short,
 // because another replica may be free. Only the first call of release does anything.
 func (q *queue) take(ctx context.Context, amount int, place Place) (release func(), err error) {
+	ctx, cancel := context.WithTimeout(ctx, timing.QueueWait)
+	defer cancel()
+	return q.takeUntil(ctx, amount, place)
+}
+
+// takeUntil is take for as long as ctx lives.
+func (q *queue) takeUntil(ctx context.Context, amount int, place Place) (release func(), err error) {
 	if !q.wait(ctx, &waiter{place, amount, make(chan struct{})}) {
 		return nil, errBusy()
 	}
@@ -73,7 +79,6 @@ func (q *queue) wait(ctx context.Context, w *waiter) bool {
 	case <-w.granted:
 		return true
 	case <-ctx.Done():
-	case <-time.After(timing.QueueWait):
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -112,13 +117,6 @@ func (s *supply) wanted() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.next() != nil
-}
-
-// contended reports whether anyone is waiting in this model's queue.
-func (q *queue) contended() bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	return len(q.waiters) > 0
 }
 
 // isHalfLent reports whether all models together hold more than half of the supply.

@@ -37,8 +37,8 @@ func TestQueueRefusesInsteadOfWaitingForEver(t *testing.T) {
 		if _, err := q.take(t.Context(), 5, 0); err != nil {
 			t.Fatalf("an empty queue refused a large request: %v", err)
 		}
-		if _, err := q.take(context.Background(), 1, 0); !refusal.Is(err, refusal.Overloaded) || q.contended() {
-			t.Errorf("got %v, contended %v", err, q.contended())
+		if _, err := q.take(context.Background(), 1, 0); !refusal.Is(err, refusal.Overloaded) || q.wanted() {
+			t.Errorf("got %v, contended %v", err, q.wanted())
 		}
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -38,12 +37,7 @@ func stragglerIsInTime(t *testing.T, others int) (inTime bool) {
 		defer cancel()
 		a, copies := newNode(), &narrowLink{perPiece: r.Deadline / 3 / pieces}
 		upload := func(bank round.Bank, uplink *narrowLink) bool {
-			var ticket Ticket
-			for !ticket.Admitted && ctx.Err() == nil {
-				if next, err := a.Admit(ctx, bank, r, ticket.Token, never); err == nil {
-					ticket = next
-				}
-			}
+			ticket := awaitTicket(ctx, a, visit(bank, r, ""))
 			send := func(i int) error {
 				request := piece(bank, ticket.Token, byte(i))
 				request.Round, request.Bytes = r, r.UploadBytes/pieces
@@ -52,11 +46,11 @@ func stragglerIsInTime(t *testing.T, others int) (inTime bool) {
 					return err
 				}
 				defer lease.Release()
-				if err = lease.Receive(ctx, func() error { return uplink.carry(ctx) }); err == nil {
-					err = copies.carry(ctx)
+				if err = uplink.carry(ctx); err == nil {
+					err = lease.Work(ctx)
 				}
-				if a.IsBehind() {
-					a.NoteBehind("another")
+				if err == nil {
+					err = copies.carry(ctx)
 				}
 				lease.Done(err)
 				return err
@@ -89,9 +83,6 @@ func stragglerIsInTime(t *testing.T, others int) (inTime bool) {
 
 func TestARushAtASlowNodeDoesNotHoldBackAStragglerThatBeganFirst(t *testing.T) {
 	t.Parallel()
-	if knownbug.Stands(t, "bug 120", `banks that began later made the straggler miss the deadline`) {
-		return
-	}
 	if !stragglerIsInTime(t, 0) {
 		t.Fatal("the straggler is late even by itself")
 	}

@@ -63,7 +63,7 @@ func startBeside(t *testing.T, kits *roundtest.Federation, showing ...round.Node
 	must.Do(v.Join(t.Context(), func(*rules.State) {}))
 	order := must.Get(must.Get(l.Sync(t.Context())).Tip().Sign(kits.Operator("olga"), time.Now(),
 		policy.Instruction{Cap: &policy.CapChange{Bank: "y"}}))
-	peers := NewConnections(kits.Node("a")).Peers("", nil, nil)
+	peers := NewConnections(kits.Node("a")).Peers("", nil)
 	for _, node := range g.Nodes {
 		var other showsOrder
 		if slices.Contains(showing, node.Name) {

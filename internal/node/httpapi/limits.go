@@ -49,13 +49,7 @@ func (s *Server) state() *rules.State {
 
 // loadOf describes a round to admission. A round that the node does not know is empty.
 func (s *Server) loadOf(n round.Number) admission.Round {
-	r := s.state().Rounds[n]
-	if r == nil {
-		return admission.Round{}
-	}
-	load := admission.Round{Number: n, Deadline: r.Deadline, UpdateBytes: r.Params.WholeUpdateBytes()}
-	load.UploadBytes, load.DownloadBytes = r.BytesAt(s.Admission.Self)
-	return load
+	return admission.RoundIn(s.state(), n, s.Admission.Self)
 }
 
 // chargeCall meters every call of a bank, and leases the memory for a large JSON body.

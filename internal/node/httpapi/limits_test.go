@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/node/admission"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
@@ -82,7 +83,7 @@ func TestSlowProbesEarnATicketThatEveryNodeAccepts(t *testing.T) {
 	})
 	begin := api.Begin{Key: slow.key.ID(), Weight: 1}
 	info := must.Get(slow.Begin(ctx, 1, begin))
-	padding := make([]byte, info.ProbeBytes)
+	padding := make([]byte, admission.Round{UpdateBytes: info.UpdateBytes, Deadline: spec.Federation.Deadline}.ProbeBytes())
 	first := must.Get(slow.Conn("node-1").Probe(ctx, 1, padding))
 	second := must.Get(slow.Conn("node-1").Probe(ctx, 1, padding))
 	if !first.Again || first.Ticket != "" || second.Ticket == "" {

@@ -64,7 +64,7 @@ func TestADrainWaitsForEveryAddedModel(t *testing.T) {
 		}
 		first := ledger.New(ledgertest.NewMemory(), kits.Policy(g), "", log)
 		must.Do(first.Create(t.Context(), g))
-		peers := NewConnections(kits.Node("a")).Peers("", nil, nil)
+		peers := NewConnections(kits.Node("a")).Peers("", nil)
 		for _, node := range g.Nodes {
 			network := func(http.RoundTripper) http.RoundTripper { return holdsEverything{first, node.Name} }
 			peers.conns[node.Name] = api.Dial(node.PeerURL, kits.Node("a").ClientTLS(string(node.Name)), network)

@@ -21,7 +21,7 @@ func TestANodeCallsItsOwnAddressAfresh(t *testing.T) {
 	server.TLS = credentials.ServerTLS()
 	server.StartTLS()
 	defer server.Close()
-	peers := NewConnections(credentials).Peers("", nil, nil)
+	peers := NewConnections(credentials).Peers("", nil)
 	call := func() string {
 		return must.Get(peers.HealthAt(t.Context(), round.Node{Name: "a", PeerURL: server.URL})).Problem
 	}

@@ -4,14 +4,15 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
-	"github.com/sealedsum/sealedsum/internal/node/admission"
 	"github.com/sealedsum/sealedsum/internal/node/ingest"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
+	"github.com/sealedsum/sealedsum/internal/shared/transport"
 )
 
 // Connections are a machine's connections to the other nodes, which all its models use.
@@ -27,17 +28,26 @@ func NewConnections(c *identity.Credentials) *Connections {
 	return &Connections{credentials: c, conns: map[round.NodeName]*api.Conn{}}
 }
 
+// RoundTrip is the network's own delay to the farthest node that has been reached.
+func (c *Connections) RoundTrip() (longest time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, conn := range c.conns {
+		longest = max(longest, conn.RoundTrip())
+	}
+	return min(longest, timing.RoundTrip)
+}
+
 // Peers is aggregator.Peers over the network.
 type Peers struct {
 	*Connections
-	model     string
-	health    func() *api.Health
-	admission *admission.Controller
+	model  string
+	health func() *api.Health
 }
 
 // Peers returns the calls of one model. health answers its calls to itself.
-func (c *Connections) Peers(model string, health func() *api.Health, a *admission.Controller) *Peers {
-	return &Peers{Connections: c, model: model, health: health, admission: a}
+func (c *Connections) Peers(model string, health func() *api.Health) *Peers {
+	return &Peers{Connections: c, model: model, health: health}
 }
 
 // conn fails at once for a node that has stopped answering, so that no piece
@@ -47,7 +57,7 @@ func (p *Peers) conn(node round.Node) (*api.Conn, error) {
 	defer p.mu.Unlock()
 	conn := p.conns[node.Name]
 	if conn == nil || conn.URL() != node.PeerURL {
-		conn = api.Dial(node.PeerURL, p.credentials.ClientTLS(string(node.Name)), nil)
+		conn = api.Dial(node.PeerURL, transport.Peer.Offer(p.credentials.ClientTLS(string(node.Name))), nil)
 		p.conns[node.Name] = conn
 	}
 	conn = &api.Conn{Conn: conn.Conn, Model: p.model}
@@ -66,9 +76,6 @@ func (p *Peers) KeepCopy(ctx context.Context, to round.Node, run ingest.Run) (re
 	answer, err := conn.CopyRun(ctx, run.Round, run.QueuePlace, run.ToSend())
 	if err != nil {
 		return record.Ack{}, err
-	}
-	if answer.Behind {
-		p.admission.NoteBehind(to.Name)
 	}
 	if len(answer.Acks) != 1 {
 		return record.Ack{}, fmt.Errorf("%s answered with %d acks", to.Name, len(answer.Acks))

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"net/http"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
@@ -48,8 +47,7 @@ func (s *Server) pulse(c *call, state *rules.State) time.Duration {
 			p.Avoid = append(p.Avoid, node.Name)
 		}
 	}
-	_ = http.NewResponseController(c.w).SetWriteDeadline(time.Now().Add(timing.Stall)) // as in setReadDeadline
-	p.Send(c.w)
+	c.sendPulse(p)
 	// The usual pauses end a little early, on a shared tick, so that the node wakes once for all its waiting readers.
 	if p.Next == slowPulse || p.Next == quickPulse {
 		return clock.UntilTick(p.Next)

@@ -22,24 +22,20 @@ func (s *Server) begin(c *call) error {
 	if err := c.readJSON(&b); err != nil {
 		return err
 	}
-	info, err := s.Node.Ingest.Begin(c.Context(), c.round, c.bank(), b)
+	var info *api.RoundInfo
+	begin := func() (err error) {
+		info, err = s.Node.Ingest.Begin(c.Context(), c.round, c.bank(), b)
+		return err
+	}
+	if b.Weight == 0 { // No upload has that weight. The bank asks only for its receipt, or how the round stands.
+		err := begin()
+		return c.sendJSON(info, err)
+	}
+	ticket, err := s.admit(c, c.round, b.Ticket, begin)
 	if err != nil {
 		return err
 	}
-	load, arrived := s.loadOf(c.round), time.Now()
-	ticket, err := s.Admission.Admit(c.Context(), c.bank(), load, b.Ticket, func() bool {
-		return s.Node.Ingest.HasTimeForAll(c.round)
-	})
-	if err == nil && time.Since(arrived) > 500*time.Millisecond {
-		info, err = s.Node.Ingest.Begin(c.Context(), c.round, c.bank(), b) // the round may have closed meanwhile
-	}
-	if err != nil {
-		return err
-	}
-	info.Ticket = ticket.Token
-	info.Wait = !ticket.Admitted
-	info.UpdateBytes = load.UpdateBytes
-	info.ProbeBytes = load.ProbeBytes()
+	info.Ticket, info.UpdateBytes = ticket, s.loadOf(c.round).UpdateBytes
 	return c.sendJSON(info, nil)
 }
 
@@ -48,7 +44,7 @@ func (s *Server) begin(c *call) error {
 func (s *Server) probe(c *call) error {
 	load := s.loadOf(c.round)
 	if load.Number == 0 || c.ContentLength != int64(load.ProbeBytes()) {
-		return refusal.New(refusal.BadRequest, "a probe is for the open round, and has the length that begin gave")
+		return refusal.New(refusal.BadRequest, "a probe is for the open round, and has the length that the node asked for")
 	}
 	ticket, again, err := s.Admission.Probe(c.Context(), c.bank(), load, func() (time.Duration, error) {
 		c.setReadDeadline(time.Now().Add(timing.QueueWait))
@@ -75,6 +71,9 @@ func (s *Server) putPiece(c *call) (err error) {
 	}
 	defer func() { lease.Done(err) }()
 	run, err := s.readRun(c, headers, lease)
+	if err == nil {
+		err = lease.Work(c.Context())
+	}
 	if err != nil {
 		lease.Release()
 		return err
@@ -98,8 +97,10 @@ func (s *Server) copyPiece(c *call) error {
 	if err != nil {
 		return err
 	}
+	stored := s.Admission.NoteCopy(headers[0].Bank)
 	ack, err := s.Node.Ingest.KeepCopy(c.Context(), run)
-	return c.sendJSON(api.Acks{Acks: []record.Ack{ack}, Behind: s.Admission.IsBehind()}, err)
+	stored(err == nil)
+	return c.sendJSON(api.Acks{Acks: []record.Ack{ack}}, err)
 }
 
 // ackAgain reads the piece from the disk and copies it to a second replica, so
@@ -107,6 +108,11 @@ func (s *Server) copyPiece(c *call) error {
 func (s *Server) ackAgain(c *call) error {
 	lease, err := s.acquire(c, admission.Request{Use: admission.BankPiece, Bytes: s.pieceSize(c)})
 	if err != nil {
+		return err
+	}
+	if err := lease.Work(c.Context()); err != nil {
+		lease.Done(err)
+		lease.Release()
 		return err
 	}
 	acks, err := s.Node.Ingest.AckAgain(c.Context(), c.bank(), c.round, c.shard, c.hash, lease.Buffer(), lease.Release)
@@ -161,9 +167,7 @@ func (s *Server) readRun(c *call, headers []record.Acked, lease *admission.Lease
 		return nil
 	}
 	run := ingest.Run{Round: c.round, QueuePlace: lease.Place}
-	err := lease.Receive(c.Context(), func() error {
-		return c.readBody(check, func(body io.Reader) error { return s.fill(c, lease, body) })
-	})
+	err := c.readBody(check, func(body io.Reader) error { return s.fill(c, lease, body) })
 	if err != nil {
 		return run, err
 	}

@@ -61,7 +61,8 @@ func (e *expiries) list() (list []api.Expiry) {
 
 // warnings says what an operator should attend to, although no round is held up by it yet.
 func warnings(nodes []api.NodeStatus) (sentences []string) {
-	var slow, throttled, expiring, versions []string
+	var slow, throttled, expiring, versions, shortages []string
+	waiting := 0
 	for _, node := range nodes {
 		if node.Slow {
 			slow = append(slow, string(node.Name))
@@ -71,6 +72,9 @@ func warnings(nodes []api.NodeStatus) (sentences []string) {
 		}
 		sentences = append(sentences, damagedNotes(node.Name, node.Health)...)
 		versions = append(versions, node.Health.Version)
+		if q := node.Health.Queue; q != nil && q.Short != "" {
+			waiting, shortages = waiting+q.Waiting, append(shortages, fmt.Sprintf("%s (%s)", node.Name, q.Short))
+		}
 		for _, bank := range node.Health.Throttled {
 			throttled = append(throttled, string(bank))
 		}
@@ -80,6 +84,10 @@ func warnings(nodes []api.NodeStatus) (sentences []string) {
 	}
 	if slow != nil {
 		sentences = append(sentences, "Much slower than the other nodes, so rounds avoid them: "+someOf(slow)+".")
+	}
+	if shortages != nil {
+		sentences = append(sentences, fmt.Sprintf(
+			"At least %d uploads wait to begin, because nodes are short of something: %s.", waiting, someOf(shortages)))
 	}
 	if throttled != nil {
 		sentences = append(sentences, "Slowed down for asking far more than a round needs: "+someOf(throttled)+".")

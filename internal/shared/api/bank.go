@@ -42,7 +42,17 @@ func (c *Conn) Placement(ctx context.Context, n round.Number) (*RoundInfo, error
 
 // Begin asks to start an upload, so that a refusal comes before the bytes.
 func (c *Conn) Begin(ctx context.Context, n round.Number, b Begin) (*RoundInfo, error) {
-	return callFor[RoundInfo](ctx, c, http.MethodPost, fmt.Sprintf("/v1/rounds/%d/begin", n), b)
+	body, err := json.Marshal(b)
+	if err != nil {
+		return nil, err
+	}
+	r, info := transport.Request{Method: http.MethodPost, Path: fmt.Sprintf("/v1/rounds/%d/begin", n)}, new(RoundInfo)
+	r.Body, r.Header = [][]byte{body}, http.Header{"Content-Type": {"application/json"}}
+	if b.Heard != nil {
+		r.Path += "?pulse=1"
+		return info, c.doInQueue(ctx, r, b.Heard, info)
+	}
+	return info, c.Do(ctx, r, readJSON(info))
 }
 
 // PutPiece sends a bank's piece to one of its replicas, which copies it to the

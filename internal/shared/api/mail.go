@@ -20,6 +20,10 @@ type Mail struct {
 	// Key is the key in the banks' kits that the round asked about has, or from which its key is derived.
 	// It is 0 if that key has been replaced, and no upload may use it any more.
 	Key round.KeyID `json:"key"`
+	// Ticket lets a bank that has stood in the queue begin its upload. A node that takes none of
+	// the bank's pieces gives none, and names some that do as Replicas.
+	Ticket   string           `json:"ticket,omitempty"`
+	Replicas []round.NodeName `json:"replicas,omitempty"`
 }
 
 // Certificate says when a member's certificate expires.
@@ -35,7 +39,11 @@ type Certificate struct {
 
 // Mail asks for the caller's letter if that is newer than an edition, and for the key of round n.
 func (c *Conn) Mail(ctx context.Context, after uint64, n round.Number) (*Mail, error) {
-	return callFor[Mail](ctx, c, http.MethodGet, fmt.Sprintf("/v1/mail?after=%d&round=%d", after, n), nil)
+	return callFor[Mail](ctx, c, http.MethodGet, mailPath(after, n), nil)
+}
+
+func mailPath(after uint64, n round.Number) string {
+	return fmt.Sprintf("/v1/mail?after=%d&round=%d", after, n)
 }
 
 // PostMail has the node store a page of letters in the ledger.

@@ -500,7 +500,7 @@ func (l *liar) nameAnotherRound(lie *lie, q *request, next next) *answer {
 		})
 	case lie.unopened == 0 || n < lie.unopened || q.method == http.MethodGet:
 		return next(q)
-	case rest == "begin":
+	case strings.HasPrefix(rest, "begin"):
 		open := *q
 		open.target = fmt.Sprintf("/v1/rounds/%d/begin", lie.unopened-1)
 		return withNumber(next(&open), "round", func(int64) int64 { return int64(n) })

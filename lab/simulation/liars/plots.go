@@ -141,7 +141,7 @@ func (l *liar) makeUpRound(lie *lie, q *request, next next) *answer {
 		return success(record.Shorten(roundtest.Vouch(m, q.to.kit.Credentials, second.kit.Credentials).Bytes(), record.Bare))
 	case n < unopened || q.method == http.MethodGet:
 		return next(q)
-	case rest == "begin":
+	case strings.HasPrefix(rest, "begin"):
 		info.Round, info.Phase, info.Previous = n, round.Open, n-1
 		info.Terms.Quorum++
 		return success(must.Get(json.Marshal(info)))

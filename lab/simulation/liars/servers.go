@@ -51,7 +51,7 @@ func (w *world) runNode(p *process, s *store, files map[string][]byte) error {
 		Log:      log,
 	})
 	health := func() *api.Health { return n.Status.Health() }
-	peers := httpapi.NewConnections(k.Credentials).Peers("", health, gate)
+	peers := httpapi.NewConnections(k.Credentials).Peers("", health)
 	n.Node = aggregator.NewMachine(aggregator.MachineConfig{
 		Self: config.Record(), AckKey: ackKey, Ledger: view, Peers: peers, KitNodes: s.genesis.Nodes, Log: log,
 	}).NewNode(aggregator.Config{

@@ -124,7 +124,10 @@ class Command:
             self._process.wait()
 
     def result(
-        self, stdin: Iterator[memoryview] | None = None, progress: Callable[[int, int], None] | None = None
+        self,
+        stdin: Iterator[memoryview] | None = None,
+        progress: Callable[[int, int], None] | None = None,
+        waiting: Callable[[int, float], None] | None = None,
     ) -> Any:
         """Feeds the command, and returns the JSON object that it prints or raises its refusal."""
         unsent = Buffers(stdin or iter([]))
@@ -140,7 +143,7 @@ class Command:
                     more = self._send(unsent) if key.fileobj is self._stdin else self._receive(key.fd)
                     if not more:
                         selector.unregister(key.fileobj)
-                self._read_log(progress)
+                self._read_log(progress, waiting)
         if not self._answered():
             tail = "\n".join(self._log[-20:])
             raise errors.Unavailable(f"sealedsum ended with status {self._process.wait()}; try again\n{tail}")
@@ -186,12 +189,17 @@ class Command:
         self._unfilled.advance(count)
         return count > 0 and bool(self._unfilled.rest)
 
-    def _read_log(self, progress: Callable[[int, int], None] | None) -> None:
+    def _read_log(
+        self, progress: Callable[[int, int], None] | None, waiting: Callable[[int, float], None] | None
+    ) -> None:
         *lines, self._stderr[:] = self._stderr.split(b"\n")
         for line in lines:
             if progress and line.startswith(b'{"done"'):
                 report = json.loads(line)
                 progress(report["done"], report["total"])
+            elif waiting and line.startswith(b'{"queue_position"'):
+                report = json.loads(line)
+                waiting(report["queue_position"], report["queue_wait_s"])
             else:
                 self._log.append(line.decode(errors="replace"))
 

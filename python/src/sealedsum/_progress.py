@@ -1,5 +1,6 @@
 """Shows the progress of long transfers on standard error."""
 
+import logging
 import sys
 import time
 from collections.abc import Callable, Iterator
@@ -50,3 +51,27 @@ def reporter(choice: Progress | bool, bank: str, activity: str) -> Iterator[Call
         yield line.update if choice else lambda done, total: None
     finally:
         line.close()
+
+
+def queue_reporter(choice: Progress | bool, bank: str) -> Callable[[int, float], None]:
+    """Returns the function to call with a waiting bank's position and expected wait, each 0 if unknown."""
+    due: float | None = None
+
+    def report(position: int, wait_s: float) -> None:
+        nonlocal due
+        now = time.monotonic()
+        if due is None:
+            # No more news may come of a cluster that is too busy to give a position.
+            due = now + QUIET_S if position else now
+        if now < due:
+            return
+        due = now + LOG_EVERY_S
+        text = f"{bank} waits for a busy cluster"
+        text += f": number {position} in the queue" if position else ""
+        text += f", about {max(wait_s, 1):.0f} s to go" if wait_s else ""
+        if choice is True:
+            print(text, file=sys.stderr, flush=True)
+        else:
+            logging.getLogger("sealedsum").info(text)
+
+    return report

@@ -287,7 +287,8 @@ class SecondBank:
         self.kit.use_key_from(round, self._key_of(round))
         kit, key = self.kit, self.kit.key_to_encrypt(round)
         self.began_ms.setdefault(round, 1000 * time.time())
-        info = self._begin(round, {"key": key.id.hex(), "weight": weight})
+        request = {"key": key.id.hex(), "weight": weight}
+        info = self.cluster.round_info("POST", f"/v1/rounds/{round}/begin", request)
         require(Terms(**info["terms"]).is_at_least(kit.terms), "the round's terms are too weak")
 
         sender = Contributor(kit.name, weight, secrets.token_bytes(12))
@@ -327,13 +328,6 @@ class SecondBank:
             assert signer not in needed, "a node has passed on another's signature"
             needed[signer] = receipt["witnesses"]
 
-    def _begin(self, round: int, request: Json) -> Json:
-        while True:
-            info = self.cluster.round_info("POST", f"/v1/rounds/{round}/begin", request)
-            if not info.get("wait"):
-                return info
-            request["ticket"] = info["ticket"]
-
     def _send(
         self, info: Json, key: Key, sender: Contributor, run: list[int], ciphertexts: list[bytes]
     ) -> dict[int, Json]:
@@ -348,7 +342,7 @@ class SecondBank:
             pieces[shard] = {"hash": hash_of(header, body).hex(), "fingerprint": fingerprint.hex()}
         path = f"/v1/rounds/{round}/pieces/" + ",".join(piece["hash"] for piece in pieces.values())
         answer = self.cluster.call(
-            "PUT", path, headers + bodies, info["piece_replicas"][run[0]], info["ticket"]
+            "PUT", path, headers + bodies, info["piece_replicas"][run[0]], info.get("ticket", "")
         )
         return {shard: piece | {"acks": json.loads(answer)["acks"]} for shard, piece in pieces.items()}
 

@@ -1,6 +1,7 @@
 package metrics
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -93,6 +94,12 @@ func (s sink) node(h *api.Health) {
 	s.gauge("buffer_bytes", "Memory that requests under way hold.", float64(h.BufferBytes))
 	s.gauge("throttled_banks", "Banks that it has lately slowed down for asking too much. The status names them.",
 		float64(len(h.Throttled)))
+	queue := cmp.Or(h.Queue, new(api.Queue))
+	s.gauge("waiting_banks", "Banks that wait in its queue to begin an upload.", float64(queue.Waiting))
+	for _, resource := range api.Resources {
+		s.labelled("short_of", "1 for the resource for lack of which banks wait.",
+			"resource", string(resource), oneIf(queue.Short == resource))
+	}
 	s.gauge("expiring_certificates",
 		"Banks and operators whose certificates end within three weeks; a lower bound.", float64(len(h.Expiring)))
 	s.counter("ingest_bytes_total", "Pieces checked, from banks and from other replicas.", h.IngestBytes)

@@ -1,0 +1,220 @@
+package admission
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+const (
+	// firstPulse spares a bank that is let in very soon the news that it waits.
+	firstPulse = 100 * time.Millisecond
+	// A bank near the front hears a pulse every quickPulse, and so leaves a stopped node soon. The many
+	// behind it would gain little by that.
+	quickPulse, slowPulse, nearFront = 500 * time.Millisecond, 5 * time.Second, 16
+	// probeAfter is how long a bank waits before its link is measured.
+	probeAfter = 250 * time.Millisecond
+)
+
+// Visit is a bank's call for a ticket.
+type Visit struct {
+	Bank  round.Bank
+	Token string
+	// Round describes the round as the node knows it now.
+	Round func() Round
+	// Pulse is told how the bank stands while it waits. An error sends the bank away.
+	Pulse func(api.Pulse) error
+	// Work is what the bank has called for, such as a read of the ledger. It runs once the bank is let in.
+	Work func() error
+}
+
+// Admit waits until a bank may start its upload, does its work, and returns its ticket. That is empty unless
+// this node takes some of the bank's pieces, since no other can tell when there is room for them.
+// After a long wait it returns the refusal Overloaded, with a ticket that keeps the bank's place.
+func (a *Controller) Admit(ctx context.Context, v Visit) (Ticket, error) {
+	r := v.Round()
+	ticket := a.ticket(v.Bank, r.Number, v.Token)
+	hasWaited := a.mustWait(r, ticket)
+	if hasWaited {
+		if err := a.wait(ctx, v, r, ticket); err != nil {
+			return Ticket{}, err
+		}
+	}
+	err := a.TimeRead(v.Work)
+	r = v.Round()
+	if err != nil || !r.MayUpload || !r.IsReplica {
+		a.door.giveUp(v.Bank)
+	}
+	if !r.IsOpen {
+		a.door.dismiss(r.Number)
+	}
+	if err != nil || ticket.Admitted || !r.IsReplica {
+		return ticket, err
+	}
+	// The read may have shown that the round has just opened. Each piece is checked against a newer view anyway.
+	ticket = a.ticket(v.Bank, r.Number, v.Token)
+	if !hasWaited && a.mustWait(r, ticket) {
+		if err := a.wait(ctx, v, r, ticket); err != nil {
+			return Ticket{}, err
+		}
+	}
+	return a.issue(v.Bank, r.Number, placeNow(), true)
+}
+
+// mustWait is false for a bank that will only be refused. One whose pieces go elsewhere costs this node only a read.
+func (a *Controller) mustWait(r Round, ticket Ticket) bool {
+	return r.MayUpload && !ticket.Admitted && (r.IsReplica || a.Supplies.ProcessorIsShort())
+}
+
+func (a *Controller) wait(ctx context.Context, v Visit, r Round, ticket Ticket) error {
+	place := a.placeFor(v.Bank, r.Number, ticket)
+	visitor := a.door.join(v.Bank, r.Number, place)
+	if visitor == nil {
+		return errBusy()
+	}
+	// The first call is held for less long, so that the bank soon has a ticket.
+	wantsProbe, hold := a.wantsProbe(v.Bank, r), api.MaxWait
+	if ticket.Token == "" {
+		hold = timing.QueueWait
+		if wantsProbe {
+			hold = probeAfter
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, hold)
+	defer cancel()
+	standing, err := a.pulseUntilAnswered(ctx, visitor, v)
+	if a.door.stepOut(visitor) {
+		a.spendPlace(v.Bank, r.Number)
+		if standing.Next > 0 {
+			_ = v.Pulse(api.Pulse{Next: timing.LedgerRequest}) // If the node is unfit, the work will say so.
+		}
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if ticket.Token == "" {
+		ticket, err = a.issue(v.Bank, r.Number, place, false)
+		if err != nil {
+			return err
+		}
+	}
+	refused := refusal.New(refusal.Overloaded,
+		"the cluster is busy, and this bank is number %d in the queue at %s; ask again to go on waiting",
+		max(standing.Position, 1), a.Self)
+	refused.Ticket, refused.RetryAfterS = ticket.Token, 0
+	if wantsProbe {
+		refused.ProbeBytes = r.ProbeBytes()
+	}
+	return refused
+}
+
+func (a *Controller) placeFor(bank round.Bank, n round.Number, ticket Ticket) Place {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return max(cmp.Or(ticket.Place, placeNow()), a.upload(bank, n).letInAt)
+}
+
+// spendPlace makes a ticket good for one turn at this door. A bank could otherwise have
+// its work fail again and again, and go to the front of the line each time.
+func (a *Controller) spendPlace(bank round.Bank, n round.Number) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.upload(bank, n).letInAt = placeNow()
+}
+
+func (a *Controller) pulseUntilAnswered(ctx context.Context, v *visitor, visit Visit) (p api.Pulse, err error) {
+	for pause := firstPulse; err == nil; pause = clock.UntilTick(p.Next) {
+		clock.Await(ctx, v.answered, nil, pause)
+		if !visit.Round().IsOpen {
+			a.door.dismiss(v.round)
+		}
+		p.Position, p.Wait = a.door.standing(v)
+		if p.Position == 0 || ctx.Err() != nil {
+			break
+		}
+		p.Next = slowPulse
+		if p.Position <= nearFront {
+			p.Next = quickPulse
+		}
+		err = visit.Pulse(p)
+	}
+	return p, err
+}
+
+// TimeRead runs a read of the ledger for a bank. Of all a node's work, those suffer first when its processor is short.
+func (a *Controller) TimeRead(read func() error) error {
+	end := a.reads.begin()
+	err := read()
+	end(err == nil)
+	return err
+}
+
+// Waiting is how many banks wait to be let in.
+func (a *Controller) Waiting() int {
+	waiting, _ := a.door.count()
+	return waiting
+}
+
+// Room is how many more banks are worth a handshake just now. If the processor is short, those
+// are the ones that keep the line from running dry. Otherwise every bank should hear how it stands.
+func (a *Controller) Room() int {
+	const shortLine, perProcessor = 8, 64
+	if !a.Supplies.ProcessorIsShort() {
+		return perProcessor * runtime.GOMAXPROCS(0)
+	}
+	waiting, places := a.door.count()
+	return shortLine + 2*places - waiting
+}
+
+// NoteCopy is for a copy of a bank's pieces that has arrived from another node. Call stored when it is on the disk.
+func (a *Controller) NoteCopy(bank round.Bank) (stored func(succeeded bool)) {
+	end := a.copies.begin()
+	return func(succeeded bool) {
+		end(succeeded)
+		a.door.free(bank)
+	}
+}
+
+func (a *Controller) measure() load {
+	roundTrip := a.Supplies.RoundTrip()
+	pieces, reads := a.pieces.read(roundTrip), a.reads.read(roundTrip)
+	l := load{strain: pieces.strain(), hasSlack: pieces.hasSlack(), startTime: 2*pieces.usual + 3*reads.usual}
+	// Otherwise fewer reads would be no quicker, since all those that wait share one.
+	if a.Supplies.ProcessorIsShort() {
+		l.strain, l.hasSlack = max(l.strain, reads.strain()), l.hasSlack && reads.hasSlack()
+	}
+	return l
+}
+
+// Queue describes the line for the node's status. It returns nil if no bank waits.
+func (a *Controller) Queue() *api.Queue {
+	waiting, places := a.door.count()
+	if waiting == 0 {
+		return nil
+	}
+	return &api.Queue{Waiting: waiting, Places: places, Short: a.shortage()}
+}
+
+// shortage names what makes pieces slow. A copy that has arrived waits only for this node's disk, and
+// a bank's piece also for the link to a second node.
+func (a *Controller) shortage() api.Resource {
+	pieces, copies := a.pieces.read(0), a.copies.read(0)
+	switch {
+	case a.pools[BankPiece].wanted():
+		return api.Memory
+	case a.Supplies.ProcessorIsShort():
+		return api.Processor
+	case max(pieces.usual, pieces.age) <= queueAllowed:
+		return ""
+	case 4*max(copies.usual, copies.age) > pieces.usual:
+		return api.Disk
+	}
+	return api.Link
+}

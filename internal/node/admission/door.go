@@ -1,0 +1,204 @@
+package admission
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// If every upload were let in, all would advance a little, and none would get a receipt. So the door
+// stays shut while the node's work is overdue. But an upload's load takes a while to show. Until it has, the
+// upload holds one of a few places. From then on it counts only by the work that it causes, so a bank
+// that is slow, or has stopped, keeps nobody out. journal/door.md has the measurements.
+const (
+	firstPlaces, leastPlaces, mostPlaces = 2, 1, 128
+	// showWithin is how long a place is kept, apart from the time that the node itself takes.
+	showWithin = 500 * time.Millisecond
+	// doorPoll is how soon a door that has a line notices that time has passed.
+	doorPoll = 50 * time.Millisecond
+)
+
+// load is what a door needs to know of its node.
+type load struct {
+	// strain is above 1 if the node's work is overdue.
+	strain float64
+	// hasSlack says that its work has lately been well on time.
+	hasSlack bool
+	// startTime is how long the node takes over an upload's first calls and its first piece.
+	startTime time.Duration
+}
+
+// door lets uploads begin, the lowest place first.
+type door struct {
+	measure func() load
+
+	mu       sync.Mutex
+	line     []*visitor
+	starting []start
+	places   float64
+	shrunkAt time.Time
+	isPolled bool
+	// interval is the usual time between two banks that had to wait, and passedAt is that of the last.
+	interval time.Duration
+	passedAt time.Time
+}
+
+// visitor is a bank in the line.
+type visitor struct {
+	bank  round.Bank
+	round round.Number
+	place Place
+	// answered is closed when the bank leaves the line: and may go on, unless a later call of its own took over.
+	answered chan struct{}
+	isIn     bool
+}
+
+// start is a place that is taken.
+type start struct {
+	bank  round.Bank
+	since time.Time
+}
+
+// join puts a bank in the line, and lets it in at once if there is room. It returns nil if the line is full.
+func (d *door) join(bank round.Bank, n round.Number, place Place) *visitor {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	v := &visitor{bank: bank, round: n, place: place, answered: make(chan struct{})}
+	// However many calls a bank makes, it stands in the line once and holds one place.
+	if d.placeOf(bank) >= 0 {
+		v.pass()
+		return v
+	}
+	if i := slices.IndexFunc(d.line, func(other *visitor) bool { return other.bank == bank }); i >= 0 {
+		close(d.line[i].answered)
+		d.line = slices.Delete(d.line, i, i+1)
+	}
+	if len(d.line) >= maxWaiters {
+		return nil
+	}
+	if len(d.line) == 0 {
+		d.passedAt = time.Now()
+	}
+	at, _ := slices.BinarySearchFunc(d.line, place, func(other *visitor, place Place) int {
+		return cmp.Or(cmp.Compare(other.place, place), -1)
+	})
+	d.line = slices.Insert(d.line, at, v)
+	d.letIn()
+	return v
+}
+
+// stepOut takes a visitor out of the line, and reports whether it had been let in already.
+func (d *door) stepOut(v *visitor) (isIn bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if i := slices.Index(d.line, v); i >= 0 {
+		d.line = slices.Delete(d.line, i, i+1)
+	}
+	return v.isIn
+}
+
+// standing returns a visitor's position, from 1, and how long it may expect to wait. Each is 0 if it is not known.
+func (d *door) standing(v *visitor) (position int, wait time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	position = slices.Index(d.line, v) + 1
+	if d.interval == 0 {
+		return position, 0
+	}
+	return position, time.Duration(position) * max(d.interval, time.Since(d.passedAt)/intervalsRemembered)
+}
+
+func (d *door) placeOf(bank round.Bank) int {
+	return slices.IndexFunc(d.starting, func(s start) bool { return s.bank == bank })
+}
+
+// dismiss lets the banks go that wait for a round which has closed. They need no place to be told so.
+func (d *door) dismiss(n round.Number) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.line = slices.DeleteFunc(d.line, func(v *visitor) bool {
+		if v.round == n {
+			v.pass()
+		}
+		return v.round == n
+	})
+}
+
+func (v *visitor) pass() {
+	v.isIn = true
+	close(v.answered)
+}
+
+// giveUp takes back the place of a bank that will not upload here, which says nothing of the room that there is.
+func (d *door) giveUp(bank round.Bank) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if i := d.placeOf(bank); i >= 0 {
+		d.starting = slices.Delete(d.starting, i, i+1)
+		d.letIn()
+	}
+}
+
+// free takes back the place of a bank whose load has shown.
+func (d *door) free(bank round.Bank) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if i := d.placeOf(bank); i >= 0 {
+		d.starting = slices.Delete(d.starting, i, i+1)
+		d.grow(1, d.measure())
+		d.letIn()
+	}
+}
+
+// grow adds a place for each that has come back while banks wait and the node has time to spare.
+func (d *door) grow(freed int, l load) {
+	if len(d.line) > 0 && l.hasSlack {
+		d.places = min(d.places+float64(freed), mostPlaces)
+	}
+}
+
+const intervalsRemembered = 16
+
+// letIn must be called with d.mu held.
+func (d *door) letIn() {
+	l, before := d.measure(), len(d.starting)
+	d.starting = slices.DeleteFunc(d.starting, func(s start) bool { return time.Since(s.since) > showWithin+l.startTime })
+	d.grow(before-len(d.starting), l)
+	if l.strain > 1 && time.Since(d.shrunkAt) > l.startTime {
+		d.places, d.shrunkAt = max(d.places/2, leastPlaces), time.Now()
+	}
+	for l.strain <= 1 && len(d.line) > 0 && len(d.starting) < int(d.places) {
+		v := d.line[0]
+		d.line, d.starting = slices.Delete(d.line, 0, 1), append(d.starting, start{v.bank, time.Now()})
+		if d.isPolled {
+			took := time.Since(d.passedAt)
+			usual := cmp.Or(d.interval, took)
+			d.interval, d.passedAt = usual+(took-usual)/intervalsRemembered, time.Now()
+		}
+		v.pass()
+	}
+	if len(d.line) > 0 && !d.isPolled {
+		d.isPolled = true
+		time.AfterFunc(doorPoll, d.poll)
+	}
+}
+
+func (d *door) poll() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.letIn()
+	d.isPolled = len(d.line) > 0
+	if d.isPolled {
+		time.AfterFunc(doorPoll, d.poll)
+	}
+}
+
+// count returns how many banks wait, and how many places there are.
+func (d *door) count() (waiting, places int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.line), int(d.places)
+}

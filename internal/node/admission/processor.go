@@ -1,0 +1,54 @@
+package admission
+
+import (
+	"runtime/metrics"
+	"sync"
+	"time"
+)
+
+const (
+	// With a mean wait above shortAbove, the processor is short. Idle nodes stay far below it (journal/door.md).
+	shortAbove = 2 * time.Millisecond
+	// A mean is taken over at least processorEvery, and at least leastWaits.
+	processorEvery, leastWaits = 250 * time.Millisecond, 8
+	// A short processor has calm moments too, so it counts as short for a while.
+	shortFor = 2 * time.Second
+)
+
+// Processor tells how long this process's goroutines have lately waited to run. That grows whether
+// the node itself or another program has taken the processor. The zero value is ready to use.
+type Processor struct {
+	mu              sync.Mutex
+	readAt, shortAt time.Time
+	// These are the runtime's totals when a mean was last taken.
+	waits   uint64
+	seconds float64
+}
+
+// IsShort reports whether they have waited long.
+func (p *Processor) IsShort() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if time.Since(p.readAt) >= processorEvery {
+		p.read()
+	}
+	return time.Since(p.shortAt) < shortFor
+}
+
+func (p *Processor) read() {
+	sample := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
+	metrics.Read(sample)
+	histogram := sample[0].Value.Float64Histogram()
+	waits, total := uint64(0), 0.0
+	for i, count := range histogram.Counts {
+		waits, total = waits+count, total+float64(count)*max(histogram.Buckets[i], 0)
+	}
+	p.readAt = time.Now()
+	if waits-p.waits < leastWaits {
+		return
+	}
+	if seconds((total-p.seconds)/float64(waits-p.waits)) > shortAbove {
+		p.shortAt = p.readAt
+	}
+	p.waits, p.seconds = waits, total
+}
