@@ -19,10 +19,12 @@ func (s *Service) Confirm(ctx context.Context, number round.Number, bank round.B
 	if receipt, _ := state.ReceiptOf(number, bank); receipt != nil && s.Witness.Witness(ctx, state, receipt) == nil {
 		return receipt.Entry, nil
 	}
-	if state, err = s.View.Fresh(ctx); err != nil {
+	state, err = s.View.Fresh(ctx)
+	if err != nil {
 		return record.Entry{}, err
 	}
-	if _, err = state.OpenTo(number, bank); refusal.Is(err, refusal.Duplicate, refusal.RoundClosed) {
+	_, err = state.OpenTo(number, bank)
+	if refusal.Is(err, refusal.Duplicate, refusal.RoundClosed) {
 		err = s.withEarlierReceipt(ctx, err, number, bank)
 	} else {
 		err = cmp.Or(s.refuseDuplicate(ctx, state, number, bank), err)

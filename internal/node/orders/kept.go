@@ -76,7 +76,8 @@ func (f keptOrders) apply(p policy.Policy) (policy.Policy, error) {
 			return p, fmt.Errorf("%s/%d is damaged", f.label, number)
 		}
 		var err error
-		if p, err = p.With(orders...); err != nil || len(orders) < ordersPerFile {
+		p, err = p.With(orders...)
+		if err != nil || len(orders) < ordersPerFile {
 			return p, err
 		}
 	}
@@ -135,7 +136,8 @@ func (k *Kept) Keep(ctx context.Context, l *ledger.Ledger, restoredAt func() (ro
 		}
 		hasOrders := state.HeadRevision != 0 && len(state.Orders) > 0
 		if err == nil && hasOrders && state.Position() != saved {
-			if err = folder.save(&state.Policy, saved); err == nil {
+			err = folder.save(&state.Policy, saved)
+			if err == nil {
 				saved = state.Position()
 				k.saved.Store(state.Model, saved)
 			}

@@ -8,14 +8,12 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/witness/decide"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
-	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -28,40 +26,10 @@ import (
 // does not answer in time is passed over, since the rounds must go on if it is dead. But see handover.go.
 // Package decide has the rules, and says how many must answer.
 
-const (
-	acquaintancesFile = "acquaintances"
-	// keptInquiries covers the round under way and each of this node's groups in it.
-	keptInquiries   = 64
-	maxURLBytes     = 512
-	greetAgainAfter = 5 * time.Second
-)
+// keptInquiries covers the round under way and each of this node's groups in it.
+const keptInquiries = 64
 
 var errStillAsking = errors.New("the other nodes have yet to say what they have witnessed")
-
-// acquaintance is a node that this one has heard from. A forger can take it off the ledger's list, but not off this.
-type acquaintance struct {
-	// URL is the node's own word.
-	URL string `json:"url"`
-	// Orders is how many there were when it was last heard, and had not been removed.
-	Orders int `json:"orders"`
-	// IsLeftBehind is set if a restore seems to have left it behind. It is then greeted, but no round waits for it.
-	IsLeftBehind bool `json:"left_behind,omitempty"`
-}
-
-// wasFollowedBy reports whether an operator has given some kind of order since then.
-func (met acquaintance) wasFollowedBy(state *rules.State, isWanted func(*policy.Order) bool) bool {
-	return slices.ContainsFunc(state.Orders[min(met.Orders, len(state.Orders)):],
-		func(signed *policy.SignedOrder) bool { return isWanted(signed.Peek()) })
-}
-
-// predatesResume reports whether an operator has confirmed a restore or an override since then.
-func (met acquaintance) predatesResume(state *rules.State) bool {
-	return state.ResumedAt != 0 && met.wasFollowedBy(state, func(o *policy.Order) bool { return o.Resume })
-}
-
-func removes(name round.NodeName) func(*policy.Order) bool {
-	return func(o *policy.Order) bool { return o.Remove == name }
-}
 
 type inquiries struct {
 	greeting sync.Once
@@ -99,77 +67,6 @@ type Inquiry struct {
 func (q *Inquiry) Await() (isMoot bool) {
 	<-q.done
 	return q.isMoot
-}
-
-func (w *Service) recallAcquaintances() {
-	known, _ := w.notes.acquaintances.Read()
-	in := &w.inquiries
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	maps.Copy(in.known, known)
-	in.saved = known
-	for name, met := range known {
-		if met.IsLeftBehind {
-			in.missed[name] = true
-			in.hasMissed.Raise()
-		}
-	}
-}
-
-// saveAcquaintances is called only by the loop in report.go.
-func (w *Service) saveAcquaintances() error {
-	in := &w.inquiries
-	in.mu.Lock()
-	known, isSaved := maps.Clone(in.known), maps.Equal(in.known, in.saved)
-	in.mu.Unlock()
-	if isSaved {
-		return nil
-	}
-	if err := w.notes.acquaintances.Write(known); err != nil {
-		return err
-	}
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.saved = known
-	return nil
-}
-
-func (w *Service) isRevoked(name round.NodeName) bool {
-	return w.View.FirstState().Revoked.Has(round.RevocationOfNode(name))
-}
-
-// toAsk returns the other nodes, each at the ledger's address and at the one that it gave itself.
-// Only an operator's order makes this node forget one.
-func (w *Service) toAsk() []round.Node { return w.others(false) }
-
-// others can add the nodes that are greeted, but for which no round waits: those that a restore
-// seems to have left behind, and those that only the kit leads to, since a forger may hide them from the start.
-func (w *Service) others(evenDoubtful bool) []round.Node {
-	state, in := w.View.FirstState(), &w.inquiries
-	nodes := slices.Clone(state.Nodes[:min(len(state.Nodes), api.MaxNodes)])
-	listed := map[round.NodeName]string{}
-	for _, node := range nodes {
-		listed[node.Name] = node.PeerURL
-	}
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	for _, name := range slices.Sorted(maps.Keys(in.known)) {
-		met := in.known[name]
-		url, isListed := listed[name]
-		if !isListed && met.wasFollowedBy(state, removes(name)) {
-			delete(in.known, name)
-		} else if (!isListed || url != met.URL) && (isListed || evenDoubtful || !met.IsLeftBehind) {
-			nodes = append(nodes, round.Node{Name: name, PeerURL: met.URL})
-		}
-	}
-	for _, node := range w.Orders.KitNodes {
-		_, isMet := in.known[node.Name]
-		url, isListed := listed[node.Name]
-		if isHidden := !isListed || url != node.PeerURL; evenDoubtful && isHidden && !isMet {
-			nodes = append(nodes, node)
-		}
-	}
-	return slices.DeleteFunc(nodes, func(n round.Node) bool { return n.Name == w.self || w.isRevoked(n.Name) })
 }
 
 // ownWord is what this node says of itself, in a question and in an answer.
@@ -237,38 +134,6 @@ func (w *Service) Testify(from round.NodeName, q *api.Inquiry) (*api.Testimony, 
 	return t, nil
 }
 
-func (w *Service) greetAgain(name round.NodeName) {
-	in := &w.inquiries
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.missed[name] = true
-	in.hasMissed.Raise()
-}
-
-// greet makes this node known to the others, and hears what they have committed to while it was away.
-func (w *Service) greet(ctx context.Context) *Inquiry {
-	in := &w.inquiries
-	in.greeting.Do(func() {
-		in.greeted = &Inquiry{done: make(chan struct{}), orders: w.Orders.End()}
-		go w.greetAll(ctx, in.greeted)
-	})
-	return in.greeted
-}
-
-func (w *Service) greetAll(ctx context.Context, q *Inquiry) {
-	defer w.Blobs.Stored.Raise() // which wakes the loop that vouches
-	defer close(q.done)
-	nodes := w.toAsk()
-	if answers := w.survey(ctx, nodes, api.Lists{}, q.orders); ctx.Err() == nil {
-		w.Orders.Hear(q.orders, nodes, answers)
-	}
-	for name := range w.roll(nil, nil) {
-		if !slices.ContainsFunc(nodes, func(node round.Node) bool { return node.Name == name }) {
-			w.greetAgain(name)
-		}
-	}
-}
-
 // inquire asks all the nodes about some lists that a state has, unless this node has done so.
 func (w *Service) inquire(ctx context.Context, state *rules.State, about api.Lists) *Inquiry {
 	in := &w.inquiries
@@ -321,45 +186,13 @@ func (w *Service) ask(ctx context.Context, nodes []round.Node, question *api.Inq
 		// A restore may leave nodes behind, with no order that names them. But a forger can leave out one that lives.
 		for name, met := range in.known {
 			_, isListed := state.Node(name)
-			if missed[name] && !isListed && met.predatesResume(state) {
+			if missed[name] && !isListed && met.Orders < lastResume(state) {
 				met.IsLeftBehind = true
 				in.known[name] = met
 			}
 		}
 	}
 	return answers
-}
-
-// keepInTouch greets all the nodes, and then those that have missed a question, until they answer.
-// One that was only cut off would otherwise not hear what this node has signed meanwhile, nor show its orders.
-// Now and then it greets them all again, since an order may have been given and deleted while it had no ledger.
-func (w *Service) keepInTouch(ctx context.Context) {
-	in, allDue := &w.inquiries, time.Now().Add(timing.Idle)
-	for w.catchUpOnOrders(ctx); ctx.Err() == nil; {
-		clock.Await(ctx, nil, in.hasMissed, time.Until(allDue))
-		if !clock.Sleep(ctx, greetAgainAfter) {
-			return
-		}
-		in.mu.Lock()
-		missed := maps.Clone(in.missed)
-		clear(in.missed)
-		in.mu.Unlock()
-		if time.Until(allDue) <= 0 {
-			allDue = time.Now().Add(timing.Idle)
-			for _, node := range w.toAsk() {
-				missed[node.Name] = true
-			}
-		}
-		nodes := slices.DeleteFunc(w.others(true), func(node round.Node) bool { return !missed[node.Name] })
-		end := w.Orders.End()
-		answers := w.survey(ctx, nodes, api.Lists{}, end)
-		showsMore := func(a *api.Testimony) bool { return w.Orders.ShowsNext(end, a) || w.Orders.Differs(a) }
-		if slices.ContainsFunc(answers, showsMore) {
-			w.Orders.Hear(end, nodes, answers)
-			w.catchUpOnOrders(ctx)
-		}
-		w.forgetPassingFindings()
-	}
 }
 
 // forgetPassingFindings has a question put again that failed only on other orders, or on hearsay. Its node may have

@@ -15,7 +15,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
-// The greetings of inquiry.go also tell package orders whether this node lacks any.
+// The greetings of greeting.go also tell package orders whether this node lacks any.
 
 // recheckWithNewOrders has the closed round checked again if it was checked without an order that was hidden.
 func (w *Service) recheckWithNewOrders(state *rules.State) {

@@ -62,7 +62,8 @@ func (w *Service) relearn(ctx context.Context) {
 			continue
 		}
 		// Their word must be on the disk before any other note is, or a restart would find no reason to ask again.
-		if w.handovers.note.Relearnt(); w.handovers.save() != nil {
+		w.handovers.note.Relearnt()
+		if w.handovers.save() != nil {
 			continue
 		}
 		for _, note := range w.allNotes() {

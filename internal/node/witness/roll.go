@@ -4,22 +4,141 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/witness/decide"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
+
+const (
+	acquaintancesFile = "acquaintances"
+	maxURLBytes       = 512
+)
+
+// acquaintance is a node that this one has heard from. A forger can take it off the ledger's list, but not off this.
+type acquaintance struct {
+	// URL is the node's own word.
+	URL string `json:"url"`
+	// Orders is how many there were when it was last heard, and had not been removed.
+	Orders int `json:"orders"`
+	// IsLeftBehind is set if a restore seems to have left it behind. It is then greeted, but no round waits for it.
+	IsLeftBehind bool `json:"left_behind,omitempty"`
+}
+
+// wasFollowedBy reports whether an operator has given some kind of order since then.
+func (met acquaintance) wasFollowedBy(state *rules.State, isWanted func(*policy.Order) bool) bool {
+	return slices.ContainsFunc(state.Orders[min(met.Orders, len(state.Orders)):],
+		func(signed *policy.SignedOrder) bool { return isWanted(signed.Peek()) })
+}
+
+func removes(name round.NodeName) func(*policy.Order) bool {
+	return func(o *policy.Order) bool { return o.Remove == name }
+}
+
+func (w *Service) recallAcquaintances() {
+	known, _ := w.notes.acquaintances.Read()
+	in := &w.inquiries
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	maps.Copy(in.known, known)
+	in.saved = known
+	for name, met := range known {
+		if met.IsLeftBehind {
+			in.missed[name] = true
+			in.hasMissed.Raise()
+		}
+	}
+}
+
+// saveAcquaintances is called only by the loop in report.go.
+func (w *Service) saveAcquaintances() error {
+	in := &w.inquiries
+	in.mu.Lock()
+	known, isSaved := maps.Clone(in.known), maps.Equal(in.known, in.saved)
+	in.mu.Unlock()
+	if isSaved {
+		return nil
+	}
+	if err := w.notes.acquaintances.Write(known); err != nil {
+		return err
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.saved = known
+	return nil
+}
+
+func (w *Service) isRevoked(name round.NodeName) bool {
+	return w.View.FirstState().Revoked.Has(round.RevocationOfNode(name))
+}
+
+// toAsk returns the other nodes, each at the ledger's address and at the one that it gave itself.
+// Only an operator's order makes this node forget one.
+func (w *Service) toAsk() []round.Node { return w.others(false) }
+
+// others can add the nodes that are greeted, but for which no round waits: those that a restore
+// seems to have left behind, and those that only the kit leads to, since a forger may hide them from the start.
+func (w *Service) others(evenDoubtful bool) []round.Node {
+	state, in := w.View.FirstState(), &w.inquiries
+	nodes := slices.Clone(state.Nodes[:min(len(state.Nodes), api.MaxNodes)])
+	listed := map[round.NodeName]string{}
+	for _, node := range nodes {
+		listed[node.Name] = node.PeerURL
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for _, name := range slices.Sorted(maps.Keys(in.known)) {
+		met := in.known[name]
+		url, isListed := listed[name]
+		if !isListed && met.wasFollowedBy(state, removes(name)) {
+			delete(in.known, name)
+		} else if (!isListed || url != met.URL) && (isListed || evenDoubtful || !met.IsLeftBehind) {
+			nodes = append(nodes, round.Node{Name: name, PeerURL: met.URL})
+		}
+	}
+	for _, node := range w.Orders.KitNodes {
+		_, isMet := in.known[node.Name]
+		url, isListed := listed[node.Name]
+		if isHidden := !isListed || url != node.PeerURL; evenDoubtful && isHidden && !isMet {
+			nodes = append(nodes, node)
+		}
+	}
+	return slices.DeleteFunc(nodes, func(n round.Node) bool { return n.Name == w.self || w.isRevoked(n.Name) })
+}
+
+// lastResume is the number of the last order that confirms a restore or an override, or 0.
+func lastResume(state *rules.State) int {
+	if state.ResumedAt == 0 {
+		return 0
+	}
+	for _, signed := range slices.Backward(state.Notices) {
+		if o := signed.Peek(); o.Resume {
+			return int(o.Sequence())
+		}
+	}
+	return 0
+}
 
 // roll lists the other nodes that count, with the answers of some of them to one question.
 func (w *Service) roll(asked []round.Node, answers []*api.Testimony) decide.Roll {
 	state, in, roll := w.View.FirstState(), &w.inquiries, decide.Roll{}
-	names := w.Orders.KitNames()
-	awaitsResume := w.restoredAt() > state.ResumedAt
+	silentSince := map[round.NodeName]int{} // so many orders
 	in.mu.Lock()
-	defer in.mu.Unlock()
-	for _, name := range slices.AppendSeq(names, maps.Keys(in.known)) {
-		if name != w.self && !state.Revoked.Has(round.RevocationOfNode(name)) {
-			isSilent := !in.answering[name]
-			roll[name] = decide.Peer{IsGone: isSilent && (awaitsResume || in.known[name].predatesResume(state))}
+	for _, name := range slices.AppendSeq(w.Orders.KitNames(), maps.Keys(in.known)) {
+		if name == w.self || state.Revoked.Has(round.RevocationOfNode(name)) {
+			continue
+		}
+		roll[name] = decide.Peer{}
+		if !in.answering[name] {
+			silentSince[name] = in.known[name].Orders
+		}
+	}
+	in.mu.Unlock()
+	if len(silentSince) > 0 {
+		awaitsResume, resume := w.restoredAt() > state.ResumedAt, lastResume(state)
+		for name, orders := range silentSince {
+			roll[name] = decide.Peer{IsGone: awaitsResume || orders < resume}
 		}
 	}
 	for i, answer := range answers {
