@@ -1,6 +1,6 @@
 # Bug 135: An order that is deleted from the ledger can go unnoticed
 
-Status: mended for five nodes or more, apart from [two narrow cases](#an-order-to-resume-that-was-kept-back); a limit of the fault model for fewer.
+Status: mended for five nodes or more, apart from [one narrow case](#an-order-to-resume-that-was-kept-back); a limit of the fault model for fewer.
 
 With five nodes or more an order takes [three witnesses](../three-witnesses.md), which tell all the other nodes of it.
 "What is left" is from before that, and from before the fix that follows it.
@@ -144,7 +144,7 @@ The restore's random id would tell the honest case apart, but it is in the head,
 
 **What is left.** A liar that keeps some order out of the ledger for the whole time from an override to its `round resume` makes it look lost, and can still displace it. The authority's confirmation demands its newest key and all whom it has struck off.
 
-A node whose chain differs is still let go while it is silent, since to stop it is how an operator chooses. A liar that keeps stopping both honest witnesses may find a moment in which another node signs.
+A liar could also stop both honest witnesses through their ledger, and restart the others meanwhile. So a handover now has the end of the chain, and a node goes by that, for a key and for a signature, while the other is silent (`TestOfFiveNoOrderIsHiddenByStoppingItsWitnesses`).
 
 ## The attack
 

@@ -25,7 +25,8 @@ import (
 // once a minute, and before it signs for a round, when it goes by what silent ones handed over too.
 //
 // The liar can also file, in an order's place, another that it has kept back. So the answers name a place in each
-// node's own chain, and a node waits in the same way while one is not in its own. Only an operator knows which is right.
+// node's own chain, and a node waits in the same way while one is not in its own. Only an operator knows which
+// is right.
 
 // witnessesNeeded is how many other nodes must tell one whose disk was empty that it lacks no order.
 const witnessesNeeded = 2

@@ -2,7 +2,9 @@ package witness
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -216,4 +218,34 @@ func TestOfFiveANodeThatIsToldOfAnOrderNamesNoKeyWithoutIt(t *testing.T) {
 			t.Error("b still waits")
 		}
 	})
+}
+
+// Bug 135. The liar stops both honest witnesses of an order through their ledger, and has the others start again.
+func TestOfFiveNoOrderIsHiddenByStoppingItsWitnesses(t *testing.T) {
+	for name, hide := range map[string]func(*cluster){
+		"it is deleted":  (*cluster).hideOrders,
+		"it is replaced": func(x *cluster) { x.replaceOrders(suspension("bank-6")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withFive(t, func(x *cluster, a, b, c, d *node) {
+				x.Receive(0)
+				x.Step()
+				x.Order(suspension("bank-7"))
+				a.leave()
+				b.leave()
+				hide(x)
+				x.start("e")
+				d.restart()
+				c = c.restart()
+				x.Ledger = c.View.Ledger // The test's own reader holds to the first chain.
+				if _, err := c.FreshOrdersForKey(x.Context()); !strings.Contains(fmt.Sprint(err), "heard from a of an order") {
+					t.Errorf("promise 10: asked for the key, c says %v", err)
+				}
+				c.RunLoops(c.report)
+				c.StoreResults(nil, 0, 1)
+				x.ExpectAfter(never, "a voucher without the order", c.vouches)
+				c.expectObjection("a says that it has an")
+			})
+		})
+	}
 }

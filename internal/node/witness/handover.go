@@ -80,6 +80,7 @@ func (h *handovers) own() (api.Handover, round.Hash) {
 		seen := api.Seen{Commitment: w.ownWord().Commitment, Receipts: map[round.Number]map[round.Bank]round.Hash{}}
 		state, _ := w.View.State()
 		seen.Orders, seen.ResumedAt = uint64(len(state.Orders)), state.ResumedAt
+		seen.Chain, seen.SinceRestore = state.Position(), w.View.Ledger.SinceRestore.Load()
 		w.memory.mu.Lock()
 		seen.Over = w.memory.Over
 		for n, r := range w.memory.Rounds {

@@ -249,7 +249,8 @@ func (w *Service) weigh(state *rules.State, q *Inquiry, nodes []round.Node, answ
 		hasMore, differs := w.Orders.ShowsNext(q.orders, answer), w.Orders.Differs(answer)
 		if seen, isHanded := handed[name]; answer == nil && isHanded {
 			answer = decide.AnswerFrom(seen, q.about, state.Members)
-			hasMore = seen.Orders > q.orders.Count && seen.ResumedAt >= state.ResumedAt
+			hasMore, differs = w.compareOrders(seen, state)
+			answer.Chain = seen.Chain
 		}
 		if answer == nil {
 			continue

@@ -133,22 +133,43 @@ func (w *Service) noteTheirOrders(state *rules.State, from round.NodeName, q *ap
 	}
 }
 
-// FreshOrdersForKey is FreshOrders, but also refuses while the ledger lacks an order that was spread.
+// compareOrders holds a state against the orders that a node had when it handed over.
+func (w *Service) compareOrders(seen api.Seen, state *rules.State) (hasMore, differs bool) {
+	if seen.Orders > uint64(len(state.Orders)) && seen.ResumedAt >= state.ResumedAt {
+		return true, false
+	}
+	said := &api.Testimony{Chain: seen.Chain, ResumedAt: seen.ResumedAt, SinceRestore: seen.SinceRestore}
+	return false, seen.Chain.Count > 0 && w.Orders.Differs(said)
+}
+
+// FreshOrdersForKey is FreshOrders, but also refuses while the ledger lacks an order that was spread, or that a silent
+// node has handed over. A forger can stop the order's witnesses, and have this node start again meanwhile.
 func (w *Service) FreshOrdersForKey(ctx context.Context) (*rules.State, error) {
-	in := &w.inquiries
+	in, handed := &w.inquiries, w.handedOver() // These are read first, since another order may come meanwhile.
 	in.mu.Lock()
-	told := maps.Clone(in.told) // This is read first, since another order may come meanwhile.
+	told := maps.Clone(in.told)
+	maps.DeleteFunc(handed, func(name round.NodeName, _ api.Seen) bool { return in.answering[name] })
 	in.mu.Unlock()
 	state, err := w.FreshOrders(ctx)
-	if err != nil {
-		return nil, err
+	// A restore may have lost orders honestly. No node names a key until it is confirmed, but letters must get through.
+	if err != nil || state.RestoredAt > state.ResumedAt {
+		return state, err
 	}
-	for _, name := range slices.Sorted(maps.Keys(told)) {
-		isVoid := w.isRevoked(name) || w.View.FirstState().Revoked.Bars(told[name].by)
-		if !isVoid && !state.Extends(told[name].end) {
-			return nil, refusal.New(refusal.Unavailable, "%s has heard from %s of an order %d, which the ledger lacks; "+
-				"try another node, and tell the operator", w.self, name, told[name].end.Count)
+	var knowMore []round.NodeName
+	for name, order := range told {
+		if !state.Extends(order.end) && !w.View.FirstState().Revoked.Bars(order.by) {
+			knowMore = append(knowMore, name)
 		}
+	}
+	for name, seen := range handed {
+		if hasMore, differs := w.compareOrders(seen, state); hasMore || differs {
+			knowMore = append(knowMore, name)
+		}
+	}
+	knowMore = slices.DeleteFunc(knowMore, w.isRevoked)
+	if len(knowMore) > 0 {
+		return nil, refusal.New(refusal.Unavailable, "%s has heard from %s of an order that the ledger lacks; "+
+			"try another node, and tell the operator", w.self, slices.Min(knowMore))
 	}
 	return state, nil
 }

@@ -124,6 +124,9 @@ type Seen struct {
 	// Orders is how many it has. They count for nothing after a later restore than that of ResumedAt.
 	Orders    uint64       `json:"orders,omitempty"`
 	ResumedAt round.Number `json:"resumed_at,omitempty"`
+	// Chain is the end of those orders, and SinceRestore is as in a Testimony.
+	Chain        round.Position       `json:"chain,omitzero"`
+	SinceRestore *policy.SinceRestore `json:"since_restore,omitempty"`
 	// Receipts has their digests, from the round of its commitment on.
 	Receipts map[round.Number]map[round.Bank]round.Hash `json:"receipts,omitempty"`
 }

@@ -110,7 +110,9 @@ func (s *stage) play(command string, args []string) string {
 func (s *stage) roll(self round.NodeName) decide.Roll {
 	roll := decide.Roll{}
 	for name := range s.nodes {
-		roll[name] = decide.Peer{HasAnswered: !s.is("down", name), IsInDoubt: s.is("damaged", name), IsGone: s.is("gone", name)}
+		roll[name] = decide.Peer{
+			HasAnswered: !s.is("down", name), IsInDoubt: s.is("damaged", name), IsGone: s.is("gone", name),
+		}
 	}
 	delete(roll, self)
 	return roll
