@@ -10,9 +10,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
@@ -137,6 +139,23 @@ func TestOfFiveNodesALiarAndOneOtherConfirmNoOrder(t *testing.T) {
 			}
 		})
 		must.Get(operate.SetCap(w.Context(), w.operator, round.Bank(bankName(3)), 0))
+	})
+}
+
+// Bug 135. The bank reaches only the liar, and a node that is cut off with it and may have missed a new key.
+func TestOfFiveNodesALiarAndOneOtherNameNoKey(t *testing.T) {
+	inMemory(t, specOf(5, 4, 0), func(w *world) {
+		w.liarOfFive(nodeName(0))
+		lie, isKeptFromOthers := w.tamper, atomic.Bool{}
+		w.intercept(func(e *exchange) {
+			if !isKeptFromOthers.Load() || e.URL.Path != "/v1/mail" || e.URL.Hostname() <= nodeName(1) {
+				lie(e)
+			}
+		})
+		isKeptFromOthers.Store(true)
+		w.expectRefusal("promise 10", "a key that two nodes name", w.offer(0, 1, 1), client.ErrUnavailable, "round's key")
+		isKeptFromOthers.Store(false)
+		must.Do(w.offer(0, 1, 1))
 	})
 }
 

@@ -69,6 +69,7 @@ The node knows of the restore from the signed `round resume`, or before that fro
 
 - A cluster of five or more needs three nodes that can write, and that a bank can reach. With five voters it needed three already. With three voters or an existing etcd, two used to do.
 - One more call and one more signature for each receipt, at the same time as the other. The first node's word comes with the commit.
+- A third call for the key. It is made once the first answer has said so, which adds a round trip. To make it at once would add half to the handshakes of a crowd.
 - `confirm` is a call of its own. It used to be a `begin` whose refusal was taken for success, and which always read the ledger afresh. Now a node whose view has the receipt reads nothing.
 - A close makes the same calls as before, and waits as long for a silent node: 2 s, or 0.5 s once the transport suspects it.
 - An order makes three nodes call all the others, and waits for a silent one in the same way at each.

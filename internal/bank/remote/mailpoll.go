@@ -63,7 +63,7 @@ type mailPoll struct {
 	// left a silent node for that.
 	sawQueue, sawCrowd, hasMoved bool
 
-	votes    map[round.KeyID]int
+	votes    map[round.KeyID]witnesses
 	answered round.NodeName
 	failure  error
 }
@@ -77,11 +77,11 @@ func (c *Cluster) newMailPoll(q *mailQuery) *mailPoll {
 	return &mailPoll{
 		Cluster: c, mailQuery: q, unasked: names, answers: make(chan mailAnswer, mailNodes),
 		endsAt: c.env.Now().Add(q.limit), late: time.NewTicker(askAnotherAfter), pause: askAnotherAfter,
-		votes: map[round.KeyID]int{},
+		votes: map[round.KeyID]witnesses{},
 	}
 }
 
-// run asks nodes, two at a time, until two name the same key.
+// run asks nodes, two at a time, until two name the same key. It asks a third if they say that it takes three.
 func (p *mailPoll) run(ctx context.Context) (key round.KeyID, isAgreed bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -143,7 +143,7 @@ func (p *mailPoll) whenLate(ctx context.Context) {
 	}
 }
 
-// take reports whether an answer is the second to name its key.
+// take reports whether an answer is the last that is needed to name its key.
 func (p *mailPoll) take(ctx context.Context, a mailAnswer) (isAgreed bool) {
 	p.awaited--
 	if a.how == inQueue {
@@ -169,7 +169,7 @@ func (p *mailPoll) take(ctx context.Context, a mailAnswer) (isAgreed bool) {
 		if p.count(a) {
 			return true
 		}
-		if len(p.votes) > 1 || p.awaited == 0 {
+		if len(p.votes) > 1 || p.awaited < p.votes[a.mail.Key].lacking() {
 			p.askAnother(ctx)
 		}
 	}
@@ -195,8 +195,11 @@ func (p *mailPoll) count(a mailAnswer) bool {
 		p.nodes.prefer(func(name round.NodeName) bool { return slices.Contains(a.mail.Replicas, name) })
 	}
 	p.answered = a.from
-	p.votes[a.mail.Key]++
-	isAgreed := p.votes[a.mail.Key] == round.VouchersNeeded
+	if p.votes[a.mail.Key] == nil {
+		p.votes[a.mail.Key] = witnesses{}
+	}
+	p.votes[a.mail.Key][a.from] = a.mail.Witnesses
+	isAgreed := p.votes[a.mail.Key].lacking() == 0
 	if isAgreed && p.leaveQueue != nil {
 		p.nodes.prefer(func(name round.NodeName) bool { return name == a.from }) // It has no queue.
 	}

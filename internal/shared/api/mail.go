@@ -20,6 +20,8 @@ type Mail struct {
 	// Key is the key in the banks' kits that the round asked about has, or from which its key is derived.
 	// It is 0 if that key has been replaced, and no upload may use it any more.
 	Key round.KeyID `json:"key"`
+	// Witnesses is how many nodes must name that key, by this node's word.
+	Witnesses int `json:"witnesses,omitempty"`
 	// Ticket lets a bank that has stood in the queue begin its upload. A node that takes none of
 	// the bank's pieces gives none, and names some that do as Replicas.
 	Ticket   string           `json:"ticket,omitempty"`

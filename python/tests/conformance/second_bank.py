@@ -269,18 +269,20 @@ class SecondBank:
                     raise
 
     def _key_of(self, round: int) -> bytes:
-        """Read the mail at one node after another, until two name the same key."""
+        """Read the mail at one node after another, until enough name the same key."""
         named = []
+        needed = 2
         for node in list(self.cluster.urls):
             path = f"/v1/mail?after={self.kit.edition}&round={round}"
             mail = json.loads(self.cluster.call("GET", path, at=[node]))
             if "bundle" in mail:
                 self.kit.take_keys(mail["bundle"])
-            if mail["key"] in named:
-                break
             named.append(mail["key"])
+            needed = min(max(needed, mail["witnesses"]), 3)
+            if named.count(mail["key"]) >= needed:
+                break
         else:
-            require(False, "no two nodes name the same key")
+            require(False, "too few nodes name the same key")
         return bytes.fromhex(mail["key"])
 
     def _submit_once(self, tensors: Tensors, round: int, weight: int) -> Json:
