@@ -1,5 +1,7 @@
 # Nodes that are slow, not dead
 
+**Since then** "late" follows what is measured for each peer, and trials have [a budget](budget.md).
+
 ## The problem
 
 At 6ec6afc, two neighbouring nodes of twelve held to 40 Mbit/s made banks wait about a minute, left some out, and the status

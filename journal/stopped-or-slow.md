@@ -1,5 +1,7 @@
 # Telling a stopped node from a slow one
 
+**Since then** a node that is only slow sends [heartbeats](budget.md), so most of these pings are not needed.
+
 ## The problem
 
 A paused node accepts connections and says nothing. A saturated node does the same for many seconds, and so does a

@@ -1,6 +1,6 @@
 # Bug 115: A bank whose slow link freezes for seconds sends its pieces again, and can miss the round
 
-Status: partly mended.
+Status: mended, for freezes of up to about 25 s.
 
 ## How it showed
 
@@ -83,11 +83,20 @@ That shortcut is deleted: a late ping now always causes two more. `TestAnAnswerF
 The case `a-bank-whose-link-freezes-sends-little-twice`, in `lab/promises`, then passed eight times of eight. That shows little, since it had just passed six times of six without the mend.
 The cost is those pings, which was not measured.
 
+## A fourth mend
+
+A freeze of more than about 10 s still cost the pieces in flight. An earlier attempt at that was dropped, because a bank would have waited 30 s at three paused nodes before it tried a fourth.
+Now the bank pings two other nodes, after 8 s all the others that it knows (up to eight in all), and waits for up to 30 s only while none answers. Three paused nodes of five are still left within 10.7 s.
+Once one answers, the call gets as long again as that took, since TCP resumes each connection at its own next retry. The kernel's limit went from 14 s to 30 s, and the bank no longer moves a late piece away from a node that is silent.
+
+`TestAPieceCrossesALinkThatFreezesForTwelveSeconds` has lost its mark. With five real nodes, and links of 100 kB/s that stood still for 13 s in every 20, four banks sent at most 101% of what a good link takes
+(`a-bank-whose-link-freezes-for-long-sends-little-twice`, one run). That proxy holds bytes back. A link that drops them was only modelled. [The entry](../budget.md) has the rest.
+
 ## What is left
 
-- **A freeze of more than about 10 s still costs the pieces in flight.** `TestAPieceCrossesALinkThatFreezesForTwelveSeconds` shows it, and is marked as a known bug.
-  A mend was built: while every node that the caller has called is silent, ping them all and wait for up to 30 s. It passed that test. But a call to three paused nodes then ended after 30.2 s and not 10.7 s,
-  and a bank in a large cluster would spend that time before it tried a node that it had not called yet. The gain is small too, since the bank's kernel ends a connection that acknowledges nothing for 14 s. It was not kept.
+- A freeze of over about 25 s costs the pieces in flight, and so does one of over 2 s while a node is short of memory and others wait for it.
+- A download still moves a late shard to another replica during a freeze. It does so only after more time than all its shards in flight need, so it loses less than the freeze took.
+- If no node at all answers, a call ends after 32 s, and not after 10.7 s.
 - A bank that knows of only two nodes, or of no other that works, gives a call up after 2 s, as before. So does one that has not begun an upload, until it has called three nodes.
 - A bank that declares a link on which one piece takes 6 s or more still sends one at a time, and its link is idle during each ack.
 

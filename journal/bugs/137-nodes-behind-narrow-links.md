@@ -1,6 +1,6 @@
 # Bug 137: Behind narrow links, nodes keep taking each other for stopped, and no upload finishes
 
-Status: open.
+Status: mended.
 
 ## How it showed
 
@@ -28,9 +28,9 @@ On a link with one queue, handshakes are slow too, and the second step may not h
 
 ## The test
 
-`TestACopyCrossesACrowdedLinkOnWhichHandshakesAreQuick`, in `internal/shared/transport`, is marked as a known bug. It shows the first two steps, with a model of the link. With slow handshakes the same copy arrives.
+`TestACopyCrossesACrowdedLinkOnWhichHandshakesAreQuick`, in `internal/shared/transport`, shows the first two steps, with a model of the link. With slow handshakes the same copy arrives.
 
-## The fix
+## The first attempts
 
 Three were built and tried on the real case. **None was kept.**
 
@@ -44,6 +44,13 @@ At 700 kB/s, the first gave up no copy as "stopped", and all banks had receipts 
 
 So patience is not enough. With it, most copies took 30 to 60 s, because so many were under way at once. Many then met the limit of 60 s, were overtaken by a third copy, or were refused because their replicas had changed.
 That is the cause of bug 120 too. A mend must limit the copies that are under way to what the link carries. It should also remember a slow link after several slow pings in a row, and reset the connection of a copy that is given up.
+
+## The fix
+
+A node that is at work on a call sends heartbeats on that call's connection, so the copy is neither pinged for nor given up. Two slow pings in a row are remembered, whatever handshake follows.
+A copy that is given up resets its connection. Third copies and trials have a budget, and the door lets few uploads in. [The entry](../budget.md) has what each gains.
+
+The case above is now `uploads-finish-behind-narrow-links-between-nodes`, in `lab/promises`. At 250 kB/s all twenty banks had receipts after 56 s, before the door was added.
 
 ## The attack
 
