@@ -2,6 +2,7 @@ package remote
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
+	"github.com/sealedsum/sealedsum/internal/shared/transport"
 )
 
 // A call that is late is given up and made at another node. It is not repeated beside
@@ -49,6 +51,17 @@ func (c *Cluster) unlessLate(
 }
 
 func isLate(ctx context.Context) bool { return context.Cause(ctx) == errLate }
+
+// isWorthAskingFor is for a piece whose request has failed. It may have arrived all the same, so the next attempt
+// first asks for acks. But the next replica would try to get it from the very node that is slow, or has stopped.
+// So a late piece is sent again at once, and so is one that takes less time than that replica would wait.
+func (t *transfer) isWorthAskingFor(request context.Context, err error) bool {
+	if errors.Is(err, transport.ErrStopped) {
+		usual := t.pace.usual()
+		return usual == 0 || usual > timing.ProbeTimeout
+	}
+	return !isLate(request)
+}
 
 // impatientOnce wraps a small call so that the first node to be asked gets only so long.
 // Later nodes get as long as they need: if two are slow, the cause is probably load.

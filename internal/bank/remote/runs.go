@@ -100,7 +100,7 @@ func (s *uploader) sendRun(ctx context.Context, r shardRequest) (err error) {
 		acks, err := node.PutRun(ctx, s.Round, s.ticket, pieces)
 		for _, shard := range r.run {
 			s.claim.Pieces[shard].Acks = acks
-			s.mayBeHeld[shard] = !isLate(ctx) && !refusal.Is(err, refusal.BadUpdate, refusal.Overloaded)
+			s.mayBeHeld[shard] = s.isWorthAskingFor(ctx, err) && !refusal.Is(err, refusal.BadUpdate, refusal.Overloaded)
 		}
 		return err
 	})

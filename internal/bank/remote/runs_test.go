@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,9 +23,10 @@ import (
 // takers is four nodes that take the 36 pieces of an update. serve stands for each request.
 type takers struct {
 	network
-	roundTrip time.Duration
-	serve     func(ctx context.Context, node round.NodeName, pieces int) error
-	info      *api.RoundInfo
+	roundTrip  time.Duration
+	serve      func(ctx context.Context, node round.NodeName, pieces int) error
+	info       *api.RoundInfo
+	askedAgain atomic.Int64
 
 	mu                     sync.Mutex
 	requests, longest      int
@@ -45,6 +47,7 @@ func (k *takers) Ciphertexts(context.Context, round.Span) ([]byte, residue.Finge
 }
 
 func (k taker) AckAgain(context.Context, round.Number, int, round.Hash, string) ([]record.Ack, error) {
+	k.askedAgain.Add(1)
 	return nil, refusal.New(refusal.NotHeld, "send it")
 }
 

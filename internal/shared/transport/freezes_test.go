@@ -130,7 +130,7 @@ func TestPatienceWithTheLinkDoesNotDelayLeavingAPausedNode(t *testing.T) {
 			}
 			start := time.Now()
 			err := conns[0].Do(t.Context(), Request{Method: http.MethodGet, Path: "/"}, nil)
-			if took := time.Since(start); !errors.Is(err, errStopped) || took > c.within {
+			if took := time.Since(start); !errors.Is(err, ErrStopped) || took > c.within {
 				t.Errorf("with %s of %s paused, the call ended after %v: %v", c.paused, c.nodes, took, err)
 			}
 		})
@@ -150,7 +150,7 @@ func TestANodeThatHasFailedDoesNotDelayLeavingAPausedNodeIfEitherOtherAnswers(t 
 			conns[1].liveness.fail()
 			start := time.Now()
 			err := conns[0].Do(t.Context(), Request{Method: http.MethodGet, Path: "/"}, nil)
-			if took := time.Since(start); !errors.Is(err, errStopped) || took > timing.ProbeTimeout {
+			if took := time.Since(start); !errors.Is(err, ErrStopped) || took > timing.ProbeTimeout {
 				t.Errorf("with %s paused, the call ended after %v: %v", paused, took, err)
 			}
 		})
@@ -260,7 +260,7 @@ func TestACallEndsEvenIfNoNodeEverAnswers(t *testing.T) {
 		}
 		start := time.Now()
 		err := conn.Do(t.Context(), Request{Method: http.MethodGet, Path: "/"}, nil)
-		if took := time.Since(start); !errors.Is(err, errStopped) || took > maxFreeze+timing.ProbeTimeout {
+		if took := time.Since(start); !errors.Is(err, ErrStopped) || took > maxFreeze+timing.ProbeTimeout {
 			t.Errorf("the call ended after %v: %v", took, err)
 		}
 	})

@@ -47,7 +47,7 @@ func TestACallIsKeptWhileItsNodeIsHeardAndNoLonger(t *testing.T) {
 		},
 		"a node that is paused": {
 			up: soundPath, work: time.Minute, pauseAt: 5 * time.Second,
-			want: errStopped, least: 5 * time.Second, most: 5*time.Second + timing.ProbeTimeout + slack,
+			want: ErrStopped, least: 5 * time.Second, most: 5*time.Second + timing.ProbeTimeout + slack,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -28,7 +28,8 @@ const (
 )
 
 var (
-	errStopped = errors.New("the node has stopped answering")
+	// ErrStopped is the cause of a call that was given up because its node is silent.
+	ErrStopped = errors.New("the node has stopped answering")
 	errSilent  = errors.New("the call made no progress")
 	errLost    = errors.New("the call was lost on the way, although the node answers")
 )
@@ -209,7 +210,7 @@ func (w *watchdog) run(quiet time.Duration) {
 			w.cancel(errSilent)
 		case time.Since(movedAt) < max(silenceBeforePing, min(w.liveness.expected(), maxPingTimeout)):
 		case !w.liveness.alive(w.ctx) && w.moves.Load() == seen:
-			w.cancel(errStopped)
+			w.cancel(ErrStopped)
 		case time.Since(movedAt) >= silenceBeforeAsking && !w.isAsking.Swap(true):
 			go w.askUntilLost(seen)
 		}
