@@ -67,8 +67,10 @@ type schedule struct {
 func newSchedule(info *api.RoundInfo, shards []int, position int, w window) *schedule {
 	placement := info.PieceReplicas
 	// Where each node would get only a few requests, or the window is narrower than usual and cannot
-	// reach them all, keep to half of the nodes, for half as many handshakes.
-	if len(placement) < round.Replicas*len(info.Nodes) || w.max < min(len(info.Nodes), usualWindow) {
+	// reach them all, keep to half of the nodes, for half as many handshakes. But the copies then cross only
+	// half of the links between nodes, which costs a tenth of the receipts if those are what is short (journal/budget.md).
+	hasFewEach := len(placement) < round.Replicas*len(info.Nodes)
+	if hasFewEach && info.Short != api.Link || w.max < min(len(info.Nodes), usualWindow) {
 		placement = alignReplicas(placement)
 	}
 	s := &schedule{window: w, left: map[round.NodeName]int{}, busy: map[round.NodeName]int{}}

@@ -95,3 +95,17 @@ func TestSlowLinkHoldsFewBuffers(t *testing.T) {
 		}
 	}
 }
+
+func TestABankUsesEveryNodeWhenTheLinksBetweenThemAreShort(t *testing.T) {
+	for short, want := range map[api.Resource]int{"": 3, api.Processor: 3, api.Link: 6} {
+		info, met := infoFor(6, 1, 6), map[round.NodeName]bool{}
+		info.Short = short
+		shards := scripted(nil).newTransfer(info, nil).allShards()
+		for _, s := range newSchedule(info, shards, 0, window{max: usualWindow}).waiting {
+			met[s.node] = true
+		}
+		if len(met) != want {
+			t.Errorf("where %q is short, a bank meets %d nodes, want %d", short, len(met), want)
+		}
+	}
+}

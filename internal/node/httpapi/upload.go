@@ -36,6 +36,9 @@ func (s *Server) begin(c *call) error {
 		return err
 	}
 	info.Ticket, info.UpdateBytes = ticket, s.loadOf(c.round).UpdateBytes
+	if queue := s.Admission.Queue(); queue != nil {
+		info.Short = queue.Short
+	}
 	return c.sendJSON(info, nil)
 }
 
