@@ -2,13 +2,14 @@
 """Offer five nodes more than they can take, and check that they still do as much. See README.md."""
 
 import argparse
+import itertools
 import sys
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from rig import Outcome, end, enter_private_network, new_rig, workload
+from rig import NODES, Outcome, end, enter_private_network, new_rig, workload
 
 LEAST_SHARE = 0.85  # of the best goodput, at every load above the capacity
 QUORUM = 3
@@ -48,9 +49,23 @@ for_s = {deadline_s}
         return rig.outcome()
 
 
+def narrow_links(programs: Path, banks: int, deadline_s: int) -> Outcome:
+    """Each node is a site. It copies to its two neighbours, and takes 0.5 MB/s from those together."""
+    sites = "".join(f'[[site]]\nname = "s{n}"\nnodes = 1\n' for n in NODES)
+    paths = "".join(
+        f'[[path]]\nbetween = ["s{a}", "s{b}"]\nround_trip_ms = 2\nlink_mb_s = 0.25\n'
+        for a, b in itertools.combinations(NODES, 2)
+    )
+    text = workload(banks, QUORUM, 500_000, deadline_s, deadline_s) + "[cluster]\ngroup_banks = 5000\n"
+    with new_rig(programs, text + sites + paths) as rig:
+        rig.start_banks(banks)
+        return rig.outcome()
+
+
 SHORTAGES = {
     "processor": Shortage(250, 20, starved_nodes),
     "disk": Shortage(78, 20, slow_disks),
+    "link": Shortage(57, 30, narrow_links),
 }
 
 
