@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -63,13 +64,15 @@ const (
 	porchWait    = NewcomerWait - 5*time.Second
 	// porchBeat is about how long a newcomer takes from its handshake to the queue.
 	porchBeat = 250 * time.Millisecond
+	// helloBytes reaches beyond the protocols in the first message of our own client.
+	helloBytes = 1024
 )
 
 // ErrCrowded is the refusal of a node that has no time for a handshake.
 var ErrCrowded error = refusal.New(refusal.Overloaded,
 	"the node is busy with earlier banks, or is starting; try again shortly")
 
-// turnedAway recognises ErrCrowded at the caller, where crypto/tls shows it as this alert.
+// turnedAway recognises a refusalRecord at the caller.
 func turnedAway(err error) error {
 	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "remote error" &&
 		failure.Err.Error() == "tls: internal error" {
@@ -78,62 +81,115 @@ func turnedAway(err error) error {
 	return err
 }
 
-// porch is where callers wait for their handshakes.
+// refusalRecord is the alert "internal_error", as a record of TLS.
+var refusalRecord = []byte{21, 3, 3, 0, 2, 2, 80}
+
+// porch is where callers wait for their handshakes. It stands before crypto/tls and net/http, because
+// merely to start those for a caller costs several times what all the rest does (journal/door.md).
 type porch struct {
+	net.Listener
 	room    func() int
 	refused func()
 	few     *rate.Limiter
+
+	open     context.Context
+	close    context.CancelFunc
+	greeted  chan net.Conn
+	failures chan error
 	// front is held by the first newcomer, and turns by the handshakes that are being computed.
 	front, turns chan struct{}
 	// isCrowded is set while the first newcomer waits.
 	isCrowded atomic.Bool
-	// These belong to the first newcomer: how many have been greeted in the beat that began at beatAt.
-	greeted int
-	beatAt  time.Time
+	// These belong to the first newcomer: how many have been let by in the beat that began at beatAt.
+	letBy  int
+	beatAt time.Time
 }
 
-// WithPorch returns settings for [Listen] with which handshakes take at most half of the processors, and newcomers
-// get theirs only as the node has room: for so many in a quarter of a second.
+// Porch returns a listener to pass to [Listen], with which handshakes take at most half of the processors.
+// Newcomers get theirs only as the node has room: for so many in a quarter of a second.
 // It calls refused for each caller that it turns away.
-func WithPorch(config *tls.Config, room func() int, refused func()) *tls.Config {
+func Porch(inner net.Listener, room func() int, refused func()) net.Listener {
 	p := &porch{
-		room: room, refused: refused, few: rate.NewLimiter(newcomersPerS, fewNewcomers),
+		Listener: inner, room: room, refused: refused, few: rate.NewLimiter(newcomersPerS, fewNewcomers),
+		greeted: make(chan net.Conn), failures: make(chan error),
 		front: make(chan struct{}, 1), turns: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
 	}
-	choose := config.GetConfigForClient
-	config = config.Clone()
-	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		err := p.await(hello)
-		_ = hello.Conn.SetDeadline(time.Now().Add(timing.Handshake)) // as in ConnectionState
-		if err != nil {
-			p.refused()
-			return nil, err
-		}
-		if choose == nil {
-			return nil, nil
-		}
-		return choose(hello)
-	}
-	return config
+	p.open, p.close = context.WithCancel(context.Background())
+	go p.run()
+	return p
 }
 
-func (p *porch) await(hello *tls.ClientHelloInfo) error {
-	is := func(e Errand) bool { return slices.Contains(hello.SupportedProtos, string(e)) }
-	ctx, cancel := context.WithTimeout(hello.Context(), porchWait)
+func (p *porch) run() {
+	for p.open.Err() == nil {
+		socket, err := p.Listener.Accept()
+		if err == nil {
+			go p.greet(socket)
+			continue
+		}
+		select {
+		case p.failures <- err: // The server decides whether to go on.
+		case <-p.open.Done():
+		}
+	}
+}
+
+func (p *porch) Accept() (net.Conn, error) {
+	select {
+	case socket := <-p.greeted:
+		return socket, nil
+	case err := <-p.failures:
+		return nil, err
+	case <-p.open.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (p *porch) Close() error {
+	p.close()
+	return p.Listener.Close()
+}
+
+// greet passes a caller on when its turn has come. Deadlines and writes fail only on a socket that is of no more use.
+func (p *porch) greet(socket net.Conn) {
+	_ = socket.SetReadDeadline(time.Now().Add(timing.Handshake))
+	hello := make([]byte, helloBytes)
+	n, err := socket.Read(hello)
+	if err != nil {
+		socket.Close()
+		return
+	}
+	_ = socket.SetReadDeadline(time.Time{})
+	endTurn, ok := p.await(hello[:n])
+	if !ok {
+		p.refused()
+		_ = socket.SetWriteDeadline(time.Now().Add(timing.SlowRetry))
+		_, _ = socket.Write(refusalRecord)
+		socket.Close()
+		return
+	}
+	greeted := &greetedSocket{Conn: socket, unread: hello[:n], endTurn: endTurn}
+	select {
+	case p.greeted <- greeted:
+	case <-p.open.Done():
+		greeted.Close()
+	}
+}
+
+// await looks for an errand anywhere in the start of a first message, since a mistake costs only time.
+func (p *porch) await(hello []byte) (endTurn func(), ok bool) {
+	is := func(e Errand) bool { return bytes.Contains(hello, []byte(e)) }
+	if is(Peer) {
+		return func() {}, true
+	}
+	if is(Passerby) && (p.isCrowded.Load() || p.room() <= 0) {
+		return nil, false
+	}
+	ctx, cancel := context.WithTimeout(p.open, porchWait)
 	defer cancel()
-	switch {
-	case is(Peer):
-		return nil
-	case is(Passerby) && (p.isCrowded.Load() || p.room() <= 0):
-		return ErrCrowded
-	case is(Newcomer) && !p.awaitRoom(ctx):
-		return ErrCrowded
+	if is(Newcomer) && !p.awaitRoom(ctx) {
+		return nil, false
 	}
-	if !take(ctx, p.turns) {
-		return ErrCrowded
-	}
-	socketOf(hello.Conn).Conn.(*greetedSocket).endTurn = sync.OnceFunc(func() { <-p.turns })
-	return nil
+	return sync.OnceFunc(func() { <-p.turns }), take(ctx, p.turns)
 }
 
 func (p *porch) awaitRoom(ctx context.Context) bool {
@@ -144,10 +200,10 @@ func (p *porch) awaitRoom(ctx context.Context) bool {
 	defer p.isCrowded.Store(false)
 	for {
 		if time.Since(p.beatAt) >= porchBeat {
-			p.greeted, p.beatAt = 0, time.Now()
+			p.letBy, p.beatAt = 0, time.Now()
 		}
-		if p.greeted < p.room() || p.few.Allow() {
-			p.greeted++
+		if p.letBy < p.room() || p.few.Allow() {
+			p.letBy++
 			return true
 		}
 		p.isCrowded.Store(true)
@@ -166,14 +222,33 @@ func take(ctx context.Context, turns chan struct{}) bool {
 	}
 }
 
-// greetedSocket ends a handshake's turn when the node has computed its answer. What follows waits
-// for the caller, who could otherwise keep the turn.
+// greetedSocket ends a handshake's turn as soon as that uses the network again. What follows
+// waits for the caller, who could otherwise keep the turn.
 type greetedSocket struct {
 	net.Conn
-	endTurn func() // replaced only during the handshake
+	unread  []byte
+	endTurn func()
+}
+
+func (s *greetedSocket) Read(p []byte) (int, error) {
+	if s.unread == nil {
+		s.endTurn()
+		return s.Conn.Read(p)
+	}
+	n := copy(p, s.unread)
+	s.unread = s.unread[n:]
+	if len(s.unread) == 0 {
+		s.unread = nil
+	}
+	return n, nil
 }
 
 func (s *greetedSocket) Write(p []byte) (int, error) {
 	s.endTurn()
 	return s.Conn.Write(p)
+}
+
+func (s *greetedSocket) Close() error {
+	s.endTurn()
+	return s.Conn.Close()
 }

@@ -11,33 +11,47 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
 )
 
 // testPorch is a node's port, with the room that the test gives it.
 type testPorch struct {
 	room, refused atomic.Int64
-	port          pipePort
-	listener      net.Listener
+	port          chanPort
 	bank          *tls.Config
 }
 
-func newTestPorch() *testPorch {
-	p, kits := new(testPorch), roundtest.New()
-	config := WithPorch(kits.Node("a").ServerTLS(), func() int { return int(p.room.Load()) }, func() { p.refused.Add(1) })
+type chanPort chan net.Conn
+
+func (p chanPort) Addr() net.Addr { return nil }
+func (p chanPort) Close() error   { close(p); return nil }
+func (p chanPort) Accept() (net.Conn, error) {
+	if conn, ok := <-p; ok {
+		return conn, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func newTestPorch(t *testing.T) *testPorch {
+	kits := roundtest.New()
+	p, config := &testPorch{port: make(chanPort), bank: kits.Bank("bank").ClientTLS("a")}, kits.Node("a").ServerTLS()
 	config.SessionTicketsDisabled = true // A pipe has no buffer for them.
-	p.listener, p.bank = Listen(&p.port, config), kits.Bank("bank").ClientTLS("a")
+	listener := Listen(Porch(p.port, func() int { return int(p.room.Load()) }, func() { p.refused.Add(1) }), config)
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go conn.(*acceptedConn).ConnectionState()
+		}
+	}()
 	return p
 }
 
 // call starts a caller's handshake on its end of a pipe, as through wraps it.
 func (p *testPorch) call(ctx context.Context, e Errand, through func(net.Conn) net.Conn) <-chan error {
 	caller, node := net.Pipe()
-	p.port.next = node
-	accepted, done := must.Get(p.listener.Accept()).(*acceptedConn), make(chan error, 1)
+	p.port <- node
+	done := make(chan error, 1)
 	context.AfterFunc(ctx, func() { caller.Close() })
-	go accepted.ConnectionState()
 	go func() { done <- turnedAway(tls.Client(through(caller), e.Offer(p.bank)).Handshake()) }()
 	synctest.Wait()
 	return done
@@ -47,7 +61,7 @@ func plain(c net.Conn) net.Conn { return c }
 
 func TestACrowdedNodeGreetsOnlyAFewNewcomersButEveryOtherCaller(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := newTestPorch()
+		p := newTestPorch(t)
 		defer time.Sleep(NewcomerWait) // for the last handshakes to end
 		var newcomers []<-chan error
 		for range 100 {
@@ -94,11 +108,17 @@ func (c deafConn) Read([]byte) (int, error) {
 
 func TestCallersThatStallInTheHandshakeHoldNobodyUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := newTestPorch()
+		p := newTestPorch(t)
 		defer time.Sleep(NewcomerWait) // for the last handshakes to end
 		p.room.Store(1000)
 		for range 2 * runtime.GOMAXPROCS(0) {
 			p.call(t.Context(), Newcomer, func(c net.Conn) net.Conn { return deafConn{c, t.Context().Done()} })
+		}
+		// These send a byte of their first message, or nothing.
+		for i := range 4 * runtime.GOMAXPROCS(0) {
+			caller, node := net.Pipe()
+			p.port <- node
+			go caller.Write([]byte{22}[:i%2])
 		}
 		began := time.Now()
 		for _, errand := range []Errand{Newcomer, Passerby, "none"} {
