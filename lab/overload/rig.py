@@ -157,7 +157,10 @@ class Rig:
         """Wait until the banks have fetched the result, and the generator has checked the sum."""
         for generator in self.generators:
             generator.wait()
-        return Outcome(json.loads((self.folder / "banks-0.out").read_text()))
+        report = json.loads((self.folder / "banks-0.out").read_text())
+        if "rounds" not in report:
+            raise RuntimeError(f"the load generator failed: {report}")
+        return Outcome(report)
 
     def receipt_times(self) -> list[float]:
         """The seconds from the opening to each receipt, once there is an outcome."""
