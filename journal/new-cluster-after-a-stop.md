@@ -29,10 +29,15 @@ The voters' simulation now runs two processes of one node (`TestTwins`). In the 
 - A learner was not part of the id, so two processes both started as that learner. It now waits for a leader.
 - Voters waited for a node that had been told to override, while it waited for them to be ready. A node that is ready now drops its override. Only real processes showed this.
 - A voter that found another not yet ready began afresh. One dead node without a vote makes each survey of all nodes last its whole timeout, so that took three timeouts, and over 20 s in seed 500022 of `TestDisasters`.
-  It now asks only the voters again.
+  It now asks only the voters again. At first it did so for twice its own timeout, but a voter that has waited longer has a longer one, and seed 601552 took 19 s. The limit is now twice the longest.
 
 ## What it costs
 
 Receipts and closes are untouched. With two of three voters restarted, the review measured a median recovery of 5.2 s in place of 4.2 s, and a worst of seven of 8.5 s in place of 4.7 s, on a shared machine.
 
 Every voter must reach every other for that exchange. By reading: if one of three restarts while the other two cannot reach each other, the ledger now waits until they can. Before, the restarted one joined either.
+
+Under the simulation's storms the ledger stands still more often, since fewer members outlive a loss of the quorum. The 300 seeds of `TestSeeds` acknowledge 31,241 writes, against 39,494 before, though on other draws.
+They also come to a leader's snapshot once, and not six times, and 500 new seeds never did. `TestLaggingVoter` now sets that up directly.
+
+One more new seed of `TestDisasters` failed, 507618, before its draws changed. An override took 11 s, and the 9 s that were left drew fewer than the six writes that the check wants. The ledger was running, and nothing was changed for it.

@@ -232,3 +232,23 @@ func (w *world) storm(voters []*node) {
 	w.healAll()
 	w.wait(w.longestGap)
 }
+
+// RunLaggingVoter keeps Raft's messages from one voter of five while the others restart in turn. No log then reaches
+// back to its own, so it must take a leader's snapshot, and stay in the cluster. Other runs seldom come to that.
+func RunLaggingVoter(seed uint64, logf func(format string, args ...any)) Outcome {
+	return play(seed, logf, func(w *world) {
+		w.found(5)
+		w.mustRecover(w.now)
+		voters := w.shuffled(w.settledVoters())
+		if w.Violation != "" {
+			return
+		}
+		w.calm, w.noRaft = true, voters[0]
+		for _, n := range voters[1:] {
+			w.restart(n)
+			w.wait(5 * time.Second)
+		}
+		w.noRaft = nil
+		w.mustRecover(w.now)
+	})
+}

@@ -52,6 +52,8 @@ func TestMissedOverrides(t *testing.T) {
 
 func TestTwins(t *testing.T) { playSeeds(t, RunTwins, "leave the cluster", "lose the vote to a twin") }
 
+func TestLaggingVoter(t *testing.T) { playSeeds(t, RunLaggingVoter, "snapshot") }
+
 func TestFoundedTwice(t *testing.T) { playSeeds(t, RunFoundedTwice) }
 
 func TestRotAtAMajority(t *testing.T) { playSeeds(t, RunRot, "mended", "keep its own entries") }
