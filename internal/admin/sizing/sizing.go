@@ -1,5 +1,5 @@
-// Package sizing says how many nodes a federation needs, and how much disk and
-// bandwidth each. It sizes for the fullest node under the real placement, not
+// Package sizing says how many nodes a federation needs, and how much memory, disk
+// and bandwidth each. It sizes for the fullest node under the real placement, not
 // for the average one. docs/sizing.md explains the figures.
 package sizing
 
@@ -42,7 +42,12 @@ const (
 	roundsOnDisk = 2
 	// fixedDiskBytes is the store's reserve and room for a copy of the ledger.
 	fixedDiskBytes = 1.5e9
-	roundsPerYear  = 365 * 144
+	// A node keeps its shards' sums in memory. In every measured run it used less than fixedMemoryBytes,
+	// and memoryPerUpdateByte for each byte that those shards have of one update. See journal/real-files.md.
+	fixedMemoryBytes, memoryPerUpdateByte = 1e9, 5
+	// leastMemoryBytes is that of the machines on which the rates were measured.
+	leastMemoryBytes = 4e9
+	roundsPerYear    = 365 * 144
 	// voters is how many nodes of a large cluster run the ledger.
 	voters = 5
 )
@@ -63,8 +68,9 @@ type Cluster struct {
 	Shards int `json:"shards"`
 	// Enough is false if the model has too few shards for more nodes to help,
 	// and these are still asked for more than they are planned for.
-	Enough    bool    `json:"enough"`
-	DiskBytes float64 `json:"node_disk_bytes"`
+	Enough      bool    `json:"enough"`
+	DiskBytes   float64 `json:"node_disk_bytes"`
+	MemoryBytes float64 `json:"node_memory_bytes"`
 	// ArchiveBytes is what the manifests add in a year of 144 rounds a day, on
 	// the average node.
 	ArchiveBytes float64 `json:"node_archive_bytes_per_year"`
@@ -72,7 +78,8 @@ type Cluster struct {
 	OutRate      float64 `json:"node_out_bytes_per_s"`
 }
 
-// For returns the smallest cluster of three equal zones that carries the load.
+// For returns the smallest cluster of three equal zones that carries the load. If three nodes
+// would do, it asks for five of that size, which go on by themselves through more failures.
 func For(l Load) (Cluster, error) {
 	if l.Banks < 1 || l.UploadWindow <= 0 || l.DownloadWindow <= 0 {
 		return Cluster{}, errors.New("the number of banks and both windows must be positive")
@@ -102,6 +109,7 @@ func (l Load) on(nodes int) Cluster {
 	// Only the first two replicas of a shard take its pieces, and each serves half of its readers.
 	taken, kept := fullest(p, round.ActiveReplicas, groups...), fullest(p, round.Replicas, results)
 	stored := banks * taken * float64(p.UploadBytes())
+	held := max(kept, fullest(p, round.Replicas, groups...)) * float64(p.UploadBytes())
 	sum := kept * float64(p.SumBytes())
 	published := policy.DefaultRetainRounds * (sum + kept*float64(p.ShrunkBytes()))
 	// While a replica is down and has no spare, the other two take all its shards' pieces. No round retires, so each
@@ -113,8 +121,10 @@ func (l Load) on(nodes int) Cluster {
 		float64(l.Banks)*float64(l.Banks)*shortEntryBytes/float64(nodes)) / l.DownloadWindow.Seconds()
 	work := in / round.ActiveReplicas * (1 + bankCost/float64(p.WholeUpdateBytes()))
 	return Cluster{
-		Nodes: nodes, Groups: len(groups), Shards: len(results), Enough: work <= uploadRate && served <= downloadRate,
+		Nodes: max(nodes, voters), Groups: len(groups), Shards: len(results),
+		Enough:       work <= uploadRate && served <= downloadRate,
 		DiskBytes:    max(roundsOnDisk*stored, degraded) + published + fixedDiskBytes,
+		MemoryBytes:  max(fixedMemoryBytes+memoryPerUpdateByte*held, leastMemoryBytes),
 		ArchiveBytes: roundsPerYear * round.Replicas * manifest / float64(nodes),
 		InRate:       in, OutRate: max(in/round.ActiveReplicas, served),
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/admin/sizing"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 )
@@ -54,6 +55,26 @@ func TestTheDocumentedTableIsCurrent(t *testing.T) {
 			float64(load.Params.WholeUpdateBytes())/1e6, c.Nodes, c.DiskBytes/1e9, c.InRate*8/1e9, c.OutRate*8/1e9)
 		if !strings.Contains(string(document), line) {
 			t.Errorf("docs/sizing.md lacks the row\n%s", line)
+		}
+	}
+}
+
+// These are the most that a node of three was seen to use, with no limit set.
+func TestNodesGetTheMemoryThatWasMeasured(t *testing.T) {
+	for _, run := range []struct {
+		millions  int
+		tolerance float64
+		least     uint64
+		usedGB    float64
+	}{{5, 1e-5, 1, 1.2}, {100, 1e-5, 1, 2.2}, {200, 1e-5, 1, 4.2}, {500, 1e-3, 1e6, 6.9}, {1000, 1e-3, 1e6, 8.3}} {
+		request := plan.Request{Profile: plan.Compact, Parameters: run.millions * 1e6, Bound: 8, Tolerance: run.tolerance}
+		bank := residue.WeightRange{Least: run.least, Cap: 1e6}
+		p := must.Get(plan.New(request.ForRoster(residue.Roster{bank, bank}, 2)))
+		c := must.Get(sizing.For(sizing.Load{
+			Banks: 2, Params: must.Get(residue.New(p.Residue)), UploadWindow: time.Hour, DownloadWindow: time.Hour,
+		}))
+		if gb := c.MemoryBytes / 1e9; c.Nodes != 5 || gb < run.usedGB || gb > max(4, 2*run.usedGB) {
+			t.Errorf("%+v: %d nodes of %.1f GB", run, c.Nodes, gb)
 		}
 	}
 }
