@@ -15,6 +15,7 @@ nav:
       - Changelog: CHANGELOG.md
   - Data scientists:
       - A bank's guide: docs/bank-guide.md
+      - Model files: docs/model-files.md
       - scikit-learn and LoRA: docs/other-models.md
       - Sums and statistics: docs/statistics.md
       - Differential privacy: docs/privacy.md

@@ -64,7 +64,7 @@ func submitCards(t *testing.T, c *devcluster.Cluster, round uint64) {
 func writeModel(c *devcluster.Cluster, layout model.Layout) string {
 	var file bytes.Buffer
 	if layout.Summed() {
-		must.Do(model.EncodeIntegers(&file, layout, make([]int64, layout.Parameters())))
+		must.Do(model.Encode(&file, layout, make([]int64, layout.Parameters())))
 	} else {
 		must.Do(model.Encode(&file, layout, make([]float32, layout.Parameters())))
 	}

@@ -23,13 +23,9 @@ import (
 // prepareOffer refuses values that may be in a sum of which this bank's caller knows nothing.
 // It returns a function that must succeed before the bank's claim, or any share of the upload's key, leaves it.
 func (b *Bank) prepareOffer(
-	ctx context.Context, key *ckks.Key, l label, values plaintext,
+	ctx context.Context, key *ckks.Key, l label, values round.Hash,
 ) (record func() error, err error) {
-	// The oldest key names the values, so that they are recognised after a rotation or a new shape.
-	if oldest := b.keys()[0].Key; oldest != key {
-		l.Values = plaintextTag(oldest, values)
-	}
-	offer := history.Offer{Round: l.Round, Key: l.Key, Values: l.Values, Holders: sharing.ForNodes(key).Holders}
+	offer := history.Offer{Round: l.Round, Key: l.Key, Values: values, Holders: sharing.ForNodes(key).Holders}
 	offers, err := b.state.OtherOffers(offer)
 	if err != nil {
 		return nil, err

@@ -50,11 +50,10 @@ func valuesOf[T any](values []T, index, each int) []T {
 	return values[index*each : min((index+1)*each, len(values))]
 }
 
-// plaintextTag lets a second Submit tell whether it has the same values as a kept spool.
-// It is a keyed hash, so that someone who reads the label cannot test guesses of the values.
-func plaintextTag(key *ckks.Key, values plaintext) round.Hash {
+// plaintextTag lets a second Submit tell whether it has the same values as an earlier one, given their digest.
+// It is a keyed hash, so that someone who reads the state folder cannot test guesses of the values.
+func plaintextTag(key *ckks.Key, digest round.Hash) round.Hash {
 	mac := hmac.New(sha256.New, key.Marshal())
-	digest := round.HashOf(values.memory()) // which is quicker than SHA-256
 	mac.Write(digest[:])
 	return round.Hash(mac.Sum(nil))
 }

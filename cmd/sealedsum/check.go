@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sealedsum/sealedsum/client"
-	"github.com/sealedsum/sealedsum/internal/shared/model"
 )
 
 func newCheckCommand() *cobra.Command {
@@ -42,20 +41,22 @@ func newCheckCommand() *cobra.Command {
 }
 
 func checkUpdate(ctx context.Context, bank *client.Bank, path string) client.Finding {
-	_, err := readUpdate(ctx, path, bank, newestRound, func(r io.Reader, layout model.Layout) ([]struct{}, error) {
-		return nil, checkFile(r, layout, bank.Bound())
-	})
-	if err != nil {
+	if err := checkFile(ctx, bank, path); err != nil {
 		return client.Finding{Check: "update", Verdict: client.Failed, Detail: asRefusal(err).Message, Err: err}
 	}
 	return client.Finding{Check: "update", Verdict: client.Passed, Detail: path + " fits the model"}
 }
 
-func checkFile(r io.Reader, layout model.Layout, bound float64) error {
-	if layout.Summed() {
-		values, err := model.DecodeIntegers(r, layout)
-		return cmp.Or(err, layout.CheckIntegers(values, bound))
+func checkFile(ctx context.Context, bank *client.Bank, path string) error {
+	file, err := openUpdate(ctx, path, bank, newestRound)
+	if err != nil {
+		return err
 	}
-	values, err := model.Decode(r, layout)
-	return cmp.Or(err, layout.CheckValues(values, bound))
+	defer file.Close()
+	if file.layout.Summed() {
+		values, err := readValues[int64](file, io.Discard)
+		return cmp.Or(err, file.refuse(file.layout.CheckIntegers(values, bank.Bound())))
+	}
+	values, err := readValues[float32](file, io.Discard)
+	return cmp.Or(err, file.refuse(file.layout.CheckValues(values, bank.Bound())))
 }

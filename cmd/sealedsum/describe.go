@@ -38,9 +38,10 @@ func newDescribeCommand() *cobra.Command {
 			layout, precision, digest := layoutOf(bank, number), bank.PrecisionIn(number), bank.InitialDigestIn(number)
 			bound, holders, normLimit := bank.BoundIn(number), bank.Holders(number), bank.NormLimit(number)
 			result := map[string]any{
-				"bank": bank.Name(), "name": cmp.Or(options.Model, policy.FirstModel), "bound": bound, "model": layout,
+				"bank": bank.Name(), "name": cmp.Or(options.Model, policy.FirstModel), "bound": bound,
+				"model":       layout.Shared(),
 				"error_bound": precision.ErrorBound, "noise": precision.Noise, "summed": bank.Summed(),
-				"holders": holders, "norm_limit": normLimit,
+				"holders": holders, "norm_limit": normLimit, "local": layout.Local(),
 			}
 			if digest != "" {
 				result["initial_digest"] = digest
@@ -63,8 +64,11 @@ func newDescribeCommand() *cobra.Command {
 				if digest != "" {
 					fmt.Fprintf(w, "The initial weights must have the digest %s.\n", digest)
 				}
-				for _, tensor := range layout {
+				for _, tensor := range layout.Shared() {
 					fmt.Fprintf(w, "  %s %v\n", tensor.Name, tensor.Shape)
+				}
+				for _, tensor := range layout.Local() {
+					fmt.Fprintf(w, "  %s %v stays at the bank\n", tensor.Name, tensor.Shape)
 				}
 			})
 		},

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"text/tabwriter"
 	"time"
@@ -31,6 +30,7 @@ type devUpFlags struct {
 	banks, parameters    int
 	minWeight, maxWeight uint64
 	model                string
+	choice               *model.Choice
 	timeout              time.Duration
 	attach               bool
 }
@@ -62,9 +62,11 @@ func newDevUpCommand() *cobra.Command {
 	flags.IntVar(&f.parameters, "parameters", 100_000, "the model is one float32 tensor, 'base', of this many values")
 	flags.StringVar(&f.model, "model", "",
 		"take the model's layout from this safetensors `file`; "+
-			"int64 tensors are summed, with weights of 1 and the planner's bound")
+			"if all its tensors are int64 they are summed, with weights of 1 and the planner's bound")
 	flags.StringVar((*string)(&federation.Profile), "profile", string(plan.Compact), "compact or standard")
-	flags.Float64Var(&federation.Bound, "bound", 8, "largest magnitude of any value")
+	flags.Float64Var(&federation.Bound, "bound", plan.UsualBound,
+		"largest magnitude of any value; unless it is given, it grows to leave --model room to train")
+	f.choice = addChoiceFlags(cmd)
 	flags.Float64Var(&federation.Tolerance, "tolerance", 0, toleranceUsage)
 	addInitialDigestFlag(cmd, &federation.InitialDigest)
 	flags.IntVar(&f.spec.Holders, "holders", 0,
@@ -105,16 +107,12 @@ func (f devUpFlags) run(cmd *cobra.Command) error {
 	if !cmd.Flags().Changed("quorum") {
 		spec.Federation.Quorum = (3*f.banks + 3) / 4
 	}
-	spec.Federation.Model = model.Flat(f.parameters)
-	if f.model != "" {
-		file, err := os.ReadFile(f.model)
-		if err != nil {
-			return err
-		}
-		spec.Federation.Model, err = model.LayoutOf(file)
-		if err != nil {
-			return fmt.Errorf("%s: %w", f.model, err)
-		}
+	if err := f.takeModel(cmd, &spec); err != nil {
+		return err
+	}
+	federation := spec.Federation
+	if federation.CheckTolerance() != nil {
+		cmd.PrintErrln("warning:", plan.ToleranceNote(federation.Bound))
 	}
 	ctx, cancel := context.WithTimeout(cmd.Context(), f.timeout)
 	defer cancel()
@@ -128,6 +126,31 @@ func (f devUpFlags) run(cmd *cobra.Command) error {
 	}
 	waitForSignalOrEndOfInput(cmd)
 	return cluster.Down()
+}
+
+// takeModel gives spec its layout, and the bound and tolerance that a model's file needs.
+func (f devUpFlags) takeModel(cmd *cobra.Command, spec *devcluster.Spec) error {
+	federation := &spec.Federation
+	if f.model == "" {
+		federation.Model = model.Flat(f.parameters)
+		if f.choice.Local != nil || f.choice.Share != nil {
+			return errors.New("--local and --share name tensors of the file that --model gives")
+		}
+		return nil
+	}
+	survey, err := surveyFile(cmd, f.model, *f.choice)
+	if err != nil {
+		return err
+	}
+	federation.Model = survey.Layout
+	fitted, note, err := fitBound(cmd, spec.Request(), survey)
+	if note != "" {
+		cmd.PrintErrln(note)
+	}
+	if fitted.Bound != federation.Bound {
+		federation.Bound, federation.Tolerance = fitted.Bound, fitted.Tolerance
+	}
+	return err
 }
 
 // waitForSignalOrEndOfInput returns on a signal, or when standard input ends. A pipe ends

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -38,27 +37,25 @@ func keyPlanOf(ctx context.Context, c *remote.Cluster) (plan.Request, error) {
 // shapePlanner plans for the tensors of a file, with the limits that a command was given.
 type shapePlanner struct {
 	cmd    *cobra.Command
-	layout model.Layout
+	survey *model.Survey
 	limits plan.Limits
-	warned string // the last warning, which is not printed twice
+	// isNew lets the bound grow to fit the file. A model that is under way keeps its own.
+	isNew bool
+	said  []string // the warnings, none of which is printed twice
+	// trialKits are the banks' kits, if this is a trial cluster. They consent to a bound that the file needs.
+	trialKits []string
 }
 
-func newShapePlanner(cmd *cobra.Command, path string, limits plan.Limits) (*shapePlanner, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
+func (p *shapePlanner) warn(warning string) {
+	if warning != "" && !slices.Contains(p.said, warning) {
+		p.said = append(p.said, warning)
+		p.cmd.PrintErrln(warning)
 	}
-	defer file.Close()
-	layout, err := model.ReadLayout(file)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return &shapePlanner{cmd: cmd, layout: layout, limits: limits}, nil
 }
 
 // plan takes what the limits leave out from the model that c and its ledger are about, and so the room for more banks.
 func (p *shapePlanner) plan(c *remote.Cluster, ledger *policy.Snapshot, quorum int) (policy.Shape, error) {
-	cmd, shape := p.cmd, policy.Shape{Layout: p.layout}
+	cmd, shape := p.cmd, policy.Shape{Layout: p.survey.Layout}
 	present, err := keyPlanOf(cmd.Context(), c)
 	if err != nil {
 		return shape, err
@@ -78,17 +75,29 @@ func (p *shapePlanner) plan(c *remote.Cluster, ledger *policy.Snapshot, quorum i
 	} else {
 		usual.NormLimit = 0 // The weights and the screen of an average mean nothing for a sum, and the other way round.
 	}
-	limits := withDefaults(cmd, p.limits, usual)
-	shape.Plan, err = plan.New(request.WithLimits(limits))
+	request = request.WithLimits(withDefaults(cmd, p.limits, usual))
+	note := p.survey.BoundWarning(request.Bound)
+	if dealt.Admit(plan.Plan{Request: request}) != nil {
+		p.trialKits = nil // What the operator has asked for is still each bank's to accept.
+	}
+	if p.isNew {
+		request, note, err = fitBound(cmd, request, p.survey)
+	}
+	if err == nil {
+		shape.Plan, err = plan.New(request)
+	}
 	if err != nil {
 		return shape, err
 	}
-	if changed := dealt.Admit(shape.Plan); changed != nil && changed.Error() != p.warned {
-		p.warned = changed.Error()
-		cmd.PrintErrf("Warning: this plan is not the one that the banks were dealt: %v. A bank that has not agreed "+
+	p.warn(note)
+	changed := dealt.Admit(shape.Plan)
+	if changed == nil {
+		p.trialKits = nil
+	} else if p.trialKits == nil {
+		p.warn(fmt.Sprintf("Warning: this plan is not the one that the banks were dealt: %v. A bank that has not agreed "+
 			"to these limits must first run\n"+
-			"  sealedsum model accept --kit KIT NAME --bound %g --tolerance %g --norm-limit %g\n",
-			changed, limits.Bound, limits.Tolerance, limits.NormLimit)
+			"  sealedsum model accept --kit KIT NAME --bound %g --tolerance %g --norm-limit %g",
+			changed, request.Bound, request.Tolerance, request.NormLimit))
 	}
 	return shape, nil
 }

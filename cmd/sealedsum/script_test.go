@@ -154,8 +154,9 @@ func parseNumber(ts *testscript.TestScript, text string) float64 {
 //
 // The first file has the others' tensors, and their weighted average within 1e-3.
 func checkAverage(ts *testscript.TestScript, _ bool, args []string) {
-	layout, err := model.LayoutOf([]byte(ts.ReadFile(args[0])))
+	survey, err := model.NewSurvey(strings.NewReader(ts.ReadFile(args[0])), model.Choice{})
 	ts.Check(err)
+	layout := survey.Layout
 	read := func(name string) []float32 {
 		values, err := model.Decode(strings.NewReader(ts.ReadFile(name)), layout)
 		ts.Check(err)

@@ -51,8 +51,8 @@ func (d *demo) showRefused(code refusal.Code, line string) error {
 }
 
 func submitLine(round, bank int) string {
-	return fmt.Sprintf("submit --kit banks/%s --round %d --weight %d %s",
-		devcluster.BankName(bank), round, weight(bank), updateFile(bank))
+	return fmt.Sprintf("submit --kit banks/%s --round %d --after %d --weight %d %s",
+		devcluster.BankName(bank), round, round-1, weight(bank), updateFile(bank))
 }
 
 type submitted struct {

@@ -193,7 +193,18 @@ func (d *demo) fetchAndCheck(n int, receipted []int, start time.Time) error {
 	if !(worst <= tolerance) {
 		return errors.New("the error is beyond the promise")
 	}
-	return nil
+	return d.othersFetch(n)
+}
+
+// othersFetch gives the other banks their next base.
+func (d *demo) othersFetch(n int) error {
+	var fetches errgroup.Group
+	fetches.SetLimit(4)
+	for bank := 1; bank < banks; bank++ {
+		line := fmt.Sprintf("fetch --kit banks/%s --round %d --out base.safetensors", devcluster.BankName(bank), n)
+		fetches.Go(func() error { return d.call(line, &struct{}{}) })
+	}
+	return fetches.Wait()
 }
 
 func heading(format string, args ...any) { fmt.Printf("\n== "+format+"\n", args...) }

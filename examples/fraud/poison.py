@@ -21,7 +21,7 @@ def submit(bank: sealedsum.Bank, learner: Learner, number: int, *, poisons: bool
     if poisons:  # Every value is within the bound, so the bank's own client has no objection.
         update = {name: np.full_like(values, -BOUND) for name, values in update.items()}
     try:
-        bank.submit(update, round=number, weight=learner.weight, wait=60)
+        bank.submit(update, round=number, after=number - 1, weight=learner.weight, wait=60)
     except sealedsum.RejectedUpdate as refusal:
         if number == 1:
             print(f"  {refusal}")
@@ -53,8 +53,8 @@ def train(banks: int, rounds: int, *, holders: int | None, poisoner: int) -> flo
             honest = [i for i in range(banks) if i != poisoner]
             for done in [pool.submit(submit, clients[i], learners[i], number, poisons=False) for i in honest]:
                 done.result()
-            average = clients[0].fetch(number, wait=60).tensors
-            for learner in learners:
+            for client, learner in zip(clients, learners, strict=True):
+                average = client.fetch(number, wait=60).tensors
                 learner.model.load_state_dict({k: torch.tensor(v) for k, v in average.items()}, strict=False)
                 learner.train(STEPS, head_only=True)
     return float(np.nanmean([learners[i].evaluate() for i in honest]))

@@ -38,10 +38,16 @@ func takePart(ctx context.Context, kit string) error {
 	if err != nil {
 		return err
 	}
-	// A real bank trains here, and flattens its tensors in the order of bank.LayoutIn(round).
+	var base uint64 // The initial weights are round 0.
+	if latest, err := bank.Fetch(ctx, client.Latest, 0); err == nil {
+		base = latest.Manifest.Round
+	} else if !errors.Is(err, client.ErrNotPublished) {
+		return err
+	}
+	// A real bank trains here from that base, and flattens its tensors in the order of bank.LayoutIn(round).
 	values, transactions := slices.Repeat([]float32{0.5}, bank.Parameters()), uint64(1)
 
-	switch submission, err := bank.Submit(ctx, round, transactions, values); {
+	switch submission, err := bank.SubmitAfter(ctx, round, base, transactions, values); {
 	case err == nil:
 		fmt.Printf("%s has a receipt for round %d\n", bank.Name(), submission.Receipt.Round)
 	case errors.Is(err, client.ErrDuplicate):

@@ -82,7 +82,7 @@ def test_clipping_is_asked_for_and_spares_the_callers_arrays(cluster: LocalClust
 def test_clipping_says_what_it_changed(cluster: LocalCluster, caplog: pytest.LogCaptureFixture) -> None:
     update = make_base(1)
     update["dense.bias"][:2] = -40, 9
-    cluster.banks()[0].submit(update, round=1, weight=1, clip=True)
+    cluster.banks()[0].submit(update, round=1, after=0, weight=1, clip=True)
     assert caplog.messages == [
         'bank-0001 clipped 2 of the 300 values of "dense.bias" to the bound of 8; the largest was 40'
     ]
@@ -90,7 +90,7 @@ def test_clipping_says_what_it_changed(cluster: LocalCluster, caplog: pytest.Log
 
 def test_running_statistics_are_never_clipped() -> None:
     update = {"norm.running_var": np.full(4, 2440.0)}
-    with sealedsum.local_cluster(update, banks=1) as cluster:
+    with sealedsum.local_cluster(update, banks=1, bound=8) as cluster:
         for clip in (False, True):
             with pytest.raises(sealedsum.BadUpdate, match="running_var") as refused:
                 cluster.banks()[0].submit(update, round=1, weight=1, clip=clip)

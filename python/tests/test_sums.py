@@ -73,8 +73,10 @@ def test_mistakes_are_refused_with_their_remedy(cluster: sealedsum.LocalCluster,
         bank.submit(COUNTS, round=1, weight=2)
     with pytest.raises(sealedsum.BadUpdate, match="needs the update's weight"):
         cluster.banks()[0].submit(make_base(0), round=1)
-    with pytest.raises(sealedsum.SealedSumError, match="mix int64, which is summed, with floating point"):
-        cluster.add_model("mixed", COUNTS | make_base(0))
+    cluster.add_model("mixed", COUNTS | make_base(0))
+    mixed = cluster.banks("mixed")[0]
+    assert not mixed.summed
+    assert set(mixed.local) == set(COUNTS)
     with pytest.raises(sealedsum.BadRequest, match="give a cap of 1"):
         run("bank", "enrol", operator, "--model=counts", "--cap=5", "bank-0001")
 

@@ -63,6 +63,8 @@ type operatorTable struct {
 type federationTable struct {
 	Name        string       `toml:"name"`
 	Model       string       `toml:"model"`
+	Local       []string     `toml:"local"`
+	Share       []string     `toml:"share"`
 	Parameters  int          `toml:"parameters"`
 	Profile     plan.Profile `toml:"profile"`
 	Bound       float64      `toml:"bound"`
@@ -235,11 +237,15 @@ func (c *clusterFile) federation() Federation {
 	var err error
 	if (t.Model == "") == (t.Parameters == 0) {
 		c.refuse("set one of federation.model and federation.parameters")
-	} else if data := c.read(t.Model); data != nil {
-		f.Model, err = model.LayoutOf(data)
+	} else if t.Model != "" {
+		f.Survey, err = SurveyFile(c.path(t.Model), model.Choice{Local: t.Local, Share: t.Share})
 		if err != nil {
 			c.refuse("federation.model: %w", err)
+		} else {
+			f.Model = f.Survey.Layout
 		}
+	} else if t.Local != nil || t.Share != nil {
+		c.refuse("federation.local and federation.share name tensors of federation.model, so set that")
 	}
 	if data := c.read(t.KeyFile); data != nil {
 		f.Key, err = ckks.ParseKey(data)

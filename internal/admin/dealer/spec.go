@@ -18,6 +18,9 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
+// TrialName is the name of a trial cluster's federation.
+const TrialName = "dev"
+
 // Spec describes a federation and its cluster.
 type Spec struct {
 	Federation Federation
@@ -36,6 +39,8 @@ type Spec struct {
 type Federation struct {
 	Name  string
 	Model model.Layout
+	// Survey is that of the model's file, if a cluster file names one.
+	Survey *model.Survey
 	// WholeDownloads is the one in kit.Federation.
 	WholeDownloads bool
 	// InitialDigest is the one in kit.Federation.

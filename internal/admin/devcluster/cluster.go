@@ -22,6 +22,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
 )
 
 // Spec describes a new cluster.
@@ -36,6 +37,21 @@ type Spec struct {
 	Zones        []string           // dealt to the nodes in turn; may be empty
 	External     kit.ExternalLedger // an existing etcd cluster; by default the ledger is embedded
 	Options
+}
+
+func (s Spec) banks() (banks []dealer.Bank) {
+	for i, weightCap := range s.Caps {
+		banks = append(banks, dealer.Bank{Name: BankName(i), Cap: weightCap})
+		if i < len(s.LeastWeights) {
+			banks[i].Least = s.LeastWeights[i]
+		}
+	}
+	return banks
+}
+
+// Request returns what the cluster needs of its key.
+func (s Spec) Request() plan.Request {
+	return dealer.Spec{Federation: s.Federation, Banks: s.banks()}.Request()
 }
 
 // Options say how nodes are configured and run. They are not saved.
@@ -149,18 +165,12 @@ func Create(ctx context.Context, spec Spec) (_ *Cluster, err error) {
 }
 
 func (c *Cluster) deal(spec Spec) (err error) {
-	deal := dealer.Spec{Federation: spec.Federation}
+	deal := dealer.Spec{Federation: spec.Federation, Banks: spec.banks()}
 	deal.Holders, err = c.newHolders(spec.Holders)
 	if err != nil {
 		return err
 	}
-	deal.Federation.Name = cmp.Or(deal.Federation.Name, "dev")
-	for i, weightCap := range spec.Caps {
-		deal.Banks = append(deal.Banks, dealer.Bank{Name: BankName(i), Cap: weightCap})
-		if i < len(spec.LeastWeights) {
-			deal.Banks[i].Least = spec.LeastWeights[i]
-		}
-	}
+	deal.Federation.Name = cmp.Or(deal.Federation.Name, dealer.TrialName)
 	for i := range spec.Nodes {
 		zone := ""
 		if len(spec.Zones) > 0 {

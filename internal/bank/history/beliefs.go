@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/sealedsum/sealedsum/internal/bank/notes"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -15,12 +16,37 @@ import (
 // NoBase stands for the base of an update whose caller named none.
 const NoBase = ^round.Number(0)
 
+// withoutBase ends the name of the note of such an update's claim.
+const withoutBase = "-no-base"
+
 // Origin is the caller's word on where an update comes from: the round that it was trained from, or NoBase
 // if it gave none, and how many rounds late it may be. The bank cannot tell the base from what it has
 // fetched, because one node can keep a program from loading a round that it has fetched.
 type Origin struct {
 	Base round.Number
 	Lag  uint64
+	// WasFetched says that a fetch wrote Base into a file, though perhaps with another state folder.
+	WasFetched bool
+}
+
+// OriginOf returns the origin of an update for round n. It notes one that names a base, and otherwise returns
+// that with the latest base that was ever named for the same values. So leaving the base out frees no values.
+func (d Dir) OriginOf(n round.Number, values round.Hash, from Origin) (Origin, error) {
+	if from.Base != NoBase {
+		_, err := notes.WriteOnce(d.recordPath(basesDir, fmt.Sprintf("%d-%d-%d-%s", n, from.Base, from.Lag, values)), &from)
+		return from, err
+	}
+	files, err := d.files(basesDir, values.String()+".json")
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		noted, err := notes.Read[Origin](d.path(basesDir, name))
+		if err != nil {
+			return from, err
+		}
+		if noted != nil && (from.Base == NoBase || noted.Base >= from.Base) {
+			from = *noted
+		}
+	}
+	return from, err
 }
 
 // BelievedLatest returns the last round before n that an update may follow. That is none that the bank
@@ -34,6 +60,9 @@ func (d Dir) BelievedLatest(n round.Number, from Origin) (round.Number, error) {
 		// The caller cannot have trained from a round that it never fetched, whatever it says.
 		// A claim is as good as a receipt, since a node can file it and keep the receipt back.
 		trained := min(from.Base, fetched)
+		if from.WasFetched {
+			trained = from.Base
+		}
 		countsAfter[receiptsDir], countsAfter[claimsDir] = trained, trained
 	}
 	for folder, after := range countsAfter {
@@ -63,7 +92,11 @@ func (d Dir) NoteAbandoned(n round.Number, err error) error {
 // It then reads the other notes again, since a node can hold an upload up until a second call has begun.
 // Each call writes before it reads, so at least one of the two sees the other.
 func (d Dir) NoteClaim(n, latest round.Number, from Origin) error {
-	if _, err := notes.WriteOnce(d.recordPath(claimsDir, fmt.Sprint(n, "-", latest)), &latest); err != nil {
+	name := fmt.Sprint(n, "-", latest)
+	if from.Base == NoBase {
+		name += withoutBase
+	}
+	if _, err := notes.WriteOnce(d.recordPath(claimsDir, name), &latest); err != nil {
 		return err
 	}
 	now, err := d.BelievedLatest(n, from)
@@ -79,6 +112,11 @@ func (d Dir) LaterClaim(n round.Number) (round.Number, error) {
 	claims, err := d.files(claimsDir, ".json")
 	for _, name := range slices.Sorted(maps.Keys(claims)) {
 		if claims[name] <= n {
+			continue
+		}
+		// With no base, a claim may follow every round before it. One node could then shut the bank
+		// out for good, by announcing a round far in the future.
+		if claims[name]-n > keptRounds && strings.Contains(name, withoutBase) {
 			continue
 		}
 		latest, err := notes.Read[round.Number](d.path(claimsDir, name))

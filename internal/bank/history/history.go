@@ -28,7 +28,9 @@ import (
 //	left-out/ROUND.json              a note that such an offer was said to have come to nothing
 //	delivered/ROUND.json             a note that the caller has been given the result of such an offer's round
 //	abandoned/ROUND.json             a note that the round was said to be abandoned, until it fetches a later one
-//	claims/ROUND-LATEST.json         a note that an update from a base was signed for one of the last 256 rounds
+//	claims/ROUND-LATEST.json         a note that an update was signed for one of the last 256 rounds
+//	bases/ROUND-BASE-LAG-VALUES.json a note of the base that was named for some values, for 256 results
+//	local/ROUND.age                  the metadata and the local tensors of the last file that it sent, encrypted
 //	averages/MODEL/                  the last average, encrypted; see package receive
 //	nodes.json                       the nodes that it has heard of; see package remote
 //	shapes.json                      the shapes that operators have given the model
@@ -41,7 +43,7 @@ type Dir string
 const (
 	receiptsDir, resultsDir, firstUseDir, termsDir = "receipts", "results", "first-use", "terms"
 	manifestsDir, noticesDir, forksDir             = "witnesses", "notices", "forks"
-	abandonedDir, claimsDir                        = "abandoned", "claims"
+	abandonedDir, claimsDir, basesDir, localDir    = "abandoned", "claims", "bases", "local"
 	offersDir, leftOutDir, signedDir, deliveredDir = "offers", "left-out", "signed", "delivered"
 	shapesFile, originFile, modelsDir              = "shapes.json", "origin.json", "models"
 )

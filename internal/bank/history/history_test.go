@@ -87,6 +87,34 @@ func TestABankBelievesOnlyWhatItHasHeardSinceItsLastResult(t *testing.T) {
 	expect("a claim, with a base", 8, 6)
 }
 
+func TestValuesKeepTheLatestBaseThatWasNamedForThem(t *testing.T) {
+	d, values, none := Dir(t.TempDir()), round.Hash{1}, Origin{Base: NoBase}
+	for _, step := range []struct{ given, want Origin }{
+		{none, none}, {Origin{Base: 10, Lag: 1}, Origin{Base: 10, Lag: 1}}, {Origin{Base: 9}, Origin{Base: 9}},
+		{none, Origin{Base: 10, Lag: 1}},
+	} {
+		if got := must.Get(d.OriginOf(11, values, step.given)); got != step.want {
+			t.Errorf("%s: given %+v, got %+v, want %+v", oneSum, step.given, got, step.want)
+		}
+	}
+	if got := must.Get(d.OriginOf(11, round.Hash{2}, none)); got != none {
+		t.Errorf("other values have the origin %+v", got)
+	}
+}
+
+func TestAClaimWithNoBaseBarsEarlierRoundsButNotForGood(t *testing.T) {
+	const claimed = 1000
+	d := Dir(t.TempDir())
+	must.Do(d.NoteClaim(claimed, claimed-1, Origin{Base: NoBase}))
+	for n, want := range map[round.Number]round.Number{
+		claimed: 0, claimed - 1: claimed, claimed - keptRounds: claimed, claimed - keptRounds - 1: 0,
+	} {
+		if got := must.Get(d.LaterClaim(n)); got != want {
+			t.Errorf("%s: round %d is barred by round %d, want %d", oneSum, n, got, want)
+		}
+	}
+}
+
 func TestALagReachesBackNoFurtherThanTheNotesOfClaims(t *testing.T) {
 	const base, claimed = 1, 2
 	for _, fetched := range []round.Number{claimed, claimed + keptRounds, claimed + keptRounds + 1} {
@@ -94,7 +122,7 @@ func TestALagReachesBackNoFurtherThanTheNotesOfClaims(t *testing.T) {
 		d.note(claimsDir, claimed)
 		d.note(resultsDir, fetched)
 		d.DropBeliefs(fetched, true)
-		if got := must.Get(d.BelievedLatest(fetched+1, Origin{base, math.MaxUint64})); got >= fetched {
+		if got := must.Get(d.BelievedLatest(fetched+1, Origin{Base: base, Lag: math.MaxUint64})); got >= fetched {
 			t.Errorf("%s: an update from round %d may follow round %d", oneSum, base, got)
 		}
 		if isKept := len(d.rounds(claimsDir)) > 0; isKept != (fetched <= claimed+keptRounds) {

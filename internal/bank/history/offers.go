@@ -100,6 +100,7 @@ func (d Dir) DropOffers() {
 		d.drop(offersDir, ".json", before)
 		d.drop(leftOutDir, ".json", before)
 		d.drop(signedDir, ".json", before)
+		d.drop(basesDir, ".json", before)
 	}
 }
 

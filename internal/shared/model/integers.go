@@ -3,16 +3,17 @@ package model
 // This file is the flat vector of a summed model, whose tensors are all int64.
 
 import (
-	"encoding/binary"
 	"fmt"
-	"io"
+	"slices"
 )
 
 // Int64 is the Dtype of a tensor that is summed exactly.
 const Int64 = "int64"
 
 // Summed reports whether the model is summed exactly, instead of being averaged.
-func (l Layout) Summed() bool { return len(l) > 0 && l[0].Dtype == Int64 }
+func (l Layout) Summed() bool {
+	return slices.ContainsFunc(l, func(t Tensor) bool { return t.Dtype == Int64 && !t.Local })
+}
 
 // CheckIntegers refuses a flat vector of the wrong length, or with a value beyond
 // ±bound. Such a value could make a total wrap around.
@@ -21,7 +22,7 @@ func (l Layout) CheckIntegers(values []int64, bound float64) error {
 		return err
 	}
 	limit := int64(bound)
-	for _, t := range l {
+	for _, t := range l.Shared() {
 		n := t.Parameters()
 		for i, v := range values[:n] {
 			if v < -limit || v > limit {
@@ -32,18 +33,4 @@ func (l Layout) CheckIntegers(values []int64, bound float64) error {
 		values = values[n:]
 	}
 	return nil
-}
-
-// DecodeIntegers is Decode for a summed model.
-func DecodeIntegers(r io.Reader, l Layout) ([]int64, error) {
-	return decode(r, l, true, func(dst []int64, raw []byte, _ string) {
-		for i := range dst {
-			dst[i] = int64(binary.LittleEndian.Uint64(raw[8*i:]))
-		}
-	})
-}
-
-// EncodeIntegers is Encode for a summed model. It writes I64 tensors.
-func EncodeIntegers(w io.Writer, l Layout, values []int64) error {
-	return encode(w, l, values, integerDtype)
 }

@@ -3,6 +3,7 @@
 package model
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -13,16 +14,25 @@ import (
 // MaxParameters is the size of the largest model.
 const MaxParameters = math.MaxInt32
 
+// ErrTooLarge refuses a model of more than MaxParameters.
+var ErrTooLarge = fmt.Errorf(
+	"a model may have at most %d parameters: share only the tensors that are trained, or split it into several models",
+	MaxParameters)
+
 // Tensor is a tensor's name and shape. A scalar has an empty shape.
 type Tensor struct {
 	Name  string `json:"name"`
 	Shape []int  `json:"shape"`
 	// Dtype is Int64, or "" for a tensor of any floating-point type.
 	Dtype string `json:"dtype,omitempty"`
+	// Local says that the tensor stays at each bank. It is in no update, and may have any type.
+	Local bool `json:"local,omitempty"`
+	// TiedTo names an earlier tensor of which this one began as a copy, as an output layer is of an embedding.
+	TiedTo string `json:"tied_to,omitempty"`
 }
 
-// Layout lists a model's tensors, sorted by name. The flat vector is their
-// values in that order, each tensor in row-major order.
+// Layout lists a model's tensors, sorted by name. The flat vector is the values
+// of those that are not local, in that order, each tensor in row-major order.
 type Layout []Tensor
 
 // Flat returns the layout of one tensor, "base", of n values.
@@ -37,25 +47,54 @@ func (t Tensor) Parameters() int {
 	return n
 }
 
+// Shared returns the tensors of the flat vector.
+func (l Layout) Shared() Layout {
+	return slices.DeleteFunc(slices.Clone(l), func(t Tensor) bool { return t.Local })
+}
+
+// Local returns the tensors that stay at the bank.
+func (l Layout) Local() Layout {
+	return slices.DeleteFunc(slices.Clone(l), func(t Tensor) bool { return !t.Local })
+}
+
 // Parameters returns the length of the flat vector.
 func (l Layout) Parameters() int {
 	n := 0
 	for _, t := range l {
-		n += t.Parameters()
+		if !t.Local {
+			n += t.Parameters()
+		}
 	}
 	return n
+}
+
+func (l Layout) find(name string) (Tensor, bool) {
+	i, found := slices.BinarySearchFunc(l, name, func(t Tensor, name string) int { return cmp.Compare(t.Name, name) })
+	if !found {
+		return Tensor{}, false
+	}
+	return l[i], true
+}
+
+// split returns each shared tensor's part of a flat vector, by name. It copies nothing.
+func split[T Value](l Layout, values []T) map[string][]T {
+	parts := make(map[string][]T, len(l))
+	for _, t := range l.Shared() {
+		parts[t.Name], values = values[:t.Parameters()], values[t.Parameters():]
+	}
+	return parts
 }
 
 // Equal reports whether two layouts have the same tensors.
 func (l Layout) Equal(other Layout) bool {
 	return slices.EqualFunc(l, other, func(a, b Tensor) bool {
-		return a.Name == b.Name && a.Dtype == b.Dtype && slices.Equal(a.Shape, b.Shape)
+		return a.Name == b.Name && a.Dtype == b.Dtype && a.Local == b.Local && slices.Equal(a.Shape, b.Shape)
 	})
 }
 
 // Check reports whether a layout from outside is well formed.
 func (l Layout) Check() error {
-	total := 0
+	total, isSummed := 0, l.Summed()
 	for i, t := range l {
 		if t.Name == metadataKey || !utf8.ValidString(t.Name) {
 			return fmt.Errorf("%q cannot name a tensor", t.Name)
@@ -66,19 +105,25 @@ func (l Layout) Check() error {
 		if t.Dtype != "" && t.Dtype != Int64 {
 			return fmt.Errorf("tensor %q has the unknown type %q", t.Name, t.Dtype)
 		}
-		if t.Dtype != l[0].Dtype {
-			return fmt.Errorf("tensors %q and %q mix int64, which is summed, with floating point, which is averaged: "+
-				"leave one kind out, or make a model of each", l[0].Name, t.Name)
+		if t.Local {
+			continue
+		}
+		if isSummed && t.Dtype != Int64 {
+			return fmt.Errorf("tensor %q is floating point, which is averaged, and others are int64, which is summed: "+
+				"make a model of each kind", t.Name)
 		}
 		n := 1
 		for _, extent := range t.Shape {
-			if extent < 0 || extent > 0 && n > MaxParameters/extent {
+			if extent < 0 {
 				return fmt.Errorf("tensor %q has the impossible shape %v", t.Name, t.Shape)
+			}
+			if extent > 0 && n > MaxParameters/extent {
+				return ErrTooLarge
 			}
 			n *= extent
 		}
 		if n > MaxParameters-total {
-			return fmt.Errorf("the model has more than %d parameters", MaxParameters)
+			return ErrTooLarge
 		}
 		total += n
 	}
@@ -109,23 +154,35 @@ func (l Layout) CheckValues(values []float32, bound float64) error {
 	}
 	// A value clipped to a bound such as 0.1 in float32 lies a hair above it.
 	limit := float32(bound)
-	for _, t := range l {
+	var worst Tensor
+	var largest float32
+	var offset int
+	for _, t := range l.Shared() {
 		n := t.Parameters()
 		for i, v := range values[:n] {
 			if v >= -limit && v <= limit {
 				continue
 			}
 			if math.IsNaN(float64(v)) || math.IsInf(float64(v), 0) {
-				return fmt.Errorf("tensor %q has %v at %v: check whether training diverged", t.Name, v, t.position(i))
+				return fmt.Errorf("tensor %q has %v at %v: check whether training diverged. "+
+					"If it is a constant, such as a mask, %s", t.Name, v, t.position(i), keepLocal)
 			}
-			return fmt.Errorf(
-				"tensor %q has %v at %v, beyond the federation's bound of %v: keep the weights smaller, or ask for a larger bound",
-				t.Name, v, t.position(i), bound)
+			limit, worst, largest, offset = max(v, -v), t, v, i
 		}
 		values = values[n:]
 	}
-	return nil
+	if largest == 0 {
+		return nil
+	}
+	advice := "keep the weights smaller, or ask for a larger bound"
+	if isStatistic(worst.Name) || largest <= maskedOut {
+		advice = "it looks like a running statistic or a mask, so " + keepLocal
+	}
+	return fmt.Errorf("tensor %q has %v at %v, the largest value beyond the federation's bound of %v: %s",
+		worst.Name, largest, worst.position(offset), bound, advice)
 }
+
+const keepLocal = "keep it at the bank, private: an operator names it with --local in 'sealedsum model reshape'"
 
 // position turns a row-major offset into an index on each axis.
 func (t Tensor) position(offset int) []int {

@@ -15,6 +15,14 @@ func file(header, data string) []byte {
 	return append(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), header+data...)
 }
 
+func layoutOf(file []byte) (Layout, error) {
+	s, err := NewSurvey(bytes.NewReader(file), Choice{})
+	if err != nil {
+		return nil, err
+	}
+	return s.Layout, nil
+}
+
 // mixed has every type, a scalar and an empty tensor, stored out of name order.
 var mixed = file(`{"__metadata__":{"format":"pt"},
 	"d":{"dtype":"F64","shape":[],"data_offsets":[0,8]},
@@ -25,7 +33,7 @@ var mixed = file(`{"__metadata__":{"format":"pt"},
 	"\x00\x00\x00\x00\x00\x00\xd0\x3f"+"\x00\x00\x40\x40"+"\x20\xc0"+"\x00\x3c\x01\x80")
 
 func TestDecodeEveryType(t *testing.T) {
-	l, err := LayoutOf(mixed)
+	l, err := layoutOf(mixed)
 	want := Layout{
 		{Name: "a", Shape: []int{2}}, {Name: "b", Shape: []int{1}}, {Name: "c", Shape: []int{1, 1}},
 		{Name: "d", Shape: []int{}}, {Name: "e", Shape: []int{0, 3}},
@@ -127,7 +135,7 @@ func TestMalformedLayouts(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	f.Add(mixed)
 	f.Fuzz(func(t *testing.T, input []byte) {
-		l, err := LayoutOf(input)
+		l, err := layoutOf(input)
 		if err != nil || l.Parameters() > 1<<16 {
 			l = Flat(3)
 		}

@@ -9,10 +9,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math"
 	"slices"
-
-	"golang.org/x/sys/cpu"
 )
 
 // A safetensors file is the length of its header (8 bytes, little-endian), the
@@ -24,40 +21,30 @@ const (
 	integerDtype   = "I64"
 )
 
+// dtypeBytes lacks the types of less than a byte, and any that are new. Those can only be copied.
+var dtypeBytes = map[string]int{
+	"BOOL": 1, "U8": 1, "I8": 1, "U16": 2, "I16": 2, "U32": 4, "I32": 4, "U64": 8, integerDtype: 8,
+	"F16": 2, "BF16": 2, "F32": 4, "F64": 8, "C64": 8,
+}
+
 type entry struct {
+	name    string
 	Dtype   string   `json:"dtype"`
 	Shape   []int    `json:"shape"`
 	Offsets [2]int64 `json:"data_offsets"`
 }
 
-type header map[string]entry
+func (e entry) bytes() int64 { return e.Offsets[1] - e.Offsets[0] }
 
-var dtypeBytes = map[string]int{"F16": 2, "BF16": 2, "F32": 4, "F64": 8, integerDtype: 8}
-
-// LayoutOf returns the layout of a safetensors file. Its header is enough.
-func LayoutOf(safetensors []byte) (Layout, error) { return ReadLayout(bytes.NewReader(safetensors)) }
-
-// ReadLayout is LayoutOf for a stream. It reads only the header.
-func ReadLayout(r io.Reader) (Layout, error) {
-	h, err := readHeader(r)
-	if err != nil {
-		return nil, err
-	}
-	l := make(Layout, 0, len(h))
-	for _, name := range slices.Sorted(maps.Keys(h)) {
-		t := Tensor{Name: name, Shape: append([]int{}, h[name].Shape...)}
-		if h[name].Dtype == integerDtype {
-			t.Dtype = Int64
-		}
-		l = append(l, t)
-	}
-	if err := l.Check(); err != nil {
-		return nil, err
-	}
-	return l, nil
+// Header is the start of a safetensors file.
+type Header struct {
+	Metadata map[string]string
+	entries  []entry // in the order of their bytes
+	size     int64   // where those begin
 }
 
-func readHeader(r io.Reader) (header, error) {
+// ReadHeader reads a file's header, and nothing after it.
+func ReadHeader(r io.Reader) (*Header, error) {
 	var length uint64
 	if err := binary.Read(r, binary.LittleEndian, &length); err != nil {
 		return nil, fmt.Errorf("not a safetensors file: %w", err)
@@ -73,175 +60,130 @@ func readHeader(r io.Reader) (header, error) {
 	if err := json.Unmarshal(text.Bytes(), &fields); err != nil {
 		return nil, fmt.Errorf("the safetensors header is damaged: %w", err)
 	}
-	delete(fields, metadataKey)
-
-	h := make(header, len(fields))
+	h := &Header{size: 8 + int64(length)}
 	for _, name := range slices.Sorted(maps.Keys(fields)) {
-		var e entry
+		if name == metadataKey {
+			if err := json.Unmarshal(fields[name], &h.Metadata); err != nil {
+				return nil, fmt.Errorf("the file's metadata is damaged: %w", err)
+			}
+			continue
+		}
+		e := entry{name: name, Shape: []int{}}
 		if err := json.Unmarshal(fields[name], &e); err != nil {
 			return nil, fmt.Errorf("the header of tensor %q is damaged: %w", name, err)
 		}
-		if dtypeBytes[e.Dtype] == 0 {
-			return nil, fmt.Errorf("tensor %q has type %q, which can be neither averaged nor summed: "+
-				"leave it out, or convert it to F32, F16, BF16 or F64 for an average, or to I64 for a sum", name, e.Dtype)
-		}
-		h[name] = e
+		h.entries = append(h.entries, e)
 	}
-	return h, nil
+	slices.SortStableFunc(h.entries, func(a, b entry) int { return slices.Compare(a.Offsets[:], b.Offsets[:]) })
+	return h, h.checkOffsets()
 }
 
-// span is where one tensor of a file goes in the flat vector.
-type span struct {
-	entry
-	name         string
-	start, count int
+func (h *Header) checkOffsets() error {
+	var offset int64
+	for _, e := range h.entries {
+		end := max(offset, e.Offsets[1])
+		if size := float64(dtypeBytes[e.Dtype]); size > 0 {
+			for _, extent := range e.Shape {
+				size *= float64(extent)
+				if extent < 0 || size > 1<<53 {
+					return fmt.Errorf("tensor %q has the impossible shape %v", e.name, e.Shape)
+				}
+			}
+			end = offset + int64(size)
+		}
+		if e.Offsets != [2]int64{offset, end} {
+			return fmt.Errorf("tensor %q lies at bytes %v, not [%d %d]: the file is damaged", e.name, e.Offsets, offset, end)
+		}
+		offset = end
+	}
+	return nil
 }
 
-// spans checks the header against l, and returns its tensors in file order.
-func (h header) spans(l Layout) ([]span, error) {
-	spans := make([]span, 0, len(l))
-	unexpected := maps.Clone(h)
-	start := 0
-	for _, t := range l {
-		e, ok := h[t.Name]
+func (h *Header) byName() map[string]entry {
+	entries := make(map[string]entry, len(h.entries))
+	for _, e := range h.entries {
+		entries[e.name] = e
+	}
+	return entries
+}
+
+// checkHas refuses a file that lacks one of the shared tensors of l.
+func (h *Header) checkHas(l Layout) error {
+	entries := h.byName()
+	for _, t := range l.Shared() {
+		e, ok := entries[t.Name]
 		if !ok {
-			return nil, fmt.Errorf("tensor %q of the federation's model is missing: save it with shape %v", t.Name, t.Shape)
+			return fmt.Errorf("tensor %q of the federation's model is missing: save it with shape %v", t.Name, t.Shape)
 		}
-		if !slices.Equal(e.Shape, t.Shape) {
-			return nil, fmt.Errorf("tensor %q has shape %v, but the federation's model needs %v", t.Name, e.Shape, t.Shape)
+		if err := t.check(e); err != nil {
+			return err
 		}
-		if t.Dtype == Int64 && e.Dtype != integerDtype {
-			return nil, fmt.Errorf("tensor %q has type %s, but the federation's model is summed exactly: save it as int64",
-				t.Name, e.Dtype)
-		}
-		if t.Dtype != Int64 && e.Dtype == integerDtype {
-			return nil, fmt.Errorf("tensor %q is int64, but the federation's model is averaged: "+
-				"convert it to F32, or have an operator add a model of int64 tensors, which is summed", t.Name)
-		}
-		delete(unexpected, t.Name)
-		spans = append(spans, span{e, t.Name, start, t.Parameters()})
-		start += t.Parameters()
 	}
-	if len(unexpected) > 0 {
-		name := slices.Min(slices.Collect(maps.Keys(unexpected)))
-		return nil, fmt.Errorf("tensor %q is not in the federation's model: leave it out", name)
-	}
+	return nil
+}
 
-	slices.SortFunc(spans, func(a, b span) int {
-		return cmp.Or(cmp.Compare(a.Offsets[0], b.Offsets[0]), cmp.Compare(a.Offsets[1], b.Offsets[1]))
-	})
+// check refuses a file's tensor that cannot stand for the shared tensor t.
+func (t Tensor) check(e entry) error {
+	switch {
+	case !slices.Equal(e.Shape, t.Shape):
+		return fmt.Errorf("tensor %q has shape %v, but the federation's model needs %v", t.Name, e.Shape, t.Shape)
+	case t.Dtype == Int64 && e.Dtype != integerDtype:
+		return fmt.Errorf("tensor %q has type %s, but the federation's model is summed exactly: save it as int64",
+			t.Name, e.Dtype)
+	case t.Dtype != Int64 && e.Dtype == integerDtype:
+		return fmt.Errorf("tensor %q is int64, but the federation's model is averaged: "+
+			"convert it to F32, or have an operator add a model of int64 tensors, which is summed", t.Name)
+	case t.Dtype != Int64 && !isAveraged(e.Dtype):
+		return errNotAveraged(e)
+	}
+	return nil
+}
+
+func errNotAveraged(e entry) error {
+	return fmt.Errorf("tensor %q has type %q, which can be neither averaged nor summed: "+
+		"convert it to F32, F16, BF16 or F64 for an average, or to I64 for a sum", e.name, e.Dtype)
+}
+
+// Fit refuses a file that is no update of a model with layout l. It returns the file's buffers of which l
+// knows nothing. They stay at the bank, as l's local tensors do.
+func (h *Header) Fit(l Layout) (unknown []string, err error) {
+	if err := h.checkHas(l); err != nil {
+		return nil, err
+	}
+	entries := h.byName()
+	for _, name := range slices.Sorted(maps.Keys(entries)) {
+		if _, isKnown := l.find(name); isKnown {
+			continue
+		}
+		if l.Summed() || kindOf(entries[name], entries) == "" {
+			return nil, fmt.Errorf("tensor %q is not in the federation's model: leave it out", name)
+		}
+		unknown = append(unknown, name)
+	}
+	return unknown, nil
+}
+
+// writeHeader gives the entries their places, one after another, and starts a file that has them.
+func writeHeader(w io.Writer, metadata map[string]string, entries []entry) error {
+	fields := make(map[string]any, len(entries)+1)
+	if len(metadata) > 0 {
+		fields[metadataKey] = metadata
+	}
 	var offset int64
-	for _, s := range spans {
-		end := offset + int64(s.count)*int64(dtypeBytes[s.Dtype])
-		if s.Offsets != [2]int64{offset, end} {
-			return nil, fmt.Errorf("tensor %q lies at bytes %v, not [%d %d]: the file is damaged",
-				s.name, s.Offsets, offset, end)
-		}
-		offset = end
+	for _, e := range entries {
+		e.Shape, e.Offsets = append([]int{}, e.Shape...), [2]int64{offset, offset + e.bytes()}
+		fields[e.name], offset = e, e.Offsets[1]
 	}
-	return spans, nil
-}
-
-// Decode reads a safetensors file that has exactly the tensors of l, in any
-// order and any floating-point type, into one flat vector.
-func Decode(r io.Reader, l Layout) ([]float32, error) { return decode(r, l, false, convert) }
-
-func decode[T Value](r io.Reader, l Layout, isIntegers bool, convert func([]T, []byte, string)) ([]T, error) {
-	if err := l.checkVector(l.Parameters(), isIntegers); err != nil {
-		return nil, err
-	}
-	h, err := readHeader(r)
-	if err != nil {
-		return nil, err
-	}
-	spans, err := h.spans(l)
-	if err != nil {
-		return nil, err
-	}
-	values := NewVector[T](l.Parameters())
-	buf := make([]byte, 8*min(len(values), chunkValues))
-	for _, s := range spans {
-		needsConverting := s.Dtype != "F32" || cpu.IsBigEndian
-		for chunk := range slices.Chunk(values[s.start:s.start+s.count], chunkValues) {
-			raw := Memory(chunk)
-			if needsConverting {
-				raw = buf[:len(chunk)*dtypeBytes[s.Dtype]]
-			}
-			if _, err := io.ReadFull(r, raw); err != nil {
-				return nil, fmt.Errorf("tensor %q is cut short: %w", s.name, err)
-			}
-			if needsConverting {
-				convert(chunk, raw, s.Dtype)
-			}
-		}
-	}
-	if n, _ := io.CopyN(io.Discard, r, 1); n > 0 {
-		return nil, errors.New("there are bytes after the last tensor: the file is damaged")
-	}
-	return values, nil
-}
-
-func convert(dst []float32, raw []byte, dtype string) {
-	le := binary.LittleEndian
-	switch dtype {
-	case "F16":
-		for i := range dst {
-			dst[i] = fromHalf(le.Uint16(raw[2*i:]))
-		}
-	case "BF16":
-		for i := range dst {
-			dst[i] = math.Float32frombits(uint32(le.Uint16(raw[2*i:])) << 16)
-		}
-	case "F32":
-		for i := range dst {
-			dst[i] = math.Float32frombits(le.Uint32(raw[4*i:]))
-		}
-	case "F64":
-		for i := range dst {
-			dst[i] = float32(math.Float64frombits(le.Uint64(raw[8*i:])))
-		}
-	}
-}
-
-// fromHalf widens an IEEE 754 binary16 number.
-func fromHalf(h uint16) float32 {
-	sign, exponent, fraction := uint32(h>>15)<<31, uint32(h>>10&0x1f), uint32(h&0x3ff)
-	switch exponent {
-	case 0: // zero or subnormal
-		return math.Float32frombits(sign | math.Float32bits(float32(fraction)*0x1p-24))
-	case 0x1f: // infinity or NaN
-		return math.Float32frombits(sign | 0xff<<23 | fraction<<13)
-	}
-	return math.Float32frombits(sign | (exponent+127-15)<<23 | fraction<<13)
-}
-
-// Encode writes a flat vector as a safetensors file of F32 tensors.
-func Encode(w io.Writer, l Layout, values []float32) error { return encode(w, l, values, "F32") }
-
-func encode[T Value](w io.Writer, l Layout, values []T, dtype string) error {
-	if err := l.checkVector(len(values), dtype == integerDtype); err != nil {
-		return err
-	}
-	h := make(header, len(l))
-	var offset int64
-	for _, t := range l {
-		end := offset + int64(dtypeBytes[dtype])*int64(t.Parameters())
-		h[t.Name] = entry{Dtype: dtype, Shape: append([]int{}, t.Shape...), Offsets: [2]int64{offset, end}}
-		offset = end
-	}
-	text, err := json.Marshal(h)
+	text, err := json.Marshal(fields)
 	if err != nil {
 		return err
 	}
 	for len(text)%8 != 0 { // so that a reader can map the tensors in place
 		text = append(text, ' ')
 	}
-	if _, err := w.Write(append(binary.LittleEndian.AppendUint64(nil, uint64(len(text))), text...)); err != nil {
-		return err
-	}
-	if cpu.IsBigEndian {
-		return binary.Write(w, binary.LittleEndian, values)
-	}
-	_, err = w.Write(Memory(values))
+	_, err = w.Write(append(binary.LittleEndian.AppendUint64(nil, uint64(len(text))), text...))
 	return err
 }
+
+// widestFirst is the order in which every tensor starts at a multiple of the size of its values.
+func widestFirst(a, b entry) int { return cmp.Compare(dtypeBytes[b.Dtype], dtypeBytes[a.Dtype]) }

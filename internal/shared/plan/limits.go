@@ -19,7 +19,7 @@ type Limits struct {
 // nothing of what an average may be like, so it gives the usual limits instead.
 func (req Request) Limits() Limits {
 	if req.Summed {
-		return Limits{Bound: 8, Tolerance: DefaultTolerance(8)}
+		return Limits{Bound: UsualBound, Tolerance: UsualTolerance}
 	}
 	return Limits{req.Bound, req.Tolerance, req.NormLimit}
 }

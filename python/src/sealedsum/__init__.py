@@ -1,7 +1,7 @@
 """Average banks' model updates without any server seeing one.
 
     bank = sealedsum.Bank("kits/bank-0001")
-    receipt = bank.submit(base, round=1, weight=n_transactions)
+    receipt = bank.submit(base, round=1, after=0, weight=n_transactions)
     aggregate = bank.fetch(round=1, wait=600)
 
 The modules `sealedsum.torch`, `.flower`, `.flare` and `.privacy` each need their extra.

@@ -4,16 +4,18 @@ import os
 import shutil
 import tempfile
 import weakref
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 import numpy as np
-import safetensors.numpy
+from numpy.typing import NDArray
 
-from sealedsum import _tensors
+from sealedsum import _stream, _tensors
 from sealedsum._bank import Bank
-from sealedsum._command import Command, duration, flags, run
-from sealedsum._tensors import Tensors
+from sealedsum._command import Command, duration, flags
+from sealedsum._tensors import Patterns, Tensors
 
 
 class LocalCluster:
@@ -30,6 +32,7 @@ class LocalCluster:
         except BaseException:
             self.close()
             raise
+        command.log_choices()
         self.status_page: str = nodes[0]["admin_url"]
         """The address of the status page."""
         self.operator_kit = self.dir / "operator"
@@ -41,11 +44,12 @@ class LocalCluster:
         """Opens every kit, for one model; by default the first."""
         return [Bank(kit, model=model) for kit in self.kits]
 
-    def add_model(self, name: str, tensors: Tensors) -> None:
+    def add_model(self, name: str, tensors: Tensors, *, local: Patterns = (), share: Patterns = ()) -> None:
         """Starts another model, as `sealedsum model add` does. Integer tensors are summed exactly."""
-        path = self.dir.parent / "added.safetensors"
-        _save_layout(tensors, path)
-        run("model", "add", *flags(kit=self.operator_kit), name, str(path))
+        add = ["model", "add", *flags(kit=self.operator_kit), *_choice(tensors, local, share), name]
+        with _file_of(tensors) as path, Command([*add, path]) as command:
+            command.result()
+        command.log_choices()
 
     def close(self) -> None:
         """Stops the cluster and deletes its folder. Leaving a `with` block does the same."""
@@ -58,12 +62,38 @@ class LocalCluster:
         self.close()
 
 
-def _save_layout(tensors: Tensors, path: Path) -> None:
-    blank = {
-        name: np.zeros(_tensors.shape(tensor), np.float16 if _tensors.is_floating(tensor) else np.int64)
-        for name, tensor in tensors.items()
-    }
-    safetensors.numpy.save_file(blank, path)
+@contextmanager
+def _file_of(tensors: Tensors) -> Iterator[str]:
+    """Writes a model for the command to look at, one tensor at a time. Only floating-point values matter."""
+    blanks = {name: _blank(tensor) for name, tensor in tensors.items()}
+    with tempfile.NamedTemporaryFile(prefix="sealedsum-", suffix=".safetensors") as file:
+        file.write(_stream.header_of(blanks))
+        for name, tensor in tensors.items():
+            if _tensors.is_floating(tensor) and not getattr(tensor, "is_meta", False):
+                file.write(_stream.memory_of(_tensors.to_float32({name: tensor})[name]))
+            else:
+                file.seek(blanks[name].nbytes, os.SEEK_CUR)
+        file.truncate()
+        file.flush()
+        yield file.name
+
+
+def _blank(tensor: Any) -> NDArray[Any]:
+    """Returns zeros that take no memory."""
+    zero = np.zeros((), "<f4" if _tensors.is_floating(tensor) else "<i8")
+    return np.broadcast_to(zero, _tensors.shape(tensor))
+
+
+def _choice(tensors: Tensors, local: Patterns, share: Patterns) -> list[str]:
+    """What a live model shares or trains is shared, whatever its name or its values."""
+    local, share = (
+        [patterns] if isinstance(patterns, str) else list(patterns) for patterns in (local, share)
+    )
+    chosen = tensors.names if isinstance(tensors, _tensors.Chosen) else ()
+    for name, tensor in tensors.items():
+        if (name in chosen or getattr(tensor, "requires_grad", False)) and _tensors.is_floating(tensor):
+            share.append(name)
+    return [*(f"--local={pattern}" for pattern in local), *(f"--share={pattern}" for pattern in share)]
 
 
 def _tear_down(command: Command, folder: Path, owner: int) -> None:
@@ -79,12 +109,14 @@ def local_cluster(
     quorum: int | None = None,
     nodes: int = 3,
     profile: Literal["compact", "standard"] = "compact",
-    bound: float = 8,
+    bound: float | None = None,
     tolerance: float | None = None,
     min_weight: int = 1,
     max_weight: int = 1_000_000,
     deadline: float = 60,
     retain_rounds: int | None = None,
+    local: Patterns = (),
+    share: Patterns = (),
     # These three are off by default. Their gains, costs and journal entries are at Holders, NormLimit and
     # InitialDigest in internal/admin/dealer/clusterfile.go.
     holders: int | None = None,
@@ -96,27 +128,26 @@ def local_cluster(
     A round closes when every bank is in, or when its deadline has passed and a quorum is.
 
     Args:
-        base: the shared base. Only its names, shapes and types are used. Integer tensors are summed
-            exactly, with weights of 1 and the planner's bound, whatever the other arguments say.
+        base: the model. Its integer buffers, running statistics and masks stay at each bank. If all its
+            tensors are integers, they are summed exactly, with weights of 1 and the planner's bound.
         banks: how many kits to deal.
         quorum: banks needed to publish a round; by default all of them.
         nodes: how many server processes to start.
         profile: the way to encrypt.
-        bound: the largest magnitude of any value.
-        tolerance: the largest error in any averaged value; by default 1e-5, up to a bound of 8.
+        bound: the largest magnitude of any value; by default 8, or more if base needs that to train.
+        tolerance: the largest error in any averaged value; by default 1e-5, if the bound allows that.
         min_weight: each bank's least weight.
         max_weight: each bank's weight cap.
         deadline: seconds from a round's opening to its close.
         retain_rounds: how many published aggregates to keep.
+        local: more tensors to keep at each bank, by name. Wildcards work.
+        share: tensors to average, although they look like running statistics or masks.
         holders: how many key holders to start, from 4 to 16; by default the banks share a secret.
         norm_limit: have the holders screen out garbage, and any update with a larger L2 norm. They then
             learn a sketch of each update, so the base needs 4,000 values. By default there is no screen.
         initial_digest: `digest_of` the weights from which every bank must start.
     """
-    folder = Path(tempfile.mkdtemp(prefix="sealedsum-"))
-    _save_layout(base, folder / "layout.safetensors")
     options = flags(
-        model=folder / "layout.safetensors",
         banks=banks,
         quorum=banks if quorum is None else quorum,
         nodes=nodes,
@@ -131,4 +162,6 @@ def local_cluster(
         initial_digest=initial_digest,
         norm_limit=norm_limit,
     )
-    return LocalCluster(folder, options)
+    with _file_of(base) as path:
+        folder = Path(tempfile.mkdtemp(prefix="sealedsum-"))
+        return LocalCluster(folder, [*flags(model=path), *options, *_choice(base, local, share)])

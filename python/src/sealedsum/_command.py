@@ -6,6 +6,7 @@ sockets and pipes, never through a file.
 
 import fcntl
 import json
+import logging
 import os
 import selectors
 import socket
@@ -160,9 +161,15 @@ class Command:
             # Every command warns of the same certificate, and a bank that waits runs one every second.
             today = (line, time.strftime("%F"))
             if today not in _warned:
-                log.warning("%s", line)
+                log.log(logging.INFO if line.startswith("note:") else logging.WARNING, "%s", line)
             if line.startswith("warning: the certificate"):
                 _warned.add(today)
+
+    def log_choices(self) -> None:
+        """Passes on only what a command that founds a model has chosen for it."""
+        for line in self._log:
+            if line.startswith(("note:", "warning:")):
+                log.warning("%s", line)
 
     def _answered(self) -> bool:
         """The answer is one line, and the last thing that a command writes."""

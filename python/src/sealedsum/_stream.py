@@ -4,7 +4,7 @@ The library has no such form: it builds the whole file in memory, and copies eac
 """
 
 import json
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -12,20 +12,31 @@ from numpy.typing import NDArray
 
 from sealedsum._records import Model
 
-DTYPES: dict[str, np.dtype[Any]] = {"F32": np.dtype("<f4"), "I64": np.dtype("<i8")}
+METADATA = "__metadata__"
+DTYPES: dict[str, np.dtype[Any]] = {
+    f"{kind.upper()}{8 * size}": np.dtype(f"<{kind}{size}")
+    for kind, sizes in {"f": (2, 4, 8), "i": (1, 2, 4, 8), "u": (1, 2, 4, 8), "c": (8,)}.items()
+    for size in sizes
+} | {"BOOL": np.dtype(bool)}
 NAMES = {dtype: name for name, dtype in DTYPES.items()}
 
 
-def to_send(arrays: Model) -> Iterator[memoryview]:
-    """Yields the header, and then the arrays' own memory. They must be contiguous."""
-    header, start = {}, 0
-    for name, array in arrays.items():
+def header_of(tensors: Mapping[str, Any], metadata: Mapping[str, str] | None = None) -> memoryview:
+    """Returns the start of a file. Each tensor needs only a shape, and one of `DTYPES`."""
+    header: dict[str, Any] = {METADATA: metadata} if metadata else {}
+    start = 0
+    for name, array in tensors.items():
         end = start + array.nbytes
         header[name] = {"dtype": NAMES[array.dtype], "shape": array.shape, "data_offsets": [start, end]}
         start = end
     text = json.dumps(header).encode()
-    yield memoryview(len(text).to_bytes(8, "little") + text)
-    yield from map(_memory_of, arrays.values())
+    return memoryview(len(text).to_bytes(8, "little") + text)
+
+
+def to_send(arrays: Model, metadata: Mapping[str, str] | None = None) -> Iterator[memoryview]:
+    """Yields the header, and then the arrays' own memory. They must be contiguous."""
+    yield header_of(arrays, metadata)
+    yield from map(memory_of, arrays.values())
 
 
 def to_fill(arrays: Model) -> Iterator[memoryview]:
@@ -38,15 +49,20 @@ def to_fill(arrays: Model) -> Iterator[memoryview]:
     text = bytearray(int.from_bytes(length, "little"))
     yield memoryview(text)
     header = json.loads(text)
+    header.pop(METADATA, None)
     # One large block goes back to the system when it is dropped. Many small ones may not.
     block = np.empty(max(entry["data_offsets"][1] for entry in header.values()), np.uint8)
     yield block.data
     for name, entry in header.items():
         start, end = entry["data_offsets"]
-        arrays[name] = block[start:end].view(DTYPES[entry["dtype"]]).reshape(entry["shape"])
+        if entry["dtype"] == "BF16":  # NumPy lacks it. It is the upper half of a float32.
+            widened = block[start:end].view("<u2").astype(np.uint32) << 16
+            arrays[name] = widened.view(np.float32).reshape(entry["shape"])
+        elif entry["dtype"] in DTYPES:  # Only a local tensor that the command was given can have another.
+            arrays[name] = block[start:end].view(DTYPES[entry["dtype"]]).reshape(entry["shape"])
 
 
-def _memory_of(array: NDArray[Any]) -> memoryview:
+def memory_of(array: NDArray[Any]) -> memoryview:
     return array.reshape(-1).view(np.uint8).data
 
 

@@ -1,5 +1,7 @@
 """Turns the tensors of NumPy or PyTorch into what is encrypted."""
 
+import re
+from collections import OrderedDict
 from collections.abc import Iterable, Mapping
 from difflib import get_close_matches
 from fnmatch import fnmatchcase
@@ -9,6 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from sealedsum import _stream
 from sealedsum._records import Arrays, Model
 from sealedsum._waiting import log
 from sealedsum.errors import BadRequest, BadUpdate
@@ -23,7 +26,22 @@ WRAPPERS = ("_orig_mod", "module")
 """What `torch.compile` and `DataParallel` add to the names of tensors."""
 STATISTICS = ("running_mean", "running_var", "moving_mean", "moving_variance")
 """What PyTorch and Keras call the running statistics of batch normalization."""
+MASKED_OUT = -9000
+"""Additive masks hold -1e4 or less, which bfloat16 rounds to -9984."""
 OF_TIMES = "Dates and durations may be rows or edges, in an array of their own of datetime64 or timedelta64"
+
+
+class Chosen(dict[str, Any]):
+    """Tensors that a live model has given as its base, so that nothing need be guessed from their names."""
+
+    def __init__(self, tensors: Tensors) -> None:
+        super().__init__(tensors)
+        self.names = frozenset(tensors)
+        """Leaves out any that are added later."""
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """`torch.load` takes no class of ours."""
+        return OrderedDict, (), None, None, iter(self.items())
 
 
 def is_floating(tensor: Any) -> bool:
@@ -97,6 +115,39 @@ def to_int64(tensors: Tensors) -> Model:
     return arrays
 
 
+def set_aside(
+    tensors: Tensors, layout: Iterable[str], local: Iterable[str], *, buffers: bool
+) -> tuple[Tensors, Model]:
+    """Returns the tensors that may be shared, and those that stay at the bank under the layout's names.
+
+    With buffers, that includes any counter or running statistic that the layout does not have.
+    """
+    if not isinstance(tensors, Mapping):
+        return tensors, {}
+    shared, known = set(map(plain_name, layout)), {plain_name(name): name for name in local}
+    others, kept = {}, {}
+    for name, tensor in tensors.items():
+        plain = plain_name(name)
+        is_buffer = buffers and (not is_floating(tensor) or _is_any_statistic(name))
+        if plain in shared or not (plain in known or is_buffer):
+            others[name] = tensor
+        else:
+            kept[known.get(plain, plain)] = to_storable(name, tensor)
+    return others, kept
+
+
+def to_storable(name: str, tensor: Any) -> NDArray[Any]:
+    """Returns a tensor in one of the types that both NumPy and safetensors have."""
+    try:
+        array = to_numpy(tensor)
+    except (TypeError, RuntimeError) as error:
+        raise BadUpdate(f'tensor "{name}" is no plain array, so leave it out: {error}') from error
+    dtype = np.dtype("<f4") if array.dtype.name == "bfloat16" else array.dtype.newbyteorder("<")
+    if dtype not in _stream.NAMES:
+        raise BadUpdate(f'tensor "{name}" is {array.dtype}, which safetensors cannot hold: leave it out')
+    return np.asarray(array, dtype, order="C")
+
+
 def to_layout(tensors: Tensors, layout: Mapping[str, tuple[int, ...]]) -> Tensors:
     """Returns tensors under the layout's names, or raises `BadUpdate` unless they are exactly its own."""
     if not isinstance(tensors, Mapping):
@@ -120,6 +171,11 @@ def is_learned(name: str, tensor: Any) -> bool:
 
 def is_statistic(name: str) -> bool:
     return name.endswith(STATISTICS)
+
+
+def _is_any_statistic(name: str) -> bool:
+    """Knows the names of Keras 2 and MXNet too. A pinned `digest_of` depends on `is_statistic` as it is."""
+    return re.search(r"(running|moving)_(mean|var|variance|std)(:\d+)?$", name) is not None
 
 
 def check_shape(name: str, tensor: Any, needed: tuple[int, ...]) -> None:
@@ -159,7 +215,12 @@ def clip(arrays: Arrays, bound: float, bank: str) -> Arrays:
         if not beyond.any():
             continue
         largest = np.abs(array[beyond]).max()
-        if is_statistic(name):
+        if array.min() <= MASKED_OUT and len(np.unique(array)) <= 2:
+            raise BadUpdate(
+                f'tensor "{name}" has {array.min():g}, and clipping a mask to {bound:g} would ruin it: '
+                "keep it private, at the bank"
+            )
+        if _is_any_statistic(name):
             raise BadUpdate(
                 f'tensor "{name}" has {largest:g}, and clipping a running statistic to {bound:g} would ruin '
                 "batch normalization: keep it at the bank, as SharedBase does"

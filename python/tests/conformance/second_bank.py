@@ -78,7 +78,8 @@ class Kit:
         federation = json.loads((folder / "federation.json").read_text())
         require(federation["version"] <= KIT_VERSION, "the kit is too new")
         self.federation = bytes.fromhex(federation["genesis"])
-        self.model, self.nodes = federation["model"], federation["nodes"]
+        self.model = [tensor for tensor in federation["model"] if not tensor.get("local")]
+        self.nodes = federation["nodes"]
         self.terms = Terms(**federation["terms"])
         self.certificate = x509.load_pem_x509_certificate((folder / "cert.pem").read_bytes())
         self.name = subject(self.certificate)

@@ -56,6 +56,23 @@ def test_a_parameter_is_averaged_whatever_its_name(name: str, tmp_path: Path) ->
     assert [model[name].item() for model in models] == pytest.approx([2, 2], abs=1e-4)
 
 
+def test_a_layout_from_a_whole_model_keeps_its_buffers_local_and_loses_no_training() -> None:
+    model = with_buffer(torch.ones(3, 3).tril())
+    with sealedsum.local_cluster(model.state_dict(), banks=1) as cluster:
+        bank = cluster.banks()[0]
+        assert list(bank.local) == ["kept"]
+        bank.submit(model.state_dict() | {"weight": torch.ones(3)}, round=1, weight=1, after=0)
+        bank.fetch(1, wait=PATIENCE_S)
+        SharedBase(bank, model, shared="*", restore_head=False).run(lambda: 1, until_round=2)
+        torch.testing.assert_close(model.get_parameter("weight"), torch.ones(3), rtol=0, atol=1e-4)
+        assert torch.equal(model.get_buffer("kept"), torch.ones(3, 3).tril())
+
+        trained = nn.ParameterDict({"weight": torch.zeros(3), "running_var": torch.ones(1)})
+        cluster.add_model("guessed", trained.state_dict())
+        with pytest.raises(BadUpdate, match=r'"running_var" is trained.*--share'):
+            SharedBase(cluster.banks("guessed")[0], trained, shared="*")
+
+
 def test_a_variance_never_comes_back_negative() -> None:
     """Its one large value is a live channel's, and the noise is far above any epsilon."""
     truth = np.array([5.0] + [1e-30] * 255)

@@ -42,7 +42,7 @@ def test_constant_buffers_stay_exact_through_rounds_and_restarts(adam: sealedsum
 
 def test_a_task_keeps_a_mask_exact() -> None:
     initial: dict[str, Any] = {"mask": MASK, "weight": np.zeros(2, np.float32)}
-    with sealedsum.local_cluster(initial, banks=1) as cluster:
+    with sealedsum.local_cluster(initial, banks=1, share="mask") as cluster:
         for after in range(3):
             given = task(cluster.banks()[0], initial, after)
             assert np.array_equal(given.model["mask"], MASK)

@@ -118,7 +118,7 @@ def test_an_exchange_survives_a_timeout_and_an_abandoned_round() -> None:
 def test_a_value_beyond_the_bound_is_an_error_unless_clipped() -> None:
     model = make_model(1)
     model.state_dict()["base.1.weight"][3] = 40
-    with sealedsum.local_cluster(copy_of(model), banks=1) as cluster:
+    with sealedsum.local_cluster(copy_of(model), banks=1, bound=8) as cluster:
         (bank,) = cluster.banks()
         with pytest.raises(sealedsum.BadUpdate, match=r'"base.1.weight" has 40 at \[3\]'):
             SharedBase(bank, model, shared="base").exchange(weight=1)

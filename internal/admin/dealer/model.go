@@ -1,0 +1,43 @@
+package dealer
+
+import (
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
+)
+
+// SurveyFile finds the layout and the largest value of a model in a safetensors file.
+func SurveyFile(path string, choice model.Choice) (*model.Survey, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	survey, err := model.NewSurvey(file, choice)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return survey, nil
+}
+
+// CheckTolerance refuses to found a federation on a coarse tolerance that nobody has written down.
+func (f Federation) CheckTolerance() error {
+	note := plan.ToleranceNote(f.Bound)
+	if note == "" || f.Tolerance != 0 || f.Model.Summed() {
+		return nil
+	}
+	return fmt.Errorf("%s: if the banks accept that, write 'tolerance = %g' under [federation]; "+
+		"'sealedsum plan' shows whether a finer one is possible, and at what cost", note, plan.DefaultTolerance(f.Bound))
+}
+
+// ModelNotes returns what the dealer should know of the model's file.
+func (f Federation) ModelNotes() []string {
+	if f.Survey == nil {
+		return nil
+	}
+	notes := []string{f.Survey.LocalNote("federation.share or federation.local"), f.Survey.BoundWarning(f.Bound)}
+	return slices.DeleteFunc(notes, func(note string) bool { return note == "" })
+}

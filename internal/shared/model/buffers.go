@@ -1,0 +1,150 @@
+package model
+
+// A file does not say which of its tensors are trained. This file recognizes the usual ones that are not. That is
+// only ever a proposal: whoever founds a model is told of it and can overrule it, and the layout has the decision.
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"hash"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// The kinds of tensors that stay at the bank, as users are told of them.
+const (
+	integers   = "buffers that are not floating-point"
+	statistics = "running statistics"
+	constants  = "constant masks and tables"
+	named      = "tensors that were named as local"
+)
+
+// An additive mask has values below maskedOut. The highest in use is -1e4, which bfloat16 rounds to -9984.
+const maskedOut = -9000
+
+var (
+	// PyTorch, Keras and MXNet have these names. Keras 2 adds ":0".
+	statisticName = regexp.MustCompile(`^(.*[./_])?(running|moving)_(mean|var|variance|std)(:\d+)?$`)
+	varianceName  = regexp.MustCompile(`(?i)(^|[./_])var(iance)?s?([_:][^./]*)?$`)
+	maskName      = regexp.MustCompile(`(?i)mask[^./]*$`)
+	weightName    = regexp.MustCompile(`(weight|kernel)(:\d+)?$`)
+	// Transformers unties two such tensors of a file if they differ at all.
+	tiedName = regexp.MustCompile(`(embed[^./]*|wte|shared|lm_head|decoder|proj_out|output)\.weight$`)
+	// Rotary positions multiply this table by thousands, and any noise with it.
+	tableName = regexp.MustCompile(`(^|[./_])inv_freq$`)
+)
+
+func isStatistic(name string) bool { return statisticName.MatchString(name) }
+
+// kindOf says from a header why a tensor would stay at the bank, or returns "".
+func kindOf(e entry, all map[string]entry) string {
+	switch {
+	case isQuantized(e):
+		return ""
+	case !isAveraged(e.Dtype):
+		return integers
+	case tableName.MatchString(e.name):
+		return constants
+	}
+	parts := statisticName.FindStringSubmatch(e.name)
+	if parts == nil {
+		return ""
+	}
+	prefix, family, suffix := parts[1], parts[2], parts[4]
+	has := func(what string) bool { _, has := all[prefix+family+"_"+what+suffix]; return has }
+	// "bn1_running_mean" has a variance beside it, and a coefficient called "amount_moving_mean" has none.
+	if !strings.HasSuffix(prefix, "_") || has("mean") && slices.ContainsFunc([]string{"var", "variance"}, has) {
+		return statistics
+	}
+	return ""
+}
+
+// hasRoomForFedAdam reports whether the Python package has given a tensor room for that optimizer's state, or
+// whether it is such room. The two must be shared together, and that package keeps a mask exact by itself.
+func hasRoomForFedAdam(name string, all map[string]entry) bool {
+	const prefix = "fedadam/start/"
+	_, has := all[prefix+strings.TrimPrefix(name, prefix)]
+	return has
+}
+
+// isQuantized reports whether a tensor looks like trained weights in a type that cannot be averaged.
+func isQuantized(e entry) bool {
+	if isAveraged(e.Dtype) {
+		return false
+	}
+	return strings.HasPrefix(e.Dtype, "F") || len(e.Shape) > 1 && weightName.MatchString(e.name)
+}
+
+// look is what one pass over a tensor's values finds.
+type look struct {
+	largest float32 // in magnitude
+	// distinct stops at three values. NaN equals none.
+	distinct []float32
+	count    int
+	// digest is that of the values, if the tensor may be tied to another.
+	digest hash.Hash
+	// The last two axes are a square of this side. Until onesBelow or onesAbove is ruled out, the tensor
+	// may be 1 on that side of the diagonal, and 0 on the other.
+	side                 int
+	onesBelow, onesAbove bool
+}
+
+func newLook(e entry) *look {
+	l, axes := new(look), len(e.Shape)
+	if axes == 2 && tiedName.MatchString(e.name) {
+		l.digest = sha256.New()
+	}
+	if axes >= 2 && e.Shape[axes-1] == e.Shape[axes-2] {
+		l.side = e.Shape[axes-1]
+		l.onesBelow, l.onesAbove = l.side > 2, l.side > 2
+	}
+	return l
+}
+
+// identity is equal for tensors that look tied, and "" for one that cannot be told from a fresh layer.
+func (l *look) identity(e entry) string {
+	if l.digest == nil || len(l.distinct) <= 2 {
+		return ""
+	}
+	return fmt.Sprint(e.Shape, l.digest.Sum(nil))
+}
+
+func (l *look) add(values []float32) {
+	if l.digest != nil {
+		l.digest.Write(Memory(values))
+	}
+	for i, v := range values {
+		if size := math.Float32frombits(math.Float32bits(v) &^ (1 << 31)); size > l.largest {
+			l.largest = size
+		}
+		if len(l.distinct) > 2 {
+			continue
+		}
+		if !slices.Contains(l.distinct, v) {
+			l.distinct = append(l.distinct, v)
+		}
+		if l.side > 0 {
+			row, column := (l.count+i)/l.side%l.side, (l.count+i)%l.side
+			l.onesBelow = l.onesBelow && (row == column || (v == 1) == (row > column))
+			l.onesAbove = l.onesAbove && (row == column || (v == 1) == (row < column))
+		}
+	}
+	l.count += len(values)
+}
+
+// isMask errs towards no. A trained tensor may well start as zeros, as ones or as the identity.
+func (l *look) isMask(e entry) bool {
+	if l.count == 0 || len(l.distinct) > 2 || weightName.MatchString(e.name) {
+		return false
+	}
+	low, high := slices.Min(l.distinct), slices.Max(l.distinct)
+	switch {
+	case maskName.MatchString(e.name):
+		return low < high || low <= maskedOut
+	case low <= maskedOut:
+		return high == 0
+	}
+	return [2]float32{low, high} == [2]float32{0, 1} && (l.onesBelow || l.onesAbove)
+}

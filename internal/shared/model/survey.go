@@ -1,0 +1,200 @@
+package model
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+)
+
+// Choice overrules what a survey would propose. Each pattern names tensors or modules, with the shell's wildcards.
+type Choice struct {
+	// Local tensors stay at the bank, even if Share names them too.
+	Local, Share []string
+	// Present is the layout that the model has had so far. Its tensors keep their roles, unless a pattern names them.
+	Present Layout
+}
+
+// Survey is what a model's file says of the federation that it needs.
+type Survey struct {
+	Layout Layout
+	// Largest is the largest magnitude of any averaged value, and LargestIn the tensor that has it.
+	Largest   float64
+	LargestIn string
+
+	local map[string][]string // the names of each kind
+}
+
+// NewSurvey goes once through a safetensors file, a piece at a time. A header alone is taken for a file of zeros.
+func NewSurvey(file io.Reader, choice Choice) (*Survey, error) {
+	r := bufio.NewReader(file)
+	h, err := ReadHeader(r)
+	if err != nil {
+		return nil, err
+	}
+	entries := h.byName()
+	isLocal, err := choice.decide(entries)
+	if err != nil {
+		return nil, err
+	}
+	looks, err := lookAt(h, r)
+	if err != nil {
+		return nil, err
+	}
+	s, err := propose(entries, looks, isLocal)
+	if err == nil && len(s.Layout.Shared()) == 0 {
+		// Such a file is no network, and its statistics are just what the banks want to average.
+		for name, e := range entries {
+			if _, isDecided := isLocal[name]; !isDecided && isAveraged(e.Dtype) {
+				isLocal[name] = false
+			}
+		}
+		s, err = propose(entries, looks, isLocal)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if others := s.local[integers]; len(s.Layout.Shared()) == 0 && len(others) > 0 {
+		return nil, errNotAveraged(entries[others[0]])
+	}
+	s.findTies(entries, looks)
+	return s, s.Layout.Check()
+}
+
+// propose gives a role to each tensor that isLocal does not decide.
+func propose(entries map[string]entry, looks map[string]*look, isLocal map[string]bool) (*Survey, error) {
+	isSummed := true
+	for name, e := range entries {
+		isSummed = isSummed && (e.Dtype == integerDtype || isLocal[name])
+	}
+	s := &Survey{local: map[string][]string{}}
+	for _, name := range slices.Sorted(maps.Keys(entries)) {
+		e, seen := entries[name], looks[name]
+		kind := kindOf(e, entries)
+		if kind == "" && seen.isMask(e) && !hasRoomForFedAdam(name, entries) {
+			kind = constants
+		}
+		local, isDecided := isLocal[name]
+		t := Tensor{Name: name, Shape: e.Shape, Local: local}
+		if !isDecided && !isSummed {
+			t.Local = kind != ""
+		}
+		switch {
+		case t.Local:
+			s.local[cmp.Or(kind, named)] = append(s.local[cmp.Or(kind, named)], name)
+		case isSummed:
+			t.Dtype = Int64
+		case !isAveraged(e.Dtype):
+			return nil, fmt.Errorf("%w; or name it as local, if it is not trained", errNotAveraged(e))
+		case float64(seen.largest) > s.Largest:
+			s.Largest, s.LargestIn = float64(seen.largest), name
+		}
+		s.Layout = append(s.Layout, t)
+	}
+	return s, nil
+}
+
+func (s *Survey) findTies(entries map[string]entry, looks map[string]*look) {
+	first := map[string]string{}
+	for i, t := range s.Layout {
+		if id := looks[t.Name].identity(entries[t.Name]); id != "" && !t.Local {
+			s.Layout[i].TiedTo, first[id] = first[id], cmp.Or(first[id], t.Name)
+		}
+	}
+}
+
+// lookAt reads the floating-point tensors that follow a header.
+func lookAt(h *Header, r *bufio.Reader) (map[string]*look, error) {
+	looks := map[string]*look{}
+	for _, e := range h.entries {
+		looks[e.name] = newLook(e)
+	}
+	if _, err := r.Peek(1); errors.Is(err, io.EOF) {
+		return looks, nil
+	}
+	values, buf := make([]float32, chunkValues), make([]byte, 8*chunkValues)
+	for _, e := range h.entries {
+		if !isAveraged(e.Dtype) {
+			if _, err := io.CopyN(io.Discard, r, e.bytes()); err != nil {
+				return nil, inTensor(e, err)
+			}
+			continue
+		}
+		for left := e.bytes() / int64(dtypeBytes[e.Dtype]); left > 0; left -= chunkValues {
+			chunk := values[:min(left, chunkValues)]
+			if err := readValues(r, chunk, e.Dtype, buf); err != nil {
+				return nil, inTensor(e, err)
+			}
+			looks[e.name].add(chunk)
+		}
+	}
+	return looks, nil
+}
+
+// decide says of each tensor that the choice covers whether it is local. A pattern that
+// matches nothing is an error, since a misspelling could share a private layer.
+func (c Choice) decide(entries map[string]entry) (isLocal map[string]bool, err error) {
+	isLocal = map[string]bool{}
+	for _, t := range c.Present {
+		isLocal[t.Name] = t.Local
+	}
+	for i, pattern := range slices.Concat(c.Share, c.Local) {
+		local, isUsed := i >= len(c.Share), false
+		for name, e := range entries {
+			if matches(pattern, name) && (local || isAveraged(e.Dtype)) {
+				isLocal[name], isUsed = local, true
+			}
+		}
+		if !isUsed && local {
+			return nil, fmt.Errorf("%q matches no tensor: give a whole name, a module's, or a pattern with *", pattern)
+		} else if !isUsed {
+			return nil, fmt.Errorf("%q matches no tensor that can be averaged: give a whole name, a module's, "+
+				"or a pattern with *", pattern)
+		}
+	}
+	return isLocal, nil
+}
+
+func matches(pattern, name string) bool {
+	glob := func(pattern string) bool { // A wildcard takes "/" too, which Keras has in its names.
+		ok, _ := path.Match(strings.ReplaceAll(pattern, "/", "\x00"), strings.ReplaceAll(name, "/", "\x00"))
+		return ok
+	}
+	return pattern == name || glob(pattern) || glob(pattern+"[./]*")
+}
+
+// LocalNote says which tensors stay at the bank, and with which settings to overrule that. It is "" if none does.
+func (s *Survey) LocalNote(settings string) string {
+	var kinds []string
+	for _, kind := range slices.Sorted(maps.Keys(s.local)) {
+		kinds = append(kinds, fmt.Sprintf("%s (%s)", kind, Some(s.local[kind])))
+	}
+	if kinds == nil {
+		return ""
+	}
+	return fmt.Sprintf("These are not averaged, and stay at each bank: %s. To choose otherwise, name tensors with %s.",
+		strings.Join(kinds, "; "), settings)
+}
+
+// BoundWarning says that the file would be refused as an update under a bound, or is "" if it would not.
+func (s *Survey) BoundWarning(bound float64) string {
+	if float32(s.Largest) <= float32(bound) {
+		return ""
+	}
+	return fmt.Sprintf("warning: the model's largest value is %v, in %q, so banks cannot submit it under a bound of %g",
+		float32(s.Largest), s.LargestIn, bound)
+}
+
+// Some lists the first few names of tensors.
+func Some(names []string) string {
+	const most = 3
+	if len(names) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+	}
+	return strings.Join(names, ", ")
+}

@@ -1,0 +1,261 @@
+"""Files as public models have them, in small: through the command, and through `Bank.submit`."""
+
+import json
+import shutil
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+from safetensors import safe_open
+from safetensors.numpy import load_file, save_file
+
+import sealedsum
+from sealedsum._command import EXECUTABLE
+from sealedsum._records import Model
+from support import PATIENCE_S, eventually
+
+WAIT = f"--wait={PATIENCE_S}s"
+SHARED = {"bn.weight", "embedding.weight"}
+
+
+def model_of(bank: int) -> Model:
+    return {
+        "embedding.weight": np.array([[11.125, 790 + bank], [0.5, -bank]], np.float32),
+        "bn.weight": np.full(64, bank, np.float16),
+        "bn.running_var": np.array([5739 + bank] + [1e-30] * 63, np.float32),
+        "bn.num_batches_tracked": np.array(375_000 + bank),
+        "position_ids": np.arange(8)[None],
+        "attention.keep": np.tri(3, dtype=bool),
+        "attention.bias": np.tri(4, dtype=np.float32)[None, None],
+        "attention.additive": np.triu(np.full((3, 3), -np.inf, np.float32), 1),
+    }
+
+
+def assert_is_for(bank: int, got: Model) -> None:
+    """Banks 1 and 5 weigh 3 and 1."""
+    own, average = model_of(bank), model_of(2)
+    assert got.keys() == own.keys()
+    for name in own:
+        if name in SHARED:
+            np.testing.assert_allclose(got[name], average[name], rtol=0, atol=2e-4)
+        else:
+            np.testing.assert_array_equal(got[name], own[name], strict=True)
+
+
+def run(*args: object, refusal: str | None = None) -> tuple[Any, str]:
+    """Returns the command's answer and its standard error."""
+    done = subprocess.run([EXECUTABLE, *map(str, args), "--json"], capture_output=True, text=True)
+    answer = json.loads(done.stdout)
+    assert answer.get("error", {}).get("code") == refusal, done.stderr
+    return answer, done.stderr
+
+
+def metadata_of(path: str) -> dict[str, str]:
+    with safe_open(path, "numpy") as file:
+        return dict(file.metadata())
+
+
+@contextmanager
+def dev_up(folder: str, *options: object) -> Iterator[str]:
+    try:
+        yield run("dev", "up", "--dir", folder, *options)[1]
+    finally:
+        run("dev", "down", "--dir", folder)
+
+
+def kit(bank: int, folder: str = "c") -> str:
+    return f"--kit={folder}/banks/bank-000{bank}"
+
+
+@pytest.fixture(autouse=True)
+def in_a_folder_of_its_own(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+
+
+def test_a_real_file_needs_no_flags() -> None:
+    save_file(model_of(1), "one", {"format": "pt", "lm_head.weight": "embedding.weight"})
+    save_file(model_of(5), "five")
+    save_file(model_of(7) | {"bn.weight": np.full(64, np.nan, np.float16)}, "diverged")
+    save_file(model_of(7), "seven")
+    with dev_up("c", "--banks=3", "--quorum=2", "--model=one", "--deadline=1s") as said:
+        assert "running statistics (bn.running_var)" in said
+        assert "largest value is 791" in said
+        assert "the bound is 2048 instead of 8, with a tolerance of 0.0002" in said
+        run("submit", kit(1), "--round=1", "--weight=3", "one")
+        # What is refused does not replace the bank's own tensors.
+        run("submit", kit(1), "--round=1", "--weight=3", "diverged", refusal="bad_update")
+        run("submit", kit(1), "--round=1", "--weight=3", "seven", refusal="duplicate")
+        run("submit", kit(2), "--round=1", "--weight=1", "five")
+        for bank, own in (1, 1), (2, 5):
+            run("fetch", kit(bank), WAIT, "--round=1", f"--out=out{bank}")
+            assert_is_for(own, load_file(f"out{bank}"))
+            assert metadata_of(f"out{bank}")["format"] == "pt"
+        assert metadata_of("out1")["lm_head.weight"] == "embedding.weight"
+        secret = model_of(1)["bn.running_var"][:4].tobytes()
+        assert not any(secret in path.read_bytes() for path in Path("c/banks").rglob("*") if path.is_file())
+
+        # The third bank has submitted nothing.
+        assert "--like" in run("fetch", kit(3), "--out=out3")[1]
+        assert load_file("out3").keys() == SHARED
+        run("fetch", kit(3), "--like=seven", "--out=seven")
+        assert_is_for(7, load_file("seven"))
+        assert load_file("seven")["bn.weight"].dtype == np.float16
+        save_file({"other": np.ones(2)}, "other")
+        run("fetch", kit(3), "--like=other", "--out=out4", refusal="bad_request")
+        assert not Path("out4").exists()
+
+        # A new key leaves the bank's own tensors readable.
+        run("key", "rotate", "--authority=c/authority", "--out=new.mail")
+        run("publish", "--kit=c/operator", "new.mail")
+        run("check", kit(1), "one")
+        run("fetch", kit(1), "--out=out1")
+        assert_is_for(1, load_file("out1"))
+
+
+def test_an_added_model_gets_room_and_can_be_overruled() -> None:
+    save_file(model_of(1), "one")
+    with dev_up("c", "--banks=1", "--parameters=10"):
+        run("model", "add", "--kit=c/operator", "trial", "one")
+        run("submit", kit(1), "--model=trial", "--round=1", "--weight=1", "one")
+        # A real operator cannot consent for the banks.
+        shutil.copytree("c/operator", "olga")
+        added, said = run("model", "add", "--kit=olga", "real", "one", "--local=bn.weight")
+        assert (added["plan"]["bound"], added["plan"]["parameters"]) == (2048, 4)
+        assert "model accept --kit KIT NAME --bound 2048 --tolerance 0.0002" in said
+        run("submit", kit(1), "--model=real", "--round=1", "--weight=1", "one", refusal="terms")
+        run("model", "accept", kit(1), "real", "--bound=2048", "--tolerance=0.0002")
+        run("submit", kit(1), "--model=real", "--round=1", "--weight=1", "one")
+        run("fetch", kit(1), "--model=real", WAIT, "--round=1", "--out=out")
+        assert load_file("out")["bn.weight"].tobytes() == model_of(1)["bn.weight"].tobytes()
+        # A new shape keeps the choice.
+        save_file(model_of(1) | {"new": np.ones(3)}, "wider")
+        run("model", "reshape", "--kit=c/operator", "real", "wider")
+        about, _ = run("describe", kit(1), "--model=real", "--refresh")
+        assert [tensor["name"] for tensor in about["model"]] == ["embedding.weight", "new"]
+        # Neither a tolerance nor a bound that is written down gives way.
+        add = "model", "add", "--kit=c/operator", "other", "one"
+        assert "791" in run(*add, "--tolerance=1e-5", refusal="bad_request")[1]
+        assert "a tolerance of 0.0002 would do" in run(*add, "--bound=2048", refusal="bad_request")[1]
+
+
+@pytest.mark.parametrize("profile", ["compact", "standard"])
+def test_a_variance_that_is_averaged_does_not_come_back_negative(profile: str) -> None:
+    """Earlier versions dealt such layouts."""
+    shared = {name: model_of(1)[name] for name in ("bn.running_var", "bn.weight")}
+    save_file(shared, "shared")
+    save_file(shared | {"position_ids": np.arange(8)}, "whole")
+    with dev_up(
+        "c", "--banks=1", "--model=shared", "--share=*", "--bound=6000", "--profile", profile
+    ) as said:
+        assert "coarsens the tolerance from the usual 1e-05 to 0.001" in said
+        assert "position_ids" in run("submit", kit(1), "--round=1", "--weight=1000", "whole")[1]
+        run("fetch", kit(1), WAIT, "--round=1", "--out=out")
+        from_python = sealedsum.Bank("c/banks/bank-0001").fetch().tensors
+    for got in load_file("out"), from_python:
+        assert got["bn.running_var"].min() >= 0
+        np.testing.assert_allclose(got["bn.running_var"], shared["bn.running_var"], rtol=0, atol=1e-3)
+        np.testing.assert_array_equal(got["position_ids"], np.arange(8))
+
+
+def test_tied_weights_come_back_equal() -> None:
+    table = np.random.default_rng(0).normal(size=(50, 40))
+    model = {"wte.weight": table, "lm_head.weight": table}
+    with sealedsum.local_cluster(model, banks=1) as cluster:
+        bank = cluster.banks()[0]
+        bank.submit(model, round=1, weight=1, after=0)
+        got = bank.fetch(1, wait=PATIENCE_S).tensors
+    np.testing.assert_array_equal(got["wte.weight"], got["lm_head.weight"])
+    np.testing.assert_allclose(got["wte.weight"], table, rtol=0, atol=1e-5)
+
+
+def test_plain_submit_takes_a_whole_model(caplog: pytest.LogCaptureFixture) -> None:
+    with sealedsum.local_cluster(model_of(1), banks=2) as cluster:
+        assert "the bound is 2048" in caplog.text
+        cluster.add_model("again", model_of(1))
+        for model in None, "again":
+            first, second = cluster.banks(model)
+            assert first.layout.keys() == SHARED
+            first.submit(model_of(1), round=1, weight=3, after=0, clip=True)
+            second.submit({f"module.{n}": t for n, t in model_of(5).items()}, round=1, weight=1, after=0)
+            one, five = first.fetch(1, wait=PATIENCE_S), second.fetch(1)
+            assert_is_for(1, one.tensors)
+            assert_is_for(5, five.tensors)
+            assert one.digest == five.digest
+
+
+@pytest.mark.parametrize(
+    ("name", "values"), [("bn/moving_variance:0", [2440.0, 1.0]), ("mask", [0.0, -1e9, 0.0])]
+)
+def test_a_statistic_or_a_mask_that_is_shared_is_never_clipped(name: str, values: list[float]) -> None:
+    update = {name: np.array(values)}
+    with sealedsum.local_cluster(update, banks=1, share="*", bound=8) as cluster:
+        for clip in False, True:
+            with pytest.raises(sealedsum.BadUpdate, match=f'"{name}".*at the bank'):
+                cluster.banks()[0].submit(update, round=1, weight=1, after=0, clip=clip)
+
+
+def train(source: str, target: str, step: float) -> None:
+    """Keeps the metadata, as a program does that writes a file like the one it read."""
+    save_file({name: array + step for name, array in load_file(source).items()}, target, metadata_of(source))
+
+
+def test_a_fetched_file_names_the_base_of_what_is_trained_from_it() -> None:
+    save_file({"base": np.zeros(4, np.float32)}, "start", {"format": "pt"})
+
+    def submit(bank: int, round: int, *args: str, refusal: str | None = None) -> str:
+        return run("submit", kit(bank), f"--round={round}", "--weight=1", *args, refusal=refusal)[1]
+
+    def fetch(round: int, out: str) -> None:
+        run("fetch", kit(1), WAIT, f"--round={round}", "--out", out)
+        eventually(lambda: run("status", kit(1))[0]["open_round"] == round + 1)
+
+    with dev_up("c", "--banks=2", "--quorum=2", "--model=start"):
+        for bank in 1, 2:
+            assert "no base was named" in submit(bank, 1, "start")
+        fetch(1, "first")
+        train("first", "a", 1)
+        assert "--after says 0" in submit(1, 2, "--after=0", "a", refusal="bad_update")
+        assert "no base" not in submit(1, 2, "--after=1", "a")
+        assert "no base" not in submit(2, 2, "a")  # It has fetched nothing itself.
+        fetch(2, "second")
+
+        train("first", "stale", 2)
+        assert "--ignore-metadata" in submit(1, 3, "stale", refusal="stale")
+        save_file(load_file("stale"), "stripped")
+        assert "an earlier call gave round 1" in submit(1, 3, "stripped", refusal="stale")
+        train("first", "carried", 3)
+        submit(1, 3, "--after=2", "carried", refusal="bad_update")
+        submit(1, 3, "--after=2", "--ignore-metadata", "carried")
+        # Another federation's round says nothing here, and nor does another model's.
+        for key in "sealedsum.federation", "sealedsum.model":
+            save_file({"base": np.full(4, 4.0)}, "foreign", metadata_of("first") | {key: "other"})
+            refusal = "duplicate" if key == "sealedsum.model" else None
+            assert "no base was named" in submit(2, 3, "foreign", refusal=refusal)
+        fetch(3, "third")
+    np.testing.assert_allclose(load_file("third")["base"], 3.5, atol=1e-4)
+    assert metadata_of("third") == metadata_of("first") | {"sealedsum.round": "3"}
+
+
+def test_a_fetched_dictionary_names_its_base_until_another_is_fetched() -> None:
+    with sealedsum.local_cluster({"w": np.zeros(4)}, banks=2, quorum=1, deadline=0.2) as cluster:
+        slow, quick = cluster.banks()
+
+        def play(round: int) -> None:
+            quick.submit({"w": np.full(4, float(round))}, round=round, weight=1, wait=PATIENCE_S)
+            quick.fetch(round, wait=PATIENCE_S)
+
+        play(1)
+        model = slow.fetch().tensors
+        model["w"] += 0.5
+        play(2)
+        with pytest.raises(sealedsum.Stale):
+            slow.submit(model, round=3, weight=1, wait=PATIENCE_S)
+        with pytest.raises(sealedsum.BadUpdate, match="from round 1, and --after says 2"):
+            slow.submit(model, round=3, weight=1, after=2)
+        model["w"][:] = slow.fetch().tensors["w"] + 0.5
+        slow.submit(model, round=3, weight=1, wait=PATIENCE_S)
+        np.testing.assert_allclose(slow.fetch(3, wait=PATIENCE_S).tensors["w"], 2.5, atol=1e-4)
