@@ -99,6 +99,8 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [placement](placement.md) | rings, triples and random sets |
 | [equal-shares](equal-shares.md) | why seven nodes did the work of five, and what the gate costs near the limit |
 | **Using it** | |
+| [real-files](real-files.md) | seven public models with no flags: local tensors, a bound that fits, and a node's memory |
+| [named-base](named-base.md) | what protects an update whose caller gave no `--after` |
 | [python-package](python-package.md) | the package and its integrations |
 | [python-restarts](python-restarts.md) | a job that starts again, and batch normalization |
 | [python-training](python-training.md) | one source of initial weights, FedAdam without a server, and real data |

@@ -1,6 +1,7 @@
 # make wheel            dist/sealedsum-*.whl, which needs no Go; GOOS and GOARCH choose the platform
 # make test-python      the package with only its core dependencies; lint-python runs ruff and mypy
 # make test-frameworks  PyTorch, Flower, FLARE and the examples
+# make check-models     seven public models, each averaged by three banks on five nodes; ARGS names others
 # make example-fraud    ten banks train together on public credit data; also example-trees, -privacy, -poison, -flower and -flare
 # make compare-flare    time FLARE's homomorphic aggregation against SealedSum
 # make compare-flower   time whole rounds of Flower, with SecAgg+ and with no encryption, against SealedSum
@@ -11,7 +12,7 @@ PYTHON ?= python3
 VENV   := $(CURDIR)/.venv
 PIP    := $(VENV)/bin/python -m pip --quiet --disable-pip-version-check
 
-.PHONY: wheel python-package python-frameworks lint-python test-python test-frameworks
+.PHONY: wheel python-package python-frameworks lint-python test-python test-frameworks check-models
 .PHONY: example-fraud example-trees example-privacy example-poison example-flower example-flare compare-flare compare-flower
 
 $(VENV)/pyvenv.cfg:
@@ -43,6 +44,10 @@ test-frameworks: python-frameworks
 	cd python && $(VENV)/bin/mypy src tests
 	.ci/type-check $(VENV)/bin/mypy
 	$(VENV)/bin/pytest -rfEs --numprocesses 4 --dist worksteal python/tests/frameworks
+
+check-models: build python-frameworks
+	.ci/fetch $(PIP) install -r lab/models/requirements.txt
+	$(VENV)/bin/python lab/models/check.py bin/sealedsum $(ARGS)
 
 example-fraud: python-frameworks
 	@$(VENV)/bin/python examples/fraud/run.py $(ARGS)

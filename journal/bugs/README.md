@@ -241,3 +241,6 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [233](233-layers-swapped-names.md) | A `NumPyClient`'s layers swapped names if `initial` came from a file | mended |
 | [234](234-a-restore-lets-an-expelled-bank-back-in.md) | A restore lets an expelled bank back in | mended |
 | [235](235-a-resume-beside-a-running-cluster.md) | A resume goes ahead beside a running cluster, or with a round that was used | mended |
+| [236](236-negative-variances-from-files.md) | Noise made running variances negative, and a real ResNet gave only NaN | mended |
+| [237](237-stale-without-after.md) | A stale update got a receipt when `--after` was left out | mended where a base can be known |
+| [238](238-tolerance-coarsened-in-silence.md) | A large bound coarsened the tolerance in silence | mended |
