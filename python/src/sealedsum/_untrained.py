@@ -84,6 +84,20 @@ class Untrained:
                     f"trained: {DECLARE_BUFFERS}"
                 )
 
+    def check_local(self, member: Member, shared: Patterns | None) -> None:
+        """A layout that was made from a file keeps a tensor at the banks if it only looks like a buffer."""
+        tensors = self.roles.tensors
+        local = set(_tensors.find_some(member.bank.local, tensors).values()) - _of_batch_norm(tensors)
+        wanted = _tensors.matching([*tensors, *map(_tensors.plain_name, tensors)], shared or "*")
+        doubtful = Role.TRAINED if self._knows_buffers else Role.STATISTIC
+        for name in sorted(local):
+            if self.roles.of[name] is doubtful and wanted & {name, _tensors.plain_name(name)}:
+                raise BadUpdate(
+                    f'the federation keeps "{name}" at each bank, and it may be trained. If so, have an '
+                    "operator name it with --share in 'sealedsum model reshape', or leave it out of shared=. "
+                    f"If not, {DECLARE_BUFFERS}"
+                )
+
     def _check_bound(self, member: Member) -> None:
         """A mask may have any values, but only a weight may be clipped."""
         for name, array in member.base.items():

@@ -182,6 +182,23 @@ def test_a_parameter_is_averaged_whatever_its_name(route: str, caplog: pytest.Lo
 
 
 @every_route
+def test_a_layout_from_a_file_keeps_no_parameter_in_silence(
+    route: str, caplog: pytest.LogCaptureFixture
+) -> None:
+    def make() -> nn.Module:
+        return module(amount=torch.zeros(1), running_var=torch.ones(2))
+
+    with sealedsum.local_cluster(arrays(make()), banks=2) as cluster:
+        for initial in (make(), arrays(make())):
+            with refused(caplog, '"running_var"', "--share"):
+                train(route, cluster, make, rest, 1, initial)
+        loaded = train(
+            route, cluster, make, lambda n, model: model.running_var.add_(n + 1), 2, shared="amount"
+        )
+    assert_array_equal(loaded[1]["running_var"], 2)
+
+
+@every_route
 @pytest.mark.parametrize("plain", [False, True])
 def test_fedadam_takes_no_step_on_a_buffer(route: str, plain: bool, caplog: pytest.LogCaptureFixture) -> None:
     def make() -> nn.Module:
