@@ -44,9 +44,11 @@ func (w *world) runBank(p *process) error {
 	}
 	base, err := b.latest()
 	for trainsOn := false; err == nil && clock.Sleep(p.ctx, w.upTo(w.Training)); {
-		lag := uint64(0)
+		lag := w.MaxLag
 		if base != nil {
-			b.base, lag = base.Manifest.Round, w.MaxLag
+			b.base = base.Manifest.Round
+		} else if w.KnownStart {
+			lag = 0 // An update that all know would fill a later round's quorum, and hide nobody.
 		}
 		b.deadline = time.Now().Add(waitFor)
 		next, failure := b.exchange(b.train(base, trainsOn), lag)

@@ -2,6 +2,7 @@
 
 Training changes random initial weights only in part, so they can still be found in every update. If other
 banks started from others, the average lacks those banks' share of them, and has other random weights instead.
+See journal/common-start.md for the measurements, and for what it misses.
 """
 
 from dataclasses import dataclass

@@ -11,7 +11,7 @@ from sealedsum._backbone import Backbone
 from sealedsum._bank import Bank
 from sealedsum._checkpoint import REMEDY, Checkpoint, HeadFile
 from sealedsum._records import Arrays, Manifest, Model
-from sealedsum._roles import Role, Roles, is_running_statistic
+from sealedsum._roles import Role, Roles
 from sealedsum._tensors import Tensors
 from sealedsum._waiting import log
 from sealedsum.errors import BadUpdate, CheckpointError
@@ -54,8 +54,8 @@ class Head:
     def _match(self, saved: Model, model: Tensors) -> Model:
         own = _tensors.find_some(self._roles.tensors, saved)
         for name in sorted(saved.keys() - set(own.values())):
-            if _tensors.is_floating(saved[name]) or np.iscomplexobj(saved[name]):
-                self._check_is_spare(name)
+            if _tensors.is_learned(name, saved[name]):  # A new shape may well have other running statistics.
+                raise self._of_another_model(f'the model has no private tensor "{name}"')
         if shared := [name for name in own if name not in self._shapes]:
             log.warning(
                 "%s now shares %s. Its private values are kept in %s",
@@ -66,11 +66,6 @@ class Head:
             for name, kept in own.items()
             if name in self._shapes and self._fits(name, model[name], saved, kept)
         }
-
-    def _check_is_spare(self, name: str) -> None:
-        """A base with a new shape may well have other running statistics."""
-        if not is_running_statistic(name):
-            raise self._of_another_model(f'the model has no private tensor "{name}"')
 
     def _fits(self, name: str, tensor: Any, saved: Model, kept: str) -> bool:
         if _storable.is_packed(tensor):

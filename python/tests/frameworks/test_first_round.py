@@ -85,9 +85,9 @@ def test_every_bank_notices_another_start(maker: Callable[[int], nn.Module]) -> 
     assert all(refusals(maker, [2, 2, 2, 2], 1e-3))
 
 
-@pytest.mark.parametrize(("seed", "counts"), [(0, True), (1, False)])
-def test_with_max_lag_an_update_that_misses_round_1_counts_if_it_has_the_same_start(
-    seed: int, counts: bool
+@pytest.mark.parametrize(("seed", "steps", "counts"), [(0, 3, True), (1, 3, False), (0, 0, False)])
+def test_with_max_lag_an_update_that_misses_round_1_counts_if_it_was_trained_from_the_same_start(
+    seed: int, steps: int, counts: bool
 ) -> None:
     with sealedsum.local_cluster(arrays(make(0)), banks=2, quorum=1, deadline=0.1) as cluster:
         (quick, slow), model = cluster.banks(), make(seed)
@@ -95,7 +95,7 @@ def test_with_max_lag_an_update_that_misses_round_1_counts_if_it_has_the_same_st
         assert late.catch_up() is None
         quick.submit(arrays(make(0)), round=1, weight=1, after=0)
         quick.fetch(1, wait=PATIENCE_S)
-        train(model, 1, 3)
+        train(model, 1, steps)
         trained = arrays(model)
         result = late.exchange(weight=1, wait=PATIENCE_S)
     assert (result.receipt is not None, result.manifest.round) == (counts, 1 + counts)
