@@ -1,6 +1,6 @@
 # Bug 228: Small moves never add up in a tensor that most banks keep exact
 
-Status: open. It came with the fix of [bug 223](223-noise-in-a-mask.md), which was worse.
+Status: mended. It came with the fix of [bug 223](223-noise-in-a-mask.md), which was worse.
 
 ## How it showed
 
@@ -28,11 +28,11 @@ The bank could send the average on, and show only its model the exact values. Mo
 sent on in this way left the error bound after 2, 3 and 18 rounds in three trials, which is bug 223 again. One round's average cannot tell a small move from noise.
 A test over many rounds might, but it would need a record that survives restarts, and was not built.
 
-## Why the fix of bug 223 stays
+## The fix
 
-That bug removed the attention mask of a common kind of model in one round, at every bank and with any tolerance. This one loses less than the tolerance in each round,
-in a tensor that few models have.
+While a tensor's average is within the error bound of its first values, a bank that trains it [sends all its steps so far again](../roles.md#constants). The others keep their exact values, and the moves add up.
+A bank that is left out of a round starts that sum again, and so loses less than the tolerance.
 
 ## The tests
 
-`test_small_moves_add_up_in_a_tensor_that_only_a_light_bank_trains`, in `python/tests/frameworks/test_constants.py`, is expected to fail. It passes without the fix of bug 223.
+`test_small_moves_add_up_to_their_plain_average`, in `python/tests/frameworks/test_constants.py`.

@@ -233,7 +233,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [225](225-a-newer-backup-after-a-resume.md) | Banks refuse the rounds that a second restore brings back | closed |
 | [226](226-two-lost-disks-in-the-workloads.md) | Workloads that lose two disks can fail by their timing | mended |
 | [227](227-one-ledger-with-two-origins.md) | A founder that is initialized again gives one ledger two origins, and the next full stop needs an operator | mended |
-| [228](228-small-moves-never-add-up.md) | Small moves never add up in a tensor that most banks keep exact | open |
+| [228](228-small-moves-never-add-up.md) | Small moves never add up in a tensor that most banks keep exact | mended |
 | [229](229-two-revocations-back-to-back.md) | Two revocations back to back stop a ledger of three voters | mended |
 | [230](230-new-orders-on-an-old-chain.md) | A node with a disk from before a restore adds new orders to its old chain | mended |
 | [231](231-ages-added-to-amounts.md) | `Statistics` added one bank's ages to another's amounts | mended |
@@ -244,3 +244,13 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [236](236-negative-variances-from-files.md) | Noise made running variances negative, and a real ResNet gave only NaN | mended |
 | [237](237-stale-without-after.md) | A stale update got a receipt when `--after` was left out | mended where a base can be known |
 | [238](238-tolerance-coarsened-in-silence.md) | A large bound coarsened the tolerance in silence | mended |
+| [239](239-a-parameter-named-like-a-statistic.md) | A parameter named like a running statistic is never averaged | mended |
+| [240](240-a-buffers-variance-turns-negative.md) | Noise or FedAdam makes a scaler's variance negative | mended |
+| [241](241-an-additive-mask-is-clipped.md) | An additive mask is refused or clipped | mended |
+| [242](242-ranks-part.md) | Only one rank of DistributedDataParallel gets the average | mended |
+| [243](243-half-precision-loses-a-bank.md) | In bfloat16 a lighter bank's training is lost | mended |
+| [244](244-a-restart-overwrites-the-frozen-model.md) | A restart replaces a newer frozen model with the old one | mended |
+| [245](245-late-for-round-1.md) | An update that misses round 1 is dropped despite max_lag | mended |
+| [246](246-new-keys-lose-the-last-update.md) | New private keys make the last update unreadable | mended |
+| [247](247-a-moved-tensor-resets-the-head.md) | A new shape that moves a tensor between base and head resets the head | mended |
+| [248](248-unrelated-initial-models.md) | Unrelated initial models are averaged | partly mended |

@@ -1,0 +1,34 @@
+# Refuse the average of unrelated initial models
+
+**Problem.** Banks that each made their own random model were averaged, with at most a warning, and only in `SharedBase`. The pinned digest prevents that, but it is off unless somebody sets it.
+
+| option | verdict |
+| --- | --- |
+| pin the digest of the file that the kits were dealt for | exact, but that file often has only the shapes, and a layout may be dealt before anybody has chosen the weights |
+| sign the digest into each first update, and have nodes compare | exact, and the right end state; it changes the protocol and the ledger's rules, and was not built |
+| hide a fingerprint in some values of the first update | spoils those values for a plain `fetch` |
+| make the old warning an error: the average is 5 times further from the start than this bank's update | refuses honest banks that train less than the others |
+| **look for this bank's initial weights in the average** | chosen |
+
+Random initial weights are a fingerprint that survives training. The bank regresses the average on a sample of them, for each tensor and for the whole model. It refuses if other banks'
+shares of them are missing, and something of about that size is there instead. The sample is kept with the last update, so a restart refuses again.
+
+## Measurements
+
+Plain averages of real training on scikit-learn's digits, with skewed labels: a linear model, a logistic one and a small network; SGD, SGD with strong weight decay, and AdamW at two rates; 2 to 10 banks; 2 to
+200 steps, equal or up to 100 times apart. That makes 120 federations, with 684 banks, for each row.
+
+| initial weights | banks that refuse | with the old warning's rule | federations in which all refuse |
+| --- | --- | --- | --- |
+| the same | **0** | 55 | 0 |
+| each its own | 583 | 168 | 93 |
+| one bank has others | 193 | 100 | 27 |
+
+With each bank's own weights, 26 of the 27 federations in which some bank went on had a linear or logistic model. The thresholds were chosen before this run.
+Looser ones (half of a share missing, and two standard errors) raised 583 to 594 and 193 to 232, but refused 3 banks that had started alike. Leaving tiny tensors out gained nothing.
+
+## What it misses
+
+- One odd bank among many, unless the first round is gentle. The odd bank usually refuses, and the others go on with its share in their base.
+- Tiny models, and weights that start as a constant. Of two banks that did not train, both refused in 25% of trials with 10 values, 72% with 20, and 88% with 36.
+- A bank that was not in the first round cannot tell a blend from a sound base.
