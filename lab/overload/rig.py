@@ -23,7 +23,7 @@ Process = subprocess.Popen[bytes]
 
 
 def run(*args: object) -> None:
-    subprocess.run([str(arg) for arg in args], check=True, stdout=subprocess.DEVNULL)
+    subprocess.run([str(arg) for arg in args], check=True, capture_output=True)
 
 
 def enter_private_network() -> None:
@@ -141,7 +141,7 @@ class Rig:
         for i in range(count):
             args: list[object] = [self.programs / "sealedsum-lab", "bench", self.workload, "--json"]
             args += ["--out", self.folder / f"record-{i}.json"]
-            args += ["--kits", self.folder / "kits"] if self.nodes else []
+            args += ["--kits", self.folder / "kits"] if self.nodes else ["--dir", self.folder]
             args += ["--share", f"{i}/{count}", "--coordinator", "127.0.0.1:7398"] if count > 1 else []
             cores = self.bank_cores if self.nodes else self.node_cores | self.bank_cores
             self.generators.append(self.spawn(cores, f"banks-{i}", *args))
