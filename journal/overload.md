@@ -1,6 +1,6 @@
 # Overload
 
-**Since then:** Nodes [sign the tickets and measure the links](admission.md), and believe nothing that a bank says of its own.
+**Since then:** Nodes [sign the tickets and measure the links](admission.md), and believe nothing that a bank says of its own. [The door](door.md) has replaced the gate.
 
 ## The problem
 

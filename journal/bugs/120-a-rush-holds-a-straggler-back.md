@@ -1,6 +1,6 @@
 # Bug 120: At overloaded nodes, a rush of small updates holds back a straggler that began first
 
-Status: open.
+Status: mended.
 
 ## How it showed
 
@@ -30,14 +30,17 @@ Larger updates and longer deadlines should suffer less. At 14 MB and 32 s, an ea
 
 ## The test
 
-`TestARushAtASlowNodeDoesNotHoldBackAStragglerThatBeganFirst`, in `internal/node/admission`, is marked as a known bug. It has the real gate and turns, and a model of the banks and of one node's link.
-The straggler is in time by itself, and late beside 20 later banks. It failed 1,000 times of 1,000. Its link carries three updates in the time; with six, it failed only 21 times of 300.
+`TestARushAtASlowNodeDoesNotHoldBackAStragglerThatBeganFirst`, in `internal/node/admission`, has the real door and turns, and a model of the banks and of one node's link.
+The straggler is in time by itself, and late beside 20 later banks. Before the fix it failed 1,000 times of 1,000. Its link carries three updates in the time; with six, it failed only 21 times of 300.
 
 With real processes, the case `nodes-that-cannot-keep-up-say-so-and-hold-no-straggler-back` of `lab/promises` shows it. That case can pass if the quorum is late, as in the fourth run.
 
 ## The fix
 
-Three were built and tried on the real case. **None was kept**, so the code is as it was. The machine was heavily loaded. Without any of them, one more run left a straggler out, and the
+[The door](../door.md) lets in only as many uploads as the node's measured times allow, whatever their size. Turns start few and follow those times too, and a piece on
+the bank's own link takes none. [Third copies have a budget](../budget.md).
+
+Before that, three fixes were built and tried on the real case, and none was kept. The machine was heavily loaded. Without any of them, one more run left a straggler out, and the
 other four had their receipts at 19 to 20 s.
 
 | what was built | the test | the real case, whose deadline is 17 s |
@@ -55,7 +58,7 @@ A trace of each piece showed two more things about the cause.
 The third attempt was not kept, for three reasons. In one run of three, four stragglers were still after the deadline. In the test's model, a straggler that began only 50 ms before the rush could still be late.
 And it did badly in another case, with 24 banks of 4 MB, eight of them on slow links, where the nodes' links to each other fell to 700 kB/s after 8 s. In one run a slow bank missed the deadline of 80 s.
 **In the other, no bank had finished after ten minutes:** the nodes kept taking each other for stopped, and gave up every copy. Without the attempt, three such runs ended within 72 s, with every bank.
-Whether the attempt caused that standstill is not known. The code as it is reaches such a standstill too, behind narrower links. That is [bug 137](137-nodes-behind-narrow-links.md).
+Whether the attempt caused that standstill is not known. The code of that time reached such a standstill too, behind narrower links. That is [bug 137](137-nodes-behind-narrow-links.md).
 
 ## The attack
 

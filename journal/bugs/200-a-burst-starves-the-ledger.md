@@ -1,6 +1,6 @@
 # Bug 200: A burst at nodes that are short of processor time starves the ledger, and no bank gets a receipt
 
-Status: open.
+Status: mended.
 
 ## How it showed
 
@@ -30,14 +30,16 @@ It pauses for at most a second before it begins again (`remote/backoff.go`). Few
 
 ## The test
 
-`TestABankSparesNodesThatHaveBeenTooSlowForAMinute`, in `internal/bank/remote`, is marked as a known bug. It shows only the banks' part, with a model of the nodes: after a minute of refusals,
-one bank still makes about five requests a second. It failed 300 times of 300. A mend in the nodes alone would need another test.
+`TestABankSparesNodesThatHaveBeenTooSlowForAMinute`, in `internal/bank/remote`, shows only the banks' part, with a model of the nodes: after a minute of refusals,
+one bank still makes about five requests a second. Before the fix it failed 300 times of 300. `porch_test.go` in `transport` and `door_test.go` in `admission` have the nodes' part.
 
-With real processes, the case `a-burst-at-starved-nodes-gets-receipts-or-refusals` of `lab/promises` shows it. It failed three times of three. A faster core may hide it.
+With real processes, the case `a-burst-at-starved-nodes-gets-receipts-or-refusals` of `lab/promises` shows it. Before the fix it failed three times of three. A faster core may hide it.
 
 ## The fix
 
-Two changes to the bank were tried, in two bursts each, to test the cause. **Neither was kept.**
+A bank now [waits before any work is done for it](../door.md), on one connection, and a starved node puts off its handshake.
+
+Before that, two changes to the bank were tried, in two bursts each, to test the cause. **Neither was kept.**
 
 | what was changed | `overloaded` | receipts in time |
 | --- | --- | --- |
@@ -49,8 +51,8 @@ A mend should grow these waits only while all nodes are slow, or limit the hands
 
 ## What it cost
 
-Nothing, since no change was kept.
+A bank whose node has stopped, in a cluster that is starved as well, may lose its place by up to 30 s. After a long outage a bank may pause for 8 s.
 
 ## The attack
 
-There was none, since there is no fix to attack.
+Not attacked yet.

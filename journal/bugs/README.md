@@ -125,7 +125,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [117](117-waiting-for-a-removed-node.md) | Voters with old disks wait for a removed node | mended |
 | [118](118-metrics-mixed-with-a-question.md) | a bank's metrics could be mixed with the others' question, and then read | mended |
 | [119](119-far-round-stops-statistics.md) | a server that named a far round stopped a bank's statistics | mended |
-| [120](120-a-rush-holds-a-straggler-back.md) | At overloaded nodes, a rush of small updates holds back a straggler that began first | open |
+| [120](120-a-rush-holds-a-straggler-back.md) | At overloaded nodes, a rush of small updates holds back a straggler that began first | mended |
 | [121](121-previous-log-fills-the-disk.md) | A voter that catches up on a full disk never votes again | mended |
 | [122](122-no-leader-after-rot.md) | The ledger has no leader after rot at three voters in turn | mended |
 | [123](123-witness-forgotten-after-a-restore.md) | After a restore, a forger can have a witness forgotten | mended |
@@ -205,7 +205,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [197](197-a-state-of-copies.md) | `SharedBase` loaded nothing into a model whose `state_dict()` gives copies | mended |
 | [198](198-another-federations-ledger.md) | Nodes take another federation's ledger for their own, and expire its rounds | mended |
 | [199](199-long-whole-numbers.md) | `Statistics` rounded whole numbers above 2^53 | mended |
-| [200](200-a-burst-starves-the-ledger.md) | A burst at nodes that are short of processor time starves the ledger, and no bank gets a receipt | open |
+| [200](200-a-burst-starves-the-ledger.md) | A burst at nodes that are short of processor time starves the ledger, and no bank gets a receipt | mended |
 | [201](201-read-only-kits-and-other-formats.md) | Three small faults of read-only kits, and of kits of another format | mended |
 | [202](202-a-transposed-tie.md) | In Flower and FLARE, a private view of a shared tensor overwrote every average | mended |
 | [203](203-a-result-without-the-head.md) | A FLARE script that sent only its base lost its head in every round | mended |
