@@ -38,7 +38,7 @@ With real processes, the case `nodes-that-cannot-keep-up-say-so-and-hold-no-stra
 ## The fix
 
 [The door](../door.md) lets in only as many uploads as the node's measured times allow, whatever their size. Turns start few and follow those times too, and a piece on
-the bank's own link takes none. [Third copies have a budget](../budget.md).
+the bank's own link takes none. Third copies now have a budget.
 
 Before that, three fixes were built and tried on the real case, and none was kept. The machine was heavily loaded. Without any of them, one more run left a straggler out, and the
 other four had their receipts at 19 to 20 s.
