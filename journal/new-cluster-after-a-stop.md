@@ -41,3 +41,4 @@ Under the simulation's storms the ledger stands still more often, since fewer me
 They also come to a leader's snapshot once, and not six times, and 500 new seeds never did. `TestLaggingVoter` now sets that up directly.
 
 One more new seed of `TestDisasters` failed, 507618, before its draws changed. An override took 11 s, and the 9 s that were left drew fewer than the six writes that the check wants. The ledger was running, and nothing was changed for it.
+Seed 601834 fails the same check. After the override the simulation's own election timer, which fires at one tick in seven, did not fire for 79 ticks. No seed lost a write.
