@@ -87,3 +87,6 @@ We have measured none of this in time. The tests count signatures and outcomes.
 
 The scripts in `internal/node/witness/decide/testdata` play the rules alone. `witness/five_test.go` has five nodes' services, and `client/five_nodes_test.go` the whole product in memory, with a
 node that lies in its answers and withholds the ledger. `lab/liar/five_nodes_test.go` has real processes.
+With two witnesses, the test in `client` sees the round publish without an update that its bank was told is saved.
+The liars' simulation has seeds with five nodes, of which one honest one after another is down (`TestLiarsAmongFive`). In 40 of them nodes were down 376 times, and no receipt of 650 was left out.
+We did not check that those seeds find the fault without the fix.

@@ -18,8 +18,8 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [10](10-one-node-spoils-the-backup.md) | One node empties or ruins the existing backup | mended |
 | [11](11-forged-record-deletes-files.md) | One forged record makes honest nodes delete results and pieces | mended |
 | [12](12-forged-summary.md) | With groups, one forged summary drops receipts or gets two sums signed | mended |
-| [13](13-invented-or-deleted-receipt.md) | One node invents a receipt or deletes one, and the round publishes | partly mended |
-| [14](14-receipt-after-the-close.md) | Honest nodes give receipts in a round that they have published | partly mended |
+| [13](13-invented-or-deleted-receipt.md) | One node invents a receipt or deletes one, and the round publishes | mended for five nodes or more |
+| [14](14-receipt-after-the-close.md) | Honest nodes give receipts in a round that they have published | mended for five nodes or more |
 | [15](15-result-lost-though-banks-could-mend-it.md) | A published result is lost with two disks, although the banks could mend it | partly mended |
 | [16](16-revocation-voids-partial-sums.md) | Revocation or expiry voids updates that are on three disks | mended |
 | [17](17-interrupted-restore.md) | An interrupted restore cannot be repeated, and its advice loses rounds | mended |
@@ -140,7 +140,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [132](132-lost-before-it-retired-stops-backups.md) | A round that is lost before it retires stops all backups | mended |
 | [133](133-backup-believes-expired.md) | One node has a backup leave out a result, with no warning | mended |
 | [134](134-a-stolen-keys-word-outlives-it.md) | What a thief has said with a node's key outlives that key's revocation | mended |
-| [135](135-deleted-order-goes-unnoticed.md) | An order that is deleted from the ledger can go unnoticed | partly mended |
+| [135](135-deleted-order-goes-unnoticed.md) | An order that is deleted from the ledger can go unnoticed | mended for five nodes or more, but for one case after an override |
 | [136](136-a-call-that-spans-a-restore.md) | A bank's call that spans a restore can get `verification_failed` | mended |
 | [137](137-nodes-behind-narrow-links.md) | Behind narrow links, nodes keep taking each other for stopped, and no upload finishes | open |
 | [138](138-revocation-put-back-leaves-acks-valid.md) | A node's revocation that is put back leaves its acks valid | mended |
@@ -254,3 +254,4 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [246](246-new-keys-lose-the-last-update.md) | New private keys make the last update unreadable | mended |
 | [247](247-a-moved-tensor-resets-the-head.md) | A new shape that moves a tensor between base and head resets the head | mended |
 | [248](248-unrelated-initial-models.md) | Unrelated initial models are averaged | partly mended |
+| [249](249-a-damaged-note-is-overwritten.md) | A node overwrites its damaged notes, and says that it is well | mended |
