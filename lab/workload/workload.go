@@ -233,6 +233,11 @@ type Fault struct {
 	Between  Pair    `toml:"between"`   // with Cut, which has no Target
 }
 
+// HasFaultsIn reports whether any fault is due in round n.
+func (w *Workload) HasFaultsIn(n int) bool {
+	return slices.ContainsFunc(w.Faults, func(f Fault) bool { return f.Rounds.Has(n) })
+}
+
 // String describes the fault in a few words.
 func (f Fault) String() string {
 	what := strings.TrimSpace(fmt.Sprint(f.Target, " ", f.Site, strings.Join(f.Between, " from ")))

@@ -146,7 +146,8 @@ func TestANetworkInUseIsLeftAlone(t *testing.T) {
 	}
 }
 
-// BenchmarkCarry has 32 connections between 8 hosts. Its CPU time includes the senders' and the receivers'.
+// BenchmarkCarry has 32 connections from 4 hosts to one, as in a download.
+// Its CPU time includes the senders' and the receiver's.
 func BenchmarkCarry(b *testing.B) {
 	for _, c := range []struct {
 		mtu  int
@@ -158,13 +159,13 @@ func BenchmarkCarry(b *testing.B) {
 		{60_000, Path{RoundTrip: 30 * time.Millisecond}},
 	} {
 		b.Run(fmt.Sprintf("mtu=%d,trip=%v,loss=%v", c.mtu, c.path.RoundTrip, c.path.Loss), func(b *testing.B) {
-			const pairs, connections, size = 4, 8, 1 << 18
-			n, _, _ := pair(b, c.mtu, c.path)
+			const senders, connections, size = 4, 8, 1 << 18
+			n, _, to := pair(b, c.mtu, c.path)
 			var before, after syscall.Rusage
 			syscall.Getrusage(syscall.RUSAGE_SELF, &before)
 			var all sync.WaitGroup
-			for range pairs {
-				from, to := must.Get(n.Add("from", "a")), must.Get(n.Add("to", "b"))
+			for range senders {
+				from := must.Get(n.Add("from", "a"))
 				for range connections {
 					sender, receiver := connect(b, from, to)
 					all.Go(func() {
@@ -183,9 +184,9 @@ func BenchmarkCarry(b *testing.B) {
 			}
 			all.Wait()
 			syscall.Getrusage(syscall.RUSAGE_SELF, &after)
-			b.SetBytes(pairs * connections * size)
+			b.SetBytes(senders * connections * size)
 			totals, cpu := n.Totals(), after.Utime.Nano()+after.Stime.Nano()-before.Utime.Nano()-before.Stime.Nano()
-			b.ReportMetric(float64(cpu)/float64(b.N*pairs*connections*size), "core-s/GB")
+			b.ReportMetric(float64(cpu)/float64(b.N*senders*connections*size), "core-s/GB")
 			b.ReportMetric(totals.Late.Seconds()*1000/float64(max(totals.Delayed, 1)), "ms-late")
 			b.ReportMetric(float64(totals.Missed), "missed")
 		})
