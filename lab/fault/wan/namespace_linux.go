@@ -124,6 +124,9 @@ func (h *Host) plugIn(mtu int) (err error) {
 	defer unix.Close(socket)
 	// Only the real root may do this. Others make do with the usual queue, and Totals shows if it overflows.
 	_ = configure(socket, deviceName, unix.SIOCSIFTXQLEN, number(deviceQueue))
+	// A distant sender would pace its window out two packets at a time, and each costs as much to carry as 40.
+	// With this it sends as large bursts as a near one. Kernels before 5.18 lack it (journal/bench-sites.md).
+	_ = os.WriteFile("/proc/sys/net/ipv4/tcp_tso_rtt_log", []byte("31"), 0)
 	mask := address(netip.AddrFrom4([4]byte{255, 255, 0, 0}))
 	return errors.Join(
 		configure(socket, "lo", unix.SIOCSIFFLAGS, flags(unix.IFF_UP)),

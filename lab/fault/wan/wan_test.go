@@ -146,47 +146,53 @@ func TestANetworkInUseIsLeftAlone(t *testing.T) {
 	}
 }
 
-// BenchmarkCarry has 32 connections from 4 hosts to one, as in a download.
-// Its CPU time includes the senders' and the receiver's.
+// BenchmarkCarry has connections from 4 hosts to one, as in a download. Its CPU time includes the senders' and the
+// receiver's. Many new connections cost most, since each is slow, and so sends only a few packets at a time.
 func BenchmarkCarry(b *testing.B) {
+	far := Path{RoundTrip: 30 * time.Millisecond}
 	for _, c := range []struct {
-		mtu  int
-		path Path
+		mtu, connections int
+		path             Path
 	}{
-		{OrdinaryMTU, Path{}},
-		{OrdinaryMTU, Path{RoundTrip: 30 * time.Millisecond}},
-		{OrdinaryMTU, Path{RoundTrip: 30 * time.Millisecond, Loss: 1e-4}},
-		{60_000, Path{RoundTrip: 30 * time.Millisecond}},
+		{OrdinaryMTU, 32, Path{}},
+		{OrdinaryMTU, 32, far},
+		{OrdinaryMTU, 32, Path{RoundTrip: far.RoundTrip, Loss: 1e-4}},
+		{60_000, 32, far},
+		{OrdinaryMTU, 1600, far},
+		{60_000, 1600, far},
 	} {
-		b.Run(fmt.Sprintf("mtu=%d,trip=%v,loss=%v", c.mtu, c.path.RoundTrip, c.path.Loss), func(b *testing.B) {
-			const senders, connections, size = 4, 8, 1 << 18
+		name := fmt.Sprintf("mtu=%d,connections=%d,trip=%v,loss=%v", c.mtu, c.connections, c.path.RoundTrip, c.path.Loss)
+		b.Run(name, func(b *testing.B) {
+			const senders, total = 4, 8_000_000
+			connections, size := c.connections/senders, total/c.connections*b.N
 			n, _, to := pair(b, c.mtu, c.path)
-			var before, after syscall.Rusage
-			syscall.Getrusage(syscall.RUSAGE_SELF, &before)
-			var all sync.WaitGroup
+			var connecting, all sync.WaitGroup
+			start, block := make(chan struct{}), make([]byte, 1<<18)
 			for range senders {
 				from := must.Get(n.Add("from", "a"))
 				for range connections {
-					sender, receiver := connect(b, from, to)
-					all.Go(func() {
-						block := make([]byte, size)
-						for range b.N {
-							must.Get(sender.Write(block))
-						}
-					})
-					all.Go(func() {
-						block := make([]byte, size)
-						for range b.N {
-							must.Get(io.ReadFull(receiver, block))
-						}
+					connecting.Go(func() {
+						sender, receiver := connect(b, from, to)
+						all.Go(func() {
+							<-start
+							for left := size; left > 0; left -= len(block) {
+								must.Get(sender.Write(block[:min(left, len(block))]))
+							}
+						})
+						all.Go(func() { must.Get(io.CopyN(io.Discard, receiver, int64(size))) })
 					})
 				}
 			}
+			connecting.Wait()
+			var before, after syscall.Rusage
+			syscall.Getrusage(syscall.RUSAGE_SELF, &before)
+			b.ResetTimer()
+			close(start)
 			all.Wait()
 			syscall.Getrusage(syscall.RUSAGE_SELF, &after)
-			b.SetBytes(senders * connections * size)
+			b.SetBytes(total)
 			totals, cpu := n.Totals(), after.Utime.Nano()+after.Stime.Nano()-before.Utime.Nano()-before.Stime.Nano()
-			b.ReportMetric(float64(cpu)/float64(b.N*senders*connections*size), "core-s/GB")
+			b.ReportMetric(float64(cpu)/float64(b.N*total), "core-s/GB")
 			b.ReportMetric(totals.Late.Seconds()*1000/float64(max(totals.Delayed, 1)), "ms-late")
 			b.ReportMetric(float64(totals.Missed), "missed")
 		})
