@@ -22,11 +22,12 @@ func (n *Network) carryFrom(from *Host) {
 			f.free()
 			continue
 		}
+		lane := to.lanes[from.number%lanesPerHost]
 		for _, part := range f.without(lost) {
 			if due.After(now) {
-				to.arrivals.add(part, due)
+				lane.add(part, due)
 			} else {
-				part.writeTo(to.device)
+				part.writeTo(lane.device)
 			}
 		}
 	}
@@ -102,8 +103,9 @@ func (l *link) carry(at time.Time, bytes int) (passed time.Time, fits bool) {
 	return l.freeAt, true
 }
 
-// arrivals has the frames that are on their way to one host.
+// arrivals has the frames that are on their way to one host, in one lane.
 type arrivals struct {
+	device          io.WriteCloser
 	sooner, closed  chan struct{}
 	late, delivered atomic.Int64
 
@@ -118,8 +120,8 @@ type arrival struct {
 	order int64
 }
 
-func newArrivals() *arrivals {
-	return &arrivals{sooner: make(chan struct{}, 1), closed: make(chan struct{})}
+func newArrivals(device io.WriteCloser) *arrivals {
+	return &arrivals{device: device, sooner: make(chan struct{}, 1), closed: make(chan struct{})}
 }
 
 func (a *arrivals) add(f frame, due time.Time) {
@@ -150,13 +152,13 @@ func (a *arrivals) next() (first arrival, wait time.Duration) {
 }
 
 // deliver writes each frame when it is due, until the host is closed.
-func (a *arrivals) deliver(device io.Writer) {
+func (a *arrivals) deliver() {
 	for timer := time.NewTimer(0); ; {
 		first, wait := a.next()
 		if wait <= 0 {
 			a.late.Add(int64(-wait))
 			a.delivered.Add(1)
-			first.writeTo(device)
+			first.writeTo(a.device)
 			continue
 		}
 		timer.Reset(wait)

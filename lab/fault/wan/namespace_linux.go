@@ -117,6 +117,13 @@ func (h *Host) plugIn(mtu int) (err error) {
 	if err != nil {
 		return err
 	}
+	for range lanesPerHost {
+		another, err := unix.FcntlInt(uintptr(tun), unix.F_DUPFD_CLOEXEC, 0) // One file's writes would take turns.
+		if err != nil {
+			return err
+		}
+		h.lanes = append(h.lanes, newArrivals(os.NewFile(uintptr(another), tunPath)))
+	}
 	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return err

@@ -21,6 +21,9 @@ const (
 	OrdinaryMTU, LeastMTU, MostMTU = 1500, 576, 65000
 	// A link's queue holds a round trip's worth of bytes, as routers' do, and at least this much.
 	leastQueue = 50 * time.Millisecond
+	// A write to a host does the work of its TCP, so one core could not serve a whole region. Each sender keeps to
+	// one of these lanes, and so its packets stay in order.
+	lanesPerHost = 4
 	// The second byte of an address says which of a host's two it is.
 	direct, distant = 98, 99
 	mostHosts       = 1<<16 - 2
@@ -41,7 +44,8 @@ type Host struct {
 	Address, Direct netip.Addr
 
 	namespace, device *os.File
-	arrivals          *arrivals
+	number            int
+	lanes             []*arrivals
 	limits            []*limit // guarded by Network.mu
 }
 
@@ -108,7 +112,7 @@ func (n *Network) add(name, place string, in func(work func() error) error) (*Ho
 		return nil, fmt.Errorf("a network has room for %d hosts", mostHosts)
 	}
 	h := &Host{
-		Name: name, Place: place, arrivals: newArrivals(),
+		Name: name, Place: place, number: number,
 		Address: netip.AddrFrom4([4]byte{10, distant, byte(number >> 8), byte(number)}),
 		Direct:  netip.AddrFrom4([4]byte{10, direct, byte(number >> 8), byte(number)}),
 	}
@@ -118,7 +122,9 @@ func (n *Network) add(name, place string, in func(work func() error) error) (*Ho
 	}
 	n.hosts = append(n.hosts, h)
 	n.tasks.Go(func() { n.carryFrom(h) })
-	n.tasks.Go(func() { h.arrivals.deliver(h.device) })
+	for _, lane := range h.lanes {
+		n.tasks.Go(lane.deliver)
+	}
 	return h, nil
 }
 
@@ -177,8 +183,10 @@ func (n *Network) Totals() Totals {
 	}
 	n.mu.Unlock()
 	for _, h := range hosts {
-		t.Late += time.Duration(h.arrivals.late.Load())
-		t.Delayed += h.arrivals.delivered.Load()
+		for _, lane := range h.lanes {
+			t.Late += time.Duration(lane.late.Load())
+			t.Delayed += lane.delivered.Load()
+		}
 		t.Missed += h.missed()
 	}
 	return t
@@ -197,6 +205,10 @@ func (n *Network) Close() error {
 }
 
 func (h *Host) close() error {
-	close(h.arrivals.closed)
-	return errors.Join(h.device.Close(), h.namespace.Close())
+	err := errors.Join(h.device.Close(), h.namespace.Close())
+	for _, lane := range h.lanes {
+		close(lane.closed)
+		err = errors.Join(err, lane.device.Close())
+	}
+	return err
 }
