@@ -294,6 +294,18 @@ func TestSitesOnSeparateMachines(t *testing.T) {
 	}
 	t.Parallel()
 	needNamespaces(t)
+	// The test carries the packets, so it needs a process that does not take turns with every other test.
+	const isAlone = "SEALEDSUM_TEST_CARRIES_PACKETS"
+	if os.Getenv(isAlone) == "" {
+		cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=30m")
+		cmd.Env, cmd.Stdout = append(os.Environ(), isAlone+"=1"), t.Output()
+		cmd.Stderr = cmd.Stdout
+		if err := must.Get(wan.Start("", cmd))(); err != nil {
+			t.Error(err)
+		}
+		return
+	}
+	wan.GoFirst()
 	for name, fault := range map[string]string{
 		"a starved node":      `action = "starve", cpu_share = 0.2`,
 		"a cut of a region":   `action = "cut", between = ["c", "west"]`,

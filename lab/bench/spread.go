@@ -41,6 +41,7 @@ type spread struct {
 }
 
 func newSpread(w *workload.Workload, mtu int) (_ *spread, err error) {
+	wan.GoFirst()
 	var paths []wan.Path
 	for _, p := range w.Paths {
 		paths = append(paths, wan.Path{

@@ -28,7 +28,7 @@ func Enclose(cmd *exec.Cmd) error {
 	if err := unix.Access(tunPath, unix.R_OK|unix.W_OK); err != nil {
 		return fmt.Errorf("%s: %w", tunPath, err)
 	}
-	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWNET, Setpgid: true, Pdeathsig: unix.SIGTERM}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWNET, Setsid: true, Pdeathsig: unix.SIGTERM}
 	if os.Geteuid() != 0 {
 		cmd.SysProcAttr.Cloneflags |= unix.CLONE_NEWUSER
 		cmd.SysProcAttr.UidMappings = []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}
@@ -55,7 +55,7 @@ func Enter(namespace string, work func() error) error {
 // The same goroutine must call wait, since Linux ties a child's life to the thread that started it.
 func Start(namespace string, cmd *exec.Cmd) (wait func() error, err error) {
 	if cmd.SysProcAttr == nil {
-		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: unix.SIGKILL}
+		cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: unix.SIGKILL}
 	}
 	runtime.LockOSThread()
 	if err := Enter(namespace, cmd.Start); err != nil {
@@ -63,6 +63,14 @@ func Start(namespace string, cmd *exec.Cmd) (wait func() error, err error) {
 		return nil, err
 	}
 	return func() error { defer runtime.UnlockOSThread(); return cmd.Wait() }, nil
+}
+
+// GoFirst has this process run before those whose packets it carries, or a busy machine would delay every packet, which
+// makes more work. It does nothing unless the process is root, was started by [Start], and Linux schedules by session.
+func GoFirst() {
+	if session, _ := unix.Getsid(0); session == os.Getpid() {
+		_ = os.WriteFile("/proc/self/autogroup", []byte("-15"), 0)
+	}
 }
 
 func inNewNamespace(work func() error) error {

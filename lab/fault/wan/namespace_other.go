@@ -19,6 +19,9 @@ func Enter(_ string, work func() error) error { return work() }
 // Start just starts the command.
 func Start(_ string, cmd *exec.Cmd) (wait func() error, err error) { return cmd.Wait, cmd.Start() }
 
+// GoFirst does nothing.
+func GoFirst() {}
+
 func inNewNamespace(func() error) error    { return errNeedsLinux }
 func inUnusedNamespace(func() error) error { return errNeedsLinux }
 func (*Host) plugIn(int) error             { return errNeedsLinux }
