@@ -28,6 +28,7 @@ import (
 )
 
 // apart has four banks in two regions, and five nodes in three sites.
+// Its tests take turns, since each needs two cores under the race detector.
 const apart = `
 federation = {banks = 4, quorum = 4, parameters = 20_011, deadline_s = 600}
 weights = {kind = "zipf", max = 1000}
@@ -87,7 +88,6 @@ func runIn(t *testing.T, namespace string, cmd *exec.Cmd, follow func(line strin
 func ignore(string) {}
 
 func TestSitesOnOneMachine(t *testing.T) {
-	t.Parallel()
 	needNamespaces(t)
 	dir := t.TempDir()
 	report := runIn(t, "", benchCommand(t, "--json", "--dir", dir, writeWorkload(t, apart+`
@@ -122,7 +122,6 @@ func TestOtherFaultsGoWithSites(t *testing.T) {
 	if testing.Short() {
 		t.Skip("long: run 'make test-long'")
 	}
-	t.Parallel()
 	needNamespaces(t)
 	report := runIn(t, "", benchCommand(t, "--json", "--dir", t.TempDir(), "--mtu", "9000", writeWorkload(t, apart+`
 		rounds = 4
@@ -159,7 +158,6 @@ func processesOf(dir string) map[int]int {
 
 // A namespace has no name, so it is gone once its processes are.
 func TestAnEndedRunLeavesNothingBehind(t *testing.T) {
-	t.Parallel()
 	needNamespaces(t)
 	for name, c := range map[string]struct {
 		isInner bool
@@ -292,7 +290,6 @@ func TestSitesOnSeparateMachines(t *testing.T) {
 	if testing.Short() {
 		t.Skip("long: run 'make test-long'")
 	}
-	t.Parallel()
 	needNamespaces(t)
 	// The test carries the packets, so it needs a process that does not take turns with every other test.
 	const isAlone = "SEALEDSUM_TEST_CARRIES_PACKETS"
