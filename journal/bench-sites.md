@@ -3,8 +3,8 @@
 **The problem.** Every figure came from one site, and the load generator's banks made fewer calls than real ones. The next work is on distance and
 on the node's cost, and is measured only with `sealedsum bench`. So that had to show what distant banks meet, and be cheap to run.
 
-All figures here are from one 32-core AMD EPYC machine that **was shared** with eight other jobs, at a load average of 40 to 170. Each run had three cores
-unless it says otherwise, and was made once. TCP was BBR, the machine's default.
+All figures here are from one 32-core AMD EPYC machine that **was shared** with eight other jobs, at a load average of 40 to 300. Each run had three cores,
+and was made once or twice. TCP was BBR, the machine's default.
 
 ## The banks' calls
 
@@ -50,10 +50,12 @@ The last row was not held up by the carrier, which was neither late nor busy. An
 
 **A wrong guess.** We measured 32 connections, saw over 1 GB/s, and took the carrier for fast enough. In the first run of `three-sites-small` packets were then 107 ms late on
 average, and a healthy round's added wait was 14.6 s, while the two real banks, on hosts of their own, waited 2.7 s. A download is some 1,600 new connections, and a
-distant sender paces each out two packets at a time, so the offload gained nothing. Two changes followed:
+distant sender paces each out two packets at a time, so the offload gained nothing. Three changes followed, and the run had all three before it was repeated:
 
 - **Bursts.** The namespaces set `tcp_tso_rtt_log` to 31, so that a distant sender sends frames as large as a near one's. Windows and slow start are as before, but pacing is coarser than on a real path.
 - **Lanes.** A write to a device does the receiver's TCP work, so each host takes its packets from four goroutines.
+- **Going first.** Linux shares the cores among sessions, and each node has its own, so the carrier had a thirteenth of them. Under the race detector on two busy cores, round trips reached 7 s.
+  It now has a session of its own, with a nice value of -15.
 
 The report gives the mean lateness of each round, and warns when that puts a path off by more than 20% and 2 ms. That is no failure: it only makes waits
 longer, and a busy machine would fail the tests. The check that fails a run takes the shortest round trip before round 1.
@@ -87,3 +89,25 @@ the upload 8 to 9, the confirmation 3 to 4, and the tidying 4 to 5. Banks overla
 A round cost the nodes 2.4 core-seconds and the carrier 0.7, on three cores, so these waits are mostly for processors. Packets were 1.8 ms late. Each bank
 connects afresh in each round, as the commands do. A training loop that keeps its connections would do better.
 
+**`three-sites-small`**, at 93fdb59c with the final carrier, took 5 minutes 20 seconds on three cores. It **fails** its limit on the added wait in three rounds of four. Nobody was
+left out. Packets had 1,500 bytes, and were 0.35 ms late. Times are p99s, in seconds.
+
+| the leader's site is silent | added wait (limit) | receipt wait | close to publish | the two real banks' added wait | bytes between sites for each uploaded |
+| --- | --- | --- | --- | --- | --- |
+| never | 6.2 (5) | 3.4 | 0.7 | 1.7, 1.7 | 1.08 |
+| from half of the bytes | 7.4 (10) | 14.6 | 2.4 | 5.0, 4.8 | 1.21 |
+| from the close | 13.0 (10) | 4.6 | 2.5 | 4.5, 4.5 | 1.10 |
+| from 30% of the download | 12.4 (10) | 17.3 | 1.1 | 3.4, 4.5 | 1.15 |
+
+A round cost the nodes 61 to 70 core-seconds, and the carrier 35 to 43 for 9.5 GB. A real `submit` needed at most 66 MB, and a `fetch` 36. The played banks wait much longer than the real ones,
+probably because 98 of them share one process's part of three cores while they download. The last round's receipts were slow before its own fault; the site of round 3 had just returned.
+Measure both workloads again on a quiet machine, with all its cores, before taking any change for a gain.
+
+With the first carrier the same run had added waits of 14.6, 26.2, 28.1 and 26.3 s, and left 17 banks out of each round with a fault. That measured the carrier.
+
+## Not done
+
+- Against a running cluster the run cannot measure the round trips between sites, a path's loss, or the bytes between sites, since it runs nothing on the nodes' machines.
+- The network has run only as root. A user who is not root gets a user namespace, but this machine's `/dev/net/tun` is root's alone, so only the refusal and the run on loopback were tried.
+- `billion` is not among the workloads, since it needs models of differences.
+- In one test on separate hosts, a node was still marked slow two minutes after another site's silence had ended. We did not look for the cause.
