@@ -72,6 +72,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [five-thousand-rounds](five-thousand-rounds.md) | memory, disk and health checks over 5,000 rounds with a slow key holder |
 | [simulated-holders](simulated-holders.md) | key holders in the simulation, and the bugs that it found |
 | **Speed** | |
+| [bench-sites](bench-sites.md) | distant sites on one machine, what carrying their packets costs, and the baseline of three sites |
 | [older-figures](older-figures.md) | every workload's runs from before 0.1.0 |
 | [baseline](baseline.md) | the two commits that later ones are measured against |
 | [load-generator](load-generator.md), [floor](floor.md) | the instrument, and a yardstick that has since been deleted |
