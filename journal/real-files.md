@@ -57,6 +57,15 @@ Now a trial cluster's banks accept a bound that the file needs. One that an oper
 | openai/whisper-tiny | 0 | 128 | 217 | 1.6e-05 | 1.7e-06 | 1.1e-04 | 26 | right |
 | facebook/dinov2-small | 0 | 128 | 127 | 1.6e-05 | 1.7e-06 | 3.1e-04 | 24 | right |
 
+That run was made shortly before the code was finished. Two more models were run on the finished code, on two cores:
+
+| model | local tensors | bound | upload, MB | error allowed | error | answers off by | seconds | |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| facebook/detr-resnet-50 | 110 | 8 | 219 | 9.5e-06 | 1.1e-06 | 1.2e-04 | 113 | right |
+| facebook/wav2vec2-base-960h | 0 | 64 | 543 | 8.1e-06 | 1.3e-06 | 6.0e-05 | 94 | right |
+
+T5's error was 2.7e-5 at a bound of 2,048. The first test had 1.3e-4 at 1,024, with the default tolerance.
+
 ## A node's memory
 
 `plan` said 4 GB for any model. These are the runs that a review measured on three nodes, with no limit set. They were not repeated.
