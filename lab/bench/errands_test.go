@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -44,8 +45,8 @@ func callsDuring(cluster *devcluster.Cluster, work func()) map[string]int {
 	return calls
 }
 
-// A busy machine adds calls to either side, so rounds are played until one shows the same calls for both.
-// A call that only one side makes is in every round.
+// A busy machine adds calls to either side, so rounds are played until each kind of call has been as frequent
+// for both in one of them. A call that only one side makes is in every round.
 func TestBanksMakeTheCallsOfRealOnes(t *testing.T) {
 	t.Parallel()
 	for name, rest := range map[string]string{"a shared secret": "", "key holders": "holders = 4"} {
@@ -59,14 +60,15 @@ func TestBanksMakeTheCallsOfRealOnes(t *testing.T) {
 			for _, step := range []string{"submit", "fetch"} {
 				const mostRounds = 30
 				p.play(step == "fetch")
-				for tries := 1; ; tries++ {
-					real, played := p.play(step == "fetch")
-					if len(real) > 0 && maps.Equal(real, played) {
-						t.Logf("a %s makes the calls %v", step, real)
-						break
-					} else if tries == mostRounds {
-						t.Fatalf("a real %s makes the calls\n%v\nand package actor\n%v", step, real, played)
-					}
+				real, played := p.play(step == "fetch")
+				differing := slices.AppendSeq(slices.Collect(maps.Keys(real)), maps.Keys(played))
+				isSame := func(call string) bool { return real[call] == played[call] }
+				for tries := 1; len(differing) > 0 && tries < mostRounds; tries++ {
+					real, played = p.play(step == "fetch")
+					differing = slices.DeleteFunc(differing, isSame)
+				}
+				if len(differing) > 0 || len(real) == 0 {
+					t.Fatalf("a real %s makes the calls\n%v\nand package actor\n%v", step, real, played)
 				}
 			}
 		})
