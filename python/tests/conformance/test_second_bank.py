@@ -166,7 +166,8 @@ def test_the_second_bank_sends_runs(tmp_path: Path) -> None:
     try:
         federation.run("dev up --dir dev --nodes 3 --banks 2 --model model --quorum 2 --largest-portion 60")
         bank = SecondBank(tmp_path / "dev/banks/bank-0002")
-        info = bank._begin(1, {"key": bank.kit.key_to_encrypt(1).id.hex(), "weight": OFFICIAL_WEIGHT})
+        request = {"key": bank.kit.key_to_encrypt(1).id.hex(), "weight": OFFICIAL_WEIGHT}
+        info = bank.cluster.round_info("POST", "/v1/rounds/1/begin", request)
         assert max(map(len, runs_of(info))) == 2
         bank.submit(ours, 1, OFFICIAL_WEIGHT)
         federation.submit(theirs, 1)
