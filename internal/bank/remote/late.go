@@ -96,9 +96,6 @@ type lateness struct {
 var (
 	// A replica itself sends a third copy when one is a second late, and should get that chance.
 	lateUpload = lateness{least: 2 * time.Second, factor: 4}
-	// In a busy cluster nodes differ more, and a piece that is sent twice delays others. But the bank may
-	// have waited only because one node is slow, and must still leave that one (journal/budget.md).
-	lateInBusyCluster = lateness{least: lateUpload.least, factor: 3 * lateUpload.factor}
 	// A shard that was asked of a stopped node moves after this, and not after a ping's 2 s (journal/round-trips.md).
 	lateDownload = lateness{least: 375 * time.Millisecond, factor: 2, byNode: true}
 )
@@ -135,11 +132,10 @@ func (p *pace) restart() {
 	p.finished, p.began, p.recent = 0, time.Time{}, nil
 }
 
-// isPatient reports whether an upload has had any sign that the cluster is busy.
 func (p *pace) isPatient() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.lateness != lateUpload
+	return p.lateness == lateness{}
 }
 
 func (p *pace) start(name round.NodeName, now time.Time) {

@@ -197,18 +197,3 @@ func TestABankFindsAStoppedNodeWhileItsRoundIsOverdue(t *testing.T) {
 		})
 	}
 }
-
-func TestABankThatHasWaitedLeavesOnlyANodeThatIsFarSlowerThanTheRest(t *testing.T) {
-	for usual, isLate := range map[time.Duration]bool{50 * time.Millisecond: true, time.Second: false} {
-		p, now := pace{lateness: lateInBusyCluster}, time.Now()
-		for range 5 {
-			p.start("sound", now)
-			p.end("sound", now, now.Add(usual), true)
-			now = now.Add(usual)
-		}
-		p.start("slow", now)
-		if left := p.timeLeft("slow", now, now.Add(5*time.Second), 0); (left <= 0) != isLate {
-			t.Errorf("where others take %v, a piece has %v left after 5 s", usual, left)
-		}
-	}
-}
