@@ -44,20 +44,20 @@ Now a trial cluster's banks accept a bound that the file needs. One that an oper
 
 ## The result
 
-`make check-models`, once, on three cores of a busy machine. Three banks with weights of 3,000, 1,000 and 500 moved each weight by 1e-4, on five nodes, of which one was killed after the first receipt.
+The script of `make check-models`, on three cores of a busy machine. Three banks with weights of 3,000, 1,000 and 500 moved each weight by 1e-4, on five nodes, of which one was killed after the first receipt.
 "Answers" is the largest difference from the outputs of the exact average, over the largest output. Seconds cover the whole cluster's life.
 
 | model | local tensors | bound | upload, MB | error allowed | error | answers off by | seconds | |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| sentence-transformers/all-MiniLM-L6-v2 | 1 | 16 | 122 | 9.5e-06 | 1.1e-06 | 2.3e-05 | 10 | right |
-| timm/resnet18.a1_in1k | 60 | 32 | 66 | 9.0e-06 | 2.1e-06 | 8.1e-06 | 11 | right |
-| microsoft/resnet-50 | 159 | 128 | 147 | 1.6e-05 | 1.4e-06 | 2.1e-04 | 22 | right |
-| distilbert/distilgpt2 | 6 | 64 | 471 | 8.1e-06 | 8.5e-07 | 1.0e-05 | 100 | right |
-| google-t5/t5-small | 0 | 2048 | 371 | 1.4e-04 | 2.7e-05 | 1.6e-05 | 51 | right |
-| openai/whisper-tiny | 0 | 128 | 217 | 1.6e-05 | 1.7e-06 | 1.1e-04 | 26 | right |
-| facebook/dinov2-small | 0 | 128 | 127 | 1.6e-05 | 1.7e-06 | 3.1e-04 | 24 | right |
+| sentence-transformers/all-MiniLM-L6-v2 | 1 | 16 | 122 | 9.5e-06 | 1.1e-06 | 2.9e-05 | 11 | right |
+| timm/resnet18.a1_in1k | 60 | 32 | 66 | 9.0e-06 | 2.1e-06 | 6.6e-06 | 9 | right |
+| microsoft/resnet-50 | 159 | 128 | 147 | 1.6e-05 | 1.3e-06 | 9.6e-04 | 12 | right |
+| distilbert/distilgpt2 | 6 | 64 | 471 | 8.1e-06 | 1.1e-06 | 4.1e-06 | 33 | right |
+| google-t5/t5-small | 0 | 2048 | 371 | 1.4e-04 | 2.7e-05 | 2.5e-05 | 22 | right |
+| openai/whisper-tiny | 0 | 128 | 217 | 1.6e-05 | 1.7e-06 | 6.7e-05 | 14 | right |
+| facebook/dinov2-small | 0 | 128 | 127 | 1.6e-05 | 1.7e-06 | 4.7e-04 | 11 | right |
 
-That run was made shortly before the code was finished. Two more models were run on the finished code, on two cores:
+An earlier run had the same verdicts, with errors of the same size, and took up to 100 s. Two more models were run on two cores:
 
 | model | local tensors | bound | upload, MB | error allowed | error | answers off by | seconds | |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
