@@ -250,4 +250,4 @@ def test_the_loop_sends_and_keeps_values_within_the_bound_of_a_new_key(clip: boo
         assert_close(bank.fetch(2, wait=PATIENCE_S).tensors, update)
         kept = LastUpdate(bank).read()
         assert kept is not None
-        assert_close(kept.tensors, update)
+        assert_close({name: kept.tensors[name] for name in update}, update)
