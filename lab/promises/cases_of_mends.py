@@ -50,7 +50,7 @@ def values_within_a_bound_that_was_raised_are_neither_refused_nor_clipped(f):
     expect(error <= 1e-5, f"the average is off by {error:.2g}")
 
 
-@case("A9 A10 A3", nodes=3, models=["cards"])
+@case("A9 A10 A3 A17", nodes=3, models=["cards"])
 def a_restore_onto_other_addresses_needs_the_authoritys_word_and_then_works(f):
     """Bug 99. The authority is offline, so `resume` cannot take the short cut of a trial."""
     before = {model: f.play(model=model) for model in f.models}
@@ -231,13 +231,13 @@ def a_bank_that_has_accepted_key_holders_uploads_nothing_without_them(f):
     expect(f.submit(BANKS[1], 2)["code"] == "ok", "a bank that has not accepted them is refused too")
 
 
-@case("Q10 Q5", nodes=5, profile="standard", proxied=True)
+@case("Q10 Q13 Q5", nodes=5, profile="standard", proxied=True)
 def a_bank_whose_link_freezes_for_long_sends_little_twice(f):
     """Bug 115: still for 13 s in every 20."""
     a_bank_whose_link_freezes_sends_little_twice(f, (13, 20))
 
 
-@case("Q10 Q5", nodes=5, profile="standard", proxied=True)
+@case("Q10 Q13 Q5", nodes=5, profile="standard", proxied=True)
 def a_bank_whose_link_freezes_sends_little_twice(f, freezes=(3, 8)):
     """Bug 115: 100 kB/s, and still for 3 s in every 8."""
     f.settle()

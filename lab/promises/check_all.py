@@ -36,10 +36,16 @@ RUNS = [
     "--nodes 3 --models cards --only reshape kill",
     "--nodes 4 --only rot-in-turn",
     "--nodes 3 --only revoke suspend rotate kill",
+    "--nodes 5 --only restore revoke rotate kill cut",
+    "--nodes 5 --only witnessed vouched acquaintances kept-orders abandon rotate kill pause cut",
 ]
 
 # Their 300 processes would starve any other job.
-ALONE = "harrowgate-with-stragglers-a-kill-and-a-burst", "a-burst-at-starved-nodes-gets-receipts-or-refusals"
+ALONE = (
+    "harrowgate-with-stragglers-a-kill-and-a-burst",
+    "a-burst-at-starved-nodes-gets-receipts-or-refusals",
+    "a-cluster-on-one-core-restarts-under-300-waiting-banks",
+)
 
 # These use the project's own harness, which can do what these scripts cannot: cut the power, fail an fsync,
 # slow a link, and change the answers of a node that is one of many.
@@ -59,9 +65,10 @@ OCCASIONS = {
     "A9": "restore", "A10": "restore", "A12": "rotate renew revoke suspend drain reshape", "A13": "advice",
     "K2": "renew", "K4": "rotate", "M1": "added-round", "M2": "reshape", "H2": "cheat", "H4": "holder-shift",
     "H5": "old-holder", "B3": "bank-state", "X1": "search", "V4": "submit fetch status audit",
-    "Q2": "wrong-clock",
+    "Q2": "wrong-clock", "A16": "forgotten-revocation", "F19": "wipe rollback two-disks ledgers",
+    "F18": "flip-witnessed flip-vouched flip-acquaintances flip-kept-orders",
 }  # fmt: skip
-LOSSES = "recovers", "served", "receipts_count", "immutable", "chain", "accurate"
+LOSSES = "recovers", "served", "receipts_count", "exported", "immutable", "chain", "accurate"
 GIVEN_UP = {"F6": "**given up** for §F2"}
 IN_PART = {
     "S1": "only the campaign sees an fsync", "S2": "only the campaign cuts the power",
@@ -80,10 +87,11 @@ IN_PART = {
     "H1": "only that one set is unmasked", "H3": "what holders learn cannot be seen",
     "H5": "no power is cut",
     "H6": "one holder of four, whose shares were spoilt", "B9": "not FLARE's server",
-    "B12": "no bank has heard of another bound", "V1": "there is no earlier release",
+    "B12": "no bank has heard of another bound", "V1": "no earlier release is run",
     "K4": "a round is given up after an expulsion", "A12": "a round is given up after an expulsion",
     "F11": "given up for a node that runs through a lossy override",
-    "V4": "only what these scripts use",
+    "V4": "only what these scripts use", "A17": "only a confirmation of another first round",
+    "Q13": "freezes of up to 13 s", "F19": "no node runs twice",
 }  # fmt: skip
 
 # The promises that each bug breaks. No run need meet such a bug, so the report names it for as long as the

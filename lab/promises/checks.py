@@ -1,11 +1,11 @@
 """The checks of a record, and the check of those checks."""
 
-import bisect
 import copy
 import itertools
 import re
 from collections import Counter, defaultdict
 
+from checks_of_time import after_the_call, calls_end, counted, exported, lies_about_time, newest_in_order
 from common import (
     BANKS,
     CARDS,
@@ -18,6 +18,7 @@ from common import (
     RETAINED,
     TOLERANCE,
     brief_manifest,
+    highest_by,
     largest_error,
     values,
 )
@@ -128,14 +129,6 @@ class History:
         return bool(given("revoke")) or not all(map(lifted, given("suspend")))
 
 
-def highest_by(timed_numbers):
-    """Return a function from a time to the highest number so far."""
-    timed_numbers = sorted(timed_numbers)
-    times = [at for at, _ in timed_numbers]
-    highest = [0, *itertools.accumulate((number for _, number in timed_numbers), max)]
-    return lambda at: highest[bisect.bisect_left(times, at)]
-
-
 def one_receipt(h):
     """C3"""
     for (number, bank), events in h.receipts.items():
@@ -151,12 +144,9 @@ def receipts_count(h):
     """S1 S2 S3 S4 C1"""
     for (number, bank), events in h.receipts.items():
         receipt = events[0]["receipt"]
-        digest = h.digests[number].get(bank) if number in h.digests else receipt["digest"]
-        if number in h.manifests:
-            yield (
-                (h.entry(number, bank) or {}) | {"digest": digest} == receipt,
-                f"round {number} lacks {receipt}",
-            )
+        if number in h.manifests:  # only an export has the digests, which `exported` compares
+            entry = {field: receipt[field] for field in ("round", "bank", "weight")}
+            yield h.entry(number, bank) == entry, f"round {number} lacks {receipt}"
 
 
 def only_receipts_count(h):
@@ -310,7 +300,7 @@ def closed_for_good(h):
 
 
 def rightly_inside(h):
-    """A4 A6 Q8"""
+    """A4 A6 A16 Q8"""
     # A call that was killed or timed out shows no receipt, so only the manifest can tell that it got in.
     attempts = defaultdict(list)
     for e in h.submits:
@@ -319,10 +309,7 @@ def rightly_inside(h):
     roster = sorted(h.done("suspend") + h.done("enrol"), key=lambda o: o["end"])
 
     def allowed(e):
-        revoked = any(
-            o["bank"] == e["bank"] and o["end"] < e["start"] and not h.restored_between(o["start"], e["end"])
-            for o in h.done("revoke")
-        )
+        revoked = any(o["bank"] == e["bank"] and o["end"] < e["start"] for o in h.done("revoke"))
         orders = [o["op"] for o in roster if o["bank"] == e["bank"] and o["next_round"] <= e["round"]]
         between = [n for n in h.manifests if e["after"] is not None and e["after"] < n < e["round"]]
         return not revoked and orders[-1:] != ["suspend"] and all(h.lost(n, e["end"]) for n in between)
@@ -608,7 +595,7 @@ CHECKS = (
     one_receipt, receipts_count, only_receipts_count, quorum, deadline, accurate, immutable, chain, in_order,
     refused, bad_input, reshaped, stale, abandoned, retained, shut_out, rotated, sealed, backed_up, logged,
     known_answers, stays_up, recovers, served, gap, expelled, advised, unattended, closed_for_good,
-    rightly_inside,
+    rightly_inside, exported, after_the_call, newest_in_order, counted, calls_end,
 )  # fmt: skip
 
 
@@ -629,7 +616,7 @@ def check(events):
 
 
 def blind_checks(events, seed):
-    """Add one lie to the record for each check, and return the checks that miss theirs."""
+    """Add lies to the record, one at a time, and return the checks that miss one of theirs."""
     h = History(events)
     read = next(
         e for e in reversed(h.reads) if e["manifest"]["round"] in h.digests and e["manifest"]["previous"]
@@ -702,13 +689,15 @@ def blind_checks(events, seed):
         rightly_inside: [{"op": "suspend", "bank": lightest["bank"], "next_round": number}],
         recovers: [{"op": "stall", "message": "stuck"}],
     }
-    blind = []
-    for c in CHECKS:
+    endings = {c: [lie] for c, lie in lies.items()} | lies_about_time(h, submit, read)
+
+    def catches(c, ending):
         added = [
-            {"code": "ok"} | lie | {"start": end + 2 * i, "end": end + 2 * i + 1}
-            for i, lie in enumerate(lies[c])
+            {"code": "ok"} | lie | {"start": end + 2 * i, "end": end + 2 * i + lie.get("took", 1)}
+            for i, lie in enumerate(ending)
         ]
-        if sum(not held for held, _ in c(History(events + added))) <= sum(not held for held, _ in c(h)):
-            blind.append(c.__name__)
+        return sum(not held for held, _ in c(History(events + added))) > sum(not held for held, _ in c(h))
+
+    blind = [c.__name__ for c in CHECKS if not all(catches(c, ending) for ending in endings[c])]
     print(f"doctored records: {len(CHECKS) - len(blind)} of {len(CHECKS)} caught")
     return blind

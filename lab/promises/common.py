@@ -1,5 +1,6 @@
 """The trial federation, its updates, and the files that the programs read and write."""
 
+import bisect
 import contextlib
 import itertools
 import json
@@ -27,6 +28,14 @@ now = time.monotonic
 
 class Stall(Exception):
     """The cluster did not recover by itself."""
+
+
+def highest_by(timed_numbers):
+    """Return a function from a time to the highest number so far."""
+    timed_numbers = sorted(timed_numbers)
+    times = [at for at, _ in timed_numbers]
+    highest = [0, *itertools.accumulate((number for _, number in timed_numbers), max)]
+    return lambda at: highest[bisect.bisect_left(times, at)]
 
 
 # Updates. A bank's weight picks its values, so a manifest says exactly which plaintexts it claims. For five

@@ -214,7 +214,7 @@ def nodes_that_cannot_keep_up_say_so_and_hold_no_straggler_back(f):
 TWENTY = {bank: CAPS[bank] for bank in RANKED[:20]}
 
 
-@case("Q10", nodes=5, proxied=True, edit=lambda text: federation(text, TWENTY, FEW_SIZE, 20))
+@case("Q10 Q13", nodes=5, proxied=True, edit=lambda text: federation(text, TWENTY, FEW_SIZE, 20))
 def uploads_finish_behind_narrow_links_between_nodes(f):
     """Bug 137. One copy of everything needs 32 s, and the round waits for every bank."""
     f.settle()

@@ -129,7 +129,8 @@ class Load:
 
         args = ["--kit", kit, "--out", out, "--retry-for", retry, "--state-dir", self.state(name)]
         args += ["--round", number] * bool(number) + ["--wait", wait] * bool(wait)
-        return self.call("fetch", "fetch", *args, keep=keep, round=number, who=name, kill_after=kill_after)
+        fields = {"round": number, "who": name, "wait": wait}
+        return self.call("fetch", "fetch", *args, keep=keep, kill_after=kill_after, **fields)
 
     def read_every_round(self):
         while not self.stopping.wait(0.02):

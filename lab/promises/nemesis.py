@@ -47,6 +47,9 @@ class Nemesis:
         "consents": "store/**/rounds/*/consents*",
         "manifests": "store/**/manifests/*/*",
         "vouched": "store/**/vouched",
+        "witnessed": "store/**/witnessed",
+        "acquaintances": "store/**/acquaintances",
+        "kept-orders": "orders/*/*",
         "opening": "store/**/opening",
         "wal": "ledger/log-*/member/wal/*.wal",
         "db": "ledger/log-*/member/snap/db",
@@ -1351,8 +1354,12 @@ class Nemesis:
         """Step 6 of a restore in docs/administration.md."""
         cluster = self.cluster
         with self.authority:
-            for bank in self.revoked:
-                self.order_revocation(bank)
+            # An operator who forgets the revocations must get the same result.
+            if self.revoked and random.Random(f"{self.options.seed} {self.first}").random() < 0.6:
+                self.fault("forgotten-revocation", *self.revoked)
+            else:
+                for bank in self.revoked:
+                    self.order_revocation(bank)
             for node in self.gone:
                 cluster.order("revoke-node", "revoke", "--node", node, "--wait", "1s", node=node)
             for bank in self.active_banks():
@@ -1381,13 +1388,14 @@ class Nemesis:
                 code = load.fetch(cluster.kit(READER), "last", number, retry="20s")["code"]
                 cluster.note("served", model=load.model, round=number, by="the cluster", answer=code)
         for model in cluster.models:
-            folder = self.folder / f"export-{model}"
+            folder, began = self.folder / f"export-{model}", now()
             if cluster.order("export", "export", "--out", folder, model=model)["code"] == "ok":
                 self.audit_folder(folder, model=model)
                 # An export that was killed may have left a temporary file, whose name has a suffix.
                 files = [path for path in folder.glob("manifests/*") if not path.suffix]
                 manifests = [parse_manifest(path.read_bytes()) for path in files]
-                cluster.note("archive", manifests=sorted(manifests, key=lambda m: m["round"]), model=model)
+                manifests.sort(key=lambda m: m["round"])
+                cluster.note("archive", manifests=manifests, began=began, model=model)
             cluster.call(
                 "log", "log", "--kit", cluster.kit(READER), model=model,
                 keep=lambda log: {"orders": [action["what"] for action in log.get("actions") or []]},

@@ -32,6 +32,7 @@ import numpy as np
 import cases_of_load  # noqa: F401
 import cases_of_mends  # noqa: F401
 import cases_of_python  # noqa: F401
+import cases_of_recovery  # noqa: F401
 import cases_of_trust  # noqa: F401
 import harrowgate  # noqa: F401
 from common import (
