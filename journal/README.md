@@ -29,6 +29,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [ledger-voters](ledger-voters.md), [ledger-under-load](ledger-under-load.md) | restarting a voter without trusting its disk |
 | [stopped-or-slow](stopped-or-slow.md) | timeouts that do not collapse under load |
 | [hung-disks](hung-disks.md) | telling a disk that has stopped from a busy one |
+| [budget](budget.md) | heartbeats, lateness that follows each peer, and one budget for third copies and trials |
 | [outages](outages.md) | why an outage of the whole cluster does not count towards a deadline, with no new record |
 | [slow-nodes](slow-nodes.md) | finding a slow node by trial, and moving off it |
 | [round-trips](round-trips.md) | what a bank waits for when a node stops at the close, and from far away |

@@ -50,7 +50,7 @@ That is the cause of bug 120 too. A mend must limit the copies that are under wa
 A node that is at work on a call sends heartbeats on that call's connection, so the copy is neither pinged for nor given up. Two slow pings in a row are remembered, whatever handshake follows.
 A copy that is given up resets its connection. Third copies and trials have a budget, and the door lets few uploads in. [The entry](../budget.md) has what each gains.
 
-The case above is now `uploads-finish-behind-narrow-links-between-nodes`, in `lab/promises`. At 250 kB/s all twenty banks had receipts after 56 s, before the door was added.
+The case above is now `uploads-finish-behind-narrow-links-between-nodes`, in `lab/promises`. At 250 kB/s all twenty banks had receipts after 53 s.
 
 ## The attack
 

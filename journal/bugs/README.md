@@ -120,7 +120,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [112](112-sketched-without-end.md) | Nodes have one update sketched until it can be read | mended |
 | [113](113-kept-shares-with-old-terms.md) | Kept shares are sent under terms that the bank has given up | mended |
 | [114](114-kept-from-the-holders.md) | Nodes keep a bank from the key holders that it has accepted | mended |
-| [115](115-a-link-that-freezes.md) | A bank whose slow link freezes for seconds sends its pieces again, and can miss the round | partly mended |
+| [115](115-a-link-that-freezes.md) | A bank whose slow link freezes for seconds sends its pieces again, and can miss the round | mended, up to about 25 s |
 | [116](116-deleted-ledger-is-replayed.md) | A node replayed a ledger that had been deleted from an existing etcd | mended |
 | [117](117-waiting-for-a-removed-node.md) | Voters with old disks wait for a removed node | mended |
 | [118](118-metrics-mixed-with-a-question.md) | a bank's metrics could be mixed with the others' question, and then read | mended |
@@ -142,7 +142,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [134](134-a-stolen-keys-word-outlives-it.md) | What a thief has said with a node's key outlives that key's revocation | mended |
 | [135](135-deleted-order-goes-unnoticed.md) | An order that is deleted from the ledger can go unnoticed | mended for five nodes or more, but for one case after an override |
 | [136](136-a-call-that-spans-a-restore.md) | A bank's call that spans a restore can get `verification_failed` | mended |
-| [137](137-nodes-behind-narrow-links.md) | Behind narrow links, nodes keep taking each other for stopped, and no upload finishes | open |
+| [137](137-nodes-behind-narrow-links.md) | Behind narrow links, nodes keep taking each other for stopped, and no upload finishes | mended |
 | [138](138-revocation-put-back-leaves-acks-valid.md) | A node's revocation that is put back leaves its acks valid | mended |
 | [139](139-a-bank-names-a-lost-result.md) | One bank stops a round by naming a lost result | partly mended |
 | [140](140-a-false-compaction.md) | A false word on compaction stalls a node until it restarts | mended |
