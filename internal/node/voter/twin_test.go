@@ -125,3 +125,20 @@ func TestAVoteThatWasTakenWithNoQuorumIsNotUsedTwice(t *testing.T) {
 		t.Fatalf("%v answered %+v without a true quorum", second, out)
 	}
 }
+
+// The restarted voter hears both others, and is ready for a new cluster. They must not give up the old one for that.
+func TestTwoVotersThatWereSplitGoOnWithoutOneThatHadRestarted(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.verify(c.nodes...)
+	leader, first, second := pickThree(c, true)
+	c.network.block(first.name, second.name)
+	c.network.block(second.name, first.name)
+	kill(leader)
+	start(leader)
+	c.awaitReason(leader, "to be ready")
+	c.refuses(first)
+	kill(leader)
+	c.heal()
+	c.verify(first, second)
+}

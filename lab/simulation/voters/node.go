@@ -66,6 +66,7 @@ type process struct {
 	tooOld     recovery.Position
 	server     *server
 	cluster    uint64 // see recovery.Report.Cluster
+	awaits     []recovery.Peer
 	leftAs     uint64
 	reason     string
 	order      *overriding // until it is carried out or dropped
@@ -130,7 +131,7 @@ func (p *process) next(in recovery.Input) {
 			p.disk.announcements = p.disk.announcements.With(p.Name, a.Term)
 		}
 		if a.Kind == recovery.Survey {
-			if p.cluster = a.Cluster; a.Cluster != 0 {
+			if p.cluster, p.awaits = a.Cluster, a.Peers; a.Cluster != 0 {
 				p.order = nil
 			}
 		}
@@ -270,7 +271,7 @@ func (p *process) call(to *node, serve func(q *process, reply func(func()))) {
 func (p *process) report() recovery.Report {
 	r := recovery.Report{Name: p.Name, From: p.Peer, Run: p.run, Membership: p.membership}
 	r.Announcements = p.disk.announcements
-	r.Cluster, r.MemberID = p.cluster, p.leftAs
+	r.Cluster, r.Awaits, r.MemberID = p.cluster, p.awaits, p.leftAs
 	if p.server != nil {
 		p.server.describe(&r)
 	} else if p.idle != nil {

@@ -61,7 +61,7 @@ func (p *process) startServer() {
 		PreVote: true, CheckQuorum: true, MaxInflightMsgs: 16, MaxSizePerMsg: pick[uint64](p.w, 50, 1<<20),
 	})
 	check(err)
-	p.server, p.idle, p.leftAs, s.startWrites = s, nil, 0, writesOf(c.db.writes, c.log.Entries)
+	p.server, p.idle, p.leftAs, p.awaits, s.startWrites = s, nil, 0, nil, writesOf(c.db.writes, c.log.Entries)
 	p.w.note("start Raft", p)
 	s.tick()
 }
@@ -86,17 +86,17 @@ func (s *server) watchCluster() {
 	if s.inTouch() {
 		return
 	}
-	p, voters, reports := s.p, s.db.applied.Members.Voters(), []recovery.Report(nil)
-	for _, m := range voters {
-		if n := s.w.node(m.Name); m.Name != p.Name {
-			p.call(n, func(q *process, reply func(func())) {
-				r := q.report()
-				reply(func() { reports = append(reports, r) })
-			})
-		}
+	p, reports := s.p, []recovery.Report(nil)
+	isSelf := func(m recovery.Peer) bool { return m.Name == p.Name }
+	others := slices.DeleteFunc(s.db.applied.Members.Voters().Peers(), isSelf)
+	for _, m := range others {
+		p.call(s.w.node(m.Name), func(q *process, reply func(func())) {
+			r := q.report()
+			reply(func() { reports = append(reports, r) })
+		})
 	}
 	p.after(heartbeat, func() {
-		if s.running() && !s.inTouch() && recovery.MustLeave(p.cluster, len(voters), reports) {
+		if s.running() && !s.inTouch() && recovery.MustLeave(p.cluster, others, reports) {
 			s.w.note("leave the cluster", p)
 			if s.caughtUp {
 				p.leftAs = s.id
@@ -164,7 +164,9 @@ func (s *server) tick() {
 		s.heardAt = w.now
 		s.raft.Tick()
 		s.placeVotes()
-	case s.isVoter() && silence > electionTicks*heartbeat:
+	case !s.isVoter(): // It never stands, but after a silence it gives its vote to one that does.
+		s.raft.Tick()
+	case silence > electionTicks*heartbeat:
 		_ = s.raft.ForgetLeader()
 		if w.oneIn(electionTicks / 2) {
 			s.heardAt = w.now - electionTicks*heartbeat/2

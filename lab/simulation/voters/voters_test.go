@@ -52,6 +52,12 @@ func TestMissedOverrides(t *testing.T) {
 
 func TestTwins(t *testing.T) { playSeeds(t, RunTwins, "leave the cluster", "lose the vote to a twin") }
 
+func TestInterruptedMoves(t *testing.T) {
+	playSeeds(t, RunInterruptedMoves, "a promotion that the learner has missed", "leave the cluster")
+}
+
+func TestBrokenLink(t *testing.T) { playSeeds(t, RunBrokenLink) }
+
 func TestLaggingVoter(t *testing.T) { playSeeds(t, RunLaggingVoter, "snapshot") }
 
 func TestFoundedTwice(t *testing.T) { playSeeds(t, RunFoundedTwice) }

@@ -38,19 +38,27 @@ func notReady(cluster uint64, voters []string, reports []Report) string {
 	return ""
 }
 
-// MustLeave reports whether a member that has no leader must stop, given the other voters' reports. Either they
-// have gone on in another cluster, or they are ready to and its own has no majority. To stop is always safe.
-func MustLeave(cluster uint64, voters int, others []Report) bool {
-	fellows, isAwaited := 1, false
-	for _, r := range others {
-		switch {
-		case r.Cluster == cluster:
-			fellows++
-		case r.Leader == r.Name:
-			return true
-		case r.Cluster != 0:
-			isAwaited = true
+// MustLeave reports whether a member that has no leader must stop, given the reports of the others that it takes
+// for voters. Either they have gone on in another cluster, or they are ready to and its own can have no majority.
+//
+// To stop is always safe, but the ledger then needs every voter. So a voter that is silent counts as a fellow if the
+// new cluster cannot start without it either. A learner counts itself as a voter, since it may have been promoted.
+func MustLeave(cluster uint64, others []Peer, reports []Report) bool {
+	return slices.ContainsFunc(reports, func(r Report) bool {
+		isFellow := map[string]bool{}
+		for _, p := range r.Awaits {
+			isFellow[p.Name] = true
 		}
-	}
-	return isAwaited && 2*fellows <= voters
+		for _, heard := range reports {
+			isFellow[heard.Name] = heard.Cluster == cluster
+		}
+		fellows := 1
+		for _, p := range others {
+			if isFellow[p.Name] {
+				fellows++
+			}
+		}
+		isAwaited := r.Cluster != 0 && 2*fellows <= len(others)+1
+		return r.Cluster != cluster && (r.Leader == r.Name || isAwaited)
+	})
 }
