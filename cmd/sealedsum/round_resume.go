@@ -11,6 +11,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -120,7 +121,7 @@ func (r restore) prepare(ctx context.Context, confirmed *confirmationFile) error
 	}
 	// The revocations come first, since a revoked node that still runs must not be able to hold a restore up.
 	out := r.seen.with(seen{Revoked: confirmed.StruckOff}).Revoked
-	if err := checkNoRevokedNode(ctx, r.first, out); err != nil {
+	if err := cmp.Or(checkNoRevokedNode(ctx, r.first, out), r.checkLostBanks(confirmed.StruckOff)); err != nil {
 		return err
 	}
 	if err := r.revokeAgain(ctx, out); err != nil {
@@ -128,6 +129,20 @@ func (r restore) prepare(ctx context.Context, confirmed *confirmationFile) error
 	}
 	r.first.LearnRevocations(ctx)
 	return operate.CheckAlone(ctx, r.first, r.ledger.Head, round.JoinAddresses(r.seen.Nodes, confirmed.Nodes))
+}
+
+// checkLostBanks is for a revoked bank whose enrolment is lost too. No order can name it, so nothing but the
+// authority's word keeps the rounds from going on under the key that it holds.
+func (r restore) checkLostBanks(struckOff []round.Revocation) error {
+	for _, out := range r.seen.Revoked {
+		isIt := func(m policy.Member) bool { return string(m.Bank) == out.Name }
+		isEnrolled := slices.ContainsFunc(r.ledger.Members, isIt)
+		if out.Role == string(identity.Bank) && !isEnrolled && !slices.Contains(struckOff, out) {
+			return refusal.New(refusal.BadRequest, "%s was revoked after the backup, and may hold the key; have the "+
+				"authority run 'sealedsum key rotate --without %s' and confirm again, and publish that key", out, out.Name)
+		}
+	}
+	return nil
 }
 
 func (r restore) revokeAgain(ctx context.Context, out []round.Revocation) error {
