@@ -7,8 +7,9 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// remoteAddress matches a URL, and the forms of scp, rclone and restic. One letter and a colon is a drive on Windows.
-var remoteAddress = regexp.MustCompile(`^[A-Za-z][\w.+@-]+:`)
+// remoteAddress matches a URL, and the forms of scp, rclone and restic, with a host's name or its number.
+// One letter and a colon is a drive on Windows, and other digits before a colon are a time of day.
+var remoteAddress = regexp.MustCompile(`^(:?[A-Za-z][\w.+@-]+|([\w.+-]+@)?(\d+(\.\d+){3}|\[[^/]+\])):`)
 
 // checkLocalPaths refuses to write to what looks like another machine. It is a valid local
 // path too, so the command would report success, and the files would be somewhere else.

@@ -11,16 +11,18 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// Places is a folder that has an empty file for each path to which a kit has backed up.
+// Places is a folder that has an empty file for each path to which a kit has backed up, and for the one above it.
 // A disk that is no longer mounted leaves an empty path behind, which only such a memory can tell from a new one.
 type Places string
 
 // PlacesIn returns those of a kit's state folder.
 func PlacesIn(stateDir string) Places { return Places(filepath.Join(stateDir, "backups")) }
 
-func (p Places) noteOf(dir string) (string, error) {
+// notesOf returns the paths of the notes for a folder, and for the one above it.
+func (p Places) notesOf(dir string) (own, above string, err error) {
 	absolute, err := filepath.Abs(dir)
-	return filepath.Join(string(p), round.HashOf([]byte(absolute)).String()), err
+	noteOf := func(path string) string { return filepath.Join(string(p), round.HashOf([]byte(path)).String()) }
+	return noteOf(absolute), noteOf(filepath.Dir(absolute)) + "-above", err
 }
 
 // Check refuses a folder that has no backup, unless that can only be because it is new.
@@ -28,7 +30,7 @@ func (p Places) Check(dir string) error {
 	if _, err := os.Stat(folder(dir).indexPath()); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	note, err := p.noteOf(dir)
+	note, noteAbove, err := p.notesOf(dir)
 	if err != nil {
 		return err
 	}
@@ -36,13 +38,18 @@ func (p Places) Check(dir string) error {
 		return refusal.New(refusal.BadRequest, "%s has no backup, and %s. If its disk is not mounted, mount it. "+
 			"To begin a new backup there, add --new", dir, why)
 	}
-	if _, err := os.Stat(filepath.Dir(filepath.Clean(dir))); err != nil {
+	above := filepath.Dir(filepath.Clean(dir))
+	if _, err := os.Stat(above); err != nil {
 		return refuse("the folder above it is missing")
 	}
 	if _, err := os.Stat(note); err == nil {
 		return refuse("this kit has written one there before")
 	} else if !errors.Is(err, fs.ErrNotExist) || !p.canKeep() {
 		return refuse("this kit cannot tell whether it had one, since " + string(p) + " cannot be written")
+	}
+	// A job that names each backup by its date never comes to one path twice.
+	if entries, err := os.ReadDir(above); err == nil && len(entries) == 0 && durable.MayExist(noteAbove) {
+		return refuse("the folder above it has had one, and is empty")
 	}
 	return nil
 }
@@ -51,8 +58,8 @@ func (p Places) canKeep() bool { return p.create(filepath.Join(string(p), "check
 
 // Keep notes that a folder has a backup. A failure does no harm, since Check then refuses any folder without one.
 func (p Places) Keep(dir string) {
-	if note, err := p.noteOf(dir); err == nil {
-		_ = p.create(note)
+	if note, noteAbove, err := p.notesOf(dir); err == nil {
+		_, _ = p.create(note), p.create(noteAbove)
 	}
 }
 
