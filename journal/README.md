@@ -21,6 +21,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [ledger](ledger.md) | what etcd holds, and how nodes follow it |
 | [ledger-recovery](ledger-recovery.md) | a voter's recovery as a state machine, and its simulation |
 | [new-cluster-after-a-stop](new-cluster-after-a-stop.md) | how two processes of one voter are kept apart when there is no quorum |
+| [attack-on-the-ledger](attack-on-the-ledger.md) | what an attack on that, on the restore and on backups broke, and what held |
 | [safe-restores](safe-restores.md) | what a resume checks and repeats, so that a restore rests on nobody's memory |
 | [ledger-four-of-five](ledger-four-of-five.md) | going on after a power cut without the fifth voter, which was later deleted |
 | [ledger-waits](ledger-waits.md) | when the voters wait rather than risk going back, and what that costs |

@@ -255,3 +255,6 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [247](247-a-moved-tensor-resets-the-head.md) | A new shape that moves a tensor between base and head resets the head | mended |
 | [248](248-unrelated-initial-models.md) | Unrelated initial models are averaged | partly mended |
 | [249](249-a-damaged-note-is-overwritten.md) | A node overwrites its damaged notes, and says that it is well | mended |
+| [250](250-a-learner-holds-up-a-cold-start.md) | A learner that has missed its promotion holds up the ledger for good | mended |
+| [251](251-a-split-makes-voters-give-up-their-cluster.md) | Voters that were only split give up their cluster, and then need one that is dead | mended |
+| [252](252-a-bank-that-came-and-went-after-the-backup.md) | A restored cluster goes on under the key of a bank that came and went after the backup | mended |
