@@ -142,3 +142,17 @@ func TestTwoVotersThatWereSplitGoOnWithoutOneThatHadRestarted(t *testing.T) {
 	c.heal()
 	c.verify(first, second)
 }
+
+// One voter still has a connection to the old process, and the other reaches the new one.
+func TestAColdStartEndsThoughAnOldProcessStillAnswersOnItsConnections(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.verify(c.nodes...)
+	moved, first, second := pickThree(c, false)
+	kill(c.nodes...)
+	start(moved, second)
+	c.awaitReason(second, "no answer from "+first.name+":")
+	moved.moveElsewhere()
+	start(moved, first)
+	c.verify(c.nodes...)
+}
