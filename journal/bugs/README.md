@@ -258,3 +258,4 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [250](250-a-learner-holds-up-a-cold-start.md) | A learner that has missed its promotion holds up the ledger for good | mended |
 | [251](251-a-split-makes-voters-give-up-their-cluster.md) | Voters that were only split give up their cluster, and then need one that is dead | mended |
 | [252](252-a-bank-that-came-and-went-after-the-backup.md) | A restored cluster goes on under the key of a bank that came and went after the backup | mended |
+| [257](257-voters-reach-different-processes.md) | A cold start never ends while voters have connections to different processes of one node | mended |
