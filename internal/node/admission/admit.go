@@ -184,7 +184,7 @@ func (a *Controller) NoteCopy(bank round.Bank) (stored func(succeeded bool)) {
 
 func (a *Controller) measure() load {
 	roundTrip := a.Supplies.RoundTrip()
-	pieces, reads := a.pieces.read(roundTrip), a.reads.read(roundTrip)
+	pieces, reads := a.pieces.read(pieceQueue, roundTrip), a.reads.read(readQueue, roundTrip)
 	l := load{strain: pieces.strain(), hasSlack: pieces.hasSlack(), startTime: 2*pieces.usual + 3*reads.usual}
 	// Otherwise fewer reads would be no quicker, since all those that wait share one.
 	if a.Supplies.ProcessorIsShort() {
@@ -205,13 +205,13 @@ func (a *Controller) Queue() *api.Queue {
 // shortage names what makes pieces slow. A copy that has arrived waits only for this node's disk, and
 // a bank's piece also for the link to a second node.
 func (a *Controller) shortage() api.Resource {
-	pieces, copies := a.pieces.read(0), a.copies.read(0)
+	pieces, copies := a.pieces.read(pieceQueue, 0), a.copies.read(pieceQueue, 0)
 	switch {
 	case a.pools[BankPiece].wanted():
 		return api.Memory
 	case a.Supplies.ProcessorIsShort():
 		return api.Processor
-	case max(pieces.usual, pieces.age) <= queueAllowed:
+	case max(pieces.usual, pieces.age) <= pieceQueue:
 		return ""
 	case 4*max(copies.usual, copies.age) > pieces.usual:
 		return api.Disk

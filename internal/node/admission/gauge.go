@@ -7,9 +7,10 @@ import (
 )
 
 const (
-	// queueAllowed is the time that work may spend waiting for other work. Some queue keeps a disk or
-	// a link busy, and any more is only half done at the close (journal/door.md).
-	queueAllowed = 250 * time.Millisecond
+	// pieceQueue is the time that a piece may spend waiting for other work. Some queue keeps a disk or
+	// a link busy, and any more is only half done at the close. Reads may wait for longer,
+	// since those that wait together cost little more than one (journal/door.md).
+	pieceQueue, readQueue = 250 * time.Millisecond, 750 * time.Millisecond
 	// longestQuickest is for a node that has been overloaded from its start, and has seen no work without a queue.
 	longestQuickest = 750 * time.Millisecond
 	// A connection that is new, or has lost a packet, needs several round trips more than the quickest did.
@@ -64,17 +65,20 @@ func (g *gauge) note(took time.Duration) {
 type reading struct {
 	// age is the median of the work under way, or 0 if there is none.
 	age                        time.Duration
-	usual, quickest, roundTrip time.Duration
+	usual, quickest time.Duration
+	// allowed is the age beyond which work is overdue.
+	allowed time.Duration
 }
 
-// read is told the round trip to the nodes that take part in the work.
-func (g *gauge) read(roundTrip time.Duration) reading {
+// read is told how long the work may wait for other work, and the round trip to the nodes that take part in it.
+func (g *gauge) read(queue, roundTrip time.Duration) reading {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	r := reading{roundTrip: roundTrip, usual: g.usual, quickest: min(g.quickest[0], g.quickest[1])}
+	r := reading{usual: g.usual, quickest: min(g.quickest[0], g.quickest[1])}
 	if g.usual == 0 {
 		r.usual, r.quickest = unmeasured, unmeasured
 	}
+	r.allowed = queue + min(r.quickest, longestQuickest) + roundTripsAllowed*roundTrip
 	if n := len(g.underWay); n > 0 {
 		r.age = time.Since(g.underWay[n/2])
 	} else if time.Since(g.notedAt) > 2*r.usual {
@@ -83,12 +87,7 @@ func (g *gauge) read(roundTrip time.Duration) reading {
 	return r
 }
 
-// allowed is the age beyond which work is overdue.
-func (r reading) allowed() time.Duration {
-	return queueAllowed + min(r.quickest, longestQuickest) + roundTripsAllowed*r.roundTrip
-}
-
-func (r reading) hasSlack() bool { return r.usual <= r.allowed() && 2*r.age <= r.allowed() }
+func (r reading) hasSlack() bool { return r.usual <= r.allowed && 2*r.age <= r.allowed }
 
 // strain is 0 for an idle node, and above 1 if most of the work under way is overdue.
-func (r reading) strain() float64 { return float64(r.age) / float64(r.allowed()) }
+func (r reading) strain() float64 { return float64(r.age) / float64(r.allowed) }

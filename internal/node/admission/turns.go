@@ -31,7 +31,7 @@ func (a *Controller) takeTurn(ctx context.Context, bytes int, place Place) (end 
 	if err != nil {
 		return nil, err
 	}
-	began, limit := time.Now(), slowTurn*a.pieces.read(a.Supplies.RoundTrip()).allowed()
+	began, limit := time.Now(), slowTurn*a.pieces.read(pieceQueue, a.Supplies.RoundTrip()).allowed
 	return func(succeeded bool) {
 		if took := time.Since(began); succeeded {
 			a.Supplies.turns.adjust(began, took > limit, took < limit/2)
