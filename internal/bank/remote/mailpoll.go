@@ -22,7 +22,7 @@ const (
 	busyAskAfter, retryAskAfter, crowdedAskAfter = 2 * time.Second, 4 * time.Second, 15 * time.Second
 )
 
-// manner is how a node is asked for the mail. Until a bank is let in, it waits at one node. It asks a second at
+// manner is how a node is asked for the mail. Until a bank is let in, it waits at one node. It asks the others at
 // the same time, so that an idle cluster costs it no round trip, but a busy one refuses that almost for nothing.
 type manner int
 
@@ -81,7 +81,7 @@ func (c *Cluster) newMailPoll(q *mailQuery) *mailPoll {
 	}
 }
 
-// run asks nodes, two at a time, until two name the same key. It asks a third if they say that it takes three.
+// run asks nodes until two name the same key, or three if they say that it takes three.
 func (p *mailPoll) run(ctx context.Context) (key round.KeyID, isAgreed bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -90,7 +90,10 @@ func (p *mailPoll) run(ctx context.Context) (key round.KeyID, isAgreed bool) {
 	if p.isRetry && p.mustQueue {
 		p.setPause(retryAskAfter) // After an outage, thousands of banks come back at once.
 	} else {
-		p.askAnother(ctx)
+		// To hear first how many it takes would cost a round trip.
+		for range p.likelyNeeded() - 1 {
+			p.askAnother(ctx)
+		}
 	}
 	for p.awaited > 0 {
 		select {
@@ -103,6 +106,14 @@ func (p *mailPoll) run(ctx context.Context) (key round.KeyID, isAgreed bool) {
 		}
 	}
 	return key, false
+}
+
+// likelyNeeded is how many nodes will probably have to agree, by the size of the cluster.
+func (p *mailPoll) likelyNeeded() int {
+	if len(p.nodes.names()) >= 2*round.MostWitnesses-1 {
+		return round.MostWitnesses
+	}
+	return round.VouchersNeeded
 }
 
 func (p *mailPoll) setPause(d time.Duration) {
@@ -139,6 +150,9 @@ func (p *mailPoll) whenLate(ctx context.Context) {
 		p.hasMoved = true
 		p.leaveQueue(errLate)
 	default:
+		if p.sawQueue && p.mustQueue {
+			p.setPause(min(2*p.pause, crowdedAskAfter))
+		}
 		p.askAnother(ctx)
 	}
 }
@@ -179,7 +193,7 @@ func (p *mailPoll) take(ctx context.Context, a mailAnswer) (isAgreed bool) {
 func (p *mailPoll) noteTurnedAway(a mailAnswer) {
 	isCrowded := errors.Is(a.err, transport.ErrCrowded)
 	p.unasked, p.sawQueue, p.sawCrowd = append(p.unasked, a.from), p.sawQueue || !isCrowded, p.sawCrowd || isCrowded
-	p.setPause(min(max(2*p.pause, busyAskAfter), crowdedAskAfter))
+	p.setPause(max(p.pause, busyAskAfter))
 }
 
 // count takes in a node's mail, and reports whether that settles the key.

@@ -72,7 +72,9 @@ func (q *queueNodes) RoundTrip(r *http.Request) (*http.Response, error) {
 	if !clock.Sleep(ctx, mailTakes) {
 		return nil, ctx.Err()
 	}
-	return answer(http.StatusOK, api.Mail{Key: round.KeyID{1}, Ticket: map[string]string{api.QueueWait: "in"}[queue]})
+	return answer(http.StatusOK, api.Mail{
+		Key: round.KeyID{1}, Witnesses: round.MostWitnesses, Ticket: map[string]string{api.QueueWait: "in"}[queue],
+	})
 }
 
 func answer(status int, v any) (*http.Response, error) {
@@ -110,7 +112,7 @@ func TestAnIdleClusterLetsABankInWithItsKeyInOneRoundTrip(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		nodes := &queueNodes{}
 		cluster, took := nodes.askForKey(t, func(int, time.Duration) { t.Error("the bank was told that it waits") })
-		if took != mailTakes || !maps.Equal(nodes.asked, map[string]int{"a wait": 1, "b none": 1}) {
+		if took != mailTakes || !maps.Equal(nodes.asked, map[string]int{"a wait": 1, "b none": 1, "c none": 1}) {
 			t.Errorf("it took %s, and the calls %v", took, nodes.asked)
 		}
 		if got := cluster.tickets.of(1); got != (ticket{round: 1, token: "in", isIn: true}) {

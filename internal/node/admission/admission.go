@@ -71,7 +71,8 @@ type account struct {
 	downloadBytes int
 	meter         meter
 	upload        upload
-	handovers     int // its leases with Request.IsHandover
+	arriving      *queue // of its pieces, while memory is short
+	handovers     int    // its leases with Request.IsHandover
 }
 
 // upload is what the node remembers of a bank's upload to one round.

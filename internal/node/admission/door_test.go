@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -100,6 +101,27 @@ func TestSlowBanksUploadSideBySide(t *testing.T) {
 		m.play(t.Context(), 100)
 		if took := time.Since(began); m.receipts.Load() != 100 || took > 2*modelPieces*m.uplink {
 			t.Errorf("%d of 100 banks, which each need 6 s, finished in %s", m.receipts.Load(), took)
+		}
+	})
+}
+
+func TestASlowBankWithManyPiecesInFlightHoldsFewBuffersWhenMemoryIsShort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newNode()
+		buffers := a.pools[BankPiece].size / pieceBytes
+		var granted atomic.Int64
+		for bank := range buffers / 2 {
+			for i := range byte(12) {
+				go func() {
+					if _, err := a.Acquire(t.Context(), piece(bankName(bank), "", i)); err == nil {
+						granted.Or(1 << bank)
+					}
+				}()
+				synctest.Wait()
+			}
+		}
+		if got := bits.OnesCount64(uint64(granted.Load())); got != buffers/2 {
+			t.Errorf("with %d buffers, only %d of %d banks can send", buffers, got, buffers/2)
 		}
 	})
 }

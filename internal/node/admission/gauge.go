@@ -64,7 +64,7 @@ func (g *gauge) note(took time.Duration) {
 // reading is a gauge at one moment.
 type reading struct {
 	// age is the median of the work under way, or 0 if there is none.
-	age                        time.Duration
+	age             time.Duration
 	usual, quickest time.Duration
 	// allowed is the age beyond which work is overdue.
 	allowed time.Duration

@@ -74,6 +74,7 @@ type Lease struct {
 	sizes                   []int
 	bufs                    []*buffer
 	leave, refund, giveBack func()
+	endArriving             func()
 	endWork                 func(succeeded bool)
 	spilled                 atomic.Bool
 }
@@ -84,15 +85,16 @@ type Lease struct {
 func (a *Controller) Acquire(ctx context.Context, r Request) (_ *Lease, err error) {
 	nothing := func() {}
 	l := &Lease{
-		Place:    r.Place,
-		a:        a,
-		caller:   r.Caller,
-		pool:     a.pools[r.Use],
-		bytes:    r.Bytes,
-		leave:    nothing,
-		refund:   nothing,
-		endWork:  func(bool) {},
-		giveBack: nothing,
+		Place:       r.Place,
+		a:           a,
+		caller:      r.Caller,
+		pool:        a.pools[r.Use],
+		bytes:       r.Bytes,
+		leave:       nothing,
+		refund:      nothing,
+		endArriving: nothing,
+		endWork:     func(bool) {},
+		giveBack:    nothing,
 	}
 	l.sizes = r.Sizes
 	if l.sizes == nil {
@@ -127,6 +129,7 @@ func (l *Lease) wait(ctx context.Context, r Request) error {
 			return refusal.New(refusal.Overloaded,
 				"the cluster is busy with earlier uploads; call begin, and send the ticket that it gives")
 		}
+		l.awaitEarlierPiece(ctx)
 		defer l.a.pieces.begin()(false) // a wait for memory is a sign of load too
 	}
 	if r.Bytes > 0 {
@@ -137,6 +140,24 @@ func (l *Lease) wait(ctx context.Context, r Request) error {
 		l.giveBack = giveBack
 	}
 	return nil
+}
+
+// awaitEarlierPiece has a bank's pieces read one at a time once memory gets short. The next waits in the kernel
+// meanwhile. A slow link carries a dozen pieces no sooner than one after another, and each would hold a buffer.
+func (l *Lease) awaitEarlierPiece(ctx context.Context) {
+	if !l.pool.isHalfLent() {
+		return
+	}
+	l.a.mu.Lock()
+	account := l.a.account(l.caller)
+	if account.arriving == nil {
+		account.arriving = newQueue(1)
+	}
+	l.a.mu.Unlock()
+	// The earlier one may have stalled, so after a while this one goes ahead all the same.
+	if release, err := account.arriving.take(ctx, 1, 0); err == nil {
+		l.endArriving = release
+	}
 }
 
 // enter counts a request against its caller's quota.
@@ -190,6 +211,7 @@ func (l *Lease) Retain(i int) (release func()) {
 // Work is for a bank's piece that has arrived. It waits for a turn to store and copy it, which lasts until Done.
 // So the time that a piece spends on a slow bank's link costs nobody a turn, and is not taken for load.
 func (l *Lease) Work(ctx context.Context) error {
+	l.endArriving()
 	endTiming := l.a.pieces.begin()
 	endTurn, err := l.a.takeTurn(ctx, l.bytes, l.Place)
 	if err != nil {
@@ -222,6 +244,7 @@ func (l *Lease) Done(outcome error) {
 	if outcome != nil && !refusal.Is(outcome, refusal.BadUpdate) {
 		l.refund()
 	}
+	l.endArriving()
 	l.endWork(outcome == nil)
 	l.leave()
 }

@@ -32,6 +32,7 @@ func (l *Lease) Spill() (release func(), ok bool) {
 // memory. It is served first, because a bank has spent a long time on this piece.
 func (l *Lease) WithoutMemory(ctx context.Context, read func() error) error {
 	l.spilled.Store(true)
+	l.endArriving()
 	l.Release()
 	if err := read(); err != nil {
 		return err
