@@ -192,11 +192,15 @@ func findMissingBanks(w *world) {
 
 // submitByCommand runs `sealedsum submit` with a bank's usual update, and returns what it printed.
 func (w *world) submitByCommand(n uint64, bank int, flags ...string) string {
+	return w.submitValuesByCommand(n, bank, update(n, bank), flags...)
+}
+
+func (w *world) submitValuesByCommand(n uint64, bank int, values []float32, flags ...string) string {
 	header := fmt.Sprintf(`{"base":{"dtype":"F32","shape":[%d],"data_offsets":[0,%d]}}`, parameters, 4*parameters)
 	file := append(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), header...)
 	cmd := w.program(w.ctx, "sealedsum", append(flags, "submit", "--kit", w.cluster.BankKit(bank), "--json",
 		fmt.Sprint("--round=", n), fmt.Sprint("--weight=", weight(bank)), "-")...)
-	cmd.Stdin = bytes.NewReader(must.Get(binary.Append(file, binary.LittleEndian, update(n, bank))))
+	cmd.Stdin = bytes.NewReader(must.Get(binary.Append(file, binary.LittleEndian, values)))
 	output, _ := cmd.CombinedOutput() // it says why it failed
 	return string(output)
 }
@@ -244,8 +248,11 @@ func goOnAfterGarbage(w *world) {
 	w.untilShown("Round 3 was refused as undecryptable by bank-0002, bank-0003", w.status)
 
 	// Round 3 has published, and no bank has trained from it. So no base can be named, as training loops do.
-	w.wantText(w.submitByCommand(4, 0, "--after=2"), `"code":"stale"`)
-	w.wantText(w.submitByCommand(4, 0, "--after=3"), `"code":"stale"`)
+	// Values that were refused so stay refused without a base. The runbook has each bank train afresh.
+	refused := update(4, 1)
+	w.wantText(w.submitValuesByCommand(4, 0, refused, "--after=2"), `"code":"stale"`)
+	w.wantText(w.submitValuesByCommand(4, 0, refused, "--after=3"), `"code":"stale"`)
+	w.wantText(w.submitValuesByCommand(4, 0, refused), `"code":"stale"`)
 	for bank := range w.banks {
 		must.Get(w.banks[bank].Fetch(w.ctx, 2, 0))
 		w.wantText(w.submitByCommand(4, bank), `"receipt"`)
