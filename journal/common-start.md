@@ -27,6 +27,8 @@ Plain averages of real training on scikit-learn's digits, with skewed labels: a 
 With each bank's own weights, 26 of the 27 federations in which some bank went on had a linear or logistic model. The thresholds were chosen before this run.
 Looser ones (half of a share missing, and two standard errors) raised 583 to 594 and 193 to 232, but refused 3 banks that had started alike. Leaving tiny tensors out gained nothing.
 
+[An attack](attack-on-training.md#unrelated-initial-models) then found false refusals where a bank trains far less than its weight suggests, and added one more condition.
+
 ## What it misses
 
 - One odd bank among many, unless the first round is gentle. The odd bank usually refuses, and the others go on with its share in their base.

@@ -26,6 +26,7 @@ A constant beyond the bound is sent clipped, and never loaded. Zeros would do as
 
 No name or role says that a tensor is a variance. If a tensor has had no negative value at this bank, and the average has none beyond the error bound, the average's signs are
 dropped. Clamping to zero was rejected, because some scalers divide with no epsilon. The cost is up to twice the error bound on a value that is truly just below zero, and in such a tensor no value gets below zero by steps that each stay within the error bound.
+That broke the tolerance, so [bug 254](bugs/254-values-just-below-zero.md) narrowed the rule.
 
 ## FedAdam
 

@@ -64,3 +64,4 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed tests: a trial's orders, and the name of a scored model](a-trials-orders.md)
 - [Changed tests: a refused renewal, and two revocations back to back](a-refused-renewal-and-two-revocations.md)
 - [Changed tests: the new cluster after a stop, restores, and an operator's slips](new-cluster-and-restores.md)
+- [Changed tests: roles, constants, metrics and the first round](roles-and-labels.md)

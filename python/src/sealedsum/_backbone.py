@@ -1,7 +1,7 @@
 """The private tensors that training leaves alone, such as a frozen pretrained model.
 
-The program makes them again at each start, so the checkpoint leaves them out. A file beside it has their
-hashes, to notice when the program makes others.
+The program makes them again at each start, so the checkpoint has only their hashes, to notice when the
+program makes others. A file beside it has the smaller tensors themselves.
 """
 
 import hashlib
@@ -34,6 +34,8 @@ class Backbone:
         self.path, self._roles = checkpoint.with_suffix(".frozen.safetensors"), roles
         self._frozen = [name for name in private if roles.of[name] is Role.FROZEN]
         names = [name for name in private if roles.of[name] is not Role.TRAINED] if self._frozen else []
+        if roles.has_adapters and not names:  # A dictionary does not say what is frozen. Training shows it.
+            names = private
         self._hashes = {name: _hash(roles.tensors[name]) for name in names}
         self._glances = {name: _glance(roles.tensors[name]) for name in names}
         self._is_recorded = False
@@ -51,25 +53,30 @@ class Backbone:
                 del self._glances[name]
         return set(self._glances)
 
-    def recorded(self) -> dict[str, bytes]:
-        """Returns the hashes of the tensors beside which the saved head was trained."""
-        saved = _checkpoint.read(self.path)
-        tensors = saved.tensors if saved else {}
-        return {name.removeprefix(HASH): tensors[name].tobytes() for name in tensors if name.startswith(HASH)}
+    def hashes(self) -> Model:
+        """Returns what must be saved with the head."""
+        return {HASH + name: np.frombuffer(digest, np.uint8) for name, digest in self._hashes.items()}
 
     def check(self, recorded: dict[str, bytes], left_out: Iterable[str]) -> None:
         """Compares the private tensors that the checkpoint leaves out with those of the last program."""
         now = {name: self._hashes.get(name) or _hash(self._roles.tensors[name]) for name in left_out}
-        others = [name for name in now if now[name] != recorded.get(name)]
-        if recorded and others and not self._is_another_release(others):
+        others = [name for name in now if now[name] != recorded.get(name) and not self._is_replaced(name)]
+        # The name depends on the values, so the consent holds for no later ones.
+        digest = hashlib.sha256(b"".join(now[name] for name in others)).hexdigest()
+        consent = self.path.with_suffix(f".accept-{digest[:8]}")
+        if recorded and others and not (consent.exists() or self._is_another_release(others)):
             raise CheckpointError(
                 f'frozen "{others[0]}" is not the one with which the saved head was trained. If the program '
                 f"makes it at random, use a seed, or load it from {self.path}, which has the smaller frozen "
-                "tensors. If you mean to go on with the new one, move that file away."
+                f"tensors. If you mean to go on with the new one, create the empty file {consent}"
             )
 
+    def _is_replaced(self, name: str) -> bool:
+        """PEFT trains and uses a copy of such a layer, which is often a classifier that starts at random."""
+        return self._roles.has_adapters and "original_module" in name.split(".")
+
     def without_older_release(self, saved: Model) -> Model:
-        """A checkpoint with no hashes beside it may have a whole pretrained model, which is not the head."""
+        """A checkpoint with no hashes may have a whole pretrained model, which is not the head."""
         others = [name for name in self._frozen if name in saved and _hash(saved[name]) != self._hashes[name]]
         if self._is_another_release(others):
             return {name: array for name, array in saved.items() if name not in self}
@@ -77,7 +84,8 @@ class Backbone:
 
     def _is_another_release(self, others: Container[str]) -> bool:
         """A few frozen layers that differ were more likely made at random, and the head needs those."""
-        sizes = {name: math.prod(_tensors.shape(self._roles.tensors[name])) for name in self._frozen}
+        pretrained = self._frozen or self._hashes
+        sizes = {name: math.prod(_tensors.shape(self._roles.tensors[name])) for name in pretrained}
         differing = sum(size for name, size in sizes.items() if name in others)
         if self._roles.has_adapters and 2 * differing > sum(sizes.values()):
             log.warning("the frozen model is new since the head was saved; every bank must have the same one")
@@ -89,21 +97,26 @@ class Backbone:
         if self._is_recorded:
             return
         with suppress(CheckpointError):
-            self._is_recorded = self.recorded() == self._hashes
+            self._is_recorded = hashes_in(_checkpoint.read(self.path)) == self._hashes
         if not self._is_recorded:
-            hashes = {HASH + name: np.frombuffer(digest, np.uint8) for name, digest in self._hashes.items()}
             _checkpoint.keep_copy(self.path)
-            _checkpoint.write(self.path, Checkpoint(0, hashes | self._smallest(model)), check)
+            _checkpoint.write(self.path, Checkpoint(0, self.hashes() | self._smallest(model)), check)
             self._is_recorded = True
 
     def _smallest(self, model: Tensors) -> Model:
-        kept, room = {}, 0 if self._roles.has_adapters else KEPT_BYTES
+        kept, room = {}, KEPT_BYTES
         for name in sorted(self._glances, key=lambda name: math.prod(_tensors.shape(model[name]))):
             array = _storable.to_array(model[name])
             if (room := room - array.nbytes) < 0:
                 break
             kept[name] = array
         return kept
+
+
+def hashes_in(saved: Checkpoint | None) -> dict[str, bytes]:
+    """Returns the hashes of the tensors beside which a saved head was trained."""
+    tensors = saved.tensors if saved else {}
+    return {name.removeprefix(HASH): tensors[name].tobytes() for name in tensors if name.startswith(HASH)}
 
 
 def _hash(tensor: Any) -> bytes:

@@ -20,6 +20,9 @@ SURE_OF_THE_MODEL, SURE_OF_ONE_TENSOR = 3, 6
 MOST = 0.7
 """A share of the initial weights counts as missing if this much of it is."""
 LEAST_MISSING = 0.05
+ROUNDING = 1e-6
+ALIKE = 0.5
+"""What has replaced the start is the others' training if it has this correlation with this bank's."""
 
 
 @dataclass(frozen=True)
@@ -65,7 +68,10 @@ def _is_blend(row: Vector, own: int, others: Vector, sureness: float) -> bool:
     expected = shares * kept ** np.maximum(others / (own or others.min()), 1)
     theirs = average - (1 - shares.sum()) * trained
     missing = expected.sum() - float(np.mean(theirs * start))
-    foreign = float(np.std(theirs - np.mean(theirs * start) * start))
+    new, learned = (vector - np.mean(vector * start) * start for vector in (theirs, trained))
+    foreign = float(np.std(new))
+    if np.mean(new * learned) > ALIKE * foreign * max(float(np.std(learned)), ROUNDING):
+        return False
     # One bank among many can be told from the others' training only if training is gentle.
     enough = min(MOST * expected.sum(), max(MOST * shares.min(), 5 * step))
     is_missing = missing > max(enough, LEAST_MISSING, sureness * foreign / np.sqrt(start.size))

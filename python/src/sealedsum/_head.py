@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from sealedsum import _checkpoint, _storable, _tensors
-from sealedsum._backbone import Backbone
+from sealedsum._backbone import Backbone, hashes_in
 from sealedsum._bank import Bank
 from sealedsum._checkpoint import REMEDY, Checkpoint, HeadFile
 from sealedsum._records import Arrays, Manifest, Model
@@ -39,7 +39,7 @@ class Head:
         if checkpoint is None:
             self._is_in_doubt = any(map(self._roles.is_learned, self._shapes))
             return {}
-        self.saved_in, recorded = checkpoint.round, self._backbone.recorded()
+        self.saved_in, recorded = checkpoint.round, hashes_in(checkpoint)
         private = self._match(checkpoint.tensors, model)
         if not recorded and len(newer := self._backbone.without_older_release(private)) < len(private):
             _checkpoint.keep_copy(self._bank.checkpoint)
@@ -127,7 +127,7 @@ class Head:
             for name in private
             if _tensors.shape(model[name]) != self._shapes[name]
         }
-        self.file.write(Checkpoint(round, private | resized))
+        self.file.write(Checkpoint(round, private | resized | self._backbone.hashes()))
         self._backbone.record(model, self.file.check)
         self._sizes, self._is_in_doubt = sizes, False
 

@@ -38,6 +38,8 @@ class Roles:
     """The model's names, by those that another library gives the same tensors."""
     has_adapters: bool = False
     """Whether it is a pretrained model with adapters, so that its frozen tensors come from a file."""
+    knows_buffers: bool = True
+    """If not, a tensor that is said to be trained may be a buffer."""
 
     @classmethod
     def of_module(cls, module: Any) -> "Roles":
@@ -76,7 +78,7 @@ class Roles:
             roles |= dict.fromkeys(named, Role.STATISTIC)
         for role, patterns in (Role.FROZEN, frozen), (Role.BUFFER, buffers), (Role.STATISTIC, statistics):
             roles |= dict.fromkeys(_tensors.matching(held, patterns or ()), role)
-        return cls(held, roles)
+        return cls(held, roles, has_adapters=any(".lora_" in name for name in held))
 
     @cached_property
     def ties(self) -> dict[str, list[str]]:

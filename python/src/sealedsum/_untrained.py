@@ -39,22 +39,21 @@ class Untrained:
         source = _resolve(initial)
         if isinstance(source, Mapping):
             live = _roles_of_mapping(source, buffers)
-            self._knows_buffers = buffers is not None or any(map(_is_parameter, live.tensors.values()))
             self._shows_views = untied or hasattr(source, "_metadata")  # which `state_dict` sets
             self._is_ordered = isinstance(source, OrderedDict)
         else:
             live = _roles_of_model(source, buffers)
-            self._knows_buffers = self._shows_views = self._is_ordered = True
+            self._shows_views = self._is_ordered = True
         self._live, self.roles = live, replace(live, tensors=_copy(live))
 
     def check(self, member: Member, *, takes_steps: bool) -> None:
         """Refuses a model that is known to be unfit, or of which too little is known."""
         shared = [own for names in member.sharing.names.values() for own in names]
         self._check_views(member.sharing.private, shared)
-        if not self._knows_buffers:
+        if not self.roles.knows_buffers:
             self._check_statistics(member)
             self._check_bound(member)
-        if takes_steps and not self._knows_buffers:
+        if takes_steps and not self.roles.knows_buffers:
             raise BadUpdate(
                 f'FedAdam must take no step on a buffer, and `initial` does not say whether "{shared[0]}" or '
                 f"another tensor is one: {DECLARE_BUFFERS}"
@@ -89,7 +88,7 @@ class Untrained:
         tensors = self.roles.tensors
         local = set(_tensors.find_some(member.bank.local, tensors).values()) - _of_batch_norm(tensors)
         wanted = _tensors.matching([*tensors, *map(_tensors.plain_name, tensors)], shared or "*")
-        doubtful = Role.TRAINED if self._knows_buffers else Role.STATISTIC
+        doubtful = Role.TRAINED if self.roles.knows_buffers else Role.STATISTIC
         for name in sorted(local):
             if self.roles.of[name] is doubtful and wanted & {name, _tensors.plain_name(name)}:
                 raise BadUpdate(
@@ -172,7 +171,7 @@ def _roles_of_mapping(mapping: Tensors, buffers: Patterns | None) -> Roles:
     elif any(map(_is_parameter, tensors.values())):  # as from `state_dict(keep_vars=True)`
         known = {name for name, tensor in tensors.items() if not _is_parameter(tensor)}
     else:
-        return roles
+        return replace(roles, knows_buffers=False)
     of = Roles.declared(tensors, statistics=()).of
     for name in known:
         of[name] = Role.STATISTIC if roles.of[name] is Role.STATISTIC else Role.BUFFER

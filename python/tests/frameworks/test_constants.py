@@ -62,7 +62,8 @@ def test_steps_within_the_error_bound_are_not_undone() -> None:
         shared = SharedBase(bank, model, shared="*")
         model.get_buffer("mask").add_(1e-6)
         shared.exchange(weight=1, wait=PATIENCE_S)
-        average = np.abs(bank.fetch(1).tensors["mask"])  # The noise makes no value negative.
+        average = bank.fetch(1).tensors["mask"]
+        average = np.where(average < 0, average * np.float32(-0.05), average)  # Noise makes none negative.
         assert np.array_equal(model.get_buffer("mask"), average)
         assert np.array_equal(task(bank, make_model().state_dict(), 1).model["mask"], average)
 

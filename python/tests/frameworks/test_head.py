@@ -15,6 +15,7 @@ from torch import nn
 
 import sealedsum
 from sealedsum import BadRequest, Bank, CheckpointError, _backbone, _checkpoint
+from sealedsum._backbone import HASH
 from sealedsum.torch import SharedBase, shared_tensors
 from support import PATIENCE_S, command, eventually
 
@@ -52,7 +53,7 @@ def exchange(
 
 
 def saved_names(bank: Bank) -> set[str]:
-    return set(safetensors.numpy.load_file(bank.checkpoint))
+    return {name for name in safetensors.numpy.load_file(bank.checkpoint) if not name.startswith(HASH)}
 
 
 @pytest.mark.parametrize("checkpoint_has_everything", [False, True])
@@ -89,7 +90,9 @@ def test_a_frozen_layer_that_was_made_at_random_is_refused_by_name_and_can_be_ha
     (model := plain(2)).load_state_dict(safetensors.torch.load_file(kept), strict=False)
     exchange(bank, model)
     assert torch.equal(model.state_dict()["frozen"], plain(1).state_dict()["frozen"])
-    kept.unlink()
+    with pytest.raises(CheckpointError, match="create the empty file") as refusal:
+        SharedBase(bank, plain(3), shared="base")
+    Path(str(refusal.value).split()[-1]).touch()
     exchange(bank, model := plain(3))
     expected = plain(3).state_dict() | {"head": torch.full((2,), 3.0)}
     torch.testing.assert_close(model.state_dict(), expected, rtol=0, atol=0)

@@ -1,0 +1,117 @@
+"""A restart goes on with the frozen tensors that the head was trained with, or with a new release."""
+
+import re
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+import safetensors.torch
+import torch
+from peft import LoraConfig, get_peft_model
+from torch import nn
+
+import sealedsum
+from sealedsum import Bank, CheckpointError
+from sealedsum._site import Options, Task
+from sealedsum.torch import SharedBase
+from support import PATIENCE_S
+
+
+@pytest.fixture
+def bank() -> Iterator[Bank]:
+    with sealedsum.local_cluster({"base": np.zeros(2)}, banks=1) as cluster:
+        yield cluster.banks()[0]
+
+
+def make(release: int, last_seed: int = 0, *, adapters: bool = True, **config: Any) -> Any:
+    """The last layer is not pretrained, as `from_pretrained` leaves a classifier."""
+    torch.manual_seed(release)
+    pretrained = nn.Linear(16, 16)
+    torch.manual_seed(last_seed)
+    model: Any = nn.Sequential(pretrained, nn.Linear(16, 1)).requires_grad_(False)
+    if adapters:
+        model = get_peft_model(model, LoraConfig(target_modules=["0"], r=2, **config))
+    model.base, model.head = nn.Parameter(torch.zeros(2)), nn.Parameter(torch.zeros(2))
+    return model
+
+
+def train_and_save(bank: Bank, model: nn.Module) -> None:
+    shared = SharedBase(bank, model, shared="base")
+    for parameter in model.parameters():
+        parameter.data += parameter.requires_grad
+    shared.save()
+
+
+def frozen_file(bank: Bank) -> Path:
+    return bank.checkpoint.with_suffix(".frozen.safetensors")
+
+
+@pytest.mark.parametrize("beside_it", ["nothing", "a later program's file"])
+def test_a_checkpoint_that_is_restored_alone_knows_its_frozen_tensors(bank: Bank, beside_it: str) -> None:
+    train_and_save(bank, make(1, adapters=False))
+    backup = bank.checkpoint.read_bytes()
+    SharedBase(bank, make(2, adapters=False), shared="base", restore_head=False)
+    bank.checkpoint.write_bytes(backup)
+    if beside_it == "nothing":
+        frozen_file(bank).unlink()
+    with pytest.raises(CheckpointError, match=r'frozen "0\.weight"'):
+        SharedBase(bank, make(2, adapters=False), shared="base")
+    SharedBase(bank, same := make(1, adapters=False), shared="base")
+    assert same.head.tolist() == [1, 1]
+
+
+def test_the_consent_to_new_frozen_tensors_is_for_those_alone(bank: Bank) -> None:
+    train_and_save(bank, make(1, adapters=False))
+    with pytest.raises(CheckpointError) as refusal:
+        SharedBase(bank, make(2, adapters=False), shared="base")
+    Path(*re.findall(r"create the empty file (\S+)", str(refusal.value))).touch()
+    with pytest.raises(CheckpointError):
+        SharedBase(bank, make(3, adapters=False), shared="base")
+    SharedBase(bank, model := make(2, adapters=False), shared="base")
+    expected = make(2, adapters=False).state_dict() | {"head": torch.ones(2)}
+    torch.testing.assert_close(model.state_dict(), expected, rtol=0, atol=0)
+
+
+def test_adapters_that_training_has_merged_outlive_the_file_beside_the_checkpoint(bank: Bank) -> None:
+    shared = SharedBase(bank, merged := make(1), shared="base")
+    merged.get_parameter("base_model.model.0.base_layer.weight").data += 1
+    shared.save()
+    frozen_file(bank).unlink()
+    SharedBase(bank, restarted := make(1), shared="base")
+    torch.testing.assert_close(restarted.state_dict(), merged.state_dict(), rtol=0, atol=0)
+
+
+def test_pefts_unused_copy_of_a_random_classifier_stops_no_restart(bank: Bank) -> None:
+    train_and_save(bank, trained := make(1, 1, modules_to_save=["1"]))
+    SharedBase(bank, restarted := make(1, 2, modules_to_save=["1"]), shared="base")
+    assert torch.equal(restarted(torch.ones(16)), trained(torch.ones(16)))
+
+
+def test_a_random_frozen_layer_under_adapters_can_be_had_back(bank: Bank) -> None:
+    train_and_save(bank, trained := make(1, 1))
+    with pytest.raises(CheckpointError, match=frozen_file(bank).name):
+        SharedBase(bank, restarted := make(1, 2), shared="base")
+    restarted.load_state_dict(safetensors.torch.load_file(frozen_file(bank)), strict=False)
+    SharedBase(bank, restarted, shared="base")
+    assert torch.equal(restarted(torch.ones(16)), trained(torch.ones(16)))
+
+
+class Overwritten(Exception):
+    """The checkpoint has put the old pretrained model over the new one."""
+
+
+UNKNOWN = pytest.mark.xfail(strict=True, raises=Overwritten, reason="bug 253")
+
+
+@pytest.mark.parametrize("adapters", [True, pytest.param(False, marks=UNKNOWN)])
+def test_a_task_keeps_a_newer_pretrained_model_if_initial_is_a_dictionary(bank: Bank, adapters: bool) -> None:
+    options = Options(shared=None, clip=False, max_lag=0, wait=PATIENCE_S, optimizer=None)
+    first = Task(bank, make(1, adapters=adapters).state_dict(), 0, options, restore=True)
+    assert first.submit(first.model | {"head": np.ones(2, np.float32)}, 1)
+    newer = make(2, adapters=adapters).state_dict()
+    given = Task(bank, newer, 1, options, restore=True).model
+    assert given["head"].tolist() == [1, 1]
+    if not all(np.array_equal(given[name], newer[name]) for name in newer.keys() - {"base", "head"}):
+        raise Overwritten
