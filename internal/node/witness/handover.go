@@ -53,6 +53,9 @@ type handovers struct {
 // exchange is the last handover with one node.
 type exchange struct {
 	Theirs api.Handover `json:"theirs"`
+	// Relearnt is what it gave when this node's notes were damaged. That stands in for this node's own memory,
+	// so it counts even while the other answers, and no later handover replaces it.
+	Relearnt api.Handover `json:"relearnt,omitempty"`
 	// By is the certificate that it came under. It counts for nothing once that is revoked.
 	By identity.Identity `json:"by"`
 	// Ours is the hash of what that node was given. It is zero if this one has only asked, after damage to its notes.
@@ -100,7 +103,8 @@ func (w *Service) modelID() string {
 	return state.Genesis.String()
 }
 
-// add takes a node's handover into memory. ours is the hash of what it was given, or zero if that was nothing.
+// add takes a node's handover into memory. ours is the hash of what it was given, or zero if this
+// node has only asked, after damage to its notes.
 func (h *handovers) add(from round.NodeName, theirs api.Handover, by identity.Identity, ours round.Hash) error {
 	if encoded, _ := json.Marshal(theirs); len(encoded) > maxHandoverBytes {
 		return errors.New("the handover is too large")
@@ -120,8 +124,26 @@ func (h *handovers) add(from round.NodeName, theirs api.Handover, by identity.Id
 			e.Theirs[model] = seen
 		}
 	}
+	if last.By == by {
+		e.Relearnt = last.Relearnt
+	}
+	if ours == (round.Hash{}) {
+		e.Relearnt = withLaterCommitments(e.Theirs, e.Relearnt)
+	}
 	h.with[from] = e
 	return nil
+}
+
+// withLaterCommitments is needed since each model asks by itself, and is told only of its own vouchers.
+func withLaterCommitments(newer, older api.Handover) api.Handover {
+	both := maps.Clone(newer)
+	for model, seen := range both {
+		if before := older[model].Commitment; before.Round > seen.Commitment.Round {
+			seen.Commitment = before
+			both[model] = seen
+		}
+	}
+	return both
 }
 
 // save returns nil once all that was added is on the disk.
@@ -218,12 +240,22 @@ func (h *handovers) saveHeard(ctx context.Context) {
 
 // handedOver returns what each node has last handed over of this model.
 func (w *Service) handedOver() map[round.NodeName]api.Seen {
+	return w.fromEach(func(e exchange) api.Handover { return e.Theirs })
+}
+
+// relearnt returns what each node has told this one of this model, after damage to its notes.
+func (w *Service) relearnt() map[round.NodeName]api.Seen {
+	return w.fromEach(func(e exchange) api.Handover { return e.Relearnt })
+}
+
+func (w *Service) fromEach(part func(exchange) api.Handover) map[round.NodeName]api.Seen {
 	h, model, all := w.handovers, w.modelID(), map[round.NodeName]api.Seen{}
 	revoked := w.View.FirstState().Revoked
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for name, e := range h.with {
-		if seen, isKnown := e.Theirs[model]; isKnown && !revoked.Bars(e.By) {
+		isRevoked := revoked.Bars(e.By) || revoked.Has(round.RevocationOfNode(name))
+		if seen, isKnown := part(e)[model]; isKnown && !isRevoked {
 			all[name] = seen
 		}
 	}

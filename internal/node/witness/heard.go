@@ -42,9 +42,11 @@ func (w *Service) heard() decide.Heard {
 	maps.DeleteFunc(in.heard, func(_ round.NodeName, said api.Commitment) bool { return revoked.Bars(said.By) })
 	heard := maps.Clone(in.heard)
 	in.mu.Unlock()
-	for name, seen := range w.handedOver() {
-		if seen.Commitment.Round > heard[name].Round {
-			heard[name] = seen.Commitment
+	for _, handed := range []map[round.NodeName]api.Seen{w.handedOver(), w.relearnt()} {
+		for name, seen := range handed {
+			if seen.Commitment.Round > heard[name].Round {
+				heard[name] = seen.Commitment
+			}
 		}
 	}
 	maps.DeleteFunc(heard, func(name round.NodeName, _ api.Commitment) bool {

@@ -124,6 +124,7 @@ func (w *Service) Testify(from round.NodeName, q *api.Inquiry) (*api.Testimony, 
 	w.noteTheirOrders(state, from, q)
 	t := decide.Answer(seen, w.heard(), word.Commitment.Round, state, q)
 	t.Word, t.IsInDoubt = word, w.isInDoubt()
+	t.Hearsay = decide.Hearsay(w.relearnt(), state, q.About) // This is read last, since the doubt may end meanwhile.
 	t.NextOrder, t.ResumedAt = w.Orders.After(q.Orders), state.ResumedAt
 	t.Chain = state.PositionAt(min(q.Orders.Count, uint64(len(state.Orders))))
 	t.SinceRestore = w.View.Ledger.SinceRestore.Load()
@@ -269,6 +270,7 @@ func (w *Service) weigh(state *rules.State, q *Inquiry, nodes []round.Node, answ
 			w.greetAgain(name)
 		}
 	}
+	f.Add(w.self, &api.Testimony{Hearsay: decide.Hearsay(w.relearnt(), state, q.about)})
 	q.mayPass.Store(len(f.Passing) > 0)
 }
 

@@ -69,6 +69,24 @@ func (w *Service) saveAcquaintances() error {
 	return nil
 }
 
+// inheritAcquaintances keeps a forger from hiding, in a model that has just been added, nodes that the first has met.
+func (w *Service) inheritAcquaintances() {
+	first, in := &w.handovers.first.inquiries, &w.inquiries
+	if first == in {
+		return
+	}
+	first.mu.Lock()
+	inherited := maps.Clone(first.known)
+	first.mu.Unlock()
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for name, met := range inherited {
+		if own, isKnown := in.known[name]; !isKnown || own.Orders < met.Orders {
+			in.known[name] = met
+		}
+	}
+}
+
 func (w *Service) isRevoked(name round.NodeName) bool {
 	return w.View.FirstState().Revoked.Has(round.RevocationOfNode(name))
 }
@@ -80,6 +98,7 @@ func (w *Service) toAsk() []round.Node { return w.others(false) }
 // others can add the nodes that are greeted, but for which no round waits: those that a restore
 // seems to have left behind, and those that only the kit leads to, since a forger may hide them from the start.
 func (w *Service) others(evenDoubtful bool) []round.Node {
+	w.inheritAcquaintances()
 	state, in := w.View.FirstState(), &w.inquiries
 	nodes := slices.Clone(state.Nodes[:min(len(state.Nodes), api.MaxNodes)])
 	listed := map[round.NodeName]string{}
@@ -122,6 +141,7 @@ func lastResume(state *rules.State) int {
 
 // roll lists the other nodes that count, with the answers of some of them to one question.
 func (w *Service) roll(asked []round.Node, answers []*api.Testimony) decide.Roll {
+	w.inheritAcquaintances()
 	state, in, roll := w.View.FirstState(), &w.inquiries, decide.Roll{}
 	silentSince := map[round.NodeName]int{} // so many orders
 	in.mu.Lock()
@@ -137,6 +157,9 @@ func (w *Service) roll(asked []round.Node, answers []*api.Testimony) decide.Roll
 	in.mu.Unlock()
 	if len(silentSince) > 0 {
 		awaitsResume, resume := w.restoredAt() > state.ResumedAt, lastResume(state)
+		if w.notes.acquaintances.IsInDoubt() {
+			resume = 0 // It has forgotten whom it has heard since then.
+		}
 		for name, orders := range silentSince {
 			roll[name] = decide.Peer{IsGone: awaitsResume || orders < resume}
 		}

@@ -136,6 +136,8 @@ type Testimony struct {
 	Word
 	// Receipts has their digests. It leaves out those that the node knows to be in the asker's lists.
 	Receipts map[round.Bank]round.Hash `json:"receipts,omitempty"`
+	// Hearsay has more of those, by the node that told it of them when its notes were damaged.
+	Hearsay map[round.NodeName]map[round.Bank]round.Hash `json:"hearsay,omitempty"`
 	// IsOver says that the node has done with the round, and may have forgotten its receipts.
 	IsOver bool `json:"is_over,omitempty"`
 	// Conflict names a node that has told this one of a later close than the asker's, or of another for its round.

@@ -43,7 +43,9 @@ func ListsOf(state *rules.State, r *round.Round, only ...int) api.Lists {
 func Answer(m *Memory, heard Heard, committed round.Number, state *rules.State, q *api.Inquiry) *api.Testimony {
 	n := q.About.Round
 	_, isGivenUp := state.Gaps.Of(n)
-	t := &api.Testimony{Receipts: m.unlisted(state, q.About), IsOver: isGivenUp || n <= m.Over || n < committed}
+	t := &api.Testimony{
+		Receipts: unlisted(m.Rounds[n].Receipts, state, q.About), IsOver: isGivenUp || n <= m.Over || n < committed,
+	}
 	// Two nodes that cannot reach each other may be shown different closes. This one has then heard from both.
 	if n != 0 && n == q.Commitment.Round {
 		t.Conflict, _ = heard.Beyond(q.Commitment).first(func(api.Commitment) bool { return true })
@@ -51,9 +53,32 @@ func Answer(m *Memory, heard Heard, committed round.Number, state *rules.State, 
 	return t
 }
 
+// Hearsay returns what a node holds against some lists on the word of those that made up for its damaged notes.
+// It may have been a witness of any of that. Only members count, and each receipt once, or a liar could make
+// the answer too large to arrive.
+func Hearsay(
+	relearnt map[round.NodeName]api.Seen, state *rules.State, about api.Lists,
+) map[round.NodeName]map[round.Bank]round.Hash {
+	hearsay, told := map[round.NodeName]map[round.Bank]round.Hash{}, map[round.Bank][]round.Hash{}
+	for _, name := range slices.Sorted(maps.Keys(relearnt)) {
+		receipts := unlisted(relearnt[name].Receipts[about.Round], state, about)
+		for bank, digest := range receipts {
+			if _, isMember := state.Members[bank]; isMember && !slices.Contains(told[bank], digest) {
+				told[bank] = append(told[bank], digest)
+			} else {
+				delete(receipts, bank)
+			}
+		}
+		if len(receipts) > 0 {
+			hearsay[name] = receipts
+		}
+	}
+	return hearsay
+}
+
 // unlisted leaves out the receipts that the asker is known to have, or does not ask about. That is usually all.
-func (m *Memory) unlisted(state *rules.State, about api.Lists) map[round.Bank]round.Hash {
-	receipts := askedAbout(m.Rounds[about.Round].Receipts, about, state.Members)
+func unlisted(seen map[round.Bank]round.Hash, state *rules.State, about api.Lists) map[round.Bank]round.Hash {
+	receipts := askedAbout(seen, about, state.Members)
 	for group, theirs := range about.Hashes {
 		id := round.GroupID{Round: about.Round, Group: group}
 		if len(receipts) == 0 {
@@ -121,11 +146,23 @@ func (f *Findings) Add(from round.NodeName, answer *api.Testimony) {
 	if answer.IsOver {
 		f.Lasting[from], f.MayBeOver = "has seen the round end", true
 	}
-	for _, bank := range slices.Backward(slices.Sorted(maps.Keys(answer.Receipts))) {
-		if f.listed[bank] != answer.Receipts[bank] {
-			f.Lasting[from] = fmt.Sprintf("has seen the receipt of %.64s, which the ledger lacks", bank)
+	if bank, isLacking := f.firstLacking(answer.Receipts); isLacking {
+		f.Lasting[from] = fmt.Sprintf("has seen the receipt of %.64s, which the ledger lacks", bank)
+	}
+	for _, source := range slices.Backward(slices.Sorted(maps.Keys(answer.Hearsay))) {
+		if bank, isLacking := f.firstLacking(answer.Hearsay[source]); isLacking {
+			f.Passing[from] = fmt.Sprintf("has heard from %.64s of the receipt of %.64s, which the ledger lacks", source, bank)
 		}
 	}
+}
+
+func (f *Findings) firstLacking(receipts map[round.Bank]round.Hash) (round.Bank, bool) {
+	for _, bank := range slices.Sorted(maps.Keys(receipts)) {
+		if f.listed[bank] != receipts[bank] {
+			return bank, true
+		}
+	}
+	return "", false
 }
 
 // Check fails with the first finding of a node that has not been revoked.
