@@ -135,6 +135,10 @@ func Resume(ctx context.Context, c *remote.Cluster, confirmation *policy.Confirm
 		if err != nil || tip.Moment.Newest >= first {
 			return err // No round opens until the order has been carried out.
 		}
+		// Nodes give up every older order that follows this one's place, so one node's word on that will not do.
+		if err := c.ConfirmEnd(ctx, tip.Position); err != nil {
+			return err
+		}
 		answer, err := conn.OrderAt(ctx, *tip, c.Credentials(), what)
 		if err == nil {
 			outcome.Revision, outcome.Warning = answer.Revision, cmp.Or(outcome.Warning, answer.Warning)
