@@ -19,6 +19,7 @@ One type, `durable.Note`, which cannot be made without naming its answer. The by
 A note that must be relearnt cannot be written until it has been. So the damaged file is itself the mark that outlives a restart, and there is no other to get out of step.
 
 What the others hand over is kept as their word, in `handovers`, and not as the node's own memory. A liar's part then ends with its revocation.
+The node passes those receipts on to a signer as hearsay. At first it did not, which [an attack](attack-on-the-witnesses.md) found, with two more faults.
 
 A node in doubt still answers, and says that it is in doubt. It does not count as one of the two, unless all have answered: then nobody knows more, and nodes that are all damaged heal together.
 

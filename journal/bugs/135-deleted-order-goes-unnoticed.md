@@ -1,6 +1,6 @@
 # Bug 135: An order that is deleted from the ledger can go unnoticed
 
-Status: mended for five nodes or more, apart from [one narrow case](#an-order-to-resume-that-was-kept-back); a limit of the fault model for fewer.
+Status: mended for five nodes or more, apart from [one narrow case](#the-place-of-the-order-to-resume); a limit of the fault model for fewer.
 
 With five nodes or more an order takes [three witnesses](../three-witnesses.md), which tell all the other nodes of it.
 "What is left" is from before that, and from before the fix that follows it.
@@ -142,9 +142,18 @@ The restore's random id would tell the honest case apart, but it is in the head,
 
 `round resume` signs at whatever end of the chain a node names, so a liar could also displace orders from before an override. A node that finds all its orders in the overridden ledger therefore lets none of them give way.
 
-**What is left.** A liar that keeps some order out of the ledger for the whole time from an override to its `round resume` makes it look lost, and can still displace it. The authority's confirmation demands its newest key and all whom it has struck off.
+A liar that kept some order out of the ledger for the whole time from an override to its `round resume` made it look lost, and [could still displace it](#the-place-of-the-order-to-resume).
 
 A liar could also stop both honest witnesses through their ledger, and restart the others meanwhile. So a handover now has the end of the chain, and a node goes by that, for a key and for a signature, while the other is silent (`TestOfFiveNoOrderIsHiddenByStoppingItsWitnesses`).
+
+## The place of the order to resume
+
+`round resume` signed wherever the node that it asked said that the chain ended. So the liar needed no node to be down, and every honest node could have the order.
+It now signs only at an end that two nodes show. An honest one goes by its own orders, whatever the ledger holds, and shows none while a node that is in touch shows it a further one.
+`TestAnOperatorResumesOnlyWhereASecondNodeSaysThatTheOrdersEnd` fails without that, on three nodes and on five. It checks that the liar gets no such signature, and does not play the nodes' giving way.
+
+**What is left**, by reading. The liar needs an honest node that has never had the order, and must keep all that have it from the ledger until the resume. On five nodes those are at least two.
+That looks the same as an override that has honestly lost the order with those two. The authority's confirmation still demands its newest key and all whom it has struck off.
 
 ## The attack
 
