@@ -28,7 +28,8 @@ func TestAnOperatorResumesOnlyWhereASecondNodeSaysThatTheOrdersEnd(t *testing.T)
 			inMemory(t, specOf(lie.nodes, 4, 0), func(w *world) {
 				must.Get(operate.SetCap(w.Context(), w.operator, round.Bank(bankName(3)), 5))
 				must.Get(operate.SetCap(w.Context(), w.operator, round.Bank(bankName(3)), 0))
-				must.Get(w.ledger.Update(w.Context(), func(s *rules.State) (*rules.Change, error) { return s.SkipTo(10) }))
+				override := func(s *rules.State) (*rules.Change, error) { return s.SkipTo(10) }
+				must.Get(w.ledger.Update(w.Context(), override))
 				state := w.state()
 				shown := policy.Tip{Position: round.Position{Count: uint64(lie.orders)}, Moment: state.Tip().Moment}
 				if !lie.isOther {

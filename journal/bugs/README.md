@@ -264,3 +264,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [256](256-a-common-start-is-refused.md) | Banks that started alike are told that they did not | partly mended |
 | [257](257-voters-reach-different-processes.md) | A cold start never ends while voters have connections to different processes of one node | mended |
 | [262](262-a-checkpoint-without-its-hashes.md) | A checkpoint that is restored alone goes on with other frozen tensors | mended |
+| [263](263-a-healed-witness-says-nothing.md) | A witness that has healed says that it has seen nothing | mended |
+| [264](264-a-healed-node-forgets-its-voucher.md) | A later handover makes a healed node forget its own voucher | mended |
+| [265](265-healed-by-nobody.md) | In a cluster that was ever restored, a node can heal with no answer | mended |
+| [266](266-an-added-model-counts-too-few-nodes.md) | An added model does not count the nodes that the first has met | mended |

@@ -151,7 +151,8 @@ func (f *Findings) Add(from round.NodeName, answer *api.Testimony) {
 	}
 	for _, source := range slices.Backward(slices.Sorted(maps.Keys(answer.Hearsay))) {
 		if bank, isLacking := f.firstLacking(answer.Hearsay[source]); isLacking {
-			f.Passing[from] = fmt.Sprintf("has heard from %.64s of the receipt of %.64s, which the ledger lacks", source, bank)
+			f.Passing[from] = fmt.Sprintf("has heard from %.64s of the receipt of %.64s, which the ledger lacks",
+				source, bank)
 		}
 	}
 }
