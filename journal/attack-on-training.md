@@ -12,8 +12,8 @@ The fixes of bugs 228, 231 to 233 and 239 to 248 were read and tried by a model 
 - Labels in `Statistics`: several levels on either axis, ordered categories, NaN, True and False, columns 1 and 0, and rows with one label. Swapped levels and repeated categories are refused.
   So is a table of several columns with `pandas.NA`, with a message that asks for NaN.
 - The check of the initial weights across a restart in round 1, with noisy gradients, weights of 1 and 10, and FedAdam or none: it passed a common start, and refused others.
-
-Views and ties in bfloat16, and a restore in round 1, were only read.
+- A restore to before round 1, with a common start: both banks trained on from their last updates.
+- A tied weight with a private view, in bfloat16, restarted in each of five rounds: 1.01172, as in float64.
 
 ## An untrained update that is late for round 1
 
