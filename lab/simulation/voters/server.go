@@ -168,7 +168,7 @@ func (s *server) tick() {
 		s.raft.Tick()
 	case silence > electionTicks*heartbeat:
 		_ = s.raft.ForgetLeader()
-		if w.oneIn(electionTicks / 2) {
+		if w.oneIn(electionTicks/2) || silence >= 2*electionTicks*heartbeat { // Raft waits no longer than that.
 			s.heardAt = w.now - electionTicks*heartbeat/2
 			_ = s.raft.Campaign()
 		}
