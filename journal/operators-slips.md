@@ -35,4 +35,6 @@ A backup to the bare mount point began afresh, with only the retained rounds, on
 | Compare device numbers | They change between boots, and say nothing of a mistyped path |
 | **The kit remembers where it has backed up** | Chosen. A kit that can remember nothing needs `--new` for its first backup |
 
+[An attack](attack-on-the-ledger.md) added a host's number, and a folder above that has had a backup and is empty.
+
 What is left: a job whose writable state folder is thrown away after each run remembers nothing. That needs the cluster to record its backups.
