@@ -10,8 +10,10 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -38,6 +40,7 @@ func (c *choices) read() error {
 	}
 	f.Terms.Quorum = max(f.Terms.Quorum, c.leastQuorum)
 	c.last = kit.Choices{Terms: &f.Terms, WholeDownloads: f.WholeDownloads, Accepted: f.Accepted}
+	c.last.AcceptedShares = f.AcceptedShares
 	return nil
 }
 
@@ -83,6 +86,25 @@ func (b *Bank) checkConsent(shape *policy.OrderedShape) error {
 		consents = consents[max(i, 0):]
 	}
 	return consents[len(consents)-1].Admit(shape.Plan)
+}
+
+// checkStaysLocal refuses a round that shares a tensor which an earlier shape kept at the bank, unless the bank has
+// consented. Its updates have such tensors, so one operator could otherwise have a private layer sent.
+func (b *Bank) checkStaysLocal(n round.Number) error {
+	name, layout := cmp.Or(b.cluster.Model(), policy.FirstModel), b.layoutIn(n)
+	accepted := b.choices.get().AcceptedShares[name]
+	exposed := layout.SharesLocalOf(b.kit.Federation.Model, accepted)
+	for _, shape := range b.shapes.all() {
+		if exposed == nil && shape.From <= n {
+			exposed = layout.SharesLocalOf(shape.Layout, accepted)
+		}
+	}
+	if exposed == nil {
+		return nil
+	}
+	return refusal.New(refusal.Terms, "round %d would share %s, which used to stay at the bank; if the banks have "+
+		"agreed to that, run 'sealedsum model accept --kit KIT %s --share PATTERN', and otherwise tell them",
+		n, model.Some(exposed), name)
 }
 
 // newestAgreedShape returns the newest shape up to round n that the bank would encrypt for, or nil.

@@ -8,12 +8,13 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // plaintext is a model's flat vector: floats if the model is averaged, and integers if it is summed.
 type plaintext interface {
-	check(l model.Layout, bound float64) error
+	check(l model.Layout, bound float64, p plan.Plan) error
 	areFinite() bool
 	memory() []byte
 	// encrypt works on the values of ciphertext index, of which each ciphertext has so many.
@@ -22,7 +23,12 @@ type plaintext interface {
 
 type floats []float32
 
-func (v floats) check(l model.Layout, bound float64) error { return l.CheckValues(v, bound) }
+func (v floats) check(l model.Layout, bound float64, p plan.Plan) error {
+	if err := l.CheckValues(v, bound); err != nil || p.HalfError {
+		return err
+	}
+	return l.CheckRunningVariances(v, p.ErrorBound)
+}
 
 func (v floats) areFinite() bool {
 	return !slices.ContainsFunc(v, func(x float32) bool { return math.IsNaN(float64(x)) || math.IsInf(float64(x), 0) })
@@ -36,7 +42,9 @@ func (v floats) encrypt(e *ckks.Encryptor, dst []byte, index, each int) error {
 
 type integers []int64
 
-func (v integers) check(l model.Layout, bound float64) error { return l.CheckIntegers(v, bound) }
+func (v integers) check(l model.Layout, bound float64, _ plan.Plan) error {
+	return l.CheckIntegers(v, bound)
+}
 
 func (integers) areFinite() bool { return true }
 

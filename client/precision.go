@@ -26,11 +26,11 @@ func (b *Bank) PrecisionIn(number uint64) (p Precision) {
 		return p
 	}
 	if shape := b.shapes.in(round.Number(number)); shape != nil {
-		return Precision{shape.Plan.ErrorBound, shape.Plan.Noise()}
+		return Precision{shape.Plan.ResultError(), shape.Plan.Noise()}
 	}
 	for _, key := range b.keys() {
 		plan := key.Plan()
-		p = Precision{max(p.ErrorBound, plan.ErrorBound), max(p.Noise, plan.Noise())}
+		p = Precision{max(p.ErrorBound, plan.ResultError()), max(p.Noise, plan.Noise())}
 	}
 	return p
 }

@@ -68,6 +68,7 @@ func (p *shapePlanner) plan(c *remote.Cluster, ledger *policy.Snapshot, quorum i
 	// The holders are the same whatever the shape, so they are named apart from any one key.
 	shape.Holders = ledger.Settings.Key.Holders.For(round.KeyID{}, plan.Plan{})
 	request := plan.Request{Profile: present.Profile, Parameters: shape.Layout.Parameters(), Summed: shape.Layout.Summed()}
+	request.HalfError = shape.Layout.IsSensitiveToNoise()
 	request = request.ForRoster(rosterOf(ledger), quorum)
 	usual := present.Limits()
 	if present.Summed == request.Summed {

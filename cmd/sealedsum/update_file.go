@@ -41,6 +41,14 @@ func openUpdate(ctx context.Context, path string, bank *client.Bank, round uint6
 	return f, nil
 }
 
+// fitsIfReadAgain is false for a pipe, which can be read only once.
+func fitsIfReadAgain(path string, layout model.Layout) bool {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return false
+	}
+	return withTemplateFile(path, func(t *model.Template) error { _, err := t.Fit(layout); return err }) == nil
+}
+
 func (f *updateFile) readHeader(ctx context.Context, bank *client.Bank, round uint64) (err error) {
 	f.header, err = model.ReadHeader(f.body)
 	if err != nil {

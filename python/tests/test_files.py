@@ -1,6 +1,8 @@
 """Files as public models have them, in small: through the command, and through `Bank.submit`."""
 
+import dataclasses
 import json
+import pickle
 import shutil
 import subprocess
 from collections.abc import Iterator
@@ -259,3 +261,107 @@ def test_a_fetched_dictionary_names_its_base_until_another_is_fetched() -> None:
         model["w"][:] = slow.fetch().tensors["w"] + 0.5
         slow.submit(model, round=3, weight=1, wait=PATIENCE_S)
         np.testing.assert_allclose(slow.fetch(3, wait=PATIENCE_S).tensors["w"], 2.5, atol=1e-4)
+
+
+def test_removing_noise_keeps_every_value_within_the_tolerance() -> None:
+    """These only look like variances and like a tied pair."""
+    table = np.array([[1.0, 2.0, 3.0]])
+    near = {f"{n}.log_var": np.array(-1.05e-5) for n in range(300)}
+    start = near | {"wte.weight": table, "lm_head.weight": table, "scaler.var_": np.zeros(4000)}
+    update = start | {"lm_head.weight": table + 1.1e-5}
+    with sealedsum.local_cluster(start, banks=1) as cluster:
+        bank = cluster.banks()[0]
+        bank.submit(update, round=1, weight=1, after=0)
+        got = bank.fetch(1, wait=PATIENCE_S).tensors
+    assert max(np.abs(got[name] - update[name]).max() for name in update) <= bank.error_bound <= 1e-5
+    assert got["scaler.var_"].min() >= 0
+
+
+def test_a_plan_with_no_room_takes_no_negative_running_variance() -> None:
+    """At this bound float32 alone uses half of the tolerance. No plan of an earlier version has room."""
+    model = {"bn.running_var": np.zeros(4000), "log_var": np.full(4, -1.0)}
+    with sealedsum.local_cluster(model, banks=1, share="*", bound=8192) as cluster:
+        bank = cluster.banks()[0]
+        with pytest.raises(sealedsum.BadUpdate, match=r'"bn.running_var" has -0.0011 .*at the bank'):
+            bank.submit(model | {"bn.running_var": np.full(4000, -1.1e-3)}, round=1, weight=1, after=0)
+        bank.submit(model, round=1, weight=1, after=0)
+        assert bank.fetch(1, wait=PATIENCE_S).tensors["bn.running_var"].min() == 0
+
+
+def test_a_complex_weight_is_not_taken_for_a_buffer() -> None:
+    model = {"w": np.ones(2), "spectral.weights1": np.full(2, 1j)}
+    with pytest.raises(sealedsum.SealedSumError, match=r"spectral.weights1.*name it as local"):
+        sealedsum.local_cluster(model, banks=1).close()
+
+
+def test_local_tensors_older_than_the_banks_update_are_not_put_back() -> None:
+    save_file(model_of(1), "one")
+    save_file(model_of(2), "two")
+    with dev_up("c", "--banks=1", "--model=one"):
+        run("submit", kit(1), "--round=1", "--weight=1", "one")
+        shutil.copytree("c/banks/bank-0001/state", "backup")
+        eventually(lambda: run("status", kit(1))[0]["open_round"] == 2)
+        submit = "submit", kit(1), "--round=2", "--weight=1", "two"
+        run(*submit)
+        fetch = "fetch", kit(1), "--state-dir=backup", WAIT, "--round=2", "--out=out"
+        assert "--like" in run(*fetch)[1]
+        assert load_file("out").keys() == SHARED
+        run(*submit, "--state-dir=backup", refusal="duplicate")
+        run(*fetch)
+    assert_is_for(2, load_file("out"))
+
+
+def test_a_damaged_copy_of_mere_metadata_stops_no_fetch() -> None:
+    save_file({"base": np.ones(4)}, "one", {"format": "pt"})
+    with dev_up("c", "--banks=1", "--model=one"):
+        run("submit", kit(1), "--round=1", "--weight=1", "one")
+        Path("c/banks/bank-0001/state/local/1.age").write_bytes(b"")
+        assert "cannot be read" in run("fetch", kit(1), WAIT, "--round=1", "--out=out")[1]
+    np.testing.assert_allclose(load_file("out")["base"], 1, atol=1e-5)
+
+
+def test_a_bank_that_has_not_heard_of_new_roles_is_not_refused() -> None:
+    def model(value: float, head: float) -> Model:
+        return {"base": np.full(4, value, np.float32), "head": np.full(2, head, np.float32)}
+
+    save_file(model(1, 1), "one")
+    save_file(model(1, 7), "seven")
+    with dev_up("c", "--banks=3", "--quorum=3", "--model=one"):
+        second, third = (sealedsum.Bank(f"c/banks/bank-000{bank}") for bank in (2, 3))
+        run("model", "reshape", "--kit=c/operator", "default", "one", "--local=head")
+        for bank in 1, 2, 3:
+            run("submit", kit(bank), "--round=1", "--weight=1", "one")
+        eventually(lambda: run("status", "--kit=c/operator")[0]["open_round"] == 2)
+        run("submit", kit(1), "--round=2", "--weight=1", "seven")
+        second.submit(model(2, 5), round=2, weight=1)
+        third.submit(model(12, 40), round=2, weight=1, clip=True)
+        for bank, head in (1, 7), (2, 5), (3, 40):
+            run("fetch", kit(bank), WAIT, "--round=2", "--out=out")
+            np.testing.assert_allclose(load_file("out")["base"], (1 + 2 + 8) / 3, atol=1e-5)
+            np.testing.assert_array_equal(load_file("out")["head"], head)
+
+
+def test_a_fetched_dictionary_is_copied_and_stored_like_any_other() -> None:
+    with sealedsum.local_cluster({"w": np.zeros(4)}, banks=1) as cluster:
+        bank = cluster.banks()[0]
+        bank.submit({"w": np.ones(4)}, round=1, weight=1, after=0)
+        aggregate = bank.fetch(1, wait=PATIENCE_S)
+    assert dataclasses.asdict(aggregate)["tensors"].keys() == {"w"}
+    assert type(pickle.loads(pickle.dumps(aggregate.tensors))) is dict
+
+
+def test_one_operator_cannot_have_a_local_tensor_sent() -> None:
+    save_file({"base": np.ones(4), "head.weight": np.ones(2)}, "one")
+    save_file({"base": np.ones(4)}, "narrow")
+    submit = "submit", kit(1), "--weight=1", "one"
+    with dev_up("c", "--banks=1", "--model=one", "--local=head"):
+        # A shape between the two hides nothing.
+        run("model", "reshape", "--kit=c/operator", "default", "narrow")
+        run("model", "reshape", "--kit=c/operator", "default", "one")
+        run(*submit, "--round=1")
+        eventually(lambda: run("status", "--kit=c/operator")[0]["open_round"] == 2)
+        for _ in range(2):
+            assert "head.weight" in run(*submit, "--round=2", refusal="terms")[1]
+        run("model", "accept", kit(1), "default", "--share=head")
+        run(*submit, "--round=2")
+        assert run("fetch", kit(1), WAIT, "--round=2", "--out=out")[0]["local"] == []

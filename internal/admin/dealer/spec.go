@@ -179,6 +179,7 @@ func (s Spec) Request() plan.Request {
 		Profile:     f.Profile,
 		Parameters:  f.Model.Parameters(),
 		Summed:      f.Model.Summed(),
+		HalfError:   f.Model.IsSensitiveToNoise(),
 		Bound:       f.Bound,
 		Tolerance:   cmp.Or(f.Tolerance, plan.DefaultTolerance(f.Bound)),
 		TotalWeight: f.TotalWeight,
@@ -202,11 +203,11 @@ func (s Spec) key() (*ckks.Key, error) {
 	}
 	if p.Profile != request.Profile || p.Summed != request.Summed || p.Parameters != request.Parameters ||
 		p.Bound != request.Bound || p.NormLimit != request.NormLimit ||
-		p.ErrorBound > request.Tolerance || p.Residue.MaxWeight < request.TotalWeight {
+		p.ResultError() > request.Tolerance || p.Residue.MaxWeight < request.TotalWeight {
 		return nil, fmt.Errorf(
 			"the key is for profile %s, %d parameters, bound %g, a norm limit of %g, an error of %g and a total weight of %d: "+
 				"make the federation's settings agree with it, or have a key made for them",
-			p.Profile, p.Parameters, p.Bound, p.NormLimit, p.ErrorBound, p.Residue.MaxWeight)
+			p.Profile, p.Parameters, p.Bound, p.NormLimit, p.ResultError(), p.Residue.MaxWeight)
 	}
 	return f.Key, p.Residue.CheckRoster(s.Roster(), request.Quorum)
 }

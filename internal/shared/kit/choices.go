@@ -27,6 +27,7 @@ type Choices struct {
 	WholeDownloads bool                     `json:"whole_downloads,omitempty"`
 	Accepted       map[string][]plan.Limits `json:"accepted_plans,omitempty"`
 	AcceptedKeys   []round.KeyID            `json:"accepted_keys,omitempty"`
+	AcceptedShares map[string][]string      `json:"accepted_shares,omitempty"`
 }
 
 func (c Choices) applyTo(f Federation) Federation {
@@ -34,6 +35,7 @@ func (c Choices) applyTo(f Federation) Federation {
 	if c.Accepted != nil {
 		f.Accepted = c.Accepted
 	}
+	f.AcceptedShares = c.AcceptedShares
 	if c.AcceptedKeys != nil {
 		f.AcceptedKeys = c.AcceptedKeys
 	}
@@ -63,7 +65,8 @@ func Choose(dir string, change func(*Choices)) error {
 	if err != nil {
 		return err
 	}
-	c := Choices{&f.Terms, f.WholeDownloads, map[string][]plan.Limits{}, f.AcceptedKeys}
+	c := Choices{&f.Terms, f.WholeDownloads, map[string][]plan.Limits{}, f.AcceptedKeys, map[string][]string{}}
+	maps.Copy(c.AcceptedShares, f.AcceptedShares)
 	maps.Copy(c.Accepted, f.Accepted)
 	change(&c)
 	text, err := json.MarshalIndent(c, "", "  ")

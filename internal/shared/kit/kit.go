@@ -56,6 +56,8 @@ type Federation struct {
 	Accepted map[string][]plan.Limits `json:"accepted_plans,omitempty"`
 	// AcceptedKeys are those to which a bank has consented although they differ from the key before.
 	AcceptedKeys []round.KeyID `json:"accepted_keys,omitempty"`
+	// AcceptedShares has, by model, patterns for the tensors that were local and that a bank has consented to share.
+	AcceptedShares map[string][]string `json:"accepted_shares,omitempty"`
 	// Founding says how many banks were dealt first, and when their first certificates expire.
 	Founding Founding `json:"founding,omitzero"`
 }

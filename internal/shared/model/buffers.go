@@ -29,11 +29,11 @@ var (
 	statisticName = regexp.MustCompile(`^(.*[./_])?(running|moving)_(mean|var|variance|std)(:\d+)?$`)
 	varianceName  = regexp.MustCompile(`(?i)(^|[./_])var(iance)?s?([_:][^./]*)?$`)
 	maskName      = regexp.MustCompile(`(?i)mask[^./]*$`)
-	weightName    = regexp.MustCompile(`(weight|kernel)(:\d+)?$`)
+	weightName    = regexp.MustCompile(`(weight|kernel)(_packed)?(:\d+)?$`)
 	// Transformers unties two such tensors of a file if they differ at all.
 	tiedName = regexp.MustCompile(`(embed[^./]*|wte|shared|lm_head|decoder|proj_out|output)\.weight$`)
 	// Rotary positions multiply this table by thousands, and any noise with it.
-	tableName = regexp.MustCompile(`(^|[./_])inv_freq$`)
+	tableName = regexp.MustCompile(`(^|[./_])(inv_freq|freqs_cis)$`)
 )
 
 func isStatistic(name string) bool { return statisticName.MatchString(name) }
@@ -73,6 +73,9 @@ func hasRoomForFedAdam(name string, all map[string]entry) bool {
 func isQuantized(e entry) bool {
 	if isAveraged(e.Dtype) {
 		return false
+	}
+	if strings.HasPrefix(e.Dtype, "C") { // Spectral layers train complex numbers.
+		return !tableName.MatchString(e.name)
 	}
 	return strings.HasPrefix(e.Dtype, "F") || len(e.Shape) > 1 && weightName.MatchString(e.name)
 }
@@ -142,7 +145,8 @@ func (l *look) isMask(e entry) bool {
 	low, high := slices.Min(l.distinct), slices.Max(l.distinct)
 	switch {
 	case maskName.MatchString(e.name):
-		return low < high || low <= maskedOut
+		// A trained tensor of two values has no 0.
+		return low < high && slices.Contains(l.distinct, 0) || low <= maskedOut
 	case low <= maskedOut:
 		return high == 0
 	}

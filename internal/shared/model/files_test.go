@@ -75,7 +75,7 @@ func TestASurveyProposesOnlyWhatIsNotTrained(t *testing.T) {
 	}
 	shared := []tensor{
 		vector("amount_moving_mean", 1), vector("bn.weight", 1, 1), vector("bn.bias", 0, 0), vector("mask_token", 0, 0),
-		vector("mask_head.weight", 0, 1), vector("gate", 0, 1, 1), vector("empty"),
+		vector("mask_bias", 0.1, -0.3), vector("mask_head.weight", 0, 1), vector("gate", 0, 1, 1), vector("empty"),
 		square("identity", 1, 0, 0, 0, 1, 0, 0, 0, 1), square("ones", 1, 1, 1, 1, 1, 1, 1, 1, 1),
 		square("mix.weight", 1, 0, 0, 1, 1, 0, 1, 1, 1), square("cholesky", 1, 0, 0, 0.5, 1, 0, 1, 1, 1),
 		vector("fedadam/start/own_mask", 0, 1), vector("own_mask", 0, 1),
@@ -89,7 +89,7 @@ func TestASurveyProposesOnlyWhatIsNotTrained(t *testing.T) {
 			}
 		}
 	}
-	if s.Largest != 792 || s.LargestIn != "embedding" || s.Layout.Summed() || s.Layout.Parameters() != 55 {
+	if s.Largest != 792 || s.LargestIn != "embedding" || s.Layout.Summed() || s.Layout.Parameters() != 57 {
 		t.Errorf("%d parameters, and the largest is %v in %s", s.Layout.Parameters(), s.Largest, s.LargestIn)
 	}
 	if note := s.LocalNote("--share"); !strings.Contains(note, "running statistics (bn.running_mean, ") {
@@ -138,6 +138,8 @@ func TestIntegersAloneAreSummedAndQuantizedWeightsAreRefused(t *testing.T) {
 	for _, refused := range [][]tensor{
 		{{"counts", "I32", []int{4}, []float32{1}}},
 		{{"fc.qweight", "I32", []int{2, 2}, []float32{1}}, vector("fc.scales", 1)},
+		{{"fc.weight_packed", "I32", []int{2, 2}, []float32{1}}, vector("fc.scales", 1)},
+		{{"spectral.weights1", "C64", []int{2}, []float32{1}}, vector("fc.bias", 1)},
 		{{"fc.w", "F8_E4M3", []int{2}, []float32{1}}, vector("fc.scales", 1)},
 	} {
 		if _, err := surveyOf(Choice{}, refused...); err == nil || !strings.Contains(err.Error(), refused[0].name) {
@@ -226,26 +228,43 @@ func TestNoiseMakesNoVarianceNegative(t *testing.T) {
 		"bn._variance": true, "bn.running_mean": false, "var.weight": false, "log_covar": false,
 	} {
 		l, values := Layout{{Name: name, Shape: []int{2}}}, []float32{-2e-4, 3}
-		if l.RemoveImpossibleNoise(values, 3e-4); (values[0] == 0) != isVariance || values[1] != 3 {
+		if l.RemoveImpossibleNoise(values, 3e-4, true); (values[0] == 0) != isVariance || values[1] != 3 {
 			t.Errorf("%s became %v", name, values)
 		}
 	}
 	l, values := Layout{{Name: "log_var", Shape: []int{2}}}, []float32{-2e-4, -3}
-	if l.RemoveImpossibleNoise(values, 3e-4); !slices.Equal(values, []float32{-2e-4, -3}) {
+	if l.RemoveImpossibleNoise(values, 3e-4, true); !slices.Equal(values, []float32{-2e-4, -3}) {
 		t.Errorf("a tensor that is truly negative became %v", values)
 	}
 }
 
 func TestTiedWeightsComeBackEqualUnlessTrainingHasPartedThem(t *testing.T) {
+	const e = 1.0 / 8192
 	matrix := func(name string) tensor { return tensor{name, "F32", []int{1, 3}, []float32{1, 2, 3}} }
-	l := must.Get(surveyOf(Choice{}, matrix("layer.weight"), matrix("lm_head.weight"), matrix("wte.weight"))).Layout
+	l := must.Get(surveyOf(Choice{},
+		matrix("layer.weight"), matrix("lm_head.weight"), matrix("shared.weight"), matrix("wte.weight"))).Layout
 	for last, want := range map[float32][]float32{
-		3.0001: {1.0001, 2, 3, 1, 2, 3, 1, 2, 3},
-		3.0003: {1.0001, 2, 3, 1, 2, 3, 0.9999, 2, 3.0003},
+		3 + 2*e: {1 + e, 2, 3, 1 - e/2, 2, 3 + e, 1 - e/2, 2, 3 + e, 1 - e/2, 2, 3 + e},
+		3 + 3*e: {1 + e, 2, 3, 1, 2, 3, 1, 2, 3, 1 - e, 2, 3 + 3*e},
 	} {
-		values := []float32{1.0001, 2, 3, 1, 2, 3, 0.9999, 2, last}
-		if l.RemoveImpossibleNoise(values, 1e-4); !slices.Equal(values, want) {
+		values := []float32{1 + e, 2, 3, 1, 2, 3, 1, 2, 3, 1 - e, 2, last}
+		if l.RemoveImpossibleNoise(values, e, true); !slices.Equal(values, want) {
 			t.Errorf("got %v, want %v", values, want)
 		}
+	}
+}
+
+func TestWithNoRoomOnlyWhatTheBanksCheckIsMoved(t *testing.T) {
+	l := Layout{
+		{Name: "bn.running_var"}, {Name: "lm_head.weight"}, {Name: "log_var"},
+		{Name: "wte.weight", TiedTo: "lm_head.weight"},
+	}
+	values := []float32{-1e-4, 1, -1e-4, 1.0001}
+	must.Do(l.CheckRunningVariances([]float32{-1e-4, -1, -1, -1}, 3e-4))
+	if l.CheckRunningVariances([]float32{-4e-4, 1, 1, 1}, 3e-4) == nil {
+		t.Error("a negative running variance was taken")
+	}
+	if l.RemoveImpossibleNoise(values, 3e-4, false); !slices.Equal(values, []float32{0, 1, -1e-4, 1.0001}) {
+		t.Error(values)
 	}
 }

@@ -160,6 +160,17 @@ func (c Choice) decide(entries map[string]entry) (isLocal map[string]bool, err e
 	return isLocal, nil
 }
 
+// SharesLocalOf returns the tensors that l shares and an earlier layout kept at the bank, unless a pattern names them.
+func (l Layout) SharesLocalOf(earlier Layout, patterns []string) (names []string) {
+	for _, t := range l.Shared() {
+		isNamed := slices.ContainsFunc(patterns, func(pattern string) bool { return matches(pattern, t.Name) })
+		if was, _ := earlier.find(t.Name); was.Local && !isNamed {
+			names = append(names, t.Name)
+		}
+	}
+	return names
+}
+
 func matches(pattern, name string) bool {
 	glob := func(pattern string) bool { // A wildcard takes "/" too, which Keras has in its names.
 		ok, _ := path.Match(strings.ReplaceAll(pattern, "/", "\x00"), strings.ReplaceAll(name, "/", "\x00"))

@@ -62,7 +62,7 @@ func (p Plan) Check() error {
 		return errors.New("the plan's scaled values do not fit a float64")
 	case p.Profile == Standard && !p.gridHidesKey():
 		return errors.New("the plan's rounding is too fine to protect the key")
-	case !(p.errorBound() <= p.ErrorBound*lastBits && p.ErrorBound <= p.target()-p.inputError()):
+	case !(p.errorBound() <= p.ErrorBound*lastBits && p.ResultError() <= p.target()-p.inputError()):
 		return errors.New("the plan does not keep its error bound")
 	}
 	return nil

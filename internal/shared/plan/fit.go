@@ -20,12 +20,17 @@ func (req Request) WithRoomFor(largest float64, mayCoarsen bool) (Request, error
 	for _, bound := range []float64{2 * least, math.Ceil(largest / fitsWell), math.Ceil(largest)} {
 		wider := req
 		wider.Bound = max(bound, req.Bound)
-		if _, err = New(wider); err == nil {
+		var p Plan
+		if p, err = New(wider); err == nil && p.HalfError == req.HalfError {
 			return wider, nil
 		}
 		if wider.Tolerance = wider.nearestTolerance(req.Tolerance); mayCoarsen && wider.Tolerance > 0 {
 			return wider, nil
 		}
+	}
+	if req.HalfError {
+		req.HalfError = false
+		return req.WithRoomFor(largest, mayCoarsen)
 	}
 	return req, fmt.Errorf("no bound can be planned for it: %w", err)
 }

@@ -80,7 +80,8 @@ def _file_of(tensors: Tensors) -> Iterator[str]:
 
 def _blank(tensor: Any) -> NDArray[Any]:
     """Returns zeros that take no memory."""
-    zero = np.zeros((), "<f4" if _tensors.is_floating(tensor) else "<i8")
+    other = "<c8" if "complex" in str(getattr(tensor, "dtype", "")) else "<i8"
+    zero = np.zeros((), "<f4" if _tensors.is_floating(tensor) else other)
     return np.broadcast_to(zero, _tensors.shape(tensor))
 
 

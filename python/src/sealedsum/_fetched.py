@@ -12,12 +12,21 @@ _last_round: dict[Hashable, int] = {}
 
 
 class Fetched(dict[str, NDArray[Any]]):
-    """The tensors of a round's result. A copy made with `dict` or `copy` has no base."""
+    """The tensors of a round's result. It is made and pickled as a `dict` is, and a copy has no base."""
 
-    def __init__(self, tensors: Model, source: Hashable, round: int, metadata: Mapping[str, str]) -> None:
-        super().__init__(tensors)
-        self.source, self.round, self.metadata = source, round, dict(metadata)
-        _last_round[source] = round
+    source: Hashable = None
+    round = 0
+    metadata: dict[str, str] | None = None
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return dict, (), None, None, iter(self.items())
+
+
+def stamped(tensors: Model, source: Hashable, round: int, metadata: Mapping[str, str]) -> Fetched:
+    fetched = Fetched(sorted(tensors.items()))
+    fetched.source, fetched.round, fetched.metadata = source, round, dict(metadata)
+    _last_round[source] = round
+    return fetched
 
 
 def stamp_of(tensors: object) -> dict[str, str] | None:
