@@ -109,6 +109,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | **Using it** | |
 | [real-files](real-files.md) | seven public models with no flags: local tensors, a bound that fits, and a node's memory |
 | [named-base](named-base.md) | what protects an update whose caller gave no `--after` |
+| [real-files-attack](real-files-attack.md) | an attack on those two, and how to remove noise without passing the tolerance |
 | [python-package](python-package.md) | the package and its integrations |
 | [python-restarts](python-restarts.md) | a job that starts again, and batch normalization |
 | [roles](roles.md) | asking the model what is trained; constants, half precision, frozen models and ranks |

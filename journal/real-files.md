@@ -33,6 +33,7 @@ Without `--like` the averages stay float32, since rounding to bfloat16 in every 
 
 Transformers unties an embedding and an output layer that differ at all. So the layout also marks such a pair if it was equal in the model's file, and a fetch makes them equal while they are within twice the error bound.
 The price is that two tensors which have only just parted can be off by three times the error bound, so this is skipped where that could pass 1e-3.
+That broke the promised tolerance, and [was replaced](real-files-attack.md#removing-noise-within-the-tolerance).
 
 ## The bound
 

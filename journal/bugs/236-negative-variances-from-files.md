@@ -15,7 +15,8 @@ A layout had no way to say that a tensor is not averaged, so a file's every floa
 
 ## The fix
 
-The layout names [local tensors](../real-files.md). Where a variance is shared all the same, as in a federation that was dealt before, the client raises to 0 what lies below 0 by less than the error bound.
+The layout names [local tensors](../real-files.md). Where a variance is shared all the same, as in a federation that was dealt before, the client raises to 0 what lies below 0 by less than the error bound,
+[where that keeps the tolerance](258-removing-noise-passes-the-tolerance.md).
 `clip=True` refuses such a statistic or mask by name.
 
 ## The tests

@@ -66,3 +66,4 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed tests: the new cluster after a stop, restores, and an operator's slips](new-cluster-and-restores.md)
 - [Changed tests: roles, constants, metrics and the first round](roles-and-labels.md)
 - [Changed tests: three witnesses, the door, the budget and the bench's sites](witnesses-door-and-budget.md)
+- [Changed tests: real model files](real-files.md)
