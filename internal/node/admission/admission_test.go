@@ -100,7 +100,7 @@ func TestOnlyABanksOwnAdmittedTicketPassesAShutDoor(t *testing.T) {
 			a := newNode()
 			open := keepShut(a)
 			go awaitTicket(t.Context(), a, visit("cedar", large, ""))
-			synctest.Wait()
+			time.Sleep(2 * time.Second)
 			lease, err := a.Acquire(t.Context(), piece("alder", token, 0))
 			if (err == nil) != passes || passes && lease.Place != own.Place {
 				t.Errorf("with the token %q: %v", token, err)

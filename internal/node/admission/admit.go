@@ -156,11 +156,8 @@ func (a *Controller) TimeRead(read func() error) error {
 	return err
 }
 
-// Waiting is how many banks wait to be let in.
-func (a *Controller) Waiting() int {
-	waiting, _ := a.door.count()
-	return waiting
-}
+// IsBusy reports whether banks have had to wait for a while now.
+func (a *Controller) IsBusy() bool { return a.door.hasLastingLine() }
 
 // Room is how many more banks are worth a handshake just now. If the processor is short, those
 // are the ones that keep the line from running dry. Otherwise every bank should hear how it stands.

@@ -35,12 +35,12 @@ type load struct {
 type door struct {
 	measure func() load
 
-	mu       sync.Mutex
-	line     []*visitor
-	starting []start
-	places   float64
-	shrunkAt time.Time
-	isPolled bool
+	mu                  sync.Mutex
+	line                []*visitor
+	starting            []start
+	places              float64
+	shrunkAt, lineSince time.Time
+	isPolled            bool
 	// interval is the usual time between two banks that had to wait, and passedAt is that of the last.
 	interval time.Duration
 	passedAt time.Time
@@ -80,7 +80,7 @@ func (d *door) join(bank round.Bank, n round.Number, place Place) *visitor {
 		return nil
 	}
 	if len(d.line) == 0 {
-		d.passedAt = time.Now()
+		d.passedAt, d.lineSince = time.Now(), time.Now()
 	}
 	at, _ := slices.BinarySearchFunc(d.line, place, func(other *visitor, place Place) int {
 		return cmp.Or(cmp.Compare(other.place, place), -1)
@@ -194,6 +194,13 @@ func (d *door) poll() {
 	if d.isPolled {
 		time.AfterFunc(doorPoll, d.poll)
 	}
+}
+
+// hasLastingLine is false for a rush that is soon through.
+func (d *door) hasLastingLine() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.line) > 0 && time.Since(d.lineSince) > showWithin
 }
 
 // count returns how many banks wait, and how many places there are.

@@ -224,7 +224,7 @@ func TestAWaitingBankHearsItsPositionAndAboutHowLongItWillWait(t *testing.T) {
 		defer others.Wait()
 		others.Go(func() { m.play(t.Context(), 100) })
 		time.Sleep(10 * time.Second)
-		ahead, began := m.Waiting(), time.Now()
+		ahead, began := m.Queue().Waiting, time.Now()
 		var pulses []api.Pulse
 		v := visit("last", modelRound, "")
 		v.Pulse = func(p api.Pulse) error { pulses = append(pulses, p); return nil }
@@ -264,8 +264,8 @@ func TestANodeThatIsUnfitSendsItsLineAway(t *testing.T) {
 		defer keepShut(a)()
 		v := visit("alder", large, "")
 		v.Pulse = func(api.Pulse) error { return unfit }
-		if _, err := a.Admit(t.Context(), v); err != unfit || a.Waiting() != 0 {
-			t.Errorf("%v, with %d still in the line", err, a.Waiting())
+		if _, err := a.Admit(t.Context(), v); err != unfit || a.Queue() != nil {
+			t.Errorf("%v, with %v still in the line", err, a.Queue())
 		}
 	})
 }

@@ -125,7 +125,7 @@ func (l *Lease) wait(ctx context.Context, r Request) error {
 	if r.Use == BankPiece {
 		if ticket := l.a.ticket(round.Bank(r.Caller.Name), r.Round.Number, r.Token); ticket.Admitted {
 			l.Place = ticket.Place
-		} else if l.a.Waiting() > 0 && l.a.measure().strain > 1 {
+		} else if l.a.IsBusy() && l.a.measure().strain > 1 {
 			return refusal.New(refusal.Overloaded,
 				"the cluster is busy with earlier uploads; call begin, and send the ticket that it gives")
 		}
