@@ -211,7 +211,7 @@ func (l *Lease) Retain(i int) (release func()) {
 // Work is for a bank's piece that has arrived. It waits for a turn to store and copy it, which lasts until Done.
 // So the time that a piece spends on a slow bank's link costs nobody a turn, and is not taken for load.
 func (l *Lease) Work(ctx context.Context) error {
-	l.endArriving()
+	defer l.endArriving() // so that the bank's next piece is not read only to wait for a turn too
 	endTiming := l.a.pieces.begin()
 	endTurn, err := l.a.takeTurn(ctx, l.bytes, l.Place)
 	if err != nil {

@@ -10,7 +10,7 @@ import (
 // A bank's piece that has arrived needs a turn to be stored and copied. There are enough turns to keep the disk
 // and the links busy. With more, the earliest upload's pieces would wait in the kernel behind those of later ones.
 const (
-	firstTurns, leastTurns, mostTurns = 8, 2, 64
+	firstTurns, leastTurns, mostTurns = 8, 2, 32
 	// A large piece takes a turn for each turnBytes.
 	turnBytes = 2 << 20
 	// A turn is slow if it takes so many times the age at which a piece is overdue.
