@@ -88,5 +88,6 @@ and none got a receipt in time. Those 300 processes shared three cores with the 
 - **A rush at a quick cluster is a little slower.** 30 banks of 60,000 values came at once to five nodes on three cores. The first round closed after 0.45 to 0.50 s, against 0.37 to 0.38, since there are only two places at first.
   Later rounds took 0.34 to 0.38 s, against 0.31 to 0.35. To refuse a bank's other calls only once the line has lasted half a second changed that by less than the noise.
 - **Memory.** Pieces are now read before they have a turn, so the buffers fill sooner. With at most 32 turns, and a bank's next piece left unread until its last has one, a node's peak was 828 MB for 16 banks of 200 MB. With 64 and without that, it was 853.
+  The 560 slow banks then took 813 MB, in a run whose processors were so busy that the three nodes took only 193 MB/s.
 - **The close is not protected.** At 10x, 2,300 banks began to wait for the result at the deadline, and the round published 26 s later. The load generator was starved too, and the cause was not traced.
 - A bank behind an HTTP proxy names no errand, so it costs a handshake. The door hears nothing of other nodes' queues, except through the time that copies take.
