@@ -65,7 +65,7 @@ OCCASIONS = {
     "A9": "restore", "A10": "restore", "A12": "rotate renew revoke suspend drain reshape", "A13": "advice",
     "K2": "renew", "K4": "rotate", "M1": "added-round", "M2": "reshape", "H2": "cheat", "H4": "holder-shift",
     "H5": "old-holder", "B3": "bank-state", "X1": "search", "V4": "submit fetch status audit",
-    "Q2": "wrong-clock", "A16": "forgotten-revocation", "F19": "wipe rollback two-disks ledgers",
+    "Q2": "wrong-clock long-outage", "A16": "forgotten-revocation", "F19": "wipe rollback two-disks ledgers",
     "F18": "flip-witnessed flip-vouched flip-acquaintances flip-kept-orders",
 }  # fmt: skip
 LOSSES = "recovers", "served", "receipts_count", "exported", "immutable", "chain", "accurate"

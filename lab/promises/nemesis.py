@@ -63,7 +63,7 @@ class Nemesis:
     HOLDER_DRILLS = ("old-holder", "holder-shifts")
     DRILLS = (
         "eleven", "checkpoints", "standby", "group-down", "rolling", "bank-state", "late-voter", "impatient",
-        "no-room", "orders", *HOLDER_DRILLS,
+        "no-room", "orders", "long-outage", *HOLDER_DRILLS,
     )  # fmt: skip
     EDGES = (
         "old-disks", "two-old-disks", "disk-from-before-restore", "needless-override", "lossy-override",
@@ -588,6 +588,19 @@ class Nemesis:
         self.fault("late-voter", late, old=how and old)
         self.resend(bool(how))  # a piece in its first 10 s may have been on just those two
         self.start_without([late])
+
+    def long_outage(self, rng):
+        """All stop while a round has its quorum, and one may lose its disk. The deadline must move."""
+        with self.held_round(rng, "20s") as (load, number, banks):
+            self.admit(load, banks[:QUORUM])
+            node, kind = rng.choice(self.cluster.nodes), rng.choice([None, "wipe", "rollback"])
+            with self.cluster.hands_off:
+                self.cluster.kill(*self.cluster.nodes)
+                self.fault("long-outage", *self.cluster.nodes, held=number)
+                if kind:
+                    self.fault(self.replace_disk(rng, node, kind), node)
+            time.sleep(rng.uniform(16, 24))
+            self.wait("the held round has not published", lambda: load.latest >= number)
 
     def start_without(self, late, seconds=10):
         """Start all but some nodes. If the rest wait, they must say for whom."""
