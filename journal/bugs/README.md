@@ -272,3 +272,4 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [264](264-a-healed-node-forgets-its-voucher.md) | A later handover makes a healed node forget its own voucher | mended |
 | [265](265-healed-by-nobody.md) | In a cluster that was ever restored, a node can heal with no answer | mended |
 | [266](266-an-added-model-counts-too-few-nodes.md) | An added model does not count the nodes that the first has met | mended |
+| [267](267-narrow-links-are-filled-unevenly.md) | Behind narrow links, one node takes far more than its share of the copies | open |

@@ -91,23 +91,24 @@ IN_PART = {
     "K4": "a round is given up after an expulsion", "A12": "a round is given up after an expulsion",
     "F11": "given up for a node that runs through a lossy override",
     "V4": "only what these scripts use", "A17": "only a confirmation of another first round",
-    "Q13": "freezes of up to 13 s", "F19": "no node runs twice",
+    "Q13": "freezes of up to 13 s", "F19": "no node runs twice", "Q2": "no node forges a close",
 }  # fmt: skip
 
 # The promises that each bug breaks. No run need meet such a bug, so the report names it for as long as the
 # known issues do.
 BUGS = {
-    1: "S4 C5 R1 R3 F2 A5", 7: "S4 C1 C5 R1 R3 F2", 13: "S1 S4 C1", 14: "S4 C1 Q3", 15: "S4 R5",
-    45: "A10 K4 X7", 161: "K2",
+    1: "S4 C5 R1 R3 F2 A5", 7: "S4 C1 C5 R1 R3 F2", 13: "S1 S4 C1 X16", 14: "S4 C1 Q3 X16",
+    15: "S4 R5", 45: "A10 K4 X7", 161: "K2",
     20: "F2 H1 H5", 47: "H1", 55: "X3 H1", 104: "F14 C5 R1",
-    120: "Q10", 135: "X7", 200: "Q10",
+    120: "Q10", 135: "X7 X16", 200: "Q10",
     190: "B5", 202: "B5", 228: "B5",
     139: "X9", 146: "H4 F3 A4",
     160: "A12 B2", 164: "F11", 172: "M4", 177: "S2 F2 F14", 183: "F14 C5", 184: "M4",
     192: "C5 R1 R3 C1 F1 F2 F5",
     220: "A10 R6", 225: "A9 R1 Q7",
     195: "K2 F13", 198: "S4 F2 F5",
-    185: "A12 B5", 213: "F11", 229: "A5", 230: "F2 V3",
+    185: "A12 B5", 213: "F11", 229: "A5 A18", 230: "F2 V3",
+    234: "A10 A4", 248: "B7", 253: "B5", 254: "C6", 255: "B14", 267: "Q13",
 }  # fmt: skip
 
 
