@@ -32,6 +32,10 @@ So either `2e` must be within the tolerance, or the fetch must know that the tru
 A plan without room leaves other variances and tied pairs as they are decrypted, as 51b61273 did. Only a round that an older program sent a negative running variance to can still be moved too far.
 The training loops raise a buffer that has never been negative at their own bank when they load it. That was not attacked.
 
+## What is left
+
+A bank that forgets `--ignore-metadata` in a round made by hand has named a base for those values, and they stay `stale` with the flag too. Only other values get through, so this costs time but no result. This was found by reading.
+
 ## What held
 
 Seven banks played four rounds with `--parameters 1000` and `--json`, on 51b61273 and on this code: fresh files or the very same file, with and without ever fetching; a fetched file unchanged, or changed

@@ -14,6 +14,8 @@ Somebody who wrote none of it has read each change that came with [real files](.
 | `checkAverage` in the scripts takes its layout from a survey | As strict for the scripts' files, which have only random floating-point tensors. It would skip a local tensor. |
 | `TestDecodeEveryType`, `FuzzDecode`, `TestALagReachesBackNoFurtherThanTheNotesOfClaims`, `writeModel` | New names for the same calls. |
 | The second bank leaves out local tensors | It follows the documented layout. No check changed. |
+| `goOnAfterGarbage` in lab/fault | As strict. It keeps both refusals and every receipt and average, and adds a third refusal. It no longer sends refused values without their base, which is now forbidden on purpose. The runbook already said to train afresh. |
+| `test_the_loop_sends_and_keeps_values_within_the_bound_of_a_new_key` compared only the update's tensors | A little weaker, since the kept file could have had any others. It now leaves out only the two kinds of notes that the file has gained, so it is as strict again. |
 
 The attack itself changed three tests of `internal/shared/model`, which nobody else has checked yet. `TestTiedWeightsComeBackEqualUnlessTrainingHasPartedThem` now expects the middle of
 three tensors instead of a copy of the first. `TestNoiseMakesNoVarianceNegative` passes the new argument, and the survey's test has one more tensor.
