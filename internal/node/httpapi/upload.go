@@ -63,14 +63,20 @@ func (s *Server) probe(c *call) error {
 	return c.sendJSON(api.Probed{Ticket: ticket.Token, Again: again}, err)
 }
 
-func (s *Server) putPiece(c *call) (err error) {
+func (s *Server) putPiece(c *call) error {
+	acks, err := s.acceptRun(c)
+	return c.sendJSON(api.Acks{Acks: acks}, err)
+}
+
+// acceptRun ends its turn before the answer is sent. A bank that did not read that would keep the door shut.
+func (s *Server) acceptRun(c *call) (_ []record.Ack, err error) {
 	headers, sizes, err := s.readHeaders(c)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	lease, err := s.acquire(c, admission.Request{Use: admission.BankPiece, Bytes: int(c.ContentLength), Sizes: sizes})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer func() { lease.Done(err) }()
 	run, err := s.readRun(c, headers, lease)
@@ -79,11 +85,10 @@ func (s *Server) putPiece(c *call) (err error) {
 	}
 	if err != nil {
 		lease.Release()
-		return err
+		return nil, err
 	}
 	// A copy to a slow replica may still need the buffer after this call, so Accept releases it.
-	acks, err := s.Node.Ingest.Accept(c.Context(), c.bank(), run, lease.Release)
-	return c.sendJSON(api.Acks{Acks: acks}, err)
+	return s.Node.Ingest.Accept(c.Context(), c.bank(), run, lease.Release)
 }
 
 func (s *Server) copyPiece(c *call) error {

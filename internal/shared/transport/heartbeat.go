@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // A kernel takes a whole piece at once, so its sender cannot see it cross a full link, and a ping would have to
@@ -21,7 +23,7 @@ const (
 // It stands between the two only to stop before the handler writes.
 type heartbeat struct {
 	http.ResponseWriter
-	conn io.Writer
+	conn io.WriteCloser
 	call *servedCall
 
 	mu    sync.Mutex
@@ -29,7 +31,7 @@ type heartbeat struct {
 	last  string
 }
 
-func startHeartbeat(w http.ResponseWriter, conn io.Writer, call *servedCall) *heartbeat {
+func startHeartbeat(w http.ResponseWriter, conn io.WriteCloser, call *servedCall) *heartbeat {
 	h := &heartbeat{ResponseWriter: w, conn: conn, call: call}
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -46,6 +48,8 @@ func (h *heartbeat) beat() {
 	}
 	if state := h.call.state(); state == working || state != h.last {
 		h.last = state
+		// The handler waits for this write. A deadline would not do, since the handler sets its own.
+		defer time.AfterFunc(timing.Stall, func() { h.conn.Close() }).Stop()
 		if _, err := fmt.Fprintf(h.conn, "HTTP/1.1 102 Processing\r\n%s: %s\r\n\r\n", headerCallState, state); err != nil {
 			return
 		}
