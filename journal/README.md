@@ -138,6 +138,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [plain-lines](plain-lines.md) | long lines, hidden assignments, and timeouts that pretended to be derived |
 | [second-client](second-client.md) | a bank written from the documents alone, and what they left out |
 | [versions](versions.md) | what works together, the upgrade test, and reproducible releases |
+| [migration](migration.md) | how what 3bbdef7 stored is converted and signed again, and what cannot be |
 | [release](release.md) | 0.1.0: its number, its signature, its fixtures, and the first run of the units and images |
 | [status-page](status-page.md) | the page and the metrics |
 | [documentation-site](documentation-site.md) | what building the site found, why plainer pages are not shorter, and what tripped a user who followed them |

@@ -46,7 +46,7 @@ func newRootCommand() *cobra.Command {
 		newFetchCommand(), newStatusCommand(), newPlanCommand(), newDealCommand(), newCertCommand(), newKeyCommand(),
 		newRoundCommand(), newModelCommand(), newSettingsCommand(), newTermsCommand(), newBankCommand(),
 		newNodeCommand(), newRevokeCommand(), newPublishCommand(), newLogCommand(), newAuditCommand(),
-		newExportCommand(), newBackupCommand(), newDevCommand(), newStateCipherCommand(),
+		newExportCommand(), newBackupCommand(), newDevCommand(), newStateCipherCommand(), newMigrateCommand(),
 	)
 	root.AddCommand(newLabCommands()...)
 	addHelp(root)

@@ -1,0 +1,225 @@
+package migrate
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/sealedsum/sealedsum/internal/bank/notes"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/version"
+)
+
+// OriginalsDir, in a kit or a state folder, has each file as it was before it was converted.
+const OriginalsDir = "before-migration"
+
+// changes are the new contents of files in one folder, by their paths within it.
+type changes map[string][]byte
+
+// Kit converts a kit, or the authority's folder, in place, with the [HistoryFile] of a converted backup. For a bank
+// it also converts the state folder, which is the kit's own if stateDir is "". It checks everything before it
+// writes, and the kit opens only after the last write. If it is cut short, calling it again finishes the job.
+func Kit(dir, stateDir, historyPath string) error {
+	unlock, err := durable.Lock(dir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	h := new(history)
+	if err := (renaming{}).read(historyPath, h); err != nil {
+		return err
+	}
+	federation, err := h.readKit(dir)
+	if err != nil {
+		return err
+	}
+	// The authority has no such certificate, and keeps no hash but that of the genesis.
+	isBank := false
+	if durable.MayExist(filepath.Join(dir, identity.CertFile)) {
+		member, err := identity.Load(dir)
+		if err != nil {
+			return err
+		}
+		t, err := h.translate(member)
+		if err != nil {
+			return fmt.Errorf("%s cannot be used: %w", historyPath, err)
+		}
+		if awaited := h.attach(t, member); len(awaited) > 0 {
+			return fmt.Errorf("%s still needs the signatures of %s: finish 'sealedsum migrate backup' first",
+				historyPath, strings.Join(awaited, " and "))
+		}
+		isBank = member.Self().Role == identity.Bank
+		if err := t.checkUpToDate(dir); err != nil {
+			return err
+		}
+		if isBank {
+			if err := t.convertState(dir, stateDir); err != nil {
+				return err
+			}
+		}
+	}
+	if err := convertGenesis(dir); err != nil {
+		return err
+	}
+	if federation != nil {
+		if err := (changes{kit.FederationFile: federation}).apply(dir); err != nil {
+			return err
+		}
+	}
+	if isBank {
+		return kit.Choose(dir, func(*kit.Choices) {}) // which moves them to where no letter replaces them
+	}
+	return nil
+}
+
+// readKit refuses a kit of another federation. It returns the new federation.json, or nil if the kit has it already.
+func (h *history) readKit(dir string) ([]byte, error) {
+	var file struct {
+		Version int `json:"version"`
+		kit.Federation
+	}
+	if err := (renaming{}).read(filepath.Join(dir, kit.FederationFile), &file); err != nil {
+		return nil, err
+	}
+	switch {
+	case file.Version == version.Kit.Current && file.Genesis == h.Genesis.Hash():
+		return nil, nil
+	case file.Version != oldKit:
+		return nil, fmt.Errorf("%s is in kit format %d, and only format %d can be converted", dir, file.Version, oldKit)
+	case file.Genesis != h.formerGenesis():
+		return nil, fmt.Errorf("%s belongs to another federation than this migration does", dir)
+	}
+	file.Genesis = h.Genesis.Hash()
+	return file.Federation.Encode()
+}
+
+func convertGenesis(dir string) error {
+	text, err := os.ReadFile(filepath.Join(dir, kit.GenesisFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return changes{kit.GenesisFile: renaming{}.in(text)}.apply(dir)
+}
+
+// apply replaces each file that differs, once its original is safe.
+func (c changes) apply(dir string) error {
+	for name, text := range c {
+		path, kept := filepath.Join(dir, name), filepath.Join(dir, OriginalsDir, name)
+		original, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		if bytes.Equal(original, text) {
+			continue
+		}
+		info, err := os.Stat(path)
+		if err == nil && !durable.MayExist(kept) {
+			err = writeFile(kept, original)
+		}
+		if err == nil {
+			err = durable.WriteFile(path, text, info.Mode().Perm())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func errNotInBackup(path string) error {
+	return fmt.Errorf("%s is of a round that the backup lacks, or has otherwise: with the old programs, stop the "+
+		"banks and make a new backup, and convert that one", path)
+}
+
+// checkUpToDate refuses a backup that would lose a round which a node has published.
+func (t *translation) checkUpToDate(kitDir string) error {
+	text, err := os.ReadFile(filepath.Join(kitDir, kit.NodeFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var config kit.NodeConfig
+	if err := cmp.Or(err, toml.Unmarshal(text, &config)); err != nil {
+		return err
+	}
+	if !filepath.IsAbs(config.DataDir) {
+		config.DataDir = filepath.Join(kitDir, config.DataDir)
+	}
+	if !durable.MayExist(filepath.Join(config.DataDir, "format-1")) {
+		return nil
+	}
+	for _, chain := range t.chains {
+		store := modelFolder(filepath.Join(config.DataDir, "store"), chain.model)
+		paths, _ := fs.Glob(os.DirFS(store), "manifests/*/*") // the pattern is sound
+		for _, path := range paths {
+			n, err := strconv.ParseUint(filepath.Base(path), 10, 64)
+			if err == nil && chain.manifests[round.Number(n)] == nil {
+				return errNotInBackup(filepath.Join(store, path))
+			}
+		}
+	}
+	return nil
+}
+
+// convertState gives a bank's records the new hashes, so that it holds the cluster to the same past as before.
+func (t *translation) convertState(kitDir, dir string) error {
+	if dir == "" {
+		dir = filepath.Join(kitDir, kit.StateDir)
+	} else if _, err := os.Stat(dir); err != nil {
+		return err
+	}
+	all, state := changes{}, os.DirFS(dir)
+	for _, chain := range t.chains {
+		// These patterns are sound, so no search fails.
+		for _, pattern := range []string{"results/*", "witnesses/*", "notices/*"} {
+			names, _ := fs.Glob(state, filepath.ToSlash(filepath.Join(modelFolder(".", chain.model), pattern+".json")))
+			for _, name := range names {
+				value, err := t.convertRecord(chain, filepath.Join(dir, name))
+				if err == nil {
+					all[name], err = durable.EncodeRecord(value)
+				}
+				if err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return all.apply(dir)
+}
+
+func (t *translation) convertRecord(chain *newChain, path string) (any, error) {
+	stored, err := notes.Read[json.RawMessage](path)
+	if stored == nil {
+		return nil, cmp.Or(err, fs.ErrNotExist)
+	}
+	value, kind := json.RawMessage(t.in(*stored)), filepath.Base(filepath.Dir(path))
+	if kind == "notices" {
+		return value, nil
+	}
+	n, _ := strconv.ParseUint(strings.TrimSuffix(filepath.Base(path), ".json"), 10, 64) // no round is numbered 0
+	m := chain.manifests[round.Number(n)]
+	if m == nil {
+		return nil, errNotInBackup(path)
+	}
+	if kind == "witnesses" {
+		return m.Bytes(), nil
+	}
+	var hash round.Hash
+	if json.Unmarshal(value, &hash) != nil || hash != m.Hash() {
+		return nil, errNotInBackup(path)
+	}
+	return hash, nil
+}

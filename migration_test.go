@@ -1,0 +1,263 @@
+package sealedsum_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/migrate"
+	"github.com/sealedsum/sealedsum/internal/bank/history"
+	"github.com/sealedsum/sealedsum/internal/bank/notes"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Commit 3bbdef7's own programs played these federations, as releases_test.go and releases_history_test.go
+// describe. Each has three nodes, and where a bank was expelled an operator was revoked too. "plain" has a largest
+// portion of 60%, and "unlimited" and "history" have none. "expulsion" is "history" with that limit and no added model.
+// "limited-models" has both, and only its backup and one kit are kept.
+const (
+	formerDir   = "testdata/3bbdef7"
+	unlimited   = "unlimited"
+	historyFile = "converted/" + migrate.HistoryFile
+)
+
+func TestWhat3bbdef7StoredIsKeptUnchanged(t *testing.T) {
+	run(t, formerDir, "sha256sum", "--check", "--strict", "SHA256SUMS")
+}
+
+func unpackFormer(t *testing.T, name string) string {
+	clustertest.Binaries(t)
+	dir := t.TempDir()
+	run(t, ".", "tar", "--no-same-owner", "-xpJf", filepath.Join(formerDir, name+archiveSuffix), "-C", dir)
+	return dir
+}
+
+func signAgain(dir, member string) (migrate.Progress, error) {
+	return migrate.Backup(filepath.Join(dir, "backup"), filepath.Join(dir, "converted"), filepath.Join(dir, member))
+}
+
+func convertBackup(t *testing.T, dir string) {
+	t.Helper()
+	for _, member := range []string{"nodes/node-1", "nodes/node-2", "operator"} {
+		run(t, dir, "sealedsum", "migrate", "backup", "backup", "--kit", member, "--out", "converted")
+	}
+}
+
+// migrated follows docs/compatibility.md, up to a restored cluster that runs.
+func migrated(t *testing.T, name string) *devcluster.Cluster {
+	dir := unpackFormer(t, name)
+	convertBackup(t, dir)
+	kits := append(must.Get(fs.Glob(os.DirFS(dir), "[bn]*s/*")), "operator", "authority")
+	for _, member := range kits {
+		run(t, dir, "sealedsum", "migrate", "kit", historyFile, "--kit", member)
+	}
+	takeTurn(t)
+	c := open(t, dir)
+	for _, n := range c.Nodes() {
+		must.Do(os.Rename(n.DataDir, filepath.Join(dir, n.Name+"-old-data")))
+		run(t, dir, "sealedsumd", "restore", "--kit", n.Dir, "--first-round", fmt.Sprint(firstAfterRestore), "converted")
+	}
+	start(t, c)
+	return c
+}
+
+func TestAMigratedFederationGoesOn(t *testing.T) {
+	for _, name := range []string{plain, unlimited} {
+		t.Run(name, func(t *testing.T) {
+			if testing.Short() && name != plain {
+				t.Skip("long: run 'make test-long'")
+			}
+			c := migrated(t, name)
+			want := kit.Terms{Quorum: 3, LargestPortion: map[string]int{plain: 60}[name]}
+			if got := must.Get(kit.ReadFederation(c.BankKit(0))).Terms; got != want {
+				t.Errorf("the bank has agreed to %v, want %v", got, want)
+			}
+			remembered := must.Get(history.Dir(filepath.Join(c.BankKit(0), kit.StateDir)).Result(2))
+			for _, bank := range []int{keptBanks - 1, 0} {
+				fetch(t, c, 1, bank)
+				if got := fetch(t, c, 2, bank).Manifest.Hash; remembered == nil || got != remembered.String() {
+					t.Errorf("round 2 has the manifest %s, and the first bank remembers %v", got, remembered)
+				}
+			}
+			if name == unlimited { // where the banks' own signatures still hold
+				run(t, c.Dir, "sealedsum", "audit", "--kit", c.OperatorKit(), "--export", "converted")
+			}
+			resume(t, c)
+			fetch(t, c, firstAfterRestore, 0)
+
+			run(t, c.Dir, "sealedsum", "key", "rotate", "--authority", c.AuthorityDir(), "--out", "key.mail")
+			run(t, c.Dir, "sealedsum", "publish", "--kit", c.OperatorKit(), "key.mail")
+			var keys []string
+			for n := uint64(firstAfterRestore + 1); n <= firstAfterRestore+2; n++ {
+				submit(t, c, n, 0, 1, 2)
+				keys = append(keys, fetch(t, c, n, 1).Manifest.Key)
+			}
+			if keys[1] == fetch(t, c, 2, 1).Manifest.Key {
+				t.Error("the authority's new key is not in use")
+			}
+			run(t, c.Dir, "sealedsum", "backup", "--kit", c.OperatorKit(), "--out", "later")
+			wantNoUnreadFile(t, c)
+		})
+	}
+}
+
+func TestAMigratedFederationWithAHistoryGoesOn(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
+	c := migrated(t, withHistory)
+	wantHistory(t, c)
+	fetch(t, c, 3, 0)
+	wantCounts(t, c, 1, 0)
+	wantAverage(t, bankOf(t, c, 0, "cards"), 3, cardsSizes[3])
+	resume(t, c)
+	fetch(t, c, firstAfterRestore, 0)
+}
+
+// Here the hash of every order changes, and with it the banks' running hash of the revocations.
+func TestAMigrationKeepsRevocationsAndKeys(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
+	c := migrated(t, "expulsion")
+	notices := must.Get(history.Dir(filepath.Join(c.BankKit(0), kit.StateDir)).Notices())
+	if m := history.Dir(filepath.Join(c.BankKit(0), kit.StateDir)).NewestManifest(); len(notices) != 1 ||
+		notices[0].Hash != m.Notices {
+		t.Errorf("the bank remembers the notices %v, and its last manifest names %s", notices, m.Notices)
+	}
+	for _, bank := range []int{keptBanks - 1, 0} {
+		fetch(t, c, 2, bank)
+		fetch(t, c, 3, bank)
+	}
+	_, err := clustertest.Bank(t, c, expelledBank).Fetch(clustertest.Context(t), 3, 0)
+	if !errors.Is(err, client.ErrForbidden) {
+		t.Errorf("the expelled bank's fetch gives %v", err)
+	}
+	resume(t, c)
+}
+
+func TestAMigrationRefusesToChangeAModelsKey(t *testing.T) {
+	_, err := signAgain(unpackFormer(t, "limited-models"), "nodes/node-1")
+	wantRefusal(t, err, "order 7 added or reshaped a model")
+}
+
+func contents(dir string) map[string]string {
+	files := map[string]string{}
+	must.Do(fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			files[path] = string(must.Get(os.ReadFile(filepath.Join(dir, path))))
+		}
+		return err
+	}))
+	return files
+}
+
+func wantRefusal(t *testing.T, err error, says string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), says) {
+		t.Errorf("got %v, want a refusal that says %q", err, says)
+	}
+}
+
+func TestAMigrationWaitsForEverySignature(t *testing.T) {
+	dir := unpackFormer(t, plain)
+	_, err := signAgain(dir, "banks/bank-0001")
+	wantRefusal(t, err, "only nodes and operators")
+	_, err = signAgain(dir, "operator")
+	wantRefusal(t, err, "begin with a node's kit")
+	for _, member := range []string{"nodes/node-1", "nodes/node-1", "operator"} {
+		if awaited := must.Get(signAgain(dir, member)).Awaited; !slices.Contains(awaited, "another node (it takes 2)") {
+			t.Errorf("one node has signed, and after %s it waits for %q", member, awaited)
+		}
+	}
+	if _, err := os.Stat(filepath.Join(dir, "converted", "index.json")); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("an unfinished backup has an index: %v", err)
+	}
+	wantRefusal(t, migrate.Kit(filepath.Join(dir, "banks/bank-0001"), "", filepath.Join(dir, historyFile)), "still needs")
+	if got := must.Get(signAgain(dir, "nodes/node-3")); got.Awaited != nil || got.Newest != 3 || !got.WithoutConsents {
+		t.Errorf("all have signed, and it says %+v", got)
+	}
+}
+
+func TestAMigrationSignsNothingThatWasNotSignedBefore(t *testing.T) {
+	for name, test := range map[string]struct{ file, old, forged, says string }{
+		"an order":   {"backup/index.json", `\"deadline_ns\":72`, `\"deadline_ns\":12`, "does not match the order"},
+		"a manifest": {"backup/manifests/2", `"max_weight":3811`, `"max_weight":3812`, "vouch for shard 0 of round 2"},
+		"its banks":  {"backup/manifests/2", "bank-0001", "bank-0000", "damaged"},
+		"the roster": {"nodes/node-1/genesis.json", `"cap":1000`, `"cap":1001`, "another federation"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := unpackFormer(t, plain)
+			path := filepath.Join(dir, test.file)
+			forged := bytes.Replace(must.Get(os.ReadFile(path)), []byte(test.old), []byte(test.forged), 1)
+			must.Do(os.WriteFile(path, forged, 0o600))
+			_, err := signAgain(dir, "nodes/node-1")
+			wantRefusal(t, err, test.says)
+			if written := must.Get(fs.Glob(os.DirFS(dir), "converted/*")); len(written) > 0 {
+				t.Errorf("it wrote %q", written)
+			}
+		})
+	}
+}
+
+func TestAMigrationLosesNoPublishedRound(t *testing.T) {
+	dir := unpackFormer(t, plain)
+	must.Do(os.WriteFile(filepath.Join(dir, "nodes/node-3/data/store/manifests/0/3"), nil, 0o600))
+	_, err := signAgain(dir, "nodes/node-3")
+	wantRefusal(t, err, "make a new backup")
+
+	convertBackup(t, dir)
+	// One bank has fetched a later round, and one has seen another round 2.
+	for member, result := range map[string]string{"banks/bank-0001": "3.json", "banks/bank-0002": "2.json"} {
+		bank := filepath.Join(dir, member)
+		must.Do(notes.Replace(filepath.Join(bank, "state/results", result), round.HashOf([]byte("another"))))
+		before := contents(bank)
+		wantRefusal(t, migrate.Kit(bank, "", filepath.Join(dir, historyFile)), "make a new backup")
+		if !maps.Equal(contents(bank), before) {
+			t.Errorf("the refusal changed %s", member)
+		}
+	}
+}
+
+func TestAMigrationKeepsTheOriginalsAndCanBeRepeated(t *testing.T) {
+	dir := unpackFormer(t, plain)
+	bank := filepath.Join(dir, "banks/bank-0001")
+	_, err := client.Open(bank, client.Options{})
+	wantRefusal(t, err, "'sealedsum migrate kit'")
+	convertBackup(t, dir)
+	before := contents(bank)
+	must.Do(migrate.Kit(bank, "", filepath.Join(dir, historyFile)))
+	after := contents(bank)
+	for path, original := range before {
+		kept := migrate.OriginalsDir + "/" + path
+		if name, inState := strings.CutPrefix(path, "state/"); inState {
+			kept = "state/" + migrate.OriginalsDir + "/" + name
+		}
+		if after[path] != original && after[kept] != original {
+			t.Errorf("the original of %s is gone", path)
+		}
+	}
+	// This is how a crash leaves it, when some files have been replaced and others have not.
+	must.Do(os.Remove(filepath.Join(bank, kit.ChoicesFile)))
+	for _, path := range []string{kit.FederationFile, "state/results/2.json"} {
+		must.Do(os.WriteFile(filepath.Join(bank, path), []byte(before[path]), 0o600))
+	}
+	for range 2 {
+		must.Do(migrate.Kit(bank, "", filepath.Join(dir, historyFile)))
+		if !maps.Equal(contents(bank), after) {
+			t.Error("a second run gave another kit")
+		}
+	}
+}
