@@ -67,3 +67,4 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed tests: roles, constants, metrics and the first round](roles-and-labels.md)
 - [Changed tests: three witnesses, the door, the budget and the bench's sites](witnesses-door-and-budget.md)
 - [Changed tests: real model files](real-files.md)
+- [Changed tests: the door's waits, the voters' clocks and tied tensors](door-learners-and-ties.md)
