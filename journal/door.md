@@ -60,6 +60,23 @@ by themselves. Nor can they show that the best is as high as before: 51b61273 go
 | handshakes put off, but banks that come back still ask two nodes at once | 2.5 s | 5.8 s |
 | as it is, on a busier machine | 4.4 s | 5.6 s |
 
+### On an idle machine
+
+51b61273 and 4552f06b ran alternately, three times each, on an idle machine of 32 cores. Five nodes had half a core between them, and banks with updates of 1.4 MB arrived evenly for 20 s.
+The four loads ran side by side, each on eight cores of its own. These runs stop at the deadline, and check no sum.
+
+| receipts | 250 banks | 500 | 1,250 | 2,500 | the worst overload, against the best |
+| --- | --- | --- | --- | --- | --- |
+| 51b61273 | 147 | 49 | 15 | 7 | 5% |
+| | 215 | 213 | 46 | 0 | 0% |
+| | 236 | 188 | 35 | 13 | 6% |
+| 4552f06b | 205 | 225 | 208 | 210 | 92% |
+| | 238 | 274 | 262 | 248 | 91% |
+| | 241 | 286 | 263 | 252 | 88% |
+
+With 560 banks on links of 2 MB/s, three nodes of 4552f06b took 360, 340 and 386 MB/s, which is 120, 113 and 129 for each. The sums were right, the p99 added wait was
+2.6, 3.7 and 1.1 s, and no node used more than 898 MB. [In an earlier series](cost-of-overload-and-witnesses.md) 51b61273 took 133 to 138 MB/s, with an added wait of 35 to 37 s.
+
 ### What each change gained
 
 | step, with receipts at starved nodes | 2x | 10x | what was still wrong |
