@@ -34,9 +34,7 @@ class Backbone:
         self.path, self._roles = checkpoint.with_suffix(".frozen.safetensors"), roles
         self._frozen = [name for name in private if roles.of[name] is Role.FROZEN]
         names = [name for name in private if roles.of[name] is not Role.TRAINED] if self._frozen else []
-        if roles.has_adapters and not names:  # A dictionary does not say what is frozen. Training shows it.
-            names = private
-        self._hashes = {name: _hash(roles.tensors[name]) for name in names}
+        self._hashes = {name: hash_of(roles.tensors[name]) for name in names}
         self._glances = {name: _glance(roles.tensors[name]) for name in names}
         self._is_recorded = False
 
@@ -47,7 +45,7 @@ class Backbone:
         """Returns the tensors that are still as the program made them. Only one that looks new is hashed."""
         for name, before in list(self._glances.items()):
             now = _glance(model[name])
-            if now == before or _hash(model[name]) == self._hashes[name]:
+            if now == before or hash_of(model[name]) == self._hashes[name]:
                 self._glances[name] = now
             else:
                 del self._glances[name]
@@ -59,11 +57,10 @@ class Backbone:
 
     def check(self, recorded: dict[str, bytes], left_out: Iterable[str]) -> None:
         """Compares the private tensors that the checkpoint leaves out with those of the last program."""
-        now = {name: self._hashes.get(name) or _hash(self._roles.tensors[name]) for name in left_out}
-        others = [name for name in now if now[name] != recorded.get(name) and not self._is_replaced(name)]
-        # The name depends on the values, so the consent holds for no later ones.
-        digest = hashlib.sha256(b"".join(now[name] for name in others)).hexdigest()
-        consent = self.path.with_suffix(f".accept-{digest[:8]}")
+        now = {name: self._hashes.get(name) or hash_of(self._roles.tensors[name]) for name in left_out}
+        unused = set(filter(is_replaced, now)) if self._roles.has_adapters else set()
+        others = [name for name in now if now[name] != recorded.get(name) and name not in unused]
+        consent = consent_file(self.path, (now[name] for name in others))
         if recorded and others and not (consent.exists() or self._is_another_release(others)):
             raise CheckpointError(
                 f'frozen "{others[0]}" is not the one with which the saved head was trained. If the program '
@@ -71,21 +68,18 @@ class Backbone:
                 f"tensors. If you mean to go on with the new one, create the empty file {consent}"
             )
 
-    def _is_replaced(self, name: str) -> bool:
-        """PEFT trains and uses a copy of such a layer, which is often a classifier that starts at random."""
-        return self._roles.has_adapters and "original_module" in name.split(".")
-
     def without_older_release(self, saved: Model) -> Model:
         """A checkpoint with no hashes may have a whole pretrained model, which is not the head."""
-        others = [name for name in self._frozen if name in saved and _hash(saved[name]) != self._hashes[name]]
+        others = [
+            name for name in self._frozen if name in saved and hash_of(saved[name]) != self._hashes[name]
+        ]
         if self._is_another_release(others):
             return {name: array for name, array in saved.items() if name not in self}
         return saved
 
     def _is_another_release(self, others: Container[str]) -> bool:
         """A few frozen layers that differ were more likely made at random, and the head needs those."""
-        pretrained = self._frozen or self._hashes
-        sizes = {name: math.prod(_tensors.shape(self._roles.tensors[name])) for name in pretrained}
+        sizes = {name: math.prod(_tensors.shape(self._roles.tensors[name])) for name in self._frozen}
         differing = sum(size for name, size in sizes.items() if name in others)
         if self._roles.has_adapters and 2 * differing > sum(sizes.values()):
             log.warning("the frozen model is new since the head was saved; every bank must have the same one")
@@ -119,7 +113,17 @@ def hashes_in(saved: Checkpoint | None) -> dict[str, bytes]:
     return {name.removeprefix(HASH): tensors[name].tobytes() for name in tensors if name.startswith(HASH)}
 
 
-def _hash(tensor: Any) -> bytes:
+def consent_file(beside: Path, hashes: Iterable[bytes]) -> Path:
+    """Its name depends on the new values, so the consent holds for no later ones."""
+    return beside.with_suffix(f".accept-{hashlib.sha256(b''.join(hashes)).hexdigest()[:8]}")
+
+
+def is_replaced(name: str) -> bool:
+    """PEFT trains and uses a copy of such a layer, which is often a classifier that starts at random."""
+    return "original_module" in name.split(".")
+
+
+def hash_of(tensor: Any) -> bytes:
     array = np.asarray(_storable.to_array(tensor), order="C")
     digest = hashlib.sha256(repr((array.dtype.str, array.shape)).encode())
     digest.update(array.reshape(-1).view(np.uint8).data)

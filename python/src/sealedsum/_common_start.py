@@ -47,7 +47,8 @@ class FirstUpdate:
                 rows[name] = (three - three.mean(axis=1, keepdims=True)) / three[0].std()
         weights = dict(manifest.banks)
         own = weights.pop(bank, 0)
-        if not rows or not weights:
+        # A bank that has not trained cannot tell the others' training from another start.
+        if not weights or all(np.std(row[1] - row[0]) <= ROUNDING for row in rows.values()):
             return None
         others = np.array(list(weights.values()), np.float64)
         for name, row in rows.items():

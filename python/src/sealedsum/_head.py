@@ -13,6 +13,7 @@ from sealedsum._checkpoint import REMEDY, Checkpoint, HeadFile
 from sealedsum._records import Arrays, Manifest, Model
 from sealedsum._roles import Role, Roles
 from sealedsum._tensors import Tensors
+from sealedsum._untouched import Untouched
 from sealedsum._waiting import log
 from sealedsum.errors import BadUpdate, CheckpointError
 
@@ -27,6 +28,8 @@ class Head:
         self._bank, self._roles = bank, roles
         self._shapes = {name: _tensors.shape(roles.tensors[name]) for name in private}
         self._backbone = Backbone(bank.checkpoint, roles, private)
+        unfrozen = {name: roles.tensors[name] for name in private if name not in self._backbone}
+        self._untouched = Untouched(bank.checkpoint, unfrozen)
         self.file = HeadFile(bank.checkpoint)
         self.saved_in = 0
         """The round of the checkpoint that was restored, or 0."""
@@ -48,6 +51,7 @@ class Head:
             private |= self._from_the_base(absent, last_base())
         left_out = [name for name in self._shapes if name not in private]
         self._backbone.check(recorded, [n for n in left_out if n in recorded or n in self._backbone])
+        private = self._untouched.check(checkpoint.tensors, private, model)
         self._sizes = self._sizes_of(private)
         return private
 
@@ -105,7 +109,7 @@ class Head:
                 "%s does not restore its private head, as asked; it is now in %s", self._bank.name, old
             )
 
-    def save(self, model: Tensors, round: int) -> None:
+    def save(self, model: Tensors, round: int, *, has_trained: bool) -> None:
         """Writes the private tensors that train or have changed, unless training has spoiled them."""
         unchanged = self._backbone.unchanged(model)
         private = {name: _storable.to_array(model[name]) for name in self._shapes if name not in unchanged}
@@ -127,7 +131,8 @@ class Head:
             for name in private
             if _tensors.shape(model[name]) != self._shapes[name]
         }
-        self.file.write(Checkpoint(round, private | resized | self._backbone.hashes()))
+        marks = self._untouched.marks(private, has_trained)
+        self.file.write(Checkpoint(round, private | resized | marks | self._backbone.hashes()))
         self._backbone.record(model, self.file.check)
         self._sizes, self._is_in_doubt = sizes, False
 

@@ -78,7 +78,7 @@ class Roles:
             roles |= dict.fromkeys(named, Role.STATISTIC)
         for role, patterns in (Role.FROZEN, frozen), (Role.BUFFER, buffers), (Role.STATISTIC, statistics):
             roles |= dict.fromkeys(_tensors.matching(held, patterns or ()), role)
-        return cls(held, roles, has_adapters=any(".lora_" in name for name in held))
+        return cls(held, roles)
 
     @cached_property
     def ties(self) -> dict[str, list[str]]:

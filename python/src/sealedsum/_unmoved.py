@@ -18,6 +18,8 @@ FIRST = "first-values/"
 """The last update has a sample of each unmoved tensor's first values, under this prefix."""
 CLIPPED_AT = "constants-clipped-at/"
 """It has under this name the bound to which its constants were clipped."""
+LOWEST_BOUND = "lowest-bound/"
+"""It has under this name the lowest bound of any round that the bank has loaded or trained for."""
 SAMPLE = 4096
 SMALL_MOVE = 10
 """Steps are not sent again once they alone would move the average by this many times the error bound."""
@@ -41,6 +43,7 @@ class Unmoved:
         }
         self._sent: Arrays = {}
         self._clipped_at = float(last.get(CLIPPED_AT, np.inf))
+        self._lowest_bound = float(last.get(LOWEST_BOUND, np.inf))
         self.note(last)
 
     def __bool__(self) -> bool:
@@ -54,7 +57,8 @@ class Unmoved:
 
     def to_keep(self) -> Arrays:
         """Returns what must go with the last update."""
-        return samples(self._first) | {CLIPPED_AT: np.array(self._clipped_at, np.float32)}
+        bounds = {CLIPPED_AT: self._clipped_at, LOWEST_BOUND: self._lowest_bound}
+        return samples(self._first) | {name: np.array(bound, np.float32) for name, bound in bounds.items()}
 
     def stand_ins(self, update: Arrays, bound: float) -> Arrays:
         """Returns what to send for the constants that are beyond the bound, as an additive mask is."""
@@ -65,7 +69,7 @@ class Unmoved:
                     f'tensor "{name}" starts beyond the bound of {bound:g}, which only a constant may, and '
                     "training has changed it: mark it as private, or ask for a larger bound"
                 )
-        self._clipped_at = bound if beyond else np.inf
+        self._clipped_at, self._lowest_bound = bound if beyond else np.inf, min(bound, self._lowest_bound)
         return {name: _clipped(self._first[name], bound) for name in beyond}
 
     def settle(self, aggregate: Aggregate, bank: str, bound: float, error: float) -> tuple[Arrays, Arrays]:
@@ -75,16 +79,19 @@ class Unmoved:
         """
         bound = min(bound, self._clipped_at)  # The update may have been made for a round before.
         values, owed, beyond = {}, {}, self.beyond(bound)
+        self._lowest_bound = min(bound, self._lowest_bound)
+        once_beyond = set(self.beyond(self._lowest_bound)) - self._sent.keys()
         share = aggregate.manifest.banks.get(bank, 0) / aggregate.manifest.total_weight
         for name, first in list(self._first.items()):
             average, sent = aggregate.tensors.get(name), self._sent.get(name)
             if average is None or average.shape != first.shape:
                 continue  # The round has an earlier shape.
             is_near = _distance(average, _clipped(first, bound) if sent is None else first) <= error
-            if name in beyond and not is_near:
+            is_own = name in beyond or (name in once_beyond and self._is_blend(name, average, error))
+            if is_own and not is_near:
                 log.warning('%s keeps its own constant "%s", but other banks have other values', bank, name)
             # An update that was left out of the round is dropped, as it is for any other tensor.
-            if name in beyond or (is_near and (sent is None or not share)):
+            if is_own or (is_near and (sent is None or not share)):
                 values[name] = first
             elif is_near and sent is not None and share * _distance(sent, first) <= SMALL_MOVE * error:
                 values[name], owed[name] = average, sent - average
@@ -92,6 +99,11 @@ class Unmoved:
                 del self._first[name]
                 self._sent.pop(name, None)
         return values, owed
+
+    def _is_blend(self, name: str, average: NDArray[np.float32], error: float) -> bool:
+        """A late update has a constant clipped to the bound before, even if the round's bound fits it."""
+        ends = self._first[name], _clipped(self._first[name], self._lowest_bound)
+        return _distance(average, average.clip(np.minimum(*ends), np.maximum(*ends))) <= error
 
     def beyond(self, bound: float) -> list[str]:
         """Returns the constants that a bound does not fit."""

@@ -16,36 +16,39 @@ EDGES = np.array([1, 20], np.float32)
 LAYOUT = {"weight": np.zeros(3, np.float32), "edges": np.zeros(2, np.float32)}
 
 
-class Clipped(Exception):
-    """A bank has loaded what was sent in place of a constant."""
-
-
-STANDS = pytest.mark.xfail(strict=True, raises=Clipped, reason="bug 255")
-
-
 def make(edges: np.ndarray) -> nn.Module:
     frozen = nn.Parameter(torch.tensor(edges), requires_grad=False)
     return nn.ParameterDict({"weight": torch.zeros(3), "edges": frozen})
 
 
 def require_edges(model: nn.Module) -> None:
-    if not np.allclose(model.state_dict()["edges"], EDGES, rtol=0, atol=1e-3):
-        raise Clipped
+    assert np.array_equal(model.state_dict()["edges"], EDGES)
 
 
-@pytest.mark.parametrize("has_the_file", [True, pytest.param(False, marks=STANDS)])
-def test_a_constant_from_the_initial_file_outlives_a_restart(has_the_file: bool, tmp_path: Path) -> None:
+def test_a_constant_from_the_initial_file_outlives_a_restart(tmp_path: Path) -> None:
     safetensors.numpy.save_file(LAYOUT | {"edges": EDGES}, file := tmp_path / "initial")
     with sealedsum.local_cluster(LAYOUT, banks=1) as cluster:
         for until in (1, 2):
             shared = SharedBase(cluster.banks()[0], model := make(LAYOUT["edges"]), shared="*")
             shared.run(lambda: 1, until_round=until, initial=file)
             require_edges(model)
-            if not has_the_file:
-                file.unlink()
+        file.unlink()
+        shared = SharedBase(cluster.banks()[0], model := make(LAYOUT["edges"]), shared="*")
+        for _ in range(2):
+            with pytest.raises(sealedsum.BadUpdate, match='"edges" has values at the bound of 8'):
+                shared.run(lambda: 1, until_round=3, initial=file)
+        assert not model.state_dict()["edges"].any()
 
 
-@STANDS
+def test_a_buffer_that_training_takes_to_the_bound_is_loaded() -> None:
+    with sealedsum.local_cluster(LAYOUT, banks=1) as cluster:
+        shared = SharedBase(cluster.banks()[0], model := make(LAYOUT["edges"]), shared="*")
+        model.state_dict()["edges"].fill_(8)
+        shared.exchange(weight=1, wait=PATIENCE_S)
+        SharedBase(cluster.banks()[0], model := make(LAYOUT["edges"]), shared="*").catch_up()
+    np.testing.assert_allclose(model.state_dict()["edges"], 8, rtol=0, atol=1e-3)
+
+
 def test_a_constant_survives_a_round_that_has_updates_for_two_bounds(tmp_path: Path) -> None:
     """The other bank made its update for the bound before, as a late one does."""
     safetensors.numpy.save_file(LAYOUT, tmp_path / "shape")
@@ -64,4 +67,6 @@ def test_a_constant_survives_a_round_that_has_updates_for_two_bounds(tmp_path: P
         shared.catch_up()
         other.submit(clipped, round=2, weight=1, after=1, wait=PATIENCE_S)
         shared.exchange(weight=1, wait=PATIENCE_S)
+        SharedBase(own, restarted := make(EDGES), shared="*").catch_up()
     require_edges(model)
+    require_edges(restarted)

@@ -81,9 +81,9 @@ def test_a_common_start_passes_however_unequal_the_training(steps: list[int], ra
     [make, lambda bank: make(0, last_seed=bank), lambda bank: make(int(bank == 1))],
     ids=["every bank", "only the last layer", "only one bank"],
 )
-@pytest.mark.parametrize("rate", [0, 1e-3])
-def test_every_bank_notices_another_start(maker: Callable[[int], nn.Module], rate: float) -> None:
-    assert all(refusals(maker, [2, 2, 2, 2], rate))
+@pytest.mark.parametrize("rate", [0, 1e-6, 1e-3])
+def test_every_bank_that_trains_notices_another_start(maker: Callable[[int], nn.Module], rate: float) -> None:
+    assert refusals(maker, [2, 2, 2, 2], rate) == [rate > 0] * 4
 
 
 @pytest.mark.parametrize(("seed", "steps", "counts"), [(0, 3, True), (1, 3, False), (0, 0, False)])
@@ -104,14 +104,7 @@ def test_with_max_lag_an_update_that_misses_round_1_counts_if_it_was_trained_fro
     assert_close(arrays(model), trained if counts else arrays(make(0)))
 
 
-class Refused(Exception):
-    """A bank takes the others' training for another start."""
-
-
-IDLE = pytest.mark.xfail(strict=True, raises=Refused, reason="bug 256")
-
-
-@pytest.mark.parametrize("steps", [2, pytest.param(0, marks=IDLE)])
+@pytest.mark.parametrize("steps", [2, 0])
 def test_a_common_start_passes_if_a_bank_of_the_same_weight_trains_until_it_is_forgotten(steps: int) -> None:
     random = np.random.default_rng(0)
     start, best = random.uniform(-0.1, 0.1, (2, 100))
@@ -122,5 +115,4 @@ def test_a_common_start_passes_if_a_bank_of_the_same_weight_trains_until_it_is_f
             weights -= 0.1 * rows.T @ rows @ (weights - best) / len(rows)
         updates.append({"weight": weights.astype(np.float32)})
     first = FirstUpdate.of(updates[0] | samples({"weight": start.astype(np.float32)}), ["weight"])
-    if first.started_apart(average(updates, [1, 1]), Manifest(1, 2, {"0": 1, "1": 1}, 0), "0"):
-        raise Refused
+    assert not first.started_apart(average(updates, [1, 1]), Manifest(1, 2, {"0": 1, "1": 1}, 0), "0")

@@ -98,20 +98,52 @@ def test_a_random_frozen_layer_under_adapters_can_be_had_back(bank: Bank) -> Non
     assert torch.equal(restarted(torch.ones(16)), trained(torch.ones(16)))
 
 
-class Overwritten(Exception):
-    """The checkpoint has put the old pretrained model over the new one."""
+@pytest.mark.parametrize("trained", ["head", "base"])
+@pytest.mark.parametrize("adapters", [True, False])
+def test_a_task_never_overwrites_a_newer_pretrained_model_if_initial_is_a_dictionary(
+    bank: Bank, adapters: bool, trained: str
+) -> None:
+    def task(release: int, after: int) -> Task:
+        options = Options(shared=None, clip=False, max_lag=0, wait=PATIENCE_S, optimizer=None)
+        return Task(bank, make(release, adapters=adapters).state_dict(), after, options, restore=True)
+
+    first = task(1, 0)
+    assert first.submit(first.model | {trained: np.ones(2, np.float32)}, 1)
+    idle = task(1, 1)
+    assert idle.submit(idle.model, 1)
+    with pytest.raises(CheckpointError, match=r'never changed private ".*0.*weight"') as refusal:
+        task(2, 2)
+    Path(str(refusal.value).split()[-1]).touch()
+    with pytest.raises(CheckpointError, match="never changed"):
+        task(3, 2)
+    given, newer = task(2, 2).model, make(2, adapters=adapters).state_dict()
+    np.testing.assert_allclose(given[trained], 1, rtol=0, atol=1e-4)
+    assert all(np.array_equal(given[name], newer[name]) for name in newer.keys() - {"base", trained})
 
 
-UNKNOWN = pytest.mark.xfail(strict=True, raises=Overwritten, reason="bug 253")
+def unmarked(release: int) -> Any:
+    return make(release, adapters=False).requires_grad_()
 
 
-@pytest.mark.parametrize("adapters", [True, pytest.param(False, marks=UNKNOWN)])
-def test_a_task_keeps_a_newer_pretrained_model_if_initial_is_a_dictionary(bank: Bank, adapters: bool) -> None:
-    options = Options(shared=None, clip=False, max_lag=0, wait=PATIENCE_S, optimizer=None)
-    first = Task(bank, make(1, adapters=adapters).state_dict(), 0, options, restore=True)
-    assert first.submit(first.model | {"head": np.ones(2, np.float32)}, 1)
-    newer = make(2, adapters=adapters).state_dict()
-    given = Task(bank, newer, 1, options, restore=True).model
-    assert given["head"].tolist() == [1, 1]
-    if not all(np.array_equal(given[name], newer[name]) for name in newer.keys() - {"base", "head"}):
-        raise Overwritten
+def test_a_layer_that_is_left_out_of_the_optimizer_is_refused_and_can_be_had_back(bank: Bank) -> None:
+    shared = SharedBase(bank, trained := unmarked(1), shared="base")
+    trained.head.data += 1
+    shared.save()
+    with pytest.raises(CheckpointError, match=rf'"0\.weight".*{bank.checkpoint.name}'):
+        SharedBase(bank, restarted := unmarked(2), shared="base")
+    restarted.load_state_dict(safetensors.torch.load_file(bank.checkpoint), strict=False)
+    SharedBase(bank, restarted, shared="base")
+    torch.testing.assert_close(restarted.state_dict(), trained.state_dict(), rtol=0, atol=0)
+
+
+def test_a_restart_before_any_training_and_a_layer_that_trains_late_are_not_refused(bank: Bank) -> None:
+    SharedBase(bank, unmarked(1), shared="base").save()
+    SharedBase(bank, model := unmarked(2), shared="base")
+    torch.testing.assert_close(model.state_dict(), unmarked(1).state_dict(), rtol=0, atol=0)
+    for names in ["head"], ["0.weight", "0.bias"]:
+        shared = SharedBase(bank, model := unmarked(1), shared="base")
+        for name in names:
+            model.get_parameter(name).data += 1
+        shared.save()
+    SharedBase(bank, restarted := unmarked(2), shared="base")
+    torch.testing.assert_close(restarted.state_dict(), model.state_dict(), rtol=0, atol=0)

@@ -16,6 +16,7 @@ from torch import nn
 import sealedsum
 from sealedsum import BadRequest, Bank, CheckpointError, _backbone, _checkpoint
 from sealedsum._backbone import HASH
+from sealedsum._untouched import UNTOUCHED
 from sealedsum.torch import SharedBase, shared_tensors
 from support import PATIENCE_S, command, eventually
 
@@ -53,7 +54,7 @@ def exchange(
 
 
 def saved_names(bank: Bank) -> set[str]:
-    return {name for name in safetensors.numpy.load_file(bank.checkpoint) if not name.startswith(HASH)}
+    return {n for n in safetensors.numpy.load_file(bank.checkpoint) if not n.startswith((HASH, UNTOUCHED))}
 
 
 @pytest.mark.parametrize("checkpoint_has_everything", [False, True])
@@ -124,7 +125,7 @@ def test_freezing_the_head_and_unfreezing_the_rest_loses_nothing(bank: Bank) -> 
 
 
 def test_the_frozen_tensors_are_hashed_once(bank: Bank, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(_backbone, "_hash", hashed := Mock(wraps=_backbone._hash))
+    monkeypatch.setattr(_backbone, "hash_of", hashed := Mock(wraps=_backbone.hash_of))
     SharedBase(bank, plain(), shared="base").run(lambda: 1, until_round=3)
     assert (hashed.call_count, saved_names(bank)) == (1, {"head"})
 

@@ -37,6 +37,20 @@ def test_a_buffer_that_is_truly_just_below_zero_is_within_the_tolerance(truth: f
         raise Missed
 
 
+@pytest.mark.parametrize("unfrozen_later", [False, True])
+def test_a_trained_parameter_gets_the_plain_average_just_below_zero(unfrozen_later: bool) -> None:
+    first = {"scale": np.ones(2, np.float32)}
+    model = nn.ParameterDict({"scale": torch.ones(2)}).requires_grad_(not unfrozen_later)
+    with sealedsum.local_cluster(first, banks=1, tolerance=TOLERANCE) as cluster:
+        (bank,) = cluster.banks()
+        bank.submit(first, round=1, weight=1, after=0)
+        decrypted = {"scale": np.array([2, -0.9 * bank.error_bound], np.float32)}
+        member = Member(bank, Roles.of_module(model), clip=False, optimizer=None)
+        model.requires_grad_()
+        member.adopt(replace(bank.fetch(1, wait=PATIENCE_S), tensors=decrypted), lambda _: None)
+    assert np.array_equal(member.base["scale"], decrypted["scale"])
+
+
 def test_small_steps_take_a_bias_from_zero_to_below_it() -> None:
     """Only the light bank trains the second value, by half an error bound of the average in each round."""
     models = [nn.ParameterDict({"bias": torch.zeros(2)}) for _ in range(2)]
