@@ -33,4 +33,5 @@ Looser ones (half of a share missing, and two standard errors) raised 583 to 594
 
 - One odd bank among many, unless the first round is gentle. The odd bank usually refuses, and the others go on with its share in their base.
 - Tiny models, and weights that start as a constant. Of two banks that did not train, both refused in 25% of trials with 10 values, 72% with 20, and 88% with 36.
+- Since [bug 256](bugs/256-a-common-start-is-refused.md), a bank that has not trained does not judge at all.
 - A bank that was not in the first round cannot tell a blend from a sound base.

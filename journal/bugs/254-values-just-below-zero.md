@@ -6,10 +6,11 @@ Status: partly mended.
 
 **The cause.** The fix of [bug 240](240-a-buffers-variance-turns-negative.md) dropped the sign in every tensor that had had no negative value at this bank.
 
-**The fix.** Such a value now becomes a twentieth of its size. That is still above zero, and a plan leaves that much of the tolerance unused. A trained parameter that starts with a zero is left alone.
+**The fix.** A parameter that gets gradients has the plain average. In a buffer or a frozen parameter, such a value becomes a twentieth of its size. That is still above zero, and a plan leaves that much of the tolerance unused.
 
-**What remains.** If the true value is between one and two error bounds below zero, and the noise lifts it to within one, it is off by its own size: at most about twice the tolerance.
-In a buffer, or a parameter that starts above zero, other banks' steps of less than the error bound do not cross zero. One average cannot tell either from a variance with noise.
+**What remains.** It concerns a buffer, a frozen parameter, or any tensor of a dictionary that does not say which are buffers, if it has had no negative value at this bank.
+If the true value is between one and two error bounds below zero, and the noise lifts it to within one, it is off by its own size: at most about twice the tolerance.
+And other banks' steps of less than the error bound do not cross zero. One average cannot tell either from a variance with noise, which gives NaN if it is negative.
 Sending the removed amount again was rejected: a true variance of zero would then gather every round's noise, and end up negative.
 
 **The tests** are in `python/tests/frameworks/test_near_zero.py`. One is an expected failure.

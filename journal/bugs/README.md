@@ -258,7 +258,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [250](250-a-learner-holds-up-a-cold-start.md) | A learner that has missed its promotion holds up the ledger for good | mended |
 | [251](251-a-split-makes-voters-give-up-their-cluster.md) | Voters that were only split give up their cluster, and then need one that is dead | mended |
 | [252](252-a-bank-that-came-and-went-after-the-backup.md) | A restored cluster goes on under the key of a bank that came and went after the backup | mended |
-| [253](253-a-backbone-that-is-not-marked-frozen.md) | A restart replaces a newer pretrained model that is not marked as frozen | partly mended |
+| [253](253-a-backbone-that-is-not-marked-frozen.md) | A restart replaces a newer pretrained model that is not marked as frozen | mended |
 | [254](254-values-just-below-zero.md) | The care for variances spoils values that are just below zero | partly mended |
 | [255](255-a-clipped-constant-is-loaded.md) | A bank loads the clipped stand-in of a constant | partly mended |
 | [256](256-a-common-start-is-refused.md) | Banks that started alike are told that they did not | partly mended |

@@ -18,5 +18,14 @@ The fixes of bugs 190, 202, 228 and 239 to 248 changed these tests in `python/te
 | the mixed model in `test_sums.py` | It is taken, and not refused. | The behaviour changed on purpose, and the test asserts which tensors stay local. |
 | `lab/simulation/liars/banks.go` | A bank may be late from the initial weights, unless all know its update. | Stricter, since more updates are late. The product has the same exception. |
 
-The fixes of bug 254 and of [the checkpoint's hashes](../attack-on-training.md) changed three more, which nobody else has checked yet. `test_steps_within_the_error_bound_are_not_undone` expects a twentieth
-of a negative value's size. In `test_head.py`, the list of saved names leaves out the hashes, and consent to a new frozen layer is an empty file, after one more refusal.
+The fixes of bug 254 and of [the checkpoint's hashes](../attack-on-training.md) changed three more, in 43f766a4. A model that did not write those changes read them.
+
+| test | the change | verdict |
+| --- | --- | --- |
+| `test_steps_within_the_error_bound_are_not_undone` | It expects a twentieth of a negative value's size. | As strict: it still needs the very bits, in `SharedBase` and in a task, and the value is nearer the truth. It repeats the product's formula, so `test_near_zero.py` is what checks the tolerance. |
+| `saved_names` in `test_head.py` | It leaves out the hashes. | As strict. A frozen tensor that was saved would still show, and `test_frozen_model.py` needs the hashes. |
+| `test_a_frozen_layer_that_was_made_at_random_is_refused_by_name_and_can_be_had_back` | Consent is an empty file. | Stricter: one more refusal, and the same exact values after it. |
+
+The later fixes of bugs 253, 255 and 256 changed these, which nobody else has checked yet. `test_every_bank_notices_another_start` now needs no refusal at a rate of 0, and needs all at a new rate of 1e-6.
+A dictionary with LoRA's tensors and a new release must be refused, and kept after consent. A restart without the file of a clipped constant must be refused. `saved_names` leaves out the marks of unchanged tensors too.
+The test of extra state in `test_state_of_copies.py` seeds the head that it never trains.

@@ -39,6 +39,8 @@ class FirstUpdate:
 
     def started_apart(self, average: Arrays, manifest: Manifest, bank: str) -> str | None:
         """Returns a tensor that other banks in the average started from other values, if there is one."""
+        if all(np.allclose(self.trained[n], start, ROUNDING, 0) for n, start in self.starts.items()):
+            return None  # A bank that has not trained cannot tell the others' training from another start.
         rows = {}
         for name, start in self.starts.items():
             averaged = sample(average[name]) if name in average else np.empty(0)
@@ -47,8 +49,7 @@ class FirstUpdate:
                 rows[name] = (three - three.mean(axis=1, keepdims=True)) / three[0].std()
         weights = dict(manifest.banks)
         own = weights.pop(bank, 0)
-        # A bank that has not trained cannot tell the others' training from another start.
-        if not weights or all(np.std(row[1] - row[0]) <= ROUNDING for row in rows.values()):
+        if not rows or not weights:
             return None
         others = np.array(list(weights.values()), np.float64)
         for name, row in rows.items():

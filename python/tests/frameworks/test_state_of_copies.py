@@ -56,6 +56,7 @@ def test_the_extra_state_of_a_module_is_restored_and_stops_no_restart() -> None:
     """Its tensor is made anew for each state_dict(), and has a loader of its own."""
     with sealedsum.local_cluster(shared_tensors(make_model(), "base"), banks=1) as cluster:
         for round in (1, 2):
+            torch.manual_seed(0)  # Nothing trains the head's weights.
             head = CountsItsSteps(2, 1)
             model = nn.DataParallel(nn.ModuleDict({"base": nn.Linear(2, 2), "head": head}))
             shared = SharedBase(cluster.banks()[0], model, shared="base")
