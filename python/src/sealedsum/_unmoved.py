@@ -18,7 +18,7 @@ FIRST = "first-values/"
 """The last update has a sample of each unmoved tensor's first values, under this prefix."""
 CLIPPED_AT = "constants-clipped-at/"
 """It has under this name the bound to which its constants were clipped."""
-LOWEST_BOUND = "lowest-bound/"
+LOWEST_BOUND = CLIPPED_AT + "lowest"
 """It has under this name the lowest bound of any round that the bank has loaded or trained for."""
 SAMPLE = 4096
 SMALL_MOVE = 10
