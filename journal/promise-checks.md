@@ -2473,3 +2473,50 @@ The rows of §F2, §F11, §A5, §A7, §H5 and §V3 were completed by hand.
 | §V3 | **broken** by open bug 230; otherwise held (answers: 3, cases: 1) |
 | §V4 | held in part: only what these scripts use (occasions: 7,821) |
 | §V5 | not checked |
+
+## After three witnesses, the door and the new restore, from 072e6551 to baeb57f1
+
+A model that wrote none of the product made 15 runs with new seeds, and played 90 of the 91 cases, while fixes were still landing. It had four cores, shared with CI at a load of 70 to 250, so the runs had few rounds.
+The nodes' data was in memory, so nothing here shows an fsync.
+
+**In 422 faults no run had a violation**, and the largest error was 4.4e-6. **Two cases failed, both on time and neither on a sum**, and are now bugs [267](bugs/267-narrow-links-are-filled-unevenly.md) and [271](bugs/271-a-straggler-is-slowed-by-full-links.md).
+
+| seed | commit | cluster | rounds | faults | calls |
+| --- | --- | --- | --- | --- | --- |
+| 880101 | 072e6551 | `--nodes 5 --edges 0.5 --disasters 0.3` | 100 | 26 | 10,213 |
+| 880102 | 072e6551 | `--nodes 3 --only restore rotate revoke renew kill cut` | 54 | 22 | 7,154 |
+| 880103 | 072e6551 | `--nodes 5 --holders 4 --models cards --disasters 0.4` | 129 | 17 | 14,725 |
+| 880104 | 2367222f | `--nodes 5 --only restore revoke rotate kill cut witnessed vouched` | 39 | 18 | 5,213 |
+| 880105 | 2367222f | `--nodes 7 --groups 2 --disasters 0.3 --edges 0.2` | 70 | 61 | 5,768 |
+| 880106 | b88f7e58 | `--nodes 3 --only long-outage` | 41 | 8 | 4,278 |
+| 880107 | b88f7e58 | `--nodes 5 --only storm-and-disk killed-catching-up` | 56 | 131 | 5,762 |
+| 880108 | b88f7e58 | `--nodes 3 --only witnessed vouched acquaintances kept-orders hints opening abandon rotate kill pause cut` | 66 | 31 | 6,076 |
+| 880110 | b88f7e58 | `--nodes 5 --only long-outage late-voter` | 33 | 5 | 3,693 |
+| 880109 | 13f567b1 | `--nodes 3 --edges 0.6 --drills 0 --disasters 0.3` | 117 | 39 | 9,241 |
+| 880111 | 13f567b1 | `--nodes 3 --holders 4 --models cards --only restore rotate revoke kill wipe` | 110 | 21 | 14,826 |
+| 880121 | baeb57f1 | `--nodes 5 --edges 0.6` | 60 | 11 | 4,777 |
+| 880122 | baeb57f1 | `--nodes 3 --edges 0.6` | 73 | 12 | 4,566 |
+| 880123 | baeb57f1 | `--nodes 7 --groups 2 --disasters 0.3` | 53 | 8 | 4,412 |
+| 880124 | baeb57f1 | `--nodes 5 --only restore revoke rotate kill cut` | 37 | 12 | 4,471 |
+| all | | | 1,038 | 422 | 105,175 |
+
+They had 27 restores, ten recoveries in which the operator did not repeat the revocations, and six outages of over 15 s in a held round. Two things were [excused](../lab/promises/README.md#what-is-excused):
+in 880109 the cluster asked for an override when two disks of three were wiped, and in 880111 key holders refused one round after a restore.
+
+### What the checker lacked
+
+- A receipt's digest was compared with itself if the export lacked its round, and an export that ended early passed. `exported` now holds both (3,370 answers).
+- `newest_in_order` (3,263), `counted` (2,544), `after_the_call` (31,086) and `calls_end` (35,111) are new. Each of the five must refuse two or three doctored records. The first three runs were checked again with them.
+- A revoked bank was excused after a restore in `rightly_inside`, and the script's operator always repeated every revocation. So no run could have shown [bug 234](bugs/234-a-restore-lets-an-expelled-bank-back-in.md).
+- The list has 17 new promises, and five new cases check some of them.
+
+### The cases
+
+Most were played once, at one of these commits. Those of bug 115 passed: a bank whose link stood still for 13 s in every 20 sent 101%. That of bug 200 passed twice, with 17 and 29 receipts of 300 in time, where 30 banks in turn all got one.
+Five nodes on one core that restarted under 300 waiting banks gave all their receipts within 21 s and 7 s.
+
+- **The case of bug 137 missed its limit in two runs of three** (bug 267), and **that of bug 120 in one of eleven** (bug 271). The later runs were made to find the causes.
+- Six more starts failed through the checker's own mistakes, and passed once those were fixed. One new case sent eight banks into a round that closes with four, a copy of the scripts lacked `docs/`, and four starts imported a scratch file named `re.py`.
+
+**Not run:** Harrowgate's case and its workload, the two campaigns, the release, runs in `standard`, and runs with a summed model or short certificates. §Q11, §F20, §F21, §A18, §X16, §B14 and §B15 were not checked from outside.
+§Q2 says that one lying node cannot close a round early. An attack on the witnesses found that it can once the round has its quorum; no case plays that.

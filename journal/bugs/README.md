@@ -276,3 +276,4 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [268](268-a-deaf-bank-shuts-the-door.md) | A bank that does not read its answers keeps a node's door shut | mended |
 | [269](269-an-idle-door-is-slow-to-open.md) | An idle node takes 8 s to let in 500 banks that send nothing yet | open |
 | [270](270-one-slow-node-shuts-other-doors.md) | One slow node holds banks up at the other nodes | open |
+| [271](271-a-straggler-is-slowed-by-full-links.md) | Behind full links between nodes, a straggler takes up to three times its own time | open |
