@@ -264,7 +264,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [256](256-a-common-start-is-refused.md) | Banks that started alike are told that they did not | partly mended |
 | [257](257-voters-reach-different-processes.md) | A cold start never ends while voters have connections to different processes of one node | mended |
 | [258](258-removing-noise-passes-the-tolerance.md) | Raising a variance or equalizing a tied pair passes the tolerance | mended |
-| [259](259-an-operator-shares-a-local-tensor.md) | One operator can have a tensor sent that was to stay at the bank | partly mended |
+| [259](259-an-operator-shares-a-local-tensor.md) | One operator can have a tensor sent that was to stay at the bank | mended |
 | [260](260-outdated-local-tensors.md) | A fetch puts back the local tensors of an older update | mended |
 | [261](261-trained-tensors-taken-for-buffers.md) | Complex, packed or two-valued weights are taken for buffers, and never averaged | mended |
 | [262](262-a-checkpoint-without-its-hashes.md) | A checkpoint that is restored alone goes on with other frozen tensors | mended |

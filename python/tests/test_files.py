@@ -18,6 +18,7 @@ from safetensors.numpy import load_file, save_file
 import sealedsum
 from sealedsum._command import EXECUTABLE
 from sealedsum._records import Model
+from sealedsum._tensors import WRAPPERS
 from support import PATIENCE_S, eventually
 
 WAIT = f"--wait={PATIENCE_S}s"
@@ -365,3 +366,18 @@ def test_one_operator_cannot_have_a_local_tensor_sent() -> None:
         run("model", "accept", kit(1), "default", "--share=head")
         run(*submit, "--round=2")
         assert run("fetch", kit(1), WAIT, "--round=2", "--out=out")[0]["local"] == []
+
+
+@pytest.mark.parametrize("wrapper", sorted(WRAPPERS))
+def test_nor_can_it_under_a_wrappers_name(wrapper: str) -> None:
+    own = {"base": np.ones(4), "head.weight": np.full(2, 7.0)}
+    save_file(own, "one")
+    save_file({"base": np.ones(4), f"{wrapper}.head.weight": np.ones(2)}, "two")
+    with dev_up("c", "--banks=1", "--model=one", "--local=head"):
+        run("model", "reshape", "--kit=c/operator", "default", "two")
+        bank = sealedsum.Bank(kit(1).removeprefix("--kit="))
+        bank.submit(own, round=1, after=0, weight=1, wait=PATIENCE_S)
+        bank.fetch(1, wait=PATIENCE_S)
+        with pytest.raises(sealedsum.SealedSumError, match=r"head\.weight") as refused:
+            bank.submit(own, round=2, after=1, weight=1, wait=PATIENCE_S)
+        assert refused.value.code == "terms"

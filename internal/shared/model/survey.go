@@ -162,13 +162,25 @@ func (c Choice) decide(entries map[string]entry) (isLocal map[string]bool, err e
 
 // SharesLocalOf returns the tensors that l shares and an earlier layout kept at the bank, unless a pattern names them.
 func (l Layout) SharesLocalOf(earlier Layout, patterns []string) (names []string) {
+	wasLocal := map[string]bool{}
+	for _, t := range earlier {
+		if t.Local {
+			wasLocal[plainName(t.Name)] = true
+		}
+	}
 	for _, t := range l.Shared() {
 		isNamed := slices.ContainsFunc(patterns, func(pattern string) bool { return matches(pattern, t.Name) })
-		if was, _ := earlier.find(t.Name); was.Local && !isNamed {
+		if wasLocal[plainName(t.Name)] && !isNamed {
 			names = append(names, t.Name)
 		}
 	}
 	return names
+}
+
+// plainName leaves out the parts that PyTorch's wrappers add to a name, since the Python package ignores those.
+func plainName(name string) string {
+	isWrapper := func(part string) bool { return part == "module" || part == "_orig_mod" }
+	return strings.Join(slices.DeleteFunc(strings.Split(name, "."), isWrapper), ".")
 }
 
 func matches(pattern, name string) bool {
