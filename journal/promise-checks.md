@@ -2520,3 +2520,11 @@ Five nodes on one core that restarted under 300 waiting banks gave all their rec
 
 **Not run:** Harrowgate's case and its workload, the two campaigns, the release, runs in `standard`, and runs with a summed model or short certificates. §Q11, §F20, §F21, §A18, §X16, §B14 and §B15 were not checked from outside.
 §Q2 says that one lying node cannot close a round early. An attack on the witnesses found that it can once the round has its quorum; no case plays that.
+
+### After the last fixes
+
+At 6eef562e, `check_all.py` made four more recording runs, with seeds 918521 to 918524: five nodes, three, seven in two groups, and three with key holders. They had 254 rounds, 68 faults and 25,585 calls, and
+no violation. Five cases passed, among them that of bug 120. The two changes to the checker above were read by somebody else: the digests are now held against the export, and an excuse is gone, so both are stricter.
+
+At the same commit, 100 new seeds of the liars' simulation passed. Of 2,500 new seeds of the main one, ten stopped for good ([bug 272](bugs/272-dead-nodes-still-count.md)), and none lost a receipt or gave a wrong sum.
+A run of 200 with key holders was cut off after 130 s, before it had reported anything.
