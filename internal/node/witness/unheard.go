@@ -1,0 +1,26 @@
+package witness
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/node/witness/decide"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// AwaitedNodes returns the nodes that a survey found silent or failing, if this one can sign nothing without them.
+// It cannot tell their death from being cut off with a liar, so it waits until one answers or is revoked.
+func (w *Service) AwaitedNodes(survey []api.NodeStatus) []round.NodeName {
+	roll := w.roll(nil, nil)
+	for _, node := range survey {
+		if _, counts := roll[node.Name]; counts && node.Health != nil && node.Health.Problem == "" {
+			roll[node.Name] = decide.Peer{HasAnswered: true, IsInDoubt: len(node.Health.NotesInDoubt) > 0}
+		}
+	}
+	if roll.MaySign() && (!w.isInDoubt() || roll.HasRelearnt()) {
+		return nil
+	}
+	maps.DeleteFunc(roll, func(_ round.NodeName, p decide.Peer) bool { return p.HasAnswered || p.IsGone })
+	return slices.Sorted(maps.Keys(roll))
+}

@@ -1,0 +1,45 @@
+package simulation
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// revokeAwaitedDead follows the status's advice, but only where the fault model lets rounds wait for an
+// operator: with fewer than three nodes that work. Anywhere else the cluster must get on by itself.
+func (c client) revokeAwaitedDead(at *machine, why string) {
+	_, advice, isShort := strings.Cut(why, "has too few witnesses")
+	if !isShort || c.w.soundMachines() >= round.MostWitnesses {
+		return
+	}
+	named := strings.FieldsFunc(advice, func(r rune) bool { return strings.ContainsRune(" ,.", r) })
+	for _, m := range c.w.machines {
+		if m.lost && slices.Contains(named, m.name) {
+			revocation := round.RevocationOfNode(m.record.Name)
+			c.w.note("dead node revoked", c.name, m.name)
+			_ = c.order(at, "revoke "+m.name, policy.Instruction{Revoke: &revocation}, rules.Handover{}) // or next time
+		}
+	}
+}
+
+// soundMachines counts those that have no handicap, and have all their notes.
+func (w *world) soundMachines() (n int) {
+	for _, m := range w.machines {
+		if !m.lost && m.handicap == "" && !m.isInDoubt() {
+			n++
+		}
+	}
+	return n
+}
+
+func (m *machine) isInDoubt() bool {
+	if m.process == nil || m.process.node == nil {
+		return false
+	}
+	inDoubt, _ := m.process.node.Blobs.Notes().Damage.Report()
+	return len(inDoubt) > 0
+}
