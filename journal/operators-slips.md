@@ -37,4 +37,5 @@ A backup to the bare mount point began afresh, with only the retained rounds, on
 
 [An attack](attack-on-the-ledger.md) added a host's number, and a folder above that has had a backup and is empty.
 
-What is left: a job whose writable state folder is thrown away after each run remembers nothing. That needs the cluster to record its backups.
+A job whose writable state folder is thrown away after each run remembers nothing. So each node now keeps the same hashes in a note of its own (`internal/node/backups`).
+The ledger would have needed a new kind of record, which one node could delete. The kit's memory stays, because it outlasts a restore and the nodes' does not.

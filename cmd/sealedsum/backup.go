@@ -29,7 +29,7 @@ func newBackupCommand() *cobra.Command {
 		kit := kitFlags{dir: cmd.Flag("kit").Value.String(), stateDir: cmd.Flag("state-dir").Value.String()}
 		places := backup.PlacesIn(kit.stateFolder())
 		if !*isNew {
-			if err := places.Check(*out); err != nil {
+			if err := places.Check(ctx, c, *out); err != nil {
 				return err
 			}
 		}
@@ -37,7 +37,9 @@ func newBackupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		places.Keep(*out)
+		if err := places.Keep(ctx, c, *out); err != nil {
+			return fmt.Errorf("the backup in %s is complete, but the nodes have not noted it: %w", *out, err)
+		}
 		return printIndex(cmd, *out, index)
 	})
 }

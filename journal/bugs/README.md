@@ -277,4 +277,4 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [269](269-an-idle-door-is-slow-to-open.md) | An idle node takes 8 s to let in 500 banks that send nothing yet | open |
 | [270](270-one-slow-node-shuts-other-doors.md) | One slow node holds banks up at the other nodes | open |
 | [271](271-a-straggler-is-slowed-by-full-links.md) | Behind full links between nodes, a straggler takes up to three times its own time | open |
-| [272](272-dead-nodes-still-count.md) | A cluster that has lost nodes for good stops at its next fault | open |
+| [272](272-dead-nodes-still-count.md) | A cluster that has lost nodes for good stops at its next fault | the status is mended; the wait is a limit |

@@ -1,11 +1,15 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -18,22 +22,27 @@ type Places string
 // PlacesIn returns those of a kit's state folder.
 func PlacesIn(stateDir string) Places { return Places(filepath.Join(stateDir, "backups")) }
 
-// notesOf returns the paths of the notes for a folder, and for the one above it.
-func (p Places) notesOf(dir string) (own, above string, err error) {
+func hashesOf(dir string) (api.Backup, error) {
 	absolute, err := filepath.Abs(dir)
-	noteOf := func(path string) string { return filepath.Join(string(p), round.HashOf([]byte(path)).String()) }
-	return noteOf(absolute), noteOf(filepath.Dir(absolute)) + "-above", err
+	return api.Backup{Place: round.HashOf([]byte(absolute)), Above: round.HashOf([]byte(filepath.Dir(absolute)))}, err
 }
 
-// Check refuses a folder that has no backup, unless that can only be because it is new.
-func (p Places) Check(dir string) error {
+// notesOf returns the paths of the notes for a folder, and for the one above it.
+func (p Places) notesOf(b api.Backup) (own, above string) {
+	return filepath.Join(string(p), b.Place.String()), filepath.Join(string(p), b.Above.String()+"-above")
+}
+
+// Check refuses a folder that has no backup, unless that can only be because it is new. It also asks the nodes:
+// they outlast a job's state folder, and the state folder outlasts a restore.
+func (p Places) Check(ctx context.Context, c *remote.Cluster, dir string) error {
 	if _, err := os.Stat(folder(dir).indexPath()); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	note, noteAbove, err := p.notesOf(dir)
+	own, err := hashesOf(dir)
 	if err != nil {
 		return err
 	}
+	note, noteAbove := p.notesOf(own)
 	refuse := func(why string) error {
 		return refusal.New(refusal.BadRequest, "%s has no backup, and %s. If its disk is not mounted, mount it. "+
 			"To begin a new backup there, add --new", dir, why)
@@ -47,8 +56,17 @@ func (p Places) Check(dir string) error {
 	} else if !errors.Is(err, fs.ErrNotExist) || !p.canKeep() {
 		return refuse("this kit cannot tell whether it had one, since " + string(p) + " cannot be written")
 	}
+	known, err := registered(ctx, c)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(known, func(b api.Backup) bool { return b.Place == own.Place }) {
+		return refuse("the nodes have been told of one at that path")
+	}
+	wasAbove := durable.MayExist(noteAbove) ||
+		slices.ContainsFunc(known, func(b api.Backup) bool { return b.Above == own.Above })
 	// A job that names each backup by its date never comes to one path twice.
-	if entries, err := os.ReadDir(above); err == nil && len(entries) == 0 && durable.MayExist(noteAbove) {
+	if entries, err := os.ReadDir(above); err == nil && len(entries) == 0 && wasAbove {
 		return refuse("the folder above it has had one, and is empty")
 	}
 	return nil
@@ -56,11 +74,15 @@ func (p Places) Check(dir string) error {
 
 func (p Places) canKeep() bool { return p.create(filepath.Join(string(p), "check")) == nil }
 
-// Keep notes that a folder has a backup. A failure does no harm, since Check then refuses any folder without one.
-func (p Places) Keep(dir string) {
-	if note, noteAbove, err := p.notesOf(dir); err == nil {
-		_, _ = p.create(note), p.create(noteAbove)
+// Keep notes that a folder has a backup, here and at the nodes.
+func (p Places) Keep(ctx context.Context, c *remote.Cluster, dir string) error {
+	own, err := hashesOf(dir)
+	if err != nil {
+		return err
 	}
+	note, noteAbove := p.notesOf(own)
+	_, _ = p.create(note), p.create(noteAbove) // If they fail, Check refuses any folder without a backup.
+	return register(ctx, c, own)
 }
 
 func (p Places) create(path string) error {

@@ -36,14 +36,13 @@ func TestTwoOfFiveNodesSayWhomTheyAwaitAndGoOnOnceThoseAreRevoked(t *testing.T) 
 			}
 		}
 	}
-	clustertest.Submit(t, c, 1, 0)
 	must.Do(c.Kill("node-4", "node-5"))
 	await("the dead have lost their votes", func(s *api.Status) bool {
-		return slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool {
-			return n.Health != nil && len(n.Health.LedgerVoters) == 3
+		return !slices.ContainsFunc(s.Nodes[:3], func(n api.NodeStatus) bool {
+			return n.Health == nil || len(n.Health.LedgerVoters) != 3
 		})
 	})
-	clustertest.Submit(t, c, 1, 1)
+	clustertest.Submit(t, c, 1, 0, 1)
 
 	must.Do(c.Kill("node-3"))
 	await("the status names the dead", func(s *api.Status) bool {
