@@ -17,19 +17,36 @@ import (
 
 	"github.com/tuneinsight/lattigo/v6/ring"
 
+	"github.com/sealedsum/sealedsum/internal/bank/narrow"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 )
 
 // UploadKey is the key of one upload, or a sum of such keys: the coefficients of
-// a polynomial, each below plan.CompactPrime.
+// a polynomial, each below plan.CompactPrime. For differences it is the polynomial's
+// values instead, each below plan.NarrowPrime.
 type UploadKey []uint64
 
 var errNoUploadKeys = errors.New("only the compact profile has a key for each upload")
 
-// Add adds another key to this one.
-func (sum UploadKey) Add(key UploadKey) {
+// Add adds another key of the same plan to this one.
+func (sum UploadKey) Add(key UploadKey, p plan.Plan) {
+	q := p.RingPrimes()[0]
 	for i, x := range key {
-		sum[i] = reduceOnce(sum[i]+x, plan.CompactPrime)
+		sum[i] = reduceOnce(sum[i]+x, q)
+	}
+}
+
+// sampleKey draws a uniform key. scratch holds 8 bytes for each of its numbers.
+func (k *Key) sampleKey(key UploadKey, random keystream, scratch []byte) {
+	if !k.plan.Differences {
+		sampleUniform(key, random, scratch)
+		return
+	}
+	w := narrowWorkspaces.Get().(*narrowWorkspace)
+	defer narrowWorkspaces.Put(w)
+	narrow.Sample(w.body[:], random.fill)
+	for i := range key {
+		key[i] = uint64(w.body[i])
 	}
 }
 
@@ -48,7 +65,7 @@ func (r *Round) keySum(banks []Contributor) UploadKey {
 			sum := r.keySumOnOneCore(some)
 			mu.Lock()
 			defer mu.Unlock()
-			total.Add(sum)
+			total.Add(sum, r.key.plan)
 		})
 	}
 	workers.Wait()
@@ -59,8 +76,9 @@ func (r *Round) keySumOnOneCore(banks []Contributor) UploadKey {
 	n := r.key.ring().N()
 	sum, key, scratch := make(UploadKey, n), make(UploadKey, n), make([]byte, 8*n)
 	for _, b := range banks {
-		sampleUniform(key, r.derive(uploadKeyLabel, slices.Concat(b.Nonce[:], bigEndian(b.Weight), []byte(b.Bank))), scratch)
-		sum.Add(key)
+		upload := slices.Concat(b.Nonce[:], bigEndian(b.Weight), []byte(b.Bank))
+		r.key.sampleKey(key, r.derive(uploadKeyLabel, upload), scratch)
+		sum.Add(key, r.key.plan)
 	}
 	return sum
 }
@@ -91,7 +109,7 @@ func (k *Key) transformKey(key UploadKey, factor uint64) ring.Poly {
 // encrypts for many banks, such as a load generator.
 func (r *Round) WithMasksKept() *Round {
 	kept := &Round{key: r.key, context: r.context}
-	if r.key.plan.Profile != plan.Compact {
+	if r.key.plan.Profile != plan.Compact || r.key.plan.Differences {
 		return kept
 	}
 	w := r.key.workspace()
@@ -112,9 +130,13 @@ func (r *Round) mask(w *workspace, index int) ring.Poly {
 	if r.masks != nil {
 		return r.masks[index]
 	}
-	seed := sha256.Sum256(slices.Concat([]byte(maskLabel), r.context, bigEndian(uint64(index))))
-	sampleUniform(w.mask.Coeffs[0], newKeystream(seed[:]), w.random)
+	sampleUniform(w.mask.Coeffs[0], r.maskStream(index), w.random)
 	return w.mask
+}
+
+func (r *Round) maskStream(index int) keystream {
+	seed := sha256.Sum256(slices.Concat([]byte(maskLabel), r.context, bigEndian(uint64(index))))
+	return newKeystream(seed[:])
 }
 
 // timesMask returns the coefficients of a transformed key times a ciphertext's mask.

@@ -124,7 +124,7 @@ func TestTheKeySumUnmasksOnlyTheSum(t *testing.T) {
 		e, key, err := r.NewEncryptorWithRandomKey(1000)
 		must.Do(err)
 		upload = encryptInto(make([]byte, p.UploadBytes()), e, atBound(0, k.plan))
-		keySum.Add(key)
+		keySum.Add(key, k.plan)
 		sum.Add(upload, 1000)
 		banks = append(banks, Contributor{Weight: 1000})
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tuneinsight/lattigo/v6/ring"
 
+	"github.com/sealedsum/sealedsum/internal/bank/narrow"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 )
@@ -33,6 +34,10 @@ type Decryptor struct {
 	slack   float64   // compact: how far from zero a check slot may be
 	secret  ring.Poly // compact: the gain times the sum of the uploads' keys, transformed
 	markers []float64 // standard: the weighted average, for each ciphertext
+
+	// Only differences use these.
+	narrowKey   *narrow.Factors // the sum of the uploads' keys
+	unit, noise float32         // the least step, and the largest that noise can make
 }
 
 // NewDecryptor returns a Decryptor for the aggregate of the given banks.
@@ -55,7 +60,10 @@ func (r *Round) NewDecryptorWithKeySum(banks []Contributor, sum UploadKey) *Decr
 	if d.err == nil {
 		d.err = r.key.checkUploadKey(sum)
 	}
-	if d.err == nil {
+	if d.err == nil && r.key.plan.Differences {
+		d.narrowKey, d.unit = narrow.NewKey(sum), float32(r.key.plan.StepUnit(d.total))
+		d.noise = float32(r.key.plan.NoiseLimit(len(banks))) * d.unit
+	} else if d.err == nil {
 		d.secret, d.slack = r.key.transformKey(sum, d.gain), r.key.checkSlotLimit(len(banks), d.total)
 	}
 	return d
@@ -108,6 +116,9 @@ func (d *Decryptor) decrypt(index, count int, shrunk []byte, use func(averages [
 	k := d.round.key
 	if d.err != nil {
 		return d.err
+	}
+	if k.plan.Differences {
+		return errDifferences
 	}
 	if err := k.checkValueCount(index, count); err != nil {
 		return err

@@ -1,12 +1,14 @@
 package ckks
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"sync/atomic"
 
 	"github.com/tuneinsight/lattigo/v6/ring"
 
+	"github.com/sealedsum/sealedsum/internal/bank/narrow"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 )
 
@@ -22,13 +24,14 @@ const NonceBytes = 12
 // same one, and it encrypts each ciphertext only once. A retry sends the same
 // bytes again or starts a new Encryptor.
 type Encryptor struct {
-	round   *Round
-	err     error // why nothing may be encrypted
-	weight  uint64
-	nonce   [NonceBytes]byte
-	done    []atomic.Bool // for each ciphertext
-	secret  ring.Poly     // compact: the upload's key, transformed
-	markers []float64     // standard: one for each ciphertext
+	round     *Round
+	err       error // why nothing may be encrypted
+	weight    uint64
+	nonce     [NonceBytes]byte
+	done      []atomic.Bool   // for each ciphertext
+	secret    ring.Poly       // compact: the upload's key, transformed
+	narrowKey *narrow.Factors // differences: the upload's key
+	markers   []float64       // standard: one for each ciphertext
 }
 
 // NewEncryptor starts a new encryption of a bank's update at the given weight.
@@ -40,7 +43,7 @@ func (r *Round) NewEncryptor(bank string, weight uint64) *Encryptor {
 		e.markers = make([]float64, r.key.params.Ciphertexts())
 		r.addMarkers(e.markers, bank, 1)
 	} else {
-		e.secret = r.key.transformKey(r.keySum([]Contributor{{bank, weight, e.nonce}}), 1)
+		e.setKey(r.keySum([]Contributor{{bank, weight, e.nonce}}))
 	}
 	return e
 }
@@ -53,9 +56,17 @@ func (r *Round) NewEncryptorWithRandomKey(weight uint64) (*Encryptor, UploadKey,
 		return nil, nil, errNoUploadKeys
 	}
 	e, key := r.newEncryptor(weight), make(UploadKey, r.key.ring().N())
-	sampleUniform(key, freshKeystream(), make([]byte, 8*len(key)))
-	e.secret = r.key.transformKey(key, 1)
+	r.key.sampleKey(key, freshKeystream(), make([]byte, 8*len(key)))
+	e.setKey(key)
 	return e, key, nil
+}
+
+func (e *Encryptor) setKey(key UploadKey) {
+	if k := e.round.key; k.plan.Differences {
+		e.narrowKey = narrow.NewKey(key)
+	} else {
+		e.secret = k.transformKey(key, 1)
+	}
 }
 
 func (r *Round) newEncryptor(weight uint64) *Encryptor {
@@ -78,19 +89,35 @@ func (e *Encryptor) Encrypt(dst []byte, index int, values []float32) error {
 	return encrypt(e, dst, index, values)
 }
 
-func encrypt[T float32 | int64](e *Encryptor, dst []byte, index int, values []T) error {
+func (e *Encryptor) checkUpload(dst []byte) error {
 	k := e.round.key
 	if e.err != nil {
 		return e.err
-	}
-	if err := k.checkValueCount(index, len(values)); err != nil {
-		return err
 	}
 	if len(dst) != k.params.UploadBytes() {
 		return fmt.Errorf("a ciphertext takes %d bytes, not %d", k.params.UploadBytes(), len(dst))
 	}
 	if e.weight < 1 || e.weight > k.params.MaxWeight() {
 		return fmt.Errorf("a weight of %d is not from 1 to the %d that this key takes", e.weight, k.params.MaxWeight())
+	}
+	return nil
+}
+
+func (e *Encryptor) useOnce(index int) error {
+	if e.done[index].Swap(true) {
+		return fmt.Errorf(
+			"ciphertext %d has been encrypted already: send the same bytes again, or encrypt the whole update anew", index)
+	}
+	return nil
+}
+
+func encrypt[T float32 | int64](e *Encryptor, dst []byte, index int, values []T) error {
+	k := e.round.key
+	if k.plan.Differences {
+		return errDifferences
+	}
+	if err := cmp.Or(e.err, k.checkValueCount(index, len(values)), e.checkUpload(dst)); err != nil {
+		return err
 	}
 	w := k.workspace()
 	defer k.workspaces.Put(w)
@@ -104,9 +131,8 @@ func encrypt[T float32 | int64](e *Encryptor, dst []byte, index int, values []T)
 		}
 	}
 	clear(w.values[len(values):]) // This is the padding and the check slots.
-	if e.done[index].Swap(true) {
-		return fmt.Errorf(
-			"ciphertext %d has been encrypted already: send the same bytes again, or encrypt the whole update anew", index)
+	if err := e.useOnce(index); err != nil {
+		return err
 	}
 	if k.plan.Profile == plan.Standard {
 		return e.encryptStandard(w, dst, index)

@@ -96,6 +96,9 @@ func NewMasks(id [16]byte, p plan.Plan, number uint64) (*Masks, error) {
 	if p.Profile != plan.Compact {
 		return nil, errNoUploadKeys
 	}
+	if p.Differences {
+		return nil, errDifferences
+	}
 	r := k.Round(number)
 	if p.Parameters <= maxKeptParameters {
 		r = r.WithMasksKept()

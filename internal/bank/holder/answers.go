@@ -166,7 +166,7 @@ func (h *Holder) unmask(r *roundShares, call *holders.Unmask) (a holders.Answer,
 	}
 	sum, banks := make(ckks.UploadKey, len(uploads[0].share)), make([]record.Entry, len(uploads))
 	for i, u := range uploads {
-		sum.Add(u.share)
+		r.AddShare(sum, u.share)
 		banks[i] = record.Entry{Bank: u.header.Bank, Weight: u.header.Weight, Nonce: round.Nonce(u.id[:])}
 	}
 	if a.Sum, err = r.SealSum(banks, sum); err != nil {

@@ -22,7 +22,7 @@ func (f *federation) residual(key ckks.UploadKey, uploads ...*upload) (noise []f
 			high, low := bits.Mul64(y, q)
 			body[i], _ = bits.Div64(high, low, prime)
 		}
-		raised.Add(body)
+		raised.Add(body, f.key.Plan())
 	}
 	must.Get(ckks.NewMasks(f.key.ID(), f.key.Plan(), testRound)).Times(key, func(_ int, product []uint64) {
 		for i, x := range product {
@@ -75,7 +75,7 @@ func TestASharedKeyEncryptsOnlyOnce(t *testing.T) {
 		for _, seat := range f.seats {
 			shares[seat.Index] = must.Get(seat.UnsealShare(envelope.Header.Header, envelope.Sealed[seat.Index]))
 		}
-		u.key, _ = interpolate(shares, 4, 10)
+		u.key, _ = field(q).interpolate(shares, 4, 10)
 		uploads = append(uploads, u)
 	}
 	unmasks := func(key ckks.UploadKey, u *upload) bool {

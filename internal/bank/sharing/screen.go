@@ -16,6 +16,9 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/sketch"
 )
 
+// q is the prime of the only ring whose uploads can be screened.
+const q = plan.CompactPrime
+
 // normSlack is how many times the square of the limit an estimate may be. The
 // estimate is random, and this keeps an honest update at the limit from being refused.
 const normSlack = 2
@@ -61,12 +64,12 @@ func (s *Seat) Screen(upload round.Hash, weight uint64, ofCiphertexts []uint64, 
 	p, unsealed := s.charter.Plan, map[int][]uint64{}
 	for seat := range s.Holders.Seats {
 		if plain, err := s.partCipher(upload, seat).Open(nil, nil, parts[seat], nil); err == nil {
-			if part, err := decode(plain, sketch.Length); err == nil {
+			if part, err := field(q).decode(plain, sketch.Length); err == nil {
 				unsealed[seat] = part
 			}
 		}
 	}
-	ofKey, ok := interpolate(unsealed, s.Holders.SharesNeeded(), s.Holders.PartsNeeded())
+	ofKey, ok := field(q).interpolate(unsealed, s.Holders.SharesNeeded(), s.Holders.PartsNeeded())
 	if !ok || len(ofCiphertexts) != sketch.Length || slices.Max(ofCiphertexts) >= p.Residue.Primes[0] {
 		return ErrTooFewParts
 	}

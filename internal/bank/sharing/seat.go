@@ -50,25 +50,26 @@ func (k *Keys) Sit(charter *holders.Charter, model string, n round.Number) (*Sea
 // UnsealShare returns this holder's share, if it is the one that the header describes
 // and lies on one polynomial with the others. The caller checks who signed the header.
 func (s *Seat) UnsealShare(h holders.Header, sealed []byte) (ckks.UploadKey, error) {
+	q := fieldOf(s.charter.Plan)
 	n, checks := len(s.Holders.Seats), map[int][]uint64{}
 	for seat, c := range h.Checks {
-		if len(c) == checksPerShare && slices.Max(c) < q {
+		if len(c) == q.checksPerShare() && slices.Max(c) < uint64(q) {
 			checks[seat] = c
 		}
 	}
 	if h.Scope != s.Scope || len(h.Shares) != n || len(h.Checks) != n {
 		return nil, errors.New("its header is for another round or other holders")
 	}
-	if _, ok := interpolate(checks, s.Holders.SharesNeeded(), n); !ok {
+	if _, ok := q.interpolate(checks, s.Holders.SharesNeeded(), n); !ok {
 		return nil, errors.New("the shares of its key are inconsistent")
 	}
 	plain, err := unseal(s.keys.seal, shareInfo(h.ID(), s.Index), sealed)
 	if err != nil {
 		return nil, errors.New("a share of its key cannot be unsealed")
 	}
-	share, err := decode(plain, s.charter.Plan.Residue.Degree)
+	share, err := q.decode(plain, s.charter.Plan.Residue.Degree)
 	if err != nil || round.HashOf(plain) != h.Shares[s.Index] ||
-		!slices.Equal(checksOf(share, checkCoefficients(h, len(share))), checks[s.Index]) {
+		!slices.Equal(q.checksOf(share, q.checkCoefficients(h, len(share))), checks[s.Index]) {
 		return nil, errors.New("a share of its key is not the one in its header")
 	}
 	return share, nil
@@ -104,6 +105,9 @@ func (s *Seat) IsPledgedByThreshold(set round.Hash, pledges map[int][]byte) bool
 	}
 	return valid >= s.Holders.Threshold
 }
+
+// AddShare adds a share to a sum of shares.
+func (s *Seat) AddShare(sum, share ckks.UploadKey) { sum.Add(share, s.charter.Plan) }
 
 // SealSum seals the sum of this holder's shares of some banks' keys, and signs it.
 func (s *Seat) SealSum(banks []record.Entry, sum ckks.UploadKey) (*round.KeySum, error) {

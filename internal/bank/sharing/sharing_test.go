@@ -33,9 +33,14 @@ type federation struct {
 }
 
 func newFederation(parameters int) *federation {
+	return federationFor(plan.Request{
+		Profile: plan.Compact, Parameters: parameters, Bound: 8, Tolerance: 1e-3, NormLimit: normLimit,
+	})
+}
+
+func federationFor(request plan.Request) *federation {
 	roster := append(residue.Roster{{Least: heavy, Cap: heavy}},
 		slices.Repeat(residue.Roster{{Least: light, Cap: light}}, 4)...)
-	request := plan.Request{Profile: plan.Compact, Parameters: parameters, Bound: 8, Tolerance: 1e-3, NormLimit: normLimit}
 	var all []*Keys
 	var cards []holders.Card
 	for i := range 10 {
@@ -189,7 +194,7 @@ func TestAHolderChecksItsShareAlone(t *testing.T) {
 	// The bank lies about the checks instead, so that they look consistent.
 	h := inconsistent.Header.Header
 	shares[9][4095] ^= 1
-	h.Checks[9] = checksOf(shares[9], checkCoefficients(h, 4096))
+	h.Checks[9] = field(q).checksOf(shares[9], field(q).checkCoefficients(h, 4096))
 	shares[9][4095] ^= 1
 	_, err := f.seats[9].UnsealShare(h, must.Get(seal(charter.Seats[9].SealKey, shareInfo(h.ID(), 9), encode(shares[9]))))
 	if err == nil {
@@ -224,7 +229,7 @@ func (f *federation) sums(
 	for _, seat := range f.seats {
 		sum := make(ckks.UploadKey, 4096)
 		for _, u := range uploads {
-			sum.Add(must.Get(seat.UnsealShare(u.Header.Header, u.Sealed[seat.Index])))
+			seat.AddShare(sum, must.Get(seat.UnsealShare(u.Header.Header, u.Sealed[seat.Index])))
 		}
 		change(seat.Index, sum)
 		sums = append(sums, *must.Get(seat.SealSum(banks, sum)))
@@ -316,19 +321,19 @@ func TestCheckSlotsAloneDoNotExposeAWrongKeySum(t *testing.T) {
 			own, pivots := c.slots[slot], pivot.slots[slot]
 			for _, pair := range [][2][]uint64{{c.change, pivot.change}, {c.slots, pivot.slots}} {
 				for i := range pair[0] {
-					pair[0][i] = multiplyAdd(pair[0][i], pivots, multiplyAdd(pair[1][i], q-own, 0))
+					pair[0][i] = field(q).multiplyAdd(pair[0][i], pivots, field(q).multiplyAdd(pair[1][i], q-own, 0))
 				}
 			}
 		}
 	}
 	uploads, forged := f.ones(), make(ckks.UploadKey, 4096)
-	forged.Add(left[0].change)
+	forged.Add(left[0].change, f.key.Plan())
 	for _, u := range uploads {
-		forged.Add(u.key)
+		forged.Add(u.key, f.key.Plan())
 	}
 	banks, sums := f.sums(uploads, func(seat int, sum ckks.UploadKey) {
 		if seat < 3 {
-			sum.Add(left[0].change)
+			sum.Add(left[0].change, f.key.Plan())
 		}
 	})
 	values, err := f.decrypt(uploads, banks, forged)
@@ -355,7 +360,7 @@ func TestAnyFourSharesMakeTheKeyAndThreeDoNot(t *testing.T) {
 	}
 	for range 20 {
 		seats := slices.Collect(maps.Keys(shares))
-		if !slices.Equal(evaluate(shares, seats[:4], 0), key) || evaluate(shares, seats[:3], 0)[0] == key[0] {
+		if !slices.Equal(field(q).evaluate(shares, seats[:4], 0), key) || field(q).evaluate(shares, seats[:3], 0)[0] == key[0] {
 			t.Fatalf("with the shares of %v", seats[:4])
 		}
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 // MaxParameters is the size of the largest model.
-const MaxParameters = math.MaxInt32
+const MaxParameters = 1 << 35
 
 // ErrTooLarge refuses a model of more than MaxParameters.
 var ErrTooLarge = fmt.Errorf(

@@ -123,8 +123,8 @@ func TestMalformedLayouts(t *testing.T) {
 	for _, l := range []Layout{
 		nil, Flat(0), Flat(-1), {{Name: "b", Shape: nil}, {Name: "a", Shape: nil}},
 		{{Name: "a", Shape: nil}, {Name: "a", Shape: nil}},
-		{{Name: "a", Shape: []int{1 << 30, 1 << 30, 16}}},
-		{{Name: "a", Shape: []int{1 << 30}}, {Name: "b", Shape: []int{1 << 30}}}, {{Name: metadataKey, Shape: nil}},
+		{{Name: "a", Shape: []int{MaxParameters/2 + 1, MaxParameters/2 + 1, 16}}},
+		{{Name: "a", Shape: []int{MaxParameters/2 + 1}}, {Name: "b", Shape: []int{MaxParameters/2 + 1}}}, {{Name: metadataKey, Shape: nil}},
 	} {
 		if l.Check() == nil {
 			t.Errorf("accepted %v", l)

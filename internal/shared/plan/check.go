@@ -37,6 +37,12 @@ func (p Plan) Check() error {
 	if _, err := residue.New(p.Residue); err != nil {
 		return err
 	}
+	if p.Differences != p.Residue.Differences {
+		return errors.New("the plan's ciphertext format is for another kind of model")
+	}
+	if p.Differences {
+		return p.checkDifferences()
+	}
 	if p.Summed {
 		if err := p.checkSummed(); err != nil {
 			return err

@@ -136,7 +136,7 @@ func (p Plan) roundingPerWeight() (certain, probable float64) {
 }
 
 // uploadStep is how far apart the coefficients are that an upload can express.
-func (p Plan) uploadStep() float64 { return CompactPrime / float64(p.Residue.Primes[0]) }
+func (p Plan) uploadStep() float64 { return p.Modulus() / float64(p.Residue.Primes[0]) }
 
 // uploadVariance is that of the rounding and the noise in one uploaded coefficient.
 func (p Plan) uploadVariance() float64 {

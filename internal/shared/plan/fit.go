@@ -12,7 +12,7 @@ const fitsWell = 0.75
 // otherwise takes the power of two that is at least twice that value, or less room if that cannot be planned.
 // It keeps the tolerance too if it can. If it may coarsen that, it does so no further than it must.
 func (req Request) WithRoomFor(largest float64, mayCoarsen bool) (Request, error) {
-	if req.Summed || largest <= fitsWell*req.Bound {
+	if req.Summed || req.Differences || largest <= fitsWell*req.Bound {
 		return req, nil
 	}
 	least := math.Exp2(math.Ceil(math.Log2(largest)))

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"errors"
 	"fmt"
 	"math"
 )
@@ -13,6 +14,10 @@ type Limits struct {
 	Tolerance float64 `json:"tolerance"`
 	// NormLimit is 0 if uploads need not be screened.
 	NormLimit float64 `json:"norm_limit,omitempty"`
+	// With Differences, Bound is the step bound. An outer optimizer multiplies what one bank can do.
+	Differences   bool    `json:"differences,omitempty"`
+	OuterRate     float32 `json:"outer_rate,omitempty"`
+	OuterMomentum float32 `json:"outer_momentum,omitempty"`
 }
 
 // Limits returns the limits that the request just meets. The bound of a sum says
@@ -21,7 +26,7 @@ func (req Request) Limits() Limits {
 	if req.Summed {
 		return Limits{Bound: UsualBound, Tolerance: UsualTolerance}
 	}
-	return Limits{req.Bound, req.Tolerance, req.NormLimit}
+	return Limits{req.Bound, req.Tolerance, req.NormLimit, req.Differences, req.OuterRate, req.OuterMomentum}
 }
 
 // Admit refuses a plan with a coarser tolerance, or with any other bound or norm limit.
@@ -31,6 +36,15 @@ func (l Limits) Admit(p Plan) error {
 	case p.Summed:
 		// A sum is exact whatever its plan, and a bank sends to one only what its caller gives as whole numbers.
 		return nil
+	case p.Differences && !l.Differences:
+		return errors.New("it takes differences, not whole weights")
+	case l.Differences && !p.Differences:
+		return errors.New("it takes whole weights, not differences")
+	case p.OuterRate != l.OuterRate || p.OuterMomentum != l.OuterMomentum:
+		return fmt.Errorf("its outer rate and momentum are %g and %g, not %g and %g",
+			p.OuterRate, p.OuterMomentum, l.OuterRate, l.OuterMomentum)
+	case p.Differences && p.Bound != l.Bound:
+		return fmt.Errorf("its step bound is %g, not %g", p.Bound, l.Bound)
 	case p.Bound != l.Bound:
 		return fmt.Errorf("its bound is %g, not %g", p.Bound, l.Bound)
 	case p.Tolerance > l.Tolerance:
@@ -44,8 +58,14 @@ func (l Limits) Admit(p Plan) error {
 // After returns a model's limits once the banks' key has gone from one set of limits to another.
 // What the two keys have in common stays as the model has it.
 func (l Limits) After(before, next Limits) Limits {
+	if l.Differences != before.Differences || l.Differences != next.Differences {
+		return l // The limits of one kind mean nothing for the other.
+	}
 	if next.Bound != before.Bound {
 		l.Bound = next.Bound
+	}
+	if next.OuterRate != before.OuterRate || next.OuterMomentum != before.OuterMomentum {
+		l.OuterRate, l.OuterMomentum = next.OuterRate, next.OuterMomentum
 	}
 	if next.Tolerance != before.Tolerance {
 		l.Tolerance = next.Tolerance
@@ -59,11 +79,15 @@ func (l Limits) After(before, next Limits) Limits {
 // WithLimits returns req with other limits.
 func (req Request) WithLimits(l Limits) Request {
 	req.Bound, req.Tolerance, req.NormLimit = l.Bound, l.Tolerance, l.NormLimit
+	req.Differences, req.OuterRate, req.OuterMomentum = l.Differences, l.OuterRate, l.OuterMomentum
 	return req
 }
 
 // WithRoomOf returns req for weights as heavy, and for a quorum as light, as either request allows.
 func (req Request) WithRoomOf(other Request) Request {
+	if req.Differences && !other.Differences {
+		return req // Room that costs whole weights a bit or two would drown a difference in noise.
+	}
 	req.TotalWeight, req.LargestCap = max(req.TotalWeight, other.TotalWeight), max(req.LargestCap, other.LargestCap)
 	// The weight that a quorum needs grows as the root of its size. See [residue.Literal.LeastTotal].
 	weight := func(r Request) float64 { return float64(r.QuorumWeight) / math.Sqrt(float64(max(r.Quorum, 1))) }

@@ -92,6 +92,9 @@ func errBeyondModulus(index int) error {
 // absorb adds to f what a ciphertext contributes to its row i. It reports
 // whether all those values are below the row's prime.
 func (p *Params) absorb(f *Fingerprint, index, i int, ciphertext []byte) bool {
+	if p.segments > 1 {
+		return p.absorbSegments(f, index, ciphertext)
+	}
 	r := &p.rows[i]
 	q := r.q
 	for _, pt := range r.partsIn(ciphertext) {
@@ -115,6 +118,9 @@ func (p *Params) absorb(f *Fingerprint, index, i int, ciphertext []byte) bool {
 // Sum.Add of an upload with fingerprint f and this weight. With a weight of 1 it
 // simply adds two fingerprints. It accepts any input.
 func (p *Params) AddScaled(acc, f Fingerprint, weight uint64) Fingerprint {
+	if p.segments > 1 {
+		return p.addSegments(acc, f)
+	}
 	for n := range p.lanes {
 		q := p.lanes[n].q
 		acc[n] = reduceOnce(acc[n]%q+mulMod(f[n], p.multiplier(weight), q), q)

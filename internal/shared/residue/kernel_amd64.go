@@ -67,13 +67,21 @@ func mulAddIFMA(acc []uint64, packed []byte, width int, w, q uint64) {
 }
 
 // AVX2 multiplies 32 bits by 32, so its kernels cut values into two limbs. Its
-// loads reach into the next group, so the last group is left to portable code.
+// loads reach beyond their group, so the last values are left to portable code.
 const limbBits = 28
+
+// safeToLoad is how many of count values have no load that reaches beyond them all.
+func safeToLoad(count, width int) int {
+	if width < 16 {
+		return max(0, count-2*group)
+	}
+	return count - group
+}
 
 func dotAVX2(coefficients []uint64, packed []byte, width int, limit uint64) (product uint128, ok bool) {
 	const batch = 64 * group // 256 products of 56 bits in a lane cannot overflow
-	last := len(coefficients) - group
-	product, ok = dotPortable(coefficients[last:], packed[last/group*width:][:width], width, limit)
+	last := safeToLoad(len(coefficients), width)
+	product, ok = dotPortable(coefficients[last:], packed[last/group*width:len(coefficients)/group*width], width, limit)
 	for at := 0; at < last; at += batch {
 		var sums [3][4]uint64
 		ok = dotGroupsAVX2(&sums, coefficients[at:min(at+batch, last)], &packed[at/group*width], &layouts[width], limit) && ok
@@ -83,8 +91,8 @@ func dotAVX2(coefficients []uint64, packed []byte, width int, limit uint64) (pro
 }
 
 func mulAddAVX2(acc []uint64, packed []byte, width int, w, q uint64) {
-	last := len(acc) - group
-	mulAddPortable(acc[last:], packed[last/group*width:][:width], width, w, q)
+	last := safeToLoad(len(acc), width)
+	mulAddPortable(acc[last:], packed[last/group*width:len(acc)/group*width], width, w, q)
 	if last > 0 {
 		high := mulMod(w, 1<<limbBits, q)
 		mulAddGroupsAVX2(acc[:last], &packed[0], &layouts[width], w,

@@ -53,7 +53,7 @@ func TestKernelsAgree(t *testing.T) {
 		}
 		return values
 	}
-	for width := minPrimeBits; width <= MaxPrimeBits; width++ {
+	for width := minNarrowBits; width <= MaxPrimeBits; width++ {
 		top := uint64(1)<<width - 1
 		for _, q := range []uint64{top, top/2 + 2, 1<<min(width+8, MaxPrimeBits) - 1} {
 			for _, count := range []int{8, 16, 512, 520, 1032, maxDegree} {

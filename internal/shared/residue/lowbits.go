@@ -15,6 +15,9 @@ const DefaultHighBits = 8
 // LowBitsFor returns how many low bits of each coefficient banks are offered, given the federation's
 // setting, in which 0 asks for the default. It returns 0 if banks must download whole coefficients.
 func (lit Literal) LowBitsFor(setting int) int {
+	if lit.Differences {
+		return 0 // One step says little of the next.
+	}
 	if setting == 0 {
 		setting = lit.BodyBits - cmp.Or(lit.HighBits, DefaultHighBits)
 	}

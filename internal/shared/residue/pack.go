@@ -52,17 +52,17 @@ func (r *row) partsIn(ciphertext []byte) []part {
 func (pt *part) packed(ciphertext []byte) []byte { return ciphertext[pt.at:][:pt.size] }
 
 // pack writes values as a little-endian stream of width bits each.
-func pack(dst []byte, values []uint64, width int) {
+func pack[T uint32 | uint64](dst []byte, values []T, width int) {
 	var word uint64
 	filled := 0
 	for _, v := range values {
-		word |= v << (filled & 63)
+		word |= uint64(v) << (filled & 63)
 		filled += width
 		if filled >= 64 {
 			binary.LittleEndian.PutUint64(dst, word)
 			dst = dst[8:]
 			filled -= 64
-			word = v >> ((width - filled) & 63)
+			word = uint64(v) >> ((width - filled) & 63)
 		}
 	}
 	for i := range filled / 8 {
@@ -71,15 +71,15 @@ func pack(dst []byte, values []uint64, width int) {
 }
 
 // unpack is the inverse of pack.
-func unpack(values []uint64, src []byte, width int) {
+func unpack[T uint32 | uint64](values []T, src []byte, width int) {
 	i, mask := 0, uint64(1)<<(width&63)-1
 	// One load holds two narrow values, wherever in a byte they start.
 	for bit := 0; 2*width <= 56 && i+1 < len(values) && bit>>3+8 <= len(src); i, bit = i+2, bit+2*width {
 		word := binary.LittleEndian.Uint64(src[bit>>3:bit>>3+8]) >> (bit & 7)
-		values[i], values[i+1] = word&mask, word>>(width&63)&mask
+		values[i], values[i+1] = T(word&mask), T(word>>(width&63)&mask)
 	}
 	for ; i < len(values); i++ {
-		values[i] = field(src, i*width, width)
+		values[i] = T(field(src, i*width, width))
 	}
 }
 

@@ -25,9 +25,11 @@ const (
 	// MaxCiphertexts bounds the length of an update.
 	MaxCiphertexts = 1 << 24
 
-	minDegree     = 16
-	maxDegree     = 1 << 15
-	minPrimeBits  = 16
+	minDegree    = 16
+	maxDegree    = 1 << 15
+	minPrimeBits = 16
+	// minNarrowBits is for differences, whose fingerprint has more scalars.
+	minNarrowBits = 8
 	minShrunkBits = 4 // so that every packed polynomial fills a 64-bit word
 )
 
@@ -66,6 +68,10 @@ type Literal struct {
 	LightWeight uint64 `json:"light_weight,omitempty"`
 	// MaxCap is the largest weight that one bank may have. Zero means MaxWeight.
 	MaxCap uint64 `json:"max_cap,omitempty"`
+	// Differences says that the noise is a large part of the modulus, as in a model of differences. A sum may then
+	// have at most MaxBanks uploads, Shrink does not scale it up, and no low bits are offered.
+	Differences bool `json:"differences,omitempty"`
+	MaxBanks    int  `json:"max_banks,omitempty"`
 }
 
 // Params is a checked Literal. It is immutable and safe for concurrent use.
@@ -76,6 +82,7 @@ type Params struct {
 	sumBytes    int
 	lanes       [2]lane
 	kernel      kernel
+	segments    int
 }
 
 // row is one polynomial of a sum, modulo one prime.
@@ -106,7 +113,7 @@ func New(lit Literal) (*Params, error) {
 	if err := lit.check(); err != nil {
 		return nil, fmt.Errorf("ciphertext format: %w", err)
 	}
-	p := &Params{lit: lit, kernel: fastestKernel(slices.Max(lit.Primes))}
+	p := &Params{lit: lit, kernel: fastestKernel(slices.Max(lit.Primes)), segments: lit.segments()}
 	p.addPolynomial()
 	if !lit.CommonMask {
 		p.addPolynomial()
@@ -160,14 +167,22 @@ func (lit Literal) check() error {
 		return fmt.Errorf("a downloaded mask of %d bits, want %d to %d", lit.MaskBits, lit.BodyBits, MaxShrunkBits)
 	case lit.LightBanks < 0 || (lit.LightBanks == 0) != (lit.LightWeight == 0):
 		return errors.New("the lightest sum needs both a number of banks and a weight, or neither")
+	case lit.Differences && (!lit.CommonMask || lit.Degree < 4*minDegree):
+		return errors.New("differences need a common mask, and a degree that can be cut into segments")
+	case lit.Differences && (lit.LightBanks < 1 || lit.MaxBanks < lit.LightBanks):
+		return errors.New("differences need a lightest sum, and room for at least as many banks")
 	case lit.Ciphertexts < 1 || lit.Ciphertexts > MaxCiphertexts:
 		return fmt.Errorf("%d ciphertexts, want 1 to %d", lit.Ciphertexts, MaxCiphertexts)
 	case lit.MaxWeight < 1 || lit.MaxWeight > lit.FullWeight:
 		return fmt.Errorf("maximum weight %d, want 1 to the full weight %d", lit.MaxWeight, lit.FullWeight)
 	}
+	leastBits := minPrimeBits
+	if lit.Differences {
+		leastBits = minNarrowBits
+	}
 	for _, q := range lit.Primes {
-		if n := bits.Len64(q); n < minPrimeBits || n > MaxPrimeBits || !new(big.Int).SetUint64(q).ProbablyPrime(0) {
-			return fmt.Errorf("%d is not a prime of %d to %d bits", q, minPrimeBits, MaxPrimeBits)
+		if n := bits.Len64(q); n < leastBits || n > MaxPrimeBits || !new(big.Int).SetUint64(q).ProbablyPrime(0) {
+			return fmt.Errorf("%d is not a prime of %d to %d bits", q, leastBits, MaxPrimeBits)
 		}
 		// A weight that is a multiple of a prime would vanish from a fingerprint.
 		if !lit.CommonMask && lit.MaxWeight >= q {

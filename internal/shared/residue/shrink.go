@@ -11,6 +11,9 @@ func (p *Params) Gain(totalWeight uint64) (uint64, error) {
 	if totalWeight < 1 || totalWeight > p.lit.MaxWeight {
 		return 0, fmt.Errorf("total weight %d is not from 1 to %d", totalWeight, p.lit.MaxWeight)
 	}
+	if p.lit.Differences {
+		return 1, nil // The noise would be multiplied too, and wrap around.
+	}
 	return p.lit.FullWeight / totalWeight, nil
 }
 

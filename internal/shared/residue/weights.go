@@ -59,6 +59,9 @@ func (lit Literal) CheckSum(banks int, totalWeight uint64) error {
 	if totalWeight < 1 || totalWeight > lit.MaxWeight {
 		return fmt.Errorf("a total weight of %d is not from 1 to %d", totalWeight, lit.MaxWeight)
 	}
+	if lit.Differences && banks > lit.MaxBanks {
+		return fmt.Errorf("this key takes at most %d banks, not %d", lit.MaxBanks, banks)
+	}
 	if least := lit.LeastTotal(banks); totalWeight < least {
 		return fmt.Errorf("%d banks need a total weight of at least %d to keep the tolerance, not %d",
 			banks, least, totalWeight)
@@ -70,9 +73,18 @@ func (lit Literal) CheckSum(banks int, totalWeight uint64) error {
 // Every upload is rounded alike whatever its weight. The roundings add up as the
 // square root of their number, and are then divided by the total weight. So the
 // total must be at least LightWeight times the root of banks/LightBanks.
+// With differences it must be at least LightWeight, and in proportion for more banks.
 func (lit Literal) LeastTotal(banks int) uint64 {
 	if lit.LightBanks < 1 || lit.LightWeight < 1 || banks < 1 {
 		return 1
+	}
+	if lit.Differences {
+		high, low := bits.Mul64(lit.LightWeight, uint64(max(banks, lit.LightBanks)))
+		if high >= uint64(lit.LightBanks) {
+			return math.MaxUint64
+		}
+		least, rest := bits.Div64(high, low, uint64(lit.LightBanks))
+		return AddWeights(least, min(rest, 1))
 	}
 	// Whole numbers make every machine agree. The result is one more than the
 	// largest total whose square is too small.
@@ -92,6 +104,10 @@ func (lit Literal) LeastTotal(banks int) uint64 {
 func (lit Literal) CheckRoster(r Roster, quorum int) error {
 	if lit.MaxCap == 1 && r.LargestCap() > 1 {
 		return fmt.Errorf("every bank weighs 1 in this model, so give a cap of 1 and not %d", r.LargestCap())
+	}
+	if lit.Differences && len(r) > lit.MaxBanks {
+		return fmt.Errorf("the noise of more than %d banks could overflow this key's modulus; "+
+			"have 'sealedsum model reshape' plan it again first", lit.MaxBanks)
 	}
 	if r.Heaviest() > lit.MaxWeight {
 		return fmt.Errorf("the banks' caps add up to more than %d, which could overflow this key's modulus; "+

@@ -1,0 +1,5 @@
+//go:build !amd64 || purego
+
+package narrow
+
+func fastestKernel() kernel { return portable }
