@@ -232,7 +232,7 @@ func (n needles) addSketches(
 ) {
 	// With two shares to a key, the key is twice the first less the second.
 	uploadKey := slices.Clone(shares[0])
-	uploadKey.Add(shares[0])
+	uploadKey.Add(shares[0], key.Plan())
 	for i, x := range shares[1] {
 		uploadKey[i] = (uploadKey[i] + plan.CompactPrime - x) % plan.CompactPrime
 	}
@@ -293,7 +293,7 @@ func TestNodesHoldNoShareSumOfKeysOrOpenedSketch(t *testing.T) {
 			must.Do(json.Unmarshal(must.Get(os.ReadFile(file)), &saved))
 			header := saved.Value.Header
 			share, challenge := must.Get(seat.UnsealShare(header, saved.Value.Sealed[seat.Index])), seat.Challenge(header.ID())
-			sum.Add(share)
+			sum.Add(share, key.Plan())
 			secrets.addResidues(fmt.Sprint(holder.Name, "'s share for ", header.Bank), share)
 			secrets.addResidues(fmt.Sprint(holder.Name, "'s part for ", header.Bank), sketchOfMasks(key, challenge, share))
 			shares[header.Bank] = append(shares[header.Bank], share)
