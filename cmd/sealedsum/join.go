@@ -14,6 +14,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/mail"
+	"github.com/sealedsum/sealedsum/internal/shared/textfile"
 )
 
 func newJoinCommand() *cobra.Command {
@@ -107,7 +108,7 @@ func newJoinAcceptCommand() *cobra.Command {
 }
 
 func readBundle(path string) (*mail.Bundle, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/textfile"
 )
 
 func newKeyConfirmCommand() *cobra.Command {
@@ -87,12 +88,12 @@ func confirmationFor(
 		return nil, refusal.New(refusal.BadRequest, "the authority must confirm the banks' newest key: have it run "+
 			"%s, and give its file as --confirmation", command)
 	}
-	text, err := os.ReadFile(file)
+	text, err := textfile.Read(file)
 	if err != nil {
 		return nil, err
 	}
 	c := &confirmationFile{Confirmation: new(policy.Confirmation)}
-	if json.Unmarshal(text, c) != nil || c.FirstRound != first {
+	if textfile.UnmarshalMailed(text, c) != nil || c.FirstRound != first {
 		return nil, refusal.New(refusal.BadRequest, "%s is not what %s writes: ask the authority for that", file, command)
 	}
 	if err := c.CheckRestore(id); err != nil {

@@ -2,23 +2,22 @@ package main
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
+	"github.com/sealedsum/sealedsum/internal/shared/textfile"
 )
 
 // seatHolders gives a new key the holders whose cards are in some files, or else those of the key that it is like.
 func seatHolders(key *ckks.Key, like string, cardFiles []string, threshold int) (*ckks.Key, error) {
 	cards := make([]holders.Card, len(cardFiles))
 	for i, path := range cardFiles {
-		text, err := os.ReadFile(path)
+		text, err := textfile.Read(path)
 		if err == nil {
-			err = json.Unmarshal(text, &cards[i])
+			err = textfile.UnmarshalMailed(text, &cards[i])
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s is not what 'sealedsum-holder init' printed: %w", path, err)

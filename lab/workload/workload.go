@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,6 +20,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/textfile"
 )
 
 // MB is the unit of sizes and link speeds, in bytes.
@@ -340,7 +340,7 @@ func (t Trigger) String() string {
 
 // Load reads and checks the workload file at path.
 func Load(path string) (*Workload, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}

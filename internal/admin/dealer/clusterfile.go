@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"net/url"
-	"os"
 	"path/filepath"
 	"strconv"
 	"time"
@@ -19,6 +18,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/textfile"
 )
 
 // DefaultPort is a node's first port, unless the cluster file says otherwise.
@@ -202,7 +202,7 @@ func (c *clusterFile) read(name string) []byte {
 	if name == "" {
 		return nil
 	}
-	data, err := os.ReadFile(c.path(name))
+	data, err := textfile.Read(c.path(name))
 	c.errs = append(c.errs, err)
 	return data
 }

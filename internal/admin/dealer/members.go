@@ -1,15 +1,10 @@
 package dealer
 
 import (
-	"bytes"
-	"encoding/csv"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/mail"
@@ -77,40 +72,10 @@ func (c *clusterFile) request(role identity.Role, name string, s requestSettings
 	return text
 }
 
-var bankColumns = []string{"name", "cap", "min_weight", "fingerprint"}
-
-// readBanks reads a CSV file whose first line names its columns.
-func (c *clusterFile) readBanks(file string) (banks []bankTable) {
-	// A spreadsheet may begin its file with a byte order mark.
-	reader := csv.NewReader(bytes.NewReader(bytes.TrimPrefix(c.read(file), []byte("\ufeff"))))
-	reader.Comment = '#'
-	rows, err := reader.ReadAll()
+func (c *clusterFile) readBanks(file string) []bankTable {
+	banks, err := parseBanks(c.read(file))
 	if err != nil {
 		c.refuse("%s: %w", file, err)
-	}
-	if len(rows) == 0 {
-		return nil
-	}
-	for i, row := range rows[1:] {
-		cells := map[string]string{}
-		for j, cell := range row {
-			column := strings.ToLower(strings.TrimSpace(rows[0][j]))
-			if !slices.Contains(bankColumns, column) {
-				c.refuse("%s has a column %q: its first line may name only %s", file, column,
-					strings.Join(bankColumns, ", "))
-				return nil
-			}
-			cells[column] = strings.TrimSpace(cell)
-		}
-		number := func(column string) uint64 {
-			n, err := strconv.ParseUint(strings.ReplaceAll(cells[column], "_", ""), 10, 64)
-			if err != nil && cells[column] != "" {
-				c.refuse("%s, bank %d: %s is %q, and must be a whole number", file, i+1, column, cells[column])
-			}
-			return n
-		}
-		settings := requestSettings{Fingerprint: cells["fingerprint"]}
-		banks = append(banks, bankTable{cells["name"], number("min_weight"), number("cap"), settings})
 	}
 	return banks
 }

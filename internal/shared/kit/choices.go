@@ -8,12 +8,12 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"os"
 	"path/filepath"
 
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/textfile"
 )
 
 // ChoicesFile has what a kit's owner has chosen for itself. Nothing that others send ever replaces it.
@@ -45,7 +45,7 @@ func (c Choices) applyTo(f Federation) Federation {
 // readChoices refuses a file that it cannot read in full, since the dealt terms may be weaker.
 func readChoices(dir string) (c Choices, err error) {
 	path := filepath.Join(dir, ChoicesFile)
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return c, nil
 	} else if err != nil {

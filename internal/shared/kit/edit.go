@@ -6,13 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/textfile"
 )
 
 // Each function here replaces a file atomically, because a running node or bank may be reading it.
@@ -51,7 +51,7 @@ func NodesIn(path, dir string) ([]Address, error) {
 	if err != nil {
 		return nil, err
 	}
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +73,7 @@ func NotePublishedKey(dir string, key round.KeyID) error {
 // PublishedKey returns the key that was last noted, or 0.
 func PublishedKey(dir string) (key round.KeyID, err error) {
 	path := filepath.Join(dir, publishedKeyFile)
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return key, nil
 	} else if err == nil && key.UnmarshalText(bytes.TrimSpace(text)) != nil {

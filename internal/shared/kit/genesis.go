@@ -3,17 +3,17 @@ package kit
 import (
 	"encoding/json"
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/textfile"
 )
 
 // ReadGenesis reads the genesis.json in dir.
 func ReadGenesis(dir string) (g policy.Genesis, err error) {
 	path := filepath.Join(dir, GenesisFile)
-	data, err := os.ReadFile(path)
+	data, err := textfile.Read(path)
 	if err != nil {
 		return g, err
 	}

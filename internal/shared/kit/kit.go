@@ -16,7 +16,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -25,6 +24,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/textfile"
 	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
 
@@ -101,7 +101,7 @@ func ReadFederation(dir string) (Federation, error) {
 
 func readDealt(dir string) (Federation, error) {
 	path := filepath.Join(dir, FederationFile)
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return Federation{}, fmt.Errorf("%s is not a kit, since it has no %s: name your kit's folder, "+
 			"or finish 'sealedsum join accept'",
@@ -127,7 +127,7 @@ func readDealt(dir string) (Federation, error) {
 // A folder that is no kit yet passes, and so does a damaged one.
 func CheckFormat(dir string) error {
 	path := filepath.Join(dir, FederationFile)
-	text, _ := os.ReadFile(path)
+	text, _ := textfile.Read(path)
 	return checkFormat(path, text)
 }
 

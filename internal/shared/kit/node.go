@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"net/url"
-	"os"
 	"path/filepath"
 	"strings"
 
@@ -14,6 +13,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/textfile"
 )
 
 // NodeConfig is a node's node.toml. A zero limit means the default.
@@ -147,7 +147,7 @@ func ReadNodeConfig(dir string) (NodeConfig, error) {
 // ReadTOML reads a settings file into v. An unknown setting is an error, since
 // a misspelt one would otherwise silently keep its default.
 func ReadTOML(path string, v any) error {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return err
 	}
