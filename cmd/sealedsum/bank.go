@@ -12,11 +12,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -68,7 +68,7 @@ func weightsCommand(mayEnrol bool, cmd *cobra.Command) *cobra.Command {
 		// The key has little room for a bank that is lighter than those that it was planned for.
 		hasLeast := func(m policy.Member) bool { return m.Least > 1 }
 		if *least == 0 && isNew && slices.ContainsFunc(ledger.Members, hasLeast) {
-			*least = dealer.DefaultLeastWeight(*limit)
+			*least = plan.DefaultLeastWeight(*limit)
 		}
 		outcome, err := operate.SetWeights(ctx, c, bank, *least, *limit)
 		if err != nil {

@@ -31,6 +31,7 @@ type devUpFlags struct {
 	minWeight, maxWeight uint64
 	model                string
 	choice               *model.Choice
+	differences          *differenceFlags
 	timeout              time.Duration
 	attach               bool
 }
@@ -66,14 +67,15 @@ func newDevUpCommand() *cobra.Command {
 	flags.StringVar((*string)(&federation.Profile), "profile", string(plan.Compact), "compact or standard")
 	flags.Float64Var(&federation.Bound, "bound", plan.UsualBound,
 		"largest magnitude of any value; unless it is given, it grows to leave --model room to train")
-	f.choice = addChoiceFlags(cmd)
+	f.choice, f.differences = addChoiceFlags(cmd), addDifferenceFlags(cmd)
 	flags.Float64Var(&federation.Tolerance, "tolerance", 0, toleranceUsage)
 	addInitialDigestFlag(cmd, &federation.InitialDigest)
 	flags.IntVar(&f.spec.Holders, "holders", 0,
 		"number of key holders, of whom 70% are needed (default: the banks share a secret)")
 	flags.Float64Var(&federation.NormLimit, "norm-limit", 0, normLimitUsage)
 	flags.Uint64Var(&f.minWeight, "min-weight", 1,
-		"each bank's least weight; the nearer to the cap, the smaller a compact upload")
+		"each bank's least weight; the nearer to the cap, the smaller a compact upload; "+
+			"with --differences it is a quarter of the cap unless it is given")
 	flags.Uint64Var(&f.maxWeight, "max-weight", 1_000_000, "each bank's weight cap")
 	flags.Uint64Var(&federation.TotalWeight, "total-weight", 0,
 		"plan the key for this sum of caps, to leave room for more banks")
@@ -103,14 +105,21 @@ func (f devUpFlags) run(cmd *cobra.Command) error {
 	spec := f.spec
 	spec.Detach = !f.attach
 	spec.Caps = slices.Repeat([]uint64{f.maxWeight}, max(0, f.banks))
+	d := f.differences
+	f.minWeight = d.leastWeightOr(f.minWeight, f.maxWeight)
 	spec.LeastWeights = slices.Repeat([]uint64{f.minWeight}, max(0, f.banks))
 	if !cmd.Flags().Changed("quorum") {
 		spec.Federation.Quorum = (3*f.banks + 3) / 4
 	}
+	federation := &spec.Federation
+	federation.Differences, federation.Bound, federation.Bits = d.isOn, d.boundOr(federation.Bound), d.bits
+	federation.OuterRate, federation.OuterMomentum = d.rate, d.momentum
+	if err := d.check(d.isOn); err != nil {
+		return err
+	}
 	if err := f.takeModel(cmd, &spec); err != nil {
 		return err
 	}
-	federation := spec.Federation
 	if federation.CheckTolerance() != nil {
 		cmd.PrintErrln("warning:", plan.ToleranceNote(federation.Bound))
 	}
@@ -132,7 +141,7 @@ func (f devUpFlags) run(cmd *cobra.Command) error {
 func (f devUpFlags) takeModel(cmd *cobra.Command, spec *devcluster.Spec) error {
 	federation := &spec.Federation
 	if f.model == "" {
-		federation.Model = model.Flat(f.parameters)
+		federation.Model, federation.HasZeros = model.Flat(f.parameters), true
 		if f.choice.Local != nil || f.choice.Share != nil {
 			return errors.New("--local and --share name tensors of the file that --model gives")
 		}
@@ -142,7 +151,7 @@ func (f devUpFlags) takeModel(cmd *cobra.Command, spec *devcluster.Spec) error {
 	if err != nil {
 		return err
 	}
-	federation.Model = survey.Layout
+	federation.Model, federation.HasZeros = survey.Layout, survey.HasZeros
 	fitted, note, err := fitBound(cmd, spec.Request(), survey)
 	if note != "" {
 		cmd.PrintErrln(note)

@@ -59,6 +59,9 @@ func trialKitsBeside(operatorKit string) (kits []string) {
 // fitBound gives a request room for a model's values, unless the command was given a bound.
 // It returns what the user must be told of the result, or "".
 func fitBound(cmd *cobra.Command, request plan.Request, s *model.Survey) (_ plan.Request, note string, err error) {
+	if request.Differences {
+		return request, "", nil
+	}
 	if cmd.Flags().Changed("bound") {
 		return request, s.BoundWarning(request.Bound), nil
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -38,11 +39,12 @@ func keyPlanOf(ctx context.Context, c *remote.Cluster) (plan.Request, error) {
 type shapePlanner struct {
 	cmd    *cobra.Command
 	survey *model.Survey
-	limits plan.Limits
+	limits *limitFlags
 	// isNew lets the bound grow to fit the file. A model that is under way keeps its own.
 	isNew bool
 	said  []string // the warnings, none of which is printed twice
-	// trialKits are the banks' kits, if this is a trial cluster. They consent to a bound that the file needs.
+	// trialKits are the banks' kits, if this is a trial cluster. They consent to a bound that the file needs,
+	// and to a model of differences.
 	trialKits []string
 }
 
@@ -67,18 +69,15 @@ func (p *shapePlanner) plan(c *remote.Cluster, ledger *policy.Snapshot, quorum i
 	}
 	// The holders are the same whatever the shape, so they are named apart from any one key.
 	shape.Holders = ledger.Settings.Key.Holders.For(round.KeyID{}, plan.Plan{})
-	request := plan.Request{Profile: present.Profile, Parameters: shape.Layout.Parameters(), Summed: shape.Layout.Summed()}
-	request.HalfError = shape.Layout.IsSensitiveToNoise()
-	request = request.ForRoster(rosterOf(ledger), quorum)
-	usual := present.Limits()
-	if present.Summed == request.Summed {
-		request = request.WithRoomOf(present)
-	} else {
-		usual.NormLimit = 0 // The weights and the screen of an average mean nothing for a sum, and the other way round.
+	request, err := p.request(present, rosterOf(ledger), quorum)
+	if err != nil {
+		return shape, err
 	}
-	request = request.WithLimits(withDefaults(cmd, p.limits, usual))
-	note := p.survey.BoundWarning(request.Bound)
-	if dealt.Admit(plan.Plan{Request: request}) != nil {
+	note := ""
+	if !request.Differences {
+		note = p.survey.BoundWarning(request.Bound)
+	}
+	if !request.Differences && dealt.ForKind(false).Admit(plan.Plan{Request: request}) != nil {
 		p.trialKits = nil // What the operator has asked for is still each bank's to accept.
 	}
 	if p.isNew {
@@ -97,10 +96,38 @@ func (p *shapePlanner) plan(c *remote.Cluster, ledger *policy.Snapshot, quorum i
 	} else if p.trialKits == nil {
 		p.warn(fmt.Sprintf("Warning: this plan is not the one that the banks were dealt: %v. A bank that has not agreed "+
 			"to these limits must first run\n"+
-			"  sealedsum model accept --kit KIT NAME --bound %g --tolerance %g --norm-limit %g",
-			changed, request.Bound, request.Tolerance, request.NormLimit))
+			"  sealedsum model accept --kit KIT NAME %s", changed, flagsFor(request.Limits())))
 	}
 	return shape, nil
+}
+
+// request returns what the new shape needs, given the plan of the model that it follows.
+func (p *shapePlanner) request(present plan.Request, roster residue.Roster, quorum int) (plan.Request, error) {
+	isDifferences := p.limits.orKind(present.Differences && !p.isNew)
+	if !p.isNew && isDifferences != present.Differences {
+		return present, refusal.New(refusal.BadRequest,
+			"a model cannot change between whole weights and differences: add another model")
+	}
+	for i, bank := range roster {
+		least := policy.LeastInNewModel(isDifferences, bank.Least, bank.Cap)
+		if p.isNew && least > max(bank.Least, 1) {
+			roster[i].Least = least
+			p.warn("note: differences need least weights, so in this model a bank that had none has a quarter of its cap")
+		}
+	}
+	request := plan.Request{Profile: present.Profile, Differences: isDifferences, Bits: p.limits.bits}
+	request = request.ForLayout(p.survey.Layout).ForZeros(p.survey.HasZeros).ForRoster(roster, quorum)
+	if !p.isNew && !p.cmd.Flags().Changed("bits") {
+		request.Bits = present.Bits
+	}
+	usual := present.Limits()
+	if present.Summed == request.Summed {
+		request = request.WithRoomOf(present)
+	} else {
+		usual.NormLimit = 0 // The weights and the screen of an average mean nothing for a sum, and the other way round.
+	}
+	limits, err := p.limits.over(usual, isDifferences)
+	return request.WithLimits(limits), err
 }
 
 // newKey is a key that the authority has sent, with what it and the keys before it were planned for.

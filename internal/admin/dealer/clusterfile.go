@@ -70,6 +70,18 @@ type federationTable struct {
 	Bound       float64      `toml:"bound"`
 	Tolerance   float64      `toml:"tolerance"`
 	TotalWeight uint64       `toml:"total_weight"`
+	// Differences has banks encrypt their moves from a common base. Four banks then send 16 bits a value instead of 26
+	// or more, weights may be of any size, and what nobody trains does not drift. It is off because each bank must then
+	// keep the base, a download is never cut to its low bits, and there is no screen. Turn it on to train a pretrained
+	// model. See journal/differences-format.md.
+	Differences bool    `toml:"differences"`
+	StepBound   float64 `toml:"step_bound"`
+	Bits        int     `toml:"bits"`
+	// OuterRate turns on an outer optimizer with Nesterov's momentum, which costs no bytes. No gain was measured. It is
+	// off because it multiplies what one bank can do, and doubles each bank's state. Try 0.7 and 0.9 if banks take
+	// hundreds of steps in a round. See journal/differences-format.md.
+	OuterRate     float32 `toml:"outer_rate"`
+	OuterMomentum float32 `toml:"outer_momentum"`
 	// NormLimit turns on the key holders' screen, which is the only way to name a bank that sends garbage. In two runs
 	// it refused all ten cheating uploads (journal/key-holders.md). It is off because holders then learn a sketch of
 	// each update, and it does not stop poison: a negated model passed. Set it if garbage is the greater risk, and the
@@ -153,7 +165,7 @@ func ReadClusterFile(path string) (Spec, error) {
 	for _, bank := range append(file.Banks, file.readBanks(file.Federation.Banks)...) {
 		// Only the compact profile gains from least weights.
 		if bank.Least == 0 && spec.Federation.Profile == plan.Compact {
-			bank.Least = DefaultLeastWeight(bank.Cap)
+			bank.Least = plan.DefaultLeastWeight(bank.Cap)
 		}
 		request := file.request(identity.Bank, bank.Name, bank.requestSettings)
 		spec.Banks = append(spec.Banks, Bank{bank.Name, bank.Least, bank.Cap, request})
@@ -224,6 +236,7 @@ func (c *clusterFile) federation() Federation {
 		Name: t.Name, Model: model.Flat(t.Parameters), LowBits: t.LowBits,
 		WholeDownloads: t.WholeDownloads, InitialDigest: t.InitialDigest,
 		Profile: t.Profile, Bound: t.Bound, Tolerance: t.Tolerance,
+		Differences: t.Differences, Bits: t.Bits, OuterRate: t.OuterRate, OuterMomentum: t.OuterMomentum, HasZeros: true,
 		TotalWeight: t.TotalWeight, NormLimit: t.NormLimit, HolderThreshold: t.Threshold,
 		Quorum: t.Quorum, LeastQuorum: t.LeastQuorum, LargestPortion: t.LargestPortion,
 		NoWaitForWeight: t.LargestPortion != 0 && !t.WaitForWeight,
@@ -234,6 +247,14 @@ func (c *clusterFile) federation() Federation {
 
 		CertificateLifetime: c.duration("certificate_lifetime", t.CertificateLifetime),
 	}
+	switch {
+	case t.Differences && t.Bound != 0:
+		c.refuse("a model of differences has no bound on its weights: remove federation.bound, or make it step_bound")
+	case t.Differences:
+		f.Bound = cmp.Or(t.StepBound, plan.UsualStepBound)
+	case t.StepBound != 0:
+		c.refuse("federation.step_bound needs differences = true")
+	}
 	var err error
 	if (t.Model == "") == (t.Parameters == 0) {
 		c.refuse("set one of federation.model and federation.parameters")
@@ -242,7 +263,7 @@ func (c *clusterFile) federation() Federation {
 		if err != nil {
 			c.refuse("federation.model: %w", err)
 		} else {
-			f.Model = f.Survey.Layout
+			f.Model, f.HasZeros = f.Survey.Layout, f.Survey.HasZeros
 		}
 	} else if t.Local != nil || t.Share != nil {
 		c.refuse("federation.local and federation.share name tensors of federation.model, so set that")

@@ -111,6 +111,8 @@ func TestUnsafeSettingsNameTheFixAndWriteNothing(t *testing.T) {
 		"one of federation.model and":         {"parameters = 5_000_000", ""},
 		"divide the weight caps": {"total_weight = 100_000_000",
 			"total_weight = 9_000_000_000_000_000_000"},
+		"make it step_bound":          {"# differences", "differences"},
+		"needs differences = true":    {"# step_bound", "step_bound"},
 		"has no weight cap":           {"cap = 1_500_000", ""},
 		"used twice":                  {"birch", "alder"},
 		"not a valid name":            {"birch", "../birch"},
@@ -131,6 +133,18 @@ func TestUnsafeSettingsNameTheFixAndWriteNothing(t *testing.T) {
 		if left := must.Get(os.ReadDir(out)); len(left) > 0 {
 			t.Errorf("%q left %v", want, left)
 		}
+	}
+}
+
+func TestDealsAModelOfDifferences(t *testing.T) {
+	_, key, err := dealExample(t, "bound = 8.0", "differences = true\nstep_bound = 0.01\nbits = 14\nouter_rate = 0.7")
+	must.Do(err)
+	if p := key.Plan(); !p.Differences || p.Bound != 0.01 || p.Bits != 14 || p.OuterRate != 0.7 {
+		t.Errorf("got the plan %+v", p)
+	}
+	withKey := fmt.Sprintf("bound = 0.01\nkey_file = %q", save(t, key.Marshal()))
+	if _, _, err := dealExample(t, "bound = 8.0", withKey); err == nil || !strings.Contains(err.Error(), "differences") {
+		t.Errorf("a key for differences was taken for whole weights: %v", err)
 	}
 }
 

@@ -26,7 +26,7 @@ func SurveyFile(path string, choice model.Choice) (*model.Survey, error) {
 // CheckTolerance refuses to found a federation on a coarse tolerance that nobody has written down.
 func (f Federation) CheckTolerance() error {
 	note := plan.ToleranceNote(f.Bound)
-	if note == "" || f.Tolerance != 0 || f.Model.Summed() {
+	if note == "" || f.Tolerance != 0 || f.Model.Summed() || f.Differences {
 		return nil
 	}
 	return fmt.Errorf("%s: if the banks accept that, write 'tolerance = %g' under [federation]; "+
@@ -38,6 +38,9 @@ func (f Federation) ModelNotes() []string {
 	if f.Survey == nil {
 		return nil
 	}
-	notes := []string{f.Survey.LocalNote("federation.share or federation.local"), f.Survey.BoundWarning(f.Bound)}
+	notes := []string{f.Survey.LocalNote("federation.share or federation.local")}
+	if !f.Differences {
+		notes = append(notes, f.Survey.BoundWarning(f.Bound))
+	}
 	return slices.DeleteFunc(notes, func(note string) bool { return note == "" })
 }

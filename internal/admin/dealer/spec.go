@@ -48,7 +48,13 @@ type Federation struct {
 
 	Profile   plan.Profile
 	Bound     float64
-	Tolerance float64 // 0 is plan.DefaultTolerance
+	Tolerance float64 // 0 is plan.DefaultTolerance, or 1e-3 for differences
+	// These four are as in plan.Request. With Differences, Bound is the step bound.
+	Differences              bool
+	Bits                     int
+	OuterRate, OuterMomentum float32
+	// HasZeros says that some of the model's first weights are exactly zero.
+	HasZeros bool
 	// TotalWeight plans the key for more than the banks' caps add up to, which
 	// leaves room to enrol others.
 	TotalWeight uint64
@@ -175,16 +181,17 @@ func (s Spec) Roster() (roster residue.Roster) {
 // quorum that the banks agreed to, so that an operator can go down that far.
 func (s Spec) Request() plan.Request {
 	f := s.Federation
+	if f.Differences {
+		f.Tolerance = cmp.Or(f.Tolerance, plan.Limits{}.ForKind(true).Tolerance)
+	}
 	return plan.Request{
 		Profile:     f.Profile,
-		Parameters:  f.Model.Parameters(),
-		Summed:      f.Model.Summed(),
-		HalfError:   f.Model.IsSensitiveToNoise(),
 		Bound:       f.Bound,
 		Tolerance:   cmp.Or(f.Tolerance, plan.DefaultTolerance(f.Bound)),
 		TotalWeight: f.TotalWeight,
 		NormLimit:   f.NormLimit,
-	}.ForRoster(s.Roster(), min(cmp.Or(f.LeastQuorum, f.Quorum), f.Quorum))
+		Differences: f.Differences, Bits: f.Bits, OuterRate: f.OuterRate, OuterMomentum: f.OuterMomentum,
+	}.ForLayout(f.Model).ForZeros(f.HasZeros).ForRoster(s.Roster(), min(cmp.Or(f.LeastQuorum, f.Quorum), f.Quorum))
 }
 
 // key returns the ceremony's key if it suits the federation, or draws one.
@@ -200,6 +207,12 @@ func (s Spec) key() (*ckks.Key, error) {
 	p := f.Key.Plan()
 	if request.Summed {
 		request.Bound, request.Tolerance = p.Bound, p.Tolerance
+	}
+	if err := request.Limits().Admit(p); err != nil && (p.Differences || request.Differences) {
+		return nil, fmt.Errorf("the key does not suit the federation's settings, since %w: have one made for them", err)
+	}
+	if p.Blocks < request.Blocks {
+		return nil, errors.New("the key has too few flags for the model's tensors: have one made from this cluster file")
 	}
 	if p.Profile != request.Profile || p.Summed != request.Summed || p.Parameters != request.Parameters ||
 		p.Bound != request.Bound || p.NormLimit != request.NormLimit ||

@@ -16,11 +16,6 @@ const exposeSetting = "allow_exposing_heavy_banks"
 // waitSetting is how it says that a round with its quorum may have to wait for more weight.
 const waitSetting = "allow_waiting_for_weight"
 
-// DefaultLeastWeight is a quarter of the cap, rounded up. Each halving of the least
-// weights adds a bit to every value of a compact upload, and a bank's number of
-// transactions seldom falls to a quarter of its peak.
-func DefaultLeastWeight(limit uint64) uint64 { return limit/4 + min(limit%4, 1) }
-
 // checkPortion refuses a largest portion that would not hide a bank, and a roster that
 // could not meet its portion even if every bank came with its whole cap.
 func (c *clusterFile) checkPortion(s Spec) {

@@ -83,6 +83,7 @@ func isQuantized(e entry) bool {
 // look is what one pass over a tensor's values finds.
 type look struct {
 	largest float32 // in magnitude
+	hasZero bool
 	// distinct stops at three values. NaN equals none.
 	distinct []float32
 	count    int
@@ -115,6 +116,7 @@ func (l *look) identity(e entry) string {
 }
 
 func (l *look) add(values []float32) {
+	l.hasZero = l.hasZero || slices.Contains(values, 0)
 	if l.digest != nil {
 		l.digest.Write(Memory(values))
 	}

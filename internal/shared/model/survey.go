@@ -26,6 +26,8 @@ type Survey struct {
 	// Largest is the largest magnitude of any averaged value, and LargestIn the tensor that has it.
 	Largest   float64
 	LargestIn string
+	// HasZeros says that some averaged value is exactly zero.
+	HasZeros bool
 
 	local map[string][]string // the names of each kind
 }
@@ -94,6 +96,7 @@ func propose(entries map[string]entry, looks map[string]*look, isLocal map[strin
 		case float64(seen.largest) > s.Largest:
 			s.Largest, s.LargestIn = float64(seen.largest), name
 		}
+		s.HasZeros = s.HasZeros || !t.Local && (seen.hasZero || seen.count == 0)
 		s.Layout = append(s.Layout, t)
 	}
 	return s, nil

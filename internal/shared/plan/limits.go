@@ -29,6 +29,17 @@ func (req Request) Limits() Limits {
 	return Limits{req.Bound, req.Tolerance, req.NormLimit, req.Differences, req.OuterRate, req.OuterMomentum}
 }
 
+// ForKind returns l if it is for that kind of model, and otherwise that kind's usual limits, with the same screen.
+func (l Limits) ForKind(isDifferences bool) Limits {
+	switch {
+	case l.Differences == isDifferences:
+		return l
+	case isDifferences:
+		return Limits{Bound: UsualStepBound, Tolerance: promised, NormLimit: l.NormLimit, Differences: true}
+	}
+	return Limits{Bound: UsualBound, Tolerance: UsualTolerance}
+}
+
 // Admit refuses a plan with a coarser tolerance, or with any other bound or norm limit.
 // A smaller one is not stricter: a bank that clips its updates to it erases its model.
 func (l Limits) Admit(p Plan) error {

@@ -44,9 +44,32 @@ class LocalCluster:
         """Opens every kit, for one model; by default the first."""
         return [Bank(kit, model=model) for kit in self.kits]
 
-    def add_model(self, name: str, tensors: Tensors, *, local: Patterns = (), share: Patterns = ()) -> None:
-        """Starts another model, as `sealedsum model add` does. Integer tensors are summed exactly."""
-        add = ["model", "add", *flags(kit=self.operator_kit), *_choice(tensors, local, share), name]
+    def add_model(
+        self,
+        name: str,
+        tensors: Tensors,
+        *,
+        local: Patterns = (),
+        share: Patterns = (),
+        differences: bool = False,
+        step_bound: float | None = None,
+        bits: int | None = None,
+        outer_rate: float | None = None,
+        outer_momentum: float | None = None,
+    ) -> None:
+        """Starts another model, as `sealedsum model add` does. Integer tensors are summed exactly.
+
+        The other arguments are as in `local_cluster`.
+        """
+        options = flags(
+            kit=self.operator_kit,
+            differences=differences or None,
+            step_bound=step_bound,
+            bits=bits,
+            outer_rate=outer_rate,
+            outer_momentum=outer_momentum,
+        )
+        add = ["model", "add", *options, *_choice(tensors, local, share), name]
         with _file_of(tensors) as path, Command([*add, path]) as command:
             command.result()
         command.log_choices()
@@ -112,17 +135,22 @@ def local_cluster(
     profile: Literal["compact", "standard"] = "compact",
     bound: float | None = None,
     tolerance: float | None = None,
-    min_weight: int = 1,
+    min_weight: int | None = None,
     max_weight: int = 1_000_000,
     deadline: float = 60,
     retain_rounds: int | None = None,
     local: Patterns = (),
     share: Patterns = (),
-    # These three are off by default. Their gains, costs and journal entries are at Holders, NormLimit and
-    # InitialDigest in internal/admin/dealer/clusterfile.go.
+    # These are off by default. Their gains, costs and journal entries are at Holders, NormLimit,
+    # InitialDigest, Differences and OuterRate in internal/admin/dealer/clusterfile.go.
     holders: int | None = None,
     norm_limit: float | None = None,
     initial_digest: str | None = None,
+    differences: bool = False,
+    step_bound: float | None = None,
+    bits: int | None = None,
+    outer_rate: float | None = None,
+    outer_momentum: float | None = None,
 ) -> LocalCluster:
     """Starts a cluster for notebooks and tests, and returns once round 1 is open.
 
@@ -137,7 +165,7 @@ def local_cluster(
         profile: the way to encrypt.
         bound: the largest magnitude of any value; by default 8, or more if base needs that to train.
         tolerance: the largest error in any averaged value; by default 1e-5, if the bound allows that.
-        min_weight: each bank's least weight.
+        min_weight: each bank's least weight; by default 1, or with differences a quarter of the cap.
         max_weight: each bank's weight cap.
         deadline: seconds from a round's opening to its close.
         retain_rounds: how many published aggregates to keep.
@@ -147,6 +175,12 @@ def local_cluster(
         norm_limit: have the holders screen out garbage, and any update with a larger L2 norm. They then
             learn a sketch of each update, so the base needs 4,000 values. By default there is no screen.
         initial_digest: `digest_of` the weights from which every bank must start.
+        differences: have banks encrypt their moves from a common base, which starts as `base`. That suits a
+            pretrained model. The tolerance is then 1e-3 by default, and there is no `bound`.
+        step_bound: with differences, the most that a bank may move any weight in a round; by default 0.5.
+        bits: with differences, the bits of each uploaded value, from 8; by default 16, or more if needed.
+        outer_rate: with differences, the learning rate of an outer Nesterov optimizer, such as 0.7.
+        outer_momentum: that optimizer's momentum, such as 0.9.
     """
     options = flags(
         banks=banks,
@@ -162,6 +196,11 @@ def local_cluster(
         holders=holders,
         initial_digest=initial_digest,
         norm_limit=norm_limit,
+        differences=differences or None,
+        step_bound=step_bound,
+        bits=bits,
+        outer_rate=outer_rate,
+        outer_momentum=outer_momentum,
     )
     with _file_of(base) as path:
         folder = Path(tempfile.mkdtemp(prefix="sealedsum-"))
