@@ -169,11 +169,11 @@ func (u *Update) fillWithGarbage(ciphertext []byte) {
 
 func (u *Update) encrypt(ctx context.Context, encryptor *ckks.Encryptor, span round.Span, cpu *CPUTimer) (err error) {
 	plan, size := u.Key.Plan(), u.params.UploadBytes()
-	buffer := make([]float32, plan.ValuesPerCiphertext)
+	buffer, flat := make([]float32, plan.ValuesPerCiphertext), NewFlat(plan)
 	for index := span.First; index < span.First+span.Count && ctx.Err() == nil && err == nil; index++ {
 		first, ciphertext := index*plan.ValuesPerCiphertext, u.bytes[index*size:][:size]
 		values := buffer[:min(len(buffer), plan.Parameters-first)]
-		encrypt := func() error { return encryptor.Encrypt(ciphertext, index, values) }
+		encrypt := func() error { return flat.Encrypt(encryptor, ciphertext, index, values) }
 		if plan.Summed {
 			integers := make([]int64, len(values))
 			u.Values.FillIntegers(integers, first, int64(plan.Bound))

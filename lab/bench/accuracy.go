@@ -85,12 +85,12 @@ func (c *comparison) decrypt(
 	}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	span := round.SpanOf(share.Index, share.Of, count)
+	span, flat := round.SpanOf(share.Index, share.Of, count), actor.NewFlat(plan)
 	for index := span.First; index < span.First+span.Count; index++ {
 		group.Go(func() (err error) {
 			first := index * plan.ValuesPerCiphertext
 			values := make([]float32, min(plan.ValuesPerCiphertext, plan.Parameters-first))
-			cpu.Measure(func() { err = c.decryptor.Decrypt(values, index, aggregate[index*size:][:size]) })
+			cpu.Measure(func() { err = flat.Decrypt(c.decryptor, values, index, aggregate[index*size:][:size]) })
 			if err != nil {
 				return refusal.New(refusal.VerificationFailed, "ciphertext %d: %v", index, err)
 			}

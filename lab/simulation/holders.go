@@ -55,6 +55,7 @@ type HolderScenario struct {
 func (s *Scenario) addHolders(d dice) {
 	h := &HolderScenario{
 		Ciphertexts: pick(d, 1, 1, 2), Weak: d.IntN(holderCount), Fragile: d.chance(0.6), Splits: d.chance(0.3),
+		NoScreen: s.Differences,
 	}
 	s.Holders, s.Weights = h, s.Weights[:min(len(s.Weights), 5)]
 	s.Settings.Quorum = min(s.Settings.Quorum, len(s.Weights))
@@ -130,6 +131,9 @@ func (w *world) seatHolders() {
 	}
 	for _, weight := range w.Weights {
 		request.TotalWeight += weight
+	}
+	if w.Differences {
+		request = w.requestOfDifferences(request.Parameters)
 	}
 	key := must.Get(ckks.GenerateKey(must.Get(plan.New(request))))
 	p.key = must.Get(key.WithHolders(must.Get(sharing.NewPanel(cards, holderThreshold))))

@@ -14,6 +14,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/sketch"
+	"github.com/sealedsum/sealedsum/lab/actor"
 )
 
 // sealed is what an update has besides its ciphertexts, if the key has holders.
@@ -69,7 +70,7 @@ func (c client) encrypt(r *round.Round, weight uint64, cheat string) *update {
 			return randomRows(r.Key.Residue, c.dice)
 		}
 		packed := make([]byte, r.Params.UploadBytes())
-		must.Do(encryptor.Encrypt(packed, index, values[index]))
+		must.Do(actor.NewFlat(key.Plan()).Encrypt(encryptor, packed, index, values[index]))
 		body, _ := r.Params.NewBody()
 		r.Params.UnpackBody(body, packed)
 		return [][]uint64{body}

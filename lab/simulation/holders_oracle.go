@@ -14,6 +14,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/sketch"
+	"github.com/sealedsum/sealedsum/lab/actor"
 )
 
 // unmasking is what the holders have said of one round, to anybody. Sets go by nameOfSet.
@@ -160,7 +161,7 @@ func (o *oracle) checkAverage(m *record.Manifest) {
 	got, size := make([]float32, key.Plan().Parameters), key.Params().ShrunkBytes()
 	for i, values := range slices.Collect(slices.Chunk(got, key.Plan().ValuesPerCiphertext)) {
 		if err == nil {
-			err = decryptor.Decrypt(values, i, aggregate[i*size:][:size])
+			err = actor.NewFlat(key.Plan()).Decrypt(decryptor, values, i, aggregate[i*size:][:size])
 		}
 	}
 	for i := 0; i < len(got) && err == nil; i++ {

@@ -48,6 +48,8 @@ type Scenario struct {
 	Miscounts bool
 	// Runs says that updates are large enough to have several pieces with the same replicas.
 	Runs bool
+	// Differences says that the model is one of differences.
+	Differences bool
 	// Holders is nil if the banks share a secret.
 	Holders *HolderScenario
 }
@@ -124,6 +126,10 @@ func NewScenario(seed uint64) Scenario {
 	if d.chance(0.08) {
 		s.aimAtSlack()
 		s.EarlyLoss = d.chance(0.3)
+	}
+	if seed >= FirstDifferenceSeed {
+		s.narrow(d)
+		seed -= FirstDifferenceSeed
 	}
 	if seed >= FirstHolderSeed {
 		s.addHolders(d)

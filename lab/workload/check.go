@@ -37,15 +37,19 @@ func (w *Workload) check() error {
 	p.need(f.Quorum >= 1 && f.Quorum <= f.Banks, "federation.quorum must be from 1 to the number of banks")
 	p.need(f.Parameters >= 1, "federation.parameters must be at least 1")
 	oneOf(&p, "federation.profile", f.Profile, "standard", "compact")
-	p.need(f.Bound > 0 && f.Bound <= math.MaxFloat32, "federation.bound must be above 0")
+	p.need(f.Bound > 0 && f.Bound <= math.MaxFloat32, "federation.bound, or step_bound, must be above 0")
 	p.need(f.Deadline > 0 && f.Deadline <= maxSeconds, "federation.deadline_s must be above 0")
 	p.need(f.Tolerance > 0 && f.Tolerance <= math.MaxFloat32, "federation.tolerance must be above 0")
 	p.need(f.Holders == 0 || f.Holders >= 4 && f.Profile == "compact",
 		"federation.holders must be 0, or at least 4 with the compact profile")
 	p.need(f.Holders == 0 || within(f.NormLimit, 0, math.MaxFloat32), "federation.norm_limit must not be negative")
-	p.need(!f.Differences && f.StepBound == nil && f.Bits == nil,
-		"federation.differences, step_bound and bits need models of differences, which this version of SealedSum "+
-			"does not have; leave them out, and the banks send whole weights")
+	p.need(f.Differences || f.StepBound == 0 && f.Bits == 0,
+		"federation.step_bound and bits are only for models of differences: set differences = true")
+	p.need(!f.Differences || f.Profile == "compact" && (f.Holders == 0 || f.NormLimit == 0),
+		"models of differences need the compact profile, and have no screen: leave out norm_limit and cheating banks")
+	p.need(!f.Differences || len(w.Values.Jumps) == 0, "values.jumps means nothing for models of differences")
+	p.need(!f.Differences || w.Limits.RealBanks == 0,
+		"limits.real_banks cannot be used with models of differences, since the other banks keep no base")
 	p.need(within(w.Weights.Vary, 1, math.MaxFloat64), "weights.vary must be at least 1")
 	p.need(w.Cluster.GroupBanks >= 0, "cluster.group_banks must not be negative")
 	p.need(w.Cluster.Nodes >= replicas, "cluster.nodes, or the sites' nodes together, must be at least %d", replicas)

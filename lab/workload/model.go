@@ -30,11 +30,14 @@ func (w *Workload) IsJump(n int) bool { return n <= 1 || slices.Contains(w.Value
 func (w *Workload) commonModel(n int) *commonModel {
 	var steps []Update
 	first := n
-	for ; !w.IsJump(first); first-- {
+	for ; !w.IsJump(first) && !w.Federation.Differences; first-- {
 		steps = append(steps, w.draw(Gaussian, w.Values.Step, "common step", first))
 	}
 	slices.Reverse(steps)
 	key := modelKey{start: w.draw(w.Values.Kind, w.Values.Scale, "model", first), parameters: w.Federation.Parameters}
+	if w.Federation.Differences { // What the banks' moves have in common is this round's step.
+		key.start = w.draw(Gaussian, w.Values.Step, "common step", n)
+	}
 	if len(steps) > 0 {
 		key.last = steps[len(steps)-1]
 	}

@@ -30,7 +30,7 @@ func TestRefusalsOfPlacesAndLimits(t *testing.T) {
 	const path, fault = places + "[[path]]\n", places + "[[fault]]\nat = 'close'\n"
 	const ab = path + "between = ['a', 'b']\n"
 	for _, c := range [][2]string{
-		{"differences = true", "models of differences"},
+		{"differences = true\nholders = 4\nnorm_limit = 9", "have no screen"},
 		{"step_bound = 0.5", "models of differences"},
 		{"bits = 8", "models of differences"},
 		{"[cluster]\nnodes = 0", "cluster.nodes"},

@@ -64,10 +64,10 @@ type Federation struct {
 	// Both are off by default. See the fields of those names in internal/admin/dealer/clusterfile.go.
 	Holders   int     `toml:"holders"`
 	NormLimit float64 `toml:"norm_limit"`
-	// These are read only so that they get a better refusal than an unknown key.
-	Differences bool     `toml:"differences"`
-	StepBound   *float64 `toml:"step_bound"`
-	Bits        *int     `toml:"bits"`
+	// With Differences, updates are moves from a common base, and Parse sets Bound to the step bound.
+	Differences bool    `toml:"differences"`
+	StepBound   float64 `toml:"step_bound"`
+	Bits        int     `toml:"bits"`
 }
 
 // cheatsNormLimit is the limit of a workload that names none, and has banks that only the screen can refuse.
@@ -371,6 +371,9 @@ func Parse(text []byte) (*Workload, error) {
 			nodes += site.Nodes
 		}
 		w.Cluster.Nodes = cmp.Or(nodes, replicas)
+	}
+	if f := &w.Federation; f.Differences {
+		f.Bound = cmp.Or(f.StepBound, plan.UsualStepBound)
 	}
 	for i := range w.Regions {
 		w.Regions[i].Pick = cmp.Or(w.Regions[i].Pick, Random)

@@ -2,6 +2,7 @@ package ckks
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"math"
@@ -11,7 +12,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 )
 
@@ -148,4 +151,52 @@ func checkStandardKey(t *testing.T, page string) {
 	d.markers[v.Index] = w.values[k.plan.ValuesPerCiphertext] // A made-up download has a wrong marker.
 	must.Do(d.decryptStandard(w, v.Index, shrunk))
 	wantField(t, "rounded", toNinePlaces(w.values), v.Rounded)
+}
+
+func TestDocumentedVectorOfDifferences(t *testing.T) {
+	var v struct {
+		keyVector
+		Shapes               [][]int
+		Nonce, Flags, Digest string
+		Key, Product, Upload []uint64
+		Limit                int64
+		Steps                []float32
+		Fingerprint          residue.Fingerprint
+	}
+	readVectors(t, "../../../docs/ciphertexts.md", 3, &v)
+	r, madeUp := v.open(t)
+	k, w := r.key, new(narrowWorkspace)
+	banks := []Contributor{{v.Bank, v.Weight, [NonceBytes]byte(must.Get(hex.DecodeString(v.Nonce)))}}
+	e, d := r.newEncryptor(v.Weight), r.NewDecryptor(banks)
+	e.setKey(r.keySum(banks))
+	r.narrowProduct(w, v.Index, e.narrowKey)
+	wantField(t, "key", r.keySum(banks)[:2], v.Key)
+	wantField(t, "product", []uint32{w.product[0] % plan.NarrowPrime, w.product[1] % plan.NarrowPrime}, v.Product)
+	wantField(t, "limit", k.plan.NoiseLimit(1), v.Limit)
+	wantField(t, "fingerprint", must.Get(k.params.Check(v.Index, madeUp)), v.Fingerprint)
+
+	var layout model.Layout
+	for _, shape := range v.Shapes {
+		layout = append(layout, model.Tensor{Shape: shape})
+	}
+	each := k.plan.ValuesPerCiphertext
+	moves, base, steps := make([]float32, each), make([]float32, each), make([]float32, each)
+	for j := range each {
+		if j >= 1500 && j < 3500 && (j >= 2500 || j%3 != 0) {
+			moves[j] = 1.0 / 4096
+		}
+		base[j] = float32(j % 3)
+	}
+	upload := make([]byte, k.params.UploadBytes())
+	must.Do(e.EncryptMoves(upload, v.Index, NewRows(layout), moves, base))
+	wantField(t, "upload", []int{int(upload[0]), int(upload[1])}, v.Upload)
+	flags := ""
+	for _, m := range must.Get(movementsOf(&k.plan, NewRows(layout).Blocks(v.Index*each, each), moves, base)) {
+		flags += map[bool]string{false: "0", true: "1"}[m.raises(&k.plan)]
+	}
+	wantField(t, "flags", flags, v.Flags)
+	must.Do(d.DecryptSteps(steps, v.Index, NewRows(layout), must.Get(k.params.Shrink(upload, v.Weight)), base))
+	wantField(t, "steps", steps[1499:1503], v.Steps)
+	digest := sha256.Sum256(model.Memory(steps))
+	wantField(t, "digest", hex.EncodeToString(digest[:]), v.Digest)
 }

@@ -95,14 +95,21 @@ class Format:
         self.mask_bits: int = self.fields.get("mask_bits", 0)
         self.ciphertexts: int = self.fields["ciphertexts"]
         self.modulus = math.prod(self.primes)
+        self.differences: bool = self.fields.get("differences", False)
+        width = self.modulus.bit_length()
+        self.segments = 1 if not self.differences or width > 20 else 2 if width > 16 else 4
         self.download_size = self.degree * (self.body_bits + self.mask_bits) // 8
 
     def gain(self, total_weight: int) -> int:
-        return int(self.fields["full_weight"] // total_weight)
+        return 1 if self.differences else int(self.fields["full_weight"] // total_weight)
 
     def is_within_plan(self, banks: int, total_weight: int) -> bool:
         light_banks, light_weight = self.fields.get("light_banks", 0), self.fields.get("light_weight", 0)
         heavy_enough = total_weight**2 * light_banks >= light_weight**2 * banks
+        if self.differences:
+            heavy_enough = total_weight * light_banks >= light_weight * max(banks, light_banks)
+            if banks > self.fields["max_banks"]:
+                return False
         return bool(1 <= total_weight <= self.fields["max_weight"] and heavy_enough)
 
     def prime_of(self, row: int) -> int:
@@ -132,26 +139,34 @@ class Format:
     def fingerprint(self, first: int, uploaded: Sequence[bytes]) -> bytes:
         """Return the fingerprint of the uploaded ciphertexts that are numbered from `first`."""
         merged = [self.merge(self.unpack_rows(ciphertext)) for ciphertext in uploaded]
-        return b"".join(u64(self._scalar(scalar, first, merged)) for scalar in range(2))
+        return b"".join(
+            self._scalar(scalar, segment, first, merged).to_bytes(8 // self.segments, "big")
+            for scalar in range(2)
+            for segment in reversed(range(self.segments))
+        )
 
-    def _scalar(self, scalar: int, first: int, merged: list[list[Polynomial]]) -> int:
-        prime = self.prime_of(scalar)
+    def _scalar(self, scalar: int, segment: int, first: int, merged: list[list[Polynomial]]) -> int:
+        prime, size = self.prime_of(scalar), self.degree // self.segments
+        own = slice(segment * size, (segment + 1) * size)
 
         def factor(label: bytes, n: int) -> int:
             digest = hashlib.sha256(b"sealedsum fingerprint" + bytes([scalar]) + label + u64(n)).digest()
             return 1 + int.from_bytes(digest[:16], "big") % (prime - 1)
 
-        columns, total = [factor(b"c", j) for j in range(self.degree)], 0
+        columns, total = [factor(b"c", j) for j in range(self.degree)[own]], 0
         for i, rows in enumerate(merged, first):
             for r, row in enumerate(rows):
                 if self.prime_of(r) == prime:
-                    weighed = sum(c * x for c, x in zip(columns, row, strict=True))
+                    weighed = sum(c * x for c, x in zip(columns, row[own], strict=True))
                     total += factor(b"r", i * len(rows) + r) * weighed
         return total % prime
 
     def add_fingerprints(self, fingerprints: Sequence[bytes]) -> bytes:
-        totals = [sum(int.from_bytes(f[8 * i : 8 * i + 8], "big") for f in fingerprints) for i in range(2)]
-        return b"".join(u64(total % self.prime_of(i)) for i, total in enumerate(totals))
+        size = 8 // self.segments
+        totals = [
+            sum(int.from_bytes(f[i : i + size], "big") for f in fingerprints) for i in range(0, 16, size)
+        ]
+        return b"".join((total % self.prime_of(i)).to_bytes(size, "big") for i, total in enumerate(totals))
 
 
 class Key:
@@ -222,9 +237,9 @@ def uniform(data: bytes) -> Polynomial:
     return [int(x) % 2**61 % BANK_MODULUS for x in np.frombuffer(data, "<u8")]
 
 
-def interpolate(values: list[int], root: int) -> Polynomial:
+def interpolate(values: list[int], root: int, q: int = BANK_MODULUS) -> Polynomial:
     """Return the polynomial that has values[j] at root^(2·rev(j) + 1), where root^len(values) is -1."""
-    q, half = BANK_MODULUS, len(values) // 2
+    half = len(values) // 2
     if not half:
         return values
     # Neighbours in that order are at x and -x, and f(x) = even(x²) + x·odd(x²).
@@ -233,8 +248,8 @@ def interpolate(values: list[int], root: int) -> Polynomial:
         factor = pow(root, -(2 << bit), q)
         powers += [power * factor % q for power in powers]
     pairs, one_half = list(zip(values[::2], values[1::2], powers, strict=True)), (q + 1) // 2
-    even = interpolate([(a + b) * one_half % q for a, b, _ in pairs], root * root % q)
-    odd = interpolate([(a - b) * one_half * inverse % q for a, b, inverse in pairs], root * root % q)
+    even = interpolate([(a + b) * one_half % q for a, b, _ in pairs], root * root % q, q)
+    odd = interpolate([(a - b) * one_half * inverse % q for a, b, inverse in pairs], root * root % q, q)
     return [x for pair in zip(even, odd, strict=True) for x in pair]
 
 

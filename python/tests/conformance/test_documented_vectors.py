@@ -1,5 +1,6 @@
 """The test vectors in the documents follow from the documents' own text."""
 
+import hashlib
 import json
 import re
 from pathlib import Path
@@ -10,10 +11,11 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from second_ckks import BANK_MODULUS, Compact, Contributor, Format, Key, Standard, multiply, pack, u64
+from second_differences import Differences
 from second_formats import Manifest, Terms, claim_message, hash_of, piece_header, receipt_statement
 
 DOCS = Path(__file__).parents[3] / "docs"
-TOYS, COMPACT, STANDARD = map(
+TOYS, COMPACT, STANDARD, DIFFERENCES = map(
     json.loads, re.findall(r"```json\n(.*?)```", (DOCS / "ciphertexts.md").read_text("utf-8"), re.DOTALL)
 )
 PROTOCOL = {
@@ -102,3 +104,26 @@ def test_standard() -> None:
     assert values[[0, 1, -1]].tolist() == pytest.approx(STANDARD["values"], abs=1e-9)
     rounded = profile.round_to_grid(index, values)
     assert rounded[[0, 1, -1]].tolist() == pytest.approx(STANDARD["rounded"], abs=1e-9)
+
+
+def test_differences() -> None:
+    vector = DIFFERENCES
+    key, made_up = key_and_download(vector)
+    use, index = Differences(key, vector["round"], vector["shapes"]), vector["index"]
+    sender = Contributor(vector["bank"], vector["weight"], bytes.fromhex(vector["nonce"]))
+    j = np.arange(use.each)
+    base = (j % 3).astype(np.float32)
+    moves = (((j >= 1500) & (j < 3500) & ((j >= 2500) | (j % 3 != 0))) / 4096).astype(np.float32)
+    upload = use.encrypt_one(index, moves, base, sender)
+    steps = use.decrypt_one(index, shrink(key.format, [upload], 1, key.format.body_bits), base, [sender])
+    got = {
+        "key": use.upload_key(sender)[:2],
+        "product": use.product(index, [sender])[:2],
+        "upload": upload[:2],
+        "flags": "".join(str(int(flag)) for flag in use.flags(index, moves, base)),
+        "limit": use.limit(1),
+        "steps": [float(str(step)) for step in steps[1499:1503]],
+        "digest": hashlib.sha256(steps.astype("<f4").tobytes()).hexdigest(),
+        "fingerprint": key.format.fingerprint(index, [made_up]).hex(),
+    }
+    assert got == {name: vector[name] for name in got}
