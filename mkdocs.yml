@@ -29,6 +29,7 @@ nav:
       - Administration: docs/administration.md
       - Key holders: docs/holders.md
       - Several models: docs/models.md
+      - Sending differences: docs/differences.md
       - Monitoring: docs/monitoring.md
       - Runbook: docs/runbook.md
       - Versions: docs/compatibility.md

@@ -77,3 +77,20 @@ One coefficient of `a·s` is uniform unless the whole mask is zero, and the unio
 - **The tolerance.** A sum must weigh at least the planned lightest, and in proportion if it has more banks. `E(k)/k` falls with `k`, so the lightest quorum is the worst case.
 - **A miscount** adds a uniform polynomial. A plan needs `E ≤ q/16`, so each of 16 check slots passes once in 8 at most: 2^-48. They are consecutive, which keeps them jointly uniform even if the mask has zeros. The fingerprint has 8 scalars up to 16 bits and 4 up to 20: 2^-63 or less. From 21 bits on it has two, and `p > 2^20` gives 2^-40.
 - **What the smaller ring costs.** `e` adds 576/Δ² to the variance: 0.0002% at 16 bits, 0.2% at 21, 14% at 24. Beyond 26 bits, more width gains little, so plans end at 28.
+
+## Speed
+
+One core of a busy AMD EPYC, from `BenchmarkDifferences` and `BenchmarkMultiply`. The figures include the flags and the packing.
+
+| | encrypt, million/s | decrypt | one product, µs |
+| --- | --- | --- | --- |
+| the 61-bit ring, as measured before | 29 to 37 | 40 to 50 | |
+| this ring, portable | not measured with AES in hardware | | 45 |
+| this ring, AVX2, 16 bits | 116 to 131 | 221 to 291 | 5.2 |
+| a prototype in C, with eight ciphertexts side by side, no flags and inexact rounding | 161 | 441 | |
+
+- **Ciphertexts are not side by side.** That would make a caller encrypt eight at a time. In Pease's form of the transform every stage is one loop, at the cost of two shuffles for eight butterflies.
+- **Keys are drawn as values**, as masks already were, so there is no forward transform at all.
+- **The roofline of encryption is AES.** A value takes 28 bytes of keystream, 24 of them coins, which is about 4 ns of its 7.6. With 64 coins it would take about 5 ns,
+  and the estimate would still be above 500 bits. The noise stays as it is, so that this ring is plainly at least as safe as `compact`'s.
+- **AVX-512 was not built.** The transform is 1.3 ns a value, so halving it would gain 3% of the 20 ns that a whole command may take.

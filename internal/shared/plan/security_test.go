@@ -44,6 +44,8 @@ func TestTheDocumentedLatticeEstimates(t *testing.T) {
 		{"`compact`", compactDegree, 61, wide, wide},
 		{"`compact`, when the sum of the keys is known", compactDegree, 61, wide / 2, wide / 2},
 		{"`compact`, when a sketch of the key is known too", compactDegree - 410, 61, wide / 2, wide / 2},
+		{"differences", compactDegree, 30, wide, wide},
+		{"differences, when the sum of the keys is known", compactDegree, 30, wide / 2, wide / 2},
 		{"for comparison, the guidelines' limit for 128 bits", 4096, 106, ternary, 3.19},
 		{"for comparison, ML-KEM-768", 768, math.Log2(3329), 1, 1},
 	} {

@@ -1,0 +1,50 @@
+# The format of differences
+
+## The problem
+
+Banks encrypted whole weights under one bound. A pretrained model needs a large bound, an upload took 26 to 42 bits a value, and noise made untrained values drift.
+A move from a common base is small, so it can have a narrow prime. [narrow-ring](narrow-ring.md) has the ring and the noise. This entry has the plan and the flags.
+
+The step bound is fixed and public. An earlier simulation had tried bounds that follow the last average, and they wrecked training, since banks' moves cancel in it.
+
+## Where flags sit
+
+| option | cost | verdict |
+| --- | --- | --- |
+| after all the parameters | the fewest slots | No range can be decided until the whole model has been downloaded. |
+| in each ciphertext, as many as it needs | nearly as few | Every ciphertext starts at another offset, which each caller must look up. |
+| **in each ciphertext, as many as the fullest needs** | 0.8% at 16 bits, 1.7% at 8, 2.7% for Harrowgate, with the check slots | Chosen. A ciphertext stands alone, as it always has. |
+
+A run of tiny tensors makes every ciphertext pay for its flags, up to a quarter of the slots. Beyond that, blocks share flags.
+
+## Pruned zeros and short rows
+
+A flag for each block leaves noise in the zeros of a pruned row, and in an unused embedding row of 16 values. These options were reasoned through, and only the last was built.
+
+| option | what goes wrong |
+| --- | --- |
+| take every step within the noise for zero | A light bank that trains alone is lost, as in bug 228. |
+| do that only where the base is zero | LoRA's B starts at zero, and small steps would leave it there. |
+| a second flag, raised by moving any zero | One trained zero lets noise into the pruned ones beside it. |
+| **a flag is raised only by moving all that it stands for** | A step within the noise is lost where every bank left a neighbour alone. |
+
+Under the last rule nothing unmoved ever gets noise, whatever the layout. But a true step of up to twice the noise limit may be taken for zero, so it needs `half_error`, which is a bit.
+For four or eight banks at 16 bits that bit is spare. A missed flag then breaks no promise either, so a flag takes one slot instead of six.
+A plan without that room raises a flag on any move, and refuses a bank that would leave zeros to drift. The planner pays the bit whenever the first base has a zero.
+
+Measured on real ciphertexts: a bank with 1% of the weight moved rows and fresh zeros by a step below the noise, and the mean step came out within 25% of it, which is what the test asks. No untrained value changed.
+
+## Limits
+
+Banks must read flags alike. The limit is not stored in the plan, but worked out in whole numbers for each round's number of banks. Four banks under a key for 100 thus get a limit of 2.5 steps, not 28.
+
+`compact` lets a sum's least weight grow as the root of its banks. With few banks the certain bound, which grows in proportion, is the tighter one: 1.5 steps for three banks, against 4.7.
+So this kind asks for weight in proportion, which every roster meets if its lightest quorum does.
+
+## Harrowgate misses 13 MB
+
+Its upload is **13.48 MB**, at 21 bits, against 15.6 MB for whole weights at the same tolerance. Its download is 12.2 MB, against 10.0 MB before low bits.
+
+The caps add up to 26.5 times the lightest quorum. At 20 bits and a step bound of 1/2, an error of 1e-3 is 39.6 steps. The roundings of 240 banks reach 42 with chance 2^-40 a round,
+and by a rough estimate of the exact tail still about 40, before the download's rounding and any slack. So 20 bits would break promise 6. With `step_bound = 0.4` they do not, and the upload is 12.84 MB.
+A prime of 20.3 bits would do too, but every kernel on the nodes takes whole bits.
