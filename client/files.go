@@ -51,7 +51,7 @@ func (b *Bank) SubmitStamped(
 	ctx context.Context, number, base, lag, weight uint64, values []float32,
 ) (*Submission, error) {
 	from := history.Origin{Base: round.Number(base), Lag: lag, WasFetched: true}
-	return b.submitPlaintext(ctx, number, from, weight, floats(values))
+	return b.submitPlaintext(ctx, number, from, weight, floatsOf(values))
 }
 
 // KeepLocal calls submit, which must send an update to a round, and returns its error. If the update is saved,

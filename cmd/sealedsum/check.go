@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
 )
 
 func newCheckCommand() *cobra.Command {
@@ -58,5 +59,8 @@ func checkFile(ctx context.Context, bank *client.Bank, path string) error {
 		return cmp.Or(err, file.refuse(file.layout.CheckIntegers(values, bank.Bound())))
 	}
 	values, err := readValues[float32](file, io.Discard)
-	return cmp.Or(err, file.refuse(file.layout.CheckValues(values, bank.Bound())))
+	if err != nil {
+		return err
+	}
+	return file.refuse(file.layout.CheckValues(model.Slice[float32](values), bank.Bound()))
 }

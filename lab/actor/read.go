@@ -14,6 +14,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -32,6 +33,7 @@ type Result struct {
 	Memory string
 	// receiver restores and decrypts once for all of them, since identical downloads give identical results.
 	receiver *receive.Receiver
+	received model.Slice[float32]
 	restored sync.Once
 	missed   bool
 	// FirstBytes is the size of what the banks download first, and ShardBytes is at least the size
@@ -106,7 +108,8 @@ func (r *Result) takeManifest(p *remote.Publication, key *ckks.Key) round.Hash {
 		r.shards = make([]keptShard, len(p.Manifest.Shards))
 		first := api.Aggregate
 		if r.Memory != "" && p.Manifest.LowBits > 0 {
-			r.receiver = receive.New(key, p.Manifest, r.Memory)
+			r.received = model.NewVector[float32](key.Plan().Parameters)
+			r.receiver = receive.New(key, p.Manifest, receive.Places{Sink: r.received, LastAverage: r.Memory})
 			r.receiver.Whole = func(shard int, data []byte) {
 				_ = r.takeShard(api.Aggregate, shard, data) // Aggregate records the hash of whichever came first
 			}
@@ -203,7 +206,7 @@ func (r *Result) Finish() ([]float32, error) {
 	if err := errors.Join(failures, r.receiver.Finish(isComplete)); err != nil || !isComplete {
 		return nil, err
 	}
-	return r.receiver.Values, nil
+	return r.received, nil
 }
 
 // Aggregate returns the bytes that the banks read, or nil if they lack any shard.

@@ -7,7 +7,7 @@
 package receive
 
 import (
-	"bytes"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -23,12 +23,27 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
+// Places says where a round goes.
+type Places struct {
+	// Sink is given each shard of the average once. Nobody may see any of it unless Finish succeeds.
+	// If it is nil, the round is only checked.
+	Sink model.Sink[float32]
+	// Totals takes its place in a summed model.
+	Totals []int64
+	// Decrypt, if set, takes the place of [ckks.Decryptor.Decrypt].
+	Decrypt func(d *ckks.Decryptor, values []float32, index int, shrunk []byte) error
+	// LastAverage is the folder that has the bank's last average. With none, it always downloads the whole aggregate.
+	LastAverage string
+	// Shelf is the folder for downloaded ciphertext. With none, that waits in memory.
+	Shelf string
+}
+
+// ShelfFolder returns the [Places.Shelf] of a model's state folder.
+func ShelfFolder(stateDir string) string { return filepath.Join(stateDir, "downloads") }
+
 // Receiver decrypts one round, on all cores, while it is being downloaded. It implements
 // remote.Receiver, which gives it only bytes whose hashes two nodes have vouched for.
 type Receiver struct {
-	// Values has the average, or Totals the exact sum, once Finish has succeeded.
-	Values []float32
-	Totals []int64
 	// Whole, if set, is given each shard of the aggregate as the nodes have it, however it was got.
 	// It must not keep data.
 	Whole func(shard int, data []byte)
@@ -36,6 +51,8 @@ type Receiver struct {
 	key       *ckks.Key
 	manifest  *record.Manifest
 	decryptor func() (*ckks.Decryptor, error)
+	places    Places
+	shelf     *shelf
 	memory    *memory
 	firstPart api.Part
 
@@ -47,23 +64,28 @@ type Receiver struct {
 
 	mu sync.Mutex
 	// missed has the low bits of each shard in which some value has moved too far.
-	missed map[int][]byte
+	missed map[int]shelved
 }
 
 // scratch is the memory for working on one shard. Fresh memory for each would cost a page fault every 4 kB.
-type scratch struct{ whole, last, next []byte }
+type scratch struct {
+	taken, low, whole, last, next []byte
+	values                        []float32
+}
 
-func resize(room *[]byte, size int) []byte {
+func resize[T any](room *[]T, size int) []T {
 	*room = slices.Grow((*room)[:0], size)[:size]
 	return *room
 }
 
-// New returns the receiver of a round. dir is where the bank keeps its last average. If it
-// is "", the bank keeps none, and always downloads the whole aggregate.
-func New(key *ckks.Key, m *record.Manifest, dir string) *Receiver {
+// New returns the receiver of a round.
+func New(key *ckks.Key, m *record.Manifest, to Places) *Receiver {
+	if to.Decrypt == nil {
+		to.Decrypt = (*ckks.Decryptor).Decrypt
+	}
 	r := &Receiver{
-		key: key, manifest: m, firstPart: api.Aggregate,
-		cores: make(chan *scratch, runtime.GOMAXPROCS(0)), missed: map[int][]byte{},
+		key: key, manifest: m, firstPart: api.Aggregate, places: to, shelf: newShelf(to.Shelf, key.Params(), m),
+		cores: make(chan *scratch, runtime.GOMAXPROCS(0)), missed: map[int]shelved{},
 	}
 	for range cap(r.cores) {
 		r.cores <- new(scratch)
@@ -78,13 +100,8 @@ func New(key *ckks.Key, m *record.Manifest, dir string) *Receiver {
 		return decryptor, nil
 	})
 	r.start(func(*ckks.Decryptor, *scratch) error { return nil })
-	if key.Plan().Summed {
-		r.Totals = make([]int64, key.Plan().Parameters)
-		return r
-	}
-	r.Values = model.NewVector[float32](key.Plan().Parameters)
-	if dir != "" && m.LowBits > 0 {
-		r.memory = openMemory(dir, key, m)
+	if to.LastAverage != "" && m.LowBits > 0 && !key.Plan().Summed {
+		r.memory = openMemory(to.LastAverage, key, m)
 		if r.memory.isWorthGuessingFrom() {
 			r.firstPart = api.Low
 		}
@@ -100,18 +117,42 @@ func (r *Receiver) Take(part api.Part, shard int, data []byte) error {
 	if len(data) != r.manifest.Span(shard).Count*part.BytesEach(r.key.Params(), r.manifest.LowBits) {
 		return refusal.New(refusal.VerificationFailed, "shard %d has the wrong length; tell the operator", shard)
 	}
-	data = bytes.Clone(data)
+	r.take(part, shard, r.shelf.put(part, shard, data))
+	return nil
+}
+
+// TakeKept starts on the shards that an earlier download has left. It returns the others, and the bytes saved.
+func (r *Receiver) TakeKept(part api.Part) (lacking []int, keptBytes int) {
+	var room []byte
+	kept := make([]shelved, len(r.manifest.Shards))
+	for shard := range kept {
+		kept[shard] = r.shelf.find(&room, part, shard)
+	}
+	// Only now, so that the moment of the first request does not depend on decryption.
+	for shard, read := range kept {
+		if read == nil {
+			lacking = append(lacking, shard)
+			continue
+		}
+		keptBytes += r.manifest.Span(shard).Count * part.BytesEach(r.key.Params(), r.manifest.LowBits)
+		r.take(part, shard, read)
+	}
+	return lacking, keptBytes
+}
+
+func (r *Receiver) take(part api.Part, shard int, read shelved) {
 	r.start(func(d *ckks.Decryptor, s *scratch) error {
-		switch part {
-		case api.Low:
-			r.restore(d, s, shard, data)
-			return nil
-		case api.High:
+		data, err := read(&s.taken)
+		switch {
+		case err != nil:
+			return err
+		case part == api.Low:
+			return r.restore(d, s, shard, data, read)
+		case part == api.High:
 			return r.join(d, s, shard, data)
 		}
 		return r.decrypt(d, s, shard, data)
 	})
-	return nil
 }
 
 func (r *Receiver) start(work func(*ckks.Decryptor, *scratch) error) {
@@ -139,6 +180,7 @@ func (r *Receiver) NeedsHighBits() bool {
 // If the download was complete, it also keeps the average for the next round.
 func (r *Receiver) Finish(isComplete bool) error {
 	err := r.work.Wait()
+	r.shelf.close(isComplete)
 	if r.memory != nil {
 		defer r.memory.close()
 	}
@@ -149,34 +191,38 @@ func (r *Receiver) Finish(isComplete bool) error {
 	return err
 }
 
-func (r *Receiver) restore(d *ckks.Decryptor, s *scratch, shard int, low []byte) {
+func (r *Receiver) restore(d *ckks.Decryptor, s *scratch, shard int, low []byte, again shelved) error {
 	span, lowBits := r.manifest.Span(shard), r.manifest.LowBits
 	size, lowSize := r.key.Params().ShrunkBytes(), r.key.Params().LowBytes(lowBits)
 	whole, isRight := resize(&s.whole, span.Count*size), true
-	last := r.memory.read(&s.last, len(r.valuesOf(span)), span.First)
+	last := r.memory.read(&s.last, r.valuesIn(span), span.First)
+	r.memory.recall(resize(&s.values, r.valuesIn(span)), last)
 	for i := range span.Count {
-		values := valuesOf(r.Values, r.key, span.First+i)
-		r.memory.recall(values, last[2*i*r.key.Plan().ValuesPerCiphertext:])
+		values := valuesOf(s.values, r.key, i)
 		// A wrong sum fails here too. Decrypting the whole shard will then say so.
 		if d.Restore(whole[i*size:][:size], values, span.First+i, low[i*lowSize:][:lowSize], lowBits) != nil {
 			isRight = false
 		}
 	}
 	if round.HashOf(whole) == r.manifest.Shards[shard].Aggregate && isRight {
-		r.accept(s, shard, whole, last)
-		return
+		return r.accept(s, shard, whole, last)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.missed[shard] = low
+	r.missed[shard] = again
+	return nil
 }
 
 func (r *Receiver) join(d *ckks.Decryptor, s *scratch, shard int, high []byte) error {
 	r.mu.Lock()
-	low := r.missed[shard]
+	readLow := r.missed[shard]
 	r.mu.Unlock()
-	if low == nil {
+	if readLow == nil {
 		return nil
+	}
+	low, err := readLow(&s.low)
+	if err != nil {
+		return err
 	}
 	whole, err := r.key.Params().Join(low, high, r.manifest.LowBits)
 	if err != nil || round.HashOf(whole) != r.manifest.Shards[shard].Aggregate {
@@ -188,13 +234,14 @@ func (r *Receiver) join(d *ckks.Decryptor, s *scratch, shard int, high []byte) e
 }
 
 func (r *Receiver) decrypt(d *ckks.Decryptor, s *scratch, shard int, whole []byte) error {
-	index := r.manifest.Span(shard).First
+	span := r.manifest.Span(shard)
+	index, values := span.First, resize(&s.values, r.valuesIn(span))
 	for ciphertext := range slices.Chunk(whole, r.key.Params().ShrunkBytes()) {
 		var err error
-		if r.Totals != nil {
-			err = d.DecryptTotals(valuesOf(r.Totals, r.key, index), index, ciphertext)
+		if r.places.Totals != nil {
+			err = d.DecryptTotals(valuesOf(r.places.Totals, r.key, index), index, ciphertext)
 		} else {
-			err = d.Decrypt(valuesOf(r.Values, r.key, index), index, ciphertext)
+			err = r.places.Decrypt(d, valuesOf(values, r.key, index-span.First), index, ciphertext)
 		}
 		if err != nil {
 			return refusal.New(refusal.VerificationFailed,
@@ -202,30 +249,31 @@ func (r *Receiver) decrypt(d *ckks.Decryptor, s *scratch, shard int, whole []byt
 		}
 		index++
 	}
-	r.accept(s, shard, whole, nil)
-	return nil
+	return r.accept(s, shard, whole, nil)
 }
 
 // accept is called once a shard's values are known to be right.
 // last is the shard's part of the last average, if that has been read already.
-func (r *Receiver) accept(s *scratch, shard int, whole, last []byte) {
+func (r *Receiver) accept(s *scratch, shard int, whole, last []byte) error {
 	if r.Whole != nil {
 		r.Whole(shard, whole)
 	}
-	if r.memory == nil {
-		return
+	first := r.manifest.Span(shard).First
+	if r.memory != nil {
+		if last == nil {
+			last = r.memory.read(&s.last, len(s.values), first)
+		}
+		r.memory.keep(&s.next, s.values, first, last)
 	}
-	span := r.manifest.Span(shard)
-	values := r.valuesOf(span)
-	if last == nil {
-		last = r.memory.read(&s.last, len(values), span.First)
+	if r.places.Sink == nil {
+		return nil
 	}
-	r.memory.keep(&s.next, values, span.First, last)
+	return r.places.Sink.WriteValues(s.values, first*r.key.Plan().ValuesPerCiphertext)
 }
 
-func (r *Receiver) valuesOf(span round.Span) []float32 {
-	each := r.key.Plan().ValuesPerCiphertext
-	return r.Values[span.First*each : min((span.First+span.Count)*each, len(r.Values))]
+func (r *Receiver) valuesIn(span round.Span) int {
+	p := r.key.Plan()
+	return min(span.Count*p.ValuesPerCiphertext, p.Parameters-span.First*p.ValuesPerCiphertext)
 }
 
 // valuesOf returns the values of one ciphertext.

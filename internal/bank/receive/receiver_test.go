@@ -11,6 +11,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
@@ -71,7 +72,8 @@ func (x *training) publish(step float32) {
 
 // receive returns the parts that a bank with the given folder asks for, and its values.
 func (x *training) receive(dir string) (asked []api.Part, _ []float32, _ error) {
-	r := New(x.key, x.manifest, dir)
+	got := make(model.Slice[float32], x.key.Plan().Parameters)
+	r := New(x.key, x.manifest, Places{Sink: got, LastAverage: dir})
 	r.Whole = func(shard int, data []byte) {
 		if !bytes.Equal(data, x.parts[shard][api.Aggregate]) {
 			x.t.Errorf("the bank accepted a shard %d that is not the nodes'", shard)
@@ -87,7 +89,7 @@ func (x *training) receive(dir string) (asked []api.Part, _ []float32, _ error) 
 	if r.FirstPart() == api.Low && r.NeedsHighBits() {
 		read(api.High)
 	}
-	return asked, r.Values, r.Finish(true)
+	return asked, got, r.Finish(true)
 }
 
 // want checks what the bank asks for, and that it gets the very values of a bank that downloads everything.

@@ -25,7 +25,7 @@ func (c *Cluster) Download(
 	if err != nil {
 		return err
 	}
-	return t.readAll(ctx, p.Manifest, part, use)
+	return t.readAll(ctx, p.Manifest, part, t.allShards(), use)
 }
 
 // DownloadTogether is Download for several parts. It gives use all of them for one shard, in the same order.
@@ -60,6 +60,12 @@ type Receiver interface {
 	NeedsHighBits() bool
 }
 
+// A Resumer is a Receiver that may have some shards from a download that was cut short.
+type Resumer interface {
+	// Resume returns the shards of which it lacks a part.
+	Resume(part api.Part) []int
+}
+
 // Receive downloads as much of an aggregate as a receiver needs. It asks for the high bits of every
 // shard or of none, and only after all the low bits, so that nodes learn nothing but that one bit.
 func (c *Cluster) Receive(ctx context.Context, p *Publication, r Receiver) error {
@@ -70,7 +76,15 @@ func (c *Cluster) Receive(ctx context.Context, p *Publication, r Receiver) error
 	}
 	read := func(part api.Part) error {
 		t.keepsConnections = part == api.Low
-		return t.readAll(ctx, p.Manifest, part, func(shard int, data []byte) error { return r.Take(part, shard, data) })
+		shards := t.allShards()
+		if resumer, canResume := r.(Resumer); canResume {
+			shards = resumer.Resume(part)
+		}
+		if len(shards) == 0 {
+			return nil
+		}
+		take := func(shard int, data []byte) error { return r.Take(part, shard, data) }
+		return t.readAll(ctx, p.Manifest, part, shards, take)
 	}
 	first := r.FirstPart()
 	if err := read(first); err != nil || first != api.Low || !r.NeedsHighBits() {
@@ -102,13 +116,13 @@ func (c *Cluster) newDownload(ctx context.Context, p *Publication) (_ *transfer,
 }
 
 func (t *transfer) readAll(
-	ctx context.Context, m *record.Manifest, part api.Part, use func(shard int, data []byte) error,
+	ctx context.Context, m *record.Manifest, part api.Part, shards []int, use func(shard int, data []byte) error,
 ) error {
 	params, err := residue.New(m.Key.Residue)
 	if err != nil {
 		return refusal.New(refusal.VerificationFailed, "%v; do not use this round", err)
 	}
-	return t.run(ctx, t.allShards(), t.downloadWindow(), func(ctx context.Context, r shardRequest) error {
+	return t.run(ctx, shards, t.downloadWindow(), func(ctx context.Context, r shardRequest) error {
 		buf := shardBuffers.Get().(*[]byte)
 		defer shardBuffers.Put(buf)
 		*buf = slices.Grow((*buf)[:0], m.Span(r.shard).Count*part.BytesEach(params, m.LowBits))

@@ -19,8 +19,8 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// Encrypt makes the ciphertext with some index.
-type Encrypt func(dst []byte, index int) error
+// Encrypt fills dst with count ciphertexts, from index first on.
+type Encrypt func(dst []byte, first, count int) error
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -67,7 +67,7 @@ func (s *Spool) batch() int { return max(256<<10/s.params.UploadBytes(), 1) }
 
 // prepare sets up the functions that encrypt and seal. It encrypts nothing yet.
 func (s *Spool) prepare(encrypt Encrypt) {
-	ctx, stop := context.WithCancel(context.Background())
+	ctx, stop := context.WithCancelCause(context.Background())
 	size, count := s.params.UploadBytes(), s.params.Ciphertexts()
 	buffers := make(chan []byte, runtime.GOMAXPROCS(0))
 	for range cap(buffers) {
@@ -78,14 +78,15 @@ func (s *Spool) prepare(encrypt Encrypt) {
 			buf := <-buffers
 			defer func() { buffers <- buf }()
 			if ctx.Err() != nil {
-				return ctx.Err()
+				return context.Cause(ctx)
 			}
 			made := min(s.batch(), count-first)
+			if err := encrypt(buf[:made*size], first, made); err != nil {
+				stop(err) // The spool can never be sealed now.
+				return err
+			}
 			for i := range made {
 				index, ciphertext := first+i, buf[i*size:][:size]
-				if err := encrypt(ciphertext, index); err != nil {
-					return err
-				}
 				s.Checksums[index] = crc32.Checksum(ciphertext, castagnoli)
 				s.Fingerprints[index], err = s.params.Check(index, ciphertext)
 				if err != nil {
@@ -96,7 +97,7 @@ func (s *Spool) prepare(encrypt Encrypt) {
 			return err
 		}))
 	}
-	s.stop = stop
+	s.stop = func() { stop(nil) }
 	s.seal = sync.OnceValue(func() error {
 		if err := s.ensure(round.Span{Count: count}); err != nil {
 			return err

@@ -216,7 +216,7 @@ func TestARefusalGivesTheLargestValue(t *testing.T) {
 		`"b.running_var" has 5739 at [`: {9, 0, 5739, 0, 10},
 		"keep it at the bank":           {0, 0, 1, 0, minusInfinity},
 	} {
-		if err := l.CheckValues(values, 8); err == nil || !strings.Contains(err.Error(), want) {
+		if err := l.CheckValues(Slice[float32](values), 8); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %s", err, want)
 		}
 	}
@@ -228,12 +228,12 @@ func TestNoiseMakesNoVarianceNegative(t *testing.T) {
 		"bn._variance": true, "bn.running_mean": false, "var.weight": false, "log_covar": false,
 	} {
 		l, values := Layout{{Name: name, Shape: []int{2}}}, []float32{-2e-4, 3}
-		if l.RemoveImpossibleNoise(values, 3e-4, true); (values[0] == 0) != isVariance || values[1] != 3 {
+		if removeNoise(l, values, 3e-4, true); (values[0] == 0) != isVariance || values[1] != 3 {
 			t.Errorf("%s became %v", name, values)
 		}
 	}
 	l, values := Layout{{Name: "log_var", Shape: []int{2}}}, []float32{-2e-4, -3}
-	if l.RemoveImpossibleNoise(values, 3e-4, true); !slices.Equal(values, []float32{-2e-4, -3}) {
+	if removeNoise(l, values, 3e-4, true); !slices.Equal(values, []float32{-2e-4, -3}) {
 		t.Errorf("a tensor that is truly negative became %v", values)
 	}
 }
@@ -248,7 +248,7 @@ func TestTiedWeightsComeBackEqualUnlessTrainingHasPartedThem(t *testing.T) {
 		3 + 3*e: {1 + e, 2, 3, 1, 2, 3, 1, 2, 3, 1 - e, 2, 3 + 3*e},
 	} {
 		values := []float32{1 + e, 2, 3, 1, 2, 3, 1, 2, 3, 1 - e, 2, last}
-		if l.RemoveImpossibleNoise(values, e, true); !slices.Equal(values, want) {
+		if removeNoise(l, values, e, true); !slices.Equal(values, want) {
 			t.Errorf("got %v, want %v", values, want)
 		}
 	}
@@ -260,11 +260,23 @@ func TestWithNoRoomOnlyWhatTheBanksCheckIsMoved(t *testing.T) {
 		{Name: "wte.weight", TiedTo: "lm_head.weight"},
 	}
 	values := []float32{-1e-4, 1, -1e-4, 1.0001}
-	must.Do(l.CheckRunningVariances([]float32{-1e-4, -1, -1, -1}, 3e-4))
-	if l.CheckRunningVariances([]float32{-4e-4, 1, 1, 1}, 3e-4) == nil {
+	must.Do(checkVariances(l, []float32{-1e-4, -1, -1, -1}, 3e-4))
+	if checkVariances(l, []float32{-4e-4, 1, 1, 1}, 3e-4) == nil {
 		t.Error("a negative running variance was taken")
 	}
-	if l.RemoveImpossibleNoise(values, 3e-4, false); !slices.Equal(values, []float32{0, 1, -1e-4, 1.0001}) {
+	if removeNoise(l, values, 3e-4, false); !slices.Equal(values, []float32{0, 1, -1e-4, 1.0001}) {
 		t.Error(values)
 	}
+}
+
+func checkVariances(l Layout, values []float32, errorBound float64) error {
+	e := l.NewExtremes()
+	for i := range values {
+		e.Add(values[i:i+1], i)
+	}
+	return e.CheckRunningVariances(errorBound)
+}
+
+func removeNoise(l Layout, values Slice[float32], errorBound float64, hasRoom bool) {
+	must.Do(l.RemoveImpossibleNoise(values, errorBound, hasRoom))
 }

@@ -18,7 +18,7 @@ func (l Layout) Summed() bool {
 // CheckIntegers refuses a flat vector of the wrong length, or with a value beyond
 // ±bound. Such a value could make a total wrap around.
 func (l Layout) CheckIntegers(values []int64, bound float64) error {
-	if err := l.checkVector(len(values), true); err != nil {
+	if err := l.CheckVector(len(values), true); err != nil {
 		return err
 	}
 	limit := int64(bound)

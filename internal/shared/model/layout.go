@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"unicode/utf8"
 )
@@ -133,7 +132,8 @@ func (l Layout) Check() error {
 	return nil
 }
 
-func (l Layout) checkVector(length int, isIntegers bool) error {
+// CheckVector refuses a flat vector of the wrong length or kind.
+func (l Layout) CheckVector(length int, isIntegers bool) error {
 	switch {
 	case l.Summed() && !isIntegers:
 		return errors.New("the federation's model is summed exactly, so it takes int64 and not floating-point values")
@@ -145,41 +145,14 @@ func (l Layout) checkVector(length int, isIntegers bool) error {
 	return nil
 }
 
-// CheckValues refuses a flat vector of the wrong length, or with a value that is
-// NaN, infinite or beyond ±bound. Such a value would spoil the whole round's
-// sum, and once encrypted nobody could see it.
-func (l Layout) CheckValues(values []float32, bound float64) error {
-	if err := l.checkVector(len(values), false); err != nil {
+// CheckValues reads a flat vector, and is [Extremes.Check].
+func (l Layout) CheckValues(s Source[float32], bound float64) error {
+	e := l.NewExtremes()
+	add := func(values []float32, first int) error { e.Add(values, first); return nil }
+	if err := Scan(s, l.Parameters(), BlockValues, add, nil); err != nil {
 		return err
 	}
-	// A value clipped to a bound such as 0.1 in float32 lies a hair above it.
-	limit := float32(bound)
-	var worst Tensor
-	var largest float32
-	var offset int
-	for _, t := range l.Shared() {
-		n := t.Parameters()
-		for i, v := range values[:n] {
-			if v >= -limit && v <= limit {
-				continue
-			}
-			if math.IsNaN(float64(v)) || math.IsInf(float64(v), 0) {
-				return fmt.Errorf("tensor %q has %v at %v: check whether training diverged. "+
-					"If it is a constant, such as a mask, %s", t.Name, v, t.position(i), keepLocal)
-			}
-			limit, worst, largest, offset = max(v, -v), t, v, i
-		}
-		values = values[n:]
-	}
-	if largest == 0 {
-		return nil
-	}
-	advice := "keep the weights smaller, or ask for a larger bound"
-	if isStatistic(worst.Name) || largest <= maskedOut {
-		advice = "it looks like a running statistic or a mask, so " + keepLocal
-	}
-	return fmt.Errorf("tensor %q has %v at %v, the largest value beyond the federation's bound of %v: %s",
-		worst.Name, largest, worst.position(offset), bound, advice)
+	return e.Check(bound)
 }
 
 const keepLocal = "keep it at the bank, private: an operator names it with --local in 'sealedsum model reshape'"

@@ -105,14 +105,14 @@ func TestRefusalsNameTheTensor(t *testing.T) {
 
 func TestCheckValues(t *testing.T) {
 	l := Layout{{Name: "a", Shape: []int{1}}, {Name: "b", Shape: []int{2, 2}}}
-	if err := l.CheckValues([]float32{0.1, -0.1, 0, 0, 0}, 0.1); err != nil {
+	if err := l.CheckValues(Slice[float32]{0.1, -0.1, 0, 0, 0}, 0.1); err != nil {
 		t.Error(err)
 	}
-	if l.CheckValues(make([]float32, 4), 8) == nil {
+	if l.CheckVector(4, false) == nil {
 		t.Error("accepted a short vector")
 	}
 	for _, bad := range []float64{math.NaN(), math.Inf(-1), 8.000001} {
-		err := l.CheckValues([]float32{8, -8, 0, float32(bad), 0}, 8)
+		err := l.CheckValues(Slice[float32]{8, -8, 0, float32(bad), 0}, 8)
 		if err == nil || !strings.Contains(err.Error(), `"b"`) || !strings.Contains(err.Error(), "[1 0]") {
 			t.Errorf("%v: got %v", bad, err)
 		}

@@ -4,7 +4,6 @@ package model
 // A fetch removes such noise. It cannot tell that from a true value, so the error may grow by as much as it moves one.
 
 import (
-	"fmt"
 	"math"
 	"slices"
 )
@@ -17,57 +16,66 @@ func (l Layout) IsSensitiveToNoise() bool {
 
 func isRunningVariance(name string) bool { return isStatistic(name) && varianceName.MatchString(name) }
 
-// CheckRunningVariances refuses one that is further below 0 than noise could have put it. If every bank checks
-// that, raising their average to 0 leaves it within errorBound.
-func (l Layout) CheckRunningVariances(values []float32, errorBound float64) error {
-	parts := split(l, values)
-	for _, t := range l.Shared() {
-		if isRunningVariance(t.Name) && isBelow(parts[t.Name], -errorBound) {
-			return fmt.Errorf("tensor %q has %v and is named like a running variance, which this model's plan is too "+
-				"coarse to let be negative. Have 'sealedsum model reshape' plan it again, or %s",
-				t.Name, slices.Min(parts[t.Name]), keepLocal)
+// RemoveImpossibleNoise makes variances no less than 0, and tied weights equal. It moves no value by more than
+// errorBound: a tensor that is further off is no variance, or no longer tied, and stays as it is.
+// Unless the plan has room for that move, it raises only what [Extremes.CheckRunningVariances] has checked.
+func (l Layout) RemoveImpossibleNoise(averages Vector[float32], errorBound float64, hasRoom bool) error {
+	for first, t := range l.Placed() {
+		if isRunningVariance(t.Name) || hasRoom && varianceName.MatchString(t.Name) {
+			if err := adjust(averages, []int{first}, t.Parameters(), errorBound, raiseToZero); err != nil {
+				return err
+			}
+		}
+	}
+	if !hasRoom {
+		return nil
+	}
+	for name, starts := range l.ties() {
+		leader, _ := l.find(name)
+		if err := adjust(averages, starts, leader.Parameters(), errorBound, makeEqual); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func isBelow(values []float32, limit float64) bool {
-	return len(values) > 0 && float64(slices.Min(values)) < limit
-}
-
-// RemoveImpossibleNoise makes variances no less than 0, and tied weights equal. It moves no value by more than
-// errorBound: a tensor that is further off is no variance, or no longer tied, and stays as it is.
-// Unless the plan has room for that move, it raises only what [Layout.CheckRunningVariances] has checked.
-func (l Layout) RemoveImpossibleNoise(averages []float32, errorBound float64, hasRoom bool) {
-	parts := split(l, averages)
-	for _, t := range l.Shared() {
-		part := parts[t.Name]
-		mayRaise := isRunningVariance(t.Name) || hasRoom && varianceName.MatchString(t.Name)
-		if mayRaise && !isBelow(part, -errorBound) {
-			for i, v := range part {
-				part[i] = max(v, 0)
+// adjust changes some tensors of one length, unless that would move any value by more than most. So it goes through
+// them twice, and writes only the second time. change is given the same block of each, and returns its largest move.
+func adjust(v Vector[float32], starts []int, length int, most float64, change func([][]float32) float64) error {
+	parts := make([][]float32, len(starts))
+	for _, writes := range []bool{false, true} {
+		for first, count := range blocks(length, BlockValues) {
+			for i, start := range starts {
+				parts[i] = slices.Grow(parts[i][:0], count)[:count]
+				if err := v.ReadValues(parts[i], start+first); err != nil {
+					return err
+				}
+			}
+			if change(parts) > most {
+				return nil
+			}
+			for i := 0; writes && i < len(starts); i++ {
+				if err := v.WriteValues(parts[i], starts[i]+first); err != nil {
+					return err
+				}
 			}
 		}
 	}
-	if hasRoom {
-		for _, tied := range l.ties(parts) {
-			makeEqual(tied, errorBound)
-		}
-	}
+	return nil
 }
 
-// ties returns the parts of each group of tied tensors. A tensor is in one group at most, so it moves only once.
-func (l Layout) ties(parts map[string][]float32) map[string][][]float32 {
-	groups := map[string][][]float32{}
-	for _, t := range l.Shared() {
-		first, _ := l.find(t.TiedTo)
-		if t.TiedTo == "" || !first.canLead(t) {
-			continue
+// ties returns the positions of each group of tied tensors, by the name of its first.
+// A tensor is in one group at most, so it moves only once.
+func (l Layout) ties() map[string][]int {
+	starts, groups := map[string]int{}, map[string][]int{}
+	for first, t := range l.Placed() {
+		starts[t.Name] = first
+		if leader, _ := l.find(t.TiedTo); t.TiedTo != "" && leader.canLead(t) {
+			groups[leader.Name] = append(groups[leader.Name], first)
 		}
-		if groups[first.Name] == nil {
-			groups[first.Name] = append(groups[first.Name], parts[first.Name])
-		}
-		groups[first.Name] = append(groups[first.Name], parts[t.Name])
+	}
+	for name, others := range groups {
+		groups[name] = append(others, starts[name])
 	}
 	return groups
 }
@@ -80,25 +88,25 @@ func (t Tensor) canLead(other Tensor) bool {
 	return !t.Local && t.TiedTo == "" && slices.Equal(t.Shape, other.Shape)
 }
 
-// makeEqual sets all the tensors to the middle of their values, unless that would move any by more than most.
-func makeEqual(tensors [][]float32, most float64) {
-	middleAt := func(i int) (middle float32, move float64) {
+func raiseToZero(tensors [][]float32) (move float64) {
+	for i, v := range tensors[0] {
+		tensors[0][i], move = max(v, 0), max(move, -float64(v))
+	}
+	return move
+}
+
+// makeEqual sets all the tensors to the middle of their values.
+func makeEqual(tensors [][]float32) (move float64) {
+	for i := range tensors[0] {
 		low, high := math.Inf(1), math.Inf(-1)
 		for _, values := range tensors {
 			low, high = min(low, float64(values[i])), max(high, float64(values[i]))
 		}
-		middle = float32((low + high) / 2)
-		return middle, max(high-float64(middle), float64(middle)-low)
-	}
-	for i := range tensors[0] {
-		if _, move := middleAt(i); move > most {
-			return
-		}
-	}
-	for i := range tensors[0] {
-		middle, _ := middleAt(i)
+		middle := float32((low + high) / 2)
+		move = max(move, high-float64(middle), float64(middle)-low)
 		for _, values := range tensors {
 			values[i] = middle
 		}
 	}
+	return move
 }

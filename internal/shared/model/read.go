@@ -23,7 +23,7 @@ func Decode(r io.Reader, l Layout) ([]float32, error) {
 // Read reads the rest of a file that fits l, and returns its flat vector. It writes what
 // is left of the file to rest, as a safetensors file: the metadata, and the tensors that stay at the bank.
 func Read[T Value](h *Header, r io.Reader, l Layout, rest io.Writer) ([]T, error) {
-	if err := l.checkVector(l.Parameters(), areIntegers[T]()); err != nil {
+	if err := l.CheckVector(l.Parameters(), areIntegers[T]()); err != nil {
 		return nil, err
 	}
 	if _, err := h.Fit(l); err != nil {

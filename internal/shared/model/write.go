@@ -64,7 +64,7 @@ func Encode[T Value](w io.Writer, l Layout, values []T) error {
 // Write is Encode for a file that has metadata, and the other tensors of a template. A shared tensor that is in
 // the template takes the type that it has there.
 func Write[T Value](w io.Writer, l Layout, values []T, like *Template, metadata map[string]string) error {
-	if err := l.checkVector(len(values), areIntegers[T]()); err != nil {
+	if err := l.CheckVector(len(values), areIntegers[T]()); err != nil {
 		return err
 	}
 	entries, lent := slices.Clone(like.entries), like.byName()

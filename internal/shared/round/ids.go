@@ -51,17 +51,33 @@ type (
 const hashStep = 32 << 10
 
 // HashOf hashes the parts as one run of bytes.
-func HashOf(parts ...[]byte) (hash Hash) {
+func HashOf(parts ...[]byte) Hash {
 	if len(parts) == 1 && len(parts[0]) <= hashStep {
 		return blake3.Sum256(parts[0])
 	}
-	h := blake3.New(len(hash), nil)
+	h := NewHasher()
 	for _, part := range parts {
-		for step := range slices.Chunk(part, hashStep) {
-			h.Write(step)
-		}
+		h.Add(part)
 	}
-	h.Sum(hash[:0])
+	return h.Sum()
+}
+
+// Hasher is HashOf for parts that come one after another.
+type Hasher struct{ state *blake3.Hasher }
+
+// NewHasher returns one that has been given nothing.
+func NewHasher() Hasher { return Hasher{blake3.New(len(Hash{}), nil)} }
+
+// Add does not keep part.
+func (h Hasher) Add(part []byte) {
+	for step := range slices.Chunk(part, hashStep) {
+		h.state.Write(step)
+	}
+}
+
+// Sum returns the hash of all the parts.
+func (h Hasher) Sum() (hash Hash) {
+	h.state.Sum(hash[:0])
 	return hash
 }
 

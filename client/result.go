@@ -1,0 +1,106 @@
+package client
+
+// This file is the way of a round's values, from the download to the caller.
+
+import (
+	"context"
+
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/bank/receive"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/bank/scratch"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
+)
+
+// Close frees what [Aggregate.Source] reads from. It is needed only with [Options.Streamed].
+func (a *Aggregate) Close() error {
+	if a == nil || a.vector == nil {
+		return nil
+	}
+	return a.vector.Close()
+}
+
+// download returns the result of a round that the bank has accepted, once every shard of it has passed.
+func (b *Bank) download(ctx context.Context, p *remote.Publication, key *ckks.Key) (_ *Aggregate, err error) {
+	m, plan := p.Manifest, key.Plan()
+	a := &Aggregate{Manifest: manifestOf(m, p.Encoded)}
+	switch {
+	case plan.Summed:
+		a.Totals = make([]int64, plan.Parameters)
+	case b.isStreamed:
+		a.vector, err = scratch.New(string(b.state), plan.Parameters)
+	default:
+		a.Values = model.NewVector[float32](plan.Parameters)
+		a.vector = model.Slice[float32](a.Values)
+	}
+	if err != nil {
+		return nil, err
+	}
+	a.Bytes, err = b.receive(ctx, p, key, receive.Places{Sink: a.vector, Totals: a.Totals})
+	if err == nil && !plan.Summed {
+		a.Source = a.vector
+		err = b.layoutIn(m.Round).RemoveImpossibleNoise(a.vector, plan.ErrorBound, plan.HalfError)
+	}
+	if err != nil {
+		_ = a.Close()
+		return nil, err
+	}
+	return a, nil
+}
+
+// receive decrypts a round into some places, and returns the size of the download.
+// If it fails, nobody may see what is in them.
+func (b *Bank) receive(ctx context.Context, p *remote.Publication, key *ckks.Key, to receive.Places) (int64, error) {
+	m := p.Manifest
+	to.Shelf = receive.ShelfFolder(string(b.state))
+	if !b.choices.get().WholeDownloads {
+		to.LastAverage = b.lastAverage
+	}
+	receiver := newCountingReceiver(receive.New(key, m, to), key, m, b.progress)
+	stopMending := b.mendMeanwhile(ctx, m.Round)
+	err := b.cluster.Receive(ctx, p, receiver)
+	stopMending()
+	undecryptable := receiver.Finish(err == nil)
+	if err != nil {
+		return 0, b.complain(ctx, m.Round, record.Forged, err)
+	}
+	return receiver.counter.total, b.complain(ctx, m.Round, record.Undecryptable, undecryptable)
+}
+
+// countingReceiver reports the progress of a download, which grows if the low bits are not enough.
+type countingReceiver struct {
+	*receive.Receiver
+	counter    *progressCounter
+	wholeBytes int64
+}
+
+func newCountingReceiver(
+	r *receive.Receiver, key *ckks.Key, m *record.Manifest, report func(done, total int64),
+) countingReceiver {
+	params := key.Params()
+	first := int64(params.Ciphertexts()) * int64(r.FirstPart().BytesEach(params, m.LowBits))
+	return countingReceiver{r, &progressCounter{total: first, report: report}, params.WholeAggregateBytes()}
+}
+
+func (r countingReceiver) Resume(part api.Part) []int {
+	lacking, keptBytes := r.TakeKept(part)
+	if keptBytes > 0 {
+		r.counter.add(keptBytes)
+	}
+	return lacking
+}
+
+func (r countingReceiver) Take(part api.Part, shard int, data []byte) error {
+	defer r.counter.add(len(data))
+	return r.Receiver.Take(part, shard, data)
+}
+
+func (r countingReceiver) NeedsHighBits() bool {
+	needsMore := r.Receiver.NeedsHighBits()
+	if needsMore {
+		r.counter.total = r.wholeBytes // no shard is under way
+	}
+	return needsMore
+}

@@ -1,0 +1,58 @@
+package client
+
+// This file is for models that are too large to have a second time in memory.
+
+import (
+	"context"
+	"math"
+
+	"github.com/sealedsum/sealedsum/internal/bank/history"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Source is a flat vector that is read by ranges, in any order and by several goroutines at once.
+type Source interface {
+	// ReadValues fills dst with the values from position first on.
+	ReadValues(dst []float32, first int) error
+}
+
+// NoBase is the [Update.Base] of values whose base is not known, as for [Bank.Submit].
+const NoBase = math.MaxUint64
+
+// Update is what [Bank.SubmitFrom] sends. [Bank.SubmitLate] explains the numbers.
+type Update struct {
+	Round, Base, Lag, Weight uint64
+	// IsStamped says that [Bank.BaseIn] gave the base, as for [Bank.SubmitStamped].
+	IsStamped bool
+	// Source has Parameters values.
+	Source     Source
+	Parameters int
+}
+
+// SubmitFrom is [Bank.SubmitLate] in a few MB of memory for each core. It reads the source twice: to check it,
+// and to encrypt it. If the two readings differ, the error is [ErrBadUpdate], and the update gets no receipt.
+func (b *Bank) SubmitFrom(ctx context.Context, u Update) (*Submission, error) {
+	if u.Source == nil {
+		return nil, publicError(refusal.New(refusal.BadUpdate, "the update has no Source: give it one"), nil)
+	}
+	from := history.Origin{Base: round.Number(u.Base), Lag: u.Lag, WasFetched: u.IsStamped}
+	values := newFloats(interruptible{u.Source, ctx, b.lifetime}, u.Parameters)
+	return b.submitPlaintext(ctx, u.Round, from, u.Weight, values)
+}
+
+// interruptible is a source that ends with its call or its bank, since reading a large one takes a while.
+type interruptible struct {
+	Source
+	call, bank context.Context
+}
+
+func (s interruptible) ReadValues(dst []float32, first int) error {
+	if s.bank.Err() != nil {
+		return ErrClosed
+	}
+	if s.call.Err() != nil {
+		return refusal.New(refusal.Unavailable, "interrupted while the update was being read; submit it again")
+	}
+	return s.Source.ReadValues(dst, first)
+}

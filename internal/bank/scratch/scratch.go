@@ -1,0 +1,141 @@
+// Package scratch holds a flat vector for the length of one call. A large one is on disk, in a file that has no
+// name, under a key that is only in this process's memory. So neither a crash nor a stolen disk gives a value away.
+package scratch
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
+)
+
+const (
+	// InMemory is the length of the longest vector that stays in memory, where it takes 256 MB.
+	InMemory = 64 << 20
+	// blockValues is the most values that are sealed together, and so the most that a small read must open.
+	blockValues = 1 << 15
+	tagBytes    = 16
+)
+
+// New returns a vector of zeros. If it needs a file, that is in dir.
+func New(dir string, length int) (model.Vector[float32], error) {
+	if length <= InMemory {
+		return model.Slice[float32](model.NewVector[float32](length)), nil
+	}
+	return onDisk(dir, length)
+}
+
+// sealedFile only ever appends. An extent's place in the file is its nonce, so none is used twice.
+type sealedFile struct {
+	file    *os.File
+	cipher  cipher.AEAD
+	size    atomic.Int64
+	buffers sync.Pool
+
+	mu sync.Mutex
+	// blocks has the extents of each block, the oldest first.
+	blocks [][]extent
+}
+
+// extent is a run of values within one block.
+type extent struct {
+	first, count int
+	offset       int64
+}
+
+func (e extent) nonce() []byte {
+	return binary.BigEndian.AppendUint64(make([]byte, 4, 12), uint64(e.offset))
+}
+
+func (e extent) bytes() int { return 4*e.count + tagBytes }
+
+func onDisk(dir string, length int) (model.Vector[float32], error) {
+	key := make([]byte, 32)
+	rand.Read(key)
+	block, err := aes.NewCipher(key)
+	if err != nil {
+		return nil, err
+	}
+	s := &sealedFile{blocks: make([][]extent, length/blockValues+1)}
+	s.buffers.New = func() any { return new([]byte) }
+	s.cipher, err = cipher.NewGCM(block)
+	if err != nil {
+		return nil, err
+	}
+	if err := durable.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	s.file, err = os.CreateTemp(dir, "scratch-")
+	if err != nil {
+		return nil, err
+	}
+	_ = os.Remove(s.file.Name()) // Windows refuses, so Close tries again.
+	return s, nil
+}
+
+func (s *sealedFile) WriteValues(values []float32, first int) error {
+	var extents []extent
+	size := 0
+	for at, end := first, first+len(values); at < end; {
+		e := extent{first: at, count: min(end-at, blockValues-at%blockValues), offset: int64(size)}
+		extents, at, size = append(extents, e), at+e.count, size+e.bytes()
+	}
+	start := s.size.Add(int64(size)) - int64(size)
+	buf := s.buffers.Get().(*[]byte)
+	defer s.buffers.Put(buf)
+	*buf = slices.Grow((*buf)[:0], size)
+	for i := range extents {
+		e := &extents[i]
+		e.offset += start
+		*buf = s.cipher.Seal(*buf, e.nonce(), model.Memory(values[e.first-first:][:e.count]), nil)
+	}
+	if _, err := s.file.WriteAt(*buf, start); err != nil {
+		return fmt.Errorf("the state folder needs room for %.1f GB while this call lasts: %w",
+			4*float64(len(s.blocks)*blockValues)/1e9, err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, e := range extents {
+		s.blocks[e.first/blockValues] = append(s.blocks[e.first/blockValues], e)
+	}
+	return nil
+}
+
+func (s *sealedFile) ReadValues(dst []float32, first int) error {
+	end := first + len(dst)
+	s.mu.Lock()
+	extents := slices.Concat(s.blocks[first/blockValues : end/blockValues+1]...)
+	s.mu.Unlock()
+	buf := s.buffers.Get().(*[]byte)
+	defer s.buffers.Put(buf)
+	clear(dst)
+	for _, e := range extents {
+		from, to := max(first, e.first), min(end, e.first+e.count)
+		if from >= to {
+			continue
+		}
+		*buf = slices.Grow((*buf)[:0], e.bytes())[:e.bytes()]
+		if _, err := s.file.ReadAt(*buf, e.offset); err != nil {
+			return err
+		}
+		plain, err := s.cipher.Open((*buf)[:0], e.nonce(), *buf, nil)
+		if err != nil {
+			return fmt.Errorf("%s did not give back what was written: check that disk, and try again", s.file.Name())
+		}
+		copy(model.Memory(dst[from-first:to-first]), plain[4*(from-e.first):])
+	}
+	return nil
+}
+
+func (s *sealedFile) Close() error {
+	defer os.Remove(s.file.Name())
+	return s.file.Close()
+}

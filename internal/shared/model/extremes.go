@@ -1,0 +1,104 @@
+package model
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+)
+
+// Extremes is all that must be known of an update's values to refuse a bad one. It is safe for concurrent use.
+type Extremes struct {
+	layout Layout
+
+	mu sync.Mutex
+	// worst is the first value that is not finite, or else the first of the largest magnitude.
+	worst     float32
+	worstAt   int
+	variances []runningVariance
+}
+
+type runningVariance struct {
+	name       string
+	first, end int
+	least      float32
+}
+
+// NewExtremes returns those of a flat vector of which nothing has been seen yet.
+func (l Layout) NewExtremes() *Extremes {
+	e := &Extremes{layout: l}
+	for first, t := range l.Placed() {
+		if isRunningVariance(t.Name) {
+			e.variances = append(e.variances, runningVariance{name: t.Name, first: first, end: first + t.Parameters()})
+		}
+	}
+	return e
+}
+
+const infinityBits = 0xff << 23
+
+// badness orders values by their magnitude, with NaN as bad as infinity.
+func badness(v float32) uint32 { return min(math.Float32bits(v)&^(1<<31), infinityBits) }
+
+// Add takes in the values from position first on.
+func (e *Extremes) Add(values []float32, first int) {
+	var worst float32
+	worstAt, doubled := 0, uint32(0) // Doubling the bits drops the sign.
+	for i, v := range values {
+		if bits := math.Float32bits(v) << 1; bits > doubled {
+			worst, worstAt, doubled = v, first+i, bits
+			if badness(v) == infinityBits {
+				break
+			}
+		}
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if badness(worst) > badness(e.worst) || badness(worst) == badness(e.worst) && worstAt < e.worstAt {
+		e.worst, e.worstAt = worst, worstAt
+	}
+	for i, v := range e.variances {
+		if from, to := max(v.first-first, 0), min(v.end-first, len(values)); from < to {
+			e.variances[i].least = min(v.least, slices.Min(values[from:to]))
+		}
+	}
+}
+
+// Worst returns the first value that is not finite, or else the one of the largest magnitude, and its position.
+func (e *Extremes) Worst() (float32, int) { return e.worst, e.worstAt }
+
+// AreFinite reports whether no value was NaN or infinite.
+func (e *Extremes) AreFinite() bool { return badness(e.worst) < infinityBits }
+
+// Check refuses a value that is NaN, infinite or beyond ±bound. Such a value would
+// spoil the whole round's sum, and once encrypted nobody could see it.
+func (e *Extremes) Check(bound float64) error {
+	// A value clipped to a bound such as 0.1 in float32 lies a hair above it.
+	if max(e.worst, -e.worst) <= float32(bound) {
+		return nil
+	}
+	t, index := e.layout.Locate(e.worstAt)
+	if !e.AreFinite() {
+		return fmt.Errorf("tensor %q has %v at %v: check whether training diverged. "+
+			"If it is a constant, such as a mask, %s", t.Name, e.worst, index, keepLocal)
+	}
+	advice := "keep the weights smaller, or ask for a larger bound"
+	if isStatistic(t.Name) || e.worst <= maskedOut {
+		advice = "it looks like a running statistic or a mask, so " + keepLocal
+	}
+	return fmt.Errorf("tensor %q has %v at %v, the largest value beyond the federation's bound of %v: %s",
+		t.Name, e.worst, index, bound, advice)
+}
+
+// CheckRunningVariances refuses one that is further below 0 than noise could have put it. If every bank checks
+// that, raising their average to 0 leaves it within errorBound.
+func (e *Extremes) CheckRunningVariances(errorBound float64) error {
+	for _, v := range e.variances {
+		if float64(v.least) < -errorBound {
+			return fmt.Errorf("tensor %q has %v and is named like a running variance, which this model's plan is too "+
+				"coarse to let be negative. Have 'sealedsum model reshape' plan it again, or %s",
+				v.name, v.least, keepLocal)
+		}
+	}
+	return nil
+}
