@@ -3,6 +3,7 @@ package plan
 import (
 	"math"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -105,5 +106,39 @@ func TestTheStepBoundThatWouldHaveDone(t *testing.T) {
 		if got := StepBoundFor(move); got != want {
 			t.Errorf("a move of %v needs %v, not %v", move, want, got)
 		}
+	}
+}
+
+// Every round that a roster allows must be within its plan, and keep the tolerance.
+func TestEveryQuorumOfDifferencesKeepsTheTolerance(t *testing.T) {
+	random, planned := rand.New(rand.NewPCG(3, 4)), 0
+	for range 300 {
+		roster := make(residue.Roster, 1+random.IntN(1<<random.IntN(9)))
+		for i, top := 0, uint64(1)<<random.IntN(55); i < len(roster); i++ {
+			limit := 1 + random.Uint64N(top)
+			roster[i] = residue.WeightRange{Least: limit >> random.IntN(4), Cap: limit}
+		}
+		req := differences(roster, 1+random.IntN(len(roster)))
+		req.Bound, req.HalfError = math.Pow(10, 8*random.Float64()-6), random.IntN(2) == 0
+		req.Bits = random.IntN(2) * (leastBits + random.IntN(mostBits-leastBits+1))
+		p, err := New(req)
+		if err != nil {
+			if !strings.Contains(err.Error(), "cannot keep a tolerance") {
+				t.Fatalf("%+v: %v", req, err)
+			}
+			continue
+		}
+		planned++
+		must.Do(p.Residue.CheckRoster(roster, req.Quorum))
+		for banks := req.Quorum; banks <= len(roster); banks++ {
+			weight := roster.Lightest(banks)
+			must.Do(p.Residue.CheckSum(banks, weight))
+			if worst := float64(p.NoiseLimit(banks)) * p.StepUnit(weight); worst > p.ErrorBound {
+				t.Fatalf("%+v: %d banks could err by %g", p, banks, worst)
+			}
+		}
+	}
+	if planned < 200 {
+		t.Errorf("only %d of 300 requests were planned", planned)
 	}
 }
