@@ -53,6 +53,9 @@ type Manifest struct {
 	Quorum      int            `json:"quorum"`
 	TotalWeight uint64         `json:"total_weight"`
 	Banks       []Contribution `json:"banks"` // sorted by name
+	// Bases groups the banks that signed which weights they trained from, the largest group first.
+	// With more than one group, the banks did not all train from the same.
+	Bases [][]string `json:"bases,omitempty"`
 	// Encoded is the manifest, with its vouchers, in the format of docs/protocol.md.
 	Encoded []byte `json:"-"`
 }
@@ -72,6 +75,13 @@ func manifestOf(m *record.Manifest, encoded []byte) *Manifest {
 	}
 	for _, e := range m.Banks {
 		public.Banks = append(public.Banks, Contribution{string(e.Bank), e.Weight})
+	}
+	for _, base := range m.Bases() {
+		var names []string
+		for _, bank := range base.Banks {
+			names = append(names, string(bank))
+		}
+		public.Bases = append(public.Bases, names)
 	}
 	return public
 }

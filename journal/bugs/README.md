@@ -253,7 +253,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [245](245-late-for-round-1.md) | An update that misses round 1 is dropped despite max_lag | mended |
 | [246](246-new-keys-lose-the-last-update.md) | New private keys make the last update unreadable | mended |
 | [247](247-a-moved-tensor-resets-the-head.md) | A new shape that moves a tensor between base and head resets the head | mended |
-| [248](248-unrelated-initial-models.md) | Unrelated initial models are averaged | partly mended |
+| [248](248-unrelated-initial-models.md) | Unrelated initial models are averaged | mended |
 | [249](249-a-damaged-note-is-overwritten.md) | A node overwrites its damaged notes, and says that it is well | mended |
 | [250](250-a-learner-holds-up-a-cold-start.md) | A learner that has missed its promotion holds up the ledger for good | mended |
 | [251](251-a-split-makes-voters-give-up-their-cluster.md) | Voters that were only split give up their cluster, and then need one that is dead | mended |
@@ -261,7 +261,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [253](253-a-backbone-that-is-not-marked-frozen.md) | A restart replaces a newer pretrained model that is not marked as frozen | mended |
 | [254](254-values-just-below-zero.md) | The care for variances spoils values that are just below zero | partly mended |
 | [255](255-a-clipped-constant-is-loaded.md) | A bank loads the clipped stand-in of a constant | partly mended |
-| [256](256-a-common-start-is-refused.md) | Banks that started alike are told that they did not | partly mended |
+| [256](256-a-common-start-is-refused.md) | Banks that started alike are told that they did not | mended |
 | [257](257-voters-reach-different-processes.md) | A cold start never ends while voters have connections to different processes of one node | mended |
 | [258](258-removing-noise-passes-the-tolerance.md) | Raising a variance or equalizing a tied pair passes the tolerance | mended |
 | [259](259-an-operator-shares-a-local-tensor.md) | One operator can have a tensor sent that was to stay at the bank | mended |

@@ -29,6 +29,8 @@ type Label struct {
 	Among    round.Hash     `json:"among,omitzero"`
 	Lost     holders.Result `json:"lost,omitzero"`
 	FromBase bool           `json:"from_base,omitempty"`
+	// Base is the tag that the claim signs.
+	Base round.Hash `json:"base,omitzero"`
 }
 
 func (l Label) name() string { return fmt.Sprintf("%d-%s", l.Round, l.Nonce) }
@@ -37,5 +39,5 @@ func (l Label) name() string { return fmt.Sprintf("%d-%s", l.Round, l.Nonce) }
 func (l Label) Serves(wanted Label) bool {
 	return l.Key == wanted.Key && l.Weight == wanted.Weight && l.Values == wanted.Values && l.Terms == wanted.Terms &&
 		l.Masked == wanted.Masked && l.Previous == wanted.Previous && l.Among == wanted.Among &&
-		l.Lost == wanted.Lost && l.FromBase == wanted.FromBase
+		l.Lost == wanted.Lost && l.FromBase == wanted.FromBase && l.Base == wanted.Base
 }

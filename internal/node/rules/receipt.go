@@ -79,7 +79,8 @@ func (s *State) Commit(n round.Number, bank round.Bank, c record.Claim) (*Change
 		return nil, refusal.New(refusal.Unavailable,
 			"this node does not serve the group of %s; ask one of the replicas that took its pieces", bank)
 	}
-	receipt := &record.Receipt{Round: n, Group: group, Entry: record.Entry{Bank: bank, Weight: c.Weight, Nonce: c.Nonce}}
+	entry := record.Entry{Bank: bank, Weight: c.Weight, Nonce: c.Nonce, Base: c.Base}
+	receipt := &record.Receipt{Round: n, Group: group, Entry: entry}
 	acks := ackChecker{head: &s.Head, isValid: map[string]bool{}}
 	for shard, p := range c.Pieces {
 		h := record.Header{

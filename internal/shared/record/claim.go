@@ -31,7 +31,7 @@ func claimMessage(federation round.Hash, key round.KeyID, n round.Number, agreed
 	b = agreed.appendConditions(binary.BigEndian.AppendUint64(b, uint64(n)))
 	b = append(append(b, byte(len(e.Bank))), e.Bank...)
 	b = append(binary.BigEndian.AppendUint64(b, e.Weight), e.Nonce[:]...)
-	return append(b, e.Digest[:]...)
+	return e.appendBase(append(b, e.Digest[:]...))
 }
 
 // Digest returns the digest of the claimed update.
@@ -44,9 +44,9 @@ func (c *Claim) Digest() round.Hash {
 }
 
 // Sign adds the bank's consent to a claim for round n whose pieces are all there.
-// The caller sets Unpublished and Among first.
+// The caller sets Base, Unpublished and Among first.
 func (c *Claim) Sign(bank round.Signer, federation round.Hash, n round.Number, agreed round.Terms) (err error) {
-	e := Entry{Bank: round.Bank(bank.Self().Name), Weight: c.Weight, Nonce: c.Nonce, Digest: c.Digest()}
+	e := Entry{Bank: round.Bank(bank.Self().Name), Weight: c.Weight, Nonce: c.Nonce, Digest: c.Digest(), Base: c.Base}
 	c.Terms = agreed
 	c.Signature, err = bank.Sign(purposeClaim, claimMessage(federation, c.Key, n, c.Consent, e))
 	return err

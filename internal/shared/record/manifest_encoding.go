@@ -19,7 +19,7 @@ import (
 //	statement   what every vouching node signs, with the hashes of the last two sections
 //	results     the hashes of each shard's files
 //	vouchers    the nodes' signatures
-//	banks       the banks' names, their weights, their nonces, and then any key holders' sums
+//	banks       the banks' names, their weights, their nonces, their bases, and then any key holders' sums
 //	details     a salt, and each bank's digest and fingerprint
 //
 // The manifest's hash covers the first two. So a copy may lack the last sections
@@ -151,14 +151,19 @@ func (d *decoder) result() round.Result {
 // and the rest. Every bank downloads this list, so its size grows with their square.
 // Names and weights compress well only if they are kept apart from the random nonces.
 func encodeBanks(banks []Entry) (b []byte) {
-	var last round.Bank
+	var last Entry
+	var bases []round.Hash
 	for _, e := range banks {
 		shared := 0
-		for shared < min(len(last), len(e.Bank)) && last[shared] == e.Bank[shared] {
+		for shared < min(len(last.Bank), len(e.Bank)) && last.Bank[shared] == e.Bank[shared] {
 			shared++
 		}
-		b = append(append(b, byte(shared), byte(len(e.Bank)-shared)), e.Bank[shared:]...)
-		last = e.Bank
+		added := byte(len(e.Bank) - shared)
+		if e.Base != last.Base {
+			added, bases = added|hasOtherBase, append(bases, e.Base)
+		}
+		b = append(append(b, byte(shared), added), e.Bank[shared:]...)
+		last = e
 	}
 	for _, e := range banks {
 		b = binary.AppendUvarint(b, e.Weight)
@@ -166,7 +171,7 @@ func encodeBanks(banks []Entry) (b []byte) {
 	for _, e := range banks {
 		b = append(b, e.Nonce[:]...)
 	}
-	return b
+	return appendBases(b, bases)
 }
 
 func (m *Manifest) decodeBanks(b []byte) error {
@@ -178,8 +183,10 @@ func (m *Manifest) decodeBanks(b []byte) error {
 	var names strings.Builder
 	names.Grow(len(b))
 	m.Banks, m.Detail = make([]Entry, m.BankCount), Short
+	startsRun := make([]bool, m.BankCount)
 	for i := range m.Banks {
 		shared, added := int(d.take(1)[0]), int(d.take(1)[0])
+		startsRun[i], added = added&hasOtherBase != 0, added&^hasOtherBase
 		if shared > len(name) || shared+added > round.MaxNameBytes {
 			return errors.New("manifest: impossible name")
 		}
@@ -193,6 +200,7 @@ func (m *Manifest) decodeBanks(b []byte) error {
 	for i := range m.Banks {
 		m.Banks[i].Nonce = round.Nonce(d.take(len(round.Nonce{})))
 	}
+	d.bases(m.Banks, startsRun)
 	m.KeySums = d.keySums()
 	return d.finish("manifest: banks")
 }

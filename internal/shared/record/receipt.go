@@ -20,6 +20,20 @@ type Entry struct {
 	Digest round.Hash `json:"digest"`
 	// Fingerprint is the sum of the pieces' fingerprints.
 	Fingerprint residue.Fingerprint `json:"fingerprint"`
+	// Base, unless it is zero, is the tag of the weights that the update was trained from. Banks that have the same
+	// weights sign the same tag. It is keyed with their secret, so a node cannot test a guess at the weights.
+	Base round.Hash `json:"base,omitzero"`
+}
+
+// hasBase is added to the length of a bank's name, which is below it, if the entry ends with a base.
+const hasBase = 128
+
+// appendBase adds nothing if the entry names no base.
+func (e Entry) appendBase(b []byte) []byte {
+	if e.Base == (round.Hash{}) {
+		return b
+	}
+	return append(b, e.Base[:]...)
 }
 
 // ReceiptMessage is the message that a node signs to give a bank its receipt.
@@ -28,16 +42,26 @@ func (e Entry) ReceiptMessage(n round.Number) []byte {
 }
 
 func (e Entry) appendTo(b []byte) []byte {
-	b = append(append(b, byte(len(e.Bank))), e.Bank...)
+	length := byte(len(e.Bank))
+	if e.Base != (round.Hash{}) {
+		length |= hasBase
+	}
+	b = append(append(b, length), e.Bank...)
 	b = append(binary.BigEndian.AppendUint64(b, e.Weight), e.Nonce[:]...)
-	return appendFingerprint(append(b, e.Digest[:]...), e.Fingerprint)
+	return e.appendBase(appendFingerprint(append(b, e.Digest[:]...), e.Fingerprint))
 }
 
 func (d *decoder) entry() Entry {
-	return Entry{
-		Bank: round.Bank(d.take(int(d.take(1)[0]))), Weight: d.uint64(), Nonce: round.Nonce(d.take(len(round.Nonce{}))),
-		Digest: d.hash(), Fingerprint: d.fingerprint(),
+	length := d.take(1)[0]
+	e := Entry{
+		Bank: round.Bank(d.take(int(length &^ hasBase))), Weight: d.uint64(),
+		Nonce: round.Nonce(d.take(len(round.Nonce{}))), Digest: d.hash(), Fingerprint: d.fingerprint(),
 	}
+	if length&hasBase != 0 {
+		e.Base = d.hash()
+		d.short = d.short || e.Base == round.Hash{} // An entry has only one encoding.
+	}
+	return e
 }
 
 // Receipt is the ledger's record that an update is saved.
@@ -95,6 +119,8 @@ type Claim struct {
 	Nonce  round.Nonce  `json:"nonce"`
 	Weight uint64       `json:"weight"`
 	Pieces []PieceClaim `json:"pieces"`
+	// Base is as in [Entry].
+	Base round.Hash `json:"base,omitzero"`
 	// Envelope has the shares of the upload's key, if the round has key holders. The nonce is made from it.
 	Envelope json.RawMessage `json:"envelope,omitempty"`
 	Consent

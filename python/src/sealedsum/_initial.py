@@ -11,12 +11,16 @@ import safetensors
 from numpy.typing import NDArray
 
 from sealedsum import _fedadam, _tensors
-from sealedsum._records import Arrays
+from sealedsum._records import Aggregate, Arrays
 from sealedsum._tensors import Tensors
+from sealedsum._unmoved import FIRST
 from sealedsum._waiting import T
 from sealedsum.errors import BadRequest, BadUpdate
 
 FLOATS = {"F64": "<f8", "F32": "<f4", "F16": "<f2"}
+START = FIRST + "/digest"
+"""The name under which the last update keeps the `start_of` the weights that it was trained from."""
+CHUNK, MOST_NAMED = 1 << 20, 8
 
 
 def digest_of(base: Tensors) -> str:
@@ -29,6 +33,40 @@ def digest_of(base: Tensors) -> str:
     for _, array in sorted(_tensors.to_float32(trained(base)).items()):
         digest.update(array.astype("<f4").tobytes())
     return digest.hexdigest()
+
+
+def start_of(base: Arrays, parameters: list[str]) -> NDArray[np.float32]:
+    """Returns the bytes of a SHA-256 of the parameters, as a tensor. Buffers may be each bank's own.
+
+    The values are rounded to bfloat16, so that a bank which loads the same weights in that type agrees.
+    """
+    digest = hashlib.sha256()
+    for name in sorted(trained(base).keys() & set(parameters)):
+        values = base[name].reshape(-1)
+        for at in range(0, values.size, CHUNK):
+            bits = (values[at : at + CHUNK] + np.float32(0)).view(np.uint32)  # The sum turns -0 into 0.
+            digest.update(((bits + 0x7FFF + (bits >> 16 & 1)) >> 16).astype("<u2").tobytes())
+    return np.frombuffer(digest.digest(), np.uint8).astype(np.float32)
+
+
+def check_common_start(aggregate: Aggregate, own: Arrays, parameters: list[str]) -> None:
+    """Refuses the average of different initial weights, unless the program itself starts from just that."""
+    round, groups = aggregate.manifest.round, aggregate.manifest.bases
+    if len(groups) < 2 or np.array_equal(start_of(own, parameters), start_of(aggregate.tensors, parameters)):
+        return
+    named = _some([f"({_some(banks)})" for banks in groups])
+    raise BadUpdate(
+        f"the banks in round {round} did not start from the same initial weights, so its average is of no "
+        f"use. They signed {len(groups)} different starts: {named}. Give all banks one file as initial=, or "
+        "one seed, and start again on a new model, which an operator adds with 'sealedsum model add'. To "
+        f"train on this average all the same, write it to a file with 'sealedsum fetch --round {round}', "
+        "and pass that as initial="
+    )
+
+
+def _some(names: list[str]) -> str:
+    more = f" and {len(names) - MOST_NAMED} more" if len(names) > MOST_NAMED else ""
+    return ", ".join(names[:MOST_NAMED]) + more
 
 
 def trained(tensors: Mapping[str, T]) -> dict[str, T]:

@@ -2,17 +2,16 @@
 
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
 import torch
+from safetensors.numpy import save_file
 from torch import nn
 
 import sealedsum
-from sealedsum import BadUpdate, Bank, Manifest
-from sealedsum._common_start import FirstUpdate
-from sealedsum._last_update import LastUpdate
-from sealedsum._unmoved import samples
+from sealedsum import BadUpdate, Bank
 from sealedsum.torch import SharedBase, shared_tensors
 from support import PATIENCE_S, assert_close, average
 
@@ -35,10 +34,10 @@ def train(model: nn.Module, bank: int, steps: int, rate: float = 1e-3) -> int:
 
 
 def arrays(model: nn.Module) -> dict[str, np.ndarray]:
-    return {name: tensor.numpy() for name, tensor in shared_tensors(model, "*").items()}
+    return {name: tensor.float().numpy() for name, tensor in shared_tensors(model, "*").items()}
 
 
-def test_no_bank_trains_on_the_average_of_unrelated_models_even_after_a_restart() -> None:
+def test_no_bank_trains_on_the_average_of_unrelated_models_even_after_a_restart(tmp_path: Path) -> None:
     trainings: list[int] = []
 
     def refuse(bank: Bank, model: nn.Module) -> None:
@@ -54,36 +53,67 @@ def test_no_bank_trains_on_the_average_of_unrelated_models_even_after_a_restart(
             list(pool.map(refuse, cluster.banks(), list(map(make, seeds))))
         assert len(trainings) == 3
         bank, model = cluster.banks()[0], make(0)
-        LastUpdate(bank).path.unlink()  # as the error says, for those who want that average
-        SharedBase(bank, model, shared="*").catch_up()
+        save_file(bank.fetch(1).tensors, tmp_path / "blend")  # as the error says, for those who want it
+        SharedBase(bank, model, shared="*").catch_up(initial=tmp_path / "blend")
         assert_close(arrays(model), bank.fetch(1).tensors)
 
 
-def refusals(maker: Callable[[int], nn.Module], steps: list[int], rate: float) -> list[bool]:
-    models = [maker(bank) for bank in range(len(steps))]
-    starts = list(map(arrays, models))
-    for bank, model in enumerate(models):
-        train(model, bank, steps[bank], rate)
-    updates = list(map(arrays, models))
-    manifest = Manifest(1, sum(steps), {str(bank): weight for bank, weight in enumerate(steps)}, 0)
-    firsts = [FirstUpdate.of(u | samples(s), list(s)) for s, u in zip(starts, updates, strict=True)]
-    return [bool(f.started_apart(average(updates, steps), manifest, str(i))) for i, f in enumerate(firsts)]
+def refusals(models: list[nn.Module], steps: list[int], rate: float) -> list[str]:
+    """Plays round 1 with equal weights. Returns each bank's refusal, or "" if it has loaded the average."""
+
+    def exchange(base: SharedBase) -> str:
+        try:
+            base.exchange(weight=1, wait=PATIENCE_S)
+        except BadUpdate as error:
+            return str(error)
+        return ""
+
+    count = len(models)
+    with sealedsum.local_cluster(arrays(make(0)), banks=count) as cluster, ThreadPoolExecutor(count) as pool:
+        bases = [SharedBase(bank, m, shared="*") for bank, m in zip(cluster.banks(), models, strict=True)]
+        for bank, model in enumerate(models):
+            assert bases[bank].catch_up() is None
+            train(model, bank, steps[bank], rate)
+        wanted = average(list(map(arrays, models)), [1] * count)
+        answers = list(pool.map(exchange, bases))
+    if not answers[0]:
+        assert_close(arrays(models[0]), wanted)
+    return answers
 
 
-@pytest.mark.parametrize("rate", [1e-3, 1e-2])
-@pytest.mark.parametrize("steps", [[1, 1], [30, 30, 30], [1, 20, 400], [5] * 10], ids=str)
-def test_a_common_start_passes_however_unequal_the_training(steps: list[int], rate: float) -> None:
-    assert not any(refusals(lambda _: make(0), steps, rate))
+@pytest.mark.parametrize("steps", [[2, 50, 50], [0, 100], [1, 20, 400]], ids=str)
+def test_a_common_start_passes_however_unequal_the_training(steps: list[int]) -> None:
+    assert not any(refusals([make(0) for _ in steps], steps, 1e-2))
+
+
+def test_a_common_start_passes_if_one_bank_has_it_in_bfloat16() -> None:
+    assert not any(refusals([make(0), make(0).to(torch.bfloat16)], [2, 0], 1e-3))
+
+
+def with_one_other_value() -> nn.Module:
+    model = make(0)
+    next(model.parameters()).data[3, 3] += 0.01
+    return model
 
 
 @pytest.mark.parametrize(
-    "maker",
-    [make, lambda bank: make(0, last_seed=bank), lambda bank: make(int(bank == 1))],
-    ids=["every bank", "only the last layer", "only one bank"],
+    ("odd", "steps"),
+    [(lambda: make(1), 0), (lambda: make(0, last_seed=1), 200), (with_one_other_value, 2)],
+    ids=["nobody trains", "only the last layer, and training forgets it", "only one value"],
 )
-@pytest.mark.parametrize("rate", [0, 1e-6, 1e-3])
-def test_every_bank_that_trains_notices_another_start(maker: Callable[[int], nn.Module], rate: float) -> None:
-    assert refusals(maker, [2, 2, 2, 2], rate) == [rate > 0] * 4
+def test_every_bank_names_the_one_with_another_start(odd: Callable[[], nn.Module], steps: int) -> None:
+    for refusal in refusals([make(0), odd(), make(0)], [steps] * 3, 1e-2):
+        assert "2 different starts: (bank-0001, bank-0003), (bank-0002)" in refusal
+
+
+def test_a_bank_that_was_not_in_the_first_round_refuses_its_blend_too() -> None:
+    with sealedsum.local_cluster(arrays(make(0)), banks=3, quorum=2, deadline=0.1) as cluster:
+        *early, late = cluster.banks()
+        for seed, bank in enumerate(early):
+            bank.submit(arrays(make(seed)), round=1, weight=1, after=0, start=str(seed))
+        late.fetch(1, wait=PATIENCE_S)
+        with pytest.raises(BadUpdate, match="did not start from the same initial weights"):
+            SharedBase(late, make(0), shared="*").catch_up()
 
 
 @pytest.mark.parametrize(("seed", "steps", "counts"), [(0, 3, True), (1, 3, False), (0, 0, False)])
@@ -94,25 +124,10 @@ def test_with_max_lag_an_update_that_misses_round_1_counts_if_it_was_trained_fro
         (quick, slow), model = cluster.banks(), make(seed)
         late = SharedBase(slow, model, shared="*", max_lag=1)
         assert late.catch_up() is None
-        quick.submit(arrays(make(0)), round=1, weight=1, after=0)
-        quick.fetch(1, wait=PATIENCE_S)
+        SharedBase(quick, make(0), shared="*").exchange(weight=1, wait=PATIENCE_S)
         train(model, 1, steps)
         trained = arrays(model)
         result = late.exchange(weight=1, wait=PATIENCE_S)
     assert (result.receipt is not None, result.manifest.round) == (counts, 1 + counts)
     assert ("no training is lost" in caplog.text) == (steps == 0)
     assert_close(arrays(model), trained if counts else arrays(make(0)))
-
-
-@pytest.mark.parametrize("steps", [2, 0])
-def test_a_common_start_passes_if_a_bank_of_the_same_weight_trains_until_it_is_forgotten(steps: int) -> None:
-    random = np.random.default_rng(0)
-    start, best = random.uniform(-0.1, 0.1, (2, 100))
-    updates = []
-    for count in (steps, 100):
-        rows, weights = random.normal(size=(256, 100)), start.copy()
-        for _ in range(count):
-            weights -= 0.1 * rows.T @ rows @ (weights - best) / len(rows)
-        updates.append({"weight": weights.astype(np.float32)})
-    first = FirstUpdate.of(updates[0] | samples({"weight": start.astype(np.float32)}), ["weight"])
-    assert not first.started_apart(average(updates, [1, 1]), Manifest(1, 2, {"0": 1, "1": 1}, 0), "0")

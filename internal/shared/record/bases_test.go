@@ -1,0 +1,57 @@
+package record
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+func listOf(banks int, tag func(bank int) byte) *Manifest {
+	m := new(Manifest)
+	for i := range banks {
+		m.Banks = append(m.Banks, Entry{Bank: round.Bank(fmt.Sprintf("bank-%05d", i)), Weight: 1, Base: round.Hash{tag(i)}})
+	}
+	m.Seal()
+	return m
+}
+
+func TestAManifestSaysInFewBytesWhoSignedWhichBase(t *testing.T) {
+	const banks = 10_000
+	plain := len(listOf(banks, func(int) byte { return 0 }).listBytes())
+	for name, c := range map[string]struct {
+		tag          func(int) byte
+		extra, bases int
+		pinned       byte
+	}{
+		"all agree":         {func(int) byte { return 7 }, 33, 1, 7},
+		"the first differs": {func(i int) byte { return byte(1 + min(i, 1)) }, 66, 2, 2},
+		"two halves":        {func(i int) byte { return byte(1 + i%2) }, 64 + banks, 2, 0},
+		"half sign nothing": {func(i int) byte { return byte(1 - i%2) }, 32 + banks, 1, 0},
+	} {
+		m := listOf(banks, c.tag)
+		read := &Manifest{BankCount: banks, List: m.List}
+		if err := read.decodeBanks(m.listBytes()); err != nil || !slices.Equal(read.Banks, m.Banks) {
+			t.Fatalf("%s: the list is not read as it was written: %v", name, err)
+		}
+		pinned, _ := read.Pinned()
+		if extra := len(m.listBytes()) - plain; extra != c.extra || len(read.Bases()) != c.bases || pinned[0] != c.pinned {
+			t.Errorf("%s: %d more bytes, %d bases, and %d is pinned", name, extra, len(read.Bases()), pinned[0])
+		}
+	}
+}
+
+func TestABankSignsItsBaseAndAReceiptKeepsIt(t *testing.T) {
+	with := Entry{Bank: "alder", Weight: 3, Base: round.Hash{1}}
+	signed := func(e Entry) []byte { return claimMessage(round.Hash{}, round.KeyID{}, 1, Consent{}, e) }
+	for _, other := range []round.Hash{{}, {2}} {
+		if bytes.Equal(signed(with), signed(Entry{Bank: "alder", Weight: 3, Base: other})) {
+			t.Errorf("a node could change the base to %s", other)
+		}
+	}
+	if read, err := ParseReceipt((&Receipt{Round: 1, Entry: with}).Bytes()); err != nil || read.Entry != with {
+		t.Errorf("read %+v, %v", read, err)
+	}
+}
