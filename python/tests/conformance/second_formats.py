@@ -132,13 +132,19 @@ class Manifest:
 
     def _read_banks(self, section: bytes) -> list[Contributor]:
         require(hash_of(section) == self.banks_hash, "the list of banks is not the statement's")
-        r, name, names = Reader(section), b"", []
+        r, name, names, changes_of_base = Reader(section), b"", [], 0
         for _ in range(self.bank_count):
-            previous, name = name, name[: r.number(1)] + r.take(r.number(1))
+            shared, added = r.number(1), r.number(1)
+            previous, name = name, name[:shared] + r.take(added % 128)
+            changes_of_base += added // 128
             require(previous < name, "the banks are not sorted, or one is listed twice")
             names.append(name.decode())
         weights = [r.leb128() for _ in names]
         banks = [Contributor(names[i], weight, r.take(12)) for i, weight in enumerate(weights)]
+        bases = [b""]
+        for _ in range(changes_of_base):
+            if r.leb128() == len(bases):
+                bases.append(r.take(32))
         require(r.left == 0 and total_weight(banks) == self.total_weight, "the totals are off")
         return banks
 
