@@ -1,9 +1,12 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
+	"slices"
+	"strings"
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/history"
@@ -40,16 +43,49 @@ func (b *Bank) checkStartedAs(ctx context.Context, first *record.Manifest) error
 	if err != nil {
 		return err
 	}
-	if bases := first.Bases(); len(bases) != 1 || bases[0].Tag != b.startUnder(key) {
+	own, bases := b.startUnder(key), first.Bases()
+	if bases == nil || slices.ContainsFunc(bases, func(other record.SignedBase) bool { return !areAlike(own, other.Tag) }) {
 		return refusal.New(refusal.Stale, "the banks in round %d did not sign the initial weights that this update "+
 			"was trained from; fetch the latest round, and train from that", first.Round)
 	}
 	return nil
 }
 
+// A start's tag has a keyed hash of each of its three parts. These are where the first two end.
+const outlineEnd, typesEnd = 11, 16
+
 func (b *Bank) startUnder(key *ckks.Key) round.Hash {
 	secret := key.BaseSecret()
-	mac := hmac.New(sha256.New, secret[:])
-	mac.Write([]byte("start " + b.start))
-	return round.Hash(mac.Sum(nil))
+	hash := func(part string) []byte {
+		mac := hmac.New(sha256.New, secret[:])
+		mac.Write([]byte("start " + part))
+		return mac.Sum(nil)
+	}
+	outline, rest, _ := strings.Cut(b.start, "/")
+	types, _, _ := strings.Cut(rest, "/")
+	tag := slices.Concat(hash(outline)[:outlineEnd], hash(types)[outlineEnd:typesEnd], hash(b.start)[typesEnd:])
+	return round.Hash(tag)
+}
+
+// areAlike compares exactly if both banks hold their weights in the same types, and otherwise by their outlines.
+func areAlike(a, b round.Hash) bool {
+	return a == b || bytes.Equal(a[:outlineEnd], b[:outlineEnd]) && !bytes.Equal(a[:typesEnd], b[:typesEnd])
+}
+
+// groupByBase returns [Manifest.Bases].
+func groupByBase(m *record.Manifest) (groups [][]string) {
+	var tags [][]round.Hash // of each group
+	for _, base := range m.Bases() {
+		differs := func(other round.Hash) bool { return !areAlike(base.Tag, other) }
+		i := slices.IndexFunc(tags, func(others []round.Hash) bool { return !slices.ContainsFunc(others, differs) })
+		if i < 0 {
+			i, tags, groups = len(tags), append(tags, nil), append(groups, nil)
+		}
+		tags[i] = append(tags[i], base.Tag)
+		for _, bank := range base.Banks {
+			groups[i] = append(groups[i], string(bank))
+		}
+	}
+	slices.SortStableFunc(groups, func(a, b []string) int { return len(b) - len(a) })
+	return groups
 }

@@ -71,17 +71,10 @@ func manifestOf(m *record.Manifest, encoded []byte) *Manifest {
 		Round: uint64(m.Round), Hash: m.Hash().String(),
 		Previous: uint64(m.Previous), PreviousHash: m.PreviousManifest.String(),
 		Key: m.Key.ID.String(), OpenedAt: m.OpenedAt, ClosedAt: m.ClosedAt,
-		Quorum: m.Quorum, TotalWeight: m.TotalWeight, Encoded: encoded,
+		Quorum: m.Quorum, TotalWeight: m.TotalWeight, Encoded: encoded, Bases: groupByBase(m),
 	}
 	for _, e := range m.Banks {
 		public.Banks = append(public.Banks, Contribution{string(e.Bank), e.Weight})
-	}
-	for _, base := range m.Bases() {
-		var names []string
-		for _, bank := range base.Banks {
-			names = append(names, string(bank))
-		}
-		public.Bases = append(public.Bases, names)
 	}
 	return public
 }

@@ -18,7 +18,8 @@ The tag is in the receipt's entry, and so in the list that two replicas vouch fo
 where a tag for each would add 320 kB to a list of about 160 kB. A round with no tags keeps its bytes.
 
 - Buffers are left out, since a bank may fit a scaler to its own data. A Flower or FLARE program that gives only arrays does not say which are buffers, so there they count.
-- Values are rounded to bfloat16 first, so a bank that loads the same weights in that type agrees. One that rounds them to float16 does not, unless it names the file with `initial=`.
+- Banks that hold their weights in the same types are compared bit for bit. Between float32, float16 and bfloat16 only the signs are compared, which no rounding changes, and which two random models of n values share once in 2^n.
+  So the tag has three parts: signs, types and values. A first try rounded every value to bfloat16, and refused a float16 bank, whose values were then rounded twice.
 - The hash is kept with the last update, so a restarted program that trains on from that signs the start that it really had.
 - An update that is late for the first round joins banks that sign no start. So its own client compares it with the first round's tag, and leaves it out unless they are equal.
 - A bank that calls `submit` itself, and gives no `start`, is not compared.

@@ -70,6 +70,7 @@ var opaqueFields = map[string]string{
 	"Mail.Bundle.Plans":                   "in every kit",
 	"Acks.Acks.Signature":                 "of the caller's own piece",
 	"Receipt.Entry.Nonce":                 "the caller's own",
+	"Receipt.Entry.Base":                  "the caller's own",
 	"Receipt.Entry.Digest":                "the caller's own",
 	"Receipt.Entry.Fingerprint":           "the caller's own",
 	"Receipt.Signature.Certificate":       "a node's",

@@ -20,7 +20,7 @@ from sealedsum.errors import BadRequest, BadUpdate
 FLOATS = {"F64": "<f8", "F32": "<f4", "F16": "<f2"}
 START = FIRST + "/digest"
 """The name under which the last update keeps the `start_of` the weights that it was trained from."""
-CHUNK, MOST_NAMED = 1 << 20, 8
+MOST_NAMED = 8
 
 
 def digest_of(base: Tensors) -> str:
@@ -35,18 +35,28 @@ def digest_of(base: Tensors) -> str:
     return digest.hexdigest()
 
 
-def start_of(base: Arrays, parameters: list[str]) -> NDArray[np.float32]:
-    """Returns the bytes of a SHA-256 of the parameters, as a tensor. Buffers may be each bank's own.
+def start_of(base: Arrays, parameters: list[str], types: str = "") -> NDArray[np.float32]:
+    """Returns the bytes of three hashes, as a tensor: of the parameters' signs, their types and their values.
 
-    The values are rounded to bfloat16, so that a bank which loads the same weights in that type agrees.
+    Banks that hold the same weights in different types can compare only the signs, which no rounding changes.
+    Buffers are left out, since they may be each bank's own.
     """
-    digest = hashlib.sha256()
+    signs, values = hashlib.sha256(), hashlib.sha256()
     for name in sorted(trained(base).keys() & set(parameters)):
-        values = base[name].reshape(-1)
-        for at in range(0, values.size, CHUNK):
-            bits = (values[at : at + CHUNK] + np.float32(0)).view(np.uint32)  # The sum turns -0 into 0.
-            digest.update(((bits + 0x7FFF + (bits >> 16 & 1)) >> 16).astype("<u2").tobytes())
-    return np.frombuffer(digest.digest(), np.uint8).astype(np.float32)
+        signs.update(np.packbits(np.signbit(base[name]).reshape(-1)).data)
+        values.update(np.ascontiguousarray(base[name], "<f4").reshape(-1).data)
+    hashes = signs, hashlib.sha256(types.encode()), values
+    return np.array([list(hash.digest()) for hash in hashes], np.float32)
+
+
+def narrow_types(tensors: Tensors) -> str:
+    """Names the tensors that have 16 bits, with their types."""
+    types = {name: str(getattr(tensor, "dtype", "")).split(".")[-1] for name, tensor in tensors.items()}
+    return "".join(f"{name} {kind}\n" for name, kind in sorted(types.items()) if "16" in kind)
+
+
+def as_text(start: NDArray[np.float32]) -> str:
+    return "/".join(row.astype(np.uint8).tobytes().hex() for row in start)
 
 
 def check_common_start(aggregate: Aggregate, own: Arrays, parameters: list[str]) -> None:

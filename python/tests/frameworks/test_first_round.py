@@ -86,13 +86,13 @@ def test_a_common_start_passes_however_unequal_the_training(steps: list[int]) ->
     assert not any(refusals([make(0) for _ in steps], steps, 1e-2))
 
 
-def test_a_common_start_passes_if_one_bank_has_it_in_bfloat16() -> None:
-    assert not any(refusals([make(0), make(0).to(torch.bfloat16)], [2, 0], 1e-3))
+def test_a_common_start_passes_if_the_banks_have_it_in_different_types() -> None:
+    assert not any(refusals([make(0).half(), make(0).to(torch.bfloat16)], [0, 0], 1e-3))
 
 
 def with_one_other_value() -> nn.Module:
     model = make(0)
-    next(model.parameters()).data[3, 3] += 0.01
+    next(model.parameters()).data[3, 3] += 1e-6
     return model
 
 
