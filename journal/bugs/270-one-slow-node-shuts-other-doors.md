@@ -1,6 +1,6 @@
 # Bug 270: One slow node holds banks up at the other nodes
 
-Status: open. It costs only time.
+Status: mended.
 
 ## How it showed
 
@@ -11,10 +11,14 @@ On virtual time, with ten banks a second and one copy in four taking 1 s, a bank
 
 The door looks at the median age of the pieces under way. Quick pieces are gone at once, so nearly all that are under way are those for the slow node, however small their share.
 
-## Why it is not mended
+They also hold the turns, and make their number shrink, so leaving them out of the median would not have been enough.
 
-The gauge would have to know which node each piece waits for, and leave the slowest one out. That changes what the door sees on narrow links, so it needs the overload runs again. It has not been tried.
+## The fix
 
-## The test
+Each piece names the node that gets its copy (`admission/laggards.go`). A node lags if its copies take three quarters of the time allowed, while those to at least half of the nodes take under half of that.
+Its pieces then give up their turns and leave the gauge, but their memory still counts. A slow disk here, or links that are all narrow, make every node slow, so nothing is set aside.
+Half of the nodes may lag, and not just one, because that is what a node sees when one site of three goes silent.
 
-`TestOneSlowNodeHoldsNobodyUpAtAnother` is expected to fail. `TestALightLoadWaitsForNothing` is its twin without the slow node. A fix must give the former a way to name each piece's node.
+## The tests
+
+`TestOneSlowNodeHoldsNobodyUpAtAnother` and `TestASilentSiteHoldsNobodyUpButMostNodesBeingSlowDoes`, both on virtual time.

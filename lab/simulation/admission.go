@@ -116,7 +116,7 @@ func (p *process) withRun(
 			return err
 		}
 	}
-	leased := ingest.Run{Round: run.Round, QueuePlace: lease.Place}
+	leased := ingest.Run{Round: run.Round, QueuePlace: lease.Place, CopiesTo: lease.CopiesTo}
 	var letGo []func()
 	for i, data := range lease.Buffers() {
 		copy(data, run.Pieces[i].Data)

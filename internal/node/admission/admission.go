@@ -3,6 +3,7 @@
 //
 //   - The door (door.go) holds new uploads back while the node's gauges (gauge.go) show that it is busy
 //     with earlier ones. Admit (admit.go) waits there, and gives each a signed ticket (ticket.go).
+//     Pieces that only wait for one slow node do not count (laggards.go).
 //   - Probes (probe.go) measure the links of the banks that wait there, so that a
 //     bank which needs most of the round starts at once.
 //   - Leases (lease.go) bound memory, and turns (turns.go) the pieces that are being stored. Both
@@ -39,6 +40,7 @@ type Controller struct {
 	pools         [uses]*queue
 	// pieces times banks' pieces, without their way here, and copies those of other nodes.
 	pieces, copies, reads gauge
+	laggards              laggards
 
 	mu       sync.Mutex
 	accounts map[Caller]*account // only owners of a certificate get one, which bounds the map
@@ -122,6 +124,7 @@ func NewSupplies(bufferBytes int) *Supplies {
 func New(c Config) *Controller {
 	s := c.Supplies
 	a := &Controller{Config: c, accounts: map[Caller]*account{}}
+	a.laggards.paces = map[round.NodeName]pace{}
 	a.door.measure, a.door.places = a.measure, firstPlaces
 	a.turns, a.probes = s.turns.addQueue(), s.probes.addQueue()
 	for use := range a.pools {

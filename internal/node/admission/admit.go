@@ -183,11 +183,19 @@ func (a *Controller) measure() load {
 	roundTrip := a.Supplies.RoundTrip()
 	pieces, reads := a.pieces.read(pieceQueue, roundTrip), a.reads.read(readQueue, roundTrip)
 	l := load{strain: pieces.strain(), hasSlack: pieces.hasSlack(), startTime: 2*pieces.usual + 3*reads.usual}
+	l.keepPlace = showWithin + l.startTime
 	// Otherwise fewer reads would be no quicker, since all those that wait share one.
 	if a.Supplies.ProcessorIsShort() {
 		l.strain, l.hasSlack = max(l.strain, reads.strain()), l.hasSlack && reads.hasSlack()
+	} else if a.isIdle() {
+		l.keepPlace = idleShowWithin + 3*max(reads.age, roundTrip)
 	}
 	return l
+}
+
+// isIdle is true until the first byte of a round's first piece arrives.
+func (a *Controller) isIdle() bool {
+	return a.pools[BankPiece].held()+a.pools[PeerPiece].held() == 0 && a.pieces.isIdle() && a.copies.isIdle()
 }
 
 // Queue describes the line for the node's status. It returns nil if no bank waits.

@@ -19,6 +19,8 @@ const (
 	unmeasured = 250 * time.Millisecond
 	// quickestMemory is how long the quickest time counts, at least. It counts for twice that at most.
 	quickestMemory = 30 * time.Second
+	// idleAfter is longer than the gaps at a node whose banks are held up at other nodes.
+	idleAfter = 5 * time.Second
 )
 
 // gauge times one kind of work. It compares the work under way with the quickest of late, which had no
@@ -59,6 +61,13 @@ func (g *gauge) note(took time.Duration) {
 	}
 	g.notedAt = time.Now()
 	g.usual, g.quickest[0] = g.usual+(took-g.usual)/4, min(g.quickest[0], took)
+}
+
+// isIdle reports whether no work is under way, and none has been done for a while.
+func (g *gauge) isIdle() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return len(g.underWay) == 0 && time.Since(g.notedAt) > idleAfter
 }
 
 // reading is a gauge at one moment.

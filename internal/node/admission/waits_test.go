@@ -6,8 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // rush returns how long an idle node takes to let 500 banks in, none of which sends anything.
@@ -24,9 +24,6 @@ func rush(t *testing.T) time.Duration {
 }
 
 func TestAnIdleDoorHoldsNobodyForLong(t *testing.T) {
-	if knownbug.Stands(t, "bug 269", `an idle node held a rush up`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		if took := rush(t); took > 3*time.Second {
 			t.Errorf("an idle node held a rush up for %s", took)
@@ -42,9 +39,9 @@ func TestAnIdleDoorSpreadsARushOutAndLetsAllIn(t *testing.T) {
 	})
 }
 
-// longestWait has 40 banks come, ten a second. Each sends one piece for each of four other nodes, and a copy takes
-// 10 ms, except that to the last node.
-func longestWait(t *testing.T, lastCopy time.Duration) (longest time.Duration) {
+// longestWait has 40 banks come, ten a second. Each sends one piece for each of some other nodes, whose copies
+// take the given times.
+func longestWait(t *testing.T, copies ...time.Duration) (longest time.Duration) {
 	a := newNode()
 	var all sync.WaitGroup
 	waits := make([]time.Duration, 40)
@@ -53,12 +50,13 @@ func longestWait(t *testing.T, lastCopy time.Duration) (longest time.Duration) {
 			began := time.Now()
 			ticket := awaitTicket(t.Context(), a, visit(bankName(i), large, ""))
 			waits[i] = time.Since(began)
-			for j, copyTakes := range []time.Duration{quickCopy, quickCopy, quickCopy, lastCopy} {
+			for j, copyTakes := range copies {
 				all.Go(func() {
 					request := piece(bankName(i), ticket.Token, byte(j))
 					request.Bytes = 300e3
 					lease := must.Get(a.Acquire(t.Context(), request))
 					must.Do(lease.Work(t.Context()))
+					lease.CopiesTo(round.NodeName(rune('a' + j)))
 					time.Sleep(copyTakes)
 					lease.Done(nil)
 					lease.Release()
@@ -78,20 +76,29 @@ const quickCopy = 10 * time.Millisecond
 
 func TestALightLoadWaitsForNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if waited := longestWait(t, quickCopy); waited > 0 {
+		if waited := longestWait(t, quickCopy, quickCopy, quickCopy, quickCopy); waited > 0 {
 			t.Errorf("a bank waited for %s", waited)
 		}
 	})
 }
 
 func TestOneSlowNodeHoldsNobodyUpAtAnother(t *testing.T) {
-	if knownbug.Stands(t, "bug 270", `one slow node held a bank up`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
-		if waited := longestWait(t, time.Second); waited > 0 {
+		if waited := longestWait(t, quickCopy, quickCopy, quickCopy, time.Second); waited > 0 {
 			t.Errorf("one slow node held a bank up for %s", waited)
 		}
+	})
+}
+
+func TestASilentSiteHoldsNobodyUpButMostNodesBeingSlowDoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if waited := longestWait(t, quickCopy, quickCopy, 3*time.Second, 3*time.Second); waited > 0 {
+			t.Errorf("one site of three held a bank up for %s", waited)
+		}
+		if waited := longestWait(t, quickCopy, time.Second, time.Second, time.Second); waited < time.Second {
+			t.Errorf("with three links of four full, no bank waited for more than %s", waited)
+		}
+		time.Sleep(doorPoll)
 	})
 }
 

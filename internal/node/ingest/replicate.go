@@ -152,6 +152,9 @@ func (s *Service) copyTo(ctx context.Context, state *rules.State, name round.Nod
 	if name == s.self {
 		o.ack, o.err = s.keep(run)
 	} else {
+		if run.CopiesTo != nil {
+			run.CopiesTo(name)
+		}
 		o.ack, o.err = s.Peers.KeepCopy(ctx, node, run.Run)
 		if refusal.Is(o.err, refusal.Forbidden) {
 			// This node may have been revoked without knowing it yet, so it must not pass the
