@@ -3,7 +3,9 @@ package client
 import (
 	"fmt"
 	"math"
+	"slices"
 
+	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -43,26 +45,41 @@ const nearNoise = 10
 // model that training started from, or nil if values are differences already.
 // Values that did not change, such as a frozen layer's, are not counted.
 func (p Precision) Warning(previous, values []float32) string {
+	var before Source
+	if previous != nil {
+		before = model.Slice[float32](append(slices.Clip(previous), make([]float32, max(len(values)-len(previous), 0))...))
+	}
+	warning, _ := p.WarningFrom(before, model.Slice[float32](values), len(values)) // Memory can always be read.
+	return warning
+}
+
+// WarningFrom is Warning for sources of some length. It reads only as far as it must.
+func (p Precision) WarningFrom(previous, values Source, length int) (string, error) {
 	var squares, changed float64
 	// Once the squares add up to this, the rest of the values cannot change the answer.
-	enough := nearNoise * p.Noise * nearNoise * p.Noise * float64(len(values))
-	for i, v := range values {
-		step := float64(v)
-		if i < len(previous) {
-			step -= float64(previous[i])
+	enough := nearNoise * p.Noise * nearNoise * p.Noise * float64(length)
+	block := min(length, model.BlockValues/4)
+	before, now := make([]float32, block), make([]float32, block)
+	for first := 0; first < length; first += block {
+		count := min(block, length-first)
+		err := values.ReadValues(now[:count], first)
+		if err == nil && previous != nil {
+			err = previous.ReadValues(before[:count], first)
 		}
-		if step != 0 {
-			squares, changed = squares+step*step, changed+1
+		for i, v := range now[:count] {
+			if step := float64(v) - float64(before[i]); step != 0 {
+				squares, changed = squares+step*step, changed+1
+			}
 		}
-		if squares >= enough {
-			return ""
+		if err != nil || !(squares < enough) {
+			return "", err
 		}
 	}
 	if changed == 0 || math.Sqrt(squares/changed) >= nearNoise*p.Noise {
-		return ""
+		return "", nil
 	}
 	return fmt.Sprintf(
 		"this update moves a typical value by %.1e, and encryption adds noise of up to %.1e to each average; "+
 			"train for longer between rounds, or have the federation rotate to a key with a finer tolerance",
-		math.Sqrt(squares/changed), p.Noise)
+		math.Sqrt(squares/changed), p.Noise), nil
 }

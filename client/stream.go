@@ -17,6 +17,12 @@ type Source interface {
 	ReadValues(dst []float32, first int) error
 }
 
+// Typed is a Source whose tensors were trained in another type than float32.
+type Typed interface {
+	// Dtype returns a tensor's type as safetensors spells it, such as "BF16".
+	Dtype(tensor string) string
+}
+
 // NoBase is the [Update.Base] of values whose base is not known, as for [Bank.Submit].
 const NoBase = math.MaxUint64
 
@@ -56,3 +62,14 @@ func (s interruptible) ReadValues(dst []float32, first int) error {
 	}
 	return s.Source.ReadValues(dst, first)
 }
+
+// Dtype is that of [Typed]. A source that does not say has float32.
+func (s interruptible) Dtype(tensor string) string {
+	if typed, isTyped := s.Source.(Typed); isTyped {
+		return typed.Dtype(tensor)
+	}
+	return "F32"
+}
+
+// StateDir is the folder that has this model's state.
+func (b *Bank) StateDir() string { return string(b.state) }

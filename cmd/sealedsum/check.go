@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sealedsum/sealedsum/client"
-	"github.com/sealedsum/sealedsum/internal/shared/model"
 )
 
 func newCheckCommand() *cobra.Command {
@@ -55,12 +54,12 @@ func checkFile(ctx context.Context, bank *client.Bank, path string) error {
 	}
 	defer file.Close()
 	if file.layout.Summed() {
-		values, err := readValues[int64](file, io.Discard)
+		values, err := file.integers(io.Discard)
 		return cmp.Or(err, file.refuse(file.layout.CheckIntegers(values, bank.Bound())))
 	}
-	values, err := readValues[float32](file, io.Discard)
+	values, err := file.floats(bank, io.Discard)
 	if err != nil {
 		return err
 	}
-	return file.refuse(file.layout.CheckValues(model.Slice[float32](values), bank.Bound()))
+	return file.refuse(file.layout.CheckValues(values, bank.Bound()))
 }

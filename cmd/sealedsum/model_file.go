@@ -26,6 +26,7 @@ func addChoiceFlags(cmd *cobra.Command) *model.Choice {
 
 // surveyFile reads a model's file, and says which of its tensors stay at the bank.
 func surveyFile(cmd *cobra.Command, path string, choice model.Choice) (*model.Survey, error) {
+	choice.HasBound = cmd.Flags().Changed("bound") && !cmd.Flags().Changed("differences")
 	survey, err := dealer.SurveyFile(path, choice)
 	if err != nil {
 		return nil, err

@@ -9,51 +9,86 @@ import (
 	"os"
 
 	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/bank/scratch"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 )
 
-// updateFile is a safetensors file that fits a round's layout. Only its header has been read.
+// updateFile is a safetensors file, or a folder of them, that fits a round's layout. Only headers have been read.
 type updateFile struct {
-	io.Closer
 	path   string
 	header *model.Header
-	body   io.Reader
+	// It is either stored, and read by ranges, or a pipe, which can be read only once.
+	stored *model.Template
+	pipe   io.Reader
 	layout model.Layout
 	// unknown are its buffers that the layout does not name.
 	unknown []string
+	opened  []io.Closer
 }
 
 // openUpdate takes the path "-" for standard input.
-func openUpdate(ctx context.Context, path string, bank *client.Bank, round uint64) (_ *updateFile, err error) {
-	file := os.Stdin
-	if path != "-" {
-		file, err = os.Open(path)
-		if err != nil {
-			return nil, err
-		}
+func openUpdate(ctx context.Context, path string, bank *client.Bank, round uint64) (*updateFile, error) {
+	f := &updateFile{path: path}
+	err := f.refuse(f.readHeader())
+	if err == nil {
+		err = f.fit(ctx, bank, round)
 	}
-	f := &updateFile{Closer: file, path: path, body: bufio.NewReader(file)}
-	if err := f.readHeader(ctx, bank, round); err != nil {
-		file.Close()
+	if err != nil {
+		f.Close()
 		return nil, err
 	}
 	return f, nil
 }
 
-// fitsIfReadAgain is false for a pipe, which can be read only once.
-func fitsIfReadAgain(path string, layout model.Layout) bool {
-	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
-		return false
+// Close takes nil too.
+func (f *updateFile) Close() {
+	if f == nil {
+		return
 	}
-	return withTemplateFile(path, func(t *model.Template) error { _, err := t.Fit(layout); return err }) == nil
+	for _, c := range f.opened {
+		c.Close()
+	}
 }
 
-func (f *updateFile) readHeader(ctx context.Context, bank *client.Bank, round uint64) (err error) {
-	f.header, err = model.ReadHeader(f.body)
-	if err != nil {
-		return f.refuse(err)
+func isStored(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && (info.Mode().IsRegular() || info.IsDir())
+}
+
+func fitsIfReadAgain(path string, layout model.Layout) bool {
+	fits := func(t *model.Template) error { _, err := t.Fit(layout); return err }
+	return isStored(path) && withTemplateFile(path, fits) == nil
+}
+
+func (f *updateFile) readHeader() (err error) {
+	switch {
+	case f.path == "-":
+		return f.readPipe(os.Stdin)
+	case f.path == servedPath:
+		f.stored, err = model.OpenTemplate(newServedFile(os.Stdin))
+	case isStored(f.path):
+		f.stored, err = model.Open(f.path)
+	default:
+		pipe, err := os.Open(f.path)
+		if err != nil {
+			return err
+		}
+		return f.readPipe(pipe)
 	}
+	if err == nil {
+		f.header, f.opened = &f.stored.Header, append(f.opened, f.stored)
+	}
+	return err
+}
+
+func (f *updateFile) readPipe(pipe *os.File) (err error) {
+	f.pipe, f.opened = bufio.NewReader(pipe), append(f.opened, pipe)
+	f.header, err = model.ReadHeader(f.pipe)
+	return err
+}
+
+func (f *updateFile) fit(ctx context.Context, bank *client.Bank, round uint64) (err error) {
 	if _, err := f.header.Fit(layoutOf(bank, round)); err != nil {
 		// The model may have a new shape, so the file cannot be called bad unless the cluster says that it has none.
 		if _, err := bank.Refresh(ctx); err != nil {
@@ -65,10 +100,15 @@ func (f *updateFile) readHeader(ctx context.Context, bank *client.Bank, round ui
 	return f.refuse(err)
 }
 
-// refuse turns a fault of the file into a refusal, and keeps nil.
+func isDisks(err error) bool {
+	_, is := errors.AsType[*fs.PathError](err)
+	return is
+}
+
+// refuse turns a fault of the file into a refusal, and keeps nil and the disk's errors.
 func (f *updateFile) refuse(err error) error {
-	if err == nil {
-		return nil
+	if err == nil || isDisks(err) {
+		return err
 	}
 	return refusal.New(refusal.BadUpdate, "%s: %v", f.path, err)
 }
@@ -78,11 +118,51 @@ func (f *updateFile) hasLocalPart() bool {
 	return len(f.header.Metadata)+len(f.unknown)+len(f.layout.Local()) > 0
 }
 
-// readValues returns the flat vector, and writes the rest of the file to local.
-func readValues[T model.Value](f *updateFile, local io.Writer) ([]T, error) {
-	values, err := model.Read[T](f.header, f.body, f.layout, local)
-	if _, isDisks := errors.AsType[*fs.PathError](err); isDisks {
+// fileValues is the flat vector of an updateFile. It implements [client.Typed].
+type fileValues struct {
+	client.Source
+	file   *updateFile
+	dtypes map[string]string
+}
+
+func (v *fileValues) ReadValues(dst []float32, first int) error {
+	return v.file.refuse(v.Source.ReadValues(dst, first))
+}
+
+func (v *fileValues) Dtype(tensor string) string { return v.dtypes[tensor] }
+
+// floats returns the flat vector, which lasts until Close, and writes the rest of the file to local.
+func (f *updateFile) floats(bank *client.Bank, local io.Writer) (*fileValues, error) {
+	if f.stored != nil {
+		values, err := storedValues[float32](f, local)
+		return &fileValues{values, f, f.header.Dtypes()}, err
+	}
+	limitGarbage(bank)
+	copied, err := scratch.New(bank.StateDir(), f.layout.Parameters())
+	if err != nil {
 		return nil, err
+	}
+	f.opened = append(f.opened, copied)
+	return &fileValues{copied, f, f.header.Dtypes()}, f.refuse(model.Read(f.header, f.pipe, f.layout, copied, local))
+}
+
+// integers is floats for a summed model.
+func (f *updateFile) integers(local io.Writer) ([]int64, error) {
+	values := make(model.Slice[int64], f.layout.Parameters())
+	if f.stored == nil {
+		return values, f.refuse(model.Read(f.header, f.pipe, f.layout, values, local))
+	}
+	stored, err := storedValues[int64](f, local)
+	if err != nil {
+		return nil, err
+	}
+	return values, f.refuse(stored.ReadValues(values, 0))
+}
+
+func storedValues[T model.Value](f *updateFile, local io.Writer) (model.Source[T], error) {
+	values, err := model.ValuesOf[T](f.stored, f.layout)
+	if err == nil {
+		err = f.stored.WriteRest(local, f.layout)
 	}
 	return values, f.refuse(err)
 }

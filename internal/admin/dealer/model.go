@@ -9,18 +9,39 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 )
 
-// SurveyFile finds the layout and the largest value of a model in a safetensors file.
+// SurveyFile finds the layout and the largest value of a model in a safetensors file, a folder of them, or a pipe.
 func SurveyFile(path string, choice model.Choice) (*model.Survey, error) {
-	file, err := os.Open(path)
+	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	survey, err := model.NewSurvey(file, choice)
+	read := surveyPipe
+	if info.IsDir() || info.Mode().IsRegular() {
+		read = surveyStored
+	}
+	survey, err := read(path, choice)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return survey, nil
+}
+
+func surveyStored(path string, choice model.Choice) (*model.Survey, error) {
+	stored, err := model.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer stored.Close()
+	return stored.Survey(choice)
+}
+
+func surveyPipe(path string, choice model.Choice) (*model.Survey, error) {
+	pipe, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer pipe.Close()
+	return model.NewSurvey(pipe, choice)
 }
 
 // CheckTolerance refuses to found a federation on a coarse tolerance that nobody has written down.

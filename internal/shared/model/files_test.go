@@ -38,7 +38,7 @@ func fileOf(metadata map[string]string, tensors ...tensor) []byte {
 	var entries []entry
 	var file, data bytes.Buffer
 	for _, t := range tensors {
-		entries = append(entries, entry{t.name, t.dtype, t.shape, [2]int64{0, int64(len(t.bytes()))}})
+		entries = append(entries, entry{t.name, 0, t.dtype, t.shape, [2]int64{0, int64(len(t.bytes()))}})
 		data.Write(t.bytes())
 	}
 	must.Do(writeHeader(&file, metadata, entries))
@@ -174,11 +174,12 @@ func TestAFileComesBackWithItsLocalTensors(t *testing.T) {
 
 	r := bytes.NewReader(original)
 	var kept bytes.Buffer
-	values := must.Get(Read[float32](must.Get(ReadHeader(r)), r, layout, &kept))
+	values := make(Slice[float32], 3)
+	must.Do(Read(must.Get(ReadHeader(r)), r, layout, values, &kept))
 	if !slices.Equal(values, []float32{1, 2, 3}) {
 		t.Fatal(values)
 	}
-	average := []float32{0.1, 1 + 0x1p-8, 1 + 0x3p-8}
+	average := Slice[float32]{0.1, 1 + 0x1p-8, 1 + 0x3p-8}
 	for dtype, file := range map[string][]byte{"F32": kept.Bytes(), "BF16": original} {
 		like := must.Get(OpenTemplate(bytes.NewReader(file)))
 		var out bytes.Buffer

@@ -49,19 +49,46 @@ func fromHalf(h uint16) float32 {
 // appendBytes is the reverse of fromBytes for finite values. It rounds to the nearest, and a tie to the even.
 func appendBytes(raw []byte, values []float32, dtype string) []byte {
 	le := binary.LittleEndian
-	for _, v := range values {
-		switch bits := math.Float32bits(v); dtype {
-		case "F16":
+	raw = slices.Grow(raw, len(values)*dtypeBytes[dtype])
+	switch dtype {
+	case "F16":
+		for _, v := range values {
 			raw = le.AppendUint16(raw, toHalf(v))
-		case "BF16":
-			raw = le.AppendUint16(raw, uint16((bits+0x7fff+bits>>16&1)>>16))
-		case "F32":
-			raw = le.AppendUint32(raw, bits)
-		case "F64":
+		}
+	case "BF16":
+		for _, v := range values {
+			raw = le.AppendUint16(raw, toBrain(v))
+		}
+	case "F32":
+		for _, v := range values {
+			raw = le.AppendUint32(raw, math.Float32bits(v))
+		}
+	case "F64":
+		for _, v := range values {
 			raw = le.AppendUint64(raw, math.Float64bits(float64(v)))
 		}
 	}
 	return raw
+}
+
+// RoundTo gives finite values what a file of some type would keep of them.
+func RoundTo(values []float32, dtype string) {
+	switch dtype {
+	case "F16":
+		for i, v := range values {
+			values[i] = fromHalf(toHalf(v))
+		}
+	case "BF16":
+		for i, v := range values {
+			values[i] = math.Float32frombits(uint32(toBrain(v)) << 16)
+		}
+	}
+}
+
+// toBrain rounds to a bfloat16.
+func toBrain(v float32) uint16 {
+	bits := math.Float32bits(v)
+	return uint16((bits + 0x7fff + bits>>16&1) >> 16)
 }
 
 // toHalf rounds to an IEEE 754 binary16 number.

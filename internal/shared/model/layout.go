@@ -75,15 +75,6 @@ func (l Layout) find(name string) (Tensor, bool) {
 	return l[i], true
 }
 
-// split returns each shared tensor's part of a flat vector, by name. It copies nothing.
-func split[T Value](l Layout, values []T) map[string][]T {
-	parts := make(map[string][]T, len(l))
-	for _, t := range l.Shared() {
-		parts[t.Name], values = values[:t.Parameters()], values[t.Parameters():]
-	}
-	return parts
-}
-
 // Equal reports whether two layouts have the same tensors.
 func (l Layout) Equal(other Layout) bool {
 	return slices.EqualFunc(l, other, func(a, b Tensor) bool {

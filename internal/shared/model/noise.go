@@ -67,9 +67,8 @@ func adjust(v Vector[float32], starts []int, length int, most float64, change fu
 // ties returns the positions of each group of tied tensors, by the name of its first.
 // A tensor is in one group at most, so it moves only once.
 func (l Layout) ties() map[string][]int {
-	starts, groups := map[string]int{}, map[string][]int{}
+	starts, groups := l.starts(), map[string][]int{}
 	for first, t := range l.Placed() {
-		starts[t.Name] = first
 		if leader, _ := l.find(t.TiedTo); t.TiedTo != "" && leader.canLead(t) {
 			groups[leader.Name] = append(groups[leader.Name], first)
 		}

@@ -17,40 +17,48 @@ func Decode(r io.Reader, l Layout) ([]float32, error) {
 	if err != nil {
 		return nil, err
 	}
-	return Read[float32](h, r, l, io.Discard)
+	values := Slice[float32](NewVector[float32](l.Parameters()))
+	if err := Read(h, r, l, values, io.Discard); err != nil {
+		return nil, err
+	}
+	return values, nil
 }
 
-// Read reads the rest of a file that fits l, and returns its flat vector. It writes what
-// is left of the file to rest, as a safetensors file: the metadata, and the tensors that stay at the bank.
-func Read[T Value](h *Header, r io.Reader, l Layout, rest io.Writer) ([]T, error) {
+// Read goes once through the rest of a file that fits l, and gives a sink its flat vector. It writes what
+// is left of the file to rest, as [Template.WriteRest] does.
+func Read[T Value](h *Header, r io.Reader, l Layout, values Sink[T], rest io.Writer) error {
 	if err := l.CheckVector(l.Parameters(), areIntegers[T]()); err != nil {
-		return nil, err
+		return err
 	}
 	if _, err := h.Fit(l); err != nil {
-		return nil, err
+		return err
 	}
-	values := NewVector[T](l.Parameters())
-	parts := split(l, values)
-	local := slices.DeleteFunc(slices.Clone(h.entries), func(e entry) bool { _, is := parts[e.name]; return is })
-	if err := writeHeader(rest, h.Metadata, local); err != nil {
-		return nil, err
+	if err := writeHeader(rest, h.Metadata, h.unshared(l)); err != nil {
+		return err
 	}
-	buf := make([]byte, 8*min(len(values), chunkValues))
+	starts, chunk := l.starts(), make([]T, min(l.Parameters(), chunkValues))
+	buf := make([]byte, 8*len(chunk))
 	for _, e := range h.entries {
-		var err error
-		if part, isShared := parts[e.name]; isShared {
-			err = readValues(r, part, e.Dtype, buf)
-		} else {
-			_, err = io.CopyN(rest, r, e.bytes())
+		start, isShared := starts[e.name]
+		if !isShared {
+			if _, err := io.CopyN(rest, r, e.bytes()); err != nil {
+				return inTensor(e, err)
+			}
+			continue
 		}
-		if err != nil {
-			return nil, inTensor(e, err)
+		for first, count := range blocks(e.values(), chunkValues) {
+			if err := readValues(r, chunk[:count], e.Dtype, buf); err != nil {
+				return inTensor(e, err)
+			}
+			if err := values.WriteValues(chunk[:count], start+first); err != nil {
+				return err
+			}
 		}
 	}
 	if n, _ := io.CopyN(io.Discard, r, 1); n > 0 {
-		return nil, errors.New("there are bytes after the last tensor: the file is damaged")
+		return errTrailingBytes
 	}
-	return values, nil
+	return nil
 }
 
 func inTensor(e entry, err error) error {

@@ -17,7 +17,7 @@ import (
 const (
 	metadataKey    = "__metadata__"
 	maxHeaderBytes = 100_000_000 // the format's own limit
-	chunkValues    = 1 << 15
+	chunkValues    = 1 << 17
 	integerDtype   = "I64"
 )
 
@@ -29,12 +29,15 @@ var dtypeBytes = map[string]int{
 
 type entry struct {
 	name    string
+	file    int      // which of a Template's
 	Dtype   string   `json:"dtype"`
 	Shape   []int    `json:"shape"`
 	Offsets [2]int64 `json:"data_offsets"`
 }
 
 func (e entry) bytes() int64 { return e.Offsets[1] - e.Offsets[0] }
+
+func (e entry) values() int { return Tensor{Shape: e.Shape}.Parameters() }
 
 // Header is the start of a safetensors file.
 type Header struct {
@@ -105,6 +108,23 @@ func (h *Header) byName() map[string]entry {
 		entries[e.name] = e
 	}
 	return entries
+}
+
+// Dtypes returns the type of each tensor, by its name, as safetensors spells it.
+func (h *Header) Dtypes() map[string]string {
+	dtypes := make(map[string]string, len(h.entries))
+	for _, e := range h.entries {
+		dtypes[e.name] = e.Dtype
+	}
+	return dtypes
+}
+
+// unshared returns the entries that are not in the flat vector of l.
+func (h *Header) unshared(l Layout) []entry {
+	return slices.DeleteFunc(slices.Clone(h.entries), func(e entry) bool {
+		t, isKnown := l.find(e.name)
+		return isKnown && !t.Local
+	})
 }
 
 // checkHas refuses a file that lacks one of the shared tensors of l.

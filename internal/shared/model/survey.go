@@ -18,6 +18,9 @@ type Choice struct {
 	Local, Share []string
 	// Present is the layout that the model has had so far. Its tensors keep their roles, unless a pattern names them.
 	Present Layout
+	// HasBound says that nothing depends on [Survey.Largest] or [Survey.HasZeros]. A survey of an open model then
+	// reads only the start of each tensor, unless that looks like a mask or may be tied to another.
+	HasBound bool
 }
 
 // Survey is what a model's file says of the federation that it needs.
@@ -39,14 +42,31 @@ func NewSurvey(file io.Reader, choice Choice) (*Survey, error) {
 	if err != nil {
 		return nil, err
 	}
+	_, err = r.Peek(1)
+	choice.HasBound = false
+	return h.survey(choice, !errors.Is(err, io.EOF), func(entry) io.Reader { return r })
+}
+
+// Survey is NewSurvey for an open model.
+func (t *Template) Survey(choice Choice) (*Survey, error) {
+	hasValues := slices.ContainsFunc(t.files, func(f templateFile) bool { return f.reaches(1) })
+	if err := t.checkLengths(); err != nil && hasValues {
+		return nil, err
+	}
+	return t.survey(choice, hasValues, func(e entry) io.Reader { return t.bytesOf(e) })
+}
+
+func (h *Header) survey(choice Choice, hasValues bool, bytesOf func(entry) io.Reader) (*Survey, error) {
 	entries := h.byName()
 	isLocal, err := choice.decide(entries)
 	if err != nil {
 		return nil, err
 	}
-	looks, err := lookAt(h, r)
-	if err != nil {
-		return nil, err
+	looks := newLooks(h.entries)
+	if hasValues {
+		if err := h.lookAt(looks, bytesOf, choice.HasBound); err != nil {
+			return nil, err
+		}
 	}
 	s, err := propose(entries, looks, isLocal)
 	if err == nil && len(s.Layout.Shared()) == 0 {
@@ -111,32 +131,49 @@ func (s *Survey) findTies(entries map[string]entry, looks map[string]*look) {
 	}
 }
 
-// lookAt reads the floating-point tensors that follow a header.
-func lookAt(h *Header, r *bufio.Reader) (map[string]*look, error) {
-	looks := map[string]*look{}
-	for _, e := range h.entries {
+// newLooks hashes only the tensors that have another with which they could be tied.
+func newLooks(entries []entry) map[string]*look {
+	looks, alike := map[string]*look{}, map[string]int{}
+	for _, e := range entries {
 		looks[e.name] = newLook(e)
+		if looks[e.name].digest != nil {
+			alike[fmt.Sprint(e.Shape)]++
+		}
 	}
-	if _, err := r.Peek(1); errors.Is(err, io.EOF) {
-		return looks, nil
+	for _, e := range entries {
+		if alike[fmt.Sprint(e.Shape)] < 2 {
+			looks[e.name].digest = nil
+		}
 	}
-	values, buf := make([]float32, chunkValues), make([]byte, 8*chunkValues)
+	return looks
+}
+
+// lookAt reads the tensors in order. If it may skip, it leaves each as soon as its role is clear.
+func (h *Header) lookAt(looks map[string]*look, bytesOf func(entry) io.Reader, maySkip bool) error {
+	const glance = 1 << 14
+	values, buf := make([]float32, glance), make([]byte, 8*glance)
 	for _, e := range h.entries {
+		r, seen := bytesOf(e), looks[e.name]
 		if !isAveraged(e.Dtype) {
+			if maySkip {
+				continue
+			}
 			if _, err := io.CopyN(io.Discard, r, e.bytes()); err != nil {
-				return nil, inTensor(e, err)
+				return inTensor(e, err)
 			}
 			continue
 		}
-		for left := e.bytes() / int64(dtypeBytes[e.Dtype]); left > 0; left -= chunkValues {
-			chunk := values[:min(left, chunkValues)]
-			if err := readValues(r, chunk, e.Dtype, buf); err != nil {
-				return nil, inTensor(e, err)
+		for _, count := range blocks(e.values(), glance) {
+			if err := readValues(r, values[:count], e.Dtype, buf); err != nil {
+				return inTensor(e, err)
 			}
-			looks[e.name].add(chunk)
+			seen.add(values[:count])
+			if maySkip && len(seen.distinct) > 2 && seen.digest == nil {
+				break
+			}
 		}
 	}
-	return looks, nil
+	return nil
 }
 
 // decide says of each tensor that the choice covers whether it is local. A pattern that

@@ -141,6 +141,15 @@ func (l Layout) Placed() iter.Seq2[int, Tensor] {
 	}
 }
 
+// starts returns the position of each shared tensor, by its name.
+func (l Layout) starts() map[string]int {
+	starts := make(map[string]int, len(l))
+	for first, t := range l.Placed() {
+		starts[t.Name] = first
+	}
+	return starts
+}
+
 // Locate returns the tensor that has a position of the flat vector, and the index on each of its axes.
 func (l Layout) Locate(position int) (Tensor, []int) {
 	for first, t := range l.Placed() {

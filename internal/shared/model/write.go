@@ -3,24 +3,36 @@ package model
 import (
 	"encoding/binary"
 	"io"
-	"math"
 	"slices"
 )
 
-// Template is a file that lends a flat vector all that it lacks: the tensors that stay
+// Template is a model in one file or several. It lends a flat vector all that it lacks: the tensors that stay
 // at the bank, and the types of the others. The zero value lends nothing.
 type Template struct {
+	// Header is that of all the files together.
 	Header
-	file io.ReaderAt
+	files  []templateFile
+	opened []io.Closer
+
+	folder, indexName string
+	index             []byte
+	// isHalfReplaced says that the index was found set aside.
+	isHalfReplaced bool
+}
+
+type templateFile struct {
+	name    string
+	content io.ReaderAt
+	header  *Header
 }
 
 // OpenTemplate reads only the file's header.
 func OpenTemplate(file io.ReaderAt) (*Template, error) {
-	h, err := ReadHeader(io.NewSectionReader(file, 0, math.MaxInt64))
-	if err != nil {
+	t := new(Template)
+	if err := t.add("", file); err != nil {
 		return nil, err
 	}
-	return &Template{*h, file}, nil
+	return t, nil
 }
 
 // CheckIsOf refuses a file that lacks a shared tensor of l. Its other tensors may be of any kind.
@@ -48,51 +60,69 @@ func (t *Template) Lacks(l Layout) (names []string) {
 // Lends returns the names of the tensors that Write takes from the template.
 func (t *Template) Lends(l Layout) []string {
 	names := []string{}
-	for _, e := range t.entries {
-		if tensor, isKnown := l.find(e.name); !isKnown || tensor.Local {
-			names = append(names, e.name)
-		}
+	for _, e := range t.unshared(l) {
+		names = append(names, e.name)
 	}
 	return names
 }
 
 // Encode writes a flat vector as a safetensors file of F32 tensors, or of I64 if it is of integers.
 func Encode[T Value](w io.Writer, l Layout, values []T) error {
-	return Write(w, l, values, new(Template), nil)
+	if err := l.CheckVector(len(values), areIntegers[T]()); err != nil {
+		return err
+	}
+	return Write(w, l, Slice[T](values), new(Template), nil)
 }
 
 // Write is Encode for a file that has metadata, and the other tensors of a template. A shared tensor that is in
 // the template takes the type that it has there.
-func Write[T Value](w io.Writer, l Layout, values []T, like *Template, metadata map[string]string) error {
-	if err := l.CheckVector(len(values), areIntegers[T]()); err != nil {
+func Write[T Value](w io.Writer, l Layout, values Source[T], like *Template, metadata map[string]string) error {
+	entries, err := like.complete(l, areIntegers[T]())
+	if err != nil {
 		return err
 	}
-	entries, lent := slices.Clone(like.entries), like.byName()
-	for _, t := range l.Shared() {
-		if e, isLent := lent[t.Name]; isLent {
-			if err := t.check(e); err != nil {
-				return err
+	return writeFile(w, entries, l, values, like, metadata)
+}
+
+// complete returns the template's entries and those of l that it lacks, in the order in which they are written.
+func (t *Template) complete(l Layout, isIntegers bool) ([]entry, error) {
+	if err := l.CheckVector(l.Parameters(), isIntegers); err != nil {
+		return nil, err
+	}
+	entries, lent := slices.Clone(t.entries), t.byName()
+	for _, tensor := range l.Shared() {
+		if e, isLent := lent[tensor.Name]; isLent {
+			if err := tensor.check(e); err != nil {
+				return nil, err
 			}
 			continue
 		}
-		e := entry{name: t.Name, Dtype: "F32", Shape: t.Shape}
-		if t.Dtype == Int64 {
+		e := entry{name: tensor.Name, Dtype: "F32", Shape: tensor.Shape}
+		if tensor.Dtype == Int64 {
 			e.Dtype = integerDtype
 		}
-		e.Offsets[1] = int64(dtypeBytes[e.Dtype]) * int64(t.Parameters())
+		e.Offsets[1] = int64(dtypeBytes[e.Dtype]) * int64(tensor.Parameters())
 		entries = append(entries, e)
 	}
 	slices.SortStableFunc(entries, widestFirst)
+	return entries, nil
+}
+
+func writeFile[T Value](
+	w io.Writer, entries []entry, l Layout, values Source[T], like *Template, metadata map[string]string,
+) error {
 	if err := writeHeader(w, metadata, entries); err != nil {
 		return err
 	}
-	parts := split(l, values)
+	starts := l.starts()
+	var raw []byte
 	for _, e := range entries {
 		var err error
-		if part, isShared := parts[e.name]; isShared {
-			err = writeValues(w, part, e.Dtype)
+		if start, isShared := starts[e.name]; isShared {
+			write := func(block []T, _ int) error { return writeValues(w, block, e.Dtype, &raw) }
+			err = Scan(section[T]{values, start}, e.values(), BlockValues, nil, write)
 		} else {
-			_, err = io.CopyN(w, io.NewSectionReader(like.file, like.size+e.Offsets[0], e.bytes()), e.bytes())
+			_, err = io.CopyN(w, like.bytesOf(e), e.bytes())
 		}
 		if err != nil {
 			return inTensor(e, err)
@@ -101,7 +131,7 @@ func Write[T Value](w io.Writer, l Layout, values []T, like *Template, metadata 
 	return nil
 }
 
-func writeValues[T Value](w io.Writer, values []T, dtype string) error {
+func writeValues[T Value](w io.Writer, values []T, dtype string, room *[]byte) error {
 	if isNative(dtype) {
 		_, err := w.Write(Memory(values))
 		return err
@@ -110,12 +140,7 @@ func writeValues[T Value](w io.Writer, values []T, dtype string) error {
 	if !areFloats {
 		return binary.Write(w, binary.LittleEndian, values)
 	}
-	var raw []byte
-	for chunk := range slices.Chunk(floats, chunkValues) {
-		raw = appendBytes(raw[:0], chunk, dtype)
-		if _, err := w.Write(raw); err != nil {
-			return err
-		}
-	}
-	return nil
+	*room = appendBytes((*room)[:0], floats, dtype)
+	_, err := w.Write(*room)
+	return err
 }
