@@ -11,6 +11,7 @@ from sealedsum._bank import Bank
 from sealedsum._cluster import LocalCluster, local_cluster
 from sealedsum._fedadam import FedAdam
 from sealedsum._initial import digest_of
+from sealedsum._ranges import LazyTensor
 from sealedsum._records import Aggregate, Manifest, Receipt, Status
 from sealedsum._statistics import Moments, Scores, Scoring, Statistics
 from sealedsum.errors import (
@@ -54,6 +55,7 @@ __all__ = [
     "FedAdam",
     "Forbidden",
     "Incompatible",
+    "LazyTensor",
     "LocalCluster",
     "Manifest",
     "MissingAcks",

@@ -12,7 +12,7 @@ from typing import Any, Literal
 import numpy as np
 from numpy.typing import NDArray
 
-from sealedsum import _stream, _tensors
+from sealedsum import _stream, _tensors, _trees
 from sealedsum._bank import Bank
 from sealedsum._command import Command, duration, flags
 from sealedsum._tensors import Patterns, Tensors
@@ -47,7 +47,7 @@ class LocalCluster:
     def add_model(
         self,
         name: str,
-        tensors: Tensors,
+        tensors: Any,
         *,
         local: Patterns = (),
         share: Patterns = (),
@@ -69,6 +69,7 @@ class LocalCluster:
             outer_rate=outer_rate,
             outer_momentum=outer_momentum,
         )
+        tensors = _trees.flatten(tensors)
         add = ["model", "add", *options, *_choice(tensors, local, share), name]
         with _file_of(tensors) as path, Command([*add, path]) as command:
             command.result()
@@ -127,7 +128,7 @@ def _tear_down(command: Command, folder: Path, owner: int) -> None:
 
 
 def local_cluster(
-    base: Tensors,
+    base: Any,
     *,
     banks: int = 3,
     quorum: int | None = None,
@@ -202,6 +203,7 @@ def local_cluster(
         outer_rate=outer_rate,
         outer_momentum=outer_momentum,
     )
+    base = _trees.flatten(base)
     with _file_of(base) as path:
         folder = Path(tempfile.mkdtemp(prefix="sealedsum-"))
         return LocalCluster(folder, [*flags(model=path), *options, *_choice(base, local, share)])

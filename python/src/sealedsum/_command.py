@@ -10,15 +10,18 @@ import logging
 import os
 import selectors
 import socket
+import struct
 import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 from sealedsum import errors
+from sealedsum._ranges import File
 from sealedsum._stream import Buffers
 from sealedsum._waiting import log
 
@@ -26,6 +29,8 @@ EXECUTABLE = str(Path(__file__).parent / "bin" / "sealedsum")
 CHUNK_BYTES = 1 << 20
 TEXT_BYTES = 1 << 16
 STOP_GRACE_S = 10
+REQUEST = struct.Struct("<qq")
+"""An offset and a count. See cmd/sealedsum/served_file.go."""
 
 # A data loader that forked while a process was being started would inherit that
 # process's ends of the pipes, and they would never close. So forks wait.
@@ -126,22 +131,27 @@ class Command:
 
     def result(
         self,
-        stdin: Iterator[memoryview] | None = None,
+        stdin: Iterator[memoryview] | File | None = None,
         progress: Callable[[int, int], None] | None = None,
         waiting: Callable[[int, float], None] | None = None,
     ) -> Any:
         """Feeds the command, and returns the JSON object that it prints or raises its refusal."""
-        unsent = Buffers(stdin or iter([]))
+        unsent = Buffers(stdin if isinstance(stdin, Iterator) else iter([]))
+        feed = partial(self._serve, stdin) if isinstance(stdin, File) else partial(self._send, unsent)
+        self._stdin.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, CHUNK_BYTES)
         with selectors.DefaultSelector() as selector:
             for fd in self._pipes:
                 selector.register(fd, selectors.EVENT_READ)
-            if stdin is not None:
+            if isinstance(stdin, File):
+                self._stdin.setblocking(True)  # The program may have given sockets a default timeout.
+                self._send_all(memoryview(stdin.size.to_bytes(8, "little")))
+                selector.register(self._stdin, selectors.EVENT_READ)
+            elif stdin is not None:
                 self._stdin.setblocking(False)
-                self._stdin.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, CHUNK_BYTES)
                 selector.register(self._stdin, selectors.EVENT_WRITE)
             while ready := selector.get_map() and selector.select(0 if self._answered() else None):
                 for key, _ in ready:
-                    more = self._send(unsent) if key.fileobj is self._stdin else self._receive(key.fd)
+                    more = feed() if key.fileobj is self._stdin else self._receive(key.fd)
                     if not more:
                         selector.unregister(key.fileobj)
                 self._read_log(progress, waiting)
@@ -184,6 +194,20 @@ class Command:
         except OSError:  # it has stopped reading, and its answer says why
             return False
         return bool(unsent.rest)
+
+    def _serve(self, file: File) -> bool:
+        """Answers one request for a range, and returns whether more may come."""
+        request = b""
+        with suppress(OSError):
+            request = self._stdin.recv(REQUEST.size, socket.MSG_WAITALL)
+        return len(request) == REQUEST.size and all(map(self._send_all, file.read(*REQUEST.unpack(request))))
+
+    def _send_all(self, data: memoryview) -> bool:
+        try:
+            self._stdin.sendall(data)
+        except OSError:  # it has ended, and its answer says why
+            return False
+        return True
 
     def _receive(self, pipe: int) -> bool:
         """Returns whether more may come."""

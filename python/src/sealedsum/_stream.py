@@ -4,8 +4,8 @@ The library has no such form: it builds the whole file in memory, and copies eac
 """
 
 import json
-from collections.abc import Iterator, Mapping
-from typing import Any
+from collections.abc import Callable, Generator, Iterator, Mapping
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,11 +13,14 @@ from numpy.typing import NDArray
 from sealedsum._records import Model
 
 METADATA = "__metadata__"
+BLOCK_VALUES = 1 << 20
+BFLOAT16 = np.dtype([("bfloat16", "<u2")])
+"""NumPy lacks that type. It is the upper half of a float32."""
 DTYPES: dict[str, np.dtype[Any]] = {
     f"{kind.upper()}{8 * size}": np.dtype(f"<{kind}{size}")
     for kind, sizes in {"f": (2, 4, 8), "i": (1, 2, 4, 8), "u": (1, 2, 4, 8), "c": (8,)}.items()
     for size in sizes
-} | {"BOOL": np.dtype(bool)}
+} | {"BOOL": np.dtype(bool), "BF16": BFLOAT16}
 NAMES = {dtype: name for name, dtype in DTYPES.items()}
 
 
@@ -33,14 +36,32 @@ def header_of(tensors: Mapping[str, Any], metadata: Mapping[str, str] | None = N
     return memoryview(len(text).to_bytes(8, "little") + text)
 
 
-def to_send(arrays: Model, metadata: Mapping[str, str] | None = None) -> Iterator[memoryview]:
-    """Yields the header, and then the arrays' own memory. They must be contiguous."""
-    yield header_of(arrays, metadata)
-    yield from map(memory_of, arrays.values())
+class Entry(NamedTuple):
+    """What a header says of one tensor."""
+
+    name: str
+    type_name: str
+    shape: tuple[int, ...]
+    start: int
+    end: int
+
+    @property
+    def is_known(self) -> bool:
+        """Only a local tensor that the command was given can have a type that is not."""
+        return self.type_name in DTYPES
+
+    @property
+    def dtype(self) -> np.dtype[Any]:
+        return DTYPES[self.type_name]
+
+    def decode(self, raw: NDArray[np.uint8]) -> NDArray[Any]:
+        if self.dtype == BFLOAT16:
+            return (raw.view("<u2").astype(np.uint32) << 16).view(np.float32)
+        return raw.view(self.dtype)
 
 
-def to_fill(arrays: Model) -> Iterator[memoryview]:
-    """Yields buffers for the command's output, and then adds its tensors to arrays.
+def read_header() -> Generator[memoryview, None, list[Entry]]:
+    """Yields buffers for the start of the command's output, and returns its tensors in the order they come.
 
     Each buffer must be full before the next is asked for.
     """
@@ -50,16 +71,27 @@ def to_fill(arrays: Model) -> Iterator[memoryview]:
     yield memoryview(text)
     header = json.loads(text)
     header.pop(METADATA, None)
+    entries = [Entry(name, e["dtype"], tuple(e["shape"]), *e["data_offsets"]) for name, e in header.items()]
+    return sorted(entries, key=lambda entry: entry.start)
+
+
+def to_fill(arrays: Model) -> Iterator[memoryview]:
+    """Yields buffers for all of the command's output, and then adds its tensors to arrays."""
+    entries = yield from read_header()
     # One large block goes back to the system when it is dropped. Many small ones may not.
-    block = np.empty(max(entry["data_offsets"][1] for entry in header.values()), np.uint8)
+    block = np.empty(max(entry.end for entry in entries), np.uint8)
     yield block.data
-    for name, entry in header.items():
-        start, end = entry["data_offsets"]
-        if entry["dtype"] == "BF16":  # NumPy lacks it. It is the upper half of a float32.
-            widened = block[start:end].view("<u2").astype(np.uint32) << 16
-            arrays[name] = widened.view(np.float32).reshape(entry["shape"])
-        elif entry["dtype"] in DTYPES:  # Only a local tensor that the command was given can have another.
-            arrays[name] = block[start:end].view(DTYPES[entry["dtype"]]).reshape(entry["shape"])
+    for entry in entries:
+        if entry.is_known:
+            arrays[entry.name] = entry.decode(block[entry.start : entry.end]).reshape(entry.shape)
+
+
+def hand_over(entry: Entry, take: Callable[[str, NDArray[Any]], object]) -> Iterator[memoryview]:
+    """Yields a buffer for one tensor, and then gives that away."""
+    raw = np.empty(entry.end - entry.start, np.uint8)
+    yield raw.data
+    if entry.is_known:
+        take(entry.name, entry.decode(raw).reshape(entry.shape))
 
 
 def memory_of(array: NDArray[Any]) -> memoryview:

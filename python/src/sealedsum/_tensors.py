@@ -94,13 +94,25 @@ def to_array(tensor: Any) -> NDArray[Any]:
 def to_float32(tensors: Tensors) -> Arrays:
     arrays = {}
     for name, tensor in tensors.items():
-        if not is_floating(tensor):
-            raise BadUpdate(
-                f'tensor "{name}" is not floating-point, so it cannot be averaged: leave it out, '
-                "convert it to float32, or send it to a model of int64 tensors, which is summed"
-            )
+        check_floating(name, tensor)
         arrays[name] = np.asarray(to_numpy(tensor), dtype=np.float32, order="C")
     return arrays
+
+
+def check_floating(name: str, tensor: Any) -> None:
+    if not is_floating(tensor):
+        raise BadUpdate(
+            f'tensor "{name}" is not floating-point, so it cannot be averaged: leave it out, '
+            "convert it to float32, or send it to a model of int64 tensors, which is summed"
+        )
+
+
+def is_whole(tensor: Any) -> bool:
+    """Is false for a tensor of PyTorch that is sparse, spread over several processes, or without values."""
+    is_dense = (
+        not hasattr(tensor, "detach") or str(getattr(tensor, "layout", "torch.strided")) == "torch.strided"
+    )
+    return is_dense and not hasattr(tensor, "full_tensor") and not getattr(tensor, "is_meta", False)
 
 
 def to_int64(tensors: Tensors) -> Model:
@@ -148,14 +160,18 @@ def to_storable(name: str, tensor: Any) -> NDArray[Any]:
     return np.asarray(array, dtype, order="C")
 
 
-def to_layout(tensors: Tensors, layout: Mapping[str, tuple[int, ...]]) -> Tensors:
-    """Returns tensors under the layout's names, or raises `BadUpdate` unless they are exactly its own."""
+def as_dictionary(tensors: object) -> Tensors:
     if not isinstance(tensors, Mapping):
         raise BadUpdate(
             f"an update is a dictionary of tensors by name, not a {type(tensors).__name__}: "
             "use model.state_dict(), or dict(zip(bank.layout, arrays)) for a list in the layout's order"
         )
-    found = find(layout, tensors, missing="of the federation's base is missing: add it")
+    return tensors
+
+
+def to_layout(tensors: Tensors, layout: Mapping[str, tuple[int, ...]]) -> Tensors:
+    """Returns tensors under the layout's names, or raises `BadUpdate` unless they are exactly its own."""
+    found = find(layout, as_dictionary(tensors), missing="of the federation's base is missing: add it")
     if extra := tensors.keys() - set(found.values()):
         raise BadUpdate(f'tensor "{min(extra)}" is not in the federation\'s base: leave it out')
     for name, own in found.items():

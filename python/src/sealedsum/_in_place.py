@@ -1,0 +1,54 @@
+"""Writes a round's result into the caller's own tensors, a few MB at a time."""
+
+import sys
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import numpy as np
+
+from sealedsum import _tensors
+from sealedsum._stream import BLOCK_VALUES, Entry
+from sealedsum._tensors import Tensors
+from sealedsum.errors import BadRequest
+
+
+def targets(tensors: Tensors, shapes: Mapping[str, tuple[int, ...]], needed: Tensors) -> dict[str, Any]:
+    """Returns the tensors that have those names, or refuses before any is written."""
+    found = _tensors.find_some(shapes, tensors)
+    if lacking := (shapes.keys() & needed.keys()) - found.keys():
+        raise BadRequest(f'into has no tensor "{min(lacking)}": give it every shared tensor, or use each=')
+    for name, own in found.items():
+        tensor = tensors[own]
+        is_writable = tensor.flags.writeable if isinstance(tensor, np.ndarray) else hasattr(tensor, "copy_")
+        if not is_writable or not _tensors.is_whole(tensor):
+            raise BadRequest(f'tensor "{own}" cannot be written in place: use each=, or Aggregate.like')
+        if _tensors.shape(tensor) != shapes[name]:
+            raise BadRequest(
+                f'tensor "{own}" has shape {_tensors.shape(tensor)}, but must have {shapes[name]}'
+            )
+    return {name: tensors[own] for name, own in found.items()}
+
+
+def check_types(shared: Tensors, summed: bool) -> None:
+    for name, tensor in shared.items():
+        if not (str(tensor.dtype) in ("int64", "torch.int64") if summed else _tensors.is_floating(tensor)):
+            wanted = "int64" if summed else "floating-point"
+            raise BadRequest(f'tensor "{name}" is {tensor.dtype}, and must be {wanted} to hold the result')
+
+
+def fill(tensor: Any, entry: Entry) -> Iterator[memoryview]:
+    """Yields buffers for a tensor's values. It goes by rows, since a view may have no flat form."""
+    view = np.asarray(tensor) if isinstance(tensor, np.ndarray) else tensor.detach()
+    size = int(np.prod(view.shape, dtype=np.int64))
+    if size > BLOCK_VALUES:
+        rows = BLOCK_VALUES // (size // len(view))
+        for first in range(0, len(view), max(rows, 1)):
+            yield from fill(view[first : first + rows] if rows else view[first], entry)
+        return
+    raw = np.empty(size * entry.dtype.itemsize, np.uint8)
+    yield raw.data
+    values = entry.decode(raw).reshape(tuple(view.shape))
+    if isinstance(view, np.ndarray):
+        view[...] = values
+    else:
+        view.copy_(sys.modules["torch"].from_numpy(values))
