@@ -83,9 +83,12 @@ func New(key *ckks.Key, m *record.Manifest, to Places) *Receiver {
 	if to.Decrypt == nil {
 		to.Decrypt = (*ckks.Decryptor).Decrypt
 	}
+	// A shard grows with the model. Each of its values takes about 14 bytes while a core has it.
+	const valuesAtOnce = 20 << 20
+	cores := min(runtime.GOMAXPROCS(0), max(valuesAtOnce*len(m.Shards)/key.Plan().Parameters, 2))
 	r := &Receiver{
 		key: key, manifest: m, firstPart: api.Aggregate, places: to, shelf: newShelf(to.Shelf, key.Params(), m),
-		cores: make(chan *scratch, runtime.GOMAXPROCS(0)), missed: map[int]shelved{},
+		cores: make(chan *scratch, cores), missed: map[int]shelved{},
 	}
 	for range cap(r.cores) {
 		r.cores <- new(scratch)

@@ -20,6 +20,7 @@ var chunks = sync.Pool{New: func() any { return new([8 * chunkValues]byte) }}
 type Stored[T Value] struct {
 	*Template
 	tensors []storedTensor
+	dtypes  map[string]string
 }
 
 type storedTensor struct {
@@ -32,7 +33,7 @@ func ValuesOf[T Value](t *Template, l Layout) (*Stored[T], error) {
 	if err := cmp.Or(l.CheckVector(l.Parameters(), areIntegers[T]()), t.checkHas(l), t.checkLengths()); err != nil {
 		return nil, err
 	}
-	s, entries := &Stored[T]{Template: t}, t.byName()
+	s, entries := &Stored[T]{Template: t, dtypes: t.Dtypes()}, t.byName()
 	for first, tensor := range l.Placed() {
 		s.tensors = append(s.tensors, storedTensor{entries[tensor.Name], first, first + tensor.Parameters()})
 	}
@@ -41,6 +42,9 @@ func ValuesOf[T Value](t *Template, l Layout) (*Stored[T], error) {
 
 // Values is ValuesOf for a model that is averaged.
 func (t *Template) Values(l Layout) (*Stored[float32], error) { return ValuesOf[float32](t, l) }
+
+// Dtype returns a shared tensor's type, as safetensors spells it.
+func (s *Stored[T]) Dtype(tensor string) string { return s.dtypes[tensor] }
 
 // ReadValues implements Source.
 func (s *Stored[T]) ReadValues(dst []T, first int) error {

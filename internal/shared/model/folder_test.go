@@ -1,0 +1,158 @@
+package model
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+)
+
+const indexFile = "model.safetensors.index.json"
+
+type folder map[string]string
+
+func shardsOf(round string, a, b, c float32) folder {
+	return folder{
+		indexFile: `{"metadata": {"total_size": 20}, "weight_map": {"c": "1.safetensors", "a": "1.safetensors",
+			"b": "2.safetensors", "ids": "2.safetensors"}}`,
+		"1.safetensors": string(fileOf(map[string]string{"part": "1", "sealedsum.round": round},
+			vector("c", c), tensor{"a", "BF16", []int{2}, []float32{a, a}})),
+		"2.safetensors": string(fileOf(map[string]string{"part": "2", "sealedsum.round": round},
+			tensor{"ids", "I64", []int{1}, []float32{7}}, tensor{"b", "F16", []int{2}, []float32{b, b}})),
+		"config.json": "{}",
+	}
+}
+
+func (f folder) save(t *testing.T) string {
+	dir := t.TempDir()
+	for name, content := range f {
+		must.Do(os.WriteFile(filepath.Join(dir, name), []byte(content), 0o600))
+	}
+	return dir
+}
+
+func (f folder) mustBeIn(t *testing.T, dir string) {
+	t.Helper()
+	got := folder{}
+	for _, file := range must.Get(os.ReadDir(dir)) {
+		got[file.Name()] = string(must.Get(os.ReadFile(filepath.Join(dir, file.Name()))))
+	}
+	if !maps.Equal(got, f) {
+		t.Errorf("the folder has\n%q, not\n%q", got, f)
+	}
+}
+
+// failsAt cannot give the range that starts at one position.
+type failsAt int
+
+func (f failsAt) ReadValues(_ []float32, first int) error {
+	return map[int]error{int(f): errors.New("broken")}[first]
+}
+
+func TestAFolderComesBackWithItsShardsTypesAndMetadata(t *testing.T) {
+	before, after, stamp := shardsOf("1", 1, 2, 3), shardsOf("2", 4, 5, 6), map[string]string{"sealedsum.round": "2"}
+	dir, out := before.save(t), filepath.Join(t.TempDir(), "next")
+	like := must.Get(Open(dir))
+	defer like.Close()
+	layout, got := must.Get(like.Survey(Choice{})).Layout, make([]float32, 4)
+	must.Do(must.Get(like.Values(layout)).ReadValues(got, 1))
+	if !slices.Equal(got, []float32{1, 2, 2, 3}) {
+		t.Errorf("the values are %v", got)
+	}
+	write := func(to string, values Source[float32]) error {
+		like := must.Get(OpenLike(dir))
+		defer like.Close()
+		return errors.Join(like.CheckFolder(to), WriteFolder(to, layout, values, like, stamp))
+	}
+	average := Slice[float32]{4, 4, 5, 5, 6}
+	must.Do(write(out, average))
+	after.mustBeIn(t, out)
+	if write(dir, failsAt(2)) == nil {
+		t.Error("a shard that could not be written went unnoticed")
+	}
+	before.mustBeIn(t, dir)
+
+	// This is what a kill between two renames leaves.
+	must.Do(os.Rename(filepath.Join(dir, indexFile), filepath.Join(dir, indexFile+asideSuffix)))
+	must.Do(os.WriteFile(filepath.Join(dir, "1.safetensors"), []byte(after["1.safetensors"]), 0o600))
+	if _, err := Open(dir); err == nil || !strings.Contains(err.Error(), "run that fetch again") {
+		t.Errorf("shards of two rounds: %v", err)
+	}
+	after["optimizer.pt"] = "the user's own"
+	must.Do(os.WriteFile(filepath.Join(dir, "optimizer.pt"), []byte(after["optimizer.pt"]), 0o600))
+	must.Do(write(dir, average))
+	after.mustBeIn(t, dir)
+
+	if like.CheckFolder(folder{"model.safetensors": "old"}.save(t)) == nil {
+		t.Error("shards may go beside an old file that Transformers would load instead")
+	}
+}
+
+func TestAFolderThatIsNotOneModelIsRefused(t *testing.T) {
+	reindex := func(old, new string) func(folder) {
+		return func(f folder) { f[indexFile] = strings.Replace(f[indexFile], old, new, 1) }
+	}
+	for want, spoil := range map[string]func(folder){
+		"no safetensors file":          func(f folder) { clear(f) },
+		"2.safetensors, and no single": func(f folder) { delete(f, indexFile) },
+		"has model.safetensors, model": func(f folder) { f["model.safetensors"] = f["1.safetensors"] },
+		"which the index names":        func(f folder) { delete(f, "2.safetensors") },
+		`"b" is cut short`:             func(f folder) { f["2.safetensors"] = strings.TrimSuffix(f["2.safetensors"], "@") },
+		"bytes after the last":         func(f folder) { f["2.safetensors"] += "x" },
+		"sealedsum.round=9":            func(f folder) { f["2.safetensors"] = shardsOf("9", 1, 2, 3)["2.safetensors"] },
+		"files beside it":              reindex(`"1.`, `"../1.`),
+		"the index does not say so":    reindex(`"1.`, `"2.`),
+		"which no file has":            reindex(`"c":`, `"d": "1.safetensors", "c":`),
+		"no weight_map":                reindex("weight_map", "weights"),
+	} {
+		f := shardsOf("1", 1, 2, 3)
+		spoil(f)
+		opened, err := Open(f.save(t))
+		if err == nil {
+			_, err = opened.Survey(Choice{})
+			must.Do(opened.Close())
+		}
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+// vastFile is a header, and then bytes that depend on their place.
+type vastFile struct {
+	header     []byte
+	size, read int64
+}
+
+func (f *vastFile) ReadAt(p []byte, offset int64) (int, error) {
+	if offset >= f.size {
+		return 0, io.EOF
+	}
+	for i := range p {
+		p[i] = byte((offset + int64(i)) % 61)
+	}
+	copy(p, f.header[min(offset, int64(len(f.header))):])
+	f.read += int64(len(p))
+	return len(p), nil
+}
+
+func TestSixteenBillionValuesAreSurveyedAndReadByRanges(t *testing.T) {
+	const length = 16_000_000_000
+	var header bytes.Buffer
+	must.Do(writeHeader(&header, nil, []entry{{"w", 0, "BF16", []int{4, length / 4}, [2]int64{0, 2 * length}}}))
+	file := &vastFile{header: header.Bytes(), size: int64(header.Len()) + 2*length}
+	opened := must.Get(OpenTemplate(file))
+	layout, last := must.Get(opened.Survey(Choice{HasBound: true})).Layout, make([]float32, 1)
+	must.Do(must.Get(opened.Values(layout)).ReadValues(last, length-1))
+	want := []byte{byte((file.size - 2) % 61), byte((file.size - 1) % 61)}
+	if got := appendBytes(nil, last, "BF16"); !bytes.Equal(got, want) || file.read > 1<<20 {
+		t.Errorf("the last value is %x, and should be %x, after %d bytes were read", got, want, file.read)
+	}
+}
