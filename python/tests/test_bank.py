@@ -178,7 +178,7 @@ def test_the_core_imports_no_framework() -> None:
 def test_common_mistakes_get_their_cure(cluster: LocalCluster) -> None:
     bank, base = cluster.banks()[0], make_base(1)
     with pytest.raises(sealedsum.BadUpdate, match="a dictionary of tensors by name, not a list"):
-        bank.submit(list(base.values()), round=1, weight=1)  # type: ignore[arg-type]
+        bank.submit(list(base.values()), round=1, weight=1)
     with pytest.raises(sealedsum.BadUpdate, match=r"the weight must be an int, not 10\.5"):
         bank.submit(base, round=1, weight=10.5)  # type: ignore[arg-type]
     with pytest.raises(sealedsum.BadRequest, match="the round must be an int"):

@@ -117,7 +117,7 @@ class FiledInSecret(Bank):
 class LockedOut(FiledInSecret):
     """Its node also refuses it the latest round."""
 
-    def fetch(self, round: int | None = None, *, wait: float = 0) -> Aggregate:
+    def fetch(self, round: int | None = None, *, wait: float = 0, **_: object) -> Aggregate:
         if round is None:
             raise Forbidden("so says this node")
         return super().fetch(round, wait=wait)
@@ -168,7 +168,7 @@ def test_a_lag_does_not_let_a_site_send_two_updates_from_the_round_that_its_serv
 class ToldOfNoRound(Bank):
     """A bank whose node says that no round has published. lab/liar shows that one forged field does that."""
 
-    def fetch(self, round: int | None = None, *, wait: float = 0) -> Aggregate:
+    def fetch(self, round: int | None = None, *, wait: float = 0, **_: object) -> Aggregate:
         if round is None:
             raise NotPublished("no round is published yet; wait for the first")
         return super().fetch(round, wait=wait)

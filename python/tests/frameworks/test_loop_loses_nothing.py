@@ -175,7 +175,7 @@ class Impatient(Bank):
         assert self.calls < 150, "the loop waits for something that will never come"
         return super().status()
 
-    def fetch(self, round: int | None = None, *, wait: float = 0) -> Aggregate:
+    def fetch(self, round: int | None = None, *, wait: float = 0, **_: object) -> Aggregate:
         if round and (status := super().status()).open_round == round:
             assert status.receipts >= status.quorum, "the loop waits for a round that needs it"
         return super().fetch(round, wait=wait)
@@ -305,7 +305,7 @@ class Overtaken(Bank):
 
     error: type[sealedsum.SealedSumError] | None = None
 
-    def fetch(self, round: int | None = None, *, wait: float = 0) -> Aggregate:
+    def fetch(self, round: int | None = None, *, wait: float = 0, **_: object) -> Aggregate:
         error, self.error = self.error, None
         if error:
             raise error("the round has gone")
