@@ -29,8 +29,7 @@ func addNodeToKit(dir string, node kit.NodeConfig) error {
 	if err != nil {
 		return err
 	}
-	federation.Nodes = slices.DeleteFunc(federation.Nodes, func(a kit.Address) bool { return a.Name == node.Name })
-	federation.Nodes = append(federation.Nodes, node.Address())
+	federation.AddNode(node)
 	if err := federation.Write(dir); err != nil {
 		return err
 	}

@@ -264,7 +264,7 @@ func (s Spec) public() kit.Federation {
 	f.WholeDownloads = s.Federation.WholeDownloads
 	f.InitialDigest = s.Federation.InitialDigest
 	for _, node := range s.Nodes {
-		f.Nodes = append(f.Nodes, node.Config.Address())
+		f.AddNode(node.Config)
 	}
 	return f
 }

@@ -88,7 +88,7 @@ func (*network) IntN(n int) int                                  { return rand.I
 func New(k *kit.Kit, wrap api.Wrap) *Cluster {
 	var addresses []api.Address
 	for _, n := range k.Federation.Nodes {
-		addresses = append(addresses, api.Address{Name: round.NodeName(n.Name), URL: n.URL})
+		addresses = append(addresses, api.Address{Name: round.NodeName(n.Name), URL: n.URL, Zone: k.Federation.Zones[n.Name]})
 	}
 	env := &network{Credentials: k.Credentials, federation: k.Federation}
 	env.dialer = transport.Dialer{Wrap: wrap, Proxy: transport.ProxyFromEnvironment}

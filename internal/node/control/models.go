@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"sync"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
@@ -12,7 +13,10 @@ import (
 // nodes themselves, so further models send no probes, and all agree on who is down.
 func (c *Controller) trackNodes(ctx context.Context) {
 	if c.View.FirstModel == nil {
+		var wg sync.WaitGroup
+		wg.Go(func() { c.watchSites(ctx) })
 		c.watchNeighbours(ctx)
+		wg.Wait()
 	} else {
 		c.copyNodes(ctx)
 	}

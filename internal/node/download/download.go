@@ -43,7 +43,7 @@ func (d *Service) Latest(ctx context.Context, bank round.Bank) (*api.RoundInfo, 
 	if err != nil {
 		return nil, err
 	}
-	return view.RoundInfo(state, r, bank), nil
+	return d.View.RoundInfo(state, r, bank), nil
 }
 
 // Round describes a round that has opened and has not expired.
@@ -61,12 +61,12 @@ func (d *Service) Round(ctx context.Context, number round.Number, bank round.Ban
 			refusal.Is(err, refusal.Expired, refusal.Abandoned) && !d.isOver(ctx, state, number))
 		return nil, refused
 	}
-	info := view.RoundInfo(state, r, bank)
+	info := d.View.RoundInfo(state, r, bank)
 	info.InDoubt = bank != "" && r.Phase == round.Retired && !d.isOver(ctx, state, number)
 	info.Lacking = d.Lacking(number, bank)
 	if info.InDoubt {
 		// It is the replicas of the results that may want pieces now, and with several groups those are other nodes.
-		info.PieceReplicas, info.Nodes = r.ResultReplicas, view.RoundInfo(state, r, "").Nodes
+		info.PieceReplicas, info.Nodes = r.ResultReplicas, d.View.RoundInfo(state, r, "").Nodes
 		info.Lacking = d.Blobs.AskAgain(ctx, state, r, bank)
 		info.WantsReceipt = d.Blobs.WantsReceipt(number)
 	}
@@ -87,7 +87,7 @@ func (d *Service) Placement(ctx context.Context, number round.Number, bank round
 	if _, outOfTouch := d.View.OutOfTouch(); err != nil || outOfTouch || state.Rounds[number] == nil {
 		return d.Round(ctx, number, bank)
 	}
-	return view.RoundInfo(state, state.Rounds[number], bank), nil
+	return d.View.RoundInfo(state, state.Rounds[number], bank), nil
 }
 
 // putBack writes a round's record again if a forger has deleted it, and some node has the manifest.

@@ -76,6 +76,8 @@ func (r *replica) shouldFold(
 	waited := time.Since(s.waitingSince)
 	waitedTooLong, mayProbe := waited >= wait.total, waited >= wait.beforeProbe
 	oneIsFarBehind := !s.firstReportAt.IsZero() && time.Since(s.firstReportAt) >= wait.afterFirst
+	isCutOff := func(name round.NodeName) bool { node, _ := state.Node(name); return r.View.IsInSilentZone(node) }
+	s.takenOver = s.takenOver || slices.ContainsFunc(first, isCutOff)
 	if !s.takenOver {
 		s.takenOver = waitedTooLong || oneIsFarBehind || mayProbe && !r.prober.allAnswer(ctx, state, first, wait.probe)
 	}

@@ -18,6 +18,7 @@ import (
 // Connections are a machine's connections to the other nodes, which all its models use.
 type Connections struct {
 	credentials *identity.Credentials
+	sites       transport.Sites
 
 	mu    sync.Mutex
 	conns map[round.NodeName]*api.Conn
@@ -60,6 +61,7 @@ func (p *Peers) conn(node round.Node) (*api.Conn, error) {
 		conn = api.Dial(node.PeerURL, transport.Peer.Offer(p.credentials.ClientTLS(string(node.Name))), nil)
 		p.conns[node.Name] = conn
 	}
+	p.sites.Add(conn.Conn, node.Zone)
 	conn = &api.Conn{Conn: conn.Conn, Model: p.model}
 	if conn.Suspect() {
 		return conn, fmt.Errorf("%s is not answering", node.Name)

@@ -6,7 +6,6 @@ import (
 	"errors"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
-	"github.com/sealedsum/sealedsum/internal/node/view"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -33,7 +32,7 @@ func (s *Service) Begin(
 	if err := s.Blobs.CheckRoom(bytesHere); err != nil {
 		return nil, s.View.Redirect(err)
 	}
-	return view.RoundInfo(state, r, bank), nil
+	return s.View.RoundInfo(state, r, bank), nil
 }
 
 // ExpectClaim is Expect for a claim that has yet to arrive.

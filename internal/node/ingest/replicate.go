@@ -58,7 +58,7 @@ func (s *Service) replicate(ctx context.Context, run *checkedRun, release func()
 	}
 	var acks []record.Ack
 	var failures []error
-	for len(acks) < round.AcksNeeded && len(failures) <= round.Replicas-round.AcksNeeded {
+	for !areEnough(state, replicas, acks) && len(failures) <= round.Replicas-round.AcksNeeded {
 		// One node may have answered twice, as when a forged record names it twice.
 		if len(pending) == 0 {
 			if len(untried) == 0 {
@@ -102,10 +102,19 @@ func (s *Service) replicate(ctx context.Context, run *checkedRun, release func()
 		cancel() // A third copy that has lost would only hold up others.
 	}
 	go s.finishLateCopies(len(pending), outcomes, cancel, release)
-	if len(acks) < round.AcksNeeded {
+	if !areEnough(state, replicas, acks) {
 		return nil, s.whyNoCopies(ctx, run, failures)
 	}
-	return acks, nil
+	return acks[len(acks)-round.AcksNeeded:], nil
+}
+
+// areEnough is false for two acks of one zone, if a receipt needs one of another.
+func areEnough(state *rules.State, replicas round.ReplicaSet, acks []record.Ack) bool {
+	var holders []round.NodeName
+	for _, ack := range acks {
+		holders = append(holders, ack.Node)
+	}
+	return state.AreEnoughCopies(replicas, holders)
 }
 
 // finishLateCopies gives the copies that are still under way a little longer. They
@@ -172,13 +181,17 @@ type lateCopies struct {
 }
 
 // choose orders the replicas in which a piece is to be stored. This node comes first,
-// since it has the bytes already. A node that is down, slow or still busy with a late copy comes last.
+// since it has the bytes already. Another zone comes before its own.
+// A node that is down, slow or still busy with a late copy comes last.
 func (c *lateCopies) choose(state *rules.State, self round.NodeName, replicas round.ReplicaSet) []round.NodeName {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	me, _ := state.Node(self)
 	rank := func(name round.NodeName) int {
 		switch node, _ := state.Node(name); {
 		case node.Down || node.Slow || c.counts[name] > 0:
+			return 3
+		case name != self && node.Zone == me.Zone:
 			return 2
 		case name != self:
 			return 1

@@ -11,7 +11,7 @@ import (
 
 // ackChecker checks the acks of one claim. Each piece of a run lists the same ack, which is verified once.
 type ackChecker struct {
-	head    *round.Head
+	state   *State
 	claimed []record.Acked // by shard
 	isValid map[string]bool
 }
@@ -20,12 +20,12 @@ type ackChecker struct {
 // last started. It looks at one ack at most for each replica, so that no node counts
 // twice and a flood of false acks costs nothing.
 func (c *ackChecker) isAcked(shard int, replicas round.ReplicaSet, acks []record.Ack) bool {
-	valid := 0
+	holders := make([]round.NodeName, 0, round.Replicas)
 	for _, name := range replicas {
 		i := slices.IndexFunc(acks, func(a record.Ack) bool { return a.Node == name })
 		if i >= 0 && c.covers(acks[i], shard) {
-			valid++
-			if valid == round.AcksNeeded {
+			holders = append(holders, name)
+			if c.state.AreEnoughCopies(replicas, holders) {
 				return true
 			}
 		}
@@ -38,7 +38,7 @@ func (c *ackChecker) covers(a record.Ack, shard int) bool {
 	if len(a.Shards) == 0 {
 		a.Shards = []int{shard}
 	}
-	node, known := c.head.Node(a.Node)
+	node, known := c.state.Node(a.Node)
 	if !known || a.Incarnation != node.Incarnation || len(node.AckKey) != ed25519.PublicKeySize {
 		return false
 	}

@@ -81,7 +81,7 @@ func (s *State) Commit(n round.Number, bank round.Bank, c record.Claim) (*Change
 	}
 	entry := record.Entry{Bank: bank, Weight: c.Weight, Nonce: c.Nonce, Base: c.Base}
 	receipt := &record.Receipt{Round: n, Group: group, Entry: entry}
-	acks := ackChecker{head: &s.Head, isValid: map[string]bool{}}
+	acks := ackChecker{state: s, isValid: map[string]bool{}}
 	for shard, p := range c.Pieces {
 		h := record.Header{
 			Key: c.Key, Round: n, Bank: bank, Nonce: c.Nonce, Weight: c.Weight,

@@ -55,7 +55,7 @@ func (s *State) Next(clock Clock) (*Change, error) {
 			return c, nil
 		}
 	}
-	for _, step := range []func() *Change{s.replace, s.retire, s.expire} {
+	for _, step := range []func() *Change{s.replace, s.spread, s.retire, s.expire} {
 		if c := step(); c != nil {
 			return c, nil
 		}
@@ -297,12 +297,21 @@ func (s *State) Join(node round.Node) *Change {
 
 // MarkDown records whether one incarnation of a node is down.
 func (s *State) MarkDown(name round.NodeName, incarnation uint64, down bool) *Change {
-	i, known := s.IndexOf(name)
-	if !known || s.Nodes[i].Incarnation != incarnation || s.Nodes[i].Down == down {
-		return nil
+	return s.MarkAll([]round.Node{{Name: name, Incarnation: incarnation}}, down)
+}
+
+// MarkAll is MarkDown for several nodes in one step.
+func (s *State) MarkAll(nodes []round.Node, down bool) (c *Change) {
+	for _, node := range nodes {
+		i, known := s.IndexOf(node.Name)
+		if !known || s.Nodes[i].Incarnation != node.Incarnation || s.Nodes[i].Down == down {
+			continue
+		}
+		if c == nil {
+			c = s.edit()
+		}
+		c.Head.Nodes[i].Down = down
 	}
-	c := s.edit()
-	c.Head.Nodes[i].Down = down
 	return c
 }
 

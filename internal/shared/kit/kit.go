@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
@@ -45,6 +46,8 @@ type Federation struct {
 	Model   model.Layout `json:"model"`
 	Terms   Terms        `json:"terms"`
 	Nodes   []Address    `json:"nodes"`
+	// Zones has the nodes' zones by their names, so that a bank passes over a silent site even in its first call.
+	Zones map[string]string `json:"zones,omitempty"`
 	// InitialDigest, if set, is the SHA-256 of the weights from which every bank must start.
 	InitialDigest round.Hash `json:"initial_digest,omitzero"`
 	// WholeDownloads keeps a bank from asking for low bits, which tells nodes whether the average has moved far.
@@ -76,6 +79,19 @@ type Terms = round.Terms
 type Address struct {
 	Name string `json:"name"`
 	URL  string `json:"url"`
+}
+
+// AddNode lists a node, in place of any other of that name.
+func (f *Federation) AddNode(node NodeConfig) {
+	f.Nodes = append(slices.DeleteFunc(f.Nodes, func(a Address) bool { return a.Name == node.Name }), node.Address())
+	delete(f.Zones, node.Name)
+	if node.Zone == "" {
+		return
+	}
+	if f.Zones == nil {
+		f.Zones = map[string]string{}
+	}
+	f.Zones[node.Name] = node.Zone
 }
 
 type federationFile struct {

@@ -34,8 +34,11 @@ type Conn struct {
 // URL returns the address that the Conn was made for.
 func (c *Conn) URL() string { return c.url }
 
-// Suspect reports whether the node failed lately and has not answered since.
+// Suspect reports whether the node failed lately, or its site did, and has not answered since.
 func (c *Conn) Suspect() bool { return c.liveness.suspect() }
+
+// DoubtSite finds out, after a call that was late, whether the node's whole site is silent.
+func (c *Conn) DoubtSite() { c.liveness.site.Load().doubt(&c.liveness) }
 
 // CloseIdle closes the connections that are not in use.
 func (c *Conn) CloseIdle() {

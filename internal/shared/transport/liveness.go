@@ -43,6 +43,7 @@ type liveness struct {
 	// awaitUplink, if set, returns when the caller's own link is no longer a likely cause of a late ping.
 	// It says for how long that link stood still.
 	awaitUplink func(context.Context) time.Duration
+	site        atomic.Pointer[site]
 
 	mu       sync.Mutex
 	failed   bool
@@ -60,6 +61,7 @@ type ping struct {
 }
 
 func (l *liveness) heard() {
+	l.site.Load().heard()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.heardAt, l.failed = time.Now(), false
@@ -81,15 +83,17 @@ func (l *liveness) hasFailed() bool {
 	return l.failed
 }
 
-// suspect reports whether the node has failed. If so, it pings the node in the
-// background, so that one that has recovered is soon used again.
+// suspect reports whether the node has failed, or its whole site seems silent. If so, it pings
+// the node in the background, so that one that has recovered is soon used again.
 func (l *liveness) suspect() bool {
+	home := l.site.Load()
+	isDoubted := home.isDoubted(thaw) && home.isDoubted(2*l.expected())
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.failed && time.Since(l.pingedAt) > timing.Retry {
+	if (l.failed || isDoubted) && time.Since(l.pingedAt) > timing.Retry {
 		l.startPing()
 	}
-	return l.failed
+	return l.failed || isDoubted
 }
 
 // startPing pings the node unless a ping is under way. The caller holds l.mu.
@@ -148,7 +152,9 @@ func (l *liveness) alive(call context.Context) bool {
 	if l.wasJustHeard() {
 		return true
 	}
-	asking, stop := context.WithCancel(context.Background())
+	home := l.site.Load()
+	home.doubt(l)
+	asking, stop := home.untilGivenUp()
 	defer stop()
 	answer := make(chan bool, 1)
 	go func() { answer <- l.answers(asking); stop() }()
@@ -169,6 +175,9 @@ func (l *liveness) alive(call context.Context) bool {
 	isAlive := <-answer
 	if !isAlive {
 		l.fail()
+		if home.isDoubted(patience()) {
+			home.giveUp()
+		}
 	}
 	return isAlive
 }

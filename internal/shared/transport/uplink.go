@@ -20,8 +20,8 @@ type uplink struct {
 const (
 	// UplinkNodes is how many nodes a caller should dial, so that it can tell their silence from its own link's.
 	UplinkNodes = 8
-	// So many of them are asked at once, and the rest after askAllAfter.
-	firstAsked, askAllAfter = 2, 8 * time.Second
+	// So many of them are asked at once. The wait for each further one doubles, up to askAllAfter.
+	firstAsked, askNextAfter, askAllAfter = 2, time.Second, 8 * time.Second
 	// maxFreeze is the longest wait for the link. By then a node has closed the connection.
 	maxFreeze = timing.Stall
 )
@@ -53,15 +53,7 @@ func (u *uplink) await(ctx context.Context, c *Conn) (frozen time.Duration) {
 	u.mu.Lock()
 	others := slices.DeleteFunc(slices.Clone(u.nodes), c.hasSameNode)
 	u.mu.Unlock()
-	var sound, failed []*liveness
-	for _, other := range others {
-		l := &other.liveness
-		if l.hasFailed() {
-			failed = append(failed, l)
-		} else {
-			sound = append(sound, l)
-		}
-	}
+	sound, failed := inOrderOfAsking(others, c.liveness.site.Load())
 	if len(sound) == 0 || len(others) < firstAsked {
 		return 0
 	}
@@ -70,7 +62,7 @@ func (u *uplink) await(ctx context.Context, c *Conn) (frozen time.Duration) {
 	answered, refused := make(chan time.Duration, len(others)), make(chan struct{}, len(others))
 	for i, l := range append(sound, failed...) {
 		go func() {
-			if i >= firstAsked && !clock.Sleep(ctx, askAllAfter) {
+			if i >= firstAsked && !clock.Sleep(ctx, min(askNextAfter<<(i-firstAsked), askAllAfter)) {
 				return
 			}
 			began := time.Now()
@@ -90,4 +82,22 @@ func (u *uplink) await(ctx context.Context, c *Conn) (frozen time.Duration) {
 		}
 	}
 	return 0
+}
+
+// inOrderOfAsking puts first one node of each site but the silent node's, since a whole site may be away.
+func inOrderOfAsking(others []*Conn, silent *site) (sound, failed []*liveness) {
+	var mates []*liveness
+	seen := []*site{silent}
+	for _, other := range others {
+		l := &other.liveness
+		switch home := l.site.Load(); {
+		case l.hasFailed():
+			failed = append(failed, l)
+		case home != nil && slices.Contains(seen, home):
+			mates = append(mates, l)
+		default:
+			sound, seen = append(sound, l), append(seen, home)
+		}
+	}
+	return append(sound, mates...), failed
 }

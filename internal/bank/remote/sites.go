@@ -1,0 +1,47 @@
+package remote
+
+import (
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/transport"
+)
+
+// dial makes a node's conn if it has none, and tells the transport of its zone. The caller holds l.mu.
+func (l *nodeList) dial(n *knownNode) Node {
+	if n.conn == nil {
+		n.conn = l.env.Dial(n.Address)
+	}
+	if conn, ok := n.conn.(*api.Conn); ok {
+		l.sites.Add(conn.Conn, n.Zone)
+	}
+	return n.conn
+}
+
+// dialSites gives the transport two nodes of each zone, so that it can tell a silent site from
+// a silent node, and from the caller's own link. It connects to none. The caller holds l.mu.
+func (l *nodeList) dialSites() {
+	inZone, dialled := map[string]int{}, 0
+	for _, name := range l.order {
+		if n := l.byName[name]; n.Zone != "" && inZone[n.Zone] < 2 && dialled < transport.UplinkNodes {
+			l.dial(n)
+			inZone[n.Zone]++
+			dialled++
+		}
+	}
+}
+
+// sharesZoneWithFailed reports whether any of some nodes is in the same zone as another, and has failed.
+func (l *nodeList) sharesZoneWithFailed(name round.NodeName, others []round.NodeName) bool {
+	zone := l.zoneOf(name)
+	return zone != "" && slices.ContainsFunc(others, func(other round.NodeName) bool {
+		return l.zoneOf(other) == zone && !l.isHealthy(other)
+	})
+}
+
+func (l *nodeList) zoneOf(name round.NodeName) string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.byName[name].Zone
+}

@@ -1,0 +1,54 @@
+package rules
+
+import (
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/node/place"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// spread gives a zone that has come back its part of the open round. Otherwise the loss of
+// another zone would take two replicas of some shards, and the round would wait for those to be replaced.
+func (s *State) spread() *Change {
+	r := s.Current()
+	if r == nil || r.Phase != round.Open {
+		return nil
+	}
+	groups, leftGroups := place.Spread(&s.Head, r.Groups...)
+	results, leftResults := place.Spread(&s.Head, r.ResultReplicas)
+	if len(leftGroups)+len(leftResults) == 0 {
+		return nil
+	}
+	c := s.edit()
+	edited := c.editRound(r)
+	edited.Groups, edited.ResultReplicas, edited.Former = groups, results[0], slices.Clone(r.Former)
+	for _, name := range leftGroups {
+		if !slices.Contains(edited.Former, name) {
+			edited.Former = append(edited.Former, name)
+		}
+	}
+	return c
+}
+
+// AreEnoughCopies reports whether a piece is safe on some different replicas of its shard. Two in one zone are not
+// enough while the cluster has three zones and a replica in another is in service: they could be lost together.
+// With two zones, that rule would stop all receipts whenever one zone is away.
+func (s *State) AreEnoughCopies(replicas round.ReplicaSet, holders []round.NodeName) bool {
+	if len(holders) < round.AcksNeeded {
+		return false
+	}
+	first, _ := s.Node(holders[0])
+	isElsewhere := func(name round.NodeName) bool { n, _ := s.Node(name); return n.Zone != first.Zone }
+	couldHold := func(name round.NodeName) bool {
+		n, known := s.Node(name)
+		return known && n.TakesWork() && isElsewhere(name)
+	}
+	if slices.ContainsFunc(holders, isElsewhere) || !slices.ContainsFunc(replicas[:], couldHold) {
+		return true
+	}
+	zones := map[string]bool{}
+	for _, n := range s.Nodes {
+		zones[n.Zone] = true
+	}
+	return len(zones) < round.Replicas
+}
