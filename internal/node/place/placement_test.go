@@ -95,7 +95,9 @@ func TestNoNodeInheritsAllOfAnothersPieces(t *testing.T) {
 		before := place.Place(h.Nodes, ciphertexts, ciphertextBytes)
 		for _, lost := range h.Nodes {
 			after, _ := place.ReplaceUnfit(h, func(n round.Node) bool { return n.Name != lost.Name }, before)
-			if _, most := pieceShares(after[0], nodes); most > 1.6 {
+			// Without one of four nodes, another may be alone outside the first zone. It must then have every piece.
+			mustHaveAll := nodes == 4 && lost.Zone != h.Nodes[0].Zone
+			if _, most := pieceShares(after[0], nodes); mustHaveAll && most < 1.99 || !mustHaveAll && most > 1.6 {
 				t.Errorf("without %s of %d nodes, another takes %.2f of what it did", lost.Name, nodes, most)
 			}
 			for shard, replicas := range after[0] {
