@@ -1,0 +1,48 @@
+// Command bank is the Go program of ../run.py. It holds a model in memory, submits it and fetches the average into it.
+// It waits for a line before each call, and prints one after it.
+package main
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"math"
+	"math/rand/v2"
+	"os"
+
+	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+)
+
+const sampleEvery = 997
+
+func main() {
+	ctx, bank := context.Background(), must.Get(client.Open(os.Args[1], client.Options{Streamed: true}))
+	defer bank.Close()
+	values, samples := make([]float32, bank.Parameters()), []float32{}
+	for i := range values {
+		values[i] = rand.Float32() - 0.5
+		if i%sampleEvery == 0 {
+			samples = append(samples, values[i])
+		}
+	}
+	timed(func() { must.Get(bank.SubmitAfter(ctx, 1, 0, 1, values)) })
+	clear(values)
+	timed(func() {
+		a := must.Get(bank.Fetch(ctx, 1, 0))
+		defer a.Close()
+		must.Do(a.Source.ReadValues(values, 0))
+	})
+	for i, sent := range samples {
+		if math.Abs(float64(values[i*sampleEvery]-sent)) > 1e-3 {
+			log.Fatalf("value %d is wrong", i*sampleEvery)
+		}
+	}
+}
+
+func timed(call func()) {
+	fmt.Println("ready")
+	must.Get(fmt.Scanln())
+	call()
+	fmt.Println("done")
+}
