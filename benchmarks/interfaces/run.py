@@ -1,6 +1,6 @@
 """Times one bank's submit and fetch through Go, the command and Python, and checks the result. Linux only.
 
-Each row has new values, and a new cluster of three nodes with a tolerance of 1e-3. The bank has its own cores.
+Each row has new values, and a new cluster of three nodes with a tolerance of 1e-3. The bank is pinned.
 Memory is the most that it and its commands had resident, less what it had with its model before any call.
 """
 

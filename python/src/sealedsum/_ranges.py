@@ -15,6 +15,9 @@ from sealedsum import _stream, _tensors
 from sealedsum._stream import BFLOAT16, BLOCK_VALUES
 from sealedsum.errors import BadUpdate
 
+FLOAT32 = np.dtype("<f4")
+AS_THEY_ARE: dict[str, np.dtype[Any]] = {"bfloat16": BFLOAT16, "float16": np.dtype("<f2"), "float32": FLOAT32}
+
 
 @dataclass(frozen=True, eq=False)
 class LazyTensor:
@@ -56,10 +59,12 @@ class Outgoing:
 
     def read(self, start: int, stop: int) -> NDArray[Any]:
         part = _slice_of(self.tensor, start, stop)
-        if self.dtype != BFLOAT16:
+        if hasattr(part, "detach") and AS_THEY_ARE.get(_name_of(part.dtype)) is self.dtype:
+            # Unlike numpy(), DLPack leaves PyTorch free to resize the memory later.
+            raw = part.detach().cpu().resolve_neg().reshape(-1).contiguous()
+            array = np.from_dlpack(raw.view(sys.modules["torch"].int16) if self.dtype == BFLOAT16 else raw)
+        elif self.dtype != BFLOAT16:
             array = np.asarray(_tensors.to_numpy(part), self.dtype, order="C")
-        elif str(getattr(part, "dtype", "")) == "torch.bfloat16":
-            array = _tensors.to_numpy(part.contiguous().view(sys.modules["torch"].int16))
         else:
             array = (np.asarray(_tensors.to_numpy(part), "<f4", order="C").view("<u4") >> 16).astype("<u2")
         if array.size != stop - start:
@@ -69,7 +74,7 @@ class Outgoing:
         return np.where(np.isinf(array), array, array.clip(-np.float32(self.limit), np.float32(self.limit)))
 
     def is_within(self, bound: float) -> bool:
-        widened, size = replace(self, dtype=np.dtype("<f4")), math.prod(self.shape)
+        widened, size = replace(self, dtype=FLOAT32), math.prod(self.shape)
         blocks = (widened.read(at, min(at + BLOCK_VALUES, size)) for at in range(0, size, BLOCK_VALUES))
         return all(_tensors.are_within({self.name: block}, bound) for block in blocks)
 
@@ -104,8 +109,7 @@ def of_floats(tensors: _tensors.Tensors) -> Update:
                 f'tensor "{name}" is sparse, sharded or offloaded: give it whole, or as a LazyTensor'
             )
         tensor = given if is_sliced else _tensors.to_numpy(given)
-        narrow: dict[str, np.dtype[Any]] = {"bfloat16": BFLOAT16, "float16": np.dtype("<f2")}
-        update[name] = Outgoing(name, tensor, narrow.get(_name_of(tensor.dtype), np.dtype("<f4")))
+        update[name] = Outgoing(name, tensor, AS_THEY_ARE.get(_name_of(tensor.dtype), FLOAT32))
     return update
 
 
@@ -123,7 +127,7 @@ def clip(update: Update, bound: float, bank: str) -> Update:
     for name, outgoing in update.items():
         if not outgoing.is_within(bound):
             _tensors.clip(_tensors.to_float32({name: outgoing.tensor}), bound, bank)
-            clipped[name] = replace(outgoing, dtype=np.dtype("<f4"), limit=bound)
+            clipped[name] = replace(outgoing, dtype=FLOAT32, limit=bound)
     return clipped
 
 
