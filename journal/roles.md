@@ -19,14 +19,14 @@ already dealt lack those buffers.
 A first design took the program's values for the first ones. A program that restores the average by itself is then also within the error bound, and would have sent its last step twice.
 So the last update now has a sample of the first values. Steps are not sent again after a round that left the bank out, since FedAvg drops those too.
 
-A constant beyond the bound is sent clipped, and never loaded. Zeros would do as well in that round, but after a new shape with a larger bound the old average must still be recognized.
+A constant beyond the bound was at first sent clipped. Since [bug 255](bugs/255-a-clipped-constant-is-loaded.md) it is refused.
 `shared_tensors` leaves out masks of -1e4 or less, which would make a fitted bound useless. That is a guess from values, so `SharedBase` refuses to go on if one changes.
 
 ## Negative variances
 
 No name or role says that a tensor is a variance. If a tensor has had no negative value at this bank, and the average has none beyond the error bound, the average's signs are
 dropped. Clamping to zero was rejected, because some scalers divide with no epsilon. The cost is up to twice the error bound on a value that is truly just below zero, and in such a tensor no value gets below zero by steps that each stay within the error bound.
-That broke the tolerance, so [bug 254](bugs/254-values-just-below-zero.md) narrowed the rule.
+That broke the tolerance, so [bug 254](bugs/254-values-just-below-zero.md) replaced the rule.
 
 ## FedAdam
 

@@ -259,6 +259,9 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [251](251-a-split-makes-voters-give-up-their-cluster.md) | Voters that were only split give up their cluster, and then need one that is dead | mended |
 | [252](252-a-bank-that-came-and-went-after-the-backup.md) | A restored cluster goes on under the key of a bank that came and went after the backup | mended |
 | [253](253-a-backbone-that-is-not-marked-frozen.md) | A restart replaces a newer pretrained model that is not marked as frozen | mended |
+| [254](254-values-just-below-zero.md) | The care for variances spoils values that are just below zero | mended |
+| [255](255-a-clipped-constant-is-loaded.md) | A bank loads the clipped stand-in of a constant | mended |
+| [256](256-a-common-start-is-refused.md) | Banks that started alike are told that they did not | partly mended |
 | [254](254-values-just-below-zero.md) | The care for variances spoils values that are just below zero | partly mended |
 | [255](255-a-clipped-constant-is-loaded.md) | A bank loads the clipped stand-in of a constant | partly mended |
 | [256](256-a-common-start-is-refused.md) | Banks that started alike are told that they did not | mended |
@@ -277,4 +280,6 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [269](269-an-idle-door-is-slow-to-open.md) | An idle node takes 8 s to let in 500 banks that send nothing yet | mended |
 | [270](270-one-slow-node-shuts-other-doors.md) | One slow node holds banks up at the other nodes | mended |
 | [271](271-a-straggler-is-slowed-by-full-links.md) | Behind full links between nodes, a straggler takes up to three times its own time | open |
+| [272](272-dead-nodes-still-count.md) | A cluster that has lost nodes for good stops at its next fault | open |
+| [273](273-a-trained-mask-is-never-averaged.md) | A trained tensor that looks like a constant is never averaged | mended |
 | [272](272-dead-nodes-still-count.md) | A cluster that has lost nodes for good stops at its next fault | the status is mended; the wait is a limit |

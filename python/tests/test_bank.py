@@ -19,7 +19,7 @@ from sealedsum._command import flags, run
 from sealedsum._last_update import LastUpdate
 from sealedsum._site import Options, Task
 from sealedsum._tensors import matching
-from sealedsum._unmoved import CLIPPED_AT, FIRST
+from sealedsum._unmoved import FIRST
 from sealedsum._waiting import Deadline
 from support import PATIENCE_S, REPOSITORY, assert_close, average, command, eventually, make_base, stopped
 
@@ -251,5 +251,4 @@ def test_the_loop_sends_and_keeps_values_within_the_bound_of_a_new_key(clip: boo
         assert_close(bank.fetch(2, wait=PATIENCE_S).tensors, update)
         kept = LastUpdate(bank).read()
         assert kept is not None
-        notes = FIRST, CLIPPED_AT
-        assert_close({n: array for n, array in kept.tensors.items() if not n.startswith(notes)}, update)
+        assert_close({n: array for n, array in kept.tensors.items() if not n.startswith(FIRST)}, update)

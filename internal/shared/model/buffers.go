@@ -89,6 +89,9 @@ type look struct {
 	count    int
 	// digest is that of the values, if the tensor may be tied to another.
 	digest hash.Hash
+	// constant is kept up for as long as the tensor may be a table or a mask.
+	constant          constantDigest
+	isTable, isWeight bool
 	// The last two axes are a square of this side. Until onesBelow or onesAbove is ruled out, the tensor
 	// may be 1 on that side of the diagonal, and 0 on the other.
 	side                 int
@@ -96,7 +99,8 @@ type look struct {
 }
 
 func newLook(e entry) *look {
-	l, axes := new(look), len(e.Shape)
+	l := &look{isTable: tableName.MatchString(e.name), isWeight: weightName.MatchString(e.name)}
+	axes := len(e.Shape)
 	if axes == 2 && tiedName.MatchString(e.name) {
 		l.digest = sha256.New()
 	}
@@ -137,11 +141,14 @@ func (l *look) add(values []float32) {
 		}
 	}
 	l.count += len(values)
+	if l.isTable || len(l.distinct) <= 2 && !l.isWeight {
+		l.constant.add(values)
+	}
 }
 
 // isMask errs towards no. A trained tensor may well start as zeros, as ones or as the identity.
 func (l *look) isMask(e entry) bool {
-	if l.count == 0 || len(l.distinct) > 2 || weightName.MatchString(e.name) {
+	if l.count == 0 || len(l.distinct) > 2 || l.isWeight {
 		return false
 	}
 	low, high := slices.Min(l.distinct), slices.Max(l.distinct)

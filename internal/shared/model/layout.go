@@ -28,6 +28,8 @@ type Tensor struct {
 	Local bool `json:"local,omitempty"`
 	// TiedTo names an earlier tensor of which this one began as a copy, as an output layer is of an embedding.
 	TiedTo string `json:"tied_to,omitempty"`
+	// Constant is a digest of the values of a tensor that is local only because it looked like a constant.
+	Constant string `json:"constant,omitempty"`
 }
 
 // Layout lists a model's tensors, sorted by name. The flat vector is the values

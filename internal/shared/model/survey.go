@@ -85,6 +85,7 @@ func (h *Header) survey(choice Choice, hasValues bool, bytesOf func(entry) io.Re
 		return nil, errNotAveraged(entries[others[0]])
 	}
 	s.findTies(entries, looks)
+	s.noteConstants(choice, looks)
 	return s, s.Layout.Check()
 }
 
@@ -120,6 +121,22 @@ func propose(entries map[string]entry, looks map[string]*look, isLocal map[strin
 		s.Layout = append(s.Layout, t)
 	}
 	return s, nil
+}
+
+// noteConstants gives a digest to each tensor that stays at the bank only because it looks like a constant.
+func (s *Survey) noteConstants(choice Choice, looks map[string]*look) {
+	for i, t := range s.Layout {
+		before, wasThere := choice.Present.find(t.Name)
+		isNamed := slices.ContainsFunc(choice.Local, func(pattern string) bool { return matches(pattern, t.Name) })
+		isGuess := before.Constant != "" || !wasThere && slices.Contains(s.local[constants], t.Name)
+		if !t.Local || isNamed || !isGuess {
+			continue
+		}
+		s.Layout[i].Constant = before.Constant
+		if seen := looks[t.Name]; seen.count > 0 {
+			s.Layout[i].Constant = seen.constant.String()
+		}
+	}
 }
 
 func (s *Survey) findTies(entries map[string]entry, looks map[string]*look) {
@@ -168,7 +185,7 @@ func (h *Header) lookAt(looks map[string]*look, bytesOf func(entry) io.Reader, m
 				return inTensor(e, err)
 			}
 			seen.add(values[:count])
-			if maySkip && len(seen.distinct) > 2 && seen.digest == nil {
+			if maySkip && len(seen.distinct) > 2 && seen.digest == nil && !seen.isTable {
 				break
 			}
 		}

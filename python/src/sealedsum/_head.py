@@ -51,7 +51,7 @@ class Head:
             private |= self._from_the_base(absent, last_base())
         left_out = [name for name in self._shapes if name not in private]
         self._backbone.check(recorded, [n for n in left_out if n in recorded or n in self._backbone])
-        private = self._untouched.check(checkpoint.tensors, private, model)
+        private = self._untouched.check(checkpoint.tensors, private, self._roles.tensors)
         self._sizes = self._sizes_of(private)
         return private
 
@@ -135,6 +135,7 @@ class Head:
         self.file.write(Checkpoint(round, private | resized | marks | self._backbone.hashes()))
         self._backbone.record(model, self.file.check)
         self._sizes, self._is_in_doubt = sizes, False
+        self._untouched.check_saved(marks)
 
     def check_not_lost(self, manifest: Manifest) -> None:
         """A bank with no checkpoint is new, unless it took part in the round that it is about to load."""

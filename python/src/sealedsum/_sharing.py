@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from sealedsum import _storable, _tensors
 from sealedsum._records import Arrays, Model
 from sealedsum._roles import Role, Roles
-from sealedsum._tensors import Tensors
+from sealedsum._tensors import Patterns, Tensors
 from sealedsum.errors import BadUpdate
 
 BFLOAT16_EPSILON = 2**-7
@@ -42,6 +42,17 @@ class Sharing:
     def with_role(self, *roles: Role) -> list[str]:
         """Returns the layout's names for the shared tensors that have one of these roles."""
         return [name for name, names in self.names.items() if self._roles.of[names[0]] in roles]
+
+    def matching(self, patterns: Patterns) -> set[str]:
+        """Returns the layout's names for the shared tensors that patterns name."""
+        tensors = self._roles.tensors
+        named = set(
+            map(
+                _tensors.plain_name,
+                _tensors.matching({*tensors, *map(_tensors.plain_name, tensors)}, patterns),
+            )
+        )
+        return {name for name, names in self.names.items() if named & set(map(_tensors.plain_name, names))}
 
     def still_frozen(self, base: Arrays) -> Arrays:
         """Returns the part of a base that was frozen at the start, and has not been unfrozen since."""

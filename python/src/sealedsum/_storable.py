@@ -25,5 +25,14 @@ def to_array(tensor: Any) -> NDArray[Any]:
     return np.frombuffer(packed.getbuffer(), np.uint8)
 
 
+def as_held_in(tensor: Any, array: NDArray[Any]) -> Any:
+    """Returns saved values as they will be once they are loaded into a tensor, whose type may round them."""
+    if is_packed(tensor):
+        return array
+    if hasattr(tensor, "detach"):
+        return sys.modules["torch"].tensor(array).to(tensor.dtype)
+    return array.astype(tensor.dtype)
+
+
 def unpack(array: NDArray[Any]) -> Any:
     return sys.modules["torch"].load(io.BytesIO(array.tobytes()), weights_only=True)

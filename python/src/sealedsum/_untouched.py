@@ -3,6 +3,9 @@
 One may be a random layer, which must come back from the checkpoint, or a pretrained one, of which the program
 may have a newer release. Nothing tells which. So the checkpoint has and marks them, and a program that makes
 other values is refused.
+
+A checkpoint of commit 51b61273 has no marks. It is restored whole, and the first training shows which of the
+tensors that it replaced are not trained. The refusal then comes before anything is sent.
 """
 
 from pathlib import Path
@@ -16,6 +19,8 @@ from sealedsum._tensors import Tensors
 from sealedsum.errors import CheckpointError
 
 UNTOUCHED = "untouched/"
+"""The prefix of a mark. By itself, it says that every tensor without a mark has been trained."""
+MARK = np.ones(1, np.uint8)
 
 
 class Untouched:
@@ -23,31 +28,54 @@ class Untouched:
         self._checkpoint = checkpoint
         self._hashes = {name: hash_of(tensor) for name, tensor in first.items() if not is_replaced(name)}
         self._has_trained = False
+        self._overwritten: dict[str, bytes] = {}
+        """The hashes of the program's tensors that a checkpoint without marks has replaced."""
 
     def marks(self, private: Model, has_trained: bool) -> Model:
-        """Returns what must be saved with the head. Until the bank has trained, no change says nothing."""
-        same = {name: old for name, old in self._hashes.items() if hash_of(private[name]) == old}
-        self._has_trained |= has_trained or len(same) < len(self._hashes)
+        """Returns what must be saved with the head."""
+        same = {n: old for n, old in self._hashes.items() if n in private and hash_of(private[n]) == old}
+        self._has_trained |= has_trained or len(same) < len(self._hashes.keys() & private.keys())
+        if self._overwritten and not self._has_trained:
+            return {}
         self._hashes = same
-        return {_mark(name): np.ones(1, np.uint8) for name in same if self._has_trained}
+        return dict.fromkeys([UNTOUCHED, *map(_mark, same)], MARK)
+
+    def check_saved(self, marks: Model) -> None:
+        """Refuses to go on with a tensor that was restored as part of the head, and has proved to be none."""
+        if others := {name: own for name, own in self._overwritten.items() if _mark(name) in marks}:
+            raise self._refusal(others)
+        if marks:
+            self._overwritten = {}
 
     def check(self, saved: Model, private: Model, model: Tensors) -> Model:
         """Returns those of the saved private tensors that are to replace the model's."""
-        marked = [name for name in private if _mark(name) in saved]
-        others = [n for n in marked if not np.array_equal(_storable.to_array(model[n]), private[n])]
-        consent = consent_file(self._checkpoint, (hash_of(model[name]) for name in others))
-        if others and not consent.exists():
-            raise CheckpointError(
-                f'training has never changed private "{others[0]}", and the program now has other values for '
-                f"it than {self._checkpoint}. If the program makes it at random, load it from that file, or "
-                f"use a seed. If you mean to go on with the new one, create the empty file {consent}"
-            )
+        is_marked = UNTOUCHED in saved
+        doubtful = [n for n in private if (_mark(n) in saved if is_marked else not is_replaced(n))]
+        kept = {name: hash_of(_storable.as_held_in(model[name], private[name])) for name in doubtful}
+        others = {name: own for name in doubtful if (own := hash_of(model[name])) != kept[name]}
+        if all(_tensors.is_statistic(name) or name.endswith("num_batches_tracked") for name in others):
+            others = {}  # Running statistics alone are no pretrained model.
+        self._hashes = {name: own for name, own in self._hashes.items() if name not in private} | kept
+        if not is_marked:
+            self._overwritten = others
+            return private
+        if others and not self._consent(others).exists():
+            raise self._refusal(others)
         if others:
             _checkpoint.keep_copy(self._checkpoint)
-        if marked:
-            self._has_trained = True
-            self._hashes = {n: old for n, old in self._hashes.items() if n in marked or n not in private}
+        self._hashes |= others
         return {name: array for name, array in private.items() if name not in others}
+
+    def _consent(self, others: dict[str, bytes]) -> Path:
+        return consent_file(self._checkpoint, others.values())
+
+    def _refusal(self, others: dict[str, bytes]) -> CheckpointError:
+        return CheckpointError(
+            f'training has never changed private "{next(iter(others))}", and the program has other values '
+            f"for it than {self._checkpoint}. If the program makes it at random, load it from that file, or "
+            "use a seed. If you mean to start again with the new one, create the empty file "
+            f"{self._consent(others)}"
+        )
 
 
 def _mark(name: str) -> str:

@@ -52,7 +52,6 @@ class Untrained:
         self._check_views(member.sharing.private, shared)
         if not self.roles.knows_buffers:
             self._check_statistics(member)
-            self._check_bound(member)
         if takes_steps and not self.roles.knows_buffers:
             raise BadUpdate(
                 f'FedAdam must take no step on a buffer, and `initial` does not say whether "{shared[0]}" or '
@@ -83,8 +82,11 @@ class Untrained:
                     f"trained: {DECLARE_BUFFERS}"
                 )
 
-    def check_local(self, member: Member, shared: Patterns | None) -> None:
-        """A layout that was made from a file keeps a tensor at the banks if it only looks like a buffer."""
+    def check_local(self, member: Member, shared: Patterns | None) -> list[str]:
+        """A layout that was made from a file keeps a tensor at the banks if it only looks like a buffer.
+
+        Returns those that it took for constants, which training must not change.
+        """
         tensors = self.roles.tensors
         local = set(_tensors.find_some(member.bank.local, tensors).values()) - _of_batch_norm(tensors)
         wanted = _tensors.matching([*tensors, *map(_tensors.plain_name, tensors)], shared or "*")
@@ -96,15 +98,8 @@ class Untrained:
                     "operator name it with --share in 'sealedsum model reshape', or leave it out of shared=. "
                     f"If not, {DECLARE_BUFFERS}"
                 )
-
-    def _check_bound(self, member: Member) -> None:
-        """A mask may have any values, but only a weight may be clipped."""
-        for name, array in member.base.items():
-            if not _tensors.are_within({name: array}, member.bank.bound):
-                raise BadUpdate(
-                    f'"{name}" starts at {array.flat[np.abs(array).argmax()]:g}, beyond the bound of '
-                    f"{member.bank.bound:g}, and may be a constant such as a mask: {DECLARE_BUFFERS}"
-                )
+        constants = _tensors.find_some(member.bank._constants, tensors).values()
+        return [name for name in constants if wanted & {name, _tensors.plain_name(name)}]
 
     def check_order(self) -> None:
         """Refuses arrays without names if two could change places unnoticed, as they do in a file.

@@ -16,7 +16,7 @@ from torch import nn
 import sealedsum
 from sealedsum import BadUpdate, Bank, FedAdam
 from sealedsum.torch import SharedBase, shared_tensors
-from support import PATIENCE_S, command, eventually
+from support import PATIENCE_S
 
 
 def with_buffer(tensor: torch.Tensor) -> nn.Module:
@@ -84,9 +84,12 @@ def test_a_variance_never_comes_back_negative() -> None:
 
     with sealedsum.local_cluster(shared_tensors(models[0], "*"), banks=2, tolerance=1e-3) as cluster:
         banks = cluster.banks()
-        run_all(banks, models, train, 2)
+        with pytest.raises(BadUpdate, match='non_negative="kept"'):
+            run_all(banks, models, train, 2)
+        assert all(model.get_buffer("kept").min() >= 0 for model in models)
+        run_all(banks, models, train, 2, non_negative="kept")
         restarted = with_buffer(torch.ones(256))
-        SharedBase(banks[0], restarted, shared="*").catch_up()
+        SharedBase(banks[0], restarted, shared="*", non_negative="kept").catch_up()
     for model in (*models, restarted):
         assert model.get_buffer("kept").min() >= 0
         np.testing.assert_allclose(model.get_buffer("kept"), truth, rtol=0, atol=1e-3)
@@ -148,7 +151,10 @@ def test_constants_keep_their_values_whatever_those_are(
 
     named = make().state_dict() if kits_have_them else shared_tensors(make(), "*")
     layout: dict[str, Any] = {name: torch.zeros_like(tensor) for name, tensor in named.items()}
-    with sealedsum.local_cluster(FedAdam.layout(layout) if "optimizer" in options else layout, banks=1) as c:
+    layout["3.kept"] = MASKS[3]
+    local = {name: layout.pop(name) for name in ("0.kept", "1.kept", "2.kept") if kits_have_them}
+    layout = FedAdam.layout(layout) if "optimizer" in options else layout
+    with sealedsum.local_cluster(layout | local, banks=1, local=list(local)) as c:
         for until in (2, 3):
             model = make()
             run_all(c.banks(), [model], train, until, **options)
@@ -162,7 +168,7 @@ def test_shared_tensors_leaves_out_what_no_bound_fits() -> None:
 
 @pytest.mark.parametrize("clip", [False, True])
 def test_a_buffer_beyond_the_bound_that_changes_is_refused_and_never_clipped(clip: bool) -> None:
-    cases = [(-torch.inf, 0, {}), (100, 1, {"kept": np.zeros(())}), (1, 100, {"kept": np.zeros(())})]
+    cases = [(-torch.inf, 0, {}), (100, 99, {"kept": np.zeros(())}), (1, 100, {"kept": np.zeros(())})]
     for first, trained, room in cases:
         with sealedsum.local_cluster({"weight": np.zeros(3)} | room, banks=1) as cluster:
             model = with_buffer(torch.tensor(float(first)))
@@ -170,23 +176,6 @@ def test_a_buffer_beyond_the_bound_that_changes_is_refused_and_never_clipped(cli
             model.get_buffer("kept").fill_(trained)
             with pytest.raises(BadUpdate, match=r'"kept" .* private'):
                 shared.exchange(weight=1, wait=PATIENCE_S)
-
-
-def test_a_constant_survives_a_new_bound_that_fits_it(tmp_path: Path) -> None:
-    layout, edges = {"weight": np.zeros(3, "f4"), "kept": np.zeros(2, "f4")}, torch.tensor([1.0, 20.0])
-    safetensors.numpy.save_file(layout, tmp_path / "layout")
-    with sealedsum.local_cluster(layout, banks=1) as cluster:
-        command(
-            "model", "reshape", "--kit", cluster.operator_kit, "default", tmp_path / "layout", "--bound", 32
-        )
-        command("model", "accept", "--kit", cluster.kits[0], "default", "--bound", 32)
-        for until in (1, 2, 3):
-            model, (bank,) = with_buffer(edges), cluster.banks()
-            run_all([bank], [model], lambda _: 1, until)
-            assert torch.equal(model.get_buffer("kept"), edges)
-            eventually(lambda bank=bank, until=until: bank.status().open_round == until + 1)  # type: ignore[misc]
-            bank.refresh()
-        np.testing.assert_allclose(bank.fetch().tensors["kept"], edges, rtol=0, atol=1e-3)
 
 
 def test_kits_for_pefts_adapter_file_serve_the_model() -> None:

@@ -10,6 +10,7 @@ import torch
 
 import sealedsum
 from sealedsum._site import Options, Task
+from sealedsum._untrained import Untrained
 from sealedsum.torch import SharedBase, shared_tensors
 from support import PATIENCE_S, command
 
@@ -23,8 +24,8 @@ def make_model() -> torch.nn.Module:
     return model
 
 
-def task(bank: sealedsum.Bank, initial: dict[str, Any], after: int) -> Task:
-    options = Options(shared=None, clip=False, max_lag=0, wait=PATIENCE_S, optimizer=None)
+def task(bank: sealedsum.Bank, initial: Untrained | dict[str, Any], after: int) -> Task:
+    options = Options(shared=None, clip=False, max_lag=0, wait=PATIENCE_S, optimizer=None, non_negative=())
     return Task(bank, initial, after, options, restore=True)
 
 
@@ -49,6 +50,17 @@ def test_a_task_keeps_a_mask_exact() -> None:
             assert given.submit(given.model | {"weight": given.model["weight"] + 0.25}, 1)
 
 
+def test_a_trained_tensor_that_was_taken_for_a_mask_is_refused() -> None:
+    initial: dict[str, Any] = {"mask": MASK, "weight": np.zeros(2, np.float32)}
+    with sealedsum.local_cluster(initial, banks=1) as cluster:
+        (bank,), trained = cluster.banks(), initial | {"mask": MASK * 0.9}
+        with pytest.raises(sealedsum.BadUpdate, match=r'"mask".*--share'):
+            task(bank, Untrained(initial, untied=True), 0).submit(trained, 1)
+        with pytest.raises(sealedsum.BadUpdate, match=r'"mask".*--share'):
+            bank.submit(trained, round=1, weight=1, after=0)
+        assert bank.submit(initial, round=1, weight=1, after=0).round == 1
+
+
 def test_a_tensor_that_only_another_bank_trains_gets_the_average() -> None:
     with sealedsum.local_cluster({"mask": MASK}, banks=2) as cluster:
         for bank, step in zip(cluster.banks(), (0, 1), strict=True):
@@ -59,11 +71,10 @@ def test_a_tensor_that_only_another_bank_trains_gets_the_average() -> None:
 def test_steps_within_the_error_bound_are_not_undone() -> None:
     with sealedsum.local_cluster(shared_tensors(make_model(), "*"), banks=1, tolerance=1e-3) as cluster:
         (bank,), model = cluster.banks(), make_model()
-        shared = SharedBase(bank, model, shared="*")
+        shared = SharedBase(bank, model, shared="*", non_negative=())
         model.get_buffer("mask").add_(1e-6)
         shared.exchange(weight=1, wait=PATIENCE_S)
         average = bank.fetch(1).tensors["mask"]
-        average = np.where(average < 0, average * np.float32(-0.05), average)  # Noise makes none negative.
         assert np.array_equal(model.get_buffer("mask"), average)
         assert np.array_equal(task(bank, make_model().state_dict(), 1).model["mask"], average)
 

@@ -1,4 +1,4 @@
-"""A constant beyond the bound travels clipped, and no bank may take that for its value."""
+"""No round has other values for a constant than its own. One beyond the bound is refused by name."""
 
 from pathlib import Path
 
@@ -16,28 +16,46 @@ EDGES = np.array([1, 20], np.float32)
 LAYOUT = {"weight": np.zeros(3, np.float32), "edges": np.zeros(2, np.float32)}
 
 
-def make(edges: np.ndarray) -> nn.Module:
-    frozen = nn.Parameter(torch.tensor(edges), requires_grad=False)
-    return nn.ParameterDict({"weight": torch.zeros(3), "edges": frozen})
+def make(edges: np.ndarray, kind: str = "frozen") -> nn.Module:
+    model = nn.ParameterDict({"weight": torch.zeros(3)})
+    if kind == "buffer":
+        model.register_buffer("edges", torch.tensor(edges))
+    else:
+        model["edges"] = nn.Parameter(torch.tensor(edges), requires_grad=False)
+    return model
 
 
-def require_edges(model: nn.Module) -> None:
-    assert np.array_equal(model.state_dict()["edges"], EDGES)
+@pytest.mark.parametrize("way_on", ["--bound=32", "--local=edges"])
+def test_a_constant_beyond_the_bound_is_refused_and_each_way_on_keeps_it(way_on: str, tmp_path: Path) -> None:
+    safetensors.numpy.save_file(LAYOUT, file := tmp_path / "shape")
+    with sealedsum.local_cluster(LAYOUT, banks=1) as cluster:
+        (bank,) = cluster.banks()
+        for kind in "buffer", "frozen":
+            for clip in False, True:
+                shared = SharedBase(bank, make(EDGES, kind), shared="*", clip=clip)
+                with pytest.raises(sealedsum.BadUpdate, match=r'"edges" has 20 .* larger bound.* --local'):
+                    shared.exchange(weight=1, wait=PATIENCE_S)
+        command("model", "reshape", "--kit", cluster.operator_kit, "default", file, way_on)
+        command("model", "accept", "--kit", bank.kit, "default", "--bound=32")
+        command("round", "abandon", "--kit", cluster.operator_kit, "--round=1", "--reason=a new shape")
+        eventually(lambda: bank.status().open_round == 2)
+        bank.refresh()
+        SharedBase(bank, model := make(EDGES), shared="*").run(lambda: 1, until_round=2)
+        assert np.array_equal(model.state_dict()["edges"], EDGES)
+        fetched = bank.fetch().tensors
+        if "local" in way_on:
+            assert "edges" not in fetched
+        else:
+            np.testing.assert_allclose(fetched["edges"], EDGES, rtol=0, atol=1e-3)
 
 
 def test_a_constant_from_the_initial_file_outlives_a_restart(tmp_path: Path) -> None:
     safetensors.numpy.save_file(LAYOUT | {"edges": EDGES}, file := tmp_path / "initial")
-    with sealedsum.local_cluster(LAYOUT, banks=1) as cluster:
+    with sealedsum.local_cluster(LAYOUT | {"edges": EDGES}, banks=1) as cluster:
         for until in (1, 2):
             shared = SharedBase(cluster.banks()[0], model := make(LAYOUT["edges"]), shared="*")
             shared.run(lambda: 1, until_round=until, initial=file)
-            require_edges(model)
-        file.unlink()
-        shared = SharedBase(cluster.banks()[0], model := make(LAYOUT["edges"]), shared="*")
-        for _ in range(2):
-            with pytest.raises(sealedsum.BadUpdate, match='"edges" has values at the bound of 8'):
-                shared.run(lambda: 1, until_round=3, initial=file)
-        assert not model.state_dict()["edges"].any()
+            assert np.array_equal(model.state_dict()["edges"], EDGES)
 
 
 def test_a_buffer_that_training_takes_to_the_bound_is_loaded() -> None:
@@ -47,26 +65,3 @@ def test_a_buffer_that_training_takes_to_the_bound_is_loaded() -> None:
         shared.exchange(weight=1, wait=PATIENCE_S)
         SharedBase(cluster.banks()[0], model := make(LAYOUT["edges"]), shared="*").catch_up()
     np.testing.assert_allclose(model.state_dict()["edges"], 8, rtol=0, atol=1e-3)
-
-
-def test_a_constant_survives_a_round_that_has_updates_for_two_bounds(tmp_path: Path) -> None:
-    """The other bank made its update for the bound before, as a late one does."""
-    safetensors.numpy.save_file(LAYOUT, tmp_path / "shape")
-    with sealedsum.local_cluster(LAYOUT, banks=2) as cluster:
-        command(
-            "model", "reshape", "--kit", cluster.operator_kit, "default", tmp_path / "shape", "--bound=32"
-        )
-        clipped = LAYOUT | {"edges": EDGES.clip(-8, 8)}
-        for bank in cluster.banks():
-            command("model", "accept", "--kit", bank.kit, "default", "--bound=32")
-            bank.submit(clipped, round=1, weight=1, after=0)
-        own, other = cluster.banks()
-        other.fetch(1, wait=PATIENCE_S)
-        eventually(lambda: own.status().open_round == 2)
-        shared = SharedBase(own, model := make(EDGES), shared="*")
-        shared.catch_up()
-        other.submit(clipped, round=2, weight=1, after=1, wait=PATIENCE_S)
-        shared.exchange(weight=1, wait=PATIENCE_S)
-        SharedBase(own, restarted := make(EDGES), shared="*").catch_up()
-    require_edges(model)
-    require_edges(restarted)

@@ -13,7 +13,7 @@ from peft import LoraConfig, get_peft_model
 from torch import nn
 
 import sealedsum
-from sealedsum import Bank, CheckpointError
+from sealedsum import Bank, CheckpointError, _checkpoint
 from sealedsum._site import Options, Task
 from sealedsum.torch import SharedBase
 from support import PATIENCE_S
@@ -136,10 +136,39 @@ def test_a_layer_that_is_left_out_of_the_optimizer_is_refused_and_can_be_had_bac
     torch.testing.assert_close(restarted.state_dict(), trained.state_dict(), rtol=0, atol=0)
 
 
-def test_a_restart_before_any_training_and_a_layer_that_trains_late_are_not_refused(bank: Bank) -> None:
+def test_a_checkpoint_from_before_any_training_puts_no_old_model_back(bank: Bank) -> None:
     SharedBase(bank, unmarked(1), shared="base").save()
+    with pytest.raises(CheckpointError, match=r'"0\.weight"') as refusal:
+        SharedBase(bank, unmarked(2), shared="base")
+    Path(str(refusal.value).split()[-1]).touch()
     SharedBase(bank, model := unmarked(2), shared="base")
-    torch.testing.assert_close(model.state_dict(), unmarked(1).state_dict(), rtol=0, atol=0)
+    torch.testing.assert_close(model.state_dict(), unmarked(2).state_dict(), rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_a_checkpoint_without_marks_sends_nothing_that_was_trained_beside_an_old_model(
+    bank: Bank, is_frozen: bool, dtype: torch.dtype
+) -> None:
+    def newer() -> Any:
+        return (make(2, adapters=False) if is_frozen else unmarked(2)).to(dtype)
+
+    old = {name: tensor.numpy() for name, tensor in unmarked(1).state_dict().items() if name != "base"}
+    _checkpoint.write(bank.checkpoint, _checkpoint.Checkpoint(0, old | {"head": np.ones(2, np.float32)}))
+    SharedBase(bank, newer(), shared="base").save()
+    shared = SharedBase(bank, model := newer(), shared="base")
+    model.head.data += 1
+    for _ in range(2):
+        with pytest.raises(CheckpointError, match=r'"0\.weight"') as refusal:
+            shared.exchange(weight=1, wait=PATIENCE_S)
+    assert bank.status().open_round == 1
+    Path(str(refusal.value).split()[-1]).touch()
+    SharedBase(bank, model := newer(), shared="base")
+    expected = newer().state_dict() | {"head": torch.full((2,), 2, dtype=dtype)}
+    torch.testing.assert_close(model.state_dict(), expected, rtol=0, atol=0)
+
+
+def test_a_layer_that_trains_late_is_not_refused(bank: Bank) -> None:
     for names in ["head"], ["0.weight", "0.bias"]:
         shared = SharedBase(bank, model := unmarked(1), shared="base")
         for name in names:

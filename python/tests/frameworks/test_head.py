@@ -77,10 +77,13 @@ def test_a_restart_keeps_a_newer_pretrained_model_and_the_head(
 def test_a_checkpoint_with_a_frozen_layer_in_it_opens_whole_again_and_again(bank: Bank) -> None:
     private = {name: tensor.numpy() + 1 for name, tensor in plain(1).state_dict().items() if name != "base"}
     _checkpoint.write(bank.checkpoint, _checkpoint.Checkpoint(0, private))
-    for seed in (2, 3):
-        exchange(bank, model := plain(seed))
-        assert np.array_equal(model.state_dict()["frozen"], private["frozen"])
-        assert model.state_dict()["head"].tolist() == [seed, seed]
+    with pytest.raises(CheckpointError, match='"frozen"'):  # The program's may be a newer release.
+        exchange(bank, refused := plain(2))
+    (model := plain(3)).load_state_dict(safetensors.torch.load_file(bank.checkpoint), strict=False)
+    exchange(bank, model)
+    for steps, one in enumerate([refused, model], start=2):
+        assert np.array_equal(one.state_dict()["frozen"], private["frozen"])
+        assert one.state_dict()["head"].tolist() == [steps, steps]
 
 
 def test_a_frozen_layer_that_was_made_at_random_is_refused_by_name_and_can_be_had_back(bank: Bank) -> None:

@@ -17,6 +17,7 @@ def test_a_tensor_that_the_model_gains_is_refused() -> None:
     with sealedsum.local_cluster(shared_tensors(make_model(), "base"), banks=1) as cluster:
         (bank,) = cluster.banks()
         for part in ("base", "head"):
+            torch.manual_seed(0)
             model = make_model()
             shared = SharedBase(bank, model, shared="base")
             model.get_submodule(part).register_buffer("cache", torch.ones(2), persistent=False)

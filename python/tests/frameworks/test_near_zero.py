@@ -16,14 +16,7 @@ from support import PATIENCE_S
 TOLERANCE = 1e-3
 
 
-class Missed(Exception):
-    """A value is further from the average than the tolerance."""
-
-
-LIMIT = pytest.mark.xfail(strict=True, raises=Missed, reason="bug 254")
-
-
-@pytest.mark.parametrize(("truth", "noise"), [(-0.6, 0), (-0.99, 0), pytest.param(-1.5, 0.6, marks=LIMIT)])
+@pytest.mark.parametrize(("truth", "noise"), [(-0.6, 0), (-0.99, 0), (-1.5, 0.6)])
 def test_a_buffer_that_is_truly_just_below_zero_is_within_the_tolerance(truth: float, noise: float) -> None:
     """Both numbers are in error bounds. Only other banks have had a negative value."""
     first = {"mean": np.ones(2, np.float32)}
@@ -31,10 +24,22 @@ def test_a_buffer_that_is_truly_just_below_zero_is_within_the_tolerance(truth: f
         (bank,) = cluster.banks()
         bank.submit(first, round=1, weight=1, after=0)
         decrypted = {"mean": np.array([2, (truth + noise) * bank.error_bound], np.float32)}
-        member = Member(bank, Roles.declared(first, buffers="mean"), clip=False, optimizer=None)
-        member.adopt(replace(bank.fetch(1, wait=PATIENCE_S), tensors=decrypted), lambda _: None)
-    if abs(member.base["mean"][1] - truth * bank.error_bound) > TOLERANCE:
-        raise Missed
+        aggregate = replace(bank.fetch(1, wait=PATIENCE_S), tensors=decrypted)
+        roles = Roles.declared(first, buffers="mean")
+        with pytest.raises(sealedsum.BadUpdate, match=r'"mean" .* non_negative=\(\)'):
+            Member(bank, roles, clip=False, optimizer=None).adopt(aggregate, lambda _: None)
+        loaded: dict[str, np.ndarray] = {}
+        Member(bank, roles, clip=False, optimizer=None, non_negative=()).adopt(aggregate, loaded.update)
+    assert loaded["mean"][1] == pytest.approx(truth * bank.error_bound, abs=TOLERANCE)
+
+
+def test_no_bank_sends_a_negative_value_that_the_others_would_raise() -> None:
+    model = nn.ParameterDict({"scale": torch.ones(2)})
+    with sealedsum.local_cluster(model.state_dict(), banks=1) as cluster:
+        shared = SharedBase(cluster.banks()[0], model, shared="*", non_negative="scale")
+        model["scale"].data[1] = -1e-6
+        with pytest.raises(sealedsum.BadUpdate, match='"scale" has -1e-06'):
+            shared.exchange(weight=1, wait=PATIENCE_S)
 
 
 @pytest.mark.parametrize("unfrozen_later", [False, True])

@@ -230,14 +230,16 @@ def test_a_mask_keeps_its_values(
         model.weight += 1
 
     plain = arrays(make())
-    with sealedsum.local_cluster({"weight": np.zeros(2), "mask": np.zeros((3, 3))}, banks=2) as cluster:
+    layout = {"weight": np.zeros(2), "mask": np.zeros((3, 3))}
+    if hidden < 0:
+        with sealedsum.local_cluster(layout, banks=2) as cluster:
+            for initial in None, plain:
+                with refused(caplog, '"mask"', "--local"):
+                    train(route, cluster, make, step, 1, initial, clip=clip)
+    with sealedsum.local_cluster(layout, banks=2, local=["mask"] if hidden < 0 else []) as cluster:
         loaded = train(route, cluster, make, step, 2, clip=clip)
-        loaded += train(route, cluster, make, step, 1, plain, clip=clip, buffers="mask")
-        if hidden < 0:
-            with refused(caplog, '"mask"', "buffers="):
-                train(route, cluster, make, step, 1, plain, clip=clip)
-        else:
-            loaded += train(route, cluster, make, step, 1, plain)
+        loaded += train(route, cluster, make, step, 1, plain, clip=clip, untied=True, buffers="mask")
+        loaded += train(route, cluster, make, step, 1, plain, clip=clip, untied=True)
     for round, one in enumerate(loaded):
         assert_array_equal(one["mask"], plain["mask"])
         assert_allclose(one["weight"], round, atol=1e-3)

@@ -1,0 +1,72 @@
+package model
+
+// A survey can only guess that a tensor is a constant. The layout keeps a digest of its values, so a wrong guess
+// shows in the first update, and no training stays out of the average unnoticed.
+
+import (
+	"fmt"
+	"hash/crc32"
+	"io"
+	"math"
+	"strings"
+)
+
+// A bank may hold a constant in any of these types.
+var constantTypes = [...]string{"F32", "F16", "BF16"}
+
+// constantDigest has a checksum of a tensor's values as each of constantTypes rounds them.
+type constantDigest [len(constantTypes)]uint32
+
+func (d *constantDigest) add(values []float32) {
+	raw, rounded := make([]byte, 0, 4*len(values)), make([]float32, len(values))
+	for i, dtype := range constantTypes {
+		raw = appendBytes(raw[:0], values, dtype)
+		fromBytes(rounded, raw, dtype)
+		for j, v := range rounded {
+			if v <= maskedOut { // Libraries mask with the lowest number of whichever type they use.
+				rounded[j] = float32(math.Inf(-1))
+			} else if v == 0 {
+				rounded[j] = 0 // and not -0
+			}
+		}
+		raw = appendBytes(raw[:0], rounded, "F32")
+		d[i] = crc32.Update(d[i], crc32.IEEETable, raw)
+	}
+}
+
+func (d *constantDigest) String() string {
+	return fmt.Sprintf("%08x %08x %08x", d[0], d[1], d[2])
+}
+
+// copyLocal copies a tensor that stays at the bank, and checks it on the way.
+func (l Layout) copyLocal(w io.Writer, r io.Reader, e entry) error {
+	unread := &io.LimitedReader{R: r, N: e.bytes()}
+	if err := l.checkConstant(io.TeeReader(unread, w), e); err != nil {
+		return err
+	}
+	_, err := io.CopyN(w, r, unread.N)
+	return err
+}
+
+// checkConstant refuses a tensor that was taken for a constant, and is none. It reads no other tensor.
+func (l Layout) checkConstant(r io.Reader, e entry) error {
+	t, _ := l.find(e.name)
+	if t.Constant == "" || !isAveraged(e.Dtype) {
+		return nil
+	}
+	var d constantDigest
+	values := make([]float32, min(e.values(), chunkValues))
+	buf := make([]byte, 8*len(values))
+	for _, count := range blocks(e.values(), chunkValues) {
+		if err := readValues(r, values[:count], e.Dtype, buf); err != nil {
+			return err
+		}
+		d.add(values[:count])
+	}
+	if !strings.Contains(t.Constant, fmt.Sprintf("%08x", d[0])) {
+		return fmt.Errorf("it was taken for a constant, so it is never averaged, but it has changed. An operator "+
+			"settles that in 'sealedsum model reshape': with --share %[1]s if it is trained, or else with --local %[1]s",
+			e.name)
+	}
+	return nil
+}
