@@ -63,6 +63,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [download-size](download-size.md), [upload-size](upload-size.md) | how small each can be |
 | [encryption-speed](encryption-speed.md) | a bank's processor time |
 | [bank-speed](bank-speed.md) | a large model from Python, and the race against Flower |
+| [streaming](streaming.md) | a billion parameters at a bank in bounded memory; resumed downloads; sharded folders |
 | **Faults** | |
 | [fault-injection](fault-injection.md) | harming real processes without root |
 | [fault-campaigns](fault-campaigns.md) | what an independent check of the promises found |

@@ -41,6 +41,13 @@ func (w *window) adjust(took time.Duration) {
 	}
 }
 
+// forPiecesOf bounds the memory of a transfer. Pieces grow with a model once it has the most that there may be.
+func (w window) forPiecesOf(bytes int64) window {
+	const mostBytes = 256 << 20
+	most := max(int(mostBytes/max(bytes, 1)), minWindow)
+	return window{min(w.size, most), min(w.max, most)}
+}
+
 // shardRequest is one shard's upload or download, and the replica to try first.
 type shardRequest struct {
 	shard   int
@@ -73,6 +80,7 @@ func newSchedule(info *api.RoundInfo, shards []int, position int, w window) *sch
 	if hasFewEach && info.Short != api.Link || w.max < min(len(info.Nodes), usualWindow) {
 		placement = alignReplicas(placement)
 	}
+	w = w.forPiecesOf(info.UpdateBytes / int64(len(placement)))
 	s := &schedule{window: w, left: map[round.NodeName]int{}, busy: map[round.NodeName]int{}}
 	var nodes []round.NodeName
 	byNode := map[round.NodeName][]shardRequest{}
