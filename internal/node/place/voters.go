@@ -12,15 +12,47 @@ import (
 const (
 	// nodesPerSparedVoter bounds what that adds to the other nodes' load, to a ninth.
 	nodesPerSparedVoter = 10
-	// NodesToSpareVoters is the size of cluster from which voters are marked.
-	NodesToSpareVoters = 5 * nodesPerSparedVoter
+	// NodesToMarkVoters is the smallest cluster that can have three groups. Of two, one must have most of the votes.
+	NodesToMarkVoters = 3 * round.Replicas
+	// fewestVoters is how many there will soon be at least, even if fewer are marked yet.
+	fewestVoters = 3
 )
 
 // withoutVoters returns the ring without its voters, unless they are too large a part of it.
 func withoutVoters(ring []round.Node) []round.Node {
 	others := slices.DeleteFunc(slices.Clone(ring), func(n round.Node) bool { return n.Votes })
-	if (len(ring)-len(others))*nodesPerSparedVoter > len(ring) {
+	if max(len(ring)-len(others), fewestVoters)*nodesPerSparedVoter > len(ring) {
 		return ring
 	}
 	return others
+}
+
+// spreadVotes reorders a ring that is to be cut into groups, so that they have about as many voters each.
+// Otherwise the loss or the overload of one group could stop the ledger. Only nodes of one zone change places.
+func spreadVotes(ring []round.Node, groups int) []round.Node {
+	ring = slices.Clone(ring)
+	groupAt, votes := make([]int, len(ring)), make([]int, groups)
+	for group := range groups {
+		for i := group * len(ring) / groups; i < (group+1)*len(ring)/groups; i++ {
+			groupAt[i] = group
+			if ring[i].Votes {
+				votes[group]++
+			}
+		}
+	}
+	for i := range ring {
+		if !ring[i].Votes {
+			continue
+		}
+		votes[groupAt[i]]--
+		best := i
+		for j, other := range ring {
+			if !other.Votes && other.Zone == ring[i].Zone && votes[groupAt[j]] < votes[groupAt[best]] {
+				best = j
+			}
+		}
+		ring[i], ring[best] = ring[best], ring[i]
+		votes[groupAt[best]]++
+	}
+	return ring
 }

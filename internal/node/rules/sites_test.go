@@ -83,3 +83,40 @@ func TestAReceiptsCopiesAreInTwoSitesWheneverTheyCanBe(t *testing.T) {
 		}
 	}
 }
+
+func TestNoGroupOfThreeOrMoreHasAMajorityOfTheVotes(t *testing.T) {
+	for _, zones := range []string{"aaaaaaaaa", "aaabbbccc", "aaaabbbbcccc"} {
+		s, third := inZones(zones), len(zones)/3
+		voters := []int{0, 1, third, third + 1, 2 * third}
+		if zones[third] == 'a' {
+			voters = []int{0, 1, 2, 3, 4}
+		}
+		for _, i := range voters {
+			s.Head = *s.MarkVoter(s.Nodes[i].Name, true).Head
+		}
+		r := &round.Round{}
+		r.Groups, r.ResultReplicas = place.Groups(s.Nodes, 600, round.DefaultGroupBanks, 1222, 160_000)
+		votes := make([]int, 3)
+		for _, i := range voters {
+			votes[r.GroupsOf(s.Nodes[i].Name)[0]]++
+		}
+		if slices.Max(votes) > 2 {
+			t.Errorf("with the zones %s, the groups have %v votes", zones, votes)
+		}
+	}
+}
+
+func TestAGroupIsBehindOnlyIfTheOthersAreWellAhead(t *testing.T) {
+	for receipts, want := range map[[3]int][]int{
+		{5, 60, 50}: {0}, {40, 60, 50}: nil, {0, 8, 9}: nil, {0, 0, 200}: nil, {200, 200, 90}: {2},
+	} {
+		s := inZones("aaabbbccc").Copy()
+		r := &round.Round{Phase: round.Open, Groups: make([][]round.ReplicaSet, 3), GroupBanks: []int{200, 200, 200}}
+		for group, banks := range receipts {
+			s.EditGroup(round.GroupID{Group: group}, func(g *rules.Group) { g.Summary.Banks = banks })
+		}
+		if got := s.GroupsBehind(r); !slices.Equal(got, want) {
+			t.Errorf("with %v receipts, the groups %v are behind, and not %v", receipts, got, want)
+		}
+	}
+}

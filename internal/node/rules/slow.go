@@ -24,3 +24,26 @@ func (s *State) MarkSlow(name round.NodeName, incarnation uint64, slow bool) *Ch
 	c.Head.Nodes[i].Slow = slow
 	return c
 }
+
+// leastLag is the fewest banks by which a group can be behind. Fewer may be chance.
+const leastLag = 10
+
+// GroupsBehind returns the groups of an open round in which less than half as large a part
+// of the banks have receipts as in the middle group.
+func (s *State) GroupsBehind(r *round.Round) (behind []int) {
+	if r.Phase != round.Open || len(r.Groups) < 2 || len(r.GroupBanks) != len(r.Groups) {
+		return nil
+	}
+	parts := make([]float64, len(r.Groups))
+	for group, banks := range r.GroupBanks {
+		// A group that the view follows also counts by its summary, or it would always seem to be ahead.
+		parts[group] = float64(s.SummaryOf(round.GroupID{Round: r.Number, Group: group}).Banks) / float64(max(banks, 1))
+	}
+	usual := slices.Sorted(slices.Values(parts))[len(parts)/2]
+	for group, part := range parts {
+		if part < usual/2 && (usual-part)*float64(r.GroupBanks[group]) >= leastLag {
+			behind = append(behind, group)
+		}
+	}
+	return behind
+}

@@ -14,7 +14,7 @@ import (
 // MarkVoter records whether a node has a vote, if the cluster is large enough for that to matter.
 func (s *State) MarkVoter(name round.NodeName, votes bool) *Change {
 	i, known := s.IndexOf(name)
-	votes = votes && len(s.Nodes) >= place.NodesToSpareVoters
+	votes = votes && len(s.Nodes) >= place.NodesToMarkVoters
 	if !known || s.Nodes[i].Votes == votes {
 		return nil
 	}

@@ -21,7 +21,7 @@ type Node struct {
 	Draining bool `json:"draining,omitempty"`
 	// Slow is set and cleared by other nodes. Rounds that are under way move off the node.
 	Slow bool `json:"slow,omitempty"`
-	// Votes is set by a voter of a large cluster, which then gets no group of banks.
+	// Votes is set by a voter. Voters are spread over the groups of banks, and in a large cluster get none.
 	Votes bool `json:"votes,omitempty"`
 	// DrainOrder is the sequence number of the order that last began to drain it.
 	DrainOrder uint64 `json:"drain_order,omitempty"`
