@@ -68,6 +68,9 @@ type schedule struct {
 	left, busy map[round.NodeName]int
 	// runLength is how many pieces the next request may carry, and longestRun bounds that; see runs.go.
 	runLength, longestRun int
+	// nearest, if set, may swap a node for another of a shard's first few replicas, which are so many.
+	nearest func(round.NodeName, []round.NodeName) round.NodeName
+	choices int
 }
 
 // newSchedule plans a request for each shard, at its replica in the given position.
@@ -124,6 +127,9 @@ func (s *schedule) next(placement []round.ReplicaSet) (r shardRequest, ok bool) 
 				r.node = name
 			}
 		}
+	}
+	if s.nearest != nil {
+		r.node = s.nearest(r.node, placement[r.shard][:s.choices])
 	}
 	s.running++
 	s.busy[r.node]++

@@ -2,6 +2,7 @@ package remote
 
 import (
 	"slices"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -44,4 +45,29 @@ func (l *nodeList) zoneOf(name round.NodeName) string {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.byName[name].Zone
+}
+
+// roundTripTo is the round trip to a node's site. It is that to the nearest node until the site has been reached.
+func (l *nodeList) roundTripTo(name round.NodeName) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if n := l.byName[name]; n != nil && n.Zone != "" {
+		return l.dial(n).RoundTrip()
+	}
+	return 0
+}
+
+// nearest returns the planned node, unless a healthy one of some others is much nearer. A small
+// difference is not worth crowding one site for.
+func (l *nodeList) nearest(planned round.NodeName, others []round.NodeName) round.NodeName {
+	best, limit := planned, l.roundTripTo(planned)-nearRoundTrip
+	if limit <= 0 {
+		return planned
+	}
+	for _, name := range others {
+		if roundTrip := l.roundTripTo(name); roundTrip > 0 && roundTrip < limit && l.isHealthy(name) {
+			best, limit = name, roundTrip
+		}
+	}
+	return best
 }

@@ -47,3 +47,17 @@ func (s *State) GroupsBehind(r *round.Round) (behind []int) {
 	}
 	return behind
 }
+
+// IsBehind reports whether a node serves only such groups. One that has come to their help does not.
+func (s *State) IsBehind(name round.NodeName) bool {
+	r := s.Current()
+	if r == nil {
+		return false
+	}
+	behind := s.GroupsBehind(r)
+	if len(behind) == 0 {
+		return false
+	}
+	served := r.GroupsOf(name)
+	return len(served) > 0 && !slices.ContainsFunc(served, func(group int) bool { return !slices.Contains(behind, group) })
+}

@@ -214,8 +214,12 @@ func (j *Judge) investigate(ctx context.Context, node round.Node) {
 		if j.isCrowded(node.Name) || !j.answers(ctx, node) {
 			return
 		}
-		if j.try(ctx, node, whenSuspected) != failed {
-			j.Pace.Waste(whenSuspected.bytes())
+		mark := whenSuspected
+		if state, _ := j.View.Head(); state.IsBehind(node.Name) {
+			mark = whenBehind
+		}
+		if j.try(ctx, node, mark) != failed {
+			j.Pace.Waste(mark.bytes())
 			return
 		}
 		j.edit(node.Name, func(h *history) { h.foundSlow = true })

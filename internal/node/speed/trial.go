@@ -29,6 +29,9 @@ var (
 	// A suspect is sent little, because what is sent stays queued for its link after the trial has ended.
 	// journal/slow-nodes.md has the runs with these marks.
 	whenSuspected = passMark{paddingBytes: api.TrialBytes / 8, times: 1, least: 500 * time.Millisecond, factor: 4}
+	// A node whose group is behind is known to delay banks, so it is only compared with the others.
+	// One that is short of processor time often does a single trial in half a second (journal/groups-behind.md).
+	whenBehind = passMark{paddingBytes: api.TrialBytes / 8, times: 1, least: 50 * time.Millisecond, factor: 4}
 	// A marked node has no work, so it must do better to be cleared than to have stayed.
 	// A disk or a link that is held to a rate may also let one short burst through.
 	whenMarked = passMark{paddingBytes: api.TrialBytes, times: 4, least: 250 * time.Millisecond, factor: 2}
@@ -126,6 +129,9 @@ func (j *Judge) chooseOthers(except round.NodeName) []round.Node {
 	others := slices.DeleteFunc(slices.Clone(state.Nodes), func(n round.Node) bool {
 		return !n.TakesWork() || n.Name == except || n.Name == j.Self
 	})
+	if state.IsBehind(except) {
+		others = slices.DeleteFunc(others, func(n round.Node) bool { return state.IsBehind(n.Name) })
+	}
 	if len(others) <= references {
 		return others
 	}

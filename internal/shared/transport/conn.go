@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,9 +47,11 @@ func (c *Conn) CloseIdle() {
 	c.pools.current.Load().CloseIdleConnections()
 }
 
-// RoundTrip is the network's round trip to the nearest node that any of the caller's
-// Conns has reached. It is 0 before the first connection, and through a proxy.
-func (c *Conn) RoundTrip() time.Duration { return c.latencies.roundTrip() }
+// RoundTrip is the network's round trip to the node's site or, until that is known, to the nearest node that
+// any of the caller's Conns has reached. It is 0 before the first connection, and through a proxy.
+func (c *Conn) RoundTrip() time.Duration {
+	return cmp.Or(c.liveness.site.Load().roundTrip(), c.latencies.roundTrip())
+}
 
 // Connect leaves a connection ready for a later call. Calls that overlap leave one each.
 func (c *Conn) Connect(ctx context.Context) {

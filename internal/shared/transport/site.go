@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -43,8 +44,9 @@ func (s *Sites) add(c *Conn, zone string) (isGivenUp bool) {
 type site struct {
 	sites *Sites // its mutex guards the rest, and is never held together with a liveness's
 
-	conns   []*Conn // replaced, and never changed
-	heardAt time.Time
+	conns           []*Conn // replaced, and never changed
+	heardAt         time.Time
+	quickestConnect time.Duration
 	// doubtedAt is when a second node was pinged, and givenUpAt when that had been in vain. A word clears both.
 	doubtedAt, givenUpAt time.Time
 	// standing ends when the site is next given up.
@@ -127,4 +129,23 @@ func (s *site) untilGivenUp() (context.Context, context.CancelFunc) {
 		cancel()
 	}
 	return ctx, cancel
+}
+
+func (s *site) noteConnect(roundTrip time.Duration) {
+	if s == nil {
+		return
+	}
+	s.sites.mu.Lock()
+	defer s.sites.mu.Unlock()
+	s.quickestConnect = min(cmp.Or(s.quickestConnect, roundTrip), roundTrip)
+}
+
+// roundTrip is 0 until a connection has been made.
+func (s *site) roundTrip() time.Duration {
+	if s == nil {
+		return 0
+	}
+	s.sites.mu.Lock()
+	defer s.sites.mu.Unlock()
+	return s.quickestConnect
 }
