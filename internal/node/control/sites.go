@@ -137,6 +137,9 @@ func (c *Controller) withItsSite(ctx context.Context, node round.Node, down bool
 	if node.Zone == "" || down && !c.View.IsInSilentZone(node) {
 		return marked
 	}
+	if down && len(mates) < askedInZone {
+		return append(marked, mates...) // The watch has asked them all.
+	}
 	answers := peers.Survey(ctx, mates, timing.ProbeTimeout, c.Peers.Health)
 	if down && cmp.Or(answers...) == nil {
 		return append(marked, mates...)

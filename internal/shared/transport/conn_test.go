@@ -81,8 +81,9 @@ func TestNoCallIsMadeWithoutTLS(t *testing.T) {
 
 func TestOneCallerCannotTakeEveryConnection(t *testing.T) {
 	address, issue := echoServer(t)
+	node := &Conn{latencies: new(latencies)}
 	isServed := func(c *identity.Credentials) bool {
-		conn, err := new(Dialer).dialTLS(context.Background(), new(Conn), address, c.ClientTLS("node-1"))
+		conn, err := new(Dialer).dialTLS(context.Background(), node, address, c.ClientTLS("node-1"))
 		if err != nil {
 			t.Fatal(err)
 		}
