@@ -33,6 +33,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/aggregator"
 	"github.com/sealedsum/sealedsum/internal/node/httpapi"
 	"github.com/sealedsum/sealedsum/internal/node/ingest"
+	"github.com/sealedsum/sealedsum/internal/node/keeper"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
 	"github.com/sealedsum/sealedsum/internal/node/postbox"
@@ -218,8 +219,13 @@ func (w *world) start(name string) {
 		Signer: k.Credentials, Ledger: view, Disk: disk, Peers: peers, Workers: 2, CacheBytes: 1 << 20,
 		Log: cmp.Or(w.log, discard),
 	})}
+	snapshots := &keeper.Keeper{
+		Self: round.NodeName(name), Disk: disk, Verifier: k.Credentials, Rounds: n.Download, Log: discard,
+		Dial: func(to round.Node) (*api.Conn, error) { return peers.to(to), nil },
+	}
 	n.api = httpapi.New(httpapi.Config{
-		Node: n.Node, Credentials: k.Credentials, Health: n.Status.Health, Metrics: metrics.New(), Log: discard,
+		Keeper: snapshots,
+		Node:   n.Node, Credentials: k.Credentials, Health: n.Status.Health, Metrics: metrics.New(), Log: discard,
 		Postbox: postbox.New(view, k.Credentials, k.Federation.Genesis),
 		Watcher: &overview.Watcher{Config: overview.Config{Node: n.Node, Health: n.Status.Health}},
 		Admission: admission.New(admission.Config{
@@ -227,7 +233,7 @@ func (w *world) start(name string) {
 			Signer: httpapi.TicketSigner{Credentials: k.Credentials}, Log: discard,
 		}),
 	})
-	n.ctx = w.run(name, n.Run, func(ctx context.Context) { view.Run(ctx) })
+	n.ctx = w.run(name, n.Run, snapshots.Run, func(ctx context.Context) { view.Run(ctx) })
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.nodes[name] = n

@@ -103,7 +103,7 @@ func newFloats(source model.Source[float32], length int) *floats {
 func floatsOf(values []float32) *floats { return newFloats(model.Slice[float32](values), len(values)) }
 
 func (v *floats) check(l model.Layout, bound float64, p plan.Plan) error {
-	if err := l.CheckVector(v.length, false); err != nil {
+	if err := l.CheckVector(v.length, false); err != nil || p.Differences { // Moves are checked against their base.
 		return badUpdate(err)
 	}
 	if v.extremes == nil || v.each != p.ValuesPerCiphertext || !v.layout.Equal(l) {

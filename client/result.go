@@ -25,23 +25,28 @@ func (a *Aggregate) Close() error {
 // download returns the result of a round that the bank has accepted, once every shard of it has passed.
 func (b *Bank) download(ctx context.Context, p *remote.Publication, key *ckks.Key) (_ *Aggregate, err error) {
 	m, plan := p.Manifest, key.Plan()
+	if plan.Differences {
+		return b.fetchBase(ctx, p, key)
+	}
+	var vector model.Vector[float32]
 	a := &Aggregate{Manifest: manifestOf(m, p.Encoded)}
 	switch {
 	case plan.Summed:
 		a.Totals = make([]int64, plan.Parameters)
 	case b.isStreamed:
-		a.vector, err = scratch.New(string(b.state), plan.Parameters)
+		vector, err = scratch.New(string(b.state), plan.Parameters)
 	default:
 		a.Values = model.NewVector[float32](plan.Parameters)
-		a.vector = model.Slice[float32](a.Values)
+		vector = model.Slice[float32](a.Values)
 	}
 	if err != nil {
 		return nil, err
 	}
-	a.Bytes, err = b.receive(ctx, p, key, receive.Places{Sink: a.vector, Totals: a.Totals})
+	a.vector = vector
+	a.Bytes, err = b.receive(ctx, p, key, receive.Places{Sink: vector, Totals: a.Totals})
 	if err == nil && !plan.Summed {
-		a.Source = a.vector
-		err = b.layoutIn(m.Round).RemoveImpossibleNoise(a.vector, plan.ErrorBound, plan.HalfError)
+		a.Source = vector
+		err = b.layoutIn(m.Round).RemoveImpossibleNoise(vector, plan.ErrorBound, plan.HalfError)
 	}
 	if err != nil {
 		_ = a.Close()

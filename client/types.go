@@ -14,6 +14,8 @@ type Tensor struct {
 	Shape []int  `json:"shape"`
 	// Dtype is "int64" in a summed model, and "" in one that is averaged.
 	Dtype string `json:"dtype,omitempty"`
+	// IsBuffer says that no outer optimizer moves the tensor.
+	IsBuffer bool `json:"buffer,omitempty"`
 }
 
 // Receipt says that a bank's update is saved, and will be in its round's average.

@@ -43,6 +43,8 @@ func newDescribeCommand() *cobra.Command {
 				"error_bound": precision.ErrorBound, "noise": precision.Noise, "summed": bank.Summed(),
 				"holders": holders, "norm_limit": normLimit, "local": layout.Local(),
 			}
+			areDifferences, hasOuter := bank.DifferencesIn(number)
+			result["differences"], result["outer"], result["buffers"] = areDifferences, hasOuter, buffersOf(bank, number)
 			if digest != "" {
 				result["initial_digest"] = digest
 			}
@@ -51,7 +53,11 @@ func newDescribeCommand() *cobra.Command {
 					fmt.Fprintf(w, "%s: %d int64 values, each within ±%.0f\n", bank.Name(), layout.Parameters(), bound)
 					fmt.Fprintln(w, "They are summed exactly, and every bank's weight is 1.")
 				} else {
-					fmt.Fprintf(w, "%s: %d parameters, each within ±%g\n", bank.Name(), layout.Parameters(), bound)
+					within := fmt.Sprintf("within ±%g", bound)
+					if areDifferences {
+						within += " of the common base"
+					}
+					fmt.Fprintf(w, "%s: %d parameters, each %s\n", bank.Name(), layout.Parameters(), within)
 					fmt.Fprintf(w, "Averages are exact to within %.1e, with noise of deviation %.1e at most.\n",
 						precision.ErrorBound, precision.Noise)
 				}
@@ -84,4 +90,15 @@ func newDescribeCommand() *cobra.Command {
 	cmd.Flags().Uint64Var(&number, "round", 0, "describe this round (default: the newest shape)")
 	require(cmd, "kit")
 	return cmd
+}
+
+// buffersOf names the shared tensors that no outer optimizer moves.
+func buffersOf(bank *client.Bank, round uint64) []string {
+	names := []string{}
+	for _, t := range bank.LayoutIn(round) {
+		if t.IsBuffer {
+			names = append(names, t.Name)
+		}
+	}
+	return names
 }

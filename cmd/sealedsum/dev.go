@@ -17,6 +17,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
@@ -120,6 +121,14 @@ func (f devUpFlags) run(cmd *cobra.Command) error {
 	if err := f.takeModel(cmd, &spec); err != nil {
 		return err
 	}
+	givesBase := federation.Differences && federation.InitialDigest == round.Hash{} && !federation.Model.Summed()
+	if givesBase {
+		digest, err := digestOfFirstBase(f.model, federation.Model)
+		if err != nil {
+			return err
+		}
+		federation.InitialDigest = digest
+	}
 	if federation.CheckTolerance() != nil {
 		cmd.PrintErrln("warning:", plan.ToleranceNote(federation.Bound))
 	}
@@ -128,6 +137,11 @@ func (f devUpFlags) run(cmd *cobra.Command) error {
 	cluster, err := devcluster.Up(ctx, spec)
 	if err != nil {
 		return err
+	}
+	if givesBase {
+		if err := giveTrialBase(cmd.Context(), cluster.OperatorKit(), f.model); err != nil {
+			return errors.Join(err, cluster.Down())
+		}
 	}
 	cmd.PrintErrln(dealer.Notice)
 	if err := printDevNodes(cmd, cluster); err != nil || !f.attach {

@@ -17,7 +17,7 @@ type audience struct {
 // audiences begins with the banks, who are most of the users, and get the help that needs no topic.
 var audiences = []audience{
 	{"banks", "a bank", []string{
-		"join request", "join accept", "check", "describe", "status", "submit", "fetch", "",
+		"join request", "join accept", "check", "describe", "status", "submit", "fetch", "base", "",
 		"kit encrypt", "kit unlock", "kit decrypt", "cert show", "key show", "node refresh", "",
 		"terms accept", "model accept", "key accept", "model list", "log",
 	}},

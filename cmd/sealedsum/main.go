@@ -43,7 +43,8 @@ func newRootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(usageError)
 	root.AddCommand(
 		newJoinCommand(), newKitCommand(), newCheckCommand(), newDescribeCommand(), newSubmitCommand(),
-		newFetchCommand(), newStatusCommand(), newPlanCommand(), newDealCommand(), newCertCommand(), newKeyCommand(),
+		newFetchCommand(), newBaseCommand(),
+		newStatusCommand(), newPlanCommand(), newDealCommand(), newCertCommand(), newKeyCommand(),
 		newRoundCommand(), newModelCommand(), newSettingsCommand(), newTermsCommand(), newBankCommand(),
 		newNodeCommand(), newRevokeCommand(), newPublishCommand(), newLogCommand(), newAuditCommand(),
 		newExportCommand(), newBackupCommand(), newDevCommand(), newStateCipherCommand(), newMigrateCommand(),

@@ -27,6 +27,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/snapshot"
 	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
 
@@ -49,6 +50,8 @@ type Index struct {
 	Warnings []string `json:"warnings,omitempty"`
 	// Ledger is set in a backup.
 	Ledger *policy.Snapshot `json:"ledger,omitempty"`
+	// Base is the snapshot in the folder "base", in a backup of a model of differences.
+	Base *snapshot.Pin `json:"base,omitempty"`
 	// Orders is the chain of operators' orders, which says which nodes were revoked.
 	Orders []*policy.SignedOrder `json:"orders,omitempty"`
 	// Model is set in the export of an added model, with the chain of orders that added it.

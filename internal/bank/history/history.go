@@ -33,6 +33,7 @@ import (
 //	local/ROUND.age                  the metadata and the local tensors of the last file that it sent, encrypted
 //	averages/MODEL/                  the last average, encrypted; see package receive
 //	downloads/                       ciphertext of a download that has not finished; the same
+//	base/ROUND-KEY.base              in a model of differences, the common weights, encrypted; see package base
 //	nodes.json                       the nodes that it has heard of; see package remote
 //	shapes.json                      the shapes that operators have given the model
 //	models/NAME/                     the same for each added model, and origin.json: how it began

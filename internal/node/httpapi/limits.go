@@ -55,7 +55,7 @@ func (s *Server) loadOf(n round.Number) admission.Round {
 // chargeCall meters every call of a bank, and leases the memory for a large JSON body.
 func (s *Server) chargeCall(c *call) error {
 	jsonBytes := 0
-	if c.Pattern != putPiecePattern && c.Pattern != copyPiecePattern &&
+	if c.Pattern != putPiecePattern && c.Pattern != copyPiecePattern && c.Pattern != putChunkPattern &&
 		c.Pattern != probePattern && c.Pattern != trialPattern && c.Method != http.MethodGet {
 		jsonBytes = c.jsonBytes()
 	}

@@ -30,6 +30,8 @@ type Tensor struct {
 	TiedTo string `json:"tied_to,omitempty"`
 	// Constant is a digest of the values of a tensor that is local only because it looked like a constant.
 	Constant string `json:"constant,omitempty"`
+	// Buffer says that no gradient trains the tensor. See [Tensor.IsBuffer].
+	Buffer bool `json:"buffer,omitempty"`
 }
 
 // Layout lists a model's tensors, sorted by name. The flat vector is the values

@@ -86,7 +86,7 @@ func (h *Header) survey(choice Choice, hasValues bool, bytesOf func(entry) io.Re
 	}
 	s.findTies(entries, looks)
 	s.noteConstants(choice, looks)
-	return s, s.Layout.Check()
+	return s, cmp.Or(s.Layout.markBuffers(h.Metadata, choice.Present), s.Layout.Check())
 }
 
 // propose gives a role to each tensor that isLocal does not decide.

@@ -16,6 +16,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/admission"
 	"github.com/sealedsum/sealedsum/internal/node/aggregator"
 	"github.com/sealedsum/sealedsum/internal/node/httpapi"
+	"github.com/sealedsum/sealedsum/internal/node/keeper"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
 	"github.com/sealedsum/sealedsum/internal/node/postbox"
@@ -63,7 +64,12 @@ func (w *world) runNode(p *process, s *store, files map[string][]byte) error {
 		CacheBytes: 1 << 20,
 		Log:        log,
 	})
+	snapshots := &keeper.Keeper{
+		Self: round.NodeName(p.name), Disk: disk{w, p, files}, Verifier: k.Credentials, Rounds: n.Download,
+		Dial: peers.Dial, Log: log,
+	}
 	n.api = httpapi.New(httpapi.Config{
+		Keeper:      snapshots,
 		Node:        n.Node,
 		Credentials: k.Credentials,
 		Health:      health,
@@ -77,6 +83,7 @@ func (w *world) runNode(p *process, s *store, files map[string][]byte) error {
 	})
 	p.node = n
 	go n.Run(p.ctx)
+	go snapshots.Run(p.ctx)
 	err = view.Run(p.ctx)
 	if p.ctx.Err() == nil {
 		w.oracle.nodeGaveUp(p, err)

@@ -1,0 +1,167 @@
+package client
+
+// In a model of differences the caller still gives weights. This file turns them into the move that is encrypted.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/sealedsum/sealedsum/internal/bank/base"
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/bank/history"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// moves is the plaintext of a model of differences.
+type moves struct {
+	*floats
+	// The weights were trained from start, and their move is for current. The two differ only if the update is late.
+	start, current *base.State
+	measure        *base.Moves
+	rows           *ckks.Rows
+	room           sync.Pool
+}
+
+// movesOf checks weights against the base that they were trained from. The caller closes the result.
+func (b *Bank) movesOf(
+	ctx context.Context, n round.Number, key *ckks.Key, from history.Origin, weight uint64, weights *floats,
+) (*moves, error) {
+	if from.Base == history.NoBase {
+		return nil, refusal.New(refusal.BadUpdate, "this model is sent as differences, so name the round that training "+
+			"started from: give --after (after= in Python), with 0 for the initial weights")
+	}
+	to, begin := shapedKey{key, b.layoutIn(n)}, api.Begin{Key: key.ID(), Weight: weight}
+	for repairs := 0; ; repairs++ {
+		v := &moves{floats: weights, rows: ckks.NewRows(to.layout)}
+		err := (&catchUp{Bank: b}).openStates(ctx, v, n, to, from, begin)
+		if err == nil {
+			err = v.checkMoves(to)
+		}
+		if err == nil {
+			err = b.bases().Hold(base.TrainedFrom, v.start.Round)
+		}
+		if err == nil {
+			return v, nil
+		}
+		v.close()
+		if !errors.Is(err, base.ErrDamaged) || repairs == mostRepairs {
+			return nil, err
+		}
+	}
+}
+
+func (v *moves) close() { _, _ = v.start.Close(), v.current.Close() }
+
+// lag is how many rounds the update may be late: just so many that it can enter no round with another base.
+func (v *moves) lag() uint64 { return uint64(v.current.Round - v.start.Round) }
+
+func (c *catchUp) openStates(
+	ctx context.Context, v *moves, n round.Number, key shapedKey, from history.Origin, begin api.Begin,
+) error {
+	v.start = c.ownState(from.Base, key.Key)
+	v.current = v.start
+	if v.start != nil && from.Base+1 == n {
+		return nil
+	}
+	// If the round takes no update, the caller needs to hear that first.
+	info, err := c.cluster.Begin(ctx, n, begin)
+	if err != nil {
+		return err
+	}
+	if from.Base >= n {
+		return refusal.New(refusal.BadUpdate, "an update for round %d cannot have been trained from round %d; "+
+			"name the round that training started from", n, from.Base)
+	}
+	if err := c.checkMayBeLate(ctx, key.Key, from, info.Previous); err != nil {
+		return err
+	}
+	stateAfter := func(n round.Number, fresh Source) (*base.State, error) {
+		return c.persist(ctx, n, func() (*base.State, error) { return c.stateAfter(ctx, n, key, fresh) })
+	}
+	if v.start == nil {
+		v.start, err = stateAfter(from.Base, nil)
+	}
+	// A restore has lost that round, and the bank its state. The move then makes up for the lost rounds too.
+	if refusal.Is(err, refusal.Abandoned) && from.Base > info.Previous {
+		v.start, err = stateAfter(info.Previous, nil)
+	}
+	v.current = v.start
+	if err == nil && info.Previous > from.Base {
+		v.current, err = stateAfter(info.Previous, v.start)
+	}
+	return err
+}
+
+// checkMayBeLate goes by the signed manifests of the rounds since the base. A move that is in one must not count twice.
+func (b *Bank) checkMayBeLate(ctx context.Context, key *ckks.Key, from history.Origin, latest round.Number) error {
+	if latest > from.Base && (uint64(latest-from.Base) > from.Lag || key.Holders() != nil) {
+		return refusal.New(refusal.Stale, "the update was trained from round %d, and round %d has published; "+
+			"fetch the latest round, and train from that", from.Base, latest)
+	}
+	for latest > from.Base {
+		m, err := b.cluster.Manifest(ctx, latest, record.Short, 0)
+		if err != nil {
+			return err
+		}
+		if _, isIn := m.Entry(b.cluster.Bank()); isIn {
+			return refusal.New(refusal.Stale, "the update was trained from round %d, and round %d already has a move of "+
+				"this bank's; fetch the latest round, and train from that", from.Base, latest)
+		}
+		latest = m.Previous
+	}
+	return nil
+}
+
+func (v *moves) withRoom(count int, use func([]float32) error) error {
+	room, _ := v.room.Get().(*[]float32)
+	if room == nil || cap(*room) < count {
+		room = new(make([]float32, count))
+	}
+	defer v.room.Put(room)
+	return use((*room)[:count])
+}
+
+func (v *moves) checkMoves(key shapedKey) error {
+	typeOf := func(string) string { return "" }
+	if source, isWrapped := v.source.(interruptible); isWrapped {
+		if typed, isTyped := source.Source.(Typed); isTyped {
+			typeOf = typed.Dtype
+		}
+	}
+	v.measure = base.NewMoves(v.start, key.layout, typeOf)
+	err := v.scan(key.Plan(), func(weights []float32, first int) error {
+		return v.withRoom(len(weights), func(moved []float32) error {
+			err := v.measure.Of(moved, weights, first)
+			v.measure.Note(moved, weights, first)
+			return err
+		})
+	})
+	return cmp.Or(err, badUpdate(v.measure.Check(key.Plan().Bound)))
+}
+
+func (v *moves) encrypt(e *ckks.Encryptor, dst []byte, first, count int) error {
+	return v.withRoom(2*v.each, func(room []float32) error {
+		return v.reread(dst, first, count, func(dst []byte, index int, weights []float32) error {
+			moved, current := room[:len(weights)], room[v.each:][:len(weights)]
+			if err := v.current.ReadValues(current, index*v.each); err != nil {
+				return err
+			}
+			if v.current == v.start {
+				copy(moved, current)
+				v.measure.From(moved, weights, index*v.each)
+			} else if err := v.measure.Of(moved, weights, index*v.each); err != nil {
+				return err
+			}
+			err := e.EncryptMoves(dst, index, v.rows, moved, current)
+			if errors.Is(err, ckks.ErrMixedZeros) {
+				return badUpdate(err)
+			}
+			return err
+		})
+	})
+}

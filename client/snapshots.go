@@ -1,0 +1,134 @@
+package client
+
+// This file takes the nodes' snapshot of the base, and keeps that new enough for the retained rounds to lead on from.
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/bank/base"
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/bank/scratch"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/snapshot"
+)
+
+func (c *catchUp) findKept(ctx context.Context, isWanted func(*remote.KeptBase) bool) (_ *remote.KeptBase, err error) {
+	if !c.hasAsked {
+		c.kept, err = c.cluster.KeptBases(ctx)
+		if err != nil {
+			return nil, err
+		}
+		c.hasAsked = true
+	}
+	if i := slices.IndexFunc(c.kept, isWanted); i >= 0 {
+		return c.kept[i], nil
+	}
+	return nil, errNoBase
+}
+
+func (c *catchUp) read(ctx context.Context, k *remote.KeptBase, take func(chunk int, data []byte) error) error {
+	err := c.cluster.ReadBase(ctx, k, nil, take)
+	if errors.Is(err, remote.ErrBaseGone) {
+		return errNoBase
+	}
+	c.downloaded += k.Index.Bytes
+	return err
+}
+
+// downloadState makes a snapshot the bank's own state.
+func (c *catchUp) downloadState(
+	ctx context.Context, key *ckks.Key, isWanted func(*remote.KeptBase) bool,
+) (*base.State, error) {
+	k, err := c.findKept(ctx, isWanted)
+	if err != nil {
+		return nil, err
+	}
+	header := headerOf(k.Index.Round, key)
+	header.IsSpoiled, header.Bytes = k.Index.IsSpoiled, k.Index.Bytes
+	if header != k.Index.Header {
+		return nil, errNoBase
+	}
+	return c.commitState(ctx, header, key, func(d *base.Draft) error { return c.read(ctx, k, d.PutChunk) })
+}
+
+// downloadFirst takes the initial weights that an operator has given the nodes, if the model's digest names them.
+func (c *catchUp) downloadFirst(ctx context.Context, to shapedKey, fresh Source) (*base.State, error) {
+	first := c.kit.Federation.Model
+	if c.kit.Federation.InitialDigest == (round.Hash{}) {
+		return nil, errNoBase
+	}
+	k, err := c.findKept(ctx, func(k *remote.KeptBase) bool {
+		return k.Pin.Round == 0 && k.Index.Parameters == int64(first.Parameters())
+	})
+	if err != nil {
+		return nil, err
+	}
+	given, err := scratch.New(string(c.state), first.Parameters())
+	if err != nil {
+		return nil, err
+	}
+	defer given.Close()
+	err = c.read(ctx, k, func(chunk int, data []byte) error {
+		values := make([]float32, len(data)/4)
+		copy(model.Memory(values), data)
+		return given.WriteValues(values, chunk*(snapshot.ChunkBytes/4))
+	})
+	if err != nil {
+		return nil, err
+	}
+	if digest, err := first.InitialDigest(given); err != nil {
+		return nil, err
+	} else if digest != c.kit.Federation.InitialDigest {
+		return nil, refusal.New(refusal.VerificationFailed, "the initial weights at the nodes do not have the model's "+
+			"digest; tell the operator, or give the right ones with 'sealedsum base'")
+	}
+	weights, err := carried(given, first, to.layout, fresh)
+	if err != nil {
+		return nil, err
+	}
+	return c.writeState(ctx, 0, to.Key, weights, nil)
+}
+
+// In each round so many banks ask whether a snapshot is needed. The first few share the work once it is due,
+// and the others join in only once it is overdue.
+const banksThatAsk, banksThatGive = 8, 4
+
+// giveSnapshot gives one keeper the state that a round has pinned, if that wants it and it is this bank's turn.
+// A failure costs nothing yet, since other banks ask another keeper after the next round.
+func (b *Bank) giveSnapshot(ctx context.Context, m *record.Manifest) {
+	tag, isPinned := m.Pinned()
+	if !isPinned {
+		return
+	}
+	banks, lot := m.Bases()[0].Banks, int(tag[0])<<8|int(tag[1])
+	place := slices.Index(banks, b.cluster.Bank())
+	turn := (place + lot) % len(banks)
+	s := b.bases().WithTag(tag)
+	defer s.Close()
+	if place < 0 || turn >= banksThatAsk || s == nil {
+		return
+	}
+	keepers, _ := b.cluster.BaseKeepers(ctx)
+	for i := range keepers {
+		keeper := keepers[(uint64(m.Round)+uint64(i))%uint64(len(keepers))]
+		held, err := b.cluster.HeldBaseAt(ctx, keeper)
+		if err != nil {
+			continue
+		}
+		// No rounds lead to the state of a round that a restore has lost, and no bank takes unpinned initial weights.
+		isUseless := s.Round != m.Previous || held.Round == 0 && b.kit.Federation.InitialDigest == round.Hash{}
+		isWanted := isUseless || held.IsOverdue || held.IsDue && turn < banksThatGive
+		if !isWanted || held.Round >= m.Round {
+			return
+		}
+		if b.cluster.GiveBase(ctx, keeper, &snapshot.Pin{Index: s.Encode(), Round: m.Round}, s.Chunk) == nil {
+			return
+		}
+	}
+}

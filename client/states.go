@@ -1,0 +1,96 @@
+package client
+
+// This file opens and writes the bank's own states of the base, under the right keys and shapes.
+
+import (
+	"context"
+
+	"github.com/sealedsum/sealedsum/internal/bank/base"
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/snapshot"
+)
+
+// shapedKey is a round's key, and the layout that goes with it.
+type shapedKey struct {
+	*ckks.Key
+	layout model.Layout
+}
+
+func (b *Bank) bases() base.Store { return base.StoreIn(string(b.state)) }
+
+// ownState returns nil unless the bank has the state of round n under this very key.
+func (b *Bank) ownState(n round.Number, key *ckks.Key) *base.State {
+	s := b.bases().Open(base.Name{Round: n, Key: key.ID()})
+	if s != nil {
+		s.Unlock(key.BaseSecret())
+	}
+	return s
+}
+
+// ownStateAs is ownState that also carries one over from another key. fresh is as for stateAfter.
+func (b *Bank) ownStateAs(ctx context.Context, n round.Number, to shapedKey, fresh Source) (*base.State, error) {
+	if s := b.ownState(n, to.Key); s != nil {
+		return s, nil
+	}
+	// Only the round's own key will do. Another may be that of an abandoned round, whose shape lacked some tensors.
+	for _, key := range b.spoolKeys(n) {
+		if s := b.ownState(n, key.Key); s != nil {
+			defer s.Close()
+			return b.carryOver(ctx, s, b.layoutIn(n), to, fresh)
+		}
+	}
+	return nil, nil
+}
+
+// carryOver seals a state anew, for another key or shape.
+func (b *Bank) carryOver(
+	ctx context.Context, s *base.State, from model.Layout, to shapedKey, fresh Source,
+) (*base.State, error) {
+	weights, err := carried(s, from, to.layout, fresh)
+	if err != nil {
+		return nil, err
+	}
+	return b.writeState(ctx, s.Round, to.Key, weights, base.Carry(s.Momentum(), from, to.layout, nil))
+}
+
+func carried(old Source, from, to model.Layout, fresh Source) (Source, error) {
+	weights := base.Carry(old, from, to, fresh)
+	if fresh == nil && weights.Fresh != nil {
+		return nil, refusal.New(refusal.BadUpdate, "the model's new shape has %s, and this bank does not know the values "+
+			"that they start from: give them with 'sealedsum base', or Bank.give_base in Python", model.Some(weights.Fresh))
+	}
+	return weights, nil
+}
+
+// writeState takes a momentum of nil for zeros.
+func (b *Bank) writeState(
+	ctx context.Context, n round.Number, key *ckks.Key, weights, momentum Source,
+) (*base.State, error) {
+	weights = interruptible{weights, ctx, b.lifetime}
+	return b.commitState(ctx, headerOf(n, key), key, func(d *base.Draft) error { return d.Fill(weights, momentum) })
+}
+
+func headerOf(n round.Number, key *ckks.Key) snapshot.Header {
+	p := key.Plan()
+	return snapshot.Header{
+		Round: n, Key: key.ID(), Parameters: int64(p.Parameters), CellValues: int64(p.ValuesPerCiphertext),
+		HasMomentum: p.OuterMomentum > 0,
+	}
+}
+
+func (b *Bank) commitState(
+	ctx context.Context, h snapshot.Header, key *ckks.Key, write func(*base.Draft) error,
+) (*base.State, error) {
+	draft, err := b.bases().Begin(ctx, h, key.BaseSecret())
+	if err != nil {
+		return nil, err
+	}
+	defer draft.Close()
+	if err := write(draft); err != nil {
+		return nil, err
+	}
+	return draft.Commit()
+}

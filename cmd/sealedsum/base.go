@@ -1,0 +1,161 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+func newBaseCommand() *cobra.Command {
+	var flags bankFlags
+	var u client.Update
+	cmd := &cobra.Command{
+		Use:   "base --kit KIT [--round R --after B] FILE.safetensors",
+		Short: "In a model of differences, give the weights that training starts from",
+		Long: "In a model of differences, give the weights that training starts from.\n\n" +
+			"A bank keeps them, and sends nothing. It takes only what the cluster cannot give it: initial weights that\n" +
+			"the nodes lack, the tensors that a new shape has added, or a result from before its first key.\n\n" +
+			"An operator gives the nodes the initial weights, unencrypted, so that banks start by themselves.\n" +
+			"'dev up' and 'model add' do that already, unless they are given --initial-digest.",
+		Example: "  sealedsum base --kit alder initial.safetensors\n" +
+			"  sealedsum base --kit alder --round 8 --after 7 wider.safetensors",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			c, err := flags.cluster(cmd.Context())
+			if err != nil {
+				return err
+			}
+			result := "The nodes have the initial weights."
+			if c.Credentials().Self().Role == identity.Operator {
+				err = giveNodesBase(cmd.Context(), c, args[0])
+			} else {
+				result, err = "This bank has its base.", giveBankBase(cmd.Context(), &flags, u, args[0])
+			}
+			if err != nil {
+				return err
+			}
+			return printResult(cmd, map[string]any{"after": u.Base}, func(w io.Writer) { fmt.Fprintln(w, result) })
+		},
+	}
+	flags.add(cmd)
+	cmd.Flags().Uint64Var(&u.Round, "round", 0, "the round that the bank will submit to (default: the one after --after)")
+	cmd.Flags().Uint64Var(&u.Base, "after", 0, "the `round` whose result the file has, or 0 for the initial weights")
+	return cmd
+}
+
+func giveBankBase(ctx context.Context, flags *bankFlags, u client.Update, path string) error {
+	bank, err := flags.bank(ctx, "downloading")
+	if err != nil {
+		return err
+	}
+	if u.Round == 0 {
+		u.Round = u.Base + 1
+	}
+	// The file must be read by the round's own shape.
+	if _, err := bank.Refresh(ctx); err != nil {
+		return err
+	}
+	file, err := openUpdate(ctx, path, bank, u.Round)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	u.Source, err = file.floats(bank, io.Discard)
+	if err != nil {
+		return err
+	}
+	u.Parameters = file.layout.Parameters()
+	return bank.GiveBase(ctx, u)
+}
+
+// withFirstBase calls use with the weights in a model's file, or with zeros if the path is "".
+func withFirstBase(path string, layout model.Layout, use func(model.Source[float32]) error) error {
+	if path == "" {
+		return use(model.Zeros{})
+	}
+	const advice = "a model of differences starts from the weights in its file. Give a file that has them, " +
+		"or else --initial-digest, and have each bank run 'sealedsum base'"
+	if !isStored(path) {
+		return refusal.New(refusal.BadRequest, "%s is no file or folder, and %s", path, advice)
+	}
+	stored, err := model.Open(path)
+	if err != nil {
+		return err
+	}
+	defer stored.Close()
+	weights, err := stored.Values(layout)
+	if err != nil {
+		return refusal.New(refusal.BadRequest, "%s: %v; %s", path, err, advice)
+	}
+	return use(weights)
+}
+
+func digestOfFirstBase(path string, layout model.Layout) (digest round.Hash, err error) {
+	err = withFirstBase(path, layout, func(weights model.Source[float32]) (err error) {
+		digest, err = layout.InitialDigest(weights)
+		return err
+	})
+	return digest, err
+}
+
+// giveNodesBase gives the nodes the weights that a model's digest pins.
+func giveNodesBase(ctx context.Context, c *remote.Cluster, path string) error {
+	layout, pinned := c.Federation().Model, c.Federation().InitialDigest
+	if pinned == (round.Hash{}) {
+		return refusal.New(refusal.BadRequest, "this model pins no initial_digest, so no bank would take its initial "+
+			"weights from the nodes: have each bank run 'sealedsum base' with its own kit")
+	}
+	if digest, err := digestOfFirstBase(path, layout); err != nil {
+		return err
+	} else if digest != pinned {
+		return refusal.New(refusal.BadUpdate, "%s has the digest %s, and the model must start from %s: give that file",
+			path, digest, pinned)
+	}
+	return withFirstBase(path, layout, func(weights model.Source[float32]) error {
+		return operate.GiveFirstBase(ctx, c, weights, layout.Parameters())
+	})
+}
+
+func giveAddedBase(ctx context.Context, first *remote.Cluster, name, path string) error {
+	c, err := first.ForModel(ctx, name)
+	if err != nil {
+		return err
+	}
+	return giveNodesBase(ctx, c, path)
+}
+
+func giveTrialBase(ctx context.Context, operatorKit, path string) error {
+	k, err := kit.Open(operatorKit)
+	if err != nil {
+		return err
+	}
+	c := remote.New(k, nil)
+	defer c.CloseIdle()
+	c.Patience = client.DefaultPatience
+	return giveNodesBase(ctx, c, path)
+}
+
+// warnOfOtherBases names the banks of a round that did not train from the same weights as most.
+func warnOfOtherBases(cmd *cobra.Command, bank *client.Bank, m *client.Manifest) {
+	if len(m.Bases) < 2 {
+		return
+	}
+	effect := "so the average is a blend of unrelated models"
+	if areDifferences, _ := bank.DifferencesIn(m.Round); areDifferences {
+		effect = "and each takes the common base when it fetches this round"
+	}
+	cmd.PrintErrf("warning: in round %d, %s signed another base than %s, %s\n",
+		m.Round, model.Some(slices.Concat(m.Bases[1:]...)), model.Some(m.Bases[0]), effect)
+}

@@ -1,0 +1,119 @@
+package backup
+
+// In a model of differences the rounds have only steps. So a backup also has the nodes' snapshot of the base,
+// from which its retained rounds lead on.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/snapshot"
+)
+
+// Get implements durable.Files.
+func (f folder) Get(name string, _ []byte) ([]byte, error) {
+	return os.ReadFile(filepath.Join(string(f), name))
+}
+
+// Put implements durable.Files.
+func (f folder) Put(name string, data []byte) error {
+	return f.write(filepath.Join(string(f), name), data)
+}
+
+// ledgerAndBase is agreedSnapshot that also copies any base. That comes first, so the ledger has the round that pins it.
+func (s Source) ledgerAndBase(ctx context.Context, f folder) (*policy.Snapshot, *snapshot.Pin, error) {
+	ledger, err := s.agreedSnapshot(ctx)
+	if err != nil || !ledger.Settings.Key.Residue.Differences && !endsInAStep(ledger) {
+		return ledger, nil, err
+	}
+	kept, err := s.cluster.KeptBases(ctx)
+	if err != nil || kept == nil {
+		return ledger, nil, err
+	}
+	newest, files, tag := kept[0], snapshot.Folder{Files: f}, kept[0].Pin.Tag()
+	err = s.cluster.ReadBase(ctx, newest,
+		func(chunk int) bool { _, err := files.Chunk(tag, newest.Index, chunk); return err != nil },
+		func(chunk int, data []byte) error { return files.PutChunk(tag, chunk, data) })
+	if errors.Is(err, remote.ErrBaseGone) {
+		err = errOvertaken
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	ledger, err = s.agreedSnapshot(ctx)
+	return ledger, newest.Pin, err
+}
+
+func endsInAStep(ledger *policy.Snapshot) bool {
+	return slices.ContainsFunc(ledger.Rounds, func(r *round.Round) bool {
+		return r != nil && r.Number == ledger.Head.Latest && r.Key.Residue.Differences
+	})
+}
+
+// lacksModel reports whether a backup's last round is a step to which its base and its sums do not lead.
+func (index *Index) lacksModel() bool {
+	if !endsInAStep(index.Ledger) {
+		return false
+	}
+	if index.Base == nil {
+		return true
+	}
+	for n := index.Last; n >= max(index.Base.Round, 1); n = lastPublished(index.Ledger, n-1) {
+		if !slices.Contains(index.WithSums, n) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkHasModel warns of a backup that lacks the model, and lets it replace none that has it.
+func (f folder) checkHasModel(index *Index) error {
+	if !index.lacksModel() {
+		return nil
+	}
+	const why = "the nodes have no snapshot of the base from which the retained rounds lead on: " +
+		"back up again once the banks have fetched another round"
+	if old, err := f.index(); err == nil && old.Ledger != nil && old.Base != nil && !old.lacksModel() {
+		return fmt.Errorf("%s is left as it was, since %s", f, why)
+	}
+	index.warn("this backup lacks the model itself, since %s", why)
+	return nil
+}
+
+// eachChunk hands use the backup's snapshot of the base, verified, if it has one.
+func (e *Export) eachChunk(use func(tag round.Hash, chunk int, data []byte) error) error {
+	if e.Base == nil {
+		return nil
+	}
+	x, err := e.Base.Check(e.policy.verifier, func(n round.Number) (*record.Manifest, error) {
+		m, _, err := e.folder.manifest(e.policy, n)
+		return m, err
+	})
+	for chunk, tag := 0, e.Base.Tag(); err == nil && chunk < x.Chunks(); chunk++ {
+		var data []byte
+		data, err = snapshot.Folder{Files: e.folder}.Chunk(tag, x, chunk)
+		if err != nil {
+			return fmt.Errorf("in %s, %w: use another backup", e.folder, err)
+		}
+		err = use(tag, chunk, data)
+	}
+	return err
+}
+
+// RestoreBase gives a node the snapshot of the base. One that need not keep it deletes it once the cluster runs.
+func (e *Export) RestoreBase(disk durable.Files) error {
+	files := snapshot.Folder{Files: disk}
+	if err := e.eachChunk(files.PutChunk); err != nil || e.Base == nil {
+		return err
+	}
+	return files.PutPin(e.Base)
+}

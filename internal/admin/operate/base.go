@@ -1,0 +1,67 @@
+package operate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/snapshot"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// GiveFirstBase gives the nodes the initial weights of a model of differences, unencrypted, since an operator has no
+// key. It returns once two nodes have them. Banks take them only if they have the model's digest.
+func GiveFirstBase(ctx context.Context, c *remote.Cluster, weights model.Source[float32], parameters int) error {
+	x := &snapshot.Index{Header: snapshot.Header{Parameters: int64(parameters), Bytes: 4 * int64(parameters)}}
+	x.Hashes = make([]round.Hash, x.Chunks())
+	const each = snapshot.ChunkBytes / 4
+	err := model.Scan(weights, parameters, each, func(values []float32, first int) error {
+		x.Hashes[first/each] = round.HashOf(model.Memory(values))
+		return nil
+	}, nil)
+	if err != nil {
+		return err
+	}
+	pin, err := snapshot.PinFirst(c.Credentials(), x)
+	if err != nil {
+		return err
+	}
+	read := func(chunk int) ([]byte, error) {
+		values := make([]float32, x.ChunkSize(chunk)/4)
+		return model.Memory(values), weights.ReadValues(values, chunk*each)
+	}
+	const attempts = 20 // A model that has just been added is still starting on some nodes.
+	for range attempts {
+		err = giveToKeepers(ctx, c, pin, read)
+		if err == nil || !clock.Sleep(ctx, timing.Retry) {
+			break
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("the nodes did not take the initial weights, so give them with 'sealedsum base': %w", err)
+	}
+	return nil
+}
+
+func giveToKeepers(ctx context.Context, c *remote.Cluster, pin *snapshot.Pin, read func(int) ([]byte, error)) error {
+	keepers, failures := c.BaseKeepers(ctx)
+	given := 0
+	for _, keeper := range keepers {
+		_, err := c.HeldBaseAt(ctx, keeper)
+		if err == nil {
+			err = c.GiveBase(ctx, keeper, pin, read)
+		}
+		if err == nil {
+			given++
+		}
+		failures = errors.Join(failures, err)
+	}
+	if given >= round.ActiveReplicas {
+		return nil
+	}
+	return failures
+}

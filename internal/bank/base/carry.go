@@ -1,0 +1,51 @@
+package base
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/model"
+)
+
+// Carried is a flat vector in a new shape. A tensor keeps its values if it has kept its name and its shape.
+type Carried struct {
+	old, fresh model.Source[float32]
+	spans      []span
+	// places has each tensor's position in old, or -1.
+	places []int
+	// Fresh names the other tensors.
+	Fresh []string
+}
+
+// Carry takes the other tensors from fresh, which has the new shape. A source that is nil has only zeros.
+func Carry(old model.Source[float32], from, to model.Layout, fresh model.Source[float32]) *Carried {
+	c := &Carried{old: old, fresh: fresh, spans: spansOf(to)}
+	places, shapes := map[string]int{}, map[string][]int{}
+	for first, t := range from.Placed() {
+		places[t.Name], shapes[t.Name] = first, t.Shape
+	}
+	for _, t := range to.Placed() {
+		place, isOld := places[t.Name]
+		if !isOld || !slices.Equal(shapes[t.Name], t.Shape) {
+			place, c.Fresh = -1, append(c.Fresh, t.Name)
+		}
+		c.places = append(c.places, place)
+	}
+	return c
+}
+
+// ReadValues implements [model.Source].
+func (c *Carried) ReadValues(dst []float32, first int) (err error) {
+	overlapping(c.spans, first, len(dst), func(i, from, to int) {
+		source, at := c.fresh, first+from
+		if c.places[i] >= 0 {
+			source, at = c.old, at-c.spans[i].first+c.places[i]
+		}
+		if source == nil {
+			clear(dst[from:to])
+			return
+		}
+		err = cmp.Or(err, source.ReadValues(dst[from:to], at))
+	})
+	return err
+}

@@ -1,0 +1,127 @@
+package base
+
+// This file is the arithmetic by which a base moves. It must give the same bits on every processor, so each product
+// is converted to float32, which forbids the compiler to fuse it with a sum.
+
+import (
+	"math"
+	"sort"
+
+	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
+)
+
+// tiny is far below any step, and far above the subnormal numbers, which are slow.
+const tiny = 0x1p-100
+
+// Stepper writes the state after a round, from the one before it and the round's average moves.
+type Stepper struct {
+	from   *State
+	to     *Draft
+	plan   plan.Plan
+	layout model.Layout
+	spans  []span
+}
+
+// span is a tensor's place in the flat vector.
+type span struct {
+	first, end           int
+	name                 string
+	isBuffer, isVariance bool
+}
+
+func spansOf(l model.Layout) (spans []span) {
+	for first, t := range l.Placed() {
+		spans = append(spans, span{first, first + t.Parameters(), t.Name, t.IsBuffer(), t.IsVariance()})
+	}
+	return spans
+}
+
+// overlapping calls visit with each span that overlaps a range, and with the bounds of the overlap within that range.
+func overlapping(spans []span, first, count int, visit func(i, from, to int)) {
+	i := sort.Search(len(spans), func(i int) bool { return spans[i].end > first })
+	for ; i < len(spans) && spans[i].first < first+count; i++ {
+		visit(i, max(spans[i].first-first, 0), min(spans[i].end-first, count))
+	}
+}
+
+// NewStepper needs both states to be under the key whose plan is p.
+func NewStepper(from *State, to *Draft, l model.Layout, p plan.Plan) *Stepper {
+	return &Stepper{from, to, p, l, spansOf(l)}
+}
+
+// Step moves one cell. It gives stepsFor the cell's weights before the round. Calls may be concurrent.
+func (s *Stepper) Step(cell int, stepsFor func(before []float32) ([]float32, error)) error {
+	buf := s.to.buffers.Get().(*buffer)
+	defer s.to.buffers.Put(buf)
+	values, speeds := buf.values[:s.to.valuesIn(cell)], buf.momentum[:s.to.valuesIn(cell)]
+	if err := s.from.readCell(values, weights, cell, buf); err != nil {
+		return err
+	}
+	if s.to.HasMomentum {
+		if err := s.from.readCell(speeds, momentum, cell, buf); err != nil {
+			return err
+		}
+	}
+	steps, err := stepsFor(values)
+	if err != nil {
+		return err
+	}
+	overlapping(s.spans, cell*int(s.to.CellValues), len(values), func(i, from, to int) {
+		if s.plan.OuterRate > 0 && !s.spans[i].isBuffer {
+			nesterov(steps[from:to], speeds[from:to], s.plan.OuterRate, s.plan.OuterMomentum)
+		}
+		if s.spans[i].isVariance {
+			stopAtZero(steps[from:to], values[from:to])
+		}
+		add(values[from:to], steps[from:to])
+	})
+	if s.to.HasMomentum {
+		if err := s.to.writeCell(speeds, momentum, cell, buf); err != nil {
+			return err
+		}
+	}
+	return s.to.writeCell(values, weights, cell, buf)
+}
+
+// nesterov updates the momentum, and turns average moves into the steps to take, as PyTorch's SGD would.
+func nesterov(steps, speeds []float32, rate, keep float32) {
+	speeds = speeds[:len(steps)]
+	for i, step := range steps {
+		speed := float32(keep*speeds[i]) + step
+		if math.Float32frombits(math.Float32bits(speed)&math.MaxInt32) < tiny {
+			speed = 0
+		}
+		speeds[i], steps[i] = speed, float32(rate*(step+float32(keep*speed)))
+	}
+}
+
+func stopAtZero(steps, variances []float32) {
+	for i, variance := range variances {
+		if variance >= 0 {
+			steps[i] = max(steps[i], -variance)
+		}
+	}
+}
+
+// add leaves a value with no step as it is, even -0. None that moves lands on 0, or it would count as pruned.
+func add(values, steps []float32) {
+	values = values[:len(steps)]
+	for i, step := range steps {
+		if step == 0 {
+			continue
+		}
+		moved := values[i] + step
+		if moved == 0 {
+			moved = tiny
+		}
+		values[i] = moved
+	}
+}
+
+// Finish comes after every cell's step. It makes tied tensors equal again, since each has had noise of its own.
+func (s *Stepper) Finish() error {
+	// Their momenta differ too, by the noise of all the rounds before.
+	gain := max(1, float64(s.plan.OuterRate)/(1-float64(s.plan.OuterMomentum)))
+	return s.layout.RemoveImpossibleNoise(s.to, s.plan.ErrorBound*gain, s.plan.HalfError)
+}

@@ -1,0 +1,164 @@
+package base
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/snapshot"
+)
+
+// Store is the folder of one model's states.
+type Store string
+
+// StoreIn returns the one in a model's state folder.
+func StoreIn(stateDir string) Store { return Store(filepath.Join(stateDir, "base")) }
+
+const draftName, suffix = "draft", ".base"
+
+func (st Store) path(name string) string { return filepath.Join(string(st), name) }
+
+// Name is that of a state's file. After a new key or shape, one round has a state under each key.
+type Name struct {
+	Round round.Number
+	Key   round.KeyID
+}
+
+func (n Name) String() string { return fmt.Sprintf("%d-%s%s", n.Round, n.Key, suffix) }
+
+// List returns the states, the newest first.
+func (st Store) List() (names []Name) {
+	entries, _ := os.ReadDir(string(st)) // What cannot be read is made again.
+	for _, entry := range entries {
+		number, key, _ := strings.Cut(strings.TrimSuffix(entry.Name(), suffix), "-")
+		n, err := strconv.ParseUint(number, 10, 64)
+		name := Name{Round: round.Number(n)}
+		if err == nil && name.Key.UnmarshalText([]byte(key)) == nil {
+			names = append(names, name)
+		}
+	}
+	slices.SortStableFunc(names, func(a, b Name) int { return cmp.Compare(b.Round, a.Round) })
+	return names
+}
+
+// Open returns nil unless the state is there, with a sound index.
+func (st Store) Open(name Name) *State {
+	file, err := os.Open(st.path(name.String()))
+	if err != nil {
+		return nil
+	}
+	x, tag, err := readIndex(file)
+	if err != nil || name != (Name{x.Round, x.Key}) {
+		file.Close()
+		return nil
+	}
+	return &State{Index: *x, Tag: tag, file: file, path: file.Name()}
+}
+
+func readIndex(file *os.File) (x *snapshot.Index, tag round.Hash, err error) {
+	trailer := make([]byte, len(tag)+4)
+	end, err := file.Seek(-int64(len(trailer)), io.SeekEnd)
+	if err == nil {
+		_, err = file.ReadAt(trailer, end)
+	}
+	tag, size := round.Hash(trailer), int64(binary.BigEndian.Uint32(trailer[len(tag):]))
+	if err != nil || size > min(end, 1<<10+end>>10) {
+		return nil, tag, ErrDamaged
+	}
+	index := make([]byte, size)
+	if _, err := file.ReadAt(index, end-size); err != nil || round.HashOf(index) != tag {
+		return nil, tag, ErrDamaged
+	}
+	x, err = snapshot.ParseIndex(index)
+	return x, tag, err
+}
+
+// WithTag returns the state that has a tag, or nil.
+func (st Store) WithTag(tag round.Hash) *State {
+	for _, name := range st.List() {
+		s := st.Open(name)
+		if s != nil && s.Tag == tag {
+			return s
+		}
+		s.Close()
+	}
+	return nil
+}
+
+// Use is a reason to keep a round's state, however old it gets.
+type Use string
+
+// The caller may yet send an update that was trained from the round that it was last given, or that it last named.
+const (
+	Given       Use = "given"
+	TrainedFrom Use = "trained-from"
+)
+
+// Hold notes a use of round n, in place of the last such use.
+func (st Store) Hold(use Use, n round.Number) error {
+	if held, isHeld := st.Held(use); isHeld && held == n {
+		return nil
+	}
+	return durable.WriteFile(st.path(string(use)), fmt.Append(nil, n), 0o600)
+}
+
+// Held returns what Hold has noted.
+func (st Store) Held(use Use) (round.Number, bool) {
+	text, _ := os.ReadFile(st.path(string(use)))
+	n, err := strconv.ParseUint(string(text), 10, 64)
+	return round.Number(n), err == nil
+}
+
+// Prune deletes the states but those that are held, those of some rounds, and those of the two newest. The newest is
+// pinned only by the next round, and if it then proves wrong, it is made again from the one before.
+func (st Store) Prune(keep ...round.Number) {
+	for _, use := range []Use{Given, TrainedFrom} {
+		if n, isHeld := st.Held(use); isHeld {
+			keep = append(keep, n)
+		}
+	}
+	var seen []round.Number
+	for _, name := range st.List() {
+		seen = slices.Compact(append(seen, name.Round))
+		if len(seen) > 2 && !slices.Contains(keep, name.Round) {
+			_ = os.Remove(st.path(name.String())) // The next call tries again.
+		}
+	}
+}
+
+func (st Store) lock(ctx context.Context) (unlock func() error, err error) {
+	if err := durable.MkdirAll(string(st), 0o700); err != nil {
+		return nil, err
+	}
+	type outcome struct {
+		unlock func() error
+		err    error
+	}
+	locked := make(chan outcome)
+	go func() {
+		unlock, err := durable.Lock(string(st))
+		select {
+		case locked <- outcome{unlock, err}:
+		case <-ctx.Done():
+			if err == nil {
+				_ = unlock()
+			}
+		}
+	}()
+	select {
+	case o := <-locked:
+		return o.unlock, o.err
+	case <-ctx.Done():
+		return nil, errors.Join(errors.New("another call is still changing this bank's base"), ctx.Err())
+	}
+}

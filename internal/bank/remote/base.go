@@ -1,0 +1,185 @@
+package remote
+
+// This file reads and gives snapshots of the base, in a model of differences.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/snapshot"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+const chunksInFlight = 6
+
+// KeptBase is a snapshot whose pin has been verified, and the nodes that say they have it.
+type KeptBase struct {
+	Pin   *snapshot.Pin
+	Index *snapshot.Index
+	nodes []round.NodeName
+}
+
+// KeptBases returns the snapshots at the nodes that answer, the newest first. It asks them all, so none can hide one.
+func (c *Cluster) KeptBases(ctx context.Context) (bases []*KeptBase, err error) {
+	// This waits out an outage, and learns of nodes that the kit does not name.
+	if _, err := c.Status(ctx); err != nil {
+		return nil, err
+	}
+	names := c.nodes.names()
+	pins := make([]*snapshot.Pin, len(names))
+	var asking sync.WaitGroup
+	for i, name := range names {
+		asking.Go(func() { pins[i] = c.pinAt(ctx, name) })
+	}
+	asking.Wait()
+	manifestOf := func(n round.Number) (*record.Manifest, error) { return c.Manifest(ctx, n, record.Short, 0) }
+	for i, p := range pins {
+		if p == nil {
+			continue
+		}
+		isSame := func(b *KeptBase) bool { return b.Pin.Tag() == p.Tag() }
+		if known := slices.IndexFunc(bases, isSame); known >= 0 {
+			bases[known].nodes = append(bases[known].nodes, names[i])
+		} else if x, err := p.Check(c.env, manifestOf); err == nil {
+			bases = append(bases, &KeptBase{p, x, []round.NodeName{names[i]}})
+		}
+	}
+	slices.SortStableFunc(bases, func(a, b *KeptBase) int { return cmp.Compare(b.Pin.Round, a.Pin.Round) })
+	return bases, nil
+}
+
+func (c *Cluster) pinAt(ctx context.Context, name round.NodeName) *snapshot.Pin {
+	held, err := c.HeldBaseAt(ctx, name)
+	if err != nil || held.Tag == (round.Hash{}) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, timing.Stall)
+	defer cancel()
+	p, err := c.Conn(name).BasePin(ctx, held.Tag)
+	if err != nil {
+		return nil
+	}
+	return p
+}
+
+// HeldBaseAt asks one node, once.
+func (c *Cluster) HeldBaseAt(ctx context.Context, name round.NodeName) (*api.HeldBase, error) {
+	ctx, cancel := context.WithTimeout(ctx, timing.LedgerRequest)
+	defer cancel()
+	if !slices.Contains(c.nodes.names(), name) {
+		_, _ = c.Status(ctx) // It names the nodes that have joined since.
+	}
+	if !slices.Contains(c.nodes.names(), name) {
+		return nil, refusal.New(refusal.Unavailable, "the address of %s is not known; try again", name)
+	}
+	return c.Conn(name).HeldBase(ctx)
+}
+
+// BaseKeepers names the nodes that should have a snapshot, by one node's word.
+func (c *Cluster) BaseKeepers(ctx context.Context) ([]round.NodeName, error) {
+	call := func(ctx context.Context, node Node) (*api.HeldBase, error) { return node.(*api.Conn).HeldBase(ctx) }
+	held, err := Ask(ctx, c.onAnyNode, impatientOnce(ctx, c, answerWithin, call))
+	if err != nil {
+		return nil, err
+	}
+	return held.Keepers[:min(len(held.Keepers), round.Replicas)], nil
+}
+
+// ErrBaseGone means that no node gave some chunk. They may have taken a newer snapshot meanwhile.
+var ErrBaseGone = errors.New("the nodes no longer give that snapshot of the base; try again")
+
+// ReadBase hands take each chunk that isWanted, verified. The calls of both are concurrent.
+func (c *Cluster) ReadBase(
+	ctx context.Context, b *KeptBase, isWanted func(chunk int) bool, take func(chunk int, data []byte) error,
+) error {
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(chunksInFlight)
+	tag := b.Pin.Tag()
+	for chunk := range b.Index.Chunks() {
+		g.Go(func() error {
+			if isWanted != nil && !isWanted(chunk) {
+				return nil
+			}
+			data, err := c.readChunk(ctx, b, tag, chunk)
+			if err != nil {
+				return err
+			}
+			return take(chunk, data)
+		})
+	}
+	return g.Wait()
+}
+
+func (c *Cluster) readChunk(ctx context.Context, b *KeptBase, tag round.Hash, chunk int) (data []byte, _ error) {
+	first := (c.firstShard + chunk) % len(b.nodes)
+	for retry := c.backoff(); ; {
+		var passing error
+		for name := range c.nodes.healthyFirst(slices.Concat(b.nodes[first:], b.nodes[:first])) {
+			final, err := c.try(ctx, name, retry, func(node Node) (err error) {
+				data, err = node.(*api.Conn).BaseChunk(ctx, tag, chunk)
+				return err
+			})
+			if err == nil && b.Index.Has(chunk, data) {
+				return data, nil
+			}
+			if !final {
+				passing = err
+			}
+		}
+		if passing == nil {
+			return nil, ErrBaseGone
+		}
+		if err := retry.wait(ctx, passing); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// GiveBase sends one node the chunks that it asks for. It waits for a busy node, but not for one that fails.
+func (c *Cluster) GiveBase(
+	ctx context.Context, to round.NodeName, p *snapshot.Pin, read func(chunk int) ([]byte, error),
+) error {
+	x, err := snapshot.ParseIndex(p.Index)
+	if err != nil {
+		return err
+	}
+	conn, tag := c.Conn(to), p.Tag()
+	wanted, err := c.whenNotBusy(ctx, func(ctx context.Context) (*api.WantedChunk, error) { return conn.OfferBase(ctx, p) })
+	for sent := 0; err == nil && wanted.Chunk != nil; sent++ {
+		chunk := *wanted.Chunk
+		if chunk < 0 || max(chunk, sent) >= x.Chunks() {
+			return errors.New("the node asks for more than the snapshot has")
+		}
+		var data []byte
+		data, err = read(chunk)
+		if err != nil {
+			return err
+		}
+		wanted, err = c.whenNotBusy(ctx, func(ctx context.Context) (*api.WantedChunk, error) {
+			return conn.PutBaseChunk(ctx, tag, chunk, data)
+		})
+	}
+	return err
+}
+
+func (c *Cluster) whenNotBusy(
+	ctx context.Context, call func(context.Context) (*api.WantedChunk, error),
+) (*api.WantedChunk, error) {
+	ctx, cancel := context.WithTimeout(ctx, timing.Transfer)
+	defer cancel()
+	for {
+		wanted, err := call(ctx)
+		if !refusal.Is(err, refusal.Overloaded) || !c.env.Sleep(ctx, timing.SlowRetry) {
+			return wanted, err
+		}
+	}
+}

@@ -1,0 +1,59 @@
+package api
+
+// The calls about snapshots of the base, in a model of differences.
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/snapshot"
+	"github.com/sealedsum/sealedsum/internal/shared/transport"
+)
+
+// HeldBase is the snapshot that one node has.
+type HeldBase struct {
+	// Tag is zero if it has none. Round is the one that pinned it.
+	Tag   round.Hash   `json:"tag,omitzero"`
+	Round round.Number `json:"round"`
+	// Keepers are the nodes that should have one.
+	Keepers []round.NodeName `json:"keepers"`
+	// IsDue asks for a newer one. IsOverdue says that the retained rounds no longer lead on from this one, or soon won't.
+	IsDue     bool `json:"due"`
+	IsOverdue bool `json:"overdue"`
+}
+
+// WantedChunk is the one that a node would like next. It is nil once the node needs no more.
+type WantedChunk struct {
+	Chunk *int `json:"chunk,omitempty"`
+}
+
+// HeldBase asks which snapshot the node has.
+func (c *Conn) HeldBase(ctx context.Context) (*HeldBase, error) {
+	return callFor[HeldBase](ctx, c, http.MethodGet, "/v1/base", nil)
+}
+
+// BasePin asks for a snapshot's index.
+func (c *Conn) BasePin(ctx context.Context, tag round.Hash) (*snapshot.Pin, error) {
+	return getLarge[snapshot.Pin](ctx, c, "/v1/base/"+tag.String())
+}
+
+// BaseChunk reads one chunk, and does not check it.
+func (c *Conn) BaseChunk(ctx context.Context, tag round.Hash, chunk int) ([]byte, error) {
+	return c.get(ctx, fmt.Sprintf("/v1/base/%s/%d", tag, chunk), nil)
+}
+
+// OfferBase begins to give the node a snapshot, or joins others who do.
+func (c *Conn) OfferBase(ctx context.Context, p *snapshot.Pin) (*WantedChunk, error) {
+	return callFor[WantedChunk](ctx, c, http.MethodPost, "/v1/base", p)
+}
+
+// PutBaseChunk sends a chunk that the node has asked for.
+func (c *Conn) PutBaseChunk(ctx context.Context, tag round.Hash, chunk int, data []byte) (*WantedChunk, error) {
+	next := new(WantedChunk)
+	return next, c.Do(ctx, transport.Request{
+		Method: http.MethodPut, Path: fmt.Sprintf("/v1/base/%s/%d", tag, chunk), Body: [][]byte{data},
+		Header: http.Header{"Content-Type": {"application/octet-stream"}},
+	}, readJSON(next))
+}

@@ -1,0 +1,60 @@
+package snapshot
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+const (
+	// FolderName is where a node or a backup has a model's snapshots, each in a folder that is named by its tag.
+	FolderName = "base"
+	// PinName is the file in there that says which of them is whole.
+	PinName = "pin"
+)
+
+// Folder is the snapshots of a node or of a backup.
+type Folder struct{ durable.Files }
+
+// Pin returns the snapshot that is whole, or an error that matches fs.ErrNotExist if there has never been one.
+func (f Folder) Pin() (*Pin, *Index, error) {
+	data, err := f.Get(FolderName+"/"+PinName, nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	p := new(Pin)
+	if !durable.DecodeRecord(data, p) {
+		return nil, nil, errors.New("the pin of the base is damaged")
+	}
+	x, err := ParseIndex(p.Index)
+	return p, x, err
+}
+
+// PutPin must come after all the chunks.
+func (f Folder) PutPin(p *Pin) error {
+	data, err := durable.EncodeRecord(p)
+	if err != nil {
+		return err
+	}
+	return f.Put(FolderName+"/"+PinName, data)
+}
+
+// Chunk returns one that has the index's hash.
+func (f Folder) Chunk(tag round.Hash, x *Index, chunk int) ([]byte, error) {
+	data, err := f.Get(chunkName(tag, chunk), nil)
+	if err == nil && !x.Has(chunk, data) {
+		return nil, fmt.Errorf("%s is damaged", chunkName(tag, chunk))
+	}
+	return data, err
+}
+
+// PutChunk stores one that the caller has checked.
+func (f Folder) PutChunk(tag round.Hash, chunk int, data []byte) error {
+	return f.Put(chunkName(tag, chunk), data)
+}
+
+func chunkName(tag round.Hash, chunk int) string {
+	return fmt.Sprintf("%s/%s/%d", FolderName, tag, chunk)
+}
