@@ -48,3 +48,6 @@ Its upload is **13.48 MB**, at 21 bits, against 15.6 MB for whole weights at the
 The caps add up to 26.5 times the lightest quorum. At 20 bits and a step bound of 1/2, an error of 1e-3 is 39.6 steps. The roundings of 240 banks reach 42 with chance 2^-40 a round,
 and by a rough estimate of the exact tail still about 40, before the download's rounding and any slack. So 20 bits would break promise 6. With `step_bound = 0.4` they do not, and the upload is 12.84 MB.
 A prime of 20.3 bits would do too, but every kernel on the nodes takes whole bits.
+
+`workloads/harrowgate-differences.toml` was run with a fifth of its parameters, and its stragglers' links slowed to match, on three cores of a busy machine. All six rounds had their 290 banks and passed every check,
+with a node killed in three. The worst error was 3.7e-5. It has not been run at full size: the sizes above are the plan's.

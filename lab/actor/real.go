@@ -32,9 +32,13 @@ type Commands struct {
 	// Namespace is that of a host with the bank's link. Without one, nothing holds the commands to its speed.
 	Namespace string
 	Layout    model.Layout
+	// Differences says that an update is a move, which the bank adds to the result that it fetched last.
+	Differences bool
 
 	weight     uint64
 	hasAverage bool
+	base       []float32
+	fetched    round.Number
 }
 
 // RealUse is what a bank's commands needed in one round.
@@ -59,10 +63,19 @@ func (c *Commands) Train(update workload.Update, weight uint64) error {
 	c.weight, c.hasAverage = weight, false
 	values := make([]float32, c.Layout.Parameters())
 	update.Fill(values, 0)
+	if c.Differences {
+		if err := c.addBase(values); err != nil {
+			return err
+		}
+	}
+	return c.write(c.updatePath(), values)
+}
+
+func (c *Commands) write(path string, values []float32) error {
 	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
 		return err
 	}
-	file, err := os.Create(c.updatePath())
+	file, err := os.Create(path)
 	if err != nil {
 		return err
 	}
@@ -80,6 +93,9 @@ func (c *Commands) TakeAverage() ([]float32, error) {
 	}
 	defer file.Close()
 	values, err := model.Decode(bufio.NewReader(file), c.Layout)
+	if c.Differences {
+		c.base = values
+	}
 	return values, errors.Join(err, os.Remove(file.Name()))
 }
 
@@ -100,7 +116,11 @@ func (c *Commands) Submit(ctx context.Context, t *Turn) {
 	t.Call(ctx, 0, history.Event{
 		Op: history.Submit, Round: t.Number, Bank: t.Name, Sent: &history.Update{Bank: t.Name, Weight: c.weight},
 	}, func(ctx context.Context, e *history.Event) error {
-		out, err := c.persist(ctx, t, func(r *RealUse) *Use { return &r.Submit }, args...)
+		after, err := c.nameBase(ctx, t)
+		if err != nil {
+			return err
+		}
+		out, err := c.persist(ctx, t, func(r *RealUse) *Use { return &r.Submit }, append(args, after...)...)
 		signed := out.Receipt.Signed
 		if refusal.Is(err, refusal.Duplicate) { // an earlier try got the receipt
 			err, signed = nil, out.Error.Receipt
@@ -130,6 +150,9 @@ func (c *Commands) Fetch(ctx context.Context, t *Turn) {
 			out, err := c.persist(ctx, t, func(r *RealUse) *Use { return &r.Fetch },
 				"fetch", "--wait", "1h", "--out", c.averagePath())
 			e.Hash, c.hasAverage = out.Manifest.Hash, err == nil
+			if c.hasAverage {
+				c.fetched = t.Number
+			}
 			t.note(func(traffic *Traffic) { traffic.DownBytes, traffic.AggregateBytes = out.Bytes, out.Bytes })
 			t.Downloaded.Add(max(out.Bytes, cmp.Or(t.Result.FirstBytes.Load(), t.Key.Params().WholeAggregateBytes())))
 			return err

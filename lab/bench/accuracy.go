@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -70,6 +71,22 @@ func (c *comparison) compare(aggregate []byte, share Share) error {
 // checkSame fails unless the whole aggregate decrypts to just the values that a bank got.
 func (c *comparison) checkSame(aggregate []byte, received []float32) error {
 	return c.decrypt(aggregate, Share{0, 1}, new(actor.CPUTimer), received, func([]float32, int) {})
+}
+
+// checkStepped is checkSame for a bank that has added the aggregate to its base. No weight ever lands on zero.
+func (c *comparison) checkStepped(aggregate []byte, base, received []float32) error {
+	var wrong atomic.Int64
+	err := c.decrypt(aggregate, Share{0, 1}, new(actor.CPUTimer), nil, func(steps []float32, first int) {
+		for i, step := range steps {
+			if want := base[first+i] + step; received[first+i] != want && want != 0 {
+				wrong.Add(1)
+			}
+		}
+	})
+	if err == nil && wrong.Load() > 0 {
+		return refusal.New(refusal.VerificationFailed, "%d of the bank's weights are not its base plus the step", wrong.Load())
+	}
+	return err
 }
 
 // decrypt gives use the values of each of a share's ciphertexts, on all cores. They must be the received ones, if any.

@@ -52,7 +52,7 @@ func (g *generator) makeRealBanks() error {
 		}
 		b.commands = &actor.Commands{
 			Program: program, Dir: filepath.Join(g.dir, string(b.Name)),
-			Namespace: g.realBanks[b.index], Layout: FederationOf(g.w).Model,
+			Namespace: g.realBanks[b.index], Layout: FederationOf(g.w).Model, Differences: g.w.Federation.Differences,
 		}
 	}
 	return nil
@@ -80,11 +80,15 @@ func (g *generator) checkRealBanks(ctx context.Context, p *playing, c *compariso
 		if b.commands == nil || !b.commands.HasAverage() {
 			continue // A download that failed is in the record.
 		}
+		base := b.commands.Base()
 		values, err := b.commands.TakeAverage()
 		p.Call(ctx, 0, history.Event{Op: history.Fetch, Round: p.Number, Bank: b.Name},
 			func(context.Context, *history.Event) error {
 				if err != nil {
 					return refusal.New(refusal.VerificationFailed, "%v", err)
+				}
+				if base != nil {
+					return c.checkStepped(aggregate, base, values)
 				}
 				return c.checkSame(aggregate, values)
 			})

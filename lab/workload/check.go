@@ -48,8 +48,6 @@ func (w *Workload) check() error {
 	p.need(!f.Differences || f.Profile == "compact" && (f.Holders == 0 || f.NormLimit == 0),
 		"models of differences need the compact profile, and have no screen: leave out norm_limit and cheating banks")
 	p.need(!f.Differences || len(w.Values.Jumps) == 0, "values.jumps means nothing for models of differences")
-	p.need(!f.Differences || w.Limits.RealBanks == 0,
-		"limits.real_banks cannot be used with models of differences, since the other banks keep no base")
 	p.need(within(w.Weights.Vary, 1, math.MaxFloat64), "weights.vary must be at least 1")
 	p.need(w.Cluster.GroupBanks >= 0, "cluster.group_banks must not be negative")
 	p.need(w.Cluster.Nodes >= replicas, "cluster.nodes, or the sites' nodes together, must be at least %d", replicas)

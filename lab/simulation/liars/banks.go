@@ -78,6 +78,9 @@ func (b *bank) train(base *client.Aggregate, trainsOn bool) *update {
 	if b.trained[from] == nil || trainsOn || !b.w.Repeats {
 		b.trained[from] = b.w.oracle.newUpdate(b.party, base != nil || !b.w.KnownStart)
 		b.trained[from].base, b.trained[from].shared = from, map[round.Number][]round.Nonce{}
+		if base != nil && b.w.Federation.Differences {
+			b.trained[from].from = base.Values
+		}
 	}
 	return b.trained[from]
 }
@@ -149,6 +152,9 @@ func (b *bank) submit(u *update, lag uint64) (uint64, error) {
 		b.w.oracle.sends(u, b.sentTo)
 		b.sending = u
 		send := func(ctx context.Context) (*client.Submission, error) {
+			if err := b.giveFirstBase(ctx); err != nil {
+				return nil, err
+			}
 			s := submission{b.kit.Federation, b.sentTo, b.base, lag, b.weight}
 			for b.lies && b.w.liar.uses(misleadClient) && b.w.chance(0.8) {
 				b.w.liar.misleadClient(ctx, b, s, u)

@@ -19,6 +19,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/snapshot"
 )
 
 // This file has the oracle for "nothing that was confirmed is deleted from an honest disk".
@@ -178,6 +179,7 @@ func (o *oracle) checkRemoved(p *process, names []string) {
 		case (kind == "pieces" || kind == "partials") && o.hasCopies(n):
 		case kind == "partials" && slices.ContainsFunc(slices.Collect(maps.Keys(p.files)), isBeside):
 			// A later sum has taken its place.
+		case strings.HasPrefix(name, snapshot.FolderName+"/") && o.mayDeleteSnapshot(p.party, name):
 		case kind == "drafts" && slices.Contains(slices.Collect(maps.Keys(p.files)), finishedFile(n, rest)):
 		default:
 			o.w.violate("deleted what is needed: %s deleted %s", p.name, name)

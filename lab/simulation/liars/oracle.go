@@ -43,6 +43,8 @@ type oracle struct {
 	sums []*sum
 	// accepted has the results in each state folder.
 	accepted map[string][]*sum
+	// bases has the weights of each result that a bank has accepted in a model of differences, by its hash.
+	bases map[string][]float32
 	// traces has the fingerprint and the digest of each receipted update, by bank.
 	traces map[string][][]byte
 	// keys are those that the authority has made.
@@ -56,7 +58,7 @@ type oracle struct {
 
 func newOracle(w *world) *oracle {
 	return &oracle{
-		w: w, accepted: map[string][]*sum{}, traces: map[string][][]byte{},
+		w: w, accepted: map[string][]*sum{}, traces: map[string][][]byte{}, bases: map[string][]float32{},
 		facts: newFacts(w.Federation.RetainRounds),
 	}
 }
@@ -76,6 +78,8 @@ type update struct {
 	// base is the hash of the result that it was trained from, and shared has its encryptions for key holders.
 	base   string
 	shared map[round.Number][]round.Nonce
+	// from has the weights to which it is added, in a model of differences.
+	from []float32
 }
 
 // place spreads the updates over all the ciphertexts. The stride is a prime that divides no model's size.
@@ -83,7 +87,8 @@ func (u *update) place(parameters int) int { return u.number * 1009 % parameters
 
 func (u *update) values(parameters int, step float32) []float32 {
 	values := make([]float32, parameters)
-	values[u.place(parameters)] = step
+	copy(values, u.from)
+	values[u.place(parameters)] += step
 	return values
 }
 
@@ -134,7 +139,11 @@ func (o *oracle) checkAccepted(by *party, stateDir string, asked uint64, a *clie
 
 // readSum refuses values that are not the weighted average of what each of the manifest's banks sent to that round.
 func (o *oracle) readSum(a *client.Aggregate) (*sum, error) {
-	s, rest, total := &sum{Manifest: a.Manifest, weights: map[int]uint64{}}, slices.Clone(a.Values), 0.0
+	rest, err := o.averageIn(a)
+	if err != nil {
+		return nil, err
+	}
+	s, total := &sum{Manifest: a.Manifest, weights: map[int]uint64{}}, 0.0
 	for _, c := range s.Banks {
 		total += float64(c.Weight)
 	}

@@ -119,6 +119,10 @@ func NewScenario(seed uint64) Scenario {
 	if d.chance(0.15) {
 		s.Nodes, s.Federation.GroupBanks = 6, 2
 	}
+	if seed >= FirstDifferenceSeed {
+		s.sendDifferences()
+		seed -= FirstDifferenceSeed
+	}
 	isOfFive := seed >= FirstFiveSeed && seed < FirstPlotSeed
 	if isOfFive {
 		s.Liar, s.Nodes, s.Federation.GroupBanks = node, 5, 0
@@ -154,6 +158,7 @@ func NewScenario(seed uint64) Scenario {
 	}
 	if seed >= FirstPlotSeed && seed < FirstRunSeed {
 		s.drawPlot(d)
+		s.Federation.Differences = false // A plot needs the screen.
 	}
 	return s
 }
