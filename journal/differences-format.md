@@ -51,3 +51,8 @@ A prime of 20.3 bits would do too, but every kernel on the nodes takes whole bit
 
 `workloads/harrowgate-differences.toml` was run with a fifth of its parameters, and its stragglers' links slowed to match, on three cores of a busy machine. All six rounds had their 290 banks and passed every check,
 with a node killed in three. The worst error was 3.7e-5. It has not been run at full size: the sizes above are the plan's.
+
+## In the simulation
+
+Add 10,000,000,000 to a seed, and it plays differences. 300 plain seeds, 12 with runs of pieces, 40 with key holders and 480 with a liar found no violation.
+Only the liars' banks keep a base. They restart and lose their state, but do not crash between two writes.

@@ -39,7 +39,9 @@ type Keeper struct {
 	Dial     func(round.Node) (*api.Conn, error)
 	Log      *slog.Logger
 
-	mu             sync.Mutex
+	// turn guards the fields after it. It is no mutex, since it is held across I/O.
+	turn           chan struct{}
+	makeTurn       sync.Once
 	hasRead        bool
 	held, incoming *kept
 }
@@ -55,7 +57,8 @@ type kept struct {
 func (k *Keeper) folder() snapshot.Folder { return snapshot.Folder{Files: k.Disk} }
 
 func (k *Keeper) lock() (unlock func()) {
-	k.mu.Lock()
+	k.makeTurn.Do(func() { k.turn = make(chan struct{}, 1) })
+	k.turn <- struct{}{}
 	if !k.hasRead {
 		k.hasRead = true
 		p, x, err := k.folder().Pin()
@@ -65,7 +68,7 @@ func (k *Keeper) lock() (unlock func()) {
 			k.Log.Warn("the snapshot of the base must be copied again", "error", err)
 		}
 	}
-	return k.mu.Unlock
+	return func() { <-k.turn }
 }
 
 func (k *Keeper) whole() *kept {
