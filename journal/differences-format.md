@@ -54,5 +54,5 @@ with a node killed in three. The worst error was 3.7e-5. It has not been run at 
 
 ## In the simulation
 
-Add 10,000,000,000 to a seed, and it plays differences. 300 plain seeds, 12 with runs of pieces, 40 with key holders and 480 with a liar found no violation.
+Add 10,000,000,000 to a seed, and it plays differences. 300 plain seeds, 12 with runs of pieces, 40 with key holders and 480 with a liar found no violation. Ten more, on later code, found [bug 274](bugs/274-a-duplicate-that-nobody-checked.md).
 Only the liars' banks keep a base. They restart and lose their state, but do not crash between two writes.

@@ -283,3 +283,4 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [272](272-dead-nodes-still-count.md) | A cluster that has lost nodes for good stops at its next fault | open |
 | [273](273-a-trained-mask-is-never-averaged.md) | A trained tensor that looks like a constant is never averaged | mended |
 | [272](272-dead-nodes-still-count.md) | A cluster that has lost nodes for good stops at its next fault | the status is mended; the wait is a limit |
+| [274](274-a-duplicate-that-nobody-checked.md) | One node can tell a bank that it has a receipt, before it has uploaded | mended |
