@@ -36,6 +36,9 @@ type Places struct {
 	LastAverage string
 	// Shelf is the folder for downloaded ciphertext. With none, that waits in memory.
 	Shelf string
+	// Settle, if set, is given a function by a Finish that succeeds. Until that is called with true, the download
+	// stays on the shelf and the last average stays as it was, so a kill costs none of the download.
+	Settle *func(isDelivered bool)
 }
 
 // ShelfFolder returns the [Places.Shelf] of a model's state folder.
@@ -183,15 +186,26 @@ func (r *Receiver) NeedsHighBits() bool {
 // If the download was complete, it also keeps the average for the next round.
 func (r *Receiver) Finish(isComplete bool) error {
 	err := r.work.Wait()
-	r.shelf.close(isComplete)
-	if r.memory != nil {
-		defer r.memory.close()
+	var once sync.Once
+	settle := func(isOver bool) { once.Do(func() { r.close(isOver, err == nil) }) }
+	if isComplete && err == nil && r.places.Settle != nil {
+		*r.places.Settle = settle
+	} else {
+		settle(isComplete)
 	}
-	if r.memory != nil && isComplete && err == nil {
+	return err
+}
+
+func (r *Receiver) close(isOver, isRight bool) {
+	r.shelf.close(isOver)
+	if r.memory == nil {
+		return
+	}
+	defer r.memory.close()
+	if isOver && isRight {
 		decryptor, _ := r.decryptor() // it has decrypted every shard
 		r.memory.commit(decryptor, r.firstPart == api.Low, len(r.missed) > 0)
 	}
-	return err
 }
 
 func (r *Receiver) restore(d *ckks.Decryptor, s *scratch, shard int, low []byte, again shelved) error {
