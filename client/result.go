@@ -16,6 +16,9 @@ import (
 
 // Close frees what [Aggregate.Source] reads from. It is needed only with [Options.Streamed].
 func (a *Aggregate) Close() error {
+	if a != nil && a.settle != nil {
+		a.settle(false)
+	}
 	if a == nil || a.vector == nil {
 		return nil
 	}
@@ -43,7 +46,7 @@ func (b *Bank) download(ctx context.Context, p *remote.Publication, key *ckks.Ke
 		return nil, err
 	}
 	a.vector = vector
-	a.Bytes, err = b.receive(ctx, p, key, receive.Places{Sink: vector, Totals: a.Totals})
+	a.Bytes, err = b.receive(ctx, p, key, receive.Places{Sink: vector, Totals: a.Totals, Settle: &a.settle})
 	if err == nil && !plan.Summed {
 		a.Source = vector
 		err = b.layoutIn(m.Round).RemoveImpossibleNoise(vector, plan.ErrorBound, plan.HalfError)

@@ -68,6 +68,14 @@ func TestOnlyWhatWasCheckedGetsAReceiptAndComesBackByRanges(t *testing.T) {
 	defer hasty.Close()
 	_, _ = hasty.Fetch(cut, 1, clustertest.Patience) // It may have had every shard already.
 
+	shelf := filepath.Join(bank.StateDir(), "downloads", "*")
+	failing := must.Get(client.Open(c.BankKit(0), client.Options{Deliver: func(*client.Aggregate) error { return broken }}))
+	defer failing.Close()
+	_, err = failing.Fetch(ctx, 1, clustertest.Patience)
+	if !errors.Is(err, broken) || must.Get(filepath.Glob(shelf)) == nil {
+		t.Errorf("a result that was not delivered must be downloaded again: %v", err)
+	}
+
 	streamed := must.Get(bank.Fetch(ctx, 1, clustertest.Patience))
 	defer streamed.Close()
 	got := make([]float32, length)
@@ -80,7 +88,7 @@ func TestOnlyWhatWasCheckedGetsAReceiptAndComesBackByRanges(t *testing.T) {
 			t.Fatalf("value %d is %v, not %v", i, v, waveAt(i))
 		}
 	}
-	if left := must.Get(filepath.Glob(filepath.Join(bank.StateDir(), "downloads", "*"))); left != nil {
+	if left := must.Get(filepath.Glob(shelf)); left != nil {
 		t.Errorf("a finished download left %v", left)
 	}
 }
