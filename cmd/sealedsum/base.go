@@ -14,6 +14,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/modelfile"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -90,7 +91,7 @@ func withFirstBase(path string, layout model.Layout, use func(model.Source[float
 	if !isStored(path) {
 		return refusal.New(refusal.BadRequest, "%s is no file or folder, and %s", path, advice)
 	}
-	stored, err := model.Open(path)
+	stored, err := modelfile.Open(path)
 	if err != nil {
 		return err
 	}

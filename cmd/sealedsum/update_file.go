@@ -11,6 +11,7 @@ import (
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/bank/scratch"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/modelfile"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 )
 
@@ -57,7 +58,7 @@ func isStored(path string) bool {
 }
 
 func fitsIfReadAgain(path string, layout model.Layout) bool {
-	fits := func(t *model.Template) error { _, err := t.Fit(layout); return err }
+	fits := func(t *modelfile.Model) error { _, err := t.Fit(layout); return err }
 	return isStored(path) && withTemplateFile(path, fits) == nil
 }
 
@@ -68,7 +69,11 @@ func (f *updateFile) readHeader() (err error) {
 	case f.path == servedPath:
 		f.stored, err = model.OpenTemplate(newServedFile(os.Stdin))
 	case isStored(f.path):
-		f.stored, err = model.Open(f.path)
+		stored, err := modelfile.Open(f.path)
+		if err != nil {
+			return err
+		}
+		f.stored, f.opened = &stored.Template, append(f.opened, stored)
 	default:
 		pipe, err := os.Open(f.path)
 		if err != nil {
@@ -77,7 +82,7 @@ func (f *updateFile) readHeader() (err error) {
 		return f.readPipe(pipe)
 	}
 	if err == nil {
-		f.header, f.opened = &f.stored.Header, append(f.opened, f.stored)
+		f.header = &f.stored.Header
 	}
 	return err
 }

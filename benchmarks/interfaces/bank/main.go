@@ -11,13 +11,12 @@ import (
 	"os"
 
 	"github.com/sealedsum/sealedsum/client"
-	"github.com/sealedsum/sealedsum/internal/shared/must"
 )
 
 const sampleEvery = 997
 
 func main() {
-	ctx, bank := context.Background(), must.Get(client.Open(os.Args[1], client.Options{Streamed: true}))
+	ctx, bank := context.Background(), must(client.Open(os.Args[1], client.Options{Streamed: true}))
 	defer bank.Close()
 	values, samples := make([]float32, bank.Parameters()), []float32{}
 	for i := range values {
@@ -26,12 +25,12 @@ func main() {
 			samples = append(samples, values[i])
 		}
 	}
-	timed(func() { must.Get(bank.SubmitAfter(ctx, 1, 0, 1, values)) })
+	timed(func() { must(bank.SubmitAfter(ctx, 1, 0, 1, values)) })
 	clear(values)
 	timed(func() {
-		a := must.Get(bank.Fetch(ctx, 1, 0))
+		a := must(bank.Fetch(ctx, 1, 0))
 		defer a.Close()
-		must.Do(a.Source.ReadValues(values, 0))
+		check(a.Source.ReadValues(values, 0))
 	})
 	for i, sent := range samples {
 		if math.Abs(float64(values[i*sampleEvery]-sent)) > 1e-3 {
@@ -42,7 +41,18 @@ func main() {
 
 func timed(call func()) {
 	fmt.Println("ready")
-	must.Get(fmt.Scanln())
+	must(fmt.Scanln())
 	call()
 	fmt.Println("done")
+}
+
+func check(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
 }

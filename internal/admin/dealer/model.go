@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/modelfile"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 )
 
@@ -27,7 +28,7 @@ func SurveyFile(path string, choice model.Choice) (*model.Survey, error) {
 }
 
 func surveyStored(path string, choice model.Choice) (*model.Survey, error) {
-	stored, err := model.Open(path)
+	stored, err := modelfile.Open(path)
 	if err != nil {
 		return nil, err
 	}

@@ -78,7 +78,7 @@ func (f templateFile) reaches(length int64) bool {
 func (t *Template) checkLengths() error {
 	for _, file := range t.files {
 		err := file.checkLength()
-		if err != nil && t.IsFolder() {
+		if err != nil && len(t.files) > 1 {
 			return fmt.Errorf("%s: %w", file.name, err)
 		} else if err != nil {
 			return err

@@ -11,13 +11,7 @@ import (
 type Template struct {
 	// Header is that of all the files together.
 	Header
-	files  []templateFile
-	opened []io.Closer
-
-	folder, indexName string
-	index             []byte
-	// isHalfReplaced says that the index was found set aside.
-	isHalfReplaced bool
+	files []templateFile
 }
 
 type templateFile struct {
@@ -29,7 +23,7 @@ type templateFile struct {
 // OpenTemplate reads only the file's header.
 func OpenTemplate(file io.ReaderAt) (*Template, error) {
 	t := new(Template)
-	if err := t.add("", file); err != nil {
+	if err := t.Add("", file); err != nil {
 		return nil, err
 	}
 	return t, nil

@@ -1,16 +1,17 @@
-package model
+package modelfile
 
 import (
-	"bytes"
+	"encoding/binary"
 	"errors"
-	"io"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 )
 
@@ -18,14 +19,25 @@ const indexFile = "model.safetensors.index.json"
 
 type folder map[string]string
 
+func fileOf(header string, values ...any) string {
+	header += strings.Repeat(" ", -len(header)&7)
+	file := append(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), header...)
+	for _, v := range values {
+		file = must.Get(binary.Append(file, binary.LittleEndian, v))
+	}
+	return string(file)
+}
+
 func shardsOf(round string, a, b, c float32) folder {
 	return folder{
 		indexFile: `{"metadata": {"total_size": 20}, "weight_map": {"c": "1.safetensors", "a": "1.safetensors",
 			"b": "2.safetensors", "ids": "2.safetensors"}}`,
-		"1.safetensors": string(fileOf(map[string]string{"part": "1", "sealedsum.round": round},
-			vector("c", c), tensor{"a", "BF16", []int{2}, []float32{a, a}})),
-		"2.safetensors": string(fileOf(map[string]string{"part": "2", "sealedsum.round": round},
-			tensor{"ids", "I64", []int{1}, []float32{7}}, tensor{"b", "F16", []int{2}, []float32{b, b}})),
+		"1.safetensors": fileOf(`{"__metadata__":{"part":"1","sealedsum.round":"`+round+`"},`+
+			`"a":{"dtype":"BF16","shape":[2],"data_offsets":[4,8]},"c":{"dtype":"F32","shape":[1],"data_offsets":[0,4]}}`,
+			c, slices.Repeat([]uint16{uint16(math.Float32bits(a) >> 16)}, 2)),
+		"2.safetensors": fileOf(`{"__metadata__":{"part":"2","sealedsum.round":"`+round+`"},`+
+			`"b":{"dtype":"F32","shape":[2],"data_offsets":[8,16]},"ids":{"dtype":"I64","shape":[],"data_offsets":[0,8]}}`,
+			int64(7), b, b),
 		"config.json": "{}",
 	}
 }
@@ -61,17 +73,17 @@ func TestAFolderComesBackWithItsShardsTypesAndMetadata(t *testing.T) {
 	dir, out := before.save(t), filepath.Join(t.TempDir(), "next")
 	like := must.Get(Open(dir))
 	defer like.Close()
-	layout, got := must.Get(like.Survey(Choice{})).Layout, make([]float32, 4)
+	layout, got := must.Get(like.Survey(model.Choice{})).Layout, make([]float32, 4)
 	must.Do(must.Get(like.Values(layout)).ReadValues(got, 1))
 	if !slices.Equal(got, []float32{1, 2, 2, 3}) {
 		t.Errorf("the values are %v", got)
 	}
-	write := func(to string, values Source[float32]) error {
+	write := func(to string, values model.Source[float32]) error {
 		like := must.Get(OpenLike(dir))
 		defer like.Close()
 		return errors.Join(like.CheckFolder(to), WriteFolder(to, layout, values, like, stamp))
 	}
-	average := Slice[float32]{4, 4, 5, 5, 6}
+	average := model.Slice[float32]{4, 4, 5, 5, 6}
 	must.Do(write(out, average))
 	after.mustBeIn(t, out)
 	if write(dir, failsAt(2)) == nil {
@@ -116,43 +128,11 @@ func TestAFolderThatIsNotOneModelIsRefused(t *testing.T) {
 		spoil(f)
 		opened, err := Open(f.save(t))
 		if err == nil {
-			_, err = opened.Survey(Choice{})
+			_, err = opened.Survey(model.Choice{})
 			must.Do(opened.Close())
 		}
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
-	}
-}
-
-// vastFile is a header, and then bytes that depend on their place.
-type vastFile struct {
-	header     []byte
-	size, read int64
-}
-
-func (f *vastFile) ReadAt(p []byte, offset int64) (int, error) {
-	if offset >= f.size {
-		return 0, io.EOF
-	}
-	for i := range p {
-		p[i] = byte((offset + int64(i)) % 61)
-	}
-	copy(p, f.header[min(offset, int64(len(f.header))):])
-	f.read += int64(len(p))
-	return len(p), nil
-}
-
-func TestSixteenBillionValuesAreSurveyedAndReadByRanges(t *testing.T) {
-	const length = 16_000_000_000
-	var header bytes.Buffer
-	must.Do(writeHeader(&header, nil, []entry{{"w", 0, "BF16", []int{4, length / 4}, [2]int64{0, 2 * length}}}))
-	file := &vastFile{header: header.Bytes(), size: int64(header.Len()) + 2*length}
-	opened := must.Get(OpenTemplate(file))
-	layout, last := must.Get(opened.Survey(Choice{HasBound: true})).Layout, make([]float32, 1)
-	must.Do(must.Get(opened.Values(layout)).ReadValues(last, length-1))
-	want := []byte{byte((file.size - 2) % 61), byte((file.size - 1) % 61)}
-	if got := appendBytes(nil, last, "BF16"); !bytes.Equal(got, want) || file.read > 1<<20 {
-		t.Errorf("the last value is %x, and should be %x, after %d bytes were read", got, want, file.read)
 	}
 }

@@ -1,4 +1,4 @@
-package model
+package modelfile
 
 import (
 	"cmp"
@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
 )
 
 // stagingFolder is inside the folder that is being written, and so on the same disk.
@@ -24,18 +24,18 @@ const stagingFolder = ".sealedsum-partial"
 var companionTypes = []string{".json", ".txt", ".model", ".tiktoken", ".jinja", ".py"}
 
 // fileNames returns those that WriteFolder gives the template's files.
-func (t *Template) fileNames() (names []string) {
+func (t *Model) fileNames() (names []string) {
 	if !t.IsFolder() {
-		return []string{"model" + fileSuffix}
+		return []string{"model" + model.FileSuffix}
 	}
 	for _, file := range t.files {
-		names = append(names, file.name)
+		names = append(names, filepath.Base(file.Name()))
 	}
 	return names
 }
 
 // CheckFolder refuses to write into a folder from which a library could then load other weights.
-func (t *Template) CheckFolder(dir string) error {
+func (t *Model) CheckFolder(dir string) error {
 	out, err := os.Stat(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -49,21 +49,19 @@ func (t *Template) CheckFolder(dir string) error {
 	})
 	if len(others) > 0 {
 		return fmt.Errorf("it has %s, which this fetch would not replace: name a new folder, or give it as --like too",
-			Some(others))
+			model.Some(others))
 	}
 	return err
 }
 
-// WriteFolder is Write for a folder with the template's files and index. It also gets the configuration and the
+// WriteFolder is [model.Write] for a folder with the template's files and index. It also gets the configuration and the
 // tokenizer from the template's folder, unless it has its own. Whatever else is in it stays.
 //
 // No file is replaced until all are durable. The index is then set aside, and comes back last. So a crash leaves
 // the old model, the new one, or one that nothing will load, and never the shards of two rounds under one index.
-func WriteFolder[T Value](dir string, l Layout, values Source[T], like *Template, metadata map[string]string) error {
-	entries, err := like.complete(l, areIntegers[T]())
-	if err != nil {
-		return err
-	}
+func WriteFolder[T model.Value](
+	dir string, l model.Layout, values model.Source[T], like *Model, metadata map[string]string,
+) error {
 	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
@@ -80,10 +78,9 @@ func WriteFolder[T Value](dir string, l Layout, values Source[T], like *Template
 	var g errgroup.Group
 	g.SetLimit(4) // One file can be synced while others are made.
 	for i, name := range names {
-		own := slices.DeleteFunc(slices.Clone(entries), func(e entry) bool { return e.file != i })
 		g.Go(func() error {
 			return durable.Replace(filepath.Join(staging, name), 0o600, func(w io.Writer) error {
-				return writeFile(w, own, l, values, like, like.metadataOf(i, metadata))
+				return model.WriteShard(w, i, l, values, &like.Template, metadata)
 			})
 		})
 	}
@@ -97,22 +94,7 @@ func WriteFolder[T Value](dir string, l Layout, values Source[T], like *Template
 	return like.install(dir, staging, append(companions, names...))
 }
 
-// metadataOf returns one file's own metadata, with what the model's has gained.
-func (t *Template) metadataOf(file int, metadata map[string]string) map[string]string {
-	if len(t.files) < 2 {
-		return metadata
-	}
-	own := map[string]string{}
-	maps.Copy(own, t.files[file].header.Metadata)
-	for key, value := range metadata {
-		if t.Metadata[key] != value || strings.HasPrefix(key, ownPrefix) {
-			own[key] = value
-		}
-	}
-	return own
-}
-
-func (t *Template) copyCompanions(dir, staging string) (names []string, err error) {
+func (t *Model) copyCompanions(dir, staging string) (names []string, err error) {
 	if !t.IsFolder() {
 		return nil, nil
 	}
@@ -143,7 +125,7 @@ func copyFile(from, to string) error {
 	return durable.Replace(to, 0o600, func(w io.Writer) error { _, err := io.Copy(w, file); return err })
 }
 
-func (t *Template) install(dir, staging string, names []string) error {
+func (t *Model) install(dir, staging string, names []string) error {
 	_ = t.Close() // These may be the very files, and Windows replaces none that is open.
 	index := filepath.Join(dir, t.indexName)
 	if t.index != nil {
