@@ -44,6 +44,7 @@ func (b *Bank) fetchBase(ctx context.Context, p *remote.Publication, key *ckks.K
 	m, c := p.Manifest, &catchUp{Bank: b}
 	s, err := c.persist(ctx, m.Round, func() (*base.State, error) {
 		if s := b.ownState(m.Round, key); s != nil {
+			defer b.giveSnapshotMeanwhile(ctx, m)()
 			return s, s.Verify()
 		}
 		return c.resultOf(ctx, p, key)
@@ -59,7 +60,6 @@ func (b *Bank) fetchBase(ctx context.Context, p *remote.Publication, key *ckks.K
 		_ = s.Close()
 		return nil, err
 	}
-	b.giveSnapshot(ctx, m)
 	b.bases().Prune()
 	a := &Aggregate{Manifest: manifestOf(m, p.Encoded), Bytes: c.downloaded, Source: s, vector: s}
 	if b.isStreamed {
@@ -159,6 +159,7 @@ func (c *catchUp) resultOf(ctx context.Context, p *remote.Publication, key *ckks
 	}
 	defer start.Close()
 	defer c.bases().Prune(m.Round, start.Round)
+	defer c.giveSnapshotMeanwhile(ctx, m)()
 	return c.step(ctx, p, key, start)
 }
 
@@ -200,7 +201,8 @@ func (c *catchUp) unpinnedStartOf(ctx context.Context, m *record.Manifest, key s
 	}
 	_ = s.Close()
 	s, err = c.remake(ctx, m.Previous, key, nil)
-	if !errors.Is(err, errNoBase) && !refusal.Is(err, refusal.BadUpdate) {
+	isGivenByBanks := m.Previous == 0 && errors.Is(err, errNoBase) || refusal.Is(err, refusal.BadUpdate)
+	if !isGivenByBanks {
 		return s, err
 	}
 	var groups []string

@@ -57,8 +57,12 @@ func (b *Bank) movesOf(
 
 func (v *moves) close() { _, _ = v.start.Close(), v.current.Close() }
 
-// lag is how many rounds the update may be late: just so many that it can enter no round with another base.
-func (v *moves) lag() uint64 { return uint64(v.current.Round - v.start.Round) }
+// origin is what the claim signs: the round that the move is really measured from, and just so much lag that it
+// can follow no later round than current's. A node that lies about the latest round can then only keep it out.
+func (v *moves) origin(named history.Origin) history.Origin {
+	named.Base, named.Lag = v.start.Round, uint64(v.current.Round-v.start.Round)
+	return named
+}
 
 func (c *catchUp) openStates(
 	ctx context.Context, v *moves, n round.Number, key shapedKey, from history.Origin, begin api.Begin,

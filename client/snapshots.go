@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/sealedsum/sealedsum/internal/bank/base"
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
@@ -98,6 +99,13 @@ func (c *catchUp) downloadFirst(ctx context.Context, to shapedKey, fresh Source)
 // In each round so many banks ask whether a snapshot is needed. The first few share the work once it is due,
 // and the others join in only once it is overdue.
 const banksThatAsk, banksThatGive = 8, 4
+
+// giveSnapshotMeanwhile uses the bank's uplink while it downloads.
+func (b *Bank) giveSnapshotMeanwhile(ctx context.Context, m *record.Manifest) (wait func()) {
+	var giving sync.WaitGroup
+	giving.Go(func() { b.giveSnapshot(ctx, m) })
+	return giving.Wait
+}
 
 // giveSnapshot gives one keeper the state that a round has pinned, if that wants it and it is this bank's turn.
 // A failure costs nothing yet, since other banks ask another keeper after the next round.

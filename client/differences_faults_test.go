@@ -1,0 +1,67 @@
+package client_test
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/admin/dealer"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// unencrypted is an upload that nodes take, and that makes its round's sum undecryptable.
+type unencrypted struct{ *residue.Params }
+
+func (u unencrypted) Ciphertexts(_ context.Context, span round.Span) ([]byte, residue.Fingerprint, error) {
+	return make([]byte, span.Count*int(u.WholeUpdateBytes())/u.Params.Ciphertexts()), residue.Fingerprint{}, nil
+}
+
+func TestARoundThatDoesNotDecryptLeavesTheBaseAsItWas(t *testing.T) {
+	inTraining(t, specOfDifferences(4, 0), func(w *training) {
+		w.round(1, 0, 1, 2)
+		w.sendAll(2, 0, 1, 2)
+		k, key := must.Get(kit.Open(dealer.BankDir(w.dir, bankName(3)))), w.firstKey()
+		must.Get(remote.New(k, w.networkOf(k)).Send(w.Context(), remote.Upload{
+			Round: 2, Key: key.ID(), Nonce: round.Nonce{1}, Weight: 5, Source: unencrypted{key.Params()},
+		}))
+		w.manifest(2)
+		for _, bank := range []int{0, 0, 1} {
+			w.expectRefusal("promise 6", "such a sum", w.fetch(bank, 2), client.ErrVerificationFailed, "does not decrypt")
+		}
+		w.after = 2
+		w.round(3, 0, 1, 2)
+		w.joins(3)
+	})
+}
+
+// A move from the round before would have that round's step in it a second time.
+func TestNoNodeCanHaveAMoveMeasuredFromAnOlderBase(t *testing.T) {
+	inTraining(t, specOfDifferences(4, 0), func(w *training) {
+		w.round(1, 0, 1, 2)
+		time.Sleep(time.Second)
+		w.intercept(func(e *exchange) {
+			e.deliver()
+			var info api.RoundInfo
+			switch {
+			case e.from.Role != identity.Bank:
+			case strings.HasSuffix(e.URL.Path, "/1/manifest"):
+				e.refuse(refusal.New(refusal.Abandoned, "round 1 was lost"))
+			case strings.HasSuffix(e.URL.Path, "/2/begin") && json.Unmarshal(e.answer, &info) == nil:
+				info.Previous = 0
+				e.reply(must.Get(json.Marshal(info)))
+			}
+		})
+		w.expectRefusal(noForgery, "that lie", w.send(2, 3, slices.Clone(w.base)), client.ErrStale, "round 1")
+	})
+}
