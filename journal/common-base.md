@@ -1,0 +1,40 @@
+# Keep the common base in the client, and a pinned snapshot at the nodes
+
+**Problem.** A round of [differences](differences-format.md) has only a step. Every bank must add it to the same base, or their models part without anybody noticing.
+And the cluster no longer holds the model, so a new bank, and a restore, have nothing to start from.
+
+## One rule
+
+A round's result is its step, taken from the state whose tag more than half of its banks signed. A bank that lacks that state tries, in turn: its own under an earlier key, the nodes' snapshot,
+and working out the round before by this same rule. That one path is joining, catching up, the repair of a wrong or rotten state, and going on after a restore.
+
+| case | options | choice |
+| --- | --- | --- |
+| a bank's tag differs | import a file from another bank; work it out again from the state before | the second: it needs no other bank, and costs one round's download |
+| no tag has a majority | all stop; take the commonest; each works the base out again | the last. With two banks, one flipped bit would stop the model for good, or let one bank choose the base. Only weights that banks gave themselves cannot be worked out, and then all refuse |
+| a sum does not decrypt | stop; a step of zero | zero, or one bad upload would end the model. `fetch` still refuses that round |
+| a late move | keep it, and add it to the next; send it alone | alone, as with whole weights. The sum of two could break the bound. It signs the latest base's tag, so it is not named |
+| who sends the snapshot | every bank; one bank; a few, by lot | four, or eight once it is overdue. The node hands out chunks, so they share the work. The lot is the tag, so no bank that never fetches can block it |
+| where it is recorded | the ledger; nowhere | nowhere. The manifest pins it, and banks replace a lost one, so `rules` did not change |
+| the first base after `model add` | each bank is given the file; the operator gives it to the nodes | both. An operator has no key, so that copy is plain, and banks take it only under the pinned digest. `--initial-digest` keeps it from the nodes |
+
+## The file
+
+A cell is one ciphertext's values, so each is stepped as it is decrypted, in any order, and nothing is held whole. It is sealed with AES-GCM, under a key for that round and a nonce that is a keyed hash of its values.
+So equal states have equal bytes, and reading needs no hash. The index has a hash of each 2 MiB, which a node checks with no key. The tag is the index's hash.
+
+The tag after 1,000 Nesterov steps is the same with `GOAMD64=v1` and `v3`, which fuses products and sums as arm64 does. No arm64 was run.
+
+## Wrong guesses
+
+- A bank with no state for a round that a restore had lost measured its move from the latest round, and signed the round that its caller had named. A node that called the named round lost could so have its step counted twice.
+  The claim now signs the round that the move is measured from.
+- A node that had an operator's initial weights asked for no snapshot, even if no digest let banks use them.
+- Keeping the old value when a weight lands on exactly zero would lose a whole step. It becomes 2^-100.
+- Stopping every tensor named like a variance at zero would freeze a `log_var` that starts there. Only running statistics and declared buffers are stopped.
+
+## What it lacks
+
+- A newcomer downloads the snapshot and then the rounds since: up to half of `retain_rounds`, and more if a snapshot is overdue. A snapshot in every round would cost two updates' bytes each time.
+- A snapshot's download does not resume in a later call. The nodes' status and alerts do not show a bank whose tag differs, or an overdue snapshot. A drain does not wait for the snapshot to be copied.
+- Moves are never clipped.
