@@ -2,7 +2,7 @@
 # make test-python      the package with only its core dependencies; lint-python runs ruff and mypy
 # make test-frameworks  PyTorch, Flower, FLARE and the examples
 # make check-models     seven public models, each averaged by three banks on five nodes; ARGS names others
-# make example-fraud    ten banks train together on public credit data; also example-trees, -privacy, -poison, -flower and -flare
+# make example-fraud    ten banks train together on public credit data; also example-transformers, -trees, -privacy, -poison, -flower and -flare
 # make compare-flare    time FLARE's homomorphic aggregation against SealedSum
 # make compare-flower   time whole rounds of Flower, with SecAgg+ and with no encryption, against SealedSum
 #
@@ -13,7 +13,7 @@ VENV   := $(CURDIR)/.venv
 PIP    := $(VENV)/bin/python -m pip --quiet --disable-pip-version-check
 
 .PHONY: wheel python-package python-frameworks lint-python test-python test-frameworks check-models
-.PHONY: example-fraud example-trees example-privacy example-poison example-flower example-flare compare-flare compare-flower
+.PHONY: example-transformers example-fraud example-trees example-privacy example-poison example-flower example-flare compare-flare compare-flower
 
 $(VENV)/pyvenv.cfg:
 	$(PYTHON) -m venv $(VENV)
@@ -34,7 +34,7 @@ wheel: | $(VENV)/pyvenv.cfg
 lint-python: python-package
 	$(VENV)/bin/ruff check
 	$(VENV)/bin/ruff format --check
-	cd python && $(VENV)/bin/mypy src tests --exclude '/(torch|_ranks|privacy|flower|_flower_legacy|flare)\.py$$|/frameworks/'
+	cd python && $(VENV)/bin/mypy src tests --exclude '/(torch|transformers|_ranks|privacy|flower|_flower_legacy|flare)\.py$$|/frameworks/'
 
 # Nearly every test has a cluster of its own, and spends much of its time waiting for it. So three run at once.
 test-python: python-package
@@ -51,6 +51,9 @@ check-models: build python-frameworks
 
 example-fraud: python-frameworks
 	@$(VENV)/bin/python examples/fraud/run.py $(ARGS)
+
+example-transformers: python-frameworks
+	@$(VENV)/bin/python examples/transformers/run.py $(ARGS)
 
 example-trees: python-frameworks
 	@$(VENV)/bin/python examples/trees/run.py $(ARGS)

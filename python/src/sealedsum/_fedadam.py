@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from sealedsum import _tensors
+from sealedsum._carried import ROOM
 from sealedsum._records import Arrays, Model
 from sealedsum._roles import is_running_statistic
 from sealedsum._tensors import Tensors
@@ -44,7 +45,9 @@ class FedAdam:
     def layout(base: Tensors) -> Arrays:
         """Returns the base with room for Adam's state, to deal kits or start a local cluster with."""
         arrays = _tensors.to_float32(base)
-        return arrays | initial_state({n: a for n, a in arrays.items() if not is_running_statistic(n)})
+        return arrays | initial_state(
+            {n: a for n, a in arrays.items() if not is_running_statistic(n) and n != ROOM}
+        )
 
     def step(self, aggregate: Mapping[str, np.ndarray]) -> tuple[Arrays, Arrays]:
         """Returns the next base, and the state to send with updates of it. Buffers get the plain average."""

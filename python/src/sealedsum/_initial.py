@@ -11,6 +11,7 @@ import safetensors
 from numpy.typing import NDArray
 
 from sealedsum import _fedadam, _tensors
+from sealedsum._carried import ROOM
 from sealedsum._records import Aggregate, Arrays
 from sealedsum._tensors import Tensors
 from sealedsum._unmoved import FIRST
@@ -59,6 +60,10 @@ def as_text(start: NDArray[np.float32]) -> str:
     return "/".join(row.astype(np.uint8).tobytes().hex() for row in start)
 
 
+def from_text(start: str) -> NDArray[np.float32]:
+    return np.array([list(bytes.fromhex(row)) for row in start.split("/")], np.float32)
+
+
 def check_common_start(aggregate: Aggregate, own: Arrays, parameters: list[str]) -> None:
     """Refuses the average of different initial weights, unless the program itself starts from just that."""
     round, groups = aggregate.manifest.round, aggregate.manifest.bases
@@ -83,7 +88,7 @@ def trained(tensors: Mapping[str, T]) -> dict[str, T]:
     return {
         name: tensor
         for name, tensor in tensors.items()
-        if not _tensors.is_statistic(name) and not name.startswith(_fedadam.PREFIX)
+        if not _tensors.is_statistic(name) and not name.startswith((_fedadam.PREFIX, ROOM))
     }
 
 

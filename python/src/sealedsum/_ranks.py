@@ -1,4 +1,4 @@
-"""The processes of one bank under DistributedDataParallel. The first talks to the cluster for all of them."""
+"""The processes of one bank under DDP or FSDP2. The first talks to the cluster for all of them."""
 
 import gc
 import time
@@ -15,19 +15,26 @@ from sealedsum.errors import BadRequest
 
 FIRST_MEETING_S, LATER_MEETING_S = 30, 600
 """How long the first rank waits for the others to make the same call."""
+LONGEST_PAUSE_S = 0.02
 EVERY_RANK = (
-    "with DistributedDataParallel, every rank must make SharedBase, after wrapping the model, and must make "
-    "the same calls of run, catch_up and exchange. Only the first rank talks to the cluster"
+    "with DistributedDataParallel or FSDP2, every rank must make SharedBase, after wrapping the model, and "
+    "must make the same calls of run, catch_up and exchange. Only the first rank talks to the cluster"
 )
 
 _meetings = Counter[tuple[int, ...]]()
 """How many calls this process has made together with each group of ranks."""
+_messages = Counter[tuple[int, ...]]()
+"""How many messages it has sent to each group, or has had from its first rank."""
 
 
 def group_of(model: torch.nn.Module) -> "dist.ProcessGroup | None":
     """Returns the ranks that train the model together, also if the caller has taken it out of its wrapper."""
     if not (dist.is_available() and dist.is_initialized()):
         return None
+    meshes = [tensor.device_mesh for tensor in model.state_dict().values() if hasattr(tensor, "device_mesh")]
+    if meshes:
+        widest = max(meshes, key=lambda mesh: mesh.size())
+        return dist.group.WORLD if widest.size() == dist.get_world_size() else widest.get_group()
     own = set(map(id, model.parameters()))
     for wrapper in (found for found in gc.get_objects() if issubclass(type(found), DistributedDataParallel)):
         if own & set(map(id, wrapper.parameters())) and wrapper.process_group.size() > 1:
@@ -41,26 +48,51 @@ class Ranks:
         self._group, self._ranks = group, tuple(dist.get_process_group_ranks(group))
         self.leads = dist.get_rank() == self._ranks[0]
         self._patience_s = FIRST_MEETING_S
+        self._store, self._counter = (
+            dist.distributed_c10d._get_default_store(),
+            f"sealedsum/{self._ranks}/sent",
+        )
 
-    def together(self, call: Callable[[], Any]) -> Any:
-        """Runs call on the first rank, and returns its result on all.
+    def together(self, call: Callable[[], Any], obey: Callable[[Any], object]) -> Any:
+        """Runs call on the first rank, and returns its result on all. Until then the others obey `tell`.
 
         The ranks wait for each other at the store. A collective call would time out during a long round,
         and would be taken for an exchange of gradients by a rank that has not come.
         """
-        store = dist.distributed_c10d._get_default_store()
         keys = [f"sealedsum/{self._ranks}/{_meetings[self._ranks]}/{rank}" for rank in self._ranks]
-        result = [None]
         if self.leads:
-            self._await_the_others(lambda: store.check(keys[1:]))
-            result = [call()]
-        store.set(keys[self._ranks.index(dist.get_rank())], "here")
-        while not store.check(keys[:1]):
-            time.sleep(0.02)
+            self._await_the_others(lambda: self._store.check(keys[1:]))
+            self._send(True, message := call())
+        else:
+            self._store.set(keys[self._ranks.index(dist.get_rank())], "here")
+            is_last, message = self._receive()
+            while not is_last:
+                obey(message)
+                is_last, message = self._receive()
         _meetings[self._ranks] += 1
         self._patience_s = LATER_MEETING_S
-        dist.broadcast_object_list(result, self._ranks[0], self._group)
-        return result[0]
+        return message
+
+    def tell(self, message: Any) -> None:
+        self._send(False, message)
+
+    def _send(self, is_last: bool, message: Any) -> None:
+        _messages[self._ranks] += 1
+        self._store.set(self._counter, str(_messages[self._ranks]))
+        dist.broadcast_object_list([is_last, message], self._ranks[0], self._group)
+
+    def _receive(self) -> list[Any]:
+        pause_s = LONGEST_PAUSE_S / 128
+        while (
+            not self._store.check([self._counter])
+            or int(self._store.get(self._counter)) <= _messages[self._ranks]
+        ):
+            time.sleep(pause_s)
+            pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
+        _messages[self._ranks] += 1
+        received = [None, None]
+        dist.broadcast_object_list(received, self._ranks[0], self._group)
+        return received
 
     def _await_the_others(self, have_come: Callable[[], bool]) -> None:
         began, has_warned = time.monotonic(), False

@@ -12,6 +12,7 @@ from importlib import import_module
 from typing import Any
 
 from sealedsum import _tensors
+from sealedsum._sharded import Sharded
 from sealedsum._tensors import Patterns, Tensors
 from sealedsum.errors import BadRequest
 
@@ -56,7 +57,8 @@ class Roles:
             for (name, _, _), original in zip(found, originals, strict=True)
         }
         adapted = [part for part in module.modules() if hasattr(part, "peft_config")]
-        return cls(tensors, roles, _adapter_names(adapted[0], tensors) if adapted else {}, bool(adapted))
+        aliases = _adapter_names(adapted[0], tensors) if adapted else _pretrained_names(module, tensors)
+        return cls(tensors, roles, aliases, bool(adapted))
 
     @classmethod
     def declared(
@@ -109,12 +111,12 @@ def entries(module: Any) -> Iterator[tuple[str, Any, Any]]:
         plain = ".".join(parts)
         if nn.parameter.is_lazy(tensor):
             raise BadRequest(f'tensor "{plain}" has no shape yet: run the model on one batch first')
-        if tensor.is_meta or hasattr(tensor, "device_mesh"):
+        if tensor.is_meta:
             raise BadRequest(
-                f'tensor "{plain}" is sharded or offloaded, so this process does not have its values: '
-                "pass a model without fully_shard, and without offloading"
+                f'tensor "{plain}" is offloaded, so this process does not have its values: '
+                "pass a model without offloading"
             )
-        yield plain, tensor, owner
+        yield plain, Sharded(plain, tensor) if hasattr(tensor, "device_mesh") else tensor, owner
 
 
 def is_running_statistic(buffer: str) -> bool:
@@ -131,9 +133,10 @@ def has_a_loader(name: str, owner: Any) -> bool:
 def _originals(module: Any, found: list[tuple[str, Any, Any]]) -> list[Any]:
     """Returns the parameter or buffer behind each entry, or None. A hook may detach, copy or rename it."""
     own = {id(tensor): tensor for tensor in (*module.buffers(), *module.parameters())}
-    by_place = {_tensors.place(tensor): tensor for tensor in own.values()}
+    by_place = {_tensors.place(tensor): tensor for tensor in own.values() if _tensors.is_whole(tensor)}
     originals = []
-    for name, tensor, owner in found:
+    for name, entry, owner in found:
+        tensor = entry.parts if isinstance(entry, Sharded) else entry
         named = getattr(owner, name.split(".")[-1], None)
         if id(tensor) in own or has_a_loader(name, owner):
             originals.append(tensor)
@@ -154,9 +157,21 @@ def _adapter_names(adapted: Any, tensors: Tensors) -> dict[str, str]:
     if not isinstance(adapter, str):
         return {}
     as_saved = import_module("peft").get_peft_model_state_dict
-    in_file = as_saved(adapted, adapter_name=adapter, save_embedding_layers=False)
-    own = {_tensors.place(tensor): name for name, tensor in tensors.items()}
-    return {name: own[place] for name, tensor in in_file.items() if (place := _tensors.place(tensor)) in own}
+    state = adapted.state_dict(keep_vars=True)
+    in_file = as_saved(adapted, state_dict=state, adapter_name=adapter, save_embedding_layers=False)
+    own = {_place(tensor): name for name, tensor in tensors.items()}
+    return {name: own[place] for name, tensor in in_file.items() if (place := _place(tensor)) in own}
+
+
+def _place(tensor: Any) -> object:
+    is_bare = hasattr(tensor, "device_mesh") and not isinstance(tensor, Sharded)
+    return _tensors.place(Sharded("", tensor) if is_bare else tensor)
+
+
+def _pretrained_names(module: Any, tensors: Tensors) -> dict[str, str]:
+    """Transformers saves a model that has no head without the prefix that it has under one."""
+    prefix = getattr(module, "base_model_prefix", "")
+    return {name.removeprefix(f"{prefix}."): name for name in tensors} if prefix else {}
 
 
 def _is_parameter(tensor: Any) -> bool:

@@ -15,6 +15,7 @@ import numpy as np
 from sealedsum import _storable, _tensors
 from sealedsum._member import Member
 from sealedsum._roles import Role, Roles
+from sealedsum._sharded import Sharded
 from sealedsum._tensors import Patterns, Tensors
 from sealedsum.errors import BadRequest, BadUpdate
 
@@ -147,6 +148,10 @@ def _roles_of_model(model: Any, buffers: Patterns | None) -> Roles:
     if buffers is not None:
         raise BadRequest("a model says itself which tensors are buffers: leave out buffers=")
     roles = Roles.of_module(model)
+    if any(isinstance(tensor, Sharded) for tensor in roles.tensors.values()):
+        raise BadRequest(
+            "`initial` is sharded, so this process lacks its values: pass it without fully_shard"
+        )
     loaded = [name for name, entry in model.state_dict().items() if hasattr(entry, "requires_grad")]
     names = dict(zip(roles.tensors, loaded, strict=True))
     return replace(

@@ -1,0 +1,125 @@
+"""The callback for the Hugging Face Trainer, and metrics that travel with an update."""
+
+import os
+import socket
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+import torch
+from peft import LoraConfig, get_peft_model
+from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
+from torch.distributed.fsdp import fully_shard
+from torch.multiprocessing.spawn import spawn
+from transformers import GPT2Config, GPT2LMHeadModel, Trainer, TrainerCallback, TrainingArguments
+
+import sealedsum
+from sealedsum import Bank, _carried
+from sealedsum.torch import shared_tensors
+from sealedsum.transformers import SealedSumCallback
+from support import PATIENCE_S
+
+ROWS = [dict.fromkeys(["input_ids", "labels"], (torch.arange(6) * i) % 17) for i in range(8)]
+HEAD = "*ln_f"
+
+
+def make(lora: bool = False) -> Any:
+    torch.manual_seed(0)
+    config = GPT2Config(vocab_size=17, n_positions=6, n_embd=8, n_layer=1, n_head=2)
+    model: Any = GPT2LMHeadModel(config)  # type: ignore[no-untyped-call]
+    adapters = LoraConfig(r=2, fan_in_fan_out=True, modules_to_save=["ln_f"])
+    return get_peft_model(model, adapters) if lora else model
+
+
+def base_of(model: Any, **options: Any) -> dict[str, torch.Tensor]:
+    return shared_tensors(model, private=HEAD, **options)
+
+
+def trainer_for(model: Any, folder: Path, steps: int, *callbacks: TrainerCallback, **options: Any) -> Trainer:
+    options |= {"per_device_train_batch_size": 2, "learning_rate": 0.01, "lr_scheduler_type": "constant"}
+    args = TrainingArguments(str(folder), max_steps=steps, use_cpu=True, disable_tqdm=True, **options)
+    return Trainer(model, args, train_dataset=ROWS, callbacks=list(callbacks))
+
+
+def train_beside_a_bank_of_halves(kit: Path, folder: Path, model: Any, **options: Any) -> None:
+    """The other bank has three times the weight, a loss of 100, and 0.5 for every value."""
+    sent: dict[str, torch.Tensor] = {}
+    other, first = Bank(kit.with_name("bank-0002")), base_of(model)
+
+    class Other(TrainerCallback):
+        def on_step_end(self, args: Any, state: Any, control: Any, **_: Any) -> None:
+            sent.update(base_of(model))
+            if state.global_step % 2 == 0 and state.is_world_process_zero:
+                update = {name: np.full(tensor.shape, 0.5, np.float32) for name, tensor in sent.items()}
+                update[_carried.ROOM] = _carried.Carried({"loss": 100}, other.bound / 2).cells()
+                other.submit(update, round=state.global_step // 2, weight=3 * len(ROWS), wait=PATIENCE_S)
+
+    callback = SealedSumCallback(kit, every=2)
+    trainer = trainer_for(model, folder, 4, Other(), callback, save_strategy="no", **options)
+    trainer.train()
+    assert sent.keys() == first.keys()
+    expected = {name: (tensor + 1.5) / 4 for name, tensor in sent.items()}
+    torch.testing.assert_close(base_of(model), expected, rtol=0, atol=1e-4)
+    own, averages = (
+        [line[key] for line in trainer.state.log_history if key in line]
+        for key in ("loss", "federation/loss")
+    )
+    assert averages == pytest.approx([(loss + 300) / 4 for loss in own], rel=1e-4) and len(own) == 2
+
+
+@pytest.mark.parametrize("lora", [False, True])
+def test_one_line_averages_the_model_and_reports_the_loss(lora: bool, tmp_path: Path) -> None:
+    with sealedsum.local_cluster(base_of(make(lora), metrics=True), banks=2) as cluster:
+        train_beside_a_bank_of_halves(cluster.kits[0], tmp_path, make(lora), report_to="tensorboard")
+    events = EventAccumulator(str(tmp_path / "runs/federation")).Reload().Scalars("federation/loss")
+    assert [event.step for event in events] == [1, 2] and all(75 < event.value < 77 for event in events)
+
+
+def rank_of_two(rank: int, port: int, kit: Path, folder: Path, lora: bool, sharded: bool) -> None:
+    os.environ.update(RANK=str(rank), LOCAL_RANK=str(rank), WORLD_SIZE="2", LOCAL_WORLD_SIZE="2")
+    os.environ.update(MASTER_ADDR="127.0.0.1", MASTER_PORT=str(port), GLOO_SOCKET_IFNAME="lo")
+    torch.distributed.init_process_group("gloo")
+
+    def wrapped() -> Any:
+        model = make(lora)
+        if sharded:
+            fully_shard(model.transformer.h[0])
+            fully_shard(model)
+            model._is_accelerate_prepared = True  # On a CPU, Accelerate would wrap it in DDP.
+        return model
+
+    train_beside_a_bank_of_halves(kit, folder, model := wrapped(), ddp_backend="gloo")
+    if sharded:
+        assert all(tensor.to_local().numel() < tensor.numel() for tensor in model.state_dict().values())
+        sealedsum.torch.SharedBase(Bank(kit), restarted := wrapped()).catch_up()
+        torch.testing.assert_close(shared_tensors(restarted), shared_tensors(model), rtol=0, atol=0)
+    torch.distributed.barrier()
+    torch.distributed.destroy_process_group()
+
+
+@pytest.mark.parametrize(("lora", "sharded"), [(False, False), (False, True), (True, True)])
+def test_every_rank_gets_the_average(lora: bool, sharded: bool, tmp_path: Path) -> None:
+    with sealedsum.local_cluster(base_of(make(lora), metrics=True), banks=2) as cluster:
+        with socket.create_server(("127.0.0.1", 0)) as free:
+            port = free.getsockname()[1]
+        spawn(rank_of_two, (port, cluster.kits[0], tmp_path, lora, sharded), nprocs=2)  # type: ignore[no-untyped-call]
+
+
+@pytest.mark.parametrize(("saved", "stopped"), [(1, 1), (3, 3), (3, 4)])
+def test_a_resumed_trainer_starts_from_the_newest_weights(saved: int, stopped: int, tmp_path: Path) -> None:
+    """In the last case, a round has published since the checkpoint."""
+    began: dict[str, torch.Tensor] = {}
+
+    class Look(TrainerCallback):
+        def on_train_begin(self, args: Any, state: Any, control: Any, **kwargs: Any) -> None:
+            began.update(shared_tensors(kwargs["model"]))
+
+    base = base_of(make())
+    with sealedsum.local_cluster(base, banks=1, initial_digest=sealedsum.digest_of(base)) as cluster:
+        (kit,) = cluster.kits
+        trainer_for(before := make(), tmp_path, stopped, SealedSumCallback(kit, 2), save_steps=1).train()
+        resumed = trainer_for(make(), tmp_path, 6, SealedSumCallback(kit, 2), Look(), save_steps=1)
+        resumed.train(resume_from_checkpoint=str(tmp_path / f"checkpoint-{saved}"))
+        assert cluster.banks()[0].fetch().manifest.round == 3 + stopped - saved
+    torch.testing.assert_close(began, dict(shared_tensors(before)), rtol=0, atol=0)
