@@ -14,7 +14,7 @@ from typing import Any
 
 import numpy as np
 
-from sealedsum import _checkpoint, _storable, _tensors
+from sealedsum import _checkpoint, _storable, _tensors, _values
 from sealedsum._checkpoint import Checkpoint
 from sealedsum._records import Model
 from sealedsum._roles import Role, Roles
@@ -100,6 +100,8 @@ class Backbone:
     def _smallest(self, model: Tensors) -> Model:
         kept, room = {}, KEPT_BYTES
         for name in sorted(self._glances, key=lambda name: math.prod(_tensors.shape(model[name]))):
+            if math.prod(_tensors.shape(model[name])) > room:
+                break
             array = _storable.to_array(model[name])
             if (room := room - array.nbytes) < 0:
                 break
@@ -124,9 +126,19 @@ def is_replaced(name: str) -> bool:
 
 
 def hash_of(tensor: Any) -> bytes:
-    array = np.asarray(_storable.to_array(tensor), order="C")
-    digest = hashlib.sha256(repr((array.dtype.str, array.shape)).encode())
-    digest.update(array.reshape(-1).view(np.uint8).data)
+    if str(getattr(tensor, "dtype", "")) in ("torch.float32", "torch.bfloat16") and not _storable.is_packed(
+        tensor
+    ):
+        kind, parts = (
+            ("<f4", tuple(tensor.shape)),
+            _values.blocks(tensor.detach()),
+        )  # These need no whole copy.
+    else:
+        array = np.asarray(_storable.to_array(tensor), order="C")
+        kind, parts = (array.dtype.str, array.shape), iter([array])
+    digest = hashlib.sha256(repr(kind).encode())
+    for part in parts:
+        digest.update(part.reshape(-1).view(np.uint8).data)
     return digest.digest()
 
 

@@ -8,12 +8,12 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
+from typing import IO, Any
 
 import numpy as np
 import safetensors
 import safetensors.numpy
 
-from sealedsum._records import Model
 from sealedsum.errors import CheckpointError
 
 UNFINISHED = ".unfinished-"
@@ -27,7 +27,7 @@ REMEDY = "Put the file back from a backup, or pass restore_head=False to go on w
 class Checkpoint:
     round: int
     """The last round that the bank had loaded."""
-    tensors: Model
+    tensors: dict[str, Any]
 
 
 def read(path: Path) -> Checkpoint | None:
@@ -146,7 +146,9 @@ def _only_writer(folder: Path, *, must_lock: bool) -> Iterator[None]:
         os.close(descriptor)
 
 
-def replace(path: Path, content: bytes, check: Callable[[], None] | None = None) -> None:
+def replace(
+    path: Path, content: bytes | Callable[[IO[bytes]], object], check: Callable[[], None] | None = None
+) -> None:
     """Writes a file so that a crash or a power cut leaves either the old content or the new.
 
     It calls check at the last moment, while no other program writes in the folder. That may raise.
@@ -157,7 +159,10 @@ def replace(path: Path, content: bytes, check: Callable[[], None] | None = None)
         descriptor, temporary = tempfile.mkstemp(dir=path.parent, prefix=UNFINISHED)
         try:
             with os.fdopen(descriptor, "wb") as file:
-                file.write(content)
+                if callable(content):
+                    content(file)
+                else:
+                    file.write(content)
                 file.flush()
                 os.fsync(file.fileno())
             if check is not None:

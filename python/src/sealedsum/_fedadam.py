@@ -1,15 +1,17 @@
 """FedAdam, computed at the banks."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
 import numpy as np
 
-from sealedsum import _tensors
+from sealedsum import _tensors, _values
 from sealedsum._carried import ROOM
+from sealedsum._ranges import LazyTensor
 from sealedsum._records import Arrays, Model
 from sealedsum._roles import is_running_statistic
 from sealedsum._tensors import Tensors
+from sealedsum._values import Base, Values
 from sealedsum.errors import BadUpdate
 
 PREFIX = "fedadam/"
@@ -45,9 +47,8 @@ class FedAdam:
     def layout(base: Tensors) -> Arrays:
         """Returns the base with room for Adam's state, to deal kits or start a local cluster with."""
         arrays = _tensors.to_float32(base)
-        return arrays | initial_state(
-            {n: a for n, a in arrays.items() if not is_running_statistic(n) and n != ROOM}
-        )
+        state = initial_state({n: a for n, a in arrays.items() if not is_running_statistic(n) and n != ROOM})
+        return arrays | {name: _values.whole(tensor) for name, tensor in state.items()}
 
     def step(self, aggregate: Mapping[str, np.ndarray]) -> tuple[Arrays, Arrays]:
         """Returns the next base, and the state to send with updates of it. Buffers get the plain average."""
@@ -68,15 +69,29 @@ class FedAdam:
         return _tensors.to_float32(base), _tensors.to_float32(state)
 
 
-def initial_state(base: Arrays) -> Arrays:
-    state: Arrays = {}
-    for name, array in base.items():
+def steps(adam: FedAdam, aggregate: Base) -> Iterator[tuple[str, Values]]:
+    """Yields the next base and its state, with only one tensor and its state in memory at a time."""
+    for name in (name for name in aggregate if START + name in aggregate):
+        base, state = adam.step(
+            {key + name: np.asarray(aggregate[key + name]) for key in ("", START, MEAN, SPREAD)}
+        )
+        yield from (base | state).items()
+
+
+def initial_state(base: Base, first_spread: float = 0) -> Base:
+    state: Base = {}
+    for name, tensor in base.items():
         state |= {
-            START + name: array.copy(),
-            MEAN + name: np.zeros_like(array),
-            SPREAD + name: np.zeros_like(array),
+            START + name: tensor,
+            MEAN + name: _zeros(tensor, 0),
+            SPREAD + name: _zeros(tensor, first_spread),
         }
     return state
+
+
+def _zeros(like: Values, first: float) -> Values:
+    zeros = LazyTensor(like.shape, lambda start, stop: np.where(np.arange(start, stop), 0, first))
+    return _values.whole(zeros) if isinstance(like, np.ndarray) else zeros
 
 
 def check_room(layout: Mapping[str, tuple[int, ...]], parameters: list[str]) -> None:
@@ -90,9 +105,6 @@ def check_room(layout: Mapping[str, tuple[int, ...]], parameters: list[str]) -> 
         )
 
 
-def no_step(update: Arrays, bound: float) -> Arrays:
+def no_step(update: Base, bound: float) -> Base:
     """Returns a state that tells whoever fetches the round to take the plain average of these tensors."""
-    state = initial_state(update)
-    for name in update:
-        state[SPREAD + name].flat[:1] = -min(1, bound)
-    return state
+    return initial_state(update, -min(1, bound))

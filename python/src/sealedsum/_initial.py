@@ -1,6 +1,7 @@
 """The weights that every bank starts from. They come from a file or a seed, and never through a round."""
 
 import hashlib
+import json
 import os
 from collections.abc import Mapping
 from pathlib import Path
@@ -10,15 +11,17 @@ import numpy as np
 import safetensors
 from numpy.typing import NDArray
 
-from sealedsum import _fedadam, _tensors
+from sealedsum import _fedadam, _stream, _tensors, _values
 from sealedsum._carried import ROOM
-from sealedsum._records import Aggregate, Arrays
+from sealedsum._ranges import LazyTensor, of_floats
+from sealedsum._records import Aggregate
 from sealedsum._tensors import Tensors
 from sealedsum._unmoved import FIRST
+from sealedsum._values import Base
 from sealedsum._waiting import T
 from sealedsum.errors import BadRequest, BadUpdate
 
-FLOATS = {"F64": "<f8", "F32": "<f4", "F16": "<f2"}
+FLOATS = ("F64", "F32", "F16", "BF16")
 START = FIRST + "/digest"
 """The name under which the last update keeps the `start_of` the weights that it was trained from."""
 MOST_NAMED = 8
@@ -31,12 +34,13 @@ def digest_of(base: Tensors) -> str:
     no bank starts from: the running statistics of batch normalization, and the room for FedAdam's state.
     """
     digest = hashlib.sha256()
-    for _, array in sorted(_tensors.to_float32(trained(base)).items()):
-        digest.update(array.astype("<f4").tobytes())
+    for _, outgoing in sorted(of_floats(trained(base)).items()):
+        for block in _values.blocks(outgoing.tensor):
+            digest.update(block.data)
     return digest.hexdigest()
 
 
-def start_of(base: Arrays, parameters: list[str], types: str = "") -> NDArray[np.float32]:
+def start_of(base: Tensors, parameters: list[str], types: str = "") -> NDArray[np.float32]:
     """Returns the bytes of three hashes, as a tensor: of the parameters' signs, their types and their values.
 
     Banks that hold the same weights in different types can compare only the signs, which no rounding changes.
@@ -44,8 +48,9 @@ def start_of(base: Arrays, parameters: list[str], types: str = "") -> NDArray[np
     """
     signs, values = hashlib.sha256(), hashlib.sha256()
     for name in sorted(trained(base).keys() & set(parameters)):
-        signs.update(np.packbits(np.signbit(base[name]).reshape(-1)).data)
-        values.update(np.ascontiguousarray(base[name], "<f4").reshape(-1).data)
+        for block in _values.blocks(base[name]):
+            signs.update(np.packbits(np.signbit(block)).data)
+            values.update(block.data)
     hashes = signs, hashlib.sha256(types.encode()), values
     return np.array([list(hash.digest()) for hash in hashes], np.float32)
 
@@ -64,7 +69,7 @@ def from_text(start: str) -> NDArray[np.float32]:
     return np.array([list(bytes.fromhex(row)) for row in start.split("/")], np.float32)
 
 
-def check_common_start(aggregate: Aggregate, own: Arrays, parameters: list[str]) -> None:
+def check_common_start(aggregate: Aggregate, own: Tensors, parameters: list[str]) -> None:
     """Refuses the average of different initial weights, unless the program itself starts from just that."""
     round, groups = aggregate.manifest.round, aggregate.manifest.bases
     if len(groups) < 2 or np.array_equal(start_of(own, parameters), start_of(aggregate.tensors, parameters)):
@@ -92,23 +97,28 @@ def trained(tensors: Mapping[str, T]) -> dict[str, T]:
     }
 
 
-def read(path: str | os.PathLike[str], wanted: Mapping[str, tuple[int, ...]]) -> Arrays:
+def read(path: str | os.PathLike[str], wanted: Mapping[str, tuple[int, ...]]) -> Base:
     """Returns the base in a safetensors file, which may have other tensors too."""
     try:
-        tensors = dict(safetensors.deserialize(Path(path).read_bytes()))  # type: ignore[no-untyped-call]
+        with safetensors.safe_open(path, "numpy"), Path(path).open("rb") as file:  # The first checks it.
+            header = json.loads(file.read(int.from_bytes(file.read(8), "little")))
+            start = file.tell()
     except (safetensors.SafetensorError, OSError) as error:
         raise BadRequest(f"cannot read the initial weights in {path}: {error}") from error
-    found = _tensors.find(wanted, tensors, missing=f"is not in {path}")
-    base = {name: _decode(own, tensors[own]) for name, own in found.items()}
-    return _tensors.to_float32(_tensors.to_layout(base, wanted))
+    found = _tensors.find(wanted, header, missing=f"is not in {path}")
+    base = {name: _in_file(Path(path), start, own, header[own]) for name, own in found.items()}
+    return dict(_tensors.to_layout(base, wanted))
 
 
-def _decode(name: str, tensor: Mapping[str, Any]) -> NDArray[Any]:
-    kind, data = tensor["dtype"], tensor["data"]
-    if kind == "BF16":  # NumPy lacks it. It is the upper half of a float32.
-        return (np.frombuffer(data, "<u2").astype(np.uint32) << 16).view(np.float32).reshape(tensor["shape"])
-    if kind not in FLOATS:
+def _in_file(path: Path, data_start: int, name: str, fields: Mapping[str, Any]) -> LazyTensor:
+    entry = _stream.Entry(name, fields["dtype"], tuple(fields["shape"]), *fields["data_offsets"])
+    if entry.type_name not in FLOATS:
         raise BadUpdate(
-            f'the initial weights have "{name}" as {kind}: save it as float32, float16 or bfloat16'
+            f'the initial weights have "{name}" as {entry.type_name}: save it as float32, float16 or bfloat16'
         )
-    return np.frombuffer(data, FLOATS[kind]).reshape(tensor["shape"]).copy()
+
+    def read(start: int, stop: int) -> NDArray[Any]:
+        size, offset = entry.dtype.itemsize, data_start + entry.start
+        return entry.decode(np.fromfile(path, np.uint8, (stop - start) * size, offset=offset + start * size))
+
+    return LazyTensor(entry.shape, read)

@@ -1,20 +1,28 @@
 """The bank's last update, which it trains on from if that reaches no round. It is kept encrypted.
 
 The executable does that, with AES-256-GCM and a key that it derives from the bank's own private key.
+Tensors that are not in memory come first in the file, as `SealedFile` writes them. The part that the
+executable encrypts then has their key and their places, and is followed by its own offset and by `LARGE`.
 """
 
+import json
+import os
 from collections.abc import Callable, Iterator
+from typing import IO, Any
 
 import numpy as np
 import safetensors.numpy
 
-from sealedsum import _checkpoint
+from sealedsum import _checkpoint, _values
 from sealedsum._bank import Bank
 from sealedsum._checkpoint import Checkpoint
 from sealedsum._command import Command, flags
+from sealedsum._shelf import SealedFile
 from sealedsum.errors import CheckpointError, VerificationFailed
 
-ROUND_BYTES = 8
+ROUND_BYTES = OFFSET_BYTES = 8
+LARGE = b"sealedsum-last-update-3"
+INDEX = "sealed-blocks/"
 
 
 class LastUpdate:
@@ -23,23 +31,54 @@ class LastUpdate:
         self._args = ["state-cipher", *flags(kit=bank.kit, purpose=f"last update 2 of {bank.model}")]
 
     def write(self, update: Checkpoint, check: Callable[[], None]) -> None:
-        tensors = {name: np.asarray(array, order="C") for name, array in update.tensors.items()}
-        parts = [update.round.to_bytes(ROUND_BYTES, "big"), safetensors.numpy.save(tensors)]
-        _checkpoint.replace(self.path, _pipe_through(self._args, parts), check)
+        _checkpoint.replace(self.path, lambda file: self._write(file, update), check)
+
+    def _write(self, file: IO[bytes], update: Checkpoint) -> None:
+        blocks, small, places = SealedFile(file), {}, {}
+        for name, tensor in update.tensors.items():
+            if isinstance(tensor, np.ndarray):
+                small[name] = np.asarray(tensor, order="C")
+            else:
+                places[name] = blocks.size, tensor.shape
+                blocks.add(tensor)
+        if places:
+            small[INDEX] = np.frombuffer(json.dumps([blocks.key.hex(), places]).encode(), np.uint8)
+        file.seek(blocks.size)
+        file.write(
+            _pipe_through(
+                self._args, [update.round.to_bytes(ROUND_BYTES, "big"), safetensors.numpy.save(small)]
+            )
+        )
+        if places:
+            file.write(blocks.size.to_bytes(OFFSET_BYTES, "big") + LARGE)
 
     def read(self) -> Checkpoint | None:
         try:
-            content = self.path.read_bytes()
+            with self.path.open("rb") as file:
+                return self._read(file)
         except FileNotFoundError:
             return None
         except OSError as error:
             raise CheckpointError(f"cannot read {self.path}: {error}") from error
-        try:
-            plain = _pipe_through([*self._args, "--decrypt"], [content])
         except VerificationFailed as error:
             raise CheckpointError(f"{self.path} is damaged, or is another kit's") from error
-        round = int.from_bytes(plain[:ROUND_BYTES], "big")
-        return Checkpoint(round, safetensors.numpy.load(plain[ROUND_BYTES:]))
+
+    def _read(self, file: IO[bytes]) -> Checkpoint:
+        start, end = 0, file.seek(0, os.SEEK_END)
+        file.seek(max(end - OFFSET_BYTES - len(LARGE), 0))
+        if (tail := file.read()).endswith(LARGE):
+            end -= len(tail)
+            start = min(int.from_bytes(tail[:OFFSET_BYTES], "big"), end)
+        file.seek(start)
+        plain = _pipe_through([*self._args, "--decrypt"], [file.read(end - start)])
+        tensors: dict[str, Any] = safetensors.numpy.load(plain[ROUND_BYTES:])
+        if INDEX in tensors:
+            key, places = json.loads(tensors.pop(INDEX).tobytes())
+            blocks = SealedFile(file, bytes.fromhex(key))
+            for name, (offset, shape) in places.items():  # Measuring a tensor also finds any damage now.
+                unmeasured = _values.mapped(np.asarray, blocks.tensor(offset, shape, (0, 0)))
+                tensors[name] = blocks.tensor(offset, shape, _values.extent(unmeasured))
+        return Checkpoint(int.from_bytes(plain[:ROUND_BYTES], "big"), tensors)
 
 
 def _pipe_through(args: list[str], parts: list[bytes]) -> bytes:

@@ -1,16 +1,18 @@
 """Which of a model's tensors travel, under which of the federation's names, and which stay."""
 
-from collections.abc import Mapping
+import sys
+from collections.abc import Iterator, Mapping
 from difflib import get_close_matches
+from functools import partial
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from sealedsum import _storable, _tensors
-from sealedsum._records import Arrays, Model
+from sealedsum import _storable, _tensors, _values
 from sealedsum._roles import Role, Roles
 from sealedsum._tensors import Patterns, Tensors
+from sealedsum._values import Base, Block, Values
 from sealedsum.errors import BadUpdate
 
 BFLOAT16_EPSILON = 2**-7
@@ -54,30 +56,29 @@ class Sharing:
         )
         return {name for name, names in self.names.items() if named & set(map(_tensors.plain_name, names))}
 
-    def still_frozen(self, base: Arrays) -> Arrays:
+    def still_frozen(self, base: Base) -> Base:
         """Returns the part of a base that was frozen at the start, and has not been unfrozen since."""
         tensors = {name: self._roles.tensors[self.names[name][0]] for name in self.with_role(Role.FROZEN)}
         return {name: base[name] for name in tensors if not getattr(tensors[name], "requires_grad", False)}
 
-    def base_of(self, model: Tensors) -> Arrays:
-        """Returns a copy of the model's shared tensors, under the layout's names."""
-        base = _tensors.to_float32(self._shared_of(model))
-        return {name: array.copy() for name, array in base.items()}
+    def base_of(self, model: Tensors) -> Iterator[tuple[str, Any]]:
+        """Yields the model's shared tensors, under the layout's names. Each is gathered in its turn."""
+        for name, tensor in self._shared_of(model).items():
+            _tensors.check_floating(name, tensor)
+            _tensors.check_shape(name, tensor, self._layout[name])
+            yield name, tensor.detach() if hasattr(tensor, "detach") else _tensors.to_numpy(tensor)
 
-    def update_of(self, model: Tensors, given: Arrays) -> Arrays:
+    def update_of(self, model: Tensors, given: Base) -> Iterator[tuple[str, Any]]:
         """Is `base_of`, with what a type such as bfloat16 rounded off the base that the model was given.
 
         A light bank's share of a step would otherwise be rounded away in every round.
         """
-        update = self.base_of(model)
-        for name, tensor in self._shared_of(model).items():
-            loaded = _rounded(_rounded(given[name], self._types[name]), tensor)
-            if loaded is not given[name] and loaded.shape == update[name].shape:
-                rest = np.subtract(given[name], loaded, out=np.zeros_like(loaded), where=np.isfinite(loaded))
-                # A value that training has shrunk, such as a variance, must not change its sign.
-                most = np.where(update[name] == loaded, np.inf, np.abs(update[name]) * BFLOAT16_EPSILON)
-                update[name] += rest.clip(-most, most)
-        return update
+        for name, tensor in self.base_of(model):
+            types = {str(like.dtype): like for like in (self._types[name], _nothing_like(tensor))}
+            if narrow := [like for like in types.values() if like.itemsize < 4]:
+                yield name, _values.mapped(partial(_with_rest, narrow), tensor, given[name])
+            else:
+                yield name, tensor
 
     def _shared_of(self, model: Tensors) -> Tensors:
         found = {name: next((own for own in names if own in model), "") for name, names in self.names.items()}
@@ -85,7 +86,7 @@ class Sharing:
             raise BadUpdate(f'tensor "{missing[0]}" of the base is missing from the trained model')
         return {name: model[own] for name, own in found.items()}
 
-    def placeholders(self, bound: float) -> Arrays:
+    def placeholders(self, bound: float) -> Base:
         return {
             name: np.full(
                 self._layout[name], min(1, bound) if "var" in name.split(".")[-1] else 0, np.float32
@@ -93,14 +94,33 @@ class Sharing:
             for name in self.statistics
         }
 
-    def spread(self, base: Arrays) -> Model:
+    def spread(self, base: Base) -> dict[str, Any]:
         """Returns a base under all of the model's names for it, rounded as the model's types would."""
-        rounded = {name: _rounded(base[name], self._types[name]) for name in self.names}
+        rounded = {name: _as_loaded(base[name], self._types[name]) for name in self.names}
         return {own: rounded[name] for name, names in self.names.items() for own in names}
 
 
 def _nothing_like(tensor: Any) -> Any:
     return tensor.new_empty(0) if hasattr(tensor, "new_empty") else np.empty(0, np.asarray(tensor).dtype)
+
+
+def _with_rest(types: list[Any], trained: Block, given: Block) -> Block:
+    loaded = given
+    for like in types:
+        loaded = _rounded(loaded, like)
+    with np.errstate(invalid="ignore"):
+        rest = given - loaded
+    rest[~np.isfinite(loaded)] = 0
+    # A value that training has shrunk, such as a variance, must not change its sign.
+    most = np.abs(trained) * np.float32(BFLOAT16_EPSILON)
+    most[trained == loaded] = np.inf
+    return np.asarray(trained + np.minimum(np.maximum(rest, -most), most))
+
+
+def _as_loaded(tensor: Values, like: Any) -> Values:
+    if isinstance(tensor, np.ndarray):
+        return _rounded(tensor, like)
+    return _values.mapped(lambda block: _rounded(block, like), tensor)
 
 
 def _rounded(array: NDArray[np.float32], like: Any) -> NDArray[np.float32]:
@@ -109,7 +129,7 @@ def _rounded(array: NDArray[np.float32], like: Any) -> NDArray[np.float32]:
     if like.itemsize >= array.itemsize:
         return array
     if hasattr(like, "new_tensor"):
-        return np.asarray(like.new_tensor(array, device="cpu").float().numpy())
+        return np.asarray(sys.modules["torch"].tensor(array, device="cpu").to(like.dtype).float().numpy())
     return array.astype(like.dtype).astype(np.float32)
 
 

@@ -9,7 +9,7 @@ from collections.abc import Callable, Container
 
 import numpy as np
 
-from sealedsum._records import Arrays
+from sealedsum._values import Base, extent, mapped
 from sealedsum.errors import BadUpdate
 
 ABOVE_ZERO = 0.05
@@ -26,16 +26,16 @@ class Signs:
         self._declared = declared
         self._signed: set[str] = set()
 
-    def note(self, own: Arrays) -> None:
+    def note(self, own: Base) -> None:
         """Remembers which tensors have had a negative value at this bank."""
-        self._signed |= {name for name in own.keys() - self._signed if own[name].min(initial=0) < 0}
+        self._signed |= {name for name in own.keys() - self._signed if extent(own[name])[0] < 0}
 
-    def check(self, update: Arrays) -> None:
+    def check(self, update: Base) -> None:
         for name in sorted(update.keys() & (self._declared or ())):
-            if (least := update[name].min(initial=0)) < 0:
+            if (least := extent(update[name])[0]) < 0:
                 raise BadUpdate(f'tensor "{name}" has {least:g}: take it out of non_negative= at every bank')
 
-    def raised(self, base: Arrays, doubtful: Container[str], error: Callable[[], float]) -> Arrays:
+    def raised(self, base: Base, doubtful: Container[str], error: Callable[[], float]) -> Base:
         """Returns the tensors that noise has taken below zero, above it again.
 
         Args:
@@ -43,9 +43,9 @@ class Signs:
             error: returns the error bound of the average.
         """
         unsigned = {name for name in base.keys() - self._signed if name in doubtful}
-        raised = {}
+        raised: Base = {}
         for name in sorted(unsigned if self._declared is None else self._declared & base.keys()):
-            if (least := base[name].min(initial=0)) >= 0 or -least > error():
+            if (least := extent(base[name])[0]) >= 0 or -least > error():
                 continue
             if self._declared is None:
                 raise BadUpdate(
@@ -53,5 +53,7 @@ class Signs:
                     "which may be noise. If no bank makes it negative, as with a variance, pass "
                     f'non_negative="{name}" at every bank. To take the plain average, pass non_negative=()'
                 )
-            raised[name] = np.asarray(np.maximum(base[name], base[name] * np.float32(-ABOVE_ZERO)))
+            raised[name] = mapped(
+                lambda block: np.maximum(block, block * np.float32(-ABOVE_ZERO)), base[name]
+            )
         return raised

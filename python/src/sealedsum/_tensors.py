@@ -213,11 +213,6 @@ def can_hold(tensor: Any, values: NDArray[Any]) -> bool:
     return np.array_equal(cast, values)
 
 
-def root_mean_square(arrays: Arrays) -> float:
-    squares = sum(float(np.square(array).sum(dtype=np.float64)) for array in arrays.values())
-    return float(np.sqrt(squares / max(sum(array.size for array in arrays.values()), 1)))
-
-
 def are_within(arrays: Arrays, bound: float) -> bool:
     """NaN is within no bound."""
     return all((np.abs(array) <= np.float32(bound)).all() for array in arrays.values())

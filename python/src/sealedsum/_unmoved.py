@@ -5,10 +5,13 @@ first values, every bank sends those plus all its own steps so far. A bank that 
 it exact, no noise gathers, and small moves add up until they show.
 """
 
-import numpy as np
-from numpy.typing import NDArray
+import math
 
-from sealedsum._records import Aggregate, Arrays
+import numpy as np
+
+from sealedsum import _values
+from sealedsum._records import Aggregate
+from sealedsum._values import BLOCK, Base, Block, Values, same
 
 FIRST = "first-values/"
 """The last update has a sample of each unmoved tensor's first values, under this prefix."""
@@ -25,38 +28,40 @@ class Unmoved:
             may also restore a trained model by itself.
     """
 
-    def __init__(self, first: Arrays, last: Arrays) -> None:
+    def __init__(self, first: Base, last: Base) -> None:
         self._first = {
             name: array
             for name, array in first.items()
-            if _same(last.get(name, array), array) or _same(last.get(FIRST + name), sample(array))
+            if same(last.get(name, array), array)
+            or (FIRST + name in last and same(last[FIRST + name], sample(array)))
         }
-        self._sent: Arrays = {}
+        self._sent: Base = {}
         self.note(last)
 
     def __bool__(self) -> bool:
         return bool(self._first)
 
-    def note(self, update: Arrays) -> None:
+    def note(self, update: Base) -> None:
         """Remembers which of the tensors this bank has trained, and to what."""
         self._sent = {
-            n: update[n] for n, first in self._first.items() if not _same(update.get(n, first), first)
+            n: update[n] for n, first in self._first.items() if not same(update.get(n, first), first)
         }
 
-    def to_keep(self) -> Arrays:
+    def to_keep(self) -> Base:
         """Returns what must go with the last update."""
-        return samples(self._first)
+        return {FIRST + name: sample(tensor) for name, tensor in self._first.items()}
 
-    def has(self, name: str, array: NDArray[np.float32]) -> bool:
+    def has(self, name: str, array: Values) -> bool:
         """Whether these are a tensor's first values, which no training has changed."""
-        return _same(self._first.get(name), array)
+        return same(self._first.get(name), array)
 
-    def settle(self, aggregate: Aggregate, bank: str, error: float) -> tuple[Arrays, Arrays]:
+    def settle(self, aggregate: Aggregate, bank: str, error: float) -> tuple[Base, Base]:
         """Returns the values of the tensors that are still unmoved, and the steps to send again.
 
         The error bound is that of the aggregate's round.
         """
-        values, owed = {}, {}
+        values: Base = {}
+        owed: Base = {}
         share = aggregate.manifest.banks.get(bank, 0) / aggregate.manifest.total_weight
         for name, first in list(self._first.items()):
             average, sent = aggregate.tensors.get(name), self._sent.get(name)
@@ -67,25 +72,20 @@ class Unmoved:
             if is_near and (sent is None or not share):
                 values[name] = first
             elif is_near and sent is not None and share * _distance(sent, first) <= SMALL_MOVE * error:
-                values[name], owed[name] = average, sent - average
+                values[name], owed[name] = average, _values.mapped(np.subtract, sent, average)
             else:
                 del self._first[name]
                 self._sent.pop(name, None)
         return values, owed
 
 
-def sample(array: NDArray[np.float32]) -> NDArray[np.float32]:
+def sample(tensor: Values) -> Block:
     """Returns values from all over a tensor, always from the same places."""
-    return array.flat[np.linspace(0, array.size - 1, min(array.size, SAMPLE), dtype=np.int64)]
+    size = math.prod(tensor.shape)
+    index, place = np.divmod(np.linspace(0, size - 1, min(size, SAMPLE), dtype=np.int64), BLOCK)
+    picked = (block[place[index == i]] for i, block in enumerate(_values.blocks(tensor)))
+    return np.concatenate([np.empty(0, np.float32), *picked])
 
 
-def samples(base: Arrays) -> Arrays:
-    return {FIRST + name: sample(array) for name, array in base.items()}
-
-
-def _same(one: NDArray[np.float32] | None, other: NDArray[np.float32]) -> bool:
-    return one is other or (one is not None and np.array_equal(one, other, equal_nan=True))
-
-
-def _distance(one: NDArray[np.float32], other: NDArray[np.float32]) -> float:
-    return float(np.abs(one - other).max(initial=0))
+def _distance(one: Values, other: Values) -> float:
+    return _values.largest(_values.mapped(np.subtract, one, other))
