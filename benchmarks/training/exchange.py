@@ -41,11 +41,15 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=4)
     args = parser.parse_args()
     sizes = [int(args.millions * 1e6) // 4] + [int(args.millions * 1e6) // 64] * 48
-    model = torch.nn.ParameterList(torch.empty(size, dtype=torch.bfloat16).uniform_(-0.1, 0.1) for size in sizes)
+    model = torch.nn.ParameterList(
+        torch.empty(size, dtype=torch.bfloat16).uniform_(-0.1, 0.1) for size in sizes
+    )
     model.requires_grad_(not args.lora).append(torch.zeros(ADAPTER_VALUES))
     trained = {name: tensor for name, tensor in model.named_parameters() if tensor.requires_grad}
     layout = {name: tensor.detach().to("meta") for name, tensor in trained.items()}
-    with sealedsum.local_cluster(layout, banks=1, bound=8, tolerance=1e-4, max_weight=1, retain_rounds=1, deadline=3600) as cluster:
+    with sealedsum.local_cluster(
+        layout, banks=1, bound=8, tolerance=1e-4, max_weight=1, retain_rounds=1, deadline=3600
+    ) as cluster:
         (memory := Memory()).start()
         shared = SharedBase(sealedsum.Bank(cluster.kits[0], progress=False), model, shared=list(trained))
         shared.catch_up()

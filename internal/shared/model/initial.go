@@ -11,9 +11,12 @@ import (
 	"strings"
 )
 
+// metricsRoom is the tensor in which the Python package sends a bank's loss.
+const metricsRoom = "sealedsum/metrics"
+
 // IsBuffer reports whether the tensor is not trained by gradients, so that no outer optimizer may move it.
 func (t Tensor) IsBuffer() bool {
-	return t.Buffer || isStatistic(t.Name) || varianceName.MatchString(t.Name)
+	return t.Buffer || isStatistic(t.Name) || varianceName.MatchString(t.Name) || t.Name == metricsRoom
 }
 
 // IsVariance reports whether the tensor is a buffer that must never turn negative.

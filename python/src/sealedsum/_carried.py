@@ -21,6 +21,10 @@ ROOM = "sealedsum/metrics"
 MOST = 15
 SCALES = 4.0 ** np.arange(-10, 22)
 SHAPE = (1 + MOST, len(SCALES))
+SIZE = 0.45
+"""Cells reach this much of the bound, so that one can change its sign in a model of differences."""
+COARSEST = 0.05
+"""The error bound may be this much of that."""
 NO_ROOM = "the model has no room for metrics: found it on shared_tensors(model, ..., metrics=True)"
 
 Report = Callable[[int, dict[str, float]], object]

@@ -1,5 +1,6 @@
 """A real cluster on this machine, with test keys."""
 
+import json
 import os
 import shutil
 import tempfile
@@ -90,8 +91,9 @@ class LocalCluster:
 def _file_of(tensors: Tensors) -> Iterator[str]:
     """Writes a model for the command to look at, one tensor at a time. Only floating-point values matter."""
     blanks = {name: _blank(tensor) for name, tensor in tensors.items()}
+    buffers = [name for name in getattr(tensors, "buffers", ()) if name in tensors]
     with tempfile.NamedTemporaryFile(prefix="sealedsum-", suffix=".safetensors") as file:
-        file.write(_stream.header_of(blanks))
+        file.write(_stream.header_of(blanks, {"sealedsum.buffers": json.dumps(buffers)} if buffers else None))
         for name, tensor in tensors.items():
             if _tensors.is_floating(tensor) and not getattr(tensor, "is_meta", False):
                 file.write(_stream.memory_of(_tensors.to_float32({name: tensor})[name]))

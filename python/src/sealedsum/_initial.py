@@ -12,7 +12,6 @@ import safetensors
 from numpy.typing import NDArray
 
 from sealedsum import _fedadam, _stream, _tensors, _values
-from sealedsum._carried import ROOM
 from sealedsum._ranges import LazyTensor, of_floats
 from sealedsum._records import Aggregate
 from sealedsum._tensors import Tensors
@@ -93,7 +92,7 @@ def trained(tensors: Mapping[str, T]) -> dict[str, T]:
     return {
         name: tensor
         for name, tensor in tensors.items()
-        if not _tensors.is_statistic(name) and not name.startswith((_fedadam.PREFIX, ROOM))
+        if not _tensors.is_statistic(name) and not name.startswith(_fedadam.PREFIX)
     }
 
 

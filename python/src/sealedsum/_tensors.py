@@ -34,8 +34,9 @@ OF_TIMES = "Dates and durations may be rows or edges, in an array of their own o
 class Chosen(dict[str, Any]):
     """Tensors that a live model has given as its base, so that nothing need be guessed from their names."""
 
-    def __init__(self, tensors: Tensors) -> None:
+    def __init__(self, tensors: Tensors, buffers: Iterable[str] = ()) -> None:
         super().__init__(tensors)
+        self.buffers = sorted(buffers)
         self.names = frozenset(tensors)
         """Leaves out any that are added later."""
 

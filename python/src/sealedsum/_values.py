@@ -59,6 +59,11 @@ def extent(tensor: Values) -> tuple[float, float]:
     return found
 
 
+def measured(tensor: Values) -> Measured:
+    """Returns the same values, whose extent need not be found again."""
+    return Measured(tuple(tensor.shape), lambda *span: part(tensor, *span), extent=extent(tensor))
+
+
 def largest(tensor: Values) -> float:
     return float(np.abs(extent(tensor)).max())
 

@@ -43,6 +43,7 @@ class SealedSumCallback(TrainerCallback):
         report_to: where the averages go, as in `SharedBase.run`; by default to TensorBoard and MLflow if the
             Trainer reports to them. They are always in `trainer.state.log_history`.
         after_round: is called once each new base is loaded.
+        initial: as for `SharedBase.catch_up`.
         options: for `SharedBase`, such as shared, private and max_lag.
     """
 
@@ -55,13 +56,14 @@ class SealedSumCallback(TrainerCallback):
         metrics: Callable[[], Mapping[str, float]] = dict,
         report_to: str | Report | None = None,
         after_round: Callable[[Exchange], object] | None = None,
+        initial: str | os.PathLike[str] | None = None,
         **options: Any,
     ) -> None:
         if type(every) is not int or every < 1:
             raise BadRequest(f"every is the number of steps in a round, such as 200, and not {every!r}")
         self.bank = kit if isinstance(kit, Bank) else Bank(kit)
         self._every, self._weight, self._metrics, self._options = every, weight, metrics, options
-        self._report_to, self._after_round = report_to, after_round
+        self._report_to, self._after_round, self._initial = report_to, after_round, initial
         federation = json.loads((self.bank.kit / "federation.json").read_text())["genesis"]
         self._source = f"{federation}/{self.bank.model}"
         self._losses: list[float] = []
@@ -80,7 +82,7 @@ class SealedSumCallback(TrainerCallback):
         self._reports = [_carried.reporter(target, folder) for target in targets]
         saved = [line for line in state.log_history if str(line.get(SOURCE)) == self._source]
         self._shared = _Resumable(self.bank, kwargs["model"], saved[-1] if saved else None, **self._options)
-        self._start = self._shared.begin()
+        self._start = self._shared.begin(self._initial)
         self._logged_at = state.global_step
         self._note(state, {})
 
@@ -146,12 +148,12 @@ class _Resumable(SharedBase):
             member.go_on_from(self._saved[START])
         return int(self._saved[ROUND])
 
-    def begin(self) -> str:
+    def begin(self, initial: str | os.PathLike[str] | None) -> str:
         """Catches up, and returns the name of the initial weights."""
 
         def catch_up() -> str:
             if self._saved is None:
-                self._catch_up(None, math.inf)
+                self._catch_up(initial, math.inf)
             return self._member.start
 
         return self._together(lambda: self._despite_lockouts(catch_up))

@@ -52,7 +52,7 @@ def train_beside_a_bank_of_halves(kit: Path, folder: Path, model: Any, **options
             sent.update(base_of(model))
             if state.global_step % 2 == 0 and state.is_world_process_zero:
                 update = {name: np.full(tensor.shape, 0.5, np.float32) for name, tensor in sent.items()}
-                update[_carried.ROOM] = _carried.Carried({"loss": 100}, other.bound / 2).cells()
+                update[_carried.ROOM] = _carried.Carried({"loss": 100}, other.bound * _carried.SIZE).cells()
                 other.submit(update, round=state.global_step // 2, weight=3 * len(ROWS), wait=PATIENCE_S)
 
     callback = SealedSumCallback(kit, every=2)

@@ -1,0 +1,33 @@
+"""What a training loop checks in a model of differences, whose bound is on each move from the base."""
+
+from collections.abc import Iterable
+from functools import partial
+
+import numpy as np
+
+from sealedsum._bank import Bank
+from sealedsum._values import Base, Block, Values, mapped, same
+from sealedsum.errors import BadUpdate
+
+
+def between(base: Base, trained: Base) -> Base:
+    return {name: mapped(np.subtract, tensor, base[name]) for name, tensor in trained.items()}
+
+
+def within(bound: float, trained: Values, base: Values) -> Values:
+    return mapped(partial(_clipped, np.float32(bound)), trained, base)
+
+
+def _clipped(bound: np.float32, trained: Block, base: Block) -> Block:
+    """Rounding must not take a clipped move beyond the bound again."""
+    return np.asarray(trained.clip(np.nextafter(base - bound, base), np.nextafter(base + bound, base)))
+
+
+def check_buffers(bank: Bank, untrained: Iterable[str], base: Base, trained: Base) -> None:
+    """Momentum would carry a measured value past every bank's own."""
+    for name in sorted(set(untrained) - bank.buffers) if bank.outer else ():
+        if not same(base[name], trained[name]):
+            raise BadUpdate(
+                f'"{name}" changes without a gradient, and the outer optimizer would take it for a weight: '
+                'keep it private, or list it in the metadata "sealedsum.buffers" of the model\'s file'
+            )
