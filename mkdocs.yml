@@ -16,6 +16,7 @@ nav:
   - Data scientists:
       - A bank's guide: docs/bank-guide.md
       - Model files: docs/model-files.md
+      - Pretrained models: docs/transformers.md
       - scikit-learn and LoRA: docs/other-models.md
       - Sums and statistics: docs/statistics.md
       - Differential privacy: docs/privacy.md
@@ -56,6 +57,7 @@ nav:
       - Python:
           - python/sealedsum.md
           - python/sealedsum.torch.md
+          - python/sealedsum.transformers.md
           - python/sealedsum.flower.md
           - python/sealedsum.flare.md
           - python/sealedsum.privacy.md

@@ -21,6 +21,7 @@ from sealedsum.torch import shared_tensors
 from sealedsum.transformers import SealedSumCallback
 
 MESSAGES = [400, 600, 800, 1000]
+RATE = 5e-5
 
 
 def load(name: str, labels: int) -> Any:
@@ -45,12 +46,14 @@ def bank(number: int, kits: list[Path], options: argparse.Namespace) -> None:
     args = TrainingArguments(
         str(kits[number] / "trainer"),
         max_steps=options.rounds * options.steps,
+        learning_rate=RATE,
+        lr_scheduler_type="constant",
         logging_strategy="no",
         save_strategy="no",
         dataloader_pin_memory=False,
         disable_tqdm=number > 0,  # The first bank shows the progress bar.
     )
-    federate = SealedSumCallback(kits[number], every=options.steps)
+    federate = SealedSumCallback(sealedsum.Bank(kits[number], progress=False), every=options.steps)
     trainer = Trainer(
         model,
         args,
@@ -81,8 +84,16 @@ def main() -> None:
     options = parser.parse_args()
     model = load(options.model, 2)
     base = shared_tensors(model, model.base_model_prefix, metrics=True)
+    step_bound = (
+        10 * RATE * options.steps
+    )  # AdamW stays well within that, and the noise is in proportion to it.
     with sealedsum.local_cluster(
-        base, banks=len(MESSAGES), differences=True, max_weight=max(MESSAGES), retain_rounds=2
+        base,
+        banks=len(MESSAGES),
+        differences=True,
+        step_bound=step_bound,
+        max_weight=max(MESSAGES),
+        retain_rounds=2,
     ) as cluster:
         print(f"The cluster's status is at {cluster.status_page}")
         spawn(bank, (cluster.kits, options), nprocs=len(MESSAGES))  # type: ignore[no-untyped-call]

@@ -103,20 +103,24 @@ class SealedSumCallback(TrainerCallback):
             if self._is_due:
                 self._exchange(state)
 
+    def on_step_begin(
+        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
+    ) -> None:
+        if self._is_due:  # Another callback, or a subclass, has kept the Trainer from logging its loss.
+            self._exchange(state)
+
     def on_train_end(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
     ) -> None:
+        self.on_step_begin(args, state, control)
         if left := state.global_step % self._every:
             log.warning(
                 "the last %d steps of %s are in no round, and only in its model", left, self.bank.name
             )
 
     def _exchange(self, state: TrainerState) -> None:
-        loss = (
-            {"loss": np.average(self._losses, weights=self._steps_of_losses)}
-            if _carried.ROOM in self.bank.layout
-            else {}
-        )
+        has_loss = self._losses and _carried.ROOM in self.bank.layout
+        loss = {"loss": np.average(self._losses, weights=self._steps_of_losses)} if has_loss else {}
         last = self._shared.round
         result = self._shared._round_of(
             self._update_weight, loss | dict(self._metrics()), math.inf, self._reports

@@ -27,7 +27,7 @@ HEAD = "*ln_f"
 def make(lora: bool = False) -> Any:
     torch.manual_seed(0)
     config = GPT2Config(vocab_size=17, n_positions=6, n_embd=8, n_layer=1, n_head=2)
-    model: Any = GPT2LMHeadModel(config)  # type: ignore[no-untyped-call]
+    model: Any = GPT2LMHeadModel(config)
     adapters = LoraConfig(r=2, fan_in_fan_out=True, modules_to_save=["ln_f"])
     return get_peft_model(model, adapters) if lora else model
 
@@ -123,3 +123,14 @@ def test_a_resumed_trainer_starts_from_the_newest_weights(saved: int, stopped: i
         resumed.train(resume_from_checkpoint=str(tmp_path / f"checkpoint-{saved}"))
         assert cluster.banks()[0].fetch().manifest.round == 3 + stopped - saved
     torch.testing.assert_close(began, dict(shared_tensors(before)), rtol=0, atol=0)
+
+
+def test_a_trainer_that_logs_nothing_still_takes_part(tmp_path: Path) -> None:
+    class Quiet(TrainerCallback):
+        def on_step_end(self, args: Any, state: Any, control: Any, **_: Any) -> None:
+            control.should_log = False
+
+    with sealedsum.local_cluster(base_of(make(), metrics=True), banks=1, differences=True, max_weight=8) as c:
+        trainer_for(model := make(), tmp_path, 4, SealedSumCallback(c.kits[0], 2), Quiet()).train()
+        average = c.banks()[0].fetch(2).tensors
+    assert all(np.array_equal(average[name], tensor) for name, tensor in base_of(model).items())
