@@ -21,7 +21,7 @@ from sealedsum.torch import shared_tensors
 from sealedsum.transformers import SealedSumCallback
 
 MESSAGES = [400, 600, 800, 1000]
-RATE = 5e-5
+RATE, HEAD_RATE = 5e-5, 1e-3
 
 
 def load(name: str, labels: int) -> Any:
@@ -46,12 +46,17 @@ def bank(number: int, kits: list[Path], options: argparse.Namespace) -> None:
     args = TrainingArguments(
         str(kits[number] / "trainer"),
         max_steps=options.rounds * options.steps,
-        learning_rate=RATE,
         lr_scheduler_type="constant",
         logging_strategy="no",
         save_strategy="no",
         dataloader_pin_memory=False,
         disable_tqdm=number > 0,  # The first bank shows the progress bar.
+    )
+    head = [
+        tensor for name, tensor in model.named_parameters() if not name.startswith(model.base_model_prefix)
+    ]
+    optimizer = torch.optim.AdamW(
+        [{"params": model.base_model.parameters()}, {"params": head, "lr": HEAD_RATE}], lr=RATE, fused=True
     )
     federate = SealedSumCallback(sealedsum.Bank(kits[number], progress=False), every=options.steps)
     trainer = Trainer(
@@ -59,6 +64,7 @@ def bank(number: int, kits: list[Path], options: argparse.Namespace) -> None:
         args,
         train_dataset=rows(MESSAGES[number], False),
         processing_class=tokenizer,
+        optimizers=(optimizer, None),
         callbacks=[federate],
     )
     trainer.remove_callback(PrinterCallback)
