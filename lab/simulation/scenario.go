@@ -17,7 +17,9 @@ type Scenario struct {
 	Nodes, Zones int
 	Workers      int
 	CacheBytes   int
-	Settings     policy.Settings
+	// SumBytes is a machine's memory for sums, or 0 for the usual amount. With less, some or all live on its disk.
+	SumBytes int
+	Settings policy.Settings
 	// UsedRounds are round numbers that were used up before the run.
 	UsedRounds round.Number
 	// Weights has the weight of each bank, which is also its cap.
@@ -136,6 +138,7 @@ func NewScenario(seed uint64) Scenario {
 	} else if seed >= FirstRunSeed {
 		s.enlarge(d)
 	}
+	s.SumBytes = pick(d, 0, 0, 1, 2<<10)
 	return s
 }
 

@@ -1,10 +1,12 @@
 package aggregator
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"log/slog"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
+	"github.com/sealedsum/sealedsum/internal/node/fold"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/relay"
 	"github.com/sealedsum/sealedsum/internal/node/speed"
@@ -33,8 +35,10 @@ type MachineConfig struct {
 	RestoredAt func() (round.Number, error)
 	// Damage, if set, also has the damaged notes of the process's other parts.
 	Damage *durable.Damage
-	Peers  speed.Peers
-	Log    *slog.Logger
+	// SumBytes, if set, replaces fold.UsualMemoryBytes.
+	SumBytes int
+	Peers    speed.Peers
+	Log      *slog.Logger
 }
 
 // Machine has the parts that a process has once, however many models it runs. A node is slow,
@@ -45,6 +49,8 @@ type Machine struct {
 	speed      *speed.Judge
 	mailboxes  relay.Mailboxes
 	diskHealth blobs.DiskHealth
+	results    blobs.Memory
+	sums       *fold.Memory
 	// firstWitness hands over what the node has witnessed, in all its models.
 	firstWitness *witness.Service
 }
@@ -56,6 +62,7 @@ func NewMachine(c MachineConfig) *Machine {
 		c.Damage = durable.NewDamage(c.Log)
 	}
 	m := &Machine{MachineConfig: c, view: view.New(c.Self, c.Ledger, c.Log)}
+	m.sums = fold.NewMemory(cmp.Or(c.SumBytes, fold.UsualMemoryBytes))
 	m.speed = speed.New(speed.Config{Self: c.Self.Name, View: m.view, Peers: c.Peers, Log: c.Log})
 	return m
 }

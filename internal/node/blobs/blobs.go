@@ -64,6 +64,8 @@ type Config struct {
 	DiskHealth *DiskHealth
 	// Damage, if set, is shared in the same way.
 	Damage *durable.Damage
+	// Memory, if set, is shared in the same way.
+	Memory *Memory
 	// Pace, if set, says when a node is slow to send a file.
 	Pace *peers.Pace
 	// MayStore, if set, says whether this model may take so many of the disk's free bytes.
@@ -85,6 +87,7 @@ type Store struct {
 	fetcher   *fetcher
 	inventory *inventory
 	results   results
+	memory    *Memory
 	partials  partials
 	vouched   vouchedRounds
 	manifests manifestCache
@@ -117,8 +120,11 @@ func New(c Config) *Store {
 		},
 		inventory: &inventory{entries: map[File]entry{}, lostFiles: map[File]bool{}},
 		turns:     turns{taken: map[File]chan struct{}{}},
-		results:   results{own: map[Shard]ownResult{}, aggregates: map[File][]byte{}, sums: map[Shard]spareSum{}},
-		partials:  partials{own: map[round.GroupShard][]record.PartialSum{}, changed: make(chan struct{})},
+		results:   results{own: map[Shard]ownResult{}},
+		memory:    cmp.Or(c.Memory, new(Memory)),
+		partials: partials{
+			own: map[round.GroupShard][]record.PartialSum{}, changed: make(chan struct{}), stored: map[Shard]chan struct{}{},
+		},
 
 		retirements: retirements{rounds: map[round.Number]retirement{}},
 		resent:      resent{sums: map[Shard]*resentSum{}},

@@ -252,7 +252,7 @@ func TestASumStaysInMemoryUntilItsRoundNeedsItNoLonger(t *testing.T) {
 					t.Errorf("the disk's copy was not mended: %v", err)
 				}
 				end(x)
-				if x.deleteUnneeded(x.ledger); len(x.results.sums) > 0 {
+				if x.deleteUnneeded(x.ledger); x.memory.sums.bytes > 0 {
 					t.Error("the sum stays in memory")
 				}
 			})

@@ -157,6 +157,16 @@ func (v *inventory) noteFailedRead(f File) (wasSound bool) {
 	return wasSound
 }
 
+// forgetFile drops the entry of a piece or a partial sum, unless that is being written.
+func (v *inventory) forgetFile(f File) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.entries[f].writers == 0 {
+		delete(v.entries, f)
+		delete(v.lostFiles, f)
+	}
+}
+
 // forget drops the entries that match, except for the files that are being written. It returns their rounds.
 func (v *inventory) forget(match func(File) bool) (beingWritten map[round.Number]bool) {
 	v.mu.Lock()

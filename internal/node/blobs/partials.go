@@ -15,6 +15,8 @@ type partials struct {
 	// own has each shard's sums in the order in which they were stored. The last is the one in use.
 	own     map[round.GroupShard][]record.PartialSum
 	changed chan struct{}
+	// stored has a channel for each shard that somebody waits for, which its next sum closes.
+	stored map[Shard]chan struct{}
 }
 
 func partialFile(id round.GroupShard, sum record.PartialSum) File {
@@ -42,6 +44,10 @@ func (p *partials) add(id round.GroupShard, sum record.PartialSum) {
 	p.own[id] = append(p.own[id], sum)
 	close(p.changed)
 	p.changed = make(chan struct{})
+	if shard := (Shard{id.Round, id.Shard}); p.stored[shard] != nil {
+		close(p.stored[shard])
+		delete(p.stored, shard)
+	}
 }
 
 // takeEarlier forgets the sums of a shard that cover fewer receipts than a later
@@ -76,6 +82,7 @@ func (p *partials) forget(match func(round.Number) bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	maps.DeleteFunc(p.own, func(id round.GroupShard, _ []record.PartialSum) bool { return match(id.Round) })
+	maps.DeleteFunc(p.stored, func(id Shard, _ chan struct{}) bool { return match(id.Round) })
 }
 
 // Partial returns the newest partial sum of a shard that is durable here. If there
@@ -92,6 +99,16 @@ func (s *Store) PartialsChanged() chan struct{} {
 	s.partials.mu.Lock()
 	defer s.partials.mu.Unlock()
 	return s.partials.changed
+}
+
+// PartialStored is PartialsChanged for one shard.
+func (s *Store) PartialStored(id Shard) chan struct{} {
+	s.partials.mu.Lock()
+	defer s.partials.mu.Unlock()
+	if s.partials.stored[id] == nil {
+		s.partials.stored[id] = make(chan struct{})
+	}
+	return s.partials.stored[id]
 }
 
 // PutPartial stores a partial sum that the caller has made or checked.
@@ -138,7 +155,7 @@ func (s *Store) DeleteEarlierPartials(id round.GroupShard, agreed record.Partial
 			return // Each removal takes time. The sums that are left stay until the round retires.
 		}
 		f := partialFile(id, sum)
-		s.inventory.forget(func(other File) bool { return other == f })
+		s.inventory.forgetFile(f)
 		if err := s.disk.Remove(f.name()); err != nil {
 			s.log.Warn("cannot delete an old partial sum", "error", err)
 		}

@@ -19,17 +19,6 @@ type results struct {
 
 	mu  sync.Mutex
 	own map[Shard]ownResult
-	// aggregates are kept in memory until a later round publishes, since every bank
-	// will ask for them. They include those that only other nodes keep on disk.
-	aggregates map[File][]byte
-	// sums has those that this node has added up, until their round retires or a later one publishes.
-	// A round may publish before its third replica has anything, and rot on two disks would then take its sums.
-	sums map[Shard]spareSum
-}
-
-type spareSum struct {
-	file File
-	data []byte
 }
 
 type ownResult struct {
@@ -38,45 +27,20 @@ type ownResult struct {
 	basis round.Hash
 }
 
-func (r *results) cached(f File) []byte {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.aggregates[f]
-}
-
-func (r *results) cache(state *rules.State, f File, aggregate []byte) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if f.Round >= state.Latest {
-		r.aggregates[f] = aggregate
+// cache keeps an aggregate, or its low or high bits, in memory if that has room.
+func (s *Store) cache(f File, data []byte) {
+	if f.Round >= s.state().Latest {
+		s.memory.aggregates.put(s, f, data, cacheBytes)
 	}
 }
 
-// spare returns a sum that is kept in case the disk's copy is damaged, or nil.
-func (r *results) spare(f File) []byte {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if sum := r.sums[f.Shard]; sum.file == f {
-		return sum.data
-	}
-	return nil
-}
-
-func (r *results) keepSpare(f File, sum []byte) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.sums[f.Shard] = spareSum{f, sum}
-}
-
-// forgetOld frees the memory that earlier rounds no longer need.
-func (r *results) forgetOld(state *rules.State) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	maps.DeleteFunc(r.own, func(id Shard, _ ownResult) bool { return isGone(state, id.Round) })
-	maps.DeleteFunc(r.aggregates, func(f File, _ []byte) bool { return f.Round < state.Latest || isGone(state, f.Round) })
-	maps.DeleteFunc(r.sums, func(id Shard, sum spareSum) bool {
-		return id.Round < state.Latest || isUnneeded(state, id.Partial(sum.file.hash))
-	})
+// forgetOldResults frees the memory that earlier rounds no longer need.
+func (s *Store) forgetOldResults(state *rules.State) {
+	s.memory.aggregates.forget(s, func(f File) bool { return f.Round < state.Latest || isGone(state, f.Round) })
+	s.memory.sums.forget(s, func(f File) bool { return f.Round < state.Latest || isUnneeded(state, f.Partial(f.hash)) })
+	s.results.mu.Lock()
+	defer s.results.mu.Unlock()
+	maps.DeleteFunc(s.results.own, func(id Shard, _ ownResult) bool { return isGone(state, id.Round) })
 }
 
 // Result returns the result of a shard, once both of its files have been made durable here.
@@ -102,7 +66,7 @@ func (s *Store) PutResult(id Shard, r round.Result, basis round.Hash, aggregate,
 	if err := g.Wait(); err != nil {
 		return err
 	}
-	s.results.keepSpare(id.Result(r.Sum), sum)
+	s.memory.sums.put(s, id.Result(r.Sum), sum, spareBytes)
 	s.noteResult(id, ownResult{r, basis}, aggregate)
 	return nil
 }
@@ -121,7 +85,7 @@ func (s *Store) CopyResult(ctx context.Context, id Shard, r round.Result) error 
 }
 
 func (s *Store) noteResult(id Shard, r ownResult, aggregate []byte) {
-	s.results.cache(s.state(), id.Result(r.Aggregate), aggregate)
+	s.cache(id.Result(r.Aggregate), aggregate)
 	s.results.mu.Lock()
 	defer s.results.mu.Unlock()
 	s.results.own[id] = r
@@ -131,7 +95,7 @@ func (s *Store) noteResult(id Shard, r ownResult, aggregate []byte) {
 // ReadResult returns a sum or an aggregate for a reader. If this node has no sound
 // copy, the reader gets another node's and does not wait for any repair.
 func (s *Store) ReadResult(ctx context.Context, f File) ([]byte, error) {
-	if data := s.results.cached(f); data != nil {
+	if data := s.memory.aggregates.get(s, f); data != nil {
 		return data, nil
 	}
 	// Many banks ask at the same instant, and one read serves them all.
@@ -142,9 +106,28 @@ func (s *Store) ReadResult(ctx context.Context, f File) ([]byte, error) {
 		}
 		state := s.state()
 		if r := state.Rounds[f.Round]; err == nil && r != nil && r.IsPublished() && r.Results[f.Index].Aggregate == f.hash {
-			s.results.cache(state, f, data)
+			s.cache(f, data)
 		}
 		return data, err
 	})
 	return data.([]byte), err
+}
+
+// ReadBits returns the low or the high bits of a published aggregate, whichever has the hash.
+func (s *Store) ReadBits(ctx context.Context, r *round.Round, index int, hash round.Hash) ([]byte, error) {
+	id, result := Shard{r.Number, index}, r.Results[index]
+	if data := s.memory.aggregates.get(s, id.Result(hash)); data != nil {
+		return data, nil
+	}
+	both, err, _ := s.results.reads.Do(fmt.Sprint("bits of ", id), func() (any, error) {
+		aggregate, err := s.ReadResult(context.WithoutCancel(ctx), id.Result(result.Aggregate))
+		if err != nil {
+			return map[round.Hash][]byte{}, err
+		}
+		low, high := r.Params.Split(aggregate, r.LowBits)
+		s.cache(id.Result(result.High), high)
+		s.cache(id.Result(result.Low), low)
+		return map[round.Hash][]byte{result.Low: low, result.High: high}, nil
+	})
+	return both.(map[round.Hash][]byte)[hash], err
 }

@@ -1,5 +1,5 @@
 // Package download answers the readers of rounds: which is the latest, its manifest,
-// and its shards. It keeps only a cache of the latest round's low and high bits.
+// and its shards.
 package download
 
 import (
@@ -25,8 +25,7 @@ type Service struct {
 	Lacking func(round.Number, round.Bank) []int
 	Log     *slog.Logger
 
-	halves halvesCache
-	sent   sentShards
+	sent sentShards
 }
 
 // Latest describes the latest published round to a bank, or with "" to an operator. The answer is linearizable.
@@ -204,16 +203,5 @@ func (d *Service) read(ctx context.Context, r *round.Round, index int, part api.
 	if part == api.Aggregate || part == api.Sum {
 		return d.Blobs.ReadResult(ctx, id.Result(part.HashIn(result)))
 	}
-	both, err := d.halves.get(id, number >= state.Latest, func() (halves, error) {
-		aggregate, err := d.Blobs.ReadResult(context.WithoutCancel(ctx), id.Result(result.Aggregate))
-		if err != nil {
-			return halves{}, err
-		}
-		low, high := r.Params.Split(aggregate, m.LowBits)
-		return halves{low, high}, nil
-	})
-	if part == api.Low {
-		return both.low, err
-	}
-	return both.high, err
+	return d.Blobs.ReadBits(ctx, r, index, part.HashIn(result))
 }

@@ -6,6 +6,7 @@ type action string
 const (
 	copySum       action = "copy an agreed sum"
 	rest          action = "rest" // and free the running sum's memory
+	awaitRoom     action = "wait for memory"
 	startSum      action = "start a running sum from the one on disk"
 	foldPieces    action = "fold pieces"
 	awaitPieces   action = "wait for missing pieces"
@@ -24,6 +25,9 @@ type situation struct {
 	canCopy, copyFailed bool
 	// isOnDuty is true of the first two replicas, and of a standby that has taken over.
 	isOnDuty bool
+	// isOnDisk means that it may not keep a running sum in memory between checkpoints.
+	// lacksRoom means that it may not have one now either.
+	isOnDisk, lacksRoom bool
 	// running is nil if there is no running sum.
 	running *progress
 	// hasFolded means that it has added the pieces that it could since it last looked at the ledger.
@@ -38,8 +42,10 @@ func (s situation) next() action {
 	switch {
 	case s.canCopy:
 		return copySum
-	case !s.isOnDuty && !s.copyFailed, s.isClosed && s.held == s.due:
+	case !s.isOnDuty && !s.copyFailed, s.isClosed && s.held == s.due, s.isOnDisk && !s.isBehind():
 		return rest
+	case s.lacksRoom && (s.running == nil || s.running.missing == 0 || s.running.receipts > s.due):
+		return awaitRoom
 	case s.running == nil, s.isBehind() && s.running.receipts > s.due:
 		// Nothing can be taken out of a sum that has gone past the due count.
 		return startSum

@@ -67,6 +67,8 @@ func (r *replica) shouldFold(
 	if theRound.Phase != round.Open {
 		wait = afterClose
 	}
+	pass := r.passTime(theRound, due-r.Files.Partial(r.id).Receipts)
+	wait.afterFirst, wait.total = wait.afterFirst+pass, wait.total+pass
 	if s.waitingSince.IsZero() {
 		s.waitingSince = time.Now()
 	}

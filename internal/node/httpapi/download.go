@@ -119,7 +119,7 @@ func (s *Server) complain(c *call) error {
 func aggregate(part api.Part) func(*Server, *call) error {
 	return func(s *Server, c *call) error {
 		bytes := s.fileSize(c, part)
-		if part != api.Aggregate && c.round < s.state().Latest {
+		if part != api.Aggregate && !s.isShared(c) {
 			bytes = 2 * s.fileSize(c, api.Aggregate) // it is cut anew for this reader
 		}
 		if err := s.holdDownload(c, bytes); err != nil {

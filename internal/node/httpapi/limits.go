@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/sealedsum/sealedsum/internal/node/admission"
+	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
@@ -97,10 +98,17 @@ func (s *Server) hold(c *call, r admission.Request) error {
 // holdDownload is hold for a file of a published round. All readers share one copy
 // of the latest round's files, so those take no memory.
 func (s *Server) holdDownload(c *call, bytes int) error {
-	if c.round >= s.state().Latest {
+	if s.isShared(c) {
 		return s.hold(c, admission.Request{Use: admission.Download, Shared: bytes})
 	}
 	return s.hold(c, admission.Request{Use: admission.Download, Bytes: bytes})
+}
+
+// isShared reports whether the readers of the call's round share one copy of it.
+func (s *Server) isShared(c *call) bool {
+	state := s.state()
+	r := state.Rounds[c.round]
+	return c.round >= state.Latest && (r == nil || !r.IsPublished() || blobs.FitsInMemory(r, s.Node.View.Self.Name))
 }
 
 // fileSize gives the size of one part of the call's shard, or 0 if there is no such shard.

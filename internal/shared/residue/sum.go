@@ -11,6 +11,9 @@ type Sum struct {
 	residues []uint64 // row after row, each value in [0, 2q)
 }
 
+// RunningBytes is the memory that a Sum takes for each ciphertext.
+func (p *Params) RunningBytes() int { return 8 * len(p.rows) * p.lit.Degree }
+
 // NewSum returns an empty sum of count ciphertexts from index first. It panics
 // if they do not lie within an update.
 func (p *Params) NewSum(first, count int) *Sum {

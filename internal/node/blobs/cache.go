@@ -1,0 +1,119 @@
+package blobs
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+const (
+	// cacheBytes bounds a machine's aggregates in memory, and spareBytes its spare sums.
+	cacheBytes = 192 << 20
+	spareBytes = 128 << 20
+)
+
+// Memory has the results that a machine keeps in memory, for all its models. Its zero value is ready for use.
+type Memory struct {
+	// aggregates has those of each model's latest round, since every bank will ask for them, and their low and
+	// high bits. They include those that only other nodes keep on disk.
+	aggregates cache
+	// sums has those that this node has added up, until their round retires or a later one publishes.
+	// A round may publish before its third replica has anything, and rot on two disks would then take its sums.
+	sums cache
+}
+
+// cache keeps some files' contents. To make room, the model that holds most gives up what it has not used for longest.
+type cache struct {
+	mu     sync.Mutex
+	models []*cachedModel
+	bytes  int
+	uses   uint64
+}
+
+type cachedModel struct {
+	owner *Store
+	files map[File]cachedFile
+	bytes int
+}
+
+type cachedFile struct {
+	data    []byte
+	lastUse uint64
+}
+
+// of must be called with the lock.
+func (c *cache) of(owner *Store) *cachedModel {
+	i := slices.IndexFunc(c.models, func(m *cachedModel) bool { return m.owner == owner })
+	if i < 0 {
+		i, c.models = len(c.models), append(c.models, &cachedModel{owner: owner, files: map[File]cachedFile{}})
+	}
+	return c.models[i]
+}
+
+// get returns nil if the file is not here.
+func (c *cache) get(owner *Store, f File) []byte {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	m := c.of(owner)
+	kept, isKept := m.files[f]
+	if isKept {
+		c.uses++
+		m.files[f] = cachedFile{kept.data, c.uses}
+	}
+	return kept.data
+}
+
+func (c *cache) put(owner *Store, f File, data []byte, limit int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	m := c.of(owner)
+	c.remove(m, f)
+	c.uses++
+	m.files[f], m.bytes, c.bytes = cachedFile{data, c.uses}, m.bytes+len(data), c.bytes+len(data)
+	for c.bytes > limit {
+		largest := slices.MaxFunc(c.models, func(a, b *cachedModel) int { return a.bytes - b.bytes })
+		oldest, lastUse := f, c.uses
+		for other, kept := range largest.files {
+			if kept.lastUse < lastUse {
+				oldest, lastUse = other, kept.lastUse
+			}
+		}
+		c.remove(largest, oldest)
+	}
+}
+
+func (c *cache) remove(m *cachedModel, f File) {
+	bytes := len(m.files[f].data)
+	m.bytes, c.bytes = m.bytes-bytes, c.bytes-bytes
+	delete(m.files, f)
+}
+
+func (c *cache) forget(owner *Store, match func(File) bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	m := c.of(owner)
+	for f := range maps.Keys(m.files) {
+		if match(f) {
+			c.remove(m, f)
+		}
+	}
+}
+
+// FitsInMemory reports whether a node can keep all that banks download from it of a round, so that they share one copy.
+func FitsInMemory(r *round.Round, node round.NodeName) bool {
+	shardBytes, shards := r.Span(r.Shards()-1).Count*r.Params.ShrunkBytes(), 0
+	if r.LowBits > 0 {
+		shardBytes *= 2
+	}
+	if shardBytes*r.Shards() <= cacheBytes {
+		return true
+	}
+	for shard := range r.Shards() {
+		if r.Serves(node, shard) {
+			shards++
+		}
+	}
+	return shards*shardBytes <= cacheBytes
+}
