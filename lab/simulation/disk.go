@@ -249,6 +249,33 @@ func (k disk) Remove(path string) error {
 	return k.wait(opRemove, d)
 }
 
+// RemoveAll may stop halfway too. A power cut may bring a piece back whole, or with a hole in it.
+func (k disk) RemoveAll(names []string) error {
+	defer k.enter()()
+	d, calledAt := k.w.dice(k.name, opRemove, names[0]), time.Now()
+	if err := k.wait(opRemove, d); err != nil {
+		return err
+	}
+	for _, name := range names {
+		old := k.drive.visible[name]
+		if old == nil {
+			continue
+		}
+		if k.fails(d) {
+			return errIO
+		}
+		k.w.note("covered piece deleted", k.name, name)
+		delete(k.drive.visible, name)
+		k.w.oracle.checkDeletion(k.machine, name, old, calledAt)
+		if d.chance(0.5) {
+			k.drive.sync(name)
+		} else if d.chance(0.5) {
+			k.drive.durable[name] = &content{data: make([]byte, len(old.data))}
+		}
+	}
+	return k.wait(opRemove, d)
+}
+
 func (k disk) Silence() time.Duration {
 	defer k.enter()()
 	if v := k.drive; time.Now().Before(v.hungUntil) && !v.silentSince.IsZero() {

@@ -48,6 +48,21 @@ func (o *oracle) sumsCovering(it *item) []*item {
 // isAgreed reports whether two nodes have reported a partial sum, so that a third may use it.
 func (o *oracle) isAgreed(sum *item) bool { return len(o.signersOf(sum)) >= 2 }
 
+// isSignedThrice reports whether three nodes have reported a partial sum. While no node
+// can have seemed down, they must also be in every zone, or in three.
+func (o *oracle) isSignedThrice(sum *item) bool {
+	signers := o.signersOf(sum)
+	return len(signers) >= 3 && (!o.w.isHealthy() || o.spansZones(signers))
+}
+
+func (o *oracle) spansZones(nodes []round.NodeName) bool {
+	zones := map[string]bool{}
+	for _, name := range nodes {
+		zones[o.w.machine(name).record.Zone] = true
+	}
+	return len(zones) >= min(o.w.Zones, 3)
+}
+
 func (o *oracle) signersOf(sum *item) (nodes []round.NodeName) {
 	group, _ := o.state.Group(sum.place.GroupID) // the oracle follows every group
 	for _, h := range group.Sums[sum.place.Shard] {
@@ -59,15 +74,18 @@ func (o *oracle) signersOf(sum *item) (nodes []round.NodeName) {
 }
 
 // isSuperseded reports whether some files have an agreed partial sum that can stand in for an earlier one, or for
-// a piece of a round that has published. So a deletion takes no update off any disk.
+// a piece. Until its round has published, a piece needs three signers. So a deletion takes no update off any disk.
 // That sum may have rotted, for no node can rule that out at the moment when it deletes.
 func (o *oracle) isSuperseded(it *item, left files, at time.Time) bool {
 	if it.kind == aPartial && o.w.Miscounts {
 		return true
 	}
-	mayGo := it.kind == aPartial || it.kind == aPiece && o.history(it.round).manifest != nil
-	return mayGo && slices.ContainsFunc(o.sumsCovering(it), func(sum *item) bool {
-		return o.isAgreed(sum) && (left.holds(sum.hash) || left.heldUntilRot(sum, at))
+	isSigned := o.isAgreed
+	if it.kind == aPiece && o.history(it.round).manifest == nil {
+		isSigned = o.isSignedThrice
+	}
+	return slices.ContainsFunc(o.sumsCovering(it), func(sum *item) bool {
+		return isSigned(sum) && (left.holds(sum.hash) || left.heldUntilRot(sum, at))
 	})
 }
 

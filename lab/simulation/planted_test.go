@@ -122,6 +122,10 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"retire on two copies", "retired with too few copies"},
 		{"retire without signatures", "signatures"},
 		{"pieces go without their sum", "with a piece of round"},
+		{"two signers cover pieces", "with a piece of round"},
+		{"one piece too many is covered", "with a piece of round"},
+		{"another's sum covers pieces", "with a piece of round"},
+		{"covered pieces stay", "pieces stay"},
 		{"early sweep", "deleted what is needed"},
 		{"manifest expires", "deleted what is needed"},
 		{"read counts as synced", "receipt without two durable copies"},
@@ -154,7 +158,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 // mayShow saves the time of seeds that lack what the rarest bugs need.
 func mayShow(s Scenario, bugs string) bool {
 	switch bugs {
-	case "standby never copies", "late checkpoints":
+	case "standby never copies", "late checkpoints", "covered pieces stay":
 		return s.DoubleLoss
 	case "one node's sum is enough":
 		return slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "forged partial sum" })

@@ -31,12 +31,24 @@ func (o *oracle) expectSlack(u *update) {
 					slackWithin, shard, u.header.Bank, u.header.Round, disks)
 			}
 		}
+		if !h.closed {
+			o.checkPiecesAreGone(u)
+		}
 		u.hasSlack = true
 		o.w.note("slack checked", "oracle", string(u.header.Bank))
 		if o.w.DoubleLoss {
 			o.w.loseTwoDisks(u)
 		}
 	})
+}
+
+// checkPiecesAreGone holds a healthy cluster to needing room for seconds of uploads, and not for a round.
+func (o *oracle) checkPiecesAreGone(u *update) {
+	for shard, p := range u.pieces {
+		if o.spansZones(o.items[p.Hash].replicas) && o.intact(p.Hash, nil) > 0 {
+			o.w.violate("pieces stay: %s after its receipt, shard %d of %s is still on a disk", slackWithin, shard, u.header.Bank)
+		}
+	}
 }
 
 // lostUpdate returns the update that a bank has been asked to send again. It is called without the world's lock.
@@ -68,7 +80,7 @@ func (o *oracle) disksWith(u *update, shard int) (disks int) {
 }
 
 // loseTwoDisks destroys two disks at once, without asking what is on them. Mostly
-// they are those that hold one of an update's pieces. Later updates may be lost with them.
+// they hold one of an update's pieces, or a sum of it. Later updates may be lost with them.
 func (w *world) loseTwoDisks(u *update) {
 	// After the close, two replicas may be about to publish a recent update, which nobody could then send again.
 	if w.harmed || w.oracle.history(u.header.Round).closed {
@@ -79,7 +91,10 @@ func (w *world) loseTwoDisks(u *update) {
 	d.Shuffle(len(victims), func(i, j int) { victims[i], victims[j] = victims[j], victims[i] })
 	piece := pick(d, u.pieces...)
 	if d.chance(0.8) {
-		victims = slices.DeleteFunc(victims, func(m *machine) bool { return !m.drive.keeps(piece.Hash) })
+		victims = slices.DeleteFunc(victims, func(m *machine) bool {
+			isKept := func(sum *item) bool { return m.drive.keeps(sum.hash) }
+			return !m.drive.keeps(piece.Hash) && !slices.ContainsFunc(w.oracle.sumsCovering(w.oracle.items[piece.Hash]), isKept)
+		})
 	}
 	w.harmed = true
 	w.note("fault: two disks", victims[0].name, victims[1].name)

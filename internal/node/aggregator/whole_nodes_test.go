@@ -120,6 +120,13 @@ func (d *boundedDisk) Remove(name string) error {
 	return nil
 }
 
+func (d *boundedDisk) RemoveAll(names []string) (err error) {
+	for i := 0; err == nil && i < len(names); i++ {
+		err = d.Remove(names[i])
+	}
+	return err
+}
+
 func (d *boundedDisk) Silence() time.Duration { return 0 }
 
 // rot damages every file whose name has some text in it.

@@ -32,6 +32,8 @@ type Disk interface {
 	Get(name string, buf []byte) ([]byte, error)
 	List(dir string) ([]string, error)
 	Remove(name string) error
+	// RemoveAll deletes some pieces. A power cut may bring any of them back, whole or damaged.
+	RemoveAll(names []string) error
 	// Free is negative if the folder is gone, or its disk does not answer. Put then fails, and says so.
 	Free() int64
 	// Silence is how long the disk has had something to write, and finished nothing.
@@ -103,6 +105,8 @@ type Store struct {
 	repairs     atomic.Int64
 	// clearing is the round whose pieces Run is deleting before its retirement, or 0.
 	clearing atomic.Uint64
+	// cleared says how many receipts' pieces DeleteCoveredPieces has deleted in each shard of the open round.
+	cleared map[round.GroupShard]int
 }
 
 // New returns a store that knows nothing of its disk yet.
@@ -126,6 +130,7 @@ func New(c Config) *Store {
 			own: map[round.GroupShard][]record.PartialSum{}, changed: make(chan struct{}), stored: map[Shard]chan struct{}{},
 		},
 
+		cleared:     map[round.GroupShard]int{},
 		retirements: retirements{rounds: map[round.Number]retirement{}},
 		resent:      resent{sums: map[Shard]*resentSum{}},
 		short:       shownManifests{rounds: map[round.Number]*shownManifest{}},

@@ -23,11 +23,17 @@ func (d folderDisk) Put(name string, data []byte) error {
 }
 
 func (d folderDisk) PutAll(names []string, data [][]byte) error {
+	return d.Disk.PutAll(d.paths(names), data)
+}
+
+func (d folderDisk) RemoveAll(names []string) error { return d.Disk.RemoveAll(d.paths(names)) }
+
+func (d folderDisk) paths(names []string) []string {
 	paths := make([]string, len(names))
 	for i, name := range names {
 		paths[i] = path.Join(d.folder, name)
 	}
-	return d.Disk.PutAll(paths, data)
+	return paths
 }
 
 func (d folderDisk) Get(name string, buf []byte) ([]byte, error) {

@@ -25,7 +25,7 @@ const maxAppendingBytes = 8 << 20
 // under such a folder are records in a few segments. A run of records costs one write
 // and one fsync, where a file also costs an inode, a rename and a second fsync.
 //
-// A pack is removed as a whole, and List does not see into it.
+// Remove takes a pack as a whole, and RemoveAll some of its records. List does not see into it.
 type Packed struct {
 	*Store
 	element   string // the folders' name, between slashes
@@ -245,7 +245,11 @@ func (p *Packed) Get(name string, buf []byte) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading %s: %w", name, err)
 	}
-	return r.read(buf)
+	data, err := r.read(buf)
+	if _, gone := k.lookUp(within); gone != nil {
+		return nil, fmt.Errorf("reading %s: %w", name, gone) // it was removed meanwhile, and is not damaged
+	}
+	return data, err
 }
 
 // Remove is Store.Remove, for anything but part of a pack.

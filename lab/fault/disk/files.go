@@ -21,6 +21,9 @@ import (
 // though they may grow. The rest is the ledger's.
 const storeDir = "store"
 
+// piecesDir names the folders in it whose files also get holes, as pieces are deleted.
+const piecesDir = "pieces"
+
 func inStore(relative string) bool {
 	return strings.HasPrefix(relative, storeDir+string(filepath.Separator))
 }
@@ -58,7 +61,7 @@ type Snapshot struct {
 }
 
 // TakeSnapshot saves dataDir, which must be still, in a new folder on the same
-// file system. The store's files are linked and not copied, so it is quick.
+// file system. Most of the store's files are linked and not copied, so it is quick.
 func TakeSnapshot(dataDir, dir string) (*Snapshot, error) {
 	s := &Snapshot{dir: dir, sizes: map[string]int64{}}
 	if err := Wipe(dir); err != nil {
@@ -85,7 +88,7 @@ func clone(fromDir, toDir, name string, info fs.FileInfo, size int64) error {
 	switch {
 	case info.IsDir():
 		return os.Mkdir(to, 0o700)
-	case inStore(name) && info.Size() == size:
+	case inStore(name) && info.Size() == size && filepath.Base(filepath.Dir(name)) != piecesDir:
 		return os.Link(from, to)
 	default:
 		return copySparse(from, to, size)

@@ -176,6 +176,7 @@ func (o *oracle) checkRemoved(p *process, names []string) {
 		case n != 0 && o.isPast(n):
 		case kind == "pieces" && o.vouched[n] && slices.ContainsFunc(slices.Collect(maps.Keys(p.files)), isSum):
 			// A sum of them stays.
+		case kind == "pieces" && o.isCovered(p, n, rest):
 		case (kind == "pieces" || kind == "partials") && o.hasCopies(n):
 		case kind == "partials" && slices.ContainsFunc(slices.Collect(maps.Keys(p.files)), isBeside):
 			// A later sum has taken its place.
@@ -185,6 +186,35 @@ func (o *oracle) checkRemoved(p *process, names []string) {
 			o.w.violate("deleted what is needed: %s deleted %s", p.name, name)
 		}
 	}
+}
+
+// isCovered reports whether a piece has had a receipt, and a node has a sum
+// of that shard which three nodes have reported since.
+func (o *oracle) isCovered(p *process, n round.Number, name string) bool {
+	var shard int
+	var hash string
+	_, _ = fmt.Sscanf(name, "pieces/%d/%s", &shard, &hash) // no receipt has an empty hash
+	isReceipted, signers := false, map[record.PartialSum]map[round.NodeName]bool{}
+	for _, op := range slices.Concat(o.w.ledger.history...) {
+		var report record.PartialReport
+		if r, err := record.ParseReceipt(op.Value); err == nil && r.Round == n && shard < len(r.Pieces) {
+			isReceipted = isReceipted || r.Pieces[shard].String() == hash
+		} else if json.Unmarshal(op.Value, &report) != nil || report.Round != n || !isReceipted {
+			continue
+		}
+		for _, sum := range report.Sums {
+			if sum.Shard != shard || p.files[fmt.Sprintf("rounds/%d/partials/%d/%s", n, shard, sum.Hash)] == nil {
+				continue
+			}
+			if signers[sum] == nil {
+				signers[sum] = map[round.NodeName]bool{}
+			}
+			if signers[sum][report.Node] = true; len(signers[sum]) == round.Replicas {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // finishedFile names the file that takes the place of a draft.

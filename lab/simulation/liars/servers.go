@@ -251,6 +251,13 @@ func (d disk) List(dir string) (names []string, err error) {
 	return slices.Compact(names), d.wait()
 }
 
+func (d disk) RemoveAll(names []string) (err error) {
+	for i := 0; err == nil && i < len(names); i++ {
+		err = d.Remove(names[i])
+	}
+	return err
+}
+
 func (d disk) Remove(path string) error {
 	err := d.wait()
 	if err != nil {

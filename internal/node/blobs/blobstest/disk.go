@@ -124,6 +124,14 @@ func (d *Disk) Remove(name string) error {
 	})
 }
 
+// RemoveAll implements blobs.Disk.
+func (d *Disk) RemoveAll(names []string) (err error) {
+	for i := 0; err == nil && i < len(names); i++ {
+		err = d.Remove(names[i])
+	}
+	return err
+}
+
 // SetFree sets what Free returns. Writes do not change it.
 func (d *Disk) SetFree(bytes int64) {
 	d.mu.Lock()
