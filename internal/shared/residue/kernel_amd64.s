@@ -215,3 +215,91 @@ loop:
 
 	VZEROUPPER
 	RET
+
+// The rest is declared in recode_amd64.go.
+
+TEXT ·unpackGroups(SB), NOSPLIT, $0-40
+	MOVQ values_base+0(FP), DI
+	MOVQ values_len+8(FP), CX
+	MOVQ packed+24(FP), SI
+	MOVQ l+32(FP), AX
+	SETUP512
+
+loop:
+	UNPACK512(Z0)
+	VMOVDQU64 Z0, (DI)
+	NEXT(loop)
+
+	VZEROUPPER
+	RET
+
+TEXT ·cutGroups(SB), NOSPLIT, $0-56
+	MOVQ values_base+0(FP), DI
+	MOVQ values_len+8(FP), CX
+	MOVQ packed+24(FP), SI
+	MOVQ l+32(FP), AX
+	SETUP512
+
+	MOVQ         gather+40(FP), BX
+	VMOVDQU64    gathering_from(BX), Z8
+	VMOVDQU64    (gathering_from+64)(BX), Z9
+	KMOVQ        gathering_used(BX), K2
+	KMOVQ        (gathering_used+8)(BX), K3
+	MOVQ         c+48(FP), BX
+	VPBROADCASTQ cutting_q(BX), Z10
+	VPBROADCASTQ cutting_half(BX), Z11
+	VPBROADCASTQ cutting_shift(BX), Z12
+
+loop:
+	PREFETCHT0 2048(DI)
+	VMOVDQU64  (DI), Z0
+	VPSUBQ     Z10, Z0, Z1
+	VPMINUQ    Z0, Z1, Z0
+	VPADDQ     Z11, Z0, Z0
+	VPSRLVQ    Z12, Z0, Z0
+	VPANDQ     Z15, Z0, Z0
+	VPSLLVQ    Z14, Z0, Z0
+	VPERMB.Z   Z0, Z8, K2, Z1
+	VPERMB.Z   Z0, Z9, K3, Z2
+	VPORQ      Z1, Z2, Z1
+	VMOVDQU8   Z1, K1, (SI)
+	NEXT(loop)
+
+	VZEROUPPER
+	RET
+
+// The step's low word, times 2^40, is cut into two limbs of 52 bits. The carry out of the product
+// with that word is then the product's third limb.
+TEXT ·addTurnsGroups(SB), NOSPLIT, $0-56
+	MOVQ values_base+0(FP), DI
+	MOVQ values_len+8(FP), CX
+	MOVQ packed+24(FP), SI
+	MOVQ l+32(FP), AX
+	SETUP512
+
+	MOVQ         step+40(FP), BX
+	VPBROADCASTQ fraction_hi(BX), Z10
+	VPBROADCASTQ fraction_lo(BX), Z9
+	VPSLLQ       $40, Z9, Z8
+	VPSRLQ       $12, Z9, Z9
+	VPXORQ       Z4, Z4, Z4
+
+loop:
+	PREFETCHT0  2048(SI)
+	UNPACK512(Z0)
+	VPMAXUQ     Z0, Z4, Z4
+	VPXORQ      Z1, Z1, Z1
+	VPMADD52HUQ Z0, Z8, Z1
+	VPMADD52LUQ Z0, Z9, Z1
+	VPSRLQ      $52, Z1, Z1
+	VPMADD52HUQ Z0, Z9, Z1
+	VPMULLQ     Z10, Z0, Z0
+	VPADDQ      (DI), Z1, Z1
+	VPADDQ      Z0, Z1, Z1
+	VMOVDQU64   Z1, (DI)
+	NEXT(loop)
+
+	MOVQ      largest+48(FP), AX
+	VMOVDQU64 Z4, (AX)
+	VZEROUPPER
+	RET

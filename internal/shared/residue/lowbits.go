@@ -39,14 +39,11 @@ func (p *Params) Split(shrunk []byte, lowBits int) (low, high []byte) {
 	size, lowSize := p.ShrunkBytes(), p.LowBytes(lowBits)
 	count, highSize := len(shrunk)/size, size-lowSize
 	low, high = make([]byte, count*lowSize), make([]byte, count*highSize)
-	lows, highs := make([]uint64, p.lit.Degree), make([]uint64, p.lit.Degree)
+	values := make([]uint64, p.lit.Degree)
 	for index := range count {
-		unpack(lows, shrunk[index*size:][:size], p.lit.BodyBits)
-		for i, x := range lows {
-			lows[i], highs[i] = x&(1<<lowBits-1), x>>lowBits
-		}
-		pack(low[index*lowSize:][:lowSize], lows, lowBits)
-		pack(high[index*highSize:][:highSize], highs, p.lit.BodyBits-lowBits)
+		recode.unpack(values, shrunk[index*size:][:size], p.lit.BodyBits)
+		recode.cut(low[index*lowSize:][:lowSize], values, lowBits, cutting{})
+		recode.cut(high[index*highSize:][:highSize], values, p.lit.BodyBits-lowBits, cutting{shift: uint64(lowBits)})
 	}
 	return low, high
 }

@@ -38,14 +38,11 @@ func (p *Params) Shrink(sum []byte, totalWeight uint64) ([]byte, error) {
 			clear(turns)
 			for i, step := range steps {
 				r := p.rows[polynomial*len(steps)+i]
-				if largest := addTurns(turns, r.parts[0].packed(sum), r.width, step); largest >= r.q {
+				if largest := recode.addTurns(turns, r.parts[0].packed(sum), r.width, step); largest >= r.q {
 					return nil, errBeyondModulus(index)
 				}
 			}
-			for i, t := range turns {
-				turns[i] = (t + 1<<(63-width)) >> (64 - width)
-			}
-			pack(dst, turns, width)
+			recode.cut(dst, turns, width, cutting{half: 1 << (63 - width), shift: uint64(64 - width)})
 			dst = dst[p.rowBytes(width):]
 		}
 	}

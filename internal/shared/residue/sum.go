@@ -69,11 +69,7 @@ func (s *Sum) Bytes() []byte {
 	out := make([]byte, s.count*p.sumBytes)
 	for dst := out; len(dst) > 0; dst = dst[p.sumBytes:] {
 		for _, r := range p.rows {
-			values := acc[:p.lit.Degree]
-			for i, x := range values {
-				values[i] = reduceOnce(x, r.q)
-			}
-			pack(r.parts[0].packed(dst), values, r.width)
+			recode.cut(r.parts[0].packed(dst), acc[:p.lit.Degree], r.width, cutting{q: r.q})
 			acc = acc[p.lit.Degree:]
 		}
 	}

@@ -1,0 +1,60 @@
+package residue
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func TestRecodersGiveTheSameBytes(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for width := 4; width <= MaxPrimeBits; width++ {
+		for _, count := range []int{16, 1032} {
+			values, mask := make([]uint64, count), uint64(1)<<width-1
+			for i := range values {
+				values[i] = []uint64{random.Uint64(), random.Uint64() & (2*mask + 1), 0, mask, ^uint64(0)}[random.IntN(5)]
+			}
+			size := count * width / 8
+			var packed []byte
+			for _, c := range []cutting{{q: mask}, {shift: 3}, {half: 1 << (63 - width), shift: uint64(64 - width)}, {}} {
+				got, want := bytes.Repeat([]byte{0xa5}, size+64), bytes.Repeat([]byte{0xa5}, size+64)
+				recode.cut(got[:size], values, width, c)
+				if portableRecoder.cut(want[:size], values, width, c); !bytes.Equal(got, want) {
+					t.Fatalf("%d values of %d bits are cut differently by %+v", count, width, c)
+				}
+				packed = want[:size]
+			}
+			got := make([]uint64, count)
+			recode.unpack(got, packed, width)
+			if !slices.EqualFunc(got, values, func(g, v uint64) bool { return g == v&mask }) {
+				t.Fatalf("%d values of %d bits are not unpacked as they were packed", count, width)
+			}
+			for _, step := range []fraction{{random.Uint64(), random.Uint64()}, {^uint64(0), ^uint64(0)}} {
+				got, want := slices.Clone(values), slices.Clone(values)
+				if recode.addTurns(got, packed, width, step) != addTurns(want, packed, width, step) || !slices.Equal(got, want) {
+					t.Fatalf("%d values of %d bits turn differently by %v", count, width, step)
+				}
+			}
+		}
+	}
+}
+
+func BenchmarkRecoders(b *testing.B) {
+	const count, width = 8192, 21
+	values, packed := make([]uint64, count), make([]byte, count*width/8)
+	for name, r := range map[string]recoder{"portable": portableRecoder, "fastest": recode} {
+		for loop, run := range map[string]func(){
+			"unpack":   func() { r.unpack(values, packed, width) },
+			"cut":      func() { r.cut(packed, values, width, cutting{q: 1<<width - 1}) },
+			"addTurns": func() { r.addTurns(values, packed, width, fraction{3, 5}) },
+		} {
+			b.Run(name+"/"+loop, func(b *testing.B) {
+				for b.Loop() {
+					run()
+				}
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*count), "ns/value")
+			})
+		}
+	}
+}
