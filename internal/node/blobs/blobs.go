@@ -79,6 +79,8 @@ type Config struct {
 type Store struct {
 	// Stored is raised when a result, a manifest or a file of signatures has become durable here.
 	Stored clock.Signal
+	// Cramped gets the number of a round for which the disk has no room, though it is not full.
+	Cramped chan round.Number
 
 	self round.NodeName
 	view View
@@ -130,6 +132,7 @@ func New(c Config) *Store {
 			own: map[round.GroupShard][]record.PartialSum{}, changed: make(chan struct{}), stored: map[Shard]chan struct{}{},
 		},
 
+		Cramped:     make(chan round.Number, 1),
 		cleared:     map[round.GroupShard]int{},
 		retirements: retirements{rounds: map[round.Number]retirement{}},
 		resent:      resent{sums: map[Shard]*resentSum{}},

@@ -78,7 +78,8 @@ func (m *machine) mayStore(asker *model, bytes, free int64) bool {
 	return bytes <= min(allowance(free, uses, self), unpromised)
 }
 
-// roundBytes is a generous estimate of what a model's next round puts on one node.
+// roundBytes is a generous estimate of what a model's next round puts on one node, with the results
+// that it has yet to retain.
 func roundBytes(s *rules.State, node round.NodeName) int64 {
 	// Partial sums and results take about as much as a few more banks.
 	const sumsAsBanks = 8
@@ -86,8 +87,9 @@ func roundBytes(s *rules.State, node round.NodeName) int64 {
 	if r == nil {
 		return 0
 	}
-	bytesHere, _ := r.BytesAt(node)
+	bytesHere, aggregateBytes := r.BytesAt(node)
 	need := float64(bytesHere) * float64(r.Banks/len(r.Groups)+sumsAsBanks)
+	need += float64(bytesHere+aggregateBytes) * float64(max(s.Settings.RetainRounds+1-len(s.Rounds), 0))
 	return int64(min(need, math.MaxInt64/(policy.MaxAddedModels+2)))
 }
 

@@ -26,7 +26,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
@@ -113,6 +112,10 @@ func onSmallDisks(t *testing.T, banks, quorum int, storeBytes ...int64) *smallDi
 	return x
 }
 
+// keepPieces kills the third node. Pieces are deleted only under a sum that three nodes have signed,
+// so they can then fill the other two disks, however slowly the banks submit.
+func (x *smallDisks) keepPieces() { must.Do(x.Kill("node-3")) }
+
 func smallValue(n uint64, bank string) float32 {
 	return float32(math.Sin(float64(n) + float64(crc32.ChecksumIEEE([]byte(bank)))))
 }
@@ -171,15 +174,15 @@ func TestRoundsOutlastTheRetentionOnRealDisksOfThePlannedSizeWithANodeDead(t *te
 	}
 }
 
-// Banks submit until the disks, which differ, take no more. The rest are then revoked, so that the round
-// closes with no deadline to race.
+// Banks submit until the disks, which differ, take no more. The third has no room for a sum, so the pieces stay.
+// The other banks are then revoked, so that the round closes with no deadline to race.
 func TestARoundWithItsQuorumPublishesOnRealDisksThatPiecesHaveFilled(t *testing.T) {
 	if ranWithOwnMounts(t) {
 		return
 	}
 	const banks, quorum = 24, 4
 	updateBytes, _ := planned(t, banks, quorum)
-	x := onSmallDisks(t, banks, quorum, 10*updateBytes, 20*updateBytes, 20*updateBytes)
+	x := onSmallDisks(t, banks, quorum, 20*updateBytes, 20*updateBytes, updateBytes/2)
 	ctx, operator := clustertest.Context(t), clustertest.Operator(t, x.Cluster)
 	isFull := func(node devcluster.Node) bool {
 		return strings.Contains(fmt.Sprint(node.Ready(ctx)), "the disk is full")
@@ -191,7 +194,7 @@ func TestARoundWithItsQuorumPublishesOnRealDisksThatPiecesHaveFilled(t *testing.
 		must.Do(errors.Join(bank.Close(), context.Cause(ctx)))
 		if err == nil || errors.Is(err, client.ErrDuplicate) {
 			receipts++
-		} else if nodes := x.Nodes(); isFull(nodes[1]) || isFull(nodes[2]) {
+		} else if nodes := x.Nodes(); isFull(nodes[0]) || isFull(nodes[1]) {
 			break
 		}
 	}
@@ -225,7 +228,7 @@ func (x *smallDisks) addModel(name string, parameters int) (banks []*client.Bank
 }
 
 func TestAModelThatIsTooLargeForTheDisksStopsNoOther(t *testing.T) {
-	if ranWithOwnMounts(t) || knownbug.Stands(t, "bug 172", "has room for the small model, but: .* the disk is full") {
+	if ranWithOwnMounts(t) {
 		return
 	}
 	const parameters, storeBytes = 3_000_000, 20e6
@@ -268,6 +271,7 @@ func TestOneModelsResultsLeaveRoomForTheSumsOfAnother(t *testing.T) {
 		}
 	}
 	receipts := 0
+	x.keepPieces()
 	for receipts < banks && fits(func() error {
 		bank := must.Get(client.Open(x.BankKit(receipts), client.Options{Patience: 2 * time.Second}))
 		defer bank.Close()
@@ -315,6 +319,7 @@ func TestAModelThatFillsTheDisksAndLacksItsQuorumStopsNoOther(t *testing.T) {
 	const banks, parameters, storeBytes = 8, 1_000_000, 26e6
 	x := onSmallDisks(t, banks, banks, storeBytes, storeBytes, storeBytes)
 	ctx, large, receipts := clustertest.Context(t), x.addModel("large", parameters), 0
+	x.keepPieces()
 	for receipts < banks {
 		_, err := large[receipts].Submit(ctx, 1, 1, make([]float32, parameters))
 		must.Do(context.Cause(ctx))
@@ -354,6 +359,7 @@ func TestAModelThatFillsTheDisksAndHasItsQuorumStopsNoOther(t *testing.T) {
 	const banks, quorum, parameters, storeBytes = 12, 3, 1_000_000, 30e6
 	x := onSmallDisks(t, banks, quorum, storeBytes, storeBytes, storeBytes)
 	ctx, large, receipts := clustertest.Context(t), x.addModel("large", parameters), 0
+	x.keepPieces()
 	for receipts < banks && x.forLackOfRoom(ctx, func() error {
 		_, err := large[receipts].Submit(ctx, 1, 1, make([]float32, parameters))
 		return err
@@ -374,7 +380,7 @@ func TestAModelThatFillsTheDisksAndHasItsQuorumStopsNoOther(t *testing.T) {
 		}
 		x.wantAverage(n, x.banks)
 		// In the last rounds, the room is enough for only one round's pieces.
-		for _, node := range x.Nodes() {
+		for _, node := range x.Nodes()[:2] {
 			pieces := filepath.Join(node.DataDir, "store", "rounds", fmt.Sprint(n), "pieces", "*")
 			for len(must.Get(filepath.Glob(pieces))) > 0 {
 				if !clock.Sleep(ctx, 50*time.Millisecond) {
@@ -385,15 +391,16 @@ func TestAModelThatFillsTheDisksAndHasItsQuorumStopsNoOther(t *testing.T) {
 	}
 }
 
-// Pieces leave room for another model's next round, but not for the results that it retains after that.
+// Pieces leave room for another model's next round, and for the results that it retains after that.
 func TestAModelThatFillsTheDisksLeavesRoomForAnothersRetainedResults(t *testing.T) {
-	if ranWithOwnMounts(t) || knownbug.Stands(t, "bug 184", "the small model is refused in round") {
+	if ranWithOwnMounts(t) {
 		return
 	}
 	const banks, quorum, parameters = 24, 4, 8000
 	updateBytes, _ := planned(t, banks, quorum)
 	x := onSmallDisks(t, banks, quorum, 22*updateBytes, 22*updateBytes, 22*updateBytes)
 	ctx, small, receipts := clustertest.Context(t), x.addModel("small", parameters), 0
+	x.keepPieces()
 	for receipts < banks && x.forLackOfRoom(ctx, func() error {
 		bank := must.Get(client.Open(x.BankKit(receipts), client.Options{Patience: 2 * time.Second}))
 		defer bank.Close()

@@ -167,21 +167,22 @@ func (s *State) CurrentReport(n round.Number, name round.NodeName) Report {
 // with the newest round. Until a round retires, its shards also move off slow nodes.
 // The old replica deletes nothing, so the new one can still copy files from it.
 func (s *State) replace() *Change {
-	if !slices.ContainsFunc(s.Nodes, func(n round.Node) bool { return !n.TakesWork() }) {
-		return nil
-	}
 	for _, r := range slices.Backward(s.SortedRounds()) {
+		head := s.headFor(r)
+		if !slices.ContainsFunc(head.Nodes, func(n round.Node) bool { return !n.TakesWork() }) {
+			continue
+		}
 		isFit := round.Node.TakesWork
 		if r.Phase == round.Retired {
 			isFit = round.Node.Usable
 		}
-		groups, groupsChanged := place.ReplaceUnfit(&s.Head, isFit, r.Groups...)
-		results, resultsChanged := place.ReplaceUnfit(&s.Head, isFit, r.ResultReplicas)
+		groups, groupsChanged := place.ReplaceUnfit(head, isFit, r.Groups...)
+		results, resultsChanged := place.ReplaceUnfit(head, isFit, r.ResultReplicas)
 		if groupsChanged || resultsChanged {
 			c := s.edit()
 			edited := c.editRound(r)
 			edited.Groups, edited.ResultReplicas, edited.Former = groups, results[0], slices.Clone(r.Former)
-			for _, n := range s.Nodes {
+			for _, n := range head.Nodes {
 				if !isFit(n) && r.Involves(n.Name) && !slices.Contains(r.Former, n.Name) {
 					edited.Former = append(edited.Former, n.Name)
 				}
