@@ -411,6 +411,7 @@ func TestAModelThatFillsTheDisksLeavesRoomForAnothersRetainedResults(t *testing.
 	if receipts < quorum || receipts == banks {
 		t.Fatalf("the disks have the wrong size for this test: %d banks have receipts", receipts)
 	}
+	must.Do(x.Start(ctx, "node-3"))
 	for n := uint64(1); n <= policy.DefaultRetainRounds+1; n++ {
 		ctx := clustertest.Context(t)
 		for _, bank := range small {

@@ -4,9 +4,11 @@ import (
 	"context"
 	"sync"
 	"time"
+	"weak"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -118,8 +120,28 @@ func (r *replica) settle(theRound *round.Round) {
 
 // dropSum frees the running sum's memory.
 func (r *replica) dropSum() {
+	if r.running != nil && r.running.Sum != nil {
+		select {
+		case r.dropped <- weak.Make(r.running.Sum):
+		default:
+		}
+	}
 	r.running = nil
 	r.room.leave()
+}
+
+// newSum reuses a sum that was dropped, if the collector has yet to free it. Fresh pages cost more than the fold.
+func (s *Service) newSum(r *round.Round, shard int) *residue.Sum {
+	for span := r.Span(shard); ; {
+		select {
+		case dropped := <-s.dropped:
+			if sum := dropped.Value(); sum != nil && sum.Reset(r.Params, span.Count) {
+				return sum
+			}
+		default:
+			return r.Params.NewSum(span.First, span.Count)
+		}
+	}
 }
 
 // makeWay frees the memory that a replica may not keep while it waits. A sum that lacks pieces goes on as a

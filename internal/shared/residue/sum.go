@@ -27,6 +27,17 @@ func (p *Params) NewSum(first, count int) *Sum {
 	return &Sum{p: p, count: count, residues: residues}
 }
 
+// Reset makes s an empty sum of count ciphertexts in the memory that it has, if that is about the right size.
+func (s *Sum) Reset(p *Params, count int) bool {
+	size := count * len(p.rows) * p.lit.Degree
+	if size > cap(s.residues) || size < cap(s.residues)*7/8 {
+		return false
+	}
+	s.p, s.count, s.residues = p, count, s.residues[:size]
+	clear(s.residues)
+	return true
+}
+
 // Add adds a bank's upload at its weight. The upload must have passed Check for
 // the same run of ciphertexts. It panics if upload has another length.
 func (s *Sum) Add(upload []byte, weight uint64) {
