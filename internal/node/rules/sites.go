@@ -14,8 +14,8 @@ func (s *State) spread() *Change {
 	if r == nil || r.Phase != round.Open {
 		return nil
 	}
-	groups, leftGroups := place.Spread(&s.Head, r.Groups...)
-	results, leftResults := place.Spread(&s.Head, r.ResultReplicas)
+	groups, leftGroups := place.Spread(s.headFor(r), r.Groups...)
+	results, leftResults := place.Spread(s.headFor(r), r.ResultReplicas)
 	if len(leftGroups)+len(leftResults) == 0 {
 		return nil
 	}
