@@ -34,13 +34,15 @@ A round on full disks has less slack for its sums. It has as much as when a sing
 
 ## What is left
 
-While a model has filled the disks and its round has its quorum, another can still be refused:
+Pieces [are now deleted within seconds](../covered-pieces.md), so a model no longer keeps the disks full while three replicas work. The room that is kept for another model also includes
+the results that it has yet to retain, up to an equal part of the disk. `TestAModelThatFillsTheDisksLeavesRoomForAnothersRetainedResults` passes.
 
-- Room is kept only for its next round, and not for the results that it retains. In `TestAModelThatFillsTheDisksLeavesRoomForAnothersRetainedResults`, which is expected to fail, it is refused in its fourth or fifth round.
+While a model has filled the disks, its round has its quorum, and its pieces cannot be deleted, another can still be refused. The last two cases were not run again:
+
+- With one node of three dead throughout, that test's small model was refused in its second round. Its retained rounds need more than an equal part of the disk.
 - If a node dies, the others take on its shards and keep room for their sums too. With one node of five dead, the small model got no receipt until the large round had published.
 - Damaged partial sums still count twice. With all copies damaged, the small model was refused in its fourth round.
 
-No fix was built for these. To keep room for all retained results would shut the large model out sooner, and would not help in the other two cases.
 The mend of bug 174 was not undone, since that bug was worse: a round that had given receipts might never publish.
 
 ## The attack

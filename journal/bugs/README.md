@@ -177,7 +177,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [169](169-revoked-during-publish.md) | A key counts as clean if its bank is revoked during `publish` | mended |
 | [170](170-fedadam-after-a-restore.md) | The same as bug 168, found a second time | mended |
 | [171](171-flower-resets-the-head.md) | Flower resets the head when a SuperNode restarts | mended |
-| [172](172-one-model-too-large.md) | A model that is too large for the disks makes every node unfit | open |
+| [172](172-one-model-too-large.md) | A model that is too large for the disks makes every node unfit | mended |
 | [173](173-five-smaller-faults.md) | Five smaller faults from the testers' leads | mended |
 | [174](174-room-for-another-models-sums.md) | One model's results use up the room for another's sums | mended |
 | [175](175-a-failed-read-of-the-head.md) | One failed read let an older program overwrite the newer head | mended |

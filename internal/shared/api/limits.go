@@ -9,7 +9,9 @@ const (
 	maxAcksBytes = 4 << 10
 	// maxAnswerBytes is for JSON, which may take forty times its size once it is decoded.
 	maxAnswerBytes = 4 << 20
-	// maxMessageBytes is for files, and for the few answers in JSON that grow with the federation.
+	// MaxFileBytes is for one shard of a piece, a sum or an aggregate.
+	MaxFileBytes = 128 << 20
+	// maxMessageBytes is for other files, and for the few answers in JSON that grow with the federation.
 	maxMessageBytes = 64 << 20
 	// MaxNodes is the longest list of nodes that a caller believes.
 	MaxNodes = 4096
