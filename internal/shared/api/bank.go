@@ -211,7 +211,7 @@ const RestFrom = "bytes=%d-"
 func (c *Conn) Shard(ctx context.Context, n round.Number, shard int, part Part, buf []byte) ([]byte, error) {
 	request := transport.Request{Method: http.MethodGet, Path: fmt.Sprintf("/v1/rounds/%d/shards/%d/%s", n, shard, part)}
 	if buf == nil {
-		data, err := c.get(ctx, request.Path, nil)
+		data, err := c.getFile(ctx, request.Path, nil)
 		if err != nil {
 			return nil, err
 		}

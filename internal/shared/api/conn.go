@@ -124,6 +124,18 @@ func (c *Conn) get(ctx context.Context, path string, buf []byte) (data []byte, e
 	return data, err
 }
 
+// getFile is get for one shard of a piece, a sum or an aggregate.
+func (c *Conn) getFile(ctx context.Context, path string, buf []byte) (data []byte, err error) {
+	err = c.Do(ctx, transport.Request{Method: http.MethodGet, Path: path}, func(resp *http.Response) error {
+		if size := resp.ContentLength; size > int64(cap(buf)) && size <= MaxFileBytes {
+			buf = make([]byte, size)
+		}
+		data, err = readAll(resp, buf)
+		return err
+	})
+	return data, err
+}
+
 func readAll(resp *http.Response, buf []byte) ([]byte, error) {
 	size := resp.ContentLength
 	if size < 0 || size > int64(max(cap(buf), maxMessageBytes)) {

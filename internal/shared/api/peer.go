@@ -24,7 +24,7 @@ func (c *Conn) CopyPiece(
 
 // PeerFile reads a piece or a result that another node holds, by its hash.
 func (c *Conn) PeerFile(ctx context.Context, n round.Number, shard int, hash round.Hash, buf []byte) ([]byte, error) {
-	return c.get(ctx, fmt.Sprintf("/v1/peer/rounds/%d/shards/%d/files/%s", n, shard, hash), buf)
+	return c.getFile(ctx, fmt.Sprintf("/v1/peer/rounds/%d/shards/%d/files/%s", n, shard, hash), buf)
 }
 
 // PeerManifest reads a manifest from another node's archive.
