@@ -61,4 +61,5 @@ A round has at most 1,024 shards, so above 4 GB it is the pieces that grow. The 
 | goroutines | 2,048 | none. Each stored sum used to wake all 1,024 result replicas, and now wakes one |
 | a piece or a sum at 16 billion | 31 MB at 16 bits, and 82 MB at 42 | 128 MiB |
 
-That last limit was 64 MiB. A build with only six shards, of 66 MB each, showed that such a sum could not be audited. Its nodes peaked at 1.9 GB, since fetches and the workers' buffers are bounded by their number and not by their bytes.
+That last limit was 64 MiB. A build with only six shards, of 66 MB each, showed that such a sum could not be audited. Its nodes peaked at 1.9 GB. Once a large file counted as several fetches, and workers kept no buffer of that size,
+that round passed every check, with a peak of 1.53 GB. A build that cut 200 million parameters into about 1,020 shards passed too, with 0.99 GB.
