@@ -26,6 +26,8 @@ type ticket struct {
 	token string
 	// isIn says that the bank has been let in, and hasWaited that the cluster was busy.
 	isIn, hasWaited bool
+	// head is that of [api.Begin]. It serves one upload.
+	head int64
 }
 
 // tickets keeps the ticket of the round that was last asked about.
@@ -149,6 +151,7 @@ func (c *Cluster) Begin(ctx context.Context, n round.Number, b api.Begin) (*api.
 
 // awaitAdmission is Begin for a bank that needs a ticket. On a cluster that has room it takes one round trip.
 func (c *Cluster) awaitAdmission(ctx context.Context, n round.Number, b api.Begin) (*api.RoundInfo, error) {
+	c.tickets.update(n, func(t *ticket) { b.Head, t.head = t.head, 0 })
 	info, err := c.Begin(ctx, n, b)
 	if err != nil || info.Ticket != "" {
 		return info, err

@@ -64,6 +64,7 @@ type mailPoll struct {
 	sawQueue, sawCrowd, hasMoved bool
 
 	votes    map[round.KeyID]witnesses
+	head     int64 // the highest that any node has given
 	answered round.NodeName
 	failure  error
 }
@@ -208,7 +209,7 @@ func (p *mailPoll) count(a mailAnswer) bool {
 		// A node that takes none of the bank's pieces has said where to ask for a ticket.
 		p.nodes.prefer(func(name round.NodeName) bool { return slices.Contains(a.mail.Replicas, name) })
 	}
-	p.answered = a.from
+	p.answered, p.head = a.from, max(p.head, a.mail.Head)
 	if p.votes[a.mail.Key] == nil {
 		p.votes[a.mail.Key] = witnesses{}
 	}

@@ -30,7 +30,7 @@ type Service struct {
 
 // Latest describes the latest published round to a bank, or with "" to an operator. The answer is linearizable.
 func (d *Service) Latest(ctx context.Context, bank round.Bank) (*api.RoundInfo, error) {
-	state, err := d.View.Fresh(ctx)
+	state, err := d.View.FreshRounds(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -47,7 +47,7 @@ func (d *Service) Latest(ctx context.Context, bank round.Bank) (*api.RoundInfo, 
 
 // Round describes a round that has opened and has not expired.
 func (d *Service) Round(ctx context.Context, number round.Number, bank round.Bank) (*api.RoundInfo, error) {
-	state, err := d.View.Fresh(ctx)
+	state, err := d.stateFor(ctx, number)
 	if err != nil {
 		return nil, err
 	}
@@ -70,6 +70,17 @@ func (d *Service) Round(ctx context.Context, number round.Number, bank round.Ban
 		info.WantsReceipt = d.Blobs.WantsReceipt(number)
 	}
 	return info, nil
+}
+
+// stateFor reads the ledger, unless the latest round has retired. Every bank asks about that one as it submits
+// to the next, and no phase comes after it.
+func (d *Service) stateFor(ctx context.Context, number round.Number) (*rules.State, error) {
+	state, _ := d.View.State()
+	_, isOutOfTouch := d.View.OutOfTouch()
+	if r := state.Rounds[number]; r != nil && r.Phase == round.Retired && number == state.Latest && !isOutOfTouch {
+		return state, nil
+	}
+	return d.View.FreshRounds(ctx)
 }
 
 // isOver does not keep a bank waiting for a node that is dead. The bank will ask again.

@@ -16,7 +16,7 @@ import (
 func (s *Service) Begin(
 	ctx context.Context, number round.Number, bank round.Bank, b api.Begin,
 ) (*api.RoundInfo, error) {
-	state, err := s.View.Fresh(ctx)
+	state, err := s.stateToBegin(ctx, number, bank, b)
 	if err != nil {
 		return nil, err
 	}
@@ -33,6 +33,20 @@ func (s *Service) Begin(
 		return nil, s.View.Redirect(err)
 	}
 	return s.View.RoundInfo(state, r, bank), nil
+}
+
+// stateToBegin returns the view as it is, if that lets the bank in and has all that the nodes which named the key had
+// read. Such a yes promises nothing, since the commit is guarded. A refusal always comes from a fresh view.
+func (s *Service) stateToBegin(
+	ctx context.Context, number round.Number, bank round.Bank, b api.Begin,
+) (*rules.State, error) {
+	state, _ := s.View.State()
+	if _, isOutOfTouch := s.View.OutOfTouch(); b.Head > 0 && state.HeadRevision >= b.Head && !isOutOfTouch {
+		if _, err := state.Admit(number, bank, b.Key, b.Weight); err == nil {
+			return state, nil
+		}
+	}
+	return s.View.Fresh(ctx)
 }
 
 // ExpectClaim is Expect for a claim that has yet to arrive.

@@ -4,15 +4,19 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // Confirm returns a bank's receipt, once this node has witnessed it. It reads the ledger only if the view lacks it.
 func (s *Service) Confirm(ctx context.Context, number round.Number, bank round.Bank) (record.Entry, error) {
-	state, err := s.View.Current()
+	state, err := s.awaitReceipt(ctx, number, bank)
 	if err != nil {
 		return record.Entry{}, err
 	}
@@ -34,4 +38,22 @@ func (s *Service) Confirm(ctx context.Context, number round.Number, bank round.B
 	}
 	return record.Entry{}, cmp.Or(err, error(refusal.New(refusal.NotHeld,
 		"%s has no receipt for round %d; commit first", bank, number)))
+}
+
+// awaitReceipt returns the view once it has a bank's receipt, or is not likely to get it. A bank asks just after
+// its commit, when the receipt is on its way here. A read of the ledger would take several times as long.
+func (s *Service) awaitReceipt(ctx context.Context, number round.Number, bank round.Bank) (*rules.State, error) {
+	if _, err := s.View.Current(); err != nil {
+		return nil, err
+	}
+	for until := time.Now().Add(timing.RoundTrip); ; {
+		state, changed := s.View.State()
+		_, isFollowed := state.ReceiptOf(number, bank)
+		_, refused := state.OpenTo(number, bank)
+		if left := time.Until(until); refused == nil && isFollowed && left > 0 && ctx.Err() == nil {
+			clock.Await(ctx, changed, nil, left)
+			continue
+		}
+		return state, nil
+	}
 }

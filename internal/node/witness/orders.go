@@ -81,7 +81,7 @@ func (w *Service) FreshOrdersToTake(ctx context.Context, o *policy.Order) (*rule
 	return w.FreshOrders(ctx)
 }
 
-// FreshOrders is the view's Fresh, for an answer that rests on the chain of orders. Banks and operators
+// FreshOrders is the view's FreshRounds, for an answer that rests on the chain of orders. Banks and operators
 // believe such an answer from two nodes. One that forges the ledger can delete the newest orders and
 // make the others restart, and they must not then be its second.
 func (w *Service) FreshOrders(ctx context.Context) (*rules.State, error) {
@@ -96,7 +96,7 @@ func (w *Service) FreshOrders(ctx context.Context) (*rules.State, error) {
 
 func (w *Service) ordersThatRemain(ctx context.Context) (*rules.State, error) {
 	seen := w.vouching.seen.Load().Orders // This is read first, since another order may come meanwhile.
-	state, err := w.View.Fresh(ctx)
+	state, err := w.View.FreshRounds(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -22,6 +22,8 @@ type Mail struct {
 	Key round.KeyID `json:"key"`
 	// Witnesses is how many nodes must name that key, by this node's word.
 	Witnesses int `json:"witnesses,omitempty"`
+	// Head is the revision of the ledger's head, as the node has just read it.
+	Head int64 `json:"head,omitempty"`
 	// Ticket lets a bank that has stood in the queue begin its upload. A node that takes none of
 	// the bank's pieces gives none, and names some that do as Replicas.
 	Ticket   string           `json:"ticket,omitempty"`
