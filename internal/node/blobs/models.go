@@ -1,6 +1,10 @@
 package blobs
 
-import "path"
+import (
+	"path"
+
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
+)
 
 // ModelFolder holds the files of an added model, laid out as the first model's are.
 func ModelFolder(name string) string { return "model-" + name }
@@ -34,6 +38,10 @@ func (d folderDisk) paths(names []string) []string {
 		paths[i] = path.Join(d.folder, name)
 	}
 	return paths
+}
+
+func (d folderDisk) Overwrite(name string, offset int, data []byte) error {
+	return durable.Overwrite(d.Disk, path.Join(d.folder, name), offset, data)
 }
 
 func (d folderDisk) Get(name string, buf []byte) ([]byte, error) {

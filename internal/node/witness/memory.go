@@ -31,7 +31,10 @@ type noteWrite struct {
 }
 
 func (w *Service) recallMemory() {
-	recalled, _ := w.notes.memory.Read()
+	recalled, added, _ := w.notes.memory.Read()
+	for _, receipt := range added {
+		recalled.Add(receipt)
+	}
 	w.memory.update(func(m *decide.Memory) bool { *m = recalled; return false })
 }
 
@@ -148,12 +151,12 @@ func (w *Service) startSaving(changes uint64) *noteWrite {
 	if mem.writing != nil {
 		return mem.writing
 	}
-	note := mem.Copy()
+	added, areAll := mem.TakeChanges()
 	write, covered := &noteWrite{done: make(chan struct{})}, mem.changes
 	mem.writing = write
 	go func() {
 		defer close(write.done)
-		write.err = w.notes.memory.Write(*note)
+		write.err = w.writeMemory(added, areAll)
 		mem.mu.Lock()
 		defer mem.mu.Unlock()
 		mem.writing = nil
@@ -162,6 +165,18 @@ func (w *Service) startSaving(changes uint64) *noteWrite {
 		}
 	}()
 	return write
+}
+
+// writeMemory adds some receipts to the note if that will do, and otherwise writes all of it again.
+func (w *Service) writeMemory(added []decide.Sighting, areAll bool) error {
+	note := w.notes.memory
+	if areAll && len(added) < note.Room() && note.Add(added...) == nil {
+		return nil
+	}
+	w.memory.mu.Lock()
+	whole := w.memory.Copy()
+	w.memory.mu.Unlock()
+	return note.Write(*whole)
 }
 
 // checkBeforeFinalSum returns nil if this node may sign that some sums cover the whole of a closed group.

@@ -22,7 +22,7 @@ var errInDoubt = errors.New("a note on this node's disk was damaged, and the oth
 
 // notes are one model's. A promise rests on each.
 type notes struct {
-	memory        durable.Note[decide.Memory]
+	memory        *durable.Log[decide.Memory, decide.Sighting]
 	commitment    durable.Note[commitment]
 	acquaintances durable.Note[map[round.NodeName]acquaintance]
 	heard         durable.Note[map[round.NodeName]signedWord]
@@ -30,7 +30,7 @@ type notes struct {
 
 func notesOn(shelf durable.Shelf) notes {
 	return notes{
-		durable.NewNote[decide.Memory](shelf, witnessFile, durable.Relearn),
+		durable.NewLog[decide.Memory, decide.Sighting](shelf, witnessFile, durable.Relearn),
 		durable.NewNote[commitment](shelf, commitmentFile, durable.Relearn),
 		durable.NewNote[map[round.NodeName]acquaintance](shelf, acquaintancesFile, durable.Relearn),
 		durable.NewNote[map[round.NodeName]signedWord](shelf, heardFile, durable.Relearn),
@@ -70,7 +70,7 @@ func (w *Service) relearn(ctx context.Context) {
 			note.Relearnt()
 		}
 		// A write that fails here is made again before anything rests on it.
-		w.memory.update(func(*decide.Memory) bool { return true })
+		w.memory.update(func(m *decide.Memory) bool { m.MarkUnsaved(); return true })
 		_ = w.saveHeard(true)
 		w.Blobs.Stored.Raise() // which wakes the loop that writes the other notes
 	}

@@ -72,15 +72,22 @@ func (n Note[T]) label() string { return path.Join(n.shelf.Label, n.name) }
 
 // Read returns the zero value if there is no such note, and also reports false if it is damaged or unreadable.
 func (n Note[T]) Read() (value T, isSound bool) {
+	if !n.read(func(data []byte) bool { return DecodeRecord(data, &value) }) {
+		return *new(T), false
+	}
+	return value, true
+}
+
+func (n Note[T]) read(decode func([]byte) bool) (isSound bool) {
 	data, err := n.shelf.Get(n.name, nil)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && DecodeRecord(data, &value) {
-		return value, true
+	if errors.Is(err, fs.ErrNotExist) || err == nil && decode(data) {
+		return true
 	}
 	if err == nil {
 		err = errors.New("its checksum is wrong")
 	}
 	n.shelf.Damage.add(n.label(), n.onDamage, err)
-	return *new(T), false
+	return false
 }
 
 // Write replaces the note in one step.
@@ -89,6 +96,10 @@ func (n Note[T]) Write(value T) error {
 	if err != nil {
 		return err
 	}
+	return n.put(data)
+}
+
+func (n Note[T]) put(data []byte) error {
 	found := n.shelf.Damage.of(n.label())
 	if found.isInDoubt {
 		return fmt.Errorf("%s: %w", n.label(), ErrInDoubt)

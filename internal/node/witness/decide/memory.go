@@ -19,6 +19,37 @@ type Memory struct {
 	// Over is the last round that it has forgotten. It signs nothing more for that one, or for any before it.
 	Over   round.Number               `json:"over"`
 	Rounds map[round.Number]RoundSeen `json:"rounds"`
+
+	// added has the receipts since the last TakeChanges, unless something else has changed too.
+	added          []Sighting
+	hasOtherChange bool
+}
+
+// Sighting is one receipt in a Memory.
+type Sighting struct {
+	Round  round.Number `json:"round"`
+	Bank   round.Bank   `json:"bank"`
+	Digest round.Hash   `json:"digest"`
+}
+
+// Add takes a receipt without any check.
+func (m *Memory) Add(s Sighting) {
+	seen := m.of(s.Round)
+	seen.Receipts[s.Bank] = s.Digest
+	m.put(s.Round, seen)
+	if !m.hasOtherChange {
+		m.added = append(m.added, s)
+	}
+}
+
+// MarkUnsaved has the next TakeChanges ask for all of the memory to be saved.
+func (m *Memory) MarkUnsaved() { m.added, m.hasOtherChange = nil, true }
+
+// TakeChanges returns the receipts that are new since the last call, and whether it is enough to save those.
+func (m *Memory) TakeChanges() (added []Sighting, areAll bool) {
+	added, areAll = m.added, !m.hasOtherChange
+	m.added, m.hasOtherChange = nil, false
+	return added, areAll
 }
 
 // RoundSeen is the memory of one round.
@@ -62,10 +93,12 @@ func (m *Memory) Observe(state *rules.State, r *round.Round) (isNews bool) {
 		return false
 	}
 	seen := m.of(r.Number)
+	wasClosed, listsBefore := seen.Closed, len(seen.Lists)
 	if !seen.Closed {
 		for _, receipt := range state.ReceiptsInView(r.Number) {
 			if _, known := seen.Receipts[receipt.Bank]; !known && state.CheckReceipt(r, receipt) == nil {
-				seen.Receipts[receipt.Bank], isNews = receipt.Digest, true
+				m.Add(Sighting{r.Number, receipt.Bank, receipt.Digest})
+				seen, isNews = m.of(r.Number), true
 			}
 		}
 		seen.Closed = r.Phase != round.Open
@@ -79,8 +112,9 @@ func (m *Memory) Observe(state *rules.State, r *round.Round) (isNews bool) {
 			}
 		}
 	}
-	if isNews {
+	if seen.Closed != wasClosed || len(seen.Lists) != listsBefore {
 		m.put(r.Number, seen)
+		m.MarkUnsaved()
 	}
 	return isNews
 }
@@ -104,8 +138,7 @@ func (m *Memory) Admit(
 		}
 	}
 	// The list's hash would not do, since other nodes are told only of receipts.
-	seen.Receipts[e.Bank] = e.Digest
-	m.put(r.Number, seen)
+	m.Add(Sighting{r.Number, e.Bank, e.Digest})
 	return true, true
 }
 
@@ -154,7 +187,7 @@ func (m *Memory) Check(state *rules.State, r *round.Round) error {
 // Forget drops the rounds that an operator has given up, and those that have retired and
 // lie before the one that the node has committed to.
 func (m *Memory) Forget(state *rules.State, committed round.Number) {
-	first := max(committed, 1)
+	overBefore, roundsBefore, first := m.Over, len(m.Rounds), max(committed, 1)
 	for n, r := range state.Rounds {
 		if r.Phase != round.Retired {
 			first = min(first, n)
@@ -168,6 +201,9 @@ func (m *Memory) Forget(state *rules.State, committed round.Number) {
 		_, isGivenUp := state.Gaps.Of(n)
 		return isGivenUp || n <= m.Over
 	})
+	if m.Over != overBefore || len(m.Rounds) != roundsBefore {
+		m.MarkUnsaved()
+	}
 }
 
 // Condense drops the receipts of the published rounds before the one that the node has committed to, if their
@@ -181,6 +217,7 @@ func (m *Memory) Condense(state *rules.State, committed round.Number) {
 		isPast := n < committed && r.Phase == round.Published
 		if isPast && m.hasAllLists(state, r) && m.Check(state, r) == nil {
 			clear(m.Rounds[n].Receipts)
+			m.MarkUnsaved()
 		}
 	}
 }
