@@ -91,7 +91,7 @@ func (s *State) open(c *Change, now time.Time) error {
 	}
 	r.LowBits = set.RoundLowBits()
 	r.Banks, r.Shortcuts = s.banksIn(r.Number), record.ShortcutsOf(r.Number, r.Previous, c.Head.LatestLinks)
-	r.Groups, r.ResultReplicas = place.Groups(c.Head.Nodes, r.Banks,
+	r.Groups, r.ResultReplicas = place.GroupsIn(r.Number, c.Head.Nodes, r.Banks,
 		set.GroupBanks, params.Ciphertexts(), params.UploadBytes())
 	r.GroupBanks = make([]int, len(r.Groups))
 	for _, m := range s.Members {
