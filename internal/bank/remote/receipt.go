@@ -77,6 +77,9 @@ func (c *Cluster) ConfirmReceipt(ctx context.Context, receipt *api.Receipt) ([]i
 	if err != nil {
 		return nil, err
 	}
+	if !c.keepsAll.Load() {
+		defer c.closeIdleBut(1)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	x := &confirmation{
