@@ -164,7 +164,7 @@ func TestANodeObjectsToARoundThatHasBeenOpenedAgain(t *testing.T) {
 	})
 }
 
-// While one of three nodes is down no round retires, and the whole note is written again for each receipt.
+// While one of three nodes is down no round retires, and the whole note is written again at each close.
 func TestTheNoteKeepsNoReceiptsOfRoundsThatHavePublished(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		a := x.start("a")
@@ -184,7 +184,10 @@ func TestTheNoteKeepsNoReceiptsOfRoundsThatHavePublished(t *testing.T) {
 			x.Step()
 		}
 		x.Receive(0)
-		note, _ := a.notes.memory.Read()
+		note, added, _ := a.notes.memory.Read()
+		for _, receipt := range added {
+			note.Add(receipt)
+		}
 		// The list of round 2 lacks its receipts, and round 4 is the one that the node has committed to.
 		for n, want := range map[round.Number]int{1: 0, 2: 2, 3: 0, 4: 2, 5: 1} {
 			if got := len(note.Rounds[n].Receipts); got != want {
