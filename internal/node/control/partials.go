@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
-	"github.com/sealedsum/sealedsum/internal/node/witness"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -47,13 +46,10 @@ func (c *Controller) reportPartials(ctx context.Context) {
 }
 
 func (c *Controller) commitPartialReport(ctx context.Context, report *record.PartialReport) {
-	var asked *witness.Inquiry
 	change, err := c.View.Attempt(ctx, "report partial sums", func(s *rules.State) (*rules.Change, error) {
-		asked = nil
 		id := round.GroupID{Round: report.Round, Group: report.Group}
 		if due := s.NewPartialReport(id, c.self, report.Sums); due != nil && due.Final {
-			var err error
-			if asked, err = c.Witness.ClearFinalSum(ctx, s, id); asked != nil || err != nil {
+			if err := c.Witness.ClearFinalSum(ctx, s, id); err != nil {
 				return nil, err
 			}
 		}
@@ -63,8 +59,7 @@ func (c *Controller) commitPartialReport(ctx context.Context, report *record.Par
 		// A failure shows in the node's health, and the round has no need of the note unless a node lies.
 		_ = c.Blobs.NoteFinalSums(round.GroupID{Round: report.Round, Group: report.Group}, change.Partial.Sums)
 	}
-	isMoot := asked != nil && asked.Await() // and the loop makes the report again
-	if err != nil || isMoot {
+	if err != nil {
 		clock.Sleep(ctx, timing.Retry)
 	}
 }

@@ -26,7 +26,7 @@ func TestANodeSignsNoFinalSumOfAGroupWithoutAReceiptThatItSaw(t *testing.T) {
 			x.Forge(func(r *round.Round) { r.Phase = round.Closed })
 			a = x.prepare("a", a.Disk).join()
 			s := x.State()
-			if _, err := a.Witness.ClearFinalSum(x.Context(), s, firstGroup); (err != nil) != isDeleted {
+			if err := a.Witness.ClearFinalSum(x.Context(), s, firstGroup); (err != nil) != isDeleted {
 				t.Errorf("%s: with the receipts deleted (%t), the answer is %v", noDroppedReceipt, isDeleted, err)
 			}
 			if !x.prepare("a", a.Disk).join().Witness.HasSeenClosed(1) && !isDeleted {

@@ -24,9 +24,9 @@ import (
 // it signs for a closed round, it asks all the others what they have witnessed. The question also tells them
 // what it is about to sign, and they then confirm no receipt which that leaves out. A node that
 // does not answer in time is passed over, since the rounds must go on if it is dead. But see handover.go.
-// Package decide has the rules, and says how many must answer.
+// Package decide has the rules, and says how many must answer. In a large cluster, see clearance.go.
 
-// keptInquiries covers the round under way and each of this node's groups in it.
+// keptInquiries bounds the questions whose findings are remembered.
 const keptInquiries = 64
 
 var errStillAsking = errors.New("the other nodes have yet to say what they have witnessed")
@@ -51,9 +51,10 @@ type inquiries struct {
 
 // Inquiry is one question to all the nodes. Its findings may be read once it is done.
 type Inquiry struct {
-	about    api.Lists
-	done     chan struct{}
-	findings *decide.Findings
+	about     api.Lists
+	statement round.Hash
+	done      chan struct{}
+	findings  *decide.Findings
 	// orders is the end of the chain that was named. lacksOrder is set if some node has more, or others.
 	orders     round.Position
 	lacksOrder atomic.Bool
@@ -61,12 +62,6 @@ type Inquiry struct {
 	mayPass atomic.Bool
 	// isMoot is set if the round has published or been given up meanwhile.
 	isMoot bool
-}
-
-// Await returns once the nodes have been asked. It reports whether the round has ended meanwhile.
-func (q *Inquiry) Await() (isMoot bool) {
-	<-q.done
-	return q.isMoot
 }
 
 // ownWord is what this node says of itself, in a question and in an answer.
@@ -136,7 +131,7 @@ func (w *Service) Testify(from round.NodeName, q *api.Inquiry) (*api.Testimony, 
 }
 
 // inquire asks all the nodes about some lists that a state has, unless this node has done so.
-func (w *Service) inquire(ctx context.Context, state *rules.State, about api.Lists) *Inquiry {
+func (w *Service) inquire(ctx context.Context, state *rules.State, about api.Lists, statement round.Hash) *Inquiry {
 	in := &w.inquiries
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -147,7 +142,7 @@ func (w *Service) inquire(ctx context.Context, state *rules.State, about api.Lis
 			return q
 		}
 	}
-	q := &Inquiry{about: about, done: make(chan struct{}), orders: state.Position()}
+	q := &Inquiry{about: about, statement: statement, done: make(chan struct{}), orders: state.Position()}
 	in.recent = append(in.recent[max(len(in.recent)+1-keptInquiries, 0):], q)
 	go w.conduct(ctx, state, q)
 	return q
@@ -217,6 +212,15 @@ func (w *Service) conduct(ctx context.Context, state *rules.State, q *Inquiry) {
 	defer close(q.done)
 	q.findings = decide.NewFindings(state, q.about)
 	hasEnded := func(now *rules.State) bool { return now.Current() == nil || now.Current().Number != q.about.Round }
+	if gatherers := w.gatherersOf(state.Rounds[q.about.Round]); gatherers != nil {
+		if w.isClearedByGatherers(ctx, gatherers, q) && w.holdsNothingAgainst(state, q) {
+			return
+		}
+		if now, _ := w.View.State(); hasEnded(now) {
+			q.isMoot = true
+			return
+		}
+	}
 	for asked := 1; ; asked++ {
 		nodes := w.toAsk()
 		answers := w.survey(ctx, nodes, q.about, q.orders)
@@ -300,7 +304,7 @@ func (w *Service) checkWithOthers(ctx context.Context, state *rules.State) error
 		return errStillAsking // it has nothing to sign, so it troubles nobody
 	}
 	w.greet(ctx)
-	if err := w.verdict(w.inquire(ctx, state, v.lists)); err != nil {
+	if err := w.verdict(w.inquire(ctx, state, v.lists, v.wanted.Statement)); err != nil {
 		return err
 	}
 	if !v.hasAllOrders {

@@ -193,18 +193,15 @@ func (w *Service) checkBeforeFinalSum(ctx context.Context, state *rules.State, r
 	return w.saveMemory(ctx)
 }
 
-// ClearFinalSum returns two nils if this node may sign that some sums cover the whole of a closed group.
-// If it has yet to hear the other nodes, it returns the question, to be awaited before the next call.
-func (w *Service) ClearFinalSum(ctx context.Context, state *rules.State, id round.GroupID) (*Inquiry, error) {
+// ClearFinalSum is checkBeforeFinalSum, and then keeps the group's signatures. It asks no other node. No round
+// publishes without a voucher, and before that the nodes are asked about every group's list.
+func (w *Service) ClearFinalSum(ctx context.Context, state *rules.State, id round.GroupID) error {
 	r := state.Rounds[id.Round]
 	if err := w.checkBeforeFinalSum(ctx, state, r); err != nil || len(r.Groups) == 1 || r.IsPublished() {
-		return nil, err
+		return err
 	}
-	q := w.inquire(ctx, state, decide.ListsOf(state, r, id.Group))
-	if err := w.verdict(q); errors.Is(err, errStillAsking) {
-		return q, nil
-	} else if err != nil {
-		return nil, err
+	if w.IsLeaving() {
+		return errLeaving
 	}
-	return nil, w.Blobs.DraftConsents(state, id)
+	return w.Blobs.DraftConsents(state, id)
 }

@@ -43,7 +43,7 @@ func TestANodeWithADamagedNoteConfirmsAndSignsNothingUntilItHasHeardTwoOthers(t 
 					a.StoreResults(nil, 0, 1)
 					x.ExpectAfter(never, noForgery+", a voucher on the word of one other node", a.vouches)
 					s := x.State()
-					if _, err := a.ClearFinalSum(x.Context(), s, firstGroup); err == nil || a.confirm("bank-0") == nil {
+					if err := a.ClearFinalSum(x.Context(), s, firstGroup); err == nil || a.confirm("bank-0") == nil {
 						t.Error("it would sign a final sum, or confirm a receipt")
 					}
 					a.expectDamage("[store/" + file + "] []")

@@ -51,13 +51,14 @@ type Config struct {
 // Service is one node's witness of one model.
 type Service struct {
 	Config
-	self      round.NodeName
-	notes     notes
-	vouching  vouching
-	memory    memory
-	inquiries inquiries
-	handovers *handovers
-	recalled  chan struct{} // is closed once the notes have been read
+	self       round.NodeName
+	notes      notes
+	vouching   vouching
+	memory     memory
+	inquiries  inquiries
+	clearances clearances
+	handovers  *handovers
+	recalled   chan struct{} // is closed once the notes have been read
 	// lost is the last round of which the node's store had more, at its start, than the ledger.
 	lost round.Number
 }
@@ -70,6 +71,7 @@ func New(c Config) *Service {
 	w.inquiries.answering, w.inquiries.told = map[round.NodeName]bool{}, map[round.NodeName]toldOrder{}
 	w.inquiries.hasHeard, w.inquiries.savingHeard = clock.NewSignal(), make(chan struct{}, 1)
 	w.inquiries.missed, w.inquiries.hasMissed = map[round.NodeName]bool{}, clock.NewSignal()
+	w.clearances.changed = make(chan struct{})
 	w.handovers = &handovers{first: w, writing: make(chan struct{}, 1), with: map[round.NodeName]exchange{}}
 	w.handovers.note = durable.NewNote[map[round.NodeName]exchange](c.Blobs.Notes(), handoversFile, durable.Relearn)
 	if c.First != nil {
@@ -110,7 +112,9 @@ func (w *Service) Recall(s *rules.State) {
 // Run does the work of a node that has joined, until ctx ends.
 func (w *Service) Run(ctx context.Context) {
 	var wg sync.WaitGroup
-	for _, loop := range []func(context.Context){w.report, w.provePublished, w.keepInTouch, w.keepHeard, w.relearn} {
+	for _, loop := range []func(context.Context){
+		w.report, w.provePublished, w.keepInTouch, w.keepConnected, w.keepHeard, w.relearn,
+	} {
 		wg.Go(func() { loop(ctx) })
 	}
 	wg.Wait()

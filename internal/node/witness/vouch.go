@@ -109,6 +109,7 @@ func (w *Service) extendCommitment(ctx context.Context, state *rules.State) erro
 	if err == nil {
 		v.durable = v.wanted
 	}
+	w.noteClearance(state, objection)
 	return errors.Join(err, draftErr, w.saveMemory(ctx), w.saveAcquaintances())
 }
 

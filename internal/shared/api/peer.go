@@ -107,6 +107,8 @@ type Inquiry struct {
 	Orders round.Position `json:"orders,omitzero"`
 	// IsNewOrder says that it has just carried out the last of them.
 	IsNewOrder bool `json:"is_new_order,omitempty"`
+	// WantsClearance has the node wait a little until it is free to sign for the round.
+	WantsClearance bool `json:"wants_clearance,omitempty"`
 	// WantsHandover is set by a node whose notes were damaged.
 	WantsHandover bool `json:"wants_handover,omitempty"`
 	// Handover is set by a node that is about to stop. It then asks for the other's, and for nothing else.
@@ -129,6 +131,13 @@ type Seen struct {
 	SinceRestore *policy.SinceRestore `json:"since_restore,omitempty"`
 	// Receipts has their digests, from the round of its commitment on.
 	Receipts map[round.Number]map[round.Bank]round.Hash `json:"receipts,omitempty"`
+}
+
+// Clearance says that a node is free to sign a statement: the others have been asked, and none holds anything against it.
+type Clearance struct {
+	Round     round.Number   `json:"round"`
+	Statement round.Hash     `json:"statement"`
+	Orders    round.Position `json:"orders"`
 }
 
 // Testimony answers an Inquiry.
@@ -154,6 +163,8 @@ type Testimony struct {
 	SinceRestore *policy.SinceRestore `json:"since_restore,omitempty"`
 	// IsOutOfTouch says that the node cannot reach the ledger, so a restore may have given NextOrder up.
 	IsOutOfTouch bool `json:"is_out_of_touch,omitempty"`
+	// Clearance answers WantsClearance. It is the node's newest, and may be of another round.
+	Clearance Clearance `json:"clearance,omitzero"`
 	// Handover answers that of an Inquiry.
 	Handover Handover `json:"handover,omitempty"`
 }
