@@ -28,6 +28,8 @@ type MachineConfig struct {
 	Ledger *ledger.Ledger
 	// Voters, if set, names the ledger's voters.
 	Voters func() []string
+	// Leader is as in control.Config.
+	Leader func() round.NodeName
 	// IsNew and KitNodes are as in orders.GateConfig.
 	IsNew    func() bool
 	KitNodes []round.Node
