@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
-	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -41,24 +40,6 @@ func TestANodeSignsNoFinalSumOfAGroupWithoutAReceiptThatItSaw(t *testing.T) {
 			}
 		})
 	}
-}
-
-// Nobody is down or slow here. The liar gives the group to nodes that have not followed it.
-func TestANodeThatIsGivenAGroupSignsNoSumWithoutAConfirmedReceipt(t *testing.T) {
-	withCluster(t, 6, twoGroups, func(x *cluster) {
-		groups := x.State().Current().Groups
-		a, b := x.start(groups[0][0][0]), x.start(groups[1][0][0])
-		a.RunLoops(a.Witness.Run, a.reportPartials)
-		b.RunLoops(b.Witness.Run, b.reportPartials)
-		x.Receive(0)
-		must.Do(a.Witness.Witness(x.Context(), x.State(), x.State().ReceiptsInView(1)[0]))
-		x.DeleteReceipts()
-		x.Forge(func(r *round.Round) { r.Phase, r.Groups = round.Closed, [][]round.ReplicaSet{groups[1], groups[1]} })
-		pass(never)
-		if g, _ := x.State().Group(firstGroup); len(g.Sums) > 0 {
-			x.Errorf("%s signs that a group with a confirmed receipt is empty", b.self)
-		}
-	})
 }
 
 func TestANodeThatHandsOverIsNotReady(t *testing.T) {

@@ -89,7 +89,15 @@ func (d *disk) PutAll(names []string, data [][]byte) error {
 // line is a node's connection to the ledger.
 type line struct {
 	ledger.KV
-	writes outcome
+	writes     outcome
+	failsReads atomic.Bool
+}
+
+func (l *line) Revision(ctx context.Context, key string) (int64, error) {
+	if l.failsReads.Load() {
+		return 0, errBroken
+	}
+	return l.KV.Revision(ctx, key)
 }
 
 func (l *line) Txn(ctx context.Context, guards []ledger.Guard, ops []ledger.Op) (ok bool, err error) {
