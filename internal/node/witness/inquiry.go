@@ -111,6 +111,10 @@ func (w *Service) Testify(from round.NodeName, q *api.Inquiry) (*api.Testimony, 
 	if len(q.Handover) > 0 {
 		return w.takeHandover(from, q)
 	}
+	if q.WantsClearance {
+		clearance := w.awaitClearance(q.About.Round)
+		return &api.Testimony{Word: w.ownWord(), Clearance: clearance}, nil
+	}
 	if w.IsLeaving() {
 		_ = w.saveHeard(false) // There may be no later chance.
 	}
