@@ -15,6 +15,7 @@ import (
 // report tells the ledger which results, manifests and signatures are durable here.
 func (w *Service) report(ctx context.Context) {
 	var waitingSince time.Time
+	written, writtenAt := new(rules.Report), time.Time{}
 	for ctx.Err() == nil {
 		state, changed := w.View.State()
 		pause, waiting := timing.Idle, false
@@ -28,21 +29,30 @@ func (w *Service) report(ctx context.Context) {
 			}
 			report, complete := w.reportOf(r)
 			w.vouch(&report)
-			if state.Report(report) == nil {
+			due := state.Report(report)
+			if due == nil {
+				continue
+			}
+			// Until the view shows the last report, another would only fail on its guard.
+			isRepeat := due.Report.Round == written.Round && due.Report.Revision == written.Revision
+			if isRepeat && time.Since(writtenAt) < timing.Retry {
+				pause = min(pause, timing.Retry)
 				continue
 			}
 			if waitingSince.IsZero() {
 				waitingSince = time.Now()
 			}
-			if left := timing.ReportDelay - time.Since(waitingSince); !complete && left > 0 {
-				pause, waiting = left, true
+			if left := w.delayOf(state, report, complete) - time.Since(waitingSince); left > 0 {
+				pause, waiting = min(pause, left), true
 				continue
 			}
-			_, err := w.View.Attempt(ctx, "report results", func(s *rules.State) (*rules.Change, error) {
+			change, err := w.View.Attempt(ctx, "report results", func(s *rules.State) (*rules.Change, error) {
 				return s.Report(report), nil
 			})
 			if err != nil {
 				pause = timing.Retry
+			} else if change != nil {
+				written, writtenAt = change.Report, time.Now()
 			}
 		}
 		if !waiting {
@@ -50,6 +60,25 @@ func (w *Service) report(ctx context.Context) {
 		}
 		clock.Await(ctx, changed, w.Blobs.Stored, pause)
 	}
+}
+
+// delayOf is how long a report may wait for more to say. A node's reports follow one another,
+// so one that cannot help the round to publish would hold up the one that can.
+func (w *Service) delayOf(state *rules.State, report rules.Report, isComplete bool) time.Duration {
+	r := state.Rounds[report.Round]
+	if w.vouching.isAsking && r == w.vouching.checked {
+		return timing.ProbeTimeout
+	}
+	// A standby has its result only some round trips later, and the round can publish without it.
+	isLacking := func(shard int) bool {
+		_, has := report.Results[shard]
+		return !has && r.ResultReplicas[shard].Standby() != w.self
+	}
+	isFirstVoucher := report.Signature.Value != nil && state.CurrentReport(r.Number, w.self).Signature.Value == nil
+	if isComplete || isFirstVoucher && !slices.ContainsFunc(r.ShardsOf(w.self), isLacking) {
+		return 0
+	}
+	return timing.ReportDelay
 }
 
 // reportOf returns what this node holds of a round, and whether that is every shard that it should.

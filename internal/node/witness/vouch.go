@@ -55,8 +55,10 @@ type vouching struct {
 	hasAllOrders bool
 	// isCleared is set while no other node has said anything against that round.
 	isCleared bool
-	voucher   record.Voucher
-	signedBy  *x509.Certificate // of the voucher
+	// isAsking is set until they have all answered.
+	isAsking bool
+	voucher  record.Voucher
+	signedBy *x509.Certificate // of the voucher
 
 	objection       atomic.Pointer[error]
 	seen            atomic.Pointer[commitment] // a copy of wanted
@@ -83,7 +85,7 @@ func (w *Service) extendCommitment(ctx context.Context, state *rules.State) erro
 	w.recheckWithNewOrders(state)
 	objection := v.examine(state, &w.memory)
 	v.seen.Store(new(v.wanted))
-	v.isCleared = false
+	v.isCleared, v.isAsking = false, false
 	var draftErr error
 	if v.checked != nil {
 		err := w.checkWithOthers(ctx, state)
@@ -94,7 +96,7 @@ func (w *Service) extendCommitment(ctx context.Context, state *rules.State) erro
 				v.prepared = v.wanted.Statement
 			}
 		}
-		v.isCleared = err == nil
+		v.isCleared, v.isAsking = err == nil, errors.Is(err, errStillAsking)
 		if !errors.Is(err, errStillAsking) && !errors.Is(err, errLeaving) {
 			objection = err
 		}
