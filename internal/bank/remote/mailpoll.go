@@ -154,7 +154,14 @@ func (p *mailPoll) whenLate(ctx context.Context) {
 		if p.sawQueue && p.mustQueue {
 			p.setPause(min(2*p.pause, crowdedAskAfter))
 		}
-		p.askAnother(ctx)
+		// If some node has answered, the others are not late from load. They may share a silent site, and so may the next.
+		more := 1
+		if p.answered != "" && p.pause == askAnotherAfter {
+			more += p.awaited
+		}
+		for range more {
+			p.askAnother(ctx)
+		}
 	}
 }
 
@@ -215,6 +222,9 @@ func (p *mailPoll) count(a mailAnswer) bool {
 	}
 	p.votes[a.mail.Key][a.from] = a.mail.Witnesses
 	isAgreed := p.votes[a.mail.Key].lacking() == 0
+	if isAgreed { // Those that work, and to which the bank has connections, will also confirm its receipt.
+		p.nodes.prefer(func(name round.NodeName) bool { _, agrees := p.votes[a.mail.Key][name]; return agrees })
+	}
 	if isAgreed && p.leaveQueue != nil {
 		p.nodes.prefer(func(name round.NodeName) bool { return name == a.from }) // It has no queue.
 	}

@@ -14,8 +14,8 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// confirmsAtOnce bounds the calls for one receipt. It is room for the witnesses, and for two nodes that are silent.
-const confirmsAtOnce = round.MostWitnesses + 2
+// confirmsAtOnce bounds the calls for one receipt. It is room for the witnesses, and for the nodes of a silent site.
+const confirmsAtOnce = round.MostWitnesses + 5
 
 // witnesses has, for each node that agrees to something, how many nodes it says must agree.
 type witnesses map[round.NodeName]int
@@ -119,7 +119,7 @@ func (x *confirmation) gather(ctx context.Context) error {
 				x.take(ctx, a)
 				continue
 			case <-time.After(askAnotherAfter + callRoundTrips*x.nodes.roundTrip()):
-				spare++
+				spare += x.agreed.lacking() + 1 // The next node may be in the same silent site.
 			}
 		}
 		// A node that hangs must not keep those that have failed from being asked again.

@@ -56,8 +56,24 @@ func withClosedRound(t *testing.T, test func(x *cluster, a *node, stop func())) 
 	})
 }
 
-func TestOneReportUsuallyCoversAllOfANodesResults(t *testing.T) {
+func TestAVoucherDoesNotWaitForTheShardsForWhichItsNodeStandsBy(t *testing.T) {
 	withClosedRound(t, func(x *cluster, a *node, _ func()) {
+		pass(time.Second)
+		a.StoreResults(nil, 0)
+		x.ExpectAfter(0, "the voucher", a.vouches)
+		a.StoreResults(nil, 1)
+		x.ExpectAfter(0, "the report of every result", a.hasResults(2))
+		pass(never)
+		a.ExpectWrites(2, "two results")
+	})
+}
+
+func TestOneReportUsuallyCoversAllOfANodesResults(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a := x.start("b") // which stands by for neither shard
+		a.RunLoops(a.report)
+		x.Receive(0)
+		x.Step()
 		pass(time.Second)
 		a.StoreResults(nil, 0)
 		pass(timing.ReportDelay / 3)
