@@ -240,8 +240,8 @@ func TestBanksMayBelieveThatARoundDidNotPublishOnlyIfARestoreLostIt(t *testing.T
 // A node that forges the ledger can have this one copy a result, or add up another list.
 func TestANodeVouchesOnlyForResultsThatItMadeFromTheRoundsOwnList(t *testing.T) {
 	withClosedRound(t, func(x *cluster, a *node, _ func()) {
-		a.StoreResults(nil, 0)
 		must.Do(a.Blobs.PutResult(blobs.Shard{Round: 1, Index: 1}, round.Result{}, round.Hash{1}, nil, nil))
+		a.StoreResults(nil, 0)
 		x.ExpectAfter(never, "promise 12, that no node can forge a result, a voucher for another list's sum", a.vouches)
 	})
 }
