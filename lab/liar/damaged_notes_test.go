@@ -2,6 +2,7 @@ package liar
 
 import (
 	"bytes"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -64,9 +65,19 @@ func TestAfterAFullStopNodesWhoseNotesAreAllDamagedHealWithNoOperator(t *testing
 
 func (v *victim) awaitSound(path string) {
 	v.t.Helper()
-	for data, _ := os.ReadFile(path); !durable.DecodeRecord(data, new(any)); data, _ = os.ReadFile(path) {
+	for !isSoundNote(path) {
 		if !clock.Sleep(v.ctx, timing.QuickRetry) {
 			v.t.Fatalf("%s is never written", path)
 		}
 	}
+}
+
+// isSoundNote takes both a plain note and a log.
+func isSoundNote(path string) bool {
+	if _, err := os.Stat(path); err != nil {
+		return false
+	}
+	shelf := durable.Shelf{Files: durable.Dir(filepath.Dir(path)), Damage: durable.NewDamage(slog.New(slog.DiscardHandler))}
+	_, _, isSound := durable.NewLog[any, any](shelf, filepath.Base(path), durable.Forget).Read()
+	return isSound
 }

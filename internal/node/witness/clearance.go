@@ -25,7 +25,7 @@ const (
 	mostAskedByAll = 16
 	// A gatherer holds a question for less long than its caller waits. It is asked often enough
 	// to outlast its own wait for a silent node.
-	clearanceHold, clearanceTries = timing.ProbeTimeout * 3 / 4, 3
+	clearanceHold, clearanceTries = timing.ProbeTimeout / 2, 5
 	// connectEvery keeps the connections for the next close from being closed as idle.
 	connectEvery = timing.Stall / 2
 )
@@ -92,10 +92,11 @@ func (w *Service) isClearedByGatherers(ctx context.Context, gatherers []round.No
 		for range clearanceTries {
 			// A call that is cut short would cost its connection, and count as unanswered.
 			answer := w.ask(context.WithoutCancel(ctx), []round.Node{node}, question)[0]
-			if answer == nil || ctx.Err() != nil {
+			if ctx.Err() != nil {
 				break
 			}
-			if answer.Clearance.Round >= wanted.Round {
+			// One that was late is asked again. If that is from load, to ask all the nodes would make it far worse.
+			if answer != nil && answer.Clearance.Round >= wanted.Round {
 				return answer.Clearance == wanted, nil
 			}
 		}
