@@ -35,6 +35,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [outages](outages.md) | why an outage of the whole cluster does not count towards a deadline, with no new record |
 | [slow-nodes](slow-nodes.md) | finding a slow node by trial, and moving off it |
 | [round-trips](round-trips.md) | what a bank waits for when a node stops at the close, and from far away |
+| [fewer-round-trips](fewer-round-trips.md) | every trip between sites in a submit and a close, and why the promises hold without the reads that were removed |
 | [paused-at-the-close](paused-at-the-close.md) | why the slowest banks lost two seconds more than the election took |
 | [catching-up](catching-up.md) | shortcuts in the chain of manifests, and limits on what a node may send a bank |
 | [low-bits](low-bits.md) | a bank downloads only the bits that it cannot work out from the last average |
@@ -76,6 +77,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [mixed-changes](mixed-changes.md) | random changes against real nodes, with every average and statistic held to exact arithmetic |
 | [liars](liars.md) | one party lies at random against the real client, and linear algebra says who is exposed |
 | [three-witnesses](three-witnesses.md) | why a liar and one node down cost nothing on five nodes: who witnesses, and whom a signer may pass over |
+| [gathered-testimony](gathered-testimony.md) | why a large cluster's signers may take the word of two gatherers |
 | [damaged-notes](damaged-notes.md) | what a node does when one of its own small files is damaged |
 | [attack-on-the-witnesses](attack-on-the-witnesses.md) | what broke and what held when three witnesses, the damaged notes and the deadline were attacked |
 | [five-thousand-rounds](five-thousand-rounds.md) | memory, disk and health checks over 5,000 rounds with a slow key holder |
@@ -110,6 +112,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [scale](scale.md) | what broke on the way to 10,000 banks, and what would next |
 | [groups](groups.md) | groups of banks, each on a few nodes, and why that is safe |
 | [cost-of-a-bank](cost-of-a-bank.md) | groups with thousands of banks: the voters, slow pieces, and what breaks first at 100,000 |
+| [cheaper-receipts](cheaper-receipts.md) | the witness's log, receipts in batches, few shards and kept connections, and why a bank still costs 12 ms |
 | [placement](placement.md) | rings, triples and random sets |
 | [equal-shares](equal-shares.md) | why seven nodes did the work of five, and what the gate costs near the limit |
 | **Using it** | |

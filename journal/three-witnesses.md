@@ -40,6 +40,7 @@ A node that keeps running asked only once a minute, so each of the three now als
 That leaves L and D without it, so a bank takes a key from three nodes too.
 
 **Groups.** With several groups, a final sum's signer asks about its own group, and a voucher about all. Both go through the same question, so the same holds.
+The first has since been dropped, and in a large cluster [only three nodes ask](gathered-testimony.md).
 
 **Zones** play no part. Five nodes in three sites are 2, 2 and 1, so a lost site can leave only two zones, and three witnesses in different zones would stop the receipts.
 

@@ -23,7 +23,8 @@ An empty list needed no signature. Any agreed sum passed for a group's last. A n
 ## The tests
 
 `TestForgedSummaryCannotLeaveOutAWholeGroup`, `TestForgedSummaryCannotLeaveOutTheLatestReceipts` and `TestForgedSummaryGetsNoTwoSumsVouchedFor` in `lab/liar`;
-`TestAGroupsStreamCannotCarryWhatAllNodesMustRead`; `TestANodeSignsNoFinalSumOfAGroupWithoutAReceiptThatItSaw`; `TestANodeThatIsGivenAGroupSignsNoSumWithoutAConfirmedReceipt`.
+`TestAGroupsStreamCannotCarryWhatAllNodesMustRead`; `TestANodeSignsNoFinalSumOfAGroupWithoutAReceiptThatItSaw`; `TestANodeThatIsGivenAGroupVouchesForNoRoundWithoutAConfirmedReceipt`.
+The question before a final sum has since been [dropped](../gathered-testimony.md), and the one before a voucher remains.
 
 ## The cost
 
