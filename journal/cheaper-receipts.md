@@ -50,6 +50,6 @@ Otherwise it keeps its witnesses' until they have answered.
 
 ## What is left
 
-The profile is flat. Handshakes are 8%, the store's writes 8%, and Go's scheduler 12%. A quarter is system calls, mostly for small messages: each bank still makes 13 requests, two reads of the ledger and one write, and each of those three
+The profile is flat. Handshakes are 8%, the store's writes 8%, and Go's scheduler 12%. A quarter is system calls, mostly for small messages: each bank still makes 11 requests, two reads of the ledger and one write, and each of those three
 wakes every voter several times. At 180 banks a second they seldom overlap, so they cannot be shared without a timer. Timers of 50 ms gave 0.84 and 0.88 in a review's prototype, and doubled the receipt wait, so we left them out.
 The estimate of 1.8 ms assumed that many banks share each write and each sync. **That was the wrong guess:** it holds only for a cluster that is saturated.

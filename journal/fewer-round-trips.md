@@ -56,14 +56,15 @@ None of these changes who witnesses, whom a signer asks, or how many must answer
 | none | 18.5 to 19.6 | 6.4 to 7.8 |
 | the reads | 7.4 to 7.8 | 6.2 to 6.3 |
 | the leader first, and the greetings | 7.1 to 8.0 | 5.2 to 5.3 |
-| all | @RT@ |
+| all | 5.4 to 5.8 | 5.2 |
 | target | 6 | 4 |
 
 In twelve rounds of `quick-rounds.toml` on those four cores, the median round's p99 added wait fell from 1.8 to 1.2 s. The voucher's change alone took its close from about 12 round trips to 9.
 On an idle machine of 32 cores, three runs of nine rounds gave 1.04, 1.04 and 1.09 s. **The target of 0.5 s is missed.** In a traced round, 0.3 s passed before any bank started, since the
 clock includes the operator's order that opens the round. Then came the handshakes and the key (0.15 s), pieces in TCP's slow start and the commit (0.25 s), the close, and the download.
 
-@FAULT@
+In one run of 30 rounds, the leader's site fell silent twice. Those rounds' added waits were 4.6 and 5.0 s, and the next rounds' 2.4 and 5.3 s, so the run **fails** its limit of 5 s.
+It had the work on silent sites in it too.
 
 ## What is left
 
