@@ -56,3 +56,15 @@ with a node killed in three. The worst error was 3.7e-5. It has not been run at 
 
 Add 10,000,000,000 to a seed, and it plays differences. 300 plain seeds, 12 with runs of pieces, 40 with key holders and 480 with a liar found no violation. Ten more, on later code, found [bug 274](bugs/274-a-duplicate-that-nobody-checked.md).
 Only the liars' banks keep a base. They restart and lose their state, but do not crash between two writes.
+
+## Whole commands miss 50 million a core-second
+
+100 million parameters, three banks, files in memory, on four cores of a machine at twice its capacity. The figures are processor seconds, the kernel's included. The target is 2.0.
+
+| | AVX2 | with AVX-512, and moves in vector code |
+| --- | --- | --- |
+| the first `submit`, which also downloads and seals the base | 5.8 to 6.9 | 5.4 to 5.8 |
+| a later `submit` | 2.1 to 2.8 | 2.3 to 2.4, where AVX2 took 2.3 to 2.6 in turn with it |
+| `fetch` | 2.7 to 3.9 | 2.6 to 3.7 |
+
+The ring is no longer the bottleneck: its transform is under 3% of either. Over half of a `fetch` is the kernel, which takes in 400 MB of base and 400 MB of output. A `submit` reads and unseals the base twice.
