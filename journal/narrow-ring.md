@@ -85,12 +85,14 @@ One core of a busy AMD EPYC, from `BenchmarkDifferences` and `BenchmarkMultiply`
 | | encrypt, million/s | decrypt | one product, µs |
 | --- | --- | --- | --- |
 | the 61-bit ring, as measured before | 29 to 37 | 40 to 50 | |
-| this ring, portable | not measured with AES in hardware | | 45 |
-| this ring, AVX2, 16 bits | 116 to 131 | 221 to 291 | 5.2 |
+| this ring, portable | 36 | 54 | 45 to 67 |
+| this ring, AVX2, 16 bits | 116 to 135 | 221 to 295 | 5.2 to 7.1 |
+| **with the transform in AVX-512** | 133 to 144 | 319 to 352 | 3.3 to 3.5 |
 | a prototype in C, with eight ciphertexts side by side, no flags and inexact rounding | 161 | 441 | |
 
 - **Ciphertexts are not side by side.** That would make a caller encrypt eight at a time. In Pease's form of the transform every stage is one loop, at the cost of two shuffles for eight butterflies.
 - **Keys are drawn as values**, as masks already were, so there is no forward transform at all.
 - **The roofline of encryption is AES.** A value takes 28 bytes of keystream, 24 of them coins, which is about 4 ns of its 7.6. With 64 coins it would take about 5 ns,
   and the estimate would still be above 500 bits. The noise stays as it is, so that this ring is plainly at least as safe as `compact`'s.
-- **AVX-512 was not built.** The transform is 1.3 ns a value, so halving it would gain 3% of the 20 ns that a whole command may take.
+- **AVX-512 was expected not to pay, and does.** For the transform's stage alone, in four alternating runs, encryption went from 121 to 135 up to 133 to 144, and decryption from 266 to 295 up to 319 to 352.
+- **Taking the keystream from a constant block of zeros**, instead of clearing its buffer first, gained nothing: 131 to 145, and 321 to 349.

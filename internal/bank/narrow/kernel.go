@@ -22,7 +22,7 @@ type kernel struct {
 
 var portable = kernel{scale, stage, accept, encode, addHeads, subtract, rescale, decode, magnitudes}
 
-var fastest = fastestKernel()
+var fastest = append(vectorKernels(), portable)[0]
 
 func high(x, y uint32) uint32 { return uint32(uint64(x) * uint64(y) >> 32) }
 

@@ -4,12 +4,13 @@ package narrow
 
 import "golang.org/x/sys/cpu"
 
+// vectorKernels lists what this CPU can run, fastest first.
 // The assembly takes whole vectors, and leaves the rest of a slice to portable code.
-func fastestKernel() kernel {
+func vectorKernels() []kernel {
 	if !cpu.X86.HasAVX2 {
-		return portable
+		return nil
 	}
-	return kernel{
+	avx2 := kernel{
 		scale: scaleAVX2, stage: stageAVX2, addHeads: addHeadsAVX2,
 		subtract: subtractAVX2, rescale: rescaleAVX2, decode: decodeAVX2,
 		accept: func(words []uint32) int {
@@ -28,7 +29,16 @@ func fastestKernel() kernel {
 			return magnitudesAVX2(values)
 		},
 	}
+	if !cpu.X86.HasAVX512F {
+		return []kernel{avx2}
+	}
+	avx512 := avx2
+	avx512.stage = stageAVX512 // The other loops are too short to gain.
+	return []kernel{avx512, avx2}
 }
+
+//go:noescape
+func stageAVX512(dst, src *Poly, roots *Factors, at, period int)
 
 //go:noescape
 func scaleAVX2(p *Poly, by *Factors)

@@ -1,6 +1,6 @@
 //go:build !purego
 
-// Each function is the one of its name in kernel.go, for eight words at a time.
+// Each function is the one of its name in kernel.go, for a vector of words at a time.
 
 #include "textflag.h"
 #include "go_asm.h"
@@ -85,6 +85,57 @@ loop:
 	TIMES(Y1, BX)
 	VMOVDQU     Y1, (BYTES/2)(DI)(CX*1)
 	NEXT($(BYTES/2), loop)
+	VZEROUPPER
+	RET
+
+DATA evens<>+0(SB)/8, $0x0e0c0a0806040200
+DATA evens<>+8(SB)/8, $0x1e1c1a1816141210
+GLOBL evens<>(SB), RODATA|NOPTR, $16
+
+// func stageAVX512(dst, src *Poly, roots *Factors, at, period int)
+TEXT ·stageAVX512(SB), NOSPLIT, $0-40
+	MOVQ      dst+0(FP), DI
+	MOVQ      src+8(FP), SI
+	MOVQ      roots+16(FP), DX
+	MOVQ      at+24(FP), AX
+	LEAQ      (DX)(AX*4), DX
+	MOVQ      period+32(FP), R8
+	LEAQ      -1(R8*4), R8
+	SPLAT($const_q, X15, Z15)
+	VPADDD    Z15, Z15, Z14
+	VPMOVZXBD evens<>(SB), Z12
+	SPLAT($1, X13, Z13)
+	VPADDD    Z12, Z13, Z13
+	MOVL      $0x5555, AX
+	KMOVW     AX, K1
+	XORQ      CX, CX
+
+loop:
+	VMOVDQU32 (SI)(CX*2), Z0
+	VMOVDQU32 64(SI)(CX*2), Z3
+	VMOVDQA32 Z0, Z2
+	VPERMT2D  Z3, Z12, Z0
+	VPERMT2D  Z3, Z13, Z2
+	VPSUBD    Z2, Z0, Z1
+	VPADDD    Z2, Z0, Z0
+	VPSUBD    Z14, Z0, Z7
+	VPMINUD   Z7, Z0, Z0
+	VMOVDQU32 Z0, (DI)(CX*1)
+	VPADDD    Z14, Z1, Z1
+	MOVQ      CX, BX
+	ANDQ      R8, BX
+	VPMULUDQ  Factors_places(DX)(BX*1), Z1, Z4
+	VMOVSHDUP Factors_places(DX)(BX*1), Z6
+	VMOVSHDUP Z1, Z5
+	VPMULUDQ  Z6, Z5, Z5
+	VMOVSHDUP Z4, K1, Z5
+	VPMULLD   (DX)(BX*1), Z1, Z1
+	VPMULLD   Z15, Z5, Z5
+	VPSUBD    Z5, Z1, Z1
+	VMOVDQU32 Z1, (BYTES/2)(DI)(CX*1)
+	ADDQ      $64, CX
+	CMPQ      CX, $(BYTES/2)
+	JLT       loop
 	VZEROUPPER
 	RET
 

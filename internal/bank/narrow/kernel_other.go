@@ -2,4 +2,4 @@
 
 package narrow
 
-func fastestKernel() kernel { return portable }
+func vectorKernels() []kernel { return nil }

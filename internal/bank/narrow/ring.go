@@ -57,8 +57,9 @@ func power(x, n uint64) uint64 {
 // stageOf says where the roots of a stage that has so many are, and after how many they repeat. Those of the
 // last stages are written out to fill a vector, in a table of their own.
 func stageOf(count int) (table, at, period int) {
-	if count < lanes {
-		return 1, count * lanes, lanes
+	const widest = 2 * lanes
+	if count < widest {
+		return 1, count * widest, widest
 	}
 	return 0, count, count
 }

@@ -1,6 +1,7 @@
 package narrow
 
 import (
+	"fmt"
 	"math"
 	"math/bits"
 	"math/rand/v2"
@@ -29,7 +30,7 @@ func stream(seed byte) func([]byte) {
 	return func(b []byte) { random.Read(b) }
 }
 
-var kernels = map[string]kernel{"portable": portable, "fastest": fastest}
+var kernels = append(vectorKernels(), portable)
 
 func TestTheProductHasTheRightValueAtEveryPoint(t *testing.T) {
 	root := power(11, (q-1)/(2*Degree))
@@ -46,7 +47,7 @@ func TestTheProductHasTheRightValueAtEveryPoint(t *testing.T) {
 				got = (got*point + uint64(c)) % q
 			}
 			if want := uint64(mask[i]) * uint64(key[i]) % q; got != want || product[i] >= 2*q {
-				t.Fatalf("%s: value %d is %d, want %d", name, i, got, want)
+				t.Fatalf("kernel %d: value %d is %d, want %d", name, i, got, want)
 			}
 		}
 	}
@@ -63,7 +64,7 @@ func TestRescalingIsExact(t *testing.T) {
 			k.rescale(&after, uint32(modulus), uint32(modulus<<32/q))
 			for i, x := range before {
 				if want := (uint64(x)*modulus + q/2) / q % modulus; uint64(after[i]) != want {
-					t.Fatalf("%s: %d becomes %d modulo %d, want %d", name, x, after[i], modulus, want)
+					t.Fatalf("kernel %d: %d becomes %d modulo %d, want %d", name, x, after[i], modulus, want)
 				}
 			}
 		}
@@ -89,8 +90,11 @@ func TestKernelsAgree(t *testing.T) {
 	}
 	for _, count := range []int{0, 1, 7, 8, 9, 15, 16, 17, 100, 4061, Degree} {
 		a, b, c, d := run(portable, count)
-		if e, f, g, h := run(fastest, count); a != e || b != f || c != g || d != h {
-			t.Errorf("the kernels differ for %d values", count)
+		for name, k := range kernels {
+			e, f, g, h := run(k, count)
+			if a != e || b != f || c != g || d != h {
+				t.Errorf("kernel %d differs for %d values", name, count)
+			}
 		}
 	}
 }
@@ -132,7 +136,7 @@ func TestTheNoiseHasItsVariance(t *testing.T) {
 func BenchmarkMultiply(b *testing.B) {
 	p, key, spare := draw(q), NewKey(widen(draw(q))), new(Poly)
 	for name, k := range kernels {
-		b.Run(name, func(b *testing.B) {
+		b.Run(fmt.Sprint("kernel ", name), func(b *testing.B) {
 			for b.Loop() {
 				k.multiply(p, key, spare)
 			}
