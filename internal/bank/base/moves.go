@@ -5,6 +5,7 @@ import (
 	"math"
 	"sync"
 
+	"github.com/sealedsum/sealedsum/internal/bank/narrow"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 )
@@ -62,20 +63,19 @@ func (m *Moves) Of(dst, trained []float32, first int) error {
 // From is Of for a dst that has the base's values already.
 func (m *Moves) From(dst, trained []float32, first int) {
 	overlapping(m.spans, first, len(dst), func(i, from, to int) { model.RoundTo(dst[from:to], m.types[i]) })
-	trained = trained[:len(dst)]
-	for i, start := range dst {
-		move := trained[i] - start
-		if move != move && trained[i] == start { // A mask may be infinite.
-			move = 0
-		}
-		dst[i] = move
-	}
+	narrow.Moves(dst, trained)
 }
 
-// Note remembers what Check needs of some moves. Calls may be concurrent.
-func (m *Moves) Note(moves, trained []float32, first int) {
-	var longest, heaviest extreme
-	trained = trained[:len(moves)]
+// mayMatter is a quick test of whether Check could have to name any of these values.
+func (m *Moves) mayMatter(moves, trained []float32) bool {
+	_, move := narrow.Magnitudes(moves)
+	_, weight := narrow.Magnitudes(trained)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return move != 0 && (math.Float32bits(move) >= m.longest.bits || !(weight < plan.LargestMoved))
+}
+
+func extremesOf(moves, trained []float32, first int) (longest, heaviest extreme) {
 	for i, move := range moves {
 		size := math.Float32bits(move) & math.MaxInt32
 		if size > longest.bits {
@@ -84,6 +84,16 @@ func (m *Moves) Note(moves, trained []float32, first int) {
 		if weight := math.Float32bits(trained[i]) & math.MaxInt32; weight > heaviest.bits && size != 0 {
 			heaviest = extreme{weight, first + i}
 		}
+	}
+	return longest, heaviest
+}
+
+// Note remembers what Check needs of some moves. Calls may be concurrent.
+func (m *Moves) Note(moves, trained []float32, first int) {
+	var longest, heaviest extreme
+	trained = trained[:len(moves)]
+	if m.mayMatter(moves, trained) {
+		longest, heaviest = extremesOf(moves, trained, first)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -17,10 +17,11 @@ type kernel struct {
 	subtract   func(message, product *Poly)
 	rescale    func(p *Poly, modulus, places uint32)
 	decode     func(values *[Degree]float32, keyPart, download *Poly, toTop int, unit float32)
+	moves      func(start, trained []float32)
 	magnitudes func(values []float32) (least, largest uint32)
 }
 
-var portable = kernel{scale, stage, accept, encode, addHeads, subtract, rescale, decode, magnitudes}
+var portable = kernel{scale, stage, accept, encode, addHeads, subtract, rescale, decode, moves, magnitudes}
 
 var fastest = append(vectorKernels(), portable)[0]
 
@@ -95,6 +96,15 @@ func rescale(p *Poly, modulus, places uint32) {
 func decode(values *[Degree]float32, keyPart, download *Poly, toTop int, unit float32) {
 	for i := range values {
 		values[i] = float32(int32(download[i]<<(toTop&31)+keyPart[i]<<aboveTurn)>>aboveTurn) * unit
+	}
+}
+
+func moves(start, trained []float32) {
+	for i, before := range start {
+		start[i] = trained[i] - before
+		if trained[i] == before {
+			start[i] = 0
+		}
 	}
 }
 

@@ -22,6 +22,11 @@ func vectorKernels() []kernel {
 			encodeAVX2(words[:whole], values, scale)
 			encode(words[whole:], values[whole:], scale)
 		},
+		moves: func(start, trained []float32) {
+			whole := len(start) &^ (lanes - 1)
+			movesAVX2(start[:whole], trained)
+			moves(start[whole:], trained[whole:])
+		},
 		magnitudes: func(values []float32) (uint32, uint32) {
 			if len(values) < lanes {
 				return magnitudes(values)
@@ -65,6 +70,9 @@ func rescaleAVX2(p *Poly, modulus, places uint32)
 
 //go:noescape
 func decodeAVX2(values *[Degree]float32, keyPart, download *Poly, toTop int, unit float32)
+
+//go:noescape
+func movesAVX2(start, trained []float32)
 
 //go:noescape
 func magnitudesAVX2(values []float32) (least, largest uint32)

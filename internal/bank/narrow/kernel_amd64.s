@@ -301,6 +301,27 @@ loop:
 	VZEROUPPER
 	RET
 
+// func movesAVX2(start, trained []float32)
+TEXT ·movesAVX2(SB), NOSPLIT, $0-48
+	MOVQ start_base+0(FP), DI
+	MOVQ start_len+8(FP), BX
+	MOVQ trained_base+24(FP), SI
+	XORQ CX, CX
+	SHLQ $2, BX
+	JZ   done
+
+loop:
+	VMOVUPS (SI)(CX*1), Y0
+	VCMPPS  $0, (DI)(CX*1), Y0, Y1
+	VSUBPS  (DI)(CX*1), Y0, Y0
+	VANDNPS Y0, Y1, Y0
+	VMOVUPS Y0, (DI)(CX*1)
+	NEXT(BX, loop)
+
+done:
+	VZEROUPPER
+	RET
+
 // FOLD leaves in AX what op makes of all the words of a vector.
 #define FOLD(op, x, y) \
 	VEXTRACTI128 $1, y, X0;    \

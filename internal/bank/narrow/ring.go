@@ -140,6 +140,9 @@ func Reveal(values *[Degree]float32, product, download *Poly, width int, unit fl
 	fastest.decode(values, product, download, 32-width, unit)
 }
 
+// Moves replaces each start by its move to the trained value. That is 0 for equal values, even infinite ones.
+func Moves(start, trained []float32) { fastest.moves(start, trained[:len(start)]) }
+
 // Magnitudes returns the least and the largest magnitude of some values. NaN counts as the largest of all.
 func Magnitudes(values []float32) (least, largest float32) {
 	low, high := fastest.magnitudes(values)

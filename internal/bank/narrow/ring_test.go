@@ -109,6 +109,17 @@ func TestNaNIsTheLargestMagnitudeWhereverItIs(t *testing.T) {
 	}
 }
 
+func TestMoves(t *testing.T) {
+	inf := float32(math.Inf(1))
+	for name, k := range kernels {
+		got := slices.Repeat([]float32{1, -inf, 2, 3, inf}, 3)
+		k.moves(got, slices.Repeat([]float32{1.5, -inf, float32(math.NaN()), 3, 0}, 3))
+		if slices.Compare(got, slices.Repeat([]float32{0.5, 0, float32(math.NaN()), 0, -inf}, 3)) != 0 {
+			t.Errorf("kernel %d gives %v", name, got)
+		}
+	}
+}
+
 func TestSamplingDrawsAgainWhatIsTooLarge(t *testing.T) {
 	words := []uint32{q, 1, 2, 3, 4, 5, 6, 1<<31 | q - 1, 8, math.MaxUint32, 10, q + 1, 100, 109}
 	got := make([]uint32, 11)
