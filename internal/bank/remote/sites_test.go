@@ -12,10 +12,11 @@ import (
 type distant struct {
 	Node
 	roundTrip time.Duration
+	isSilent  bool
 }
 
 func (d distant) RoundTrip() time.Duration { return d.roundTrip }
-func (distant) Suspect() bool              { return false }
+func (d distant) Suspect() bool            { return d.isSilent }
 
 // inThreeSites has two nodes in each of the zones a, b and c, which are so many milliseconds away.
 func inThreeSites(ms ...time.Duration) *Cluster {
@@ -36,6 +37,15 @@ func TestAfterOneNodeFailsTheNextIsInAnotherSite(t *testing.T) {
 	}
 	if !slices.Equal(asked, []round.NodeName{"a1", "b1", "b2", "a2"}) {
 		t.Errorf("the bank asked %v", asked)
+	}
+}
+
+func TestANodeThatWasOnlyLateComesBeforeOneThatIsSilent(t *testing.T) {
+	c := inThreeSites(1, 1, 1)
+	c.nodes.byName["a1"].conn = distant{isSilent: true}
+	c.nodes.avoid(time.Hour, "b1", "c1")
+	if asked := slices.Collect(c.nodes.healthyFirst([]round.NodeName{"a1", "b1", "c1"})); asked[2] != "a1" {
+		t.Errorf("the bank asks %v", asked)
 	}
 }
 

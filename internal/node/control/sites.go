@@ -37,7 +37,9 @@ func (c *Controller) watchSites(ctx context.Context) {
 		state, changed := c.View.Head()
 		zones := c.otherZones(state)
 		names, answers := slices.Sorted(maps.Keys(zones)), map[string]*api.Health{}
-		ask := func(ctx context.Context, zone string) (*api.Health, error) { return c.askZone(ctx, zones[zone]), nil }
+		ask := func(ctx context.Context, zone string) (*api.Health, error) {
+			return c.askZone(ctx, zones[zone], slices.Contains(c.View.SilentZones(), zone)), nil
+		}
 		for answer := range peers.All(ctx, names, ask) {
 			answers[names[answer.Index]] = answer.Value
 		}
@@ -82,7 +84,8 @@ func (c *Controller) otherZones(s *rules.State) map[string][]round.Node {
 }
 
 // askZone returns the first answer of some nodes, or nil. It asks the others only once the first has failed or is late.
-func (c *Controller) askZone(ctx context.Context, nodes []round.Node) *api.Health {
+// A zone that was silent answers long before it has found the ledger again, so it is back only once a node is fit.
+func (c *Controller) askZone(ctx context.Context, nodes []round.Node, wasSilent bool) *api.Health {
 	ctx, cancel := context.WithTimeout(ctx, timing.ProbeTimeout)
 	defer cancel()
 	headStart, endHeadStart := context.WithTimeout(ctx, 2*timing.RoundTrip)
@@ -97,7 +100,7 @@ func (c *Controller) askZone(ctx context.Context, nodes []round.Node) *api.Healt
 		return c.Peers.Health(ctx, node)
 	}
 	for answer := range peers.All(ctx, nodes, ask) {
-		if answer.Err == nil {
+		if answer.Err == nil && (!wasSilent || answer.Value.Problem == "") {
 			cancel()
 			return answer.Value
 		}

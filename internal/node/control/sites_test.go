@@ -52,6 +52,18 @@ func TestACutBetweenTwoOfThreeSitesMarksNobody(t *testing.T) {
 	})
 }
 
+func TestASiteThatAnswersAgainIsShunnedUntilItIsFit(t *testing.T) {
+	withSilentSite(t, true, func(x *cluster, a *node, silent []round.NodeName) {
+		for _, problem := range []string{"it cannot reach a majority of the ledger", ""} {
+			x.answerFor(silent[0], &api.Health{Problem: problem})
+			pass(2 * quietProbeEvery)
+			if zones := a.View.SilentZones(); (len(zones) > 0) != (problem != "") {
+				t.Errorf("with the problem %q, banks are warned of the zones %v", problem, zones)
+			}
+		}
+	})
+}
+
 func TestASiteIsMarkedDownAndUpInOneStepEach(t *testing.T) {
 	withSilentSite(t, true, func(x *cluster, _ *node, silent []round.NodeName) {
 		go func() {

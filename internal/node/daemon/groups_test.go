@@ -18,11 +18,14 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// lastGroup has none of the five votes, and serves the banks with the indexes 2 and 5.
-var lastGroup = []string{"node-7", "node-8", "node-9"}
+type threeGroups struct {
+	*region
+	// last has a minority of the five votes, and serves the banks with the indexes 2 and 5.
+	last []string
+}
 
 // newThreeGroups starts nine nodes for six banks, all of which a round needs.
-func newThreeGroups(t *testing.T) *region {
+func newThreeGroups(t *testing.T) threeGroups {
 	spec := clustertest.Small()
 	spec.Nodes, spec.Caps = 9, slices.Repeat([]uint64{1000}, 6)
 	spec.Federation.Quorum, spec.Federation.GroupBanks, spec.Federation.ReplaceAfter = 6, 2, 3*time.Second
@@ -34,8 +37,7 @@ func newThreeGroups(t *testing.T) *region {
 	}
 	r.until("every node is up", func(s *api.Status) bool { return hasFiveVoters(s) && r.isWhole(s) })
 	r.must(operate.OpenRound(clustertest.Context(t), r.operator, 1))
-	r.checkLastGroup()
-	return r
+	return threeGroups{r, r.findLastGroup()}
 }
 
 // submit has each of some banks send an update in which every value is its index.
@@ -62,13 +64,16 @@ func (r *region) checkAverage() {
 	}
 }
 
-func (r *region) checkLastGroup() {
+func (r *region) findLastGroup() (names []string) {
 	info, err := remote.New(must.Get(kit.Open(r.cluster.BankKit(2))), nil).Round(clustertest.Context(r), 1)
 	r.must(err)
-	if len(info.Nodes) != 3 ||
-		slices.ContainsFunc(lastGroup, func(name string) bool { return !info.Uses(round.NodeName(name)) }) {
+	if len(info.Nodes) != 3 {
 		r.Fatalf("the last group has %v", info.Nodes)
 	}
+	for _, node := range info.Nodes {
+		names = append(names, string(node.Name))
+	}
+	return names
 }
 
 func TestBanksGetInWhenTheirWholeGroupFails(t *testing.T) {
@@ -77,13 +82,13 @@ func TestBanksGetInWhenTheirWholeGroupFails(t *testing.T) {
 	}
 	t.Run("lost before any receipt", func(t *testing.T) {
 		r := newThreeGroups(t)
-		r.lose(lastGroup...)
+		r.lose(r.last...)
 		r.submit(0, 1, 2, 3, 4, 5)
 		r.checkAverage()
 	})
 	t.Run("paused before any receipt", func(t *testing.T) {
 		r := newThreeGroups(t)
-		for _, name := range lastGroup {
+		for _, name := range r.last {
 			r.must(r.cluster.Signal(name, syscall.SIGSTOP))
 		}
 		r.submit(0, 1, 2, 3, 4, 5)
@@ -92,17 +97,17 @@ func TestBanksGetInWhenTheirWholeGroupFails(t *testing.T) {
 	t.Run("killed after a receipt, and back later", func(t *testing.T) {
 		r := newThreeGroups(t)
 		r.submit(2)
-		r.must(r.cluster.Kill(lastGroup...))
+		r.must(r.cluster.Kill(r.last...))
 		r.submit(0, 1, 3, 4, 5)
 		r.until("the status names the bank whose update is out of reach", isBlockedByThirdBank)
-		r.must(r.cluster.Start(clustertest.Context(t), lastGroup...))
+		r.must(r.cluster.Start(clustertest.Context(t), r.last...))
 		r.checkAverage()
 	})
 	// Three lost disks are more than a receipt promises to outlast, but the bank still has its update.
 	t.Run("lost after a receipt", func(t *testing.T) {
 		r := newThreeGroups(t)
 		r.submit(2)
-		r.lose(lastGroup...)
+		r.lose(r.last...)
 		r.submit(0, 1, 3, 4, 5)
 		r.until("the status names the bank whose update is lost", isBlockedByThirdBank)
 		r.submit(2)

@@ -41,7 +41,7 @@ func (s *Service) replicate(ctx context.Context, run *checkedRun, release func()
 	// copy is still under way. So the copies must not end with the bank's request.
 	copyCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timing.Copy)
 	outcomes := make(chan copyOutcome, round.Replicas)
-	untried := s.copies.choose(state, s.self, replicas)
+	untried := s.copies.choose(state, s.self, replicas, s.View.SilentZones()...)
 	late := time.NewTimer(minLate)
 	defer late.Stop()
 	var all, pending []*peers.Transfer
@@ -182,14 +182,16 @@ type lateCopies struct {
 
 // choose orders the replicas in which a piece is to be stored. This node comes first,
 // since it has the bytes already. Another zone comes before its own.
-// A node that is down, slow or still busy with a late copy comes last.
-func (c *lateCopies) choose(state *rules.State, self round.NodeName, replicas round.ReplicaSet) []round.NodeName {
+// A node that is down, slow, in a silent zone or still busy with a late copy comes last.
+func (c *lateCopies) choose(
+	state *rules.State, self round.NodeName, replicas round.ReplicaSet, silentZones ...string,
+) []round.NodeName {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	me, _ := state.Node(self)
 	rank := func(name round.NodeName) int {
 		switch node, _ := state.Node(name); {
-		case node.Down || node.Slow || c.counts[name] > 0:
+		case node.Down || node.Slow || c.counts[name] > 0, slices.Contains(silentZones, node.Zone):
 			return 3
 		case name != self && node.Zone == me.Zone:
 			return 2

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
+	"slices"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -42,6 +44,9 @@ func SetNodes(dir string, nodes []Address) error {
 		return err
 	}
 	federation.Nodes = nodes
+	maps.DeleteFunc(federation.Zones, func(name, _ string) bool {
+		return !slices.ContainsFunc(nodes, func(a Address) bool { return a.Name == name })
+	})
 	return federation.Write(dir)
 }
 
