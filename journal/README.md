@@ -34,6 +34,8 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [budget](budget.md) | heartbeats, lateness that follows each peer, and one budget for third copies and trials |
 | [outages](outages.md) | why an outage of the whole cluster does not count towards a deadline, with no new record |
 | [slow-nodes](slow-nodes.md) | finding a slow node by trial, and moving off it |
+| [silent-sites](silent-sites.md) | a silent site is one failure, and one that returns takes work at once |
+| [groups-behind](groups-behind.md) | helping a group whose nodes are all slow; votes spread over groups |
 | [round-trips](round-trips.md) | what a bank waits for when a node stops at the close, and from far away |
 | [fewer-round-trips](fewer-round-trips.md) | every trip between sites in a submit and a close, and why the promises hold without the reads that were removed |
 | [paused-at-the-close](paused-at-the-close.md) | why the slowest banks lost two seconds more than the election took |

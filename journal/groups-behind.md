@@ -1,0 +1,32 @@
+# A group that falls behind
+
+## The problem
+
+Only a late copy or fetch put a node on trial, and copies stay inside a group. So a group whose nodes were all short of processor time
+was never suspected, and left out most of its banks while the others idled. Votes also went to the first names, as did the first group, which so had a majority.
+
+## The options
+
+`workloads/starved-group.toml` gives three of nine nodes 1% of their time. These runs had four cores of a shared machine.
+
+| option | banks left out, of 600 | nodes marked slow |
+| --- | --- | --- |
+| as it was | 162 | none |
+| the groups' summaries raise the suspicion | 41, 157, 15, 0 | none in the first two runs |
+| and such a node's trial may take 4 times the others', or 50 ms, in place of 0.5 s | 0, 0, 0 | 3, 3 and 2, after 7 to 10 s |
+
+The guess that a suspicion would be enough was wrong. The starved nodes did many trials in 0.1 to 0.5 s, so they rarely failed three in a row.
+The last option was chosen. Its added waits were 3.0, 4.6 and 14.1 s; in the last run one starved node was never marked.
+A node that has come to a group's help also serves another, and keeps the ordinary trial.
+
+Moving the group's shards on the summaries alone was not tried. Its banks may simply be late, and any node can write a summary.
+
+## Votes
+
+The voters stay where they are, and the placement deals them out over the groups (`place/voters.go`). So the ledger's founding is unchanged.
+From nine nodes on, voters say so in the list of nodes. Of two groups, one still has three of the five votes.
+
+## Limits
+
+- At most a third of the nodes are marked slow, so one of only two groups is helped in part.
+- Only the first model's groups are compared.
