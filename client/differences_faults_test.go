@@ -10,6 +10,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
@@ -63,5 +64,38 @@ func TestNoNodeCanHaveAMoveMeasuredFromAnOlderBase(t *testing.T) {
 			}
 		})
 		w.expectRefusal(noForgery, "that lie", w.send(2, 3, slices.Clone(w.base)), client.ErrStale, "round 1")
+	})
+}
+
+func TestNodesTakeNoBaseOfAModelOfWholeWeights(t *testing.T) {
+	inMemory(t, specOf(3, 3, 0), func(w *world) {
+		if err := operate.GiveFirstBase(w.Context(), w.operator, initialWeights(), 100); !refusal.Is(err, refusal.BadRequest) {
+			w.Errorf("an operator's slip showed the nodes the initial weights: %v", err)
+		}
+	})
+}
+
+func TestTheSnapshotMovesOffAKeeperThatIsDownAndBack(t *testing.T) {
+	spec := specOfDifferences(4, 0)
+	spec.Nodes = specOf(5, 0, 0).Nodes
+	inTraining(t, spec, func(w *training) {
+		copies := func() (count int) {
+			time.Sleep(time.Minute)
+			for i := range spec.Nodes {
+				count += min(len(w.files(nodeName(i), "base")), 1)
+			}
+			return count
+		}
+		w.round(1, 0, 1, 2)
+		keeper := string(must.Get(w.operator.BaseKeepers(w.Context()))[0])
+		w.stop(keeper)
+		if got := copies(); got != 4 {
+			w.Errorf("with a keeper down, %d disks have the snapshot", got)
+		}
+		w.joins(3)
+		w.start(keeper)
+		if got := copies(); got != 3 {
+			w.Errorf("with that keeper back, %d disks have the snapshot", got)
+		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/snapshot"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -37,6 +38,9 @@ func GiveFirstBase(ctx context.Context, c *remote.Cluster, weights model.Source[
 	const attempts = 20 // A model that has just been added is still starting on some nodes.
 	for range attempts {
 		err = giveToKeepers(ctx, c, pin, read)
+		if refusal.Is(err, refusal.BadRequest) {
+			return refusal.From(err)
+		}
 		if err == nil || !clock.Sleep(ctx, timing.Retry) {
 			break
 		}

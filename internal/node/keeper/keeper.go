@@ -130,6 +130,9 @@ func (k *Keeper) Chunk(tag round.Hash, chunk int) ([]byte, error) {
 
 // Offer begins to take a snapshot, if it is pinned and no older than what the node has or is being given.
 func (k *Keeper) Offer(ctx context.Context, p *snapshot.Pin) (*api.WantedChunk, error) {
+	if s, _ := k.Rounds.View.State(); !s.Settings.Key.Residue.Differences {
+		return nil, refusal.New(refusal.BadRequest, "this model is sent as whole weights, so give the nodes no base")
+	}
 	x, err := p.Check(k.Verifier, func(n round.Number) (*record.Manifest, error) {
 		m, err := k.Rounds.Manifest(ctx, n, 0)
 		if err != nil {
