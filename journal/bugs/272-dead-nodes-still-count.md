@@ -28,3 +28,6 @@ would quietly take the defence away from every cluster that has left two dead no
 **The simulation changed too.** Its operator follows that advice (`lab/simulation/dead.go`), but only for a lost machine that the status names, and only while fewer than three machines are sound.
 With three, the cluster must still get on by itself. At first nine of the ten seeds passed. In the tenth the third node had a hung disk, and answered the survey but no witness; the status now counts such a node as failing.
 All 2,500 seeds then passed, and the operator gave 29 such orders.
+
+Seed 310000189, at a1d9b847, then showed a third kind. Of three nodes one had a damaged note, and another was paused for ever. A node in doubt must hear two others (§F18), so only one worked.
+The operator now also ends a handicap, if the status names that node and fewer than two are sound.

@@ -9,16 +9,22 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// revokeAwaitedDead follows the status's advice, but only where the fault model lets rounds wait for an
-// operator: with fewer than three nodes that work. Anywhere else the cluster must get on by itself.
-func (c client) revokeAwaitedDead(at *machine, why string) {
+// findWitnesses follows the status's advice, but only where the fault model lets rounds wait for an operator.
+// With fewer than three nodes that work it revokes the dead, and with only one it ends a handicap.
+// Anywhere else the cluster must get on by itself.
+func (c client) findWitnesses(at *machine, why string) {
 	_, advice, isShort := strings.Cut(why, "has too few witnesses")
 	if !isShort || c.w.soundMachines() >= round.MostWitnesses {
 		return
 	}
 	named := strings.FieldsFunc(advice, func(r rune) bool { return strings.ContainsRune(" ,.", r) })
 	for _, m := range c.w.machines {
-		if m.lost && slices.Contains(named, m.name) {
+		switch {
+		case !slices.Contains(named, m.name):
+		case m.handicap != "" && c.w.soundMachines() < round.VouchersNeeded:
+			c.w.note("handicapped node brought back", c.name, m.name)
+			m.isBroughtBack = true
+		case m.lost:
 			revocation := round.RevocationOfNode(m.record.Name)
 			c.w.note("dead node revoked", c.name, m.name)
 			_ = c.order(at, "revoke "+m.name, policy.Instruction{Revoke: &revocation}, rules.Handover{}) // or next time

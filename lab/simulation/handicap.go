@@ -44,7 +44,7 @@ func (w *world) handicap(f Fault) {
 	w.harmed, m.handicap = true, f.Name
 	defer func() { m.handicap = "" }()
 	w.note("handicap: "+f.Name, m.name, "")
-	for w.oracle.state.Latest < w.lastRound {
+	for w.oracle.state.Latest < w.lastRound && !m.isBroughtBack {
 		f.strike(w, m, d, 2*time.Second)
 		if !w.sleep(w.ctx, time.Second) {
 			return

@@ -24,6 +24,8 @@ type machine struct {
 	lost    bool     // for good
 	// handicap names the fault that it keeps after the others have healed.
 	handicap string
+	// isBroughtBack is set when the operator ends that.
+	isBroughtBack bool
 	// skew is how far ahead its wall clock is.
 	skew time.Duration
 	// lowestSkew is its least skew since the newest round opened. clockIsWrong is set

@@ -147,7 +147,7 @@ func (c client) order(at *machine, what string, instruction policy.Instruction, 
 
 // rescue is the operator of a healed cluster. It acts only when the status says
 // that a piece is lost and the oracle agrees: it has the banks send the same
-// bytes again, or abandons the round. It also revokes dead nodes that a round waits for.
+// bytes again, or abandons the round. It also helps a round that has too few witnesses.
 func (w *world) rescue() {
 	c := w.newClient("rescuer")
 	abandons := c.chance(0.3)
@@ -160,7 +160,7 @@ func (w *world) rescue() {
 			continue
 		}
 		w.Why = status.Why
-		c.revokeAwaitedDead(at, status.Why)
+		c.findWitnesses(at, status.Why)
 		r := w.oracle.state.Current()
 		// After a double loss every bank is waiting for the result, and must mend the round by itself.
 		if r == nil || !strings.Contains(status.Why, "cannot publish") || w.DoubleLoss {
