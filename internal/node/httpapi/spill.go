@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"github.com/sealedsum/sealedsum/internal/node/admission"
+	"github.com/sealedsum/sealedsum/internal/node/ingest"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -19,12 +20,15 @@ func ciphertextsIn(lease *admission.Lease) (parts [][]byte, bytes int) {
 }
 
 // fill reads a run's ciphertexts into the lease's buffers, by way of a scratch file if admission says so.
-func (s *Server) fill(c *call, lease *admission.Lease, body io.Reader) error {
+// It shows each piece to its digest as it arrives, and drops the digests if the bytes have moved since.
+func (s *Server) fill(c *call, lease *admission.Lease, body io.Reader, digests []*ingest.Digest) error {
+	pieces := lease.Buffers()
 	parts, total := ciphertextsIn(lease)
 	// The first n bytes of part i have arrived, and left bytes of the run have not.
 	for i, n, left, maySpill := 0, 0, total, s.ScratchDir != ""; ; {
 		read, err := body.Read(parts[i][n:])
 		n, left = n+read, left-read
+		digests[i].Advance(pieces[i], round.HeaderBytes+n)
 		if left == 0 {
 			return nil
 		} else if err != nil {
@@ -41,6 +45,7 @@ func (s *Server) fill(c *call, lease *admission.Lease, body io.Reader) error {
 			if err == nil {
 				defer release()
 				defer file.Close()
+				clear(digests)
 				return finishIn(c, file, lease, body, int64(left))
 			}
 			// A disk that is full or failing costs the piece nothing: it stays in memory.

@@ -70,16 +70,18 @@ func (s *Server) putPiece(c *call) error {
 
 // acceptRun ends its turn before the answer is sent. A bank that did not read that would keep the door shut.
 func (s *Server) acceptRun(c *call) (_ []record.Ack, err error) {
-	headers, sizes, err := s.readHeaders(c)
+	announced, err := s.readHeaders(c)
 	if err != nil {
 		return nil, err
 	}
-	lease, err := s.acquire(c, admission.Request{Use: admission.BankPiece, Bytes: int(c.ContentLength), Sizes: sizes})
+	lease, err := s.acquire(c, admission.Request{
+		Use: admission.BankPiece, Bytes: int(c.ContentLength), Sizes: announced.sizes,
+	})
 	if err != nil {
 		return nil, err
 	}
 	defer func() { lease.Done(err) }()
-	run, err := s.readRun(c, headers, lease)
+	run, err := s.readRun(c, announced, lease)
 	if err == nil {
 		err = lease.Work(c.Context())
 	}
@@ -93,20 +95,22 @@ func (s *Server) acceptRun(c *call) (_ []record.Ack, err error) {
 }
 
 func (s *Server) copyPiece(c *call) error {
-	headers, sizes, err := s.readHeaders(c)
+	announced, err := s.readHeaders(c)
 	if err != nil {
 		return err
 	}
 	place, _ := strconv.ParseInt(c.Header.Get(api.HeaderPlace), 10, 64) // 0 is the back of the queue
-	err = s.hold(c, admission.Request{Use: admission.PeerPiece, Bytes: int(c.ContentLength), Sizes: sizes, Place: place})
+	err = s.hold(c, admission.Request{
+		Use: admission.PeerPiece, Bytes: int(c.ContentLength), Sizes: announced.sizes, Place: place,
+	})
 	if err != nil {
 		return err
 	}
-	run, err := s.readRun(c, headers, c.leases[len(c.leases)-1])
+	run, err := s.readRun(c, announced, c.leases[len(c.leases)-1])
 	if err != nil {
 		return err
 	}
-	stored := s.Admission.NoteCopy(headers[0].Bank)
+	stored := s.Admission.NoteCopy(announced.headers[0].Bank)
 	ack, err := s.Node.Ingest.KeepCopy(c.Context(), run)
 	stored(err == nil)
 	return c.sendJSON(api.Acks{Acks: []record.Ack{ack}}, err)
@@ -129,41 +133,56 @@ func (s *Server) ackAgain(c *call) error {
 	return c.sendJSON(api.Acks{Acks: acks}, err)
 }
 
+// announcedRun is a run of which only the headers have arrived.
+type announcedRun struct {
+	round   *round.Round
+	headers []record.Acked
+	sizes   []int
+}
+
 // readHeaders reads and checks the headers with which a run begins, so that a run which
-// will be refused takes no memory and is not read. It also returns the pieces' sizes.
-func (s *Server) readHeaders(c *call) (headers []record.Acked, sizes []int, err error) {
+// will be refused takes no memory and is not read.
+func (s *Server) readHeaders(c *call) (*announcedRun, error) {
+	var headers []record.Acked
 	encoded := make([]byte, len(c.hashes)*round.HeaderBytes)
 	if err := c.readFull(encoded, func(time.Duration) error { return nil }); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	for i, hash := range c.hashes {
 		h, err := record.ParseHeader(encoded[i*round.HeaderBytes:])
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		if c.caller.Role == identity.Bank && h.Bank != c.bank() {
-			return nil, nil, refusal.New(refusal.Forbidden, "%s may not upload as %q", c.bank(), h.Bank)
+			return nil, refusal.New(refusal.Forbidden, "%s may not upload as %q", c.bank(), h.Bank)
 		}
 		headers = append(headers, record.Acked{Header: h, Hash: hash})
 	}
 	r, err := s.Node.Ingest.Expect(c.Context(), c.round, headers)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
+	var sizes []int
 	total := 0
 	for _, h := range headers {
 		sizes, total = append(sizes, r.PieceBytes(h.Shard)), total+r.PieceBytes(h.Shard)
 	}
 	if c.ContentLength != int64(total) {
-		return nil, nil, refusal.New(refusal.BadUpdate,
+		return nil, refusal.New(refusal.BadUpdate,
 			"the request for shard %d must have %d bytes, not %d; check the model and the key",
 			headers[0].Shard, total, c.ContentLength)
 	}
-	return headers, sizes, nil
+	return &announcedRun{r, headers, sizes}, nil
 }
 
 // readRun reads the rest of a run into the lease's buffers.
-func (s *Server) readRun(c *call, headers []record.Acked, lease *admission.Lease) (ingest.Run, error) {
+func (s *Server) readRun(c *call, announced *announcedRun, lease *admission.Lease) (ingest.Run, error) {
+	headers := announced.headers
+	digests := make([]*ingest.Digest, len(headers))
+	for i, buf := range lease.Buffers() {
+		copy(buf, headers[i].Bytes())
+		digests[i] = ingest.NewDigest(announced.round, headers[i].Header)
+	}
 	check := func(silence time.Duration) error {
 		if lease.MustYield(silence) {
 			return errStalled()
@@ -176,14 +195,16 @@ func (s *Server) readRun(c *call, headers []record.Acked, lease *admission.Lease
 		return nil
 	}
 	run := ingest.Run{Round: c.round, QueuePlace: lease.Place}
-	err := c.readBody(check, func(body io.Reader) error { return s.fill(c, lease, body) })
+	err := c.readBody(check, func(body io.Reader) error { return s.fill(c, lease, body, digests) })
 	if err != nil {
 		return run, err
 	}
 	for i, buf := range lease.Buffers() {
-		copy(buf, headers[i].Bytes())
+		if digests[i] == nil { // the piece has moved to other memory
+			copy(buf, headers[i].Bytes())
+		}
 		run.Pieces = append(run.Pieces, ingest.Piece{
-			Hash: headers[i].Hash, Data: buf, Retain: func() func() { return lease.Retain(i) },
+			Hash: headers[i].Hash, Data: buf, Digest: digests[i], Retain: func() func() { return lease.Retain(i) },
 		})
 	}
 	return run, nil

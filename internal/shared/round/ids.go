@@ -9,6 +9,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"sync"
 
 	"lukechampine.com/blake3"
 )
@@ -59,14 +60,26 @@ func HashOf(parts ...[]byte) Hash {
 	for _, part := range parts {
 		h.Add(part)
 	}
-	return h.Sum()
+	return h.Finish()
 }
 
 // Hasher is HashOf for parts that come one after another.
 type Hasher struct{ state *blake3.Hasher }
 
 // NewHasher returns one that has been given nothing.
-func NewHasher() Hasher { return Hasher{blake3.New(len(Hash{}), nil)} }
+func NewHasher() Hasher { return Hasher{hashers.Get().(*blake3.Hasher)} }
+
+// hashers are used again, since each takes 18 KB.
+var hashers = sync.Pool{New: func() any { return blake3.New(len(Hash{}), nil) }}
+
+// Finish is Sum for a hasher that is never used again.
+func (h *Hasher) Finish() Hash {
+	hash := h.Sum()
+	h.state.Reset()
+	hashers.Put(h.state)
+	h.state = nil
+	return hash
+}
 
 // Add does not keep part.
 func (h Hasher) Add(part []byte) {
