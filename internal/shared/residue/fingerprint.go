@@ -97,21 +97,37 @@ func (p *Params) absorb(f *Fingerprint, index, i int, ciphertext []byte) bool {
 	}
 	r := &p.rows[i]
 	q := r.q
+	var terms [2]uint64
 	for _, pt := range r.partsIn(ciphertext) {
-		for n := range p.lanes {
-			l := &p.lanes[n]
-			if l.q != q {
-				continue
-			}
-			product, ok := p.kernel.dot(l.columns[pt.column:][:pt.count], pt.packed(ciphertext), r.width, q)
-			if !ok {
-				return false
-			}
+		products, ok := p.dot(r, pt.column, pt.count, pt.packed(ciphertext))
+		if !ok {
+			return false
+		}
+		for n, product := range products {
+			terms[n] = reduceOnce(terms[n]+mulMod(product.mod(q), pt.factor, q), q)
+		}
+	}
+	for n := range p.lanes {
+		if l := &p.lanes[n]; l.q == q {
 			c := l.coefficient(rowLabel, uint64(index)*uint64(len(p.rows))+uint64(i))
-			f[n] = reduceOnce(f[n]+mulMod(mulMod(product.mod(q), pt.factor, q), c, q), q)
+			f[n] = reduceOnce(f[n]+mulMod(terms[n], c, q), q)
 		}
 	}
 	return true
+}
+
+// dot multiplies some values of a row by each lane's coefficients. A lane with another prime gets zero.
+func (p *Params) dot(r *row, column, count int, packed []byte) (products [2]uint128, ok bool) {
+	first, second := p.lanes[0].columns[column:][:count], p.lanes[1].columns[column:][:count]
+	switch {
+	case p.lanes[1].q != r.q:
+		products[0], ok = p.kernel.dot(first, packed, r.width, r.q)
+	case p.lanes[0].q != r.q:
+		products[1], ok = p.kernel.dot(second, packed, r.width, r.q)
+	default:
+		return p.kernel.dotBoth(first, second, packed, r.width, r.q)
+	}
+	return products, ok
 }
 
 // AddScaled returns the fingerprint that a sum with fingerprint acc has after

@@ -2,20 +2,35 @@ package residue
 
 import "math/bits"
 
-// kernel is the two loops through which every uploaded byte passes. packed
+// kernel is the loops through which every uploaded byte passes. packed
 // holds one value of the given width for each element of the first argument,
 // whose length is a multiple of 8. All kernels give the same residues.
 type kernel struct {
 	name      string
 	primeBits int // the widest prime that it handles
 	// dot returns the exact inner product, and whether every value is below limit.
-	dot func(coefficients []uint64, packed []byte, width int, limit uint64) (product uint128, ok bool)
+	dot dotFunc
+	// dotBoth is dot with two lists of coefficients, of one length.
+	dotBoth dotBothFunc
 	// mulAdd adds w times the values to acc modulo q. It needs w < q, and keeps
 	// acc in [0, 2q).
 	mulAdd func(acc []uint64, packed []byte, width int, w, q uint64)
 }
 
-var portable = kernel{"portable", MaxPrimeBits, dotPortable, mulAddPortable}
+type (
+	dotFunc     func(coefficients []uint64, packed []byte, width int, limit uint64) (product uint128, ok bool)
+	dotBothFunc func(first, second []uint64, packed []byte, width int, limit uint64) (products [2]uint128, ok bool)
+)
+
+func twice(dot dotFunc) dotBothFunc {
+	return func(first, second []uint64, packed []byte, width int, limit uint64) (products [2]uint128, ok bool) {
+		products[0], ok = dot(first, packed, width, limit)
+		products[1], _ = dot(second, packed, width, limit)
+		return products, ok
+	}
+}
+
+var portable = kernel{"portable", MaxPrimeBits, dotPortable, twice(dotPortable), mulAddPortable}
 
 func fastestKernel(q uint64) kernel {
 	for _, k := range vectorKernels() {

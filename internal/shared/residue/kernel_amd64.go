@@ -9,10 +9,10 @@ func vectorKernels() []kernel {
 	var kernels []kernel
 	if cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512BW {
 		// Sums of up to 4q must fit the multiplier's 52 bits.
-		kernels = append(kernels, kernel{"avx512-ifma", 50, dotIFMA, mulAddIFMA})
+		kernels = append(kernels, kernel{"avx512-ifma", 50, dotIFMA, dotBothIFMA, mulAddIFMA})
 	}
 	if cpu.X86.HasAVX2 {
-		kernels = append(kernels, kernel{"avx2", MaxPrimeBits, dotAVX2, mulAddAVX2})
+		kernels = append(kernels, kernel{"avx2", MaxPrimeBits, dotAVX2, twice(dotAVX2), mulAddAVX2})
 	}
 	return kernels
 }
@@ -61,6 +61,16 @@ func dotIFMA(coefficients []uint64, packed []byte, width int, limit uint64) (pro
 	return product.plusShifted(sums[0][:], 0).plusShifted(sums[1][:], 52), ok
 }
 
+func dotBothIFMA(first, second []uint64, packed []byte, width int, limit uint64) (products [2]uint128, ok bool) {
+	_, _ = packed[len(first)/group*width-1], second[len(first)-1]
+	var sums [2][2][8]uint64
+	ok = dotBothGroupsIFMA(&sums, first, &second[0], &packed[0], &layouts[width], limit)
+	for n := range products {
+		products[n] = uint128{}.plusShifted(sums[n][0][:], 0).plusShifted(sums[n][1][:], 52)
+	}
+	return products, ok
+}
+
 func mulAddIFMA(acc []uint64, packed []byte, width int, w, q uint64) {
 	_ = packed[len(acc)/group*width-1]
 	mulAddGroupsIFMA(acc, &packed[0], &layouts[width], w, binaryPlaces(w, q, 52), q)
@@ -102,6 +112,11 @@ func mulAddAVX2(acc []uint64, packed []byte, width int, w, q uint64) {
 
 //go:noescape
 func dotGroupsIFMA(sums *[2][8]uint64, coefficients []uint64, packed *byte, l *layout, limit uint64) (ok bool)
+
+//go:noescape
+func dotBothGroupsIFMA(
+	sums *[2][2][8]uint64, first []uint64, second *uint64, packed *byte, l *layout, limit uint64,
+) (ok bool)
 
 //go:noescape
 func mulAddGroupsIFMA(acc []uint64, packed *byte, l *layout, w, ratio, q uint64)

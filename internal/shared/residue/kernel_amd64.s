@@ -27,32 +27,97 @@
 	SUBQ $8, CX \
 	JNZ  loop
 
+// A product takes four cycles, so odd and even groups have sums of their own. Z4 has the largest values.
+#define VALUES512 \
+	PREFETCHT0 2048(SI) \
+	UNPACK512(Z0) \
+	VPMAXUQ    Z0, Z4, Z4
+
+#define DOT512(coefficients, low, high) \
+	VMOVDQU64   coefficients, Z1 \
+	VPMADD52LUQ Z0, Z1, low \
+	VPMADD52HUQ Z0, Z1, high
+
+#define NEXT_OR(done) \
+	ADDQ DX, SI \
+	ADDQ $64, DI \
+	SUBQ $8, CX \
+	JZ   done
+
+#define CLEAR512(a, b, c, d) \
+	VPXORQ a, a, a \
+	VPXORQ b, b, b \
+	VPXORQ c, c, c \
+	VPXORQ d, d, d
+
+#define STORE512(even, odd, at) \
+	VPADDQ    even, odd, odd \
+	VMOVDQU64 odd, at(AX)
+
+// Sets the zero flag if no value has reached Z5.
+#define ALL_BELOW512 \
+	VPCMPUQ  $5, Z5, Z4, K2 \
+	KORTESTW K2, K2
+
 TEXT ·dotGroupsIFMA(SB), NOSPLIT, $0-57
 	MOVQ   coefficients_base+8(FP), DI
 	MOVQ   coefficients_len+16(FP), CX
 	MOVQ   packed+32(FP), SI
 	MOVQ   l+40(FP), AX
 	SETUP512
-	VPXORQ Z2, Z2, Z2 // low halves
-	VPXORQ Z3, Z3, Z3 // high halves
-	VPXORQ Z4, Z4, Z4 // largest values
+	VPXORQ Z4, Z4, Z4
+	CLEAR512(Z16, Z17, Z18, Z19)
 
 loop:
-	PREFETCHT0  2048(SI)
-	UNPACK512(Z0)
-	VMOVDQU64   (DI), Z1
-	VPMADD52LUQ Z0, Z1, Z2
-	VPMADD52HUQ Z0, Z1, Z3
-	VPMAXUQ     Z0, Z4, Z4
+	VALUES512
+	DOT512((DI), Z16, Z17)
+	NEXT_OR(done)
+	VALUES512
+	DOT512((DI), Z18, Z19)
 	NEXT(loop)
 
+done:
 	MOVQ         sums+0(FP), AX
-	VMOVDQU64    Z2, (AX)
-	VMOVDQU64    Z3, 64(AX)
+	STORE512(Z16, Z18, 0)
+	STORE512(Z17, Z19, 64)
 	VPBROADCASTQ limit+48(FP), Z5
-	VPCMPUQ      $5, Z5, Z4, K2 // largest >= limit
-	KORTESTW     K2, K2
+	ALL_BELOW512
 	SETEQ        ok+56(FP)
+	VZEROUPPER
+	RET
+
+// BX leads from a first coefficient to the second.
+TEXT ·dotBothGroupsIFMA(SB), NOSPLIT, $0-65
+	MOVQ   first_base+8(FP), DI
+	MOVQ   first_len+16(FP), CX
+	MOVQ   second+32(FP), BX
+	MOVQ   packed+40(FP), SI
+	MOVQ   l+48(FP), AX
+	SUBQ   DI, BX
+	SETUP512
+	VPXORQ Z4, Z4, Z4
+	CLEAR512(Z16, Z17, Z18, Z19)
+	CLEAR512(Z20, Z21, Z22, Z23)
+
+loop:
+	VALUES512
+	DOT512((DI), Z16, Z17)
+	DOT512((DI)(BX*1), Z20, Z21)
+	NEXT_OR(done)
+	VALUES512
+	DOT512((DI), Z18, Z19)
+	DOT512((DI)(BX*1), Z22, Z23)
+	NEXT(loop)
+
+done:
+	MOVQ         sums+0(FP), AX
+	STORE512(Z16, Z18, 0)
+	STORE512(Z17, Z19, 64)
+	STORE512(Z20, Z22, 128)
+	STORE512(Z21, Z23, 192)
+	VPBROADCASTQ limit+56(FP), Z5
+	ALL_BELOW512
+	SETEQ        ok+64(FP)
 	VZEROUPPER
 	RET
 

@@ -30,6 +30,9 @@ func compareKernels(t *testing.T, values, coefficients []uint64, width int, w, q
 		return acc
 	}
 	wantProduct, wantOK := portable.dot(coefficients, packed, width, limit)
+	reversed := slices.Clone(coefficients)
+	slices.Reverse(reversed)
+	wantBoth, _ := portable.dotBoth(coefficients, reversed, packed, width, limit)
 	for _, k := range vectorKernels() {
 		if bits.Len64(q) > k.primeBits {
 			continue
@@ -37,6 +40,9 @@ func compareKernels(t *testing.T, values, coefficients []uint64, width int, w, q
 		if product, ok := k.dot(coefficients, packed, width, limit); product != wantProduct || ok != wantOK {
 			t.Fatalf("%s, %d values of %d bits: dot is %v, %v, want %v, %v",
 				k.name, len(values), width, product, ok, wantProduct, wantOK)
+		}
+		if products, ok := k.dotBoth(coefficients, reversed, packed, width, limit); products != wantBoth || ok != wantOK {
+			t.Fatalf("%s, %d values of %d bits: dotBoth is %v, %v, want %v", k.name, len(values), width, products, ok, wantBoth)
 		}
 		if !slices.Equal(fold(k), fold(portable)) {
 			t.Fatalf("%s, %d values of %d bits: times %d modulo %d differs", k.name, len(values), width, w, q)
