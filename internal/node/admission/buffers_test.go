@@ -28,3 +28,23 @@ func TestSpareBuffersDoNotPileUp(t *testing.T) {
 		}
 	}
 }
+
+func TestFreeingABufferLeavesItsNeighboursWhole(t *testing.T) {
+	var a arena
+	var kept [][]byte
+	for i := range 90 {
+		data, free := a.allocate(1000 + i*i*300)
+		data[0], data[len(data)-1] = byte(i+1), byte(i+1)
+		if i%3 == 0 {
+			kept = append(kept, data)
+			defer free()
+		} else {
+			free()
+		}
+	}
+	for i, data := range kept {
+		if want := byte(3*i + 1); data[0] != want || data[len(data)-1] != want {
+			t.Errorf("buffer %d was overwritten or freed", 3*i)
+		}
+	}
+}

@@ -1,31 +1,69 @@
 package admission
 
-import "golang.org/x/sys/unix"
+import (
+	"os"
 
-const (
-	hugePageBytes = 2 << 20
-	// minMappedBytes is the least that is worth a mapping of its own.
-	minMappedBytes = 256 << 10
+	"golang.org/x/sys/unix"
 )
 
-// allocate returns memory and the function that frees it. A large buffer lies outside
-// Go's heap, which the collector lets grow in proportion to what it holds. It also gets
-// huge pages, with which every pass over a piece is faster, the disk's included.
-func allocate(bytes int) (data []byte, free func()) {
-	if bytes >= minMappedBytes {
-		// The pieces of a round differ by a ciphertext, and a buffer should fit them all.
-		// What is never touched takes no memory.
-		usable := bytes + bytes/8
-		// The kernel aligns a mapping of whole huge pages.
-		whole := (usable + hugePageBytes - 1) / hugePageBytes * hugePageBytes
-		mapped, err := unix.Mmap(-1, 0, whole, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
-		if err == nil {
-			// The last huge page may be up to a quarter empty. The advice fails only where there are none.
-			huge := (bytes + hugePageBytes/4) / hugePageBytes * hugePageBytes
-			_ = unix.Madvise(mapped[:huge], unix.MADV_HUGEPAGE)
-			_ = unix.Madvise(mapped[huge:], unix.MADV_NOHUGEPAGE)
-			return mapped[:usable:usable], func() { _ = unix.Munmap(mapped) }
-		}
-	}
-	return make([]byte, bytes), func() {}
+const (
+	// slabBytes is whole huge pages, so that the kernel aligns a slab. What is never touched takes no memory.
+	slabBytes = 32 << 20
+	// minMappedBytes is the least that is worth whole pages.
+	minMappedBytes = 32 << 10
+)
+
+// arena cuts buffers from slabs. Those lie outside Go's heap, which the collector lets grow in proportion to what
+// it holds. They also get huge pages, with which every pass over a piece is faster, the disk's most of all.
+// It is not safe for concurrent use, and nor are the functions that it returns.
+type arena struct{ current *slab }
+
+// slab is cut from start to end, and unmapped when nothing uses it.
+type slab struct {
+	whole, rest []byte
+	users       int // its buffers, and the arena while it may cut more
 }
+
+// allocate returns memory and the function that frees it.
+func (a *arena) allocate(bytes int) (data []byte, free func()) {
+	// The pieces of a round differ by a ciphertext, and a buffer should fit them all.
+	size := roundUp(bytes+bytes/16, os.Getpagesize())
+	if bytes < minMappedBytes || !a.makeRoom(size) {
+		return make([]byte, bytes), func() {}
+	}
+	s := a.current
+	data, s.rest = s.rest[:size:size], s.rest[size:]
+	s.users++
+	return data, func() {
+		// Without the first advice the kernel would fill the gap again. They fail only where there are no huge pages.
+		_ = unix.Madvise(data, unix.MADV_NOHUGEPAGE)
+		_ = unix.Madvise(data, unix.MADV_DONTNEED)
+		s.leave()
+	}
+}
+
+func (a *arena) makeRoom(bytes int) bool {
+	if a.current != nil && len(a.current.rest) >= bytes {
+		return true
+	}
+	mapped, err := unix.Mmap(-1, 0, roundUp(bytes, slabBytes),
+		unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil {
+		return false
+	}
+	_ = unix.Madvise(mapped, unix.MADV_HUGEPAGE) // it fails only where there are none
+	if a.current != nil {
+		a.current.leave()
+	}
+	a.current = &slab{whole: mapped, rest: mapped, users: 1}
+	return true
+}
+
+func (s *slab) leave() {
+	s.users--
+	if s.users == 0 {
+		_ = unix.Munmap(s.whole) // it fails only for memory that is not mapped
+	}
+}
+
+func roundUp(bytes, unit int) int { return (bytes + unit - 1) / unit * unit }

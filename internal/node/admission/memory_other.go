@@ -2,5 +2,7 @@
 
 package admission
 
+type arena struct{}
+
 // allocate returns memory and the function that frees it.
-func allocate(bytes int) (data []byte, free func()) { return make([]byte, bytes), func() {} }
+func (arena) allocate(bytes int) (data []byte, free func()) { return make([]byte, bytes), func() {} }
