@@ -7,6 +7,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
@@ -16,7 +17,7 @@ const (
 	// foldWithin is the longest that a receipt waits for others.
 	// journal/runs.md measures the processor time that this helps to save.
 	foldWithin = 2 * time.Second
-	// Nothing waits once the cache is one part in so many full. That bounds what is left to fold at the close.
+	// Nothing waits once receipted pieces fill one part in so many of the cache. That bounds what is left at the close.
 	waitingFraction = 8
 	// A replica that has lately lacked a piece folds each receipt at once, since it may have to fetch the next too.
 	lackMemory = 10 * time.Second
@@ -64,6 +65,25 @@ func urgencyOf(state *rules.State) urgency {
 	return u
 }
 
+// hasEnoughToFold does not count the pieces of uploads that are still under way. A busy node
+// always has many of those, and would fold every receipt by itself.
+func (s *Service) hasEnoughToFold(told, state *rules.State) bool {
+	enough := s.CacheBytes / waitingFraction
+	if s.CacheBytes-s.cache.free() < enough {
+		return false
+	}
+	bytes := 0
+	for id := range state.GroupsInView() {
+		now, _ := state.ReceiptsOf(id)
+		before, _ := told.ReceiptsOf(id)
+		if r := state.Rounds[id.Round]; r != nil && len(now) > len(before) {
+			each, _ := r.BytesAt(s.self)
+			bytes += (len(now) - len(before)) * each * round.ActiveReplicas / round.Replicas
+		}
+	}
+	return bytes >= enough
+}
+
 // spreadNews passes on each change of the view, at once or within foldWithin.
 func (s *Service) spreadNews(ctx context.Context) {
 	var told *rules.State
@@ -73,8 +93,7 @@ func (s *Service) spreadNews(ctx context.Context) {
 		if state != told && dueAt.IsZero() {
 			dueAt = time.Now().Add(foldWithin)
 		}
-		isUrgent := told == nil || urgencyOf(state) != urgencyOf(told) ||
-			s.CacheBytes-s.cache.free() >= s.CacheBytes/waitingFraction
+		isUrgent := told == nil || urgencyOf(state) != urgencyOf(told) || s.hasEnoughToFold(told, state)
 		if state != told && (isUrgent || !time.Now().Before(dueAt)) {
 			told, dueAt = state, time.Time{}
 			s.news.tell()
