@@ -208,7 +208,7 @@ func (c *call) send(status int, contentType string, body []byte) {
 	c.w.WriteHeader(status)
 	for chunk := range slices.Chunk(body, writeChunk) {
 		_ = http.NewResponseController(c.w).SetWriteDeadline(time.Now().Add(timing.Stall)) // as in setReadDeadline
-		if _, err := c.w.Write(chunk); err != nil {
+		if transport.WriteAtOnce(c.w, c.Request, chunk) != nil {
 			return
 		}
 	}

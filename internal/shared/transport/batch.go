@@ -85,9 +85,13 @@ func (s *batchingSocket) Write(p []byte) (int, error) {
 
 // gather sends all that write writes, in one piece.
 func (s *batchingSocket) gather(write func() error) error {
+	s.mu.Lock()
+	if s.batch != nil { // a caller is gathering already
+		s.mu.Unlock()
+		return write()
+	}
 	batch := batches.Get().(*[batchBytes + batchBytes/64]byte)
 	defer batches.Put(batch)
-	s.mu.Lock()
 	s.batch = batch[:0]
 	s.mu.Unlock()
 	err := write()
@@ -97,6 +101,27 @@ func (s *batchingSocket) gather(write func() error) error {
 		_, err = s.Conn.Write(s.batch)
 	}
 	s.batch = nil
+	return err
+}
+
+// WriteAtOnce sends a part of an answer, of up to 256 KB, in one call to the kernel. net/http
+// would send the head and the first 4 KB by themselves, and so wake the reader twice.
+func WriteAtOnce(w http.ResponseWriter, r *http.Request, part []byte) error {
+	conn, _ := r.Context().Value(connKey{}).(net.Conn)
+	socket := socketOf(conn)
+	if socket == nil || len(part) <= batchBytes/64 {
+		_, err := w.Write(part)
+		return err
+	}
+	err := socket.gather(func() error {
+		if _, err := w.Write(part); err != nil {
+			return err
+		}
+		return http.NewResponseController(w).Flush()
+	})
+	if err != nil {
+		socket.Close() // net/http may not have seen the failure, and would wait for another request
+	}
 	return err
 }
 
