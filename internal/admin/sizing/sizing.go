@@ -5,6 +5,7 @@ package sizing
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"strconv"
 	"time"
@@ -15,16 +16,34 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// What a node of 2 cores is planned for. docs/sizing.md has the measurements.
+// What work costs, in seconds of a core. docs/sizing.md has the measurements.
 const (
-	// uploadRate is the bytes a second that it takes from banks, with bankCost for each, besides its copies.
-	uploadRate = 43e6
-	// downloadRate is the bytes a second that it serves.
-	downloadRate = 175e6
-	// bankCost is the part of a bank's work that does not depend on the size of its update:
-	// handshakes, signatures and the receipt. It is given as the upload that costs as much.
-	bankCost = 4e6
+	storedByteCost, servedByteCost = 2.5e-9, 2e-9
+	// bankCost is the part that does not depend on the size of an update: handshakes, signatures and the receipt.
+	bankCost = 0.02
+	// The slowest machines that were tried needed three times as long.
+	usableCores = 1.0 / 3
+	// usableRate is the part of a disk's or a link's rate that is planned with.
+	usableRate = 0.8
+	// A stored byte costs diskPerByte of a disk's rate. If a node stores over cachedUpdateBytes of each update,
+	// few of those fit in memory until their receipts, and up to half are read back.
+	diskPerByte, readBack, cachedUpdateBytes = 1.1, 0.5, 32e6
+	// sumPasses is how often a round writes or reads a node's sums, at least.
+	sumPasses = 4
 )
+
+// Machine is what each node has.
+type Machine struct {
+	Cores int `json:"cores"`
+	// DiskMBs counts reads and synced writes together, and LinkGbits each direction by itself.
+	DiskMBs   float64 `json:"disk_mb_per_s"`
+	LinkGbits float64 `json:"link_gbit_per_s"`
+	// DiskGB is 0 if the disk may be as large as it needs to be.
+	DiskGB float64 `json:"disk_gb,omitempty"`
+}
+
+// UsualMachine is a small one from a cloud.
+var UsualMachine = Machine{Cores: 2, DiskMBs: 250, LinkGbits: 5}
 
 // The times that apply where a federation has no others in mind.
 const (
@@ -37,38 +56,34 @@ const (
 	entryBytes = 69 + 16
 	// shortEntryBytes is what each bank downloads about each other bank.
 	shortEntryBytes = 20
-	// roundsOnDisk allows for a round that opens before the last one is deleted,
-	// and for shards taken over from a failed node.
-	roundsOnDisk = 2
 	// fixedDiskBytes is the store's reserve and room for a copy of the ledger.
 	fixedDiskBytes = 1.5e9
-	// A node keeps its shards' sums in memory. In every measured run it used less than fixedMemoryBytes,
-	// and memoryPerUpdateByte for each byte that those shards have of one update. See journal/real-files.md.
-	fixedMemoryBytes, memoryPerUpdateByte = 1e9, 5
-	// leastMemoryBytes is that of the machines on which the rates were measured.
-	leastMemoryBytes = 4e9
-	roundsPerYear    = 365 * 144
+	// memoryBytes is the same for any model, because sums that do not fit stay on the disk.
+	memoryBytes   = 4e9
+	roundsPerYear = 365 * 144
 	// voters is how many nodes of a large cluster run the ledger.
 	voters = 5
 )
 
 // Load is what a federation asks of its cluster in each round.
 type Load struct {
-	Banks  int
-	Params *residue.Params
+	Banks   int
+	Params  *residue.Params
+	Machine Machine
 	// All banks upload within UploadWindow, and download within DownloadWindow.
 	UploadWindow, DownloadWindow time.Duration
 }
 
 // Cluster is a cluster that carries a Load. Sizes and rates are those of the
-// fullest node.
+// fullest node, while one of the three sites is lost.
 type Cluster struct {
-	Nodes  int `json:"nodes"`
-	Groups int `json:"groups"`
-	Shards int `json:"shards"`
-	// Enough is false if the model has too few shards for more nodes to help,
-	// and these are still asked for more than they are planned for.
-	Enough      bool    `json:"enough"`
+	Nodes   int     `json:"nodes"`
+	Groups  int     `json:"groups"`
+	Shards  int     `json:"shards"`
+	Machine Machine `json:"node"`
+	// Limit names what the node is closest to running out of, and use is the part of that which it needs.
+	Limit       string `json:"limit"`
+	use         float64
 	DiskBytes   float64 `json:"node_disk_bytes"`
 	MemoryBytes float64 `json:"node_memory_bytes"`
 	// ArchiveBytes is what the manifests add in a year of 144 rounds a day, on
@@ -78,11 +93,14 @@ type Cluster struct {
 	OutRate      float64 `json:"node_out_bytes_per_s"`
 }
 
-// For returns the smallest cluster of three equal zones that carries the load. If three nodes
+// For returns the smallest cluster of three equal sites that carries the load with one of them lost. If three nodes
 // would do, it asks for five of that size, which go on by themselves through more failures.
 func For(l Load) (Cluster, error) {
 	if l.Banks < 1 || l.UploadWindow <= 0 || l.DownloadWindow <= 0 {
 		return Cluster{}, errors.New("the number of banks and both windows must be positive")
+	}
+	if err := l.Machine.check(); err != nil {
+		return Cluster{}, err
 	}
 	// Beyond this, some nodes would hold nothing.
 	groups, results := l.place(round.Replicas * round.MaxShards)
@@ -91,43 +109,74 @@ func For(l Load) (Cluster, error) {
 		most += voters
 	}
 	largest := l.on(most)
+	if largest.use > 1 {
+		remedy := "larger machines or longer windows"
+		if largest.Limit == diskSpace {
+			remedy = "larger disks"
+		}
+		return Cluster{}, fmt.Errorf("no number of nodes can carry this load: with %d, each needs %.1f times the %s "+
+			"that it has to spare, and more would hold no shard; plan with %s",
+			largest.Nodes, math.Ceil(largest.use*10)/10, largest.Limit, remedy)
+	}
 	// Start where a perfectly even load would fit.
-	even := float64(l.Banks) * (float64(l.Params.WholeUpdateBytes()) + bankCost) / l.UploadWindow.Seconds() / uploadRate
-	fewest := round.Replicas * max(int(even/round.Replicas), 1)
-	for nodes := fewest; largest.Enough && nodes < most; nodes += round.Replicas * (1 + nodes/150) {
-		if c := l.on(nodes); c.Enough {
+	fewest := round.Replicas * max(int(l.on(round.Replicas).use), 1)
+	for nodes := fewest; nodes < most; nodes += round.Replicas * (1 + nodes/150) {
+		if c := l.on(nodes); c.use <= 1 {
 			return c, nil
 		}
 	}
 	return largest, nil
 }
 
+func (m Machine) check() error {
+	if least := min(float64(m.Cores), m.DiskMBs, m.LinkGbits); !(least > 0 && m.DiskGB >= 0) ||
+		math.IsInf(m.DiskMBs+m.LinkGbits+m.DiskGB, 0) {
+		return errors.New("a node's cores, disk and link must be positive numbers")
+	}
+	return nil
+}
+
+const diskSpace = "disk space"
+
 func (l Load) on(nodes int) Cluster {
-	p := l.Params
+	p, m := l.Params, l.Machine
 	groups, results := l.place(nodes)
 	banks := math.Ceil(float64(l.Banks) / float64(len(groups)))
-	// Only the first two replicas of a shard take its pieces, and each serves half of its readers.
-	taken, kept := fullest(p, round.ActiveReplicas, groups...), fullest(p, round.Replicas, results)
+	// With a site lost no replica stands by. The two that are left take every piece, and each serves half of the readers.
+	taken, kept := fullest(p, groups...), fullest(p, results)
 	stored := banks * taken * float64(p.UploadBytes())
-	held := max(kept, fullest(p, round.Replicas, groups...)) * float64(p.UploadBytes())
-	sum := kept * float64(p.SumBytes())
+	partial, sum := taken*float64(p.SumBytes()), kept*float64(p.SumBytes())
 	published := policy.DefaultRetainRounds * (sum + kept*float64(p.ShrunkBytes()))
-	// While a replica is down and has no spare, the other two take all its shards' pieces. No round retires, so each
+	// Pieces then stay for the whole round. If there is no spare node no round retires, so each
 	// keeps its last partial sum, and the open one needs room for two of those and a result.
-	degraded := stored*round.Replicas/round.ActiveReplicas + (policy.DefaultRetainRounds+4)*sum
-	manifest := float64(l.Banks) * entryBytes
+	unfinished := stored + policy.DefaultRetainRounds*sum + 2*partial + 2*sum
 	in := stored / l.UploadWindow.Seconds()
 	served := (banks*taken*float64(p.ShrunkBytes())/round.ActiveReplicas +
-		float64(l.Banks)*float64(l.Banks)*shortEntryBytes/float64(nodes)) / l.DownloadWindow.Seconds()
-	work := in / round.ActiveReplicas * (1 + bankCost/float64(p.WholeUpdateBytes()))
-	return Cluster{
-		Nodes: max(nodes, voters), Groups: len(groups), Shards: len(results),
-		Enough:       work <= uploadRate && served <= downloadRate,
-		DiskBytes:    max(roundsOnDisk*stored, degraded) + published + fixedDiskBytes,
-		MemoryBytes:  max(fixedMemoryBytes+memoryPerUpdateByte*held, leastMemoryBytes),
-		ArchiveBytes: roundsPerYear * round.Replicas * manifest / float64(nodes),
+		float64(l.Banks)*float64(l.Banks)*shortEntryBytes/float64(nodes-nodes/round.Replicas)) / l.DownloadWindow.Seconds()
+	c := Cluster{
+		Nodes: max(nodes, voters), Groups: len(groups), Shards: len(results), Machine: m,
+		DiskBytes: unfinished + published + fixedDiskBytes, MemoryBytes: memoryBytes,
+		ArchiveBytes: roundsPerYear * round.Replicas * float64(l.Banks) * entryBytes / float64(nodes),
 		InRate:       in, OutRate: max(in/round.ActiveReplicas, served),
 	}
+	need := func(what string, use float64) {
+		if use > c.use {
+			c.Limit, c.use = what, use
+		}
+	}
+	banksPerSecond := in / round.ActiveReplicas / float64(p.WholeUpdateBytes())
+	cores := max(in*storedByteCost+banksPerSecond*bankCost, served*servedByteCost)
+	need("processor time", cores/(usableCores*float64(m.Cores)))
+	diskRate := in*diskPerByte + sumPasses*partial/l.UploadWindow.Seconds()
+	if taken*float64(p.UploadBytes()) > cachedUpdateBytes {
+		diskRate += in * readBack
+	}
+	need("disk speed", diskRate/(usableRate*m.DiskMBs*1e6))
+	need("bandwidth", max(c.InRate, c.OutRate)/(usableRate*m.LinkGbits*1e9/8))
+	if m.DiskGB > 0 {
+		need(diskSpace, c.DiskBytes/(m.DiskGB*1e9))
+	}
+	return c
 }
 
 func (l Load) place(nodes int) (groups [][]round.ReplicaSet, results []round.ReplicaSet) {
@@ -138,12 +187,12 @@ func (l Load) place(nodes int) (groups [][]round.ReplicaSet, results []round.Rep
 	return place.Groups(records, l.Banks, round.DefaultGroupBanks, l.Params.Ciphertexts(), l.Params.UploadBytes())
 }
 
-// fullest returns the most ciphertexts that one node has as one of the first few replicas of its shards.
-func fullest(p *residue.Params, first int, placements ...[]round.ReplicaSet) (ciphertexts float64) {
+// fullest returns the most ciphertexts that one node is a replica of.
+func fullest(p *residue.Params, placements ...[]round.ReplicaSet) (ciphertexts float64) {
 	held := map[round.NodeName]float64{}
 	for _, placement := range placements {
 		for shard, replicas := range placement {
-			for _, name := range replicas[:first] {
+			for _, name := range replicas {
 				held[name] += float64(round.SpanOf(shard, len(placement), p.Ciphertexts()).Count)
 				ciphertexts = max(ciphertexts, held[name])
 			}

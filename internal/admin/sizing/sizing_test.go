@@ -27,6 +27,7 @@ func loadOf(t *testing.T, banks, parameters int, profile plan.Profile) sizing.Lo
 	return sizing.Load{
 		Banks:          banks,
 		Params:         params,
+		Machine:        sizing.UsualMachine,
 		UploadWindow:   sizing.DefaultUploadWindow,
 		DownloadWindow: sizing.DefaultDownloadWindow,
 	}
@@ -47,7 +48,7 @@ func TestTheDocumentedTableIsCurrent(t *testing.T) {
 	} {
 		load := loadOf(t, row.banks, row.millions*1e6, row.profile)
 		c, err := sizing.For(load)
-		if err != nil || !c.Enough {
+		if err != nil {
 			t.Fatalf("%+v: %+v, %v", row, c, err)
 		}
 		line := fmt.Sprintf("| %d | %d million | %s | %.0f MB | %d | %.0f GB | %.2f | %.2f |",
@@ -59,34 +60,50 @@ func TestTheDocumentedTableIsCurrent(t *testing.T) {
 	}
 }
 
-// These are the most that a node of three was seen to use, with no limit set.
-func TestNodesGetTheMemoryThatWasMeasured(t *testing.T) {
-	for _, run := range []struct {
-		millions  int
-		tolerance float64
-		least     uint64
-		usedGB    float64
-	}{{5, 1e-5, 1, 1.2}, {100, 1e-5, 1, 2.2}, {200, 1e-5, 1, 4.2}, {500, 1e-3, 1e6, 6.9}, {1000, 1e-3, 1e6, 8.3}} {
-		request := plan.Request{Profile: plan.Compact, Parameters: run.millions * 1e6, Bound: 8, Tolerance: run.tolerance}
-		bank := residue.WeightRange{Least: run.least, Cap: 1e6}
-		p := must.Get(plan.New(request.ForRoster(residue.Roster{bank, bank}, 2)))
-		c := must.Get(sizing.For(sizing.Load{
-			Banks: 2, Params: must.Get(residue.New(p.Residue)), UploadWindow: time.Hour, DownloadWindow: time.Hour,
-		}))
-		if gb := c.MemoryBytes / 1e9; c.Nodes != 5 || gb < run.usedGB || gb > max(4, 2*run.usedGB) {
-			t.Errorf("%+v: %d nodes of %.1f GB", run, c.Nodes, gb)
+func TestEachOfANodesResourcesCanSetTheNumberOfNodes(t *testing.T) {
+	load := loadOf(t, 10_000, 5e6, plan.Compact)
+	load.Machine = sizing.Machine{Cores: 16, DiskMBs: 2000, LinkGbits: 25}
+	few := must.Get(sizing.For(load)).Nodes
+	for limit, machine := range map[string]sizing.Machine{
+		"processor time": {Cores: 1, DiskMBs: 2000, LinkGbits: 25},
+		"disk speed":     {Cores: 16, DiskMBs: 125, LinkGbits: 25},
+		"bandwidth":      {Cores: 16, DiskMBs: 2000, LinkGbits: 1},
+		"disk space":     {Cores: 16, DiskMBs: 2000, LinkGbits: 25, DiskGB: 20},
+	} {
+		load.Machine = machine
+		c := must.Get(sizing.For(load))
+		if c.Limit != limit || c.Nodes <= 2*few {
+			t.Errorf("short of %s: %d nodes, against %d, limited by %s", limit, c.Nodes, few, c.Limit)
 		}
+		twoCopies := 2 * float64(load.Banks) * float64(load.Params.WholeUpdateBytes())
+		if taken := float64(c.Nodes*2/3) * c.InRate * load.UploadWindow.Seconds(); taken < twoCopies {
+			t.Errorf("short of %s: two sites take %.0f bytes of %.0f", limit, taken, twoCopies)
+		}
+	}
+}
+
+func TestALargeModelNeedsDiskAndNoMoreMemory(t *testing.T) {
+	load := loadOf(t, 2, 1e9, plan.Compact)
+	load.UploadWindow, load.DownloadWindow = time.Hour, time.Hour
+	c := must.Get(sizing.For(load))
+	// Two updates, and the twelve sums that are retained.
+	if c.Nodes != 5 || c.MemoryBytes != 4e9 || c.DiskBytes < 14*float64(load.Params.WholeUpdateBytes()) {
+		t.Errorf("%+v", c)
+	}
+	load.Machine.DiskGB = 1
+	if c, err := sizing.For(load); err == nil || !strings.Contains(err.Error(), "larger disks") {
+		t.Errorf("on disks of 1 GB: %+v, %v", c, err)
 	}
 }
 
 func TestMoreNodesCannotSplitAShard(t *testing.T) {
 	load := loadOf(t, 200_000, 300_000, plan.Compact)
 	load.DownloadWindow = 2 * time.Second
-	if c, err := sizing.For(load); err != nil || c.Enough || c.Nodes != 3*c.Groups*c.Shards+5 {
+	if c, err := sizing.For(load); err == nil || !strings.Contains(err.Error(), "longer windows") {
 		t.Errorf("in seconds: %+v, %v", c, err)
 	}
 	load.UploadWindow, load.DownloadWindow = time.Hour, time.Hour
-	if c, err := sizing.For(load); err != nil || !c.Enough {
+	if c, err := sizing.For(load); err != nil {
 		t.Errorf("in an hour: %+v, %v", c, err)
 	}
 }
