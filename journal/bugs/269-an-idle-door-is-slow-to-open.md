@@ -13,8 +13,10 @@ By reading, a node that has stored a piece quickly needs about half as long.
 
 ## The fix
 
-A node is idle if no piece is arriving, none was stored in the last 5 s, and its processor is not short. It then keeps a place for only 250 ms and three round trips.
-The first piece ends that, so a slow disk still begins with two places if banks send at once. Banks that need 0.6 s for their first piece now come 14 at a time, in place of 2.
+A node is idle if no piece is arriving, none was stored in the last 5 s, and its processor is not short. The first banks of a line get their full second.
+If the node is still idle then, it keeps a place for only 150 ms, until a piece comes.
+
+A first version hurried from the start. Real banks need a moment for their first piece too, so more of them came at once, and slow disks gave 53 and 55 receipts at ten times their capacity, against 58 and 60.
 
 ## The tests
 

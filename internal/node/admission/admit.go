@@ -183,12 +183,11 @@ func (a *Controller) measure() load {
 	roundTrip := a.Supplies.RoundTrip()
 	pieces, reads := a.pieces.read(pieceQueue, roundTrip), a.reads.read(readQueue, roundTrip)
 	l := load{strain: pieces.strain(), hasSlack: pieces.hasSlack(), startTime: 2*pieces.usual + 3*reads.usual}
-	l.keepPlace = showWithin + l.startTime
 	// Otherwise fewer reads would be no quicker, since all those that wait share one.
 	if a.Supplies.ProcessorIsShort() {
 		l.strain, l.hasSlack = max(l.strain, reads.strain()), l.hasSlack && reads.hasSlack()
-	} else if a.isIdle() {
-		l.keepPlace = idleShowWithin + 3*max(reads.age, roundTrip)
+	} else {
+		l.isIdle = reads.age == 0 && a.isIdle()
 	}
 	return l
 }

@@ -17,8 +17,8 @@ const (
 	firstPlaces, leastPlaces, mostPlaces = 2, 1, 128
 	// showWithin is how long a place is kept, apart from the time that the node itself takes.
 	showWithin = 500 * time.Millisecond
-	// idleShowWithin replaces it at a node with nothing to do, which loses by every moment that it waits.
-	idleShowWithin = 250 * time.Millisecond
+	// idleShowWithin replaces it once the first of a line have had their time, and the node still has nothing to do.
+	idleShowWithin = 150 * time.Millisecond
 	// doorPoll is how soon a door that has a line notices that time has passed.
 	doorPoll = 50 * time.Millisecond
 )
@@ -31,8 +31,8 @@ type load struct {
 	hasSlack bool
 	// startTime is how long the node takes over an upload's first calls and its first piece.
 	startTime time.Duration
-	// keepPlace is how long an upload holds its place if its load does not show.
-	keepPlace time.Duration
+	// isIdle says that no upload has caused it any work of late.
+	isIdle bool
 }
 
 // door lets uploads begin, the lowest place first.
@@ -171,7 +171,11 @@ const intervalsRemembered = 16
 // letIn must be called with d.mu held.
 func (d *door) letIn() {
 	l, before := d.measure(), len(d.starting)
-	d.starting = slices.DeleteFunc(d.starting, func(s start) bool { return time.Since(s.since) > l.keepPlace })
+	keep := showWithin + l.startTime
+	if l.isIdle && len(d.line) > 0 && time.Since(d.lineSince) > keep {
+		keep = idleShowWithin
+	}
+	d.starting = slices.DeleteFunc(d.starting, func(s start) bool { return time.Since(s.since) > keep })
 	d.grow(before-len(d.starting), l)
 	if l.strain > 1 && time.Since(d.shrunkAt) > l.startTime {
 		d.places, d.shrunkAt = max(d.places/2, leastPlaces), time.Now()
