@@ -13,7 +13,7 @@ const (
 	firstTurns, leastTurns, mostTurns = 8, 2, 32
 	// A large piece takes a turn for each turnBytes.
 	turnBytes = 2 << 20
-	// A turn is slow if it takes so many times the age at which a piece is overdue.
+	// A turn is slow if it waits for other work so many times as long as an overdue piece does.
 	slowTurn = 3
 )
 
@@ -31,22 +31,24 @@ func (a *Controller) takeTurn(ctx context.Context, bytes int, place Place) (end 
 	if err != nil {
 		return nil, err
 	}
-	began, limit := time.Now(), slowTurn*a.pieces.read(pieceQueue, a.Supplies.RoundTrip()).allowed
+	r := a.pieces.read(pieceQueue, a.Supplies.RoundTrip())
+	alone := min(r.quickest, longestQuickest)
+	began, limit := time.Now(), alone+slowTurn*(r.allowed-alone)
 	return func(succeeded bool) {
 		if took := time.Since(began); succeeded {
-			a.Supplies.turns.adjust(began, took > limit, took < limit/2)
+			a.Supplies.turns.adjust(began, took, limit)
 		}
 		release()
 	}, nil
 }
 
-// adjust shrinks the supply only once for all the turns that were slow together.
-func (s *turnSupply) adjust(began time.Time, wasSlow, wasQuick bool) {
+// adjust shrinks the supply by how slow a turn was, and only once for all the turns that were slow together.
+func (s *turnSupply) adjust(began time.Time, took, limit time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if wasSlow && began.After(s.shrunkAt) {
-		s.size, s.shrunkAt = max(s.size*2/3, leastTurns), time.Now()
-	} else if wasQuick && s.next() != nil {
+	if took > limit && began.After(s.shrunkAt) {
+		s.size, s.shrunkAt = max(int(time.Duration(s.size)*limit*2/3/took), leastTurns), time.Now()
+	} else if took < limit/2 && s.next() != nil {
 		s.size = min(s.size+1, mostTurns)
 	}
 }
