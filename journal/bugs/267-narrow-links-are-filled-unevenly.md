@@ -25,4 +25,4 @@ One copy of every piece is 46 MB, which five equally used links carry in 37 s. T
 
 Trials also fetched 21 MB in that run. The relay does not limit answers, so that cost nothing here.
 
-No fix was tried, and the case's limit is unchanged.
+With [fewer turns](271-a-straggler-is-slowed-by-full-links.md) it took 68 and 63 s, against 68 and 62 just before. No other fix was tried, and the case's limit is unchanged.

@@ -1,6 +1,6 @@
 # Bug 271: Behind full links between nodes, a straggler takes up to three times its own time
 
-Status: open. It can cost a bank its place in a round, which that bank is told. It loses no receipt.
+Status: open, but eased. It can cost a bank its place in a round, which that bank is told. It loses no receipt.
 
 ## How it showed
 
@@ -19,7 +19,19 @@ So the case failed once in eleven runs, and has no margin at any of these commit
 
 ## The cause
 
-It was not traced. The failed run shared four cores with a case of training loops, so a starved machine is not ruled out. But the number of receipts did not vary with the load, which points at the links.
-A guess: a straggler skips the door, and its copies then wait on the full links behind those of all the banks that were let in.
+A trace of every piece showed that a straggler's copies took 3 to 5 s each, on links that carry one in 0.3 s. It gets the next turn at once, but then shares the link with up to eleven others.
+There were so many turns because the first rush had made the quickest time 750 ms, and a turn was slow only after three times that and three times 250 ms.
 
-No fix was tried, and the case is unchanged.
+## What was tried
+
+Each cell has the time of the last straggler in each run, on a busy machine. The deadline is 17 s, and a star means that some were left out.
+
+| turns | last straggler, s | receipts |
+| --- | --- | --- |
+| as they were, at 50528984 | 15, 18*, 17, 17, 18 | 21 to 25 |
+| the same, with bugs 269 and 270 mended | 18*, 18*, 17, 19, 18, 16 | 20 to 27 |
+| they shrink by how slow a turn was, and not by a third | 16, 18, 18* | 21 to 25 |
+| that, and a turn is slow at twice the time allowed | 14, 18*, 14 | 21 to 27 |
+| **that shrinking, and the quickest time counts once** | 15, 14, 11, 16, 13, 17 | 20 to 24 |
+
+The last was kept. No straggler was left out in its six runs, but they still take twice their own time, and one run had no margin. The case is unchanged.
