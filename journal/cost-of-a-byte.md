@@ -1,0 +1,45 @@
+# The cost of a byte
+
+## The problem
+
+At 51b61273, three nodes spent 5.7 core-seconds on an uploaded GB in `node-standard.toml`, and 7.6 in `node-compact.toml`. The steps that cannot be avoided, each timed alone, add up to 1.4 and 1.8:
+TCP 0.26, AES-GCM 0.55, BLAKE3 0.31, fingerprint and fold 0.17 to 0.31, the disk 0.03, and the download. The aim was half of the old cost. `benchmarks/node_cost.py` measures it.
+
+## What each change gained
+
+The changes were added one at a time, and played twice with 120 banks in `compact` and 8 in `standard`, on a machine at a load of 20 to 70. Such load changes processor time by a fifth,
+so a cell is the nodes' whole profile divided by its AES-GCM, which no change touches. **Two runs of one build still differ by up to a fifth, so the first three changes and the last are each within the noise.**
+The last column has the part of the profile that the change was meant for.
+
+| with | `compact` | `standard` | its own part |
+| --- | --- | --- | --- |
+| nothing | 7.8, 8.9 | 7.5, 7.0 | |
+| hash and fingerprint as the bytes arrive | 8.3, 9.4 | 6.7, 7.2 | hashing pieces: 5.5 to 4.3% in `standard`, 4.5 to 3.4% in `compact` |
+| both scalars of a fingerprint in one pass | 8.5, 7.9 | 7.2, 6.8 | `BenchmarkKernels`: 8.6 to 13.9 GB/s in `compact`, 28.9 to 31.6 in `standard` |
+| huge pages for small pieces | 7.9, 7.9 | 7.0, 6.8 | `pwritev` in `compact`: 3.7 to 1.6% |
+| several receipts folded together, under load too | 7.6, 8.9 | 6.3, 6.2 | the fold in `compact`: 4.1 to 3.3%; it should do nothing for `standard` |
+| an allowance of bytes at the door | 6.6, 7.1 | 7.0, 6.5 | read from disk in `standard`: 3.5 to 4.0 GB before, and 2.1 to 3.3 after, of which about 1.3 are sums |
+| a download's head and body in one write | 8.7, 7.2 | 6.9, 6.1 | not measured |
+
+**The allowance** came from one experiment. The same eight uploads cost a quarter less when they were spread over 7 s, because their pieces stayed in memory, and less memory had to be touched for the first time.
+In `compact` it also makes requests quicker, so banks send longer runs: a round had about 2,400 fsyncs in place of 3,500 to 4,100, and the median receipt came after 1.5 s in place of 2.6 to 3.3.
+The door asks the scheduler whether anything waits to run, and not how much time the process has used, because that also works on cores that are shared.
+
+## What is left
+
+The profile is flat. In `compact`, TLS with its copies takes 20%, TCP 14%, the checks 8%, the fold 4%, writing pieces 3%, and writing sums 5%. The rest is requests, handshakes, signatures and the scheduler.
+A bank at 2 MB/s sends no runs, and cost 17 core-seconds a GB on the same busy machine, both before and after.
+
+These were weighed from the profile, and not built:
+
+| idea | most that it could gain | why not |
+| --- | ---: | --- |
+| AES-GCM with VAES | 9% | Go has none, and we write no cipher |
+| no copies into and out of TLS | 4% | `crypto/tls` works only in its own buffers |
+| a checksum in place of the hash, for pieces that are read back | 2% | a second kind of check, for little |
+| sums of 32 bits for narrow primes | 2% | a second set of kernels |
+
+## Wrong guesses
+
+- We expected most from checking bytes as they arrive, which gave a tenth in a bare pipeline. In the product it gave about a hundredth.
+- We expected to need a new path for buffers. One counted buffer already went from the socket to the fold. Pieces were read back because too many uploads were let in at once.
