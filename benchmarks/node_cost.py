@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Measures what a byte and a bank cost three nodes that have two cores each.
 
-Run `make build`, and then `python3 benchmarks/node_cost.py bin workloads/node-standard.toml`. It needs Linux,
-at least eight cores, and room in TMPDIR, which should be on a real disk. The banks get the cores that are left.
-Every average is checked, and a cost includes the round's downloads.
+Run `make build`, and then `python3 benchmarks/node_cost.py bin workloads/node-standard.toml`.
+It needs Linux, eight cores, and room in TMPDIR, which should be on a real disk.
+The banks get the cores that are left. Every average is checked, and a cost includes the round's downloads.
 """
 
 import argparse
@@ -30,8 +30,9 @@ def figure(pid: int, file: str, name: str) -> int:
 def play(programs: Path, workload: Path, port: int, cores: list[int]) -> None:
     with contextlib.ExitStack() as cleanup:
         folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
-        bench, kits = on_cores(cores[NODES * CORES_PER_NODE :], programs / "sealedsum", "bench"), folder / "kits"
-        deal = ["deal", workload, "--hosts", ",".join(["127.0.0.1"] * NODES), "--zones", "a,b,c", "--port", port]
+        bench = on_cores(cores[NODES * CORES_PER_NODE :], programs / "sealedsum", "bench")
+        kits, hosts = folder / "kits", ",".join(["127.0.0.1"] * NODES)
+        deal = ["deal", workload, "--hosts", hosts, "--zones", "a,b,c", "--port", port]
         subprocess.check_output([*bench, *map(str, [*deal, "--data-dir", folder / "data", "--out", kits])])
         pids = []
         for i in range(NODES):
@@ -41,10 +42,14 @@ def play(programs: Path, workload: Path, port: int, cores: list[int]) -> None:
             node = cleanup.enter_context(subprocess.Popen([*daemon, "run", *kit], stderr=subprocess.DEVNULL))
             cleanup.callback(node.kill)
             pids.append(node.pid)
-        played = subprocess.run([*bench, str(workload), "--kits", str(kits), "--json"], capture_output=True, text=True)
+        played = subprocess.run(
+            [*bench, str(workload), "--kits", str(kits), "--json"], capture_output=True, text=True
+        )
         if played.returncode:
             sys.exit(f"{workload} failed:\n{played.stderr[-3000:]}")
-        read, written = (sum(figure(pid, "io", name) for pid in pids) / 1e9 for name in ("read_bytes", "write_bytes"))
+        read, written = (
+            sum(figure(pid, "io", name) for pid in pids) / 1e9 for name in ("read_bytes", "write_bytes")
+        )
         resident = max(figure(pid, "status", "VmHWM") for pid in pids) * 1024 / 1e6
 
     rounds = json.loads(played.stdout)["rounds"]

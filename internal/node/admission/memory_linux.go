@@ -1,10 +1,6 @@
 package admission
 
-import (
-	"os"
-
-	"golang.org/x/sys/unix"
-)
+import "golang.org/x/sys/unix"
 
 const (
 	// slabBytes is whole huge pages, so that the kernel aligns a slab. What is never touched takes no memory.
@@ -26,8 +22,8 @@ type slab struct {
 
 // allocate returns memory and the function that frees it.
 func (a *arena) allocate(bytes int) (data []byte, free func()) {
-	// The pieces of a round differ by a ciphertext, and a buffer should fit them all.
-	size := roundUp(bytes+bytes/16, os.Getpagesize())
+	// The pieces of a round differ by a ciphertext, and a buffer should fit them all if that wastes little.
+	size := roundUp(bytes+min(bytes/16, minMappedBytes), unix.Getpagesize())
 	if bytes < minMappedBytes || !a.makeRoom(size) {
 		return make([]byte, bytes), func() {}
 	}
