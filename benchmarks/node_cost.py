@@ -64,7 +64,8 @@ def play(programs: Path, workload: Path, port: int, cores: list[int]) -> None:
         wait = r["receipt_wait_s"]
         print(
             f"  {r['node_cpu_s']:.1f} core-s, {r['ingest_mb_s']:.0f} MB/s,"
-            f" receipts {wait['p50']:.2f} s (p50) and {wait['p99']:.2f} s (p99), round {r['round_time_s']['p99']:.1f} s"
+            f" receipts {wait['p50']:.2f} s (p50) and {wait['p99']:.2f} s (p99),"
+            f" round {r['round_time_s']['p99']:.1f} s"
         )
 
 
