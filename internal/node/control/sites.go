@@ -132,7 +132,8 @@ func (c *Controller) withItsSite(ctx context.Context, node round.Node, down bool
 	var mates []round.Node
 	for _, n := range state.Nodes {
 		isMate := n.Zone == node.Zone && n.Name != node.Name && !state.Revoked.Has(round.RevocationOfNode(n.Name))
-		if isMate && n.Down != down {
+		// This node cannot tell whether others reach it.
+		if isMate && n.Down != down && n.Name != c.self {
 			mates = append(mates, n)
 		}
 	}

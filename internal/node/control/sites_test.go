@@ -64,6 +64,17 @@ func TestASiteThatAnswersAgainIsShunnedUntilItIsFit(t *testing.T) {
 	})
 }
 
+func TestANodeDoesNotClearItsOwnMarkWithThoseOfItsSite(t *testing.T) {
+	withSilentSite(t, true, func(x *cluster, a *node, _ []round.NodeName) {
+		x.markDown("a", true)
+		pass(timing.QuickRetry)
+		mate, _ := x.State().Node("d")
+		if marked := a.withItsSite(x.Context(), mate, false); len(marked) != 1 {
+			t.Errorf("it would mark %v up", marked)
+		}
+	})
+}
+
 func TestASiteIsMarkedDownAndUpInOneStepEach(t *testing.T) {
 	withSilentSite(t, true, func(x *cluster, _ *node, silent []round.NodeName) {
 		go func() {
