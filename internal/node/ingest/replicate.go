@@ -62,7 +62,7 @@ func (s *Service) replicate(ctx context.Context, run *checkedRun, release func()
 		// One node may have answered twice, as when a forged record names it twice.
 		if len(pending) == 0 {
 			if len(untried) == 0 {
-				failures = append(failures, errors.New("the round's record names too few different replicas"))
+				failures = append(failures, errors.New("it has no further replica, or none in another zone"))
 				break
 			}
 			startNext()
