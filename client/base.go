@@ -30,6 +30,7 @@ type catchUp struct {
 	*Bank
 	downloaded int64
 	kept       []*remote.KeptBase
+	silent     int // nodes that did not say what they keep
 	hasAsked   bool
 }
 
@@ -86,12 +87,16 @@ func (c *catchUp) persist(
 			repairs++
 		case !errors.Is(err, errNoBase):
 			return nil, err
-		case n == 0:
+		case n == 0 && c.silent < round.ActiveReplicas: // An operator gives them to at least so many.
 			return nil, refusal.New(refusal.BadUpdate, "this bank does not have the initial weights, from which its move "+
 				"is measured: give them with 'sealedsum base', or Bank.give_base in Python")
-		case len(c.kept) > 0 && c.kept[0].Pin.Round > n:
+		case n > 0 && len(c.kept) > 0 && c.kept[0].Pin.Round > n:
 			return nil, refusal.New(refusal.Expired, "round %d is too old: %v; fetch the latest round", n, err)
 		case time.Since(began) > c.cluster.Patience || !clock.Sleep(ctx, timing.SlowRetry):
+			if n == 0 {
+				return nil, refusal.New(refusal.Unavailable, "no node that answers has the initial weights, and %d do not "+
+					"answer; try again, or give the weights with 'sealedsum base'", c.silent)
+			}
 			return nil, refusal.New(refusal.Unavailable, "round %d has only a step, and %v; try again "+
 				"once other banks have fetched a round, since they then give the nodes a snapshot", n, err)
 		}

@@ -99,3 +99,15 @@ func TestTheSnapshotMovesOffAKeeperThatIsDownAndBack(t *testing.T) {
 		}
 	})
 }
+
+func TestABankWaitsForInitialWeightsThatNodesCannotGiveYet(t *testing.T) {
+	inTraining(t, specOfDifferences(3, 0), func(w *training) {
+		until := time.Now().Add(10 * time.Second)
+		w.answerWith("/base", func(e *exchange) {
+			if time.Now().Before(until) {
+				e.refuse(refusal.New(refusal.Unavailable, "the model is starting on this node"))
+			}
+		})
+		w.round(1, 0, 1, 2)
+	})
+}

@@ -288,7 +288,7 @@ func TestTheBaseCarriesOverToANewKeyAndANewShape(t *testing.T) {
 		key := w.rotate(nil)
 		w.round(1, 0, 1, 2)
 		w.round(2, 0, 1, 2)
-		if kept := must.Get(w.operator.KeptBases(w.Context()))[0]; kept.Index.Key != key.ID() {
+		if kept, _, _ := w.operator.KeptBases(w.Context()); kept == nil || kept[0].Index.Key != key.ID() {
 			w.Error("a bank that has only the new key could not read the snapshot")
 		}
 		w.joins(3)

@@ -21,7 +21,7 @@ import (
 
 func (c *catchUp) findKept(ctx context.Context, isWanted func(*remote.KeptBase) bool) (_ *remote.KeptBase, err error) {
 	if !c.hasAsked {
-		c.kept, err = c.cluster.KeptBases(ctx)
+		c.kept, c.silent, err = c.cluster.KeptBases(ctx)
 		if err != nil {
 			return nil, err
 		}

@@ -35,7 +35,7 @@ func (s Source) ledgerAndBase(ctx context.Context, f folder) (*policy.Snapshot, 
 	if err != nil || !ledger.Settings.Key.Residue.Differences && !endsInAStep(ledger) {
 		return ledger, nil, err
 	}
-	kept, err := s.cluster.KeptBases(ctx)
+	kept, _, err := s.cluster.KeptBases(ctx)
 	if err != nil || kept == nil {
 		return ledger, nil, err
 	}

@@ -29,21 +29,25 @@ type KeptBase struct {
 }
 
 // KeptBases returns the snapshots at the nodes that answer, the newest first. It asks them all, so none can hide one.
-func (c *Cluster) KeptBases(ctx context.Context) (bases []*KeptBase, err error) {
+// It also counts the nodes that gave no answer.
+func (c *Cluster) KeptBases(ctx context.Context) (bases []*KeptBase, silent int, err error) {
 	// This waits out an outage, and learns of nodes that the kit does not name.
 	if _, err := c.Status(ctx); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	names := c.nodes.names()
-	pins := make([]*snapshot.Pin, len(names))
+	pins, failures := make([]*snapshot.Pin, len(names)), make([]error, len(names))
 	var asking sync.WaitGroup
 	for i, name := range names {
-		asking.Go(func() { pins[i] = c.pinAt(ctx, name) })
+		asking.Go(func() { pins[i], failures[i] = c.pinAt(ctx, name) })
 	}
 	asking.Wait()
 	manifestOf := func(n round.Number) (*record.Manifest, error) { return c.Manifest(ctx, n, record.Short, 0) }
 	for i, p := range pins {
-		if p == nil {
+		if failures[i] != nil {
+			silent++
+		}
+		if p == nil || failures[i] != nil {
 			continue
 		}
 		isSame := func(b *KeptBase) bool { return b.Pin.Tag() == p.Tag() }
@@ -54,21 +58,17 @@ func (c *Cluster) KeptBases(ctx context.Context) (bases []*KeptBase, err error) 
 		}
 	}
 	slices.SortStableFunc(bases, func(a, b *KeptBase) int { return cmp.Compare(b.Pin.Round, a.Pin.Round) })
-	return bases, nil
+	return bases, silent, nil
 }
 
-func (c *Cluster) pinAt(ctx context.Context, name round.NodeName) *snapshot.Pin {
+func (c *Cluster) pinAt(ctx context.Context, name round.NodeName) (*snapshot.Pin, error) {
 	held, err := c.HeldBaseAt(ctx, name)
 	if err != nil || held.Tag == (round.Hash{}) {
-		return nil
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, timing.Stall)
 	defer cancel()
-	p, err := c.Conn(name).BasePin(ctx, held.Tag)
-	if err != nil {
-		return nil
-	}
-	return p
+	return c.Conn(name).BasePin(ctx, held.Tag)
 }
 
 // HeldBaseAt asks one node, once.
