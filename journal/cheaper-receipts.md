@@ -44,6 +44,8 @@ An older note is read as it is. An older program would take the new one for dama
 
 **Shards.** A small update had up to 9. It now has 3 if its group has 16 banks, and 1 if it has 200, but still one for each 256 KB. The ring of nodes turns by one in each such round.
 A few banks keep 9, since their cost does not matter. A round's placement is in its record, so stored rounds keep theirs.
+One shard did not make a fault dearer. With 250 banks and one of three nodes paused in the upload, three rounds' p99 added waits were 1.3 to 4.5 s, against 5.1 to 5.4 s before.
+Paused at the close, they were 0.3 to 2.9 s, against 1.5 to 2.8 s. The machine was very busy, and the newer build had other changes too.
 
 **Connections.** A bank closed all but one after its upload, and then opened others for its witnesses and its download. It now keeps them all if its group's banks together would hold at most 2,048 at a node.
 Otherwise it keeps its witnesses' until they have answered.

@@ -43,3 +43,4 @@ Signers that fall back under load make it worse, so a late gatherer is now asked
 - Every node still greets every other once a minute, to hear of orders. That is no part of a close.
 - After a round retires, each node that a bank asks about it calls every result replica: 819 calls at 100 nodes here.
 - The seeded simulations have too few nodes to use gatherers. Only `witness/clearance_test.go` attacks them.
+  Once, with `mostAskedByAll` set to 3, the liars' simulations and 300 new seeds passed. We did not count how often those used a clearance.
