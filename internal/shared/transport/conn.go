@@ -163,13 +163,17 @@ func (c *Conn) do(ctx context.Context, r Request, watch *watchdog, read func(*ht
 		req.GetBody = func() (io.ReadCloser, error) { return body.reader(r.Body), nil }
 		req.Body = body.reader(r.Body)
 	}
-	pool := c.pools.current.Load()
+	pool, began := c.pools.current.Load(), time.Now()
 	resp, err := c.sender.RoundTrip(req)
 	if err != nil {
 		return err
 	}
 	defer resp.Body.Close()
 	c.heard()
+	// A quick answer shows that pings which began while the site was away timed the outage, and not the link.
+	if back := c.liveness.site.Load().cameBackAt(); !back.IsZero() && time.Since(began) < heartbeatEvery {
+		c.latencies.forgetBefore(c.node, back)
+	}
 	if resp.StatusCode == http.StatusForbidden && c.pools.replaceIfOld(pool) {
 		return errOldCertificate
 	}

@@ -79,3 +79,16 @@ func (l *latencies) expected(node string) time.Duration {
 	}
 	return expected
 }
+
+// forgetBefore drops a node's samples that began before some time.
+func (l *latencies) forgetBefore(node string, t time.Time) {
+	isOlder := func(s sample) bool { return s.at.Add(-s.took).Before(t) }
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if isOlder(l.samples[node]) {
+		delete(l.samples, node)
+	}
+	if isOlder(l.pings[node][0]) {
+		delete(l.pings, node)
+	}
+}

@@ -49,6 +49,7 @@ type site struct {
 	quickestConnect time.Duration
 	// doubtedAt is when a second node was pinged, and givenUpAt when that had been in vain. A word clears both.
 	doubtedAt, givenUpAt time.Time
+	backAt               time.Time
 	// standing ends when the site is next given up.
 	standing context.Context
 	fall     context.CancelFunc
@@ -60,6 +61,9 @@ func (s *site) heard() {
 	}
 	s.sites.mu.Lock()
 	defer s.sites.mu.Unlock()
+	if !s.givenUpAt.IsZero() {
+		s.backAt = time.Now()
+	}
 	s.heardAt, s.doubtedAt, s.givenUpAt = time.Now(), time.Time{}, time.Time{}
 }
 
@@ -148,4 +152,14 @@ func (s *site) roundTrip() time.Duration {
 	s.sites.mu.Lock()
 	defer s.sites.mu.Unlock()
 	return s.quickestConnect
+}
+
+// cameBackAt is when the site last spoke after it had been given up.
+func (s *site) cameBackAt() time.Time {
+	if s == nil {
+		return time.Time{}
+	}
+	s.sites.mu.Lock()
+	defer s.sites.mu.Unlock()
+	return s.backAt
 }

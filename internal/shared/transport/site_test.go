@@ -86,3 +86,21 @@ func TestASiteThatWasGivenUpIsUsedAgainOnceItAnswers(t *testing.T) {
 		s.expectSuspects("")
 	})
 }
+
+func TestPingsThatSpannedOneOutageDoNotDelayFindingTheNext(t *testing.T) {
+	withThreeSites(t, "abcd", func(s *threeSites) {
+		silent := s.paused.Load()
+		s.call("a")
+		s.paused.Store(new(pausedNodes))
+		time.Sleep(maxPingTimeout)
+		for _, node := range []string{"a", "b"} {
+			s.conns[node].latencies.notePing(node, 7*time.Second)
+			s.call(node)
+		}
+		s.paused.Store(silent)
+		start := time.Now()
+		if err := s.call("a"); !errors.Is(err, ErrStopped) || time.Since(start) > timing.ProbeTimeout {
+			s.Errorf("the second outage was found after %v: %v", time.Since(start), err)
+		}
+	})
+}
