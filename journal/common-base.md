@@ -25,10 +25,24 @@ So equal states have equal bytes, and reading needs no hash. The index has a has
 
 The tag after 1,000 Nesterov steps is the same with `GOAMD64=v1` and `v3`, which fuses products and sums as arm64 does. No arm64 was run.
 
+## What it costs
+
+One bank, 100 million parameters, four cores of a machine with a load of about 70, and every file in memory. Three runs of three rounds, with new moves in each. The last 100,000 values of each result were checked.
+
+| command | core-seconds | million values for each | peak memory |
+| --- | --- | --- | --- |
+| the first `submit`, which downloads the initial weights | 4.9 to 6.2 | 16 to 20 | 115 MB |
+| a later `submit` | 2.2 to 2.7 | 38 to 45 | 114 MB |
+| `fetch` | 2.7 to 3.1 | 32 to 37 | 216 MB |
+
+That misses the aim of 50 million. No idle machine was measured, and nothing above 200 million parameters, where the peaks were 167 and 243 MB.
+Over half of a fetch is in the kernel. In `BenchmarkStep`, 50% is reading and writing the file, 20% AES-GCM, 14% hashing and 9% the additions, so faster arithmetic would gain little.
+
 ## Wrong guesses
 
 - A bank with no state for a round that a restore had lost measured its move from the latest round, and signed the round that its caller had named. A node that called the named round lost could so have its step counted twice.
   The claim now signs the round that the move is measured from.
+- Nodes that did not answer counted as having no initial weights, so a bank that submitted just after `model add` could be refused for good. It now waits.
 - A node that had an operator's initial weights asked for no snapshot, even if no digest let banks use them.
 - Keeping the old value when a weight lands on exactly zero would lose a whole step. It becomes 2^-100.
 - Stopping every tensor named like a variance at zero would freeze a `log_var` that starts there. Only running statistics and declared buffers are stopped.
