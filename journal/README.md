@@ -126,6 +126,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [python-package](python-package.md) | the package and its integrations |
 | [python-restarts](python-restarts.md) | a job that starts again, and batch normalization |
 | [roles](roles.md) | asking the model what is trained; constants, half precision, frozen models and ranks |
+| [large-models-in-pytorch](large-models-in-pytorch.md) | a base on disk, FSDP2, the Trainer, metrics in an update, and differences against float64 |
 | [common-base](common-base.md) | the base of a model of differences, and its snapshots |
 | [common-start](common-start.md) | refusing the average of unrelated initial models |
 | [attack-on-training](attack-on-training.md) | an attack on those fixes: frozen models, values near zero, clipped constants and false refusals |

@@ -25,7 +25,8 @@ RATE, HEAD_RATE = 5e-5, 1e-3
 
 
 def load(name: str, labels: int) -> Any:
-    logging.set_verbosity(logging.ERROR)
+    logging.set_verbosity_error()
+    logging.disable_progress_bar()
     return AutoModelForSequenceClassification.from_pretrained(name, num_labels=labels)
 
 
