@@ -15,6 +15,7 @@ import sealedsum
 from sealedsum.torch import SharedBase
 
 ADAPTER_VALUES = 150_000
+TOLERANCE = 1e-4
 
 
 class Memory(threading.Thread):
@@ -48,7 +49,7 @@ def main() -> None:
     trained = {name: tensor for name, tensor in model.named_parameters() if tensor.requires_grad}
     layout = {name: tensor.detach().to("meta") for name, tensor in trained.items()}
     with sealedsum.local_cluster(
-        layout, banks=1, bound=8, tolerance=1e-4, max_weight=1, retain_rounds=1, deadline=3600
+        layout, banks=1, bound=8, tolerance=TOLERANCE, max_weight=1, retain_rounds=1, deadline=3600
     ) as cluster:
         (memory := Memory()).start()
         shared = SharedBase(sealedsum.Bank(cluster.kits[0], progress=False), model, shared=list(trained))
@@ -59,7 +60,9 @@ def main() -> None:
             receipt = shared.exchange(weight=1).receipt
             seconds = time.monotonic() - began
             assert receipt is not None and shared.round == round
-            torch.testing.assert_close([t.data[::997] for t in trained.values()], expected, rtol=0, atol=2e-4)
+            # The float32 base gathers each round's noise, and rounding it to bfloat16 can double that.
+            most = 2 * round * TOLERANCE
+            torch.testing.assert_close([t.data[::997] for t in trained.values()], expected, rtol=0, atol=most)
             print(f"round {round}: {seconds:.2f} s, {memory.most / 1e9:.2f} GB beyond the model", flush=True)
         print(f"checkpoint: {shared.bank.checkpoint.stat().st_size} bytes")
 

@@ -60,8 +60,8 @@ def narrow_types(tensors: Tensors) -> str:
     return "".join(f"{name} {kind}\n" for name, kind in sorted(types.items()) if "16" in kind)
 
 
-def as_text(start: NDArray[np.float32]) -> str:
-    return "/".join(row.astype(np.uint8).tobytes().hex() for row in start)
+def as_text(start: _values.Values) -> str:
+    return "/".join(row.astype(np.uint8).tobytes().hex() for row in np.asarray(start))
 
 
 def from_text(start: str) -> NDArray[np.float32]:
