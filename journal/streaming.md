@@ -46,3 +46,33 @@ A survey cannot keep to headers: it needs values for the bound, for masks and fo
 
 ## Measurements
 
+`python benchmarks/interfaces/run.py --cores 8 --parameters 1e4 5e6 1e9`, once each, on an idle machine with 32 cores. One bank and three nodes shared one disk.
+Memory is beyond the bank's own model. The command and PyTorch have bf16, and Go has float32.
+
+| parameters | through | submit, s | MB | fetch, s | MB |
+| --- | --- | --- | --- | --- | --- |
+| 10,000 | Go | 0.088 | 6 | 0.028 | 8 |
+| | command | 0.118 | 20 | 0.040 | 18 |
+| | PyTorch | 0.130 | 20 | 0.053 | 21 |
+| 5 million | Go | 0.286 | 33 | 0.069 | 56 |
+| | command | 0.200 | 48 | 0.123 | 81 |
+| | PyTorch | 0.226 | 49 | 0.135 | 85 |
+| 1 billion | Go | 10.2 | **3,347** | 21.0 | **4,006** |
+| | command | 10.1 | 272 | 30.0 | 494 |
+| | PyTorch | 9.9 | 162 | 18.7 | 532 |
+
+Go lets garbage grow as large as the caller's model, and each piece is a new buffer. Since that run, the spool collects after every 128 MB.
+At 150 million that took a submit from 507 MB to 236, and a fetch from 613 to 400. It has not been run again at a billion. Reusing the buffers would be better, but needs to know when the transport is done with one.
+
+The same run gave no figures for 51b61273: after the upload of a billion, its ledger did not answer `status`, three times out of three, and the script stopped.
+These are for 200 million, once each, on two cores of a busy machine, with files in memory. Only the memory can be trusted.
+
+| | submit, s | MB | fetch, s | MB |
+| --- | --- | --- | --- | --- |
+| command, 51b61273 | 6.5 | 954 | 4.1 | 1,257 |
+| command, streamed | 4.2 | 170 | 4.5 | 176 |
+| PyTorch, 51b61273 | 4.9 | 1,738 | 6.1 | 2,397 |
+| PyTorch, streamed | 9.0 | 85 | 5.3 | 170 |
+
+**Open.** A fetch of a billion on eight cores is no faster for each value than one of 200 million on two. It was not profiled. The disk is the first suspect:
+a fetch writes the download, the scratch file and the last average, which is about 8 GB.
