@@ -21,6 +21,10 @@ A node that has come to a group's help also serves another, and keeps the ordina
 
 Moving the group's shards on the summaries alone was not tried. Its banks may simply be late, and any node can write a summary.
 
+Four later runs, on a machine with a load of over 200, left out **126, 155**, 0 and 0. The first lost banks of all three groups and marked nobody.
+In the second a starved node led the ledger, and two of the marks came after 21 s. Probably a starved leader slows every group, so that none is behind.
+That is not mended. With the votes spread, any group can have the leader.
+
 ## Votes
 
 The voters stay where they are, and the placement deals them out over the groups (`place/voters.go`). So the ledger's founding is unchanged.

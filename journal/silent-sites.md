@@ -11,6 +11,7 @@ On twelve machines in three sites, the loss of a site cost receipts up to 12.7 s
 | Banks and nodes gave up the site's nodes one by one. | 2 s each | the trace |
 | A bank pings two other nodes to tell a silent node from its own link. If both were in that site, it waited before it asked a third. | 8 s | by reading, and then a test |
 | A lost vote goes to the zone with the fewest, which is the silent one. | 4.5 s for each of its spare nodes | `voter/sites_test.go` |
+| A ping that spanned one outage passed for a slow link, so the next outage was found late. | 1.5 s a round; 17 s in the test | the trace |
 | Across a cut between two sites each side marked the other down, and the third site marked them up. | 12 marks in two rounds | the logs |
 
 ## The choice
@@ -58,6 +59,18 @@ Four had twelve nodes and 40 banks of 40 MB. These are added waits, from before 
 | `quick-rounds`, the worst later round, at about the site's return | 17.0, 13.1, 11.6 | 11.9, 12.1, 14.8 |
 
 Neither the third row nor the last could be repeated on the shared machine. The two later changes are aimed at them, from reading the code.
+
+With all the changes, and with [fewer round trips](cheaper-receipts.md) as well, the shared machine gave these, at a load of 69 to 263.
+
+| case | added wait | receipt wait |
+| --- | --- | --- |
+| 12 nodes, 30 banks of 16 MB, no fault; two rounds | 1.1, 1.4 | 2.0, 1.9 |
+| the same, silent from the peak | 2.8 | 3.9 |
+| the same, silent in the download | 4.1 | 2.5 |
+| 80 banks of 20 MB, silent from the close (before old pings were forgotten) | 3.2 | 2.3 |
+| `site-returns`, round 2 | 1.5 | 1.0 |
+| 24 of `quick-rounds`: the two that were struck; the median was 1.1 | 4.6, 4.3 | 3.9, 3.7 |
+| nine nodes at 150 ms, with 1.10 bytes between sites for each uploaded | 3.1 | 3.9 |
 
 ## Wrong guesses
 
