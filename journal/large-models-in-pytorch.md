@@ -17,6 +17,16 @@ A bank held five float32 copies: the first values, the base, the update, the las
 That adds the `cryptography` package. The executable could encrypt instead, but a call costs 30 ms, and the command asks for blocks in any order.
 144 of the training tests were run once with every base forced onto the disk, and passed.
 
+| bfloat16 parameters, a quarter of them in one tensor | memory beyond the model, with the command's | an exchange |
+| --- | --- | --- |
+| 25 million | 0.28 GB | 6 to 10 s |
+| 100 million | 0.35 GB, against 2.7 GB before | 10 to 14 s |
+| 200 million | 0.40 GB | 33 to 72 s |
+
+These are from `benchmarks/training/exchange.py`. The machine was overloaded, most of all for the first and last rows, so the times say little. A billion was not run, for lack of disk.
+In a profile at 100 million, about half of an exchange waited for the command, and the largest part of the rest was reading and writing the files.
+The benchmark's check first allowed one round's noise in every round, and failed by one step of bfloat16. The float32 base keeps earlier rounds' noise too.
+
 With an adapter of 150,000 values beside 1 GB of frozen bfloat16, an exchange took 0.18 to 0.30 s, and a program's first 0.43 and 0.49 s (`benchmarks/training/exchange.py 500 --lora`, two runs of eight rounds).
 That was on four cores of a busy AMD EPYC, shared with the three nodes. An earlier run, while tests were starting on the same cores, took 0.25 to 0.76 s. The checkpoint has 5 kB.
 Most of the gain from 25 s came [earlier](roles.md#the-frozen-model).
