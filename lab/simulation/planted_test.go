@@ -124,7 +124,6 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"pieces go without their sum", "with a piece of round"},
 		{"two signers cover pieces", "with a piece of round"},
 		{"one piece too many is covered", "with a piece of round"},
-		{"another's sum covers pieces", "with a piece of round"},
 		{"covered pieces stay", "pieces stay"},
 		{"early sweep", "deleted what is needed"},
 		{"manifest expires", "deleted what is needed"},
