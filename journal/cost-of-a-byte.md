@@ -21,9 +21,34 @@ The last column has the part of the profile that the change was meant for.
 | an allowance of bytes at the door | 6.6, 7.1 | 7.0, 6.5 | read from disk in `standard`: 3.5 to 4.0 GB before, and 2.1 to 3.3 after, of which about 1.3 are sums |
 | a download's head and body in one write | 8.7, 7.2 | 6.9, 6.1 | not measured |
 
-**The allowance** came from one experiment. The same eight uploads cost a quarter less when they were spread over 7 s, because their pieces stayed in memory, and less memory had to be touched for the first time.
+**The allowance, which was taken out again,** came from one experiment. The same eight uploads cost a quarter less when they were spread over 7 s, because their pieces stayed in memory, and less memory had to be touched for the first time.
 In `compact` it also makes requests quicker, so banks send longer runs: a round had about 2,400 fsyncs in place of 3,500 to 4,100, and the median receipt came after 1.5 s in place of 2.6 to 3.3.
 The door asks the scheduler whether anything waits to run, and not how much time the process has used, because that also works on cores that are shared.
+
+## On an idle machine
+
+51b61273 and 510056da ran alternately at full size, with two cores for each node. 510056da has all of the above, and the other changes of that time. **The aim was missed by far.**
+
+| | 51b61273 | 510056da | ratio of the medians |
+| --- | --- | --- | ---: |
+| `node-standard`, core-s/GB | 6.47, 5.82, 5.09 | 5.08, 4.77, 4.92 | 0.85 |
+| GB read for a GB | 0.82, 0.82, 0.91 | 0.37, 0.35, 0.64 | |
+| most resident, MB | 755, 797, 755 | 868, 848, 931 | |
+| `node-compact`, core-s/GB | 8.26, 8.51, 8.25 | 8.02, 7.53, 7.88 | 0.95 |
+| MB/s | 565 to 617 | 557 to 585 | |
+
+But `node-slow-links` took only 230 to 246 MB/s, with two fifths of the processor idle, where [the door](door.md) had taken 340 to 386. In a trace of a smaller run, the allowance alone held the line in 176 of 260 polls.
+We guess that it looks just when something else has been woken too, so it seldom finds a half-busy node idle. Slow links matter more than a burst, so it was taken out, and is in `trials/allowance.patch`.
+Part of the gain in `standard`, and the fewer reads, went with it. A next try should measure idle time over a whole interval, and count only uploads that have proved fast.
+
+With `make overload`, receipts at 2 and 10 times the capacity, on a busy machine:
+
+| short of | 50528984 | with bugs 269 and 270 mended, and fewer turns |
+| --- | --- | --- |
+| disk | 59, 70; 58, 60 | 68, 63; 55, 63 |
+| links | 20, 18; 16, 18 | 19, 21; 19 |
+
+One run of each missed the 85% of the best that the experiment asks for. Starved nodes of 510056da gave 159, 238 and 239 at 5 times, against 208 to 263 in [earlier runs](door.md).
 
 ## What is left
 

@@ -92,8 +92,6 @@ type Supplies struct {
 	// round trip to the farthest other node is 0.
 	ProcessorIsShort func() bool
 	RoundTrip        func() time.Duration
-	// ProcessorIsIdle, if set, reports whether nothing waits to run at this moment.
-	ProcessorIsIdle func() bool
 
 	bufferBytes int
 	turns       turnSupply
@@ -128,7 +126,6 @@ func New(c Config) *Controller {
 	a := &Controller{Config: c, accounts: map[Caller]*account{}}
 	a.laggards.paces = map[round.NodeName]pace{}
 	a.door.measure, a.door.places = a.measure, firstPlaces
-	a.door.allowance = allowance{size: s.bufferBytes, isIdle: s.ProcessorIsIdle}
 	a.turns, a.probes = s.turns.addQueue(), s.probes.addQueue()
 	for use := range a.pools {
 		a.pools[use] = s.pools[use].addQueue()

@@ -75,7 +75,7 @@ func (a *Controller) mustWait(r Round, ticket Ticket) bool {
 
 func (a *Controller) wait(ctx context.Context, v Visit, r Round, ticket Ticket) error {
 	place := a.placeFor(v.Bank, r.Number, ticket)
-	visitor := a.door.join(v.Bank, r, place)
+	visitor := a.door.join(v.Bank, r.Number, place)
 	if visitor == nil {
 		return errBusy()
 	}

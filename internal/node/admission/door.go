@@ -42,7 +42,6 @@ type door struct {
 	mu                  sync.Mutex
 	line                []*visitor
 	starting            []start
-	allowance           allowance
 	places              float64
 	shrunkAt, lineSince time.Time
 	isPolled            bool
@@ -56,7 +55,6 @@ type visitor struct {
 	bank  round.Bank
 	round round.Number
 	place Place
-	bytes int64 // of its whole update
 	// answered is closed when the bank leaves the line: and may go on, unless a later call of its own took over.
 	answered chan struct{}
 	isIn     bool
@@ -69,10 +67,10 @@ type start struct {
 }
 
 // join puts a bank in the line, and lets it in at once if there is room. It returns nil if the line is full.
-func (d *door) join(bank round.Bank, r Round, place Place) *visitor {
+func (d *door) join(bank round.Bank, n round.Number, place Place) *visitor {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	v := &visitor{bank: bank, round: r.Number, place: place, bytes: r.UpdateBytes, answered: make(chan struct{})}
+	v := &visitor{bank: bank, round: n, place: place, answered: make(chan struct{})}
 	// However many calls a bank makes, it stands in the line once and holds one place.
 	if d.placeOf(bank) >= 0 {
 		v.pass()
@@ -180,9 +178,8 @@ func (d *door) letIn() {
 	if l.strain > 1 && time.Since(d.shrunkAt) > l.startTime {
 		d.places, d.shrunkAt = max(d.places/2, leastPlaces), time.Now()
 	}
-	for l.strain <= 1 && len(d.line) > 0 && len(d.starting) < int(d.places) && d.allowance.hasRoom() {
+	for l.strain <= 1 && len(d.line) > 0 && len(d.starting) < int(d.places) {
 		v := d.line[0]
-		d.allowance.spend(v.bytes)
 		d.line, d.starting = slices.Delete(d.line, 0, 1), append(d.starting, start{v.bank, time.Now()})
 		if d.isPolled {
 			took := time.Since(d.passedAt)

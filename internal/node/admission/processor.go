@@ -52,10 +52,3 @@ func (p *Processor) read() {
 	}
 	p.waits, p.seconds = waits, total
 }
-
-// ProcessorIsIdle reports whether no goroutine waits to run at this moment.
-func ProcessorIsIdle() bool {
-	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-	metrics.Read(sample)
-	return sample[0].Value.Uint64() == 0
-}
