@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -544,15 +545,16 @@ func falsified(w *world, m record.Manifest, nodes ...int) *record.Manifest {
 
 func TestABankCannotMendARecordWithAFalseOrPaddedManifest(t *testing.T) {
 	inMemory(t, specOf(3, 4, 0), func(w *world) {
-		var m *record.Manifest
+		var first atomic.Pointer[record.Manifest]
 		w.intercept(func(e *exchange) {
-			if e.deliver(); m == nil && strings.HasSuffix(e.URL.Path, "/manifest") {
-				m, _ = record.ParseManifest(e.answer)
+			if e.deliver(); strings.HasSuffix(e.URL.Path, "/manifest") {
+				m, _ := record.ParseManifest(e.answer)
+				first.CompareAndSwap(nil, m)
 			}
 		})
 		spoilAndLose(w, spoilAll)
 		w.intercept(nil)
-		before := revisionOf(w, 1)
+		m, before := first.Load(), revisionOf(w, 1)
 		showManifest(w, falsified(w, *m, 2, 2))
 		if revisionOf(w, 1) != before {
 			w.Fatal("promise 12: a manifest that one node vouches for has been written to the ledger")
