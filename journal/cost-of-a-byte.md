@@ -39,7 +39,7 @@ The door asks the scheduler whether anything waits to run, and not how much time
 
 But `node-slow-links` took only 230 to 246 MB/s, with two fifths of the processor idle, where [the door](door.md) had taken 340 to 386. In a trace of a smaller run, the allowance alone held the line in 176 of 260 polls.
 We guess that it looks just when something else has been woken too, so it seldom finds a half-busy node idle. Slow links matter more than a burst, so it was taken out, and is in `trials/allowance.patch`.
-Part of the gain in `standard`, and the fewer reads, went with it. A next try should measure idle time over a whole interval, and count only uploads that have proved fast.
+The code without it has not been timed on an idle machine. Expect less gain in `standard`, and the old number of reads. A next try should measure idle time over a whole interval, and count only uploads that have proved fast.
 
 With `make overload`, receipts at 2 and 10 times the capacity, on a busy machine:
 
