@@ -74,12 +74,12 @@ func (w *Service) awaitClearance(n round.Number) api.Clearance {
 }
 
 // gatherersOf returns nil if this node must ask all the others about a round itself.
+// The cluster's size is that of the roll, since a forger can add to the ledger's list.
 func (w *Service) gatherersOf(r *round.Round) []round.Node {
-	nodes := w.toAsk()
-	if len(nodes) < mostAskedByAll || r.ResultReplicas[0].Has(w.self) {
+	if len(w.roll(nil, nil)) < mostAskedByAll || r.ResultReplicas[0].Has(w.self) {
 		return nil
 	}
-	return slices.DeleteFunc(nodes, func(node round.Node) bool { return !r.ResultReplicas[0].Has(node.Name) })
+	return slices.DeleteFunc(w.toAsk(), func(node round.Node) bool { return !r.ResultReplicas[0].Has(node.Name) })
 }
 
 // isClearedByGatherers reports whether two of them are free to sign the very statement that this node has checked.

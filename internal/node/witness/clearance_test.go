@@ -33,7 +33,11 @@ type largeCluster struct {
 }
 
 func withLargeCluster(t *testing.T, test func(x largeCluster)) {
-	withCluster(t, mostAskedByAll+2, nil, func(c *cluster) {
+	withNodesThatHaveMet(t, mostAskedByAll+2, test)
+}
+
+func withNodesThatHaveMet(t *testing.T, count int, test func(x largeCluster)) {
+	withCluster(t, count, nil, func(c *cluster) {
 		x, r, nodes := largeCluster{cluster: c}, c.State().Current(), map[round.NodeName]*node{}
 		for _, record := range x.Genesis.Nodes {
 			nodes[record.Name] = x.start(record.Name)
