@@ -48,7 +48,8 @@ type testNode struct {
 	disk    *blobstest.Disk
 	log     must.Log
 	dead    bool
-	problem string // what it tells a probe
+	silence time.Duration // how long a request for a file takes to fail while it is dead
+	problem string        // what it tells a probe
 }
 
 func withCluster(t *testing.T, test func(t *testing.T, x *cluster)) {
@@ -116,6 +117,7 @@ func (x *cluster) upload(value uint64, replicas ...*testNode) {
 func (x *cluster) File(_ context.Context, from round.Node, n round.Number, shard int, hash round.Hash) ([]byte, error) {
 	x.requests.Add(1)
 	if x.nodes[from.Name].dead {
+		time.Sleep(x.nodes[from.Name].silence)
 		return nil, errors.New("no answer")
 	}
 	data, err := x.nodes[from.Name].Files.File(n, shard, hash)

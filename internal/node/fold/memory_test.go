@@ -47,6 +47,27 @@ func TestASumThatLacksAPieceGivesUpItsMemoryAndGoesOnAsking(t *testing.T) {
 	})
 }
 
+// Some of the pieces are then always due to be asked for again, so the replica never pauses.
+func TestASumThatLacksManyPiecesOfASilentNodeGivesUpItsMemory(t *testing.T) {
+	withCluster(t, func(t *testing.T, x *cluster) {
+		x.a.memory, x.b.dead, x.b.silence = NewMemory(1).share(), true, 2*timing.SlowRetry
+		for range 2 * fetchesPerStep {
+			x.upload(5, x.b)
+		}
+		x.checkpoint()
+		must.Get(x.a.try()) // which gets the memory
+		for step := range 20 {
+			if must.Get(x.a.try()); x.a.hasSumInMemory() {
+				t.Fatalf("after step %d, it keeps the memory that the node's other shards wait for", step)
+			}
+		}
+		x.b.dead = false
+		time.Sleep(timing.SlowRetry)
+		x.work(x.a, x.b)
+		x.expectSums(2*fetchesPerStep, x.a, x.b)
+	})
+}
+
 func TestOneModelLeavesMemoryForAnother(t *testing.T) {
 	machine := NewMemory(1000)
 	large, small := machine.share(), machine.share()
