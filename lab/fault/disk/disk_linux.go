@@ -86,7 +86,8 @@ func (d *Disk) is(c Condition) bool { return d.set[c].Load() > 0 }
 // judge decides one system call, and may take its time.
 func (d *Disk) judge(r *request) verdict {
 	syncing := r.call == unix.SYS_FSYNC || r.call == unix.SYS_FDATASYNC
-	if !syncing && !d.is(Full) && !d.is(Slow) && !d.is(Hung) {
+	syncsBadly := (d.is(FailingSync) || d.is(LateStore)) && r.syncsItself()
+	if !syncing && !syncsBadly && !d.is(Full) && !d.is(Slow) && !d.is(Hung) {
 		return proceed
 	}
 	if r.call == unix.SYS_STATFS {
@@ -110,6 +111,9 @@ func (d *Disk) judge(r *request) verdict {
 	}
 	if r.call != unix.SYS_FALLOCATE {
 		d.take(size)
+	}
+	if syncsBadly {
+		return d.judgeSync(r, name, info)
 	}
 	return proceed
 }

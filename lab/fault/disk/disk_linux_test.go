@@ -11,6 +11,10 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/sealedsum/sealedsum/internal/shared/must"
 )
 
 func newDisk(t *testing.T) *Disk {
@@ -82,6 +86,22 @@ func TestFailedSyncLosesTheData(t *testing.T) {
 	}
 }
 
+func TestAWriteThatSyncsItselfFailsLikeASync(t *testing.T) {
+	if path := os.Getenv("SEALEDSUM_TEST_FILE"); path != "" {
+		f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|unix.O_DSYNC, 0o600)
+		if err == nil {
+			_, err = f.WriteAt([]byte("a"), 0)
+		}
+		fmt.Println(err)
+		return
+	}
+	d := newDisk(t)
+	script := fmt.Sprintf("SEALEDSUM_TEST_FILE=store/a '%s' -test.run=%s | head -1", must.Get(os.Executable()), t.Name())
+	want(t, d, script, "<nil>")
+	d.Set(FailingSync)
+	want(t, d, script, "input/output error")
+}
+
 func TestPowerLoss(t *testing.T) {
 	d := newDisk(t)
 	want(t, d, `cd store; printf kept >kept; printf half >half; printf x >unsynced; sync kept half .
@@ -109,6 +129,21 @@ func TestSnapshot(t *testing.T) {
 		}
 		want(t, d, `wc -c <ledger/log | tr '\n' :; cat store/* ledger/* | tr -d '\0'`, "1048577:bacd")
 	}
+}
+
+func TestASnapshotKeepsTheOldBytesOfFilesThatChangeInPlace(t *testing.T) {
+	d := newDisk(t)
+	const files = "store/witnessed store/model-m/witnessed store/rounds/1/pieces/segment"
+	want(t, d, "mkdir -p store/model-m store/rounds/1/pieces; printf a | tee "+files, "")
+	s, err := TakeSnapshot(d.dir, filepath.Join(t.TempDir(), "snapshot"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	want(t, d, "for f in "+files+"; do printf b 1<>$f; done", "")
+	if err := s.Restore(d.dir); err != nil {
+		t.Fatal(err)
+	}
+	want(t, d, "cat "+files, "aaa")
 }
 
 func TestRot(t *testing.T) {

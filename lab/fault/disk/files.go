@@ -21,8 +21,10 @@ import (
 // though they may grow. The rest is the ledger's.
 const storeDir = "store"
 
-// piecesDir names the folders in it whose files also get holes, as pieces are deleted.
-const piecesDir = "pieces"
+// changesInPlace is true of the exceptions: the pieces' segments get holes, and the witness's note gets receipts.
+func changesInPlace(name string) bool {
+	return filepath.Base(filepath.Dir(name)) == "pieces" || filepath.Base(name) == "witnessed"
+}
 
 func inStore(relative string) bool {
 	return strings.HasPrefix(relative, storeDir+string(filepath.Separator))
@@ -88,7 +90,7 @@ func clone(fromDir, toDir, name string, info fs.FileInfo, size int64) error {
 	switch {
 	case info.IsDir():
 		return os.Mkdir(to, 0o700)
-	case inStore(name) && info.Size() == size && filepath.Base(filepath.Dir(name)) != piecesDir:
+	case inStore(name) && info.Size() == size && !changesInPlace(name):
 		return os.Link(from, to)
 	default:
 		return copySparse(from, to, size)

@@ -129,6 +129,17 @@ func serve(listener *os.File, judge func(*request) verdict) {
 // file names the call's first argument, which must be a file descriptor.
 func (r *request) file() string { return fmt.Sprintf("/proc/%d/fd/%d", r.thread, int32(r.args[0])) }
 
+// syncsItself reports whether the call is a pwrite to a file that was opened with O_DSYNC.
+func (r *request) syncsItself() bool {
+	if r.call != unix.SYS_PWRITE64 {
+		return false
+	}
+	var position, flags int64
+	info, _ := os.ReadFile(fmt.Sprintf("/proc/%d/fdinfo/%d", r.thread, int32(r.args[0])))
+	_, err := fmt.Sscanf(string(info), "pos: %d\nflags: %o", &position, &flags)
+	return err == nil && flags&unix.O_DSYNC != 0
+}
+
 // transfer copies between our memory and the caller's, with ProcessVMReadv or
 // ProcessVMWritev.
 func transfer[T any](
