@@ -26,6 +26,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
@@ -393,9 +394,18 @@ func TestAModelThatFillsTheDisksAndHasItsQuorumStopsNoOther(t *testing.T) {
 
 // Pieces leave room for another model's next round, and for the results that it retains after that.
 func TestAModelThatFillsTheDisksLeavesRoomForAnothersRetainedResults(t *testing.T) {
-	if ranWithOwnMounts(t) {
-		return
+	if !ranWithOwnMounts(t) {
+		playBesideAModelThatFillsTheDisks(t, true)
 	}
+}
+
+func TestAModelThatFillsTheDisksLeavesThatRoomWhileANodeStaysDead(t *testing.T) {
+	if !ranWithOwnMounts(t) && !knownbug.Stands(t, "bug 184", "the small model is refused in round") {
+		playBesideAModelThatFillsTheDisks(t, false)
+	}
+}
+
+func playBesideAModelThatFillsTheDisks(t *testing.T, thirdNodeReturns bool) {
 	const banks, quorum, parameters = 24, 4, 8000
 	updateBytes, _ := planned(t, banks, quorum)
 	x := onSmallDisks(t, banks, quorum, 22*updateBytes, 22*updateBytes, 22*updateBytes)
@@ -411,7 +421,9 @@ func TestAModelThatFillsTheDisksLeavesRoomForAnothersRetainedResults(t *testing.
 	if receipts < quorum || receipts == banks {
 		t.Fatalf("the disks have the wrong size for this test: %d banks have receipts", receipts)
 	}
-	must.Do(x.Start(ctx, "node-3"))
+	if thirdNodeReturns {
+		must.Do(x.Start(ctx, "node-3"))
+	}
 	for n := uint64(1); n <= policy.DefaultRetainRounds+1; n++ {
 		ctx := clustertest.Context(t)
 		for _, bank := range small {
