@@ -42,8 +42,11 @@ func (w *world) soundMachines() (n int) {
 	return n
 }
 
+func (m *machine) noteDamage(file string) { m.mayDoubt = m.mayDoubt || !strings.Contains(file, "/") }
+
+// isInDoubt does not go by the node's word alone, or a node that took a power cut for damage would be excused.
 func (m *machine) isInDoubt() bool {
-	if m.process == nil || m.process.node == nil {
+	if !m.mayDoubt || m.process == nil || m.process.node == nil {
 		return false
 	}
 	inDoubt, _ := m.process.node.Blobs.Notes().Damage.Report()

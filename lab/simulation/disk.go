@@ -188,6 +188,7 @@ func (k disk) Get(name string, buf []byte) ([]byte, error) {
 	case c == nil:
 		return nil, fs.ErrNotExist
 	case k.fails(d):
+		k.noteDamage(name)
 		return nil, errIO
 	}
 	if c.readAt.IsZero() {

@@ -211,6 +211,7 @@ func (w *world) rotFile(m *machine, name string, d dice) {
 	}
 	if w.destroy(v, left) {
 		v.visible[name] = c
+		m.noteDamage(name)
 	}
 }
 

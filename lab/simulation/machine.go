@@ -26,6 +26,8 @@ type machine struct {
 	handicap string
 	// isBroughtBack is set when the operator ends that.
 	isBroughtBack bool
+	// mayDoubt is set once a note of its has rotted, or could not be read.
+	mayDoubt bool
 	// skew is how far ahead its wall clock is.
 	skew time.Duration
 	// lowestSkew is its least skew since the newest round opened. clockIsWrong is set
