@@ -280,7 +280,8 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [269](269-an-idle-door-is-slow-to-open.md) | An idle node takes 8 s to let in 500 banks that send nothing yet | mended |
 | [270](270-one-slow-node-shuts-other-doors.md) | One slow node holds banks up at the other nodes | mended |
 | [271](271-a-straggler-is-slowed-by-full-links.md) | Behind full links between nodes, a straggler takes up to three times its own time | open |
-| [272](272-dead-nodes-still-count.md) | A cluster that has lost nodes for good stops at its next fault | open |
 | [273](273-a-trained-mask-is-never-averaged.md) | A trained tensor that looks like a constant is never averaged | mended |
 | [272](272-dead-nodes-still-count.md) | A cluster that has lost nodes for good stops at its next fault | the status is mended; the wait is a limit |
 | [274](274-a-duplicate-that-nobody-checked.md) | One node can tell a bank that it has a receipt, before it has uploaded | mended |
+| [275](275-a-revoked-witness-binds-nobody.md) | An honest node that is revoked in mid-round takes its testimony with it | partly mended |
+| [276](276-a-sum-that-lacks-pieces-keeps-the-memory.md) | A sum that lacks pieces keeps the memory that other shards wait for | mended |
