@@ -6,6 +6,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // rotThenDrain has a node cut off until it is replaced. When it is back, all others'
@@ -52,15 +54,19 @@ func rotThenDrain(seed uint64, kind string) Scenario {
 func drainAtAReceipt(seed uint64) Scenario {
 	s := rotThenDrain(seed, aPiece)
 	play := func(w *world, d dice) {
-		var open *history
+		var piece round.Hash
+		var leaving int
 		if !w.await(time.Minute, func() bool {
-			open = w.oracle.history(w.oracle.state.Newest)
-			return len(open.updates) > 0 && !open.closed
+			open := w.oracle.history(w.oracle.state.Newest)
+			if len(open.updates) == 0 || open.closed {
+				return false
+			}
+			piece = open.updates[len(open.updates)-1].pieces[0].Hash
+			leaving = slices.IndexFunc(w.machines, func(m *machine) bool { return m.drive.keeps(piece) })
+			return leaving >= 0 // Otherwise a sum has replaced it, and the next receipt must serve.
 		}) {
 			return
 		}
-		piece := open.updates[len(open.updates)-1].pieces[0].Hash
-		leaving := slices.IndexFunc(w.machines, func(m *machine) bool { return m.drive.keeps(piece) })
 		for _, m := range w.machines {
 			if !m.drive.keeps(piece) {
 				slowDisk(w, m, d, 10*time.Second)
