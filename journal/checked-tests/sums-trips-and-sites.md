@@ -1,6 +1,6 @@
 # Changed tests: covered pieces, gatherers, sites and the simulated operator
 
-All tests, checks and workloads that changed after eede10e8 were read by somebody who wrote none of them. No workload changed, and no test file was dropped.
+The Go tests, checks and workloads that changed from eede10e8 to 16dd7943 were read by somebody who wrote none of them. No older workload changed, and no older test file was dropped.
 
 ## Loosened, and now tightened
 
@@ -28,12 +28,12 @@ It is looser than before, since rounds now wait where [they once went on](../bug
 | `TestOneReportUsuallyCoversAllOfANodesResults`, `TestANodeVouchesOnlyForResultsThatItMadeFromTheRoundsOwnList` | The same assertions, on another node or in another order |
 | `TestTheNoteKeepsNoReceiptsOfRoundsThatHavePublished`, `awaitSound` | They read the new format, with its additions |
 | The other tests on small disks | They still fail unless the disks fill up. The third node is now dead or has no room, so none fills three working disks |
-| The simulation's check of deletions | It allows just the new rule, also demands the deletion, and has four new planted bugs. `loseTwoDisks` aims better |
+| The simulation's check of deletions | It allows just the new rule, also demands the deletion, and has three new planted bugs. A fourth was dropped for its time. `loseTwoDisks` aims better |
 | The liars' `isCovered` | It asks for three reports that came after the receipt, and not that their sum includes the piece. The simulation checks that |
 | The door's waits | The same limits, and two marks of known bugs are gone |
 | `TestNoNodeInheritsAllOfAnothersPieces` | With four nodes and a zone lost, copies in two zones force the share to 2. It demands that |
 | `groups_test.go` | The lost group may now hold votes, which is harder |
-| `sizing_test.go` | An error replaces a flag. The memory is now compared with a constant, and not with measured use |
+| `sizing_test.go`, `plan.txtar` | An error replaces a flag. The memory is now compared with a constant, and not with measured use |
 | `TestRefusalsOfPlacesAndLimits`, and the limits on parameters | They follow what is now allowed |
 
 The rest only add cases, or follow a changed signature.
