@@ -45,5 +45,5 @@ The simulation refuses the deletion of a piece before its round has published, u
 and the pieces gone 10 s after their receipt. A power cut may bring a deleted piece back, whole or as zeros. It catches three planted bugs: two signers, one piece too many, and no deletion.
 It also caught a fourth, in which another node's sum was enough. That took up to 366 seeds and 100 s, so it was not kept. `TestPiecesStayWithoutTheEvidence` holds a node to its own sum.
 
-Of 3,660 new seeds, 100 with runs of pieces and 60 with key holders, two ended in the stop of bug 272, and no other had a violation. The first 1,000, played before the fourth condition, deleted 20,155 pieces, rotted disks 825 times,
+Of 4,160 new seeds, 100 with runs of pieces and 60 with key holders, two ended in the stop of bug 272, and no other had a violation. The first 1,000, played before the fourth condition, deleted 20,155 pieces, rotted disks 825 times,
 and lost two disks at once 82 times. So that real disks were tried too, the workloads `bitrot`, `wipe`, `rollback`, `disk-full`, `for-good`, `groups` and `overlap` were played, and passed.

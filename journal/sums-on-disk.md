@@ -36,7 +36,10 @@ Three nodes and the banks on one machine of 32 cores with one disk, in `compact`
 The budgets alone, with larger caches and the old allowance, left 1.37 GB at 100 million in two rounds. The other changes were not timed one by one, but for the loops that pack, shrink and split a sum.
 Those were a quarter of a node's time. With AVX-512 they take 0.11, 0.13 and 0.18 ns a value, against 0.9, 2.8 and 2.1 in Go on the same busy machine (`BenchmarkRecoders`).
 
-**Three billion has not completed.** One run was cut off after 380 s on an overloaded host, and left no output. A second had 45 GB of disk for all three nodes, where the round needs about 75,
+**Three billion**, as differences from one bank, passed every check with all the changes, in one run. A node peaked at **1.37 GB**. The close took 80 s, and the added wait was 94 s.
+The three nodes wrote 67 GB to their one disk. More was only planned.
+
+Two earlier runs with two banks did not complete. One was cut off after 380 s on an overloaded host, and left no output. A second had 45 GB of disk for all three nodes, where the round needs about 75,
 and had not published when it was ended after 340 s. Its nodes had written 41 GB by then, with a peak of 0.88 GB each.
 
 ## The close still passes over the whole model
