@@ -1,14 +1,12 @@
 package daemon_test
 
 import (
-	"cmp"
 	"crypto/tls"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -17,7 +15,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
-	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/node/store"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
@@ -124,18 +121,22 @@ func TestDrainMovesOnlyWhatItMust(t *testing.T) {
 	for _, hash := range []round.Hash{result.Aggregate, result.Sum} {
 		requireWhole(t, successors[0], "rounds/1/results/0/"+hash.String())
 	}
-	// A segment's records are named by shard and hash.
-	pack, name := fmt.Sprintf("rounds/%d/%s/", open, blobs.PiecesFolder), ""
-	for _, segment := range must.Get(filepath.Glob(filepath.Join(successors[1], pack, "*"))) {
-		name = cmp.Or(name, string(regexp.MustCompile(`0/[0-9a-f]{64}`).Find(must.Get(os.ReadFile(segment)))))
+	// The open round has one receipt, so its only partial sum is that update. The piece may be gone,
+	// since all three replicas have that sum.
+	folder := fmt.Sprintf("rounds/%d/partials/0/", open)
+	sums := must.Get(must.Get(store.Open(successors[1], 0)).List(filepath.Clean(folder)))
+	if len(sums) != 1 {
+		t.Fatalf("the successor has the sums %v of the open round, want one", sums)
 	}
-	requireWhole(t, successors[1], pack+name)
+	for _, replica := range after[1][0] {
+		requireWhole(t, filepath.Join(must.Get(c.Node(string(replica))).DataDir, "store"), folder+sums[0])
+	}
 }
 
 // requireWhole wants a stopped node's store to have a file with the hash that ends its name.
 func requireWhole(t *testing.T, dir, name string) {
 	t.Helper()
-	data, err := must.Get(store.Open(dir, 0)).Pack(blobs.PiecesFolder).Get(name, nil)
+	data, err := must.Get(store.Open(dir, 0)).Get(name, nil)
 	if err != nil || round.HashOf(data).String() != filepath.Base(name) {
 		t.Errorf("%s lacks a whole %s: %v", dir, name, err)
 	}
