@@ -111,3 +111,16 @@ func TestABankWaitsForInitialWeightsThatNodesCannotGiveYet(t *testing.T) {
 		w.round(1, 0, 1, 2)
 	})
 }
+
+func TestAnOperatorWaitsForNodesThatKnowNoKeepersYet(t *testing.T) {
+	inMemory(t, specOfDifferences(3, 0), func(w *world) {
+		until := time.Now().Add(2 * time.Second)
+		w.answerWith("/base", func(e *exchange) {
+			if time.Now().Before(until) {
+				e.reply(must.Get(json.Marshal(api.HeldBase{})))
+			}
+		})
+		must.Do(operate.GiveFirstBase(w.Context(), w.operator, initialWeights(), pretrained.Parameters()))
+		(&training{world: w, base: initialWeights()}).round(1, 0, 1, 2)
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
@@ -35,8 +36,8 @@ func GiveFirstBase(ctx context.Context, c *remote.Cluster, weights model.Source[
 		values := make([]float32, x.ChunkSize(chunk)/4)
 		return model.Memory(values), weights.ReadValues(values, chunk*each)
 	}
-	const attempts = 20 // A model that has just been added is still starting on some nodes.
-	for range attempts {
+	const fewestAttempts = 20 // A model that has just been added is still starting on some nodes.
+	for i, began := 0, time.Now(); i < fewestAttempts || time.Since(began) < c.Patience; i++ {
 		err = giveToKeepers(ctx, c, pin, read)
 		if refusal.Is(err, refusal.BadRequest) {
 			return refusal.From(err)
@@ -55,7 +56,10 @@ func giveToKeepers(ctx context.Context, c *remote.Cluster, pin *snapshot.Pin, re
 	keepers, failures := c.BaseKeepers(ctx)
 	given := 0
 	for _, keeper := range keepers {
-		_, err := c.HeldBaseAt(ctx, keeper)
+		held, err := c.HeldBaseAt(ctx, keeper)
+		if err == nil && len(held.Keepers) == 0 {
+			err = errStarting()
+		}
 		if err == nil {
 			err = c.GiveBase(ctx, keeper, pin, read)
 		}
@@ -67,5 +71,13 @@ func giveToKeepers(ctx context.Context, c *remote.Cluster, pin *snapshot.Pin, re
 	if given >= round.ActiveReplicas {
 		return nil
 	}
+	if failures == nil {
+		return errStarting()
+	}
 	return failures
+}
+
+// errStarting is for a node that names too few keepers, since it does not know a new model's nodes yet.
+func errStarting() error {
+	return refusal.New(refusal.Unavailable, "the model is still starting on the nodes; try again")
 }
