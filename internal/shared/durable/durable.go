@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"time"
 )
 
 // WriteFile is [Replace] for content that is in memory.
@@ -53,14 +54,34 @@ func publish(path string, mode fs.FileMode, write func(io.Writer) error, name fu
 	return Sync(filepath.Dir(path))
 }
 
+// temporarySuffix is a pattern for what publish adds to a name.
+func temporarySuffix() string { return "." + strings.Repeat("[A-Z2-7]", len(rand.Text())) }
+
 // RemoveLeftovers deletes the temporary files that crashes have left in dir, of files whose names match a pattern.
 func RemoveLeftovers(dir, pattern string) error {
-	names, err := fs.Glob(os.DirFS(dir), pattern+"."+strings.Repeat("[A-Z2-7]", len(rand.Text())))
+	names, err := fs.Glob(os.DirFS(dir), pattern+temporarySuffix())
 	for _, name := range names {
 		path := filepath.Join(dir, name)
 		err = errors.Join(err, os.Remove(path), Sync(filepath.Dir(path)))
 	}
 	return err
+}
+
+// RemoveIdleLeftovers deletes what it can of one file's temporary files. It spares
+// any that was written in the last minute, since another process may be at work on it.
+func RemoveIdleLeftovers(path string) {
+	files, _ := os.ReadDir(filepath.Dir(path))
+	for _, file := range files {
+		suffix, isOwn := strings.CutPrefix(file.Name(), filepath.Base(path))
+		if !isOwn {
+			continue
+		}
+		isTemporary, _ := filepath.Match(temporarySuffix(), suffix) // The pattern is well formed.
+		info, err := file.Info()
+		if isTemporary && err == nil && time.Since(info.ModTime()) > time.Minute {
+			_ = os.Remove(path + suffix)
+		}
+	}
 }
 
 // MkdirAll is [os.MkdirAll], and makes the name of each new folder durable.

@@ -105,6 +105,12 @@ func TestAFolderComesBackWithItsShardsTypesAndMetadata(t *testing.T) {
 	if like.CheckFolder(folder{"model.safetensors": "old"}.save(t)) == nil {
 		t.Error("shards may go beside an old file that Transformers would load instead")
 	}
+	must.Do(os.WriteFile(filepath.Join(dir, "model.safetensors"), []byte("old"), 0o600))
+	byIndex := must.Get(OpenLike(filepath.Join(dir, indexFile)))
+	defer byIndex.Close()
+	if byIndex.CheckFolder(dir) == nil {
+		t.Error("shards that are named by their index may be replaced beside such a file")
+	}
 }
 
 func TestAFolderThatIsNotOneModelIsRefused(t *testing.T) {

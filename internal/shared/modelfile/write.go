@@ -41,6 +41,11 @@ func (t *Model) CheckFolder(dir string) error {
 		return nil
 	}
 	if own, _ := os.Stat(t.folder); os.SameFile(own, out) {
+		whole := strings.TrimSuffix(t.indexName, ".index.json")
+		if t.index != nil && whole != t.indexName && !slices.Contains(t.fileNames(), whole) &&
+			durable.MayExist(filepath.Join(dir, whole)) {
+			return fmt.Errorf("it has %s, which a library would load in place of the shards: move that away", whole)
+		}
 		return nil
 	}
 	files, indexes, err := modelFilesIn(dir)
