@@ -285,3 +285,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [274](274-a-duplicate-that-nobody-checked.md) | One node can tell a bank that it has a receipt, before it has uploaded | mended |
 | [275](275-a-revoked-witness-binds-nobody.md) | An honest node that is revoked in mid-round takes its testimony with it | partly mended |
 | [276](276-a-sum-that-lacks-pieces-keeps-the-memory.md) | A sum that lacks pieces keeps the memory that other shards wait for | mended |
+| [279](279-initial-weights-that-no-node-got.md) | A model is added, and no node has its initial weights | mended |
+| [280](280-a-killed-fetch-leaves-a-file.md) | Each killed fetch leaves part of a model for good | mended |
+| [281](281-new-shards-beside-an-old-file.md) | A fetch writes shards beside an old file that is loaded instead | mended |
+| [282](282-a-bank-of-only-an-added-model.md) | A bank that is enrolled only in an added model cannot open it | the manual is mended; the need is a limit |

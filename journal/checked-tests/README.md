@@ -70,3 +70,4 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed tests: the door's waits, the voters' clocks and tied tensors](door-learners-and-ties.md)
 - [Changed tests: restarts, constants and the first round; and a reading of the late fixes](late-fixes.md)
 - [Changed tests: covered pieces, gatherers, sites and the simulated operator](sums-trips-and-sites.md)
+- [Changed tests: differences, streaming, starts and constants; and a trial of them](differences-and-streaming.md)
