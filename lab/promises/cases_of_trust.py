@@ -14,6 +14,7 @@ from datetime import datetime, timezone
 from common import (
     BANKS,
     CAP,
+    DEADLINE_S,
     FIRST,
     PARAMETERS,
     PORT,
@@ -344,6 +345,24 @@ def a_node_that_forges_the_ledger_gets_no_false_sum_accepted(f):
                 )
     print(f"  the fetches gave {outcomes}")
     expect(len(outcomes) >= 5, f"only {len(outcomes)} forgeries were made")
+
+
+@case("Q2", nodes=5, edit=lambda text: text.replace(f'"{DEADLINE_S}s"', '"1h"'))
+def a_node_that_forges_the_ledger_closes_no_round_early(f):
+    """The quorum is in, and the other banks have an hour left. It shortens the deadline in the round's record."""
+    ledger = Ledger(f, f.nodes[0])
+    f.settle()
+    for bank in BANKS[:QUORUM]:
+        expect(f.submit(bank, 1)["code"] == "ok", f"{bank} has no receipt")
+    expect(f.fetch(BANKS[0], 1, wait="3s")["code"] == "not_published", "the round closed with no forgery")
+    records = ledger.records("/state/round/")
+    expect(any(b'"deadline_ns"' in value for value in records.values()), "the round's record was not found")
+    for key, value in records.items():
+        ledger.put(key, re.sub(rb'"deadline_ns":\d+', b'"deadline_ns":1000000000', value))
+    if f.fetch(BANKS[0], 1, wait="20s")["code"] == "ok":
+        count, late = len(f.right(BANKS[0], 1)["banks"]), f.submit(BANKS[-1], 1)["code"]
+        alerts = sum(f.metric(node, "ledger_tampered") for node in f.nodes)
+        expect(False, f"a true sum of {count} banks published early; the next got {late}; {alerts:g} alerts")
 
 
 @case("X13 X7 A14", nodes=3)

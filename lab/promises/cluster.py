@@ -123,6 +123,8 @@ class Cluster:
             public = f"{node}.invalid" if self.proxy else inner  # a loopback address would bypass the proxy
             text += f'[[node]]\nname = "{node}"\nhost = "{outer}"\nport = {PORT}\nbind = "{inner}"\n'
             text += f'admin_bind = "{inner}"\nurl = "https://{public}:{PORT}"\n'
+            if zones := getattr(self.options, "zones", 0):
+                text += f'zone = "site-{self.nodes.index(node) % zones}"\n'
         (self.folder / "cluster.toml").write_text(text)
         self.must("deal", self.folder / "cluster.toml", "--out", self.kits, "--make-keys", *args)
 

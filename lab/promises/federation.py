@@ -4,6 +4,8 @@ import contextlib
 import http.client
 import http.server
 import json
+import os
+import random
 import shutil
 import ssl
 import subprocess
@@ -48,6 +50,13 @@ def case(promises, **settings):
 def expect(holds, text):
     if not holds:
         raise Broken(text)
+
+
+def draws():
+    """Return new draws, or those of the seed in CASE_SEED."""
+    seed = int(os.environ.get("CASE_SEED", random.randrange(10**6)))
+    print(f"CASE_SEED={seed}", flush=True)
+    return random.Random(seed)
 
 
 class Federation(Cluster):

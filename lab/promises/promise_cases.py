@@ -29,7 +29,9 @@ from pathlib import Path
 
 import numpy as np
 
+import cases_of_differences  # noqa: F401
 import cases_of_load  # noqa: F401
+import cases_of_long_rounds  # noqa: F401
 import cases_of_mends  # noqa: F401
 import cases_of_python  # noqa: F401
 import cases_of_recovery  # noqa: F401

@@ -1,0 +1,214 @@
+"""A model of differences, through many rounds with faults at the nodes and at the banks."""
+
+import contextlib
+import json
+import os
+import random
+import shutil
+import struct
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+
+from common import BANKS, CAP, CARDS, PATIENCE_S, PERHAPS, QUORUM, RETAINED, Stall, now, spoil
+from federation import case, draws, expect
+
+KEPT_ROUNDS = 4
+STEP_ERROR = 1e-3
+SHAPES = {"dense": (300, 512), "large": (20, 600), "mask": (64, 64), "frozen": (8, 600), "pruned": (32, 512)}
+
+
+def write_model(path, tensors):
+    header, at = {}, 0
+    for name, tensor in tensors.items():
+        header[name] = {"dtype": "F32", "shape": tensor.shape, "data_offsets": [at, at := at + tensor.nbytes]}
+    text = json.dumps(header).encode()
+    path.write_bytes(struct.pack("<Q", len(text)) + text + b"".join(t.tobytes() for t in tensors.values()))
+    return path
+
+
+def read_model(path):
+    data = path.read_bytes()
+    start = 8 + struct.unpack_from("<Q", data)[0]
+    header, body = json.loads(data[8:start]), data[start:]
+    return {
+        name: np.frombuffer(body[slice(*header[name]["data_offsets"])], "<f4").reshape(shape)
+        for name, shape in SHAPES.items()
+    }
+
+
+def initial_weights(random_values):
+    tensors = {name: random_values.normal(size=shape) for name, shape in SHAPES.items()}
+    tensors["large"] *= 100
+    tensors["mask"] = np.triu(np.full(SHAPES["mask"], -1e9), 1)
+    tensors["pruned"] = np.maximum(tensors["pruned"], 0)
+    return {name: tensor.astype(np.float32) for name, tensor in tensors.items()}
+
+
+def trained(base, random_values):
+    """Each bank moves far more than the tolerance, so a move that is dropped or doubled shows."""
+    tensors = dict(base)
+    for name in "dense", "large", "pruned":
+        move = random_values.uniform(-0.4, 0.4, SHAPES[name]).astype(np.float32)
+        tensors[name] = base[name] + move * (base[name] != 0)
+    return tensors
+
+
+class Training:
+    """Eight banks that train, and the bits that the first of them to fetch each round was given."""
+
+    def __init__(self, f, outer=None):
+        self.f, self.rng, self.counts, self.outer = f, draws(), Counter(), outer
+        self.seed, self.worst, self.away_until = self.rng.randrange(2**32), 0.0, {}
+        self.bases = [initial_weights(np.random.default_rng(self.seed))]
+        self.momentum, self.slack = dict.fromkeys(SHAPES, 0.0), 0.0
+        self.fetched = dict.fromkeys(BANKS, 0)
+        flags = ["--outer-rate", outer[0], "--outer-momentum", outer[1]] if outer else []
+        file = write_model(f.folder / "initial", self.bases[0])
+        answer = f.order("setup", "model", "add", CARDS, file, "--differences", *flags)
+        expect(answer["code"] == "ok", f"the model is refused: {answer.get('message')}")
+        args = "--kit", f.kit(BANKS[0]), "--round", 1, "--after", 0, "--weight", CAP, file
+        answer = f.call("submit", "submit", *args, model=CARDS)
+        expect(answer["code"] == "terms", f"a bank that has not consented gets {answer}")
+        for bank in BANKS:
+            limits = "--differences", "--step-bound", 0.5, "--tolerance", STEP_ERROR, *flags
+            f.must("model", "accept", "--kit", f.kit(bank), CARDS, *limits)
+
+    def insist(self, op, bank, rng, *args):
+        """Repeat a call until it has a definite answer. Some are killed on the way."""
+        give_up = now() + PATIENCE_S
+        while now() < give_up:
+            kill_after = rng.uniform(0.02, 0.5) if rng.random() < 0.4 else None
+            flags = "--kit", self.f.kit(bank), "--retry-for", "10s"
+            answer = self.f.call(op, op, *flags, *args, model=CARDS, kill_after=kill_after)
+            self.counts[f"{op} {answer['code']}"] += 1
+            if answer["code"] not in {*PERHAPS, "not_published", "round_not_open"}:
+                return answer
+        raise Stall(f"{bank} cannot {op} {args[:2]}: {answer.get('message')}")
+
+    def fetch(self, bank, number):
+        rng, out = random.Random(f"{self.seed} fetch {bank} {number}"), self.f.folder / f"base-{bank}"
+        out.unlink(missing_ok=True)
+        answer = self.insist("fetch", bank, rng, "--round", number, "--wait", "10s", "--out", out)
+        expect(answer["code"] == "ok", f"{bank} cannot fetch round {number}: {answer}")
+        self.fetched[bank] = number
+        return answer["result"]["manifest"], read_model(out)
+
+    def expect_common(self, bank, number, got):
+        for name, tensor in self.bases[number].items():
+            expect(got[name].tobytes() == tensor.tobytes(), f"{bank} has another {name} in round {number}")
+
+    def take_part(self, bank, number):
+        """Return a bank's weight, or 0 if it has no receipt, what it sent, and what it fetched."""
+        if self.fetched[bank] != number - 1:
+            self.expect_common(bank, number - 1, self.fetch(bank, number - 1)[1])
+        rng = random.Random(f"{self.seed} submit {bank} {number}")
+        update = trained(self.bases[number - 1], np.random.default_rng(rng.randrange(2**32)))
+        weight, file = rng.randint(CAP * 3 // 4, CAP), write_model(self.f.folder / f"update-{bank}", update)
+        args = "--round", number, "--after", number - 1, "--weight", weight, file
+        answer = self.insist("submit", bank, rng, *args)
+        expect(answer["code"] in ("ok", "duplicate", "round_closed"), f"{bank} in round {number}: {answer}")
+        return weight * (answer["code"] != "round_closed"), update, *self.fetch(bank, number)
+
+    def check(self, number, parts):
+        weights = {bank: part[0] for bank, part in parts.items() if part[0]}
+        before, after = self.bases[-1], next(iter(parts.values()))[3]
+        self.bases.append(after)
+        for bank, (_, _, manifest, got) in parts.items():
+            listed = {entry["bank"]: entry["weight"] for entry in manifest["banks"]}
+            expect(listed == weights, f"round {number} has {listed}, but the receipts are {weights}")
+            self.expect_common(bank, number, got)
+        rate, keep = self.outer or (1, 0)
+        self.slack = keep * self.slack + STEP_ERROR  # the momentum carries earlier rounds' errors
+        for name in SHAPES:
+            moves = (w * (parts[bank][1][name].astype(float) - before[name]) for bank, w in weights.items())
+            average = sum(moves) / sum(weights.values())
+            self.momentum[name] = keep * self.momentum[name] + average
+            error = np.abs(before[name] + rate * (average + keep * self.momentum[name]) - after[name]).max()
+            limit = rate * (STEP_ERROR + keep * self.slack)
+            expect(error <= limit, f"{name} is off by {error:.2g} in round {number}")
+            self.worst = max(self.worst, error)
+        for name in "mask", "frozen":
+            expect(after[name].tobytes() == self.bases[0][name].tobytes(), f"round {number} moved the {name}")
+        expect(not after["pruned"][self.bases[0]["pruned"] == 0].any(), f"round {number} moved a zero")
+        self.counts.update(rounds=1, receipts=len(weights))
+
+    def strike_a_bank(self, number):
+        bank = self.rng.choice(BANKS)
+        state, old = self.f.kit(bank) / "state", self.f.folder / f"old-state-{bank}"
+        kind = self.rng.choice(["lost-state", "old-state", "rotten-base", "away"])
+        if kind == "away" and len(self.present(number)) > QUORUM + 1:
+            self.away_until[bank] = number + KEPT_ROUNDS + 2
+        elif kind == "rotten-base":
+            files = [path for path in state.glob("**/base/**/*") if path.is_file()]
+            for path in self.rng.sample(files, (len(files) + 1) // 2):
+                spoil(self.rng, path, self.rng.choice(["flip", "truncate", "delete"]))
+            kind = kind if files else "nothing"
+        else:
+            kind = "old-state" if kind == "old-state" else "lost-state"
+            shutil.rmtree(state, ignore_errors=True)
+            if kind == "old-state":
+                shutil.copytree(old, state)
+        self.counts[kind] += 1
+
+    def strike_nodes(self):
+        f, node = self.f, self.rng.choice(self.f.nodes)
+        kind = self.rng.choice(["kill", "wipe", "wipe", "kill-all", "rotten-snapshot"])
+        time.sleep(self.rng.uniform(0, 1.5))
+        f.kill(*(f.nodes if kind == "kill-all" else [node]))
+        if kind == "wipe":
+            shutil.rmtree(f.data(node))
+        elif kind == "rotten-snapshot":
+            files = [path for path in f.data(node).glob("store/**/base/**/*") if path.is_file()]
+            kind = kind if files and spoil(self.rng, self.rng.choice(files), "flip") else "kill"
+        f.start(*f.nodes)
+        self.counts[kind] += 1
+
+    def present(self, number):
+        return [bank for bank in BANKS if self.away_until.get(bank, 0) <= number]
+
+    def play_round(self, number):
+        with ThreadPoolExecutor(len(BANKS)) as pool:
+            parts = {bank: pool.submit(self.take_part, bank, number) for bank in self.present(number)}
+            if self.f.status().get("disks", {}).get("safe_to_remove_one"):
+                self.strike_nodes()
+            self.check(number, {bank: part.result() for bank, part in parts.items()})
+
+    def play(self):
+        rounds = int(os.environ.get("CASE_ROUNDS", 30))
+        with contextlib.ExitStack() as last:
+            last.callback(lambda: print(json.dumps(self.counts), f"largest error {self.worst:.1e}"))
+            for number in range(1, rounds + 1):
+                self.play_round(number)
+                for bank in BANKS if number == 1 else ():
+                    shutil.copytree(self.f.kit(bank) / "state", self.f.folder / f"old-state-{bank}")
+                self.strike_a_bank(number + 1)
+            for bank in BANKS:  # the nodes alone must have the model
+                shutil.rmtree(self.f.kit(bank) / "state", ignore_errors=True)
+            for bank in BANKS:
+                self.expect_common(bank, rounds, self.fetch(bank, rounds)[1])
+
+
+def short_retention(text):
+    return text.replace(f"retain_rounds = {RETAINED}", f"retain_rounds = {KEPT_ROUNDS}")
+
+
+@case("D1 D2 D3 D4 D5 D7 C1 Q5", nodes=5, edit=short_retention)
+def differences_give_every_bank_the_same_bits_under_faults(f):
+    Training(f).play()
+
+
+@case("D1 D3 D4 D5 D8", nodes=3, edit=short_retention)
+def differences_keep_their_outer_momentum_under_faults(f):
+    Training(f, outer=(0.7, 0.9)).play()
+
+
+@case("D1 D2 D3 D4 D5", nodes=3, holders=4, edit=lambda text: without_screen(short_retention(text)))
+def differences_work_with_key_holders_under_faults(f):
+    Training(f).play()
+
+
+def without_screen(text):
+    return "".join(line for line in text.splitlines(keepends=True) if not line.startswith("norm_limit"))
