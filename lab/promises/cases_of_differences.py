@@ -67,7 +67,7 @@ class Training:
         self.fetched = dict.fromkeys(BANKS, 0)
         flags = ["--outer-rate", outer[0], "--outer-momentum", outer[1]] if outer else []
         file = write_model(f.folder / "initial", self.bases[0])
-        answer = f.order("setup", "model", "add", CARDS, file, "--differences", *flags)
+        answer = f.order("setup", "model", "add", CARDS, file, "--differences", "--share", "mask", *flags)
         expect(answer["code"] == "ok", f"the model is refused: {answer.get('message')}")
         args = "--kit", f.kit(BANKS[0]), "--round", 1, "--after", 0, "--weight", CAP, file
         answer = f.call("submit", "submit", *args, model=CARDS)
@@ -208,6 +208,38 @@ def differences_keep_their_outer_momentum_under_faults(f):
 @case("D1 D2 D3 D4 D5", nodes=3, holders=4, edit=lambda text: without_screen(short_retention(text)))
 def differences_work_with_key_holders_under_faults(f):
     Training(f).play()
+
+
+@case("A1 D5 S5", nodes=5, edit=short_retention)
+def a_snapshot_outlives_every_disk_in_turn_while_no_bank_calls(f):
+    """Each disk goes as soon as the status allows it. Before the last, the other copies rot."""
+    training, last = Training(f), KEPT_ROUNDS + 2
+    for number in range(1, last + 1):
+        training.play_round(number)
+    for bank in BANKS:
+        shutil.rmtree(f.kit(bank) / "state")
+
+    def chunks(node):
+        return [path for path in f.data(node).glob("store/**/base/*/*") if path.is_file()]
+
+    def replace(node):
+        give_up, args = now() + PATIENCE_S, ("status", "--kit", f.operator, "--reread")
+        while not f.call("status", *args)["result"].get("disks", {}).get("safe_to_remove_one"):
+            expect(now() < give_up, f"no disk may be taken away: {f.events[-1].get('message')}")
+        print(f"  {node} is emptied while {[n for n in f.nodes if chunks(n)]} have a snapshot", flush=True)
+        f.kill(node)
+        shutil.rmtree(f.data(node))
+        f.start(node)
+
+    for node in f.nodes * 2:
+        replace(node)
+    training.expect_common(BANKS[0], last, training.fetch(BANKS[0], last)[1])
+    expect(f.wait(lambda _: sum(bool(chunks(n)) for n in f.nodes) >= 3), "there are not three snapshots")
+    sound, *others = filter(chunks, f.nodes)
+    for path in [path for node in others for path in chunks(node)]:
+        spoil(training.rng, path, "flip")
+    replace(sound)
+    training.expect_common(BANKS[1], last, training.fetch(BANKS[1], last)[1])
 
 
 def without_screen(text):

@@ -43,9 +43,11 @@ class LongRounds:
 
     def wait_for_slack(self, banks):
         """Once no disk has a piece of these banks, three must have their sum. So they must after 10 s."""
-        until = now() + SLACK_S
+        until, were_there = now() + SLACK_S, False
         while now() < until:
-            if not any(ciphertexts_of(self.f, bank, self.f.nodes) for bank in banks):
+            if any(ciphertexts_of(self.f, bank, self.f.nodes) for bank in banks):
+                were_there = True
+            elif were_there:
                 self.counts["pieces seen gone"] += 1
                 return
             time.sleep(0.2)
@@ -164,7 +166,9 @@ def long_rounds_outlive_a_site_that_goes_silent_at_a_receipt(f):
     for number in range(1, int(os.environ.get("CASE_ROUNDS", 6)) + 1):
         rounds.settle()
         is_whole = f.wait(
-            lambda s, n=number: s["open_round"] == n and not any(x.get("down") or x["slow"] for x in s["nodes"])
+            lambda s, n=number: (
+                s["open_round"] == n and not any(x.get("down") or x["slow"] for x in s["nodes"])
+            )
         )
         expect(is_whole, is_whole or f"round {number} does not open with every node: {f.status()}")
         site, early = f.nodes[rng.randrange(3) :: 3], rng.choice([2, 5, len(BANKS)])

@@ -349,7 +349,7 @@ def a_node_that_forges_the_ledger_gets_no_false_sum_accepted(f):
 
 @case("Q2", nodes=5, edit=lambda text: text.replace(f'"{DEADLINE_S}s"', '"1h"'))
 def a_node_that_forges_the_ledger_closes_no_round_early(f):
-    """The quorum is in, and the other banks have an hour left. It shortens the deadline in the round's record."""
+    """The quorum is in, and the other banks have an hour left. It forges the round's deadline."""
     ledger = Ledger(f, f.nodes[0])
     f.settle()
     for bank in BANKS[:QUORUM]:

@@ -91,7 +91,9 @@ IN_PART = {
     "K4": "a round is given up after an expulsion", "A12": "a round is given up after an expulsion",
     "F11": "given up for a node that runs through a lossy override",
     "V4": "only what these scripts use", "A17": "only a confirmation of another first round",
-    "Q13": "freezes of up to 13 s", "F19": "no node runs twice", "Q2": "no node forges a close",
+    "Q13": "freezes of up to 13 s", "F19": "no node runs twice",
+    "S12": "only that a site's disks can be lost at a receipt", "F22": "the site's processes are paused",
+    "D5": "no backup", "D7": "only consent to the kind", "D8": "no buffers",
 }  # fmt: skip
 
 # The promises that each bug breaks. No run need meet such a bug, so the report names it for as long as the
@@ -108,7 +110,7 @@ BUGS = {
     220: "A10 R6", 225: "A9 R1 Q7",
     195: "K2 F13", 198: "S4 F2 F5",
     185: "A12 B5", 213: "F11", 229: "A5 A18", 230: "F2 V3",
-    234: "A10 A4", 248: "B7", 253: "B5", 254: "C6", 255: "B14", 267: "Q13", 271: "Q10",
+    234: "A10 A4", 248: "B7", 253: "B5", 254: "C6", 255: "B14", 267: "Q13", 271: "Q10", 277: "Q2",
 }  # fmt: skip
 
 
