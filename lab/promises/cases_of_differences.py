@@ -34,14 +34,15 @@ def read_model(path):
     start = 8 + struct.unpack_from("<Q", data)[0]
     header, body = json.loads(data[8:start]), data[start:]
     return {
-        name: np.frombuffer(body[slice(*header[name]["data_offsets"])], "<f4").reshape(shape)
+        name: np.frombuffer(body[slice(*header[name]["data_offsets"])], "<f4").reshape(-1, shape[1])
         for name, shape in SHAPES.items()
     }
 
 
-def initial_weights(random_values):
+def initial_weights(random_values, frozen_rows):
     tensors = {name: random_values.normal(size=shape) for name, shape in SHAPES.items()}
     tensors["large"] *= 100
+    tensors["frozen"] = random_values.normal(size=(frozen_rows, SHAPES["frozen"][1]))
     tensors["mask"] = np.triu(np.full(SHAPES["mask"], -1e9), 1)
     tensors["pruned"] = np.maximum(tensors["pruned"], 0)
     return {name: tensor.astype(np.float32) for name, tensor in tensors.items()}
@@ -59,10 +60,10 @@ def trained(base, random_values):
 class Training:
     """Eight banks that train, and the bits that the first of them to fetch each round was given."""
 
-    def __init__(self, f, outer=None):
+    def __init__(self, f, outer=None, frozen_rows=8):
         self.f, self.rng, self.counts, self.outer = f, draws(), Counter(), outer
         self.seed, self.worst, self.away_until = self.rng.randrange(2**32), 0.0, {}
-        self.bases = [initial_weights(np.random.default_rng(self.seed))]
+        self.bases = [initial_weights(np.random.default_rng(self.seed), frozen_rows)]
         self.momentum, self.slack = dict.fromkeys(SHAPES, 0.0), 0.0
         self.fetched = dict.fromkeys(BANKS, 0)
         flags = ["--outer-rate", outer[0], "--outer-momentum", outer[1]] if outer else []
@@ -210,36 +211,51 @@ def differences_work_with_key_holders_under_faults(f):
     Training(f).play()
 
 
+def chunks_at(f, node):
+    return [path for path in f.data(node).glob("store/**/base/*/*") if path.is_file()]
+
+
+def empty_when_safe(f, node):
+    give_up, args = now() + PATIENCE_S, ("status", "--kit", f.operator, "--reread")
+    while not f.call("status", *args)["result"].get("disks", {}).get("safe_to_remove_one"):
+        expect(now() < give_up, f"no disk may be taken away: {f.events[-1].get('message')}")
+    print(f"  {node} is emptied while {[n for n in f.nodes if chunks_at(f, n)]} have a snapshot", flush=True)
+    f.kill(node)
+    shutil.rmtree(f.data(node))
+    f.start(node)
+
+
+def leave_to_the_nodes(training):
+    """Train until the first rounds have expired, and destroy the banks' state. Return the last round."""
+    training.away_until = dict.fromkeys(BANKS[QUORUM:], float("inf"))
+    for number in range(1, KEPT_ROUNDS + 2):
+        training.play_round(number)
+    for bank in BANKS[:QUORUM]:
+        shutil.rmtree(training.f.kit(bank) / "state")
+    return number
+
+
 @case("A1 D5 S5", nodes=5, edit=short_retention)
 def a_snapshot_outlives_every_disk_in_turn_while_no_bank_calls(f):
-    """Each disk goes as soon as the status allows it. Before the last, the other copies rot."""
-    training, last = Training(f), KEPT_ROUNDS + 2
-    for number in range(1, last + 1):
-        training.play_round(number)
-    for bank in BANKS:
-        shutil.rmtree(f.kit(bank) / "state")
-
-    def chunks(node):
-        return [path for path in f.data(node).glob("store/**/base/*/*") if path.is_file()]
-
-    def replace(node):
-        give_up, args = now() + PATIENCE_S, ("status", "--kit", f.operator, "--reread")
-        while not f.call("status", *args)["result"].get("disks", {}).get("safe_to_remove_one"):
-            expect(now() < give_up, f"no disk may be taken away: {f.events[-1].get('message')}")
-        print(f"  {node} is emptied while {[n for n in f.nodes if chunks(n)]} have a snapshot", flush=True)
-        f.kill(node)
-        shutil.rmtree(f.data(node))
-        f.start(node)
-
+    last = leave_to_the_nodes(training := Training(f))
     for node in f.nodes * 2:
-        replace(node)
+        empty_when_safe(f, node)
     training.expect_common(BANKS[0], last, training.fetch(BANKS[0], last)[1])
-    expect(f.wait(lambda _: sum(bool(chunks(n)) for n in f.nodes) >= 3), "there are not three snapshots")
-    sound, *others = filter(chunks, f.nodes)
-    for path in [path for node in others for path in chunks(node)]:
-        spoil(training.rng, path, "flip")
-    replace(sound)
-    training.expect_common(BANKS[1], last, training.fetch(BANKS[1], last)[1])
+
+
+@case("A1 D5 F8", nodes=3, edit=short_retention)
+def no_disk_is_safe_to_take_while_it_has_the_only_sound_snapshot(f):
+    last = leave_to_the_nodes(training := Training(f, frozen_rows=20_000))
+
+    def copies():
+        return [{path.parts[-2:] for path in chunks_at(f, node)} for node in f.nodes]
+
+    f.settle()
+    expect(f.wait(lambda _: (held := copies())[0] and held.count(held[0]) == 3), "there are not three copies")
+    for node in f.nodes[1:]:
+        spoil(training.rng, training.rng.choice(chunks_at(f, node)), "flip")
+    empty_when_safe(f, f.nodes[0])
+    training.expect_common(BANKS[0], last, training.fetch(BANKS[0], last)[1])
 
 
 def without_screen(text):
