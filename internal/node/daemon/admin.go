@@ -106,6 +106,7 @@ func (m *machine) healthOf(md *model) *api.Health {
 	h.LedgerRole, h.Fsyncs = voter.RoleNone, m.disk.Fsyncs()
 	h.Throttled, h.BufferBytes = md.admission.Throttled(), md.admission.HeldBytes()
 	h.Queue = md.admission.Queue()
+	h.Unfinished += md.keeper.Unfinished()
 	if m.voter != nil {
 		status := m.voter.Status()
 		h.LedgerRole, h.LedgerTerm, h.LedgerBytes = status.Role, status.Term, status.DBBytes

@@ -19,51 +19,66 @@ const compareEvery = 2 * time.Second
 func (k *Keeper) Run(ctx context.Context) {
 	for pass := 0; clock.Sleep(ctx, compareEvery); pass++ {
 		s, _ := k.Rounds.View.State()
-		if newest := s.Rounds[s.Newest]; newest == nil || !newest.Key.Residue.Differences || len(s.Nodes) == 0 {
+		if !hasBase(s) {
 			continue
 		}
-		if held := k.whole(); held != nil {
-			_, _ = k.Chunk(held.tag, pass%held.index.Chunks()) // Reading is what finds rot.
-		}
+		k.read(ctx, pass)
 		if slices.Contains(keepers(s), k.Self) {
 			k.copyNewer(ctx, s, pass)
 		} else {
+			k.compared.doubt()
 			k.handOver(ctx, s)
 		}
 	}
 }
 
 // copyNewer asks the other keepers, and in turn one more node, which may have been a keeper.
+// While this node may lack the newest snapshot, it asks them all.
 func (k *Keeper) copyNewer(ctx context.Context, s *rules.State, pass int) {
-	names := append(keepers(s), s.Nodes[pass%len(s.Nodes)].Name)
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
-		conn, theirs := k.ask(ctx, s, name)
-		if own := k.whole(); theirs == nil || own != nil && own.pin.Round >= theirs.Round {
+	isDue, done := k.compared.begin()
+	names, isCurrent := keepers(s), true
+	for i, node := range s.Nodes {
+		if !isDue && i != pass%len(s.Nodes) && !slices.Contains(names, node.Name) {
 			continue
 		}
-		if err := k.copyFrom(ctx, conn, theirs.Tag); err != nil {
-			k.Log.Debug("could not copy the snapshot of the base", "from", name, "error", err)
+		conn, theirs, err := k.ask(ctx, s, node.Name)
+		if k.isBehind(theirs) {
+			if !isDue && k.whole() == nil { // A mere renewal is no doubt, or quick rounds would leave no safe moment.
+				k.compared.doubt()
+			}
+			if err := k.copyFrom(ctx, conn, theirs.Tag); err != nil {
+				k.Log.Debug("could not copy the snapshot of the base", "from", node.Name, "error", err)
+			}
 		}
+		isCurrent = isCurrent && err == nil && !k.isBehind(theirs)
+	}
+	if isCurrent {
+		done()
 	}
 }
 
+func (k *Keeper) isBehind(theirs *api.HeldBase) bool {
+	own := k.whole()
+	return theirs != nil && (own == nil || own.pin.Round < theirs.Round)
+}
+
 // ask returns nil unless another node says that it has a snapshot.
-func (k *Keeper) ask(ctx context.Context, s *rules.State, name round.NodeName) (*api.Conn, *api.HeldBase) {
+func (k *Keeper) ask(ctx context.Context, s *rules.State, name round.NodeName) (*api.Conn, *api.HeldBase, error) {
 	node, _ := s.Node(name)
 	if name == k.Self || node.Down {
-		return nil, nil
+		return nil, nil, nil
 	}
 	conn, err := k.Dial(node)
 	if err != nil {
-		return nil, nil
+		return nil, nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, timing.LedgerRequest)
 	defer cancel()
 	theirs, err := conn.HeldBase(ctx)
 	if err != nil || theirs.Tag == (round.Hash{}) {
-		return nil, nil
+		return nil, nil, err
 	}
-	return conn, theirs
+	return conn, theirs, nil
 }
 
 func (k *Keeper) copyFrom(ctx context.Context, conn *api.Conn, tag round.Hash) error {
@@ -97,7 +112,7 @@ func (k *Keeper) handOver(ctx context.Context, s *rules.State) {
 		return
 	}
 	for _, name := range keepers(s) {
-		if _, theirs := k.ask(ctx, s, name); theirs == nil || theirs.Round < own.pin.Round {
+		if _, theirs, _ := k.ask(ctx, s, name); theirs == nil || theirs.Round < own.pin.Round {
 			return
 		}
 	}

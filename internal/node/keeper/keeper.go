@@ -39,6 +39,8 @@ type Keeper struct {
 	Dial     func(round.Node) (*api.Conn, error)
 	Log      *slog.Logger
 
+	verified, compared check // the snapshot, with its index and with the other nodes'
+
 	// turn guards the fields after it. It is no mutex, since it is held across I/O.
 	turn           chan struct{}
 	makeTurn       sync.Once
@@ -124,6 +126,7 @@ func (k *Keeper) Chunk(tag round.Hash, chunk int) ([]byte, error) {
 	if k.held == held {
 		k.Log.Warn("the snapshot of the base must be copied again", "error", err)
 		k.held = nil
+		k.compared.doubt()
 	}
 	return nil, errNotHeld()
 }
