@@ -50,6 +50,21 @@ With `make overload`, receipts at 2 and 10 times the capacity, on a busy machine
 
 One run of each missed the 85% of the best that the experiment asks for. Starved nodes of 510056da gave 159, 238 and 239 at 5 times, against 208 to 263 in [earlier runs](door.md).
 
+## Without the allowance, on an idle machine
+
+51b61273 and 55e19d23 ran `benchmarks/node_cost.py` alternately, three times each, on 32 idle cores with one disk. Every sum was checked.
+
+| | 51b61273 | 55e19d23 |
+| --- | --- | --- |
+| `node-standard`: core-seconds a GB | 6.17, 5.94, 6.21 | 6.20, 5.15, 5.84 |
+| the same: GB read back for each, and MB resident | 0.98, 1.05, 1.00; 806, 764, 751 | 1.03, 0.94, 1.03; 970, 970, 969 |
+| `node-slow-links`: core-seconds a GB | 19.1, 17.3, 17.0 | 15.9, 14.1, 15.4 |
+| the same: MB/s for the three nodes | 129, 134, 128 | 222, 248, 211 |
+| the same: p99 receipt wait in s | 38.2, 36.4, 38.4 | 15.6, 13.3, 17.0 |
+
+So a byte of `standard` costs 0.95 of what it did, which is hardly beyond the noise. And slow links are no faster than with the allowance, so that was not the cause of their figure.
+The 340 to 386 MB/s that it was held against came from another script. [With checked sums](cost-of-overload-and-witnesses.md), 2367222f gave 248 to 297, so this may still be a step back.
+
 ## What is left
 
 The profile is flat. In `compact`, TLS with its copies takes 20%, TCP 14%, the checks 8%, the fold 4%, writing pieces 3%, and writing sums 5%. The rest is requests, handshakes, signatures and the scheduler.
