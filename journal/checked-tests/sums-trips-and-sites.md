@@ -36,7 +36,9 @@ It is looser than before, since rounds now wait where [they once went on](../bug
 | `sizing_test.go`, `plan.txtar` | An error replaces a flag. The memory is now compared with a constant, and not with measured use |
 | `TestRefusalsOfPlacesAndLimits`, and the limits on parameters | They follow what is now allowed |
 
-The rest only add cases, or follow a changed signature.
+The rest only add cases, or follow a changed signature. `TestDrainMovesOnlyWhatItMust` changed later. It wants a whole sum on three disks in place of a piece on one, which is as strict.
+
+One test became looser without changing, and still is: `lab/liar/deletions_test.go` counts the files of pieces, and so cannot see a hole in one.
 
 ## The witness's log under power cuts
 
