@@ -43,6 +43,10 @@ ON_PURPOSE = rb"(?!.*runtime error).*panic\.go:\d+ \S+/rafthttp\.\(\*pipelineHan
 PANIC_IN_A_REQUEST = rb"panic serving(?!" + ON_PURPOSE + rb").*"
 
 
+def gist_of_order(result):
+    return {field: result[field] for field in ("next_round", "last", "warnings") if field in result}
+
+
 class Cluster:
     """A federation and its processes, the commands that reach it, and the record of them all."""
 
@@ -210,15 +214,11 @@ class Cluster:
 
     def order(self, op, *args, again=(), **fields):
         """Repeat an operator's command until it has a definite answer."""
-
-        def keep(result):
-            return {field: result[field] for field in ("next_round", "last", "warnings") if field in result}
-
         give_up, args = now() + PATIENCE_S + 30, [*args, "--kit", self.operator, "--retry-for", "5s"]
         if self.interrupts and random.random() < 0.4:
-            self.call(op, *args, keep=keep, kill_after=random.uniform(0.02, 0.4), **fields)
+            self.call(op, *args, keep=gist_of_order, kill_after=random.uniform(0.02, 0.4), **fields)
         while now() < give_up:
-            answer = self.call(op, *args, keep=keep, **fields)
+            answer = self.call(op, *args, keep=gist_of_order, **fields)
             if answer["code"] not in {*PERHAPS, *again}:
                 return answer
             time.sleep(0.2)

@@ -18,6 +18,7 @@ import time
 from collections import defaultdict
 from pathlib import Path
 
+from cluster import gist_of_order
 from common import (
     BANKS,
     CAP,
@@ -1340,7 +1341,7 @@ class Nemesis:
         time.sleep(rng.uniform(0, 2.5))
         if rng.random() < 0.3:
             args = "backup", "--kit", cluster.operator, "--out", backup
-            cluster.call("backup", *args, kill_after=rng.uniform(0.02, 0.3), model=FIRST)
+            cluster.call("backup", *args, keep=gist_of_order, kill_after=rng.uniform(0.02, 0.3), model=FIRST)
         with self.authority:
             cluster.kill(*cluster.nodes)
             folders = {model: backup / "models" / model for model in cluster.models} | {FIRST: backup}
