@@ -2528,3 +2528,43 @@ no violation. Five cases passed, among them that of bug 120. The two changes to 
 
 At the same commit, 100 new seeds of the liars' simulation passed. Of 2,500 new seeds of the main one, ten stopped for good ([bug 272](bugs/272-dead-nodes-still-count.md)), and none lost a receipt or gave a wrong sum.
 A run of 200 with key holders was cut off after 130 s, before it had reported anything.
+
+## After early deletion, sites and differences, from 50b2a3a4 to fc02e2bf
+
+The list has 19 new promises, and there are ten new cases. Most runs shared 32 cores at a load of 100 to 330, so they had few episodes. No sum was wrong, and no receipt was lost. Two promises were broken:
+
+- [Bug 278](bugs/278-safe-without-a-snapshot.md): the status called a disk safe to take away that had the only sound snapshot (§A1, §D5). Whoever made this check also mended that.
+- [Bug 277](bugs/277-a-forged-deadline.md): a node that forges the ledger closed a round early (§Q2). It is open, and its case fails.
+
+| seed | commit | recording run | rounds | faults | calls |
+| --- | --- | --- | --- | --- | --- |
+| 441099 to 441102 | 50b2a3a4 | the first four kinds of `check_all.py` | 136 | 35 | 11,803 |
+| 771204 | 9e917ccb | `--nodes 5 --only storm-and-disk eleven witnessed` | 47 | 42 | 3,482 |
+| 771301 | 8cd8506e | `--nodes 5 --models cards counts --disasters 0.3` | 159 | 2 | 10,021 |
+| 771302 | 8cd8506e | `--nodes 5 --profile standard --drills 0.5` | 38 | 12 | 3,084 |
+| 771303 | 8cd8506e | `--nodes 5`, with damaged notes | 25 | 10 | 1,860 |
+| 771501 | 64a8fe3e | `--nodes 3 --edges 0.6` | 54 | 13 | 6,183 |
+| 771502, twice | 64a8fe3e, fc02e2bf | `--nodes 5 --only restore revoke rotate kill cut` | 61 | 35 | 5,201 |
+| all 11 | | | 520 | 149 | 41,634 |
+
+None had a violation. In 771501 the cluster asked for one override, which the check excused. The first 771502 crashed the checker: two backups finished before they could be killed, and the script had not
+recorded their last round. Its record passed without those two calls. The script now keeps that, and the second run had two such backups.
+
+Seven campaigns had 180 rounds and 337 faults, among them 33 losses of power and four blackouts, and no violation. Their seeds were 441099, harsh and with a liar, 771201 to 771203, 771401 and 771402.
+Four were built with a deadline of 6 s in place of 1.5 s, to leave time for deletions. A campaign does not count those.
+
+### The cases
+
+| new cases | runs | rounds | what happened |
+| --- | --- | --- | --- |
+| long rounds | 9 | 54 | 88 faults of one disk and 74 of two: 49 disks emptied, 64 rolled back and 123 rotten. 105 faults came just after the latest pieces had gone from every disk. No bank could send again |
+| a silent site | 3 | 18 | 13 sites lost their disks, and 5 came back with them |
+| differences | 7 | 210 | 100 faults at the nodes, with 33 emptied disks; 690 submits and 703 fetches killed; a bank's state lost 65 times, old 47 and rotten 60; 37 absences past the retention |
+
+All of these passed. The 1,567 fetches of differences agreed to the bit, and the mask, a frozen tensor and the zeros never moved. The largest error in a round was 1.2e-4, or 2.7e-4 with outer momentum.
+The first three runs of long rounds did not yet check that they had seen the pieces before they went.
+
+84 of the older cases passed too. Eight starts failed through the checker's own mistakes: no consent to differences, a mask that was not shared, and a copy of the scripts without `docs/`.
+
+**Not run:** the cases of Harrowgate and of 300 banks, those with an existing etcd, the release, and short certificates. No model was large enough to keep its running sums on the disk or to spool a download.
+No power was cut under a model of differences, and no bug was planted to try the random cases. §S13, §F23, §F24, §M5, §D6, §D9 and §B16 to §B18 were not checked from outside.
