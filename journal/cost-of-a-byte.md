@@ -63,7 +63,8 @@ One run of each missed the 85% of the best that the experiment asks for. Starved
 | the same: p99 receipt wait in s | 38.2, 36.4, 38.4 | 15.6, 13.3, 17.0 |
 
 So a byte of `standard` costs 0.95 of what it did, which is hardly beyond the noise. And slow links are no faster than with the allowance, so that was not the cause of their figure.
-The 340 to 386 MB/s that it was held against came from another script. [With checked sums](cost-of-overload-and-witnesses.md), 2367222f gave 248 to 297, so this may still be a step back.
+The 340 to 386 MB/s that it was held against came from another script.
+By this one, in three more alternate runs, eede10e8 gave 227, 228 and 208 MB/s, and 4e0b48e9 gave 213, 258 and 218: no change, and about 73 MB/s a node where the aim is 120.
 
 ## What is left
 
