@@ -7,11 +7,13 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
@@ -99,9 +101,12 @@ func CheckAlone(ctx context.Context, first *remote.Cluster, head round.Head, add
 		strings.Join(others, ", "))
 }
 
+// joinsWithin is how long a node gets to show a ledger. A new node of this cluster has none until it has joined.
+const joinsWithin = 20 * time.Second
+
 // isOfAnother takes a node that shows no ledger for another cluster's, unless it is at one of this cluster's addresses.
 func isOfAnother(ctx context.Context, c *remote.Cluster, a round.Address, head round.Head, isOwnAddress bool) bool {
-	ctx, cancel := context.WithTimeout(ctx, timing.Handshake)
+	ctx, cancel := context.WithTimeout(ctx, joinsWithin)
 	defer cancel()
 	node := At(c, a)
 	defer node.CloseIdle()
@@ -110,11 +115,16 @@ func isOfAnother(ctx context.Context, c *remote.Cluster, a round.Address, head r
 		return false // The address is not one that anybody could call.
 	}
 	// A refusal is an answer too, such as that of a node which runs another version.
-	err := conn.Call(ctx, http.MethodGet, api.PingPath, nil, nil)
+	pinging, stop := context.WithTimeout(ctx, timing.Handshake)
+	defer stop()
+	err := conn.Call(pinging, http.MethodGet, api.PingPath, nil, nil)
 	if _, isRefusal := errors.AsType[*refusal.Error](err); err != nil && !isRefusal {
 		return false
 	}
-	its, err := conn.Snapshot(ctx)
+	its, err := conn.Snapshot(pinging)
+	for err != nil && !isOwnAddress && clock.Sleep(ctx, timing.Retry) {
+		its, err = conn.Snapshot(ctx)
+	}
 	if err != nil {
 		return !isOwnAddress
 	}
