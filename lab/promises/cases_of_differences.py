@@ -9,18 +9,25 @@ import struct
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from common import BANKS, CAP, CARDS, PATIENCE_S, PERHAPS, QUORUM, RETAINED, Stall, now, spoil
-from federation import case, draws, expect
+from federation import Federation, case, draws, expect
+
+Tensors = dict[str, NDArray[Any]]
+Manifest = dict[str, Any]
+Part = tuple[int, Tensors, Manifest, Tensors]
 
 KEPT_ROUNDS = 4
 STEP_ERROR = 1e-3
 SHAPES = {"dense": (300, 512), "large": (20, 600), "mask": (64, 64), "frozen": (8, 600), "pruned": (32, 512)}
 
 
-def write_model(path, tensors):
+def write_model(path: Path, tensors: Tensors) -> Path:
     header, at = {}, 0
     for name, tensor in tensors.items():
         header[name] = {"dtype": "F32", "shape": tensor.shape, "data_offsets": [at, at := at + tensor.nbytes]}
@@ -29,7 +36,7 @@ def write_model(path, tensors):
     return path
 
 
-def read_model(path):
+def read_model(path: Path) -> Tensors:
     data = path.read_bytes()
     start = 8 + struct.unpack_from("<Q", data)[0]
     header, body = json.loads(data[8:start]), data[start:]
@@ -39,7 +46,7 @@ def read_model(path):
     }
 
 
-def initial_weights(random_values, frozen_rows):
+def initial_weights(random_values: np.random.Generator, frozen_rows: int) -> Tensors:
     tensors = {name: random_values.normal(size=shape) for name, shape in SHAPES.items()}
     tensors["large"] *= 100
     tensors["frozen"] = random_values.normal(size=(frozen_rows, SHAPES["frozen"][1]))
@@ -48,7 +55,7 @@ def initial_weights(random_values, frozen_rows):
     return {name: tensor.astype(np.float32) for name, tensor in tensors.items()}
 
 
-def trained(base, random_values):
+def trained(base: Tensors, random_values: np.random.Generator) -> Tensors:
     """Each bank moves far more than the tolerance, so a move that is dropped or doubled shows."""
     tensors = dict(base)
     for name in "dense", "large", "pruned":
@@ -60,11 +67,12 @@ def trained(base, random_values):
 class Training:
     """Eight banks that train, and the bits that the first of them to fetch each round was given."""
 
-    def __init__(self, f, outer=None, frozen_rows=8):
-        self.f, self.rng, self.counts, self.outer = f, draws(), Counter(), outer
-        self.seed, self.worst, self.away_until = self.rng.randrange(2**32), 0.0, {}
+    def __init__(self, f: Federation, outer: tuple[float, float] | None = None, frozen_rows: int = 8) -> None:
+        self.f, self.rng, self.counts, self.outer = f, draws(), Counter[str](), outer
+        self.seed, self.worst, self.away_until = self.rng.randrange(2**32), 0.0, dict[str, float]()
         self.bases = [initial_weights(np.random.default_rng(self.seed), frozen_rows)]
-        self.momentum, self.slack = dict.fromkeys(SHAPES, 0.0), 0.0
+        self.momentum: dict[str, Any] = dict.fromkeys(SHAPES, 0.0)
+        self.slack = 0.0
         self.fetched = dict.fromkeys(BANKS, 0)
         flags = ["--outer-rate", outer[0], "--outer-momentum", outer[1]] if outer else []
         file = write_model(f.folder / "initial", self.bases[0])
@@ -77,7 +85,7 @@ class Training:
             limits = "--differences", "--step-bound", 0.5, "--tolerance", STEP_ERROR, *flags
             f.must("model", "accept", "--kit", f.kit(bank), CARDS, *limits)
 
-    def insist(self, op, bank, rng, *args):
+    def insist(self, op: str, bank: str, rng: random.Random, *args: object) -> Any:
         """Repeat a call until it has a definite answer. Some are killed on the way."""
         give_up = now() + PATIENCE_S
         while now() < give_up:
@@ -89,7 +97,7 @@ class Training:
                 return answer
         raise Stall(f"{bank} cannot {op} {args[:2]}: {answer.get('message')}")
 
-    def fetch(self, bank, number):
+    def fetch(self, bank: str, number: int) -> tuple[Manifest, Tensors]:
         rng, out = random.Random(f"{self.seed} fetch {bank} {number}"), self.f.folder / f"base-{bank}"
         out.unlink(missing_ok=True)
         answer = self.insist("fetch", bank, rng, "--round", number, "--wait", "10s", "--out", out)
@@ -97,11 +105,11 @@ class Training:
         self.fetched[bank] = number
         return answer["result"]["manifest"], read_model(out)
 
-    def expect_common(self, bank, number, got):
+    def expect_common(self, bank: str, number: int, got: Tensors) -> None:
         for name, tensor in self.bases[number].items():
             expect(got[name].tobytes() == tensor.tobytes(), f"{bank} has another {name} in round {number}")
 
-    def take_part(self, bank, number):
+    def take_part(self, bank: str, number: int) -> Part:
         """Return a bank's weight, or 0 if it has no receipt, what it sent, and what it fetched."""
         if self.fetched[bank] != number - 1:
             self.expect_common(bank, number - 1, self.fetch(bank, number - 1)[1])
@@ -113,7 +121,7 @@ class Training:
         expect(answer["code"] in ("ok", "duplicate", "round_closed"), f"{bank} in round {number}: {answer}")
         return weight * (answer["code"] != "round_closed"), update, *self.fetch(bank, number)
 
-    def check(self, number, parts):
+    def check(self, number: int, parts: dict[str, Part]) -> None:
         weights = {bank: part[0] for bank, part in parts.items() if part[0]}
         before, after = self.bases[-1], next(iter(parts.values()))[3]
         self.bases.append(after)
@@ -136,7 +144,7 @@ class Training:
         expect(not after["pruned"][self.bases[0]["pruned"] == 0].any(), f"round {number} moved a zero")
         self.counts.update(rounds=1, receipts=len(weights))
 
-    def strike_a_bank(self, number):
+    def strike_a_bank(self, number: int) -> None:
         bank = self.rng.choice(BANKS)
         state, old = self.f.kit(bank) / "state", self.f.folder / f"old-state-{bank}"
         kind = self.rng.choice(["lost-state", "old-state", "rotten-base", "away"])
@@ -154,7 +162,7 @@ class Training:
                 shutil.copytree(old, state)
         self.counts[kind] += 1
 
-    def strike_nodes(self):
+    def strike_nodes(self) -> None:
         f, node = self.f, self.rng.choice(self.f.nodes)
         kind = self.rng.choice(["kill", "wipe", "wipe", "kill-all", "rotten-snapshot"])
         time.sleep(self.rng.uniform(0, 1.5))
@@ -167,17 +175,17 @@ class Training:
         f.start(*f.nodes)
         self.counts[kind] += 1
 
-    def present(self, number):
+    def present(self, number: int) -> list[str]:
         return [bank for bank in BANKS if self.away_until.get(bank, 0) <= number]
 
-    def play_round(self, number):
+    def play_round(self, number: int) -> None:
         with ThreadPoolExecutor(len(BANKS)) as pool:
             parts = {bank: pool.submit(self.take_part, bank, number) for bank in self.present(number)}
             if self.f.status().get("disks", {}).get("safe_to_remove_one"):
                 self.strike_nodes()
             self.check(number, {bank: part.result() for bank, part in parts.items()})
 
-    def play(self):
+    def play(self) -> None:
         rounds = int(os.environ.get("CASE_ROUNDS", 30))
         with contextlib.ExitStack() as last:
             last.callback(lambda: print(json.dumps(self.counts), f"largest error {self.worst:.1e}"))
@@ -192,30 +200,30 @@ class Training:
                 self.expect_common(bank, rounds, self.fetch(bank, rounds)[1])
 
 
-def short_retention(text):
+def short_retention(text: str) -> str:
     return text.replace(f"retain_rounds = {RETAINED}", f"retain_rounds = {KEPT_ROUNDS}")
 
 
 @case("D1 D2 D3 D4 D5 D7 C1 Q5", nodes=5, edit=short_retention)
-def differences_give_every_bank_the_same_bits_under_faults(f):
+def differences_give_every_bank_the_same_bits_under_faults(f: Federation) -> None:
     Training(f).play()
 
 
 @case("D1 D3 D4 D5 D8", nodes=3, edit=short_retention)
-def differences_keep_their_outer_momentum_under_faults(f):
+def differences_keep_their_outer_momentum_under_faults(f: Federation) -> None:
     Training(f, outer=(0.7, 0.9)).play()
 
 
 @case("D1 D2 D3 D4 D5", nodes=3, holders=4, edit=lambda text: without_screen(short_retention(text)))
-def differences_work_with_key_holders_under_faults(f):
+def differences_work_with_key_holders_under_faults(f: Federation) -> None:
     Training(f).play()
 
 
-def chunks_at(f, node):
+def chunks_at(f: Federation, node: str) -> list[Path]:
     return [path for path in f.data(node).glob("store/**/base/*/*") if path.is_file()]
 
 
-def empty_when_safe(f, node):
+def empty_when_safe(f: Federation, node: str) -> None:
     give_up, args = now() + PATIENCE_S, ("status", "--kit", f.operator, "--reread")
     while not f.call("status", *args)["result"].get("disks", {}).get("safe_to_remove_one"):
         expect(now() < give_up, f"no disk may be taken away: {f.events[-1].get('message')}")
@@ -225,7 +233,7 @@ def empty_when_safe(f, node):
     f.start(node)
 
 
-def leave_to_the_nodes(training):
+def leave_to_the_nodes(training: Training) -> int:
     """Train until the first rounds have expired, and destroy the banks' state. Return the last round."""
     training.away_until = dict.fromkeys(BANKS[QUORUM:], float("inf"))
     for number in range(1, KEPT_ROUNDS + 2):
@@ -236,7 +244,7 @@ def leave_to_the_nodes(training):
 
 
 @case("A1 D5 S5", nodes=5, edit=short_retention)
-def a_snapshot_outlives_every_disk_in_turn_while_no_bank_calls(f):
+def a_snapshot_outlives_every_disk_in_turn_while_no_bank_calls(f: Federation) -> None:
     last = leave_to_the_nodes(training := Training(f))
     for node in f.nodes * 2:
         empty_when_safe(f, node)
@@ -244,10 +252,10 @@ def a_snapshot_outlives_every_disk_in_turn_while_no_bank_calls(f):
 
 
 @case("A1 D5 F8", nodes=3, edit=short_retention)
-def no_disk_is_safe_to_take_while_it_has_the_only_sound_snapshot(f):
+def no_disk_is_safe_to_take_while_it_has_the_only_sound_snapshot(f: Federation) -> None:
     last = leave_to_the_nodes(training := Training(f, frozen_rows=20_000))
 
-    def copies():
+    def copies() -> list[set[tuple[str, ...]]]:
         return [{path.parts[-2:] for path in chunks_at(f, node)} for node in f.nodes]
 
     f.settle()
@@ -258,5 +266,5 @@ def no_disk_is_safe_to_take_while_it_has_the_only_sound_snapshot(f):
     training.expect_common(BANKS[0], last, training.fetch(BANKS[0], last)[1])
 
 
-def without_screen(text):
+def without_screen(text: str) -> str:
     return "".join(line for line in text.splitlines(keepends=True) if not line.startswith("norm_limit"))

@@ -11,13 +11,13 @@ from concurrent.futures import ThreadPoolExecutor
 
 from cases_of_load import ciphertexts_of
 from common import BANKS, DEADLINE_S, PARAMETERS, PATIENCE_S, PERHAPS, QUORUM, now, spoil
-from federation import case, draws, expect
+from federation import Federation, case, draws, expect
 
 SIZE = 300_001
 SLACK_S = 10
 
 
-def long_rounds(text):
+def long_rounds(text: str) -> str:
     """A round waits for every bank, and has a checkpoint a second after each receipt."""
     text = text.replace(f"parameters = {PARAMETERS}", f"parameters = {SIZE}")
     return text.replace(f"quorum = {QUORUM}", f"quorum = {len(BANKS)}").replace(f'"{DEADLINE_S}s"', '"4s"')
@@ -26,10 +26,10 @@ def long_rounds(text):
 class LongRounds:
     """A bank destroys its state as soon as it has a receipt, so it cannot mend what the nodes lose."""
 
-    def __init__(self, f):
-        self.f, self.rng, self.counts = f, draws(), Counter()
+    def __init__(self, f: Federation) -> None:
+        self.f, self.rng, self.counts = f, draws(), Counter[str]()
 
-    def submit(self, bank, number):
+    def submit(self, bank: str, number: int) -> None:
         give_up = now() + PATIENCE_S
         while (answer := self.f.submit(bank, number, size=SIZE))["code"] in PERHAPS and now() < give_up:
             self.counts["repeats"] += 1
@@ -37,11 +37,11 @@ class LongRounds:
         shutil.rmtree(self.f.kit(bank) / "state")
         self.counts["receipts"] += 1
 
-    def settle(self):
+    def settle(self) -> None:
         is_safe = self.f.wait(lambda status: status["disks"]["safe_to_remove_one"], PATIENCE_S)
         expect(is_safe, is_safe or f"the cluster does not mend itself: {self.f.status()}")
 
-    def wait_for_slack(self, banks):
+    def wait_for_slack(self, banks: list[str]) -> None:
         """Once no disk has a piece of these banks, three must have their sum. So they must after 10 s."""
         until, were_there = now() + SLACK_S, False
         while now() < until:
@@ -53,7 +53,7 @@ class LongRounds:
             time.sleep(0.2)
         self.counts["pieces stayed"] += 1
 
-    def copy_disk(self, node):
+    def copy_disk(self, node: str) -> None:
         copy = self.f.folder / f"copy-{node}"
         shutil.rmtree(copy, ignore_errors=True)
         self.f.signal(node, signal.SIGSTOP)
@@ -61,12 +61,12 @@ class LongRounds:
         subprocess.run(["cp", "-a", "--sparse=always", self.f.data(node), copy], check=True)
         self.f.signal(node, signal.SIGCONT)
 
-    def rot(self, node, *kinds):
+    def rot(self, node: str, *kinds: str) -> None:
         for path in [p for kind in kinds for p in self.f.data(node).glob(f"store/rounds/*/{kind}/**/*")]:
             if path.is_file() and spoil(self.rng, path, self.rng.choice(["flip", "truncate", "delete"])):
                 self.counts["files spoilt"] += 1
 
-    def strike(self, number, disks):
+    def strike(self, number: int, disks: int) -> list[str]:
         f, nodes = self.f, self.rng.sample(self.f.nodes, disks)
         kinds = {node: self.rng.choice(["wipe", "rollback", "rot", "rot-running"]) for node in nodes}
         stops_all = self.rng.random() < 0.3
@@ -84,8 +84,8 @@ class LongRounds:
         self.counts.update([*kinds.values(), f"{disks} at once", *["kill-all"] * stops_all])
         return [node for node in nodes if kinds[node] == "rot-running"]
 
-    def play_round(self, number):
-        f, banks, unaware = self.f, self.rng.sample(BANKS, len(BANKS)), []
+    def play_round(self, number: int) -> None:
+        f, banks, unaware = self.f, self.rng.sample(BANKS, len(BANKS)), list[str]()
         expect(f.wait(lambda status: status["open_round"] == number), f"round {number} does not open")
         for wave in banks[:3], banks[3:6], banks[6:]:
             self.restart(unaware)
@@ -109,7 +109,7 @@ class LongRounds:
         self.restart(unaware)
         self.counts["rounds"] += 1
 
-    def restart(self, unaware):
+    def restart(self, unaware: list[str]) -> None:
         """Rot counts as a lost disk until its node has read the file again, which it does at a start."""
         self.f.kill(*unaware[:1])
         self.f.start(*unaware)
@@ -117,7 +117,7 @@ class LongRounds:
         if unaware[1:]:
             self.restart(unaware[1:])
 
-    def play(self):
+    def play(self) -> None:
         self.settle()
         for node in self.f.nodes:
             self.copy_disk(node)
@@ -131,31 +131,31 @@ class LongRounds:
 
 
 @case("S2 S3 S5 S11 C1 C6 F2 F5 F8 A1", nodes=5, edit=long_rounds)
-def long_rounds_outlive_two_disks_after_their_pieces_have_gone(f):
+def long_rounds_outlive_two_disks_after_their_pieces_have_gone(f: Federation) -> None:
     LongRounds(f).play()
 
 
 @case("S2 S5 S11 C1 C6 F2 F8 A1", nodes=3, edit=long_rounds)
-def long_rounds_outlive_one_disk_of_three_after_another(f):
+def long_rounds_outlive_one_disk_of_three_after_another(f: Federation) -> None:
     LongRounds(f).play()
 
 
 @case("S2 S3 S5 S11 C1 C6 F2 F5 F8 A1", nodes=6, zones=3, groups=2, edit=long_rounds)
-def long_rounds_outlive_two_disks_with_sites_and_groups(f):
+def long_rounds_outlive_two_disks_with_sites_and_groups(f: Federation) -> None:
     LongRounds(f).play()
 
 
 @case("S12 F22 C1 C6", nodes=6, zones=3, edit=long_rounds)
-def long_rounds_outlive_a_site_that_goes_silent_at_a_receipt(f):
+def long_rounds_outlive_a_site_that_goes_silent_at_a_receipt(f: Federation) -> None:
     """The site comes back in the same round or after it, and with its disks or without."""
     rounds = LongRounds(f)
     rng = rounds.rng
 
-    def submit(banks, number):
+    def submit(banks: list[str], number: int) -> None:
         with ThreadPoolExecutor() as pool:
             list(pool.map(lambda bank: rounds.submit(bank, number), banks))
 
-    def come_back(site):
+    def come_back(site: list[str]) -> None:
         if is_lost := rng.random() < 0.6:
             f.kill(*site)
         for node in site:
