@@ -31,7 +31,7 @@ func (b *Bank) DifferencesIn(number uint64) (areSent, hasOuterOptimizer bool) {
 // GiveBase tells a bank in a model of differences the weights that it will train from for u.Round: those of round
 // u.Base, or the initial ones if that is 0. The bank takes only what it cannot get from the cluster, which may be
 //
-//   - the initial weights, unless an operator has given them to the nodes;
+//   - the initial weights, except in a trial cluster;
 //   - the tensors that a new shape has added;
 //   - the result of a round from before the bank's first key, which another bank has handed over.
 //

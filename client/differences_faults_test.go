@@ -10,15 +10,16 @@ import (
 
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
-	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	snapshots "github.com/sealedsum/sealedsum/internal/shared/snapshot"
 )
 
 // unencrypted is an upload that nodes take, and that makes its round's sum undecryptable.
@@ -69,8 +70,22 @@ func TestNoNodeCanHaveAMoveMeasuredFromAnOlderBase(t *testing.T) {
 
 func TestNodesTakeNoBaseOfAModelOfWholeWeights(t *testing.T) {
 	inMemory(t, specOf(3, 3, 0), func(w *world) {
-		if err := operate.GiveFirstBase(w.Context(), w.operator, initialWeights(), 100); !refusal.Is(err, refusal.BadRequest) {
-			w.Errorf("an operator's slip showed the nodes the initial weights: %v", err)
+		if err := w.giveFirstBase(model.Zeros{}); !refusal.Is(err, refusal.BadRequest) {
+			w.Errorf("the nodes took a base that no bank would use: %v", err)
+		}
+	})
+}
+
+func TestNodesTakeNoInitialWeightsThatAreNotSealed(t *testing.T) {
+	inTraining(t, specOfDifferences(3, 0), func(w *training) {
+		plain := model.Memory(w.base)
+		pin := must.Get(snapshots.PinFirst(w.operator.Credentials(), &snapshots.Index{
+			Header: snapshots.Header{Parameters: int64(len(w.base)), Bytes: int64(len(plain))},
+			Hashes: []round.Hash{round.HashOf(plain)},
+		}))
+		err := w.operator.GiveBase(w.Context(), "node-0", pin, func(int) ([]byte, error) { return plain, nil })
+		if !refusal.Is(err, refusal.BadRequest) {
+			w.Errorf("offering a node weights that it can read gave %v", err)
 		}
 	})
 }
@@ -120,7 +135,7 @@ func TestAnOperatorWaitsForNodesThatKnowNoKeepersYet(t *testing.T) {
 				e.reply(must.Get(json.Marshal(api.HeldBase{})))
 			}
 		})
-		must.Do(operate.GiveFirstBase(w.Context(), w.operator, initialWeights(), pretrained.Parameters()))
+		must.Do(w.giveFirstBase(initialWeights()))
 		(&training{world: w, base: initialWeights()}).round(1, 0, 1, 2)
 	})
 }

@@ -59,9 +59,23 @@ type training struct {
 	base  []float32
 }
 
+// giveFirstBase does what a trial cluster does, which has the banks' key at hand.
+func (w *world) giveFirstBase(weights model.Source[float32]) error {
+	key, store := w.firstKey(), base.Store(w.TempDir())
+	p := key.Plan()
+	draft := must.Get(store.Begin(w.Context(), snapshots.Header{
+		Key: key.ID(), Parameters: int64(p.Parameters), CellValues: int64(p.ValuesPerCiphertext),
+		HasMomentum: p.OuterMomentum > 0,
+	}, key.BaseSecret()))
+	defer draft.Close()
+	must.Do(draft.Fill(weights, weights)) // No bank may take that momentum.
+	must.Do(must.Get(draft.Commit()).Close())
+	return operate.GiveFirstBase(w.Context(), w.operator, store)
+}
+
 func inTraining(t *testing.T, spec dealer.Spec, test func(w *training)) {
 	inMemory(t, spec, func(w *world) {
-		must.Do(operate.GiveFirstBase(w.Context(), w.operator, initialWeights(), pretrained.Parameters()))
+		must.Do(w.giveFirstBase(initialWeights()))
 		test(&training{world: w, base: initialWeights()})
 	})
 }
@@ -256,7 +270,7 @@ func widened(values []float32) (wide []float64) {
 
 func TestAnOperatorCannotSwapTheInitialWeights(t *testing.T) {
 	inTraining(t, specOfDifferences(3, 0), func(w *training) {
-		must.Do(operate.GiveFirstBase(w.Context(), w.operator, model.Zeros{}, pretrained.Parameters()))
+		must.Do(w.giveFirstBase(model.Zeros{}))
 		w.expectRefusal(noForgery, "other weights", w.send(1, 0, w.base), client.ErrVerificationFailed, "digest")
 	})
 }

@@ -11,8 +11,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/base"
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
-	"github.com/sealedsum/sealedsum/internal/bank/scratch"
-	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -58,42 +56,36 @@ func (c *catchUp) downloadState(
 	return c.commitState(ctx, header, key, func(d *base.Draft) error { return c.read(ctx, k, d.PutChunk) })
 }
 
-// downloadFirst takes the initial weights that an operator has given the nodes, if the model's digest names them.
+// downloadFirst takes the sealed initial weights that the nodes may have, if the model's digest names them.
 func (c *catchUp) downloadFirst(ctx context.Context, to shapedKey, fresh Source) (*base.State, error) {
 	first := c.kit.Federation.Model
-	if c.kit.Federation.InitialDigest == (round.Hash{}) {
+	key, err := c.uploadKey(1)
+	if err != nil || key.Plan().Parameters != first.Parameters() || c.kit.Federation.InitialDigest == (round.Hash{}) {
 		return nil, errNoBase
 	}
-	k, err := c.findKept(ctx, func(k *remote.KeptBase) bool {
-		return k.Pin.Round == 0 && k.Index.Parameters == int64(first.Parameters())
+	header := headerOf(0, key)
+	k, err := c.findKept(ctx, func(k *remote.KeptBase) bool { return k.Pin.Round == 0 && k.Index.Key == key.ID() })
+	if err != nil {
+		return nil, err
+	}
+	s, err := c.commitState(ctx, header, key, func(d *base.Draft) error {
+		if k.Index.Header != d.Header {
+			return errNoBase
+		}
+		if err := c.read(ctx, k, d.PutChunk); err != nil {
+			return err
+		}
+		if digest, err := first.InitialDigest(d); err != nil || digest != c.kit.Federation.InitialDigest {
+			return refusal.New(refusal.VerificationFailed, "the initial weights at the nodes do not have the model's "+
+				"digest; tell the operator, or give the right ones with 'sealedsum base'")
+		}
+		return d.Fill(d, nil) // The digest covers neither the momentum nor the nonces.
 	})
-	if err != nil {
-		return nil, err
+	if err != nil || s.Key == to.ID() {
+		return s, err
 	}
-	given, err := scratch.New(string(c.state), first.Parameters())
-	if err != nil {
-		return nil, err
-	}
-	defer given.Close()
-	err = c.read(ctx, k, func(chunk int, data []byte) error {
-		values := make([]float32, len(data)/4)
-		copy(model.Memory(values), data)
-		return given.WriteValues(values, chunk*(snapshot.ChunkBytes/4))
-	})
-	if err != nil {
-		return nil, err
-	}
-	if digest, err := first.InitialDigest(given); err != nil {
-		return nil, err
-	} else if digest != c.kit.Federation.InitialDigest {
-		return nil, refusal.New(refusal.VerificationFailed, "the initial weights at the nodes do not have the model's "+
-			"digest; tell the operator, or give the right ones with 'sealedsum base'")
-	}
-	weights, err := carried(given, first, to.layout, fresh)
-	if err != nil {
-		return nil, err
-	}
-	return c.writeState(ctx, 0, to.Key, weights, nil)
+	defer s.Close()
+	return c.carryOver(ctx, s, first, to, fresh)
 }
 
 // In each round so many banks ask whether a snapshot is needed. The first few share the work once it is due,

@@ -16,7 +16,7 @@ and working out the round before by this same rule. That one path is joining, ca
 | a late move | keep it, and add it to the next; send it alone | alone, as with whole weights. The sum of two could break the bound. It signs the latest base's tag, so it is not named |
 | who sends the snapshot | every bank; one bank; a few, by lot | four, or eight once it is overdue. The node hands out chunks, so they share the work. The lot is the tag, so no bank that never fetches can block it |
 | where it is recorded | the ledger; nowhere | nowhere. The manifest pins it, and banks replace a lost one, so `rules` did not change |
-| the first base after `model add` | each bank is given the file; the operator gives it to the nodes | both. An operator has no key, so that copy is plain, and banks take it only under the pinned digest. `--initial-digest` keeps it from the nodes |
+| the first base after `model add` | each bank is given the file; the operator gives it to the nodes | each bank. The operator's copy was plain, which was a leak, and is now given only by a trial cluster, which can seal it |
 
 ## The file
 

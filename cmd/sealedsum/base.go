@@ -2,19 +2,24 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/bank/base"
+	"github.com/sealedsum/sealedsum/internal/bank/history"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/modelfile"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -26,10 +31,10 @@ func newBaseCommand() *cobra.Command {
 		Use:   "base --kit KIT [--round R --after B] FILE.safetensors",
 		Short: "In a model of differences, give the weights that training starts from",
 		Long: "In a model of differences, give the weights that training starts from.\n\n" +
-			"A bank keeps them, and sends nothing. It takes only what the cluster cannot give it: initial weights that\n" +
-			"the nodes lack, the tensors that a new shape has added, or a result from before its first key.\n\n" +
-			"An operator gives the nodes the initial weights, unencrypted, so that banks start by themselves.\n" +
-			"'dev up' and 'model add' do that already, unless they are given --initial-digest.",
+			"A bank keeps them, and sends nothing. It takes only what the cluster cannot give it: the initial weights,\n" +
+			"the tensors that a new shape has added, or a result from before its first key.\n\n" +
+			"In a trial cluster the banks' key is at hand, so 'dev up' and 'model add' give the nodes an encrypted copy\n" +
+			"of the initial weights, and banks start by themselves. With the trial's operator's kit, this does the same.",
 		Example: "  sealedsum base --kit alder initial.safetensors\n" +
 			"  sealedsum base --kit alder --round 8 --after 7 wider.safetensors",
 		Args: cobra.ExactArgs(1),
@@ -38,9 +43,9 @@ func newBaseCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			result := "The nodes have the initial weights."
+			result := "The nodes have the initial weights, encrypted."
 			if c.Credentials().Self().Role == identity.Operator {
-				err = giveNodesBase(cmd.Context(), c, args[0])
+				err = giveNodesBase(cmd.Context(), c, trialKitsBeside(flags.dir), args[0])
 			} else {
 				result, err = "This bank has its base.", giveBankBase(cmd.Context(), &flags, u, args[0])
 			}
@@ -111,12 +116,17 @@ func digestOfFirstBase(path string, layout model.Layout) (digest round.Hash, err
 	return digest, err
 }
 
-// giveNodesBase gives the nodes the weights that a model's digest pins.
-func giveNodesBase(ctx context.Context, c *remote.Cluster, path string) error {
+// giveNodesBase gives the nodes the weights that a model's digest pins, sealed by the first of some banks that can.
+func giveNodesBase(ctx context.Context, c *remote.Cluster, bankKits []string, path string) error {
 	layout, pinned := c.Federation().Model, c.Federation().InitialDigest
+	const advice = "have each bank run 'sealedsum base' with its own kit"
+	if len(bankKits) == 0 {
+		return refusal.New(refusal.BadRequest,
+			"an operator has no key, and the nodes must not see the initial weights: %s", advice)
+	}
 	if pinned == (round.Hash{}) {
-		return refusal.New(refusal.BadRequest, "this model pins no initial_digest, so no bank would take its initial "+
-			"weights from the nodes: have each bank run 'sealedsum base' with its own kit")
+		return refusal.New(refusal.BadRequest,
+			"this model pins no initial_digest, so no bank would take its initial weights from the nodes: %s", advice)
 	}
 	if digest, err := digestOfFirstBase(path, layout); err != nil {
 		return err
@@ -124,17 +134,45 @@ func giveNodesBase(ctx context.Context, c *remote.Cluster, path string) error {
 		return refusal.New(refusal.BadUpdate, "%s has the digest %s, and the model must start from %s: give that file",
 			path, digest, pinned)
 	}
-	return withFirstBase(path, layout, func(weights model.Source[float32]) error {
-		return operate.GiveFirstBase(ctx, c, weights, layout.Parameters())
+	return withFirstBase(path, layout, func(weights model.Source[float32]) (err error) {
+		for _, dir := range bankKits {
+			err = sealAndGive(ctx, c, dir, client.Update{Round: 1, Source: weights, Parameters: layout.Parameters()})
+			if !errors.Is(err, client.ErrForbidden) && !errors.Is(err, client.ErrWrongKey) { // The bank has not left.
+				break
+			}
+		}
+		return err
 	})
 }
 
-func giveAddedBase(ctx context.Context, first *remote.Cluster, name, path string) error {
+// sealAndGive leaves the bank's own state as it was.
+func sealAndGive(ctx context.Context, c *remote.Cluster, bankKit string, u client.Update) error {
+	dir, err := os.MkdirTemp(bankKit, "sealing-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	bank, err := client.OpenContext(ctx, bankKit, client.Options{Model: c.Model(), StateDir: dir})
+	if err != nil {
+		return err
+	}
+	defer bank.Close()
+	if err := bank.GiveBase(ctx, u); err != nil {
+		return err
+	}
+	state := history.Dir(dir)
+	if name := c.Model(); name != "" && name != policy.FirstModel {
+		state = state.OfModel(name)
+	}
+	return operate.GiveFirstBase(ctx, c, base.StoreIn(string(state)))
+}
+
+func giveAddedBase(ctx context.Context, first *remote.Cluster, bankKits []string, name, path string) error {
 	c, err := first.ForModel(ctx, name)
 	if err != nil {
 		return err
 	}
-	return giveNodesBase(ctx, c, path)
+	return giveNodesBase(ctx, c, bankKits, path)
 }
 
 func giveTrialBase(ctx context.Context, operatorKit, path string) error {
@@ -145,7 +183,7 @@ func giveTrialBase(ctx context.Context, operatorKit, path string) error {
 	c := remote.New(k, nil)
 	defer c.CloseIdle()
 	c.Patience = client.DefaultPatience
-	return giveNodesBase(ctx, c, path)
+	return giveNodesBase(ctx, c, trialKitsBeside(operatorKit), path)
 }
 
 // warnOfOtherBases names the banks of a round that did not train from the same weights as most.

@@ -6,39 +6,33 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/bank/base"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
-	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/snapshot"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
-// GiveFirstBase gives the nodes the initial weights of a model of differences, unencrypted, since an operator has no
-// key. It returns once two nodes have them. Banks take them only if they have the model's digest.
-func GiveFirstBase(ctx context.Context, c *remote.Cluster, weights model.Source[float32], parameters int) error {
-	x := &snapshot.Index{Header: snapshot.Header{Parameters: int64(parameters), Bytes: 4 * int64(parameters)}}
-	x.Hashes = make([]round.Hash, x.Chunks())
-	const each = snapshot.ChunkBytes / 4
-	err := model.Scan(weights, parameters, each, func(values []float32, first int) error {
-		x.Hashes[first/each] = round.HashOf(model.Memory(values))
-		return nil
-	}, nil)
+// GiveFirstBase gives the nodes the initial weights of a model of differences, as a bank has sealed them in its store.
+// It returns once two nodes have them. Banks take them only if they have the model's digest.
+func GiveFirstBase(ctx context.Context, c *remote.Cluster, from base.Store) error {
+	var s *base.State
+	if names := from.List(); len(names) == 1 && names[0].Round == 0 {
+		s = from.Open(names[0])
+	}
+	if s == nil {
+		return fmt.Errorf("%s does not have just the sealed initial weights", from)
+	}
+	defer s.Close()
+	pin, err := snapshot.PinFirst(c.Credentials(), &s.Index)
 	if err != nil {
 		return err
-	}
-	pin, err := snapshot.PinFirst(c.Credentials(), x)
-	if err != nil {
-		return err
-	}
-	read := func(chunk int) ([]byte, error) {
-		values := make([]float32, x.ChunkSize(chunk)/4)
-		return model.Memory(values), weights.ReadValues(values, chunk*each)
 	}
 	const fewestAttempts = 20 // A model that has just been added is still starting on some nodes.
 	for i, began := 0, time.Now(); i < fewestAttempts || time.Since(began) < c.Patience; i++ {
-		err = giveToKeepers(ctx, c, pin, read)
+		err = giveToKeepers(ctx, c, pin, s.Chunk)
 		if refusal.Is(err, refusal.BadRequest) {
 			return refusal.From(err)
 		}

@@ -26,7 +26,7 @@ const (
 type Header struct {
 	// Round is the last round whose step it has taken, or 0 for the initial weights.
 	Round round.Number
-	// Key has sealed it. It is zero for initial weights that an operator gives, which are plain float32.
+	// Key has sealed it.
 	Key round.KeyID
 	// Parameters is the number of weights, of which so many are sealed together as one cell.
 	Parameters, CellValues int64
@@ -111,8 +111,8 @@ func (p *Pin) Check(v round.Verifier, manifestOf func(round.Number) (*record.Man
 	}
 	tag := p.Tag()
 	if p.Round == 0 {
-		if p.Signature == nil || x.Header != (Header{Parameters: x.Parameters, Bytes: 4 * x.Parameters}) {
-			return nil, notPinned(errors.New("it names no round, and is not an operator's initial weights"))
+		if p.Signature == nil || x.Round != 0 || x.Key == (round.KeyID{}) {
+			return nil, notPinned(errors.New("it names no round, and is not sealed initial weights with an operator's signature"))
 		}
 		if _, err := v.Verify(identity.Operator, purposeFirst, tag[:], *p.Signature); err != nil {
 			return nil, notPinned(err)
