@@ -100,6 +100,7 @@ func (b *Bank) giveSnapshotMeanwhile(ctx context.Context, m *record.Manifest) (w
 }
 
 // giveSnapshot gives one keeper the state that a round has pinned, if that wants it and it is this bank's turn.
+// If that keeper had nothing to fall back on, a second is given it too, so that it is never on one disk only.
 // A failure costs nothing yet, since other banks ask another keeper after the next round.
 func (b *Bank) giveSnapshot(ctx context.Context, m *record.Manifest) {
 	tag, isPinned := m.Pinned()
@@ -115,6 +116,7 @@ func (b *Bank) giveSnapshot(ctx context.Context, m *record.Manifest) {
 		return
 	}
 	keepers, _ := b.cluster.BaseKeepers(ctx)
+	given := 0
 	for i := range keepers {
 		keeper := keepers[(uint64(m.Round)+uint64(i))%uint64(len(keepers))]
 		held, err := b.cluster.HeldBaseAt(ctx, keeper)
@@ -124,10 +126,14 @@ func (b *Bank) giveSnapshot(ctx context.Context, m *record.Manifest) {
 		// No rounds lead to the state of a round that a restore has lost, and no bank takes unpinned initial weights.
 		isUseless := s.Round != m.Previous || held.Round == 0 && b.kit.Federation.InitialDigest == round.Hash{}
 		isWanted := isUseless || held.IsOverdue || held.IsDue && turn < banksThatGive
-		if !isWanted || held.Round >= m.Round {
+		if !isWanted || held.Round >= m.Round && held.IsSound() {
 			return
 		}
-		if b.cluster.GiveBase(ctx, keeper, &snapshot.Pin{Index: s.Encode(), Round: m.Round}, s.Chunk) == nil {
+		if b.cluster.GiveBase(ctx, keeper, &snapshot.Pin{Index: s.Encode(), Round: m.Round}, s.Chunk) != nil {
+			continue
+		}
+		given++
+		if !held.IsLost && !isUseless || given == round.ActiveReplicas {
 			return
 		}
 	}

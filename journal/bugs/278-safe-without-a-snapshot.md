@@ -9,11 +9,6 @@ Status: mended.
 
 **The fix.** After a start, a `--reread` or rot, and when it becomes a keeper, a node is unfinished until it has read its snapshot and copied any newer one. A routine renewal does not count, since quick rounds would then leave no safe moment.
 
-**What is left.** None of this was played.
-
-- The first snapshot is on one disk for up to 2 s before the status knows that. Whoever gave it still has it then.
-- A drain does not wait for the new keeper's copy, though the status does.
-- A node gives up its whole snapshot for one rotten chunk, so two copies that have rotted in different chunks do not mend each other.
-- If every copy is lost, the status does not say so.
+**What was left** became [bug 289](289-snapshots-with-too-few-copies.md).
 
 **The tests** are `differences-and-safe-disks.txtar`, and the case `no-disk-is-safe-to-take-while-it-has-the-only-sound-snapshot` in `lab/promises`, which found it.

@@ -293,3 +293,4 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [278](278-safe-without-a-snapshot.md) | The status calls a disk safe to take away while it has the only sound snapshot | mended |
 | [283](283-a-joining-node-is-taken-for-the-old-cluster.md) | A node that is joining is taken for the old cluster | mended |
 | [284](284-initial-weights-at-the-nodes.md) | The nodes could read a model's initial weights | mended |
+| [289](289-snapshots-with-too-few-copies.md) | A drain, scattered rot or one disk could lose the snapshot of the base | mended |

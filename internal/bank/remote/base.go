@@ -23,9 +23,10 @@ const chunksInFlight = 6
 
 // KeptBase is a snapshot whose pin has been verified, and the nodes that say they have it.
 type KeptBase struct {
-	Pin   *snapshot.Pin
-	Index *snapshot.Index
-	nodes []round.NodeName
+	Pin    *snapshot.Pin
+	Index  *snapshot.Index
+	nodes  []round.NodeName
+	copies []*api.HeldBase
 }
 
 // KeptBases returns the snapshots at the nodes that answer, the newest first. It asks them all, so none can hide one.
@@ -37,9 +38,10 @@ func (c *Cluster) KeptBases(ctx context.Context) (bases []*KeptBase, silent int,
 	}
 	names := c.nodes.names()
 	pins, failures := make([]*snapshot.Pin, len(names)), make([]error, len(names))
+	held := make([]*api.HeldBase, len(names))
 	var asking sync.WaitGroup
 	for i, name := range names {
-		asking.Go(func() { pins[i], failures[i] = c.pinAt(ctx, name) })
+		asking.Go(func() { held[i], pins[i], failures[i] = c.pinAt(ctx, name) })
 	}
 	asking.Wait()
 	manifestOf := func(n round.Number) (*record.Manifest, error) { return c.Manifest(ctx, n, record.Short, 0) }
@@ -52,23 +54,29 @@ func (c *Cluster) KeptBases(ctx context.Context) (bases []*KeptBase, silent int,
 		}
 		isSame := func(b *KeptBase) bool { return b.Pin.Tag() == p.Tag() }
 		if known := slices.IndexFunc(bases, isSame); known >= 0 {
-			bases[known].nodes = append(bases[known].nodes, names[i])
+			b := bases[known]
+			b.nodes, b.copies = append(b.nodes, names[i]), append(b.copies, held[i])
 		} else if x, err := p.Check(c.env, manifestOf); err == nil {
-			bases = append(bases, &KeptBase{p, x, []round.NodeName{names[i]}})
+			bases = append(bases, &KeptBase{p, x, []round.NodeName{names[i]}, []*api.HeldBase{held[i]}})
 		}
+	}
+	bases = slices.DeleteFunc(bases, func(b *KeptBase) bool { return !api.MakeAWhole(b.copies) })
+	if len(bases) == 0 {
+		return nil, silent, nil
 	}
 	slices.SortStableFunc(bases, func(a, b *KeptBase) int { return cmp.Compare(b.Pin.Round, a.Pin.Round) })
 	return bases, silent, nil
 }
 
-func (c *Cluster) pinAt(ctx context.Context, name round.NodeName) (*snapshot.Pin, error) {
+func (c *Cluster) pinAt(ctx context.Context, name round.NodeName) (*api.HeldBase, *snapshot.Pin, error) {
 	held, err := c.HeldBaseAt(ctx, name)
 	if err != nil || held.Tag == (round.Hash{}) {
-		return nil, err
+		return nil, nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, timing.Stall)
 	defer cancel()
-	return c.Conn(name).BasePin(ctx, held.Tag)
+	p, err := c.Conn(name).BasePin(ctx, held.Tag)
+	return held, p, err
 }
 
 // HeldBaseAt asks one node, once.

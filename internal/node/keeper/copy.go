@@ -1,7 +1,9 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -9,22 +11,27 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/snapshot"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
-// compareEvery is how long a new snapshot may be on one disk only. The old one is on the others meanwhile.
+// compareEvery is how long a renewed snapshot may be on one disk only. The old one is on the others meanwhile.
 const compareEvery = 2 * time.Second
 
-// Run keeps this node's snapshot as new as the other keepers', until ctx ends.
+// Run keeps this node's snapshot sound, and as new as the other keepers', until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
 	for pass := 0; clock.Sleep(ctx, compareEvery); pass++ {
 		s, _ := k.Rounds.View.State()
 		if !hasBase(s) {
 			continue
 		}
+		if order := s.LastDrain(); order > k.rereadsFor.Load() {
+			k.Reread()
+			k.rereadsFor.Store(order)
+		}
 		k.read(ctx, pass)
-		if slices.Contains(keepers(s), k.Self) {
-			k.copyNewer(ctx, s, pass)
+		if k.mustKeep(s) {
+			k.compare(ctx, s, pass)
 		} else {
 			k.compared.doubt()
 			k.handOver(ctx, s)
@@ -32,93 +39,173 @@ func (k *Keeper) Run(ctx context.Context) {
 	}
 }
 
-// copyNewer asks the other keepers, and in turn one more node, which may have been a keeper.
-// While this node may lack the newest snapshot, it asks them all.
-func (k *Keeper) copyNewer(ctx context.Context, s *rules.State, pass int) {
+// source is another node, and the snapshot that it says it has.
+type source struct {
+	*api.HeldBase
+	name round.NodeName
+	conn *api.Conn
+}
+
+// compare asks the other keepers, and in turn one more node, which may have been a keeper.
+// While this node may lack the newest snapshot, or part of it, it asks them all.
+func (k *Keeper) compare(ctx context.Context, s *rules.State, pass int) {
 	isDue, done := k.compared.begin()
-	names, isCurrent := keepers(s), true
+	names, isSound := keepers(s), k.Held().IsSound()
 	for i, node := range s.Nodes {
-		if !isDue && i != pass%len(s.Nodes) && !slices.Contains(names, node.Name) {
+		if (isDue || !isSound || i == pass%len(s.Nodes)) && !slices.Contains(names, node.Name) {
+			names = append(names, node.Name)
+		}
+	}
+	others, err := k.ask(ctx, s, names)
+	k.noteCopies(s, others)
+	if err := errors.Join(err, k.copyBest(ctx, others, err == nil)); err != nil {
+		k.Log.Debug("could not copy the snapshot of the base", "error", err)
+		return
+	}
+	done()
+}
+
+// ask returns those of some nodes that have a snapshot. It fails if one that is up has not answered.
+func (k *Keeper) ask(ctx context.Context, s *rules.State, names []round.NodeName) (others []source, failures error) {
+	for _, name := range names {
+		node, _ := s.Node(name)
+		if name == k.Self || node.Down {
 			continue
 		}
-		conn, theirs, err := k.ask(ctx, s, node.Name)
-		if k.isBehind(theirs) {
-			if !isDue && k.whole() == nil { // A mere renewal is no doubt, or quick rounds would leave no safe moment.
-				k.compared.doubt()
-			}
-			if err := k.copyFrom(ctx, conn, theirs.Tag); err != nil {
-				k.Log.Debug("could not copy the snapshot of the base", "from", node.Name, "error", err)
-			}
-		}
-		isCurrent = isCurrent && err == nil && !k.isBehind(theirs)
-	}
-	if isCurrent {
-		done()
-	}
-}
-
-func (k *Keeper) isBehind(theirs *api.HeldBase) bool {
-	own := k.whole()
-	return theirs != nil && (own == nil || own.pin.Round < theirs.Round)
-}
-
-// ask returns nil unless another node says that it has a snapshot.
-func (k *Keeper) ask(ctx context.Context, s *rules.State, name round.NodeName) (*api.Conn, *api.HeldBase, error) {
-	node, _ := s.Node(name)
-	if name == k.Self || node.Down {
-		return nil, nil, nil
-	}
-	conn, err := k.Dial(node)
-	if err != nil {
-		return nil, nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, timing.LedgerRequest)
-	defer cancel()
-	theirs, err := conn.HeldBase(ctx)
-	if err != nil || theirs.Tag == (round.Hash{}) {
-		return nil, nil, err
-	}
-	return conn, theirs, nil
-}
-
-func (k *Keeper) copyFrom(ctx context.Context, conn *api.Conn, tag round.Hash) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stalled := time.AfterFunc(timing.Stall, cancel)
-	defer stalled.Stop()
-	p, err := conn.BasePin(ctx, tag)
-	if err != nil {
-		return err
-	}
-	if own := k.whole(); own != nil && own.pin.Round >= p.Round { // Only an operator may replace its own weights.
-		return nil
-	}
-	wanted, err := k.Offer(ctx, p)
-	for err == nil && wanted.Chunk != nil {
-		stalled.Reset(timing.Stall)
-		var data []byte
-		data, err = conn.BaseChunk(ctx, tag, *wanted.Chunk)
+		conn, err := k.Dial(node)
+		var theirs *api.HeldBase
 		if err == nil {
-			wanted, err = k.Put(tag, *wanted.Chunk, data)
+			ctx, cancel := context.WithTimeout(ctx, timing.LedgerRequest)
+			theirs, err = conn.HeldBase(ctx)
+			cancel()
 		}
+		if err == nil && theirs.Tag != (round.Hash{}) {
+			others = append(others, source{theirs, name, conn})
+		}
+		failures = errors.Join(failures, err)
+	}
+	return others, failures
+}
+
+// copyBest gets the newest snapshot of which each chunk is sound somewhere.
+func (k *Keeper) copyBest(ctx context.Context, others []source, haveAllAnswered bool) (failures error) {
+	others = slices.Clone(others)
+	slices.SortStableFunc(others, func(a, b source) int { return cmp.Compare(b.Round, a.Round) })
+	for len(others) > 0 {
+		own, best := k.Held(), others[0]
+		if own.IsSound() && own.Round >= best.Round {
+			break
+		}
+		// A damaged snapshot gives way to an older one only once it is known that no node can mend it.
+		isStepBack := own.Round >= best.Round && len(own.Rotten) > 0 && own.Tag != best.Tag
+		if isStepBack && (failures != nil || !haveAllAnswered) {
+			break
+		}
+		var from []source
+		var copies []*api.HeldBase
+		for _, other := range others {
+			if other.Tag == best.Tag {
+				from, copies = append(from, other), append(copies, other.HeldBase)
+			}
+		}
+		others = slices.DeleteFunc(others, func(other source) bool { return other.Tag == best.Tag })
+		if own.Tag == best.Tag {
+			copies = append(copies, own)
+		}
+		if !api.MakeAWhole(copies) {
+			continue
+		}
+		if !own.IsSound() && !k.compared.isDue() { // A mere renewal is no doubt, or quick rounds would leave no safe moment.
+			k.compared.doubt()
+		}
+		failures = errors.Join(failures, k.copyFrom(ctx, from))
+	}
+	return failures
+}
+
+// copyFrom takes each chunk that this node lacks from any of some nodes, which all have the same snapshot.
+func (k *Keeper) copyFrom(ctx context.Context, from []source) error {
+	tag := from[0].Tag
+	var wanted *api.WantedChunk
+	err := fromAny(ctx, from, func(ctx context.Context, other source) error {
+		p, err := other.conn.BasePin(ctx, tag)
+		if err != nil {
+			return err
+		}
+		if p.Tag() != tag || p.Round != other.Round {
+			return errors.New("it gave another snapshot than it had named")
+		}
+		wanted, err = k.beginCopy(ctx, p)
+		return err
+	})
+	for err == nil && wanted.Chunk != nil {
+		chunk := *wanted.Chunk
+		err = fromAny(ctx, from, func(ctx context.Context, other source) error {
+			data, err := other.conn.BaseChunk(ctx, tag, chunk)
+			if err == nil {
+				wanted, err = k.Put(tag, chunk, data)
+			}
+			return err
+		})
+	}
+	if own := k.Held(); err == nil && !(own.IsSound() && own.Round >= from[0].Round) {
+		return errors.New("the copy was interrupted")
 	}
 	return err
 }
 
-// handOver deletes the snapshot of a node that is no longer a keeper, once all who are have one as new.
+// fromAny moves the node with which a call succeeds to the front, so that one that stalls costs its time only once.
+func fromAny(ctx context.Context, from []source, call func(context.Context, source) error) (failures error) {
+	for i, other := range from {
+		ctx, cancel := context.WithTimeout(ctx, timing.Stall)
+		err := call(ctx, other)
+		cancel()
+		if err == nil {
+			from[0], from[i] = other, from[0]
+			return nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return failures
+}
+
+// beginCopy is Offer for another node's snapshot. It need not wait for a newer one, which a bank may never finish.
+func (k *Keeper) beginCopy(ctx context.Context, p *snapshot.Pin) (*api.WantedChunk, error) {
+	offered, err := k.check(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	defer k.lock()()
+	if k.held.isSound() && k.held.pin.Round >= p.Round { // Only an operator may replace its own weights.
+		return new(api.WantedChunk), nil
+	}
+	return k.begin(&k.copying, offered)
+}
+
+// handOver deletes the snapshot of a node that is no longer a keeper, once all who are have a sound one as new.
 func (k *Keeper) handOver(ctx context.Context, s *rules.State) {
-	own := k.whole()
+	own := k.pinned()
 	if own == nil {
 		return
 	}
-	for _, name := range keepers(s) {
-		if _, theirs, _ := k.ask(ctx, s, name); theirs == nil || theirs.Round < own.pin.Round {
-			return
-		}
+	others, _ := k.ask(ctx, s, keepers(s))
+	if !k.isAtOtherKeepers(s, others, own.pin.Round) {
+		return
 	}
 	defer k.lock()()
 	if k.held == own {
-		k.held, k.incoming = nil, nil
+		k.held, k.incoming, k.copying = nil, nil, nil
+		k.alone.Store(nil)
 		k.removeOthers()
 	}
+}
+
+func (k *Keeper) isAtOtherKeepers(s *rules.State, others []source, since round.Number) bool {
+	for _, name := range keepers(s) {
+		has := func(other source) bool { return other.name == name && other.IsSound() && other.Round >= since }
+		if name != k.Self && !slices.ContainsFunc(others, has) {
+			return false
+		}
+	}
+	return true
 }

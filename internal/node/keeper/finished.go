@@ -2,10 +2,11 @@ package keeper
 
 import (
 	"context"
-	"slices"
+	"fmt"
 	"sync/atomic"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // check is due at the start and after each doubt, until a pass that began later is done.
@@ -24,14 +25,43 @@ func hasBase(s *rules.State) bool {
 	return newest != nil && newest.Key.Residue.Differences && len(s.Nodes) > 0
 }
 
-// Unfinished is 1 while this node must keep a snapshot, and has yet to read all of it or to catch up with the
-// other nodes'. Otherwise it is 0, even if every copy is lost, since waiting would not bring one back.
+// Unfinished is 1 while this node must keep a snapshot, and has yet to read all of it, to catch up with the other
+// nodes', or to see them copy the only one. It is 0 if every copy is lost, since waiting would not bring one back.
 func (k *Keeper) Unfinished() int {
 	s, _ := k.Rounds.View.State()
-	if hasBase(s) && (k.verified.isDue() || k.compared.isDue()) && slices.Contains(keepers(s), k.Self) {
+	if k.mustKeep(s) && (k.isInDoubt() || k.alone.Load() != nil) {
 		return 1
 	}
 	return 0
+}
+
+func (k *Keeper) isInDoubt() bool { return k.verified.isDue() || k.compared.isDue() }
+
+func (k *Keeper) noteCopies(s *rules.State, others []source) {
+	if p := k.alone.Load(); p != nil && k.isAtOtherKeepers(s, others, p.Round) {
+		k.alone.CompareAndSwap(p, nil)
+	}
+}
+
+// HoldsUp says why the drain that an order began must wait for this node's snapshot, or returns "".
+func (k *Keeper) HoldsUp(drain uint64) string {
+	s, _ := k.Rounds.View.State()
+	if !k.mustKeep(s) {
+		return ""
+	}
+	if k.rereadsFor.Load() < drain || k.isInDoubt() {
+		return "is copying or reading the snapshot of the base"
+	}
+	if s.Latest == 0 || !k.Held().IsLost {
+		return ""
+	}
+	for _, node := range s.Nodes {
+		if node.Draining && node.Down && !s.Revoked.Has(round.RevocationOfNode(node.Name)) {
+			return fmt.Sprintf("lacks the snapshot of the base, and %s may have the last copy: "+
+				"start it, or revoke it if it has gone for good", node.Name)
+		}
+	}
+	return ""
 }
 
 // Reread makes the node read its whole snapshot again.
@@ -44,10 +74,18 @@ func (k *Keeper) Reread() {
 func (k *Keeper) read(ctx context.Context, pass int) {
 	isDue, done := k.verified.begin()
 	defer done()
-	held := k.whole()
-	for chunk := 0; held != nil && chunk < held.index.Chunks() && ctx.Err() == nil; chunk++ {
+	held := k.pinned()
+	if held == nil {
+		return
+	}
+	for _, chunk := range k.Held().Rotten { // The disk may have failed only for a moment.
+		if _, err := k.Chunk(held.tag, chunk); err != nil {
+			break
+		}
+	}
+	for chunk := 0; chunk < held.index.Chunks() && ctx.Err() == nil; chunk++ {
 		if isDue || chunk == pass%held.index.Chunks() {
-			_, _ = k.Chunk(held.tag, chunk) // it gives up a snapshot that has rotted
+			_, _ = k.Chunk(held.tag, chunk) // it notes a chunk that has rotted
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/sealedsum/sealedsum/internal/node/download"
 	"github.com/sealedsum/sealedsum/internal/node/place"
@@ -40,21 +41,29 @@ type Keeper struct {
 	Log      *slog.Logger
 
 	verified, compared check // the snapshot, with its index and with the other nodes'
+	// rereadsFor is the last order to drain that has made those checks due.
+	rereadsFor atomic.Uint64
+	// alone is a snapshot that has no useful one before it, until the other keepers are seen to have it too.
+	alone atomic.Pointer[snapshot.Pin]
 
 	// turn guards the fields after it. It is no mutex, since it is held across I/O.
-	turn           chan struct{}
-	makeTurn       sync.Once
-	hasRead        bool
-	held, incoming *kept
+	turn     chan struct{}
+	makeTurn sync.Once
+	hasRead  bool
+	// held has been whole. Banks are giving incoming, and copying comes from other nodes.
+	held, incoming, copying *kept
 }
 
 type kept struct {
 	pin   *snapshot.Pin
 	index *snapshot.Index
 	tag   round.Hash
-	// lacking is a queue, so that several givers are asked for different chunks.
+	// lacking has the chunks that have yet to come, or have rotted. It is a queue, so that several givers
+	// are asked for different ones.
 	lacking []int
 }
+
+func (a *kept) isSound() bool { return a != nil && len(a.lacking) == 0 }
 
 func (k *Keeper) folder() snapshot.Folder { return snapshot.Folder{Files: k.Disk} }
 
@@ -73,7 +82,7 @@ func (k *Keeper) lock() (unlock func()) {
 	return func() { <-k.turn }
 }
 
-func (k *Keeper) whole() *kept {
+func (k *Keeper) pinned() *kept {
 	defer k.lock()()
 	return k.held
 }
@@ -83,16 +92,30 @@ func keepers(s *rules.State) []round.NodeName {
 	return ranking[:min(len(ranking), round.Replicas)]
 }
 
+func (k *Keeper) mustKeep(s *rules.State) bool {
+	return hasBase(s) && slices.Contains(keepers(s), k.Self)
+}
+
 // Held says what the node has, and whether it wants a newer one.
 func (k *Keeper) Held() *api.HeldBase {
+	defer k.lock()()
+	return k.describe()
+}
+
+func (k *Keeper) describe() *api.HeldBase {
 	s, _ := k.Rounds.View.State()
-	answer, held := &api.HeldBase{Keepers: keepers(s), IsDue: true, IsOverdue: true}, k.whole()
+	answer, held := &api.HeldBase{Keepers: keepers(s), IsDue: true, IsOverdue: true, IsLost: true}, k.held
 	if held == nil {
 		return answer
 	}
 	answer.Tag, answer.Round = held.tag, held.pin.Round
-	// A bank that joins under a new key cannot read what came before.
+	if rotten := slices.Sorted(slices.Values(held.lacking)); rotten != nil {
+		answer.Rotten = rotten[:min(len(rotten), api.MostRotten)]
+		return answer
+	}
 	first, latest := s.Rounds[max(held.pin.Round, 1)], s.Rounds[s.Latest]
+	answer.IsLost = first == nil && s.Latest > 0
+	// A bank that joins under a new key cannot read what came before.
 	if first != nil && latest != nil && first.Key.ID == latest.Key.ID {
 		age := int(s.Latest) - int(first.Number)
 		answer.IsDue, answer.IsOverdue = 2*age >= s.Settings.RetainRounds, 4*age >= 3*s.Settings.RetainRounds
@@ -106,33 +129,55 @@ func errNotHeld() error {
 
 // Pin returns the index of the snapshot with a tag.
 func (k *Keeper) Pin(tag round.Hash) (*snapshot.Pin, error) {
-	if held := k.whole(); held != nil && held.tag == tag {
+	if held := k.pinned(); held != nil && held.tag == tag {
 		return held.pin, nil
 	}
 	return nil, errNotHeld()
 }
 
-// Chunk returns part of it. If that has rotted, the node counts as having no snapshot, and so gets it again.
+// Chunk returns part of it. If that has rotted, the node gets it again. It keeps the rest, which may mend another's.
 func (k *Keeper) Chunk(tag round.Hash, chunk int) ([]byte, error) {
-	held := k.whole()
+	held := k.pinned()
 	if held == nil || held.tag != tag || chunk >= held.index.Chunks() {
 		return nil, errNotHeld()
 	}
 	data, err := k.folder().Chunk(tag, held.index, chunk)
+	defer k.lock()()
 	if err == nil {
+		held.gain(chunk)
 		return data, nil
 	}
-	defer k.lock()()
-	if k.held == held {
-		k.Log.Warn("the snapshot of the base must be copied again", "error", err)
-		k.held = nil
+	if k.held == held && !slices.Contains(held.lacking, chunk) {
+		if held.isSound() {
+			k.Log.Warn("the snapshot of the base must be mended", "error", err)
+			k.verified.doubt() // Rot seldom comes alone.
+		}
+		held.lacking = append(held.lacking, chunk)
 		k.compared.doubt()
 	}
 	return nil, errNotHeld()
 }
 
+func (a *kept) gain(chunk int) {
+	a.lacking = slices.DeleteFunc(a.lacking, func(other int) bool { return other == chunk })
+}
+
 // Offer begins to take a snapshot, if it is pinned and no older than what the node has or is being given.
 func (k *Keeper) Offer(ctx context.Context, p *snapshot.Pin) (*api.WantedChunk, error) {
+	offered, err := k.check(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	defer k.lock()()
+	if k.held.isNewerThan(offered) || k.incoming.isNewerThan(offered) {
+		return new(api.WantedChunk), nil
+	}
+	return k.begin(&k.incoming, offered)
+}
+
+func (a *kept) isNewerThan(b *kept) bool { return a != nil && a.pin.Round > b.pin.Round }
+
+func (k *Keeper) check(ctx context.Context, p *snapshot.Pin) (*kept, error) {
 	if s, _ := k.Rounds.View.State(); !s.Settings.Key.Residue.Differences {
 		return nil, refusal.New(refusal.BadRequest, "this model is sent as whole weights, so give the nodes no base")
 	}
@@ -143,19 +188,24 @@ func (k *Keeper) Offer(ctx context.Context, p *snapshot.Pin) (*api.WantedChunk, 
 		}
 		return m.Manifest, nil
 	})
-	if err != nil {
-		return nil, err
+	return &kept{pin: p, index: x, tag: p.Tag()}, err
+}
+
+// all returns the snapshots of which the disk has any part.
+func (k *Keeper) all() []*kept {
+	return slices.DeleteFunc([]*kept{k.incoming, k.copying, k.held}, func(a *kept) bool { return a == nil })
+}
+
+// begin goes on with a snapshot if the node has part of it. Otherwise that replaces the one in a place.
+func (k *Keeper) begin(place **kept, offered *kept) (*api.WantedChunk, error) {
+	for _, known := range k.all() {
+		if known.tag == offered.tag && known.pin.Round == offered.pin.Round {
+			return k.next(known)
+		}
 	}
-	offered := &kept{pin: p, index: x, tag: p.Tag()}
-	defer k.lock()()
-	if k.incoming != nil && k.incoming.tag == offered.tag {
-		return k.next()
-	}
-	if k.held.outranks(offered) || k.incoming.outranks(offered) {
-		return new(api.WantedChunk), nil
-	}
-	k.incoming = offered
+	*place = offered
 	k.removeOthers()
+	x := offered.index
 	for chunk := range x.Chunks() {
 		if _, err := k.folder().Chunk(offered.tag, x, chunk); err != nil {
 			offered.lacking = append(offered.lacking, chunk)
@@ -163,49 +213,62 @@ func (k *Keeper) Offer(ctx context.Context, p *snapshot.Pin) (*api.WantedChunk, 
 	}
 	// The rounds need the disk more.
 	if needed := int64(len(offered.lacking)) * int64(x.ChunkSize(0)); 2*needed > k.Disk.Free() {
-		k.incoming = nil
+		*place = nil
 		k.Log.Warn("the disk is too full for a snapshot of the base", "bytes", x.Bytes)
 		return nil, refusal.New(refusal.NotHeld, "%s has no room for a snapshot of the base; tell the operator", k.Self)
 	}
-	return k.next()
+	return k.next(offered)
 }
 
-func (a *kept) outranks(b *kept) bool {
-	return a != nil && (a.pin.Round > b.pin.Round || a.pin.Round == b.pin.Round && a.tag == b.tag)
-}
-
-// Put stores a chunk of the snapshot that was last offered. Of any other it wants no more.
+// Put stores a chunk of a snapshot that the node is taking or mending. Of any other it wants no more.
 func (k *Keeper) Put(tag round.Hash, chunk int, data []byte) (*api.WantedChunk, error) {
 	defer k.lock()()
-	in := k.incoming
-	if in == nil || in.tag != tag {
+	i := slices.IndexFunc(k.all(), func(a *kept) bool { return a.tag == tag })
+	if i < 0 {
 		return new(api.WantedChunk), nil
 	}
+	in := k.all()[i]
 	if !in.index.Has(chunk, data) {
 		return nil, refusal.New(refusal.BadUpdate, "chunk %d is not the one that the snapshot names; send it again", chunk)
 	}
-	if i := slices.Index(in.lacking, chunk); i >= 0 {
+	if slices.Contains(in.lacking, chunk) {
 		if err := k.folder().PutChunk(tag, chunk, data); err != nil {
 			return nil, err
 		}
-		in.lacking = slices.Delete(in.lacking, i, i+1)
+		in.gain(chunk)
 	}
-	return k.next()
+	return k.next(in)
 }
 
-// next names a chunk that the incoming snapshot lacks. With none, that takes the place of the old one.
-func (k *Keeper) next() (*api.WantedChunk, error) {
-	in := k.incoming
+// next names a chunk that a snapshot lacks. With none, that takes the place of the old one.
+func (k *Keeper) next(in *kept) (*api.WantedChunk, error) {
+	// The keepers may have told the operator already that this node has nothing that they lack.
+	s, _ := k.Rounds.View.State()
+	if self, _ := s.Node(k.Self); self.Draining && !k.mustKeep(s) {
+		return nil, refusal.New(refusal.NotHeld, "%s is draining; give the snapshot to another node", k.Self)
+	}
 	if len(in.lacking) > 0 {
 		chunk := in.lacking[0]
 		in.lacking = append(in.lacking[1:], chunk)
 		return &api.WantedChunk{Chunk: &chunk}, nil
 	}
+	if in == k.held || k.held.isSound() && k.held.isNewerThan(in) {
+		return new(api.WantedChunk), nil
+	}
 	// A crash before this leaves the old snapshot whole, and chunks that the next offer uses or deletes.
 	if err := k.folder().PutPin(in.pin); err != nil {
 		return nil, err
 	}
-	k.held, k.incoming = in, nil
+	if in == k.incoming && k.describe().IsLost {
+		k.alone.Store(in.pin)
+	}
+	k.held = in
+	if !k.incoming.isNewerThan(in) {
+		k.incoming = nil
+	}
+	if !k.copying.isNewerThan(in) {
+		k.copying = nil
+	}
 	k.removeOthers()
 	return new(api.WantedChunk), nil
 }
@@ -214,10 +277,10 @@ func (k *Keeper) next() (*api.WantedChunk, error) {
 func (k *Keeper) removeOthers() {
 	var wanted []string
 	if k.held != nil {
-		wanted = append(wanted, snapshot.PinName, k.held.tag.String())
+		wanted = append(wanted, snapshot.PinName)
 	}
-	if k.incoming != nil {
-		wanted = append(wanted, k.incoming.tag.String())
+	for _, known := range k.all() {
+		wanted = append(wanted, known.tag.String())
 	}
 	names, _ := k.Disk.List(snapshot.FolderName)
 	for _, name := range names {

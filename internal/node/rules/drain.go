@@ -63,6 +63,8 @@ func (s *State) StillNeeded(name round.NodeName, h Handover) string {
 			return fmt.Sprintf("%s is copying manifests", other)
 		case holding.RereadFor < leaving.DrainOrder:
 			return fmt.Sprintf("%s is reading its files again", other)
+		case holding.Snapshot != "":
+			return fmt.Sprintf("%s %s", other, holding.Snapshot)
 		}
 	}
 	for _, r := range s.SortedRounds() {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/snapshot"
@@ -22,6 +23,24 @@ type HeldBase struct {
 	// IsDue asks for a newer one. IsOverdue says that the retained rounds no longer lead on from this one, or soon won't.
 	IsDue     bool `json:"due"`
 	IsOverdue bool `json:"overdue"`
+	// IsLost says that it has none that is sound, and from which the retained rounds lead on.
+	IsLost bool `json:"lost,omitempty"`
+	// Rotten has the first MostRotten of the chunks that it has yet to get again.
+	Rotten []int `json:"rotten,omitempty"`
+}
+
+// MostRotten bounds [HeldBase.Rotten].
+const MostRotten = 256
+
+// IsSound reports whether the node has a snapshot, and knows of no damage to it.
+func (h *HeldBase) IsSound() bool { return h.Tag != round.Hash{} && len(h.Rotten) == 0 }
+
+// MakeAWhole reports whether no chunk is known to have rotted in all of some copies of one snapshot.
+func MakeAWhole(copies []*HeldBase) bool {
+	rotten := copies[0].Rotten
+	return !slices.ContainsFunc(rotten[:min(len(rotten), MostRotten)], func(chunk int) bool {
+		return !slices.ContainsFunc(copies, func(h *HeldBase) bool { return !slices.Contains(h.Rotten, chunk) })
+	})
 }
 
 // WantedChunk is the one that a node would like next. It is nil once the node needs no more.
