@@ -13,6 +13,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/node/httpapi"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
@@ -158,6 +159,34 @@ func TestNothingCountsOnAFirstSnapshotThatLacksItsCopies(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		if copies, unfinished := count(); copies != 3 || unfinished != 0 {
 			w.Errorf("promise 11: later it has %d copies, and %d nodes are unfinished", copies, unfinished)
+		}
+	})
+}
+
+func TestTheStatusNamesAnotherBaseAndASnapshotThatIsNotRenewed(t *testing.T) {
+	inTraining(t, specOfDifferences(3, 0), func(w *training) {
+		w.intercept(func(e *exchange) {
+			if strings.HasSuffix(e.URL.Path, "/base") && e.Method == "POST" {
+				e.refuse(refusal.New(refusal.NotHeld, "there is no room"))
+				return
+			}
+			e.deliver()
+		})
+		for i, want := range []string{"", "the base of bank-1 was not", "", "is overdue", "no usable snapshot"} {
+			if i == 1 {
+				w.falsify(1)
+			}
+			w.round(uint64(i+1), 0, 1, 2)
+			time.Sleep(10 * time.Second)
+			var nodes []api.NodeStatus
+			for node := range 3 {
+				keeper := w.node(nodeName(node)).api.(*httpapi.Server).Keeper
+				nodes = append(nodes, api.NodeStatus{Health: &api.Health{Bases: keeper.Health()}})
+			}
+			got := strings.Join(w.node("node-0").Status.Describe(w.state(), nodes).Warnings, " ")
+			if !strings.Contains(got, want) || want == "" && got != "" {
+				w.Errorf("after round %d the status warns %q, and should say %q", i+1, got, want)
+			}
 		}
 	})
 }

@@ -50,5 +50,5 @@ Over half of a fetch is in the kernel. In `BenchmarkStep`, 50% is reading and wr
 ## What it lacks
 
 - A newcomer downloads the snapshot and then the rounds since: up to half of `retain_rounds`, and more if a snapshot is overdue. A snapshot in every round would cost two updates' bytes each time.
-- A snapshot's download does not resume in a later call. The nodes' status and alerts do not show a bank whose tag differs, or an overdue snapshot. A drain does not wait for the snapshot to be copied.
+- A snapshot's download does not resume in a later call.
 - Moves are never clipped.

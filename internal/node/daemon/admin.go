@@ -107,6 +107,7 @@ func (m *machine) healthOf(md *model) *api.Health {
 	h.Throttled, h.BufferBytes = md.admission.Throttled(), md.admission.HeldBytes()
 	h.Queue = md.admission.Queue()
 	h.Unfinished += md.keeper.Unfinished()
+	h.Bases = md.keeper.Health()
 	if m.voter != nil {
 		status := m.voter.Status()
 		h.LedgerRole, h.LedgerTerm, h.LedgerBytes = status.Role, status.Term, status.DBBytes

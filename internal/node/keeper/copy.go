@@ -32,8 +32,10 @@ func (k *Keeper) Run(ctx context.Context) {
 		k.read(ctx, pass)
 		if k.mustKeep(s) {
 			k.compare(ctx, s, pass)
+			k.noteHealth(ctx, s)
 		} else {
 			k.compared.doubt()
+			k.health.Store(nil)
 			k.handOver(ctx, s)
 		}
 	}

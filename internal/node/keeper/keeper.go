@@ -44,7 +44,8 @@ type Keeper struct {
 	// rereadsFor is the last order to drain that has made those checks due.
 	rereadsFor atomic.Uint64
 	// alone is a snapshot that has no useful one before it, until the other keepers are seen to have it too.
-	alone atomic.Pointer[snapshot.Pin]
+	alone  atomic.Pointer[snapshot.Pin]
+	health atomic.Pointer[api.BaseHealth]
 
 	// turn guards the fields after it. It is no mutex, since it is held across I/O.
 	turn     chan struct{}

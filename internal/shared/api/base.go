@@ -43,6 +43,19 @@ func MakeAWhole(copies []*HeldBase) bool {
 	})
 }
 
+// BaseHealth is a keeper's account of one model of differences.
+type BaseHealth struct {
+	// Model is empty for the first.
+	Model string `json:"model,omitempty"`
+	// IsLost and IsOverdue are as in [HeldBase], once a round has published.
+	IsLost    bool `json:"lost,omitempty"`
+	IsOverdue bool `json:"overdue,omitempty"`
+	// Differing counts the banks of Round whose base was not that of most.
+	Round         round.Number `json:"round,omitempty"`
+	Differing     int          `json:"differing,omitempty"`
+	SomeDiffering []round.Bank `json:"some_differing,omitempty"`
+}
+
 // WantedChunk is the one that a node would like next. It is nil once the node needs no more.
 type WantedChunk struct {
 	Chunk *int `json:"chunk,omitempty"`

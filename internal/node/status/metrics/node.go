@@ -90,6 +90,7 @@ func (s sink) node(h *api.Health) {
 		s.labelled("damaged_notes", "Its own small files that it has found damaged. A recovered one counts for an hour.",
 			"state", state, float64(len(notes)))
 	}
+	s.bases(h.Bases)
 	s.gauge("disk_free_bytes", "Room for pieces, above the reserve.", float64(h.FreeBytes))
 	s.gauge("buffer_bytes", "Memory that requests under way hold.", float64(h.BufferBytes))
 	s.gauge("throttled_banks", "Banks that it has lately slowed down for asking too much. The status names them.",

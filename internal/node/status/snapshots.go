@@ -1,0 +1,42 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+)
+
+// baseWarnings is about the models of differences. It goes by the best of each one's keepers, since the others copy that.
+func baseWarnings(nodes []api.NodeStatus) (sentences []string) {
+	keepers := map[string][]api.BaseHealth{}
+	for _, node := range nodes {
+		for _, h := range cmp.Or(node.Health, new(api.Health)).Bases {
+			model := cmp.Or(h.Model, policy.FirstModel)
+			keepers[model] = append(keepers[model], h)
+		}
+	}
+	for _, model := range slices.Sorted(maps.Keys(keepers)) {
+		switch {
+		case !slices.ContainsFunc(keepers[model], func(h api.BaseHealth) bool { return !h.IsLost }):
+			sentences = append(sentences, fmt.Sprintf("The nodes have no usable snapshot of model %s, so only the banks "+
+				"have its weights. They give one when they next fetch a round: keep their state folders until then.", model))
+		case !slices.ContainsFunc(keepers[model], func(h api.BaseHealth) bool { return !h.IsOverdue }):
+			sentences = append(sentences, fmt.Sprintf("The snapshot of model %s is overdue. If the next round does not "+
+				"renew it, check that the banks fetch, and that the nodes' disks have room.", model))
+		}
+		newest := slices.MaxFunc(keepers[model], func(a, b api.BaseHealth) int { return cmp.Compare(a.Round, b.Round) })
+		var banks []string
+		for _, bank := range newest.SomeDiffering {
+			banks = append(banks, string(bank))
+		}
+		if banks != nil {
+			sentences = append(sentences, fmt.Sprintf("In round %d of model %s, the base of %s was not that of most banks. "+
+				"A bank repairs that by itself; if it happens again, check its memory.", newest.Round, model, someOf(banks)))
+		}
+	}
+	return sentences
+}
