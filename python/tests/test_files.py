@@ -29,6 +29,7 @@ def model_of(bank: int) -> Model:
     return {
         "embedding.weight": np.array([[11.125, 790 + bank], [0.5, -bank]], np.float32),
         "bn.weight": np.full(64, bank, np.float16),
+        "bn.running_mean": np.full(64, -70 - bank, np.float32),
         "bn.running_var": np.array([5739 + bank] + [1e-30] * 63, np.float32),
         "bn.num_batches_tracked": np.array(375_000 + bank),
         "position_ids": np.arange(8)[None],
@@ -85,7 +86,7 @@ def test_a_real_file_needs_no_flags() -> None:
     save_file(model_of(7) | {"bn.weight": np.full(64, np.nan, np.float16)}, "diverged")
     save_file(model_of(7), "seven")
     with dev_up("c", "--banks=3", "--quorum=2", "--model=one", "--deadline=1s") as said:
-        assert "running statistics (bn.running_var)" in said
+        assert "running statistics (bn.running_mean, bn.running_var)" in said
         assert "largest value is 791" in said
         assert "the bound is 2048 instead of 8, with a tolerance of 0.0002" in said
         run("submit", kit(1), "--round=1", "--weight=3", "one")
@@ -117,6 +118,18 @@ def test_a_real_file_needs_no_flags() -> None:
         run("check", kit(1), "one")
         run("fetch", kit(1), "--out=out1")
         assert_is_for(1, load_file("out1"))
+
+
+def test_a_trained_tensor_that_is_named_like_a_statistic_is_refused_until_it_is_shared() -> None:
+    for bank in 1, 5:
+        save_file({"gate.weight": np.ones(3), "gate.running_mean": np.full(3, float(bank))}, f"of{bank}")
+    said = run("dev", "up", "--dir=c", "--model=of1", refusal="bad_request")[1]
+    assert "gate.running_mean" in said and "--share" in said
+    with dev_up("c", "--banks=2", "--quorum=2", "--model=of1", "--share=gate"):
+        run("submit", kit(1), "--round=1", "--weight=3", "of1")
+        run("submit", kit(2), "--round=1", "--weight=1", "of5")
+        run("fetch", kit(1), WAIT, "--round=1", "--out=out")
+    np.testing.assert_allclose(load_file("out")["gate.running_mean"], 2, rtol=0, atol=1e-5)
 
 
 def test_an_added_model_gets_room_and_can_be_overruled() -> None:

@@ -17,9 +17,13 @@ import (
 const (
 	integers   = "buffers that are not floating-point"
 	statistics = "running statistics"
+	frozen     = "statistics of frozen normalization layers"
 	constants  = "constant masks and tables"
 	named      = "tensors that were named as local"
 )
+
+// doubtful is the kind of a tensor that has only the name of a running statistic. Somebody must say what it is.
+const doubtful = "tensors that are named like running statistics"
 
 // An additive mask has values below maskedOut. The highest in use is -1e4, which bfloat16 rounds to -9984.
 const maskedOut = -9000
@@ -52,13 +56,45 @@ func kindOf(e entry, all map[string]entry) string {
 	if parts == nil {
 		return ""
 	}
-	prefix, family, suffix := parts[1], parts[2], parts[4]
-	has := func(what string) bool { _, has := all[prefix+family+"_"+what+suffix]; return has }
-	// "bn1_running_mean" has a variance beside it, and a coefficient called "amount_moving_mean" has none.
-	if !strings.HasSuffix(prefix, "_") || has("mean") && slices.ContainsFunc([]string{"var", "variance"}, has) {
-		return statistics
+	return kindOfStatistic(e, layer{all, parts[1], parts[4]}, parts[2])
+}
+
+// layer is the tensors of a file whose names differ only in their last part.
+type layer struct {
+	all            map[string]entry
+	prefix, suffix string
+}
+
+func (l layer) find(parts ...string) (found []entry) {
+	for _, part := range parts {
+		if e, has := l.all[l.prefix+part+l.suffix]; has {
+			found = append(found, e)
+		}
 	}
-	return ""
+	return found
+}
+
+// kindOfStatistic goes by the rest of a tensor's layer, since a trained tensor may have any name.
+func kindOfStatistic(e entry, l layer, family string) string {
+	areLikeIt := func(others []entry) bool {
+		differs := func(other entry) bool { return !slices.Equal(other.Shape, e.Shape) }
+		return others != nil && !slices.ContainsFunc(others, differs)
+	}
+	mean, spread := l.find(family+"_mean"), l.find(family+"_var", family+"_variance", family+"_std")
+	counter := l.find("num_batches_tracked")
+	switch {
+	case strings.HasSuffix(l.prefix, "_") && (mean == nil || spread == nil):
+		return "" // a coefficient such as "amount_moving_mean"
+	case len(spread) != 1 || !areLikeIt(mean) || !areLikeIt(spread):
+		return doubtful
+	case counter != nil && counter[0].values() == 1: // PyTorch
+		return statistics
+	case family == "moving" && areLikeIt(l.find("gamma", "beta")): // Keras
+		return statistics
+	case areLikeIt(l.find("weight", "bias", "gamma", "beta")):
+		return frozen // Each update shows whether that is so.
+	}
+	return doubtful
 }
 
 // hasRoomForFedAdam reports whether the Python package has given a tensor room for that optimizer's state, or
@@ -98,8 +134,8 @@ type look struct {
 	onesBelow, onesAbove bool
 }
 
-func newLook(e entry) *look {
-	l := &look{isTable: tableName.MatchString(e.name), isWeight: weightName.MatchString(e.name)}
+func newLook(e entry, kind string) *look {
+	l := &look{isTable: tableName.MatchString(e.name) || kind == frozen, isWeight: weightName.MatchString(e.name)}
 	axes := len(e.Shape)
 	if axes == 2 && tiedName.MatchString(e.name) {
 		l.digest = sha256.New()

@@ -39,9 +39,9 @@ func (d *constantDigest) String() string {
 }
 
 // copyLocal copies a tensor that stays at the bank, and checks it on the way.
-func (l Layout) copyLocal(w io.Writer, r io.Reader, e entry) error {
+func (h *Header) copyLocal(w io.Writer, r io.Reader, e entry, l Layout) error {
 	unread := &io.LimitedReader{R: r, N: e.bytes()}
-	if err := l.checkConstant(io.TeeReader(unread, w), e); err != nil {
+	if err := h.checkConstant(io.TeeReader(unread, w), e, l); err != nil {
 		return err
 	}
 	_, err := io.CopyN(w, r, unread.N)
@@ -49,9 +49,12 @@ func (l Layout) copyLocal(w io.Writer, r io.Reader, e entry) error {
 }
 
 // checkConstant refuses a tensor that was taken for a constant, and is none. It reads no other tensor.
-func (l Layout) checkConstant(r io.Reader, e entry) error {
+func (h *Header) checkConstant(r io.Reader, e entry, l Layout) error {
 	t, _ := l.find(e.name)
 	if t.Constant == "" || !isAveraged(e.Dtype) {
+		return nil
+	}
+	if isStatistic(e.name) && kindOf(e, h.byName()) == statistics { // Older files of PyTorch lack the layer's counter.
 		return nil
 	}
 	var d constantDigest

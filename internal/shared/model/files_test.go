@@ -64,7 +64,8 @@ func TestASurveyProposesOnlyWhatIsNotTrained(t *testing.T) {
 		{"bn.num_batches_tracked", "I64", []int{}, []float32{9}},
 		{"attention.bias", "BOOL", []int{3, 3}, []float32{1}},
 		{"freqs_cis", "C64", []int{2}, []float32{1}},
-		vector("bn.running_mean", -70), vector("bn.running_var", 5739), vector("bn/moving_variance:0", 2440),
+		vector("bn.running_mean", -70), vector("bn.running_var", 5739),
+		vector("bn/moving_mean:0", 3), vector("bn/moving_variance:0", 2440),
 		vector("norm0_running_mean", 1), vector("norm0_running_var", 1), vector("rotary.inv_freq", 1, 1e-4),
 		square("h.0.attn.bias", 1, 0, 0, 1, 1, 0, 1, 1, 1),
 		square("future", 0, 1, 1, 0, 0, 1, 0, 0, 0),
@@ -78,7 +79,7 @@ func TestASurveyProposesOnlyWhatIsNotTrained(t *testing.T) {
 		vector("mask_bias", 0.1, -0.3), vector("mask_head.weight", 0, 1), vector("gate", 0, 1, 1), vector("empty"),
 		square("identity", 1, 0, 0, 0, 1, 0, 0, 0, 1), square("ones", 1, 1, 1, 1, 1, 1, 1, 1, 1),
 		square("mix.weight", 1, 0, 0, 1, 1, 0, 1, 1, 1), square("cholesky", 1, 0, 0, 0.5, 1, 0, 1, 1, 1),
-		vector("fedadam/start/own_mask", 0, 1), vector("own_mask", 0, 1),
+		vector("fedadam/start/own_mask", 0, 1), vector("own_mask", 0, 1), vector("bn/beta:0", 0), vector("norm0_gamma", 1),
 		{"embedding", "F16", []int{3}, []float32{11.125, -792, 48}},
 	}
 	s := must.Get(surveyOf(Choice{}, slices.Concat(local, shared)...))
@@ -89,7 +90,7 @@ func TestASurveyProposesOnlyWhatIsNotTrained(t *testing.T) {
 			}
 		}
 	}
-	if s.Largest != 792 || s.LargestIn != "embedding" || s.Layout.Summed() || s.Layout.Parameters() != 57 {
+	if s.Largest != 792 || s.LargestIn != "embedding" || s.Layout.Summed() || s.Layout.Parameters() != 59 {
 		t.Errorf("%d parameters, and the largest is %v in %s", s.Layout.Parameters(), s.Largest, s.LargestIn)
 	}
 	if note := s.LocalNote("--share"); !strings.Contains(note, "running statistics (bn.running_mean, ") {
@@ -100,7 +101,7 @@ func TestASurveyProposesOnlyWhatIsNotTrained(t *testing.T) {
 func TestAChoiceOverrulesTheProposalBothWays(t *testing.T) {
 	tensors := []tensor{
 		vector("bn.running_mean", 1), vector("bn.running_var", 90), vector("head/kernel:0", 1), vector("w", 1),
-		{"bn.steps", "I32", []int{}, []float32{1}},
+		{"bn.num_batches_tracked", "I32", []int{}, []float32{1}},
 	}
 	present := Layout{{Name: "bn.running_var"}, {Name: "w", Local: true}}
 	for want, choice := range map[string]Choice{
@@ -115,7 +116,7 @@ func TestAChoiceOverrulesTheProposalBothWays(t *testing.T) {
 			t.Errorf("%+v shares %s, want %s", choice, got, want)
 		}
 	}
-	for _, choice := range []Choice{{Local: []string{"haed"}}, {Share: []string{"bn.steps"}}, {Local: []string{"*"}}} {
+	for _, choice := range []Choice{{Local: []string{"haed"}}, {Share: []string{"bn.num_*"}}, {Local: []string{"*"}}} {
 		if _, err := surveyOf(choice, tensors...); err == nil {
 			t.Errorf("%+v was taken", choice)
 		}
@@ -170,7 +171,8 @@ func TestAFileComesBackWithItsLocalTensors(t *testing.T) {
 		return append(slices.Clone(own), tensor{"w", dtype, []int{3}, values})
 	}
 	original := fileOf(metadata, weights("BF16", 1, 2, 3)...)
-	layout := slices.DeleteFunc(must.Get(layoutOf(original)), func(t Tensor) bool { return t.Name == "unknown.steps" })
+	layout := must.Get(NewSurvey(bytes.NewReader(original), Choice{Local: []string{"bn"}})).Layout
+	layout = slices.DeleteFunc(layout, func(t Tensor) bool { return t.Name == "unknown.steps" })
 
 	r := bytes.NewReader(original)
 	var kept bytes.Buffer

@@ -109,7 +109,7 @@ func (f templateFile) checkLength() error {
 // WriteRest writes all but the flat vector as a safetensors file: the metadata, and the tensors that stay at the bank.
 func (t *Template) WriteRest(w io.Writer, l Layout) error {
 	for _, e := range t.unshared(l) {
-		if err := l.checkConstant(t.bytesOf(e), e); err != nil {
+		if err := t.checkConstant(t.bytesOf(e), e, l); err != nil {
 			return inTensor(e, err)
 		}
 	}

@@ -41,7 +41,7 @@ func Read[T Value](h *Header, r io.Reader, l Layout, values Sink[T], rest io.Wri
 	for _, e := range h.entries {
 		start, isShared := starts[e.name]
 		if !isShared {
-			if err := l.copyLocal(rest, r, e); err != nil {
+			if err := h.copyLocal(rest, r, e, l); err != nil {
 				return inTensor(e, err)
 			}
 			continue

@@ -175,7 +175,7 @@ func (h *Header) Fit(l Layout) (unknown []string, err error) {
 		if _, isKnown := l.find(name); isKnown {
 			continue
 		}
-		if l.Summed() || kindOf(entries[name], entries) == "" {
+		if l.Summed() || !slices.Contains([]string{integers, statistics, constants}, kindOf(entries[name], entries)) {
 			return nil, fmt.Errorf("tensor %q is not in the federation's model: leave it out", name)
 		}
 		unknown = append(unknown, name)

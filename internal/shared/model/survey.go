@@ -62,7 +62,7 @@ func (h *Header) survey(choice Choice, hasValues bool, bytesOf func(entry) io.Re
 	if err != nil {
 		return nil, err
 	}
-	looks := newLooks(h.entries)
+	looks := newLooks(entries)
 	if hasValues {
 		if err := h.lookAt(looks, bytesOf, choice.HasBound); err != nil {
 			return nil, err
@@ -84,6 +84,11 @@ func (h *Header) survey(choice Choice, hasValues bool, bytesOf func(entry) io.Re
 	if others := s.local[integers]; len(s.Layout.Shared()) == 0 && len(others) > 0 {
 		return nil, errNotAveraged(entries[others[0]])
 	}
+	if names := s.local[doubtful]; names != nil {
+		return nil, fmt.Errorf("the file does not show whether these are running statistics or are trained, since "+
+			"they lack the rest of a normalization layer: %s. Name them with --share to average them, or with "+
+			"--local to keep them at each bank (share and local in a cluster file or in Python)", Some(names))
+	}
 	s.findTies(entries, looks)
 	s.noteConstants(choice, looks)
 	return s, cmp.Or(s.Layout.markBuffers(h.Metadata, choice.Present), s.Layout.Check())
@@ -103,6 +108,9 @@ func propose(entries map[string]entry, looks map[string]*look, isLocal map[strin
 			kind = constants
 		}
 		local, isDecided := isLocal[name]
+		if isDecided && (kind == doubtful || kind == frozen) {
+			kind = named
+		}
 		t := Tensor{Name: name, Shape: e.Shape, Local: local}
 		if !isDecided && !isSummed {
 			t.Local = kind != ""
@@ -125,10 +133,11 @@ func propose(entries map[string]entry, looks map[string]*look, isLocal map[strin
 
 // noteConstants gives a digest to each tensor that stays at the bank only because it looks like a constant.
 func (s *Survey) noteConstants(choice Choice, looks map[string]*look) {
+	guesses := slices.Concat(s.local[constants], s.local[frozen])
 	for i, t := range s.Layout {
 		before, wasThere := choice.Present.find(t.Name)
 		isNamed := slices.ContainsFunc(choice.Local, func(pattern string) bool { return matches(pattern, t.Name) })
-		isGuess := before.Constant != "" || !wasThere && slices.Contains(s.local[constants], t.Name)
+		isGuess := before.Constant != "" || !wasThere && slices.Contains(guesses, t.Name)
 		if !t.Local || isNamed || !isGuess {
 			continue
 		}
@@ -149,10 +158,10 @@ func (s *Survey) findTies(entries map[string]entry, looks map[string]*look) {
 }
 
 // newLooks hashes only the tensors that have another with which they could be tied.
-func newLooks(entries []entry) map[string]*look {
+func newLooks(entries map[string]entry) map[string]*look {
 	looks, alike := map[string]*look{}, map[string]int{}
 	for _, e := range entries {
-		looks[e.name] = newLook(e)
+		looks[e.name] = newLook(e, kindOf(e, entries))
 		if looks[e.name].digest != nil {
 			alike[fmt.Sprint(e.Shape)]++
 		}

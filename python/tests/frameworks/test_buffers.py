@@ -68,7 +68,7 @@ def test_a_layout_from_a_whole_model_keeps_its_buffers_local_and_loses_no_traini
         assert torch.equal(model.get_buffer("kept"), torch.ones(3, 3).tril())
 
         trained = nn.ParameterDict({"weight": torch.zeros(3), "running_var": torch.ones(1)})
-        cluster.add_model("guessed", trained.state_dict())
+        cluster.add_model("guessed", trained.state_dict(), local="running_var")
         with pytest.raises(BadUpdate, match=r'"running_var" is trained.*--share'):
             SharedBase(cluster.banks("guessed")[0], trained, shared="*")
 

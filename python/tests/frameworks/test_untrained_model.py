@@ -188,7 +188,7 @@ def test_a_layout_from_a_file_keeps_no_parameter_in_silence(
     def make() -> nn.Module:
         return module(amount=torch.zeros(1), running_var=torch.ones(2))
 
-    with sealedsum.local_cluster(arrays(make()), banks=2) as cluster:
+    with sealedsum.local_cluster(arrays(make()), banks=2, local="running_var") as cluster:
         for initial in (make(), arrays(make())):
             with refused(caplog, '"running_var"', "--share"):
                 train(route, cluster, make, rest, 1, initial)
