@@ -20,6 +20,17 @@ None of these differs in speed enough to measure. Each was judged by what it ref
 | **say so on standard error** | Chosen, though it protects nothing by itself |
 | make `--round` optional | Not done. With neither a round nor a base, nothing at all would show that an update is fresh, so that call stays refused |
 
+No rule can refuse every stale update that names no base, and keep the stable interface. A script that makes its files beforehand sends updates that *are* stale, and must get receipts.
+A late trainer makes the same calls with the same bytes. Three narrower rules were turned down on paper for that reason:
+
+| refuse it if | what else that refuses |
+| --- | --- |
+| the bank has fetched before, but not the round before | a script in which the banks take turns to fetch |
+| the file is older than the last result, or is nearer to an older average | a script that makes its files beforehand |
+| the federation is no trial | the same scripts, but only once they reach production |
+
+The sum is still exactly that of the updates with receipts. A model of differences has no old scripts to keep, and refuses an update with no base.
+
 ## Details that needed care
 
 - **Another federation's or model's metadata** counts as none. A model from a trial is a fair start for a real federation, and its round means nothing there.

@@ -9,6 +9,6 @@ Status: mended.
 **The fix.** The layout has a digest of each tensor that was taken for a constant, and `submit` refuses an update in which one has changed. The digest allows for float16 and bfloat16.
 A task of Flower or FLARE compares the tensor with what it handed out. Refusing to found such a model without a flag was rejected, since GPT-2 would need one. Averaging masks was too, since `mask == 0` fails on noise.
 
-**What it cannot see.** An update that leaves the tensor out. And running statistics change by nature, so a trained tensor that is called exactly `running_mean` is noticed only by a training loop, which asks the model.
+**What it cannot see.** An update that leaves the tensor out. And running statistics change by nature, so those are [told by their layer](286-a-trained-tensor-named-like-a-statistic.md).
 
 **The tests** are in `internal/shared/model/constants_test.go` and `python/tests/frameworks/test_constants.py`.

@@ -294,3 +294,6 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [283](283-a-joining-node-is-taken-for-the-old-cluster.md) | A node that is joining is taken for the old cluster | mended |
 | [284](284-initial-weights-at-the-nodes.md) | The nodes could read a model's initial weights | mended |
 | [289](289-snapshots-with-too-few-copies.md) | A drain, scattered rot or one disk could lose the snapshot of the base | mended |
+| [286](286-a-trained-tensor-named-like-a-statistic.md) | The command never averages a trained tensor that is named like a running statistic | mended |
+| [287](287-a-fetch-leaves-a-mix-of-rounds.md) | A fetch into the model that is cut short leaves a mix of two rounds | mended |
+| [288](288-clipping-moves-a-pretrained-weight.md) | Clipping moves a weight that was beyond the bound before training | mended |

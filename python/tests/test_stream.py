@@ -1,5 +1,7 @@
 """A model passes to and from the command as the safetensors library would have it, and is not copied."""
 
+import copy
+import itertools
 import tracemalloc
 from typing import Any, NamedTuple
 
@@ -8,7 +10,7 @@ import pytest
 import safetensors.numpy
 
 import sealedsum
-from sealedsum import _ranges, _stream
+from sealedsum import _in_place, _ranges, _stream
 from sealedsum._records import Model
 from support import PATIENCE_S, assert_close
 
@@ -137,3 +139,38 @@ def test_a_nested_tree_comes_back_as_one(wrap: Any) -> None:
     assert repr(aggregate.like(tree(0))) == repr(tree(1.5))
     with pytest.raises(sealedsum.BadRequest, match="the tree has no"):
         aggregate.like({"other": tree(0)})
+
+
+@pytest.mark.parametrize("dtype", [np.float32, np.int64])
+@pytest.mark.parametrize("blocks_written", [1, 2, 3])
+def test_a_fetch_that_is_cut_short_leaves_no_mix_of_rounds(
+    dtype: Any, blocks_written: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def model(value: int) -> Model:
+        return {
+            "a": np.full(4, value, dtype),
+            "b": np.full((2, 4), value, dtype),
+            "c": np.array(value, dtype),
+        }
+
+    def decode_until_interrupted(entry: _stream.Entry, raw: Any) -> Any:
+        if next(blocks) < blocks_written:
+            return decode(entry, raw)
+        if_killed.update(copy.deepcopy(into))
+        raise KeyboardInterrupt
+
+    into, if_killed, blocks, decode = model(5), Model(), itertools.count(), _stream.Entry.decode
+    with sealedsum.local_cluster(model(0), banks=1) as cluster:
+        (bank,) = cluster.banks()
+        bank.submit(model(1), round=1, weight=1)
+        with monkeypatch.context() as patch:
+            patch.setattr(_in_place, "BLOCK_VALUES", 4)
+            patch.setattr(_stream.Entry, "decode", decode_until_interrupted)
+            with pytest.raises(KeyboardInterrupt):
+                bank.fetch(1, wait=PATIENCE_S, into=into)
+        assert not any((array == 5).any() for array in into.values())
+        for left in into, if_killed:
+            with pytest.raises(sealedsum.BadUpdate, match=r'"[bc]" has'):
+                bank.submit(left, round=2, weight=1, wait=PATIENCE_S)
+        bank.fetch(1, into=into)
+    assert_close(into, model(1))

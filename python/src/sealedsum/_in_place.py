@@ -1,5 +1,6 @@
 """Writes a round's result into the caller's own tensors, a few MB at a time."""
 
+import math
 import sys
 from collections.abc import Iterator, Mapping
 from typing import Any
@@ -9,6 +10,7 @@ import numpy as np
 from sealedsum import _tensors
 from sealedsum._stream import BLOCK_VALUES, Entry
 from sealedsum._tensors import Tensors
+from sealedsum._waiting import log
 from sealedsum.errors import BadRequest
 
 
@@ -36,14 +38,51 @@ def check_types(shared: Tensors, summed: bool) -> None:
             raise BadRequest(f'tensor "{name}" is {tensor.dtype}, and must be {wanted} to hold the result')
 
 
-def fill(tensor: Any, entry: Entry) -> Iterator[memoryview]:
+class Overwriting:
+    """Keeps tensors that have only part of a round's result from passing for a model.
+
+    Before the first is written, each gets a last value that no update may have, which only its last block
+    replaces. That holds even if the process is killed, and its tensors are a file or shared memory.
+    Training might never touch that value, so leaving the `with` block spoils all of an unfinished tensor.
+    """
+
+    def __init__(self) -> None:
+        self._unfinished: dict[str, Any] = {}
+
+    def __enter__(self) -> "Overwriting":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        if self._unfinished:
+            log.error("a fetch was cut short, so the tensors that it had not finished are void: fetch again")
+        for tensor in self._unfinished.values():
+            _view_of(tensor)[...] = _void_for(tensor)
+
+    def begin(self, shared: Tensors) -> None:
+        for name, tensor in shared.items():
+            _view_of(tensor)[(slice(-1, None),) * len(tensor.shape)] = _void_for(tensor)
+            self._unfinished[name] = tensor
+
+    def fill(self, tensor: Any, entry: Entry) -> Iterator[memoryview]:
+        yield from _fill(_view_of(tensor), entry)
+        self._unfinished.pop(entry.name, None)
+
+
+def _view_of(tensor: Any) -> Any:
+    return np.asarray(tensor) if isinstance(tensor, np.ndarray) else tensor.detach()
+
+
+def _void_for(tensor: Any) -> float:
+    return math.nan if _tensors.is_floating(tensor) else np.iinfo(np.int64).max
+
+
+def _fill(view: Any, entry: Entry) -> Iterator[memoryview]:
     """Yields buffers for a tensor's values. It goes by rows, since a view may have no flat form."""
-    view = np.asarray(tensor) if isinstance(tensor, np.ndarray) else tensor.detach()
     size = int(np.prod(view.shape, dtype=np.int64))
     if size > BLOCK_VALUES:
         rows = BLOCK_VALUES // (size // len(view))
         for first in range(0, len(view), max(rows, 1)):
-            yield from fill(view[first : first + rows] if rows else view[first], entry)
+            yield from _fill(view[first : first + rows] if rows else view[first], entry)
         return
     raw = np.empty(size * entry.dtype.itemsize, np.uint8)
     yield raw.data

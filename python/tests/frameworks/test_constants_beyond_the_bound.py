@@ -1,6 +1,7 @@
 """No round has other values for a constant than its own. One beyond the bound is refused by name."""
 
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pytest
@@ -65,3 +66,18 @@ def test_a_buffer_that_training_takes_to_the_bound_is_loaded() -> None:
         shared.exchange(weight=1, wait=PATIENCE_S)
         SharedBase(cluster.banks()[0], model := make(LAYOUT["edges"]), shared="*").catch_up()
     np.testing.assert_allclose(model.state_dict()["edges"], 8, rtol=0, atol=1e-3)
+
+
+@pytest.mark.parametrize("kind", [{"bound": 8}, {"differences": True}], ids=str)
+def test_clipping_moves_no_weight_that_was_beyond_the_bound_before_training(kind: dict[str, Any]) -> None:
+    pretrained = np.array([792, 20, 1], np.float32)
+    model = nn.ParameterDict({"weight": torch.tensor(pretrained)})
+    with sealedsum.local_cluster({"weight": pretrained}, banks=1, max_weight=1, **kind) as cluster:
+        shared = SharedBase(cluster.banks()[0], model, clip=True)
+        model["weight"].data += torch.tensor([0, 0.25, 30])
+        if shared.bank.differences:
+            shared.exchange(weight=1, wait=PATIENCE_S)
+            np.testing.assert_allclose(model["weight"].data, [792, 20.25, 1.5], rtol=0, atol=1e-3)
+        else:
+            with pytest.raises(sealedsum.BadUpdate, match=r'"weight" has 792 .*: ask for a larger bound'):
+                shared.exchange(weight=1, wait=PATIENCE_S)

@@ -126,7 +126,9 @@ def test_a_value_beyond_the_bound_is_an_error_unless_clipped() -> None:
             SharedBase(bank, model, shared="*")
         with pytest.raises(sealedsum.BadUpdate, match=r'"base.0.bias" .* is not marked as shared'):
             SharedBase(bank, model, shared="base", private="*.bias")
-        SharedBase(bank, model, shared="base", clip=True).exchange(weight=1)
+        shared = SharedBase(bank, model := make_model(1), shared="base", clip=True)
+        model.state_dict()["base.1.weight"][3] = 40
+        shared.exchange(weight=1)
     assert model.state_dict()["base.1.weight"][3].item() == pytest.approx(8, abs=1e-3)
 
 
