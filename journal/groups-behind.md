@@ -23,7 +23,23 @@ Moving the group's shards on the summaries alone was not tried. Its banks may si
 
 Four later runs, on a machine with a load of over 200, left out **126, 155**, 0 and 0. The first lost banks of all three groups and marked nobody.
 In the second a starved node led the ledger, and two of the marks came after 21 s. Probably a starved leader slows every group, so that none is behind.
-That is not mended. With the votes spread, any group can have the leader.
+With the votes spread, any group can have the leader.
+
+## A starved node says so itself
+
+Three more runs had a starved leader, and their logs confirmed that guess. The summaries come through the ledger that it slows, and a trial compares a suspect with nodes that may be starved too.
+So the first marks came after 14 to 18 s. With two groups, the limit of a third also left one starved node at work.
+
+A node can tell directly: its timers are late, although it uses little processor time. An overloaded node's are late too, but it uses much. It says so in its health,
+and a neighbour whose own timers are four times as prompt marks it. That needs no receipt, no trial, and one write. A liar can only have itself marked, or a node that truly is starved.
+
+| | banks left out, of 600 on 9 nodes | of 400 on 6 nodes | first mark |
+| --- | --- | --- | --- |
+| summaries and trials | 12, 0 | 139 | 14 to 18 s |
+| the node's own word, and up to half of the nodes | 0, 0 | 0, 0 | 2 to 4 s |
+
+Three of the last four runs had a starved leader, and both of those on six nodes had three of the five voters starved. In one of them a starved node was never marked.
+The summaries stay, for a group whose disks or links are all slow. To time the health checks was not tried: a node watches only three others, and all may be starved.
 
 ## Votes
 
@@ -32,5 +48,6 @@ From nine nodes on, voters say so in the list of nodes. Of two groups, one still
 
 ## Limits
 
-- At most a third of the nodes are marked slow, so one of only two groups is helped in part.
+- A starved node keeps its vote, and a bank that has not heard of the mark still asks it for the key. With a starved leader, the p99 receipt wait was 10 to 14 s.
+- Trials mark at most a third of the nodes, so one of only two groups with slow disks is helped in part.
 - Only the first model's groups are compared.

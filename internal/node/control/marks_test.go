@@ -215,7 +215,7 @@ func TestANodeHearsWhomItsFitNeighboursFindSlow(t *testing.T) {
 	withCluster(t, 3, nil, func(x *cluster) {
 		a := x.start("a")
 		var heard []round.NodeName
-		a.Heard = func(slow []round.NodeName) { heard = append(heard, slow...) }
+		a.Heard = func(_ round.NodeName, h *api.Health) { heard = append(heard, h.FindsSlow...) }
 		x.answerFor("b", &api.Health{FindsSlow: []round.NodeName{"c"}})
 		x.answerFor("c", &api.Health{FindsSlow: []round.NodeName{"b"}, Problem: "its disk hangs"})
 		a.findUnfit(x.Context(), a.neighbours(x.State()))

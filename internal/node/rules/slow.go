@@ -25,6 +25,27 @@ func (s *State) MarkSlow(name round.NodeName, incarnation uint64, slow bool) *Ch
 	return c
 }
 
+// MarkStarved marks some nodes slow that get almost no processor time. They do so little that the others
+// lose nothing by taking their work, so up to half of the nodes can be marked, if those that remain make a group.
+func (s *State) MarkStarved(nodes []round.Node) (c *Change) {
+	usable := len(s.UsableNodes())
+	working := len(slices.DeleteFunc(slices.Clone(s.Nodes), func(n round.Node) bool { return !n.TakesWork() }))
+	mustRemain := min(usable-usable/maxSlowFraction, max((usable+1)/2, round.Replicas))
+	for _, node := range nodes {
+		i, known := s.IndexOf(node.Name)
+		isMeant := known && s.Nodes[i].Incarnation == node.Incarnation
+		if !isMeant || !s.Nodes[i].TakesWork() || working <= mustRemain {
+			continue
+		}
+		if c == nil {
+			c = s.edit()
+		}
+		c.Head.Nodes[i].Slow = true
+		working--
+	}
+	return c
+}
+
 // leastLag is the fewest banks by which a group can be behind. Fewer may be chance.
 const leastLag = 10
 

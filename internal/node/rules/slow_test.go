@@ -61,3 +61,19 @@ func placeOneGroup(nodes []round.Node, ciphertexts, ciphertextBytes int) []round
 	groups, _ := place.Groups(nodes, 1, 1, ciphertexts, ciphertextBytes)
 	return groups[0]
 }
+
+func TestStarvedNodesAreMarkedWhileHalfOfAllAndAWholeGroupRemain(t *testing.T) {
+	for nodes, want := range map[int]int{3: 1, 4: 1, 5: 2, 6: 3, 9: 4, 12: 6} {
+		s := stateWithNodes(nodes)
+		s.Head = *s.MarkStarved(s.Nodes).Head
+		if marked := len(slices.DeleteFunc(slices.Clone(s.Nodes), round.Node.TakesWork)); marked != want {
+			t.Errorf("%d of %d nodes were marked", marked, nodes)
+		}
+		if s.MarkStarved(s.Nodes) != nil {
+			t.Errorf("more of %d nodes were marked in a second step", nodes)
+		}
+	}
+	if s := stateWithNodes(6); s.MarkStarved([]round.Node{{Name: s.Nodes[0].Name, Incarnation: 7}}) != nil {
+		t.Error("another incarnation was marked")
+	}
+}

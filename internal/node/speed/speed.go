@@ -6,6 +6,7 @@
 // none is slow, and a node whose own link is slow accuses nobody. A mark takes the
 // trials of two nodes. A wrong one costs some copying, and nothing else. A trial that
 // finds nothing is charged to the budget of [peers.Pace], which makes suspicions rare.
+// A node that is starved of processor time says so itself (starved.go).
 package speed
 
 import (
@@ -69,6 +70,8 @@ type Judge struct {
 	Config
 	// Pace tells the judge of late transfers.
 	Pace *peers.Pace
+	// Naps are this node's own. The caller takes them.
+	Naps Naps
 	wake clock.Signal
 
 	mu        sync.Mutex
@@ -82,6 +85,8 @@ type Judge struct {
 // history is what a Judge remembers of one node.
 type history struct {
 	suspected, onTrial, foundSlow bool
+	// starvedAt is when it last said that it is starved, while this node was not.
+	starvedAt time.Time
 	// heardAt is when another node last said that it finds this one slow.
 	heardAt time.Time
 	// rest is the length of the pause that ends at restUntil.
@@ -128,10 +133,14 @@ func (j *Judge) Suspect(name round.NodeName) {
 	})
 }
 
-// Hear notes that another node finds some nodes slow. This one then tries them too.
-func (j *Judge) Hear(findings []round.NodeName) {
+// Hear takes in a neighbour's health. This node then tries those that the neighbour finds slow.
+func (j *Judge) Hear(from round.NodeName, health *api.Health) {
+	if j.Naps.isFarPrompterThan(health.Starvation) {
+		j.edit(from, func(h *history) { h.starvedAt = time.Now() })
+		j.wake.Raise()
+	}
 	state, _ := j.View.Head()
-	for _, name := range findings {
+	for _, name := range health.FindsSlow {
 		if _, known := state.Node(name); known {
 			j.edit(name, func(h *history) { h.heardAt = time.Now() })
 			j.Suspect(name)
@@ -158,6 +167,7 @@ func (j *Judge) Run(ctx context.Context) {
 	defer trials.Wait()
 	for ctx.Err() == nil {
 		state, changed := j.View.Head()
+		j.markStarved(ctx, state)
 		for _, node := range state.Nodes {
 			j.edit(node.Name, func(h *history) {
 				h.noteMark(node.Slow)
@@ -179,6 +189,28 @@ func (j *Judge) Run(ctx context.Context) {
 		clock.Await(ctx, changed, j.wake, timing.Idle)
 	}
 }
+
+// markStarved marks them in one step, so that the work of one does not first move to another.
+func (j *Judge) markStarved(ctx context.Context, state *rules.State) {
+	starved := slices.DeleteFunc(slices.Clone(state.Nodes), func(n round.Node) bool {
+		return n.Slow || !j.historyOf(n.Name).isStarved()
+	})
+	if len(starved) == 0 {
+		return
+	}
+	// If the ledger cannot be reached, the next probes lead here again.
+	change, _ := j.View.Update(ctx, func(s *rules.State) (*rules.Change, error) { return s.MarkStarved(starved), nil })
+	if change == nil {
+		return
+	}
+	for _, node := range starved {
+		if now, _ := change.Head.Node(node.Name); now.Slow {
+			j.Log.Warn("marked a node that is starved of processor time", "other", node.Name, "slow", true)
+		}
+	}
+}
+
+func (h history) isStarved() bool { return time.Since(h.starvedAt) < hearsayLasts }
 
 func (h *history) noteMark(slow bool) {
 	if slow && !h.wasMarked {
@@ -248,7 +280,7 @@ func (j *Judge) awaitRecovery(ctx context.Context, node round.Node) {
 			continue
 		}
 		passes++
-		if j.try(ctx, node, whenMarked) != passed {
+		if j.historyOf(node.Name).isStarved() || j.try(ctx, node, whenMarked) != passed {
 			passes = 0
 		}
 		if passes >= j.historyOf(node.Name).passesNeeded {

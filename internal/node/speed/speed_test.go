@@ -91,7 +91,8 @@ func play(
 			for i, j := range judges {
 				for k := 1; k <= 3; k++ {
 					j.Suspect(name((i + k) % len(judges)))
-					j.Hear(judges[(i+k)%len(judges)].Findings())
+					other := judges[(i+k)%len(judges)]
+					j.Hear(other.Self, &api.Health{FindsSlow: other.Findings()})
 				}
 			}
 		}
