@@ -35,8 +35,8 @@ type boundedDisk struct {
 	mu       sync.Mutex
 	files    map[string][]byte
 	capacity int64
-	// writeTime is how long a write takes.
-	writeTime time.Duration
+	// writeTime is how long a write takes, and sumTime how much longer that of a partial sum does.
+	writeTime, sumTime time.Duration
 	// fails, if set, may refuse a read or a write of a name.
 	fails func(write bool, name string) error
 }
@@ -63,6 +63,9 @@ func (d *boundedDisk) Free() int64 {
 
 func (d *boundedDisk) Put(name string, data []byte) error {
 	time.Sleep(d.writeTime)
+	if strings.Contains(name, "partials") {
+		time.Sleep(d.sumTime)
+	}
 	if int64(len(data)) > d.Free() {
 		return errors.New("the disk is full")
 	}
@@ -151,6 +154,8 @@ type wholeNodes struct {
 	signers map[round.NodeName]round.Signer
 	// sendTime is how many nanoseconds a node takes to answer another that asks for a file.
 	sendTime atomic.Int64
+	// sumBytes is as in MachineConfig. With 1, every round is large.
+	sumBytes int
 	// isThirdMute keeps node-3 from saying which results it holds.
 	isThirdMute atomic.Bool
 
@@ -221,6 +226,7 @@ func (x *wholeNodes) start(names ...round.NodeName) {
 		_, ackKey, _ := ed25519.GenerateKey(nil)
 		machine := NewMachine(MachineConfig{
 			Self: round.Node{Name: name}, AckKey: ackKey, Ledger: l, Peers: directPeers{x, name}, Log: quiet,
+			SumBytes: x.sumBytes,
 		})
 		n := machine.NewNode(Config{
 			Signer: x.signers[name], Ledger: l,

@@ -29,7 +29,8 @@ type copyOutcome struct {
 }
 
 // replicate writes a checked run on two of its replicas, and returns their acks.
-// The third gets it only if one of those fails or is late.
+// The third gets it if one of those fails or is late, or if the round needs third copies. The bank
+// then waits for all three, unless one is late, so that no replica falls behind however long the upload is.
 //
 // The replicas are those of the first piece. If the others' have changed since the bank
 // was told, a node refuses the copy, and the bank then sends the pieces one by one.
@@ -41,7 +42,7 @@ func (s *Service) replicate(ctx context.Context, run *checkedRun, release func()
 	// copy is still under way. So the copies must not end with the bank's request.
 	copyCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timing.Copy)
 	outcomes := make(chan copyOutcome, round.Replicas)
-	untried := s.copies.choose(state, s.self, replicas, s.View.SilentZones()...)
+	untried, fit := s.copies.choose(state, s.self, replicas, s.View.SilentZones()...)
 	late := time.NewTimer(minLate)
 	defer late.Stop()
 	var all, pending []*peers.Transfer
@@ -53,12 +54,18 @@ func (s *Service) replicate(ctx context.Context, run *checkedRun, release func()
 			go func() { outcomes <- s.copyTo(ctx, state, name, run) }()
 		}
 	}
-	for range round.AcksNeeded {
+	wanted := round.AcksNeeded
+	if fit == round.Replicas && s.NeedsThirdCopies != nil && s.NeedsThirdCopies(state, run.record) {
+		wanted = round.Replicas
+	}
+	for range wanted {
 		startNext()
 	}
 	var acks []record.Ack
 	var failures []error
-	for !areEnough(state, replicas, acks) && len(failures) <= round.Replicas-round.AcksNeeded {
+	awaited := wanted
+	isDone := func() bool { return areEnough(state, replicas, acks) && len(all)-len(pending) >= awaited }
+	for !isDone() && len(failures) <= round.Replicas-round.AcksNeeded {
 		// One node may have answered twice, as when a forged record names it twice.
 		if len(pending) == 0 {
 			if len(untried) == 0 {
@@ -72,6 +79,7 @@ func (s *Service) replicate(ctx context.Context, run *checkedRun, release func()
 			if left := timeLeft(pending); left > 0 {
 				late.Reset(left)
 			} else {
+				awaited = round.AcksNeeded
 				startNext()
 			}
 		case <-headChanged:
@@ -98,14 +106,17 @@ func (s *Service) replicate(ctx context.Context, run *checkedRun, release func()
 	for _, t := range pending {
 		s.copies.add(t.Peer, 1)
 	}
-	if slices.Equal(pending, all[round.AcksNeeded:]) {
+	if slices.Equal(pending, all[wanted:]) {
 		cancel() // A third copy that has lost would only hold up others.
 	}
 	go s.finishLateCopies(len(pending), outcomes, cancel, release)
 	if !areEnough(state, replicas, acks) {
 		return nil, s.whyNoCopies(ctx, run, failures)
 	}
-	return acks[len(acks)-round.AcksNeeded:], nil
+	for !areEnough(state, replicas, acks[:round.AcksNeeded]) {
+		acks = acks[1:] // the first two are of one zone
+	}
+	return acks[:round.AcksNeeded], nil
 }
 
 // areEnough is false for two acks of one zone, if a receipt needs one of another.
@@ -182,17 +193,18 @@ type lateCopies struct {
 
 // choose orders the replicas in which a piece is to be stored. This node comes first,
 // since it has the bytes already. Another zone comes before its own.
-// A node that is down, slow, in a silent zone or still busy with a late copy comes last.
+// A node that is down, slow, in a silent zone or still busy with a late copy comes last, and is not fit.
 func (c *lateCopies) choose(
 	state *rules.State, self round.NodeName, replicas round.ReplicaSet, silentZones ...string,
-) []round.NodeName {
+) (_ []round.NodeName, fit int) {
+	const unfit = 3
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	me, _ := state.Node(self)
 	rank := func(name round.NodeName) int {
 		switch node, _ := state.Node(name); {
 		case node.Down || node.Slow || c.counts[name] > 0, slices.Contains(silentZones, node.Zone):
-			return 3
+			return unfit
 		case name != self && node.Zone == me.Zone:
 			return 2
 		case name != self:
@@ -201,7 +213,10 @@ func (c *lateCopies) choose(
 		return 0
 	}
 	slices.SortStableFunc(replicas[:], func(a, b round.NodeName) int { return rank(a) - rank(b) })
-	return replicas[:]
+	for fit < len(replicas) && rank(replicas[fit]) != unfit {
+		fit++
+	}
+	return replicas[:], fit
 }
 
 func (c *lateCopies) add(name round.NodeName, delta int) {

@@ -1,0 +1,80 @@
+package aggregator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// asLarge makes the rounds large, and their sums take so long to store.
+func asLarge(sumTime time.Duration) func(*wholeNodes) {
+	return func(x *wholeNodes) {
+		x.sumBytes = 1
+		for _, disk := range x.disks {
+			disk.sumTime = sumTime
+		}
+	}
+}
+
+func TestAnUpdateSurvivesTwoDisksAfterTenSecondsThoughSumsAreSlow(t *testing.T) {
+	for name, c := range map[string]struct {
+		before func(*wholeNodes)
+		// earlier is how many updates the nodes have seen through a checkpoint.
+		earlier int
+	}{
+		"a large model": {before: asLarge(30 * time.Second)},
+		"slow disks": {before: func(x *wholeNodes) {
+			for _, disk := range x.disks {
+				disk.writeTime = 6 * time.Second
+			}
+		}},
+		"sums are slow to copy": {before: func(x *wholeNodes) { x.sendTime.Store(int64(6 * time.Second)) }, earlier: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			banks := c.earlier + 2
+			shape := clusterShape{nodes: 3, banks: banks, quorum: banks, diskBytes: ampleDisk, before: c.before}
+			withWholeNodes(t, shape, func(x *wholeNodes) {
+				x.mustSubmit(1, firstBanks(c.earlier)...)
+				time.Sleep(20 * time.Second)
+				x.mustSubmit(1, c.earlier)
+				time.Sleep(10 * time.Second)
+				x.lose(nodeName(0), nodeName(1))
+				x.mustSubmit(1, banks-1)
+				x.mustRead(1)
+			})
+		})
+	}
+}
+
+// lose takes some disks at one instant, and starts their nodes with empty ones.
+func (x *wholeNodes) lose(names ...round.NodeName) {
+	x.mu.Lock()
+	for _, name := range names {
+		delete(x.running, name)
+	}
+	x.mu.Unlock()
+	x.wipe(names...)
+	x.start(names...)
+}
+
+// No memory holds a large round's sums, which the restart stands for.
+func TestALargeResultOutlivesRotOnBothDisksBeforeTheThirdHasIt(t *testing.T) {
+	shape := clusterShape{nodes: 3, banks: 2, quorum: 2, diskBytes: ampleDisk, before: asLarge(0)}
+	withWholeNodes(t, shape, func(x *wholeNodes) {
+		x.sendTime.Store(int64(5 * time.Second))
+		x.mustSubmit(1, 0, 1)
+		x.mustRead(1)
+		rotten := []round.NodeName{nodeName(0), nodeName(1)}
+		for _, name := range rotten {
+			x.disks[name].rot("rounds/1/")
+		}
+		x.stop(rotten...)
+		x.start(rotten...)
+		if !x.within(mendingTime, func() bool { return x.state().Rounds[1].Phase == round.Retired }) {
+			x.Fatalf("the result does not reach three disks\n%s", x.describe())
+		}
+		x.mustRead(1)
+	})
+}
