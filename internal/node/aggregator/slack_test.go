@@ -26,7 +26,7 @@ func TestAnUpdateSurvivesTwoDisksAfterTenSecondsThoughSumsAreSlow(t *testing.T) 
 		"a large model": {before: asLarge(30 * time.Second)},
 		"slow disks": {before: func(x *wholeNodes) {
 			for _, disk := range x.disks {
-				disk.writeTime = 6 * time.Second
+				disk.writeTime, disk.sumTime = 900*time.Millisecond, 5*time.Second // no single copy is late
 			}
 		}},
 		"sums are slow to copy": {before: func(x *wholeNodes) { x.sendTime.Store(int64(6 * time.Second)) }, earlier: 1},
