@@ -1,9 +1,12 @@
 package aggregator
 
 import (
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -46,6 +49,35 @@ func TestAnUpdateSurvivesTwoDisksAfterTenSecondsThoughSumsAreSlow(t *testing.T) 
 			})
 		})
 	}
+}
+
+func TestManySlowUploadsThatEndTogetherEachReachThreeDisksInTime(t *testing.T) {
+	const banks = 50
+	shape := clusterShape{nodes: 3, banks: banks + 1, quorum: banks + 1, diskBytes: ampleDisk, before: func(x *wholeNodes) {
+		for _, disk := range x.disks {
+			disk.writeTime, disk.readTime = 100*time.Millisecond, 200*time.Millisecond // two workers read at once
+		}
+	}}
+	withWholeNodes(t, shape, func(x *wholeNodes) {
+		const apart = 350 * time.Millisecond
+		x.commitAt = time.Now().Add(banks*apart + time.Second)
+		var wg sync.WaitGroup
+		for i := range banks {
+			wg.Go(func() {
+				x.mustSubmit(1, i)
+				time.Sleep(10 * time.Second)
+				state, id := x.state(), round.GroupShard{GroupID: round.GroupID{Round: 1}}
+				receipts, _ := state.ReceiptsOf(id.GroupID)
+				place := slices.IndexFunc(receipts, func(r *record.Receipt) bool { return r.Bank == bankName(i) })
+				isLasting := func(sum record.PartialSum) bool { return state.IsLasting(id, sum) }
+				if !slices.ContainsFunc(state.AgreedSums(id, place+1), isLasting) {
+					x.Errorf("10 s after its receipt, %s is in no sum on three disks", bankName(i))
+				}
+			})
+			time.Sleep(apart)
+		}
+		wg.Wait()
+	})
 }
 
 // lose takes some disks at one instant, and starts their nodes with empty ones.

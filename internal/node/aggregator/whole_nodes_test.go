@@ -37,6 +37,8 @@ type boundedDisk struct {
 	capacity int64
 	// writeTime is how long a write takes, and sumTime how much longer that of a partial sum does.
 	writeTime, sumTime time.Duration
+	// readTime is how long it takes to read a piece.
+	readTime time.Duration
 	// fails, if set, may refuse a read or a write of a name.
 	fails func(write bool, name string) error
 }
@@ -88,6 +90,9 @@ func (d *boundedDisk) PutAll(names []string, data [][]byte) (err error) {
 }
 
 func (d *boundedDisk) Get(name string, _ []byte) ([]byte, error) {
+	if strings.Contains(name, "pieces") {
+		time.Sleep(d.readTime)
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.fails != nil {
@@ -154,6 +159,8 @@ type wholeNodes struct {
 	signers map[round.NodeName]round.Signer
 	// sendTime is how many nanoseconds a node takes to answer another that asks for a file.
 	sendTime atomic.Int64
+	// commitAt is the earliest time at which a bank commits.
+	commitAt time.Time
 	// sumBytes is as in MachineConfig. With 1, every round is large.
 	sumBytes int
 	// isThirdMute keeps node-3 from saying which results it holds.
@@ -333,6 +340,7 @@ func (x *wholeNodes) submit(n round.Number, i int) error {
 	if err != nil {
 		return err
 	}
+	time.Sleep(time.Until(x.commitAt))
 	must.Do(claim.Sign(x.kits.Bank(bank), s.Genesis, n, s.Terms))
 	return onAny(placement[0], func(node *Node) error {
 		_, err := node.Ingest.Commit(x.Context(), n, bank, claim)

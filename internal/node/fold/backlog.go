@@ -1,0 +1,55 @@
+package fold
+
+import (
+	"context"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// longestBacklog is how long the disk may need for the receipted pieces that are yet to be read back.
+// When many slow uploads end together, a longer backlog would make the next checkpoint late.
+const longestBacklog = 2 * time.Second
+
+// AwaitBacklog returns true once the fold can keep up with another receipt, or false if ctx ends first.
+func (s *Service) AwaitBacklog(ctx context.Context, state *rules.State, r *round.Round) bool {
+	if r.Params == nil || s.isLarge(state, r) {
+		return true
+	}
+	if !s.awaitTurn(ctx) {
+		return false
+	}
+	// The fold learns of this receipt only in a moment, and each other node may be giving one too.
+	unseen := round.ActiveReplicas * r.Params.WholeUpdateBytes()
+	s.backlog.Add(unseen)
+	time.AfterFunc(timing.RoundTrip, func() { s.backlog.Add(-unseen) })
+	return true
+}
+
+func (s *Service) awaitTurn(ctx context.Context) bool {
+	if !s.isBehind() {
+		return true
+	}
+	// Those who have had to wait go one at a time, so that each finds the last one's receipt in the backlog.
+	select {
+	case s.nextReceipt <- struct{}{}:
+		defer func() { <-s.nextReceipt }()
+	case <-ctx.Done():
+		return false
+	}
+	for ctx.Err() == nil {
+		s.news.tell()
+		if clock.Sleep(ctx, timing.QuickRetry); !s.isBehind() {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Service) isBehind() bool {
+	cached := s.CacheBytes - s.cache.free()
+	return s.Files.WriteTime(s.backlog.Load()-int64(cached)) > longestBacklog
+}
