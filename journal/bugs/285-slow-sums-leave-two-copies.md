@@ -1,6 +1,6 @@
 # Bug 285: Slow sums leave an update on two disks for over 10 s
 
-Status: mended, but for a smaller model's first slow checkpoint.
+Status: mended, with a limit.
 
 ## The cause
 
@@ -11,11 +11,14 @@ For the same reason, rot on two disks could take a large result that had just pu
 
 In such rounds [each piece goes to all three replicas](../large-rounds.md).
 
+A small model's sum was late too when many slow uploads ended together, since all their pieces had to be read back first. Third copies would cost every such round half as much again.
+So a receipt waits instead while the fold is over 2 s behind, which cannot delay the publication by much: that needs the same fold.
+
 ## The tests
 
-`TestAnUpdateSurvivesTwoDisksAfterTenSecondsThoughSumsAreSlow`, in each of its three cases, and `TestALargeResultOutlivesRotOnBothDisksBeforeTheThirdHasIt` fail without the fix.
+`TestAnUpdateSurvivesTwoDisksAfterTenSecondsThoughSumsAreSlow`, in each of its three cases, `TestManySlowUploadsThatEndTogetherEachReachThreeDisksInTime` and `TestALargeResultOutlivesRotOnBothDisksBeforeTheThirdHasIt` fail without the fix.
 
 ## What is left
 
-With under 120 MiB of sums on a node, third copies begin only once something has been measured to be slow. A link that narrows, or many slow uploads that end together,
-can make one checkpoint late before that.
+With under 120 MiB of sums on a node, a link or a disk that suddenly slows makes one checkpoint late before third copies begin.
+And no receipt waits near or after the deadline, since that could leave its bank out.
