@@ -15,7 +15,7 @@ The *gatherers* are the result replicas of shard 0, which are in three zones and
 
 A gatherer's *clearance* names a round, a statement and the end of the orders. It gives one only while it is itself free to sign that statement, and has its commitment on disk.
 A signer needs two that equal what it has checked. One of the two is honest, and that node has done all that the argument asks of a signer. It heard every honest node but one, and none had a receipt or an order that the
-statement lacks. It told them all of the statement, so they confirm no receipt outside it, and object to any other close. None of that depends on who then signs. But it ends if that node is revoked, while the voucher still counts ([bug 275](bugs/275-a-revoked-witness-binds-nobody.md)).
+statement lacks. It told them all of the statement, so they confirm no receipt outside it, and object to any other close. None of that depends on who then signs. It [outlasts that node's revocation](departures.md).
 
 The liar can choose the gatherers, by forging the placement. It could choose the signers before. A signer still checks its own memory, what it has heard, and what was handed over to it.
 If two clearances do not come in five tries of a second, it asks all the nodes itself, so gatherers can delay a round by that much, and no more.

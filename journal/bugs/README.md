@@ -283,7 +283,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [273](273-a-trained-mask-is-never-averaged.md) | A trained tensor that looks like a constant is never averaged | mended |
 | [272](272-dead-nodes-still-count.md) | A cluster that has lost nodes for good stops at its next fault | the status is mended; the wait is a limit |
 | [274](274-a-duplicate-that-nobody-checked.md) | One node can tell a bank that it has a receipt, before it has uploaded | mended |
-| [275](275-a-revoked-witness-binds-nobody.md) | An honest node that is revoked in mid-round takes its testimony with it | partly mended |
+| [275](275-a-revoked-witness-binds-nobody.md) | An honest node that is revoked in mid-round takes its testimony with it | mended |
 | [276](276-a-sum-that-lacks-pieces-keeps-the-memory.md) | A sum that lacks pieces keeps the memory that other shards wait for | mended |
 | [279](279-initial-weights-that-no-node-got.md) | A model is added, and no node has its initial weights | mended |
 | [280](280-a-killed-fetch-leaves-a-file.md) | Each killed fetch leaves part of a model for good | mended |

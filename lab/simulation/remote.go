@@ -124,7 +124,7 @@ func (r remoteNode) Confirm(ctx context.Context, number round.Number) (*api.Rece
 		fmt.Sprint("confirm ", number), func(ctx context.Context, n *aggregator.Node) (*api.Receipt, error) {
 			entry, err := n.Ingest.Confirm(ctx, number, round.Bank(r.name))
 			receipt := r.receipt(number, entry)
-			receipt.Witnesses = n.Witness.Witnesses()
+			receipt.Witnesses = n.Witness.WitnessesOfReceipt()
 			return receipt, err
 		})
 }

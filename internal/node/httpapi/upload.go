@@ -253,5 +253,5 @@ func (s *Server) readClaim(c *call, claim *record.Claim) error {
 
 func (s *Server) signReceipt(n round.Number, entry record.Entry) (*api.Receipt, error) {
 	signature, err := s.Credentials.Sign(api.PurposeReceipt, entry.ReceiptMessage(n))
-	return &api.Receipt{Round: n, Entry: entry, Signature: signature, Witnesses: s.Node.Witness.Witnesses()}, err
+	return &api.Receipt{Round: n, Entry: entry, Signature: signature, Witnesses: s.Node.Witness.WitnessesOfReceipt()}, err
 }

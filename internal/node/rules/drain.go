@@ -18,7 +18,10 @@ func (s *State) drain(o *policy.Order, name round.NodeName, draining bool) (*Cha
 		return nil, refusal.New(refusal.BadRequest, "%s has gone for good; add a node under a new name", name)
 	case !known && !revoked:
 		return nil, refusal.New(refusal.BadRequest, "there is no node %q; check its spelling", name)
-	case !known || s.Nodes[i].Draining == draining:
+	case !known:
+		return nil, nil
+	case !draining && s.DrainOrder(name) != 0: // The mark may be forged, and only an order ends the drain.
+	case s.Nodes[i].Draining == draining:
 		return nil, nil
 	case draining &&
 		len(slices.DeleteFunc(s.UsableNodes(), func(n round.NodeName) bool { return n == name })) < round.Replicas:

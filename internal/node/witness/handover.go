@@ -84,6 +84,7 @@ func (h *handovers) own() (api.Handover, round.Hash) {
 		state, _ := w.View.State()
 		seen.Orders, seen.ResumedAt = uint64(len(state.Orders)), state.ResumedAt
 		seen.Chain, seen.SinceRestore = state.Position(), w.View.Ledger.SinceRestore.Load()
+		seen.DrainOrder = w.View.FirstState().DrainOrder(w.self) // Witness notes a receipt, and then looks at this.
 		w.memory.mu.Lock()
 		seen.Over = w.memory.Over
 		for n, r := range w.memory.Rounds {
@@ -106,7 +107,7 @@ func (w *Service) modelID() string {
 // add takes a node's handover into memory. ours is the hash of what it was given, or zero if this
 // node has only asked, after damage to its notes.
 func (h *handovers) add(from round.NodeName, theirs api.Handover, by identity.Identity, ours round.Hash) error {
-	if encoded, _ := json.Marshal(theirs); len(encoded) > maxHandoverBytes {
+	if isTooLarge(theirs) {
 		return errors.New("the handover is too large")
 	}
 	revoked := h.first.View.FirstState().Revoked
@@ -132,6 +133,11 @@ func (h *handovers) add(from round.NodeName, theirs api.Handover, by identity.Id
 	}
 	h.with[from] = e
 	return nil
+}
+
+func isTooLarge(h api.Handover) bool {
+	encoded, _ := json.Marshal(h)
+	return len(encoded) > maxHandoverBytes
 }
 
 // withLaterCommitments is needed since each model asks by itself, and is told only of its own vouchers.
@@ -241,6 +247,14 @@ func (h *handovers) saveHeard(ctx context.Context) {
 // handedOver returns what each node has last handed over of this model.
 func (w *Service) handedOver() map[round.NodeName]api.Seen {
 	return w.fromEach(func(e exchange) api.Handover { return e.Theirs })
+}
+
+// lastHandover is handedOver for one node, even if that has been revoked.
+func (w *Service) lastHandover(name round.NodeName) api.Seen {
+	h, model := w.handovers, w.modelID()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.with[name].Theirs[model]
 }
 
 // relearnt returns what each node has told this one of this model, after damage to its notes.

@@ -34,12 +34,19 @@ func (w *Service) recallHeard() {
 	}
 }
 
-// heard returns what the nodes that count have said or handed over.
+// heard returns what the nodes that count have said or handed over. One that has left in this round counts
+// if it was drained, or until the rest have been heard: one of those may have signed on its word.
 func (w *Service) heard() decide.Heard {
-	revoked, in := w.View.FirstState().Revoked, &w.inquiries
+	revoked, t, in := w.View.FirstState().Revoked, w.turnover(), &w.inquiries
+	isUnsettled := w.isUnsettled(t)
+	isVoid := func(name round.NodeName, said api.Commitment) bool {
+		if gone, hasLeft := t.left[name]; hasLeft {
+			return !gone.IsDrained && !isUnsettled
+		}
+		return revoked.Bars(said.By) || revoked.Has(round.RevocationOfNode(name))
+	}
 	in.mu.Lock()
-	// A node may go on with a new key.
-	maps.DeleteFunc(in.heard, func(_ round.NodeName, said api.Commitment) bool { return revoked.Bars(said.By) })
+	maps.DeleteFunc(in.heard, isVoid)
 	heard := maps.Clone(in.heard)
 	in.mu.Unlock()
 	for _, handed := range []map[round.NodeName]api.Seen{w.handedOver(), w.relearnt()} {
@@ -49,9 +56,6 @@ func (w *Service) heard() decide.Heard {
 			}
 		}
 	}
-	maps.DeleteFunc(heard, func(name round.NodeName, _ api.Commitment) bool {
-		return revoked.Has(round.RevocationOfNode(name))
-	})
 	return heard
 }
 

@@ -55,6 +55,8 @@ type Inquiry struct {
 	statement round.Hash
 	done      chan struct{}
 	findings  *decide.Findings
+	// answered has the nodes that have.
+	answered decide.Roll
 	// orders is the end of the chain that was named. lacksOrder is set if some node has more, or others.
 	orders     round.Position
 	lacksOrder atomic.Bool
@@ -91,10 +93,7 @@ func (w *Service) hear(from round.NodeName, word api.Word) {
 	in.heard.Add(from, word.Commitment)
 	in.answering[from] = true
 	before, isKnown := in.known[from]
-	met := acquaintance{URL: word.URL, Orders: before.Orders}
-	if _, isListed := state.Node(from); isListed || !before.wasFollowedBy(state, removes(from)) {
-		met.Orders = len(state.Orders)
-	}
+	met := acquaintance{URL: word.URL, Orders: len(state.Orders), By: word.Commitment.By}
 	if len(met.URL) <= maxURLBytes && (!isKnown || met != before) {
 		in.known[from] = met
 		w.Blobs.Stored.Raise() // so that it is noted on the disk
@@ -121,7 +120,12 @@ func (w *Service) Testify(from round.NodeName, q *api.Inquiry) (*api.Testimony, 
 	seen, word := w.memory.of(q.About.Round), w.ownWord()
 	state, _ := w.View.State() // which is at least as new as any that made the node forget
 	w.noteTheirOrders(state, from, q)
-	t := decide.Answer(seen, w.heard(), word.Commitment.Round, state, q)
+	heard := w.heard()
+	// Those that vouched for a later round object by themselves, so a node that has left speaks only of this one.
+	maps.DeleteFunc(heard, func(name round.NodeName, said api.Commitment) bool {
+		return said.Round > q.About.Round && w.isRevoked(name)
+	})
+	t := decide.Answer(seen, heard, word.Commitment.Round, state, q)
 	t.Word, t.IsInDoubt = word, w.isInDoubt()
 	t.Hearsay = decide.Hearsay(w.relearnt(), state, q.About) // This is read last, since the doubt may end meanwhile.
 	t.NextOrder, t.ResumedAt = w.Orders.After(q.Orders), state.ResumedAt
@@ -178,6 +182,9 @@ func (w *Service) ask(ctx context.Context, nodes []round.Node, question *api.Inq
 		}
 	}
 	if in := &w.inquiries; len(missed) > 0 {
+		if ctx.Err() == nil {
+			w.noteLoss(nodes, answers)
+		}
 		in.mu.Lock()
 		defer in.mu.Unlock()
 		maps.Copy(in.missed, missed)
@@ -228,7 +235,9 @@ func (w *Service) conduct(ctx context.Context, state *rules.State, q *Inquiry) {
 	for asked := 1; ; asked++ {
 		nodes := w.toAsk()
 		answers := w.survey(ctx, nodes, q.about, q.orders)
-		if w.roll(nodes, answers).MaySign() {
+		if roll := w.roll(nodes, answers); roll.MaySign() {
+			maps.DeleteFunc(roll, func(_ round.NodeName, p decide.Peer) bool { return !p.HasAnswered })
+			q.answered = roll
 			w.weigh(state, q, nodes, answers)
 			break
 		}
@@ -308,7 +317,11 @@ func (w *Service) checkWithOthers(ctx context.Context, state *rules.State) error
 		return errStillAsking // it has nothing to sign, so it troubles nobody
 	}
 	w.greet(ctx)
-	if err := w.verdict(w.inquire(ctx, state, v.lists, v.wanted.Statement)); err != nil {
+	q := w.inquire(ctx, state, v.lists, v.wanted.Statement)
+	if err := w.verdict(q); err != nil {
+		return err
+	}
+	if err := w.checkDepartures(state, q); err != nil {
 		return err
 	}
 	if !v.hasAllOrders {
@@ -329,6 +342,9 @@ func (w *Service) checkNotLeftOut(ctx context.Context, state *rules.State, r *ro
 	}
 	if w.IsLeaving() {
 		return refusal.New(refusal.Unavailable, "%s is stopping; try another node", w.self)
+	}
+	if w.hasStoppedWitnessing() {
+		return refusal.New(refusal.Unavailable, "%s is draining; try another node", w.self)
 	}
 	name, found := w.heard().AgainstReceipt(state, r, e)
 	if !found {

@@ -115,8 +115,10 @@ type toldOrder struct {
 // SpreadOrder tells all the nodes of an order that this one has just carried out, if the cluster has three witnesses.
 // A forger could otherwise keep it from two that run, and have them name a replaced key until they next ask.
 func (w *Service) SpreadOrder(ctx context.Context) {
-	if w.Witnesses() > round.VouchersNeeded {
-		w.ask(ctx, w.toAsk(), &api.Inquiry{Word: w.ownWord(), Orders: w.Orders.End(), IsNewOrder: true})
+	hasNodeLeft := len(w.turnover().left) > 0
+	if hasNodeLeft || w.Witnesses() > round.VouchersNeeded {
+		news := &api.Inquiry{Word: w.ownWord(), Orders: w.Orders.End(), IsNewOrder: true, HasNodeLeft: hasNodeLeft}
+		w.ask(ctx, w.toAsk(), news)
 	}
 }
 
@@ -125,6 +127,9 @@ func (w *Service) noteTheirOrders(state *rules.State, from round.NodeName, q *ap
 		return
 	}
 	w.greetAgain(from)
+	if q.HasNodeLeft {
+		w.depositions.askAll()
+	}
 	in := &w.inquiries
 	in.mu.Lock()
 	defer in.mu.Unlock()

@@ -26,6 +26,7 @@ type notes struct {
 	commitment    durable.Note[commitment]
 	acquaintances durable.Note[map[round.NodeName]acquaintance]
 	heard         durable.Note[map[round.NodeName]signedWord]
+	depositions   durable.Note[map[round.NodeName]deposition]
 }
 
 func notesOn(shelf durable.Shelf) notes {
@@ -34,6 +35,7 @@ func notesOn(shelf durable.Shelf) notes {
 		durable.NewNote[commitment](shelf, commitmentFile, durable.Relearn),
 		durable.NewNote[map[round.NodeName]acquaintance](shelf, acquaintancesFile, durable.Relearn),
 		durable.NewNote[map[round.NodeName]signedWord](shelf, heardFile, durable.Relearn),
+		durable.NewNote[map[round.NodeName]deposition](shelf, depositionsFile, durable.Relearn),
 	}
 }
 
@@ -43,7 +45,8 @@ type doubtful interface {
 }
 
 func (w *Service) allNotes() []doubtful {
-	return []doubtful{w.handovers.note, w.notes.memory, w.notes.commitment, w.notes.acquaintances, w.notes.heard}
+	n := w.notes
+	return []doubtful{w.handovers.note, n.memory, n.commitment, n.acquaintances, n.heard, n.depositions}
 }
 
 func (w *Service) isInDoubt() bool { return slices.ContainsFunc(w.allNotes(), doubtful.IsInDoubt) }
@@ -72,6 +75,7 @@ func (w *Service) relearn(ctx context.Context) {
 		// A write that fails here is made again before anything rests on it.
 		w.memory.update(func(m *decide.Memory) bool { m.MarkUnsaved(); return true })
 		_ = w.saveHeard(true)
+		w.depositions.askAll()
 		w.Blobs.Stored.Raise() // which wakes the loop that writes the other notes
 	}
 }

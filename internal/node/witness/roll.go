@@ -7,7 +7,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/witness/decide"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
-	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -20,20 +20,14 @@ const (
 type acquaintance struct {
 	// URL is the node's own word.
 	URL string `json:"url"`
-	// Orders is how many there were when it was last heard, and had not been removed.
+	// Orders is how many there were when it was last heard.
 	Orders int `json:"orders"`
+	// By is the certificate that it last spoke under.
+	By identity.Identity `json:"by,omitzero"`
+	// IsLost is as in decide.Peer.
+	IsLost bool `json:"lost,omitempty"`
 	// IsLeftBehind is set if a restore seems to have left it behind. It is then greeted, but no round waits for it.
 	IsLeftBehind bool `json:"left_behind,omitempty"`
-}
-
-// wasFollowedBy reports whether an operator has given some kind of order since then.
-func (met acquaintance) wasFollowedBy(state *rules.State, isWanted func(*policy.Order) bool) bool {
-	return slices.ContainsFunc(state.Orders[min(met.Orders, len(state.Orders)):],
-		func(signed *policy.SignedOrder) bool { return isWanted(signed.Peek()) })
-}
-
-func removes(name round.NodeName) func(*policy.Order) bool {
-	return func(o *policy.Order) bool { return o.Remove == name }
 }
 
 func (w *Service) recallAcquaintances() {
@@ -110,9 +104,7 @@ func (w *Service) others(evenDoubtful bool) []round.Node {
 	for _, name := range slices.Sorted(maps.Keys(in.known)) {
 		met := in.known[name]
 		url, isListed := listed[name]
-		if !isListed && met.wasFollowedBy(state, removes(name)) {
-			delete(in.known, name)
-		} else if (!isListed || url != met.URL) && (isListed || evenDoubtful || !met.IsLeftBehind) {
+		if (!isListed || url != met.URL) && (isListed || evenDoubtful || !met.IsLeftBehind) {
 			nodes = append(nodes, round.Node{Name: name, PeerURL: met.URL})
 		}
 	}
@@ -149,7 +141,7 @@ func (w *Service) roll(asked []round.Node, answers []*api.Testimony) decide.Roll
 		if name == w.self || state.Revoked.Has(round.RevocationOfNode(name)) {
 			continue
 		}
-		roll[name] = decide.Peer{}
+		roll[name] = decide.Peer{IsLost: in.known[name].IsLost}
 		if !in.answering[name] {
 			silentSince[name] = in.known[name].Orders
 		}
@@ -161,7 +153,7 @@ func (w *Service) roll(asked []round.Node, answers []*api.Testimony) decide.Roll
 			resume = 0 // It has forgotten whom it has heard since then.
 		}
 		for name, orders := range silentSince {
-			roll[name] = decide.Peer{IsGone: awaitsResume || orders < resume}
+			roll[name] = decide.Peer{IsGone: awaitsResume || orders < resume, IsLost: roll[name].IsLost}
 		}
 	}
 	for i, answer := range answers {
@@ -170,6 +162,30 @@ func (w *Service) roll(asked []round.Node, answers []*api.Testimony) decide.Roll
 		}
 	}
 	return roll
+}
+
+// noteLoss marks the silent nodes as lost, if the answers to one question show that.
+func (w *Service) noteLoss(asked []round.Node, answers []*api.Testimony) {
+	all, roll, in := w.roll(asked, answers), decide.Roll{}, &w.inquiries
+	revoked := w.View.FirstState().Revoked // It is no loss if a revocation has silenced a node.
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for _, node := range asked {
+		met, isMet := in.known[node.Name]
+		if peer, counts := all[node.Name]; counts && isMet && !revoked.Bars(met.By) {
+			roll[node.Name] = peer
+		}
+	}
+	if !roll.ShowsLoss() {
+		return
+	}
+	for name, peer := range roll {
+		if met := in.known[name]; !peer.HasAnswered && !met.IsLost {
+			met.IsLost = true
+			in.known[name] = met
+			w.Blobs.Stored.Raise() // so that it is noted on the disk
+		}
+	}
 }
 
 func (w *Service) restoredAt() (first round.Number) {

@@ -51,14 +51,15 @@ type Config struct {
 // Service is one node's witness of one model.
 type Service struct {
 	Config
-	self       round.NodeName
-	notes      notes
-	vouching   vouching
-	memory     memory
-	inquiries  inquiries
-	clearances clearances
-	handovers  *handovers
-	recalled   chan struct{} // is closed once the notes have been read
+	self        round.NodeName
+	notes       notes
+	vouching    vouching
+	memory      memory
+	inquiries   inquiries
+	clearances  clearances
+	depositions depositions
+	handovers   *handovers
+	recalled    chan struct{} // is closed once the notes have been read
 	// lost is the last round of which the node's store had more, at its start, than the ledger.
 	lost round.Number
 }
@@ -71,6 +72,8 @@ func New(c Config) *Service {
 	w.inquiries.answering, w.inquiries.told = map[round.NodeName]bool{}, map[round.NodeName]toldOrder{}
 	w.inquiries.hasHeard, w.inquiries.savingHeard = clock.NewSignal(), make(chan struct{}, 1)
 	w.inquiries.missed, w.inquiries.hasMissed = map[round.NodeName]bool{}, clock.NewSignal()
+	w.depositions.due = clock.NewSignal()
+	w.depositions.saved.Store(new(map[round.NodeName]deposition))
 	w.clearances.changed = make(chan struct{})
 	w.handovers = &handovers{first: w, writing: make(chan struct{}, 1), with: map[round.NodeName]exchange{}}
 	w.handovers.note = durable.NewNote[map[round.NodeName]exchange](c.Blobs.Notes(), handoversFile, durable.Relearn)
@@ -91,6 +94,8 @@ func (w *Service) ReadNotes() {
 	w.recallHeard()
 	w.recallAcquaintances()
 	w.recallHandovers()
+	saved, _ := w.notes.depositions.Read()
+	w.depositions.saved.Store(&saved)
 	close(w.recalled)
 }
 
@@ -113,7 +118,7 @@ func (w *Service) Recall(s *rules.State) {
 func (w *Service) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	for _, loop := range []func(context.Context){
-		w.report, w.provePublished, w.keepInTouch, w.keepConnected, w.keepHeard, w.relearn,
+		w.report, w.provePublished, w.keepInTouch, w.keepConnected, w.keepHeard, w.relearn, w.collectDepositions,
 	} {
 		wg.Go(func() { loop(ctx) })
 	}

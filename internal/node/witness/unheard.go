@@ -18,9 +18,21 @@ func (w *Service) AwaitedNodes(survey []api.NodeStatus) []round.NodeName {
 			roll[node.Name] = decide.Peer{HasAnswered: true, IsInDoubt: len(node.Health.NotesInDoubt) > 0}
 		}
 	}
-	if roll.MaySign() && (!w.isInDoubt() || roll.HasRelearnt()) {
-		return nil
+	if roll.MaySign() && !w.areTooManyDraining(roll) && (!w.isInDoubt() || roll.HasRelearnt()) {
+		return w.awaited(w.turnover(), roll)
 	}
 	maps.DeleteFunc(roll, func(_ round.NodeName, p decide.Peer) bool { return p.HasAnswered || p.IsGone })
 	return slices.Sorted(maps.Keys(roll))
+}
+
+// areTooManyDraining reports whether a receipt would need one of those, which confirm none.
+func (w *Service) areTooManyDraining(roll decide.Roll) bool {
+	first, working := w.View.FirstState(), []round.NodeName{w.self}
+	for name, peer := range roll {
+		if peer.HasAnswered {
+			working = append(working, name)
+		}
+	}
+	working = slices.DeleteFunc(working, func(name round.NodeName) bool { return first.DrainOrder(name) != 0 })
+	return roll.Witnesses() == round.MostWitnesses && len(working) < round.MostWitnesses
 }

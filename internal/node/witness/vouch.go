@@ -97,7 +97,7 @@ func (w *Service) extendCommitment(ctx context.Context, state *rules.State) erro
 			}
 		}
 		v.isCleared, v.isAsking = err == nil, errors.Is(err, errStillAsking)
-		if !errors.Is(err, errStillAsking) && !errors.Is(err, errLeaving) {
+		if !errors.Is(err, errStillAsking) && !errors.Is(err, errLeaving) && !errors.Is(err, errAwaitsWitnesses) {
 			objection = err
 		}
 	}

@@ -107,9 +107,11 @@ type Inquiry struct {
 	Orders round.Position `json:"orders,omitzero"`
 	// IsNewOrder says that it has just carried out the last of them.
 	IsNewOrder bool `json:"is_new_order,omitempty"`
+	// HasNodeLeft goes with that, if an order has taken a node away in the round under way.
+	HasNodeLeft bool `json:"has_node_left,omitempty"`
 	// WantsClearance has the node wait a little until it is free to sign for the round.
 	WantsClearance bool `json:"wants_clearance,omitempty"`
-	// WantsHandover is set by a node whose notes were damaged.
+	// WantsHandover is set by a node whose notes were damaged, or that has seen another leave.
 	WantsHandover bool `json:"wants_handover,omitempty"`
 	// Handover is set by a node that is about to stop. It then asks for the other's, and for nothing else.
 	Handover Handover `json:"handover,omitempty"`
@@ -129,6 +131,8 @@ type Seen struct {
 	// Chain is the end of those orders, and SinceRestore is as in a Testimony.
 	Chain        round.Position       `json:"chain,omitzero"`
 	SinceRestore *policy.SinceRestore `json:"since_restore,omitempty"`
+	// DrainOrder is the order, if any, by which it knows that it is draining. It then confirms no more receipts.
+	DrainOrder uint64 `json:"drain_order,omitempty"`
 	// Receipts has their digests, from the round of its commitment on.
 	Receipts map[round.Number]map[round.Bank]round.Hash `json:"receipts,omitempty"`
 }

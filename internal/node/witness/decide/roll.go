@@ -2,7 +2,8 @@
 // It has no clock, socket, disk or lock. The scripts in testdata play them, and journal/three-witnesses.md argues them.
 //
 // A node confirms a receipt only if [Memory.Admit] takes it, and [Heard.AgainstReceipt] finds nothing. It signs for
-// a closed round only if [Memory.Check] passes, the others' answers leave [Findings] empty, and [Roll.MaySign].
+// a closed round only if [Memory.Check] passes, the others' answers leave [Findings] empty, [Roll.MaySign],
+// and no node is [Roll.Awaited].
 package decide
 
 import "github.com/sealedsum/sealedsum/internal/shared/round"
@@ -20,6 +21,10 @@ type Peer struct {
 	HasAnswered, IsInDoubt bool
 	// IsGone is set if it has been silent ever since a restore or an override, which may have left it behind.
 	IsGone bool
+	// IsLost is set if it has been silent since a question that another missed too, and that two answered.
+	IsLost bool
+	// HasTestified is set if it has said what it has witnessed, since the last of the round's [Departures].
+	HasTestified bool
 }
 
 // Roll has every other node that the kit names or that has ever spoken, unless an order has revoked it.
@@ -47,6 +52,11 @@ func (r Roll) Witnesses() int {
 
 func (r Roll) hasHeardEnough() bool {
 	return r.count(func(p Peer) bool { return p.HasAnswered && !p.IsInDoubt }) >= othersToHear
+}
+
+// ShowsLoss reports whether two nodes are silent, and that is not because this one is cut off.
+func (r Roll) ShowsLoss() bool {
+	return r.hasHeardEnough() && r.count(func(p Peer) bool { return !p.HasAnswered && !p.IsGone }) > 1
 }
 
 // MaySign reports whether the node may pass over those that are silent. If it is the one that is cut off, it

@@ -1,0 +1,47 @@
+# Nodes that leave in mid-round
+
+**The problem.** A revoked node's word counted for nothing, since that is how an operator ends a liar's false claims. A drain ends in a revocation too.
+So a liar, one node out of reach and one honest node that left could together drop a receipt ([bug 275](bugs/275-a-revoked-witness-binds-nobody.md)).
+No node can tell whether the one that left was the liar, so the rules must be right in both cases.
+
+## The rules
+
+They apply if the cluster had five nodes or more with those that left. `witness/decide/departure.go` has them.
+
+1. **After a departure, a signer passes over no node that it has not heard since.** A receipt has two honest witnesses, so if one left, the other is heard.
+   Each node collects these *depositions* at once and keeps them on its disk, so a node that fails later holds nothing up.
+2. **Until it has heard them all, a node stays bound by what the one that left had committed to**, and asks banks for three witnesses. By then it has heard any signer that relied on that node.
+3. **If two have left, what they held against the round still counts.** They may be both honest witnesses. The second gave its deposition when the first left.
+   If they lied, the round must be abandoned, which a liar could always bring about.
+4. **A node that drains confirms no more receipts, and gives its deposition first.** Nobody is then waited for. Its word binds the round even after its removal,
+   since banks that have not heard of that still take its voucher. To revoke it ends that.
+5. **Nobody waits for a node that was lost together with those that left**: both missed one question that two others answered, and neither has spoken since.
+   If both are honest, two were out of reach. If one is the liar, the receipt has a further honest witness. So a lost site can be replaced one node at a time.
+
+A departure concerns a round if its order comes after the previous round's close, by that round's vouchers, and after the last abandonment or restore.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| The word of a node that left counts until the round ends | Each lie would cost a round, and it does not help if nobody has heard that word yet |
+| Go on asking the revoked node | Every node would have to accept its certificate, and the runbook has it switched off |
+| A drain waits for the publication | An open round can last for days, or never reach its quorum |
+| Rule 1 alone | Two drains in one round still lose a receipt, and a drain beside one dead node stops the rounds |
+| Wait only if exactly one node is silent, since two are outside the fault model | The liar falls silent too |
+
+## What it costs
+
+- If a running node is revoked while another is silent, the round waits until that one answers or is revoked too. The status names it.
+  The same goes for a lost site, if a node of it is revoked before the others have missed it: they ask at each close, and once a minute.
+- A draining node is none of the three that a receipt needs.
+- Each drain or revocation makes every node call every other once. We did not time that.
+
+## What is left
+
+Two honest nodes that are both revoked, with no word from either in between, count as two out of reach. To the others that looks just like a lost site.
+A revoked node's voucher and a liar's still count as two with a bank that has not heard of the revocation.
+
+## A wrong guess
+
+That the moment in the order says which round was under way. The operator takes that from one node, which may be the liar.
