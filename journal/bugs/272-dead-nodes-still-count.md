@@ -23,7 +23,7 @@ while it still heard two others. That is sound, since the attack then takes two 
 would quietly take the defence away from every cluster that has left two dead nodes in its list. It was not built.
 
 **The fix.** The status is now blocked, names the silent nodes, and says to bring them back or revoke them (`status/witnesses.go`).
-`TestTwoOfFiveNodesSayWhomTheyAwaitAndGoOnOnceThoseAreRevoked` shows on real processes that two nodes take that order, and then publish.
+`TestTwoOfFiveNodesSayWhomTheyAwaitAndGoOnOnceThoseAreRevoked` shows on real processes that two nodes take those orders, and then publish. [To revoke only one is not enough](../departures.md).
 
 **The simulation changed too.** Its operator follows that advice (`lab/simulation/dead.go`), but only for a lost machine that the status names, and only while fewer than three machines are sound.
 With three, the cluster must still get on by itself. At first nine of the ten seeds passed. In the tenth the third node had a hung disk, and answered the survey but no witness; the status now counts such a node as failing.

@@ -49,6 +49,13 @@ func TestTwoOfFiveNodesSayWhomTheyAwaitAndGoOnOnceThoseAreRevoked(t *testing.T) 
 		return s.Blocked && strings.Contains(s.Why, "finds node-3, node-4, node-5 silent")
 	})
 	must.Get(operate.Revoke(clustertest.Context(t), operator, round.RevocationOfNode("node-5")))
+	// Bug 275. To node-1 it would look just the same if node-2 lied, and the other three had witnessed a receipt.
+	await("the status names the other two", func(s *api.Status) bool {
+		return s.Blocked && strings.Contains(s.Why, "finds node-3, node-4 silent")
+	})
+	for _, name := range []round.NodeName{"node-4", "node-3"} {
+		must.Get(operate.Revoke(clustertest.Context(t), operator, round.RevocationOfNode(name)))
+	}
 	clustertest.Submit(t, c, 1, 2, 3)
 	await("round 1 has published with all four banks", func(s *api.Status) bool {
 		return s.LatestPublished == 1 && s.Rounds[0].BanksIn == 4
