@@ -37,6 +37,7 @@ var onlyImporters = map[string][]string{
 	"go.etcd.io/etcd/server/v3/storage/schema":  {"internal/node/voter/etcdfiles"},
 	"go.etcd.io/etcd/server/v3/storage/backend": {"internal/node/voter/etcdfiles"},
 	"github.com/prometheus/client_golang":       {"internal/node/status/metrics", "cmd/sealedsum-holder"},
+	"github.com/minio/":                         {"internal/admin/archive"},
 	"github.com/spf13/cobra":                    {"cmd", "lab/cmd"},
 	module + "internal/shared/must":             {"lab/simulation", "internal/node/nodetest"}, // which only tests run
 }

@@ -2,46 +2,157 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/sealedsum/sealedsum/internal/admin/archive"
 	"github.com/sealedsum/sealedsum/internal/admin/backup"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 )
 
+type backupFlags struct {
+	out, stateDir string
+	recipients    []string
+	keep          time.Duration
+	isNew         bool
+}
+
 func newBackupCommand() *cobra.Command {
+	var f backupFlags
 	cmd := &cobra.Command{
-		Use: "backup --kit KIT --out DIR", Args: cobra.NoArgs,
-		Short: "Copy the ledger, every manifest and the retained rounds into a folder",
-		Long: "Copy the ledger, every manifest and the retained rounds into a folder, while rounds go on.\n" +
-			"Run again on the same folder, it fetches only what is new. 'sealedsumd restore' reads it.\n" +
-			"It holds exact sums and each upload's fingerprint, which no bank may see.",
-		Example: "  sealedsum backup --kit olga --out /backups/federation",
+		Use: "backup --kit KIT --out (DIR | s3://BUCKET/PREFIX)", Args: cobra.NoArgs,
+		Short: "Copy the ledger, every manifest and the retained rounds to a folder or to S3",
+		Long: "Copy the ledger, every manifest and the retained rounds to a folder or to S3, while rounds go on.\n" +
+			"Run again on the same place, it copies only what is new. S3 takes the usual AWS_* variables.\n" +
+			"A reader's kit is enough. A backup holds exact sums and each upload's fingerprint, which no bank may see.",
+		Example: "  sealedsum backup --kit olga --out /backups/federation\n" +
+			"  sealedsum backup --kit nightly --out s3://backups/federation --keep 30d --encrypt-to age1...",
+		Annotations: map[string]string{takesS3: "out"},
 	}
-	out := cmd.Flags().String("out", "", "the folder")
+	cmd.Flags().StringVar(&f.out, "out", "", "the folder, or an s3:// `address`")
 	require(cmd, "out")
+	// --encrypt-to keeps a backup from whoever can read the store. It is off because only the operator can name a key,
+	// and a backup is lost with its key. Give it for any store that others run. See journal/backups-in-s3.md.
+	cmd.Flags().StringArrayVar(&f.recipients, "encrypt-to", nil,
+		"encrypt the backup to this `recipient`, a public key from age-keygen; may be repeated")
+	// --keep bounds the space, which otherwise grows by 29 MiB a round at 5 million parameters. It is off because it
+	// deletes old results for good. Give it in any scheduled job. See journal/backups-in-s3.md.
+	cmd.Flags().Func("keep", "delete the backups older than this `age`, such as 30d or 12h (default: delete nothing)",
+		func(text string) (err error) { f.keep, err = parseAge(text); return err })
 	// --new begins a backup where one should have been. It is off because a disk that is not mounted looks the same.
 	// Use it after deleting a backup on purpose, or with a read-only kit. See journal/operators-slips.md.
-	isNew := cmd.Flags().Bool("new", false, "begin a new backup, even if the folder has had one that is gone")
+	cmd.Flags().BoolVar(&f.isNew, "new", false, "begin a new backup, even if the folder has had one that is gone")
 	return federationCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
-		kit := kitFlags{dir: cmd.Flag("kit").Value.String(), stateDir: cmd.Flag("state-dir").Value.String()}
-		places := backup.PlacesIn(kit.stateFolder())
-		if !*isNew {
-			if err := places.Check(ctx, c, *out); err != nil {
-				return err
-			}
-		}
-		index, err := backup.From(c).Backup(ctx, *out)
+		f.stateDir = stateFolderOf(cmd)
+		index, err := f.run(ctx, c)
 		if err != nil {
 			return err
 		}
-		if err := places.Keep(ctx, c, *out); err != nil {
-			return fmt.Errorf("the backup in %s is complete, but the nodes have not noted it: %w", *out, err)
-		}
-		return printIndex(cmd, *out, index)
+		return printIndex(cmd, f.out, index)
 	})
+}
+
+// parseAge reads a positive duration, or a number of days.
+func parseAge(text string) (time.Duration, error) {
+	age, _ := time.ParseDuration(text)
+	if number, inDays := strings.CutSuffix(text, "d"); inDays {
+		days, _ := strconv.ParseUint(number, 10, 16)
+		age = time.Duration(days) * 24 * time.Hour
+	}
+	if age <= 0 {
+		return 0, errors.New("write an age such as 30d or 12h")
+	}
+	return age, nil
+}
+
+func (f backupFlags) run(ctx context.Context, c *remote.Cluster) (index *backup.Index, err error) {
+	a, err := archive.Open(ctx, f.out)
+	if err != nil {
+		return nil, err
+	}
+	places := backup.PlacesIn(f.stateDir)
+	isArchive := archive.IsS3(f.out) || !a.IsEmpty()
+	if !isArchive && !f.isNew {
+		if err := places.Check(ctx, c, f.out); err != nil {
+			return nil, err
+		}
+	}
+	note, prune := places.Keep, func() error { return a.Prune(ctx, f.keep) }
+	if isArchive || f.recipients != nil {
+		index, err = f.toArchive(ctx, c)
+	} else {
+		index, err = backup.From(c).Backup(ctx, f.out)
+		prune = func() error { return backup.Prune(f.out, c.Kit(), f.keep) }
+	}
+	if err != nil {
+		return nil, err
+	}
+	if archive.IsS3(f.out) {
+		note = backup.Announce
+	}
+	if err := note(ctx, c, f.out); err != nil {
+		return nil, fmt.Errorf("the backup in %s is complete, but the nodes have not noted it: %w", f.out, err)
+	}
+	if f.keep > 0 {
+		if err := prune(); err != nil {
+			return nil, fmt.Errorf("the backup in %s is complete, but older ones are not pruned: %w", f.out, err)
+		}
+	}
+	return index, nil
+}
+
+func (f backupFlags) toArchive(ctx context.Context, c *remote.Cluster) (*backup.Index, error) {
+	if !archive.IsS3(f.out) && backup.IsIn(f.out) {
+		return nil, refusal.New(refusal.BadRequest, "%s has a backup that is not encrypted: choose another folder", f.out)
+	}
+	dir, release, err := f.holdStage(c)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	a, err := archive.Open(ctx, f.out) // It may have waited for another run.
+	if err != nil {
+		return nil, err
+	}
+	draft, err := a.Begin(ctx, f.recipients)
+	if err != nil {
+		return nil, err
+	}
+	staged, err := backup.From(c).Stage(ctx, dir)
+	if err != nil {
+		return nil, err
+	}
+	marks, err := staged.MarksAfter(c.Kit(), draft.Marks(), f.out)
+	if err != nil {
+		return nil, err
+	}
+	files, err := staged.Files(c.Kit())
+	if err != nil {
+		return nil, err
+	}
+	return staged.Index, draft.Commit(ctx, dir, files, marks)
+}
+
+// holdStage returns the folder in which a backup is made and audited. If the state folder can keep that, the next
+// run fetches only what is new.
+func (f backupFlags) holdStage(c *remote.Cluster) (dir string, release func() error, err error) {
+	dir = filepath.Join(f.stateDir, "staged")
+	if os.MkdirAll(dir, 0o700) == nil && os.WriteFile(filepath.Join(dir, "check"), nil, 0o600) == nil {
+		release, err = durable.Lock(dir)
+		return filepath.Join(dir, c.Federation().Genesis.String()), release, err
+	}
+	dir, err = os.MkdirTemp("", "sealedsum-backup-")
+	return dir, func() error { return os.RemoveAll(dir) }, err
 }
 
 func printIndex(cmd *cobra.Command, dir string, index *backup.Index) error {

@@ -47,7 +47,8 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(), newPlanCommand(), newDealCommand(), newCertCommand(), newKeyCommand(),
 		newRoundCommand(), newModelCommand(), newSettingsCommand(), newTermsCommand(), newBankCommand(),
 		newNodeCommand(), newRevokeCommand(), newPublishCommand(), newLogCommand(), newAuditCommand(),
-		newExportCommand(), newBackupCommand(), newDevCommand(), newStateCipherCommand(), newMigrateCommand(),
+		newExportCommand(), newBackupCommand(), newUnpackCommand(),
+		newDevCommand(), newStateCipherCommand(), newMigrateCommand(),
 	)
 	root.AddCommand(newLabCommands()...)
 	addHelp(root)

@@ -5,17 +5,26 @@ import (
 	"regexp"
 
 	"github.com/spf13/cobra"
+
+	"github.com/sealedsum/sealedsum/internal/admin/archive"
 )
 
 // remoteAddress matches a URL, and the forms of scp, rclone and restic, with a host's name or its number.
 // One letter and a colon is a drive on Windows, and other digits before a colon are a time of day.
 var remoteAddress = regexp.MustCompile(`^(:?[A-Za-z][\w.+@-]+|([\w.+-]+@)?(\d+(\.\d+){3}|\[[^/]+\])):`)
 
+// takesS3 is the annotation of a command that names its flag which may be an s3:// address.
+const takesS3 = "takes-s3"
+
 // checkLocalPaths refuses to write to what looks like another machine. It is a valid local
 // path too, so the command would report success, and the files would be somewhere else.
 func checkLocalPaths(cmd *cobra.Command) error {
 	for _, name := range []string{"out", "dir", "state-dir"} {
-		if flag := cmd.Flag(name); flag != nil && remoteAddress.MatchString(flag.Value.String()) {
+		flag := cmd.Flag(name)
+		if flag == nil || cmd.Annotations[takesS3] == name && archive.IsS3(flag.Value.String()) {
+			continue
+		}
+		if remoteAddress.MatchString(flag.Value.String()) {
 			return usageError(cmd, fmt.Errorf("--%s takes only a path on this machine, and %q looks like an address. "+
 				"Write to a local folder and copy that; for a local name with a colon, begin it with ./",
 				name, flag.Value))

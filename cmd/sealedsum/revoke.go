@@ -33,7 +33,8 @@ func newRevokeCommand() *cobra.Command {
 	}
 	var r round.Revocation
 	kinds := []string{
-		string(identity.Bank), string(identity.Operator), string(identity.Node), string(identity.Holder), "serial",
+		string(identity.Bank), string(identity.Operator), string(identity.Node), string(identity.Holder),
+		string(identity.Reader), "serial",
 	}
 	roles := kinds[:len(kinds)-1]
 	for _, role := range roles {
@@ -73,7 +74,7 @@ func newRevokeCommand() *cobra.Command {
 
 // doubtName returns a warning if an operator's or a key holder's name may be misspelt. No roster lists those.
 func doubtName(ctx context.Context, c *remote.Cluster, r round.Revocation) string {
-	if r.Role != string(identity.Operator) && r.Role != string(identity.Holder) {
+	if !identity.Role(r.Role).SeesAll() && r.Role != string(identity.Holder) {
 		return ""
 	}
 	known, _ := operate.Certificates(ctx, c) // Without the list, the name is in doubt too.

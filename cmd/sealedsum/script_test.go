@@ -48,6 +48,7 @@ func runScripts(t *testing.T, bin, dir string) {
 		RequireExplicitExec: true,
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("PATH", bin+string(os.PathListSeparator)+env.Getenv("PATH"))
+			env.Values["t"] = env.T()
 			env.Setenv("HOME", env.WorkDir)
 			env.Setenv("GORACE", "atexit_sleep_ms=0")
 			env.Setenv(clustertest.CalendarVariable, os.Getenv(clustertest.CalendarVariable))
@@ -67,6 +68,7 @@ func runScripts(t *testing.T, bin, dir string) {
 			"average":    checkAverage,
 			"sigkill":    killNode,
 			"admin":      getAdmin,
+			"s3":         useS3(),
 			"ports":      reservePorts,
 			"etcd":       startEtcd,
 			"expand":     expandFile,

@@ -93,10 +93,14 @@ func (f folder) consentsPath(n round.Number) string {
 	return filepath.Join(string(f), "rounds", fmt.Sprint(n), "consents")
 }
 
-func (f folder) index() (*Index, error) {
+func (f folder) earlierPath() string { return filepath.Join(string(f), "earlier") }
+
+func (f folder) index() (*Index, error) { return f.readIndex(f.indexPath()) }
+
+func (f folder) readIndex(path string) (*Index, error) {
 	// The version is read first, because another format might look damaged to this program.
 	var header struct{ Version int }
-	data, err := os.ReadFile(f.indexPath())
+	data, err := os.ReadFile(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("%s is not a finished export or backup: %w", f, err)
@@ -104,24 +108,24 @@ func (f folder) index() (*Index, error) {
 		return nil, err
 	}
 	if err := json.Unmarshal(data, &header); err != nil {
-		return nil, f.damaged(err)
+		return nil, damaged(path, err)
 	}
-	if err := version.Backup.Check(f.indexPath(), header.Version); err != nil {
+	if err := version.Backup.Check(path, header.Version); err != nil {
 		return nil, err
 	}
 	if !bytes.Equal(data, withChecksum(data[min(len(data), checksumBytes):])) {
-		return nil, f.damaged(errors.New("it does not match its checksum"))
+		return nil, damaged(path, errors.New("it does not match its checksum"))
 	}
 	var index Index
 	if err := json.Unmarshal(data, &index); err != nil {
-		return nil, f.damaged(err)
+		return nil, damaged(path, err)
 	}
 	return &index, nil
 }
 
-func (f folder) damaged(err error) error {
+func damaged(path string, err error) error {
 	return refusal.New(refusal.VerificationFailed, "%s is damaged: %v; use another copy, or an index from the folder "+
-		"earlier, or write a new one to another folder", f.indexPath(), err)
+		"earlier, or write a new one to another folder", path, err)
 }
 
 // withChecksum opens a JSON object with the checksum of the rest. Nobody signs a ledger, so nothing else shows its rot.
@@ -149,7 +153,7 @@ func (f folder) lock() (unlock func() error, err error) {
 }
 
 // replaceIndex keeps the index that it replaces. A node that has forged the ledger can get honest nodes to
-// agree on a snapshot that is of no use, and nothing that an earlier index names is ever deleted.
+// agree on a snapshot that is of no use, and only Prune deletes what an earlier index names.
 func (f folder) replaceIndex(index *Index) error {
 	encoded, err := index.encode()
 	if err != nil {
@@ -157,15 +161,26 @@ func (f folder) replaceIndex(index *Index) error {
 	}
 	old, err := os.ReadFile(f.indexPath())
 	if err == nil && !bytes.Equal(old, encoded) {
-		var header struct{ Last round.Number }
-		_ = json.Unmarshal(old, &header) // it is only for the name
-		name := fmt.Sprintf("%d-%.16s.json", header.Last, round.HashOf(old).String())
-		err = f.write(filepath.Join(string(f), "earlier", name), old)
+		err = f.keepEarlier(old)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return f.write(f.indexPath(), encoded)
+}
+
+// keepEarlier copies the index with its time, which Prune goes by.
+func (f folder) keepEarlier(old []byte) error {
+	var header struct{ Last round.Number }
+	_ = json.Unmarshal(old, &header) // it is only for the name
+	path := filepath.Join(f.earlierPath(), fmt.Sprintf("%d-%.16s.json", header.Last, round.HashOf(old).String()))
+	if err := f.write(path, old); err != nil {
+		return err
+	}
+	if info, err := os.Stat(f.indexPath()); err == nil {
+		_ = os.Chtimes(path, info.ModTime(), info.ModTime()) // Otherwise it is kept a little longer.
+	}
+	return nil
 }
 
 func (f folder) writeIndex(index *Index) error {

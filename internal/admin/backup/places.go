@@ -85,6 +85,11 @@ func (p Places) Keep(ctx context.Context, c *remote.Cluster, dir string) error {
 	return register(ctx, c, own)
 }
 
+// Announce tells the nodes of a backup to an address, which cannot be a disk that is not mounted.
+func Announce(ctx context.Context, c *remote.Cluster, address string) error {
+	return register(ctx, c, api.Backup{Place: round.HashOf([]byte(address))})
+}
+
 func (p Places) create(path string) error {
 	if err := durable.MkdirAll(string(p), 0o700); err != nil {
 		return err

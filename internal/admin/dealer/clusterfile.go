@@ -35,6 +35,7 @@ type clusterFile struct {
 	Nodes      []nodeTable     `toml:"node"`
 	Banks      []bankTable     `toml:"bank"`
 	Operators  []operatorTable `toml:"operator"`
+	Readers    []operatorTable `toml:"reader"`
 	// Holders, if there are any, keep one stolen kit and one node from opening every upload. That gain is not a
 	// measured one. There are none by default, since members must run them and rounds wait for them: with the screen,
 	// on a busy machine, the first round's added wait was 2.8 s and 2.5 s longer in two runs. Name them if a bank and a
@@ -176,6 +177,10 @@ func ReadClusterFile(path string) (Spec, error) {
 	for _, operator := range file.Operators {
 		request := file.request(identity.Operator, operator.Name, operator.requestSettings)
 		spec.Operators = append(spec.Operators, Operator{operator.Name, request})
+	}
+	for _, reader := range file.Readers {
+		request := file.request(identity.Reader, reader.Name, reader.requestSettings)
+		spec.Readers = append(spec.Readers, Operator{reader.Name, request})
 	}
 	for _, node := range file.Nodes {
 		spec.Nodes = append(spec.Nodes, Node{file.node(node),

@@ -14,6 +14,7 @@
 //	banks/NAME/       the only kits that hold the secret key
 //	nodes/NAME/
 //	holders/NAME/     key holders, if there are any
+//	readers/NAME/     backup jobs, if there are any
 //	operator/         the operator called "operator"; others are in operators/NAME/
 package dealer
 
@@ -48,7 +49,7 @@ const DrewSecret = "The banks' secret was drawn on this machine, which must be n
 // DefaultOperator is the operator of a federation that names none.
 const DefaultOperator = "operator"
 
-var folders = []string{"answers", "authority", "banks", "holders", "nodes", "operator", "operators"}
+var folders = []string{"answers", "authority", "banks", "holders", "nodes", "operator", "operators", "readers"}
 
 // AuthorityDir returns the authority's folder in a deal.
 func AuthorityDir(out string) string { return filepath.Join(out, "authority") }
@@ -58,6 +59,9 @@ func BankDir(out, name string) string { return filepath.Join(out, "banks", name)
 
 // NodeDir returns a node's kit in a deal.
 func NodeDir(out, name string) string { return filepath.Join(out, "nodes", name) }
+
+// ReaderDir returns a reader's kit in a deal.
+func ReaderDir(out, name string) string { return filepath.Join(out, "readers", name) }
 
 // OperatorDir returns an operator's kit in a deal.
 func OperatorDir(out, name string) string {
@@ -172,6 +176,9 @@ func write(spec Spec, key *ckks.Key, genesis policy.Genesis, out string) error {
 	for _, operator := range spec.operators() {
 		group.Go(func() error { return d.OperatorKit(OperatorDir(out, operator.Name), operator) })
 	}
+	for _, reader := range spec.Readers {
+		group.Go(func() error { return d.readerKit(ReaderDir(out, reader.Name), reader) })
+	}
 	for _, bank := range spec.Banks {
 		group.Go(func() error { return d.BankKit(BankDir(out, bank.Name), bank) })
 	}
@@ -205,6 +212,11 @@ func Add(spec Spec, out, name string) (string, error) {
 	for _, operator := range spec.operators() {
 		if operator.Name == name {
 			return OperatorDir(out, name), d.OperatorKit(OperatorDir(out, name), operator)
+		}
+	}
+	for _, reader := range spec.Readers {
+		if reader.Name == name {
+			return ReaderDir(out, name), d.readerKit(ReaderDir(out, name), reader)
 		}
 	}
 	for _, bank := range spec.Banks {
@@ -286,6 +298,10 @@ func (d *Dealer) BankKit(dir string, bank Bank) error {
 // OperatorKit is BankKit for an operator.
 func (d *Dealer) OperatorKit(dir string, operator Operator) error {
 	return d.issue(dir, identity.Subject{Role: identity.Operator, Name: operator.Name}, operator.Request, noFiles)
+}
+
+func (d *Dealer) readerKit(dir string, reader Operator) error {
+	return d.issue(dir, identity.Subject{Role: identity.Reader, Name: reader.Name}, reader.Request, noFiles)
 }
 
 // NodeKit is BankKit for a node that joins a running cluster.

@@ -41,6 +41,8 @@ func (a Applicant) KitDir(out string) string {
 		return BankDir(out, a.Name)
 	case identity.Node:
 		return NodeDir(out, a.Name)
+	case identity.Reader:
+		return ReaderDir(out, a.Name)
 	case identity.Holder:
 		return HolderDir(out, a.Name)
 	}

@@ -27,6 +27,7 @@ type Spec struct {
 	Banks      []Bank
 	Nodes      []Node
 	Operators  []Operator // none means DefaultOperator
+	Readers    []Operator // can give no order
 	Holders    []Holder   // none means that uploads' keys come from the banks' shared secret
 
 	// Applicants has everybody above, if the Spec is from a cluster file.
@@ -133,7 +134,7 @@ func (s Spec) check() error {
 			return fmt.Errorf("the least weight of bank %q is above its cap: lower the one or raise the other", bank.Name)
 		}
 	}
-	for _, operator := range s.operators() {
+	for _, operator := range slices.Concat(s.operators(), s.Readers) {
 		names = append(names, operator.Name)
 	}
 	for _, node := range s.Nodes {

@@ -45,7 +45,7 @@ func (s *Server) manifest(c *call) error {
 	if !known {
 		return refusal.New(refusal.BadRequest, "the detail must be full, short or bare")
 	}
-	if detail == record.Full && c.caller.Role != identity.Operator {
+	if detail == record.Full && !c.caller.Role.SeesAll() {
 		return refusal.New(refusal.Forbidden,
 			"a full manifest has each upload's fingerprint, which no bank may see; ask for the short one")
 	}

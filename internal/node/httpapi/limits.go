@@ -39,6 +39,7 @@ func (s TicketSigner) Verify(message, encoded []byte) error {
 var callerKinds = map[identity.Role]admission.CallerKind{
 	identity.Bank:     admission.Bank,
 	identity.Operator: admission.Operator,
+	identity.Reader:   admission.Operator,
 	identity.Node:     admission.Node,
 	identity.Holder:   admission.Holder,
 }

@@ -12,6 +12,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // Role is what a certificate's owner may do.
@@ -24,7 +25,12 @@ const (
 	Operator Role = "operator"
 	// Holder is the role of a key holder.
 	Holder Role = "holder"
+	// Reader may read what an operator may, and so back up and audit, but can give no order.
+	Reader Role = "reader"
 )
+
+// SeesAll reports whether the role may read exact sums and whole manifests.
+func (r Role) SeesAll() bool { return r == Operator || r == Reader }
 
 // The files that hold credentials, inside a kit.
 const (
@@ -64,8 +70,8 @@ func CheckName(name string) error {
 
 // CheckRole reports whether role is one of a federation's.
 func CheckRole(role Role) error {
-	if role != Bank && role != Node && role != Operator && role != Holder {
-		return fmt.Errorf("%q is not a role: use bank, node, operator or holder", role)
+	if !slices.Contains([]Role{Bank, Node, Operator, Holder, Reader}, role) {
+		return fmt.Errorf("%q is not a role: use bank, node, operator, holder or reader", role)
 	}
 	return nil
 }

@@ -1,0 +1,161 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"os"
+	"path"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+	_ "golang.org/x/crypto/x509roots/fallback" // The container image has no root certificates.
+
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+)
+
+const scheme = "s3://"
+
+// IsS3 tells an address from a folder.
+func IsS3(place string) bool { return strings.HasPrefix(place, scheme) }
+
+// bucket is a store under one prefix, which is empty or ends in a slash.
+type bucket struct {
+	client       *minio.Client
+	name, prefix string
+}
+
+// newBucket goes by the usual AWS_* variables.
+func newBucket(address string) (*bucket, error) {
+	name, prefix, _ := strings.Cut(strings.TrimPrefix(address, scheme), "/")
+	if err := s3utils.CheckValidBucketName(name); err != nil {
+		return nil, refusal.New(refusal.BadRequest, "%s: %v; write s3://BUCKET/PREFIX", address, err)
+	}
+	text := cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
+	endpoint, err := url.Parse(strings.TrimSuffix(text, "/"))
+	if err != nil || endpoint.Path != "" || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
+		return nil, refusal.New(refusal.BadRequest, "AWS_ENDPOINT_URL is %q: write https://HOST or https://HOST:PORT", text)
+	}
+	isSecure := endpoint.Scheme == "https"
+	transport, err := newTransport(isSecure)
+	if err != nil {
+		return nil, err
+	}
+	keys, err := findCredentials()
+	if err != nil {
+		return nil, refusal.New(refusal.BadRequest, "there are no credentials for %s: set AWS_ACCESS_KEY_ID and "+
+			"AWS_SECRET_ACCESS_KEY, or AWS_PROFILE, or AWS_EC2_METADATA_DISABLED=false for this machine's role (%v)",
+			address, err)
+	}
+	client, err := minio.New(endpoint.Host, &minio.Options{
+		Creds: keys, Secure: isSecure, Transport: transport,
+		Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
+	})
+	return &bucket{client, name, strings.TrimLeft(path.Clean("/"+prefix)+"/", "/")}, err
+}
+
+func newTransport(isSecure bool) (*http.Transport, error) {
+	transport, err := minio.DefaultTransport(isSecure)
+	bundle := os.Getenv("AWS_CA_BUNDLE")
+	if err != nil || !isSecure || bundle == "" {
+		return transport, err
+	}
+	text, _ := os.ReadFile(bundle)
+	transport.TLSClientConfig.RootCAs = x509.NewCertPool()
+	if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(text) {
+		return nil, refusal.New(refusal.BadRequest, "no certificate can be read from %s: check AWS_CA_BUNDLE", bundle)
+	}
+	return transport, nil
+}
+
+// findCredentials asks a cloud's metadata service only if a variable says that there is one.
+func findCredentials() (*credentials.Credentials, error) {
+	role := cmp.Or(os.Getenv("AWS_WEB_IDENTITY_TOKEN_FILE"),
+		os.Getenv("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI"), os.Getenv("AWS_CONTAINER_CREDENTIALS_FULL_URI"))
+	keys := credentials.NewFileAWSCredentials("", "")
+	switch {
+	case os.Getenv("AWS_ACCESS_KEY_ID") != "":
+		keys = credentials.NewEnvAWS()
+	case os.Getenv("AWS_PROFILE") != "":
+	case role != "" || strings.EqualFold(os.Getenv("AWS_EC2_METADATA_DISABLED"), "false"):
+		keys = credentials.NewIAM("")
+	}
+	found, err := keys.GetWithContext(nil)
+	if err == nil && found.SecretAccessKey == "" {
+		return nil, errors.New("no secret key was found")
+	}
+	return keys, err
+}
+
+// explain gives a failure its code, and the next step.
+func (b *bucket) explain(err error) error {
+	answer, at := minio.ToErrorResponse(err), b.client.EndpointURL()
+	switch {
+	case err == nil:
+		return nil
+	case answer.Code == minio.NoSuchKey:
+		return fmt.Errorf("%s: %w", answer.Key, fs.ErrNotExist)
+	case answer.Code == minio.PreconditionFailed:
+		return fs.ErrExist
+	case answer.Code == minio.NoSuchBucket:
+		return refusal.New(refusal.BadRequest, "%s has no bucket %s: check its name, or create it", at, b.name)
+	case answer.StatusCode == http.StatusForbidden:
+		return refusal.New(refusal.Forbidden, "%s refuses access to the bucket %s: check the AWS_* variables, "+
+			"and what that key may do (%v)", at, b.name, err)
+	}
+	return refusal.New(refusal.Unavailable, "the bucket %s at %s has failed: try again (%v)", b.name, at, err)
+}
+
+func (b *bucket) list(ctx context.Context, top string) (objects []object, _ error) {
+	options := minio.ListObjectsOptions{Prefix: b.prefix + top + "/", Recursive: true}
+	for o := range b.client.ListObjectsIter(ctx, b.name, options) {
+		if o.Err != nil {
+			return nil, b.explain(o.Err)
+		}
+		if strings.HasPrefix(o.Key, options.Prefix) {
+			objects = append(objects, object{strings.TrimPrefix(o.Key, b.prefix), o.ETag, o.LastModified})
+		}
+	}
+	return objects, ctx.Err() // A listing that is cancelled just ends.
+}
+
+func (b *bucket) get(ctx context.Context, name string) (io.ReadCloser, error) {
+	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
+	return body, b.explain(err)
+}
+
+func (b *bucket) upload(ctx context.Context, name string, data []byte, o minio.PutObjectOptions) (string, error) {
+	// One request leaves no parts behind if it is interrupted.
+	const largestRequest = 5 << 30
+	o.SendContentMd5, o.DisableMultipart = true, int64(len(data)) < largestRequest
+	sent, err := b.client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), o)
+	return sent.ETag, err
+}
+
+func (b *bucket) put(ctx context.Context, name string, data []byte) (string, error) {
+	version, err := b.upload(ctx, name, data, minio.PutObjectOptions{})
+	return version, b.explain(err)
+}
+
+func (b *bucket) create(ctx context.Context, name string, data []byte) error {
+	var onlyIfNew minio.PutObjectOptions
+	onlyIfNew.SetMatchETagExcept("*")
+	_, err := b.upload(ctx, name, data, onlyIfNew)
+	if minio.ToErrorResponse(err).StatusCode == http.StatusNotImplemented { // Such a store suits one job at a time.
+		_, err = b.upload(ctx, name, data, minio.PutObjectOptions{})
+	}
+	return b.explain(err)
+}
+
+func (b *bucket) remove(ctx context.Context, name string) error {
+	return b.explain(b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{}))
+}

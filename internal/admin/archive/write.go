@@ -1,0 +1,151 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"filippo.io/age"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sealedsum/sealedsum/internal/admin/backup"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Draft is the backup that is to follow the newest.
+type Draft struct {
+	*Archive
+	previous   *catalogue
+	keys       []string
+	recipients []age.Recipient
+}
+
+// Begin takes the public keys to encrypt to, if any. Call it before the cluster is read.
+func (a *Archive) Begin(ctx context.Context, keys []string) (d *Draft, err error) {
+	d = &Draft{Archive: a, previous: new(catalogue), keys: slices.Compact(slices.Sorted(slices.Values(keys)))}
+	for _, key := range d.keys {
+		parsed, err := age.ParseRecipients(strings.NewReader(key))
+		if err != nil { // The text is not repeated, since it may be a secret key.
+			return nil, refusal.New(refusal.BadRequest,
+				"--encrypt-to takes a public key that begins with age1, as 'age-keygen' prints it")
+		}
+		d.recipients = append(d.recipients, parsed...)
+	}
+	if a.IsEmpty() {
+		return d, nil
+	}
+	d.previous, err = a.read(ctx, a.catalogues[0].name, withManifests)
+	if err == nil && d.keys == nil && d.previous.Recipients != nil {
+		// Whoever can write to the store could have put its own key in the catalogue, so those are not used.
+		return nil, refusal.New(refusal.BadRequest,
+			"the backups in %s are encrypted, and this one would not be: add --encrypt-to", a.place)
+	}
+	return d, err
+}
+
+// Marks are those of the newest backup, or nil.
+func (d *Draft) Marks() backup.Marks { return d.previous.Marks }
+
+// Commit sends those of a folder's files that the store lacks, and then the catalogue. If it
+// is interrupted, the earlier backups are as they were, and the next run uses what it has sent.
+func (d *Draft) Commit(ctx context.Context, dir string, paths []string, marks backup.Marks) error {
+	c := catalogue{Format: format, Made: time.Now().UTC(), Recipients: d.keys, Marks: marks}
+	var err error
+	c.Files, err = d.sendAll(ctx, dir, paths)
+	if err != nil {
+		return err
+	}
+	encoded, err := c.encode()
+	if err != nil {
+		return err
+	}
+	// A later run may have used this number, and have been pruned since.
+	now, err := open(ctx, d.place, d.store)
+	if err != nil {
+		return err
+	}
+	if now.newest() == d.newest() {
+		err = d.store.create(ctx, catalogueName(d.newest()+1), encoded)
+	}
+	if now.newest() != d.newest() || errors.Is(err, fs.ErrExist) {
+		return refusal.New(refusal.Unavailable, "another backup to %s has finished meanwhile; try again", d.place)
+	}
+	return err
+}
+
+func (d *Draft) sendAll(ctx context.Context, dir string, paths []string) ([]file, error) {
+	objects, err := d.store.list(ctx, "files")
+	if err != nil {
+		return nil, err
+	}
+	versions, intact := map[string]string{}, map[string]file{}
+	for _, o := range objects {
+		versions[o.name] = o.version
+	}
+	for _, f := range d.previous.Files {
+		if version, exists := versions[f.Object]; exists && version == f.Version {
+			intact[f.Path] = f
+		}
+	}
+	if !slices.Equal(d.keys, d.previous.Recipients) {
+		clear(intact)
+	}
+	files := make([]file, len(paths))
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(inFlight)
+	for i, path := range paths {
+		g.Go(func() (err error) {
+			files[i], err = d.send(ctx, dir, path, intact[path], versions)
+			return err
+		})
+	}
+	return files, g.Wait()
+}
+
+func (d *Draft) send(ctx context.Context, dir, path string, earlier file, versions map[string]string) (file, error) {
+	if err := ctx.Err(); err != nil {
+		return file{}, err
+	}
+	data, err := os.ReadFile(filepath.Join(dir, path))
+	f := file{Path: path, Bytes: int64(len(data)), Hash: round.HashOf(data)}
+	if err != nil || earlier.Hash == f.Hash {
+		return earlier, err
+	}
+	content := round.HashOf(fmt.Append(nil, f.Hash, d.keys))
+	f.Object = fmt.Sprintf("files/%08d/%s.%.32s", d.newest()+1, path, content.String())
+	if d.keys != nil {
+		f.Object += ".age"
+	}
+	var wasSent bool
+	if f.Version, wasSent = versions[f.Object]; wasSent {
+		return f, nil
+	}
+	data, err = d.encrypt(data)
+	if err == nil {
+		f.Version, err = d.store.put(ctx, f.Object, data)
+	}
+	return f, err
+}
+
+func (d *Draft) encrypt(data []byte) ([]byte, error) {
+	if d.keys == nil {
+		return data, nil
+	}
+	var sealed bytes.Buffer
+	w, err := age.Encrypt(&sealed, d.recipients...)
+	if err != nil {
+		return nil, err
+	}
+	sealed.Grow(len(data) + len(data)/4000 + 32)
+	_, err = w.Write(data)
+	err = errors.Join(err, w.Close())
+	return sealed.Bytes(), err
+}

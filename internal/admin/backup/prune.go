@@ -1,0 +1,151 @@
+package backup
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// dataFile matches what a backup writes besides its indexes, and neither a temporary file nor a stranger's.
+var dataFile = regexp.MustCompile(`^(manifests/\d+|rounds/\d+/(\d+\.(aggregate|sum)|consents)|base/[0-9a-f]{64}/\d+)$`)
+
+func (f folder) dataFiles() (names []string, err error) {
+	err = fs.WalkDir(os.DirFS(string(f)), ".", func(name string, entry fs.DirEntry, err error) error {
+		top, _, _ := strings.Cut(name, "/")
+		if err == nil && entry.IsDir() && !slices.Contains([]string{".", "manifests", "rounds", "base"}, top) {
+			return fs.SkipDir
+		}
+		if dataFile.MatchString(name) {
+			names = append(names, name)
+		}
+		return err
+	})
+	return names, err
+}
+
+// needs reports whether a data file belongs to the index. Every manifest does.
+func (index *Index) needs(name string) bool {
+	parts := strings.Split(name, "/")
+	switch parts[0] {
+	case "rounds":
+		n, _ := strconv.ParseUint(parts[1], 10, 64)
+		return slices.Contains(index.WithSums, round.Number(n)) || slices.Contains(index.LostSums, round.Number(n))
+	case "base":
+		return index.Base != nil && index.Base.Tag().String() == parts[1]
+	}
+	return true
+}
+
+// Files lists all that a backup and its added models need, with slashes, from its folder.
+func (e *Export) Files(k *kit.Kit) (all []string, err error) {
+	err = e.everyModel(k, func(m *Export) error {
+		names, err := m.folder.dataFiles()
+		for _, name := range append(names, indexFile) {
+			if !m.needs(name) {
+				continue
+			}
+			if m != e {
+				name = path.Join("models", m.Model, name)
+			}
+			all = append(all, name)
+		}
+		return err
+	})
+	return all, err
+}
+
+func (e *Export) everyModel(k *kit.Kit, use func(*Export) error) error {
+	if err := use(e); err != nil {
+		return err
+	}
+	return e.eachModel(k, use)
+}
+
+// Prune deletes the earlier indexes in a backup's folder that are older than keep, and then whatever only they
+// needed. It keeps every manifest, the last index that passes its audit, and the last that has the model.
+func Prune(dir string, k *kit.Kit, keep time.Duration) error {
+	unlock, err := folder(dir).lock()
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	e, err := Open(dir, k)
+	if err != nil {
+		return err
+	}
+	return e.everyModel(k, func(m *Export) error { return m.prune(k, keep) })
+}
+
+func (e *Export) prune(k *kit.Kit, keep time.Duration) error {
+	kept, err := e.pruneIndexes(k, keep)
+	if err != nil {
+		return err
+	}
+	names, err := e.folder.dataFiles()
+	for _, name := range names {
+		if !slices.ContainsFunc(kept, func(index *Index) bool { return index.needs(name) }) {
+			file := filepath.Join(string(e.folder), name)
+			err = cmp.Or(err, os.Remove(file))
+			_ = os.Remove(filepath.Dir(file)) // This fails until the folder is empty.
+		}
+	}
+	return err
+}
+
+// pruneIndexes returns those that stay, once the others are durably gone.
+func (e *Export) pruneIndexes(k *kit.Kit, keep time.Duration) ([]*Index, error) {
+	kept := []*Index{e.Index}
+	earlier, err := e.folder.earlier()
+	if err != nil || earlier == nil {
+		return kept, err
+	}
+	hasAudited, hasModel := e.passesAudit(), e.hasModel()
+	for _, info := range earlier {
+		file := filepath.Join(e.folder.earlierPath(), info.Name())
+		index, err := e.folder.readIndex(file)
+		if err != nil {
+			return nil, errors.Join(errors.New("no ciphertext is pruned until this index is mended or deleted"), err)
+		}
+		trust, err := newVoucherPolicy(k, index)
+		isLastAudited := !hasAudited && err == nil && (&Export{index, e.folder, trust}).passesAudit()
+		isLastWithModel := !hasModel && index.hasModel()
+		hasAudited, hasModel = hasAudited || isLastAudited, hasModel || isLastWithModel
+		if isLastAudited || isLastWithModel || time.Since(info.ModTime()) < keep {
+			kept = append(kept, index)
+		} else if err := os.Remove(file); err != nil {
+			return nil, err
+		}
+	}
+	return kept, durable.Sync(e.folder.earlierPath())
+}
+
+// earlier lists the replaced indexes, the newest first.
+func (f folder) earlier() (infos []fs.FileInfo, _ error) {
+	entries, err := os.ReadDir(f.earlierPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		info, err := entry.Info()
+		if err != nil {
+			return nil, err
+		}
+		if filepath.Ext(entry.Name()) == ".json" {
+			infos = append(infos, info)
+		}
+	}
+	slices.SortFunc(infos, func(a, b fs.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
+	return infos, err
+}
