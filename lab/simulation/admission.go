@@ -110,13 +110,14 @@ func (p *process) withRun(
 		return err
 	}
 	if r.Use == admission.BankPiece {
-		if err := lease.Work(ctx); err != nil {
+		h, _ := record.ParseHeader(run.Pieces[0].Data) // Accept refuses a malformed one
+		if err := lease.Work(ctx, p.node.Ingest.SecondReplica(run.Round, h.Bank, h.Shard)); err != nil {
 			lease.Done(err)
 			lease.Release()
 			return err
 		}
 	}
-	leased := ingest.Run{Round: run.Round, QueuePlace: lease.Place, CopiesTo: lease.CopiesTo}
+	leased := ingest.Run{Round: run.Round, QueuePlace: lease.Place}
 	var letGo []func()
 	for i, data := range lease.Buffers() {
 		copy(data, run.Pieces[i].Data)

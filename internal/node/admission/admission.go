@@ -35,15 +35,16 @@ type Config struct {
 // Controller is one node's admission for one model.
 type Controller struct {
 	Config
-	door          door
-	turns, probes *queue
-	pools         [uses]*queue
+	door   door
+	probes *queue
+	pools  [uses]*queue
 	// pieces times banks' pieces, without their way here, and copies those of other nodes.
 	pieces, copies, reads gauge
 	laggards              laggards
 
 	mu       sync.Mutex
 	accounts map[Caller]*account // only owners of a certificate get one, which bounds the map
+	turns    map[round.NodeName]*queue
 	measured census
 }
 
@@ -94,7 +95,7 @@ type Supplies struct {
 	RoundTrip        func() time.Duration
 
 	bufferBytes int
-	turns       turnSupply
+	turns       sync.Map // a *turnSupply for each other node, by its name
 	probes      supply
 	pools       [uses]supply
 	scratch     *queue // bytes of slow pieces on the disk; nobody waits for those, so one queue serves all
@@ -108,7 +109,6 @@ func NewSupplies(bufferBytes int) *Supplies {
 		bufferBytes:      bufferBytes,
 		ProcessorIsShort: func() bool { return false },
 		RoundTrip:        func() time.Duration { return 0 },
-		turns:            turnSupply{supply: supply{size: firstTurns}},
 		probes:           supply{size: probesAtOnce},
 		scratch:          newQueue(scratchFactor * bufferBytes),
 		pools: [uses]supply{
@@ -123,10 +123,10 @@ func NewSupplies(bufferBytes int) *Supplies {
 // New returns the admission of a model that has just started. It has a door, tickets and meters of its own.
 func New(c Config) *Controller {
 	s := c.Supplies
-	a := &Controller{Config: c, accounts: map[Caller]*account{}}
+	a := &Controller{Config: c, accounts: map[Caller]*account{}, turns: map[round.NodeName]*queue{}}
 	a.laggards.paces = map[round.NodeName]pace{}
 	a.door.measure, a.door.places = a.measure, firstPlaces
-	a.turns, a.probes = s.turns.addQueue(), s.probes.addQueue()
+	a.probes = s.probes.addQueue()
 	for use := range a.pools {
 		a.pools[use] = s.pools[use].addQueue()
 	}

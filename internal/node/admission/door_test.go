@@ -54,7 +54,7 @@ func (m *model) upload(ctx context.Context, bank round.Bank) {
 				if err != nil {
 					continue
 				}
-				if uplink.carry(ctx) == nil && lease.Work(ctx) == nil {
+				if uplink.carry(ctx) == nil && lease.Work(ctx, "peer") == nil {
 					err, i = m.bottleneck.carry(ctx), next.Add(1)
 				}
 				lease.Done(err)

@@ -36,15 +36,21 @@ type gauge struct {
 }
 
 // begin counts some work as under way. Work that has failed says nothing of how long it takes.
-func (g *gauge) begin() (end func(succeeded bool)) {
+func (g *gauge) begin() (end func(succeeded bool)) { return g.beginBehind(0) }
+
+// beginBehind is for work that finds a queue of some length in time. It counts as that old at once, or
+// the door would go on letting banks in until the queue had aged.
+func (g *gauge) beginBehind(queue time.Duration) (end func(succeeded bool)) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	began := time.Now()
-	g.underWay = append(g.underWay, began)
+	since := began.Add(-queue)
+	at, _ := slices.BinarySearchFunc(g.underWay, since, time.Time.Compare)
+	g.underWay = slices.Insert(g.underWay, at, since)
 	return func(succeeded bool) {
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		i, _ := slices.BinarySearchFunc(g.underWay, began, time.Time.Compare)
+		i, _ := slices.BinarySearchFunc(g.underWay, since, time.Time.Compare)
 		g.underWay = slices.Delete(g.underWay, i, i+1)
 		if succeeded {
 			g.note(max(time.Since(began), 1))

@@ -7,7 +7,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// Quick pieces are gone at once, so those that wait for one slow node would soon hold every turn, and be all that
+// Quick pieces are gone at once, so those that wait for one slow node would soon be all that
 // the gauge sees. They say nothing about this node while its copies to as many other nodes are quick. So they are
 // set aside: they give up their turns and leave the gauge. Their memory still counts, which bounds them.
 
@@ -46,27 +46,41 @@ func (l *laggards) has(peer round.NodeName, limit time.Duration) bool {
 	return l.paces[peer].took >= limit && 2*quick >= len(l.paces)
 }
 
-// storing is a bank's piece that has a turn, and that the gauge times.
+// storing is a bank's piece that has a turn or waits for one, and that the gauge times.
 type storing struct {
 	a     *Controller
 	began time.Time
 
 	mu sync.Mutex
-	// leave ends the turn and the timing. It is nil once the piece has been set aside.
+	// leave ends the timing, and the turn if there is one. It is nil once the piece has been set aside.
 	leave    func(succeeded bool)
 	peer     round.NodeName
 	timer    *time.Timer
 	hasEnded bool
 }
 
-// CopiesTo names the node that gets the copy of a piece which has its turn. Only the first call counts.
-func (l *Lease) CopiesTo(peer round.NodeName) {
-	w := l.work
+// beginStoring is for a piece whose copy goes to peer.
+func (a *Controller) beginStoring(peer round.NodeName) *storing {
+	turns, link := a.turnsTo(peer)
+	w := &storing{a: a, began: time.Now(), leave: a.pieces.beginBehind(link.backlog(turns)), peer: peer}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.peer == "" {
-		w.peer = peer
-		w.review()
+	w.review()
+	return w
+}
+
+// hold keeps the piece's turn until it ends, or is set aside.
+func (w *storing) hold(endTurn func(succeeded bool)) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	endTiming := w.leave
+	if endTiming == nil {
+		endTurn(false)
+		return
+	}
+	w.leave = func(succeeded bool) {
+		endTiming(succeeded)
+		endTurn(succeeded)
 	}
 }
 
@@ -98,7 +112,7 @@ func (w *storing) end(succeeded bool) {
 	if w.timer != nil {
 		w.timer.Stop()
 	}
-	if succeeded && w.peer != "" {
+	if succeeded {
 		w.a.laggards.note(w.peer, time.Since(w.began))
 	}
 	if w.leave != nil {

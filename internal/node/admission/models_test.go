@@ -23,7 +23,7 @@ func crowd(ctx context.Context, a *Controller, banks int, holds time.Duration) (
 				request.Round, request.Pieces = r, []round.Hash{{byte(n), byte(n >> 8)}}
 				if lease, err := a.Acquire(ctx, request); err == nil {
 					if holds < time.Second {
-						_ = lease.Work(ctx)
+						_ = lease.Work(ctx, "peer")
 					}
 					time.Sleep(holds)
 					served.Add(1)
@@ -51,7 +51,7 @@ func TestBusyModelCannotStarveAnother(t *testing.T) {
 			ticket := awaitTicket(ctx, quiet, visit("latecomer", large, ""))
 			lease, err := quiet.Acquire(ctx, piece("latecomer", ticket.Token, 1))
 			if err == nil {
-				err = lease.Work(ctx)
+				err = lease.Work(ctx, "peer")
 			}
 			if waited := time.Since(began); err != nil || waited > 2*holds {
 				t.Errorf("behind 2,000 banks of another model, a piece waited %s: %v", waited, err)

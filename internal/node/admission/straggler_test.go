@@ -47,7 +47,7 @@ func stragglerIsInTime(t *testing.T, others int) (inTime bool) {
 				}
 				defer lease.Release()
 				if err = uplink.carry(ctx); err == nil {
-					err = lease.Work(ctx)
+					err = lease.Work(ctx, "peer")
 				}
 				if err == nil {
 					err = copies.carry(ctx)

@@ -1,16 +1,19 @@
 package admission
 
 import (
+	"cmp"
 	"context"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // A bank's piece that has arrived needs a turn to be stored and copied. There are enough turns to keep the disk
-// and the links busy. With more, the earliest upload's pieces would wait in the kernel behind those of later ones.
+// and the links busy. With more, the earliest upload's pieces and the ledger's messages would wait in the kernel
+// behind later ones. Each link to another node has its own turns, so a full one leaves no other idle.
 const (
-	firstTurns, leastTurns, mostTurns = 8, 2, 32
+	firstTurns, leastTurns, mostTurns = 2, 1, 16
 	// A large piece takes a turn for each turnBytes.
 	turnBytes = 2 << 20
 	// A turn is slow if it waits for other work so many times as long as an overdue piece does.
@@ -21,13 +24,40 @@ const (
 type turnSupply struct {
 	supply
 	shrunkAt time.Time
+	usual    time.Duration
+}
+
+// backlog is how long those will take that wait in one of its queues.
+func (s *turnSupply) backlog(q *queue) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	waiting := 0
+	for _, w := range q.waiters {
+		waiting += min(w.amount, s.size)
+	}
+	return s.usual * time.Duration(waiting) / time.Duration(s.size)
+}
+
+// turnsTo returns the model's queue for the link to a node.
+func (a *Controller) turnsTo(peer round.NodeName) (*queue, *turnSupply) {
+	stored, _ := a.Supplies.turns.LoadOrStore(peer, &turnSupply{supply: supply{size: firstTurns}})
+	link := stored.(*turnSupply)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.turns[peer] == nil {
+		a.turns[peer] = link.addQueue()
+	}
+	return a.turns[peer], link
 }
 
 // takeTurn waits for longer than other queues do, because the piece has crossed the bank's link already.
-func (a *Controller) takeTurn(ctx context.Context, bytes int, place Place) (end func(succeeded bool), err error) {
+func (a *Controller) takeTurn(
+	ctx context.Context, peer round.NodeName, bytes int, place Place,
+) (end func(succeeded bool), err error) {
 	ctx, cancel := context.WithTimeout(ctx, timing.Transfer)
 	defer cancel()
-	release, err := a.turns.takeUntil(ctx, max(1, (bytes+turnBytes/2)/turnBytes), place)
+	turns, link := a.turnsTo(peer)
+	release, err := turns.takeUntil(ctx, max(1, (bytes+turnBytes/2)/turnBytes), place)
 	if err != nil {
 		return nil, err
 	}
@@ -36,7 +66,7 @@ func (a *Controller) takeTurn(ctx context.Context, bytes int, place Place) (end 
 	began, limit := time.Now(), alone+slowTurn*(r.allowed-alone)
 	return func(succeeded bool) {
 		if took := time.Since(began); succeeded {
-			a.Supplies.turns.adjust(began, took, limit)
+			link.adjust(began, took, limit)
 		}
 		release()
 	}, nil
@@ -46,6 +76,8 @@ func (a *Controller) takeTurn(ctx context.Context, bytes int, place Place) (end 
 func (s *turnSupply) adjust(began time.Time, took, limit time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	usual := cmp.Or(s.usual, took)
+	s.usual = usual + (took-usual)/4
 	if took > limit && began.After(s.shrunkAt) {
 		s.size, s.shrunkAt = max(int(time.Duration(s.size)*limit*2/3/took), leastTurns), time.Now()
 	} else if took < limit/2 && s.next() != nil {

@@ -1,8 +1,13 @@
 package admission
 
 import (
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 func TestOneVerySlowTurnLeavesFewTurns(t *testing.T) {
@@ -10,4 +15,28 @@ func TestOneVerySlowTurnLeavesFewTurns(t *testing.T) {
 	if s.adjust(time.Now(), 8*time.Second, time.Second); s.size > mostTurns/8 {
 		t.Errorf("after a turn that took eight times too long, there are %d", s.size)
 	}
+}
+
+func TestAFullLinkTakesNoTurnsFromAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newNode()
+		work := func(bank int, peer round.NodeName) {
+			request := piece(bankName(bank), "", 0)
+			request.Bytes = 300e3
+			lease := must.Get(a.Acquire(t.Context(), request))
+			must.Do(lease.Work(t.Context(), peer))
+			time.Sleep(100 * time.Millisecond)
+			lease.Done(nil)
+		}
+		var all sync.WaitGroup
+		defer all.Wait()
+		for bank := range 40 {
+			all.Go(func() { work(bank, "full") })
+		}
+		synctest.Wait()
+		began := time.Now()
+		if work(40, "idle"); time.Since(began) > 100*time.Millisecond {
+			t.Errorf("a piece for an idle link took %s", time.Since(began))
+		}
+	})
 }

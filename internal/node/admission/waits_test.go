@@ -55,8 +55,7 @@ func longestWait(t *testing.T, copies ...time.Duration) (longest time.Duration) 
 					request := piece(bankName(i), ticket.Token, byte(j))
 					request.Bytes = 300e3
 					lease := must.Get(a.Acquire(t.Context(), request))
-					must.Do(lease.Work(t.Context()))
-					lease.CopiesTo(round.NodeName(rune('a' + j)))
+					must.Do(lease.Work(t.Context(), round.NodeName(rune('a'+j))))
 					time.Sleep(copyTakes)
 					lease.Done(nil)
 					lease.Release()
@@ -107,7 +106,7 @@ func TestTheDoorOpensAgainOnceTheWorkHasEndedHoweverItEnded(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			a := newNode()
 			lease := must.Get(a.Acquire(t.Context(), piece("alder", "", 0)))
-			must.Do(lease.Work(t.Context()))
+			must.Do(lease.Work(t.Context(), "peer"))
 			time.Sleep(time.Second)
 			endsAt := time.Now().Add(time.Minute)
 			time.AfterFunc(time.Minute, func() { lease.Done(outcome) })

@@ -83,13 +83,12 @@ func (s *Server) acceptRun(c *call) (_ []record.Ack, err error) {
 	defer func() { lease.Done(err) }()
 	run, err := s.readRun(c, announced, lease)
 	if err == nil {
-		err = lease.Work(c.Context())
+		err = lease.Work(c.Context(), s.Node.Ingest.SecondReplica(c.round, c.bank(), announced.headers[0].Shard))
 	}
 	if err != nil {
 		lease.Release()
 		return nil, err
 	}
-	run.CopiesTo = lease.CopiesTo
 	// A copy to a slow replica may still need the buffer after this call, so Accept releases it.
 	return s.Node.Ingest.Accept(c.Context(), c.bank(), run, lease.Release)
 }
@@ -123,7 +122,7 @@ func (s *Server) ackAgain(c *call) error {
 	if err != nil {
 		return err
 	}
-	if err := lease.Work(c.Context()); err != nil {
+	if err := lease.Work(c.Context(), s.Node.Ingest.SecondReplica(c.round, c.bank(), c.shard)); err != nil {
 		lease.Done(err)
 		lease.Release()
 		return err

@@ -46,15 +46,28 @@ type Pace struct {
 	useful, wasted float64 // bytes, as they were at fadedAt
 	fadedAt        time.Time
 	// quickest is the best rate of any transfer that was large enough to show one.
-	quickest measured
+	quickest [ways]rate
+}
+
+// way is the direction of a transfer. A link can be full one way and idle the other, so each has its own rates.
+type way int
+
+const (
+	outward way = iota
+	inward
+	ways
+)
+
+type rate struct {
+	secondsPerByte float64
+	ratedAt        time.Time
 }
 
 type measured struct {
-	roundTrip time.Duration
-	charged   int // its late transfers that have not been settled
-	// secondsPerByte is a moving average, as it was at ratedAt.
-	secondsPerByte                       float64
-	ratedAt, usedAt, lateAt, overtakenAt time.Time
+	roundTrip                   time.Duration
+	charged                     int        // its late transfers that have not been settled
+	rates                       [ways]rate // moving averages
+	usedAt, lateAt, overtakenAt time.Time
 }
 
 // NewPace is given a count of the cluster's other nodes, and a function to tell of a peer that seems slow.
@@ -74,14 +87,17 @@ func (p *Pace) Distance(name round.NodeName) time.Duration {
 	return coldRoundTrips * p.peers[name].roundTrip
 }
 
-// AtBest is how long some bytes would take at the best rate that any link has lately shown, or 0 if none has.
-func (p *Pace) AtBest(bytes int) time.Duration {
+// AtBest is how long some bytes would take, the slower way, at the best rate that any link has lately shown.
+// It is 0 if none has.
+func (p *Pace) AtBest(bytes int) (took time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !p.quickest.isRated() {
-		return 0
+	for _, r := range p.quickest {
+		if r.isRated() {
+			took = max(took, time.Duration(r.secondsPerByte*float64(bytes)*float64(time.Second)))
+		}
 	}
-	return time.Duration(p.quickest.secondsPerByte * float64(bytes) * float64(time.Second))
+	return took
 }
 
 // Waste charges the budget for some bytes that were moved for nothing.
@@ -152,19 +168,19 @@ func (p *Pace) MostAreLate() bool {
 
 // usual is how long some bytes should take with a peer, apart from its distance. A peer
 // is held to its own rate or to that of the middle one of the others, so that it cannot get slow by degrees.
-func (p *Pace) usual(name round.NodeName, bytes int) (_ time.Duration, isKnown bool) {
+func (p *Pace) usual(name round.NodeName, w way, bytes int) (_ time.Duration, isKnown bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	var rates []float64
 	for other, m := range p.peers {
-		if other != name && m.isRated() {
-			rates = append(rates, m.secondsPerByte)
+		if other != name && m.rates[w].isRated() {
+			rates = append(rates, m.rates[w].secondsPerByte)
 		}
 	}
 	if slices.Sort(rates); len(rates) > 0 {
 		rates = []float64{rates[(len(rates)-1)/2]}
 	}
-	if own := p.peers[name]; own.isRated() {
+	if own := p.peers[name].rates[w]; own.isRated() {
 		rates = append(rates, own.secondsPerByte)
 	}
 	if len(rates) == 0 {
@@ -174,23 +190,24 @@ func (p *Pace) usual(name round.NodeName, bytes int) (_ time.Duration, isKnown b
 }
 
 // rate notes a transfer that was needed, and has succeeded.
-func (p *Pace) rate(name round.NodeName, bytes int, took time.Duration) {
-	sample := measured{secondsPerByte: took.Seconds() / float64(max(bytes, smallBytes)), ratedAt: time.Now()}
+func (p *Pace) rate(name round.NodeName, w way, bytes int, took time.Duration) {
+	sample := rate{secondsPerByte: took.Seconds() / float64(max(bytes, smallBytes)), ratedAt: time.Now()}
 	p.edit(name, func(m *measured) {
-		if !m.isRated() {
-			m.secondsPerByte = sample.secondsPerByte
+		own, quickest := &m.rates[w], &p.quickest[w]
+		if !own.isRated() {
+			*own = sample
 		}
-		m.secondsPerByte, m.ratedAt = m.secondsPerByte+(sample.secondsPerByte-m.secondsPerByte)/4, sample.ratedAt
-		isQuickest := !p.quickest.isRated() || sample.secondsPerByte < p.quickest.secondsPerByte
+		*own = rate{own.secondsPerByte + (sample.secondsPerByte-own.secondsPerByte)/4, sample.ratedAt}
+		isQuickest := !quickest.isRated() || sample.secondsPerByte < quickest.secondsPerByte
 		if isQuickest && bytes >= smallBytes/2 {
-			p.quickest = sample
+			*quickest = sample
 		}
 		p.fade()
 		p.useful += float64(bytes)
 	})
 }
 
-func (m measured) isRated() bool { return time.Since(m.ratedAt) < rateMemory }
+func (r rate) isRated() bool { return time.Since(r.ratedAt) < rateMemory }
 
 func (p *Pace) edit(name round.NodeName, change func(*measured)) {
 	p.mu.Lock()

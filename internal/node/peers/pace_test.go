@@ -195,3 +195,17 @@ func TestASecondFetchIsChargedForUnlessItWinsClearly(t *testing.T) {
 		})
 	}
 }
+
+func TestQuickFetchesDoNotMakeCopiesLate(t *testing.T) {
+	withPace(t, func(p *paced) {
+		p.measure(2*time.Second, "a", "b")
+		for _, name := range []round.NodeName{"c", "d", "e"} {
+			_, _ = First(p.t.Context(), Hedge{LateAfter: time.Second, Pace: p.Pace, Bytes: piece, AtOnce: 1},
+				[]round.Node{{Name: name}}, func(context.Context, round.Node) (int, error) { return 0, nil })
+		}
+		p.expectLate("a copy", 6*time.Second, p.begin("a", piece))
+		if best := p.AtBest(piece); best != 2*time.Second {
+			t.Errorf("a trial is expected to take %s", best)
+		}
+	})
+}

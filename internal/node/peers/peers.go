@@ -102,6 +102,7 @@ func First[T any](ctx context.Context, hedge Hedge, untried []round.Node, ask Ca
 			node := untried[0]
 			var callCtx context.Context
 			callCtx, newest = hedge.Pace.Begin(ctx, node.Name, hedge.Bytes, hedge.LateAfter)
+			newest.way = inward
 			untried, all, underWay = untried[1:], append(all, newest), append(underWay, newest)
 			go func() {
 				value, err := ask(callCtx, node)

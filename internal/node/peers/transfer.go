@@ -17,6 +17,7 @@ type Transfer struct {
 	Peer round.NodeName
 
 	pace     *Pace
+	way      way
 	bytes    int
 	least    time.Duration
 	observer transport.Observer
@@ -26,7 +27,7 @@ type Transfer struct {
 	hasSucceeded, failed bool
 }
 
-// Begin times a transfer of about so many bytes, or 0 if that is not known. It is not late before least.
+// Begin times a copy of about so many bytes, or 0 if that is not known. It is not late before least.
 // The context is for the call.
 func (p *Pace) Begin(
 	ctx context.Context, peer round.NodeName, bytes int, least time.Duration,
@@ -55,7 +56,10 @@ func (t *Transfer) TimeLeft() time.Duration {
 func (t *Transfer) isLate() bool {
 	p := t.pace
 	waited := time.Since(t.began) - p.Distance(t.Peer)
-	usual, isKnown := p.usual(t.Peer, t.bytes)
+	usual, isKnown := p.usual(t.Peer, t.way, t.bytes)
+	if !isKnown {
+		usual, isKnown = p.usual(t.Peer, outward, t.bytes)
+	}
 	allowed := lateFactor * usual
 	if !isKnown {
 		allowed = t.least
@@ -88,7 +92,7 @@ func (t *Transfer) End(err error) {
 	t.noteRoundTrip()
 	// This node's own disk is held to the peers' rates, and says nothing of them.
 	if t.hasSucceeded && t.bytes > 0 && t.Peer != t.pace.self {
-		t.pace.rate(t.Peer, t.bytes, time.Since(t.began))
+		t.pace.rate(t.Peer, t.way, t.bytes, time.Since(t.began))
 	}
 }
 

@@ -188,3 +188,9 @@ func TestArchivistsBarelyChange(t *testing.T) {
 		}
 	}
 }
+
+func TestShardsThatDoNotDivideAmongTheNodesSpreadOut(t *testing.T) {
+	if _, most := pieceShares(place.Results(cluster(5).Nodes, 7), 5); most > 1.1 {
+		t.Errorf("of five nodes with seven shards, one takes %.2f of the mean", most)
+	}
+}
