@@ -1,6 +1,6 @@
 # Bug 267: Behind narrow links, one node takes far more than its share of the copies
 
-Status: open. It costs time, and no receipt or sum.
+Status: fixed. It cost time, and no receipt or sum.
 
 ## How it showed
 
@@ -25,4 +25,20 @@ One copy of every piece is 46 MB, which five equally used links carry in 37 s. T
 
 Trials also fetched 21 MB in that run. The relay does not limit answers, so that cost nothing here.
 
-With [fewer turns](271-a-straggler-is-slowed-by-full-links.md) it took 68 and 63 s, against 68 and 62 just before. No other fix was tried, and the case's limit is unchanged.
+With [fewer turns](271-a-straggler-is-slowed-by-full-links.md) it took 68 and 63 s, against 68 and 62 just before.
+
+## The fix
+
+A trace of every request showed three causes. The case and its limit are unchanged, and each row adds to the one before.
+
+| change | last receipt, s | copies given up | trials |
+| --- | --- | --- | --- |
+| none | 62 | 14 | 23 |
+| the two spare shards of seven go to four nodes, where one node had both; each link has [its own turns](271-a-straggler-is-slowed-by-full-links.md) | 60 | 54 | 49 |
+| **copies and fetches have separate rates** | 43 | | |
+| the door sees a queue before it has aged | 47 | 8 | 0 |
+
+The relay limits only requests, so fetches were quick. Their rates made every copy look late, and made a trial look cheap. A real link can be full one way too.
+`TestQuickFetchesDoNotMakeCopiesLate` and `TestShardsThatDoNotDivideAmongTheNodesSpreadOut` hold the two fixes.
+
+We also tried nine times the patience, even with a silent peer, wherever the best link is narrow. It gave 48 s here and nothing in `make overload`, and would have slowed a failover, so it was dropped.

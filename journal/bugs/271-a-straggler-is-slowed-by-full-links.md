@@ -1,6 +1,6 @@
 # Bug 271: Behind full links between nodes, a straggler takes up to three times its own time
 
-Status: open, but eased. It can cost a bank its place in a round, which that bank is told. It loses no receipt.
+Status: fixed. It could cost a bank its place in a round, which that bank is told. It lost no receipt.
 
 ## How it showed
 
@@ -35,3 +35,11 @@ Each cell has the time of the last straggler in each run, on a busy machine. The
 | **that shrinking, and the quickest time counts once** | 15, 14, 11, 16, 13, 17 | 20 to 24 |
 
 The last was kept. No straggler was left out in its six runs, but they still take twice their own time, and one run had no margin. The case is unchanged.
+
+## The fix
+
+All of a node's links shared its turns, so there could not be few: a full link would have held them all. Now each link has its own, and a narrow one carries one copy at a time, the earliest upload's first.
+`TestAFullLinkTakesNoTurnsFromAnother` holds that. [Bug 267](267-narrow-links-are-filled-unevenly.md) took the needless trials off those links.
+
+In four runs during that work the last straggler ended after 12, 10, 13 and 10 s, and the middle one after 9 s each time. There were 20 or 21 receipts, which is the low end of the earlier runs.
+About 29 updates' worth of pieces crossed: a link with little to carry runs ahead to later uploads, and takes half of a node's bandwidth from the link that earlier ones wait for.
