@@ -275,11 +275,11 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [264](264-a-healed-node-forgets-its-voucher.md) | A later handover makes a healed node forget its own voucher | mended |
 | [265](265-healed-by-nobody.md) | In a cluster that was ever restored, a node can heal with no answer | mended |
 | [266](266-an-added-model-counts-too-few-nodes.md) | An added model does not count the nodes that the first has met | mended |
-| [267](267-narrow-links-are-filled-unevenly.md) | Behind narrow links, one node takes far more than its share of the copies | fixed |
+| [267](267-narrow-links-are-filled-unevenly.md) | Behind narrow links, one node takes far more than its share of the copies | mended |
 | [268](268-a-deaf-bank-shuts-the-door.md) | A bank that does not read its answers keeps a node's door shut | mended |
 | [269](269-an-idle-door-is-slow-to-open.md) | An idle node takes 8 s to let in 500 banks that send nothing yet | mended |
 | [270](270-one-slow-node-shuts-other-doors.md) | One slow node holds banks up at the other nodes | mended |
-| [271](271-a-straggler-is-slowed-by-full-links.md) | Behind full links between nodes, a straggler takes up to three times its own time | fixed |
+| [271](271-a-straggler-is-slowed-by-full-links.md) | Behind full links between nodes, a straggler takes up to three times its own time | mended |
 | [273](273-a-trained-mask-is-never-averaged.md) | A trained tensor that looks like a constant is never averaged | mended |
 | [272](272-dead-nodes-still-count.md) | A cluster that has lost nodes for good stops at its next fault | the status is mended; the wait is a limit |
 | [274](274-a-duplicate-that-nobody-checked.md) | One node can tell a bank that it has a receipt, before it has uploaded | mended |

@@ -126,7 +126,7 @@ func (s *Service) SecondReplica(n round.Number, bank round.Bank, shard int) roun
 	if r == nil || len(r.Groups) == 0 || shard >= r.Shards() {
 		return ""
 	}
-	order := s.copies.choose(state, s.self, state.ReplicasFor(r, bank)[shard], s.View.SilentZones()...)
+	order, _ := s.copies.choose(state, s.self, state.ReplicasFor(r, bank)[shard], s.View.SilentZones()...)
 	if order[0] == s.self {
 		return order[1]
 	}
