@@ -22,7 +22,7 @@ var audiences = []audience{
 		"terms accept", "model accept", "key accept", "model list", "log",
 	}},
 	{"operators", "an operator, who runs the cluster", []string{
-		"status", "settings", "round open", "round abandon", "round resume", "",
+		"status", "settings", "round open", "round abandon", "recover", "round resume", "",
 		"bank list", "bank enrol", "bank cap", "bank suspend", "revoke", "publish", "terms show", "terms propose", "",
 		"model list", "model add", "model reshape", "node drain", "node keep", "node refresh", "",
 		"log", "audit", "export", "backup", "unpack", "migrate backup", "migrate kit",

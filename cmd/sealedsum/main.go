@@ -5,6 +5,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"os"
 	"os/signal"
 	"syscall"
@@ -25,7 +26,7 @@ func main() {
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
 		return cmp.Or(checkRepeatedFlags(cmd, os.Args[1:]), checkLocalPaths(cmd))
 	}
-	if err := root.ExecuteContext(ctx); err != nil {
+	if err := root.ExecuteContext(ctx); err != nil && !errors.Is(err, errDryRun) {
 		printFailure(os.Stdout, os.Stderr, hasJSONFlag(os.Args[1:]), err)
 		os.Exit(1)
 	}
@@ -49,6 +50,7 @@ func newRootCommand() *cobra.Command {
 		newNodeCommand(), newRevokeCommand(), newPublishCommand(), newLogCommand(), newAuditCommand(),
 		newExportCommand(), newBackupCommand(), newUnpackCommand(),
 		newDevCommand(), newStateCipherCommand(), newMigrateCommand(),
+		newRecoverCommand(),
 	)
 	root.AddCommand(newLabCommands()...)
 	addHelp(root)

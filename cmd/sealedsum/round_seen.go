@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -33,6 +34,7 @@ type seen struct {
 	Newest  map[string]round.Number `json:"newest"` // the highest round that had opened, by model
 	Revoked []round.Revocation      `json:"revoked"`
 	Nodes   []round.Address         `json:"nodes"`
+	At      map[string]time.Time    `json:"at,omitempty"` // when each model was last seen
 }
 
 func (s seen) with(more seen) seen {
@@ -46,7 +48,32 @@ func (s seen) with(more seen) seen {
 			s.Revoked = append(slices.Clip(s.Revoked), r)
 		}
 	}
-	return seen{newest, s.Revoked, round.JoinAddresses(s.Nodes, more.Nodes)}
+	at := map[string]time.Time{}
+	maps.Copy(at, s.At)
+	maps.Copy(at, more.At)
+	return seen{newest, s.Revoked, round.JoinAddresses(s.Nodes, more.Nodes), at}
+}
+
+// highest is the highest round of any model.
+func (s seen) highest() (n round.Number) {
+	for _, newest := range s.Newest {
+		n = max(n, newest)
+	}
+	return n
+}
+
+// since returns a time at which none of some models had got further than the kit has seen. One such time is known.
+func (s seen) since(models []string, known time.Time) time.Time {
+	earliest := time.Now()
+	for _, model := range models {
+		if at := s.At[model]; at.Before(earliest) {
+			earliest = at
+		}
+	}
+	if earliest.Before(known) {
+		return known
+	}
+	return earliest
 }
 
 func stateFolderOf(cmd *cobra.Command) string {
@@ -105,22 +132,25 @@ func noteSeen(ctx context.Context, stateDir string, c *remote.Cluster) error {
 		return nil
 	}
 	ledger, err := agreedLedger(ctx, first)
-	own := ledger
-	if err == nil && c != first {
-		own, err = agreedLedger(ctx, c)
-	}
 	if err != nil {
 		return err
 	}
 	now := seen{
-		Newest: map[string]round.Number{"": ledger.Head.Newest, c.Model(): own.Head.Newest},
-		Nodes:  round.JoinAddresses(round.AddressesOf(ledger.Head.Nodes), operate.AddressesIn(first.Federation().Nodes)),
+		Newest: map[string]round.Number{"": ledger.Head.Newest}, At: map[string]time.Time{"": time.Now()},
+		Nodes: round.JoinAddresses(round.AddressesOf(ledger.Head.Nodes), operate.AddressesIn(first.Federation().Nodes)),
 	}
 	before, err := readSeen(stateDir, ledger.Head.Founding)
 	if err == nil && len(before.with(seen{Revoked: ledger.Revoked}).Revoked) > len(before.Revoked) {
 		now.Revoked, err = signedRevocations(ctx, first)
 	}
-	return cmp.Or(addToSeen(stateDir, ledger.Head.Founding, now), err)
+	inModels := operate.InAddedModels(ctx, first, &api.Outcome{Models: ledger.Models}, func(added *remote.Cluster) error {
+		its, err := agreedLedger(ctx, added)
+		if err == nil {
+			now.Newest[added.Model()], now.At[added.Model()] = its.Head.Newest, time.Now()
+		}
+		return err
+	})
+	return cmp.Or(addToSeen(stateDir, ledger.Head.Founding, now), err, inModels)
 }
 
 // noteSeenInPassing is for the end of a command, which must not wait long for a cluster that has stopped.

@@ -67,6 +67,7 @@ func runScripts(t *testing.T, bin, dir string) {
 			"tensors":    writeTensors,
 			"average":    checkAverage,
 			"sigkill":    killNode,
+			"launch":     launchNodes,
 			"admin":      getAdmin,
 			"s3":         useS3(),
 			"ports":      reservePorts,
@@ -200,6 +201,16 @@ func killNode(ts *testscript.TestScript, _ bool, args []string) {
 			time.Sleep(10 * time.Millisecond)
 		}
 	}
+}
+
+// launch DIR NODE...
+//
+// Starts nodes, and does not wait for them to be ready.
+func launchNodes(ts *testscript.TestScript, _ bool, args []string) {
+	binary := filepath.Join(filepath.SplitList(ts.Getenv("PATH"))[0], "sealedsumd")
+	cluster, err := devcluster.Open(ts.MkAbs(args[0]), devcluster.Options{Binary: binary})
+	ts.Check(err)
+	ts.Check(cluster.Launch(args[1:]...))
 }
 
 // [!] admin DIR NODE PATH

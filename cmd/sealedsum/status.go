@@ -28,7 +28,7 @@ func newStatusCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			cluster, err := flags.cluster(cmd.Context())
 			if err != nil {
-				return err
+				return showOutage(cmd, flags, err)
 			}
 			if watching {
 				return watch(cmd, cluster)
@@ -41,7 +41,7 @@ func newStatusCommand() *cobra.Command {
 			}
 			status, err := cluster.Status(cmd.Context())
 			if err != nil {
-				return err
+				return showOutage(cmd, flags, err)
 			}
 			defer flags.collect(cmd.Context(), cluster)
 			result := struct {

@@ -98,14 +98,16 @@ func (c *call) setReadDeadline(t time.Time) { _ = http.NewResponseController(c.w
 // jsonBytes is the most that readJSON will read. A body of unknown length counts as the largest.
 func (c *call) jsonBytes() int { return int(min(uint64(c.ContentLength), maxJSONBytes)) }
 
-func (c *call) readJSON(v any) error {
+func (c *call) readJSON(v any) error { return c.readJSONUpTo(maxJSONBytes, v) }
+
+func (c *call) readJSONUpTo(limit int64, v any) error {
 	c.setReadDeadline(time.Now().Add(timing.Stall))
 	defer c.setReadDeadline(time.Time{})
-	return c.decodeJSON(c.Body, v)
+	return c.decodeJSON(c.Body, limit, v)
 }
 
-func (c *call) decodeJSON(r io.Reader, v any) error {
-	body, err := io.ReadAll(http.MaxBytesReader(c.w, io.NopCloser(r), maxJSONBytes))
+func (c *call) decodeJSON(r io.Reader, limit int64, v any) error {
+	body, err := io.ReadAll(http.MaxBytesReader(c.w, io.NopCloser(r), limit))
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		return refusal.New(refusal.Unavailable, "the request took too long to arrive; try again")
 	}

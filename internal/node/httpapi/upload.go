@@ -247,7 +247,7 @@ func (s *Server) readClaim(c *call, claim *record.Claim) error {
 		}
 		return nil
 	}
-	return c.readBody(check, func(body io.Reader) error { return c.decodeJSON(body, claim) })
+	return c.readBody(check, func(body io.Reader) error { return c.decodeJSON(body, maxJSONBytes, claim) })
 }
 
 func (s *Server) signReceipt(n round.Number, entry record.Entry) (*api.Receipt, error) {

@@ -225,3 +225,9 @@ func ReadOwner(dir string) (Identity, error) {
 	}
 	return Of(certs[0])
 }
+
+// Founded is when the federation's first authority began. No round is older.
+func (t *trust) Founded() time.Time {
+	all := t.nodes.all()
+	return all[len(all)-1].NotBefore
+}

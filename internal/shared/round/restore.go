@@ -3,6 +3,7 @@ package round
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 )
 
 // RestoreID tells one restore, or override with a first round, from any other that was given the same round.
@@ -39,4 +40,19 @@ func JoinAddresses(lists ...[]Address) (all []Address) {
 		}
 	}
 	return all
+}
+
+// MaxFirstRound is the highest that fits in the ledger's terms, where it makes a restored ledger outrank a lost one.
+const MaxFirstRound Number = 1 << 40
+
+// FirstAfter returns a round above any that can have opened in some time since round newest was the newest.
+// It has two leading digits at most, since people read it out to each other.
+func FirstAfter(newest Number, elapsed time.Duration) Number {
+	// A round takes uploads and several commits in turn, which no cluster does in 10 ms. The slack is for wrong clocks.
+	const shortestRound, slack = 10 * time.Millisecond, time.Hour
+	bound, unit := min(newest, MaxFirstRound)+Number(max(elapsed, 0)/shortestRound+slack/shortestRound), Number(1)
+	for bound/unit >= 100 {
+		unit *= 10
+	}
+	return min((bound/unit+1)*unit, MaxFirstRound)
 }

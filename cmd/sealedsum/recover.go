@@ -1,0 +1,114 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+func newRecoverCommand() *cobra.Command {
+	cmd := forGood(&cobra.Command{
+		Use: "recover --kit KIT --gone NODE,...", Args: cobra.NoArgs,
+		Short: "Let a ledger that has stopped go on without nodes that are gone for good",
+		Long: "Let a ledger that has stopped go on without nodes that are gone for good. They must really be\n" +
+			"off, and not just cut off. Every other node must be running.\n\n" +
+			"The command shows each node's log and what would be lost, and then asks. If a receipt could be\n" +
+			"lost, it does nothing without one more flag, and says which.",
+		Example: "  sealedsum recover --kit olga --gone node-4",
+	})
+	var flags kitFlags
+	var word api.Recovery
+	flags.addKit(cmd, 3*time.Minute)
+	flags.addStateFlag(cmd)
+	cmd.Flags().StringSliceVar(&word.Gone, "gone", nil, "the `nodes` that are gone for good, with or without a vote")
+	// --disks-are-current keeps the open round's receipts. It is off because no node can check it, and if it is false a
+	// round can publish twice. --first-round goes on although writes may be lost. It is off because it drops every
+	// model's round under way. Give one when the command asks for it. See journal/bugs/06-override-loses-writes.md.
+	cmd.Flags().BoolVar(&word.DisksAreCurrent, "disks-are-current", false,
+		"no node that is left has a disk that was put back from a copy, or that was named as gone before")
+	cmd.Flags().Uint64Var((*uint64)(&word.FirstRound), "first-round", 0,
+		"give up every unpublished round, and go on with this one; the command suggests a number")
+	cmd.MarkFlagsMutuallyExclusive("disks-are-current", "first-round")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		c, err := flags.cluster(cmd.Context())
+		if err != nil {
+			return err
+		}
+		return recoverLedger(cmd, &flags, c, word)
+	}
+	return cmd
+}
+
+func recoverLedger(cmd *cobra.Command, flags *kitFlags, c *remote.Cluster, word api.Recovery) error {
+	ctx := cmd.Context()
+	o, err := readOutage(ctx, flags.stateFolder(), c)
+	if err != nil {
+		return err
+	}
+	printSurvey(cmd.ErrOrStderr(), o.Nodes)
+	if err := o.Check(word, o.firstRound); err != nil {
+		return err
+	}
+	if word.FirstRound != 0 && word.FirstRound <= o.newest || word.FirstRound > round.MaxFirstRound {
+		return refusal.New(refusal.BadRequest, "round %d has been used, and more may have been since; "+
+			"give --first-round %d", o.newest, o.firstRound)
+	}
+	if err := goAhead(cmd, o.effects(word)...); err != nil {
+		return err
+	}
+	if wouldAsk(cmd) { // A node may have come back while the question stood.
+		if err := operate.TakeSurvey(ctx, c, o.former).CheckGone(word.Gone); err != nil {
+			return err
+		}
+	}
+	if err := o.Recover(ctx, word, flags.patience, func(why string) { cmd.PrintErrln("Waiting for", why) }); err != nil {
+		return err
+	}
+	result := map[string]any{"ok": true, "gone": word.Gone, "told": o.ToTell.Names()}
+	next := "The ledger goes on, with every receipt."
+	if len(o.Nodes.Heard()) < round.VouchersNeeded {
+		next = "The ledger goes on. Start a new node, run this again with only --gone, and see 'sealedsum status'."
+	} else if word.FirstRound != 0 {
+		ledger, err := operate.Restored(ctx, c, word.FirstRound)
+		if err != nil {
+			return fmt.Errorf("the ledger runs, but see 'sealedsum status': %w", err)
+		}
+		result["first_round"], result["restore"] = word.FirstRound, ledger.Head.Restore
+		next = fmt.Sprintf("The ledger goes on. No round opens until the authority has run %s, and you "+
+			"'sealedsum round resume --confirmation FILE'.", policy.CommandToConfirm(word.FirstRound, ledger.Head.Restore))
+	}
+	return printResult(cmd, result, func(w io.Writer) {
+		fmt.Fprintln(w, next)
+		if len(word.Gone) > 0 {
+			fmt.Fprintf(w, "Then add new nodes, and run 'sealedsum node drain' for %s.\n", strings.Join(word.Gone, ", "))
+		}
+	})
+}
+
+func (o *outage) effects(word api.Recovery) (effects []string) {
+	if len(word.Gone) > 0 {
+		effects = append(effects, fmt.Sprintf("%s will go on without %s, whose data must never come back.",
+			o.ToTell, strings.Join(word.Gone, ", ")))
+	}
+	if o.Newest != "" {
+		effects = append(effects, fmt.Sprintf("They take the log of %s, since none that is left is newer.", o.Newest))
+	}
+	switch {
+	case word.FirstRound != 0:
+		return append(effects, "LOST: in every model, each round that the ledger does not have as published, with its "+
+			"receipts.", fmt.Sprintf("The next round is %d, and opens only with a file from the authority.", word.FirstRound))
+	case o.RestsOnDisks:
+		return append(effects, "Nothing is lost, on your word that no disk that is left is an old copy.")
+	}
+	return append(effects, "Nothing is lost: every receipt, round and order is kept.")
+}

@@ -1,0 +1,128 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// outage is what the nodes and an operator's kit know of a cluster that does not work.
+type outage struct {
+	*operate.Outage
+	former []round.Address
+	// newest is the highest round that is known to have been used, and firstRound is above any that can have been.
+	newest, firstRound round.Number
+}
+
+func readOutage(ctx context.Context, stateDir string, first *remote.Cluster) (*outage, error) {
+	known, err := readSeen(stateDir, 0)
+	if err != nil {
+		return nil, err
+	}
+	nodes := operate.TakeSurvey(ctx, first, known.Nodes)
+	if err := checkAdmitted(nodes); err != nil {
+		return nil, err
+	}
+	o, models := &outage{former: known.Nodes, newest: known.highest()}, []string{""}
+	for _, row := range nodes.Heard() {
+		o.newest, models = max(o.newest, row.Standing.Newest), append(models, row.Standing.Models...)
+	}
+	o.firstRound = round.FirstAfter(o.newest, time.Since(known.since(models, first.Credentials().Founded())))
+	o.Outage, err = operate.Diagnose(ctx, nodes)
+	return o, err
+}
+
+// checkAdmitted passes on the refusal of a kit that no node takes.
+func checkAdmitted(nodes operate.Survey) error {
+	for _, row := range nodes {
+		if row.Refusal != nil && row.Refusal.Code == refusal.Forbidden && len(nodes.Heard()) == 0 {
+			return row.Refusal
+		}
+	}
+	return nil
+}
+
+// nextStep is the one thing to do.
+func (o *outage) nextStep(kitDir string) string {
+	command, silent := "sealedsum recover --kit "+kitDir, strings.Join(o.Silent, ",")
+	switch {
+	case o.LedgerWorks:
+		return "the ledger works, so try again"
+	case len(o.ToTell) == 0:
+		return o.Obstacle
+	case silent == "":
+		return fmt.Sprintf("bring back the newest disks or, to see what is lost without them, run '%s'", command)
+	}
+	return fmt.Sprintf("start %s or, if that is lost for good, run '%s --gone %[1]s'", silent, command)
+}
+
+// showOutage is an operator's status of a cluster that has failed to give one.
+func showOutage(cmd *cobra.Command, flags kitFlags, failure error) error {
+	owner, _ := identity.ReadOwner(flags.dir)
+	if owner.Role != identity.Operator || !refusal.Is(failure, refusal.Unavailable) || cmd.Context().Err() != nil {
+		return failure
+	}
+	flags.model = ""
+	first, err := flags.cluster(cmd.Context())
+	if err != nil {
+		return failure
+	}
+	o, err := readOutage(cmd.Context(), flags.stateFolder(), first)
+	if err != nil {
+		return errors.Join(failure, err)
+	}
+	next := o.nextStep(flags.dir)
+	if !o.LedgerWorks && len(o.Nodes.Heard()) > 0 {
+		failure = refusal.New(refusal.Unavailable, "the ledger has stopped")
+	}
+	for _, row := range o.Nodes.Heard() {
+		row.Standing.Report, row.Standing.Nodes = nil, nil
+	}
+	return printFindings(cmd, map[string]any{"nodes": o.Nodes, "next_step": next},
+		func(w io.Writer) { printSurvey(w, o.Nodes) }, fmt.Errorf("%w. Next: %s", failure, next))
+}
+
+func printSurvey(w io.Writer, nodes operate.Survey) {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NODE\tVOTER\tLOG\tSTATE")
+	for _, row := range nodes {
+		s := row.Standing
+		if s == nil {
+			fmt.Fprintf(table, "%s\t?\t?\t%s\n", row.Name, row.Silence)
+			continue
+		}
+		state, _, _ := strings.Cut(cmp.Or(s.Why, nodeOK), ": start what is missing") // There is one next step for all.
+		votes := map[bool]string{true: "yes", false: "no"}[s.IsVoter]
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", row.Name, votes, logOf(s), state)
+	}
+	table.Flush()
+	fmt.Fprintln(w)
+}
+
+func logOf(s *api.Standing) string {
+	switch {
+	case s.Log == nil && s.HasLedger:
+		return "current"
+	case s.Log == nil:
+		return "?"
+	case s.Log.IsDamaged:
+		return "damaged"
+	case s.Log.Index == 0:
+		return "empty"
+	}
+	return fmt.Sprintf("entry %d, term %d", s.Log.Index, s.Log.Term)
+}

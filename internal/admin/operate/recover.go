@@ -1,0 +1,118 @@
+package operate
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Outage is why a cluster does not work, as far as its nodes can tell without a ledger.
+type Outage struct {
+	Nodes Survey
+	api.RecoveryOutlook
+	// ToTell are the nodes that need an operator's word. If there are none, Obstacle says what to do instead.
+	ToTell   Survey
+	Obstacle string
+	// LedgerWorks is true if only ToTell are kept out of it.
+	LedgerWorks bool
+}
+
+// Diagnose has the nodes compare their logs.
+func Diagnose(ctx context.Context, nodes Survey) (*Outage, error) {
+	o, heard := &Outage{Nodes: nodes}, nodes.Heard()
+	has := func(meets func(*api.Standing) bool) bool { return len(heard.Where(meets)) > 0 }
+	switch {
+	case len(heard) == 0:
+		o.Obstacle = "no node answers: start them, or run 'sealedsum check' to see what keeps you from them"
+	case has(func(s *api.Standing) bool { return s.IsExternal }):
+		o.Obstacle = "the ledger is an existing etcd: mend that or, if it is lost, run 'sealedsum restore'"
+	case has(func(s *api.Standing) bool { return s.LostWrites }):
+		o.ToTell, o.NeedsFirstRound, o.Silent = heard, true, nodes.Silent().Names()
+	case has(func(s *api.Standing) bool { return s.HasLedger }):
+		o.LedgerWorks, o.Obstacle = true, "the ledger works, and goes on without any node that is gone: "+
+			"'sealedsum node drain' removes such a node"
+		if len(nodes.Silent()) > 0 {
+			o.ToTell = heard.Where(func(s *api.Standing) bool { return s.IsWaiting })
+		}
+	default:
+		return o, o.compareLogs(ctx, heard)
+	}
+	return o, nil
+}
+
+func (o *Outage) compareLogs(ctx context.Context, heard Survey) (err error) {
+	if unread := heard.Where(func(s *api.Standing) bool { return s.Log == nil }); len(unread) > 0 {
+		o.Obstacle = fmt.Sprintf("%s showed no log: try again in a moment, and then stop a node whose disk fails", unread)
+		return nil
+	}
+	var reports []json.RawMessage
+	for _, row := range heard {
+		reports = append(reports, row.Standing.Report)
+	}
+	var outlook *api.RecoveryOutlook
+	for _, row := range heard {
+		outlook, err = row.Conn.Foresee(ctx, reports)
+		if err == nil {
+			break
+		}
+	}
+	switch {
+	case err != nil:
+		return err
+	case outlook.Newest == "":
+		o.Obstacle = "no node that answers has a ledger: start the others or, if all their disks are lost, " +
+			"run 'sealedsum restore'"
+	case len(outlook.Silent) == 0 && !outlook.NeedsFirstRound:
+		o.Obstacle = "every node that the ledger needs answers you, so it should go on by itself: if it has not " +
+			"within a minute, mend the network between the nodes, or what they say is wrong"
+	default:
+		o.RecoveryOutlook, o.ToTell = *outlook, heard
+	}
+	return nil
+}
+
+// Check refuses a recovery that the nodes would not carry out, or that has a slip in it. It suggests round first.
+func (o *Outage) Check(r api.Recovery, first round.Number) error {
+	if err := o.Nodes.CheckGone(r.Gone); err != nil {
+		return err
+	}
+	unnamed := slices.DeleteFunc(slices.Clone(o.Silent), func(name string) bool { return slices.Contains(r.Gone, name) })
+	bad := func(format string, args ...any) error { return refusal.New(refusal.BadRequest, format, args...) }
+	switch {
+	case len(o.ToTell) == 0, o.LedgerWorks && (r.FirstRound != 0 || len(r.Gone) == 0):
+		return bad("%s", o.Obstacle)
+	case len(unnamed) > 0:
+		return bad("the ledger waits for %s: start what is missing or, if it is lost for good, give --gone %s",
+			strings.Join(unnamed, ", "), strings.Join(slices.Concat(r.Gone, unnamed), ","))
+	case r.FirstRound != 0:
+		return nil
+	case o.NeedsFirstRound:
+		return bad("the nodes that are left may lack the ledger's last writes: bring back another disk or, to give up "+
+			"every round that they do not have as published, add --first-round %d", first)
+	case o.RestsOnDisks && !r.DisksAreCurrent:
+		return bad("writes are lost if a disk that is left is an old copy, or was named as gone before, which no node "+
+			"can tell: if you know that none is, add --disks-are-current, which keeps every receipt. "+
+			"Otherwise add --first-round %d, which gives up the rounds under way", first)
+	}
+	return nil
+}
+
+// Recover gives the nodes the operator's word, and waits until they have a ledger again.
+func (o *Outage) Recover(ctx context.Context, r api.Recovery, patience time.Duration, waiting func(string)) error {
+	err := o.ToTell.each(func(row NodeRow) error {
+		word := r
+		word.Start = row.Standing.Start
+		return row.Conn.Recover(ctx, word)
+	})
+	if err != nil {
+		return fmt.Errorf("not every node has taken your word, so run the command again: %w", err)
+	}
+	return o.ToTell.awaitLedger(ctx, patience, waiting)
+}

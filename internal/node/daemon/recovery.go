@@ -1,0 +1,138 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/voter"
+	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// ErrStartAfresh comes from Run once the node has taken an operator's word, which acts at its next start.
+// The program should then replace itself. What it has in memory may be ahead of the ledger that goes on.
+var ErrStartAfresh = errors.New("an operator has told it to recover or restore the ledger")
+
+// rescue implements httpapi.Rescue.
+type rescue struct {
+	*machine
+	start string // see api.Standing
+
+	mu   sync.Mutex    // orders the calls that change the data folder
+	told chan struct{} // closed once the node is to start afresh
+	// notBefore is when it may do so.
+	notBefore time.Time
+}
+
+func (r *rescue) Admit(ctx context.Context, operator *x509.Certificate) error {
+	if r.voter != nil {
+		r.voter.AskWhoIsRevoked(ctx, r.config.Name)
+	}
+	return r.revocations.Check(operator)
+}
+
+func (r *rescue) Standing(ctx context.Context) (*api.Standing, error) {
+	ctx, cancel := context.WithTimeout(ctx, timing.LedgerRequest)
+	defer cancel()
+	view := r.first().node.View
+	_, unreachable := view.Fresh(ctx)
+	state, _ := view.State()
+	s := &api.Standing{
+		Node: r.config.Record(), Start: r.start, HasLedger: unreachable == nil, Why: r.health().Problem,
+		IsExternal: r.voter == nil, RestoredAt: state.RestoredAt, Models: state.ModelNames(),
+	}
+	for _, md := range r.models.all() {
+		its, _ := md.ledger.State()
+		s.Newest = max(s.Newest, its.Newest, its.RestoredAt, cmp.Or(its.Stop, new(round.Stop)).Round)
+		if err := md.node.View.Behind(); err != nil && its.HeadRevision != 0 {
+			s.LostWrites, s.Why = true, err.Error()
+		}
+	}
+	if lacked := r.lackedOrder(); lacked != nil && s.Why == "" {
+		s.Why, s.IsWaiting = lacked.Error(), r.kept.IsNew()
+	}
+	s.Nodes = round.AddressesOf(state.Nodes)
+	if r.voter == nil {
+		return s, nil
+	}
+	return s, r.addVoter(s)
+}
+
+func (r *rescue) addVoter(s *api.Standing) (err error) {
+	status, report := r.voter.Status(), r.voter.Report()
+	s.IsVoter, s.IsWaiting = slices.Contains(status.Voters, r.config.Name), s.IsWaiting || !s.HasLedger
+	s.Newest = max(s.Newest, round.Number(r.voter.Epoch()))
+	if !s.HasLedger && !s.LostWrites && r.membership.CalledRevoked() == nil {
+		s.Why = cmp.Or(status.Reason, "the ledger has no quorum")
+	}
+	if log := report.Log; log != nil {
+		s.Log = &api.LogEnd{Term: log.Last.Term, Index: log.Last.Index, IsDamaged: report.Damaged}
+	}
+	inKit := r.kit.Federation.Nodes
+	for _, p := range report.Nodes {
+		address := round.Address{Name: round.NodeName(p.Name)}
+		if i := slices.IndexFunc(inKit, func(a kit.Address) bool { return a.Name == p.Name }); i >= 0 {
+			address.URL = inKit[i].URL
+		}
+		s.Nodes = append(s.Nodes, address)
+	}
+	s.Report, err = json.Marshal(report)
+	return err
+}
+
+func (r *rescue) Foresee(encoded []json.RawMessage) (*api.RecoveryOutlook, error) {
+	reports := make([]recovery.Report, len(encoded))
+	for i, text := range encoded {
+		if err := json.Unmarshal(text, &reports[i]); err != nil {
+			return nil, refusal.New(refusal.BadRequest, "a node's report is malformed: %v", err)
+		}
+	}
+	return new(api.RecoveryOutlook(recovery.Foresee(reports))), nil
+}
+
+// Recover is Override for a node that runs. Whether and when it acts is for the voter to decide, at its next start.
+func (r *rescue) Recover(ctx context.Context, operator string, word api.Recovery) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s, err := r.Standing(ctx)
+	switch {
+	case err != nil:
+		return err
+	case word.Start != r.start || r.isTold():
+		return refusal.New(refusal.BadRequest, "%s has started afresh meanwhile; run the command again", r.config.Name)
+	case s.IsExternal:
+		return refusal.New(refusal.BadRequest, "the ledger is an existing etcd; mend that instead")
+	case !s.IsWaiting && word.FirstRound == 0:
+		return refusal.New(refusal.BadRequest, "%s has a ledger that works; see 'sealedsum status'", r.config.Name)
+	}
+	o := voter.Overriding{Gone: word.Gone, FirstRound: uint64(word.FirstRound), DisksAreCurrent: word.DisksAreCurrent}
+	if err := noteOverride(r.config.DataDir, o); err != nil {
+		return refusal.New(refusal.BadRequest, "%s cannot note the recovery: %v", r.config.Name, err)
+	}
+	r.log.Warn("told to override", "operator", operator, "gone", o.Gone, "first_round", o.FirstRound,
+		"disks_are_current", o.DisksAreCurrent)
+	if s.HasLedger || s.LostWrites { // A node that finds a leader drops the override, so all must have stopped first.
+		r.notBefore = time.Now().Add(timing.Shutdown + timing.ProbeTimeout)
+	}
+	close(r.told)
+	return nil
+}
+
+func (r *rescue) isTold() bool {
+	select {
+	case <-r.told:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,58 @@
+package httpapi
+
+import (
+	"context"
+	"crypto/x509"
+	"encoding/json"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+)
+
+// maxRescueBytes bounds an operator's request in a recovery or a restore.
+const maxRescueBytes = 64 << 20
+
+// Rescue is what a whole node, and not one model, does for an operator when the ledger has stopped or is lost.
+type Rescue interface {
+	// Admit refuses an operator of whose revocation the node, or any that it can ask, has heard.
+	Admit(context.Context, *x509.Certificate) error
+	Standing(context.Context) (*api.Standing, error)
+	Foresee(reports []json.RawMessage) (*api.RecoveryOutlook, error)
+	Recover(ctx context.Context, operator string, r api.Recovery) error
+}
+
+// rescue refuses a call that names a model.
+func rescue(handle func(*Server, *call) error) func(*Server, *call) error {
+	return func(s *Server, c *call) error {
+		if s.Rescue == nil {
+			return refusal.New(refusal.BadRequest, "that call concerns the whole node; make it without naming a model")
+		}
+		return handle(s, c)
+	}
+}
+
+// admitRescuer comes before a call that changes the node, and reads its body into v.
+func (s *Server) admitRescuer(c *call, v any) error {
+	if err := c.readJSONUpTo(maxRescueBytes, v); err != nil {
+		return err
+	}
+	return s.Rescue.Admit(c.Context(), c.TLS.PeerCertificates[0])
+}
+
+func (s *Server) standing(c *call) error { return c.sendJSON(s.Rescue.Standing(c.Context())) }
+
+func (s *Server) foresee(c *call) error {
+	var reports []json.RawMessage
+	if err := c.readJSONUpTo(maxRescueBytes, &reports); err != nil {
+		return err
+	}
+	return c.sendJSON(s.Rescue.Foresee(reports))
+}
+
+func (s *Server) recoverLedger(c *call) error {
+	var r api.Recovery
+	if err := s.admitRescuer(c, &r); err != nil {
+		return err
+	}
+	return c.sendJSON(struct{}{}, s.Rescue.Recover(c.Context(), c.caller.Name, r))
+}

@@ -1,0 +1,81 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// The calls with which an operator brings back a ledger that has stopped. None of them needs the ledger.
+
+// Standing is what a node can say of itself without the ledger.
+type Standing struct {
+	Node round.Node `json:"node"`
+	// Start is a random text, which changes whenever the node starts afresh.
+	Start string `json:"start"`
+	// HasLedger says that it is in touch with a ledger that has a quorum.
+	HasLedger bool `json:"has_ledger"`
+	// Why says what keeps it from its work, if anything does.
+	Why string `json:"why,omitempty"`
+	// LostWrites says that it knows of something that the ledger has lost.
+	LostWrites bool `json:"lost_writes,omitempty"`
+	// IsExternal says that the ledger is an existing etcd, and IsWaiting that the embedded one keeps this node out.
+	IsExternal bool `json:"external,omitempty"`
+	IsWaiting  bool `json:"waiting,omitempty"`
+	IsVoter    bool `json:"voter"`
+	// Log is absent if the node cannot read its own, and while it votes under a leader.
+	Log *LogEnd `json:"log,omitempty"`
+	// Newest is the highest round of any model that it knows to have opened, or to have been a first round.
+	Newest round.Number `json:"newest_round,omitempty"`
+	// RestoredAt is the first round of its ledger's last restore or recovery.
+	RestoredAt round.Number `json:"restored_at,omitempty"`
+	Models     []string     `json:"models,omitempty"`
+	// Nodes are those that it knows of, and does not know to be revoked. It may lack their URLs.
+	Nodes []round.Address `json:"nodes,omitempty"`
+	// Report is for [Conn.Foresee].
+	Report json.RawMessage `json:"report,omitempty"`
+}
+
+// LogEnd describes a node's copy of the ledger. One with no entry has an Index of 0.
+type LogEnd struct {
+	Term      uint64 `json:"term"`
+	Index     uint64 `json:"index"`
+	IsDamaged bool   `json:"damaged,omitempty"`
+}
+
+// RecoveryOutlook is a node's word on what a recovery would take.
+type RecoveryOutlook struct {
+	// Silent must all be named as gone.
+	Silent []string `json:"silent"`
+	// Newest names the node whose log would be taken, or is empty if no node has one.
+	Newest string `json:"newest"`
+	// NeedsFirstRound says that writes may be lost, and RestsOnDisks that they are only if a disk is an old copy.
+	NeedsFirstRound bool `json:"needs_first_round"`
+	RestsOnDisks    bool `json:"rests_on_disks"`
+}
+
+// Recovery is the operator's word, as in 'sealedsumd override'.
+type Recovery struct {
+	// Start is that of the Standing which the operator was shown. So a call that is late or repeated does nothing.
+	Start           string       `json:"start"`
+	Gone            []string     `json:"gone,omitempty"`
+	FirstRound      round.Number `json:"first_round,omitempty"`
+	DisksAreCurrent bool         `json:"disks_are_current,omitempty"`
+}
+
+// Standing asks a node how it stands.
+func (c *Conn) Standing(ctx context.Context) (*Standing, error) {
+	return getLarge[Standing](ctx, c, "/v1/standing")
+}
+
+// Foresee has a node compare the reports of all that answer. It changes nothing.
+func (c *Conn) Foresee(ctx context.Context, reports []json.RawMessage) (*RecoveryOutlook, error) {
+	return callFor[RecoveryOutlook](ctx, c, http.MethodPost, "/v1/recovery/outlook", reports)
+}
+
+// Recover tells a node to override. It then starts afresh, in the same process.
+func (c *Conn) Recover(ctx context.Context, r Recovery) error {
+	return c.Call(ctx, http.MethodPost, "/v1/recovery", r, nil)
+}
