@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 
 	"github.com/spf13/cobra"
@@ -13,4 +14,8 @@ func newDevCommand() *cobra.Command {
 			return errors.New("nodes do not run on Windows; start the cluster on Linux or macOS, or under WSL")
 		},
 	}
+}
+
+func (*restoration) rehearse(context.Context, string) error {
+	return errors.New("nodes do not run on Windows; rehearse on Linux or macOS, or under WSL")
 }

@@ -25,7 +25,7 @@ var audiences = []audience{
 		"status", "settings", "round open", "round abandon", "recover", "round resume", "",
 		"bank list", "bank enrol", "bank cap", "bank suspend", "revoke", "publish", "terms show", "terms propose", "",
 		"model list", "model add", "model reshape", "node drain", "node keep", "node refresh", "",
-		"log", "audit", "export", "backup", "unpack", "migrate backup", "migrate kit",
+		"log", "audit", "export", "backup", "unpack", "restore", "migrate backup", "migrate kit",
 	}},
 	{"authority", "the authority, which founds a federation and keeps its keys", []string{
 		"plan", "deal", "cert renew", "key rotate", "key confirm", "key new", "key show", "kit encrypt", "",

@@ -21,31 +21,41 @@ import (
 
 func newKeyConfirmCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "confirm --authority DIR --first-round N --restore ID --out FILE", Args: cobra.NoArgs,
-		Short: "As the authority, say which key is the newest, so that a restored cluster may go on",
-		Long: "As the authority, say which key is the newest. A restore or an override can lose the order that\n" +
-			"replaced an expelled bank's key, so 'sealedsum round resume' needs this file.\n\n" +
-			"The file is for one restore, whose id an operator reads in 'sealedsum status'. It also lists\n" +
-			"whom the authority has struck off, so use the newest copy of the authority's folder.",
-		Example: "  sealedsum key confirm --authority authority --first-round 5000 --restore 421950097 --out ok.json",
+		Use: "confirm --authority DIR (--plan FILE | --first-round N --restore ID) --out FILE", Args: cobra.NoArgs,
+		Short: "As the authority, let a restore or a recovery go on, under the newest key",
+		Long: "As the authority, let a restore or a recovery go on. Either can lose the orders that expelled a\n" +
+			"member and replaced its key, so this file says who is struck off, and which key is the newest.\n" +
+			"Use the newest copy of the authority's folder, and first ask the operator whether the request is theirs.\n\n" +
+			"For a restore, give the operator's plan. For a recovery, give the numbers in 'sealedsum status'.",
+		Example: "  sealedsum key confirm --authority authority --plan plan.json --out confirmation.json\n" +
+			"  sealedsum key confirm --authority authority --first-round 5000 --restore 421950097 --out ok.json",
 	}
 	dir := cmd.Flags().String("authority", "", "the authority `folder` that 'deal' wrote")
-	first := cmd.Flags().Uint64("first-round", 0, "the number that 'sealedsumd restore' or 'override' was given")
-	id := cmd.Flags().Uint32("restore", 0, "the `id` of that restore or override, from 'sealedsum status'")
+	plan := cmd.Flags().String("plan", "", "the `file` that 'sealedsum restore --out' wrote")
+	first := cmd.Flags().Uint64("first-round", 0, "the first round, from 'sealedsum status'")
+	id := cmd.Flags().Uint32("restore", 0, "the `id` of the recovery, from 'sealedsum status'")
 	out := cmd.Flags().String("out", "", "`file` for the confirmation, which is not secret")
-	require(cmd, "authority", "first-round", "restore", "out")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		c, err := confirmKey(*dir, round.Number(*first), round.RestoreID(*id))
+	require(cmd, "authority", "out")
+	cmd.MarkFlagsRequiredTogether("first-round", "restore")
+	cmd.MarkFlagsOneRequired("plan", "first-round")
+	cmd.MarkFlagsMutuallyExclusive("plan", "first-round")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		var c *confirmationFile
+		if cmd.Flags().Changed("plan") {
+			c, err = confirmPlan(*dir, *plan)
+		} else {
+			c, err = confirmKey(*dir, round.Number(*first), round.RestoreID(*id))
+		}
+		if err == nil {
+			err = writeJSON(*out, c)
+		}
 		if err != nil {
 			return err
 		}
-		text, _ := json.Marshal(c) // plain fields, which always encode
-		if err := durable.WriteFile(*out, append(text, '\n'), 0o644); err != nil {
-			return err
-		}
-		return printResult(cmd, map[string]any{"file": *out, "key": c.Key}, func(w io.Writer) {
-			fmt.Fprintf(w, "The rounds may go on from %d, under key %s.\nSend %s to an operator, for 'sealedsum "+
-				"round resume'. It is not secret.\n", *first, c.Key, *out)
+		result := map[string]any{"file": *out, "key": c.Key, "first_round": c.FirstRound}
+		return printResult(cmd, result, func(w io.Writer) {
+			fmt.Fprintf(w, "The rounds may go on from %d, under key %s.\nSend %s to the operator, who gives it as "+
+				"--confirmation. It is not secret.\n", c.FirstRound, c.Key, *out)
 		})
 	}
 	return alone(cmd, "authority")
@@ -56,6 +66,35 @@ type confirmationFile struct {
 	*policy.Confirmation
 	// Nodes are all that the authority has dealt kits for. They need no signature, since they only say where to look.
 	Nodes []round.Address `json:"nodes,omitempty"`
+	dealer.Permit
+}
+
+func writeJSON(path string, v any) error {
+	text, err := json.Marshal(v)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(path, append(text, '\n'), 0o644)
+}
+
+func confirmPlan(authorityDir, file string) (*confirmationFile, error) {
+	text, err := textfile.Read(file)
+	if err != nil {
+		return nil, err
+	}
+	var plan policy.RestorePlan
+	if textfile.UnmarshalMailed(text, &plan) != nil || plan.Founders == nil {
+		return nil, fmt.Errorf("%s is not what 'sealedsum restore --out' writes: ask the operator for that", file)
+	}
+	d, err := dealer.Open(authorityDir)
+	if err != nil {
+		return nil, err
+	}
+	permit, err := d.Permit(plan)
+	if err != nil {
+		return nil, err
+	}
+	return confirmWith(d, permit.Warrant.FirstRound, permit.Warrant.Restore, permit)
 }
 
 func confirmKey(authorityDir string, first round.Number, id round.RestoreID) (*confirmationFile, error) {
@@ -63,21 +102,25 @@ func confirmKey(authorityDir string, first round.Number, id round.RestoreID) (*c
 	if err != nil {
 		return nil, err
 	}
+	return confirmWith(d, first, id, dealer.Permit{})
+}
+
+func confirmWith(d *dealer.Dealer, first round.Number, id round.RestoreID, p dealer.Permit) (*confirmationFile, error) {
 	nodes, err := d.EveryNode()
 	if err != nil {
 		return nil, err
 	}
 	c, err := d.Confirm(first, id)
-	return &confirmationFile{c, operate.AddressesIn(nodes)}, err
+	return &confirmationFile{c, operate.AddressesIn(nodes), p}, err
 }
 
-// confirmationFor reads the authority's file. Without one, it signs with the authority's folder if the operator's
+// confirmationFor checks the authority's file. Without one, it signs with the authority's folder if the operator's
 // kit still lies beside that. It does so only in a trial, since a real operator must never have that folder.
 func confirmationFor(
-	first round.Number, id round.RestoreID, file, kitDir string, own *identity.Credentials,
+	first round.Number, id round.RestoreID, c *confirmationFile, kitDir string,
 ) (*confirmationFile, error) {
 	command := policy.CommandToConfirm(first, id)
-	if file == "" {
+	if c == nil {
 		for _, up := range []string{"..", "../.."} {
 			deal := filepath.Join(kitDir, up)
 			_, err := os.Stat(dealer.AuthorityDir(deal))
@@ -88,16 +131,21 @@ func confirmationFor(
 		return nil, refusal.New(refusal.BadRequest, "the authority must confirm the banks' newest key: have it run "+
 			"%s, and give its file as --confirmation", command)
 	}
+	if c.FirstRound != first {
+		return nil, refusal.New(refusal.BadRequest, "that file is not what %s writes: ask the authority for that", command)
+	}
+	return c, c.CheckRestore(id)
+}
+
+func readConfirmation(file string, own *identity.Credentials) (*confirmationFile, error) {
 	text, err := textfile.Read(file)
 	if err != nil {
 		return nil, err
 	}
 	c := &confirmationFile{Confirmation: new(policy.Confirmation)}
-	if textfile.UnmarshalMailed(text, c) != nil || c.FirstRound != first {
-		return nil, refusal.New(refusal.BadRequest, "%s is not what %s writes: ask the authority for that", file, command)
-	}
-	if err := c.CheckRestore(id); err != nil {
-		return nil, err
+	if textfile.UnmarshalMailed(text, c) != nil || c.FirstRound == 0 {
+		return nil, refusal.New(refusal.BadRequest,
+			"%s is not what 'sealedsum key confirm' writes: ask the authority for that", file)
 	}
 	if c.IsRetired(own) {
 		return nil, refusal.New(refusal.BadRequest,

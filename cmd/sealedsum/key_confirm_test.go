@@ -24,7 +24,7 @@ func TestAnOperatorTakesNoConfirmationFromARetiredAuthority(t *testing.T) {
 	for c, isGood := range map[*policy.Confirmation]bool{old: false, present: true} {
 		file := filepath.Join(dir, "confirmation.json")
 		must.Do(os.WriteFile(file, must.Get(json.Marshal(c)), 0o600))
-		if _, err := confirmationFor(100, 0, file, dir, operator); (err == nil) != isGood {
+		if _, err := readConfirmation(file, operator); (err == nil) != isGood {
 			t.Errorf("the confirmation of key %s: %v", c.Key, err)
 		}
 	}

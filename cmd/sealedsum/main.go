@@ -50,7 +50,7 @@ func newRootCommand() *cobra.Command {
 		newNodeCommand(), newRevokeCommand(), newPublishCommand(), newLogCommand(), newAuditCommand(),
 		newExportCommand(), newBackupCommand(), newUnpackCommand(),
 		newDevCommand(), newStateCipherCommand(), newMigrateCommand(),
-		newRecoverCommand(),
+		newRecoverCommand(), newRestoreCommand(),
 	)
 	root.AddCommand(newLabCommands()...)
 	addHelp(root)

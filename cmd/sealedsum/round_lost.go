@@ -10,11 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // lostRounds is an operator's note of the rounds that resumes have given up in one model.
@@ -25,8 +25,8 @@ type lostRounds struct {
 }
 
 // readLostRounds only warns of a note that it cannot read, since that must not hold up a restore.
-func readLostRounds(cmd *cobra.Command, c *remote.Cluster) lostRounds {
-	l := lostRounds{path: filepath.Join(stateFolderOf(cmd), "lost-rounds-"+cmp.Or(c.Model(), policy.FirstModel))}
+func readLostRounds(cmd *cobra.Command, model string) lostRounds {
+	l := lostRounds{path: filepath.Join(stateFolderOf(cmd), "lost-rounds-"+cmp.Or(model, policy.FirstModel))}
 	data, err := os.ReadFile(l.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return l
@@ -37,16 +37,28 @@ func readLostRounds(cmd *cobra.Command, c *remote.Cluster) lostRounds {
 	return l
 }
 
+// lastResumedWith is the highest first round of those resumes.
+func (l lostRounds) lastResumedWith() (first round.Number) {
+	for _, resume := range l.resumes.All {
+		first = max(first, resume.At.Newest+1)
+	}
+	return first
+}
+
+func addDespiteFlag(cmd *cobra.Command) {
+	cmd.Flags().Bool("despite-lost-rounds", false,
+		"go on even from a round that an earlier resume gave up, and that banks may refuse")
+}
+
 // checkLatest refuses a cluster whose latest round, the base of the next, has been given up.
-func (l lostRounds) checkLatest(ctx context.Context, c *remote.Cluster) error {
-	ledger, err := operate.Snapshot(ctx, c)
-	if err != nil || !l.resumes.IsLost(ledger.Head.Latest) {
-		return err
+func (l lostRounds) checkLatest(cmd *cobra.Command, latest round.Number) error {
+	if despite, _ := cmd.Flags().GetBool("despite-lost-rounds"); despite || !l.resumes.IsLost(latest) {
+		return nil
 	}
 	return refusal.New(refusal.BadRequest, "an earlier resume gave up round %d, which is this cluster's latest, and "+
 		"banks that heard of that refuse the round for good; restore a backup from after that resume, or the one that "+
 		"it went on from. Or add --despite-lost-rounds: those banks can then submit, but cannot fetch that round as "+
-		"their base", ledger.Head.Latest)
+		"their base", latest)
 }
 
 // note adds the resumes that are in the cluster's chain of orders.

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -11,7 +12,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
-	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -19,57 +20,107 @@ import (
 )
 
 func newRoundResumeCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use: "resume --kit KIT --first-round N --confirmation FILE", Args: cobra.NoArgs,
-		Short: "Confirm that the cluster was restored from a backup, and let rounds open again",
-		Long: "Confirm that the cluster was restored from a backup, or overridden with a first round,\n" +
-			"and let rounds open again.\n\n" +
-			"Banks take this order as proof that the rounds since the backup are lost, so it is refused while\n" +
+	cmd := forGood(&cobra.Command{
+		Use: "resume --kit KIT --confirmation FILE", Args: cobra.NoArgs,
+		Short: "Let rounds open again, after a recovery that has given some up",
+		Long: "Let rounds open again in every model, after a recovery with a first round, or a restore that\n" +
+			"has stopped short of that. With --first-round or --model, it resumes only one model.\n\n" +
+			"Banks take this order as proof that the rounds in between are lost, so it is refused while\n" +
 			"a node of the old cluster answers. It revokes again whatever your kit has seen revoked, or the\n" +
-			"authority has struck off. First repeat any other order that came after the backup.\n\n" +
-			"The authority must confirm the banks' newest key, with 'sealedsum key confirm'. In a trial, where\n" +
-			"the kit still lies beside the authority's folder, this command does that by itself.",
-		Example: "  sealedsum round resume --kit olga --first-round 5000 --confirmation confirmation.json",
-	}
-	number := cmd.Flags().Uint64("first-round", 0, "the number that 'sealedsumd restore' or 'override' was given")
+			"authority has struck off. First repeat any other order that 'sealedsum log' lacks.\n\n" +
+			"In a trial, where the kit still lies beside the authority's folder, --first-round is enough.",
+		Example: "  sealedsum round resume --kit olga --confirmation confirmation.json",
+	})
+	number := cmd.Flags().Uint64("first-round", 0, "the first round that 'sealedsum status' names")
 	file := cmd.Flags().String("confirmation", "", "the `file` that the authority wrote with 'sealedsum key confirm'")
-	despite := cmd.Flags().Bool("despite-lost-rounds", false,
-		"go on even from a round that an earlier resume gave up, and that banks may refuse")
-	require(cmd, "first-round")
-	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
-		first, kitDir, lost := round.Number(*number), cmd.Flag("kit").Value.String(), readLostRounds(cmd, c)
-		// Whatever takes two nodes would fail first, if the kit refuses to talk to most of them.
-		if err := checkNoRevokedNode(ctx, cmp.Or(c.First, c), nil); err != nil {
-			return err
-		}
-		r, err := readRestore(ctx, cmd, c, first)
-		if err != nil {
-			return err
-		}
-		if err := cmp.Or(r.checkFirstRound(lost), checkPublishedKey(ctx, c, kitDir)); err != nil {
-			return err
-		}
-		if !*despite {
-			if err := lost.checkLatest(ctx, c); err != nil {
+	addDespiteFlag(cmd)
+	cmd.MarkFlagsOneRequired("confirmation", "first-round")
+	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) (err error) {
+		var confirmed *confirmationFile
+		first := round.Number(*number)
+		if *file != "" {
+			confirmed, err = readConfirmation(*file, c.Credentials())
+			if err != nil {
 				return err
 			}
+			first = cmp.Or(first, confirmed.FirstRound)
 		}
-		confirmed, err := confirmationFor(first, r.ledger.Head.Restore, *file, kitDir, c.Credentials())
+		if err := goAhead(cmd, fmt.Sprintf("Rounds go on from %d. Banks will refuse every earlier round that the cluster "+
+			"does not have as published, even if a later restore brings it back.", first)); err != nil {
+			return err
+		}
+		var outcome *api.Outcome
+		if confirmed != nil && *number == 0 && !cmd.Flags().Changed("model") {
+			outcome, err = resumeAll(ctx, cmd, c, confirmed)
+		} else {
+			outcome, err = resume(ctx, cmd, c, first, confirmed)
+		}
 		if err != nil {
 			return err
-		}
-		if err := r.prepare(ctx, confirmed); err != nil {
-			return err
-		}
-		outcome, err := operate.Resume(ctx, c, confirmed.Confirmation)
-		if err != nil {
-			return err
-		}
-		if err := lost.note(ctx, c); err != nil {
-			cmd.PrintErrln("Warning: your kit cannot note which rounds are lost, and will not remind you of them:", err)
 		}
 		return printOutcome(cmd, outcome, "Rounds go on")
 	})
+}
+
+// inEveryModel does something in the first model and, if that works, in each added one.
+func inEveryModel(ctx context.Context, first *remote.Cluster, do func(*remote.Cluster) error) error {
+	orders, err := first.Orders(ctx)
+	if err == nil {
+		err = do(first)
+	}
+	if err != nil {
+		return err
+	}
+	return operate.InAddedModels(ctx, first, &api.Outcome{Models: policy.ModelsIn(orders)}, do)
+}
+
+// resumeAll returns the first model's outcome.
+func resumeAll(
+	ctx context.Context, cmd *cobra.Command, first *remote.Cluster, confirmed *confirmationFile,
+) (outcome *api.Outcome, err error) {
+	err = inEveryModel(ctx, first, func(c *remote.Cluster) error {
+		its, err := resume(ctx, cmd, c, confirmed.FirstRound, confirmed)
+		outcome = cmp.Or(outcome, its)
+		return err
+	})
+	return outcome, err
+}
+
+// resume resumes one model. confirmed is nil in a trial.
+func resume(
+	ctx context.Context, cmd *cobra.Command, c *remote.Cluster, first round.Number, confirmed *confirmationFile,
+) (*api.Outcome, error) {
+	kitDir, lost := cmd.Flag("kit").Value.String(), readLostRounds(cmd, c.Model())
+	// Whatever takes two nodes would fail first, if the kit refuses to talk to most of them.
+	if err := checkNoRevokedNode(ctx, cmp.Or(c.First, c), nil); err != nil {
+		return nil, err
+	}
+	r, err := readRestore(ctx, cmd, c, first)
+	if err != nil {
+		return nil, err
+	}
+	own, err := operate.Snapshot(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	err = cmp.Or(r.checkFirstRound(lost), checkPublishedKey(ctx, c, kitDir), lost.checkLatest(cmd, own.Head.Latest))
+	if err == nil {
+		confirmed, err = confirmationFor(first, r.ledger.Head.Restore, confirmed, kitDir)
+	}
+	if err == nil {
+		err = r.prepare(ctx, confirmed)
+	}
+	if err != nil {
+		return nil, err
+	}
+	outcome, err := operate.Resume(ctx, c, confirmed.Confirmation)
+	if err != nil {
+		return nil, err
+	}
+	if err := lost.note(ctx, c); err != nil {
+		cmd.PrintErrln("Warning: your kit cannot note which rounds are lost, and will not remind you of them:", err)
+	}
+	return outcome, nil
 }
 
 // restore is a cluster that was restored or overridden, and what the operator's kit knows from before.
@@ -102,10 +153,7 @@ func readRestore(ctx context.Context, cmd *cobra.Command, c *remote.Cluster, n r
 
 // checkFirstRound refuses a number that the kit knows another cluster to have used, or to have been resumed with.
 func (r restore) checkFirstRound(lost lostRounds) error {
-	used := r.seen.Newest[r.model.Model()]
-	for _, resume := range lost.resumes.All {
-		used = max(used, resume.At.Newest+1)
-	}
+	used := max(r.seen.Newest[r.model.Model()], lost.lastResumedWith())
 	if r.isResumed || used < r.ledger.Head.RestoredAt {
 		return nil
 	}
@@ -121,7 +169,9 @@ func (r restore) prepare(ctx context.Context, confirmed *confirmationFile) error
 	}
 	// The revocations come first, since a revoked node that still runs must not be able to hold a restore up.
 	out := r.seen.with(seen{Revoked: confirmed.StruckOff}).Revoked
-	if err := cmp.Or(checkNoRevokedNode(ctx, r.first, out), r.checkLostBanks(confirmed.StruckOff)); err != nil {
+	err := cmp.Or(checkNoRevokedNode(ctx, r.first, out),
+		policy.CheckStrangers(r.ledger.Strangers(r.seen.Revoked), confirmed.StruckOff))
+	if err != nil {
 		return err
 	}
 	if err := r.revokeAgain(ctx, out); err != nil {
@@ -129,20 +179,6 @@ func (r restore) prepare(ctx context.Context, confirmed *confirmationFile) error
 	}
 	r.first.LearnRevocations(ctx)
 	return operate.CheckAlone(ctx, r.first, r.ledger.Head, round.JoinAddresses(r.seen.Nodes, confirmed.Nodes))
-}
-
-// checkLostBanks is for a revoked bank whose enrolment is lost too. No order can name it, so nothing but the
-// authority's word keeps the rounds from going on under the key that it holds.
-func (r restore) checkLostBanks(struckOff []round.Revocation) error {
-	for _, out := range r.seen.Revoked {
-		isIt := func(m policy.Member) bool { return string(m.Bank) == out.Name }
-		isEnrolled := slices.ContainsFunc(r.ledger.Members, isIt)
-		if out.Role == string(identity.Bank) && !isEnrolled && !slices.Contains(struckOff, out) {
-			return refusal.New(refusal.BadRequest, "%s was revoked after the backup, and may hold the key; have the "+
-				"authority run 'sealedsum key rotate --without %s' and confirm again, and publish that key", out, out.Name)
-		}
-	}
-	return nil
 }
 
 func (r restore) revokeAgain(ctx context.Context, out []round.Revocation) error {

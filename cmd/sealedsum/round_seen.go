@@ -143,14 +143,20 @@ func noteSeen(ctx context.Context, stateDir string, c *remote.Cluster) error {
 	if err == nil && len(before.with(seen{Revoked: ledger.Revoked}).Revoked) > len(before.Revoked) {
 		now.Revoked, err = signedRevocations(ctx, first)
 	}
+	founding := ledger.Head.Founding
+	err = cmp.Or(addToSeen(stateDir, founding, now), err,
+		noteOrders(ctx, seenOrdersFile(stateDir, founding, ""), first, ledger))
 	inModels := operate.InAddedModels(ctx, first, &api.Outcome{Models: ledger.Models}, func(added *remote.Cluster) error {
 		its, err := agreedLedger(ctx, added)
-		if err == nil {
-			now.Newest[added.Model()], now.At[added.Model()] = its.Head.Newest, time.Now()
+		if err != nil {
+			return err
 		}
-		return err
+		name := added.Model()
+		now := seen{Newest: map[string]round.Number{name: its.Head.Newest}, At: map[string]time.Time{name: time.Now()}}
+		return cmp.Or(addToSeen(stateDir, founding, now),
+			noteOrders(ctx, seenOrdersFile(stateDir, founding, name), added, its))
 	})
-	return cmp.Or(addToSeen(stateDir, ledger.Head.Founding, now), err, inModels)
+	return cmp.Or(err, inModels)
 }
 
 // noteSeenInPassing is for the end of a command, which must not wait long for a cluster that has stopped.

@@ -43,7 +43,7 @@ func Restored(ctx context.Context, c *remote.Cluster, first round.Number) (ledge
 
 func notRestoredWith(first round.Number) error {
 	return refusal.New(refusal.BadRequest, "the cluster was not restored with round %d as its first; "+
-		"give the number that 'sealedsumd restore' or 'override' was given", first)
+		"give the number that 'sealedsum status' names", first)
 }
 
 // RevokeAgain gives the revocations that a restore has lost, and returns those that it has given. It leaves it to
@@ -51,13 +51,11 @@ func notRestoredWith(first round.Number) error {
 func RevokeAgain(
 	ctx context.Context, first *remote.Cluster, ledger *policy.Snapshot, known []round.Revocation,
 ) (given []round.Revocation, err error) {
-	for _, r := range known {
+	for _, r := range ledger.Admitted(known) {
 		_, isListed := ledger.Head.Node(round.NodeName(r.Name))
-		isEnrolled := slices.ContainsFunc(ledger.Members, func(m policy.Member) bool { return string(m.Bank) == r.Name })
 		switch {
-		case slices.Contains(ledger.Revoked, r), slices.Contains(given, r):
+		case slices.Contains(given, r):
 		case r.Role == string(identity.Node) && isListed:
-		case r.Role == string(identity.Bank) && !isEnrolled: // The restore has lost its enrolment too.
 		default:
 			if _, err := Revoke(ctx, first, r); err != nil {
 				return given, fmt.Errorf("%s was revoked or struck off, and must be revoked again: %w", r, err)
@@ -123,6 +121,9 @@ func isOfAnother(ctx context.Context, c *remote.Cluster, a round.Address, head r
 	}
 	its, err := conn.Snapshot(pinging)
 	for err != nil && !isOwnAddress && clock.Sleep(ctx, timing.Retry) {
+		if s, silence := conn.Standing(ctx); silence == nil && s.Vacancy != "" {
+			return false // It has never been part of any cluster, however long it may take to join this one.
+		}
 		its, err = conn.Snapshot(ctx)
 	}
 	if err != nil {

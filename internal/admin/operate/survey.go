@@ -163,7 +163,8 @@ func (s Survey) awaitLedger(ctx context.Context, patience time.Duration, waiting
 		start := row.Standing.Start
 		for row.Standing == nil || row.Standing.Start == start || !row.Standing.HasLedger {
 			why := fmt.Sprintf("%s: %s", row.Name, cmp.Or(row.Silence, cmp.Or(row.Standing, new(api.Standing)).Why))
-			if time.Since(began) > patience || !clock.Sleep(ctx, timing.Retry) {
+			hasFailed := row.Standing != nil && row.Standing.Start != start && row.Standing.RestoreFailed
+			if hasFailed || time.Since(began) > patience || !clock.Sleep(ctx, timing.Retry) {
 				return refusal.New(refusal.Unavailable, "the nodes have your word, but not yet a ledger (%s); "+
 					"see 'sealedsum status'", why)
 			}

@@ -27,13 +27,17 @@ const foundingMarker = "founding-%x"
 
 // recallFounding must come before the voter starts. A folder that has no marker yet may still have a voter's notes.
 func (m *machine) recallFounding() error {
-	var marked uint64
-	entries, err := os.ReadDir(m.config.DataDir)
+	marked, err := markedFounding(m.config.DataDir)
+	m.founding.Store(cmp.Or(marked, voter.FoundingIn(filepath.Join(m.config.DataDir, ledgerDir))))
+	return err
+}
+
+func markedFounding(dataDir string) (marked uint64, err error) {
+	entries, err := os.ReadDir(dataDir)
 	for _, entry := range entries {
 		_, _ = fmt.Sscanf(entry.Name(), foundingMarker, &marked) // Most names are of other things.
 	}
-	m.founding.Store(cmp.Or(marked, voter.FoundingIn(filepath.Join(m.config.DataDir, ledgerDir))))
-	return err
+	return marked, err
 }
 
 // keepFounding returns once both the ledger and the data folder name the founding.

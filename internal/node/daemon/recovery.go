@@ -14,6 +14,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -32,6 +33,9 @@ type rescue struct {
 	told chan struct{} // closed once the node is to start afresh
 	// notBefore is when it may do so.
 	notBefore time.Time
+
+	drawing sync.Mutex // held while the vacancy is read or drawn
+	failure error      // why this start could not restore, if it was to
 }
 
 func (r *rescue) Admit(ctx context.Context, operator *x509.Certificate) error {
@@ -49,7 +53,7 @@ func (r *rescue) Standing(ctx context.Context) (*api.Standing, error) {
 	state, _ := view.State()
 	s := &api.Standing{
 		Node: r.config.Record(), Start: r.start, HasLedger: unreachable == nil, Why: r.health().Problem,
-		IsExternal: r.voter == nil, RestoredAt: state.RestoredAt, Models: state.ModelNames(),
+		IsExternal: r.voter == nil, Restore: state.Restore, Models: state.ModelNames(),
 	}
 	for _, md := range r.models.all() {
 		its, _ := md.ledger.State()
@@ -62,11 +66,25 @@ func (r *rescue) Standing(ctx context.Context) (*api.Standing, error) {
 		s.Why, s.IsWaiting = lacked.Error(), r.kept.IsNew()
 	}
 	s.Nodes = round.AddressesOf(state.Nodes)
-	if r.voter == nil {
-		return s, nil
+	if r.genesis != nil && r.genesis.Past != nil {
+		s.Restore = cmp.Or(s.Restore, r.genesis.Past.Warranted)
 	}
-	return s, r.addVoter(s)
+	var err error
+	if r.voter != nil {
+		err = r.addVoter(s)
+	}
+	switch vacancy, failure := r.vacancy(); {
+	case failure != nil:
+		s.Why = "its empty disk fails: " + failure.Error()
+	case vacancy != "" && r.failure != nil:
+		s.Vacancy, s.RestoreFailed, s.Why = vacancy, true, "its restore has failed: "+r.failure.Error()
+	case vacancy != "":
+		s.Vacancy, s.Why = vacancy, "its disk is empty, so it waits for a ledger or a backup"
+	}
+	return s, err
 }
+
+func (r *rescue) Genesis() (policy.Genesis, error) { return r.kit.Genesis() }
 
 func (r *rescue) addVoter(s *api.Standing) (err error) {
 	status, report := r.voter.Status(), r.voter.Report()

@@ -1,16 +1,19 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"encoding/json"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 )
 
 // maxRescueBytes bounds an operator's request in a recovery or a restore.
-const maxRescueBytes = 64 << 20
+const maxRescueBytes = 16 << 20
 
 // Rescue is what a whole node, and not one model, does for an operator when the ledger has stopped or is lost.
 type Rescue interface {
@@ -19,6 +22,9 @@ type Rescue interface {
 	Standing(context.Context) (*api.Standing, error)
 	Foresee(reports []json.RawMessage) (*api.RecoveryOutlook, error)
 	Recover(ctx context.Context, operator string, r api.Recovery) error
+	TakeFiles(api.BackupFiles) error
+	Restore(operator identity.Identity, r api.Restore) error
+	Genesis() (policy.Genesis, error)
 }
 
 // rescue refuses a call that names a model.
@@ -29,14 +35,6 @@ func rescue(handle func(*Server, *call) error) func(*Server, *call) error {
 		}
 		return handle(s, c)
 	}
-}
-
-// admitRescuer comes before a call that changes the node, and reads its body into v.
-func (s *Server) admitRescuer(c *call, v any) error {
-	if err := c.readJSONUpTo(maxRescueBytes, v); err != nil {
-		return err
-	}
-	return s.Rescue.Admit(c.Context(), c.TLS.PeerCertificates[0])
 }
 
 func (s *Server) standing(c *call) error { return c.sendJSON(s.Rescue.Standing(c.Context())) }
@@ -51,8 +49,26 @@ func (s *Server) foresee(c *call) error {
 
 func (s *Server) recoverLedger(c *call) error {
 	var r api.Recovery
-	if err := s.admitRescuer(c, &r); err != nil {
+	if err := cmp.Or(c.readJSON(&r), s.Rescue.Admit(c.Context(), c.TLS.PeerCertificates[0])); err != nil {
 		return err
 	}
 	return c.sendJSON(struct{}{}, s.Rescue.Recover(c.Context(), c.caller.Name, r))
 }
+
+func (s *Server) takeBackup(c *call) error {
+	var files api.BackupFiles
+	if err := c.readJSONUpTo(maxRescueBytes, &files); err != nil {
+		return err
+	}
+	return c.sendJSON(struct{}{}, s.Rescue.TakeFiles(files))
+}
+
+func (s *Server) restore(c *call) error {
+	var r api.Restore
+	if err := c.readJSONUpTo(maxRescueBytes, &r); err != nil {
+		return err
+	}
+	return c.sendJSON(struct{}{}, s.Rescue.Restore(c.caller, r))
+}
+
+func (s *Server) genesis(c *call) error { return c.sendJSON(s.Rescue.Genesis()) }

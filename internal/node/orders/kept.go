@@ -200,6 +200,17 @@ func (k *Kept) IsNew() bool {
 // ExcuseNewDisk is for an operator who says that nodes are gone for good. There may then be no two others to answer.
 func ExcuseNewDisk(dataDir string) error { return os.RemoveAll(filepath.Join(dataDir, newDiskMarker)) }
 
+// HasNone reports whether a data folder was empty at a start, and has neither had an order nor heard that none exists.
+func HasNone(dataDir string) bool {
+	_, err := os.Stat(filepath.Join(dataDir, newDiskMarker))
+	return err == nil && !durable.MayExist(filepath.Join(dataDir, "orders"))
+}
+
+// ForgetEmptyStart is for such a folder, when a restore is about to fill it.
+func ForgetEmptyStart(dataDir string) error {
+	return cmp.Or(ExcuseNewDisk(dataDir), os.RemoveAll(filepath.Join(dataDir, newcomerMarker)))
+}
+
 // AwaitAll ends IsNew once every model has all its orders, and has them on the disk. The function
 // returns the gates of the models that run, the first one's first, and whether no model has yet to start.
 func (k *Kept) AwaitAll(ctx context.Context, models func() (gates []*Gate, areAll bool)) {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -29,9 +30,13 @@ type Standing struct {
 	Log *LogEnd `json:"log,omitempty"`
 	// Newest is the highest round of any model that it knows to have opened, or to have been a first round.
 	Newest round.Number `json:"newest_round,omitempty"`
-	// RestoredAt is the first round of its ledger's last restore or recovery.
-	RestoredAt round.Number `json:"restored_at,omitempty"`
-	Models     []string     `json:"models,omitempty"`
+	// Restore is the id of its ledger's last restore.
+	Restore round.RestoreID `json:"restore,omitempty"`
+	// Vacancy is set while it may take a backup. See [policy.Founder].
+	Vacancy string `json:"vacancy,omitempty"`
+	// RestoreFailed says that it does so again, because it could not use the last. Why has the reason.
+	RestoreFailed bool     `json:"restore_failed,omitempty"`
+	Models        []string `json:"models,omitempty"`
 	// Nodes are those that it knows of, and does not know to be revoked. It may lack their URLs.
 	Nodes []round.Address `json:"nodes,omitempty"`
 	// Report is for [Conn.Foresee].
@@ -78,4 +83,40 @@ func (c *Conn) Foresee(ctx context.Context, reports []json.RawMessage) (*Recover
 // Recover tells a node to override. It then starts afresh, in the same process.
 func (c *Conn) Recover(ctx context.Context, r Recovery) error {
 	return c.Call(ctx, http.MethodPost, "/v1/recovery", r, nil)
+}
+
+// BackupFiles is some of a backup, for a node with an empty disk.
+type BackupFiles struct {
+	Warrant *policy.Warrant `json:"warrant"`
+	Parts   []FilePart      `json:"parts"`
+}
+
+// FilePart replaces a file from an offset on.
+type FilePart struct {
+	Name   string `json:"name"`
+	Offset int64  `json:"offset"`
+	Data   []byte `json:"data"`
+}
+
+// Restore has a node carry on from the backup that it has been sent.
+type Restore struct {
+	Warrant *policy.Warrant `json:"warrant"`
+	// Revocations continue the backup's chain of orders.
+	Revocations []*policy.SignedOrder `json:"revocations"`
+}
+
+// SendBackup sends some of a backup.
+func (c *Conn) SendBackup(ctx context.Context, files BackupFiles) error {
+	return c.Call(ctx, http.MethodPost, "/v1/restore/files", files, nil)
+}
+
+// Restore tells a node to restore. It then starts afresh, in the same process.
+func (c *Conn) Restore(ctx context.Context, r Restore) error {
+	return c.Call(ctx, http.MethodPost, "/v1/restore", r, nil)
+}
+
+// Genesis asks for the genesis in a node's kit. The caller must check its hash.
+func (c *Conn) Genesis(ctx context.Context) (policy.Genesis, error) {
+	g, err := getLarge[policy.Genesis](ctx, c, "/v1/genesis")
+	return *g, err
 }

@@ -1,6 +1,11 @@
 package policy
 
-import "github.com/sealedsum/sealedsum/internal/shared/round"
+import (
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
 
 // Snapshot is the part of the ledger that outlives a cluster. Receipts of an
 // unpublished round are not in it: without their pieces they are of no use.
@@ -22,11 +27,34 @@ type Snapshot struct {
 	Models    []string           `json:"models,omitempty"`
 }
 
+// BaseKey is the key in the banks' kits that the next round has, or from which its key is derived.
+func (s *Snapshot) BaseKey() round.KeyID {
+	if s.Shape != nil {
+		return s.Shape.BaseKey
+	}
+	return s.Settings.Key.ID
+}
+
+// Strangers returns those of some revocations that name a bank which is not enrolled. No order can revoke it.
+func (s *Snapshot) Strangers(out []round.Revocation) []round.Revocation {
+	return slices.DeleteFunc(slices.Clone(out), func(r round.Revocation) bool {
+		isIt := func(m Member) bool { return string(m.Bank) == r.Name }
+		return r.Role != string(identity.Bank) || slices.ContainsFunc(s.Members, isIt)
+	})
+}
+
+// Admitted returns those of some revocations that have yet to be ordered.
+func (s *Snapshot) Admitted(out []round.Revocation) []round.Revocation {
+	return slices.DeleteFunc(slices.Clone(out), SetOf(s.Revoked, s.Strangers(out)).Has)
+}
+
 // Past is what a restored cluster starts with.
 type Past struct {
 	Head   round.Head     `json:"head"` // its nodes are not used
 	Rounds []*round.Round `json:"rounds"`
 	Orders []*SignedOrder `json:"orders"`
+	// Warranted is the id that the authority has given the restore. Without one, a founder draws it.
+	Warranted round.RestoreID `json:"warranted,omitempty"`
 	// Models has the same for each added model.
 	Models map[string]*Past `json:"models,omitempty"`
 }

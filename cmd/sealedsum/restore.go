@@ -1,0 +1,244 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sealedsum/sealedsum/internal/admin/backup"
+	"github.com/sealedsum/sealedsum/internal/admin/dealer"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+func newRestoreCommand() *cobra.Command {
+	cmd := forGood(&cobra.Command{
+		Use: "restore --kit KIT BACKUP (--out PLAN | --confirmation FILE | --rehearse)", Args: cobra.ExactArgs(1),
+		Short: "Bring back a cluster that is lost whole, or rehearse that",
+		Long: "Bring back a cluster that is lost whole. Its nodes must run with empty data folders, and no init.\n\n" +
+			"With --out, this audits the backup and writes a plan, which the authority answers with\n" +
+			"'sealedsum key confirm --plan'. With that answer, it sends the backup to the nodes, repeats the\n" +
+			"later orders that your kit and the authority know of, and resumes every model with a round\n" +
+			"above any that can have opened. If it is interrupted, run it again.\n\n" +
+			"--rehearse does all that on this machine, with nodes and an authority of its own, which no real\n" +
+			"kit accepts. It changes nothing, and is safe while the real cluster runs.",
+		Example: "  sealedsum restore --kit olga /backups/federation --out plan.json\n" +
+			"  sealedsum restore --kit olga /backups/federation --confirmation confirmation.json",
+	})
+	r, flags := &restoration{cmd: cmd}, cmd.Flags()
+	r.addKit(cmd, 10*time.Minute)
+	r.addStateFlag(cmd)
+	out := flags.String("out", "", "`file` for the plan, which is not secret")
+	gone := flags.StringSlice("gone", nil, "with --out, the `nodes` to go on without")
+	revoke := flags.StringSlice("revoke", nil, "with --out, `nodes` to revoke, since you cannot switch them off")
+	answer := flags.String("confirmation", "", "the `file` with which the authority has answered the plan")
+	rehearses := flags.Bool("rehearse", false, "try the backup on this machine; needs sealedsumd")
+	genesis := flags.String("genesis", "", "with --rehearse, if no node answers, a `folder` with a node's genesis.json")
+	addDespiteFlag(cmd)
+	cmd.MarkFlagsOneRequired("out", "confirmation", "rehearse")
+	cmd.MarkFlagsMutuallyExclusive("out", "confirmation", "rehearse")
+	cmd.MarkFlagsMutuallyExclusive("gone", "confirmation", "rehearse")
+	cmd.MarkFlagsMutuallyExclusive("revoke", "confirmation", "rehearse")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		ctx, dir := cmd.Context(), args[0]
+		if err := r.read(ctx, dir); err != nil {
+			return err
+		}
+		switch {
+		case *rehearses:
+			return r.rehearse(ctx, *genesis)
+		case *answer != "":
+			return r.carryOut(ctx, *answer)
+		}
+		return r.writePlan(ctx, *out, *gone, *revoke)
+	}
+	return cmd
+}
+
+// restoration is a backup, and what an operator's kit knows of the time after it.
+type restoration struct {
+	kitFlags
+	cmd    *cobra.Command
+	first  *remote.Cluster
+	backup backup.Whole
+	ledger *policy.Snapshot // the first model's, in the backup
+	known  seen
+	lost   []lostOrder
+}
+
+func (r *restoration) read(ctx context.Context, dir string) (err error) {
+	r.first, err = r.cluster(ctx)
+	if err != nil {
+		return err
+	}
+	if r.first.Credentials().Self().Role != identity.Operator {
+		return refusal.New(refusal.Forbidden, "a restore takes an operator's kit")
+	}
+	r.backup, err = backup.OpenWhole(dir, r.first.Kit())
+	if err != nil {
+		return err
+	}
+	r.ledger = r.backup[0].Ledger
+	r.known, err = readSeen(r.stateFolder(), r.ledger.Head.Founding)
+	r.known = r.known.with(seen{
+		Revoked: r.first.Notices().Revoked.Sorted(), Nodes: round.AddressesOf(r.ledger.Head.Nodes),
+	})
+	if err == nil {
+		r.lost, err = lostOrders(r.stateFolder(), r.backup, slices.Sorted(maps.Keys(r.known.Newest)))
+	}
+	for _, e := range r.backup {
+		given := readLostRounds(r.cmd, e.Model)
+		used := max(e.Ledger.Head.Newest, e.Ledger.Head.RestoredAt, given.lastResumedWith())
+		r.known = r.known.with(seen{Newest: map[string]round.Number{e.Model: used}})
+		err = cmp.Or(err, given.checkLatest(r.cmd, e.Ledger.Head.Latest))
+	}
+	return cmp.Or(err, r.backup[0].CheckBackup(), r.backup[0].CheckModels(r.first.Kit()))
+}
+
+func (r *restoration) plan(founders []policy.Founder) policy.RestorePlan {
+	backedUp, now := r.first.Credentials().Founded(), time.Now().UTC()
+	for _, published := range r.ledger.Rounds {
+		if published.OpenedAt.After(backedUp) && published.OpenedAt.Before(now) {
+			backedUp = published.OpenedAt
+		}
+	}
+	return policy.RestorePlan{
+		Backup: r.backup.Hash(), Key: r.ledger.BaseKey(), Founders: founders,
+		Out: policy.SetOf(r.ledger.Revoked, r.known.Revoked).Sorted(), Strangers: r.ledger.Strangers(r.known.Revoked),
+		Newest: r.known.highest(), Since: r.known.since(slices.Collect(maps.Keys(r.known.Newest)), backedUp).UTC(),
+		Time: now,
+	}
+}
+
+func (r *restoration) writePlan(ctx context.Context, out string, gone, revoke []string) error {
+	nodes := operate.TakeSurvey(ctx, r.first, r.known.Nodes)
+	printSurvey(r.cmd.ErrOrStderr(), nodes)
+	for _, name := range revoke {
+		i := slices.Index(nodes.Names(), name)
+		if i < 0 {
+			return nodes.CheckGone([]string{name})
+		}
+		nodes = slices.Delete(nodes, i, i+1)
+		r.known.Revoked = append(r.known.Revoked, round.RevocationOfNode(round.NodeName(name)))
+	}
+	founders, err := nodes.Founders(gone)
+	if err != nil {
+		return err
+	}
+	plan := r.plan(founders)
+	effects := r.effects(&policy.Warrant{Plan: plan})
+	if isDryRun(r.cmd) {
+		return goAhead(r.cmd, effects...)
+	}
+	if err := cmp.Or(plan.Sign(r.first.Credentials()), writeJSON(out, &plan)); err != nil {
+		return err
+	}
+	return printResult(r.cmd, map[string]any{"file": out, "effects": effects}, func(w io.Writer) {
+		fmt.Fprintf(w, "%s\n\nNothing has changed yet. Send %s to the authority, for\n  sealedsum key confirm "+
+			"--authority DIR --plan %[2]s --out confirmation.json\nThen run this again, with --confirmation in place "+
+			"of --out.\n", strings.Join(effects, "\n"), out)
+	})
+}
+
+func (r *restoration) effects(w *policy.Warrant) []string {
+	var names []string
+	for _, f := range w.Plan.Founders {
+		names = append(names, string(f.Name))
+	}
+	effects := []string{fmt.Sprintf("The backup has passed its audit, and goes to %s.", strings.Join(names, ", "))}
+	for _, e := range r.backup {
+		effects = append(effects, fmt.Sprintf("LOST: any round of model %s after round %d.",
+			cmp.Or(e.Model, policy.FirstModel), e.Ledger.Head.Latest))
+	}
+	for _, out := range r.ledger.Admitted(w.Out()) {
+		effects = append(effects, fmt.Sprintf("Revoked from the start: %s.", out))
+	}
+	for _, o := range r.lost {
+		effects = append(effects, fmt.Sprintf("Given after the backup: %s.", o))
+	}
+	return effects
+}
+
+func (r *restoration) carryOut(ctx context.Context, file string) error {
+	confirmed, err := readConfirmation(file, r.first.Credentials())
+	if err != nil {
+		return err
+	}
+	w := confirmed.Warrant
+	if err := r.checkWarrant(w); err != nil {
+		return err
+	}
+	if err := goAhead(r.cmd, append(r.effects(w), fmt.Sprintf("The next round is %d.", w.FirstRound))...); err != nil {
+		return err
+	}
+	c, err := r.refound(ctx, r.first, w, slices.Concat(r.known.Nodes, confirmed.Nodes))
+	if err == nil {
+		err = r.publishLetters(ctx, c, confirmed.Permit)
+	}
+	if err != nil {
+		return err
+	}
+	orders, err := r.repeatOrders(ctx, c, w, confirmed.Key)
+	if err != nil {
+		return fmt.Errorf("the cluster is restored, and waits: give what is missing by hand, and run "+
+			"'sealedsum round resume --confirmation %s'. %w", file, err)
+	}
+	if _, err := resumeAll(ctx, r.cmd, c, confirmed); err != nil {
+		return fmt.Errorf("the cluster is restored, and waits for 'sealedsum round resume': %w", err)
+	}
+	r.collect(ctx, c)
+	result := map[string]any{"ok": true, "first_round": w.FirstRound, "orders": orders}
+	return printResult(r.cmd, result, func(out io.Writer) {
+		orders.print(out)
+		fmt.Fprintf(out, "The cluster is restored, and every model goes on from round %d.\n", w.FirstRound)
+	})
+}
+
+func (r *restoration) checkWarrant(w *policy.Warrant) error {
+	if err := w.Verify(r.first.Credentials()); err != nil {
+		return err
+	}
+	out := policy.SetOf(w.Out())
+	switch {
+	case w.Plan.Backup != r.backup.Hash():
+		return errors.New("the plan was made with another backup: name that one, or make a new plan")
+	case len(policy.SetOf(w.Out(), r.known.Revoked)) > len(out):
+		return errors.New("your kit knows of a revocation that the plan lacks: make a new plan or, " +
+			"if the nodes have the backup already, run 'sealedsum round resume'")
+	}
+	return out.CheckAt(r.first.Credentials().Self(), round.AtAnyMoment)
+}
+
+func (r *restoration) refound(
+	ctx context.Context, first *remote.Cluster, w *policy.Warrant, former []round.Address,
+) (*remote.Cluster, error) {
+	r.cmd.PrintErrln("Sending the backup to the nodes, which audit it again.")
+	return operate.Refound(ctx, first, r.backup, w, former, func(why string) { r.cmd.PrintErrln("Waiting for", why) })
+}
+
+func (r *restoration) publishLetters(ctx context.Context, c *remote.Cluster, permit dealer.Permit) error {
+	if permit.Rotation != nil {
+		if _, err := publishBundle(ctx, r.cmd, c, permit.Rotation); err != nil {
+			return fmt.Errorf("the cluster is restored, but lacks the authority's newest key: %w", err)
+		}
+	}
+	if permit.Letters != nil && !reflect.DeepEqual(permit.Letters, permit.Rotation) {
+		if _, err := publishBundle(ctx, r.cmd, c, permit.Letters); err != nil {
+			r.cmd.PrintErrln("Warning: a member who had not picked up its last letter needs a new one:", err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,112 @@
+package dealer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/mail"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// A backup has no letters, so the authority keeps the last file that it has written, and the last with a new key.
+const (
+	lastLettersFile  = "last.mail"
+	lastRotationFile = "last-key.mail"
+)
+
+func (d *Dealer) keepLetters(bundle *mail.Bundle, hasNewKey bool) error {
+	err := writeBundle(filepath.Join(d.dir, lastLettersFile), bundle)
+	if err == nil && hasNewKey {
+		err = writeBundle(filepath.Join(d.dir, lastRotationFile), bundle)
+	}
+	return err
+}
+
+// keptLetters returns nil if there is no such file.
+func (d *Dealer) keptLetters(name string) (*mail.Bundle, error) {
+	path := filepath.Join(d.dir, name)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	bundle, malformed := mail.ParseBundle(text)
+	if err = cmp.Or(err, malformed); err != nil {
+		return nil, fmt.Errorf("%s cannot be read, so restore it from a backup, or delete it: %w", path, err)
+	}
+	return bundle, nil
+}
+
+// Permit is all that the authority gives an operator for a restore, besides the confirmation.
+type Permit struct {
+	Warrant *policy.Warrant `json:"warrant,omitempty"`
+	// Rotation has the newest key, if the backup lacks that. Letters are the newest of all.
+	Rotation *mail.Bundle `json:"rotation,omitempty"`
+	Letters  *mail.Bundle `json:"letters,omitempty"`
+}
+
+// Permit answers an operator's plan. It refuses now whatever would keep the restored cluster from resuming.
+// The permit must not leave the authority unless Confirm has noted its first round.
+func (d *Dealer) Permit(plan policy.RestorePlan) (p Permit, err error) {
+	// Only credentials can verify. These never leave the memory.
+	v, err := d.authority.Credentials(identity.Subject{Role: identity.Operator, Name: DefaultOperator})
+	if err != nil {
+		return p, err
+	}
+	var last policy.Confirmation
+	struckOff := d.revocations()
+	err = cmp.Or(checkPlan(plan, v, struckOff), d.readNote(confirmedFile, &last))
+	if err == nil {
+		p.Letters, err = d.keptLetters(lastLettersFile)
+	}
+	if err == nil && plan.Key != d.Key().ID() {
+		p.Rotation, err = d.lostRotation(v, policy.SetOf(plan.Out, struckOff))
+	}
+	if err != nil {
+		return p, err
+	}
+	p.Warrant = policy.NewWarrant(plan, last.FirstRound, time.Now())
+	p.Warrant.StruckOff = struckOff
+	return p, p.Warrant.Sign(d.authority)
+}
+
+func checkPlan(plan policy.RestorePlan, v *identity.Credentials, struckOff []round.Revocation) error {
+	by, err := plan.Signer(v)
+	if err != nil {
+		return fmt.Errorf("no operator of this federation has signed the plan as it is, so ask for it again: %w", err)
+	}
+	out := policy.SetOf(plan.Out, struckOff)
+	if out.Bars(by.Identity) || v.IsFromRetiredAuthority(plan.Signature) {
+		return fmt.Errorf("the plan is from %s, who has been revoked or struck off", by.Identity)
+	}
+	for _, f := range plan.Founders {
+		if out.Has(round.RevocationOfNode(f.Name)) {
+			return fmt.Errorf("%s has been struck off: have the operator plan again, with --revoke %[1]s", f.Name)
+		}
+	}
+	return policy.CheckStrangers(plan.Strangers, struckOff)
+}
+
+func (d *Dealer) lostRotation(v *identity.Credentials, out round.Revocations) (*mail.Bundle, error) {
+	bundle, err := d.keptLetters(lastRotationFile)
+	if bundle == nil { // The operator then has to publish that file.
+		return nil, err
+	}
+	cover, err := bundle.OpenAll(v, d.federation)
+	if err != nil || cover.NewKey == nil || cover.NewKey.ID != d.Key().ID() {
+		return nil, errors.New("the backup lacks the newest key, whose letters are out of date: " +
+			"run 'sealedsum key rotate', and confirm again")
+	}
+	if reached := cover.MayReach(out); reached != nil {
+		return nil, fmt.Errorf("the backup lacks the newest key, which a revoked bank may hold: "+
+			"run 'sealedsum key rotate --strike-off %s', and confirm again", strings.Join(reached, ","))
+	}
+	return bundle, nil
+}

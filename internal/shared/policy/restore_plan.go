@@ -1,0 +1,136 @@
+package policy
+
+import (
+	"encoding/json"
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// A restore goes from an operator to the authority and back. The operator signs a RestorePlan, with all that its kit
+// knows. The authority adds what it knows, and signs a Warrant. Nodes with empty disks take a backup only with that.
+
+const (
+	purposePlan    = "restore plan"
+	purposeWarrant = "restore warrant"
+)
+
+// Founder is a node that waits for a backup.
+type Founder struct {
+	round.Node
+	// Vacancy is a random text on its empty disk, which the restore uses up. So a warrant founds only one cluster.
+	Vacancy string `json:"vacancy"`
+}
+
+// RestorePlan asks the authority for a warrant.
+type RestorePlan struct {
+	// Backup is the hash of the ledgers in the backup, and Key the banks' newest key there.
+	Backup   round.Hash  `json:"backup"`
+	Key      round.KeyID `json:"key"`
+	Founders []Founder   `json:"founders"`
+	// Out must be revoked from the restored ledger's first moment.
+	Out []round.Revocation `json:"out,omitempty"`
+	// Strangers are the banks among them that the backup has not even enrolled.
+	Strangers []round.Revocation `json:"strangers,omitempty"`
+	// At the time Since, no model had gone beyond round Newest.
+	Newest    round.Number       `json:"newest_round"`
+	Since     time.Time          `json:"since"`
+	Time      time.Time          `json:"time"`
+	Signature identity.Signature `json:"signature"`
+}
+
+func (p RestorePlan) message() []byte {
+	p.Signature = identity.Signature{}
+	text, _ := json.Marshal(p) // plain fields, which always encode
+	return text
+}
+
+// Sign signs the plan.
+func (p *RestorePlan) Sign(operator round.Signer) (err error) {
+	p.Signature, err = operator.Sign(purposePlan, p.message())
+	return err
+}
+
+// Signer returns the operator who has signed the plan.
+func (p *RestorePlan) Signer(v round.Verifier) (identity.Signer, error) {
+	return v.Verify(identity.Operator, purposePlan, p.message(), p.Signature)
+}
+
+// Nodes returns the founders' entries in the ledger.
+func (p *RestorePlan) Nodes() (nodes []round.Node) {
+	for _, f := range p.Founders {
+		nodes = append(nodes, f.Node)
+	}
+	return nodes
+}
+
+// Warrant is the authority's word that some empty nodes may carry on from one backup.
+type Warrant struct {
+	Plan       RestorePlan        `json:"plan"`
+	FirstRound round.Number       `json:"first_round"`
+	Restore    round.RestoreID    `json:"restore"`
+	StruckOff  []round.Revocation `json:"struck_off,omitempty"`
+	Signature  []byte             `json:"signature,omitempty"`
+}
+
+// NewWarrant chooses a first round above any that can have opened. An earlier restore may have been given round last.
+func NewWarrant(p RestorePlan, last round.Number, now time.Time) *Warrant {
+	elapsed := max(now.Sub(p.Since), p.Time.Sub(p.Since))
+	return &Warrant{Plan: p, FirstRound: round.FirstAfter(max(p.Newest, last), elapsed), Restore: round.NewRestoreID()}
+}
+
+func (w Warrant) message() []byte {
+	w.Signature = nil
+	text, _ := json.Marshal(w) // plain fields, which always encode
+	return text
+}
+
+// Sign signs the warrant.
+func (w *Warrant) Sign(a *identity.Authority) (err error) {
+	w.Signature, err = a.Sign(purposeWarrant, w.message())
+	return err
+}
+
+// Verify refuses a warrant that the present authority has not signed.
+func (w *Warrant) Verify(own *identity.Credentials) error {
+	if w == nil || own.VerifyAuthority(purposeWarrant, w.message(), w.Signature) != nil {
+		return refusal.New(refusal.BadRequest,
+			"the authority has not confirmed this restore; have it run 'sealedsum key confirm --plan FILE'")
+	}
+	return nil
+}
+
+// Out lists everybody whom the operator's kit or the authority knows to be revoked.
+func (w *Warrant) Out() []round.Revocation { return SetOf(w.Plan.Out, w.StruckOff).Sorted() }
+
+// SetOf joins lists of revocations.
+func SetOf(lists ...[]round.Revocation) round.Revocations {
+	set := round.Revocations{}
+	for _, r := range slices.Concat(lists...) {
+		set[r.Canonical()] = round.Moment{}
+	}
+	return set
+}
+
+// CheckOut refuses a policy that would let in somebody who must stay out.
+func (w *Warrant) CheckOut(p *Policy) error {
+	if i := slices.IndexFunc(w.Out(), p.admits); i >= 0 {
+		return refusal.New(refusal.BadRequest, "the restore must begin by revoking %s", w.Out()[i])
+	}
+	return nil
+}
+
+// CheckStrangers is for revoked banks whose enrolment is lost too. No order can name them, so nothing but the
+// authority's word keeps the rounds from going on under the key that they hold.
+func CheckStrangers(strangers, struckOff []round.Revocation) error {
+	for _, out := range strangers {
+		if !slices.Contains(struckOff, out) {
+			return refusal.New(refusal.BadRequest, "%s was revoked after the backup, and may hold the key; have the "+
+				"authority run 'sealedsum key rotate --without %s' and confirm again, and publish that key", out, out.Name)
+		}
+	}
+	return nil
+}
