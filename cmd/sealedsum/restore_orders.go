@@ -87,14 +87,7 @@ func outlastsRounds(o *policy.Order) bool {
 	if o.Amend != nil {
 		return o.Amend.Key == nil
 	}
-	return o.Cap != nil || o.Terms != nil || shapeIn(o) != nil
-}
-
-func shapeIn(o *policy.Order) *policy.Shape {
-	if o.AddModel != nil {
-		return &o.AddModel.Shape
-	}
-	return o.Reshape
+	return o.Cap != nil || o.Terms != nil || o.AddModel != nil || o.Reshape != nil
 }
 
 // lostOrder is one that the kit has seen, and that a backup lacks.
@@ -151,9 +144,11 @@ func (r repetition) print(w io.Writer) {
 
 // obstacle says why an order cannot be repeated as it was, under the banks' present key, or is empty.
 func (o lostOrder) obstacle(key round.KeyID) string {
-	switch shape := shapeIn(o.Order); {
+	switch shape := o.Reshape; {
 	case o.Terms != nil:
 		return "it takes two operators"
+	case o.AddModel != nil:
+		return "it needs another name, since banks remember what this one meant"
 	case shape != nil && shape.BaseKey != key:
 		return "it was planned for another key"
 	case shape != nil && shape.Plan.Differences:

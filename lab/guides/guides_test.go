@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -17,7 +18,7 @@ import (
 	"github.com/sealedsum/sealedsum/lab/workload"
 )
 
-// firstRound is the one that the guides choose for a restore and an override.
+// firstRound is the one that the guides choose for a recovery.
 const firstRound = 5000
 
 // The backup is taken while rounds run. More rounds publish after it, under a new key and new certificates.
@@ -28,13 +29,14 @@ func TestRestore(t *testing.T) {
 	newKey := lookUp(t, "credentials.md", "A new key")
 	f.run(newKey.command("sealedsum key rotate --authority kits/authority --without"), " --without birch", "")
 	f.run(newKey.command("sealedsum publish"))
-	renewal := f.renew()
+	f.renew()
 	f.roundsGoOn()
 
 	// A Python test follows the steps for banks that trained from different results, which end in a submit.
 	g := follow(t, "administration.md", "Restore", "sealedsum submit")
 	g.says("Switch off what is left of the old cluster, for good")
-	f.givesUpBelow.Store(firstRound)
+	f.run(g.command("sealedsum restore --rehearse"), "/backups/federation", "backup")
+	f.roundsGoOn()
 	f.lose("node-1", "node-2", "node-3")
 	nodes := []string{"east", "north", "west"}
 	for _, node := range nodes {
@@ -43,41 +45,28 @@ func TestRestore(t *testing.T) {
 	f.run(g.command("sealedsum deal"))
 	for _, node := range nodes {
 		f.acceptKit(node)
-		g.says("Run it as the user that the node runs as")
-		f.run(g.command("sealedsumd restore"), "/etc/sealedsum", "members/nodes/"+node, "/backups/federation", "backup")
 		f.must(f.cluster().Launch(node))
 	}
-	f.start(nodes...)
 
 	g.says("send `kits/authority/federation.json` to every bank, operator and key holder")
 	f.run("cp kits/authority/federation.json .")
 	for _, kit := range f.kits("banks/*", "operator", "holders/*") {
 		f.run(g.command("sealedsum node refresh"), "KIT", kit)
 	}
+	f.until("the nodes wait for the backup", func() bool {
+		_, err := f.try(g.command("sealedsum restore --kit olga /backups/federation --out"), "/backups/federation", "backup")
+		return err == nil
+	})
+	first := f.find(`go on from (\d+)`, f.run(g.command("sealedsum key confirm")))
+	f.givesUpBelow.Store(must.Get(strconv.ParseUint(first, 10, 64)))
+	f.run(g.command("sealedsum restore --kit olga /backups/federation --confirmation"), "/backups/federation", "backup")
 	g.says("Then restart the key holders, and any bank's program that keeps its kit open")
 	f.restartInTurn(holders...)
 	f.startBanks()
 
-	g.says("Publish again any new key that came after it. Then publish the authority's newest file in any case")
-	f.run(newKey.command("sealedsum publish"))
-	f.run(renewal.command("sealedsum publish"))
-	g.says("again with `--model` for each")
-	f.resume(g)
-	log := f.run(g.command("sealedsum log") + " --kit olga")
-	f.find(`resume with round 5000, from a backup whose latest round is [1-9]`, log)
-	f.roundsReach(firstRound + 1)
+	f.find("resume with round "+first+", from a backup whose latest round is [1-9]", f.run("sealedsum log --kit olga"))
+	f.roundsReach(f.givesUpBelow.Load() + 1)
 	f.allIsKept()
-}
-
-// resume has the rounds of both models go on after a restore or an override.
-func (f *federation) resume(g *guide) {
-	f.Helper()
-	g.says("`sealedsum status` gives")
-	id := f.find(`--restore (\d+)`, f.run(g.command("sealedsum status")+" --kit olga"))
-	f.run(g.command("sealedsum key confirm"), "ID", id)
-	resume := g.command("sealedsum round resume")
-	f.run(resume)
-	f.run(resume + " --model cards")
 }
 
 func (f *federation) renew() *guide {
@@ -266,35 +255,24 @@ func TestLostMachineInAPowerCut(t *testing.T) {
 	f.lose("node-3")
 
 	g := follow(t, "runbook.md", "SealedSumLedgerUnavailable")
-	g.says("Start every node that is left. `/readyz` names those that do not answer")
+	g.says("Start every node that is left")
 	f.must(f.first.Launch("node-1", "node-2"))
-	node := f.first.Nodes()[0]
-	f.until("node-1 names node-3", func() bool { return strings.Contains(readyz(node.AdminURL()), "node-3") })
-	if _, err := f.try(g.command("sealedsum status") + " --kit olga --retry-for 1s"); err == nil {
-		t.Fatal("the ledger goes on without an override")
-	}
-
-	override := func(flag string) {
-		g.says("Stop the nodes that are left, give each of them the same command, and start them again")
-		f.must(f.first.Stop(clustertest.Context(t), "node-1", "node-2"))
-		for _, kit := range f.kits("nodes/*") {
-			g.says("Run it as the user that the node runs as")
-			f.run(g.command("sealedsumd override")+flag, "/etc/sealedsum", kit)
+	f.until("the status names the next step", func() bool {
+		said, err := f.try(g.command("sealedsum status") + " --kit olga --retry-for 1s")
+		if err == nil {
+			t.Fatal("the ledger goes on without an override")
 		}
-		f.must(f.first.Launch("node-1", "node-2"))
-	}
-	override("")
-	g.says("`/readyz` asks for one more flag. It always does with one voter of three gone")
-	f.until("a node asks for a flag", func() bool {
-		return strings.Contains(readyz(node.AdminURL())+readyz(f.first.Nodes()[1].AdminURL()), "--first-round")
+		return strings.Contains(said, g.command("sealedsum recover"))
 	})
-	g.says("If writes may be lost, add `--first-round N`")
-	override(" --first-round 5000")
-	f.start("node-1", "node-2")
+	g.says("or one of three, the command may do nothing until you add a flag")
+	if said, err := f.try(g.command("sealedsum recover")); err == nil || !strings.Contains(said, "--first-round") {
+		t.Fatalf("the command asks for no flag: %v", err)
+	}
+	id := f.find(`--restore (\d+)`, f.run(g.command("sealedsum recover")+" --first-round 5000"))
 
 	f.find("cards", f.run(g.command("sealedsum log")+" --kit olga"))
-	g.says("and again with `--model` for each added model")
-	f.resume(g)
+	f.run(g.command("sealedsum key confirm"), "ID", id)
+	f.run(g.command("sealedsum round resume"))
 	f.roundsReach(firstRound)
 
 	g.says("[Add](operations.md#adding-a-node) new nodes, and [drain]")
