@@ -48,12 +48,18 @@ func newRestoreCommand() *cobra.Command {
 	rehearses := flags.Bool("rehearse", false, "try the backup on this machine; needs sealedsumd")
 	genesis := flags.String("genesis", "", "with --rehearse, if no node answers, a `folder` with a node's genesis.json")
 	addDespiteFlag(cmd)
+	open := addBackupFlags(cmd)
 	cmd.MarkFlagsOneRequired("out", "confirmation", "rehearse")
 	cmd.MarkFlagsMutuallyExclusive("out", "confirmation", "rehearse")
 	cmd.MarkFlagsMutuallyExclusive("gone", "confirmation", "rehearse")
 	cmd.MarkFlagsMutuallyExclusive("revoke", "confirmation", "rehearse")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		ctx, dir := cmd.Context(), args[0]
+		ctx := cmd.Context()
+		dir, cleanup, err := open(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		defer cleanup()
 		if err := r.read(ctx, dir); err != nil {
 			return err
 		}
