@@ -33,7 +33,7 @@ func adminHandler(h *holder.Holder, server *holder.Server, credentials *identity
 			return float64(h.Counts.Unmasked.Load())
 		}),
 		gauge("nodes_reached", "Nodes that answered their last poll.", func() float64 { return float64(server.Reached()) }),
-		gauge("certificate_expiry_seconds", "When the certificate ends, as Unix time.", func() float64 {
+		gauge("certificate_expiry_timestamp_seconds", "When the certificate expires.", func() float64 {
 			return float64(credentials.Certificate().NotAfter.Unix())
 		}),
 	)

@@ -94,7 +94,9 @@ func newUnpackCommand() *cobra.Command {
 		if err := os.CopyFS(*out, os.DirFS(dir)); err != nil {
 			return errors.Join(err, os.RemoveAll(*out))
 		}
-		return printResult(cmd, map[string]string{"dir": *out}, func(w io.Writer) { fmt.Fprintln(w, *out, "has the backup.") })
+		return printResult(cmd, map[string]string{"dir": *out}, func(w io.Writer) {
+			fmt.Fprintln(w, *out, "has the backup.")
+		})
 	}
 	return cmd
 }

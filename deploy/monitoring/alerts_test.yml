@@ -108,8 +108,8 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="sealedsum", instance="node-1"}', values: '1x30'}
-      - {series: 'sealedsum_slow_node{job="sealedsum", instance="node-1", node="node-3"}', values: '1x10 0x10'}
-      - {series: 'sealedsum_slow_node{job="sealedsum", instance="node-2", node="node-3"}', values: '1x10 0x10'}
+      - {series: 'sealedsum_slow_node{job="sealedsum", instance="node-1", peer="node-3"}', values: '1x10 0x10'}
+      - {series: 'sealedsum_slow_node{job="sealedsum", instance="node-2", peer="node-3"}', values: '1x10 0x10'}
     promql_expr_test:
       - eval_time: 5m
         expr: *firing
@@ -121,7 +121,7 @@ tests:
       - eval_time: 5m
         alertname: SealedSumNodeSlow
         exp_alerts:
-          - exp_labels: {node: node-3, severity: warning}
+          - exp_labels: {job: sealedsum, peer: node-3, severity: warning}
             exp_annotations:
               summary: node-3 is much slower than the other nodes.
               runbook: docs/runbook.md#sealedsumnodeslow
@@ -312,3 +312,82 @@ tests:
         exp_samples:
           - {labels: '{alertname="SealedSumRoundRefused"}', value: 1}
           - {labels: '{alertname="SealedSumLedgerTampered"}', value: 1}
+
+  - name: RoundsBlocked fires only when it lasts
+    interval: 1m
+    input_series:
+      - {series: 'up{job="sealedsum", instance="node-1"}', values: '1x1800'}
+      - {series: 'sealedsum_round_blocked{job="sealedsum", instance="node-1"}', values: '0 1x20'}
+    promql_expr_test:
+      - {eval_time: 3m, expr: *firing, exp_samples: []}
+      - {eval_time: 10m, expr: *firing, exp_samples: [{labels: '{alertname="SealedSumRoundsBlocked"}', value: 1}]}
+
+  - name: RoundOverdue fires only when it lasts
+    interval: 1m
+    input_series:
+      - {series: 'up{job="sealedsum", instance="node-1"}', values: '1x1800'}
+      - {series: 'sealedsum_round_overdue_seconds{job="sealedsum", instance="node-1"}', values: '3x40'}
+      - {series: 'sealedsum_round_blocked{job="sealedsum", instance="node-1"}', values: '0x40'}
+      - {series: 'sealedsum_round_newest{job="sealedsum", instance="node-1"}', values: '1+1x15 16x25'}
+    promql_expr_test:
+      - {eval_time: 14m, expr: *firing, exp_samples: []}
+      - {eval_time: 30m, expr: *firing, exp_samples: [{labels: '{alertname="SealedSumRoundOverdue"}', value: 1}]}
+
+  - name: HolderMissing fires only when it lasts
+    interval: 1m
+    input_series:
+      - {series: 'up{job="sealedsum", instance="node-1"}', values: '1x1800'}
+      - {series: 'sealedsum_round_holders_missing{job="sealedsum", instance="node-1"}', values: '1x30'}
+      - {series: 'sealedsum_round_holders{job="sealedsum", instance="node-1"}', values: '10x30'}
+      - {series: 'sealedsum_round_holders_needed{job="sealedsum", instance="node-1"}', values: '7x30'}
+    promql_expr_test:
+      - {eval_time: 10m, expr: *firing, exp_samples: []}
+      - {eval_time: 20m, expr: *firing, exp_samples: [{labels: '{alertname="SealedSumHolderMissing"}', value: 1}]}
+
+  - name: TooFewHolders fires only when it lasts
+    interval: 1m
+    input_series:
+      - {series: 'up{job="sealedsum", instance="node-1"}', values: '1x1800'}
+      - {series: 'sealedsum_round_holders_missing{job="sealedsum", instance="node-1"}', values: '3x5 4x20'}
+      - {series: 'sealedsum_round_holders{job="sealedsum", instance="node-1"}', values: '10x30'}
+      - {series: 'sealedsum_round_holders_needed{job="sealedsum", instance="node-1"}', values: '7x30'}
+    promql_expr_test:
+      - {eval_time: 5m, expr: *firing, exp_samples: []}
+      - {eval_time: 10m, expr: *firing, exp_samples: [{labels: '{alertname="SealedSumTooFewHolders"}', value: 1}]}
+
+  - name: SnapshotLacking fires only when it lasts
+    interval: 1m
+    input_series:
+      - {series: 'up{job="sealedsum", instance="node-1"}', values: '1x1800'}
+      - {series: 'sealedsum_snapshot_lacking{job="sealedsum", instance="node-1", kind="lost"}', values: '1x60'}
+    promql_expr_test:
+      - {eval_time: 10m, expr: *firing, exp_samples: []}
+      - {eval_time: 40m, expr: *firing, exp_samples: [{labels: '{alertname="SealedSumSnapshotLacking"}', value: 1}]}
+
+  - name: BackupOld fires only when it lasts
+    interval: 1m
+    input_series:
+      - {series: 'up{job="sealedsum", instance="node-1"}', values: '1x1800'}
+      - {series: 'sealedsum_backup_timestamp_seconds{job="sealedsum", instance="node-1"}', values: '3600x1800'}
+    promql_expr_test:
+      - {eval_time: 26h, expr: *firing, exp_samples: []}
+      - {eval_time: 28h, expr: *firing, exp_samples: [{labels: '{alertname="SealedSumBackupOld"}', value: 1}]}
+
+  - name: FewVoters fires only when it lasts
+    interval: 1m
+    input_series:
+      - {series: 'up{job="sealedsum", instance="node-1"}', values: '1x1800'}
+      - {series: 'sealedsum_ledger_voters{job="sealedsum", instance="node-1"}', values: '0x20 4x30'}
+    promql_expr_test:
+      - {eval_time: 30m, expr: *firing, exp_samples: []}
+      - {eval_time: 40m, expr: *firing, exp_samples: [{labels: '{alertname="SealedSumFewVoters"}', value: 1}]}
+
+  - name: HandshakesFailing fires only when it lasts
+    interval: 1m
+    input_series:
+      - {series: 'up{job="sealedsum", instance="node-1"}', values: '1x1800'}
+      - {series: 'sealedsum_handshake_failures_total{job="sealedsum", instance="node-1", reason="unfinished"}', values: '0+60x40'}
+      - {series: 'sealedsum_handshake_failures_total{job="sealedsum", instance="node-1", reason="expired"}', values: '0x20 5+5x20'}
+    promql_expr_test:
+      - {eval_time: 20m, expr: *firing, exp_samples: []}
+      - {eval_time: 30m, expr: *firing, exp_samples: [{labels: '{alertname="SealedSumHandshakesFailing"}', value: 1}]}

@@ -2,6 +2,8 @@
 global:
   scrape_interval: 10s
   evaluation_interval: 10s
+  external_labels:
+    source_url: https://git.example.org/sealedsum/blob/main/ # makes each alert's runbook a link
 
 rule_files:
   - alerts.yml

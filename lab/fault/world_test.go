@@ -47,9 +47,13 @@ func newWorldWith(t *testing.T, nodes int, replaceAfter time.Duration, actions .
 
 // newWorldOfGroups has a group of banks for every three nodes.
 func newWorldOfGroups(t *testing.T, nodes int, actions ...workload.Action) *world {
+	return newWorldOf(t, specOfGroups(nodes), actions...)
+}
+
+func specOfGroups(nodes int) devcluster.Spec {
 	spec := clustertest.Small()
 	spec.Nodes, spec.Federation.ReplaceAfter, spec.Federation.GroupBanks = nodes, 3*time.Second, 1
-	return newWorldOf(t, spec, actions...)
+	return spec
 }
 
 func newWorldOf(t *testing.T, spec devcluster.Spec, actions ...workload.Action) *world {

@@ -258,7 +258,8 @@ func testKeys(fresh func() world) {
 
 	outside := file{Path: "../outside", Object: "files/empty", Hash: round.HashOf(nil)}
 	must.Get(w.store.put(w.Context(), outside.Object, nil))
-	must.Do(w.store.create(w.Context(), catalogueName(9), must.Get(catalogue{Format: format, Files: []file{outside}}.encode())))
+	forged := catalogue{Format: format, Files: []file{outside}}
+	must.Do(w.store.create(w.Context(), catalogueName(9), must.Get(forged.encode())))
 	if err := extract(); !refusal.Is(err, refusal.VerificationFailed) {
 		w.Errorf("a catalogue that leaves its folder gives %v", err)
 	}

@@ -68,6 +68,10 @@ func (d timedDisk) PutAll(names []string, data [][]byte) error {
 }
 
 func (m *machine) ready(w http.ResponseWriter, _ *http.Request) {
+	if m.isStopping.Load() {
+		http.Error(w, "not ready: it is stopping", http.StatusServiceUnavailable)
+		return
+	}
 	state, _ := m.ledger.State()
 	health := m.health()
 	problem, expired := health.Problem, m.kit.Credentials.CheckExpiry()

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -38,8 +40,13 @@ func TestNodeThatWasRevokedWhileStoppedExits(t *testing.T) {
 	node := must.Get(c.Node("node-2"))
 	must.Do(c.Kill(node.Name))
 	asOperator(t, c, "revoke", "--node", node.Name)
-	must.Do(c.Launch(node.Name))
-	awaitExitAsRevoked(t, node)
+	again := exec.CommandContext(clustertest.Context(t), filepath.Join(clustertest.Binaries(t), "sealedsumd"),
+		"run", "--kit", node.Dir)
+	log, _ := again.CombinedOutput()
+	if again.ProcessState.ExitCode() != 3 {
+		t.Errorf("a service manager would go on starting a node that ends with %v:\n%s", again.ProcessState, log)
+	}
+	wantText(t, "its log", string(log), `"level":"ERROR"`, "this node is no longer part of the cluster", "revoked for good")
 }
 
 // node-1 runs alone, so it has only the others' word. The liar holds node-2's kit and both addresses.

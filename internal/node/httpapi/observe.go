@@ -19,13 +19,14 @@ func (s *Server) status(c *call) error {
 func (s *Server) overview(c *call) error { return c.sendJSON(s.Watcher.Overview(), nil) }
 func (s *Server) activity(c *call) error { return c.sendJSON(s.Watcher.Activity(), nil) }
 
-// counted serves a route, and counts its successes.
+// counted serves a route, and counts and times it.
 func (s *Server) counted(route Route) http.HandlerFunc {
-	count := s.Metrics.Route(route.Pattern)
+	count, countFailure := s.Metrics.Route(route.Pattern), s.Metrics.FailuresOf(route.Pattern)
 	return func(w http.ResponseWriter, r *http.Request) {
 		c, began := &call{w: w, Request: r}, time.Now()
 		if err := s.serve(route, c); err != nil {
 			s.refuse(c, err)
+			countFailure(time.Since(began))
 			return
 		}
 		sent, _ := strconv.ParseInt(w.Header().Get("Content-Length"), 10, 64) // none is 0

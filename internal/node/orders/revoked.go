@@ -42,6 +42,9 @@ type Membership struct {
 // CalledRevoked names the one node that says that this one is revoked, if there is just one.
 func (m *Membership) CalledRevoked() *string { return m.calledRevoked.Load() }
 
+// ErrRemoved ends a node that has been drained or revoked. To start it again is of no use.
+var ErrRemoved = errors.New("this node is no longer part of the cluster")
+
 // AwaitRevocation ends the node if it hears that the others no longer listen to
 // it. Otherwise it would take them for dead.
 func (m *Membership) AwaitRevocation(ctx context.Context) error {
@@ -50,7 +53,7 @@ func (m *Membership) AwaitRevocation(ctx context.Context) error {
 		if state.HeadRevision != checked {
 			self := m.Kit.Credentials.Self()
 			if err := state.CheckRevoked(string(self.Role), self.Name, self.Serial); err != nil {
-				return fmt.Errorf("this node is no longer part of the cluster: %w", err)
+				return fmt.Errorf("%w: %w", ErrRemoved, err)
 			}
 			checked = state.HeadRevision
 		}
@@ -79,8 +82,7 @@ func (m *Membership) AskWhetherRevoked(ctx context.Context, first *view.View) er
 			}
 		}
 		if len(witnesses) >= witnessesOfRevocation {
-			return fmt.Errorf("this node is no longer part of the cluster, according to %s: %w",
-				strings.Join(witnesses, " and "), said)
+			return fmt.Errorf("%w, according to %s: %w", ErrRemoved, strings.Join(witnesses, " and "), said)
 		}
 		if len(witnesses) == 0 {
 			m.calledRevoked.Store(nil)

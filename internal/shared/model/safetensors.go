@@ -10,6 +10,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"unicode/utf8"
 )
 
 // A safetensors file is the length of its header (8 bytes, little-endian), the
@@ -58,6 +59,9 @@ func ReadHeader(r io.Reader) (*Header, error) {
 	var text bytes.Buffer // grows only as bytes really arrive
 	if _, err := io.CopyN(&text, r, int64(length)); err != nil {
 		return nil, fmt.Errorf("the safetensors header is cut short: %w", err)
+	}
+	if !utf8.Valid(text.Bytes()) {
+		return nil, errors.New("the safetensors header is damaged: it is not UTF-8")
 	}
 	var fields map[string]json.RawMessage
 	if err := json.Unmarshal(text.Bytes(), &fields); err != nil {

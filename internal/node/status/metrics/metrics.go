@@ -17,6 +17,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
+	"github.com/sealedsum/sealedsum/internal/shared/transport"
 )
 
 const prefix = "sealedsum_"
@@ -29,7 +30,8 @@ type Metrics struct {
 	registry               *prometheus.Registry
 	requests               *prometheus.HistogramVec
 	received, sent         *prometheus.CounterVec
-	refusals               *prometheus.CounterVec
+	refusals, handshakes   *prometheus.CounterVec
+	refusalTimes           *prometheus.SummaryVec
 	writes, closeToPublish prometheus.Histogram
 	failedWrites           prometheus.Counter
 }
@@ -49,6 +51,10 @@ func New() *Metrics {
 	m.received = with.NewCounterVec(counter("received_bytes_total", "Bodies of requests that succeeded."), route)
 	m.sent = with.NewCounterVec(counter("sent_bytes_total", "Bodies of the answers to them."), route)
 	m.refusals = with.NewCounterVec(counter("refusals_total", "Requests refused."), []string{"code"})
+	m.refusalTimes = with.NewSummaryVec(
+		prometheus.SummaryOpts{Name: prefix + "refusal_seconds", Help: "Time taken by requests that failed."}, route)
+	m.handshakes = with.NewCounterVec(counter("handshake_failures_total", "TLS handshakes that failed at the API's port."),
+		[]string{"reason"})
 	m.writes = with.NewHistogram(histogram("fsync_seconds",
 		"Time to make a file durable: its write, its fsync and its folder's."))
 	m.failedWrites = with.NewCounter(counter("failed_writes_total", "Files that could not be made durable."))
@@ -57,6 +63,9 @@ func New() *Metrics {
 	// A series that first appears at 1 shows no increase.
 	for _, kind := range refusal.Kinds {
 		m.refusals.WithLabelValues(string(kind.Code))
+	}
+	for _, reason := range transport.HandshakeFailures {
+		m.handshakes.WithLabelValues(string(reason))
 	}
 	return m
 }
@@ -82,6 +91,17 @@ func (m *Metrics) Route(pattern string) func(took time.Duration, receivedBytes, 
 // through the list.
 func (m *Metrics) Refused(code refusal.Code) {
 	m.refusals.WithLabelValues(string(code.Kind().Code)).Inc()
+}
+
+// FailuresOf returns the function that times one endpoint's failures.
+func (m *Metrics) FailuresOf(pattern string) func(took time.Duration) {
+	times := m.refusalTimes.WithLabelValues(pattern)
+	return func(took time.Duration) { times.Observe(took.Seconds()) }
+}
+
+// HandshakeFailed counts one.
+func (m *Metrics) HandshakeFailed(reason transport.HandshakeFailure) {
+	m.handshakes.WithLabelValues(string(reason)).Inc()
 }
 
 // Wrote counts an attempt to make a file durable.

@@ -1,6 +1,7 @@
 package metrics_test
 
 import (
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -16,6 +17,11 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 const (
@@ -101,12 +107,49 @@ func TestANodeServesWhatIsUsedAndDocumented(t *testing.T) {
 		t.Errorf("a round took the node from %d series to %d", len(was), len(is))
 	}
 
+	causeTrouble(t, c)
 	if err := c.Kill("node-2", "node-3"); err != nil {
 		t.Fatal(err)
 	}
 	alone := scrapeUntil(t, node, "sealedsum_ledger_in_touch 0", "sealedsum_fit 0")
 	if strings.Contains(alone, "sealedsum_round_") {
 		t.Error("a node that is cut off still speaks of the round")
+	}
+}
+
+// causeTrouble does what leaves every node healthy, and yet needs somebody's attention.
+func causeTrouble(t *testing.T, c *devcluster.Cluster) {
+	ctx, node, operator := clustertest.Context(t), c.Nodes()[0], clustertest.Operator(t, c)
+	scrapeUntil(t, node, "sealedsum_ledger_voters 3", "sealedsum_backup_timestamp_seconds 0", "sealedsum_round_blocked 0")
+	must.Do(operator.Conn(round.NodeName(node.Name)).NoteBackup(ctx, api.Backup{}))
+
+	for by, end := range map[*identity.Authority]time.Time{
+		must.Get(identity.NewAuthority("another")):         {},
+		must.Get(identity.LoadAuthority(c.AuthorityDir())): time.Now().Add(-time.Minute),
+	} {
+		dir, config := t.TempDir(), operator.Credentials().ClientTLS(node.Name)
+		must.Do(by.Issue(dir, identity.Subject{Role: identity.Bank, Name: "stranger", NotAfter: end}))
+		config.ClientSessionCache = nil
+		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			pair, err := tls.LoadX509KeyPair(filepath.Join(dir, identity.CertFile), filepath.Join(dir, identity.KeyFile))
+			return &pair, err
+		}
+		if _, err := (&http.Client{Transport: &http.Transport{TLSClientConfig: config}}).Get(node.URL); err == nil {
+			t.Fatal("a stranger got an answer")
+		}
+	}
+
+	for _, bank := range []string{"bank-0003", "bank-0004"} {
+		must.Get(operate.Revoke(ctx, operator, round.Revocation{Role: "bank", Name: bank}))
+	}
+	abandon := exec.Command(filepath.Join(clustertest.Binaries(t), "sealedsum"),
+		"round", "abandon", "--kit", c.OperatorKit(), "--round=2", "--reason=no quorum")
+	must.Do(abandon.Run())
+	scrapeUntil(t, node, "sealedsum_round_blocked 1", "sealedsum_round_overdue_seconds [1-9].*",
+		"sealedsum_backup_timestamp_seconds [1-9].*", `sealedsum_handshake_failures_total\{reason="expired"\} 1`,
+		`sealedsum_handshake_failures_total\{reason="untrusted"\} 1`)
+	if !strings.Contains(read(t, node.LogPath()), `"claims_to_be":"stranger"`) {
+		t.Error("the log does not say whose certificate was refused")
 	}
 }
 
@@ -120,7 +163,7 @@ func TestEveryAlertHasATestAndARunbookEntry(t *testing.T) {
 		t.Errorf("alerts:\n%v\nin the runbook:\n%v", alerts, entries)
 	}
 	for _, alert := range alerts {
-		if !strings.Contains(rules, "runbook.md#"+strings.ToLower(alert)+"\n") {
+		if !strings.Contains(rules, "runbook.md#"+strings.ToLower(alert)+"'\n") {
 			t.Errorf("%s does not link to its entry", alert)
 		}
 	}

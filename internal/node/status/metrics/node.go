@@ -18,7 +18,9 @@ import (
 // Watch adds the figures that are read from the node at each scrape.
 func (m *Metrics) Watch(node *aggregator.Node, health func() *api.Health, credentials *identity.Credentials) {
 	m.registry.MustRegister(collector(func(s sink) {
-		s.node(health())
+		h := health()
+		s.node(h)
+		s.lastBackup(node)
 		s.gauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.",
 			float64(credentials.Certificate().NotAfter.Unix()))
 		age, stale := node.View.OutOfTouch()
@@ -29,6 +31,7 @@ func (m *Metrics) Watch(node *aggregator.Node, health func() *api.Health, creden
 		if !stale {
 			s.gauge("ledger_staleness_seconds", "How long ago its view was known to be up to date.", age.Seconds())
 			s.cluster(state)
+			s.voters(state, h.LedgerVoters)
 			s.round(state, node)
 			s.gauge("ledger_tampered", "1 if the ledger holds something that no honest node would have written.",
 				oneIf(node.Status.Tampering(state) != ""))
@@ -118,7 +121,7 @@ func (s sink) cluster(state *rules.State) {
 	nodes := map[string]float64{"up": 0, "down": 0, "draining": 0}
 	for _, node := range state.Nodes {
 		s.labelled("slow_node", "1 if the labelled node is marked as much slower than the others.",
-			"node", string(node.Name), oneIf(node.Slow))
+			"peer", string(node.Name), oneIf(node.Slow))
 		switch {
 		case node.Draining:
 			nodes["draining"]++
@@ -151,6 +154,7 @@ func (s sink) round(state *rules.State, node *aggregator.Node) {
 	default:
 		closedFor = time.Since(r.ClosedAt)
 	}
+	s.progress(state, node)
 	degraded, pendingBytes := loadOf(state, r, node.View.Self.Name)
 	receipts := state.ReceiptCount(r)
 	s.gauge("round_newest", "The highest round opened.", float64(state.Newest))
