@@ -37,7 +37,7 @@ type MachineConfig struct {
 	RestoredAt func() (round.Number, error)
 	// Damage, if set, also has the damaged notes of the process's other parts.
 	Damage *durable.Damage
-	// SumBytes, if set, replaces fold.UsualMemoryBytes.
+	// SumBytes, if set, replaces fold.UsualMemoryBytes. A round whose sums do not fit is large.
 	SumBytes int
 	Peers    speed.Peers
 	Log      *slog.Logger

@@ -104,9 +104,7 @@ func TestALargeResultOutlivesRotOnBothDisksBeforeTheThirdHasIt(t *testing.T) {
 		}
 		x.stop(rotten...)
 		x.start(rotten...)
-		if !x.within(mendingTime, func() bool { return x.state().Rounds[1].Phase == round.Retired }) {
-			x.Fatalf("the result does not reach three disks\n%s", x.describe())
-		}
+		x.mustRetire(1)
 		x.mustRead(1)
 	})
 }

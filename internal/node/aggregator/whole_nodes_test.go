@@ -82,6 +82,17 @@ func (d *boundedDisk) Put(name string, data []byte) error {
 	return nil
 }
 
+// Link lets the two names share their rot too.
+func (d *boundedDisk) Link(name, existing string) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.files[existing] == nil {
+		return fs.ErrNotExist
+	}
+	d.files[name] = d.files[existing]
+	return nil
+}
+
 func (d *boundedDisk) PutAll(names []string, data [][]byte) (err error) {
 	for i := 0; err == nil && i < len(names); i++ {
 		err = d.Put(names[i], data[i])
@@ -143,7 +154,7 @@ func (d *boundedDisk) rot(text string) {
 	defer d.mu.Unlock()
 	for name, data := range d.files {
 		if strings.Contains(name, text) {
-			data[len(data)/2] ^= 1
+			data[len(data)/2]++
 		}
 	}
 }

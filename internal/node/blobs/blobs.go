@@ -68,6 +68,8 @@ type Config struct {
 	Damage *durable.Damage
 	// Memory, if set, is shared in the same way.
 	Memory *Memory
+	// LargeBytes, if set, replaces rules.LargeSumBytes.
+	LargeBytes int
 	// Pace, if set, says when a node is slow to send a file.
 	Pace *peers.Pace
 	// MayStore, if set, says whether this model may take so many of the disk's free bytes.
@@ -82,9 +84,10 @@ type Store struct {
 	// Cramped gets the number of a round for which the disk has no room, though it is not full.
 	Cramped chan round.Number
 
-	self round.NodeName
-	view View
-	log  *slog.Logger
+	self       round.NodeName
+	view       View
+	log        *slog.Logger
+	largeBytes int64
 
 	disk      *disk
 	damage    *durable.Damage
@@ -133,6 +136,7 @@ func New(c Config) *Store {
 			own: map[round.GroupShard][]record.PartialSum{}, changed: make(chan struct{}), stored: map[Shard]chan struct{}{},
 		},
 
+		largeBytes:  int64(cmp.Or(c.LargeBytes, rules.LargeSumBytes)),
 		Cramped:     make(chan round.Number, 1),
 		cleared:     map[round.GroupShard]int{},
 		retirements: retirements{rounds: map[round.Number]retirement{}},

@@ -21,7 +21,9 @@ type Memory struct {
 	aggregates cache
 	// sums has those that this node has added up, until their round retires or a later one publishes.
 	// A round may publish before its third replica has anything, and rot on two disks would then take its sums.
-	sums cache
+	// A large round needs none, since its third replica has the pieces.
+	sums    cache
+	buffers Buffers
 }
 
 // cache keeps some files' contents. To make room, the model that holds most gives up what it has not used for longest.

@@ -44,6 +44,10 @@ func (d folderDisk) Overwrite(name string, offset int, data []byte) error {
 	return durable.Overwrite(d.Disk, path.Join(d.folder, name), offset, data)
 }
 
+func (d folderDisk) Link(name, existing string) error {
+	return Link(d.Disk, path.Join(d.folder, name), path.Join(d.folder, existing))
+}
+
 func (d folderDisk) Get(name string, buf []byte) ([]byte, error) {
 	return d.Disk.Get(path.Join(d.folder, name), buf)
 }

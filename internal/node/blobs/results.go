@@ -1,6 +1,7 @@
 package blobs
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -29,7 +30,7 @@ type ownResult struct {
 
 // cache keeps an aggregate, or its low or high bits, in memory if that has room.
 func (s *Store) cache(f File, data []byte) {
-	if f.Round >= s.state().Latest {
+	if data != nil && f.Round >= s.state().Latest {
 		s.memory.aggregates.put(s, f, data, cacheBytes)
 	}
 }
@@ -58,7 +59,8 @@ func (s *Store) IsMadeFrom(id Shard, r round.Result, basis round.Hash) bool {
 	return s.results.own[id] == ownResult{r, basis}
 }
 
-// PutResult stores a result that this node has folded. It keeps the bytes, so the caller must not change them.
+// PutResult stores a result that this node has folded. It keeps the aggregate's bytes,
+// and the sum's unless the round is large, so the caller must not change them.
 func (s *Store) PutResult(id Shard, r round.Result, basis round.Hash, aggregate, sum []byte) error {
 	var g errgroup.Group
 	g.Go(func() error { return s.Put(id.Result(r.Aggregate), aggregate) })
@@ -66,17 +68,30 @@ func (s *Store) PutResult(id Shard, r round.Result, basis round.Hash, aggregate,
 	if err := g.Wait(); err != nil {
 		return err
 	}
-	s.memory.sums.put(s, id.Result(r.Sum), sum, spareBytes)
+	if state := s.state(); !s.IsLarge(state, state.Rounds[id.Round]) {
+		s.memory.sums.put(s, id.Result(r.Sum), sum, spareBytes)
+	}
 	s.noteResult(id, ownResult{r, basis}, aggregate)
 	return nil
 }
 
+// PutResultOnce is PutResult for a large round. It does not keep the sum's bytes, and the aggregate may be nil.
+func (s *Store) PutResultOnce(id Shard, r round.Result, basis round.Hash, weight uint64, aggregate, sum []byte) error {
+	err := s.linkSum(id.Result(r.Sum), sum)
+	if err == nil && r.Aggregate != r.Sum {
+		err = s.putRecipe(id, r, weight)
+	}
+	if err == nil {
+		s.noteResult(id, ownResult{r, basis}, aggregate)
+	}
+	return err
+}
+
 // CopyResult stores a published result, from wherever it can be had.
 func (s *Store) CopyResult(ctx context.Context, id Shard, r round.Result) error {
+	_, lacksSum := s.ensure(ctx, id.Result(r.Sum), nil)
 	aggregate, err := s.ensure(ctx, id.Result(r.Aggregate), nil)
-	if err == nil {
-		_, err = s.ensure(ctx, id.Result(r.Sum), nil)
-	}
+	err = cmp.Or(err, lacksSum)
 	if err != nil {
 		return fmt.Errorf("copying the published result: %w", err)
 	}
@@ -111,6 +126,16 @@ func (s *Store) ReadResult(ctx context.Context, f File) ([]byte, error) {
 		return data, err
 	})
 	return data.([]byte), err
+}
+
+// ReadResultInto is ReadResult for a reader who shares no copy with others, and has a buffer of its own.
+func (s *Store) ReadResultInto(ctx context.Context, buf []byte, f File) ([]byte, error) {
+	if buf != nil && s.Holds(f) {
+		if data, err := s.Load(f, buf); err == nil {
+			return data, nil
+		}
+	}
+	return s.ReadResult(ctx, f)
 }
 
 // ReadBits returns the low or the high bits of a published aggregate, whichever has the hash.

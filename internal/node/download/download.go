@@ -172,6 +172,13 @@ func (d *Service) AwaitManifest(
 // Shard returns one part of one shard of a published round. Nothing else that
 // is made of ciphertext ever leaves the cluster.
 func (d *Service) Shard(ctx context.Context, number round.Number, index int, part api.Part) ([]byte, error) {
+	return d.ShardInto(ctx, nil, number, index, part)
+}
+
+// ShardInto is Shard, and may use buf for the content.
+func (d *Service) ShardInto(
+	ctx context.Context, buf []byte, number round.Number, index int, part api.Part,
+) ([]byte, error) {
 	var r *round.Round
 	err := d.View.Check(ctx, func(s *rules.State) (err error) {
 		r, err = retained(s, number)
@@ -191,14 +198,14 @@ func (d *Service) Shard(ctx context.Context, number round.Number, index int, par
 	if err != nil {
 		return nil, err
 	}
-	data, err := d.read(ctx, r, index, part)
+	data, err := d.read(ctx, buf, r, index, part)
 	if err == nil {
 		d.sent.count(part)
 	}
 	return data, err
 }
 
-func (d *Service) read(ctx context.Context, r *round.Round, index int, part api.Part) ([]byte, error) {
+func (d *Service) read(ctx context.Context, buf []byte, r *round.Round, index int, part api.Part) ([]byte, error) {
 	number := r.Number
 	// The ledger's word is not enough, since any node could name any file there.
 	state, _ := d.View.State()
@@ -212,7 +219,7 @@ func (d *Service) read(ctx context.Context, r *round.Round, index int, part api.
 	}
 	id, result := blobs.Shard{Round: number, Index: index}, r.Results[index]
 	if part == api.Aggregate || part == api.Sum {
-		return d.Blobs.ReadResult(ctx, id.Result(part.HashIn(result)))
+		return d.Blobs.ReadResultInto(ctx, buf, id.Result(part.HashIn(result)))
 	}
 	return d.Blobs.ReadBits(ctx, r, index, part.HashIn(result))
 }

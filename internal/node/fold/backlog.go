@@ -16,7 +16,7 @@ const longestBacklog = 2 * time.Second
 
 // AwaitBacklog returns true once the fold can keep up with another receipt, or false if ctx ends first.
 func (s *Service) AwaitBacklog(ctx context.Context, state *rules.State, r *round.Round) bool {
-	if r.Params == nil || s.isLarge(state, r) {
+	if r.Params == nil || s.Files.IsLarge(state, r) {
 		return true
 	}
 	if !s.awaitTurn(ctx) {

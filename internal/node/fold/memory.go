@@ -4,16 +4,14 @@ import (
 	"context"
 	"sync"
 	"time"
-	"weak"
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // UsualMemoryBytes is a machine's memory for running sums. journal/sums-on-disk.md has the whole account.
-const UsualMemoryBytes = 320 << 20
+const UsualMemoryBytes = 544 << 20
 
 // Memory bounds the sums that a machine has in memory, whatever the number and the size of its models.
 //
@@ -22,9 +20,9 @@ const UsualMemoryBytes = 320 << 20
 // the pieces that have come since, and is written again.
 type Memory struct{ resident, passing *budget }
 
-// NewMemory returns room for so many bytes of sums that stay, and two fifths as many of sums that pass through.
+// NewMemory returns room for so many bytes of sums that stay, and a quarter as many of sums that pass through.
 func NewMemory(bytes int) *Memory {
-	return &Memory{resident: newBudget(bytes, nil), passing: newBudget(max(bytes*2/5, 1), nil)}
+	return &Memory{resident: newBudget(bytes, nil), passing: newBudget(max(bytes/4, 1), nil)}
 }
 
 // share returns one model's part. It leaves a fifth, so that a small model does not queue behind a large one.
@@ -76,17 +74,11 @@ func (b *budget) releaser(bytes int64) func() {
 	})
 }
 
-// packedBytes is the size of a shard's sum on the disk, and runningBytes its size while it takes pieces.
+// packedBytes is the size of a shard's sum, on the disk and in memory.
 func packedBytes(r *round.Round, shard int) int { return r.Span(shard).Count * r.Params.SumBytes() }
 
-func runningBytes(r *round.Round, shard int) int {
-	return r.Span(shard).Count * r.Params.RunningBytes()
-}
-
-// passingBytes is what a sum needs while it passes through: it is unpacked, packed, and at the close shrunk.
-func passingBytes(r *round.Round, shard int) int {
-	return runningBytes(r, shard) + 2*packedBytes(r, shard)
-}
+// passingBytes is what a sum needs while it passes through, since at the close it is also shrunk.
+func passingBytes(r *round.Round, shard int) int { return 2 * packedBytes(r, shard) }
 
 // room is the memory that a replica has for its running sum.
 type room struct {
@@ -102,14 +94,14 @@ func (m *room) leave() {
 }
 
 // leastResidentPart keeps a model from taking all the memory to spare the disk less than one part in so many.
-const leastResidentPart = 4
+const leastResidentPart = 2
 
 // settle gives a replica room to keep its running sum in, if it has none and there is some.
 func (r *replica) settle(theRound *round.Round) {
 	if r.room.release != nil {
 		return
 	}
-	bytes := runningBytes(theRound, r.id.Shard)
+	bytes := packedBytes(theRound, r.id.Shard)
 	if bytes*r.shardsOnDuty(theRound) > leastResidentPart*r.memory.resident.size {
 		return
 	}
@@ -121,27 +113,14 @@ func (r *replica) settle(theRound *round.Round) {
 // dropSum frees the running sum's memory.
 func (r *replica) dropSum() {
 	if r.running != nil && r.running.Sum != nil {
-		select {
-		case r.dropped <- weak.Make(r.running.Sum):
-		default:
-		}
+		r.Files.Buffers().Put(r.running.Bytes())
 	}
 	r.running = nil
 	r.room.leave()
 }
 
-// newSum reuses a sum that was dropped, if the collector has yet to free it. Fresh pages cost more than the fold.
-func (s *Service) newSum(r *round.Round, shard int) *residue.Sum {
-	for span := r.Span(shard); ; {
-		select {
-		case dropped := <-s.dropped:
-			if sum := dropped.Value(); sum != nil && sum.Reset(r.Params, span.Count) {
-				return sum
-			}
-		default:
-			return r.Params.NewSum(span.First, span.Count)
-		}
-	}
+func (s *Service) buffer(r *round.Round, shard int) []byte {
+	return s.Files.Buffers().Get(packedBytes(r, shard))
 }
 
 // makeWay frees the memory that a replica may not keep while it waits. A sum that lacks pieces goes on as a
@@ -161,12 +140,20 @@ func (r *replica) makeWay() {
 const slowestPass = 50e6
 
 // passTime is how long the first two replicas may need to bring the sums on their disks up to date with
-// so many receipts. It is 0 if they have them all in memory.
-func (r *replica) passTime(theRound *round.Round, receipts int) time.Duration {
+// so many receipts. It is 0 if they have them all in memory, unless the round is large.
+func (r *replica) passTime(theRound *round.Round, receipts int, isLarge bool) time.Duration {
 	const readsAndWritesOfSum = 3
-	onDisk := r.shardsOnDuty(theRound) - r.memory.resident.size/runningBytes(theRound, r.id.Shard)
-	bytes := receipts*theRound.PieceBytes(r.id.Shard) + readsAndWritesOfSum*packedBytes(theRound, r.id.Shard)
-	return time.Duration(float64(max(onDisk, 0)*bytes) / slowestPass * float64(time.Second))
+	sum, piece := packedBytes(theRound, r.id.Shard), theRound.PieceBytes(r.id.Shard)
+	inMemory := min(r.shardsOnDuty(theRound), r.memory.resident.size/sum)
+	bytes := (r.shardsOnDuty(theRound) - inMemory) * (receipts*piece + readsAndWritesOfSum*sum)
+	if isLarge {
+		bytes += inMemory * (piece + sum)
+	}
+	return timeToPass(int64(bytes))
+}
+
+func timeToPass(bytes int64) time.Duration {
+	return time.Duration(float64(bytes) / slowestPass * float64(time.Second))
 }
 
 // shardsOnDuty is about how many shards a node of this group sums.

@@ -10,7 +10,7 @@ import (
 
 func TestOnlyReceiptsWaitAndOnlyWhileTheCacheHasRoom(t *testing.T) {
 	withCluster(t, func(t *testing.T, x *cluster) {
-		s := New(Config{View: x.a.View, CacheBytes: 100 * waitingFraction})
+		s := New(Config{View: x.a.View, Files: x.a.Files, CacheBytes: 100 * waitingFraction})
 		go s.spreadNews(t.Context())
 		expect := func(what string, want time.Duration, change func()) {
 			t.Helper()

@@ -218,7 +218,7 @@ func TestReplicaStoresNoSumThatMissesItsFingerprint(t *testing.T) {
 		x.work(x.a)
 		x.expectSums(1, x.a)
 		for _, malformed := range [][]byte{piece[:len(piece)-1], append([]byte{0}, piece[1:]...)} {
-			if x.a.add(s.Rounds[1], s.ReceiptsInView(1)[0], malformed) == nil {
+			if _, err := x.a.count(s.Rounds[1], s.ReceiptsInView(1)[0], malformed); err == nil {
 				t.Errorf("%s: a malformed piece was added", exactlyOnce)
 			}
 		}

@@ -25,12 +25,8 @@ const (
 
 // NeedsThirdCopies reports whether a round's pieces cannot count on a sum to reach a third disk in time.
 func (s *Service) NeedsThirdCopies(state *rules.State, r *round.Round) bool {
-	return s.isLarge(state, r) || s.stopwatch.wasLate.Load() ||
+	return s.Files.IsLarge(state, r) || s.stopwatch.wasLate.Load() ||
 		s.Files.WriteTime(checkpointPasses*state.SumBytesPerNode(r)) > timelyCheckpoint
-}
-
-func (s *Service) isLarge(state *rules.State, r *round.Round) bool {
-	return state.SumBytesPerNode(r) > int64(min(rules.LargeSumBytes, s.memory.resident.size))
 }
 
 // stopwatch times checkpoints, for what neither the model's size nor this node's disk foretells, such as a slow link.

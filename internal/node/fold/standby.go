@@ -44,6 +44,8 @@ type standby struct {
 	// waitingSince is when it first saw a due sum without agreement, and
 	// firstReportAt when it then saw one node report it.
 	waitingSince, firstReportAt time.Time
+	// closedAt is when it first saw a large round closed.
+	closedAt time.Time
 }
 
 // shouldFold reports whether this replica should add up pieces now, and when to ask again.
@@ -63,11 +65,11 @@ func (r *replica) shouldFold(
 		}
 		return s.takenOver, timing.Idle
 	}
-	wait := whileOpen
-	if theRound.Phase != round.Open {
+	wait, isLarge := whileOpen, r.Files.IsLarge(state, theRound)
+	if theRound.Phase != round.Open && !isLarge {
 		wait = afterClose
 	}
-	pass := r.passTime(theRound, due-r.Files.Partial(r.id).Receipts)
+	pass := r.passTime(theRound, due-r.Files.Partial(r.id).Receipts, isLarge)
 	wait.afterFirst, wait.total = wait.afterFirst+pass, wait.total+pass
 	if s.waitingSince.IsZero() {
 		s.waitingSince = time.Now()
@@ -84,6 +86,24 @@ func (r *replica) shouldFold(
 		s.takenOver = waitedTooLong || oneIsFarBehind || mayProbe && !r.prober.allAnswer(ctx, state, first, wait.probe)
 	}
 	return s.takenOver, 125 * time.Millisecond
+}
+
+// leavesDisksToOthers reports whether a large round's standby should put off copying the last sum. It has the
+// pieces, and banks are waiting for the other two. It waits only so long, in case the round cannot publish without it.
+func (r *replica) leavesDisksToOthers(state *rules.State, theRound *round.Round) bool {
+	replicas := theRound.ReplicasOf(r.id)
+	isUnfit := func(name round.NodeName) bool {
+		n, _ := state.Node(name)
+		return !n.TakesWork() || r.prober.hasFailed(name)
+	}
+	if theRound.Phase != round.Closed || replicas.Standby() != r.self || !r.Files.IsLarge(state, theRound) ||
+		r.standby.takenOver || slices.ContainsFunc(replicas.Active(), isUnfit) {
+		return false
+	}
+	if r.standby.closedAt.IsZero() {
+		r.standby.closedAt = time.Now()
+	}
+	return time.Since(r.standby.closedAt) < timeToPass(state.SumBytesPerNode(theRound))
 }
 
 func containsAll(nodes, wanted []round.NodeName) bool {
@@ -138,11 +158,16 @@ func (p *prober) probe(ctx context.Context, node round.Node, timeout time.Durati
 	p.answers[node.Name] = answer{err == nil && health.Problem == "", time.Now()}
 }
 
+func (p *prober) hasFailed(name round.NodeName) bool {
+	a := p.last(name)
+	return !a.working && time.Since(a.at) < timing.Transfer
+}
+
 // answeringFirst puts last the nodes that have just failed a probe.
 func (p *prober) answeringFirst(names []round.NodeName) []round.NodeName {
 	var first, last []round.NodeName
 	for _, name := range names {
-		if a := p.last(name); !a.working && time.Since(a.at) < timing.Transfer {
+		if p.hasFailed(name) {
 			last = append(last, name)
 		} else {
 			first = append(first, name)

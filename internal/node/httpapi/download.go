@@ -125,9 +125,16 @@ func aggregate(part api.Part) func(*Server, *call) error {
 		if err := s.holdDownload(c, bytes); err != nil {
 			return err
 		}
-		return c.sendRest(s.Node.Download.Shard(c.Context(), c.round, c.shard, part))
+		var buf []byte
+		if part == api.Aggregate && bytes > 0 && !s.isShared(c) {
+			buf = c.buffer()
+		}
+		return c.sendRest(s.Node.Download.ShardInto(c.Context(), buf, c.round, c.shard, part))
 	}
 }
+
+// buffer is the memory of the call's last lease.
+func (c *call) buffer() []byte { return c.leases[len(c.leases)-1].Buffer() }
 
 // sendRest is sendBytes for a reader who may have the start already, from a replica that it has left.
 // HTTP lets a server answer any other kind of range with the whole file.
@@ -159,7 +166,7 @@ func (s *Server) peerFile(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.sendBytes(s.Node.Blobs.File(c.round, c.shard, c.hash))
+	return c.sendBytes(s.Node.Blobs.FileInto(c.buffer(), c.round, c.shard, c.hash))
 }
 
 func (s *Server) peerManifest(c *call) error {

@@ -21,6 +21,11 @@ func (p *Params) Gain(totalWeight uint64) (uint64, error) {
 // and switches the body and the mask to small power-of-two moduli. It works on
 // each ciphertext alone, and in integers, so every CPU gives the same bytes.
 func (p *Params) Shrink(sum []byte, totalWeight uint64) ([]byte, error) {
+	return p.ShrinkInto(nil, sum, totalWeight)
+}
+
+// ShrinkInto is Shrink into buf, if the result fits there.
+func (p *Params) ShrinkInto(buf, sum []byte, totalWeight uint64) ([]byte, error) {
 	if err := p.checkRun(0, len(sum), p.sumBytes); err != nil {
 		return nil, err
 	}
@@ -29,7 +34,11 @@ func (p *Params) Shrink(sum []byte, totalWeight uint64) ([]byte, error) {
 		return nil, err
 	}
 	steps := p.steps(gain)
-	out := make([]byte, len(sum)/p.sumBytes*p.ShrunkBytes())
+	size := len(sum) / p.sumBytes * p.ShrunkBytes()
+	if cap(buf) < size {
+		buf = make([]byte, size)
+	}
+	out := buf[:size]
 	turns := make([]uint64, p.lit.Degree)
 	widths := []int{p.lit.BodyBits, p.lit.MaskBits}[:len(p.rows)/len(steps)]
 	dst := out

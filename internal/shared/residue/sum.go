@@ -1,18 +1,24 @@
 package residue
 
-import "fmt"
+import (
+	"fmt"
+	"sync"
+)
 
-// Sum is the weighted sum of several banks' uploads for one run of
-// ciphertexts. It is exact, so the order of additions does not matter. It takes
-// 8 bytes a residue, and is not safe for concurrent use.
+// Sum is the weighted sum of several banks' uploads for one run of ciphertexts. It is exact, so the order
+// of additions does not matter. It is kept packed, as it is stored, and is not safe for concurrent use.
 type Sum struct {
-	p        *Params
-	count    int
-	residues []uint64 // row after row, each value in [0, 2q)
+	p      *Params
+	packed []byte
+	// isEmpty means that the sum is zero, whatever packed holds.
+	isEmpty bool
 }
 
-// RunningBytes is the memory that a Sum takes for each ciphertext.
-func (p *Params) RunningBytes() int { return 8 * len(p.rows) * p.lit.Degree }
+// Upload is a bank's ciphertexts for a Sum's run, which have passed Check, and its weight.
+type Upload struct {
+	Ciphertexts []byte
+	Weight      uint64
+}
 
 // NewSum returns an empty sum of count ciphertexts from index first. It panics
 // if they do not lie within an update.
@@ -20,34 +26,26 @@ func (p *Params) NewSum(first, count int) *Sum {
 	if err := p.checkRun(first, count, 1); err != nil {
 		panic("residue: " + err.Error())
 	}
-	residues := make([]uint64, count*len(p.rows)*p.lit.Degree)
-	// A fold reads before it writes. For fresh memory the kernel would then map a shared
-	// page of zeros, and interrupt every core to replace it a moment later.
-	clear(residues)
-	return &Sum{p: p, count: count, residues: residues}
+	return p.EmptySumIn(make([]byte, count*p.sumBytes))
 }
 
-// Reset makes s an empty sum of count ciphertexts in the memory that it has, if that is about the right size.
-func (s *Sum) Reset(p *Params, count int) bool {
-	size := count * len(p.rows) * p.lit.Degree
-	if size > cap(s.residues) || size < cap(s.residues)*7/8 {
-		return false
-	}
-	s.p, s.count, s.residues = p, count, s.residues[:size]
-	clear(s.residues)
-	return true
-}
+// EmptySumIn is NewSum in the caller's memory, which has SumBytes for each ciphertext.
+func (p *Params) EmptySumIn(memory []byte) *Sum { return &Sum{p, memory, true} }
+
+// ResumeSum goes on, in place, with a packed sum that has passed SumFingerprint.
+func (p *Params) ResumeSum(packed []byte) *Sum { return &Sum{p, packed, false} }
 
 // Add adds a bank's upload at its weight. The upload must have passed Check for
 // the same run of ciphertexts. It panics if upload has another length.
-func (s *Sum) Add(upload []byte, weight uint64) {
-	s.fold(upload, s.p.uploadBytes, s.p.multiplier(weight))
-}
+func (s *Sum) Add(upload []byte, weight uint64) { s.AddAll(Upload{upload, weight}) }
+
+// AddAll is Add for several uploads, for which the sum is unpacked and packed only once.
+func (s *Sum) AddAll(uploads ...Upload) { s.fold(s.p.uploadBytes, uploads...) }
 
 // AddSum adds the packed sum of other banks, which must have passed
 // SumFingerprint for the same run of ciphertexts. The result is exactly that of
 // adding their uploads one by one. It panics if sum has another length.
-func (s *Sum) AddSum(sum []byte) { s.fold(sum, s.p.sumBytes, 1) }
+func (s *Sum) AddSum(sum []byte) { s.fold(s.p.sumBytes, Upload{sum, 1}) }
 
 // multiplier is what a server multiplies an upload of the given weight by.
 func (p *Params) multiplier(weight uint64) uint64 {
@@ -57,32 +55,45 @@ func (p *Params) multiplier(weight uint64) uint64 {
 	return weight
 }
 
-// fold adds a multiple of a run of ciphertexts of the given size.
-func (s *Sum) fold(run []byte, size int, multiplier uint64) {
-	p, acc := s.p, s.residues
-	if len(run) != s.count*size {
-		panic(fmt.Sprintf("residue: %d bytes folded into a sum that takes %d", len(run), s.count*size))
-	}
-	for ; len(run) > 0; run = run[size:] {
-		for _, r := range p.rows {
-			w := multiplier % r.q
-			for _, pt := range r.partsIn(run[:size]) {
-				p.kernel.mulAdd(acc[pt.column:][:pt.count], pt.packed(run), r.width, mulMod(w, pt.factor, r.q), r.q)
-			}
-			acc = acc[p.lit.Degree:]
+var unpackedRows = sync.Pool{New: func() any { return new([maxDegree]uint64) }}
+
+// fold adds runs of ciphertexts of the given size. It unpacks one row at a time, which stays in the processor's cache.
+func (s *Sum) fold(size int, runs ...Upload) {
+	p, count := s.p, len(s.packed)/s.p.sumBytes
+	for _, run := range runs {
+		if len(run.Ciphertexts) != count*size {
+			panic(fmt.Sprintf("residue: %d bytes folded into a sum that takes %d", len(run.Ciphertexts), count*size))
 		}
 	}
+	if len(runs) == 0 {
+		return
+	}
+	room := unpackedRows.Get().(*[maxDegree]uint64)
+	defer unpackedRows.Put(room)
+	acc := room[:p.lit.Degree]
+	for index := range count {
+		for _, r := range p.rows {
+			row := r.parts[0].packed(s.packed[index*p.sumBytes:])
+			if clear(acc); !s.isEmpty {
+				p.kernel.mulAdd(acc, row, r.width, 1, r.q)
+			}
+			for _, run := range runs {
+				ciphertext, w := run.Ciphertexts[index*size:][:size], p.multiplier(run.Weight)%r.q
+				for _, pt := range r.partsIn(ciphertext) {
+					p.kernel.mulAdd(acc[pt.column:][:pt.count], pt.packed(ciphertext), r.width, mulMod(w, pt.factor, r.q), r.q)
+				}
+			}
+			recode.cut(row, acc, r.width, cutting{q: r.q})
+		}
+	}
+	s.isEmpty = false
 }
 
-// Bytes returns the sum in its canonical packed form, SumBytes a ciphertext.
+// Bytes returns the sum in its canonical packed form, SumBytes a ciphertext. The next addition changes them.
 func (s *Sum) Bytes() []byte {
-	p, acc := s.p, s.residues
-	out := make([]byte, s.count*p.sumBytes)
-	for dst := out; len(dst) > 0; dst = dst[p.sumBytes:] {
-		for _, r := range p.rows {
-			recode.cut(r.parts[0].packed(dst), acc[:p.lit.Degree], r.width, cutting{q: r.q})
-			acc = acc[p.lit.Degree:]
-		}
+	if s.isEmpty {
+		clear(s.packed)
+		s.isEmpty = false
 	}
-	return out
+	return s.packed
 }
