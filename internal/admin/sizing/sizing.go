@@ -30,6 +30,8 @@ const (
 	diskPerByte, readBack, cachedUpdateBytes = 1.1, 0.5, 32e6
 	// sumPasses is how often a round writes or reads a node's sums, at least.
 	sumPasses = 4
+	// largeCheckpoints is what a large round's sums add to each stored byte.
+	largeCheckpoints = 1.0 / 8
 )
 
 // Machine is what each node has.
@@ -58,9 +60,9 @@ const (
 	shortEntryBytes = 20
 	// fixedDiskBytes is the store's reserve and room for a copy of the ledger.
 	fixedDiskBytes = 1.5e9
-	// memoryBytes is the same for any model, because sums that do not fit stay on the disk.
-	memoryBytes   = 4e9
-	roundsPerYear = 365 * 144
+	// NodeMemoryBytes is the same for any model, because sums that do not fit stay on the disk.
+	NodeMemoryBytes = 4e9
+	roundsPerYear   = 365 * 144
 	// voters is how many nodes of a large cluster run the ledger.
 	voters = 5
 )
@@ -84,6 +86,7 @@ type Cluster struct {
 	// Limit names what the node is closest to running out of, and use is the part of that which it needs.
 	Limit       string `json:"limit"`
 	use         float64
+	isLarge     bool
 	DiskBytes   float64 `json:"node_disk_bytes"`
 	MemoryBytes float64 `json:"node_memory_bytes"`
 	// ArchiveBytes is what the manifests add in a year of 144 rounds a day, on
@@ -119,7 +122,11 @@ func For(l Load) (Cluster, error) {
 			largest.Nodes, math.Ceil(largest.use*10)/10, largest.Limit, remedy)
 	}
 	// Start where a perfectly even load would fit.
-	fewest := round.Replicas * max(int(l.on(round.Replicas).use), 1)
+	smallest := l.on(round.Replicas)
+	if smallest.isLarge {
+		smallest.use /= 2 // On more nodes the round may not be large, and then costs less.
+	}
+	fewest := round.Replicas * max(int(smallest.use), 1)
 	for nodes := fewest; nodes < most; nodes += round.Replicas * (1 + nodes/150) {
 		if c := l.on(nodes); c.use <= 1 {
 			return c, nil
@@ -145,19 +152,19 @@ func (l Load) on(nodes int) Cluster {
 	// With a site lost no replica stands by. The two that are left take every piece, and each serves half of the readers.
 	taken, kept := fullest(p, groups...), fullest(p, results)
 	stored := banks * taken * float64(p.UploadBytes())
-	partial, sum := taken*float64(p.SumBytes()), kept*float64(p.SumBytes())
-	published := policy.DefaultRetainRounds * (sum + kept*float64(p.ShrunkBytes()))
-	// Pieces then stay for the whole round. If there is no spare node no round retires, so each
-	// keeps its last partial sum, and the open one needs room for two of those and a result.
-	unfinished := stored + policy.DefaultRetainRounds*sum + 2*partial + 2*sum
+	partial := taken * float64(p.SumBytes())
+	isLarge := place.SumBytesPerNode(p.Ciphertexts(), p.SumBytes(), max(nodes, voters), len(groups)) > place.LargeSumBytes
 	in := stored / l.UploadWindow.Seconds()
 	served := (banks*taken*float64(p.ShrunkBytes())/round.ActiveReplicas +
 		float64(l.Banks)*float64(l.Banks)*shortEntryBytes/float64(nodes-nodes/round.Replicas)) / l.DownloadWindow.Seconds()
 	c := Cluster{
-		Nodes: max(nodes, voters), Groups: len(groups), Shards: len(results), Machine: m,
-		DiskBytes: unfinished + published + fixedDiskBytes, MemoryBytes: memoryBytes,
+		Nodes: max(nodes, voters), Groups: len(groups), Shards: len(results), Machine: m, isLarge: isLarge,
+		DiskBytes: StoreBytes(p, banks, taken, kept, isLarge) + fixedDiskBytes, MemoryBytes: NodeMemoryBytes,
 		ArchiveBytes: roundsPerYear * round.Replicas * float64(l.Banks) * entryBytes / float64(nodes),
 		InRate:       in, OutRate: max(in/round.ActiveReplicas, served),
+	}
+	if isLarge {
+		c.OutRate = max(c.OutRate, in*(round.Replicas-1)/round.Replicas) // while all sites work, a piece is sent on twice
 	}
 	need := func(what string, use float64) {
 		if use > c.use {
@@ -168,7 +175,10 @@ func (l Load) on(nodes int) Cluster {
 	cores := max(in*storedByteCost+banksPerSecond*bankCost, served*servedByteCost)
 	need("processor time", cores/(usableCores*float64(m.Cores)))
 	diskRate := in*diskPerByte + sumPasses*partial/l.UploadWindow.Seconds()
-	if taken*float64(p.UploadBytes()) > cachedUpdateBytes {
+	if isLarge {
+		// Every piece is read back, and each download comes from the disk.
+		diskRate = max(diskRate+in*(1+largeCheckpoints), served)
+	} else if taken*float64(p.UploadBytes()) > cachedUpdateBytes {
 		diskRate += in * readBack
 	}
 	need("disk speed", diskRate/(usableRate*m.DiskMBs*1e6))
@@ -177,6 +187,20 @@ func (l Load) on(nodes int) Cluster {
 		need(diskSpace, c.DiskBytes/(m.DiskGB*1e9))
 	}
 	return c
+}
+
+// StoreBytes is the room for the rounds of a node that takes so many ciphertexts from each
+// of some banks, and keeps so many of each result.
+//
+// With a replica lost, pieces stay for the whole round. If there is no spare node no round retires, so each
+// keeps its last partial sum, and the open one needs room for two of those and a result.
+func StoreBytes(p *residue.Params, banks, taken, kept float64, isLarge bool) float64 {
+	partial, sum, aggregate := taken*float64(p.SumBytes()), kept*float64(p.SumBytes()), kept*float64(p.ShrunkBytes())
+	retained := 2*sum + aggregate
+	if isLarge {
+		retained = sum // One file is the last partial sum, the sum and the aggregate.
+	}
+	return banks*taken*float64(p.UploadBytes()) + 2*partial + 2*sum + policy.DefaultRetainRounds*retained
 }
 
 func (l Load) place(nodes int) (groups [][]round.ReplicaSet, results []round.ReplicaSet) {

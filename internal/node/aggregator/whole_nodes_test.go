@@ -56,9 +56,11 @@ func (d *boundedDisk) failWith(fails func(write bool, name string) error) {
 func (d *boundedDisk) Free() int64 {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	free := d.capacity
+	free, counted := d.capacity, make(map[*byte]bool, len(d.files))
 	for _, data := range d.files {
-		free -= int64(len(data))
+		if len(data) > 0 && !counted[&data[0]] { // a file may have two names
+			free, counted[&data[0]] = free-int64(len(data)), true
+		}
 	}
 	return max(free, 0)
 }
@@ -168,6 +170,7 @@ type wholeNodes struct {
 	ledger  *ledger.Ledger // the operator's
 	disks   map[round.NodeName]*boundedDisk
 	signers map[round.NodeName]round.Signer
+	zones   map[round.NodeName]string
 	// sendTime is how many nanoseconds a node takes to answer another that asks for a file.
 	sendTime atomic.Int64
 	// commitAt is the earliest time at which a bank commits.
@@ -243,8 +246,8 @@ func (x *wholeNodes) start(names ...round.NodeName) {
 		l := ledger.New(x.kv, x.kits.Policy(x.genesis), name, quiet)
 		_, ackKey, _ := ed25519.GenerateKey(nil)
 		machine := NewMachine(MachineConfig{
-			Self: round.Node{Name: name}, AckKey: ackKey, Ledger: l, Peers: directPeers{x, name}, Log: quiet,
-			SumBytes: x.sumBytes,
+			Self: round.Node{Name: name, Zone: x.zones[name]}, AckKey: ackKey, Ledger: l, Peers: directPeers{x, name},
+			Log: quiet, SumBytes: x.sumBytes,
 		})
 		n := machine.NewNode(Config{
 			Signer: x.signers[name], Ledger: l,

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/sealedsum/sealedsum/internal/node/peers"
+	"github.com/sealedsum/sealedsum/internal/node/place"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
@@ -68,7 +69,7 @@ type Config struct {
 	Damage *durable.Damage
 	// Memory, if set, is shared in the same way.
 	Memory *Memory
-	// LargeBytes, if set, replaces rules.LargeSumBytes.
+	// LargeBytes, if set, replaces place.LargeSumBytes.
 	LargeBytes int
 	// Pace, if set, says when a node is slow to send a file.
 	Pace *peers.Pace
@@ -136,7 +137,7 @@ func New(c Config) *Store {
 			own: map[round.GroupShard][]record.PartialSum{}, changed: make(chan struct{}), stored: map[Shard]chan struct{}{},
 		},
 
-		largeBytes:  int64(cmp.Or(c.LargeBytes, rules.LargeSumBytes)),
+		largeBytes:  int64(cmp.Or(c.LargeBytes, place.LargeSumBytes)),
 		Cramped:     make(chan round.Number, 1),
 		cleared:     map[round.GroupShard]int{},
 		retirements: retirements{rounds: map[round.Number]retirement{}},

@@ -12,6 +12,8 @@ const (
 	// cacheBytes bounds a machine's aggregates in memory, and spareBytes its spare sums.
 	cacheBytes = 192 << 20
 	spareBytes = 128 << 20
+	// MemoryBytes is the most that a Memory holds.
+	MemoryBytes = cacheBytes + spareBytes
 )
 
 // Memory has the results that a machine keeps in memory, for all its models. Its zero value is ready for use.

@@ -76,7 +76,9 @@ func (s *Service) areOnThreeDisks(asked, now *rules.State) bool {
 func (r *replica) gatherPieces(
 	ctx context.Context, state *rules.State, theRound *round.Round, receipts []*record.Receipt, held int,
 ) time.Duration {
-	if theRound.IsPublished() || !r.NeedsThirdCopies(state, theRound) {
+	// In a small round, to fetch many would cost more than the sum that is late, and make it later still.
+	isDear := len(receipts)-held > checkpointPasses && !r.Files.IsLarge(state, theRound)
+	if isDear || theRound.IsPublished() || !r.NeedsThirdCopies(state, theRound) {
 		return timing.Idle
 	}
 	if left := time.Until(r.gatherAfter); left > 0 {

@@ -117,6 +117,24 @@ func zonesOf(h *round.Head, replicas round.ReplicaSet) (zones [round.Replicas]st
 	return zones
 }
 
+// ZonesOf counts the zones of some replicas.
+func ZonesOf(h *round.Head, replicas round.ReplicaSet) int {
+	zones := zonesOf(h, replicas)
+	slices.Sort(zones[:])
+	return len(slices.Compact(zones[:]))
+}
+
+// WorkingZones counts the zones that a shard's replicas could be in now.
+func WorkingZones(h *round.Head) int {
+	zones := make([]string, 0, round.Replicas)
+	for _, n := range h.Nodes {
+		if len(zones) < round.Replicas && n.TakesWork() && !slices.Contains(zones, n.Zone) {
+			zones = append(zones, n.Zone)
+		}
+	}
+	return len(zones)
+}
+
 // keepCopiesApart has the standby take pieces in place of the spare at position i, if that would
 // put both copies in one zone.
 func keepCopiesApart(h *round.Head, replicas *round.ReplicaSet, i int, load map[round.NodeName]int) {

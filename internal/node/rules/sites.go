@@ -9,11 +9,31 @@ import (
 
 // spread gives a zone that has come back its part of the open round. Otherwise the loss of
 // another zone would take two replicas of some shards, and the round would wait for those to be replaced.
+// It then gets its copy of each retired round, so that a result is in every zone again.
 func (s *State) spread() *Change {
-	r := s.Current()
-	if r == nil || r.Phase != round.Open {
-		return nil
+	if r := s.Current(); r != nil && r.Phase == round.Open {
+		if c := s.spreadRound(r); c != nil {
+			return c
+		}
 	}
+	zones := place.WorkingZones(&s.Head)
+	var newest *Change
+	for _, r := range s.Rounds {
+		// This is asked at every change of the ledger, so it looks only at the last shard, which is the last to be spread.
+		isCrowded := func(placement []round.ReplicaSet) bool {
+			return len(placement) > 0 && place.ZonesOf(&s.Head, placement[len(placement)-1]) < zones
+		}
+		if r.Phase != round.Retired || !isCrowded(r.ResultReplicas) && !slices.ContainsFunc(r.Groups, isCrowded) {
+			continue
+		}
+		if c := s.spreadRound(r); c != nil && (newest == nil || r.Number > newest.Rounds[0].Number) {
+			newest = c
+		}
+	}
+	return newest
+}
+
+func (s *State) spreadRound(r *round.Round) *Change {
 	groups, leftGroups := place.Spread(s.headFor(r), r.Groups...)
 	results, leftResults := place.Spread(s.headFor(r), r.ResultReplicas)
 	if len(leftGroups)+len(leftResults) == 0 {
@@ -22,7 +42,10 @@ func (s *State) spread() *Change {
 	c := s.edit()
 	edited := c.editRound(r)
 	edited.Groups, edited.ResultReplicas, edited.Former = groups, results[0], slices.Clone(r.Former)
-	for _, name := range leftGroups {
+	if r.Phase == round.Open {
+		leftResults = nil // they have no result to hand over
+	}
+	for _, name := range slices.Concat(leftGroups, leftResults) {
 		if !slices.Contains(edited.Former, name) {
 			edited.Former = append(edited.Former, name)
 		}
