@@ -49,7 +49,7 @@ var ErrRemoved = errors.New("this node is no longer part of the cluster")
 // it. Otherwise it would take them for dead.
 func (m *Membership) AwaitRevocation(ctx context.Context) error {
 	for checked := int64(0); ctx.Err() == nil; {
-		state, changed := m.Ledger.State()
+		state, changed := m.Ledger.Head()
 		if state.HeadRevision != checked {
 			self := m.Kit.Credentials.Self()
 			if err := state.CheckRevoked(string(self.Role), self.Name, self.Serial); err != nil {

@@ -23,6 +23,8 @@ type Memory struct {
 	// added has the receipts since the last TakeChanges, unless something else has changed too.
 	added          []Sighting
 	hasOtherChange bool
+	// observed is the start of some view's receipts, all of whose banks are in Rounds. Later views share that memory.
+	observed []*record.Receipt
 }
 
 // Sighting is one receipt in a Memory.
@@ -43,7 +45,7 @@ func (m *Memory) Add(s Sighting) {
 }
 
 // MarkUnsaved has the next TakeChanges ask for all of the memory to be saved.
-func (m *Memory) MarkUnsaved() { m.added, m.hasOtherChange = nil, true }
+func (m *Memory) MarkUnsaved() { m.added, m.observed, m.hasOtherChange = nil, nil, true }
 
 // TakeChanges returns the receipts that are new since the last call, and whether it is enough to save those.
 func (m *Memory) TakeChanges() (added []Sighting, areAll bool) {
@@ -95,12 +97,8 @@ func (m *Memory) Observe(state *rules.State, r *round.Round) (isNews bool) {
 	seen := m.of(r.Number)
 	wasClosed, listsBefore := seen.Closed, len(seen.Lists)
 	if !seen.Closed {
-		for _, receipt := range state.ReceiptsInView(r.Number) {
-			if _, known := seen.Receipts[receipt.Bank]; !known && state.CheckReceipt(r, receipt) == nil {
-				m.Add(Sighting{r.Number, receipt.Bank, receipt.Digest})
-				seen, isNews = m.of(r.Number), true
-			}
-		}
+		isNews = m.observeReceipts(state, r)
+		seen = m.of(r.Number)
 		seen.Closed = r.Phase != round.Open
 		isNews = isNews || seen.Closed
 	}
@@ -115,6 +113,28 @@ func (m *Memory) Observe(state *rules.State, r *round.Round) (isNews bool) {
 	if seen.Closed != wasClosed || len(seen.Lists) != listsBefore {
 		m.put(r.Number, seen)
 		m.MarkUnsaved()
+	}
+	return isNews
+}
+
+// observeReceipts passes over those that it has looked at in an earlier view, and reports whether any other is news.
+func (m *Memory) observeReceipts(state *rules.State, r *round.Round) (isNews bool) {
+	receipts, done := state.ReceiptsInView(r.Number), 0
+	// A list of receipts only grows, and one that is read from the ledger again is made of new objects.
+	if shared := min(len(receipts), len(m.observed)); shared > 0 && receipts[shared-1] == m.observed[shared-1] {
+		done = shared
+	}
+	for i := done; i < len(receipts); i++ {
+		receipt := receipts[i]
+		_, isKnown := m.Rounds[r.Number].Receipts[receipt.Bank]
+		if !isKnown && state.CheckReceipt(r, receipt) == nil {
+			m.Add(Sighting{r.Number, receipt.Bank, receipt.Digest})
+			isKnown, isNews = true, true
+		}
+		if isKnown && i == done {
+			done++
+			m.observed = receipts[:done]
+		}
 	}
 	return isNews
 }
