@@ -35,6 +35,7 @@ import (
 //	downloads/                       ciphertext of a download that has not finished; the same
 //	base/ROUND-KEY.base              in a model of differences, the common weights, encrypted; see package base
 //	nodes.json                       the nodes that it has heard of; see package remote
+//	tls-sessions                     its last TLS session with each node, encrypted; see package client
 //	shapes.json                      the shapes that operators have given the model
 //	models/NAME/                     the same for each added model, and origin.json: how it began
 //

@@ -34,7 +34,7 @@ func TestWhoGetsAHybridKeyExchange(t *testing.T) {
 		role    identity.Role
 		setting string
 		want    tls.CurveID
-	}{{identity.Bank, "", tls.X25519}, {identity.Bank, "1", tls.X25519MLKEM768}, {identity.Reader, "", tls.X25519MLKEM768}} {
+	}{{identity.Bank, "", tls.CurveP256}, {identity.Bank, "1", tls.X25519MLKEM768}, {identity.Reader, "", tls.X25519MLKEM768}} {
 		t.Setenv("SEALEDSUM_HYBRID_TLS", c.setting)
 		caller := &http.Client{Transport: &http.Transport{TLSClientConfig: issue(c.role).ClientTLS("a")}}
 		got := must.Get(io.ReadAll(must.Get(caller.Get("https://" + port.Addr().String())).Body))

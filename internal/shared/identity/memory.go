@@ -25,10 +25,9 @@ func (a *Authority) Credentials(s Subject) (*Credentials, error) {
 	}
 	self, err := Of(leaf)
 	pair := &keyPair{
-		self:     self,
-		key:      key,
-		cert:     tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key, Leaf: leaf},
-		sessions: tls.NewLRUClientSessionCache(resumableSessions),
+		self: self,
+		key:  key,
+		cert: tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key, Leaf: leaf},
 	}
 	return &Credentials{trust: a.trust, pair: pair}, err
 }
