@@ -19,6 +19,7 @@ import (
 	"net/textproto"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -311,7 +312,27 @@ func (w *world) within(limit time.Duration, what string, holds func(*rules.State
 }
 
 // intercept has a function stand in the way of every later call, or with nil ends that.
+// No node then calls a round over when it names the key, so a bank asks, and meets what tamper says of the round.
 func (w *world) intercept(tamper func(*exchange)) {
+	if tamper == nil {
+		w.interceptOnly(nil)
+		return
+	}
+	w.interceptOnly(func(e *exchange) {
+		tamper(e)
+		e.callNoRoundOver()
+	})
+}
+
+func (e *exchange) callNoRoundOver() {
+	var m api.Mail
+	if strings.HasSuffix(e.URL.Path, "/mail") && json.Unmarshal(e.answer, &m) == nil && m.Retired != 0 {
+		m.Retired = 0
+		e.answer = must.Get(json.Marshal(m))
+	}
+}
+
+func (w *world) interceptOnly(tamper func(*exchange)) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.tamper = tamper

@@ -102,6 +102,33 @@ func (l *loss) tamper(e *exchange, n uint64, say func(int, *api.RoundInfo) bool)
 	return answers
 }
 
+func TestABankAsksAboutItsLastRoundUnlessTwoNodesCalledItOverWithTheKey(t *testing.T) {
+	for sure, wantsQuestions := range map[int]bool{3: false, 1: true} {
+		t.Run(fmt.Sprint(sure), func(t *testing.T) {
+			inMemory(t, specOf(3, 3, 0), func(w *world) {
+				w.submit(1, 0, 1, 2)
+				time.Sleep(time.Minute)
+				w.stop(nodeName(2)) // so that the first node is one of the two that the bank asks
+				var asked atomic.Bool
+				w.interceptOnly(func(e *exchange) {
+					e.deliver()
+					if e.URL.Hostname() >= nodeName(sure) {
+						e.callNoRoundOver()
+					}
+					if e.URL.Path == "/v1/rounds/1" {
+						asked.Store(true)
+					}
+				})
+				w.submit(2, 0)
+				kept := must.Get(filepath.Glob(filepath.Join(w.stateOf(0, "outbox"), "1-*.bin")))
+				if asked.Load() != wantsQuestions || len(kept) > 0 {
+					w.Errorf("the bank asked about the round: %t, and keeps %v", asked.Load(), kept)
+				}
+			})
+		})
+	}
+}
+
 func isOffer(e *exchange, n uint64) bool {
 	return strings.HasPrefix(e.URL.Path, fmt.Sprintf("/v1/rounds/%d/", n)) &&
 		(strings.Contains(e.URL.Path, "/acks/") || strings.Contains(e.URL.Path, "/pieces/"))

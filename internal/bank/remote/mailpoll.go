@@ -65,6 +65,7 @@ type mailPoll struct {
 
 	votes    map[round.KeyID]witnesses
 	head     int64 // the highest that any node has given
+	retired  map[round.NodeName]round.Number
 	answered round.NodeName
 	failure  error
 }
@@ -78,7 +79,7 @@ func (c *Cluster) newMailPoll(q *mailQuery) *mailPoll {
 	return &mailPoll{
 		Cluster: c, mailQuery: q, unasked: names, answers: make(chan mailAnswer, mailNodes),
 		endsAt: c.env.Now().Add(q.limit), late: time.NewTicker(askAnotherAfter), pause: askAnotherAfter,
-		votes: map[round.KeyID]witnesses{},
+		votes: map[round.KeyID]witnesses{}, retired: map[round.NodeName]round.Number{},
 	}
 }
 
@@ -217,6 +218,7 @@ func (p *mailPoll) count(a mailAnswer) bool {
 		p.nodes.prefer(func(name round.NodeName) bool { return slices.Contains(a.mail.Replicas, name) })
 	}
 	p.answered, p.head = a.from, max(p.head, a.mail.Head)
+	p.noteRetired(a.from, a.mail.Retired)
 	if p.votes[a.mail.Key] == nil {
 		p.votes[a.mail.Key] = witnesses{}
 	}
@@ -229,6 +231,16 @@ func (p *mailPoll) count(a mailAnswer) bool {
 		p.nodes.prefer(func(name round.NodeName) bool { return name == a.from }) // It has no queue.
 	}
 	return isAgreed
+}
+
+// noteRetired believes that a round is over on the word of two nodes, as NeedOfUpdate does.
+func (p *mailPoll) noteRetired(from round.NodeName, n round.Number) {
+	for other, its := range p.retired {
+		if other != from && its == n {
+			p.over.Store(uint64(n))
+		}
+	}
+	p.retired[from] = n
 }
 
 func (c *Cluster) askForMail(ctx context.Context, name round.NodeName, how manner, q mailQuery) (a mailAnswer) {

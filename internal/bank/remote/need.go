@@ -50,6 +50,9 @@ func (a roundAnswer) saysOver() bool {
 // that any answer names. No node's word keeps another from being asked, and a silent one holds up no other.
 // If the two differ on whether the round is over, a third decides, or a liar could make the bank keep every round.
 func (c *Cluster) NeedOfUpdate(ctx context.Context, n round.Number, limit time.Duration) (need Need) {
+	if n != 0 && c.over.CompareAndSwap(uint64(n), 0) {
+		return Need{IsOver: true}
+	}
 	ctx, cancel := context.WithTimeout(ctx, limit+2*callRoundTrips*c.nodes.roundTrip())
 	defer cancel()
 	answers, late := make(chan roundAnswer, api.MaxNodes), make(chan struct{}, 1)

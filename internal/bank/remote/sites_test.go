@@ -61,9 +61,22 @@ func TestABankUsesASiteThatIsMuchNearer(t *testing.T) {
 		{[]time.Duration{150, 80, 10}, true, "c1"},
 	} {
 		transfer := inThreeSites(c.ms...).newTransfer(info, nil)
-		transfer.firstReplica, transfer.isDownload = 0, c.isDownload
+		slices.Sort(transfer.nodes.order)
+		transfer.isDownload = c.isDownload
 		if r, _ := transfer.schedule([]int{0}, window{1, 1}).next(info.PieceReplicas); r.node != c.want {
 			t.Errorf("%+v: the bank uses %s", c, r.node)
+		}
+	}
+}
+
+func TestASingleShardGoesToTheReplicaThatTheBankHasJustCalled(t *testing.T) {
+	info := &api.RoundInfo{PieceReplicas: []round.ReplicaSet{{"a1", "b1", "c1"}}}
+	for _, called := range info.PieceReplicas[0].Active() {
+		transfer := inThreeSites(1, 1, 1).newTransfer(info, nil)
+		transfer.firstReplica = 0
+		transfer.nodes.prefer(func(name round.NodeName) bool { return name == called || name == "c1" })
+		if r, _ := transfer.schedule([]int{0}, window{1, 1}).next(info.PieceReplicas); r.node != called {
+			t.Errorf("after %s and the standby, the bank uses %s", called, r.node)
 		}
 	}
 }

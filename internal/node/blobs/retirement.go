@@ -70,6 +70,14 @@ func (s *Store) IsOver(ctx context.Context, state *rules.State, n round.Number) 
 	}))
 }
 
+// IsKnownOver reports whether IsOver would say yes without asking anybody.
+func (s *Store) IsKnownOver(state *rules.State, n round.Number) bool {
+	r, all := state.Rounds[n], &s.retirements
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return r != nil && r.Phase == round.Retired && all.rounds[n].isProven
+}
+
 func await(ctx context.Context, answer <-chan singleflight.Result) bool {
 	select {
 	case a := <-answer:

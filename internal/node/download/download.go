@@ -83,6 +83,14 @@ func (d *Service) stateFor(ctx context.Context, number round.Number) (*rules.Sta
 	return d.View.FreshRounds(ctx)
 }
 
+// LatestIfOver returns the latest round if Round would at once let a bank drop its update, and otherwise 0.
+func (d *Service) LatestIfOver(state *rules.State, bank round.Bank) round.Number {
+	if bank != "" && d.Blobs.IsKnownOver(state, state.Latest) && len(d.Lacking(state.Latest, bank)) == 0 {
+		return state.Latest
+	}
+	return 0
+}
+
 // isOver does not keep a bank waiting for a node that is dead. The bank will ask again.
 func (d *Service) isOver(ctx context.Context, state *rules.State, number round.Number) bool {
 	ctx, cancel := context.WithTimeout(ctx, 2*timing.RoundTrip)

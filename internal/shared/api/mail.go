@@ -24,6 +24,8 @@ type Mail struct {
 	Witnesses int `json:"witnesses,omitempty"`
 	// Head is the revision of the ledger's head, as the node has just read it.
 	Head int64 `json:"head,omitempty"`
+	// Retired is the latest round, if the node is sure that it needs the bank's update no more.
+	Retired round.Number `json:"retired,omitempty"`
 	// Ticket lets a bank that has stood in the queue begin its upload. A node that takes none of
 	// the bank's pieces gives none, and names some that do as Replicas.
 	Ticket   string           `json:"ticket,omitempty"`

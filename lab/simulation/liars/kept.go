@@ -266,11 +266,15 @@ func (o *oracle) checkToldOver(q *request, a *answer) {
 	var info api.RoundInfo
 	var refused refusal.Error
 	_, _ = fmt.Sscanf(q.target, "/v1/rounds/%d", &n) // the next line checks what it has read
-	if q.to.lies || q.from.role != identity.Bank || q.target != fmt.Sprint("/v1/rounds/", n) {
-		return
+	var isRetired, isExpired bool
+	switch mail := new(api.Mail); {
+	case q.to.lies || q.from.role != identity.Bank:
+	case strings.HasPrefix(q.target, "/v1/mail?") && json.Unmarshal(a.body, mail) == nil:
+		n, isRetired = mail.Retired, mail.Retired != 0
+	case q.target == fmt.Sprint("/v1/rounds/", n):
+		isRetired = json.Unmarshal(a.body, &info) == nil && info.Phase == round.Retired && !info.InDoubt
+		isExpired = json.Unmarshal(a.body, &refused) == nil && refused.Code == refusal.Expired && !refused.InDoubt
 	}
-	isRetired := json.Unmarshal(a.body, &info) == nil && info.Phase == round.Retired && !info.InDoubt
-	isExpired := json.Unmarshal(a.body, &refused) == nil && refused.Code == refusal.Expired && !refused.InDoubt
 	if !isRetired && !isExpired {
 		return
 	}
