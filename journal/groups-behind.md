@@ -46,6 +46,12 @@ The summaries stay, for a group whose disks or links are all slow. To time the h
 The voters stay where they are, and the placement deals them out over the groups (`place/voters.go`). So the ledger's founding is unchanged.
 From nine nodes on, voters say so in the list of nodes. Of two groups, one still has three of the five votes.
 
+## A lost site
+
+Each shard took the least loaded spare of the whole cluster. When one of three sites is lost, that spread each of five groups over 6 to 10 of the ten remaining nodes, and evened out nothing,
+since all groups had lost as much. A bank downloads over a connection to each node of its group, so 10,000 banks would have opened about 7,600 at each node, of the 8,192 that it allows.
+A group now keeps its two nodes for the pieces, and one helper stands by. That makes 3,000 on average. These are counts from the placement, and not timings.
+
 ## Limits
 
 - A starved node keeps its vote, and a bank that has not heard of the mark still asks it for the key. With a starved leader, the p99 receipt wait was 10 to 14 s.
