@@ -23,6 +23,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
@@ -449,6 +450,12 @@ func TestAFalseShortcutDoesNotJoinTwoHistories(t *testing.T) {
 func (w *world) forgeRound(n round.Number, change func(*round.Round)) {
 	must.Get(w.ledger.Update(w.Context(), func(s *rules.State) (*rules.Change, error) {
 		r, head := *s.Rounds[n], s.Head
+		r.Overdue = nil // The forger is given the signatures that it would have to wait for until the deadline.
+		for i := range round.VouchersNeeded {
+			k, _, err := kit.OpenNode(dealer.NodeDir(w.dir, nodeName(i)))
+			must.Do(err)
+			r.Overdue = append(r.Overdue, must.Get(s.SignOverdue(k.Credentials, n)))
+		}
 		change(&r)
 		return &rules.Change{Head: &head, Rounds: []*round.Round{&r}}, nil
 	}))

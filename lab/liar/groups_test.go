@@ -40,7 +40,7 @@ func TestNodeCannotAddABankToAGroupsSummary(t *testing.T) {
 			Revision: s.SummaryOf(id).Revision,
 		}
 		c.Rounds = []*round.Round{new(*s.Rounds[1])}
-		c.Rounds[0].Phase = round.Closed
+		c.Rounds[0].Phase, c.Rounds[0].Overdue = round.Closed, f.overdue(s, 1)
 	})
 	// The group's own replicas see that the quorum is missing. The others see a
 	// quorum, but find no sum that two nodes have signed for that list.

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
@@ -163,8 +164,19 @@ func (f *forger) deleteKeys(text string) {
 func (f *forger) editRound(n round.Number, edit func(*round.Round)) {
 	f.write(func(s *rules.State, c *rules.Change) {
 		c.Rounds = []*round.Round{new(*s.Rounds[n])}
+		c.Rounds[0].Overdue = f.overdue(s, n)
 		edit(c.Rounds[0])
 	})
+}
+
+// overdue gives the forger the signatures that it would have to wait for until the deadline.
+func (f *forger) overdue(s *rules.State, n round.Number) (signatures []identity.Signature) {
+	for _, node := range f.Nodes()[:round.VouchersNeeded] {
+		k, _, err := kit.OpenNode(dealer.NodeDir(f.Dir, node.Name))
+		must.Do(err)
+		signatures = append(signatures, must.Get(s.SignOverdue(k.Credentials, n)))
+	}
+	return signatures
 }
 
 // impostor answers a bank in the place of a node whose kit it holds. It is the only

@@ -77,7 +77,8 @@ func (x *cluster) Health(_ context.Context, of round.Node) (*api.Health, error) 
 	answer, isSet := x.answers.Load(of.Name)
 	if !isSet {
 		state, _ := x.Ledger.State()
-		return &api.Health{Round: state.Newest, RoundAge: time.Hour}, nil
+		overdue, err := state.SignOverdue(kits.Node(of.Name), state.Newest)
+		return &api.Health{Round: state.Newest, RoundAge: time.Hour, Overdue: overdue}, err
 	}
 	if health := answer.(func() *api.Health)(); health != nil {
 		return health, nil

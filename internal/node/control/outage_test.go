@@ -79,7 +79,11 @@ func (x *timed) run(n *node) {
 	}
 	x.answers.Store(n.self, func() *api.Health {
 		number, age := n.NewestSeen()
-		return &api.Health{Round: number, RoundAge: age + x.lies[n.self]}
+		h := &api.Health{Round: number, RoundAge: age + x.lies[n.self], Overdue: n.Overdue()}
+		if state, _ := n.View.State(); x.lies[n.self] > 0 {
+			h.Overdue = must.Get(state.SignOverdue(n.Signer, number))
+		}
+		return h
 	})
 	x.nodes[n.self], x.stops[n.self] = n, n.RunLoops(n.timeRounds, n.takeSteps)
 }

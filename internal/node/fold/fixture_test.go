@@ -16,6 +16,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/node/rules/rulestest"
 	"github.com/sealedsum/sealedsum/internal/node/view"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
@@ -183,7 +184,9 @@ func (n *testNode) try() (pause time.Duration, err error) {
 }
 
 func (x *cluster) close() {
-	x.commit(func(s *rules.State) (*rules.Change, error) { return s.Next(rules.Clock{SinceOpening: time.Hour}) })
+	x.commit(func(s *rules.State) (*rules.Change, error) {
+		return s.Next(rules.Clock{SinceOpening: time.Hour, Overdue: rulestest.Overdue(x.kits, s)})
+	})
 }
 
 // forge changes the round's record, as any node can.

@@ -228,7 +228,7 @@ func TestReplicaStoresNoSumThatMissesItsFingerprint(t *testing.T) {
 func TestAResultIsMadeOnlyFromASumOfTheRoundsReceipts(t *testing.T) {
 	withCluster(t, func(t *testing.T, x *cluster) {
 		x.upload(5, x.a)
-		x.commit(func(s *rules.State) (*rules.Change, error) { return s.Next(rules.Clock{SinceOpening: time.Hour}) })
+		x.close()
 		x.work(x.a)
 		sound, data := x.a.sum(), must.Get(x.a.Files.Load(x.a.files().Partial(x.a.sum().Hash), nil))
 		makes := func(change func(*record.PartialSum, *round.Round)) bool {

@@ -20,6 +20,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
 	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/node/rules/rulestest"
 	"github.com/sealedsum/sealedsum/internal/node/view"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
@@ -165,7 +166,7 @@ func (x *cluster) state() *rules.State { return must.Get(x.ledger.Sync(x.Context
 func (x *cluster) step() {
 	x.state()
 	must.Get(x.ledger.Update(x.Context(), func(s *rules.State) (*rules.Change, error) {
-		return s.Next(rules.Clock{Now: time.Now().UTC(), SinceOpening: 2 * time.Hour})
+		return s.Next(rules.Clock{Now: time.Now().UTC(), SinceOpening: 2 * time.Hour, Overdue: rulestest.Overdue(kits, s)})
 	}))
 	synctest.Wait()
 }

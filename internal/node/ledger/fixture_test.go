@@ -122,7 +122,9 @@ func withOpenRound(t *testing.T, test func(t *testing.T, store *ledgertest.Memor
 	})
 }
 
-func next(s *rules.State) (*rules.Change, error) { return s.Next(rules.Clock{SinceOpening: time.Hour}) }
+func next(s *rules.State) (*rules.Change, error) {
+	return s.Next(rules.Clock{SinceOpening: time.Hour, Overdue: rulestest.Overdue(kits, s)})
+}
 
 func abandon(s *rules.State) (*rules.Change, error) {
 	return order(policy.Instruction{Abandon: &policy.Abandonment{Round: s.Newest, Reason: "a test"}})(s)

@@ -88,7 +88,7 @@ func (x *Cluster) Commit(rule ledger.Rule) {
 func (x *Cluster) Step() {
 	x.Helper()
 	x.Commit(func(s *rules.State) (*rules.Change, error) {
-		return s.Next(rules.Clock{Now: time.Now().UTC(), SinceOpening: time.Hour})
+		return s.Next(rules.Clock{Now: time.Now().UTC(), SinceOpening: time.Hour, Overdue: rulestest.Overdue(Kits, s)})
 	})
 }
 
@@ -96,10 +96,11 @@ func (x *Cluster) Order(what policy.Instruction) {
 	x.Commit(rulestest.Order(Kits, "ops", what, rules.Handover{}))
 }
 
-// Forge changes the newest round's record, as any node can.
+// Forge changes the newest round's record, as any node can once the deadline has passed.
 func (x *Cluster) Forge(change func(*round.Round)) {
 	x.Commit(func(s *rules.State) (*rules.Change, error) {
 		r, head := *s.Rounds[s.Newest], s.Head
+		r.Overdue = rulestest.Overdue(Kits, s)
 		change(&r)
 		return &rules.Change{Head: &head, Rounds: []*round.Round{&r}}, nil
 	})

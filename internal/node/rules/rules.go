@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/place"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
@@ -20,6 +21,8 @@ type Clock struct {
 	// SinceOpening is how long ago the newest round opened. Each node measures
 	// that for itself, and passes to Next only an age that a second node has reached.
 	SinceOpening time.Duration
+	// Overdue has those two nodes' signatures, if that age has reached the open round's deadline.
+	Overdue []identity.Signature
 }
 
 // Next returns the step that the cluster should take now, or nil. A round is opened,
@@ -43,11 +46,7 @@ func (s *State) Next(clock Clock) (*Change, error) {
 		return c, nil
 	case s.Stopped() != nil: // Rounds still open, so that an operator can abandon them.
 	case r != nil && r.Phase == round.Open && s.isCloseDue(r, clock):
-		c := s.edit()
-		closed := c.editRound(r)
-		closed.Phase, closed.ClosedAt, closed.Orders = round.Closed, clock.Now, uint64(len(s.Orders))
-		closed.Salt = newSalt(&s.Head, r.Number)
-		return c, nil
+		return s.close(r, clock), nil
 	case r != nil && r.Phase == round.Closed:
 		var c *Change
 		c, miscount = s.publish(r, clock)
@@ -73,6 +72,17 @@ func (s *State) isCloseDue(r *round.Round, clock Clock) bool {
 	return in >= r.Quorum && (in >= s.reachable(r) || clock.SinceOpening >= r.Deadline) && !s.isLopsided(r)
 }
 
+// close keeps the statement of a close that lacked its proof, as those of earlier versions do. Nodes may be bound by it.
+func (s *State) close(r *round.Round, clock Clock) *Change {
+	c := s.edit()
+	closed := c.editRound(r)
+	closed.Phase, closed.Overdue = round.Closed, clock.Overdue
+	if r.Salt == (round.Hash{}) || s.CheckOrdersOf(r) != nil {
+		closed.ClosedAt, closed.Orders, closed.Salt = clock.Now, uint64(len(s.Orders)), newSalt(&s.Head, r.Number)
+	}
+	return c
+}
+
 // open adds the opening of the next round to c.
 func (s *State) open(c *Change, now time.Time) error {
 	set := s.Settings
@@ -86,19 +96,14 @@ func (s *State) open(c *Change, now time.Time) error {
 	c.Head.Newest++
 	r := &round.Round{
 		Number: c.Head.Newest, Phase: round.Open, Key: set.Key, Quorum: set.Quorum,
-		LargestPortion: s.Terms.LargestPortion, Deadline: set.Deadline, OpenedAt: now,
+		LargestPortion: s.Terms.LargestPortion, OpenedAt: now,
 		Previous: c.Head.Latest, PreviousManifest: c.Head.LatestManifest, Params: params,
 	}
 	r.LowBits = set.RoundLowBits()
-	r.Banks, r.Shortcuts = s.banksIn(r.Number), record.ShortcutsOf(r.Number, r.Previous, c.Head.LatestLinks)
-	r.Groups, r.ResultReplicas = place.GroupsIn(r.Number, c.Head.Nodes, r.Banks,
+	r.Shortcuts = record.ShortcutsOf(r.Number, r.Previous, c.Head.LatestLinks)
+	r.Groups, r.ResultReplicas = place.GroupsIn(r.Number, c.Head.Nodes, s.banksIn(r.Number),
 		set.GroupBanks, params.Ciphertexts(), params.UploadBytes())
-	r.GroupBanks = make([]int, len(r.Groups))
-	for _, m := range s.Members {
-		if m.CapIn(r.Number) > 0 {
-			r.GroupBanks[s.GroupOf(r, m.Bank).Group]++
-		}
-	}
+	s.setSchedule(r)
 	c.Rounds = append(c.Rounds, r)
 	return nil
 }
@@ -116,6 +121,7 @@ func (s *State) publish(r *round.Round, clock Clock) (*Change, error) {
 	c := s.edit()
 	published := c.editRound(r)
 	published.Phase, published.PublishedAt, published.Results = round.Published, clock.Now, results
+	published.Overdue = nil
 	m := s.ManifestOf(published)
 	if err := cmp.Or(m.Check(), m.CheckFingerprints(r.Params)); err != nil {
 		return nil, err

@@ -149,7 +149,8 @@ func (f *federation) do(command string, args []string) string {
 	case "at": // SECONDS since the newest round opened
 		f.since = duration
 	case "next":
-		return f.apply(f.view().Next(rules.Clock{Now: time.Now().UTC().Truncate(time.Millisecond), SinceOpening: f.since}))
+		s, now := f.view(), time.Now().UTC().Truncate(time.Millisecond)
+		return f.apply(s.Next(rules.Clock{Now: now, SinceOpening: f.since, Overdue: rulestest.Overdue(f.kits, s)}))
 	case "open": // ROUND
 		return f.order(policy.Instruction{Open: n})
 	case "abandon": // ROUND

@@ -13,6 +13,9 @@ import (
 // have written, or returns "".
 func (s *Service) Tampering(state *rules.State) string {
 	what := state.Tampering
+	if r := state.Current(); r != nil && r.Forgery != nil {
+		what = r.Forgery.Error()
+	}
 	if err := s.Witness.Objection(); err != nil {
 		what = err.Error()
 	}

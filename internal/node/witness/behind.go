@@ -122,14 +122,7 @@ func (w *Service) takeManifest(ctx context.Context, s *rules.State, m *record.Ma
 // isConfirmed reports whether two different nodes have signed a receipt, since one can sign whatever it likes.
 // A node that was revoked during the round still counts, or the receipts that it had given could not be shown.
 func isConfirmed(s *rules.State, n round.Number, proof *record.Proof) bool {
-	signers := map[string]bool{}
-	for _, signature := range proof.Confirmations[:min(len(proof.Confirmations), round.VouchersNeeded)] {
-		by, err := s.Verifier.Verify(identity.Node, api.PurposeReceipt, proof.Entry.ReceiptMessage(n), signature)
-		if err == nil && s.Revoked.CheckAt(by.Identity, func(at round.Moment) bool { return n > at.Newest }) == nil {
-			signers[by.Name] = true
-		}
-	}
-	return len(signers) == round.VouchersNeeded
+	return s.AreByTwoNodes(n, api.PurposeReceipt, proof.Entry.ReceiptMessage(n), proof.Confirmations)
 }
 
 // lacksReceipt believes a receipt only for the open round or the next. One node signs it, and

@@ -58,7 +58,7 @@ func (g Genesis) Policy(v round.Verifier) (Policy, error) {
 	p.Settings.ReplaceAfter = cmp.Or(p.Settings.ReplaceAfter, DefaultReplaceAfter)
 	p.Settings.GroupBanks = cmp.Or(p.Settings.GroupBanks, round.DefaultGroupBanks)
 	p.Terms.Quorum = cmp.Or(p.Terms.Quorum, p.Settings.Quorum)
-	p.eras = []era{{key: p.Settings.Key, terms: p.roundTerms(), lowBits: p.Settings.RoundLowBits()}}
+	p.setSettings(p.Settings, 0)
 	if err := round.CheckNames(g.Members, func(m Member) string { return string(m.Bank) }); err != nil {
 		return p, err
 	}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
 )
@@ -25,5 +27,12 @@ func Order(
 			panic(err) // the test is wrong
 		}
 		return s.CarryOut(order, now, h)
+	}
+}
+
+// Overdue returns two nodes' signatures that the newest round has reached its deadline.
+func Overdue(f *roundtest.Federation, s *rules.State) []identity.Signature {
+	return []identity.Signature{
+		must.Get(s.SignOverdue(f.Node("clock-1"), s.Newest)), must.Get(s.SignOverdue(f.Node("clock-2"), s.Newest)),
 	}
 }

@@ -1,0 +1,113 @@
+package rules
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Any node can write a round's record, so none takes from it when the round may close. The deadline and the banks
+// follow from the signed orders, and a close that lacks a bank needs two nodes' signatures that the deadline has passed.
+
+const purposeOverdue = "overdue"
+
+func (s *State) overdueMessage(n round.Number) []byte {
+	return binary.BigEndian.AppendUint64(slices.Clone(s.Genesis[:]), uint64(n))
+}
+
+// SignOverdue is for a node whose own clock has reached the deadline of round n.
+func (s *State) SignOverdue(signer round.Signer, n round.Number) (identity.Signature, error) {
+	return signer.Sign(purposeOverdue, s.overdueMessage(n))
+}
+
+// IsOverdue reports whether two nodes have signed that of round n. A later revocation does not undo a close.
+func (s *State) IsOverdue(n round.Number, signatures []identity.Signature) bool {
+	return s.AreByTwoNodes(n, purposeOverdue, s.overdueMessage(n), signatures)
+}
+
+// AreByTwoNodes reports whether the first two signatures are those of different nodes, neither
+// of which was revoked before round n.
+func (s *State) AreByTwoNodes(n round.Number, purpose string, message []byte, signatures []identity.Signature) bool {
+	signers := map[string]bool{}
+	for _, signature := range signatures[:min(len(signatures), round.VouchersNeeded)] {
+		by, err := s.Verifier.Verify(identity.Node, purpose, message, signature)
+		if err == nil && s.Revoked.CheckAt(by.Identity, func(at round.Moment) bool { return n > at.Newest }) == nil {
+			signers[by.Name] = true
+		}
+	}
+	return len(signers) == round.VouchersNeeded
+}
+
+// setSchedule fills in what the orders say of a round whose groups are known.
+func (s *State) setSchedule(r *round.Round) {
+	r.Deadline, r.Banks, r.GroupBanks, r.Barred = s.DeadlineOf(r.Number), 0, make([]int, len(r.Groups)), nil
+	for _, m := range s.Members {
+		if m.In(r.Number).Cap == 0 {
+			continue
+		}
+		r.Banks++
+		r.GroupBanks[m.Index%len(r.Groups)]++
+		if m.Revoked {
+			r.Barred = append(r.Barred, m.Bank)
+		}
+	}
+	slices.Sort(r.Barred)
+}
+
+// checkNotEarly refuses a close that had to wait for a bank. It takes a group whose list the view lacks for complete.
+func (s *State) checkNotEarly(r *round.Round) error {
+	for group, expected := range r.GroupBanks {
+		entries, known := s.GroupEntries(round.GroupID{Round: r.Number, Group: group})
+		accountedFor := map[round.Bank]bool{}
+		for _, e := range entries {
+			accountedFor[e.Bank] = true
+		}
+		for _, bank := range r.Barred {
+			if s.GroupOf(r, bank).Group == group {
+				accountedFor[bank] = true
+			}
+		}
+		if known && len(accountedFor) < expected && !s.IsOverdue(r.Number, r.Overdue) {
+			return fmt.Errorf("the ledger closed round %d, which lacks a bank, with no proof that its deadline has passed",
+				r.Number)
+		}
+	}
+	return nil
+}
+
+// CorrectSchedule puts right the record of the round under way, in a [State.Copy] that nobody else has seen yet.
+// So a round that was closed too early stays open.
+func (s *State) CorrectSchedule() {
+	filed := s.Current()
+	if filed == nil {
+		return
+	}
+	r := *filed
+	s.setSchedule(&r)
+	if s.Followed == nil || len(r.Groups) == 1 {
+		var w round.Weights
+		for _, receipt := range s.ReceiptsInView(r.Number) {
+			w.Add(receipt.Weight)
+		}
+		r.Heaviest = min(r.Heaviest, w.Heaviest)
+	}
+	var forgery error
+	if r.Deadline != filed.Deadline || r.Banks-len(r.Barred) != filed.Banks-len(filed.Barred) {
+		forgery = fmt.Errorf("the ledger's record of round %d has another deadline or other banks than the orders", r.Number)
+	}
+	if r.Phase == round.Closed {
+		if early := s.checkNotEarly(&r); early != nil {
+			r.Phase, forgery = round.Open, early
+		}
+	}
+	r.Forgery = cmp.Or(forgery, r.Forgery)
+	isSame := r.Heaviest == filed.Heaviest && slices.Equal(r.GroupBanks, filed.GroupBanks) &&
+		slices.Equal(r.Barred, filed.Barred)
+	if forgery != nil || !isSame {
+		s.Rounds[r.Number] = &r
+	}
+}
