@@ -99,3 +99,14 @@ func TestACloseThatGetsItsProofLaterKeepsItsStatement(t *testing.T) {
 		}
 	})
 }
+
+// A node that starts reads the round's record before its receipts.
+func TestACloseWithEveryBankNeedsNoProofAtANodeThatStartsLater(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		x.Receive(0, 1, 2, 3, 4, 5, 6, 7)
+		x.Commit(func(s *rules.State) (*rules.Change, error) { return s.Next(rules.Clock{}) })
+		if s, _ := x.start("a").View.State(); !hasClosed(s) {
+			t.Errorf("promise 7: the round is open again: %v", s.Current().Forgery)
+		}
+	})
+}

@@ -79,7 +79,7 @@ func (s *State) checkNotEarly(r *round.Round) error {
 	return nil
 }
 
-// CorrectSchedule puts right the record of the round under way, in a [State.Copy] that nobody else has seen yet.
+// CorrectSchedule puts right the record of the round under way, in a state that nobody else has seen yet.
 // So a round that was closed too early stays open.
 func (s *State) CorrectSchedule() {
 	filed := s.Current()
@@ -88,12 +88,8 @@ func (s *State) CorrectSchedule() {
 	}
 	r := *filed
 	s.setSchedule(&r)
-	if s.Followed == nil || len(r.Groups) == 1 {
-		var w round.Weights
-		for _, receipt := range s.ReceiptsInView(r.Number) {
-			w.Add(receipt.Weight)
-		}
-		r.Heaviest = min(r.Heaviest, w.Heaviest)
+	if len(r.Groups) == 1 && s.Follows(0) {
+		r.Heaviest = min(r.Heaviest, s.groupWeights(round.GroupID{Round: r.Number}).Heaviest)
 	}
 	var forgery error
 	if r.Deadline != filed.Deadline || r.Banks-len(r.Barred) != filed.Banks-len(filed.Barred) {
@@ -108,6 +104,7 @@ func (s *State) CorrectSchedule() {
 	isSame := r.Heaviest == filed.Heaviest && slices.Equal(r.GroupBanks, filed.GroupBanks) &&
 		slices.Equal(r.Barred, filed.Barred)
 	if forgery != nil || !isSame {
+		s.Rounds = clone(s.Rounds)
 		s.Rounds[r.Number] = &r
 	}
 }
