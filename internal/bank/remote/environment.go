@@ -93,7 +93,7 @@ func New(k *kit.Kit, wrap api.Wrap) *Cluster {
 	env := &network{Credentials: k.Credentials, federation: k.Federation}
 	env.dialer = transport.Dialer{Wrap: wrap, Proxy: transport.ProxyFromEnvironment}
 	c := NewIn(env, Pinned{k.Federation.Genesis, k.Federation.Terms}, addresses)
-	env.notices = c.Notices
+	env.notices, c.dealtBanks = c.Notices, k.Federation.Founding.Banks
 	if k.Credentials.Self().Role != identity.Bank {
 		c.Detail = record.Full
 	}

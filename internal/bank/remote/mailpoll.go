@@ -11,12 +11,15 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 	"github.com/sealedsum/sealedsum/internal/shared/transport"
 )
 
 const (
 	// askAnotherAfter keeps a node that has stopped from holding up every upload for long.
 	askAnotherAfter = 500 * time.Millisecond
+	// fewBanks cannot overload a node with one handshake each.
+	fewBanks = 100
 	// After a node has turned the bank away, or all have failed, it asks others less often. A cluster that has no
 	// time even for a handshake is spared for longer still.
 	busyAskAfter, retryAskAfter, crowdedAskAfter = 2 * time.Second, 4 * time.Second, 15 * time.Second
@@ -86,14 +89,20 @@ func (c *Cluster) newMailPoll(q *mailQuery) *mailPoll {
 // run asks nodes until two name the same key, or three if they say that it takes three.
 func (p *mailPoll) run(ctx context.Context) (key round.KeyID, isAgreed bool) {
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	defer func() {
+		if isAgreed && p.asksAll() {
+			time.AfterFunc(timing.RoundTrip, cancel) // A call that is cut short costs its connection.
+		} else {
+			cancel()
+		}
+	}()
 	defer p.late.Stop()
 	p.askAnother(ctx)
 	if p.isRetry && p.mustQueue {
 		p.setPause(retryAskAfter) // After an outage, thousands of banks come back at once.
 	} else {
 		// To hear first how many it takes would cost a round trip.
-		for range p.likelyNeeded() - 1 {
+		for range p.askedAtFirst() - 1 {
 			p.askAnother(ctx)
 		}
 	}
@@ -110,8 +119,18 @@ func (p *mailPoll) run(ctx context.Context) (key round.KeyID, isAgreed bool) {
 	return key, false
 }
 
-// likelyNeeded is how many nodes will probably have to agree, by the size of the cluster.
-func (p *mailPoll) likelyNeeded() int {
+// asksAll is true if the banks are too few to be a crowd. A bank then goes by the quickest answers, waits
+// for no silent node, and has the connections for its pieces (journal/quick-rounds.md).
+func (p *mailPoll) asksAll() bool {
+	areFew := p.dealtBanks > 0 && max(p.dealtBanks, p.Terms.Quorum) <= fewBanks
+	return areFew && p.n != 0 && len(p.nodes.names()) <= mailNodes
+}
+
+// askedAtFirst is at least how many nodes will probably have to agree, by the size of the cluster.
+func (p *mailPoll) askedAtFirst() int {
+	if p.asksAll() {
+		return mailNodes
+	}
 	if len(p.nodes.names()) >= 2*round.MostWitnesses-1 {
 		return round.MostWitnesses
 	}

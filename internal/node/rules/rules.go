@@ -281,6 +281,23 @@ func (s *State) Report(report Report) *Change {
 	return &Change{Report: &report}
 }
 
+// WithReports returns a copy of the state with those reports of the closed round that it is just about to get.
+func (s *State) WithReports(reports []*Report) *State {
+	r := s.Current()
+	if r == nil || r.Phase != round.Closed {
+		return s
+	}
+	next, all := *s, clone(s.Reports[r.Number])
+	for _, report := range reports {
+		if last := cmp.Or(all[report.Node], new(Report)); report.Round == r.Number && report.Revision == last.Revision {
+			all[report.Node] = report
+		}
+	}
+	next.Reports = clone(s.Reports)
+	next.Reports[r.Number] = all
+	return &next
+}
+
 // Join starts a new incarnation of a node, which voids its earlier acks and
 // reports. The node's ack key tells a repeated attempt from a new start. The new record
 // replaces the old one, so the node is no longer down or slow. Only a drain carries over.

@@ -17,3 +17,18 @@ func TestNodesSpreadOverTheVoters(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeWithNoVoteUsesAVoterOfItsOwnZone(t *testing.T) {
+	var nodes, voters []Peer
+	for i := range 30 {
+		nodes = append(nodes, Peer{Name: fmt.Sprint("node-", i), Zone: fmt.Sprint("zone-", i%3)})
+	}
+	for _, node := range nodes[:5] {
+		voters = append(voters, Peer{Name: node.Name})
+	}
+	for _, node := range nodes[5:] {
+		if home := nodes[homeIn(node, voters, nodes)]; home.Zone != node.Zone {
+			t.Errorf("%v talks to %v", node, home)
+		}
+	}
+}

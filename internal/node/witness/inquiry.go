@@ -9,7 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/witness/decide"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -37,7 +36,7 @@ type inquiries struct {
 
 	mu           sync.Mutex
 	known, saved map[round.NodeName]acquaintance
-	// answering has the nodes that have spoken since they last missed a question.
+	// answering says of each node whether it has spoken since it last missed a question. It lacks one that has done neither.
 	answering   map[round.NodeName]bool
 	told        map[round.NodeName]toldOrder // see orders.go
 	heard       decide.Heard
@@ -110,6 +109,10 @@ func (w *Service) Testify(from round.NodeName, q *api.Inquiry) (*api.Testimony, 
 	if len(q.Handover) > 0 {
 		return w.takeHandover(from, q)
 	}
+	if q.Vouched != nil {
+		w.takeForwarded(from, q.Vouched)
+		return &api.Testimony{Word: w.ownWord()}, nil
+	}
 	if q.WantsClearance {
 		clearance := w.awaitClearance(q.About.Round)
 		return &api.Testimony{Word: w.ownWord(), Clearance: clearance}, nil
@@ -165,10 +168,7 @@ func (w *Service) survey(
 
 func (w *Service) ask(ctx context.Context, nodes []round.Node, question *api.Inquiry) []*api.Testimony {
 	state := w.View.FirstState()
-	answers := peers.Survey(ctx, nodes, timing.ProbeTimeout,
-		func(ctx context.Context, node round.Node) (*api.Testimony, error) {
-			return w.Peers.Testimony(ctx, node, question)
-		})
+	answers := w.poll(ctx, nodes, question)
 	missed := map[round.NodeName]bool{}
 	for _, node := range nodes {
 		missed[node.Name] = true
@@ -188,7 +188,11 @@ func (w *Service) ask(ctx context.Context, nodes []round.Node, question *api.Inq
 		in.mu.Lock()
 		defer in.mu.Unlock()
 		maps.Copy(in.missed, missed)
-		maps.DeleteFunc(in.answering, func(name round.NodeName, _ bool) bool { return missed[name] })
+		for name := range missed {
+			if _, isMet := in.known[name]; isMet || in.answering[name] { // A forger can list ever new names.
+				in.answering[name] = false
+			}
+		}
 		in.hasMissed.Raise()
 		// A restore may leave nodes behind, with no order that names them. But a forger can leave out one that lives.
 		for name, met := range in.known {

@@ -46,6 +46,7 @@ func (w *Service) report(ctx context.Context) {
 				pause, waiting = min(pause, left), true
 				continue
 			}
+			w.forward(ctx, state, due.Report)
 			change, err := w.View.Attempt(ctx, "report results", func(s *rules.State) (*rules.Change, error) {
 				return s.Report(report), nil
 			})

@@ -43,6 +43,8 @@ type Config struct {
 	Holders Holders
 	// RestoredAt, if set, is the first round of the last restore or override, by what no write to the ledger can change.
 	RestoredAt func() (round.Number, error)
+	// Leader, if set, names the ledger's leader, or returns "" if that is not known.
+	Leader func() round.NodeName
 	// First is the machine's service of the first model, or nil if this is that one.
 	First *Service
 	Log   *slog.Logger
@@ -56,6 +58,7 @@ type Service struct {
 	vouching    vouching
 	memory      memory
 	inquiries   inquiries
+	forwarded   forwarded
 	clearances  clearances
 	depositions depositions
 	handovers   *handovers
@@ -72,6 +75,7 @@ func New(c Config) *Service {
 	w.inquiries.answering, w.inquiries.told = map[round.NodeName]bool{}, map[round.NodeName]toldOrder{}
 	w.inquiries.hasHeard, w.inquiries.savingHeard = clock.NewSignal(), make(chan struct{}, 1)
 	w.inquiries.missed, w.inquiries.hasMissed = map[round.NodeName]bool{}, clock.NewSignal()
+	w.forwarded.reports, w.forwarded.arrived = map[round.NodeName]*rules.Report{}, clock.NewSignal()
 	w.depositions.due = clock.NewSignal()
 	w.depositions.saved.Store(new(map[round.NodeName]deposition))
 	w.clearances.changed = make(chan struct{})

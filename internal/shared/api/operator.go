@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -39,6 +40,16 @@ func (c *Conn) Overview(ctx context.Context) (*Overview, error) {
 // Order asks where the chain of orders ends, signs the next order and gives it. If
 // the chain or the rounds move on in between, it fails with Unavailable, and may be repeated.
 func (c *Conn) Order(ctx context.Context, operator round.Signer, what policy.Instruction) (*Outcome, error) {
+	// An opening names its round, so it does no harm if it is signed for an old tip. It is then only refused.
+	if what.Open != 0 {
+		tip, err := callFor[policy.Tip](ctx, c, http.MethodGet, "/v1/orders/tip?stale=1", nil)
+		if err != nil {
+			return nil, err
+		}
+		if outcome, err := c.OrderAt(ctx, *tip, operator, what); !refusal.Is(err, refusal.Unavailable) {
+			return outcome, err
+		}
+	}
 	tip, err := c.Tip(ctx)
 	if err != nil {
 		return nil, err

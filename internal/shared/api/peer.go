@@ -111,10 +111,22 @@ type Inquiry struct {
 	HasNodeLeft bool `json:"has_node_left,omitempty"`
 	// WantsClearance has the node wait a little until it is free to sign for the round.
 	WantsClearance bool `json:"wants_clearance,omitempty"`
+	// Vouched is set by a node that has just signed. It asks for nothing.
+	Vouched *Vouched `json:"vouched,omitempty"`
 	// WantsHandover is set by a node whose notes were damaged, or that has seen another leave.
 	WantsHandover bool `json:"wants_handover,omitempty"`
 	// Handover is set by a node that is about to stop. It then asks for the other's, and for nothing else.
 	Handover Handover `json:"handover,omitempty"`
+}
+
+// Vouched is a signed report that its node is writing to the ledger.
+type Vouched struct {
+	Round       round.Number         `json:"round"`
+	Incarnation uint64               `json:"incarnation"`
+	Results     map[int]round.Result `json:"results"`
+	Signature   identity.Signature   `json:"signature"`
+	// Replaces is the revision of the node's report before, or 0.
+	Replaces int64 `json:"replaces,omitempty"`
 }
 
 // Handover is all that a node could be asked, for each model by the hash of its genesis.

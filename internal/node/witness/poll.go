@@ -1,0 +1,62 @@
+package witness
+
+import (
+	"context"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/peers"
+	"github.com/sealedsum/sealedsum/internal/node/witness/decide"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// poll returns some nodes' answers, and nil for each that gave none in time. A lost site would hold up every close,
+// so a question about one gives those that were silent already only twice as long as the slowest of the others.
+func (w *Service) poll(ctx context.Context, nodes []round.Node, question *api.Inquiry) []*api.Testimony {
+	began, arrivals := time.Now(), make(chan peers.Answer[*api.Testimony], len(nodes))
+	go func() {
+		defer close(arrivals)
+		ctx, cancel := context.WithTimeout(ctx, timing.ProbeTimeout)
+		defer cancel()
+		for answer := range peers.All(ctx, nodes, func(ctx context.Context, node round.Node) (*api.Testimony, error) {
+			return w.Peers.Testimony(ctx, node, question)
+		}) {
+			arrivals <- answer
+		}
+	}()
+	answers := make([]*api.Testimony, len(nodes))
+	isAboutClose := question.About.Round != 0 && !question.WantsClearance
+	var enough <-chan time.Time
+	for {
+		select {
+		case <-enough:
+			return answers
+		case answer, isMore := <-arrivals:
+			if !isMore {
+				return answers
+			}
+			if answer.Err == nil {
+				answers[answer.Index] = answer.Value
+			}
+			if isAboutClose && enough == nil && w.lacksOnlyTheSilent(nodes, answers) {
+				enough = time.After(time.Since(began))
+			}
+		}
+	}
+}
+
+func (w *Service) lacksOnlyTheSilent(nodes []round.Node, answers []*api.Testimony) bool {
+	roll, in := decide.Roll{}, &w.inquiries
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for i, node := range nodes {
+		isAnswering, isKnown := in.answering[node.Name]
+		if answers[i] != nil {
+			roll[node.Name] = decide.Peer{HasAnswered: true, IsInDoubt: answers[i].IsInDoubt}
+		} else if !roll[node.Name].HasAnswered {
+			roll[node.Name] = decide.Peer{WasSilent: isKnown && !isAnswering, IsLost: in.known[node.Name].IsLost}
+		}
+	}
+	return roll.MayStopWaiting()
+}
