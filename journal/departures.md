@@ -20,6 +20,11 @@ They apply if the cluster had five nodes or more with those that left. `witness/
 
 A departure concerns a round if its order comes after the previous round's close, by that round's vouchers, and after the last abandonment or restore.
 
+## A node that starts
+
+A node with an empty or old disk has lost its testimony just as if it had left, and it cannot tell that a disk is old. So every start collects depositions too, and the node passes them on as their givers' word.
+It then has whatever it had witnessed together with another honest node. That fails only if the other confirms the receipt after this one has lost its disk, started again and asked.
+
 ## Options
 
 | option | verdict |

@@ -53,7 +53,7 @@ The node knows of the restore from the signed `round resume`, or before that fro
 
 - A liar and two honest nodes out of reach, such as a whole site. The signer sees just what it would see if a site were lost and nobody lied, and must then sign (`limit-a-liar-and-two-down.txt`).
 - A liar and one node down among three or four (`limit-three-nodes.txt`).
-- A node with a new or empty disk has heard nothing, and so counts as the one that is out of reach until the next close.
+- A node with a new or empty disk counts as the one that is out of reach until it has [collected what the others have witnessed](departures.md#a-node-that-starts).
 - A node that is cut off with the liar from the very moment of a restore takes the others for gone. One that has been since before the cluster grew to five [does not know of them](attack-on-the-witnesses.md#what-is-still-open).
 
 ## Options

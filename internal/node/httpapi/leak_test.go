@@ -58,7 +58,10 @@ func TestEveryQueryIsSearchedForLeaks(t *testing.T) {
 
 // opaqueFields lists each hash, fingerprint or run of bytes in an answer to a bank, and why it is harmless.
 var opaqueFields = map[string]string{
-	"Status.Rounds.Manifest":              "the manifest's hash, which covers the uploads only through the salt",
+	"Status.Rounds.Manifest":                  "the manifest's hash, which covers the uploads only through the salt",
+	"Status.Nodes.Health.Overdue.Certificate": "a node's",
+	"Status.Nodes.Health.Overdue.Value":       "of a round's number",
+
 	"Status.ShapeOrder":                   "the hash of an order",
 	"RoundInfo.Key.ID":                    "in every kit",
 	"RoundInfo.Key.Holders.Panel":         "in every kit",

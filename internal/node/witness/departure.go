@@ -1,48 +1,22 @@
 package witness
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"sync/atomic"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/witness/decide"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
-	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
-	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // A revocation ends a liar's false claims, but it would also end an honest witness's true ones. So when a node leaves,
 // each of the others collects what the rest have witnessed, and passes over none that it has not heard since.
 // A node that drains stops witnessing and is heard first, so nobody need be waited for. The rules are decide.Departures.
 
-const depositionsFile = "depositions"
-
 var errAwaitsWitnesses = errors.New("a node has left, and not all the others have said what they have witnessed")
-
-// deposition is what a node had witnessed when this one last collected that.
-type deposition struct {
-	api.Seen
-	// After names the revocations and drains that were known when it was asked.
-	After []string `json:"after,omitempty"`
-}
-
-type depositions struct {
-	saved     atomic.Pointer[map[round.NodeName]deposition] // is never changed, only replaced
-	due       clock.Signal
-	areAllDue atomic.Bool
-	lastClose atomic.Pointer[provenClose]
-}
-
-// askAll is for a damaged note, and for a departure that another node tells of and the ledger does not show.
-func (d *depositions) askAll() {
-	d.areAllDue.Store(true)
-	d.due.Raise()
-}
 
 // provenClose is how many orders there were when a round closed, by the word of two vouchers.
 type provenClose struct {
@@ -109,10 +83,6 @@ func (w *Service) turnover() turnover {
 	return t
 }
 
-func (d deposition) follows(causes []string) bool {
-	return !slices.ContainsFunc(causes, func(cause string) bool { return !slices.Contains(d.After, cause) })
-}
-
 // awaited returns the nodes of a roll that this one has yet to hear, because others have left.
 func (w *Service) awaited(t turnover, roll decide.Roll) []round.NodeName {
 	saved, asked := *w.depositions.saved.Load(), decide.Roll{}
@@ -158,8 +128,8 @@ func (w *Service) checkDepartures(state *rules.State, q *Inquiry) error {
 			f.Add(name, decide.AnswerFrom(seen, q.about, state.Members))
 		}
 	}
-	for name, d := range *w.depositions.saved.Load() {
-		add(name, d.Seen)
+	for name, seen := range w.deposed(t) {
+		add(name, seen)
 	}
 	for name, gone := range t.left {
 		add(name, w.lastHandover(name))
@@ -182,70 +152,4 @@ func (w *Service) checkDepartures(state *rules.State, q *Inquiry) error {
 		return errAwaitsWitnesses
 	}
 	return nil
-}
-
-// collectDepositions asks each node after each drain or departure, until it answers.
-func (w *Service) collectDepositions(ctx context.Context) {
-	for ctx.Err() == nil {
-		_, changed := w.View.Head()
-		pause := timing.Idle
-		if !w.collectOnce(ctx) {
-			pause = timing.SlowRetry
-		}
-		clock.Await(ctx, changed, w.depositions.due, pause)
-	}
-}
-
-// collectOnce reports whether there was nothing to do.
-func (w *Service) collectOnce(ctx context.Context) (isIdle bool) {
-	areAllDue := w.depositions.areAllDue.Swap(false)
-	nodes, causes := w.dueToDepose(areAllDue)
-	kept, hasChanged := w.depositionsToKeep()
-	hasChanged = hasChanged || areAllDue
-	if len(nodes) > 0 {
-		question := &api.Inquiry{Word: w.ownWord(), Orders: w.Orders.End(), WantsHandover: true}
-		for i, answer := range w.ask(ctx, nodes, question) {
-			if answer != nil && !answer.IsInDoubt && !isTooLarge(answer.Handover) {
-				kept[nodes[i].Name], hasChanged = deposition{answer.Handover[w.modelID()], causes}, true
-			}
-		}
-	}
-	// What they have committed to takes the place of the word of those that have left.
-	if hasChanged && w.saveHeard(false) == nil && w.notes.depositions.Write(kept) == nil {
-		w.depositions.saved.Store(&kept)
-		w.Blobs.Stored.Raise() // which wakes the loop that vouches
-	}
-	return len(nodes) == 0 && !hasChanged
-}
-
-// dueToDepose returns the nodes to ask, and the drains and revocations that their answers will follow.
-func (w *Service) dueToDepose(areAllDue bool) (nodes []round.Node, causes []string) {
-	first, t, saved := w.View.FirstState(), w.turnover(), *w.depositions.saved.Load()
-	if !w.roll(nil, nil).WasLarge(t.left) {
-		return nil, nil
-	}
-	nodes, causes = w.toAsk(), t.causes
-	for _, node := range nodes {
-		if drain := first.DrainOrder(node.Name); drain != 0 {
-			causes = append(causes, fmt.Sprint("order ", drain))
-		}
-	}
-	if areAllDue {
-		return nodes, causes
-	}
-	return slices.DeleteFunc(nodes, func(node round.Node) bool {
-		return saved[node.Name].follows(causes) && saved[node.Name].DrainOrder >= first.DrainOrder(node.Name)
-	}), causes
-}
-
-// depositionsToKeep returns a copy without the receipts of the rounds that this node has forgotten.
-func (w *Service) depositionsToKeep() (kept map[round.NodeName]deposition, hasChanged bool) {
-	kept, over := map[round.NodeName]deposition{}, w.memory.of(0).Over
-	for name, d := range *w.depositions.saved.Load() {
-		rounds := len(d.Receipts)
-		d.Receipts = maps.Clone(d.Receipts)
-		maps.DeleteFunc(d.Receipts, func(n round.Number, _ map[round.Bank]round.Hash) bool { return n <= over })
-		kept[name], hasChanged = d, hasChanged || len(d.Receipts) < rounds
-	}
-	return kept, hasChanged
 }

@@ -90,6 +90,9 @@ func (w *Service) hear(from round.NodeName, word api.Word) {
 		in.hasHeard.Raise()
 	}
 	in.heard.Add(from, word.Commitment)
+	if !in.answering[from] {
+		w.depositions.due.Raise()
+	}
 	in.answering[from] = true
 	before, isKnown := in.known[from]
 	met := acquaintance{URL: word.URL, Orders: len(state.Orders), By: word.Commitment.By}
@@ -130,7 +133,7 @@ func (w *Service) Testify(from round.NodeName, q *api.Inquiry) (*api.Testimony, 
 	})
 	t := decide.Answer(seen, heard, word.Commitment.Round, state, q)
 	t.Word, t.IsInDoubt = word, w.isInDoubt()
-	t.Hearsay = decide.Hearsay(w.relearnt(), state, q.About) // This is read last, since the doubt may end meanwhile.
+	t.Hearsay = w.hearsay(state, q.About) // This is read last, since the doubt may end meanwhile.
 	t.NextOrder, t.ResumedAt = w.Orders.After(q.Orders), state.ResumedAt
 	t.Chain = state.PositionAt(min(q.Orders.Count, uint64(len(state.Orders))))
 	t.SinceRestore = w.View.Ledger.SinceRestore.Load()
@@ -291,12 +294,12 @@ func (w *Service) weigh(state *rules.State, q *Inquiry, nodes []round.Node, answ
 			w.greetAgain(name)
 		}
 	}
-	f.Add(w.self, &api.Testimony{Hearsay: decide.Hearsay(w.relearnt(), state, q.about)})
+	f.Add(w.self, &api.Testimony{Hearsay: w.hearsay(state, q.about)})
 	q.mayPass.Store(len(f.Passing) > 0)
 }
 
 // verdict returns nil once the nodes have been asked, and none but revoked ones hold anything against the lists.
-func (w *Service) verdict(q *Inquiry) error {
+func (w *Service) verdict(state *rules.State, q *Inquiry) error {
 	select {
 	case <-q.done:
 	default:
@@ -308,10 +311,14 @@ func (w *Service) verdict(q *Inquiry) error {
 	if q.isMoot {
 		return errStillAsking // the view will soon show that there is nothing to sign
 	}
+	departed := w.checkDepartures(state, q)
+	if departed != nil && departed != errAwaitsWitnesses {
+		return departed
+	}
 	if err := q.findings.Check(w.View.FirstState().Revoked); err != nil {
 		return fmt.Errorf("round %d: %w", q.about.Round, err)
 	}
-	return nil
+	return departed
 }
 
 // checkWithOthers returns nil once this node may vouch for the round that it has committed to.
@@ -321,11 +328,7 @@ func (w *Service) checkWithOthers(ctx context.Context, state *rules.State) error
 		return errStillAsking // it has nothing to sign, so it troubles nobody
 	}
 	w.greet(ctx)
-	q := w.inquire(ctx, state, v.lists, v.wanted.Statement)
-	if err := w.verdict(q); err != nil {
-		return err
-	}
-	if err := w.checkDepartures(state, q); err != nil {
+	if err := w.verdict(state, w.inquire(ctx, state, v.lists, v.wanted.Statement)); err != nil {
 		return err
 	}
 	if !v.hasAllOrders {

@@ -11,15 +11,20 @@ import (
 
 // The witnesses are the liar, a and b. Node b loses its disk, and a goes down later in the same round.
 func TestOfFiveAWitnessWithANewDiskStillKeepsOthersFromSigningWithoutItsReceipt(t *testing.T) {
-	if knownbug.Stands(t, "bug 13", "d vouches without the receipt") {
-		return
-	}
+	expectForgetfulWitnessToCount(t, true)
+}
+
+func TestOfFiveAWitnessWithAnOldDiskStillKeepsOthersFromSigningWithoutItsReceipt(t *testing.T) {
+	expectForgetfulWitnessToCount(t, false)
+}
+
+func expectForgetfulWitnessToCount(t *testing.T, isKnownToBeNew bool) {
 	withFive(t, func(x *cluster, a, b, _, d *node) {
 		x.Receive(0)
 		must.Do(errors.Join(a.confirm("bank-0"), b.confirm("bank-0")))
 		x.DeleteReceipts()
 		b = x.start("b")
-		b.Orders.IsNew = func() bool { return true }
+		b.Orders.IsNew = func() bool { return isKnownToBeNew }
 		b.RunLoops(b.Run)()
 		x.nodes.Delete(a.self)
 		x.Receive(1)

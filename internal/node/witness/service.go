@@ -76,7 +76,7 @@ func New(c Config) *Service {
 	w.inquiries.hasHeard, w.inquiries.savingHeard = clock.NewSignal(), make(chan struct{}, 1)
 	w.inquiries.missed, w.inquiries.hasMissed = map[round.NodeName]bool{}, clock.NewSignal()
 	w.forwarded.reports, w.forwarded.arrived = map[round.NodeName]*rules.Report{}, clock.NewSignal()
-	w.depositions.due = clock.NewSignal()
+	w.depositions.due, w.depositions.sinceStart = clock.NewSignal(), map[round.NodeName]bool{}
 	w.depositions.saved.Store(new(map[round.NodeName]deposition))
 	w.clearances.changed = make(chan struct{})
 	w.handovers = &handovers{first: w, writing: make(chan struct{}, 1), with: map[round.NodeName]exchange{}}

@@ -113,7 +113,7 @@ type Inquiry struct {
 	WantsClearance bool `json:"wants_clearance,omitempty"`
 	// Vouched is set by a node that has just signed. It asks for nothing.
 	Vouched *Vouched `json:"vouched,omitempty"`
-	// WantsHandover is set by a node whose notes were damaged, or that has seen another leave.
+	// WantsHandover is set by a node that has started, has seen another leave, or has damaged notes.
 	WantsHandover bool `json:"wants_handover,omitempty"`
 	// Handover is set by a node that is about to stop. It then asks for the other's, and for nothing else.
 	Handover Handover `json:"handover,omitempty"`
@@ -161,7 +161,7 @@ type Testimony struct {
 	Word
 	// Receipts has their digests. It leaves out those that the node knows to be in the asker's lists.
 	Receipts map[round.Bank]round.Hash `json:"receipts,omitempty"`
-	// Hearsay has more of those, by the node that told it of them when its notes were damaged.
+	// Hearsay has more of those, by the node that told it of them.
 	Hearsay map[round.NodeName]map[round.Bank]round.Hash `json:"hearsay,omitempty"`
 	// IsOver says that the node has done with the round, and may have forgotten its receipts.
 	IsOver bool `json:"is_over,omitempty"`

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -53,24 +54,26 @@ func Answer(m *Memory, heard Heard, committed round.Number, state *rules.State, 
 	return t
 }
 
-// Hearsay returns what a node holds against some lists on the word of those that made up for its damaged notes.
+// Hearsay returns what a node holds against some lists on the word of those that made up for its memory.
 // It may have been a witness of any of that. Only members count, and each receipt once, or a liar could make
 // the answer too large to arrive.
 func Hearsay(
-	relearnt map[round.NodeName]api.Seen, state *rules.State, about api.Lists,
+	state *rules.State, about api.Lists, sources ...map[round.NodeName]api.Seen,
 ) map[round.NodeName]map[round.Bank]round.Hash {
 	hearsay, told := map[round.NodeName]map[round.Bank]round.Hash{}, map[round.Bank][]round.Hash{}
-	for _, name := range slices.Sorted(maps.Keys(relearnt)) {
-		receipts := unlisted(relearnt[name].Receipts[about.Round], state, about)
-		for bank, digest := range receipts {
-			if _, isMember := state.Members[bank]; isMember && !slices.Contains(told[bank], digest) {
-				told[bank] = append(told[bank], digest)
-			} else {
-				delete(receipts, bank)
+	listed := sync.OnceValue(func() map[round.Bank]round.Hash { return listedIn(state, about) })
+	for _, source := range sources {
+		for _, name := range slices.Sorted(maps.Keys(source)) {
+			for bank, digest := range askedAbout(source[name].Receipts[about.Round], about, state.Members) {
+				_, isMember := state.Members[bank]
+				if !isMember || listed()[bank] == digest || slices.Contains(told[bank], digest) {
+					continue
+				}
+				if hearsay[name] == nil {
+					hearsay[name] = map[round.Bank]round.Hash{}
+				}
+				hearsay[name][bank], told[bank] = digest, append(told[bank], digest)
 			}
-		}
-		if len(receipts) > 0 {
-			hearsay[name] = receipts
 		}
 	}
 	return hearsay
@@ -79,17 +82,23 @@ func Hearsay(
 // unlisted leaves out the receipts that the asker is known to have, or does not ask about. That is usually all.
 func unlisted(seen map[round.Bank]round.Hash, state *rules.State, about api.Lists) map[round.Bank]round.Hash {
 	receipts := askedAbout(seen, about, state.Members)
-	for group, theirs := range about.Hashes {
-		id := round.GroupID{Round: about.Round, Group: group}
-		if len(receipts) == 0 {
-			break
-		}
-		if own, known := listOf(state, id); known && own == theirs {
-			listed := digestsOf(state, id)
-			maps.DeleteFunc(receipts, func(bank round.Bank, digest round.Hash) bool { return listed[bank] == digest })
-		}
+	if len(receipts) > 0 {
+		listed := listedIn(state, about)
+		maps.DeleteFunc(receipts, func(bank round.Bank, digest round.Hash) bool { return listed[bank] == digest })
 	}
 	return receipts
+}
+
+// listedIn returns the receipts of those lists that the view has too.
+func listedIn(state *rules.State, about api.Lists) map[round.Bank]round.Hash {
+	listed := map[round.Bank]round.Hash{}
+	for group, theirs := range about.Hashes {
+		id := round.GroupID{Round: about.Round, Group: group}
+		if own, known := listOf(state, id); known && own == theirs {
+			maps.Copy(listed, digestsOf(state, id))
+		}
+	}
+	return listed
 }
 
 // askedAbout returns a copy of some receipts, without those of the groups that a question leaves out.

@@ -1,0 +1,152 @@
+package witness
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/node/witness/decide"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// A node cannot tell whether its disk is an old one. So after each start it collects what the others have witnessed,
+// which includes all that it may have witnessed with them, and passes that on as their word. It does the same
+// when a node leaves (departure.go). A cluster of fewer than five has no second honest witness to learn from.
+
+const depositionsFile = "depositions"
+
+// deposition is what a node had witnessed when this one last collected that.
+type deposition struct {
+	api.Seen
+	// By is the certificate that it came under.
+	By identity.Identity `json:"by,omitzero"`
+	// After names the revocations and drains that were known when it was asked.
+	After []string `json:"after,omitempty"`
+}
+
+type depositions struct {
+	saved     atomic.Pointer[map[round.NodeName]deposition] // is never changed, only replaced
+	due       clock.Signal
+	areAllDue atomic.Bool
+	// sinceStart has the nodes that have given one to this process. Only collectDepositions uses it.
+	sinceStart map[round.NodeName]bool
+	lastClose  atomic.Pointer[provenClose]
+}
+
+// askAll is for a damaged note, and for a departure that another node tells of and the ledger does not show.
+func (d *depositions) askAll() {
+	d.areAllDue.Store(true)
+	d.due.Raise()
+}
+
+func (d deposition) follows(causes []string) bool {
+	return !slices.ContainsFunc(causes, func(cause string) bool { return !slices.Contains(d.After, cause) })
+}
+
+func (d deposition) isEmpty() bool { return len(d.Receipts) == 0 && len(d.After) == 0 }
+
+// deposed returns the depositions that count.
+func (w *Service) deposed(t turnover) map[round.NodeName]api.Seen {
+	revoked, all := w.View.FirstState().Revoked, map[round.NodeName]api.Seen{}
+	for name, d := range *w.depositions.saved.Load() {
+		if isVoid := revoked.Bars(d.By) || w.isRevoked(name); !isVoid || t.left.IsHeeded(name) {
+			all[name] = d.Seen
+		}
+	}
+	return all
+}
+
+// hearsay returns what this node holds against some lists on the word of others.
+func (w *Service) hearsay(state *rules.State, about api.Lists) map[round.NodeName]map[round.Bank]round.Hash {
+	return decide.Hearsay(state, about, w.relearnt(), w.deposed(w.turnover()))
+}
+
+// collectDepositions asks each node after this one's start and after each drain or departure, until it answers.
+func (w *Service) collectDepositions(ctx context.Context) {
+	for ctx.Err() == nil {
+		_, changed := w.View.Head()
+		pause := timing.Idle
+		if !w.collectOnce(ctx) {
+			pause = timing.SlowRetry
+		}
+		clock.Await(ctx, changed, w.depositions.due, pause)
+	}
+}
+
+// collectOnce reports whether nothing is left to do.
+func (w *Service) collectOnce(ctx context.Context) (isIdle bool) {
+	areAllDue := w.depositions.areAllDue.Swap(false)
+	nodes, causes := w.dueToDepose(areAllDue)
+	kept, hasChanged := w.depositionsToKeep()
+	hasChanged = hasChanged || areAllDue
+	var heard []round.NodeName
+	if len(nodes) > 0 {
+		question := &api.Inquiry{Word: w.ownWord(), Orders: w.Orders.End(), WantsHandover: true}
+		for i, answer := range w.ask(ctx, nodes, question) {
+			if answer == nil || answer.IsInDoubt || isTooLarge(answer.Handover) {
+				continue
+			}
+			heard = append(heard, nodes[i].Name)
+			if d := (deposition{answer.Handover[w.modelID()], answer.Commitment.By, causes}); !d.isEmpty() {
+				kept[nodes[i].Name], hasChanged = d, true
+			}
+		}
+	}
+	// What they have committed to takes the place of the word of those that have left.
+	if hasChanged {
+		if w.saveHeard(false) != nil || w.notes.depositions.Write(kept) != nil {
+			w.depositions.areAllDue.CompareAndSwap(false, areAllDue)
+			return false
+		}
+		w.depositions.saved.Store(&kept)
+		w.Blobs.Stored.Raise() // which wakes the loop that vouches
+	}
+	for _, name := range heard {
+		w.depositions.sinceStart[name] = true
+	}
+	return len(heard) == len(nodes)
+}
+
+// dueToDepose returns the nodes to ask, and the drains and revocations that their answers will follow.
+func (w *Service) dueToDepose(areAllDue bool) (nodes []round.Node, causes []string) {
+	first, t, saved := w.View.FirstState(), w.turnover(), *w.depositions.saved.Load()
+	if !w.roll(nil, nil).WasLarge(t.left) {
+		return nil, nil
+	}
+	nodes, causes = w.toAsk(), t.causes
+	for _, node := range nodes {
+		if drain := first.DrainOrder(node.Name); drain != 0 {
+			causes = append(causes, fmt.Sprint("order ", drain))
+		}
+	}
+	if areAllDue {
+		return nodes, causes
+	}
+	in := &w.inquiries
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return slices.DeleteFunc(nodes, func(node round.Node) bool {
+		last := saved[node.Name]
+		isDueForStart := in.answering[node.Name] && !w.depositions.sinceStart[node.Name]
+		return !isDueForStart && last.follows(causes) && last.DrainOrder >= first.DrainOrder(node.Name)
+	}), causes
+}
+
+// depositionsToKeep returns a copy without the receipts of the rounds that this node has forgotten.
+func (w *Service) depositionsToKeep() (kept map[round.NodeName]deposition, hasChanged bool) {
+	kept, over := map[round.NodeName]deposition{}, w.memory.of(0).Over
+	for name, d := range *w.depositions.saved.Load() {
+		rounds := len(d.Receipts)
+		d.Receipts = maps.Clone(d.Receipts)
+		maps.DeleteFunc(d.Receipts, func(n round.Number, _ map[round.Bank]round.Hash) bool { return n <= over })
+		kept[name], hasChanged = d, hasChanged || len(d.Receipts) < rounds
+	}
+	return kept, hasChanged
+}
