@@ -6,8 +6,8 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
-	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
 )
 
@@ -31,8 +31,13 @@ func Order(
 }
 
 // Overdue returns two nodes' signatures that the newest round has reached its deadline.
-func Overdue(f *roundtest.Federation, s *rules.State) []identity.Signature {
-	return []identity.Signature{
-		must.Get(s.SignOverdue(f.Node("clock-1"), s.Newest)), must.Get(s.SignOverdue(f.Node("clock-2"), s.Newest)),
+func Overdue(f *roundtest.Federation, s *rules.State) (signatures []identity.Signature) {
+	for _, name := range []round.NodeName{"clock-1", "clock-2"} {
+		signature, err := s.SignOverdue(f.Node(name), s.Newest)
+		if err != nil {
+			panic(err) // the test is wrong
+		}
+		signatures = append(signatures, signature)
 	}
+	return signatures
 }
