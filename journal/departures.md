@@ -13,10 +13,11 @@ They apply if the cluster had five nodes or more with those that left. `witness/
 2. **Until it has heard them all, a node stays bound by what the one that left had committed to**, and asks banks for three witnesses. By then it has heard any signer that relied on that node.
 3. **If two have left, what they held against the round still counts.** They may be both honest witnesses. The second gave its deposition when the first left.
    If they lied, the round must be abandoned, which a liar could always bring about.
-4. **A node that drains confirms no more receipts, and gives its deposition first.** Nobody is then waited for. Its word binds the round even after its removal,
+4. **A node that drains confirms no more receipts, and the drain waits for its deposition.** Nobody is then waited for. Its word binds the round even after its removal,
    since banks that have not heard of that still take its voucher. To revoke it ends that.
-5. **Nobody waits for a node that was lost together with those that left**: both missed one question that two others answered, and neither has spoken since.
-   If both are honest, two were out of reach. If one is the liar, the receipt has a further honest witness. So a lost site can be replaced one node at a time.
+5. **A node that was lost before it left makes nobody wait**: it missed a question that two others answered, and has not spoken since. It would have been passed over anyway,
+   so its revocation makes nothing possible that was not. What it had said still needs rules 1 and 2. So a lost site can be replaced one node at a time.
+6. **A signer need not wait if two nodes that answer it need not.** One is honest, and passes on its depositions. That serves a node which has joined since.
 
 A departure concerns a round if its order comes after the previous round's close, by that round's vouchers, and after the last abandonment or restore.
 
@@ -47,6 +48,8 @@ It then has whatever it had witnessed together with another honest node. That fa
 Two honest nodes that are both revoked, with no word from either in between, count as two out of reach. To the others that looks just like a lost site.
 A revoked node's voucher and a liar's still count as two with a bank that has not heard of the revocation.
 
-## A wrong guess
+## Wrong guesses
+
+That rule 5 was needed only for nodes lost together, and rule 6 not at all. The simulation then stalled in three of some thousand seeds, with a quick drain or a revocation beside a dead node.
 
 That the moment in the order says which round was under way. The operator takes that from one node, which may be the liar.

@@ -11,21 +11,24 @@ import (
 
 // findWitnesses follows the status's advice, but only where the fault model lets rounds wait for an operator.
 // With fewer than three nodes that work it revokes the dead, and with only one it ends a handicap.
+// Once it has revoked a node, the round may wait for any other, so it then follows all of the advice.
 // Anywhere else the cluster must get on by itself.
 func (c client) findWitnesses(at *machine, why string) {
 	_, advice, isShort := strings.Cut(why, "has too few witnesses")
-	if !isShort || c.w.soundMachines() >= round.MostWitnesses {
+	mustFinish := c.w.revokedIn != 0 && c.w.oracle.state.Latest <= c.w.revokedIn
+	if !isShort || c.w.soundMachines() >= round.MostWitnesses && !mustFinish {
 		return
 	}
 	named := strings.FieldsFunc(advice, func(r rune) bool { return strings.ContainsRune(" ,.", r) })
 	for _, m := range c.w.machines {
 		switch {
 		case !slices.Contains(named, m.name):
-		case m.handicap != "" && c.w.soundMachines() < round.VouchersNeeded:
+		case m.handicap != "" && (mustFinish || c.w.soundMachines() < round.VouchersNeeded):
 			c.w.note("handicapped node brought back", c.name, m.name)
 			m.isBroughtBack = true
 		case m.lost:
 			revocation := round.RevocationOfNode(m.record.Name)
+			c.w.revokedIn = c.w.oracle.state.Newest
 			c.w.note("dead node revoked", c.name, m.name)
 			_ = c.order(at, "revoke "+m.name, policy.Instruction{Revoke: &revocation}, rules.Handover{}) // or next time
 		}

@@ -40,7 +40,7 @@ func (c client) handover() rules.Handover {
 	for _, name := range c.w.oracle.state.UsableNodes() {
 		holding, err := ask(c, c.w.machine(name),
 			"holding", func(_ context.Context, n *aggregator.Node) (round.Holding, error) {
-				return n.Blobs.Holding()
+				return n.Holding()
 			})
 		if err == nil {
 			h.Holdings[name] = holding

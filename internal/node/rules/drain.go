@@ -66,6 +66,8 @@ func (s *State) StillNeeded(name round.NodeName, h Handover) string {
 			return fmt.Sprintf("%s is copying manifests", other)
 		case holding.RereadFor < leaving.DrainOrder:
 			return fmt.Sprintf("%s is reading its files again", other)
+		case holding.IsCollecting:
+			return fmt.Sprintf("%s is collecting what the others have witnessed", other)
 		case holding.Snapshot != "":
 			return fmt.Sprintf("%s %s", other, holding.Snapshot)
 		}

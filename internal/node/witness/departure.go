@@ -100,10 +100,27 @@ func (w *Service) isUnsettled(t turnover) bool {
 	return len(t.left) > 0 && len(w.awaited(t, w.roll(nil, nil))) > 0
 }
 
+// excusingNone is for what a node had said before it left, which would have counted although it was lost.
+func (t turnover) excusingNone() turnover {
+	left := decide.Departures{}
+	for name, gone := range t.left {
+		left[name] = decide.Departure{IsDrained: gone.IsDrained, HasToldAll: gone.HasToldAll}
+	}
+	return turnover{left, t.causes}
+}
+
+// settled is as in api.Testimony.
+func (w *Service) settled() []round.NodeName {
+	if t := w.turnover(); !w.isUnsettled(t) {
+		return slices.Sorted(maps.Keys(t.left))
+	}
+	return nil
+}
+
 // WitnessesOfReceipt is Witnesses, but a cluster that has shrunk needs three until this node has heard the rest.
 // It may have missed a close that relied on that.
 func (w *Service) WitnessesOfReceipt() int {
-	if w.isUnsettled(w.turnover()) {
+	if w.isUnsettled(w.turnover().excusingNone()) {
 		return round.MostWitnesses
 	}
 	return w.Witnesses()
@@ -133,10 +150,12 @@ func (w *Service) checkDepartures(state *rules.State, q *Inquiry) error {
 	}
 	for name, gone := range t.left {
 		add(name, w.lastHandover(name))
+		add(name, (*w.depositions.saved.Load())[name].Seen)
 		if peer := roll[name]; peer.HasAnswered && !peer.IsInDoubt && f.Lasting[name] == "" {
 			gone.HasToldAll = true // The question has bound it.
-			t.left[name] = gone
 		}
+		gone.IsSettledByOthers = q.countSettled(name) >= round.VouchersNeeded
+		t.left[name] = gone
 	}
 	for _, name := range slices.Sorted(maps.Keys(f.Lasting)) {
 		_, hasLeft := t.left[name]
@@ -144,12 +163,26 @@ func (w *Service) checkDepartures(state *rules.State, q *Inquiry) error {
 			return fmt.Errorf("round %d: %s said, before it left, that it %s; abandon the round",
 				q.about.Round, name, f.Lasting[name])
 		}
+		if unheard := w.awaited(t.excusingNone(), roll); hasLeft && len(unheard) > 0 {
+			return fmt.Errorf("round %d: %s said, before it left, that it %s, and %s may know: bring that back or revoke it",
+				q.about.Round, name, f.Lasting[name], unheard[0])
+		}
 		if !hasLeft && !w.isRevoked(name) {
 			return fmt.Errorf("round %d: %s says that it %s", q.about.Round, name, f.Lasting[name])
 		}
 	}
 	if len(w.awaited(t, roll)) > 0 {
+		q.mayPass.CompareAndSwap(false, len(q.findings.Lasting) == 0) // Others may settle it.
 		return errAwaitsWitnesses
 	}
 	return nil
+}
+
+func (q *Inquiry) countSettled(name round.NodeName) (nodes int) {
+	for _, settled := range q.settled {
+		if slices.Contains(settled, name) {
+			nodes++
+		}
+	}
+	return nodes
 }

@@ -37,7 +37,9 @@ type depositions struct {
 	areAllDue atomic.Bool
 	// sinceStart has the nodes that have given one to this process. Only collectDepositions uses it.
 	sinceStart map[round.NodeName]bool
-	lastClose  atomic.Pointer[provenClose]
+	// triedFor is the last drain about which it has asked, and tries is how often.
+	triedFor, tries atomic.Uint64
+	lastClose       atomic.Pointer[provenClose]
 }
 
 // askAll is for a damaged note, and for a departure that another node tells of and the ledger does not show.
@@ -68,6 +70,35 @@ func (w *Service) hearsay(state *rules.State, about api.Lists) map[round.NodeNam
 	return decide.Hearsay(state, about, w.relearnt(), w.deposed(w.turnover()))
 }
 
+func (d *depositions) noteTry(drain uint64) {
+	if d.triedFor.Load() != drain {
+		d.tries.Store(0)
+		d.triedFor.Store(drain)
+	}
+	d.tries.Add(1)
+}
+
+// IsCollecting reports whether a drain should wait until this node has heard the one that leaves, or has found it
+// silent. If it went ahead, a round could then have to wait for some third node that is down.
+func (w *Service) IsCollecting() bool {
+	const enoughTries = 3
+	first, d, in := w.View.FirstState(), &w.depositions, &w.inquiries
+	if !w.roll(nil, nil).WasLarge(w.turnover().left) ||
+		d.triedFor.Load() == first.LastDrain() && d.tries.Load() >= enoughTries {
+		return false
+	}
+	saved, nodes := *d.saved.Load(), w.toAsk()
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for _, node := range nodes {
+		if saved[node.Name].DrainOrder < first.DrainOrder(node.Name) && !in.known[node.Name].IsLost {
+			d.due.Raise() // An added model's head does not change with a drain.
+			return true
+		}
+	}
+	return false
+}
+
 // collectDepositions asks each node after this one's start and after each drain or departure, until it answers.
 func (w *Service) collectDepositions(ctx context.Context) {
 	for ctx.Err() == nil {
@@ -82,6 +113,7 @@ func (w *Service) collectDepositions(ctx context.Context) {
 
 // collectOnce reports whether nothing is left to do.
 func (w *Service) collectOnce(ctx context.Context) (isIdle bool) {
+	defer w.depositions.noteTry(w.View.FirstState().LastDrain())
 	areAllDue := w.depositions.areAllDue.Swap(false)
 	nodes, causes := w.dueToDepose(areAllDue)
 	kept, hasChanged := w.depositionsToKeep()

@@ -38,7 +38,7 @@ func (w *Service) recallHeard() {
 // if it was drained, or until the rest have been heard: one of those may have signed on its word.
 func (w *Service) heard() decide.Heard {
 	revoked, t, in := w.View.FirstState().Revoked, w.turnover(), &w.inquiries
-	isUnsettled := w.isUnsettled(t)
+	isUnsettled := w.isUnsettled(t.excusingNone())
 	isVoid := func(name round.NodeName, said api.Commitment) bool {
 		if gone, hasLeft := t.left[name]; hasLeft {
 			return !gone.IsDrained && !isUnsettled

@@ -54,8 +54,9 @@ type Inquiry struct {
 	statement round.Hash
 	done      chan struct{}
 	findings  *decide.Findings
-	// answered has the nodes that have.
+	// answered has the nodes that have, and settled what each has said of those that left.
 	answered decide.Roll
+	settled  map[round.NodeName][]round.NodeName
 	// orders is the end of the chain that was named. lacksOrder is set if some node has more, or others.
 	orders     round.Position
 	lacksOrder atomic.Bool
@@ -126,13 +127,13 @@ func (w *Service) Testify(from round.NodeName, q *api.Inquiry) (*api.Testimony, 
 	seen, word := w.memory.of(q.About.Round), w.ownWord()
 	state, _ := w.View.State() // which is at least as new as any that made the node forget
 	w.noteTheirOrders(state, from, q)
-	heard := w.heard()
+	settled, heard := w.settled(), w.heard() // in that order, so that the answer has all that settled them
 	// Those that vouched for a later round object by themselves, so a node that has left speaks only of this one.
 	maps.DeleteFunc(heard, func(name round.NodeName, said api.Commitment) bool {
 		return said.Round > q.About.Round && w.isRevoked(name)
 	})
 	t := decide.Answer(seen, heard, word.Commitment.Round, state, q)
-	t.Word, t.IsInDoubt = word, w.isInDoubt()
+	t.Word, t.IsInDoubt, t.Settled = word, w.isInDoubt(), settled
 	t.Hearsay = w.hearsay(state, q.About) // This is read last, since the doubt may end meanwhile.
 	t.NextOrder, t.ResumedAt = w.Orders.After(q.Orders), state.ResumedAt
 	t.Chain = state.PositionAt(min(q.Orders.Count, uint64(len(state.Orders))))
@@ -244,7 +245,7 @@ func (w *Service) conduct(ctx context.Context, state *rules.State, q *Inquiry) {
 		answers := w.survey(ctx, nodes, q.about, q.orders)
 		if roll := w.roll(nodes, answers); roll.MaySign() {
 			maps.DeleteFunc(roll, func(_ round.NodeName, p decide.Peer) bool { return !p.HasAnswered })
-			q.answered = roll
+			q.answered, q.settled = roll, map[round.NodeName][]round.NodeName{}
 			w.weigh(state, q, nodes, answers)
 			break
 		}
@@ -284,6 +285,9 @@ func (w *Service) weigh(state *rules.State, q *Inquiry, nodes []round.Node, answ
 			f.Lasting[name] = fmt.Sprintf("has an order %d, which the ledger lacks", q.orders.Count+1)
 		}
 		f.Add(name, answer)
+		if peer := q.answered[name]; peer.HasAnswered && !peer.IsInDoubt {
+			q.settled[name] = append(q.settled[name], answer.Settled...)
+		}
 		if differs {
 			f.Passing[name] = fmt.Sprintf("has another order %d than this node", answer.Chain.Count)
 		}

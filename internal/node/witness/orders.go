@@ -138,6 +138,19 @@ func (w *Service) noteTheirOrders(state *rules.State, from round.NodeName, q *ap
 	}
 }
 
+// lacksToldOrder reports whether a node that counts has spread an order that the view lacks.
+func (w *Service) lacksToldOrder() bool {
+	state, in := w.View.FirstState(), &w.inquiries
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for _, order := range in.told {
+		if !state.Extends(order.end) && !state.Revoked.Bars(order.by) {
+			return true
+		}
+	}
+	return false
+}
+
 // compareOrders holds a state against the orders that a node had when it handed over.
 func (w *Service) compareOrders(seen api.Seen, state *rules.State) (hasMore, differs bool) {
 	if seen.Orders > uint64(len(state.Orders)) && seen.ResumedAt >= state.ResumedAt {

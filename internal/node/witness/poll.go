@@ -51,11 +51,11 @@ func (w *Service) lacksOnlyTheSilent(nodes []round.Node, answers []*api.Testimon
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for i, node := range nodes {
-		isAnswering, isKnown := in.answering[node.Name]
+		isAnswering, isKnown := in.answering[node.Name] // The mark on the disk may be from long ago.
 		if answers[i] != nil {
 			roll[node.Name] = decide.Peer{HasAnswered: true, IsInDoubt: answers[i].IsInDoubt}
 		} else if !roll[node.Name].HasAnswered {
-			roll[node.Name] = decide.Peer{WasSilent: isKnown && !isAnswering, IsLost: in.known[node.Name].IsLost}
+			roll[node.Name] = decide.Peer{IsLost: isKnown && !isAnswering && in.known[node.Name].IsLost}
 		}
 	}
 	return roll.MayStopWaiting()

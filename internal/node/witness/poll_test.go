@@ -36,11 +36,11 @@ func TestACloseWaitsInFullForANodeUnlessThatWasSilentAlready(t *testing.T) {
 		now    names
 		want   time.Duration
 	}{
-		"one falls silent":                  {nil, names{"b"}, timing.ProbeTimeout},
-		"one stays silent":                  {[]names{{"b"}}, names{"b"}, 2 * roundTrip},
-		"a site stays silent":               {[]names{{"b", "c"}}, names{"b", "c"}, 2 * roundTrip},
-		"a second falls silent":             {[]names{{"b"}}, names{"b", "c"}, timing.ProbeTimeout},
-		"two were silent, but not together": {[]names{{"b"}, {"c"}}, names{"b", "c"}, timing.ProbeTimeout},
+		"one falls silent":                {nil, names{"b"}, timing.ProbeTimeout},
+		"one stays silent":                {[]names{{"b"}}, names{"b"}, 2 * roundTrip},
+		"a site stays silent":             {[]names{{"b", "c"}}, names{"b", "c"}, 2 * roundTrip},
+		"a second falls silent":           {[]names{{"b"}}, names{"b", "c"}, timing.ProbeTimeout},
+		"this node may have been cut off": {[]names{{"b"}, {"c"}}, names{"b", "c"}, timing.ProbeTimeout},
 	} {
 		withFive(t, func(x *cluster, a, _, _, _ *node) {
 			for _, silent := range c.before {

@@ -104,6 +104,15 @@ func TestAReceiptOutlastsEveryWayInWhichItsWitnessesLeave(t *testing.T) {
 			x.expectNoVoucher()
 			x.revoke(first)
 		},
+		"one is stopped for its objection, and then revoked": func(x largeCluster, first, second *node) {
+			x.nodes.Delete(second.self)
+			x.closeWith()
+			x.expectNoVoucher()
+			x.nodes.Delete(first.self)
+			x.signer.survey(x.Context(), x.signer.toAsk(), api.Lists{}, round.Position{})
+			x.revoke(first)
+			x.signer.expectObjection("b may know")
+		},
 		"one is removed before anybody has heard it": func(x largeCluster, first, second *node) {
 			x.nodes.Delete(second.self)
 			x.Order(policy.Instruction{Drain: first.self})
@@ -134,6 +143,21 @@ func TestAReceiptOutlastsEveryWayInWhichItsWitnessesLeave(t *testing.T) {
 			x.signer.RunLoops(x.signer.collectDepositions)()
 			x.revoke(first)
 			x.revoke(second)
+			x.closeWith()
+		},
+		"one stops at its revocation, which the signer has only heard of": func(x largeCluster, first, second *node) {
+			must.Get(x.signer.Testify(x.bystander.self, &api.Inquiry{Orders: round.Position{Count: 1}, IsNewOrder: true}))
+			x.nodes.Delete(first.self)
+			x.nodes.Delete(second.self)
+			x.signer.survey(x.Context(), x.signer.toAsk(), api.Lists{}, round.Position{})
+			x.revoke(first)
+			x.closeWith()
+		},
+		"only one node says that it was lost": func(x largeCluster, first, second *node) {
+			x.nodes.Delete(first.self)
+			x.nodes.Delete(second.self)
+			x.bystander.survey(x.Context(), x.bystander.toAsk(), api.Lists{}, round.Position{})
+			x.revoke(first)
 			x.closeWith()
 		},
 		"one's certificate is revoked": func(x largeCluster, first, second *node) {
@@ -185,8 +209,27 @@ func TestRoundsGoOnAfterNodesLeave(t *testing.T) {
 			x.revoke(leaving)
 			x.closeWith()
 		},
+		"it was lost, and the other falls silent only later": func(x largeCluster, leaving, away *node) {
+			x.nodes.Store(away.self, away)
+			x.nodes.Delete(leaving.self)
+			x.signer.survey(x.Context(), x.signer.toAsk(), api.Lists{}, round.Position{})
+			x.nodes.Delete(away.self)
+			x.revoke(leaving)
+			x.closeWith()
+		},
+		"only two other nodes know that it was lost": func(x largeCluster, leaving, _ *node) {
+			x.nodes.Delete(leaving.self)
+			for _, n := range []*node{x.bystander, x.gatherers[2]} {
+				n.survey(x.Context(), n.toAsk(), api.Lists{}, round.Position{})
+			}
+			x.revoke(leaving)
+			x.closeWith()
+		},
 		"it is a drain": func(x largeCluster, leaving, _ *node) {
 			x.Order(policy.Instruction{Drain: leaving.self})
+			if x.signer.IsCollecting() || !x.bystander.IsCollecting() {
+				x.Error("the drain would not wait for just those that have yet to hear the node")
+			}
 			x.Receive(0)
 			if leaving.confirm("bank-0") == nil {
 				x.Error(noDroppedReceipt + ": a node confirms one after it has told all")

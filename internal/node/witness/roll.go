@@ -167,7 +167,12 @@ func (w *Service) roll(asked []round.Node, answers []*api.Testimony) decide.Roll
 // noteLoss marks the silent nodes as lost, if the answers to one question show that.
 func (w *Service) noteLoss(asked []round.Node, answers []*api.Testimony) {
 	all, roll, in := w.roll(asked, answers), decide.Roll{}, &w.inquiries
-	revoked := w.View.FirstState().Revoked // It is no loss if a revocation has silenced a node.
+	// It is no loss if a revocation has silenced a node, and a forger may be keeping that from this one.
+	revoked := w.View.FirstState().Revoked
+	showsOrder := func(a *api.Testimony) bool { return a != nil && a.NextOrder != nil }
+	if slices.ContainsFunc(answers, showsOrder) || w.handovers.first.lacksToldOrder() {
+		return
+	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for _, node := range asked {

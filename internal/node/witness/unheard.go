@@ -19,7 +19,7 @@ func (w *Service) AwaitedNodes(survey []api.NodeStatus) []round.NodeName {
 		}
 	}
 	if roll.MaySign() && !w.areTooManyDraining(roll) && (!w.isInDoubt() || roll.HasRelearnt()) {
-		return w.awaited(w.turnover(), roll)
+		return w.awaitedSinceDeparture(roll)
 	}
 	maps.DeleteFunc(roll, func(_ round.NodeName, p decide.Peer) bool { return p.HasAnswered || p.IsGone })
 	return slices.Sorted(maps.Keys(roll))
@@ -35,4 +35,21 @@ func (w *Service) areTooManyDraining(roll decide.Roll) bool {
 	}
 	working = slices.DeleteFunc(working, func(name round.NodeName) bool { return first.DrainOrder(name) != 0 })
 	return roll.Witnesses() == round.MostWitnesses && len(working) < round.MostWitnesses
+}
+
+// awaitedSinceDeparture names nobody while the open round can take receipts. Others may yet settle it.
+func (w *Service) awaitedSinceDeparture(roll decide.Roll) []round.NodeName {
+	state, _ := w.View.State()
+	t, mayRefuse := w.turnover(), !roll.ShowsLoss()
+	for name, said := range w.heard().Beyond(w.ownWord().Commitment) {
+		_, hasLeft := t.left[name]
+		mayRefuse = mayRefuse || hasLeft && said.Round >= state.Newest
+	}
+	if mayRefuse {
+		return w.awaited(t.excusingNone(), roll)
+	}
+	if r := state.Current(); r != nil && r.Phase == round.Closed {
+		return w.awaited(t, roll)
+	}
+	return nil
 }

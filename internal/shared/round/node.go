@@ -44,6 +44,8 @@ type Holding struct {
 	RereadFor uint64 `json:"reread_for"`
 	// Unreadable, if not 0, explains an empty ManifestsCompleteFor: this round's manifest has rotted.
 	Unreadable Number `json:"unreadable,omitempty"`
+	// IsCollecting is set while it has yet to hear what a draining node has witnessed.
+	IsCollecting bool `json:"is_collecting,omitempty"`
 	// Snapshot, if not empty, says why the drain of RereadFor must wait for this node's snapshot of the base.
 	Snapshot string `json:"snapshot,omitempty"`
 }

@@ -15,6 +15,8 @@ type Departure struct {
 	HasToldAll bool
 	// WasLost is its last Peer.IsLost.
 	WasLost bool
+	// IsSettledByOthers is set if two nodes that have answered await nobody because of it. They pass on what they heard.
+	IsSettledByOthers bool
 }
 
 // Departures are those of one round. journal/departures.md argues their rules.
@@ -32,24 +34,24 @@ func (r Roll) WasLarge(d Departures) bool {
 	return nodes >= nodesForThreeWitnesses
 }
 
-// untold counts those that may have taken some testimony with them, and those of them that were within reach.
-func (d Departures) untold() (all, withinReach int) {
+// untold counts those that may have taken some testimony with them, and those of them that are worth a wait.
+func (d Departures) untold() (all, unsettled int) {
 	for _, gone := range d {
-		if !gone.HasToldAll {
-			all++
+		if gone.HasToldAll {
+			continue
 		}
-		if !gone.HasToldAll && !gone.WasLost {
-			withinReach++
+		all++
+		if !gone.WasLost && !gone.IsSettledByOthers {
+			unsettled++
 		}
 	}
-	return all, withinReach
+	return all, unsettled
 }
 
 // Awaited returns the nodes that must not be passed over, since each may be the last witness of something.
-// Nobody waits for one that was lost together with all that have left: two were then out of reach in any case.
+// A node that was lost before it left would have been passed over anyway, so its leaving makes nobody wait.
 func (r Roll) Awaited(d Departures) []round.NodeName {
-	untold, withinReach := d.untold()
-	if untold == 0 {
+	if _, unsettled := d.untold(); unsettled == 0 {
 		return nil
 	}
 	var awaited []round.NodeName
@@ -57,8 +59,7 @@ func (r Roll) Awaited(d Departures) []round.NodeName {
 		p := r[name]
 		_, hasLeft := d[name]
 		isHeard := p.HasTestified || p.HasAnswered && !p.IsInDoubt
-		isExcused := p.IsGone || p.IsLost && withinReach == 0
-		if !hasLeft && !isHeard && !isExcused {
+		if !hasLeft && !isHeard && !p.IsGone {
 			awaited = append(awaited, name)
 		}
 	}

@@ -21,9 +21,7 @@ type Peer struct {
 	HasAnswered, IsInDoubt bool
 	// IsGone is set if it has been silent ever since a restore or an override, which may have left it behind.
 	IsGone bool
-	// WasSilent is set if it missed the question before, and has not spoken since.
-	WasSilent bool
-	// IsLost is set if it has been silent since a question that another missed too, and that two answered.
+	// IsLost is set if it has been silent since a question that two others answered.
 	IsLost bool
 	// HasTestified is set if it has said what it has witnessed, since the last of the round's [Departures].
 	HasTestified bool
@@ -56,22 +54,20 @@ func (r Roll) hasHeardEnough() bool {
 	return r.count(func(p Peer) bool { return p.HasAnswered && !p.IsInDoubt }) >= othersToHear
 }
 
-// ShowsLoss reports whether two nodes are silent, and that is not because this one is cut off.
-func (r Roll) ShowsLoss() bool {
-	return r.hasHeardEnough() && r.count(func(p Peer) bool { return !p.HasAnswered && !p.IsGone }) > 1
-}
+// ShowsLoss reports whether it is the silent nodes that are out of reach, and not this one.
+func (r Roll) ShowsLoss() bool { return r.hasHeardEnough() }
 
 // MaySign reports whether the node may pass over those that are silent. If it is the one that is cut off, it
 // may hear only the liar. A small cluster must take that risk, or one dead node would stop it.
 func (r Roll) MaySign() bool { return r.Witnesses() == round.VouchersNeeded || r.hasHeardEnough() }
 
-// MayStopWaiting reports whether all have answered but one node that was silent already, or several that were lost
-// together. If a liar is among those, there is only one honest node to pass over, or two were out of reach.
+// MayStopWaiting reports whether all have answered but nodes that were lost already.
+// If a liar is among those, there is only one honest node to pass over, or two were out of reach.
 // With two witnesses even that one may be the last, so it always gets its full time.
 func (r Roll) MayStopWaiting() bool {
 	unheard := r.count(func(p Peer) bool { return !p.HasAnswered || p.IsInDoubt })
-	expected := r.count(func(p Peer) bool { return p.WasSilent && (p.IsLost || unheard == 1) })
-	return unheard == expected && r.Witnesses() == round.MostWitnesses && r.hasHeardEnough()
+	lost := r.count(func(p Peer) bool { return p.IsLost })
+	return unheard == lost && r.Witnesses() == round.MostWitnesses && r.hasHeardEnough()
 }
 
 // HasRelearnt reports whether the answers make up for a damaged note. If all have answered, nobody knows more.
