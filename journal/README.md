@@ -83,6 +83,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [three-witnesses](three-witnesses.md) | why a liar and one node down cost nothing on five nodes: who witnesses, and whom a signer may pass over |
 | [gathered-testimony](gathered-testimony.md) | why a large cluster's signers may take the word of two gatherers |
 | [departures](departures.md) | how a round keeps the testimony of a node that is revoked or drained |
+| [quick-rounds](quick-rounds.md) | what a small round waits for, and what was taken out |
 | [damaged-notes](damaged-notes.md) | what a node does when one of its own small files is damaged |
 | [attack-on-the-witnesses](attack-on-the-witnesses.md) | what broke and what held when three witnesses, the damaged notes and the deadline were attacked |
 | [five-thousand-rounds](five-thousand-rounds.md) | memory, disk and health checks over 5,000 rounds with a slow key holder |

@@ -68,10 +68,7 @@ It had the work on silent sites in it too.
 
 ## What is left
 
-- A close has three transactions and one question. With the leader first, that is 5 round trips. For 4, the vouchers would have to go to the publisher directly, and not through the ledger.
-- A close waits 2 s for a silent node, and 0.5 s once it is suspected. We did not shorten that. To pass over one node at once would be safe only if no other had an empty disk, and a liar can say that a site is silent.
-- A silent node costs a bank 0.5 s when it asks for the key. To ask five at once would add two thirds to a crowd's handshakes.
-- A node with no vote picks its voter by name, often in another site, which adds a round trip to each of its reads and writes. That code is in the frozen voter.
+[Quick rounds](quick-rounds.md) goes on from here.
 
 ## Wrong guesses
 
