@@ -24,10 +24,18 @@ type service struct {
 	ports     map[string]struct{}
 }
 
-// services are as deploy/Containerfile and deploy/Containerfile.holder describe them.
+// services are as the files deploy/Containerfile* describe them.
 var services = []service{
 	{"sealedsumd", "/etc/sealedsum", map[string]struct{}{"7400/tcp": {}, "7401/tcp": {}, "7402/tcp": {}, "7403/tcp": {}}},
 	{"sealedsum-holder", "/etc/sealedsum-holder", nil},
+}
+
+// arguments are the image's default ones. A job has no kit of its own, and gives them itself.
+func (s service) arguments() []string {
+	if s.kit == "" {
+		return nil
+	}
+	return []string{"run", "--kit", s.kit}
 }
 
 // writeImage writes a service's image as an OCI archive. It needs no container engine.
@@ -102,7 +110,7 @@ func (r *release) image(s service, path string, p platform) (v1.Image, error) {
 		Config: v1.Config{
 			User:         "65532:65532",
 			Entrypoint:   []string{"/usr/local/bin/" + s.name},
-			Cmd:          []string{"run", "--kit", s.kit},
+			Cmd:          s.arguments(),
 			ExposedPorts: s.ports,
 			Labels:       map[string]string{"org.opencontainers.image.version": r.version},
 		},

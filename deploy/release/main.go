@@ -105,10 +105,14 @@ func (r *release) buildFor(p platform) error {
 		"CGO_ENABLED=0", "GOFLAGS=-mod=readonly", "GOEXPERIMENT=", "GOWORK=off",
 		"SOURCE_DATE_EPOCH=" + strconv.FormatInt(r.date.Unix(), 10), "SEALEDSUM_COMMIT=" + r.commit,
 	}
-	if _, err := r.buildProgram("sealedsum", p, env); err != nil {
+	command, err := r.buildProgram("sealedsum", p, env)
+	if err != nil {
 		return err
 	}
 	if p.os == "linux" {
+		if err := r.writeImage(service{name: "sealedsum"}, command, p); err != nil {
+			return err
+		}
 		for _, s := range services {
 			executable, err := r.buildProgram(s.name, p, env)
 			if err != nil {

@@ -100,6 +100,8 @@ func TestBackup(t *testing.T) {
 	}
 	open := func(f forger) *Export { return must.Get(Open(string(f.folder), must.Get(kit.Open(c.OperatorKit())))) }
 
+	t.Run("pruning", func(t *testing.T) { testPruning(t, duplicate(t).folder, operator.Kit()) })
+	t.Run("marks", func(t *testing.T) { testMarks(t, open(duplicate(t)), operator.Kit()) })
 	t.Run("signed again but unchanged, it passes", func(t *testing.T) {
 		f := duplicate(t)
 		f.editManifest(2, func(*record.Manifest) {})

@@ -151,6 +151,8 @@ type nodeTable struct {
 	Host string `toml:"host"`
 	URL  string `toml:"url"`
 	Zone string `toml:"zone"`
+	// Spare deals a kit ahead, so that a dead node can be replaced without the authority. It is no founder.
+	Spare bool `toml:"spare"`
 	requestSettings
 	nodeSettings
 }
@@ -183,8 +185,11 @@ func ReadClusterFile(path string) (Spec, error) {
 		spec.Readers = append(spec.Readers, Operator{reader.Name, request})
 	}
 	for _, node := range file.Nodes {
-		spec.Nodes = append(spec.Nodes, Node{file.node(node),
-			file.request(identity.Node, node.Name, node.requestSettings)})
+		list := &spec.Nodes
+		if node.Spare {
+			list = &spec.Spares
+		}
+		*list = append(*list, Node{file.node(node), file.request(identity.Node, node.Name, node.requestSettings)})
 	}
 	for _, h := range file.Holders {
 		card := new(holders.Card)
@@ -346,7 +351,9 @@ func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(ho
 func (c *clusterFile) checkTopology() {
 	zones := map[string]int{}
 	for i, a := range c.Nodes {
-		zones[a.Zone]++
+		if !a.Spare {
+			zones[a.Zone]++
+		}
 		if isLoopback(a.Host) != isLoopback(c.Nodes[0].Host) {
 			c.refuse("nodes %q and %q could not reach each other: do not mix loopback hosts with others",
 				c.Nodes[0].Name, a.Name)

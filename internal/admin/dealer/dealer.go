@@ -173,6 +173,9 @@ func write(spec Spec, key *ckks.Key, genesis policy.Genesis, out string) error {
 	for _, node := range spec.Nodes {
 		group.Go(func() error { return d.writeFounderKit(out, node, seeds, genesis) })
 	}
+	for _, node := range spec.Spares {
+		group.Go(func() error { return d.writeSpareKit(out, node, seeds) })
+	}
 	for _, operator := range spec.operators() {
 		group.Go(func() error { return d.OperatorKit(OperatorDir(out, operator.Name), operator) })
 	}
@@ -207,6 +210,11 @@ func Add(spec Spec, out, name string) (string, error) {
 				return "", err
 			}
 			return NodeDir(out, name), AddNodeToKits(out, node.Config)
+		}
+	}
+	for _, node := range spec.Spares {
+		if node.Config.Name == name {
+			return NodeDir(out, name), d.writeSpareKit(out, node, spec.seeds())
 		}
 	}
 	for _, operator := range spec.operators() {
@@ -305,7 +313,17 @@ func (d *Dealer) readerKit(dir string, reader Operator) error {
 }
 
 // NodeKit is BankKit for a node that joins a running cluster.
-func (d *Dealer) NodeKit(dir string, node Node) error { return d.nodeKit(dir, node, d.genesis) }
+func (d *Dealer) NodeKit(dir string, node Node) error {
+	if err := d.checkNoneIsStruckOff([]Node{node}); err != nil {
+		return err
+	}
+	return d.nodeKit(dir, node, d.genesis)
+}
+
+func (d *Dealer) writeSpareKit(out string, node Node, seeds []kit.LedgerPeer) error {
+	node.Config.Ledger.Seeds = append(slices.Clone(seeds), node.Config.Seed())
+	return d.NodeKit(NodeDir(out, node.Config.Name), node)
+}
 
 func (d *Dealer) nodeKit(dir string, node Node, genesis policy.Genesis) error {
 	config := node.Config

@@ -55,6 +55,11 @@ func Refound(spec Spec, out string) error {
 			return err
 		}
 	}
+	for _, node := range spec.Spares {
+		if err := d.writeSpareKit(draft, node, spec.seeds()); err != nil {
+			return err
+		}
+	}
 	if err := kit.SetNodes(AuthorityDir(out), federation.Nodes); err != nil {
 		return err
 	}

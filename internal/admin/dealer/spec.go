@@ -28,6 +28,7 @@ type Spec struct {
 	Nodes      []Node
 	Operators  []Operator // none means DefaultOperator
 	Readers    []Operator // can give no order
+	Spares     []Node     // get kits with which to join later, and are in no other kit
 	Holders    []Holder   // none means that uploads' keys come from the banks' shared secret
 
 	// Applicants has everybody above, if the Spec is from a cluster file.
@@ -137,7 +138,7 @@ func (s Spec) check() error {
 	for _, operator := range slices.Concat(s.operators(), s.Readers) {
 		names = append(names, operator.Name)
 	}
-	for _, node := range s.Nodes {
+	for _, node := range slices.Concat(s.Nodes, s.Spares) {
 		names = append(names, node.Config.Name)
 	}
 	for _, h := range s.Holders {

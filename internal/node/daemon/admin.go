@@ -28,6 +28,7 @@ func (m *machine) adminHandler() http.Handler {
 	mux.Handle("GET /models/{name}/metrics", http.RedirectHandler("../../metrics", http.StatusFound))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", m.ready)
+	mux.HandleFunc("GET /turn", m.turn)
 	mux.Handle("GET /metrics", m.metrics.Handler())
 	if m.config.Profiling {
 		for path, handler := range map[string]http.HandlerFunc{
