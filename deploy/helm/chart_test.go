@@ -139,7 +139,7 @@ func (w world) upgradeNodeByNode() {
 }
 
 func (w world) backUp() {
-	key, variables := must.Get(age.GenerateX25519Identity()), map[string][]byte{}
+	key, variables := must.Get(age.GenerateHybridIdentity()), map[string][]byte{}
 	s3test.Start(w, func(name, value string) { variables[name] = []byte(value); w.Setenv(name, value) })
 	w.createSecret("s3", variables)
 	w.createSecretFrom(w.path("kits/readers/nightly"))

@@ -3,12 +3,16 @@ package archive
 import (
 	"bytes"
 	"context"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"maps"
+	"net/http"
+	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -57,7 +61,7 @@ func (d *daily) remove(ctx context.Context, name string) error {
 type world struct {
 	*testing.T
 	store *daily
-	key   *age.X25519Identity
+	key   *age.HybridIdentity
 }
 
 func (w world) through(around func(name string, change func() error) error) world {
@@ -138,6 +142,19 @@ func TestInS3(t *testing.T) {
 	})
 }
 
+func TestOnlyAStoreThatIsTrustedIsCalled(t *testing.T) {
+	server, file := httptest.NewTLSServer(http.NotFoundHandler()), filepath.Join(t.TempDir(), "ca.pem")
+	defer server.Close()
+	must.Do(os.WriteFile(file, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
+	for _, trusted := range []string{"", file} {
+		t.Setenv("AWS_CA_BUNDLE", trusted)
+		_, err := (&http.Client{Transport: must.Get(newTransport(true))}).Head(server.URL)
+		if (err == nil) != (trusted != "") {
+			t.Errorf("with the bundle %q, a call gives %v", trusted, err)
+		}
+	}
+}
+
 func testStore(t *testing.T, newStore func() store) {
 	for name, test := range map[string]func(fresh func() world){
 		"interruptions": testInterruptions, "pruning": testPruning, "two runs": testTwoRuns, "keys and damage": testKeys,
@@ -145,7 +162,7 @@ func testStore(t *testing.T, newStore func() store) {
 		t.Run(name, func(t *testing.T) {
 			test(func() world {
 				direct := func(_ string, change func() error) error { return change() }
-				return world{t, &daily{newStore(), direct}, must.Get(age.GenerateX25519Identity())}
+				return world{t, &daily{newStore(), direct}, must.Get(age.GenerateHybridIdentity())}
 			})
 		})
 	}
@@ -240,7 +257,7 @@ func testKeys(fresh func() world) {
 		w.Errorf("a job that has lost its --encrypt-to gets %v", err)
 	}
 	former := w.key
-	w.key = must.Get(age.GenerateX25519Identity())
+	w.key = must.Get(age.GenerateHybridIdentity())
 	must.Do(w.backUpAndPrune(2))
 	w.expect(2)
 	if !refusal.Is(extract(), refusal.WrongKey) || !refusal.Is(extract(former), refusal.WrongKey) {

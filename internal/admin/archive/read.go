@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"filippo.io/age"
@@ -62,8 +61,8 @@ func (a *Archive) lastBy(ctx context.Context, by time.Time) (*catalogue, error) 
 }
 
 func (a *Archive) errNoKey(c *catalogue) error {
-	return refusal.New(refusal.WrongKey, "the backup in %s is encrypted: give --identity a file with the secret key of %s",
-		a.place, strings.Join(c.Recipients, " or "))
+	return refusal.New(refusal.WrongKey, "the backup in %s is encrypted, to keys that begin with %.30s: "+
+		"give --identity a file with one of their secret keys", a.place, c.Recipients)
 }
 
 func (a *Archive) fetch(ctx context.Context, c *catalogue, f file, keys []age.Identity) ([]byte, error) {

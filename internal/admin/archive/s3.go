@@ -18,7 +18,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
-	_ "golang.org/x/crypto/x509roots/fallback" // The container image has no root certificates.
+	"golang.org/x/crypto/x509roots/fallback/bundle"
 
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 )
@@ -65,16 +65,30 @@ func newBucket(address string) (*bucket, error) {
 
 func newTransport(isSecure bool) (*http.Transport, error) {
 	transport, err := minio.DefaultTransport(isSecure)
-	bundle := os.Getenv("AWS_CA_BUNDLE")
-	if err != nil || !isSecure || bundle == "" {
-		return transport, err
+	if err == nil && isSecure {
+		transport.TLSClientConfig.RootCAs, err = findRoots()
 	}
-	text, _ := os.ReadFile(bundle)
-	transport.TLSClientConfig.RootCAs = x509.NewCertPool()
-	if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(text) {
-		return nil, refusal.New(refusal.BadRequest, "no certificate can be read from %s: check AWS_CA_BUNDLE", bundle)
+	return transport, err
+}
+
+// findRoots falls back on Mozilla's, since the container image has none.
+func findRoots() (*x509.CertPool, error) {
+	roots := x509.NewCertPool()
+	if file := os.Getenv("AWS_CA_BUNDLE"); file != "" {
+		if text, _ := os.ReadFile(file); !roots.AppendCertsFromPEM(text) {
+			return nil, refusal.New(refusal.BadRequest, "no certificate can be read from %s: check AWS_CA_BUNDLE", file)
+		}
+		return roots, nil
 	}
-	return transport, nil
+	if system, err := x509.SystemCertPool(); err == nil && !system.Equal(roots) {
+		return system, nil
+	}
+	for root := range bundle.Roots() {
+		if cert, err := x509.ParseCertificate(root.Certificate); err == nil {
+			roots.AddCertWithConstraint(cert, root.Constraint)
+		}
+	}
+	return roots, nil
 }
 
 // findCredentials asks a cloud's metadata service only if a variable says that there is one.

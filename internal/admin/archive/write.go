@@ -32,6 +32,7 @@ type Draft struct {
 func (a *Archive) Begin(ctx context.Context, keys []string) (d *Draft, err error) {
 	d = &Draft{Archive: a, previous: new(catalogue), keys: slices.Compact(slices.Sorted(slices.Values(keys)))}
 	for _, key := range d.keys {
+		//lint:ignore SA1019 Operators may already have an X25519 key. The manual recommends a post-quantum one.
 		parsed, err := age.ParseRecipients(strings.NewReader(key))
 		if err != nil { // The text is not repeated, since it may be a secret key.
 			return nil, refusal.New(refusal.BadRequest,
