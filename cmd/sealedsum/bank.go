@@ -65,6 +65,11 @@ func weightsCommand(mayEnrol bool, cmd *cobra.Command) *cobra.Command {
 			return fmt.Errorf("%q is not on the roster: check its spelling with 'sealedsum bank list', or enrol it",
 				bank)
 		}
+		if isNew && c.First != nil {
+			if err := checkIsInFirstModel(ctx, c.First, bank); err != nil {
+				return err
+			}
+		}
 		// The key has little room for a bank that is lighter than those that it was planned for.
 		hasLeast := func(m policy.Member) bool { return m.Least > 1 }
 		if *least == 0 && isNew && slices.ContainsFunc(ledger.Members, hasLeast) {
@@ -81,6 +86,16 @@ func weightsCommand(mayEnrol bool, cmd *cobra.Command) *cobra.Command {
 		}
 		return printOutcome(cmd, outcome, fmt.Sprintf("%s takes part with a cap of %d", bank, *limit))
 	})
+}
+
+// checkIsInFirstModel keeps an added model from waiting for a bank that could never open it.
+func checkIsInFirstModel(ctx context.Context, first *remote.Cluster, bank round.Bank) error {
+	ledger, err := first.AgreedPolicy(ctx)
+	if err != nil || slices.ContainsFunc(ledger.Members, func(m policy.Member) bool { return m.Bank == bank }) {
+		return err
+	}
+	return fmt.Errorf("%q must be in the first model too, through which it gets its keys and learns of this one: "+
+		"enrol it without --model. To keep it out of that model's rounds, which it can then read, suspend it there", bank)
 }
 
 func newBankSuspendCommand() *cobra.Command {

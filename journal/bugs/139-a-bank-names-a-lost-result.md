@@ -1,6 +1,6 @@
 # Bug 139: One bank stops a round by naming a lost result
 
-Status: partly mended.
+Status: closed. What is left is a limit.
 
 ## How it showed
 
@@ -31,7 +31,8 @@ If the bank invents a hash for the others' round, the status names it and one ho
 
 The victim of bug 47 sends the very same header, so holders must refuse both. The round cannot go on without that bank, since it has a receipt.
 A node would have to refuse the receipt, and so choose a side before it knows which side is a quorum. The restored cluster knows nothing of the lost rounds to choose by.
-An operator could name the lost result in the order to resume, and nodes could refuse every other. That changes the order, and we have not built it.
+An operator could name the lost result in the order to resume, and nodes could refuse every other. We chose not to build that. The operator could learn that result only from the banks, so a liar would misinform the operator instead, and a wrong answer would shut out the honest ones.
+The liar gains one abandoned round after a restore, and is named for it. Without a screen it can spoil any round, unnamed.
 
 ## The attack
 

@@ -1,6 +1,6 @@
 # Bug 146: After an outage of key holders, every bank is forbidden and the round never closes
 
-Status: partly mended.
+Status: mended. Eight screened uploads are a limit.
 
 ## How it showed
 
@@ -28,17 +28,17 @@ No test has holders that are present and fail their probe; that was [tried by ha
 
 A bank that lies can store 30 uploads in a round that is a day late, where it could store 8. A bank that has used up a delayed round's uploads may wait as long again as the round has been delayed.
 
-## What is left
+## The holders' own limit
 
-**The key holders have a limit of eight too, and it lasts as long as the round.** A bank reaches it if eight of its uploads fail after some holders have checked their shares, while enough holders pass the nodes' probe.
-It is then `forbidden` in that round. If the round needs that bank, an operator must abandon it. `TestHoldersThatCannotSaveSharesDoNotUseUpABanksUploads` shows that, and is marked as a known bug.
+The key holders had a limit of eight too, which counted shares that were never sketched. One number bounded both their memory and [what nodes can learn](../../SECURITY.md#key-holders).
+They now take 32 shares of a bank, as nodes do in a round that is two days late, and count the eight sketches by themselves, on disk. That costs one more sync for a screened upload, and a bank that lies can take four times the memory.
+`TestHoldersThatCannotSaveSharesDoNotUseUpABanksUploads` failed without that, and `TestAHolderSketchesOnlyAFewOfABanksUploads` checks the bound.
 
-No mend was built. The one count bounds a holder's memory, and also how many of a bank's uploads it sketches, which limits [what nodes can learn](../../SECURITY.md#key-holders).
-To raise it, a holder must first count the sketches by themselves, on its disk. Even then, eight uploads that fail after their verdicts would shut a bank out.
+With a `norm_limit`, eight uploads that all fail after they were sketched still shut a bank out of the round. More sketches would show more of its update, so that stays.
 
 ## The attack
 
-An independent check changed the status from "mended". It played the tester's three banks, with two of four holders at fault. Each row is one run.
+Before that, an independent check played the tester's three banks, with two of four holders at fault. Each row is one run.
 
 | the two holders | tries | once they were mended |
 | --- | --- | --- |

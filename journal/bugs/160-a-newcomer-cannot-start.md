@@ -1,6 +1,6 @@
 # Bug 160: A bank that replaces an expelled one cannot start by itself, if the quorum needs it
 
-Status: open.
+Status: closed, as a limit.
 
 ## How it showed
 
@@ -12,11 +12,12 @@ The latest base is under the old key. A newcomer gets only the newest key, on pu
 
 ## The fix
 
-There is none yet: the rounds stop until people act. The error and [the guide](../../docs/credentials.md#a-bank-that-joins-later) now give a way out that needs no old key. Another bank hands the newcomer the base, and the newcomer trains from it for one round.
+There is none: the rounds stop until people act. The error and [the guide](../../docs/credentials.md#a-bank-that-joins-later) now give a way out that needs no old key. Another bank hands the newcomer the base, and the newcomer trains from it for one round.
 That has been tested only with `SharedBase` and plain averaging. With FedAdam, `SharedBase` wants to fetch that round itself, and so cannot take this way.
 
 Two other ways were turned down. Giving every newcomer the old key shows it all the earlier rounds. Having it submit a placeholder puts a known update in the sum, so the quorum hides one bank fewer.
-A real fix would have a bank seal that one base to the newcomer, which is a new part of the protocol.
+So was having a bank seal that one base to the newcomer by itself. The newcomer cannot check it against the round without the old key, so that bank would choose what it trains from.
+And a new key is how a federation keeps earlier results from a newcomer, so people should decide to hand one over. A quorum that is below the number of banks avoids the stop.
 
 ## The tests
 

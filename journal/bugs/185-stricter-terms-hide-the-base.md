@@ -1,6 +1,6 @@
 # Bug 185: After stricter terms, a bank could not fetch the latest base
 
-Status: partly mended.
+Status: closed. What is left is a limit: only the bank can consent to a round that is weaker than its terms.
 
 ## How it showed
 

@@ -144,14 +144,14 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [136](136-a-call-that-spans-a-restore.md) | A bank's call that spans a restore can get `verification_failed` | mended |
 | [137](137-nodes-behind-narrow-links.md) | Behind narrow links, nodes keep taking each other for stopped, and no upload finishes | mended |
 | [138](138-revocation-put-back-leaves-acks-valid.md) | A node's revocation that is put back leaves its acks valid | mended |
-| [139](139-a-bank-names-a-lost-result.md) | One bank stops a round by naming a lost result | partly mended |
+| [139](139-a-bank-names-a-lost-result.md) | One bank stops a round by naming a lost result | closed, with a limit |
 | [140](140-a-false-compaction.md) | A false word on compaction stalls a node until it restarts | mended |
 | [141](141-a-new-key-undoes-a-reshape.md) | A new key undoes a reshape that is ordered at the same time | mended |
 | [142](142-key-of-a-late-bank.md) | `publish` takes a key that a revoked bank was dealt after the rotation | mended |
 | [143](143-older-program-overwrites-the-head.md) | An older copy of a program overwrote the newer head | mended |
 | [144](144-wrong-statistics.md) | Statistics gave wrong numbers for some kinds of input | mended |
 | [145](145-noise-changes-between-batches.md) | The privacy budget undercounted when the noise changed between batches | mended |
-| [146](146-uploads-used-up.md) | After an outage of key holders, every bank is forbidden and the round never closes | partly mended |
+| [146](146-uploads-used-up.md) | After an outage of key holders, every bank is forbidden and the round never closes | mended |
 | [147](147-fedadam-turned-on-loses-training.md) | Turning FedAdam on threw away all training | mended |
 | [148](148-advice-of-a-node-that-stops.md) | A node that stops for its ledger says that it is ready, and advises giving up rounds | mended |
 | [149](149-restore-from-a-backup-with-no-round.md) | After a restore from a backup with no round, training could never start | mended |
@@ -165,7 +165,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [157](157-stale-genesis.md) | A disk from just after `sealedsumd restore` never catches up | mended |
 | [158](158-fetch-gives-up-before-the-resume.md) | A fetch gives up at once between a restore and the resume | mended |
 | [159](159-old-certificate-on-busy-connections.md) | After new private keys and `revoke --serial`, a running member keeps calling with its old certificate | mended |
-| [160](160-a-newcomer-cannot-start.md) | A bank that replaces an expelled one cannot start by itself, if the quorum needs it | open |
+| [160](160-a-newcomer-cannot-start.md) | A bank that replaces an expelled one cannot start by itself, if the quorum needs it | closed, as a limit |
 | [161](161-three-faults-of-the-operators-tools.md) | Three faults of the operator's tools: a refused key, an unlisted renewal and a backup's false alarm | mended |
 | [162](162-no-second-other.md) | With two nodes left, one that loses its disk waits for ever | mended |
 | [163](163-an-order-outlived-by-a-round.md) | A new key or shape is never ordered while rounds are short | mended |
@@ -190,7 +190,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [182](182-short-copy-starves-the-full-manifest.md) | A bank's short copy keeps a lost manifest from being made again | mended |
 | [183](183-a-voter-that-missed-an-override.md) | A voter that missed an override publishes a round again | partly mended |
 | [184](184-room-that-is-kept-stops-a-small-model.md) | The room that is kept for one model's sums stops a small model | partly mended |
-| [185](185-stricter-terms-hide-the-base.md) | After stricter terms, a bank could not fetch the latest base | partly mended |
+| [185](185-stricter-terms-hide-the-base.md) | After stricter terms, a bank could not fetch the latest base | closed, with a limit |
 | [186](186-an-open-kit-ignores-new-terms.md) | A Go program that kept its kit open ignored `terms accept` and `model accept` | mended |
 | [187](187-the-open-round-after-a-reshape.md) | After a reshape, no Flower or FLARE app could complete the open round | mended |
 | [188](188-an-order-that-is-held-back.md) | A node that holds an order back has `publish` undo a reshape, or order a revoked bank's key | mended |
@@ -259,9 +259,6 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [251](251-a-split-makes-voters-give-up-their-cluster.md) | Voters that were only split give up their cluster, and then need one that is dead | mended |
 | [252](252-a-bank-that-came-and-went-after-the-backup.md) | A restored cluster goes on under the key of a bank that came and went after the backup | mended |
 | [253](253-a-backbone-that-is-not-marked-frozen.md) | A restart replaces a newer pretrained model that is not marked as frozen | mended |
-| [254](254-values-just-below-zero.md) | The care for variances spoils values that are just below zero | mended |
-| [255](255-a-clipped-constant-is-loaded.md) | A bank loads the clipped stand-in of a constant | mended |
-| [256](256-a-common-start-is-refused.md) | Banks that started alike are told that they did not | partly mended |
 | [254](254-values-just-below-zero.md) | The care for variances spoils values that are just below zero | partly mended |
 | [255](255-a-clipped-constant-is-loaded.md) | A bank loads the clipped stand-in of a constant | partly mended |
 | [256](256-a-common-start-is-refused.md) | Banks that started alike are told that they did not | mended |
@@ -288,7 +285,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [279](279-initial-weights-that-no-node-got.md) | A model is added, and no node has its initial weights | mended |
 | [280](280-a-killed-fetch-leaves-a-file.md) | Each killed fetch leaves part of a model for good | mended |
 | [281](281-new-shards-beside-an-old-file.md) | A fetch writes shards beside an old file that is loaded instead | mended |
-| [282](282-a-bank-of-only-an-added-model.md) | A bank that is enrolled only in an added model cannot open it | the manual is mended; the need is a limit |
+| [282](282-a-bank-of-only-an-added-model.md) | A bank that is enrolled only in an added model cannot open it | mended |
 | [277](277-a-forged-deadline.md) | One node can close a round early, once it has its quorum | mended for the close |
 | [278](278-safe-without-a-snapshot.md) | The status calls a disk safe to take away while it has the only sound snapshot | mended |
 | [283](283-a-joining-node-is-taken-for-the-old-cluster.md) | A node that is joining is taken for the old cluster | mended |

@@ -12,7 +12,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/bank/holder"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/patience"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -50,9 +49,6 @@ func TestHoldersThatCannotSaveSharesDoNotUseUpABanksUploads(t *testing.T) {
 	if testing.Short() {
 		t.Skip("long: run 'make test-long'")
 	}
-	if knownbug.Stands(t, "bug 146", "once the holders are mended: .* has had 8 uploads checked") {
-		return
-	}
 	ctx, cancel := patience.WithLimit(t.Context(), 3*clustertest.Patience) // The tries can take over a minute.
 	defer cancel()
 	e := newEscrow(t, 4)
@@ -80,6 +76,7 @@ func TestHoldersThatCannotSaveSharesDoNotUseUpABanksUploads(t *testing.T) {
 	tries.Wait()
 	for _, folder := range blocked {
 		must.Do(os.Remove(folder))
+		must.Do(os.Mkdir(folder, 0o700))
 	}
 	// The nodes have a limit too. It rises a minute after the deadline, and a restart saves that wait.
 	for _, node := range e.Nodes() {

@@ -165,7 +165,7 @@ func TestAHolderTakesOnlySoManySoundSharesFromABank(t *testing.T) {
 	expectAnswer(t, "a sketch of that share", p.ask(0, holders.Call{Part: &upload}), "no share of that upload")
 	expectAnswer(t, "a verdict on that share",
 		p.ask(0, holders.Call{Judge: &holders.Judge{Upload: upload}}), "no share of that upload")
-	for range maxAttempts - 1 {
+	for range maxUploads - 1 {
 		expectAnswer(t, "another upload", h.Answer(checkOf(p.encrypt(0, 1), 0)), "")
 	}
 	expectAnswer(t, "one upload too many", h.Answer(checkOf(p.encrypt(0, 1), 0)), "uploads checked")

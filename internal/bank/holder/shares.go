@@ -15,8 +15,10 @@ import (
 )
 
 const (
-	// maxAttempts bounds a bank's uploads in one round, and the sketches that are judged
-	// for it. Each is one more chance for a cheat, and one more answer for a lying node.
+	// maxUploads bounds the memory for a bank's shares in one round. Nodes take so many in one that is two days late.
+	maxUploads = 32
+	// maxAttempts bounds those of them that are sketched, and the sketches that are judged
+	// for the bank. Each is one more chance for a cheat, and one more answer for a lying node.
 	maxAttempts = 8
 )
 
@@ -92,8 +94,8 @@ func (r *roundShares) add(s holders.Share) (*upload, error) {
 	}
 	if known := bank.find(round.Nonce(u.id[:])); known != nil && known.id == u.id {
 		return known, nil
-	} else if known != nil || len(bank.uploads) >= maxAttempts {
-		return nil, tooManyAttempts(s.Header.Header)
+	} else if known != nil || len(bank.uploads) >= maxUploads {
+		return nil, tooManyAttempts(s.Header.Header, maxUploads)
 	}
 	bank.uploads = append(bank.uploads, u)
 	return u, nil
@@ -325,7 +327,7 @@ func reject(h holders.Header, why error) error {
 	return refusal.New(refusal.RejectedUpdate, "the update of %s for round %d is rejected: %v", h.Bank, h.Round, why)
 }
 
-func tooManyAttempts(h holders.Header) error {
+func tooManyAttempts(h holders.Header, limit int) error {
 	return refusal.New(refusal.Forbidden,
-		"%s has had %d uploads checked in round %d; wait for the next round", h.Bank, maxAttempts, h.Round)
+		"%s has had %d uploads checked in round %d; wait for the next round", h.Bank, limit, h.Round)
 }
