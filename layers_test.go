@@ -45,7 +45,7 @@ var onlyImporters = map[string][]string{
 // pure packages touch no socket or disk.
 var pure = []string{
 	"round", "record", "policy", "place", "rules",
-	"plan", "residue", "ckks", "narrow", "model", "sizing", "admission",
+	"plan", "residue", "ckks", "narrow", "wide", "model", "sizing", "admission",
 	"sharing", "sketch", "holders", "relay", "recovery", "electorate", "decide",
 }
 

@@ -6,11 +6,9 @@ package ckks
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
-	"math/bits"
 	"runtime"
 	"slices"
 	"sync"
@@ -18,6 +16,7 @@ import (
 	"github.com/tuneinsight/lattigo/v6/ring"
 
 	"github.com/sealedsum/sealedsum/internal/bank/narrow"
+	"github.com/sealedsum/sealedsum/internal/bank/wide"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 )
 
@@ -32,14 +31,15 @@ var errNoUploadKeys = errors.New("only the compact profile has a key for each up
 func (sum UploadKey) Add(key UploadKey, p plan.Plan) {
 	q := p.RingPrimes()[0]
 	for i, x := range key {
-		sum[i] = reduceOnce(sum[i]+x, q)
+		sum[i] = wide.ReduceOnce(sum[i]+x, q)
 	}
 }
 
 // sampleKey draws a uniform key. scratch holds 8 bytes for each of its numbers.
 func (k *Key) sampleKey(key UploadKey, random keystream, scratch []byte) {
 	if !k.plan.Differences {
-		sampleUniform(key, random, scratch)
+		random.fill(scratch[:8*len(key)])
+		wide.Uniform(key, scratch)
 		return
 	}
 	w := narrowWorkspaces.Get().(*narrowWorkspace)
@@ -130,7 +130,8 @@ func (r *Round) mask(w *workspace, index int) ring.Poly {
 	if r.masks != nil {
 		return r.masks[index]
 	}
-	sampleUniform(w.mask.Coeffs[0], r.maskStream(index), w.random)
+	r.maskStream(index).fill(w.random)
+	wide.Uniform(w.mask.Coeffs[0], w.random)
 	return w.mask
 }
 
@@ -141,24 +142,20 @@ func (r *Round) maskStream(index int) keystream {
 
 // timesMask returns the coefficients of a transformed key times a ciphertext's mask.
 func (r *Round) timesMask(w *workspace, index int, key ring.Poly) []uint64 {
-	r.key.ring().MulCoeffsMontgomeryLazy(r.mask(w, index), key, w.product)
-	r.key.ring().INTT(w.product, w.product)
+	multiply(r.key.ring(), w.product, r.mask(w, index), key)
 	return w.product.Coeffs[0]
 }
 
 // encryptCompact works out weight*message + noise - mask*key, and rounds it from
 // the ring's prime to the much smaller one of the upload.
 func (e *Encryptor) encryptCompact(w *workspace, dst []byte, index int) {
-	const q = plan.CompactPrime
 	k := e.round.key
-	body, scale := e.round.timesMask(w, index, e.secret), k.plan.Scale*float64(e.weight)
-	sampleWideNoise(w.terms, freshKeystream(), w.random)
-	toUpload := newRescaler(k.plan.Residue.Primes[0])
-	values, noise := w.values[:len(body)], w.terms[:len(body)]
-	for i, product := range body {
-		term := int64(math.RoundToEven(values[i]*scale)) + noise[i]
-		body[i] = toUpload.round(2*q + uint64(term) - product) // Adding 2q keeps the number positive.
-	}
+	body := e.round.timesMask(w, index, e.secret)
+	// The noise is twice as wide as the usual, because whoever knows the sum of the keys also learns that of the noises.
+	tossCoins(w.terms, 2*plan.CompactNoiseBound, freshKeystream(), w.random)
+	wide.Encode(w.terms, w.values, k.plan.Scale*float64(e.weight))
+	wide.SubtractFrom(body, w.terms)
+	wide.Rescale(body, k.plan.Residue.Primes[0])
 	k.params.PackUpload(dst, [][]uint64{body})
 }
 
@@ -177,84 +174,20 @@ func (d *Decryptor) decryptCompact(w *workspace, index int, shrunk []byte) error
 
 // keyPart returns the mask times the key, rounded to a little more than the download's width.
 func (d *Decryptor) keyPart(w *workspace, index int) []uint64 {
-	toDownload := newRescaler(1 << (d.round.key.plan.Residue.BodyBits + plan.GuardBits))
 	products := d.round.timesMask(w, index, d.secret)
-	for i, product := range products {
-		products[i] = toDownload.round(product)
-	}
+	wide.Rescale(products, 1<<(d.round.key.plan.Residue.BodyBits+plan.GuardBits))
 	return products
 }
 
 // decodeCompact sets w.values from w.body and the key's part, and checks the check slots.
 func (d *Decryptor) decodeCompact(w *workspace, keyPart []uint64) error {
 	k := d.round.key
-	width := k.plan.Residue.BodyBits + plan.GuardBits
-	unit, toTop := math.Ldexp(d.turn, -width), shiftToTop(width)
-	body, values := w.body[:len(keyPart)], w.values[:len(keyPart)]
-	for i, part := range keyPart {
-		// At the top of a word, arithmetic wraps as the download's modulus does.
-		top := (body[i]<<plan.GuardBits + part) << toTop
-		values[i] = float64(int64(top)>>toTop) * unit
-	}
+	width := k.plan.Residue.BodyBits
+	wide.Decode(w.values, w.body, keyPart, width, math.Ldexp(d.turn, -width-plan.GuardBits))
 	for _, slot := range w.values[k.plan.ValuesPerCiphertext:] {
 		if !(math.Abs(slot) <= d.slack) {
 			return ErrWrongSum
 		}
 	}
 	return nil
-}
-
-// shiftToTop is the shift that moves the low bits of a word to its top. The mask
-// changes nothing, but spares every such shift a test of its range.
-func shiftToTop(width int) uint { return uint(64-width) & 63 }
-
-// rescaler switches residues from plan.CompactPrime to a smaller modulus.
-type rescaler struct {
-	modulus uint64
-	ratio   uint64 // the first 64 binary places of modulus/CompactPrime
-}
-
-func newRescaler(modulus uint64) rescaler {
-	ratio, _ := bits.Div64(modulus, 0, plan.CompactPrime)
-	return rescaler{modulus, ratio}
-}
-
-// round returns the whole number nearest to x*modulus/CompactPrime, reduced by
-// the modulus. It is exact for any x below four times CompactPrime.
-func (r rescaler) round(x uint64) uint64 {
-	const q = plan.CompactPrime
-	x = reduceOnce(reduceOnce(x, 2*q), q)
-	estimate, _ := bits.Mul64(x, r.ratio) // It is short by at most one.
-	remainder := x*r.modulus + q/2 - estimate*q
-	return reduceOnce(estimate+(q-1-remainder)>>63, r.modulus)
-}
-
-// reduceOnce maps x in [0, 2q) to [0, q).
-func reduceOnce(x, q uint64) uint64 { return min(x, x-q) }
-
-// sampleUniform draws coefficients modulo plan.CompactPrime, each from the low 61
-// bits of 8 bytes of scratch. The prime is so near 2^61 that only one in 2^40
-// needs reducing, so nothing is rejected.
-func sampleUniform(coefficients []uint64, random keystream, scratch []byte) {
-	random.fill(scratch[:8*len(coefficients)])
-	for i := range coefficients {
-		coefficients[i] = reduceOnce(binary.LittleEndian.Uint64(scratch[8*i:8*i+8])&(1<<61-1), plan.CompactPrime)
-	}
-}
-
-// wideNoiseBytes is the randomness that sampleWideNoise needs for one coefficient.
-const wideNoiseBytes = 2 * plan.CompactNoiseBound / 8
-
-// sampleWideNoise draws from a centred binomial distribution that is twice as
-// wide as the usual one, because whoever knows the sum of the keys also learns
-// the sum of the noises. It takes the same time whatever it draws.
-func sampleWideNoise(noise []int64, random keystream, scratch []byte) {
-	random.fill(scratch[:wideNoiseBytes*len(noise)])
-	for i := range noise {
-		coins := (*[wideNoiseBytes]byte)(scratch[wideNoiseBytes*i : wideNoiseBytes*(i+1)])
-		heads := bits.OnesCount64(binary.LittleEndian.Uint64(coins[:])) +
-			bits.OnesCount64(binary.LittleEndian.Uint64(coins[8:])) +
-			bits.OnesCount64(binary.LittleEndian.Uint64(coins[16:]))
-		noise[i] = int64(heads - plan.CompactNoiseBound)
-	}
 }

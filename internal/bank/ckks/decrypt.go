@@ -3,11 +3,11 @@ package ckks
 import (
 	"errors"
 	"fmt"
-	"math"
 
 	"github.com/tuneinsight/lattigo/v6/ring"
 
 	"github.com/sealedsum/sealedsum/internal/bank/narrow"
+	"github.com/sealedsum/sealedsum/internal/bank/wide"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 )
@@ -101,15 +101,7 @@ func (d *Decryptor) Decrypt(dst []float32, index int, shrunk []byte) error {
 
 // clamp brings averages within the bound. The true ones are, so that only reduces the
 // error. It also makes the result a legal update for the next round.
-func (k *Key) clamp(dst []float32, averages []float64) {
-	bound := k.plan.Bound
-	for i, v := range averages[:len(dst)] {
-		if math.Abs(v) > bound { // This is rare, and min and max of floats are slow.
-			v = math.Copysign(bound, v)
-		}
-		dst[i] = float32(v)
-	}
-}
+func (k *Key) clamp(dst []float32, averages []float64) { wide.Clamp(dst, averages, k.plan.Bound) }
 
 // decrypt hands use the averages of one ciphertext, if they pass its check.
 func (d *Decryptor) decrypt(index, count int, shrunk []byte, use func(averages []float64)) error {

@@ -9,6 +9,7 @@ import (
 	"github.com/tuneinsight/lattigo/v6/ring"
 
 	"github.com/sealedsum/sealedsum/internal/bank/narrow"
+	"github.com/sealedsum/sealedsum/internal/bank/wide"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 )
 
@@ -121,14 +122,10 @@ func encrypt[T float32 | int64](e *Encryptor, dst []byte, index int, values []T)
 	}
 	w := k.workspace()
 	defer k.workspaces.Put(w)
-	bound, widened := float64(float32(k.plan.Bound)), w.values[:len(values)]
-	for i, v := range values {
-		wide := float64(v)
-		widened[i] = wide
-		if !(wide >= -bound && wide <= bound) {
-			return fmt.Errorf("parameter %d is %v, which is not within the bound of %v: clip the update",
-				index*k.plan.ValuesPerCiphertext+i, v, float32(bound))
-		}
+	bound := float32(k.plan.Bound)
+	if i := widen(w.values, values, bound); i >= 0 {
+		return fmt.Errorf("parameter %d is %v, which is not within the bound of %v: clip the update",
+			index*k.plan.ValuesPerCiphertext+i, values[i], bound)
 	}
 	clear(w.values[len(values):]) // This is the padding and the check slots.
 	if err := e.useOnce(index); err != nil {
@@ -139,4 +136,19 @@ func encrypt[T float32 | int64](e *Encryptor, dst []byte, index int, values []T)
 	}
 	e.encryptCompact(w, dst, index)
 	return nil
+}
+
+// widen converts values. It returns the place of the first that is not within a bound, or -1.
+func widen[T float32 | int64](dst []float64, values []T, bound float32) int {
+	if floats, areFloats := any(values).([]float32); areFloats && areWithin(floats, bound) {
+		wide.Widen(dst, floats)
+		return -1
+	}
+	for i, v := range values {
+		dst[i] = float64(v)
+		if !(dst[i] >= -float64(bound) && dst[i] <= float64(bound)) {
+			return i
+		}
+	}
+	return -1
 }

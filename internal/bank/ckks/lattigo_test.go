@@ -2,9 +2,7 @@ package ckks
 
 import (
 	"math"
-	"math/big"
 	"math/bits"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -87,21 +85,6 @@ func TestLattigoDecryptsCompactCiphertexts(t *testing.T) {
 		values[i] /= 2
 	}
 	checkNoise(t, values, a.average, 2*k.plan.Scale, 2*(48+32*32/12.0))
-}
-
-func TestRescalerRoundsExactly(t *testing.T) {
-	const q = plan.CompactPrime
-	random := rand.New(rand.NewPCG(1, 2))
-	for _, modulus := range []uint64{2097143, 1 << 24, 1 << 40, 1<<56 - 5} {
-		for i := range 20_000 {
-			x := []uint64{0, q - 1, q, 4*q - 1, q / 2 / modulus, q/2/modulus + 1, random.Uint64N(4 * q)}[min(i, 6)]
-			want := new(big.Int).Mul(new(big.Int).SetUint64(x), new(big.Int).SetUint64(modulus))
-			want.Add(want, big.NewInt(q/2)).Div(want, big.NewInt(q))
-			if got := newRescaler(modulus).round(x); got != want.Uint64()%modulus {
-				t.Fatalf("%d modulo %d became %d, want %d", x, modulus, got, want)
-			}
-		}
-	}
 }
 
 func TestDigitsAreUniform(t *testing.T) {

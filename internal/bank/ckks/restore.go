@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/sealedsum/sealedsum/internal/bank/wide"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 )
 
@@ -32,17 +33,9 @@ func (d *Decryptor) Restore(shrunk []byte, values []float32, index int, low []by
 	k.params.UnpackLowBits(w.body, low, lowBits)
 	keyPart, bodyBits := d.keyPart(w, index), k.plan.Residue.BodyBits
 	perValue := math.Ldexp(1/d.turn, bodyBits+plan.GuardBits)
-	body, toTop, bodyMask := w.body[:len(keyPart)], shiftToTop(lowBits), uint64(1)<<bodyBits-1
-	for i, part := range keyPart {
-		var message uint64 // The padding and the check slots are zero.
-		if i < len(values) {
-			message = uint64(int64(float64(values[i]) * perValue))
-		}
-		expected := (message - part + 1<<(plan.GuardBits-1)) >> plan.GuardBits
-		// At the top of a word, the difference wraps as the low bits do, and keeps its sign.
-		moved := int64((body[i]-expected)<<toTop) >> toTop
-		body[i] = (expected + uint64(moved)) & bodyMask
-	}
+	wide.Widen(w.values, values)
+	clear(w.values[len(values):]) // The padding and the check slots are zero.
+	wide.Complete(w.body, keyPart, w.values, perValue, lowBits, bodyBits)
 	k.params.PackShrunkBody(shrunk, w.body)
 	err := d.decodeCompact(w, keyPart)
 	k.clamp(values, w.values)

@@ -4,11 +4,10 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/rand"
-	"encoding/binary"
-	"math/bits"
 
 	"github.com/tuneinsight/lattigo/v6/ring"
 
+	"github.com/sealedsum/sealedsum/internal/bank/wide"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 )
 
@@ -54,7 +53,7 @@ func sampleTernary(r *ring.Ring, s ring.Poly, random keystream) {
 			row[i] = x + q&uint64(int64(x)>>63)
 		}
 	}
-	r.NTT(s, s)
+	toValues(r, s)
 }
 
 // sampleDigits fills digits uniformly from {0, 1, 2}. Each byte below 3^5 gives
@@ -76,20 +75,14 @@ func sampleDigits(digits []uint64, random keystream) {
 // also uses. It takes the same time whatever it draws. scratch holds 8 bytes
 // for each coefficient.
 func sampleNoise(noise []int64, random keystream, scratch []byte) {
-	const coins = 1<<(2*plan.StandardNoiseBound) - 1
-	random.fill(scratch[:8*len(noise)])
-	for i := range noise {
-		noise[i] = int64(bits.OnesCount64(binary.LittleEndian.Uint64(scratch[8*i:])&coins) - plan.StandardNoiseBound)
-	}
+	tossCoins(noise, 2*plan.StandardNoiseBound, random, scratch)
 }
 
-// addIntegers adds terms, each of magnitude below 2^62, to the coefficients of p.
-func addIntegers(r *ring.Ring, p ring.Poly, terms []int64) {
-	for level, sub := range r.SubRings {
-		q, row := sub.Modulus, p.Coeffs[level]
-		lift := (1<<62/q + 1) * q
-		for i, term := range terms {
-			row[i] = ring.BRedAdd(row[i]+uint64(term)+lift, q, sub.BRedConstant)
-		}
+// tossCoins draws centred binomial noise. scratch holds 8 bytes for each coefficient.
+func tossCoins(noise []int64, coins int, random keystream, scratch []byte) {
+	clear(noise)
+	for ; coins > 0; coins -= 64 {
+		random.fill(scratch[:8*len(noise)])
+		wide.AddHeads(noise, scratch, min(coins, 64))
 	}
 }

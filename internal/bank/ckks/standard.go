@@ -72,15 +72,14 @@ func (r *Round) makePublicKey(w *workspace, index int, random keystream) {
 	sampleNoise(w.terms, random, w.random)
 	w.publicBody.Zero()
 	addIntegers(in, w.publicBody, w.terms)
-	in.NTT(w.publicBody, w.publicBody)
+	toValues(in, w.publicBody)
 	in.MulCoeffsMontgomeryThenSub(w.mask, secret, w.publicBody)
 }
 
 // productPlusTerms sets out to the coefficients of a*ternary + terms. Both
 // factors are transformed.
 func productPlusTerms(r *ring.Ring, out, a, ternary ring.Poly, terms []int64) {
-	r.MulCoeffsMontgomeryLazy(a, ternary, out)
-	r.INTTLazy(out, out)
+	multiply(r, out, a, ternary)
 	addIntegers(r, out, terms)
 }
 
@@ -116,10 +115,9 @@ func (d *Decryptor) openStandard(w *workspace, index int, shrunk []byte) error {
 	if err := k.params.UnpackShrunk(w.body, mask.Coeffs[0], shrunk); err != nil {
 		return err
 	}
-	r.NTT(mask, mask)
+	toValues(r, mask)
 	d.round.secretKey(r, product, index)
-	r.MulCoeffsMontgomery(mask, product, product)
-	r.INTT(product, product)
+	multiply(r, product, mask, product)
 	unit := math.Ldexp(d.turn, -lit.MaskBits)
 	for i, x := range product.Coeffs[0] {
 		x -= liftPrime * ((liftPrime/2 - x) >> 63) // This centres x without a branch on a secret.

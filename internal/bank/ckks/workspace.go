@@ -29,7 +29,7 @@ func (k *Key) workspace() *workspace {
 	r, n := k.ring(), k.ring().N()
 	w := &workspace{
 		values: make([]float64, n), terms: make([]int64, n), body: make([]uint64, n),
-		random: make([]byte, wideNoiseBytes*n), mask: r.NewPoly(), product: r.NewPoly(),
+		random: make([]byte, 8*n), mask: r.NewPoly(), product: r.NewPoly(),
 	}
 	if k.plan.Profile == plan.Standard {
 		w.slots, w.publicBody = make([]complex128, n/2), r.NewPoly()

@@ -3,7 +3,6 @@ package receive
 import (
 	"cmp"
 	"crypto/rand"
-	"encoding/binary"
 	"fmt"
 	"math"
 	"os"
@@ -12,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/bank/wide"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
@@ -132,14 +132,7 @@ func (mem *memory) conceal(data []byte, nonce [16]byte, index int) {
 
 // recall sets values to those that read returned.
 func (mem *memory) recall(values []float32, last []byte) {
-	unit := float32(mem.unit())
-	for i := range values {
-		values[i] = float32(keptValue(last, i)) * unit
-	}
-}
-
-func keptValue(data []byte, i int) int {
-	return int(int16(binary.LittleEndian.Uint16(data[2*i : 2*i+2])))
+	wide.Dequantize(values, last, float32(mem.unit()))
 }
 
 // keep writes one shard's values of the new average, and notes how far they have moved from the last.
@@ -147,10 +140,8 @@ func (mem *memory) keep(room *[]byte, values []float32, first int, last []byte) 
 	if mem.nextFile == nil {
 		return
 	}
-	data, perUnit := resize(room, 2*len(values)), 1/mem.unit()
-	for i, v := range values {
-		binary.LittleEndian.PutUint16(data[2*i:2*i+2], uint16(int16(math.RoundToEven(float64(v)*perUnit))))
-	}
+	data := resize(room, 2*len(values))
+	wide.Quantize(data, values, 1/mem.unit())
 	if last != nil {
 		mem.noteStep(data, last)
 	}
@@ -159,11 +150,7 @@ func (mem *memory) keep(room *[]byte, values []float32, first int, last []byte) 
 }
 
 func (mem *memory) noteStep(now, before []byte) {
-	largest := 0
-	for i := range len(now) / 2 {
-		moved := keptValue(now, i) - keptValue(before, i)
-		largest = max(largest, moved, -moved)
-	}
+	largest := wide.Distance(now, before)
 	mem.mu.Lock()
 	defer mem.mu.Unlock()
 	mem.largestStep = max(mem.largestStep, (float64(largest)+0.5)*mem.unit())

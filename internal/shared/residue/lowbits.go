@@ -58,8 +58,8 @@ func (p *Params) Join(low, high []byte, lowBits int) ([]byte, error) {
 	shrunk := make([]byte, count*size)
 	lows, highs := make([]uint64, p.lit.Degree), make([]uint64, p.lit.Degree)
 	for index := range count {
-		unpack(lows, low[index*lowSize:][:lowSize], lowBits)
-		unpack(highs, high[index*highSize:][:highSize], p.lit.BodyBits-lowBits)
+		recode.unpack(lows, low[index*lowSize:][:lowSize], lowBits)
+		recode.unpack(highs, high[index*highSize:][:highSize], p.lit.BodyBits-lowBits)
 		for i, x := range highs {
 			lows[i] |= x << lowBits
 		}
@@ -69,7 +69,11 @@ func (p *Params) Join(low, high []byte, lowBits int) ([]byte, error) {
 }
 
 // UnpackLowBits reads the low bits of one ciphertext.
-func (p *Params) UnpackLowBits(body []uint64, low []byte, lowBits int) { unpack(body, low, lowBits) }
+func (p *Params) UnpackLowBits(body []uint64, low []byte, lowBits int) {
+	recode.unpack(body, low, lowBits)
+}
 
 // PackShrunkBody is the inverse of UnpackShrunk for a common mask.
-func (p *Params) PackShrunkBody(dst []byte, body []uint64) { pack(dst, body, p.lit.BodyBits) }
+func (p *Params) PackShrunkBody(dst []byte, body []uint64) {
+	recode.cut(dst, body, p.lit.BodyBits, cutting{})
+}

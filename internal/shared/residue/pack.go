@@ -11,7 +11,7 @@ import (
 func (p *Params) PackUpload(dst []byte, rows [][]uint64) {
 	for i, values := range rows {
 		width := p.rows[i%len(p.rows)].width
-		pack(dst[:p.rowBytes(width)], values, width)
+		recode.cut(dst[:p.rowBytes(width)], values, width, cutting{})
 		dst = dst[p.rowBytes(width):]
 	}
 }
@@ -23,7 +23,7 @@ func (p *Params) NewBody() (body []uint64, prime uint64) {
 
 // UnpackBody is the inverse of PackUpload for an upload with a common mask.
 func (p *Params) UnpackBody(body []uint64, ciphertext []byte) {
-	unpack(body, ciphertext, p.rows[0].width)
+	recode.unpack(body, ciphertext, p.rows[0].width)
 }
 
 // UnpackShrunk splits one downloaded ciphertext into its body and its mask. A
@@ -32,9 +32,9 @@ func (p *Params) UnpackShrunk(body, mask []uint64, shrunk []byte) error {
 	if len(shrunk) != p.ShrunkBytes() {
 		return fmt.Errorf("a shrunk ciphertext has %d bytes, not %d", p.ShrunkBytes(), len(shrunk))
 	}
-	unpack(body, shrunk, p.lit.BodyBits)
+	recode.unpack(body, shrunk, p.lit.BodyBits)
 	if !p.lit.CommonMask {
-		unpack(mask, shrunk[p.rowBytes(p.lit.BodyBits):], p.lit.MaskBits)
+		recode.unpack(mask, shrunk[p.rowBytes(p.lit.BodyBits):], p.lit.MaskBits)
 	}
 	return nil
 }
