@@ -75,11 +75,14 @@ func (c *catchUp) downloadFirst(ctx context.Context, to shapedKey, fresh Source)
 		if err := c.read(ctx, k, d.PutChunk); err != nil {
 			return err
 		}
+		if err := d.Distrust(); err != nil { // The digest covers neither the momentum nor the nonces.
+			return err
+		}
 		if digest, err := first.InitialDigest(d); err != nil || digest != c.kit.Federation.InitialDigest {
 			return refusal.New(refusal.VerificationFailed, "the initial weights at the nodes do not have the model's "+
 				"digest; tell the operator, or give the right ones with 'sealedsum base'")
 		}
-		return d.Fill(d, nil) // The digest covers neither the momentum nor the nonces.
+		return nil
 	})
 	if err != nil || s.Key == to.ID() {
 		return s, err

@@ -4,11 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"os"
-	"runtime"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
@@ -17,11 +13,14 @@ import (
 )
 
 // Draft is a state that is being written. It has no effect until one rename commits it, so a crash at any moment
-// leaves the folder with the states that it had, and perhaps the whole new one. A folder has one draft at a time.
+// leaves the folder with the states that it had, and perhaps the new one. A folder has one draft at a time.
 type Draft struct {
 	*State
+	body   *chunkWriter
 	store  Store
 	unlock func() error
+	// isStep says that it can be made again from the state before, which Prune keeps.
+	isStep bool
 }
 
 // Begin waits for any other draft to end. The caller must close this one.
@@ -41,7 +40,7 @@ func (st Store) Begin(ctx context.Context, h snapshot.Header, secret Secret) (*D
 		s.Bytes *= 2
 	}
 	s.Unlock(secret)
-	return &Draft{s, st, unlock}, nil
+	return &Draft{State: s, body: newChunkWriter(file, &s.Index), store: st, unlock: unlock}, nil
 }
 
 // Close drops the draft, unless it has been committed.
@@ -51,21 +50,17 @@ func (d *Draft) Close() error {
 	return d.unlock()
 }
 
-func (d *Draft) writeAt(data []byte, offset int64) error {
-	if _, err := d.file.WriteAt(data, offset); err != nil {
-		return fmt.Errorf("the state folder needs room for three copies of the base, of %.1f GB each: %w",
-			float64(d.Bytes)/1e9, err)
-	}
-	return nil
+// nonceOf is a keyed hash of a cell's values. So banks that agree write the same
+// bytes, and banks that differ never use one nonce for two contents.
+func (s *State) nonceOf(values []float32, place []byte) []byte {
+	digest := round.HashOf(model.Memory(values))
+	return keyedHash(s.nonceKey, place, digest[:])[:nonceBytes]
 }
 
-// writeCell takes the nonce from a keyed hash of the values. So banks that agree write the same
-// bytes, and banks that differ never use one nonce for two contents.
 func (d *Draft) writeCell(values []float32, p part, cell int, buf *buffer) error {
 	offset, place := d.place(p, cell)
-	digest := round.HashOf(model.Memory(values))
-	nonce := keyedHash(d.nonceKey, place, digest[:])[:nonceBytes]
-	return d.writeAt(d.cipher.Seal(append(buf.sealed[:0], nonce...), nonce, model.Memory(values), place), offset)
+	nonce := d.nonceOf(values, place)
+	return d.body.write(d.cipher.Seal(append(buf.sealed[:0], nonce...), nonce, model.Memory(values), place), offset)
 }
 
 // WriteValues changes weights that have been written before. Calls must not be concurrent.
@@ -114,18 +109,28 @@ func (d *Draft) fill(p part, from model.Source[float32]) error {
 
 // PutChunk writes part of a snapshot.
 func (d *Draft) PutChunk(chunk int, data []byte) error {
-	return d.writeAt(data, int64(chunk)*snapshot.ChunkBytes)
+	return d.body.write(data, int64(chunk)*snapshot.ChunkBytes)
+}
+
+// Distrust is for a whole snapshot that no banks have signed. It sets any momentum to zero. From then on, a cell
+// counts as damaged unless it has the nonce that a bank would have given it.
+func (d *Draft) Distrust() error {
+	d.checksNonces = true
+	if !d.HasMomentum {
+		return nil
+	}
+	return d.fill(momentum, model.Zeros{})
 }
 
 // Commit makes the draft the bank's state for its round and key, in place of any other. The caller closes both.
 func (d *Draft) Commit() (*State, error) {
-	if err := d.hashChunks(); err != nil {
+	if err := d.body.finish(); err != nil {
 		return nil, err
 	}
 	index := d.Encode()
 	tag := round.HashOf(index)
 	trailer := binary.BigEndian.AppendUint32(append(index, tag[:]...), uint32(len(index)))
-	if err := errors.Join(d.writeAt(trailer, d.Bytes), d.file.Sync(), d.file.Close()); err != nil {
+	if err := errors.Join(d.body.writeAt(trailer, d.Bytes), d.syncUnlessStep(), d.file.Close()); err != nil {
 		return nil, err
 	}
 	name := Name{d.Round, d.Key}
@@ -140,24 +145,11 @@ func (d *Draft) Commit() (*State, error) {
 	return s, nil
 }
 
-// hashChunks reads the file back, since its cells came in any order. The disk syncs meanwhile.
-func (d *Draft) hashChunks() error {
-	var g errgroup.Group
-	g.Go(d.file.Sync)
-	d.Hashes = make([]round.Hash, d.Chunks())
-	workers := min(runtime.GOMAXPROCS(0), 8, d.Chunks())
-	for first := range workers {
-		g.Go(func() error {
-			room := make([]byte, d.ChunkSize(0))
-			for chunk := first; chunk < d.Chunks(); chunk += workers {
-				data := room[:d.ChunkSize(chunk)]
-				if _, err := d.file.ReadAt(data, int64(chunk)*snapshot.ChunkBytes); err != nil {
-					return err
-				}
-				d.Hashes[chunk] = round.HashOf(data)
-			}
-			return nil
-		})
+// syncUnlessStep spares a fetch the wait for the disk. What a power cut then loses shows as damage, and is made again.
+// That is not so of a cell that was written twice, whose first content would pass for sound.
+func (d *Draft) syncUnlessStep() error {
+	if d.isStep && d.body.unwritten == 0 {
+		return nil
 	}
-	return g.Wait()
+	return d.file.Sync()
 }

@@ -42,12 +42,13 @@ type State struct {
 	snapshot.Index
 	Tag round.Hash
 
-	file      *os.File
-	path      string
-	cipher    cipher.AEAD
-	nonceKey  []byte
-	buffers   sync.Pool
-	isDamaged atomic.Bool
+	file         *os.File
+	path         string
+	cipher       cipher.AEAD
+	nonceKey     []byte
+	buffers      sync.Pool
+	isDamaged    atomic.Bool
+	checksNonces bool
 }
 
 type buffer struct {
@@ -114,6 +115,9 @@ func (s *State) readCell(dst []float32, p part, cell int, buf *buffer) error {
 	}
 	if _, err := s.cipher.Open(model.Memory(dst)[:0], sealed[:nonceBytes], sealed[nonceBytes:], place); err != nil {
 		return s.damaged(err)
+	}
+	if s.checksNonces && !hmac.Equal(sealed[:nonceBytes], s.nonceOf(dst, place)) {
+		return s.damaged(fmt.Errorf("cell %d has another nonce", cell))
 	}
 	return nil
 }

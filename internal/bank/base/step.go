@@ -1,18 +1,14 @@
 package base
 
-// This file is the arithmetic by which a base moves. It must give the same bits on every processor, so each product
-// is converted to float32, which forbids the compiler to fuse it with a sum.
+// This file is the arithmetic by which a base moves. It must give the same bits on every processor.
 
 import (
-	"math"
 	"sort"
 
+	"github.com/sealedsum/sealedsum/internal/bank/narrow"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 )
-
-// tiny is far below any step, and far above the subnormal numbers, which are slow.
-const tiny = 0x1p-100
 
 // Stepper writes the state after a round, from the one before it and the round's average moves.
 type Stepper struct {
@@ -47,6 +43,7 @@ func overlapping(spans []span, first, count int, visit func(i, from, to int)) {
 
 // NewStepper needs both states to be under the key whose plan is p.
 func NewStepper(from *State, to *Draft, l model.Layout, p plan.Plan) *Stepper {
+	to.isStep = true
 	return &Stepper{from, to, p, l, spansOf(l)}
 }
 
@@ -69,12 +66,12 @@ func (s *Stepper) Step(cell int, stepsFor func(before []float32) ([]float32, err
 	}
 	overlapping(s.spans, cell*int(s.to.CellValues), len(values), func(i, from, to int) {
 		if s.plan.OuterRate > 0 && !s.spans[i].isBuffer {
-			nesterov(steps[from:to], speeds[from:to], s.plan.OuterRate, s.plan.OuterMomentum)
+			narrow.Nesterov(steps[from:to], speeds[from:to], s.plan.OuterRate, s.plan.OuterMomentum)
 		}
 		if s.spans[i].isVariance {
 			stopAtZero(steps[from:to], values[from:to])
 		}
-		add(values[from:to], steps[from:to])
+		narrow.AddSteps(values[from:to], steps[from:to])
 	})
 	if s.to.HasMomentum {
 		if err := s.to.writeCell(speeds, momentum, cell, buf); err != nil {
@@ -84,38 +81,11 @@ func (s *Stepper) Step(cell int, stepsFor func(before []float32) ([]float32, err
 	return s.to.writeCell(values, weights, cell, buf)
 }
 
-// nesterov updates the momentum, and turns average moves into the steps to take, as PyTorch's SGD would.
-func nesterov(steps, speeds []float32, rate, keep float32) {
-	speeds = speeds[:len(steps)]
-	for i, step := range steps {
-		speed := float32(keep*speeds[i]) + step
-		if math.Float32frombits(math.Float32bits(speed)&math.MaxInt32) < tiny {
-			speed = 0
-		}
-		speeds[i], steps[i] = speed, float32(rate*(step+float32(keep*speed)))
-	}
-}
-
 func stopAtZero(steps, variances []float32) {
 	for i, variance := range variances {
 		if variance >= 0 {
 			steps[i] = max(steps[i], -variance)
 		}
-	}
-}
-
-// add leaves a value with no step as it is, even -0. None that moves lands on 0, or it would count as pruned.
-func add(values, steps []float32) {
-	values = values[:len(steps)]
-	for i, step := range steps {
-		if step == 0 {
-			continue
-		}
-		moved := values[i] + step
-		if moved == 0 {
-			moved = tiny
-		}
-		values[i] = moved
 	}
 }
 

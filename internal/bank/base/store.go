@@ -128,11 +128,18 @@ func (st Store) Prune(keep ...round.Number) {
 		}
 	}
 	var seen []round.Number
+	var unwanted []string
 	for _, name := range st.List() {
 		seen = slices.Compact(append(seen, name.Round))
+		path := st.path(name.String())
 		if len(seen) > 2 && !slices.Contains(keep, name.Round) {
-			_ = os.Remove(st.path(name.String())) // The next call tries again.
+			unwanted = append(unwanted, path)
+		} else if len(seen) > 1 && durable.Sync(path) != nil { // A power cut may tear only the newest.
+			return
 		}
+	}
+	for _, path := range unwanted {
+		_ = os.Remove(path) // The next call tries again.
 	}
 }
 

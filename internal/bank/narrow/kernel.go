@@ -19,9 +19,13 @@ type kernel struct {
 	decode     func(values *[Degree]float32, keyPart, download *Poly, toTop int, unit float32)
 	moves      func(start, trained []float32)
 	magnitudes func(values []float32) (least, largest uint32)
+	addSteps   func(values, steps []float32)
+	nesterov   func(steps, speeds []float32, rate, keep float32)
 }
 
-var portable = kernel{scale, stage, accept, encode, addHeads, subtract, rescale, decode, moves, magnitudes}
+var portable = kernel{
+	scale, stage, accept, encode, addHeads, subtract, rescale, decode, moves, magnitudes, addSteps, nesterov,
+}
 
 var fastest = append(vectorKernels(), portable)[0]
 
@@ -116,4 +120,31 @@ func magnitudes(values []float32) (least, largest uint32) {
 		least, largest = min(least, x), max(largest, x)
 	}
 	return least, largest
+}
+
+// tinyBits is 2^-100, which is far below any step, and far above the subnormal numbers, which are slow.
+const tinyBits = (127 - 100) << 23
+
+func addSteps(values, steps []float32) {
+	for i, step := range steps {
+		if step == 0 {
+			continue
+		}
+		moved := values[i] + step
+		if moved == 0 {
+			moved = math.Float32frombits(tinyBits)
+		}
+		values[i] = moved
+	}
+}
+
+// nesterov converts each product to float32, which forbids the compiler to fuse it with a sum.
+func nesterov(steps, speeds []float32, rate, keep float32) {
+	for i, step := range steps {
+		speed := float32(keep*speeds[i]) + step
+		if math.Float32bits(speed)&math.MaxInt32 < tinyBits {
+			speed = 0
+		}
+		speeds[i], steps[i] = speed, float32(rate*(step+float32(keep*speed)))
+	}
 }

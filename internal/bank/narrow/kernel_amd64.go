@@ -27,6 +27,16 @@ func vectorKernels() []kernel {
 			movesAVX2(start[:whole], trained)
 			moves(start[whole:], trained[whole:])
 		},
+		addSteps: func(values, steps []float32) {
+			whole := len(steps) &^ (lanes - 1)
+			addStepsAVX2(values[:whole], steps)
+			addSteps(values[whole:], steps[whole:])
+		},
+		nesterov: func(steps, speeds []float32, rate, keep float32) {
+			whole := len(steps) &^ (lanes - 1)
+			nesterovAVX2(steps[:whole], speeds, rate, keep)
+			nesterov(steps[whole:], speeds[whole:], rate, keep)
+		},
 		magnitudes: func(values []float32) (uint32, uint32) {
 			if len(values) < lanes {
 				return magnitudes(values)
@@ -76,3 +86,9 @@ func movesAVX2(start, trained []float32)
 
 //go:noescape
 func magnitudesAVX2(values []float32) (least, largest uint32)
+
+//go:noescape
+func addStepsAVX2(values, steps []float32)
+
+//go:noescape
+func nesterovAVX2(steps, speeds []float32, rate, keep float32)

@@ -322,6 +322,63 @@ done:
 	VZEROUPPER
 	RET
 
+// func addStepsAVX2(values, steps []float32)
+TEXT ·addStepsAVX2(SB), NOSPLIT, $0-48
+	MOVQ  values_base+0(FP), DI
+	MOVQ  values_len+8(FP), BX
+	MOVQ  steps_base+24(FP), SI
+	SPLAT($const_tinyBits, X13, Y13)
+	VPXOR Y14, Y14, Y14
+	XORQ  CX, CX
+	SHLQ  $2, BX
+	JZ    done
+
+loop:
+	VMOVUPS   (DI)(CX*1), Y0
+	VMOVUPS   (SI)(CX*1), Y1
+	VADDPS    Y1, Y0, Y2
+	VCMPPS    $0, Y14, Y2, Y3
+	VBLENDVPS Y3, Y13, Y2, Y2
+	VCMPPS    $0, Y14, Y1, Y3
+	VBLENDVPS Y3, Y0, Y2, Y2
+	VMOVUPS   Y2, (DI)(CX*1)
+	NEXT(BX, loop)
+
+done:
+	VZEROUPPER
+	RET
+
+// func nesterovAVX2(steps, speeds []float32, rate, keep float32)
+TEXT ·nesterovAVX2(SB), NOSPLIT, $0-56
+	MOVQ         steps_base+0(FP), DI
+	MOVQ         steps_len+8(FP), BX
+	MOVQ         speeds_base+24(FP), SI
+	VBROADCASTSS rate+48(FP), Y11
+	VBROADCASTSS keep+52(FP), Y12
+	SPLAT($const_tinyBits, X13, Y13)
+	SPLAT($0x7fffffff, X14, Y14)
+	XORQ         CX, CX
+	SHLQ         $2, BX
+	JZ           done
+
+loop:
+	VMOVUPS  (DI)(CX*1), Y0
+	VMULPS   (SI)(CX*1), Y12, Y1
+	VADDPS   Y0, Y1, Y1
+	VPAND    Y14, Y1, Y2
+	VPCMPGTD Y2, Y13, Y2
+	VPANDN   Y1, Y2, Y1
+	VMOVUPS  Y1, (SI)(CX*1)
+	VMULPS   Y12, Y1, Y1
+	VADDPS   Y0, Y1, Y1
+	VMULPS   Y11, Y1, Y1
+	VMOVUPS  Y1, (DI)(CX*1)
+	NEXT(BX, loop)
+
+done:
+	VZEROUPPER
+	RET
+
 // FOLD leaves in AX what op makes of all the words of a vector.
 #define FOLD(op, x, y) \
 	VEXTRACTI128 $1, y, X0;    \

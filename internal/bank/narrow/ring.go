@@ -143,6 +143,14 @@ func Reveal(values *[Degree]float32, product, download *Poly, width int, unit fl
 // Moves replaces each start by its move to the trained value. That is 0 for equal values, even infinite ones.
 func Moves(start, trained []float32) { fastest.moves(start, trained[:len(start)]) }
 
+// AddSteps leaves a value with no step as it is, even -0. None that moves lands on 0, or it would count as pruned.
+func AddSteps(values, steps []float32) { fastest.addSteps(values[:len(steps)], steps) }
+
+// Nesterov updates a momentum, and turns average moves into the steps to take, as PyTorch's SGD would.
+func Nesterov(steps, speeds []float32, rate, keep float32) {
+	fastest.nesterov(steps, speeds[:len(steps)], rate, keep)
+}
+
 // Magnitudes returns the least and the largest magnitude of some values. NaN counts as the largest of all.
 func Magnitudes(values []float32) (least, largest float32) {
 	low, high := fastest.magnitudes(values)

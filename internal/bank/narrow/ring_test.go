@@ -120,6 +120,29 @@ func TestMoves(t *testing.T) {
 	}
 }
 
+func TestEveryKernelTakesTheSameSteps(t *testing.T) {
+	odd := []float32{0, float32(math.Copysign(0, -1)), 0.3, -0.3, 0x1p-100, -0x1p-101, 1e-40, 0.001234, -77.7}
+	run := func(k kernel) (all []uint32) {
+		values, steps, speeds := []float32{float32(math.Inf(-1))}, []float32{1}, []float32{0}
+		for i := range 9 * 9 * 9 {
+			values, steps, speeds = append(values, odd[i%9]), append(steps, odd[i/9%9]), append(speeds, odd[i/81])
+		}
+		plain := slices.Clone(values)
+		k.addSteps(plain, steps)
+		k.nesterov(steps, speeds, 0.7, 0.9)
+		k.addSteps(values, steps)
+		for _, v := range slices.Concat(plain, values, steps, speeds) {
+			all = append(all, math.Float32bits(v))
+		}
+		return all
+	}
+	for name, k := range kernels {
+		if !slices.Equal(run(k), run(portable)) {
+			t.Errorf("kernel %d would give its bank another base", name)
+		}
+	}
+}
+
 func TestSamplingDrawsAgainWhatIsTooLarge(t *testing.T) {
 	words := []uint32{q, 1, 2, 3, 4, 5, 6, 1<<31 | q - 1, 8, math.MaxUint32, 10, q + 1, 100, 109}
 	got := make([]uint32, 11)

@@ -126,11 +126,17 @@ func (s *sealedFile) ReadValues(dst []float32, first int) error {
 		if _, err := s.file.ReadAt(*buf, e.offset); err != nil {
 			return err
 		}
-		plain, err := s.cipher.Open((*buf)[:0], e.nonce(), *buf, nil)
+		into, isWhole := *buf, to-from == e.count
+		if isWhole {
+			into = model.Memory(dst[from-first : to-first])
+		}
+		plain, err := s.cipher.Open(into[:0], e.nonce(), *buf, nil)
 		if err != nil {
 			return fmt.Errorf("%s did not give back what was written: check that disk, and try again", s.file.Name())
 		}
-		copy(model.Memory(dst[from-first:to-first]), plain[4*(from-e.first):])
+		if !isWhole {
+			copy(model.Memory(dst[from-first:to-first]), plain[4*(from-e.first):])
+		}
 	}
 	return nil
 }

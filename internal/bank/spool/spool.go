@@ -15,6 +15,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/bank/notes"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -71,7 +72,7 @@ func (s *Spool) batch() int { return max(256<<10/s.params.UploadBytes(), 1) }
 func (s *Spool) prepare(encrypt Encrypt) {
 	ctx, stop := context.WithCancelCause(context.Background())
 	size, count := s.params.UploadBytes(), s.params.Ciphertexts()
-	buffers := make(chan []byte, runtime.GOMAXPROCS(0))
+	file, buffers := durable.Eager(s.file), make(chan []byte, runtime.GOMAXPROCS(0))
 	for range cap(buffers) {
 		buffers <- make([]byte, s.batch()*size)
 	}
@@ -95,7 +96,7 @@ func (s *Spool) prepare(encrypt Encrypt) {
 					return err
 				}
 			}
-			_, err = s.file.WriteAt(buf[:made*size], int64(first)*int64(size))
+			_, err = file.WriteAt(buf[:made*size], int64(first)*int64(size))
 			return err
 		}))
 	}

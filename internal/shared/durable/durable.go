@@ -45,7 +45,7 @@ func publish(path string, mode fs.FileMode, write func(io.Writer) error, name fu
 		return err
 	}
 	defer os.Remove(temp.Name())
-	if err := errors.Join(write(temp), temp.Sync(), temp.Close()); err != nil {
+	if err := errors.Join(write(Eager(temp)), temp.Sync(), temp.Close()); err != nil {
 		return err
 	}
 	if err := name(temp.Name(), path); err != nil {
