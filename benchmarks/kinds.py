@@ -18,6 +18,7 @@ TENSORS = 50
 AVERAGED = ["--max-weight=1", "--tolerance=1e-3"]
 KINDS = {
     "differences": [*AVERAGED, "--differences"],
+    "snapshots": [*AVERAGED, "--differences", "--retain-rounds=2"],  # Each later fetch also gives one.
     "compact": AVERAGED,
     "standard": [*AVERAGED, "--profile=standard"],
     "holders": [*AVERAGED, "--holders=4"],

@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/bank/narrow"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -108,7 +109,11 @@ func (v *floats) check(l model.Layout, bound float64, p plan.Plan) error {
 	}
 	if v.extremes == nil || v.each != p.ValuesPerCiphertext || !v.layout.Equal(l) {
 		v.extremes, v.layout = l.NewExtremes(), l
-		v.unread = v.scan(p, func(values []float32, first int) error { v.extremes.Add(values, first); return nil })
+		v.unread = v.scan(p, func(values []float32, first int) error {
+			_, largest := narrow.Magnitudes(values)
+			v.extremes.AddUpTo(largest, values, first)
+			return nil
+		})
 	}
 	if v.unread != nil {
 		return v.unread

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -187,6 +188,26 @@ func TestTheStatusNamesAnotherBaseAndASnapshotThatIsNotRenewed(t *testing.T) {
 			if !strings.Contains(got, want) || want == "" && got != "" {
 				w.Errorf("after round %d the status warns %q, and should say %q", i+1, got, want)
 			}
+		}
+	})
+}
+
+// A fetch does not wait for the disk to take the new state. No node has a snapshot here, so the banks are on their own.
+func TestAPowerCutThatTearsEveryBanksNewestStateLosesNothing(t *testing.T) {
+	spec := specOfDifferences(3, 0)
+	spec.Federation.RetainRounds = 100
+	inTraining(t, spec, func(w *training) {
+		w.round(1, 0, 1, 2)
+		w.answerWith("/base/", func(e *exchange) { e.refuse(refusal.New(refusal.NotHeld, "it is lost")) })
+		w.round(2, 0, 1, 2)
+		for bank := range 3 {
+			newest := slices.Max(w.states(bank))
+			data := must.Get(os.ReadFile(newest))
+			clear(data[4096:8192])
+			must.Do(os.WriteFile(newest, data[:len(data)*bank/2], 0o600))
+		}
+		if named := w.round(3, 0, 1, 2).Manifest.Bases; len(named) != 1 {
+			w.Errorf("%s: they signed %v", oneBase, named)
 		}
 	})
 }

@@ -67,12 +67,13 @@ func (m *Moves) From(dst, trained []float32, first int) {
 }
 
 // mayMatter is a quick test of whether Check could have to name any of these values.
-func (m *Moves) mayMatter(moves, trained []float32) bool {
+func (m *Moves) mayMatter(moves, trained []float32, first int) bool {
 	_, move := narrow.Magnitudes(moves)
 	_, weight := narrow.Magnitudes(trained)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return move != 0 && (math.Float32bits(move) >= m.longest.bits || !(weight < plan.LargestMoved))
+	mayBeLongest := m.longest.or(extreme{math.Float32bits(move), first}) != m.longest
+	return move != 0 && (mayBeLongest || !(weight < plan.LargestMoved))
 }
 
 func extremesOf(moves, trained []float32, first int) (longest, heaviest extreme) {
@@ -92,7 +93,7 @@ func extremesOf(moves, trained []float32, first int) (longest, heaviest extreme)
 func (m *Moves) Note(moves, trained []float32, first int) {
 	var longest, heaviest extreme
 	trained = trained[:len(moves)]
-	if m.mayMatter(moves, trained) {
+	if m.mayMatter(moves, trained, first) {
 		longest, heaviest = extremesOf(moves, trained, first)
 	}
 	m.mu.Lock()

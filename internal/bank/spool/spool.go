@@ -36,8 +36,6 @@ type Spool struct {
 	outbox Outbox
 	params *residue.Params
 	file   *os.File
-	// bytesRead is how much memory it has given away.
-	bytesRead atomic.Int64
 
 	// The rest is nil in a spool that an earlier run sealed.
 	encrypt []func() error // for each batch; only the first call does the work
@@ -161,7 +159,6 @@ func (s *Spool) Ciphertexts(_ context.Context, span round.Span) (data []byte, to
 // read returns notes.ErrDamaged unless the file gives back what was written to it.
 func (s *Spool) read(span round.Span) ([]byte, error) {
 	size := s.params.UploadBytes()
-	s.collectBefore(int64(span.Count * size))
 	data := make([]byte, span.Count*size)
 	_, err := s.file.ReadAt(data, int64(span.First)*int64(size))
 	for i := 0; err == nil && i < span.Count; i++ {
@@ -173,16 +170,6 @@ func (s *Spool) read(span round.Span) ([]byte, error) {
 		return nil, fmt.Errorf("%s %w: %v", s.file.Name(), notes.ErrDamaged, err)
 	}
 	return data, nil
-}
-
-// collectBefore frees the pieces that have been sent, once in so many bytes. Go would otherwise let
-// them pile up until they took as much memory as the caller's own model.
-func (s *Spool) collectBefore(bytes int64) {
-	const every = 128 << 20
-	total := s.bytesRead.Add(bytes)
-	if total/every != (total-bytes)/every {
-		runtime.GC()
-	}
 }
 
 // Stop ends the encrypting of a new spool.

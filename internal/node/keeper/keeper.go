@@ -223,22 +223,38 @@ func (k *Keeper) begin(place **kept, offered *kept) (*api.WantedChunk, error) {
 
 // Put stores a chunk of a snapshot that the node is taking or mending. Of any other it wants no more.
 func (k *Keeper) Put(tag round.Hash, chunk int, data []byte) (*api.WantedChunk, error) {
-	defer k.lock()()
-	i := slices.IndexFunc(k.all(), func(a *kept) bool { return a.tag == tag })
-	if i < 0 {
+	in, isLacking := k.find(tag, chunk)
+	if in == nil {
 		return new(api.WantedChunk), nil
 	}
-	in := k.all()[i]
 	if !in.index.Has(chunk, data) {
 		return nil, refusal.New(refusal.BadUpdate, "chunk %d is not the one that the snapshot names; send it again", chunk)
 	}
-	if slices.Contains(in.lacking, chunk) {
-		if err := k.folder().PutChunk(tag, chunk, data); err != nil {
-			return nil, err
-		}
+	var err error
+	if isLacking { // Givers do not wait for each other's writes. One that comes too late leaves a file for removeOthers.
+		err = k.folder().PutChunk(tag, chunk, data)
+	}
+	defer k.lock()()
+	if !slices.Contains(k.all(), in) {
+		return new(api.WantedChunk), nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	if isLacking {
 		in.gain(chunk)
 	}
 	return k.next(in)
+}
+
+func (k *Keeper) find(tag round.Hash, chunk int) (_ *kept, lacksChunk bool) {
+	defer k.lock()()
+	for _, known := range k.all() {
+		if known.tag == tag {
+			return known, slices.Contains(known.lacking, chunk)
+		}
+	}
+	return nil, false
 }
 
 // next names a chunk that a snapshot lacks. With none, that takes the place of the old one.

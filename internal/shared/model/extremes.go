@@ -54,9 +54,30 @@ func (e *Extremes) Add(values []float32, first int) {
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if badness(worst) > badness(e.worst) || badness(worst) == badness(e.worst) && worstAt < e.worstAt {
+	if e.isWorse(worst, worstAt) {
 		e.worst, e.worstAt = worst, worstAt
 	}
+	e.addVariances(values, first)
+}
+
+// AddUpTo is Add for a caller that knows the largest magnitude of the values. It seldom has to search them.
+func (e *Extremes) AddUpTo(largest float32, values []float32, first int) {
+	e.mu.Lock()
+	mayBeWorst := e.isWorse(largest, first)
+	if !mayBeWorst {
+		e.addVariances(values, first)
+	}
+	e.mu.Unlock()
+	if mayBeWorst {
+		e.Add(values, first)
+	}
+}
+
+func (e *Extremes) isWorse(v float32, at int) bool {
+	return badness(v) > badness(e.worst) || badness(v) == badness(e.worst) && at < e.worstAt
+}
+
+func (e *Extremes) addVariances(values []float32, first int) {
 	for i, v := range e.variances {
 		if from, to := max(v.first-first, 0), min(v.end-first, len(values)); from < to {
 			e.variances[i].least = min(v.least, slices.Min(values[from:to]))

@@ -333,6 +333,53 @@ loop:
 	VZEROUPPER
 	RET
 
+#define NEXT_WORDS(loop) \
+	ADDQ DX, SI \
+	ADDQ $32, DI \
+	SUBQ $8, CX \
+	JNZ  loop
+
+TEXT ·unpackWordGroups(SB), NOSPLIT, $0-40
+	MOVQ words_base+0(FP), DI
+	MOVQ words_len+8(FP), CX
+	MOVQ packed+24(FP), SI
+	MOVQ l+32(FP), AX
+	SETUP512
+
+loop:
+	UNPACK512(Z0)
+	VPMOVQD Z0, Y0
+	VMOVDQU Y0, (DI)
+	NEXT_WORDS(loop)
+
+	VZEROUPPER
+	RET
+
+TEXT ·packWordGroups(SB), NOSPLIT, $0-48
+	MOVQ words_base+0(FP), DI
+	MOVQ words_len+8(FP), CX
+	MOVQ packed+24(FP), SI
+	MOVQ l+32(FP), AX
+	SETUP512
+
+	MOVQ      gather+40(FP), BX
+	VMOVDQU64 gathering_from(BX), Z8
+	VMOVDQU64 (gathering_from+64)(BX), Z9
+	KMOVQ     gathering_used(BX), K2
+	KMOVQ     (gathering_used+8)(BX), K3
+
+loop:
+	VPMOVZXDQ (DI), Z0
+	VPSLLVQ   Z14, Z0, Z0
+	VPERMB.Z  Z0, Z8, K2, Z1
+	VPERMB.Z  Z0, Z9, K3, Z2
+	VPORQ     Z1, Z2, Z1
+	VMOVDQU8  Z1, K1, (SI)
+	NEXT_WORDS(loop)
+
+	VZEROUPPER
+	RET
+
 // The step's low word, times 2^40, is cut into two limbs of 52 bits. The carry out of the product
 // with that word is then the product's third limb.
 TEXT ·addTurnsGroups(SB), NOSPLIT, $0-56

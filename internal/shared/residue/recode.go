@@ -1,12 +1,15 @@
 package residue
 
-// recoder is the three loops through which every stored sum and every result passes. The number
+// recoder is the loops through which every stored sum and every result passes. The number
 // of values is a multiple of 8. All recoders give the same bytes.
 type recoder struct {
 	unpack func(values []uint64, packed []byte, width int)
 	// cut packs width bits of each value.
 	cut      func(dst []byte, values []uint64, width int, c cutting)
 	addTurns func(turns []uint64, packed []byte, width int, step fraction) (largest uint64)
+	// The same as unpack and cut, for a bank's words of 32 bits.
+	unpackWords func(words []uint32, packed []byte, width int)
+	packWords   func(dst []byte, words []uint32, width int)
 }
 
 // cutting says which bits of a value are packed. The value loses q if it is not below that, gains
@@ -14,7 +17,7 @@ type recoder struct {
 type cutting struct{ q, half, shift uint64 }
 
 var (
-	portableRecoder = recoder{unpack[uint64], cutPortable, addTurns}
+	portableRecoder = recoder{unpack[uint64], cutPortable, addTurns, unpackWords, packWords}
 	recode          = fastestRecoder()
 )
 

@@ -6,7 +6,7 @@ import "golang.org/x/sys/cpu"
 
 func fastestRecoder() recoder {
 	if cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ {
-		return recoder{unpack512, cut512, addTurns512}
+		return recoder{unpack512, cut512, addTurns512, unpackWords512, packWords512}
 	}
 	return portableRecoder
 }
@@ -44,6 +44,20 @@ func cut512(dst []byte, values []uint64, width int, c cutting) {
 	cutGroups(values, &dst[0], &layouts[width], &gatherings[width], &c)
 }
 
+func unpackWords512(words []uint32, packed []byte, width int) {
+	_ = packed[len(words)/group*width-1]
+	unpackWordGroups(words, &packed[0], &layouts[width])
+}
+
+func packWords512(dst []byte, words []uint32, width int) {
+	if width < 8 {
+		packWords(dst, words, width)
+		return
+	}
+	_ = dst[len(words)/group*width-1]
+	packWordGroups(words, &dst[0], &layouts[width], &gatherings[width])
+}
+
 func addTurns512(turns []uint64, packed []byte, width int, step fraction) (largest uint64) {
 	const multiplierBits = 52
 	if width > multiplierBits {
@@ -66,3 +80,9 @@ func cutGroups(values []uint64, packed *byte, l *layout, gather *gathering, c *c
 
 //go:noescape
 func addTurnsGroups(values []uint64, packed *byte, l *layout, step *fraction, largest *[group]uint64)
+
+//go:noescape
+func unpackWordGroups(words []uint32, packed *byte, l *layout)
+
+//go:noescape
+func packWordGroups(words []uint32, packed *byte, l *layout, gather *gathering)

@@ -58,3 +58,20 @@ func BenchmarkRecoders(b *testing.B) {
 		}
 	}
 }
+
+func TestWordsArePackedAsLongerValuesAre(t *testing.T) {
+	for _, r := range []recoder{recode, portableRecoder} {
+		for width := minShrunkBits; width <= 30; width++ {
+			words, back := make([]uint32, 64), make([]uint32, 64)
+			for i := range words {
+				words[i] = uint32(i+1) * 0x9e3779b9 >> (32 - width)
+			}
+			got, want := make([]byte, 8*width), make([]byte, 8*width)
+			pack(want, words, width)
+			r.packWords(got, words, width)
+			if r.unpackWords(back, want, width); !slices.Equal(got, want) || !slices.Equal(back, words) {
+				t.Errorf("words of %d bits differ", width)
+			}
+		}
+	}
+}
