@@ -13,7 +13,8 @@ func isAveraged(dtype string) bool {
 }
 
 func fromBytes(dst []float32, raw []byte, dtype string) {
-	le := binary.LittleEndian
+	le, done := binary.LittleEndian, widenVectors(dst, raw, dtype)
+	dst, raw = dst[done:], raw[2*done:]
 	switch dtype {
 	case "F16":
 		for i := range dst {
@@ -46,10 +47,12 @@ func fromHalf(h uint16) float32 {
 	return math.Float32frombits(sign | (exponent+127-15)<<23 | fraction<<13)
 }
 
-// appendBytes is the reverse of fromBytes for finite values. It rounds to the nearest, and a tie to the even.
+// appendBytes is the reverse of fromBytes. It rounds to the nearest, and a tie to the even.
 func appendBytes(raw []byte, values []float32, dtype string) []byte {
 	le := binary.LittleEndian
 	raw = slices.Grow(raw, len(values)*dtypeBytes[dtype])
+	done := narrowVectors(raw[len(raw):cap(raw)], values, dtype)
+	raw, values = raw[:len(raw)+2*done], values[done:]
 	switch dtype {
 	case "F16":
 		for _, v := range values {
@@ -71,17 +74,14 @@ func appendBytes(raw []byte, values []float32, dtype string) []byte {
 	return raw
 }
 
-// RoundTo gives finite values what a file of some type would keep of them.
+// RoundTo gives values what a file of some type would keep of them.
 func RoundTo(values []float32, dtype string) {
-	switch dtype {
-	case "F16":
-		for i, v := range values {
-			values[i] = fromHalf(toHalf(v))
-		}
-	case "BF16":
-		for i, v := range values {
-			values[i] = math.Float32frombits(uint32(toBrain(v)) << 16)
-		}
+	if dtype != "F16" && dtype != "BF16" {
+		return
+	}
+	var room [2048]byte
+	for part := range slices.Chunk(values, len(room)/2) {
+		fromBytes(part, appendBytes(room[:0], part, dtype), dtype)
 	}
 }
 
@@ -95,6 +95,9 @@ func toBrain(v float32) uint16 {
 func toHalf(v float32) uint16 {
 	const infinity = 0x1f << 10
 	bits := math.Float32bits(v)
+	if bits>>23&0xff == 0xff {
+		return uint16(bits>>31<<15 | infinity | min(bits<<9, 1)<<9) // The last bit makes it NaN.
+	}
 	exponent := max(int(bits>>23&0xff)-127, -14) // Below that, numbers are subnormal.
 	// The leading 1 of the fraction adds 1 to the exponent, and so does a fraction that rounds up to 2.
 	fraction := int(math.RoundToEven(math.Ldexp(math.Abs(float64(v)), 10-exponent)))
