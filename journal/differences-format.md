@@ -45,9 +45,18 @@ So this kind asks for weight in proportion, which every roster meets if its ligh
 
 Its upload is **13.48 MB**, at 21 bits, against 15.6 MB for whole weights at the same tolerance. Its download is 12.2 MB, against 10.0 MB before low bits.
 
-The caps add up to 26.5 times the lightest quorum. At 20 bits and a step bound of 1/2, an error of 1e-3 is 39.6 steps. The roundings of 240 banks reach 42 with chance 2^-40 a round,
-and by a rough estimate of the exact tail still about 40, before the download's rounding and any slack. So 20 bits would break promise 6. With `step_bound = 0.4` they do not, and the upload is 12.84 MB.
-A prime of 20.3 bits would do too, but every kernel on the nodes takes whole bits.
+The caps add up to 26.5 times the lightest quorum. At 20 bits and a step bound of 1/2, an error of 1e-3 is 39.6 steps. The planner's bound on the roundings of 240 banks is 42. A tighter one cannot help, as their exact
+distribution (Irwin and Hall's, summed in rationals) shows. The promise is 2^-40 a round.
+
+| left for the roundings | steps | chance that some value of a round errs by more |
+| --- | --- | --- |
+| everything | 39.6 | 2^-39.7 |
+| less the download's rounding at 20 bits | 39.1 | 2^-38.2 |
+| less the planner's 5% of slack too | 37.1 | 2^-32.2 |
+
+Nor can fewer flags: 21 bits with none take 13.13 MB. With `step_bound = 0.4`, 20 bits keep the promise, and the upload is 12.84 MB.
+Two other ways were reasoned through, and not built. A prime of just over 20 bits would do, but every kernel on the nodes takes whole bits. Rounding eight values together, to the lattice E8, would have 7% less noise, and need a new analysis.
+With no room to spare the download would grow from 19 bits to 20, so a bank would move as many bytes as it does now, and more of them after the close.
 
 `workloads/harrowgate-differences.toml` was run with a fifth of its parameters, and its stragglers' links slowed to match, on three cores of a busy machine. All six rounds had their 290 banks and passed every check,
 with a node killed in three. The worst error was 3.7e-5. It has not been run at full size: the sizes above are the plan's.

@@ -18,7 +18,7 @@ A node refuses, as `stale`, a lost result whose round is not between the previou
 ## The tests
 
 `TestABankCannotStopARoundByNamingAResultThatNoRestoreLost` in `internal/node/relay` fails without the fix.
-`TestOneBankCannotStopTheFirstRoundAfterARestore` in `lab/liar` shows what is left, and is expected to fail.
+`TestABankThatStopsTheFirstRoundAfterARestoreIsNamed` in `lab/liar` shows what is left.
 
 ## What it cost
 

@@ -21,7 +21,7 @@ And a new key is how a federation keeps earlier results from a newcomer, so peop
 
 ## The tests
 
-Both are in `python/tests/frameworks/test_newcomer.py`. `test_a_newcomer_that_the_quorum_needs_starts_by_itself` is expected to fail. `test_a_newcomer_starts_from_a_base_that_another_bank_hands_it` takes the way out, with key holders and without.
+Both are in `python/tests/frameworks/test_newcomer.py`. `test_a_newcomer_is_told_how_to_get_a_base_that_it_may_not_read` shows the limit. `test_a_newcomer_starts_from_a_base_that_another_bank_hands_it` takes the way out, with key holders and without.
 
 ## What it cost
 

@@ -25,7 +25,7 @@ The client cannot do that by itself, since it has only the nodes' word for wheth
 
 `TestStricterTermsLeaveABankTheRoundsThatItHasAgreedTo`, in `client`, fails without the fix. It also shows that a later weak round is refused, and that the consent above works.
 
-`test_a_bank_that_missed_the_last_round_starts_under_its_stricter_terms`, in `python/tests/frameworks/test_stricter_terms.py`, shows what is left, and is expected to fail.
+`test_a_bank_that_missed_the_last_round_takes_it_only_with_consent`, in `python/tests/frameworks/test_stricter_terms.py`, shows what is left, and the way on.
 
 ## What it cost
 

@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"github.com/sealedsum/sealedsum/internal/bank/narrow"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 )
@@ -44,6 +45,7 @@ func overlapping(spans []span, first, count int, visit func(i, from, to int)) {
 // NewStepper needs both states to be under the key whose plan is p.
 func NewStepper(from *State, to *Draft, l model.Layout, p plan.Plan) *Stepper {
 	to.isStep = true
+	go durable.StartSync(from.file) // Prune will wait for that.
 	return &Stepper{from, to, p, l, spansOf(l)}
 }
 

@@ -30,7 +30,7 @@ func (f *EagerFile) wrote(bytes int, err error) (int, error) {
 	if f.written.Add(int64(bytes)) >= syncAheadBytes && !f.isBusy.Swap(true) {
 		f.written.Store(0)
 		go func() {
-			startSync(f.file)
+			StartSync(f.file)
 			f.isBusy.Store(false)
 		}()
 	}

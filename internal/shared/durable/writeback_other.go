@@ -4,4 +4,5 @@ package durable
 
 import "os"
 
-func startSync(*os.File) {}
+// StartSync does something only on Linux.
+func StartSync(*os.File) {}

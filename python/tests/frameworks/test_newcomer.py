@@ -54,11 +54,11 @@ def kits(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[list[Path]]
         yield [*remaining, cluster.dir / "banks" / "elm"]
 
 
-@pytest.mark.xfail(strict=True, raises=sealedsum.WrongKey, reason="bug 160")
 @pytest.mark.parametrize("kits", [None], indirect=True)
-def test_a_newcomer_that_the_quorum_needs_starts_by_itself(kits: list[Path]) -> None:
+def test_a_newcomer_is_told_how_to_get_a_base_that_it_may_not_read(kits: list[Path]) -> None:
     newcomer = Trainer(kits[-1], 0)
-    SharedBase(newcomer.bank, newcomer.model, shared="base").catch_up()  # run() repeats this for ever
+    with pytest.raises(sealedsum.WrongKey, match="another bank must hand it"):
+        SharedBase(newcomer.bank, newcomer.model, shared="base").catch_up()
 
 
 def test_a_newcomer_starts_from_a_base_that_another_bank_hands_it(kits: list[Path], tmp_path: Path) -> None:

@@ -9,8 +9,7 @@ from sealedsum.torch import SharedBase
 from support import PATIENCE_S, command
 
 
-@pytest.mark.xfail(strict=True, raises=sealedsum.Terms, reason="bug 185")
-def test_a_bank_that_missed_the_last_round_starts_under_its_stricter_terms() -> None:
+def test_a_bank_that_missed_the_last_round_takes_it_only_with_consent() -> None:
     base = {"base": np.ones(4, np.float32)}
     with sealedsum.local_cluster(base, banks=3, quorum=2, deadline=1) as cluster:
         absent, *present = cluster.banks()
@@ -19,4 +18,10 @@ def test_a_bank_that_missed_the_last_round_starts_under_its_stricter_terms() -> 
         present[0].fetch(1, wait=PATIENCE_S)
         command("terms", "accept", "--kit", absent.kit, "--quorum", 3, "--largest-portion", 0)
         model = torch.nn.ParameterDict({"base": torch.zeros(4)})
-        SharedBase(absent, model, shared="base").catch_up(wait=PATIENCE_S)  # run() repeats this for ever
+        with pytest.raises(sealedsum.Terms):
+            SharedBase(absent, model, shared="base").catch_up(wait=PATIENCE_S)
+        command("terms", "accept", "--kit", absent.kit, "--quorum", 2, "--largest-portion", 0)
+        absent.fetch(1)
+        command("terms", "accept", "--kit", absent.kit, "--quorum", 3, "--largest-portion", 0)
+        SharedBase(absent, model, shared="base").catch_up(wait=PATIENCE_S)
+        torch.testing.assert_close(model["base"].data, torch.ones(4), rtol=0, atol=1e-3)
