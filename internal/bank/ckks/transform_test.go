@@ -1,6 +1,7 @@
 package ckks
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -41,6 +42,20 @@ func TestTheRingsArithmeticIsLattigos(t *testing.T) {
 			r.MulCoeffsMontgomery(a, b, want)
 			r.INTT(want, want)
 			expectSame("a product")
+		}
+	}
+}
+
+func TestEachCoinAddsAQuarterToTheNoisesVariance(t *testing.T) {
+	const count = 1 << 18
+	for _, coins := range []int{2 * plan.StandardNoiseBound, 2 * plan.CompactNoiseBound} {
+		noise, mean, variance := make([]int64, count), 0.0, 0.0
+		tossCoins(noise, coins, newKeystream(make([]byte, 32)), make([]byte, 8*count))
+		for _, x := range noise {
+			mean, variance = mean+float64(x)/count, variance+float64(x*x)/count
+		}
+		if math.Abs(mean) > 0.07 || math.Abs(4*variance/float64(coins)-1) > 0.014 {
+			t.Errorf("%d coins give a mean of %g and a variance of %g", coins, mean, variance)
 		}
 	}
 }
