@@ -16,9 +16,13 @@ import (
 // request with a copy, two fsyncs and two acks. So an upload starts with single pieces, and if
 // those are quick, it sends the others in runs: several pieces with the same replicas in one request.
 
-// runTime is the longest that a run should take, even if each of its pieces takes as long as
-// the last did. That is all that a bank can lose with it, and half of what makes a request late.
-const runTime = time.Second
+const (
+	// runTime is about as long as a run should take. That is all that a bank can lose with
+	// it, and half of what makes a request late.
+	runTime = time.Second
+	// narrowPathBytes is what two connections can be trusted to carry in a round trip.
+	narrowPathBytes = 128 << 10
+)
 
 // errSendSingly is the outcome of a run that has failed.
 var errSendSingly = errors.New("the pieces of this run must be sent one by one")
@@ -37,11 +41,24 @@ func (s *uploader) piecesInRun() int {
 }
 
 // takeRun takes from the line those requests that can join r, and returns all the shards. It returns nil if
-// there are none.
+// there are none. The runs for one set of replicas get equal lengths, so that no piece is left over by itself.
 func (s *schedule) takeRun(r shardRequest, placement []round.ReplicaSet) []int {
+	if s.runLength < 2 {
+		return nil
+	}
+	canJoin := func(other shardRequest) bool {
+		return other.planned == r.planned && placement[other.shard] == placement[r.shard]
+	}
+	pieces := 1
+	for _, other := range s.waiting {
+		if canJoin(other) {
+			pieces++
+		}
+	}
+	runs := max((pieces+s.runLength/3)/s.runLength, (pieces-1)/s.longestRun+1)
 	run := []int{r.shard}
 	s.waiting = slices.DeleteFunc(s.waiting, func(other shardRequest) bool {
-		joins := len(run) < s.runLength && other.planned == r.planned && placement[other.shard] == placement[r.shard]
+		joins := len(run)*runs < pieces && canJoin(other)
 		if joins {
 			run = append(run, other.shard)
 		}
@@ -54,11 +71,25 @@ func (s *schedule) takeRun(r shardRequest, placement []round.ReplicaSet) []int {
 	return run
 }
 
-// followWithRun learns from a request that has ended how long runs may be. If its node has a
-// run still to get, that goes next, on the same connection, and the window need not grow.
-func (s *schedule) followWithRun(r shardRequest, took time.Duration) bool {
-	perPiece := max(took/time.Duration(max(len(r.run), 1)), 1)
-	s.runLength = int(min(runTime/perPiece, time.Duration(s.longestRun)))
+// fitRuns learns from a request that has ended how many pieces the bank's link carries in runTime, and
+// divides those among the window. It narrows the window if that makes runs longer, for as long as that costs no speed.
+func (s *schedule) fitRuns(r shardRequest, took time.Duration) {
+	fit := int(min(runTime*time.Duration(max(r.beside, s.inFlight))/max(took, 1), round.MaxShards))
+	switch {
+	case s.widestFit == 0 && r.run == nil && 2*minWindow <= fit && fit <= s.narrowUpTo:
+		s.widestFit = fit
+	case s.widestFit > 0 && 3*fit < 2*min(s.widestFit, usualWindow):
+		s.widestFit, s.size = -1, min(max(s.size, 2*firstUploadWindow), s.max)
+	}
+	if s.widestFit > 0 && s.longestRun > 1 {
+		s.size = min(max(fit/s.longestRun, minWindow), s.size)
+	}
+	s.runLength = min(fit/s.size, s.longestRun)
+}
+
+// followWithRun reports whether the node of a request that has ended has a run still to get.
+// That goes next, on the same connection, and the window need not grow.
+func (s *schedule) followWithRun(r shardRequest) bool {
 	isSameNode := func(other shardRequest) bool { return other.planned == r.node }
 	i := slices.IndexFunc(s.waiting, isSameNode)
 	if s.runLength < 2 || i < 0 || !slices.ContainsFunc(s.waiting[i+1:], isSameNode) {
@@ -74,6 +105,7 @@ func (s *schedule) followWithRun(r shardRequest, took time.Duration) bool {
 // There are no more runs, and the window grows so that those pieces can go side by side.
 func (s *schedule) split(r shardRequest, goesOn bool) {
 	s.running--
+	s.inFlight -= len(r.run)
 	s.busy[r.node]--
 	s.longestRun, s.runLength, s.size = 1, 1, min(s.size+len(r.run)-1, s.max)
 	for i := 0; goesOn && i < len(r.run); i++ {

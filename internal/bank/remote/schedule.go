@@ -55,19 +55,24 @@ type shardRequest struct {
 	planned round.NodeName // differs from node if that was too busy
 	// run has all the request's shards, in order, if there are several.
 	run []int
+	// beside is how many pieces were under way once it had begun, with its own.
+	beside int
 }
 
 // schedule decides which shard goes to which replica, and when. It is a pure state
 // machine: [transfer.run] makes the requests.
 type schedule struct {
 	window
-	waiting []shardRequest
-	running int
+	waiting           []shardRequest
+	running, inFlight int // requests, and their pieces
 	// left counts each node's planned requests that have not finished, and busy
 	// counts those that are under way at it.
 	left, busy map[round.NodeName]int
 	// runLength is how many pieces the next request may carry, and longestRun bounds that; see runs.go.
 	runLength, longestRun int
+	// The window may be narrowed if at most narrowUpTo pieces fit in runTime. widestFit is how
+	// many did before it was, or -1 once that has proved slower.
+	narrowUpTo, widestFit int
 	// nearest, if set, may swap a node for another of a shard's first few replicas, which are so many.
 	nearest func(round.NodeName, []round.NodeName) round.NodeName
 	choices int
@@ -132,6 +137,8 @@ func (s *schedule) next(placement []round.ReplicaSet) (r shardRequest, ok bool) 
 		r.node = s.nearest(r.node, placement[r.shard][:s.choices])
 	}
 	s.running++
+	s.inFlight += max(len(r.run), 1)
+	r.beside = s.inFlight
 	s.busy[r.node]++
 	return r, true
 }
@@ -180,7 +187,9 @@ func (s *schedule) finished(r shardRequest, took time.Duration) {
 	s.running--
 	s.busy[r.node]--
 	s.left[r.planned] -= max(len(r.run), 1)
-	if !s.followWithRun(r, took) {
+	s.fitRuns(r, took)
+	s.inFlight -= max(len(r.run), 1)
+	if isNarrowed := s.widestFit > 0 && s.runLength > 1; !s.followWithRun(r) && !isNarrowed {
 		s.adjust(took)
 	}
 }

@@ -16,10 +16,12 @@ const (
 	scratchFactor = 4
 )
 
-// Spill offers a bank's piece that is still arriving a place on the disk, if it is slow
-// and memory is short. The caller must call release when its file is gone.
-func (l *Lease) Spill() (release func(), ok bool) {
-	if l.pool != l.a.pools[BankPiece] || time.Since(l.since) < spillAfter || !l.pool.isHalfLent() {
+// Spill offers a bank's piece that is still arriving a place on the disk, if the bytes that are left will
+// be slow and memory is short. The caller must call release when its file is gone.
+func (l *Lease) Spill(left int) (release func(), ok bool) {
+	took := time.Since(l.since)
+	isSlow := took >= spillAfter && float64(took)*float64(left) >= float64(spillAfter)*float64(l.bytes-left)
+	if l.pool != l.a.pools[BankPiece] || !isSlow || !l.pool.isHalfLent() {
 		return nil, false
 	}
 	now, cancel := context.WithCancel(context.Background())

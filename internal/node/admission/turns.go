@@ -15,7 +15,9 @@ import (
 const (
 	firstTurns, leastTurns, mostTurns = 2, 1, 16
 	// A large piece takes a turn for each turnBytes.
-	turnBytes = 2 << 20
+	turnBytes = 512 << 10
+	// A long link has mostTurns again for each farRoundTrip, and up to farFactor times as many.
+	farRoundTrip, farFactor = 10 * time.Millisecond, 4
 	// A turn is slow if it waits for other work so many times as long as an overdue piece does.
 	slowTurn = 3
 )
@@ -57,23 +59,25 @@ func (a *Controller) takeTurn(
 	ctx, cancel := context.WithTimeout(ctx, timing.Transfer)
 	defer cancel()
 	turns, link := a.turnsTo(peer)
-	release, err := turns.takeUntil(ctx, max(1, (bytes+turnBytes/2)/turnBytes), place)
+	amount := max(1, (bytes+turnBytes/2)/turnBytes)
+	release, err := turns.takeUntil(ctx, amount, place)
 	if err != nil {
 		return nil, err
 	}
-	r := a.pieces.read(pieceQueue, a.Supplies.RoundTrip())
+	roundTrip := a.Supplies.RoundTrip()
+	r := a.pieces.read(pieceQueue, roundTrip)
 	alone := min(r.quickest, longestQuickest)
 	began, limit := time.Now(), alone+slowTurn*(r.allowed-alone)
 	return func(succeeded bool) {
 		if took := time.Since(began); succeeded {
-			link.adjust(began, took, limit)
+			link.adjust(began, took, limit, amount, mostTurns*min(1+int(roundTrip/farRoundTrip), farFactor))
 		}
 		release()
 	}, nil
 }
 
 // adjust shrinks the supply by how slow a turn was, and only once for all the turns that were slow together.
-func (s *turnSupply) adjust(began time.Time, took, limit time.Duration) {
+func (s *turnSupply) adjust(began time.Time, took, limit time.Duration, amount, most int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	usual := cmp.Or(s.usual, took)
@@ -81,6 +85,6 @@ func (s *turnSupply) adjust(began time.Time, took, limit time.Duration) {
 	if took > limit && began.After(s.shrunkAt) {
 		s.size, s.shrunkAt = max(int(time.Duration(s.size)*limit*2/3/took), leastTurns), time.Now()
 	} else if took < limit/2 && s.next() != nil {
-		s.size = min(s.size+1, mostTurns)
+		s.size = min(s.size+amount, most)
 	}
 }

@@ -136,15 +136,10 @@ func (c *call) readFull(buf []byte, check func(silence time.Duration) error) err
 // check now and then how long the sender has been silent, and stops at its refusal.
 func (c *call) readBody(check func(silence time.Duration) error, read func(body io.Reader) error) error {
 	var reads atomic.Int64
-	done, stopped := make(chan struct{}), make(chan error)
-	go func() {
-		for seen, movedAt := int64(0), time.Now(); ; {
-			select {
-			case <-done:
-				stopped <- nil
-				return
-			case <-time.After(clock.UntilTick(admission.MaxSilenceWhenBusy / 4)):
-			}
+	done, stopped, began := make(chan struct{}), make(chan error), time.Now()
+	const tick = admission.MaxSilenceWhenBusy / 4
+	watch := time.AfterFunc(clock.UntilTick(tick), func() {
+		for seen, movedAt := int64(0), began; ; {
 			if now := reads.Load(); now != seen {
 				seen, movedAt = now, time.Now()
 			}
@@ -157,10 +152,19 @@ func (c *call) readBody(check func(silence time.Duration) error, read func(body 
 				stopped <- err
 				return
 			}
+			select {
+			case <-done:
+				stopped <- nil
+				return
+			case <-time.After(clock.UntilTick(tick)):
+			}
 		}
-	}()
+	})
 	err := read(countingReader{c.Body, &reads})
 	close(done)
+	if watch.Stop() { // Most bodies have arrived before the first tick.
+		close(stopped)
+	}
 	if refused := <-stopped; refused != nil {
 		c.w.Header().Set("Connection", "close")
 		return refused

@@ -40,7 +40,7 @@ func (s *Server) fill(c *call, lease *admission.Lease, body io.Reader, digests [
 		if !maySpill {
 			continue
 		}
-		if release, ok := lease.Spill(); ok {
+		if release, ok := lease.Spill(left); ok {
 			file, err := s.newScratchFile(append(parts[:i:i], parts[i][:n]), total)
 			if err == nil {
 				defer release()

@@ -19,9 +19,11 @@ const batchBytes = 256 << 10
 // leastBatchBytes is the shortest read that is worth a batch.
 const leastBatchBytes = batchBytes / 4
 
-// batches has room for a batch and its records' overhead. A connection holds
-// one only while it writes, or while it reads a large body.
-var batches = sync.Pool{New: func() any { return new([batchBytes + batchBytes/64]byte) }}
+// batchBuffer has room for a batch and its records' overhead.
+type batchBuffer [batchBytes + batchBytes/64]byte
+
+// A connection holds one of batches only while it writes, or while it reads a large body.
+var batches = sync.Pool{New: func() any { return new(batchBuffer) }}
 
 // batchedConn is a TLS connection that reads and writes in batches.
 type batchedConn struct {
@@ -39,26 +41,35 @@ func newBatchedConn(socket net.Conn, side func(net.Conn, *tls.Config) *tls.Conn,
 type batchingSocket struct {
 	net.Conn
 	reads atomic.Int64 // how many have ended
+	// patient is set at a node. It waits for much of so many bytes, and returns a batch with some of them.
+	patient func(coming int) (*batchBuffer, int, error)
+	// coming is what is left of a request's large body, while its handler reads that.
+	coming atomic.Int64
 
 	mu    sync.Mutex
 	batch []byte // not nil while records are being gathered
 
 	// The rest belongs to the one goroutine that reads.
 	wanted    int // by the reader above TLS
-	readAhead *[batchBytes + batchBytes/64]byte
+	readAhead *batchBuffer
 	unread    []byte // part of readAhead
 }
 
-// Read reads ahead only as far as the reader above TLS has asked. So a connection
+// Read reads ahead only as far as the reader above TLS will go. So a connection
 // that is idle, or whose request is waiting for its turn, holds no batch.
 func (s *batchingSocket) Read(p []byte) (n int, err error) {
 	if s.readAhead == nil {
 		defer s.reads.Add(1)
-		if s.wanted < leastBatchBytes {
+		coming := max(s.wanted, int(s.coming.Load()))
+		if coming < leastBatchBytes {
 			return s.Conn.Read(p)
 		}
-		s.readAhead = batches.Get().(*[batchBytes + batchBytes/64]byte)
-		n, err = s.Conn.Read(s.readAhead[:min(s.wanted, batchBytes)])
+		if s.patient != nil {
+			s.readAhead, n, err = s.patient(coming)
+		} else {
+			s.readAhead = batches.Get().(*batchBuffer)
+			n, err = s.Conn.Read(s.readAhead[:min(coming, batchBytes)])
+		}
 		s.unread = s.readAhead[:n]
 		if n > 0 {
 			err = nil // the next read will meet it again
@@ -90,7 +101,7 @@ func (s *batchingSocket) gather(write func() error) error {
 		s.mu.Unlock()
 		return write()
 	}
-	batch := batches.Get().(*[batchBytes + batchBytes/64]byte)
+	batch := batches.Get().(*batchBuffer)
 	defer batches.Put(batch)
 	s.batch = batch[:0]
 	s.mu.Unlock()
@@ -152,7 +163,7 @@ func (c batchedConn) ReadFrom(r io.Reader) (int64, error) {
 			return c.writeBorrowed(body)
 		}
 	}
-	buf := batches.Get().(*[batchBytes + batchBytes/64]byte)
+	buf := batches.Get().(*batchBuffer)
 	defer batches.Put(buf)
 	return io.CopyBuffer(struct{ io.Writer }{c}, r, buf[:batchBytes])
 }

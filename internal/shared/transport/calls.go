@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"strconv"
@@ -69,7 +70,7 @@ func (all *Calls) Serve(h http.Handler, w http.ResponseWriter, r *http.Request) 
 		all.byName.Store(name, c)
 		defer all.byName.CompareAndDelete(name, c)
 		r = r.WithContext(context.WithValue(r.Context(), callKey{}, c))
-		r.Body = servedBody{r.Body, c}
+		r.Body = &servedBody{ReadCloser: r.Body, call: c, left: r.ContentLength}
 		if c.socket != nil && r.Header.Get(headerHeartbeat) == "1" {
 			beating := startHeartbeat(w, conn, c)
 			defer beating.stop()
@@ -82,12 +83,21 @@ func (all *Calls) Serve(h http.Handler, w http.ResponseWriter, r *http.Request) 
 type servedBody struct {
 	io.ReadCloser
 	call *servedCall
+	left int64 // negative if it is not known
+	// isWanted is set by the first large read. A handler that makes one goes on to the end.
+	isWanted bool
 }
 
-func (b servedBody) Read(p []byte) (int, error) {
+func (b *servedBody) Read(p []byte) (int, error) {
 	b.call.isReading.Store(true)
 	defer b.call.isReading.Store(false)
-	return b.ReadCloser.Read(p)
+	if b.isWanted = b.isWanted || len(p) >= leastBatchBytes; b.isWanted && b.call.socket != nil {
+		b.call.socket.coming.Store(min(b.left, math.MaxInt32))
+		defer b.call.socket.coming.Store(0)
+	}
+	n, err := b.ReadCloser.Read(p)
+	b.left -= int64(n)
+	return n, err
 }
 
 // Answering says that the whole answer to a request is ready, and waits only for the network.
