@@ -20,8 +20,8 @@ const (
 	// runTime is about as long as a run should take. That is all that a bank can lose with
 	// it, and half of what makes a request late.
 	runTime = time.Second
-	// narrowPathBytes is what two connections can be trusted to carry in a round trip.
-	narrowPathBytes = 128 << 10
+	// narrowPathBytes is what one connection will probably carry in a round trip. It surely carries one part in onePacketPart.
+	narrowPathBytes, onePacketPart = 64 << 10, 32
 )
 
 // errSendSingly is the outcome of a run that has failed.
@@ -71,20 +71,24 @@ func (s *schedule) takeRun(r shardRequest, placement []round.ReplicaSet) []int {
 	return run
 }
 
-// fitRuns learns from a request that has ended how many pieces the bank's link carries in runTime, and
-// divides those among the window. It narrows the window if that makes runs longer, for as long as that costs no speed.
-func (s *schedule) fitRuns(r shardRequest, took time.Duration) {
-	fit := int(min(runTime*time.Duration(max(r.beside, s.inFlight))/max(took, 1), round.MaxShards))
+// fitRuns is told that the bank's link has carried so many pieces in some time. It divides those that fit in runTime
+// among the window, and narrows that if it makes runs longer, for as long as it costs no speed.
+func (s *schedule) fitRuns(pieces int, took time.Duration) {
+	fit := int(min(runTime*time.Duration(pieces)/max(took, 1), round.MaxShards))
+	isSlower := s.widestFit > s.narrowUpTo/onePacketPart && 3*fit < 2*min(s.widestFit, usualWindow)
 	switch {
-	case s.widestFit == 0 && r.run == nil && 2*minWindow <= fit && fit <= s.narrowUpTo:
+	case s.longestRun < 2:
+		return
+	case s.widestFit == 0 && 2 <= fit && fit <= s.narrowUpTo:
 		s.widestFit = fit
-	case s.widestFit > 0 && 3*fit < 2*min(s.widestFit, usualWindow):
+	case isSlower:
 		s.widestFit, s.size = -1, min(max(s.size, 2*firstUploadWindow), s.max)
 	}
-	if s.widestFit > 0 && s.longestRun > 1 {
-		s.size = min(max(fit/s.longestRun, minWindow), s.size)
+	if narrow := max(fit/s.longestRun, 1); s.widestFit > 0 && fit >= 2 && narrow < s.size {
+		s.size, s.isNarrowed = narrow, true
 	}
 	s.runLength = min(fit/s.size, s.longestRun)
+	s.isNarrowed = s.isNarrowed && s.widestFit > 0 && s.runLength > 1
 }
 
 // followWithRun reports whether the node of a request that has ended has a run still to get.
@@ -104,9 +108,8 @@ func (s *schedule) followWithRun(r shardRequest) bool {
 // split ends a run that has failed, and puts its pieces first in line if the upload goes on.
 // There are no more runs, and the window grows so that those pieces can go side by side.
 func (s *schedule) split(r shardRequest, goesOn bool) {
-	s.running--
-	s.inFlight -= len(r.run)
-	s.busy[r.node]--
+	s.end(r)
+	s.isNarrowed = false
 	s.longestRun, s.runLength, s.size = 1, 1, min(s.size+len(r.run)-1, s.max)
 	for i := 0; goesOn && i < len(r.run); i++ {
 		s.waiting = slices.Insert(s.waiting, i, shardRequest{shard: r.run[i], node: r.planned, planned: r.planned})

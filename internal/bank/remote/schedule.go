@@ -16,6 +16,8 @@ const (
 	// Both of these are longer than a request to a saturated node takes. If that
 	// shrank the window, the earliest uploads would leave their buffers to later ones.
 	quickRequest, slowRequest = 3 * veryQuickRequest, 6 * veryQuickRequest
+	// slowToSend is longer than it takes to fill the buffers of a kernel or a proxy.
+	slowToSend = 250 * time.Millisecond
 	// nearRoundTrip is the longest round trip that the usual windows are made for.
 	// journal/round-trips.md measures what a wider window gains beyond it.
 	nearRoundTrip = 50 * time.Millisecond
@@ -55,9 +57,11 @@ type shardRequest struct {
 	planned round.NodeName // differs from node if that was too busy
 	// run has all the request's shards, in order, if there are several.
 	run []int
-	// beside is how many pieces were under way once it had begun, with its own.
-	beside int
+	// beside is how many pieces were under way once it had begun, with its own, and besideSending how many were unsent.
+	beside, besideSending int
 }
+
+func (r shardRequest) pieces() int { return max(len(r.run), 1) }
 
 // schedule decides which shard goes to which replica, and when. It is a pure state
 // machine: [transfer.run] makes the requests.
@@ -72,7 +76,10 @@ type schedule struct {
 	runLength, longestRun int
 	// The window may be narrowed if at most narrowUpTo pieces fit in runTime. widestFit is how
 	// many did before it was, or -1 once that has proved slower.
-	narrowUpTo, widestFit int
+	narrowUpTo, widestFit  int
+	isNarrowed, isLinkSlow bool
+	// sending counts the pieces of each request that has not been sent yet, by its shard.
+	sending map[int]int
 	// nearest, if set, may swap a node for another of a shard's first few replicas, which are so many.
 	nearest func(round.NodeName, []round.NodeName) round.NodeName
 	choices int
@@ -89,7 +96,7 @@ func newSchedule(info *api.RoundInfo, shards []int, position int, w window) *sch
 		placement = alignReplicas(placement)
 	}
 	w = w.forPiecesOf(info.UpdateBytes / int64(len(placement)))
-	s := &schedule{window: w, left: map[round.NodeName]int{}, busy: map[round.NodeName]int{}}
+	s := &schedule{window: w, left: map[round.NodeName]int{}, busy: map[round.NodeName]int{}, sending: map[int]int{}}
 	var nodes []round.NodeName
 	byNode := map[round.NodeName][]shardRequest{}
 	for _, shard := range shards {
@@ -119,7 +126,7 @@ func newSchedule(info *api.RoundInfo, shards []int, position int, w window) *sch
 
 // next returns a request that may start now, if there is one.
 func (s *schedule) next(placement []round.ReplicaSet) (r shardRequest, ok bool) {
-	if s.running >= s.size || len(s.waiting) == 0 {
+	if !s.hasRoom() || len(s.waiting) == 0 {
 		return r, false
 	}
 	r, s.waiting = s.waiting[0], s.waiting[1:]
@@ -137,8 +144,8 @@ func (s *schedule) next(placement []round.ReplicaSet) (r shardRequest, ok bool) 
 		r.node = s.nearest(r.node, placement[r.shard][:s.choices])
 	}
 	s.running++
-	s.inFlight += max(len(r.run), 1)
-	r.beside = s.inFlight
+	s.inFlight, s.sending[r.shard] = s.inFlight+r.pieces(), r.pieces()
+	r.beside, r.besideSending = s.inFlight, s.piecesSending()
 	s.busy[r.node]++
 	return r, true
 }
@@ -183,15 +190,46 @@ func (s *schedule) hasWorkFor(name round.NodeName, placement []round.ReplicaSet)
 	return slices.ContainsFunc(s.waiting, func(r shardRequest) bool { return placement[r.shard].Has(name) })
 }
 
+// hasRoom allows one request more than the window once all of a slow link's have been
+// sent. They tend to end together, and the link would be idle while they wait for their acks.
+func (s *schedule) hasRoom() bool {
+	return s.running < s.size || s.running == s.size && len(s.sending) == 0 && (s.isLinkSlow || s.isNarrowed)
+}
+
+func (s *schedule) piecesSending() (pieces int) {
+	for _, count := range s.sending {
+		pieces += count
+	}
+	return pieces
+}
+
+// sent is for a request whose last byte has gone to the kernel. If that took long, it timed the link alone.
+func (s *schedule) sent(r shardRequest, took time.Duration) {
+	if s.sending[r.shard] == 0 {
+		return
+	}
+	if s.isLinkSlow = took >= slowToSend; s.isLinkSlow {
+		s.fitRuns(max(r.besideSending, s.piecesSending()), took)
+	}
+	delete(s.sending, r.shard)
+}
+
 func (s *schedule) finished(r shardRequest, took time.Duration) {
-	s.running--
-	s.busy[r.node]--
-	s.left[r.planned] -= max(len(r.run), 1)
-	s.fitRuns(r, took)
-	s.inFlight -= max(len(r.run), 1)
-	if isNarrowed := s.widestFit > 0 && s.runLength > 1; !s.followWithRun(r) && !isNarrowed {
+	if !s.isLinkSlow {
+		s.fitRuns(max(r.beside, s.inFlight), took)
+	}
+	s.end(r)
+	s.left[r.planned] -= r.pieces()
+	if !s.followWithRun(r) && !s.isNarrowed {
 		s.adjust(took)
 	}
+}
+
+func (s *schedule) end(r shardRequest) {
+	s.running--
+	s.busy[r.node]--
+	s.inFlight -= r.pieces()
+	delete(s.sending, r.shard)
 }
 
 // alignReplicas reorders each shard's first two replicas so that a node keeps one position in

@@ -1,58 +1,110 @@
 package fold
 
 import (
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// abandonedAfter is the age at which a cached piece gives way to a new one. An
+// abandonedAfter is the age at which a cached piece gives way to any other. An
 // upload that takes longer is a straggler's, or was given up.
 const abandonedAfter = 10 * time.Second
 
-// pieceCache holds pieces between their arrival and their receipts, in the buffers
-// into which they were received. A piece that does not fit is read from the disk later.
+// pieceCache holds pieces between their arrival and their receipts, in the buffers into which they were
+// received. A piece that does not fit is read from the disk later. Room goes to the uploads that will end
+// soonest, since it is then soon free again (journal/cost-of-a-byte.md).
 type pieceCache struct {
 	mu     sync.Mutex
 	room   int // in bytes
 	pieces map[round.Hash]cachedPiece
+	// uploads has all those of the rounds that are not over, and holders those that have a piece here.
+	uploads map[uploadID]*upload
+	holders []*upload
 }
 
 type cachedPiece struct {
 	data    []byte
 	release func()
-	round   round.Number
+	upload  *upload
 	at      time.Time
 }
 
-func newPieceCache(bytes int) *pieceCache {
-	return &pieceCache{room: bytes, pieces: map[round.Hash]cachedPiece{}}
+type uploadID struct {
+	round round.Number
+	bank  round.Bank
 }
 
-// put keeps a piece if there is room, and calls release when it no longer needs the bytes.
-func (c *pieceCache) put(n round.Number, hash round.Hash, data []byte, release func()) {
+// upload is what has come of one to this node.
+type upload struct {
+	began             time.Time
+	arrived, expected int          // bytes
+	cached            []round.Hash // the oldest first
+}
+
+// secondsLeft supposes that the upload goes on as it began.
+func (u *upload) secondsLeft(now time.Time) float64 {
+	const firstPiece = 0.1 // a guess, without which a new upload would seem the quickest of all
+	return (now.Sub(u.began).Seconds() + firstPiece) * float64(max(u.expected-u.arrived, 0)) / float64(u.arrived)
+}
+
+func newPieceCache(bytes int) *pieceCache {
+	return &pieceCache{room: bytes, pieces: map[round.Hash]cachedPiece{}, uploads: map[uploadID]*upload{}}
+}
+
+// put keeps a piece of an upload of so many expected bytes, if it can
+// make room. It calls release when it no longer needs the piece.
+func (c *pieceCache) put(id uploadID, expected int, hash round.Hash, data []byte, release func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.room < len(data) {
-		c.drop(func(p cachedPiece) bool { return time.Since(p.at) > abandonedAfter })
-	}
-	if _, held := c.pieces[hash]; held || c.room < len(data) {
+	if _, held := c.pieces[hash]; held {
 		release()
 		return
 	}
-	c.room -= len(data)
-	c.pieces[hash] = cachedPiece{data, release, n, time.Now()}
+	u, now := c.uploads[id], time.Now()
+	if u == nil {
+		u = &upload{began: now}
+		c.uploads[id] = u
+	}
+	u.arrived, u.expected = u.arrived+len(data), expected
+	for c.room < len(data) {
+		other := c.holderAfter(u.secondsLeft(now), now)
+		if other == nil {
+			release()
+			return
+		}
+		c.remove(other.cached[0]).release()
+	}
+	if len(u.cached) == 0 {
+		c.holders = append(c.holders, u)
+	}
+	c.room, u.cached = c.room-len(data), append(u.cached, hash)
+	c.pieces[hash] = cachedPiece{data, release, u, now}
+}
+
+// holderAfter returns the holder that will end last, or nil if none needs more than so many seconds.
+func (c *pieceCache) holderAfter(seconds float64, now time.Time) (last *upload) {
+	for _, u := range c.holders {
+		if now.Sub(u.began) > abandonedAfter && now.Sub(c.pieces[u.cached[0]].at) > abandonedAfter {
+			return u
+		}
+		if left := u.secondsLeft(now); left > seconds {
+			last, seconds = u, left
+		}
+	}
+	return last
 }
 
 // take removes a piece from the cache. The caller must release it.
 func (c *pieceCache) take(hash round.Hash) (cachedPiece, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	piece, held := c.pieces[hash]
-	delete(c.pieces, hash)
-	c.room += len(piece.data)
-	return piece, held
+	if _, held := c.pieces[hash]; !held {
+		return cachedPiece{}, false
+	}
+	return c.remove(hash), true
 }
 
 // free is how many more bytes fit.
@@ -66,16 +118,22 @@ func (c *pieceCache) free() int {
 func (c *pieceCache) dropRounds(isOver func(round.Number) bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.drop(func(p cachedPiece) bool { return isOver(p.round) })
+	maps.DeleteFunc(c.uploads, func(id uploadID, u *upload) bool {
+		for isOver(id.round) && len(u.cached) > 0 {
+			c.remove(u.cached[0]).release()
+		}
+		return isOver(id.round)
+	})
 }
 
-// drop must be called with c.mu held.
-func (c *pieceCache) drop(match func(cachedPiece) bool) {
-	for hash, p := range c.pieces {
-		if match(p) {
-			delete(c.pieces, hash)
-			c.room += len(p.data)
-			p.release()
-		}
+// remove must be called with c.mu held, for a piece that is here.
+func (c *pieceCache) remove(hash round.Hash) cachedPiece {
+	p := c.pieces[hash]
+	delete(c.pieces, hash)
+	c.room += len(p.data)
+	u := p.upload
+	if u.cached = slices.DeleteFunc(u.cached, func(h round.Hash) bool { return h == hash }); len(u.cached) == 0 {
+		u.cached, c.holders = nil, slices.DeleteFunc(c.holders, func(holder *upload) bool { return holder == u })
 	}
+	return p
 }

@@ -15,7 +15,7 @@ func (c *pieceCache) has(hash round.Hash) bool {
 
 func TestCacheKeepsABufferUntilItIsTaken(t *testing.T) {
 	c, data, released := newPieceCache(1000), make([]byte, 160), false
-	c.put(1, round.Hash{1}, data, func() { released = true })
+	c.put(uploadID{round: 1}, 0, round.Hash{1}, data, func() { released = true })
 	piece, ok := c.take(round.Hash{1})
 	if !ok || &piece.data[0] != &data[0] || released || c.has(round.Hash{1}) {
 		t.Error("the piece was copied, or released too soon, or could be taken twice")
@@ -30,13 +30,13 @@ func TestFullCacheGivesWayOnlyWhenItsPiecesAreOldOrTheirRoundIsOver(t *testing.T
 		synctest.Test(t, func(t *testing.T) {
 			c, piece := newPieceCache(160), make([]byte, 160)
 			first, second := round.Hash{1}, round.Hash{2}
-			c.put(1, first, piece, func() {})
-			c.put(2, second, piece, func() {})
+			c.put(uploadID{round: 1}, 0, first, piece, func() {})
+			c.put(uploadID{round: 2}, 0, second, piece, func() {})
 			if c.has(second) {
 				t.Errorf("%s: a full cache took a piece", name)
 			}
 			makeRoom(c)
-			c.put(2, second, piece, func() {})
+			c.put(uploadID{round: 2}, 0, second, piece, func() {})
 			if !c.has(second) || c.has(first) {
 				t.Errorf("%s: the first piece did not give way", name)
 			}
@@ -50,7 +50,7 @@ func TestCacheNeitherOutgrowsNorLosesItsRoom(t *testing.T) {
 	for i := range 2000 {
 		data := make([]byte, 16+i*37%900)
 		unreleased += len(data)
-		c.put(round.Number(i/50), round.Hash{byte(i % 7)}, data, func() { unreleased -= len(data) })
+		c.put(uploadID{round: round.Number(i / 50)}, 0, round.Hash{byte(i % 7)}, data, func() { unreleased -= len(data) })
 		if piece, ok := c.take(round.Hash{byte(i * 3 % 11)}); ok {
 			piece.release()
 		}
@@ -64,7 +64,9 @@ func TestCacheNeitherOutgrowsNorLosesItsRoom(t *testing.T) {
 func TestAPieceThatFitsOrIsThereAlreadyPushesNothingOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, released := newPieceCache(30), 0
-		put := func(hash byte) { c.put(1, round.Hash{hash}, make([]byte, 10), func() { released++ }) }
+		put := func(hash byte) {
+			c.put(uploadID{round: 1}, 0, round.Hash{hash}, make([]byte, 10), func() { released++ })
+		}
 		put(1)
 		put(1)
 		time.Sleep(2 * abandonedAfter)
@@ -72,6 +74,31 @@ func TestAPieceThatFitsOrIsThereAlreadyPushesNothingOut(t *testing.T) {
 		put(3)
 		if released != 1 || !c.has(round.Hash{1}) {
 			t.Errorf("of three pieces and a duplicate, %d were released", released)
+		}
+	})
+}
+
+func TestRoomGoesToTheUploadThatWillEndSoonest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, released := newPieceCache(40), 0
+		put := func(bank round.Bank, shard byte) {
+			c.put(uploadID{1, bank}, 40, round.Hash{bank[0], shard}, make([]byte, 10), func() { released++ })
+		}
+		for _, slow := range []round.Bank{"a", "b", "c", "d"} {
+			put(slow, 0)
+		}
+		time.Sleep(time.Second)
+		for shard := range byte(4) {
+			put("quick", shard)
+		}
+		put("a", 1)
+		for shard := range byte(4) {
+			if !c.has(round.Hash{'q', shard}) {
+				t.Errorf("piece %d of the quick upload must be read from the disk", shard)
+			}
+		}
+		if c.dropRounds(func(round.Number) bool { return true }); released != 5 || len(c.uploads)+len(c.holders) > 0 {
+			t.Errorf("%d pieces were released, and %d uploads are remembered", released, len(c.uploads))
 		}
 	})
 }

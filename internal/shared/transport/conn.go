@@ -278,3 +278,12 @@ func (o *Observer) RoundTrip() time.Duration {
 	}
 	return 0
 }
+
+// WhenSent returns a context whose calls run sent once the kernel has all of their request.
+func WhenSent(ctx context.Context, sent func()) context.Context {
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteRequest: func(info httptrace.WroteRequestInfo) {
+		if info.Err == nil {
+			sent()
+		}
+	}})
+}
