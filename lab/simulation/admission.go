@@ -181,7 +181,7 @@ func (p *process) keepCopy(ctx context.Context, run ingest.Run) (answer api.Acks
 	err = p.withRun(ctx, r, run, func(run ingest.Run, release func()) error {
 		defer release()
 		header, _ := record.ParseHeader(run.Pieces[0].Data) // KeepCopy refuses a bad one.
-		stored := p.admission.NoteCopy(header.Bank)
+		stored := p.admission.NoteCopy(header.Bank, p.loadOf(run.Round), len(run.Pieces[0].Data))
 		ack, err := p.node.Ingest.KeepCopy(ctx, run)
 		stored(err == nil)
 		answer = api.Acks{Acks: []record.Ack{ack}}

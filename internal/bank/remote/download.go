@@ -2,7 +2,6 @@ package remote
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -122,16 +121,13 @@ func (t *transfer) readAll(
 	if err != nil {
 		return refusal.New(refusal.VerificationFailed, "%v; do not use this round", err)
 	}
-	return t.run(ctx, shards, t.downloadWindow(), func(ctx context.Context, r shardRequest) error {
-		buf := shardBuffers.Get().(*[]byte)
-		defer shardBuffers.Put(buf)
-		*buf = slices.Grow((*buf)[:0], m.Span(r.shard).Count*part.BytesEach(params, m.LowBits))
-		data, err := t.read(ctx, m, r, part, *buf)
-		if err != nil {
-			return err
-		}
-		return use(r.shard, data)
-	})
+	d := &partReader{
+		transfer: t, manifest: m, part: part, bytesEach: part.BytesEach(params, m.LowBits), use: use,
+		arrived: make([][]byte, len(m.Shards)),
+	}
+	w := t.downloadWindow()
+	t.longestRun = d.shardsInRun(len(shards), w)
+	return t.run(ctx, shards, w, d.request)
 }
 
 // downloadWindow is how many shards a bank asks for at a time. A few banks need many requests to fill their links.

@@ -46,9 +46,7 @@ func (s *schedule) takeRun(r shardRequest, placement []round.ReplicaSet) []int {
 	if s.runLength < 2 {
 		return nil
 	}
-	canJoin := func(other shardRequest) bool {
-		return other.planned == r.planned && placement[other.shard] == placement[r.shard]
-	}
+	canJoin := func(other shardRequest) bool { return placement[other.shard] == placement[r.shard] }
 	pieces := 1
 	for _, other := range s.waiting {
 		if canJoin(other) {
@@ -61,6 +59,8 @@ func (s *schedule) takeRun(r shardRequest, placement []round.ReplicaSet) []int {
 		joins := len(run)*runs < pieces && canJoin(other)
 		if joins {
 			run = append(run, other.shard)
+			s.left[other.planned]--
+			s.left[r.planned]++
 		}
 		return joins
 	})

@@ -171,11 +171,11 @@ func (a *Controller) Room() int {
 }
 
 // NoteCopy is for a copy of a bank's pieces that has arrived from another node. Call stored when it is on the disk.
-func (a *Controller) NoteCopy(bank round.Bank) (stored func(succeeded bool)) {
+func (a *Controller) NoteCopy(bank round.Bank, r Round, pieceBytes int) (stored func(succeeded bool)) {
 	end := a.copies.begin()
 	return func(succeeded bool) {
 		end(succeeded)
-		a.door.free(bank)
+		a.door.noteStored(bank, pieceBytes, r.UploadBytes)
 	}
 }
 

@@ -19,6 +19,9 @@ const (
 	showWithin = 500 * time.Millisecond
 	// idleShowWithin replaces it once the first of a line have had their time, and the node still has nothing to do.
 	idleShowWithin = 150 * time.Millisecond
+	// An upload of small pieces has shown its load with the first. One of large pieces has not until its window has
+	// widened. So few of those are under way, and their pieces fit in memory until their receipts.
+	largePieceBytes, largePiecesToShow = 2 << 20, 12
 	// doorPoll is how soon a door that has a line notices that time has passed.
 	doorPoll = 50 * time.Millisecond
 )
@@ -62,8 +65,9 @@ type visitor struct {
 
 // start is a place that is taken.
 type start struct {
-	bank  round.Bank
-	since time.Time
+	bank   round.Bank
+	since  time.Time
+	stored int // pieces
 }
 
 // join puts a bank in the line, and lets it in at once if there is room. It returns nil if the line is full.
@@ -146,11 +150,16 @@ func (d *door) giveUp(bank round.Bank) {
 	}
 }
 
-// free takes back the place of a bank whose load has shown.
-func (d *door) free(bank round.Bank) {
+// noteStored takes back the place of a bank once its load has shown.
+func (d *door) noteStored(bank round.Bank, pieceBytes, uploadBytes int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if i := d.placeOf(bank); i >= 0 {
+	i := d.placeOf(bank)
+	if i < 0 {
+		return
+	}
+	d.starting[i].stored++
+	if pieceBytes < largePieceBytes || d.starting[i].stored >= min(largePiecesToShow, uploadBytes/2/pieceBytes) {
 		d.starting = slices.Delete(d.starting, i, i+1)
 		d.grow(1, d.measure())
 		d.letIn()
@@ -180,7 +189,7 @@ func (d *door) letIn() {
 	}
 	for l.strain <= 1 && len(d.line) > 0 && len(d.starting) < int(d.places) {
 		v := d.line[0]
-		d.line, d.starting = slices.Delete(d.line, 0, 1), append(d.starting, start{v.bank, time.Now()})
+		d.line, d.starting = slices.Delete(d.line, 0, 1), append(d.starting, start{bank: v.bank, since: time.Now()})
 		if d.isPolled {
 			took := time.Since(d.passedAt)
 			usual := cmp.Or(d.interval, took)

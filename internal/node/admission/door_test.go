@@ -273,12 +273,12 @@ func TestANodeThatIsUnfitSendsItsLineAway(t *testing.T) {
 func TestTheStatusNamesWhatIsShort(t *testing.T) {
 	for want, cause := range map[api.Resource]func(*Controller){
 		api.Link:      func(*Controller) {},
-		api.Disk:      func(a *Controller) { a.NoteCopy("birch") },
+		api.Disk:      func(a *Controller) { a.NoteCopy("birch", large, pieceBytes) },
 		api.Processor: func(a *Controller) { a.Supplies.ProcessorIsShort = func() bool { return true } },
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			a := newNode()
-			a.NoteCopy("birch")(true)
+			a.NoteCopy("birch", large, pieceBytes)(true)
 			cause(a)
 			defer keepShut(a)()
 			if a.Queue() != nil {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -40,6 +41,8 @@ type call struct {
 	hash   round.Hash
 	// hashes are those of a run, or else just hash.
 	hashes []round.Hash
+	// shards are those of a run that is downloaded, or else just shard.
+	shards []int
 	// leases are held until the answer has been sent.
 	leases []*admission.Lease
 }
@@ -69,11 +72,15 @@ func (c *call) parsePath() error {
 		}
 	}
 	if text := c.PathValue("shard"); text != "" {
-		n, err := strconv.ParseUint(text, 10, 16)
-		c.shard = int(n)
+		shards, err := api.ParseShards(text)
 		if err != nil {
 			return err
 		}
+		part := api.Part(path.Base(c.Pattern))
+		if len(shards) > 1 && !slices.Contains([]api.Part{api.Aggregate, api.Low, api.High}, part) {
+			return errors.New("this call takes one shard")
+		}
+		c.shard, c.shards = shards[0], shards
 	}
 	if name := c.PathValue("name"); name != "" {
 		return identity.CheckName(name)
@@ -207,14 +214,26 @@ func (c *call) sendBytes(data []byte, err error) error {
 
 // send moves its deadline on with each chunk: a slow reader is served, and one
 // that has stopped is dropped.
-func (c *call) send(status int, contentType string, body []byte) {
+func (c *call) send(status int, contentType string, body ...[]byte) {
+	left := 0
+	for _, part := range body {
+		left += len(part)
+	}
 	transport.Answering(c.Request)
 	c.w.Header().Set("Content-Type", contentType)
-	c.w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	c.w.Header().Set("Content-Length", strconv.Itoa(left))
 	c.w.WriteHeader(status)
-	for chunk := range slices.Chunk(body, writeChunk) {
+	for ; left > 0; left -= writeChunk {
+		var chunk [][]byte
+		for room := min(left, writeChunk); room > 0; {
+			n := min(room, len(body[0]))
+			chunk, body[0], room = append(chunk, body[0][:n]), body[0][n:], room-n
+			if len(body[0]) == 0 {
+				body = body[1:]
+			}
+		}
 		_ = http.NewResponseController(c.w).SetWriteDeadline(time.Now().Add(timing.Stall)) // as in setReadDeadline
-		if transport.WriteAtOnce(c.w, c.Request, chunk) != nil {
+		if transport.WriteAtOnce(c.w, c.Request, chunk...) != nil {
 			return
 		}
 	}

@@ -119,17 +119,32 @@ func (s *Server) complain(c *call) error {
 func aggregate(part api.Part) func(*Server, *call) error {
 	return func(s *Server, c *call) error {
 		bytes := s.fileSize(c, part)
+		if len(c.shards) > 1 && bytes > record.MaxRunBytes {
+			return refusal.New(refusal.BadRequest, "a run has at most %d bytes; ask for fewer shards", record.MaxRunBytes)
+		}
 		if part != api.Aggregate && !s.isShared(c) {
 			bytes = 2 * s.fileSize(c, api.Aggregate) // it is cut anew for this reader
 		}
 		if err := s.holdDownload(c, bytes); err != nil {
 			return err
 		}
-		var buf []byte
-		if part == api.Aggregate && bytes > 0 && !s.isShared(c) {
-			buf = c.buffer()
+		if len(c.shards) == 1 {
+			var buf []byte
+			if part == api.Aggregate && bytes > 0 && !s.isShared(c) {
+				buf = c.buffer()
+			}
+			return c.sendRest(s.Node.Download.ShardInto(c.Context(), buf, c.round, c.shard, part))
 		}
-		return c.sendRest(s.Node.Download.ShardInto(c.Context(), buf, c.round, c.shard, part))
+		var files [][]byte
+		for _, shard := range c.shards {
+			file, err := s.Node.Download.Shard(c.Context(), c.round, shard, part)
+			if err != nil {
+				return err
+			}
+			files = append(files, file)
+		}
+		c.send(http.StatusOK, "application/octet-stream", files...)
+		return nil
 	}
 }
 

@@ -112,13 +112,15 @@ func (s *Server) isShared(c *call) bool {
 	return c.round >= state.Latest && (r == nil || !r.IsPublished() || blobs.FitsInMemory(r, s.Node.View.Self.Name))
 }
 
-// fileSize gives the size of one part of the call's shard, or 0 if there is no such shard.
-func (s *Server) fileSize(c *call, part api.Part) int {
+// fileSize gives the size of one part of the call's shards. One that does not exist has none.
+func (s *Server) fileSize(c *call, part api.Part) (bytes int) {
 	r := s.state().Rounds[c.round]
-	if r == nil || c.shard >= r.Shards() {
-		return 0
+	for _, shard := range c.shards {
+		if r != nil && shard < r.Shards() {
+			bytes += r.Span(shard).Count * part.BytesEach(r.Params, r.LowBits)
+		}
 	}
-	return r.Span(c.shard).Count * part.BytesEach(r.Params, r.LowBits)
+	return bytes
 }
 
 // pieceSize is fileSize for a piece.

@@ -109,7 +109,7 @@ func (s *Server) copyPiece(c *call) error {
 	if err != nil {
 		return err
 	}
-	stored := s.Admission.NoteCopy(announced.headers[0].Bank)
+	stored := s.Admission.NoteCopy(announced.headers[0].Bank, s.loadOf(c.round), announced.sizes[0])
 	ack, err := s.Node.Ingest.KeepCopy(c.Context(), run)
 	stored(err == nil)
 	return c.sendJSON(api.Acks{Acks: []record.Ack{ack}}, err)

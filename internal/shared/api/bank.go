@@ -209,7 +209,11 @@ const RestFrom = "bytes=%d-"
 // Shard reads a published file. If buf is not nil it reads into that, and refuses a file that does not fit.
 // What buf holds is taken to be the file's start. A call that fails returns that, and whatever has arrived since.
 func (c *Conn) Shard(ctx context.Context, n round.Number, shard int, part Part, buf []byte) ([]byte, error) {
-	request := transport.Request{Method: http.MethodGet, Path: fmt.Sprintf("/v1/rounds/%d/shards/%d/%s", n, shard, part)}
+	return c.Shards(ctx, n, []int{shard}, part, buf)
+}
+
+func (c *Conn) getShards(ctx context.Context, n round.Number, shards string, part Part, buf []byte) ([]byte, error) {
+	request := transport.Request{Method: http.MethodGet, Path: fmt.Sprintf("/v1/rounds/%d/shards/%s/%s", n, shards, part)}
 	if buf == nil {
 		data, err := c.getFile(ctx, request.Path, nil)
 		if err != nil {

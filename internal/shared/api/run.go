@@ -57,3 +57,26 @@ func ParseRun(text string) ([]round.Hash, error) {
 	}
 	return hashes, nil
 }
+
+// Shards is Shard for a run of shards, whose files come one after another.
+func (c *Conn) Shards(ctx context.Context, n round.Number, shards []int, part Part, buf []byte) ([]byte, error) {
+	var names []string
+	for _, shard := range shards {
+		names = append(names, strconv.Itoa(shard))
+	}
+	return c.getShards(ctx, n, strings.Join(names, ","), part, buf)
+}
+
+// ParseShards returns the shards in the path of a download.
+func ParseShards(text string) (shards []int, err error) {
+	for name := range strings.SplitSeq(text, ",") {
+		shard, err := strconv.ParseUint(name, 10, 16)
+		if err != nil {
+			return nil, err
+		}
+		if shards = append(shards, int(shard)); len(shards) > record.MaxRunPieces {
+			return nil, fmt.Errorf("a run has at most %d shards", record.MaxRunPieces)
+		}
+	}
+	return shards, nil
+}

@@ -115,17 +115,22 @@ func (s *batchingSocket) gather(write func() error) error {
 	return err
 }
 
-// WriteAtOnce sends a part of an answer, of up to 256 KB, in one call to the kernel. net/http
+// WriteAtOnce sends some parts of an answer, of up to 256 KB together, in one call to the kernel. net/http
 // would send the head and the first 4 KB by themselves, and so wake the reader twice.
-func WriteAtOnce(w http.ResponseWriter, r *http.Request, part []byte) error {
+func WriteAtOnce(w http.ResponseWriter, r *http.Request, parts ...[]byte) error {
 	conn, _ := r.Context().Value(connKey{}).(net.Conn)
 	socket := socketOf(conn)
-	if socket == nil || len(part) <= batchBytes/64 {
-		_, err := w.Write(part)
+	write := func() (err error) {
+		for i := 0; i < len(parts) && err == nil; i++ {
+			_, err = w.Write(parts[i])
+		}
 		return err
 	}
+	if socket == nil || len(parts) == 1 && len(parts[0]) <= batchBytes/64 {
+		return write()
+	}
 	err := socket.gather(func() error {
-		if _, err := w.Write(part); err != nil {
+		if err := write(); err != nil {
 			return err
 		}
 		return http.NewResponseController(w).Flush()
