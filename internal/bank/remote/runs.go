@@ -53,7 +53,7 @@ func (s *schedule) takeRun(r shardRequest, placement []round.ReplicaSet) []int {
 			pieces++
 		}
 	}
-	runs := max((pieces+s.runLength/3)/s.runLength, (pieces-1)/s.longestRun+1)
+	runs := (pieces-1)/min(s.runLength*4/3, s.longestRun) + 1
 	run := []int{r.shard}
 	s.waiting = slices.DeleteFunc(s.waiting, func(other shardRequest) bool {
 		joins := len(run)*runs < pieces && canJoin(other)
@@ -71,11 +71,11 @@ func (s *schedule) takeRun(r shardRequest, placement []round.ReplicaSet) []int {
 	return run
 }
 
-// fitRuns is told that the bank's link has carried so many pieces in some time. It divides those that fit in runTime
-// among the window, and narrows that if it makes runs longer, for as long as it costs no speed.
-func (s *schedule) fitRuns(pieces int, took time.Duration) {
+// fitRuns is told that the bank's link has carried so many pieces in the time of a request. It divides those that
+// fit in runTime among the window, and narrows that if it makes runs longer, for as long as it costs no speed.
+func (s *schedule) fitRuns(r shardRequest, pieces int, took time.Duration) {
 	fit := int(min(runTime*time.Duration(pieces)/max(took, 1), round.MaxShards))
-	isSlower := s.widestFit > s.narrowUpTo/onePacketPart && 3*fit < 2*min(s.widestFit, usualWindow)
+	isSlower := r.run != nil && s.widestFit > s.narrowUpTo/onePacketPart && 3*fit < 2*min(s.widestFit, usualWindow)
 	switch {
 	case s.longestRun < 2:
 		return

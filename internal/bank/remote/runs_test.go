@@ -3,6 +3,7 @@ package remote
 import (
 	"context"
 	"errors"
+	"net/http/httptrace"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -159,4 +160,45 @@ func TestNodeThatFailsInARunIsLeftAsSoonAsWithSinglePieces(t *testing.T) {
 			})
 		}
 	}
+}
+
+// sharedLink carries a quarter of a piece at a time, of each request in turn. The acks come some time after the last byte.
+func sharedLink(perPiece, acks time.Duration) func(context.Context, round.NodeName, int) error {
+	link := make(chan struct{}, 1)
+	return func(ctx context.Context, _ round.NodeName, pieces int) error {
+		for range 4 * pieces {
+			link <- struct{}{}
+			time.Sleep(perPiece / 4)
+			<-link
+		}
+		httptrace.ContextClientTrace(ctx).WroteRequest(httptrace.WroteRequestInfo{})
+		time.Sleep(acks)
+		return nil
+	}
+}
+
+func TestASlowLinkStaysBusyAndCarriesRunsOfAboutASecond(t *testing.T) {
+	const acks = 200 * time.Millisecond
+	for perPiece, mostRequests := range map[time.Duration]int{runTime / 20: 8, runTime / 5: 12, 3 * runTime: 36} {
+		synctest.Test(t, func(t *testing.T) {
+			k := &takers{serve: sharedLink(perPiece, acks), roundTrip: time.Millisecond}
+			if took := k.upload(t, true); took > 36*perPiece+3*acks {
+				t.Errorf("bytes that need %s took %s", 36*perPiece, took)
+			}
+			if k.requests > mostRequests || k.longest > max(int(runTime*4/3/perPiece), 1) {
+				t.Errorf("with %s a piece there were %d requests, of up to %d pieces", perPiece, k.requests, k.longest)
+			}
+		})
+	}
+}
+
+func TestAWindowWidensAgainIfEachConnectionIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		upload := func(inRuns bool) time.Duration {
+			return (&takers{serve: eachPieceTakes(runTime * 6 / 10), roundTrip: 10 * time.Millisecond}).upload(t, inRuns)
+		}
+		if with, without := upload(true), upload(false); with > without+2*runTime {
+			t.Errorf("the upload takes %s with runs, and %s without", with, without)
+		}
+	})
 }

@@ -57,8 +57,6 @@ type shardRequest struct {
 	planned round.NodeName // differs from node if that was too busy
 	// run has all the request's shards, in order, if there are several.
 	run []int
-	// beside is how many pieces were under way once it had begun, with its own, and besideSending how many were unsent.
-	beside, besideSending int
 }
 
 func (r shardRequest) pieces() int { return max(len(r.run), 1) }
@@ -67,8 +65,8 @@ func (r shardRequest) pieces() int { return max(len(r.run), 1) }
 // machine: [transfer.run] makes the requests.
 type schedule struct {
 	window
-	waiting           []shardRequest
-	running, inFlight int // requests, and their pieces
+	waiting []shardRequest
+	running int
 	// left counts each node's planned requests that have not finished, and busy
 	// counts those that are under way at it.
 	left, busy map[round.NodeName]int
@@ -78,11 +76,19 @@ type schedule struct {
 	// many did before it was, or -1 once that has proved slower.
 	narrowUpTo, widestFit  int
 	isNarrowed, isLinkSlow bool
-	// sending counts the pieces of each request that has not been sent yet, by its shard.
-	sending map[int]int
+	// flights has the requests that are under way, by their shards.
+	flights map[int]*flight
 	// nearest, if set, may swap a node for another of a shard's first few replicas, which are so many.
 	nearest func(round.NodeName, []round.NodeName) round.NodeName
 	choices int
+}
+
+// flight is a request that is under way.
+type flight struct {
+	pieces int
+	isSent bool
+	// These are the most pieces that were under way at any time during it, and the most that were still being sent.
+	beside, besideSending int
 }
 
 // newSchedule plans a request for each shard, at its replica in the given position.
@@ -96,7 +102,7 @@ func newSchedule(info *api.RoundInfo, shards []int, position int, w window) *sch
 		placement = alignReplicas(placement)
 	}
 	w = w.forPiecesOf(info.UpdateBytes / int64(len(placement)))
-	s := &schedule{window: w, left: map[round.NodeName]int{}, busy: map[round.NodeName]int{}, sending: map[int]int{}}
+	s := &schedule{window: w, left: map[round.NodeName]int{}, busy: map[round.NodeName]int{}, flights: map[int]*flight{}}
 	var nodes []round.NodeName
 	byNode := map[round.NodeName][]shardRequest{}
 	for _, shard := range shards {
@@ -144,8 +150,11 @@ func (s *schedule) next(placement []round.ReplicaSet) (r shardRequest, ok bool) 
 		r.node = s.nearest(r.node, placement[r.shard][:s.choices])
 	}
 	s.running++
-	s.inFlight, s.sending[r.shard] = s.inFlight+r.pieces(), r.pieces()
-	r.beside, r.besideSending = s.inFlight, s.piecesSending()
+	s.flights[r.shard] = &flight{pieces: r.pieces()}
+	all, sending := s.piecesUnderWay()
+	for _, f := range s.flights {
+		f.beside, f.besideSending = max(f.beside, all), max(f.besideSending, sending)
+	}
 	s.busy[r.node]++
 	return r, true
 }
@@ -190,33 +199,37 @@ func (s *schedule) hasWorkFor(name round.NodeName, placement []round.ReplicaSet)
 	return slices.ContainsFunc(s.waiting, func(r shardRequest) bool { return placement[r.shard].Has(name) })
 }
 
-// hasRoom allows one request more than the window once all of a slow link's have been
+// hasRoom allows a request beyond the window once all of a slow link's have been
 // sent. They tend to end together, and the link would be idle while they wait for their acks.
 func (s *schedule) hasRoom() bool {
-	return s.running < s.size || s.running == s.size && len(s.sending) == 0 && (s.isLinkSlow || s.isNarrowed)
+	_, sending := s.piecesUnderWay()
+	return s.running < s.size || sending == 0 &&
+		(s.isLinkSlow && s.running <= max(s.size, firstUploadWindow) || s.isNarrowed && s.running == s.size)
 }
 
-func (s *schedule) piecesSending() (pieces int) {
-	for _, count := range s.sending {
-		pieces += count
+func (s *schedule) piecesUnderWay() (all, sending int) {
+	for _, f := range s.flights {
+		if all += f.pieces; !f.isSent {
+			sending += f.pieces
+		}
 	}
-	return pieces
+	return all, sending
 }
 
 // sent is for a request whose last byte has gone to the kernel. If that took long, it timed the link alone.
 func (s *schedule) sent(r shardRequest, took time.Duration) {
-	if s.sending[r.shard] == 0 {
+	f := s.flights[r.shard]
+	if f == nil || f.isSent {
 		return
 	}
-	if s.isLinkSlow = took >= slowToSend; s.isLinkSlow {
-		s.fitRuns(max(r.besideSending, s.piecesSending()), took)
+	if f.isSent, s.isLinkSlow = true, took >= slowToSend; s.isLinkSlow {
+		s.fitRuns(r, f.besideSending, took)
 	}
-	delete(s.sending, r.shard)
 }
 
 func (s *schedule) finished(r shardRequest, took time.Duration) {
 	if !s.isLinkSlow {
-		s.fitRuns(max(r.beside, s.inFlight), took)
+		s.fitRuns(r, s.flights[r.shard].beside, took)
 	}
 	s.end(r)
 	s.left[r.planned] -= r.pieces()
@@ -228,8 +241,7 @@ func (s *schedule) finished(r shardRequest, took time.Duration) {
 func (s *schedule) end(r shardRequest) {
 	s.running--
 	s.busy[r.node]--
-	s.inFlight -= r.pieces()
-	delete(s.sending, r.shard)
+	delete(s.flights, r.shard)
 }
 
 // alignReplicas reorders each shard's first two replicas so that a node keeps one position in

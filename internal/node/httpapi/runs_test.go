@@ -100,6 +100,31 @@ func TestRunIsCheckedPieceByPieceAndAckedAsAWhole(t *testing.T) {
 	if i >= 0 {
 		t.Errorf("value %d is %v, want 1.5", i, aggregate.Values[i])
 	}
+	t.Run("downloads", func(t *testing.T) { downloadedRuns(ctx, t, conn, shardsLike(info, 0)) })
+}
+
+func downloadedRuns(ctx context.Context, t *testing.T, conn *api.Conn, shards []int) {
+	get := func(shards ...int) (data []byte) {
+		must.Do(steadily(ctx, func() (err error) { data, err = conn.Shards(ctx, 1, shards, api.Aggregate, nil); return err }))
+		return data
+	}
+	var singly []byte
+	for _, shard := range shards {
+		singly = append(singly, get(shard)...)
+	}
+	if !slices.Equal(get(shards...), singly) {
+		t.Errorf("the run %v is not its shards, one after another", shards)
+	}
+	for name, bad := range map[string][]int{
+		"too many shards": make([]int, record.MaxRunPieces+1),
+		"no such shard":   {0, 999},
+		"a negative one":  {0, -1},
+	} {
+		expect(ctx, t, name, refusal.BadRequest, func() error {
+			_, err := conn.Shards(ctx, 1, bad, api.Aggregate, nil)
+			return err
+		})
+	}
 }
 
 func badRuns(ctx context.Context, t *testing.T, b *bank, info *api.RoundInfo) {
