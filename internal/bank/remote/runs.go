@@ -20,8 +20,8 @@ const (
 	// runTime is about as long as a run should take. That is all that a bank can lose with
 	// it, and half of what makes a request late.
 	runTime = time.Second
-	// narrowPathBytes is what one connection will probably carry in a round trip. It surely carries one part in onePacketPart.
-	narrowPathBytes, onePacketPart = 64 << 10, 32
+	// narrowPathBytes is what one connection carries in a round trip, even if a packet in a hundred is lost.
+	narrowPathBytes = 16 << 10
 )
 
 // errSendSingly is the outcome of a run that has failed.
@@ -75,21 +75,18 @@ func (s *schedule) takeRun(r shardRequest, placement []round.ReplicaSet) []int {
 // fit in runTime among the window, and narrows that if it makes runs longer, for as long as it costs no speed.
 func (s *schedule) fitRuns(r shardRequest, pieces int, took time.Duration) {
 	fit := int(min(runTime*time.Duration(pieces)/max(took, 1), round.MaxShards))
-	isSlower := r.run != nil && s.widestFit > s.narrowUpTo/onePacketPart && 3*fit < 2*min(s.widestFit, usualWindow)
 	switch {
 	case s.longestRun < 2:
 		return
-	case s.widestFit == 0 && 2 <= fit && fit <= s.narrowUpTo:
-		s.widestFit = fit
-	case isSlower:
+	case s.widestFit == 0 && 2 <= fit && fit < min(s.size*s.longestRun, minWindow*s.fitOfConnection):
+		s.widestFit, s.size = fit, min(max(fit/s.longestRun, 1+fit/s.fitOfConnection), s.size)
+	case r.run != nil && 3*fit < 2*s.widestFit:
 		s.widestFit, s.size = -1, min(max(s.size, 2*firstUploadWindow), s.max)
 	}
-	if narrow := max(fit/s.longestRun, 1); s.widestFit > 0 && fit >= 2 && narrow < s.size {
-		s.size, s.isNarrowed = narrow, true
-	}
 	s.runLength = min(fit/s.size, s.longestRun)
-	s.isNarrowed = s.isNarrowed && s.widestFit > 0 && s.runLength > 1
 }
+
+func (s *schedule) isNarrowed() bool { return s.widestFit > 0 && s.runLength > 1 }
 
 // followWithRun reports whether the node of a request that has ended has a run still to get.
 // That goes next, on the same connection, and the window need not grow.
@@ -109,7 +106,6 @@ func (s *schedule) followWithRun(r shardRequest) bool {
 // There are no more runs, and the window grows so that those pieces can go side by side.
 func (s *schedule) split(r shardRequest, goesOn bool) {
 	s.end(r)
-	s.isNarrowed = false
 	s.longestRun, s.runLength, s.size = 1, 1, min(s.size+len(r.run)-1, s.max)
 	for i := 0; goesOn && i < len(r.run); i++ {
 		s.waiting = slices.Insert(s.waiting, i, shardRequest{shard: r.run[i], node: r.planned, planned: r.planned})

@@ -179,7 +179,7 @@ func sharedLink(perPiece, acks time.Duration) func(context.Context, round.NodeNa
 
 func TestASlowLinkStaysBusyAndCarriesRunsOfAboutASecond(t *testing.T) {
 	const acks = 200 * time.Millisecond
-	for perPiece, mostRequests := range map[time.Duration]int{runTime / 20: 8, runTime / 5: 12, 3 * runTime: 36} {
+	for perPiece, mostRequests := range map[time.Duration]int{runTime / 20: 9, runTime / 5: 18, 3 * runTime: 36} {
 		synctest.Test(t, func(t *testing.T) {
 			k := &takers{serve: sharedLink(perPiece, acks), roundTrip: time.Millisecond}
 			if took := k.upload(t, true); took > 36*perPiece+3*acks {
@@ -192,12 +192,13 @@ func TestASlowLinkStaysBusyAndCarriesRunsOfAboutASecond(t *testing.T) {
 	}
 }
 
+// A proxy beside the bank can hide a long path. To find that out costs one run.
 func TestAWindowWidensAgainIfEachConnectionIsSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		upload := func(inRuns bool) time.Duration {
-			return (&takers{serve: eachPieceTakes(runTime * 6 / 10), roundTrip: 10 * time.Millisecond}).upload(t, inRuns)
+			return (&takers{serve: eachPieceTakes(runTime * 6 / 10), roundTrip: 4 * time.Millisecond}).upload(t, inRuns)
 		}
-		if with, without := upload(true), upload(false); with > without+2*runTime {
+		if with, without := upload(true), upload(false); with > without+3*runTime {
 			t.Errorf("the upload takes %s with runs, and %s without", with, without)
 		}
 	})

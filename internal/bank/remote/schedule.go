@@ -72,10 +72,10 @@ type schedule struct {
 	left, busy map[round.NodeName]int
 	// runLength is how many pieces the next request may carry, and longestRun bounds that; see runs.go.
 	runLength, longestRun int
-	// The window may be narrowed if at most narrowUpTo pieces fit in runTime. widestFit is how
-	// many did before it was, or -1 once that has proved slower.
-	narrowUpTo, widestFit  int
-	isNarrowed, isLinkSlow bool
+	// fitOfConnection is how many pieces one connection will probably carry in runTime. widestFit is how
+	// many the window carried before it was narrowed, or -1 once that has proved slower.
+	fitOfConnection, widestFit int
+	isLinkSlow                 bool
 	// flights has the requests that are under way, by their shards.
 	flights map[int]*flight
 	// nearest, if set, may swap a node for another of a shard's first few replicas, which are so many.
@@ -204,7 +204,7 @@ func (s *schedule) hasWorkFor(name round.NodeName, placement []round.ReplicaSet)
 func (s *schedule) hasRoom() bool {
 	_, sending := s.piecesUnderWay()
 	return s.running < s.size || sending == 0 &&
-		(s.isLinkSlow && s.running <= max(s.size, firstUploadWindow) || s.isNarrowed && s.running == s.size)
+		(s.isLinkSlow && s.running <= max(s.size, firstUploadWindow) || s.isNarrowed() && s.running == s.size)
 }
 
 func (s *schedule) piecesUnderWay() (all, sending int) {
@@ -233,7 +233,7 @@ func (s *schedule) finished(r shardRequest, took time.Duration) {
 	}
 	s.end(r)
 	s.left[r.planned] -= r.pieces()
-	if !s.followWithRun(r) && !s.isNarrowed {
+	if !s.followWithRun(r) && !s.isNarrowed() {
 		s.adjust(took)
 	}
 }
