@@ -76,10 +76,8 @@ func Receive(k *kit.Kit, bundle *mail.Bundle) error {
 	if err := k.AddKeys(keys); err != nil || hasOnlyKeys {
 		return err
 	}
-	if answersRequest {
-		if err := takeNewFounders(k.Dir, letter.Files); err != nil {
-			return err
-		}
+	if err := takeNewFounders(k.Dir, letter.Files); err != nil {
+		return err
 	}
 	return k.TakeCertificate(letter)
 }

@@ -14,11 +14,20 @@ import (
 
 // Bug 191. A machine that is kept for a restore asks in the kit that it has.
 func TestAKeptNodeTakesTheNewFoundersFromItsAnswer(t *testing.T) {
+	t.Run("to a new request", func(t *testing.T) { testNewFounders(t, false) })
+	t.Run("to a request that was answered before", func(t *testing.T) { testNewFounders(t, true) })
+}
+
+func testNewFounders(t *testing.T, wasAnswered bool) {
 	f := found(t, t.TempDir())
 	must.Do(os.Rename(dealer.NodeDir(f.out, "node-0"), f.kit("node-0")))
 	must.Do(os.RemoveAll(dealer.NodeDir(f.out, "")))
 	settings := must.Get(os.ReadFile(filepath.Join(f.kit("node-0"), kit.NodeFile)))
 	f.spec.Nodes[0].Request = must.Get(inbox.NewRequest(f.kit("node-0"), "node-0"))
+	if wasAnswered {
+		must.Get(dealer.Add(f.spec, f.out, "node-0"))
+		f.join("node-0")
+	}
 	f.spec.Nodes[2].Config = dealer.NewNodeConfig("node-3", "127.0.0.1", "127.0.0.1", 7500, kit.ExternalLedger{})
 	must.Do(dealer.Refound(f.spec, f.out))
 	f.join("node-0")
