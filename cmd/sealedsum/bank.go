@@ -46,7 +46,7 @@ func newBankCapCommand() *cobra.Command {
 
 // weightsCommand has cmd set a bank's range of weights.
 func weightsCommand(mayEnrol bool, cmd *cobra.Command) *cobra.Command {
-	cmd.Args = cobra.ExactArgs(1)
+	withDryRun(cmd).Args = cobra.ExactArgs(1)
 	limit := cmd.Flags().Uint64("cap", 0, "the highest weight that the bank may declare")
 	least := cmd.Flags().Uint64("min-weight", 0, "the lowest weight that it may declare "+
 		"(default: as it is; for a new bank, a quarter of its cap if the others have least weights)")
@@ -75,7 +75,11 @@ func weightsCommand(mayEnrol bool, cmd *cobra.Command) *cobra.Command {
 		if *least == 0 && isNew && slices.ContainsFunc(ledger.Members, hasLeast) {
 			*least = plan.DefaultLeastWeight(*limit)
 		}
-		outcome, err := operate.SetWeights(ctx, c, bank, *least, *limit)
+		what := policy.Instruction{Cap: &policy.CapChange{Bank: bank, Cap: *limit, Least: *least}}
+		if err := preview(cmd, c, what); err != nil {
+			return err
+		}
+		outcome, err := operate.Order(ctx, c, what)
 		if err != nil {
 			return err
 		}
@@ -99,12 +103,15 @@ func checkIsInFirstModel(ctx context.Context, first *remote.Cluster, bank round.
 }
 
 func newBankSuspendCommand() *cobra.Command {
-	cmd := &cobra.Command{
+	cmd := withDryRun(&cobra.Command{
 		Use: "suspend --kit KIT NAME", Args: cobra.ExactArgs(1),
 		Short:   "Stop a bank from submitting; it can still fetch",
 		Example: "  sealedsum bank suspend --kit olga damson",
-	}
+	})
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
+		if err := preview(cmd, c, policy.Instruction{Cap: &policy.CapChange{Bank: round.Bank(args[0])}}); err != nil {
+			return err
+		}
 		outcome, err := operate.SetCap(ctx, c, round.Bank(args[0]), 0)
 		if err != nil {
 			return err

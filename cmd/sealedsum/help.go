@@ -24,7 +24,7 @@ var audiences = []audience{
 	{"operators", "an operator, who runs the cluster", []string{
 		"status", "settings", "round open", "round abandon", "recover", "round resume", "",
 		"bank list", "bank enrol", "bank cap", "bank suspend", "revoke", "publish", "terms show", "terms propose", "",
-		"model list", "model add", "model reshape", "node drain", "node keep", "node refresh", "",
+		"model list", "model add", "model reshape", "model remove", "node drain", "node keep", "node refresh", "",
 		"log", "audit", "export", "backup", "unpack", "restore", "migrate backup", "migrate kit",
 	}},
 	{"authority", "the authority, which founds a federation and keeps its keys", []string{

@@ -111,7 +111,7 @@ func newPassphrase(dir, command string) (string, error) {
 
 // allowPrompts has a passphrase asked for on the terminal, if a person is at one.
 func allowPrompts() {
-	if !term.IsTerminal(int(os.Stdin.Fd())) || !term.IsTerminal(int(os.Stderr.Fd())) {
+	if !hasTerminal() {
 		return
 	}
 	identity.AskPassphrase = func(dir string) (string, error) {

@@ -87,7 +87,7 @@ func outlastsRounds(o *policy.Order) bool {
 	if o.Amend != nil {
 		return o.Amend.Key == nil
 	}
-	return o.Cap != nil || o.Terms != nil || o.AddModel != nil || o.Reshape != nil
+	return o.Cap != nil || o.Terms != nil || o.AddModel != nil || o.Reshape != nil || o.RemoveModel != ""
 }
 
 // lostOrder is one that the kit has seen, and that a backup lacks.
@@ -179,6 +179,8 @@ func (r *restoration) repeatOrders(
 		})
 		switch {
 		case o.Cap != nil && out.Has(round.Revocation{Role: string(identity.Bank), Name: string(o.Cap.Bank)}):
+			continue
+		case o.RemoveModel != "" && !slices.Contains(r.ledger.Models, o.RemoveModel):
 			continue
 		case c == nil:
 			done.ByHand = append(done.ByHand, fmt.Sprintf("%s (there is no such model now)", o))

@@ -14,12 +14,13 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 func newRevokeCommand() *cobra.Command {
-	cmd := &cobra.Command{
+	cmd := forGood(&cobra.Command{
 		Use:   "revoke --kit KIT (--bank NAME | --operator NAME | --node NAME | --serial HEX)",
 		Short: "Refuse a certificate, or all those of one owner, at once and for good",
 		Long: "Refuse a certificate, or all those of one owner, at once and for good.\n\n" +
@@ -30,7 +31,7 @@ func newRevokeCommand() *cobra.Command {
 		Example: "  sealedsum revoke --kit olga --bank birch\n" +
 			"  sealedsum revoke --kit olga --serial 5f3a9c",
 		Args: cobra.NoArgs,
-	}
+	})
 	var r round.Revocation
 	kinds := []string{
 		string(identity.Bank), string(identity.Operator), string(identity.Node), string(identity.Holder),
@@ -49,6 +50,10 @@ func newRevokeCommand() *cobra.Command {
 			if cmd.Flags().Changed(role) {
 				r.Role = role
 			}
+		}
+		doubt := func(situation) []string { return slices.Collect(strings.Lines(doubtName(ctx, c, r))) }
+		if err := preview(cmd, c, policy.Instruction{Revoke: new(r.Canonical())}, ofRevoking(r), doubt); err != nil {
+			return err
 		}
 		outcome, err := operate.Revoke(ctx, c, r)
 		if err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -18,14 +19,17 @@ func newRoundCommand() *cobra.Command {
 }
 
 func newRoundOpenCommand() *cobra.Command {
-	cmd := &cobra.Command{
+	cmd := withDryRun(&cobra.Command{
 		Use: "open --kit KIT --round R", Args: cobra.NoArgs,
 		Short:   "Open the next round now",
 		Example: "  sealedsum round open --kit olga --round 8",
-	}
+	})
 	number := cmd.Flags().Uint64("round", 0, "the round")
 	require(cmd, "round")
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
+		if err := preview(cmd, c, policy.Instruction{Open: round.Number(*number)}); err != nil {
+			return err
+		}
 		if err := operate.OpenRound(ctx, c, round.Number(*number)); err != nil {
 			return err
 		}
@@ -42,16 +46,20 @@ func newRoundOpenCommand() *cobra.Command {
 }
 
 func newRoundAbandonCommand() *cobra.Command {
-	cmd := &cobra.Command{
+	cmd := forGood(&cobra.Command{
 		Use: "abandon --kit KIT --round R --reason TEXT", Args: cobra.NoArgs,
 		Short:   "Give up a round that cannot publish; its number is never used again",
 		Example: "  sealedsum round abandon --kit olga --round 7 --reason 'too few banks came'",
-	}
+	})
 	number := cmd.Flags().Uint64("round", 0, "the round")
 	reason := cmd.Flags().String("reason", "", "why, for the banks and the log")
 	require(cmd, "round", "reason")
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
-		if err := operate.Abandon(ctx, c, round.Number(*number), *reason); err != nil {
+		what := policy.Instruction{Abandon: &policy.Abandonment{Round: round.Number(*number), Reason: *reason}}
+		if err := preview(cmd, c, what, ofAbandoning); err != nil {
+			return err
+		}
+		if _, err := operate.Order(ctx, c, what); err != nil {
 			return err
 		}
 		return printRoundState(cmd, *number, "abandoned")

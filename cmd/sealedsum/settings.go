@@ -14,12 +14,12 @@ import (
 )
 
 func newSettingsCommand() *cobra.Command {
-	cmd := &cobra.Command{
+	cmd := forGood(&cobra.Command{
 		Use: "settings --kit KIT [--quorum N] [--cadence D] ...", Args: cobra.NoArgs,
 		Short: "Show the rules of the next round, or change them",
 		Example: "  sealedsum settings --kit olga\n" +
 			"  sealedsum settings --kit olga --quorum 240 --deadline 150s --cadence 10m",
-	}
+	})
 	flags := cmd.Flags()
 	quorum := flags.Int("quorum", 0, "banks needed to publish; at least what the banks agreed to")
 	deadline := flags.Duration("deadline", 0, "from a round's opening to its planned close")
@@ -49,6 +49,15 @@ func newSettingsCommand() *cobra.Command {
 		}
 		if a == (policy.Amendment{}) {
 			return showSettings(cmd, c)
+		}
+		var err error
+		if a.ExpireNow {
+			err = preview(cmd, c, policy.Instruction{Amend: &a}, ofExpiring(*retain))
+		} else if isDryRun(cmd) { // Any other setting can be changed back, so it needs no question.
+			err = preview(cmd, c, policy.Instruction{Amend: &a})
+		}
+		if err != nil {
+			return err
 		}
 		outcome, err := operate.Amend(ctx, c, a)
 		if err != nil {

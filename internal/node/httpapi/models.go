@@ -4,12 +4,12 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/sealedsum/sealedsum/internal/node/aggregator"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
-	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -25,6 +25,12 @@ func (s *Server) AddModel(name string, other *Server) { s.models.Store(name, oth
 // AddStandIn has a node that never runs testify for an added model, until AddModel is called for it.
 func (s *Server) AddStandIn(name string, n *aggregator.Node) { s.standIns.Store(name, n) }
 
+// RemoveModel undoes both.
+func (s *Server) RemoveModel(name string) {
+	s.models.Delete(name)
+	s.standIns.Delete(name)
+}
+
 func (s *Server) model(name string) *Server {
 	found, _ := s.models.Load(name)
 	other, _ := found.(*Server)
@@ -36,7 +42,7 @@ func (s *Server) routeToModel() http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		name := r.PathValue("model")
 		other := s.model(name)
-		if other == nil {
+		if other == nil || slices.Contains(s.state().RemovedModels, name) {
 			refuse(w, r)
 			return
 		}
@@ -59,8 +65,8 @@ func (s *Server) absentModel(c *call) error {
 	if err != nil {
 		return err
 	}
-	if state.AddedModel(name) == nil {
-		return policy.NoSuchModel(name)
+	if err := state.CheckHasModel(name); err != nil {
+		return err
 	}
 	return refusal.New(refusal.Unavailable, "model %s is starting on this node; try another", name)
 }

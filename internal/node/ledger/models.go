@@ -43,6 +43,14 @@ func (l *Ledger) createModels(ctx context.Context, g policy.Genesis) error {
 	return nil
 }
 
+// DropModel deletes every record of a model that has been removed.
+func (l *Ledger) DropModel(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, timing.LedgerRequest)
+	defer cancel()
+	_, err := l.ForModel(policy.Policy{Model: name}, l.log).kv.Txn(ctx, nil, []Op{{Key: keyPrefix}})
+	return err
+}
+
 // modelKV shows one model's keys as if they were the only ones.
 type modelKV struct {
 	kv     KV

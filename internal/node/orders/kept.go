@@ -154,6 +154,9 @@ func (k *Kept) Keep(ctx context.Context, l *ledger.Ledger, restoredAt func() (ro
 	}
 }
 
+// Forget deletes the orders of a model that has been removed. Its Keep must have ended.
+func (k *Kept) Forget(model string) error { return os.RemoveAll(k.folder(model).dir) }
+
 // hasKeptAll reports whether it is news that the restore which awaits its operator has lost none of the node's orders.
 // A node that lies could otherwise have the order to resume signed for an earlier place, and displace them.
 func hasKeptAll(ctx context.Context, l *ledger.Ledger, state *rules.State) bool {

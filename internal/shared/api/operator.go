@@ -73,6 +73,17 @@ func (c *Conn) OrderAt(
 	return callFor[Outcome](ctx, c, http.MethodPost, "/v1/orders", order)
 }
 
+// Preview is the answer to an instruction that is only checked.
+type Preview struct {
+	// Order says in words what it would do, or is empty if things are as it asks.
+	Order string `json:"order"`
+}
+
+// Preview has a node check an instruction. Nothing is signed, so nothing can come of it.
+func (c *Conn) Preview(ctx context.Context, what policy.Instruction) (*Preview, error) {
+	return callFor[Preview](ctx, c, http.MethodPost, "/v1/orders/preview", what)
+}
+
 // Orders asks for a page of the chain, skipping the first after orders.
 func (c *Conn) Orders(ctx context.Context, after int) ([]*policy.SignedOrder, error) {
 	return c.getOrders(ctx, fmt.Sprintf("/v1/orders?after=%d", after))

@@ -33,6 +33,8 @@ type Instruction struct {
 	// AddModel starts another model, and Reshape gives this one a new shape.
 	AddModel *NewModel `json:"add_model,omitempty"`
 	Reshape  *Shape    `json:"reshape,omitempty"`
+	// RemoveModel ends an added model for good, and deletes its rounds.
+	RemoveModel string `json:"remove_model,omitempty"`
 	// Revoke bars a certificate or an owner at once.
 	Revoke *round.Revocation `json:"revoke,omitempty"`
 	// Drain starts to take a node out of service, and Keep calls that off.
@@ -99,6 +101,17 @@ func (t Tip) Sign(operator round.Signer, now time.Time, what Instruction) (*Sign
 	}
 	signature, err := operator.Sign(purposeOrder, text)
 	return &SignedOrder{Text: string(text), Signature: signature}, err
+}
+
+// Draft is the order that Sign would make, as Open would return it.
+func (t Tip) Draft(operator identity.Identity, now time.Time, what Instruction) (*Order, error) {
+	if what.count() != 1 {
+		return nil, refusal.New(refusal.BadRequest, "an order must have exactly one instruction")
+	}
+	o := &Order{After: t.Position, At: t.Moment, Time: now.UTC(), Operator: operator.Name, Instruction: what}
+	text, err := json.Marshal(o)
+	o.hash = round.HashOf(text)
+	return o, err
 }
 
 // Open checks that an operator signed the order who was not among the revoked.
@@ -170,6 +183,8 @@ func (o *Order) String() string {
 		return fmt.Sprintf("revoke %s", o.Revoke)
 	case o.AddModel != nil:
 		return fmt.Sprintf("add model %s, with %s and %s", o.AddModel.Name, o.AddModel.Terms, &o.AddModel.Shape)
+	case o.RemoveModel != "":
+		return fmt.Sprintf("remove model %s", o.RemoveModel)
 	case o.Reshape != nil:
 		return fmt.Sprintf("give the model %s from round %d", o.Reshape, o.from())
 	case o.Mail != 0:

@@ -8,6 +8,7 @@ package metrics
 import (
 	"context"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -28,6 +29,7 @@ var buckets = prometheus.ExponentialBuckets(0.001, 2, 18)
 // Metrics are those of one node.
 type Metrics struct {
 	registry               *prometheus.Registry
+	models                 sync.Map // has the *aggregator.Node of each added model
 	requests               *prometheus.HistogramVec
 	received, sent         *prometheus.CounterVec
 	refusals, handshakes   *prometheus.CounterVec

@@ -42,13 +42,22 @@ func (m *Metrics) Watch(node *aggregator.Node, health func() *api.Health, creden
 // WatchModel adds the figures of an added model's rounds. They have the same names as
 // the first model's, and the model's name as a label.
 func (m *Metrics) WatchModel(name string, node *aggregator.Node) {
+	m.models.Store(name, node)
 	prometheus.WrapRegistererWith(prometheus.Labels{"model": name}, m.registry).MustRegister(collector(func(s sink) {
+		found, isWatched := m.models.Load(name)
+		if !isWatched {
+			return
+		}
+		node := found.(*aggregator.Node)
 		state, _ := node.View.State()
 		if _, stale := node.View.OutOfTouch(); !stale {
 			s.round(state, node)
 		}
 	}))
 }
+
+// ForgetModel ends that. The collector stays, since one that describes nothing cannot be unregistered.
+func (m *Metrics) ForgetModel(name string) { m.models.Delete(name) }
 
 // collector describes nothing in advance, since not every scrape has every figure.
 type collector func(sink)

@@ -1,0 +1,120 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// preview comes before an order. In a dry run, and before a question, it has the cluster check the order, and adds
+// the consequences that the functions describe. Otherwise it does nothing.
+func preview(cmd *cobra.Command, c *remote.Cluster, what policy.Instruction, consequences ...consequence) error {
+	if !isDryRun(cmd) && !wouldAsk(cmd) {
+		return nil
+	}
+	ctx := cmd.Context()
+	answer, err := remote.Ask(ctx, c.Any, func(conn *api.Conn) (*api.Preview, error) { return conn.Preview(ctx, what) })
+	if err != nil {
+		return err
+	}
+	effects := []string{fmt.Sprintf("The order is to %s.", answer.Order)}
+	if answer.Order == "" {
+		effects[0] = "That order has been given already, or changes nothing."
+	}
+	var now situation
+	if len(consequences) > 0 {
+		now, err = readSituation(ctx, c)
+	}
+	if err != nil {
+		return err
+	}
+	for _, describe := range consequences {
+		effects = append(effects, describe(now)...)
+	}
+	return goAhead(cmd, effects...)
+}
+
+// situation is what the consequences of an order depend on.
+type situation struct {
+	status *api.Status
+	ledger *policy.Snapshot
+}
+
+type consequence func(situation) []string
+
+func readSituation(ctx context.Context, c *remote.Cluster) (now situation, err error) {
+	now.status, err = c.Status(ctx)
+	if err == nil {
+		now.ledger, err = operate.Snapshot(ctx, c)
+	}
+	return now, err
+}
+
+func ofAbandoning(now situation) []string {
+	return []string{fmt.Sprintf("LOST: its receipts, of %d banks. Its quorum is %d. %s",
+		now.status.Receipts, now.status.Quorum, now.status.Why)}
+}
+
+func ofExpiring(retain int) consequence {
+	return func(now situation) []string {
+		rounds := now.ledger.Rounds
+		return lossOf(rounds[:min(max(len(rounds)-retain, 0), len(rounds))])
+	}
+}
+
+func lossOf(rounds []*round.Round) []string {
+	if len(rounds) == 0 || slices.Contains(rounds, nil) {
+		return nil
+	}
+	return []string{fmt.Sprintf("LOST, unless a backup has them: the results of rounds %d to %d.",
+		rounds[0].Number, rounds[len(rounds)-1].Number)}
+}
+
+func ofRevoking(r round.Revocation) consequence {
+	return func(now situation) []string {
+		effects := []string{"That name can never be used again."}
+		switch identity.Role(r.Role) {
+		case "":
+			return []string{"No certificate of that key, or from that authority, is ever accepted again."}
+		case identity.Node:
+			return ofLosing(round.NodeName(r.Name))(now)
+		case identity.Bank:
+			left := slices.DeleteFunc(slices.Clone(now.ledger.Members), func(m policy.Member) bool {
+				return m.Cap == 0 || string(m.Bank) == r.Name
+			})
+			effects = append(effects, fmt.Sprintf("%d active banks are left, for a quorum of %d.",
+				len(left), now.ledger.Settings.Quorum))
+			if len(left) < now.ledger.Settings.Quorum {
+				effects = append(effects, "THE ROUNDS WILL STOP, until more are enrolled or the quorum is lowered.")
+			}
+		}
+		return effects
+	}
+}
+
+func ofLosing(name round.NodeName) consequence {
+	return func(now situation) []string {
+		if _, isListed := now.ledger.Head.Node(name); !isListed {
+			return []string{fmt.Sprintf("The ledger lists no node %q: check its spelling.", name)}
+		}
+		left := slices.DeleteFunc(slices.Clone(now.ledger.Head.Nodes), func(n round.Node) bool {
+			return n.Name == name || n.Down || n.Draining
+		})
+		effects := []string{fmt.Sprintf("Its name can then never be used again, and %d working nodes are left.",
+			len(left))}
+		const voters = 5
+		if len(left) < voters {
+			effects = append(effects, "With fewer than five, the ledger bears the loss of only one disk.")
+		}
+		return effects
+	}
+}
