@@ -20,9 +20,9 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
-// ErrStartAfresh comes from Run once the node has taken an operator's word, which acts at its next start.
-// The program should then replace itself. What it has in memory may be ahead of the ledger that goes on.
-var ErrStartAfresh = errors.New("an operator has told it to recover or restore the ledger")
+// ErrStartAfresh comes from Run if the program should replace itself at once, and keep nothing that it has in memory.
+// After a recovery that may be ahead of the ledger, and an etcd that has halted still holds its locks.
+var ErrStartAfresh = errors.New("the node must start afresh")
 
 // rescue implements httpapi.Rescue.
 type rescue struct {

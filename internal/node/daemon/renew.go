@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
@@ -40,13 +41,30 @@ func (m *machine) renewCertificate(ctx context.Context) {
 		// After new private keys, no handshake of the ledger works until its file has their certificate.
 		if cert := m.kit.Credentials.Certificate(); m.ledgerCertFile != "" && (isDue || cert != copied) {
 			copied = cert
-			if err := m.kit.CopyCertificateTo(m.ledgerCertFile); err != nil {
+			if err := m.updateLedgerCertFile(); err != nil {
 				m.log.Warn("the ledger still has the old certificate: restart this node before that expires", "error", err)
 			}
 		}
 		orders = len(state.Orders)
 		clock.Await(ctx, changed, nil, min(time.Until(due), keysCheck))
 	}
+}
+
+// chooseLedgerCertFile prefers memory, since a kit can turn read-only and a data disk can fill before a renewal comes.
+func (m *machine) chooseLedgerCertFile() {
+	m.ledgerCert, _ = newMemoryFile(identity.EncodeCertificate(m.kit.Credentials.Certificate())) // else a disk will do
+	if m.ledgerCert != nil {
+		m.ledgerCertFile = m.ledgerCert.path()
+	} else {
+		m.ledgerCertFile = m.kit.CertificateFile()
+	}
+}
+
+func (m *machine) updateLedgerCertFile() error {
+	if m.ledgerCert != nil {
+		return m.ledgerCert.replace(identity.EncodeCertificate(m.kit.Credentials.Certificate()))
+	}
+	return m.kit.CopyCertificateTo(m.ledgerCertFile)
 }
 
 // askForRenewal is for a node that was paused or cut off until its certificate had expired. The ledger is closed to it.

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -27,7 +28,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/mail"
 	tensors "github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
@@ -201,12 +201,29 @@ func TestTheLedgersCertificateFollowsARenewalThatGoesElsewhere(t *testing.T) {
 	withRenewing(t, func(x *renewing) { x.renewWithLedgersFileIn(x.TempDir()) })
 }
 
-// The rest of bug 195. A folder that is not there stands for a kit that has become read-only for good.
+// The rest of bug 195. The folder that could be written at the start no longer can when the renewal comes.
 func TestTheLedgersCertificateIsRenewedThoughItsFileCannotBeWritten(t *testing.T) {
-	if knownbug.Stands(t, "bug 195", "the ledger's file does not have the renewal") {
-		return
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has files in memory")
 	}
-	withRenewing(t, func(x *renewing) { x.renewWithLedgersFileIn(filepath.Join(x.TempDir(), "unwritable")) })
+	withRenewing(t, func(x *renewing) {
+		x.chooseLedgerCertFile()
+		expires := x.expires().Add(time.Hour)
+		renewal, edition := x.renew(expires)
+		// Even root can write nothing into a folder that is not there.
+		must.Do(os.Rename(x.kit.Dir, x.kit.Dir+".away"))
+		spare := x.TempDir()
+		x.kit.Dir, x.kit.Spare = x.kit.Dir+".away", spare
+		x.kit.Credentials = must.Get(identity.LoadWithSpare(x.kit.Dir, spare))
+		go x.renewCertificate(x.Context())
+		time.Sleep(time.Second)
+		x.publish(renewal, edition)
+		time.Sleep(100 * time.Millisecond)
+		text, _ := os.ReadFile(x.ledgerCertFile)
+		if cert, err := identity.ParseCertificate(text); err != nil || !cert.NotAfter.Equal(expires) {
+			x.Errorf("the ledger's file does not have the renewal (%v)", err)
+		}
+	})
 }
 
 // Bug 204. The ledger reads the key from the kit, and the certificate from a copy. No order says that they are new.

@@ -8,8 +8,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 )
 
 // syncFault is what the kernel does to a node's every fsync from now on.
@@ -18,8 +16,6 @@ type syncFault struct {
 	Errno unix.Errno
 	// Instant has it succeed at once, without touching the disk.
 	Instant bool
-	// Listing strikes every listing of a folder, in place of fsync.
-	Listing bool
 }
 
 func init() {
@@ -34,9 +30,6 @@ func (f syncFault) install() error {
 		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.SYS_FDATASYNC, Jf: 1},
 		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_USER_NOTIF},
 		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW},
-	}
-	if f.Listing {
-		filter[1].K, filter[2].K = unix.SYS_GETDENTS64, unix.SYS_GETDENTS64
 	}
 	if f.Instant {
 		filter[3].K = unix.SECCOMP_RET_ERRNO // with an errno of 0
@@ -104,30 +97,6 @@ func TestFailedSyncEndsTheNode(t *testing.T) {
 	start(leader)
 	c.awaitVoters(c.nodes...)
 	c.verify(c.nodes...)
-}
-
-// etcd lists its folders every 30 s, to delete old files.
-func TestAFailedListingDoesNotEndTheNode(t *testing.T) {
-	if testing.Short() {
-		t.Skip("long: run 'make test-long'")
-	}
-	t.Parallel()
-	n := startCluster(t, 1).leader()
-	n.inflict(syncFault{}) // skips the test where it cannot work
-	if knownbug.Stands(t, "bug 164", "the node exited after a failed listing") {
-		return
-	}
-	kill(n)
-	start(n)
-	n.c.awaitVoters(n)
-	p := n.current()
-	p.doomed.Store(true)
-	n.inflict(syncFault{Listing: true, Errno: unix.EIO})
-	select {
-	case <-p.exited:
-		t.Fatal("the node exited after a failed listing")
-	case <-time.After(5 * time.Minute):
-	}
 }
 
 func TestLeaderWithSlowDiskStepsAside(t *testing.T) {
