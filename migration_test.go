@@ -18,6 +18,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/migrate"
 	"github.com/sealedsum/sealedsum/internal/bank/history"
 	"github.com/sealedsum/sealedsum/internal/bank/notes"
+	"github.com/sealedsum/sealedsum/internal/node/salvage"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -26,7 +27,8 @@ import (
 // Commit 3bbdef7's own programs played these federations, as releases_test.go and releases_history_test.go
 // describe. Each has three nodes, and where a bank was expelled an operator was revoked too. "plain" has a largest
 // portion of 60%, and "unlimited" and "history" have none. "expulsion" is "history" with that limit and no added model.
-// "limited-models" has both, and only its backup and one kit are kept.
+// "limited-models" has both, and only its backup and one kit are kept. "holders" is "plain" with four key holders.
+// "restored" added the model cards, was restored with round 50, and added loans. Round 51 came after its backup.
 const (
 	formerDir   = "testdata/3bbdef7"
 	unlimited   = "unlimited"
@@ -58,8 +60,30 @@ func convertBackup(t *testing.T, dir string) {
 // migrated follows docs/compatibility.md, up to a restored cluster that runs.
 func migrated(t *testing.T, name string) *devcluster.Cluster {
 	dir := unpackFormer(t, name)
+	if name == unlimited || name == withHistory {
+		fromDataFolders(t, dir)
+	}
 	convertBackup(t, dir)
-	kits := append(must.Get(fs.Glob(os.DirFS(dir), "[bn]*s/*")), "operator", "authority")
+	return restoreConverted(t, dir)
+}
+
+// fromDataFolders replaces the backup by one that is made from the data folders.
+func fromDataFolders(t *testing.T, dir string) {
+	t.Run("the data folders", func(t *testing.T) {
+		takeTurn(t)
+		must.Do(os.RemoveAll(filepath.Join(dir, "backup")))
+		for _, node := range must.Get(fs.Glob(os.DirFS(dir), "nodes/*")) {
+			before := contents(filepath.Join(dir, node))
+			run(t, dir, "sealedsumd", "migrate", "--kit", node, "--out", "backup")
+			if !maps.Equal(contents(filepath.Join(dir, node)), before) {
+				t.Errorf("%s has changed", node)
+			}
+		}
+	})
+}
+
+func restoreConverted(t *testing.T, dir string) *devcluster.Cluster {
+	kits := append(must.Get(fs.Glob(os.DirFS(dir), "[bhn]*s/*")), "operator", "authority")
 	for _, member := range kits {
 		run(t, dir, "sealedsum", "migrate", "kit", historyFile, "--kit", member)
 	}
@@ -74,13 +98,13 @@ func migrated(t *testing.T, name string) *devcluster.Cluster {
 }
 
 func TestAMigratedFederationGoesOn(t *testing.T) {
-	for _, name := range []string{plain, unlimited} {
+	for _, name := range []string{plain, unlimited, "holders"} {
 		t.Run(name, func(t *testing.T) {
 			if testing.Short() && name != plain {
 				t.Skip("long: run 'make test-long'")
 			}
 			c := migrated(t, name)
-			want := kit.Terms{Quorum: 3, LargestPortion: map[string]int{plain: 60}[name]}
+			want := kit.Terms{Quorum: 3, LargestPortion: map[string]int{plain: 60, "holders": 60}[name]}
 			if got := must.Get(kit.ReadFederation(c.BankKit(0))).Terms; got != want {
 				t.Errorf("the bank has agreed to %v, want %v", got, want)
 			}
@@ -146,6 +170,58 @@ func TestAMigrationKeepsRevocationsAndKeys(t *testing.T) {
 		t.Errorf("the expelled bank's fetch gives %v", err)
 	}
 	resume(t, c)
+}
+
+func TestAFederationThatWasRestoredIsMigrated(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
+	dir := unpackFormer(t, "restored")
+	fromDataFolders(t, dir)
+	_, err := signAgain(dir, "nodes/node-1")
+	wantRefusal(t, err, "the authority must now confirm")
+	must.Get(signAgain(dir, "authority"))
+	_, err = signAgain(dir, "nodes/node-1")
+	wantRefusal(t, err, "--without-model loans")
+	run(t, dir, "sealedsum", "migrate", "backup", "backup", "--kit=nodes/node-3", "--out=converted",
+		"--without-model=loans")
+	convertBackup(t, dir)
+	c := restoreConverted(t, dir)
+	run(t, dir, "sealedsum", "restore", "--rehearse", "--kit", "operator", "converted")
+	for _, n := range []uint64{1, 50, 51} {
+		fetch(t, c, n, 0)
+		fetch(t, c, n, 1)
+		fetch(t, c, n, keptBanks-1) // which remembers them
+	}
+	wantAverage(t, bankOf(t, c, keptBanks-1, "cards"), 50, 10)
+	if _, err := clustertest.Bank(t, c, 1).Fetch(clustertest.Context(t), 2, 0); !errors.Is(err, client.ErrAbandoned) {
+		t.Errorf("a round that the old restore gave up gives %v", err)
+	}
+	resume(t, c)
+	fetch(t, c, firstAfterRestore, keptBanks-1)
+}
+
+func TestDataFoldersMakeUpForEachOther(t *testing.T) {
+	dir, out := unpackFormer(t, plain), t.TempDir()
+	add := func(node string) salvage.Progress {
+		return must.Get(salvage.Add(filepath.Join(dir, "nodes", node, "data"), out))
+	}
+	for _, file := range must.Get(filepath.Glob(filepath.Join(dir, "nodes/node-1/data/store/rounds/2/results/0/*"))) {
+		must.Do(os.WriteFile(file, []byte("rot"), 0o600))
+	}
+	if got := add("node-1").Lacking; !slices.Equal(got, []string{"the result of round 2 of model default"}) {
+		t.Errorf("with a rotten result, it lacks %q", got)
+	}
+	if got := add("node-2"); got.Lacking != nil || got.Receipts != 1 {
+		t.Errorf("with a second node, it says %+v", got)
+	}
+	// The third has a round of which no ledger knows.
+	manifests := filepath.Join(dir, "nodes/node-3/data/store/manifests/0")
+	must.Do(os.Link(filepath.Join(manifests, "2"), filepath.Join(manifests, "3")))
+	lacking := add("node-3").Lacking
+	if _, err := os.Stat(filepath.Join(out, "index.json")); err == nil || lacking == nil {
+		t.Error("a backup that lacks a published round passes for whole")
+	}
 }
 
 func TestAMigrationRefusesToChangeAModelsKey(t *testing.T) {

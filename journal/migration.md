@@ -39,12 +39,22 @@ the node has checked that two nodes vouched for these results, and has not summe
 "the parameters of round 1 are not those of its key". A shape's key is derived from the hash of the order that gave it, so a new hash is a new key, and the old ciphertext cannot be read.
 Such a federation is now refused before anything is signed. With no largest portion the orders keep their hashes, and added models carry over. That is tested.
 
+## Data folders, holders and restores
+
+The first form needed a backup from the old program, and refused key holders and restored federations.
+
+- **Data folders.** The database's own checksums had not changed, so today's reader opens it. `sealedsumd migrate` gathers the newest ledger and the sound files of each node into a backup of format 1, and the one conversion follows.
+  It does not replay the write-ahead log. If only that has an order, or a node has a manifest that no database knows, it says so and writes no index. It is in the node's program, so that a bank's links no etcd.
+- **Key holders.** We had guessed that their signed sums name the manifest's list. They name a list of their own, which is written as before, so they still hold. A holder's `votes` are only renamed to `pledges`.
+- **Restores.** The authority confirms each old one first, and that goes into the order's text, which its operator signs again. Every later order then has a new hash.
+- **A model whose key would change** can be left out, by an order to remove it, so it no longer costs the whole federation.
+- The check that a node has no round beyond the backup had looked for added models in the wrong folder, and so never found any.
+
 ## What is left
 
-- **Those models.** Either an order could name the hash from which its key derives, which is a change to the running programs, or the model could start again without its old rounds.
+- **Those models' rounds.** An order could name the hash from which its key derives. That is a change to the running programs, and would let an operator give two models one key.
 - **Banks' consents** where the genesis changes. Each bank could sign its old entries again from its receipts, but that takes a second trip to every bank. Until then an audit calls those rounds unproven.
-- **Key holders,** and **a federation that was restored before.** Both are refused, and no fixture tests those two refusals. The second needs the authority to confirm the old restore, which also changes every later order's hash.
-- **The open round.** Its receipts are given up, as in any restore.
-- Encrypted kits and `--state-dir` were converted once by hand, and have no test. The standard profile and a restore onto other nodes have not been tried.
+- **The open round.** Its receipts are given up, as in any restore. The command counts them.
+- Encrypted kits and `--state-dir` were converted once by hand, and have no test. The standard profile, the screen and a restore onto other nodes have not been tried.
 
 The fixtures were recorded by the functions of `releases_record_test.go` and `releases_history_test.go`, copied into a checkout of 3bbdef7 and fitted to its client.

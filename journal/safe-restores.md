@@ -34,4 +34,4 @@ The restored head keeps the backup's addresses until the resume, the kit notes t
 A node with no quorum can show no ledger, so any answer from an address that is not the new cluster's counts. A revoked node does not, or a thief could hold up a restore for ever.
 
 The true cluster cannot ignore what a bank shows it from a rehearsal: it looks exactly like a true restore, beside which it must stop. So the rehearsal is stopped earlier, at the resume or when a bank's kit is pointed there.
-If no program can reach both clusters, nothing can notice. A rehearsal under a throwaway identity, in which rounds could be played, was not built.
+If no program can reach both clusters, nothing can notice. [A rehearsal under a throwaway identity](one-operator.md#rehearsal) came later.

@@ -21,14 +21,16 @@ func newMigrateBackupCommand() *cobra.Command {
 		Short: "Check a backup of format 1, and sign it again in today's format",
 		Long: "Check a backup of format 1, and sign it again in today's format. It calls no node, and changes only DIR.\n" +
 			"Run it with the kits of two nodes, and then of each operator that it names. The two folders can travel\n" +
-			"from one to the next, so no private key has to. The last run writes the backup for 'sealedsumd restore'.",
+			"from one to the next, so no private key has to. The last run writes the backup for 'sealedsum restore'.\n" +
+			"If the federation has ever been restored, begin with the authority's folder.",
 		Example: "  sealedsum migrate backup /backups/federation --kit node-1 --out /backups/converted",
 	}
-	kitDir := cmd.Flags().String("kit", "", "a node's or an operator's kit")
+	kitDir := cmd.Flags().String("kit", "", "a node's or an operator's kit, or the authority's folder")
+	without := cmd.Flags().StringSlice("without-model", nil, "leave out these added `models`, whose keys cannot be kept")
 	out := cmd.Flags().String("out", "", "the folder of the new backup")
 	require(cmd, "kit", "out")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		progress, err := migrate.Backup(args[0], *out, *kitDir)
+		progress, err := migrate.Backup(args[0], *out, *kitDir, *without...)
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,6 @@
 # Bug 164: A node exits if its disk fails a read of its kit
 
-Status: partly mended.
+Status: mended.
 
 ## How it showed
 
@@ -48,12 +48,11 @@ A start that fails at the ledger now leaves a store behind, so `init` then calls
 A third independent check had one system call fail in each thread of a real node as it started: the first of its kind, or the third. It aimed at reads of the genesis, the certificate, the key, `peers` and `relied`,
 at the listing of the store, and at syncs of the store and of the ledger's folder. The same process became ready in all 16 starts, in 9 of them after repeating its start. In the others the fault may not have struck.
 
-## What is left
+## The third fix
 
-**A voter exits if etcd cannot list its folder of snapshots.** etcd does that as it starts and every 30 s, to delete old files, and halts on any error. `TestAFailedListingDoesNotEndTheNode`, in `internal/node/voter`, shows it, and is expected to fail.
-By reading, other failed reads halt etcd too, and so does a failed read of the node's certificate just as its member begins to serve.
+A voter also exited if etcd could not list its folder of snapshots, which it does every 30 s, or met another failed read. etcd halts with its locks held, and its message does not tell a read from a write.
+So the node now tries to write a megabyte to the ledger's folder. If that works, it replaces its own process, and starts as above. It exits only if that fails, which is what §F11 allows.
 
-§F11 allows none of these exits: it names a ledger that cannot be *written*. Under failing system calls, the check of the promises used to excuse any exit that said "the ledger failed". It now excuses only one that names a failed write.
+`TestAFailedListingDoesNotEndTheNode` has moved to `internal/node/daemon`, since it is the node that outlives its voter. It hides the folder, where it used to have the system call fail.
 
-No fix was built for these. etcd halts with its locks held, so only a new process can go on, and its message does not tell a read from a write.
-The node could delete etcd's old files itself, but a mistake there could lose the ledger's log, while an exit loses nothing. Run nodes under a service manager that restarts them.
+A read that fails through the database's memory map still ends the process, as in [bug 213](213-a-database-that-is-cut-short.md).

@@ -1,6 +1,6 @@
 # Bug 195: The ledger keeps an old certificate if the kit becomes read-only or writable while the node runs
 
-Status: partly mended.
+Status: mended on Linux.
 
 ## How it showed
 
@@ -15,13 +15,12 @@ The ledger's etcd reads the certificate from a file that is chosen at the start.
 
 The node remembers the ledger's file, and brings it up to date whenever the certificate changes, and every minute.
 
-That cannot help if the kit was writable at the start, and stays read-only until the old certificate ends. The node then logs every minute that it must be restarted.
-Always giving etcd a copy in the data folder would close that. It was not built, since it moves the fault to a more common one: a data disk that is full when the renewal or new private keys come would then leave
-the ledger with the old certificate, on nodes that have no such trouble today.
+That cannot help if the kit was writable at the start, and then stays read-only. A copy in the data folder would only move the fault to a disk that is full when the renewal comes.
+So on Linux the file is now in memory, and etcd reads it through `/proc/self/fd`. Elsewhere the first mend stays, and the node logs every minute if it must be restarted.
 
 ## The tests
 
-`TestTheLedgersCertificateFollowsARenewalThatGoesElsewhere` fails without the fix. `TestTheLedgersCertificateIsRenewedThoughItsFileCannotBeWritten` is expected to fail.
+`TestTheLedgersCertificateFollowsARenewalThatGoesElsewhere` fails without the fix. `TestTheLedgersCertificateIsRenewedThoughItsFileCannotBeWritten` covers the second.
 
 ## What it cost
 

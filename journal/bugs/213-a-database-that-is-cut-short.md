@@ -1,6 +1,6 @@
 # Bug 213: A running voter crashes if its database is cut short
 
-Status: open.
+Status: closed as a limit.
 
 ## How it showed
 
@@ -13,7 +13,9 @@ etcd maps that file into memory, and a read beyond its end is a fault of the pro
 
 ## The fix
 
-None was tried. Such a fault in etcd's own goroutines cannot be caught from outside them. It would take a change to etcd, or running it as a process of its own.
+None. Go lets a program survive such a fault only in a goroutine that has asked for that, and etcd starts its own. It would take a fork of etcd, or a second process that watches the node, which is what a service manager is.
+
+Nothing in the node shortens that file. It takes another program that does so while the node runs, or a disk that fails a read of it. The node then ends as if it were killed, which costs no write, and fetches a sound copy at its next start.
 
 ## The test
 

@@ -17,3 +17,8 @@ The guide had the operator repeat revocations from memory. Operators, key holder
 ## The tests
 
 The script `whoever-was-put-out-stays-out` in `TestResume`, `TestAConfirmationListsWhoMustStayOut`, and `TestNodesResumeOnlyTheConfirmedRestoreAndWithoutThoseStruckOff`.
+
+## Before the resume
+
+Until the resume, such a member could still read, or give orders. With `sealedsum restore` [the ledger begins with those revocations](../one-operator.md#restore), which the script `a-restore-in-three-commands` checks.
+`sealedsumd restore` sees neither the kit nor the authority, so after it the gap remains.

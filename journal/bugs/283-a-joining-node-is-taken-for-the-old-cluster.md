@@ -8,4 +8,7 @@ Status: mended.
 
 **The fix.** Such a node gets 20 s to show its ledger (`isOfAnother` in `operate/restore.go`). One that shows none is refused as before.
 
-**The test** is unchanged, and meets this only by chance. No test forces it.
+**A second reading** found that this only moved the limit: a node that took over 20 s to join got the same false advice. A node now says whether it has ever been part of a cluster, and one that has not is passed over at once.
+The wait stays, for the moments between its first log and its first answer. It lets no old node through, since that must then show this very restore.
+
+**The test** is `TestAJoiningNodeIsNotTakenForTheOldCluster`, which forces both cases.

@@ -169,7 +169,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [161](161-three-faults-of-the-operators-tools.md) | Three faults of the operator's tools: a refused key, an unlisted renewal and a backup's false alarm | mended |
 | [162](162-no-second-other.md) | With two nodes left, one that loses its disk waits for ever | mended |
 | [163](163-an-order-outlived-by-a-round.md) | A new key or shape is never ordered while rounds are short | mended |
-| [164](164-a-failed-read-of-the-kit.md) | A node exits if its disk fails a read of its kit | partly mended |
+| [164](164-a-failed-read-of-the-kit.md) | A node exits if its disk fails a read of its kit | mended |
 | [165](165-restore-during-a-fetch-of-the-latest.md) | A straggler that was fetching the latest round never noticed a restore | mended |
 | [166](166-one-nodes-word-of-an-empty-backup.md) | One node's word of a restore set a bank back to the initial weights | mended |
 | [167](167-fedadam-turned-on-is-not-heard-of.md) | A program could not start after FedAdam was turned on or off | mended |
@@ -200,7 +200,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [192](192-two-processes-with-one-vote.md) | Two processes of one voter share its vote, and a round publishes twice | mended |
 | [193](193-a-superseded-node-says-it-is-ready.md) | A node that another process has superseded goes on as ready, and no bank gets a receipt | mended |
 | [194](194-a-leading-zero.md) | The commands read a number with a leading zero as octal | mended |
-| [195](195-the-ledger-keeps-an-old-certificate.md) | The ledger keeps an old certificate if the kit becomes read-only or writable while the node runs | partly mended |
+| [195](195-the-ledger-keeps-an-old-certificate.md) | The ledger keeps an old certificate if the kit becomes read-only or writable while the node runs | mended on Linux |
 | [196](196-commands-run-as-root.md) | An override or a restore that is run as root keeps the node from starting | mended |
 | [197](197-a-state-of-copies.md) | `SharedBase` loaded nothing into a model whose `state_dict()` gives copies | mended |
 | [198](198-another-federations-ledger.md) | Nodes take another federation's ledger for their own, and expire its rounds | mended |
@@ -218,7 +218,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [210](210-waiting-for-signatures-that-no-node-has.md) | A node waits for signatures that no node has | mended |
 | [211](211-a-copied-complex-parameter.md) | A shared complex parameter that a hook copies is never averaged | mended |
 | [212](212-a-draft-goes-beside-a-rotten-file.md) | A node deletes a sound draft beside a finished file that has rotted | mended |
-| [213](213-a-database-that-is-cut-short.md) | A running voter crashes if its database is cut short | open |
+| [213](213-a-database-that-is-cut-short.md) | A running voter crashes if its database is cut short | closed as a limit |
 | [214](214-a-new-replica-deletes-its-pieces.md) | A new replica deletes the pieces that it has just fetched | mended |
 | [215](215-a-late-flare-site-keeps-its-head.md) | With `restore_head=False`, a FLARE site that missed the first round kept its old head | mended |
 | [216](216-a-head-cut-down-to-integers.md) | A saved head was cut down to the untrained model's type | mended |

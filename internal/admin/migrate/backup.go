@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,15 +15,13 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
 
 const indexFile = "index.json"
-
-var errHolders = errors.New("a federation with key holders cannot be converted, " +
-	"since their signed sums and pledges are not carried over: found a new federation")
 
 // Progress says how far the conversion of a backup has come.
 type Progress struct {
@@ -34,17 +33,15 @@ type Progress struct {
 	WithoutConsents bool `json:"without_consents"`
 }
 
-// Backup checks the old backup in from, and adds the signatures of one node or operator to the folder out.
-// With the last that are needed it writes a backup of today's format there. It changes neither from nor the kit.
-func Backup(from, out, kitDir string) (progress Progress, err error) {
-	member, err := identity.Load(kitDir)
+// Backup checks the old backup in from, and adds the signatures of one node or operator, or of the authority, to the
+// folder out. With the last that are needed it writes a backup of today's format there, which lacks the added models
+// named in without. It changes neither from nor the kit.
+func Backup(from, out, kitDir string, without ...string) (progress Progress, err error) {
+	member, err := signerIn(kitDir)
 	if err != nil {
 		return progress, err
 	}
-	if role := member.Self().Role; role != identity.Node && role != identity.Operator {
-		return progress, fmt.Errorf("only nodes and operators may see a backup, and %s is neither", member.Self())
-	}
-	h, indexes, err := readBackup(from)
+	h, indexes, err := readBackup(from, member != nil) // The authority has the key, so it is given no manifest.
 	if err != nil {
 		return progress, err
 	}
@@ -60,11 +57,18 @@ func Backup(from, out, kitDir string) (progress Progress, err error) {
 	if !durable.MayExist(historyPath) && durable.MayExist(filepath.Join(out, indexFile)) {
 		return progress, fmt.Errorf("%s already holds a backup: name a new folder", out)
 	}
+	h.Without = without
 	if err := h.carryOn(historyPath, kitDir); err != nil {
 		return progress, err
 	}
 	if _, err := h.readKit(kitDir); err != nil {
 		return progress, err
+	}
+	if member == nil {
+		if err := h.confirm(kitDir); err != nil {
+			return progress, err
+		}
+		return Progress{Awaited: []string{"a node"}}, writeJSON(historyPath, h)
 	}
 	t, err := h.translate(member)
 	if err != nil {
@@ -76,8 +80,10 @@ func Backup(from, out, kitDir string) (progress Progress, err error) {
 	if err := writeJSON(historyPath, h); err != nil {
 		return progress, err
 	}
-	for i, chain := range t.chains {
-		progress.Newest = max(progress.Newest, indexes[i].Ledger.Head.Newest)
+	for _, index := range indexes {
+		progress.Newest = max(progress.Newest, index.Ledger.Head.Newest)
+	}
+	for _, chain := range t.chains {
 		progress.WithoutConsents = progress.WithoutConsents || chain.isRenamed
 	}
 	if progress.Awaited = h.attach(t, member); len(progress.Awaited) > 0 {
@@ -96,6 +102,20 @@ func Backup(from, out, kitDir string) (progress Progress, err error) {
 	}
 	return progress, nil
 }
+
+// signerIn returns nil for the authority's folder.
+func signerIn(kitDir string) (*identity.Credentials, error) {
+	if isAuthority(kitDir) {
+		return nil, nil
+	}
+	member, err := identity.Load(kitDir)
+	if err == nil && member.Self().Role != identity.Node && member.Self().Role != identity.Operator {
+		err = fmt.Errorf("only nodes and operators may see a backup, and %s is neither", member.Self())
+	}
+	return member, err
+}
+
+func isAuthority(dir string) bool { return !durable.MayExist(filepath.Join(dir, identity.CertFile)) }
 
 func audit(dir string, k *kit.Kit) error {
 	b, err := backup.Open(dir, k)
@@ -121,11 +141,16 @@ func (h *history) carryOn(path, kitDir string) error {
 		return err
 	case earlier.Orders == nil || earlier.Vouchers == nil:
 		return fmt.Errorf("%s is damaged: begin again with a new folder", path)
-	case earlier.Genesis.Settings.Key.Holders != nil:
-		return errHolders
+	case h.Without != nil && len(earlier.Orders)+len(earlier.Vouchers) > 0 && !slices.Equal(h.Without, earlier.Without):
+		return fmt.Errorf("%s was signed with other models: begin again with a new folder", path)
 	}
 	h.Genesis, h.Orders, h.Vouchers = earlier.Genesis, earlier.Orders, earlier.Vouchers
-	h.Genesis.Nodes, h.Genesis.Past = nil, nil
+	h.Genesis.Nodes, h.Genesis.Past, h.Confirmations = nil, nil, map[string]*policy.Confirmation{}
+	maps.Copy(h.Confirmations, earlier.Confirmations)
+	if h.Without == nil {
+		h.Without = earlier.Without
+	}
+	h.Chains = slices.DeleteFunc(h.Chains, func(c chain) bool { return slices.Contains(h.Without, c.Model) })
 	return nil
 }
 
@@ -141,19 +166,19 @@ func manifestPath(dir string, n round.Number) string {
 }
 
 // readBackup returns the chains of an old backup, and the index of each. It checks no signature.
-func readBackup(dir string) (h *history, indexes []*backup.Index, err error) {
+func readBackup(dir string, withManifests bool) (h *history, indexes []*backup.Index, err error) {
 	h = new(history)
 	for models := []string{""}; len(models) > 0; models = models[1:] {
 		folder, index := modelFolder(dir, models[0]), new(backup.Index)
 		if err := (renaming{}).read(filepath.Join(folder, indexFile), index); err != nil {
 			return nil, nil, err
 		}
-		if index.Version != oldBackup || index.Ledger == nil {
+		if index.Version != oldBackup || index.Ledger == nil || slices.Contains(index.Orders, nil) {
 			return nil, nil, fmt.Errorf("%s is no backup of format %d: name a folder that 'sealedsum backup' "+
 				"of commit 3bbdef7 wrote", folder, oldBackup)
 		}
 		c := chain{Model: models[0], Orders: index.Orders}
-		for n := index.Last; n > 0; {
+		for n := index.Last; withManifests && n > 0; {
 			all, err := readSections(manifestPath(folder, n))
 			if err != nil {
 				return nil, nil, err
@@ -192,9 +217,17 @@ func (t *translation) write(chain *newChain, from, out string) error {
 	if err := t.read(filepath.Join(from, indexFile), &index); err != nil {
 		return err
 	}
+	count := uint64(len(index.Orders))
 	index.Version, index.Orders = version.Backup.Current, chain.orders
 	if chain.model != "" {
 		index.FirstModelOrders = t.chains[0].orders
+	} else { // A backup that was made from data folders lacks these.
+		l, p := index.Ledger, &t.policy
+		l.Settings, l.Terms, l.Shape, l.Members, l.Revoked = p.Settings, p.Terms, p.Shape, p.Roster(), p.Revoked.Sorted()
+		l.Models = policy.ModelsIn(chain.orders)
+	}
+	if err := chain.placeOrders(index.Ledger, count); err != nil {
+		return fmt.Errorf("the ledger in %s %w", from, err)
 	}
 	for _, r := range index.Ledger.Rounds {
 		if r == nil || chain.manifests[r.Number] == nil {
@@ -223,6 +256,16 @@ func (t *translation) write(chain *newChain, from, out string) error {
 	}
 	rest := encoded[len("{"):]
 	return writeFile(filepath.Join(out, indexFile), fmt.Appendf(nil, `{"checksum":"%s",%s`, round.HashOf(rest), rest))
+}
+
+// placeOrders has a ledger end where the chain does. If it names an end, that must be after the old orders.
+func (c *newChain) placeOrders(ledger *policy.Snapshot, old uint64) error {
+	chain := policy.Policy{Genesis: c.genesis, Orders: c.orders}
+	if ledger.Orders.Count != 0 && ledger.Orders != chain.PositionAt(old) {
+		return errors.New("does not match its orders: use another backup")
+	}
+	ledger.Orders = chain.Position()
+	return nil
 }
 
 // copyRound copies the ciphertext, and the banks' signatures if they still hold.

@@ -1,5 +1,5 @@
 // Package migrate converts what commit 3bbdef7 stored, offline: a backup, kits, banks' state and the authority's
-// folder. It is the only code that knows those formats.
+// folder. It is the only code that knows those formats, but for package salvage, which reads data folders.
 //
 // Two changes reach into what was signed. A field of the terms was renamed, which changes the hash of a genesis or
 // an order that has it, and manifests list their banks in another way. Every member works out the new hashes for
@@ -8,6 +8,7 @@ package migrate
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -35,6 +36,10 @@ type history struct {
 	// Orders and Vouchers are the new signatures, by the new hash of the order or the manifest.
 	Orders   map[round.Hash]identity.Signature                    `json:"order_signatures"`
 	Vouchers map[round.Hash]map[round.NodeName]identity.Signature `json:"vouchers"`
+	// Confirmations are the authority's, for the restores of the past.
+	Confirmations map[string]*policy.Confirmation `json:"confirmations,omitempty"`
+	// Without names the added models that are left out.
+	Without []string `json:"without_models,omitempty"`
 }
 
 type chain struct {
@@ -80,7 +85,9 @@ func (h *history) formerGenesis() round.Hash {
 // translation is a history in today's formats.
 type translation struct {
 	renaming
+	from   *history
 	chains []*newChain
+	policy policy.Policy // the first model's
 }
 
 type newChain struct {
@@ -111,7 +118,7 @@ func (h *history) translate(c *identity.Credentials) (*translation, error) {
 	if len(h.Chains) == 0 || h.Chains[0].Model != "" {
 		return nil, errors.New("it lacks the first model's rounds")
 	}
-	t := &translation{renaming: renaming{h.formerGenesis(): h.Genesis.Hash()}}
+	t := &translation{renaming: renaming{h.formerGenesis(): h.Genesis.Hash()}, from: h}
 	signed := map[string]string{}
 	for i, old := range h.Chains {
 		v, former := formerTexts{forModel(c, old.Model), signed}, h.formerGenesis()
@@ -135,9 +142,9 @@ func (h *history) translate(c *identity.Credentials) (*translation, error) {
 	}
 	p, err := h.Genesis.Policy(formerTexts{c, signed})
 	if err == nil {
-		_, err = p.With(t.chains[0].orders...)
+		t.policy, err = p.With(t.chains[0].orders...)
 	}
-	return t, err
+	return t, cmp.Or(err, t.addRemovals())
 }
 
 func forModel(c *identity.Credentials, model string) *identity.Credentials {
@@ -153,13 +160,13 @@ func (t *translation) addOrders(to *newChain, v formerTexts, genesis round.Hash,
 		if old == nil {
 			return fmt.Errorf("order %d is empty", i+1)
 		}
-		order := &policy.SignedOrder{Text: string(t.in([]byte(old.Text))), Signature: old.Signature}
-		if err := checkCarriesOver(order, old); err != nil {
-			return fmt.Errorf("order %d %w: found a new federation, and keep the old programs to read its rounds", i+1, err)
+		order, err := t.convertOrder(to.model, old)
+		if err != nil {
+			return fmt.Errorf("order %d %w", i+1, err)
 		}
 		v.signed[order.Text], t.renaming[old.Hash()] = old.Text, order.Hash()
 		to.orders = append(to.orders, order)
-		if policy.RevocationsIn(v, nil, []*policy.SignedOrder{order}) != nil {
+		if order.Peek().Resume || policy.RevocationsIn(v, nil, []*policy.SignedOrder{order}) != nil {
 			next := chained(notices, old.Hash())
 			t.renaming[next], notices = chained(t.of(notices), order.Hash()), next
 		}
@@ -167,18 +174,6 @@ func (t *translation) addOrders(to *newChain, v formerTexts, genesis round.Hash,
 	_, revoked, err := policy.ReadLog(v, to.genesis, to.orders)
 	maps.Copy(to.revoked, revoked)
 	return err
-}
-
-func checkCarriesOver(order, old *policy.SignedOrder) error {
-	o := order.Peek()
-	if o.Resume {
-		return errors.New("resumed the cluster after a restore, which now takes a confirmation that was never given")
-	}
-	if (o.AddModel != nil || o.Reshape != nil) && order.Text != old.Text {
-		return errors.New("added or reshaped a model, whose key comes from the order's hash, " +
-			"and that hash changes once any terms have had a largest portion")
-	}
-	return nil
 }
 
 // chained is the running hash of the notices, after one more.

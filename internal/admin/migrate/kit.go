@@ -47,7 +47,7 @@ func Kit(dir, stateDir, historyPath string) error {
 	}
 	// The authority has no such certificate, and keeps no hash but that of the genesis.
 	isBank := false
-	if durable.MayExist(filepath.Join(dir, identity.CertFile)) {
+	if !isAuthority(dir) {
 		member, err := identity.Load(dir)
 		if err != nil {
 			return err
@@ -63,6 +63,11 @@ func Kit(dir, stateDir, historyPath string) error {
 		isBank = member.Self().Role == identity.Bank
 		if err := t.checkUpToDate(dir); err != nil {
 			return err
+		}
+		if member.Self().Role == identity.Holder {
+			if err := convertPledges(dir); err != nil {
+				return err
+			}
 		}
 		if isBank {
 			if err := t.convertState(dir, stateDir); err != nil {
@@ -105,6 +110,15 @@ func (h *history) readKit(dir string) ([]byte, error) {
 	return file.Federation.Encode()
 }
 
+// convertPledges gives a key holder's pledges the name that their folder has today. They go on binding it.
+func convertPledges(dir string) error {
+	config, err := kit.ReadHolderConfig(dir)
+	if err != nil || durable.MayExist(filepath.Join(config.DataDir, "pledges")) {
+		return err
+	}
+	return durable.Rename(filepath.Join(config.DataDir, "votes"), filepath.Join(config.DataDir, "pledges"))
+}
+
 func convertGenesis(dir string) error {
 	text, err := os.ReadFile(filepath.Join(dir, kit.GenesisFile))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -141,8 +155,8 @@ func (c changes) apply(dir string) error {
 }
 
 func errNotInBackup(path string) error {
-	return fmt.Errorf("%s is of a round that the backup lacks, or has otherwise: with the old programs, stop the "+
-		"banks and make a new backup, and convert that one", path)
+	return fmt.Errorf("%s is of a round that the backup lacks, or has otherwise: stop the nodes, make a new backup "+
+		"from all their data folders with 'sealedsumd migrate', and convert that one", path)
 }
 
 // checkUpToDate refuses a backup that would lose a round which a node has published.
@@ -162,7 +176,10 @@ func (t *translation) checkUpToDate(kitDir string) error {
 		return nil
 	}
 	for _, chain := range t.chains {
-		store := modelFolder(filepath.Join(config.DataDir, "store"), chain.model)
+		store := filepath.Join(config.DataDir, "store")
+		if chain.model != "" {
+			store = filepath.Join(store, "model-"+chain.model)
+		}
 		paths, _ := fs.Glob(os.DirFS(store), "manifests/*/*") // the pattern is sound
 		for _, path := range paths {
 			n, err := strconv.ParseUint(filepath.Base(path), 10, 64)

@@ -63,12 +63,10 @@ func parseManifest(encoded []byte) (*oldManifest, error) {
 
 // convert returns the manifest as a bank gets it today, but with no vouchers.
 func (old *oldManifest) convert(r renaming) (*record.Manifest, error) {
-	if old.Key.Holders != nil {
-		return nil, errHolders
-	}
 	// Each bank's name, weight and nonce lay together. Now come all the names, all the weights and all the nonces.
 	var names, weights, nonces []byte
-	for rest := old.list; len(rest) > 0; {
+	rest := old.list
+	for range old.BankCount {
 		if len(rest) < 2 {
 			return nil, errManifest
 		}
@@ -82,7 +80,7 @@ func (old *oldManifest) convert(r renaming) (*record.Manifest, error) {
 		names, weights = append(names, rest[:name]...), append(weights, rest[name:weight]...)
 		nonces, rest = append(nonces, rest[weight:end]...), rest[end:]
 	}
-	list := slices.Concat(names, weights, nonces)
+	list := slices.Concat(names, weights, nonces, rest) // The rest is any key holders' sums, which still hold.
 
 	m := *old.Manifest
 	m.List, m.Vouchers, m.Shortcuts = round.HashOf(list), nil, slices.Clone(m.Shortcuts)
