@@ -47,7 +47,7 @@ func setAside(dataDir string) error {
 	err := durable.MkdirAll(filepath.Join(dataDir, asideDir), 0o700)
 	for _, name := range []string{kit.GenesisFile, ledgerDir, storeDir} {
 		from, to := filepath.Join(dataDir, name), filepath.Join(dataDir, asideDir, name)
-		if err == nil && durable.MayExist(to) {
+		if _, absent := os.Stat(to); err == nil && absent == nil {
 			err = os.RemoveAll(from)
 		} else if err == nil && durable.MayExist(from) {
 			err = durable.Rename(from, to)
