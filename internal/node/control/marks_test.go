@@ -225,6 +225,19 @@ func TestANodeHearsWhomItsFitNeighboursFindSlow(t *testing.T) {
 	})
 }
 
+func TestANodeHearsThatANeighbourIsStarvedThoughThatHasLostTouch(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a, heard := x.start("a"), map[round.NodeName]time.Duration{}
+		a.Heard = func(from round.NodeName, h *api.Health) { heard[from] = h.Starvation }
+		x.answerFor("b", &api.Health{})
+		x.answerFor("c", &api.Health{Starvation: time.Second, Problem: "it cannot reach a majority of the ledger"})
+		a.findUnfit(x.Context(), a.neighbours(x.State()))
+		if heard["b"] != 0 || heard["c"] != time.Second {
+			t.Errorf("it heard %v", heard)
+		}
+	})
+}
+
 func TestEveryNodeThatIsUpHasThreeWatchers(t *testing.T) {
 	state := new(rules.State)
 	for i := range 9 {
