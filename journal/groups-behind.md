@@ -36,9 +36,9 @@ and a neighbour whose own timers are four times as prompt marks it. That needs n
 | | banks left out, of 600 on 9 nodes | of 400 on 6 nodes | first mark |
 | --- | --- | --- | --- |
 | summaries and trials | 12, 0 | 139 | 14 to 18 s |
-| the node's own word, and up to half of the nodes | 0, 0 | 0, 0 | 2 to 4 s |
+| the node's own word, and up to half of the nodes | 0 in all 7 runs | 0 in all 5 | 1 to 4 s; one run logged none |
 
-Three of the last four runs had a starved leader, and both of those on six nodes had three of the five voters starved. In one of them a starved node was never marked.
+The machine's load was 40 to 110. Seven of the twelve runs had a starved leader, and all on six nodes had three of the five voters starved. The slowest published after 25 s, with a deadline of 30.
 The summaries stay, for a group whose disks or links are all slow. To time the health checks was not tried: a node watches only three others, and all may be starved.
 
 ## Votes
@@ -54,6 +54,6 @@ A group now keeps its two nodes for the pieces, and one helper stands by. That m
 
 ## Limits
 
-- A starved node keeps its vote, and a bank that has not heard of the mark still asks it for the key. With a starved leader, the p99 receipt wait was 10 to 14 s.
+- A starved node keeps its vote, and a bank that has not heard of the mark still asks it for the key. With a starved leader, the p99 receipt wait was 8 to 17 s.
 - Trials mark at most a third of the nodes, so one of only two groups with slow disks is helped in part.
 - Only the first model's groups are compared.
