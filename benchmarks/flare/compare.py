@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 import flare_side
 import sealedsum_side
-from measures import BOUND, TENSOR, Outcome, Update
+from measures import BOUND, TENSOR, Outcome, Update, print_row
 
 LARGEST_WEIGHT, SKEW, SCALE = 10_000_000, 1.2, 0.05
 COLUMNS = [
@@ -49,10 +49,6 @@ def figures(outcome: Outcome, expected: NDArray[np.float64]) -> list[str]:
         f"{outcome.server_peak_bytes / 1e6:.0f}",
         f"{np.abs(outcome.aggregate - expected).max():.1e}",
     ]
-
-
-def print_row(cells: list[str]) -> None:
-    print(f"| {' | '.join(cells)} |", flush=True)
 
 
 def main() -> None:

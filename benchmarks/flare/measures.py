@@ -46,4 +46,12 @@ def now() -> Cost:
 
 def peak_bytes(pid: int) -> int:
     """The most memory that a process has had resident, on Linux."""
-    return 1024 * int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[0])
+    return peak_in(Path(f"/proc/{pid}/status").read_text())
+
+
+def peak_in(status: str) -> int:
+    return 1024 * int(re.findall(r"VmHWM:\s*(\d+)", status)[0])
+
+
+def print_row(cells: list[str]) -> None:
+    print(f"| {' | '.join(cells)} |", flush=True)
