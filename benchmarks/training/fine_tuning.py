@@ -11,7 +11,7 @@ from pydoc_data.topics import topics
 from typing import Any
 
 import torch
-from transformers import AutoModelForCausalLM, AutoTokenizer
+from transformers import AutoConfig, AutoModelForCausalLM, AutoModelForSeq2SeqLM, AutoTokenizer
 
 import sealedsum
 from sealedsum.torch import SharedBase, shared_tensors
@@ -24,6 +24,12 @@ def average_plainly(models: list[Any]) -> None:
         mean = sum(tensor.data.double() for tensor in tensors) / len(tensors)
         for tensor in tensors:
             tensor.data.copy_(mean)
+
+
+def loss_of(model: Any, rows: torch.Tensor) -> Any:
+    """A model with an encoder is given the first half of each row, and writes the second."""
+    given, wanted = rows.chunk(2, 1) if model.config.is_encoder_decoder else (rows, rows)
+    return model(given, labels=wanted.contiguous()).loss
 
 
 def main() -> None:
@@ -41,19 +47,21 @@ def main() -> None:
     )
     *parts, held_out = torch.tensor(text["input_ids"]).unfold(0, TOKENS, TOKENS).chunk(BANKS + 1)
     held_out = held_out[:: len(held_out) // 32]
-    models: list[Any] = [AutoModelForCausalLM.from_pretrained(args.model) for _ in parts]
+    has_encoder = AutoConfig.from_pretrained(args.model).is_encoder_decoder
+    kind: Any = AutoModelForSeq2SeqLM if has_encoder else AutoModelForCausalLM
+    models = [kind.from_pretrained(args.model) for _ in parts]
     optimizers = [torch.optim.AdamW(model.parameters(), lr=5e-5, fused=True) for model in models]
     generators = [torch.Generator().manual_seed(args.seed * BANKS + bank) for bank in range(BANKS)]
 
     def train(bank: int) -> None:
         for rows in torch.randint(len(parts[bank]), (args.steps, BATCH), generator=generators[bank]):
-            models[bank](parts[bank][rows], labels=parts[bank][rows]).loss.backward()
+            loss_of(models[bank], parts[bank][rows]).backward()
             optimizers[bank].step()
             optimizers[bank].zero_grad()
 
     def loss() -> str:
         with torch.no_grad():
-            return f"held-out loss {models[0](held_out, labels=held_out).loss:.4f}"
+            return f"held-out loss {loss_of(models[0], held_out):.4f}"
 
     with ExitStack() as stack:
         pool, members = stack.enter_context(ThreadPoolExecutor(BANKS)), []

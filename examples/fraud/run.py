@@ -39,6 +39,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--rounds", type=int, default=20, help="rounds in each run")
     parser.add_argument("--steps", type=int, default=20, help="each bank's training steps in a round")
     parser.add_argument("--bound", type=float, default=2, help="the federation's bound on values")
+    parser.add_argument("--differences", action="store_true", help="send differences, which need no bound")
     parser.add_argument("--large", action="store_true", help="use a base of 5 million parameters")
     parser.add_argument("--data", default="credit", help=f"{', '.join(SOURCES)}, or a .csv or .parquet file")
     parser.add_argument("--label", default="is_fraud", help="the file's column that is 1 for fraud")
@@ -57,9 +58,8 @@ def load(args: argparse.Namespace, seed: int) -> list[Book]:
 def run_one(args: argparse.Namespace, case: Case, books: list[Book], seed: int, threads: int) -> Outcome:
     torch.set_num_threads(threads)
     extra_frauds = 0 if args.data.startswith("credit") else training.EXTRA_FRAUDS
-    settings = Settings(
-        args.rounds, args.steps, LARGE_WIDTH if args.large else WIDTH, args.bound, extra_frauds
-    )
+    width, bound = LARGE_WIDTH if args.large else WIDTH, None if args.differences else args.bound
+    settings = Settings(args.rounds, args.steps, width, bound, extra_frauds)
     outcome = training.run(case, books, settings, seed)
     print(f"seed {seed}, {case.value}: {np.nanmean(outcome.areas[-1]):.3f}", file=sys.stderr)
     return outcome

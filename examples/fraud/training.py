@@ -32,7 +32,8 @@ class Settings:
     rounds: int
     steps: int
     width: int
-    bound: float
+    bound: float | None
+    """On whole weights. With None, the banks send differences."""
     extra_frauds: int
 
 
@@ -102,7 +103,9 @@ def average_in_plaintext(learners: list[Learner], shared: str) -> None:
     total = sum(learner.weight for learner in learners)
     states = [shared_tensors(learner.model, shared) for learner in learners]
     mean = {
-        name: sum(state[name] * (one.weight / total) for state, one in zip(states, learners, strict=True))
+        name: sum(
+            state[name].double() * (one.weight / total) for state, one in zip(states, learners, strict=True)
+        )
         for name in states[0]
     }
     for learner in learners:
@@ -110,13 +113,14 @@ def average_in_plaintext(learners: list[Learner], shared: str) -> None:
 
 
 @contextmanager
-def through_sealedsum(learners: list[Learner], bound: float) -> Iterator[Callable[[], object]]:
+def through_sealedsum(learners: list[Learner], bound: float | None) -> Iterator[Callable[[], object]]:
     """Starts a cluster, and yields a function that takes every bank through one round of it."""
     layout = shared_tensors(learners[0].model, "base")
-    cap = max(learner.weight for learner in learners)
+    weights = [learner.weight for learner in learners]
+    kind = {"differences": True, "min_weight": min(weights)} if bound is None else {"bound": bound}
     with (
         ThreadPoolExecutor(len(learners)) as pool,
-        sealedsum.local_cluster(layout, banks=len(learners), bound=bound, max_weight=cap) as cluster,
+        sealedsum.local_cluster(layout, banks=len(learners), max_weight=max(weights), **kind) as cluster,
     ):
         bases = [
             SharedBase(sealedsum.Bank(kit, progress=False), learner.model, shared="base", clip=True)
@@ -127,7 +131,9 @@ def through_sealedsum(learners: list[Learner], bound: float) -> Iterator[Callabl
 
 
 @contextmanager
-def between_rounds(case: Case, learners: list[Learner], bound: float) -> Iterator[Callable[[], object]]:
+def between_rounds(
+    case: Case, learners: list[Learner], bound: float | None
+) -> Iterator[Callable[[], object]]:
     if case is Case.SEALEDSUM:
         with through_sealedsum(learners, bound) as exchange:
             yield exchange

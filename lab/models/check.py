@@ -63,7 +63,7 @@ def trained(published: Tensors, local: set[str], bank: int) -> Tensors:
             tensor = (tensor + STEP * torch.randn(tensor.shape, generator=random)).to(tensor.dtype)
         elif name.endswith("num_batches_tracked"):
             tensor = tensor + bank
-        elif name.endswith("running_var"):
+        elif name.removesuffix("running_var") + "num_batches_tracked" in published:  # and so is not frozen
             tensor = tensor * (1 + bank / 100)
         update[name] = tensor
     return update

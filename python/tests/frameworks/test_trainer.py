@@ -1,13 +1,18 @@
 """The callback for the Hugging Face Trainer, and metrics that travel with an update."""
 
+import itertools
 import os
 import socket
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pytest
 import torch
+from accelerate import DistributedType, PartialState
+from accelerate.state import AcceleratorState
 from peft import LoraConfig, get_peft_model
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 from torch.distributed.fsdp import fully_shard
@@ -76,11 +81,22 @@ def test_one_line_averages_the_model_and_reports_the_loss(lora: bool, tmp_path: 
     assert [event.step for event in events] == [1, 2] and all(75 < event.value < 77 for event in events)
 
 
-def rank_of_two(rank: int, port: int, kit: Path, folder: Path, lora: bool, sharded: bool) -> None:
+def as_rank(rank: int, port: int, work: Callable[[], None]) -> None:
     os.environ.update(RANK=str(rank), LOCAL_RANK=str(rank), WORLD_SIZE="2", LOCAL_WORLD_SIZE="2")
     os.environ.update(MASTER_ADDR="127.0.0.1", MASTER_PORT=str(port), GLOO_SOCKET_IFNAME="lo")
     torch.distributed.init_process_group("gloo")
+    work()
+    torch.distributed.barrier()
+    torch.distributed.destroy_process_group()
 
+
+def on_two_ranks(work: Callable[[], None]) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        port = free.getsockname()[1]
+    spawn(as_rank, (port, work), nprocs=2)  # type: ignore[no-untyped-call]
+
+
+def rank_of_two(kit: Path, folder: Path, lora: bool, sharded: bool) -> None:
     def wrapped() -> Any:
         model = make(lora)
         if sharded:
@@ -94,16 +110,41 @@ def rank_of_two(rank: int, port: int, kit: Path, folder: Path, lora: bool, shard
         assert all(tensor.to_local().numel() < tensor.numel() for tensor in model.state_dict().values())
         sealedsum.torch.SharedBase(Bank(kit), restarted := wrapped()).catch_up()
         torch.testing.assert_close(shared_tensors(restarted), shared_tensors(model), rtol=0, atol=0)
-    torch.distributed.barrier()
-    torch.distributed.destroy_process_group()
 
 
 @pytest.mark.parametrize(("lora", "sharded"), [(False, False), (False, True), (True, True)])
 def test_every_rank_gets_the_average(lora: bool, sharded: bool, tmp_path: Path) -> None:
     with sealedsum.local_cluster(base_of(make(lora), metrics=True), banks=2) as cluster:
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            port = free.getsockname()[1]
-        spawn(rank_of_two, (port, cluster.kits[0], tmp_path, lora, sharded), nprocs=2)  # type: ignore[no-untyped-call]
+        on_two_ranks(partial(rank_of_two, cluster.kits[0], tmp_path, lora, sharded))
+
+
+def with_the_trainers_fsdp(kit: Path, folder: Path) -> None:
+    """Accelerate heeds that setting only on an accelerator, but the rest of its code runs on a CPU too."""
+    begin = AcceleratorState.__init__
+
+    def begin_with_fsdp(state: Any, *args: Any, **options: Any) -> None:
+        begin(state, *args, **options)
+        if plugin := options.get("fsdp_plugin"):
+            state.distributed_type = PartialState().distributed_type = DistributedType.FSDP
+            state.fsdp_plugin = plugin
+
+    pytest.MonkeyPatch().setattr(AcceleratorState, "__init__", begin_with_fsdp)
+    for name, steps in itertools.product(["default", "lora"], [3, 6]):
+        bank, model = Bank(kit, model=name), make(name == "lora")
+        config = {"version": 2, "activation_checkpointing": name == "default"}
+        options = {"fsdp": True, "fsdp_config": config, "ddp_backend": "gloo", "save_steps": 3}
+        callback = SealedSumCallback(bank, every=2, private=HEAD)
+        trainer_for(model, folder / name, steps, callback, **options).train(resume_from_checkpoint=steps > 3)
+        assert all(tensor.to_local().numel() < tensor.numel() for tensor in model.state_dict().values())
+        if steps > 3:
+            average, base = bank.fetch(3, wait=PATIENCE_S).tensors, base_of(model)
+            assert base.keys() == average.keys() and all(np.array_equal(average[n], base[n]) for n in base)
+
+
+def test_the_trainers_own_fsdp_averages_and_resumes(tmp_path: Path) -> None:
+    with sealedsum.local_cluster(base_of(make()), banks=1) as cluster:
+        cluster.add_model("lora", base_of(make(lora=True)))
+        on_two_ranks(partial(with_the_trainers_fsdp, cluster.kits[0], tmp_path))
 
 
 @pytest.mark.parametrize(("saved", "stopped"), [(1, 1), (3, 3), (3, 4)])
