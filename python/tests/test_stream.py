@@ -141,7 +141,7 @@ def test_a_nested_tree_comes_back_as_one(wrap: Any) -> None:
         aggregate.like({"other": tree(0)})
 
 
-@pytest.mark.parametrize("dtype", [np.float32, np.int64])
+@pytest.mark.parametrize("dtype", [np.float64, np.int64])
 @pytest.mark.parametrize("blocks_written", [1, 2, 3])
 def test_a_fetch_that_is_cut_short_leaves_no_mix_of_rounds(
     dtype: Any, blocks_written: int, monkeypatch: pytest.MonkeyPatch

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"encoding/binary"
 	"io"
 	"slices"
@@ -11,6 +12,8 @@ import (
 type Template struct {
 	// Header is that of all the files together.
 	Header
+	// Dtype is the type of the averages that the files lack. It is "F32" by default.
+	Dtype string
 	files []templateFile
 }
 
@@ -91,7 +94,7 @@ func (t *Template) complete(l Layout, isIntegers bool) ([]entry, error) {
 			}
 			continue
 		}
-		e := entry{name: tensor.Name, Dtype: "F32", Shape: tensor.Shape}
+		e := entry{name: tensor.Name, Dtype: cmp.Or(t.Dtype, "F32"), Shape: tensor.Shape}
 		if tensor.Dtype == Int64 {
 			e.Dtype = integerDtype
 		}

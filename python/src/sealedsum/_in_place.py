@@ -1,13 +1,14 @@
 """Writes a round's result into the caller's own tensors, a few MB at a time."""
 
+import ctypes
 import math
 import sys
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
 
-from sealedsum import _tensors
+from sealedsum import _ranges, _stream, _tensors
 from sealedsum._stream import BLOCK_VALUES, Entry
 from sealedsum._tensors import Tensors
 from sealedsum._waiting import log
@@ -36,6 +37,12 @@ def check_types(shared: Tensors, summed: bool) -> None:
         if not (str(tensor.dtype) in ("int64", "torch.int64") if summed else _tensors.is_floating(tensor)):
             wanted = "int64" if summed else "floating-point"
             raise BadRequest(f'tensor "{name}" is {tensor.dtype}, and must be {wanted} to hold the result')
+
+
+def narrow_type(tensors: Iterable[Any]) -> str | None:
+    """Returns the type of 16 bits that all the floating-point tensors have, if there is one."""
+    types = {_ranges.name_of(getattr(one, "dtype", "")) for one in tensors if _tensors.is_floating(one)}
+    return types.pop() if types in ({"bfloat16"}, {"float16"}) else None
 
 
 class Overwriting:
@@ -76,9 +83,29 @@ def _void_for(tensor: Any) -> float:
     return math.nan if _tensors.is_floating(tensor) else np.iinfo(np.int64).max
 
 
+def _memory_of(view: Any, dtype: np.dtype[Any]) -> memoryview | None:
+    """Returns the tensor's own bytes, if values of a type can be read straight into them."""
+    if _ranges.dtype_of(view) is None or _ranges.dtype_of(view) != dtype:
+        return None
+    if isinstance(view, np.ndarray):
+        return _stream.memory_of(view) if view.flags.c_contiguous else None
+    if (
+        type(view) is not sys.modules["torch"].Tensor
+        or not view.is_cpu
+        or not view.is_contiguous()
+        or view.is_neg()
+    ):
+        return None
+    view.view(-1)[:0] = 0  # Autograd must know that it changes.
+    return memoryview((ctypes.c_char * view.nbytes).from_address(view.data_ptr())).cast("B")
+
+
 def _fill(view: Any, entry: Entry) -> Iterator[memoryview]:
     """Yields buffers for a tensor's values. It goes by rows, since a view may have no flat form."""
     size = int(np.prod(view.shape, dtype=np.int64))
+    if size and (memory := _memory_of(view, entry.dtype)):
+        yield memory
+        return
     if size > BLOCK_VALUES:
         rows = BLOCK_VALUES // (size // len(view))
         for first in range(0, len(view), max(rows, 1)):

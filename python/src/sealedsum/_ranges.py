@@ -33,7 +33,7 @@ class LazyTensor:
     """The type in which the tensor was trained, or its name."""
 
     def is_floating_point(self) -> bool:
-        return "float" in _name_of(self.dtype)
+        return "float" in name_of(self.dtype)
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> NDArray[Any]:
         return np.asarray(_tensors.to_numpy(self.read(0, math.prod(self.shape))), dtype).reshape(self.shape)
@@ -59,10 +59,10 @@ class Outgoing:
 
     def read(self, start: int, stop: int) -> NDArray[Any]:
         part = _slice_of(self.tensor, start, stop)
-        if hasattr(part, "detach") and AS_THEY_ARE.get(_name_of(part.dtype)) is self.dtype:
-            # Unlike numpy(), DLPack leaves PyTorch free to resize the memory later.
-            raw = part.detach().cpu().resolve_neg().reshape(-1).contiguous()
-            array = np.from_dlpack(raw.view(sys.modules["torch"].int16) if self.dtype == BFLOAT16 else raw)
+        own = dtype_of(part) if hasattr(part, "detach") else None
+        if own is self.dtype or own is BFLOAT16:
+            array = memory_of(part.detach().cpu().resolve_neg().reshape(-1).contiguous())
+            array = array if own is self.dtype else np.asarray(_stream.from_bfloat16(array), self.dtype)
         elif self.dtype != BFLOAT16:
             array = np.asarray(_tensors.to_numpy(part), self.dtype, order="C")
         else:
@@ -94,7 +94,17 @@ def _slice_of(tensor: Any, start: int, stop: int) -> Any:
     return _slice_of(rows, start - first * row, stop - first * row)
 
 
-def _name_of(dtype: Any) -> str:
+def dtype_of(tensor: Any) -> np.dtype[Any] | None:
+    """Returns None for a type in which no tensor passes to or from the command."""
+    return AS_THEY_ARE.get(name_of(tensor.dtype))
+
+
+def memory_of(tensor: Any) -> NDArray[Any]:
+    """Views a tensor of PyTorch that is on the CPU. Unlike numpy(), DLPack leaves it free to be resized."""
+    return np.from_dlpack(tensor.view(sys.modules["torch"].int16) if dtype_of(tensor) is BFLOAT16 else tensor)
+
+
+def name_of(dtype: Any) -> str:
     return str(getattr(dtype, "__name__", dtype)).removeprefix("torch.")
 
 
@@ -109,7 +119,7 @@ def of_floats(tensors: _tensors.Tensors) -> Update:
                 f'tensor "{name}" is sparse, sharded or offloaded: give it whole, or as a LazyTensor'
             )
         tensor = given if is_sliced else _tensors.to_numpy(given)
-        update[name] = Outgoing(name, tensor, AS_THEY_ARE.get(_name_of(tensor.dtype), FLOAT32))
+        update[name] = Outgoing(name, tensor, AS_THEY_ARE.get(name_of(tensor.dtype), FLOAT32))
     return update
 
 

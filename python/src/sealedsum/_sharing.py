@@ -9,8 +9,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from sealedsum import _storable, _tensors, _values
+from sealedsum import _ranges, _storable, _tensors, _values
 from sealedsum._roles import Role, Roles
+from sealedsum._stream import BFLOAT16
 from sealedsum._tensors import Patterns, Tensors
 from sealedsum._values import Base, Block, Values
 from sealedsum.errors import BadUpdate
@@ -110,11 +111,14 @@ def _with_rest(types: list[Any], trained: Block, given: Block) -> Block:
         loaded = _rounded(loaded, like)
     with np.errstate(invalid="ignore"):
         rest = given - loaded
-    rest[~np.isfinite(loaded)] = 0
     # A value that training has shrunk, such as a variance, must not change its sign.
-    most = np.abs(trained) * np.float32(BFLOAT16_EPSILON)
-    most[trained == loaded] = np.inf
-    return np.asarray(trained + np.minimum(np.maximum(rest, -most), most))
+    most = np.abs(trained)
+    most *= np.float32(BFLOAT16_EPSILON)
+    few = np.flatnonzero(~(np.abs(rest) < most))
+    most = np.where(trained[few] == loaded[few], np.inf, most[few])
+    rest[few] = np.where(np.isfinite(loaded[few]), np.minimum(np.maximum(rest[few], -most), most), 0)
+    rest += trained
+    return np.asarray(rest)
 
 
 def _as_loaded(tensor: Values, like: Any) -> Values:
@@ -128,9 +132,22 @@ def _rounded(array: NDArray[np.float32], like: Any) -> NDArray[np.float32]:
     like = _nothing_like(like)
     if like.itemsize >= array.itemsize:
         return array
+    if _ranges.dtype_of(like) is BFLOAT16 and not np.isnan(array.max(initial=0)):
+        return _as_bfloat16(array)
     if hasattr(like, "new_tensor"):
         return np.asarray(sys.modules["torch"].tensor(array, device="cpu").to(like.dtype).float().numpy())
     return array.astype(like.dtype).astype(np.float32)
+
+
+def _as_bfloat16(array: Block) -> Block:
+    """Rounds to the nearest, and a tie to the even. PyTorch would wake all its threads for each block."""
+    bits = array.reshape(-1).view(np.uint32)
+    rounded = bits >> 16
+    rounded &= 1
+    rounded += 0x7FFF
+    rounded += bits
+    rounded &= 0xFFFF0000
+    return rounded.view(np.float32).reshape(array.shape)
 
 
 def _own_names(layout: Mapping[str, tuple[int, ...]], roles: Roles) -> dict[str, str]:

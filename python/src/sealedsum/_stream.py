@@ -24,6 +24,10 @@ DTYPES: dict[str, np.dtype[Any]] = {
 NAMES = {dtype: name for name, dtype in DTYPES.items()}
 
 
+def from_bfloat16(raw: NDArray[Any]) -> NDArray[np.float32]:
+    return np.left_shift(raw.view("<u2"), 16, dtype=np.uint32).view(np.float32)
+
+
 def header_of(tensors: Mapping[str, Any], metadata: Mapping[str, str] | None = None) -> memoryview:
     """Returns the start of a file. Each tensor needs only a shape, and one of `DTYPES`."""
     header: dict[str, Any] = {METADATA: metadata} if metadata else {}
@@ -56,7 +60,7 @@ class Entry(NamedTuple):
 
     def decode(self, raw: NDArray[np.uint8]) -> NDArray[Any]:
         if self.dtype == BFLOAT16:
-            return (raw.view("<u2").astype(np.uint32) << 16).view(np.float32)
+            return from_bfloat16(raw)
         return raw.view(self.dtype)
 
 

@@ -86,5 +86,8 @@ def squares(tensors: Base) -> tuple[float, int]:
     """Returns the sum of the squares, and the number of values that are not zero."""
     total, count = 0.0, 0
     for block in (block for tensor in tensors.values() for block in blocks(tensor)):
-        total, count = total + float(np.square(block).sum()), count + int(np.count_nonzero(block != 0))
+        total, count = (
+            total + float(np.einsum("i,i", block, block)),
+            count + int(np.count_nonzero(block != 0)),
+        )
     return total, count
