@@ -80,6 +80,6 @@ func (p Precision) WarningFrom(previous, values Source, length int) (string, err
 	}
 	return fmt.Sprintf(
 		"this update moves a typical value by %.1e, and encryption adds noise of up to %.1e to each average; "+
-			"train for longer between rounds, or have the federation rotate to a key with a finer tolerance",
+			"train for longer between rounds, or ask for a finer tolerance, or with differences a smaller step bound",
 		math.Sqrt(squares/changed), p.Noise), nil
 }

@@ -1,4 +1,4 @@
-"""Three banks train a small model for many rounds through a cluster. What none of them trains must not change."""
+"""Three banks send differences for many rounds. What none of them trains must not change."""
 
 import argparse
 from concurrent.futures import ThreadPoolExecutor

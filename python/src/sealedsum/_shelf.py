@@ -4,7 +4,10 @@ import math
 import os
 import tempfile
 import weakref
-from collections.abc import Iterable, Iterator, Sequence
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 from typing import IO, Any
 
@@ -18,6 +21,7 @@ from sealedsum.errors import CheckpointError
 
 MOST_IN_MEMORY = 1 << 24
 """A bank has up to five copies of its base, which is 320 MiB with this many values."""
+MOST_UNWRITTEN = 16
 KEY_BYTES, NONCE_BYTES, TAG_BYTES = 32, 12, 16
 
 
@@ -30,18 +34,34 @@ class SealedFile:
         self._cipher, self._file, self.size = AESGCM(self.key), os.dup(file.fileno()), 0
         weakref.finalize(self, os.close, self._file)
 
-    def append(self, block: Block) -> None:
-        offset, self.size = self.size, self.size + block.nbytes + TAG_BYTES
-        plain = _stream.memory_of(np.ascontiguousarray(block))
-        rest = memoryview(self._cipher.encrypt(offset.to_bytes(NONCE_BYTES, "big"), plain, None))
+    @contextmanager
+    def appending(self) -> Iterator[Callable[[Block], None]]:
+        """Yields a function that appends a block. Another thread writes it, while the next is made."""
+        pending = deque[Future[None]]()
+
+        def append(block: Block) -> None:
+            offset, self.size = self.size, self.size + block.nbytes + TAG_BYTES
+            plain = _stream.memory_of(np.ascontiguousarray(block))
+            sealed = self._cipher.encrypt(offset.to_bytes(NONCE_BYTES, "big"), plain, None)
+            pending.append(writer.submit(self._write, memoryview(sealed), self.size))
+            if len(pending) > MOST_UNWRITTEN:
+                pending.popleft().result()
+
+        with ThreadPoolExecutor(1) as writer:
+            yield append
+            for write in pending:
+                write.result()
+
+    def _write(self, rest: memoryview, end: int) -> None:
         while rest:
-            rest = rest[os.pwrite(self._file, rest, self.size - len(rest)) :]
+            rest = rest[os.pwrite(self._file, rest, end - len(rest)) :]
 
     def add(self, tensor: Any) -> Measured:
         offset, extent = self.size, (0.0, 0.0)
-        for block in _values.blocks(tensor):
-            self.append(block)
-            extent = _values.widened(extent, block)
+        with self.appending() as append:
+            for block in _values.blocks(tensor):
+                append(block)
+                extent = _values.widened(extent, block)
         return self.tensor(offset, tensor.shape, extent)
 
     def tensor(self, offset: int, shape: Sequence[int], extent: tuple[float, float]) -> Measured:
@@ -93,9 +113,10 @@ class Shelf:
                 yield from _stream.hand_over(entry, tensors.__setitem__)
                 continue
             offset, extent, size = file.size, (0.0, 0.0), math.prod(entry.shape)
-            for start in range(0, size, BLOCK):
-                block = np.empty(min(BLOCK, size - start), np.float32)
-                yield _stream.memory_of(block)
-                file.append(block)
-                extent = _values.widened(extent, block)
+            with file.appending() as append:
+                for start in range(0, size, BLOCK):
+                    block = np.empty(min(BLOCK, size - start), np.float32)
+                    yield _stream.memory_of(block)
+                    append(block)
+                    extent = _values.widened(extent, block)
             tensors[entry.name] = file.tensor(offset, entry.shape, extent)

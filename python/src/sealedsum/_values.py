@@ -24,6 +24,8 @@ class Measured(LazyTensor):
 
 def part(tensor: Any, start: int, stop: int) -> Block:
     """Returns a slice of any flattened tensor as float32. It may be a view, and must not be changed."""
+    if isinstance(tensor, Measured):
+        return np.asarray(tensor.read(start, stop))
     return Outgoing("", tensor, np.dtype("<f4")).read(start, stop).reshape(-1)
 
 

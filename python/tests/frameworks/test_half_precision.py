@@ -6,6 +6,7 @@ import torch
 from torch import nn
 
 import sealedsum
+from sealedsum import _sharing
 from sealedsum.torch import SharedBase
 from support import PATIENCE_S
 
@@ -56,3 +57,30 @@ def test_what_was_rounded_off_a_large_variance_does_not_make_a_small_one_negativ
         model.get_buffer("variance").fill_(2**-10)
         shared.exchange(weight=1, wait=PATIENCE_S)
     np.testing.assert_allclose(model.get_buffer("variance").double(), 2**-10, rtol=0, atol=3e-5)
+
+
+@pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float16, torch.float32])
+def test_a_fetch_into_a_model_rounds_as_pytorch_does(dtype: torch.dtype) -> None:
+    sent = {"rows": torch.randn(300, 70), "view": torch.randn(70, 3).T, "scalar": torch.tensor(0.3)}
+    into = {name: torch.zeros_like(one, dtype=dtype).requires_grad_() for name, one in sent.items()}
+    stale = into["rows"].square().sum()
+    with sealedsum.local_cluster(sent, banks=1) as cluster:
+        (bank,) = cluster.banks()
+        bank.submit(sent, round=1, after=0, weight=1)
+        exact = bank.fetch(1, wait=PATIENCE_S).tensors
+        for model in into, into | {"view": torch.zeros(3, 70, dtype=torch.float64)}:
+            bank.fetch(1, into=model)
+            wanted = {name: torch.tensor(exact[name]).to(model[name].dtype) for name in sent}
+            torch.testing.assert_close(model, wanted, rtol=0, atol=0)
+    with pytest.raises(RuntimeError, match="modified by an inplace operation"):
+        torch.autograd.grad(stale, into["rows"])
+
+
+def test_a_base_is_rounded_as_pytorch_does() -> None:
+    bits = np.arange(1 << 16, dtype=np.uint32)[:, None] << 16 | np.array(
+        [0, 0x7FFF, 0x8000, 0x8001], np.uint32
+    )
+    values = bits.view(np.float32).ravel()
+    for some in values, values[~np.isnan(values)]:
+        wanted = torch.tensor(some).bfloat16()
+        np.testing.assert_array_equal(_sharing._rounded(some, wanted), wanted.float())
