@@ -25,7 +25,7 @@ NAMES = {dtype: name for name, dtype in DTYPES.items()}
 
 
 def from_bfloat16(raw: NDArray[Any]) -> NDArray[np.float32]:
-    return np.left_shift(raw.view("<u2"), 16, dtype=np.uint32).view(np.float32)
+    return np.asarray(np.left_shift(raw.view("<u2"), 16, dtype=np.uint32)).view(np.float32)
 
 
 def header_of(tensors: Mapping[str, Any], metadata: Mapping[str, str] | None = None) -> memoryview:
