@@ -135,6 +135,10 @@ func (w *Service) keepConnected(ctx context.Context) {
 			if nodes == nil {
 				nodes = w.toAsk()
 			}
+			// A probe may be using the first connection just when the voucher needs one.
+			if publisher, isKnown := w.publisher(state); isKnown && publisher.Name != w.self {
+				nodes = append(nodes, publisher)
+			}
 			w.survey(ctx, nodes, api.Lists{}, w.Orders.End())
 		}
 	}

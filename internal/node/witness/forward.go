@@ -43,10 +43,10 @@ func (w *Service) takeForwarded(from round.NodeName, v *api.Vouched) {
 	w.forwarded.arrived.Raise()
 }
 
-// forward does not wait. In a large cluster it does nothing, since few signers have a connection to that node.
+// forward does not wait.
 func (w *Service) forward(ctx context.Context, state *rules.State, r *rules.Report) {
 	publisher, isKnown := w.publisher(state)
-	if r.Signature.Value == nil || !isKnown || len(state.Nodes) > mostAskedByAll {
+	if r.Signature.Value == nil || !isKnown {
 		return
 	}
 	v := &api.Vouched{
@@ -64,7 +64,11 @@ func (w *Service) forward(ctx context.Context, state *rules.State, r *rules.Repo
 }
 
 // publisher returns the node that has the first turn at the cluster's steps.
+// It names none in a large cluster, where few signers have a connection to that node.
 func (w *Service) publisher(state *rules.State) (round.Node, bool) {
+	if len(state.Nodes) > mostAskedByAll {
+		return round.Node{}, false
+	}
 	if w.Leader != nil {
 		if leader, isKnown := state.Node(w.Leader()); isKnown {
 			return leader, true
