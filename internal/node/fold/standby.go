@@ -1,6 +1,7 @@
 package fold
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -8,6 +9,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/sealedsum/sealedsum/internal/node/place"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -44,8 +46,8 @@ type standby struct {
 	// waitingSince is when it first saw a due sum without agreement, and
 	// firstReportAt when it then saw one node report it.
 	waitingSince, firstReportAt time.Time
-	// closedAt is when it first saw a large round closed.
-	closedAt time.Time
+	// closedAt is when it first saw a large round closed and not yet published, and lastClosedAt when it last did.
+	closedAt, lastClosedAt time.Time
 }
 
 // shouldFold reports whether this replica should add up pieces now, and when to ask again.
@@ -89,21 +91,29 @@ func (r *replica) shouldFold(
 }
 
 // leavesDisksToOthers reports whether a large round's standby should put off copying the last sum. It has the
-// pieces, and banks are waiting for the other two. It waits only so long, in case the round cannot publish without it.
+// pieces, and banks are waiting for the publication, and then for their downloads. It waits only so long,
+// in case the round cannot publish without it.
 func (r *replica) leavesDisksToOthers(state *rules.State, theRound *round.Round) bool {
 	replicas := theRound.ReplicasOf(r.id)
 	isUnfit := func(name round.NodeName) bool {
 		n, _ := state.Node(name)
 		return !n.TakesWork() || r.prober.hasFailed(name)
 	}
-	if theRound.Phase != round.Closed || replicas.Standby() != r.self || !r.Files.IsLarge(state, theRound) ||
+	if theRound.Phase == round.Open || replicas.Standby() != r.self || !r.Files.IsLarge(state, theRound) ||
 		r.standby.takenOver || slices.ContainsFunc(replicas.Active(), isUnfit) {
 		return false
 	}
-	if r.standby.closedAt.IsZero() {
-		r.standby.closedAt = time.Now()
+	s := &r.standby
+	if theRound.Phase == round.Closed {
+		s.closedAt, s.lastClosedAt = cmp.Or(s.closedAt, time.Now()), time.Now()
 	}
-	return time.Since(r.standby.closedAt) < timeToPass(state.SumBytesPerNode(theRound))
+	// It looks once a second, and the first downloads take a moment to come.
+	banksWait := time.Since(s.lastClosedAt) < 2*timing.SlowRetry || r.Files.SinceDownload() < timing.SlowRetry
+	return banksWait && time.Since(s.closedAt) < longestDeferral(state, theRound)
+}
+
+func longestDeferral(state *rules.State, r *round.Round) time.Duration {
+	return timeToPass(max(state.SumBytesPerNode(r), place.LargeSumBytes))
 }
 
 func containsAll(nodes, wanted []round.NodeName) bool {

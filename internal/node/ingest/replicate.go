@@ -113,24 +113,8 @@ func (s *Service) replicate(ctx context.Context, run *checkedRun, release func()
 	if !areEnough(state, replicas, acks) {
 		return nil, s.whyNoCopies(ctx, run, failures)
 	}
-	for !areEnough(state, replicas, acks[:round.AcksNeeded]) {
-		acks = acks[1:] // the first two are of one zone
-	}
-	return acks[:round.AcksNeeded], nil
-}
-
-// SecondReplica names the node to which a bank's piece would be copied now, or "" if the round has no such shard.
-func (s *Service) SecondReplica(n round.Number, bank round.Bank, shard int) round.NodeName {
-	state, _ := s.View.Head()
-	r := state.Rounds[n]
-	if r == nil || len(r.Groups) == 0 || shard >= r.Shards() {
-		return ""
-	}
-	order, _ := s.copies.choose(state, s.self, state.ReplicasFor(r, bank)[shard], s.View.SilentZones()...)
-	if order[0] == s.self {
-		return order[1]
-	}
-	return order[0]
+	// With all three acks, the bank need not ask again if one replica dies before its receipt.
+	return acks[max(len(acks)-wanted, 0):], nil
 }
 
 // areEnough is false for two acks of one zone, if a receipt needs one of another.

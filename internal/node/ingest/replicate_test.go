@@ -2,12 +2,15 @@ package ingest
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // The five digits of each case, in base three, say what becomes of the three writes and the two copies.
@@ -103,4 +106,18 @@ func TestThirdCopiesStopOnLinksThatAreAllNarrow(t *testing.T) {
 			x.Errorf("with a replica dead, a piece took %v", took)
 		}
 	})
+}
+
+func TestWithThirdCopiesAnyTwoOfTheAcksGetTheReceipt(t *testing.T) {
+	for lost := range 3 {
+		withCluster(t, func(x *cluster) {
+			x.a.NeedsThirdCopies = func(*rules.State, *round.Round) bool { return true }
+			u := x.upload(0)
+			acks := must.Get(u.sendTo(x.a))
+			if len(acks) != 3 {
+				x.Fatalf("the bank has %d acks", len(acks))
+			}
+			must.Get(u.commitAt(x.a, slices.Delete(acks, lost, lost+1)))
+		})
+	}
 }

@@ -415,3 +415,64 @@ loop:
 	VMOVDQU64 Z4, (AX)
 	VZEROUPPER
 	RET
+
+// func addWordGroups(sum []byte, other *byte, l *layout, gather *gathering, f *fields)
+// Here DI is the other stream, and CX counts bytes. Each group of the sum is loaded before the
+// one ahead of it is stored, since a load would wait for a masked store that it overlaps.
+TEXT ·addWordGroups(SB), NOSPLIT, $0-56
+	MOVQ sum_base+0(FP), SI
+	MOVQ sum_len+8(FP), CX
+	MOVQ other+24(FP), DI
+	MOVQ l+32(FP), AX
+	SETUP512
+
+	MOVQ         gather+40(FP), BX
+	VMOVDQU64    gathering_from(BX), Z8
+	VMOVDQU64    (gathering_from+64)(BX), Z9
+	KMOVQ        gathering_used(BX), K2
+	KMOVQ        (gathering_used+8)(BX), K3
+	MOVQ         f+48(FP), BX
+	VPBROADCASTQ fields_q(BX), Z7
+	VPBROADCASTQ fields_lack(BX), Z10
+	VPBROADCASTQ fields_top(BX), Z11
+	VPBROADCASTQ fields_topBit(BX), Z12
+	VMOVDQU8.Z   (SI), K1, Z6
+
+loop:
+	PREFETCHT0 2048(SI)
+	PREFETCHT0 2048(DI)
+	VPERMB     Z6, Z13, Z0
+	SUBQ       DX, CX
+	JZ         add
+	VMOVDQU8.Z (SI)(DX*1), K1, Z6
+
+add:
+	VMOVDQU8.Z (DI), K1, Z1
+	VPERMB     Z1, Z13, Z1
+	VPSRLVQ    Z14, Z0, Z0
+	VPSRLVQ    Z14, Z1, Z1       // bits above the word reach nothing below them
+	VPADDQ     Z10, Z0, Z2       // raised
+	VPANDNQ    Z2, Z11, Z3
+	VPANDNQ    Z1, Z11, Z4
+	VPADDQ     Z3, Z4, Z3        // low
+	VPTERNLOGQ $0xe8, Z1, Z2, Z3 // the majority
+	VPANDQ     Z11, Z3, Z3       // overflow
+	VPSRLVQ    Z12, Z3, Z4
+	VPADDQ     Z3, Z3, Z3
+	VPSUBQ     Z4, Z3, Z3
+	VPANDQ     Z7, Z3, Z3
+	VPADDQ     Z1, Z0, Z0
+	VPSUBQ     Z3, Z0, Z0
+	VPANDQ     Z15, Z0, Z0
+	VPSLLVQ    Z14, Z0, Z0
+	VPERMB.Z   Z0, Z8, K2, Z1
+	VPERMB.Z   Z0, Z9, K3, Z2
+	VPORQ      Z1, Z2, Z1
+	VMOVDQU8   Z1, K1, (SI)
+	ADDQ       DX, SI
+	ADDQ       DX, DI
+	TESTQ      CX, CX
+	JNZ        loop
+
+	VZEROUPPER
+	RET

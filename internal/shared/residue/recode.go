@@ -7,6 +7,8 @@ type recoder struct {
 	// cut packs width bits of each value.
 	cut      func(dst []byte, values []uint64, width int, c cutting)
 	addTurns func(turns []uint64, packed []byte, width int, step fraction) (largest uint64)
+	// addWords adds streams of whole groups of eight words.
+	addWords func(sum, other []byte, f *fields)
 	// The same as unpack and cut, for a bank's words of 32 bits.
 	unpackWords func(words []uint32, packed []byte, width int)
 	packWords   func(dst []byte, words []uint32, width int)
@@ -17,7 +19,7 @@ type recoder struct {
 type cutting struct{ q, half, shift uint64 }
 
 var (
-	portableRecoder = recoder{unpack[uint64], cutPortable, addTurns, unpackWords, packWords}
+	portableRecoder = recoder{unpack[uint64], cutPortable, addTurns, addWordsPortable, unpackWords, packWords}
 	recode          = fastestRecoder()
 )
 

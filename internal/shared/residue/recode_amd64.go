@@ -6,7 +6,7 @@ import "golang.org/x/sys/cpu"
 
 func fastestRecoder() recoder {
 	if cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ {
-		return recoder{unpack512, cut512, addTurns512, unpackWords512, packWords512}
+		return recoder{unpack512, cut512, addTurns512, addWords512, unpackWords512, packWords512}
 	}
 	return portableRecoder
 }
@@ -71,6 +71,14 @@ func addTurns512(turns []uint64, packed []byte, width int, step fraction) (large
 	}
 	return largest
 }
+
+func addWords512(sum, other []byte, f *fields) {
+	_ = other[len(sum)-1]
+	addWordGroups(sum, &other[0], &layouts[f.wordBits], &gatherings[f.wordBits], f)
+}
+
+//go:noescape
+func addWordGroups(sum []byte, other *byte, l *layout, gather *gathering, f *fields)
 
 //go:noescape
 func unpackGroups(values []uint64, packed *byte, l *layout)

@@ -43,11 +43,13 @@ func TestRecodersGiveTheSameBytes(t *testing.T) {
 func BenchmarkRecoders(b *testing.B) {
 	const count, width = 8192, 21
 	values, packed := make([]uint64, count), make([]byte, count*width/8)
+	other, f := slices.Clone(packed), fieldsOf(1<<width-1, width)
 	for name, r := range map[string]recoder{"portable": portableRecoder, "fastest": recode} {
 		for loop, run := range map[string]func(){
-			"unpack":   func() { r.unpack(values, packed, width) },
-			"cut":      func() { r.cut(packed, values, width, cutting{q: 1<<width - 1}) },
-			"addTurns": func() { r.addTurns(values, packed, width, fraction{3, 5}) },
+			"unpack":    func() { r.unpack(values, packed, width) },
+			"cut":       func() { r.cut(packed, values, width, cutting{q: 1<<width - 1}) },
+			"addPacked": func() { r.addPacked(packed, other, &f) },
+			"addTurns":  func() { r.addTurns(values, packed, width, fraction{3, 5}) },
 		} {
 			b.Run(name+"/"+loop, func(b *testing.B) {
 				for b.Loop() {
@@ -71,6 +73,35 @@ func TestWordsArePackedAsLongerValuesAre(t *testing.T) {
 			r.packWords(got, words, width)
 			if r.unpackWords(back, want, width); !slices.Equal(got, want) || !slices.Equal(back, words) {
 				t.Errorf("words of %d bits differ", width)
+			}
+		}
+	}
+}
+
+func TestPackedStreamsAddUpAsTheirValuesDo(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for width := minNarrowBits; width <= MaxPrimeBits; width++ {
+		least := uint64(1) << (width - 1)
+		for _, q := range []uint64{least + 1, least + random.Uint64N(least), 2*least - 1} {
+			for _, count := range []int{16, 24, 4096, 5000} {
+				a, b, sums := make([]uint64, count), make([]uint64, count), make([]uint64, count)
+				for i := range a {
+					a[i] = []uint64{0, q - 1, random.Uint64N(q)}[random.IntN(3)]
+					b[i] = []uint64{0, q - 1, q - 1 - a[i], (q - a[i]) % q, random.Uint64N(q)}[random.IntN(5)]
+					sums[i] = (a[i] + b[i]) % q
+				}
+				size := count * width / 8
+				packed := func(values []uint64) []byte {
+					stream := bytes.Repeat([]byte{0xa5}, size+64)
+					pack(stream[:size], values, width)
+					return stream
+				}
+				for _, r := range []recoder{recode, portableRecoder} {
+					got := packed(a)
+					if r.addPacked(got[:size], packed(b)[:size], new(fieldsOf(q, width))); !bytes.Equal(got, packed(sums)) {
+						t.Fatalf("%d values modulo %d add up wrongly", count, q)
+					}
+				}
 			}
 		}
 	}

@@ -65,7 +65,8 @@ func (s *Sum) fold(size int, runs ...Upload) {
 			panic(fmt.Sprintf("residue: %d bytes folded into a sum that takes %d", len(run.Ciphertexts), count*size))
 		}
 	}
-	if len(runs) == 0 {
+	if p.lit.CommonMask || len(runs) == 0 {
+		s.addPlainly(runs)
 		return
 	}
 	room := unpackedRows.Get().(*[maxDegree]uint64)
@@ -87,6 +88,18 @@ func (s *Sum) fold(size int, runs ...Upload) {
 		}
 	}
 	s.isEmpty = false
+}
+
+func (s *Sum) addPlainly(runs []Upload) {
+	f := fieldsOf(s.p.rows[0].q, s.p.rows[0].width)
+	for _, run := range runs {
+		if s.isEmpty {
+			copy(s.packed, run.Ciphertexts)
+		} else {
+			recode.addPacked(s.packed, run.Ciphertexts, &f)
+		}
+		s.isEmpty = false
+	}
 }
 
 // Bytes returns the sum in its canonical packed form, SumBytes a ciphertext. The next addition changes them.
