@@ -11,7 +11,7 @@ import (
 func TestEveryBudgetAtOnceLeavesAThirdOfThePlannedMemory(t *testing.T) {
 	const (
 		// The usual buffer_mb, for pieces in flight and in the cache, downloads, and large bodies.
-		buffers = 256e6 * (1 + 1 + 1.0/4 + 1.0/8)
+		buffers = 256e6 * (1 + 1 + 1.0/2 + 1.0/8)
 		// The ledger, connections, fetched files and the workers' buffers.
 		others = 500e6
 		live   = buffers + fold.UsualMemoryBytes*5/4 + blobs.MemoryBytes + others

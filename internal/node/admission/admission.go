@@ -114,7 +114,7 @@ func NewSupplies(bufferBytes int) *Supplies {
 		pools: [uses]supply{
 			BankPiece: {size: bufferBytes * 2 / 3},
 			PeerPiece: {size: bufferBytes / 3},
-			Download:  {size: bufferBytes / 4},
+			Download:  {size: bufferBytes / 2},
 			Message:   {size: bufferBytes / 8},
 		},
 	}

@@ -117,6 +117,20 @@ func (s *Service) replicate(ctx context.Context, run *checkedRun, release func()
 	return acks[max(len(acks)-wanted, 0):], nil
 }
 
+// SecondReplica names the node to which a bank's piece would be copied now, or "" if the round has no such shard.
+func (s *Service) SecondReplica(n round.Number, bank round.Bank, shard int) round.NodeName {
+	state, _ := s.View.Head()
+	r := state.Rounds[n]
+	if r == nil || len(r.Groups) == 0 || shard >= r.Shards() {
+		return ""
+	}
+	order, _ := s.copies.choose(state, s.self, state.ReplicasFor(r, bank)[shard], s.View.SilentZones()...)
+	if order[0] == s.self {
+		return order[1]
+	}
+	return order[0]
+}
+
 // areEnough is false for two acks of one zone, if a receipt needs one of another.
 func areEnough(state *rules.State, replicas round.ReplicaSet, acks []record.Ack) bool {
 	var holders []round.NodeName
