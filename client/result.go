@@ -35,7 +35,7 @@ func (b *Bank) download(ctx context.Context, p *remote.Publication, key *ckks.Ke
 	a := &Aggregate{Manifest: manifestOf(m, p.Encoded)}
 	switch {
 	case plan.Summed:
-		a.Totals = make([]int64, plan.Parameters)
+		a.Totals = model.NewVector[int64](plan.Parameters)
 	case b.isStreamed:
 		vector, err = scratch.New(string(b.state), plan.Parameters)
 	default:

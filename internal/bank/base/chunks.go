@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/snapshot"
 )
@@ -20,8 +21,7 @@ const mostOpenChunks = 64
 type chunkWriter struct {
 	file  *os.File
 	index *snapshot.Index // A hash is zero until it is known.
-	// writing has the cores sleep while they wait for the file. In the kernel they would spin.
-	writing sync.Mutex
+	turns durable.Turns
 
 	mu   sync.Mutex
 	open map[int]*openChunk
@@ -99,9 +99,7 @@ func (w *chunkWriter) placeFor(chunk, bytes int) *openChunk {
 }
 
 func (w *chunkWriter) writeAt(data []byte, offset int64) error {
-	w.writing.Lock()
-	defer w.writing.Unlock()
-	if _, err := w.file.WriteAt(data, offset); err != nil {
+	if _, err := w.turns.WriteAt(w.file, data, offset); err != nil {
 		return fmt.Errorf("the state folder needs room for three copies of the base, of %.1f GB each: %w",
 			float64(w.index.Bytes)/1e9, err)
 	}

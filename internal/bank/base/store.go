@@ -139,7 +139,7 @@ func (st Store) Prune(keep ...round.Number) {
 		}
 	}
 	for _, path := range unwanted {
-		_ = os.Remove(path) // The next call tries again.
+		durable.Discard(path) // If that fails, the next call tries again.
 	}
 }
 

@@ -75,6 +75,7 @@ type memory struct {
 	last, next label
 	// Either file may be nil.
 	lastFile, nextFile *os.File
+	turns              durable.Turns
 
 	mu          sync.Mutex
 	largestStep float64
@@ -146,7 +147,7 @@ func (mem *memory) keep(room *[]byte, values []float32, first int, last []byte) 
 		mem.noteStep(data, last)
 	}
 	mem.conceal(data, mem.next.Nonce, first)
-	_, _ = mem.nextFile.WriteAt(data, mem.offset(first))
+	_, _ = mem.turns.WriteAt(mem.nextFile, data, mem.offset(first))
 }
 
 func (mem *memory) noteStep(now, before []byte) {
@@ -184,7 +185,7 @@ func (mem *memory) close() {
 	kept := readLabel(mem.dir).valuesFile()
 	for _, file := range files {
 		if filepath.Base(file) != kept {
-			_ = os.Remove(file)
+			durable.Discard(file)
 		}
 	}
 }

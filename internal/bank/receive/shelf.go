@@ -10,6 +10,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/bank/notes"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -27,7 +28,8 @@ type shelf struct {
 	params   *residue.Params
 	manifest *record.Manifest
 	// dir is "" if nothing goes to disk.
-	dir string
+	dir   string
+	turns durable.Turns
 
 	mu    sync.Mutex
 	files map[api.Part]*os.File
@@ -47,7 +49,7 @@ func (s *shelf) drop(isUnwanted func(round.Number) bool) {
 	files, _ := notes.List(s.dir, ".bin")
 	for name, n := range files {
 		if isUnwanted(n) {
-			_ = os.Remove(filepath.Join(s.dir, name))
+			durable.Discard(filepath.Join(s.dir, name))
 		}
 	}
 }
@@ -70,7 +72,7 @@ type shelved func(room *[]byte) ([]byte, error)
 // put does not keep data.
 func (s *shelf) put(part api.Part, shard int, data []byte) shelved {
 	file, offset, _ := s.place(part, shard)
-	if _, err := file.WriteAt(data, offset); err != nil {
+	if _, err := s.turns.WriteAt(file, data, offset); err != nil {
 		data = bytes.Clone(data)
 		return func(*[]byte) ([]byte, error) { return data, nil }
 	}

@@ -36,6 +36,7 @@ func New(dir string, length int) (model.Vector[float32], error) {
 // sealedFile only ever appends. An extent's place in the file is its nonce, so none is used twice.
 type sealedFile struct {
 	file    *os.File
+	turns   durable.Turns
 	cipher  cipher.AEAD
 	size    atomic.Int64
 	buffers sync.Pool
@@ -97,7 +98,7 @@ func (s *sealedFile) WriteValues(values []float32, first int) error {
 		e.offset += start
 		*buf = s.cipher.Seal(*buf, e.nonce(), model.Memory(values[e.first-first:][:e.count]), nil)
 	}
-	if _, err := s.file.WriteAt(*buf, start); err != nil {
+	if _, err := s.turns.WriteAt(s.file, *buf, start); err != nil {
 		return fmt.Errorf("the state folder needs room for %.1f GB while this call lasts: %w",
 			4*float64(len(s.blocks)*blockValues)/1e9, err)
 	}

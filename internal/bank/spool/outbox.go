@@ -111,7 +111,7 @@ func (o Outbox) Drop(n round.Number) {
 	files, _ := notes.List(string(o), "")
 	for name, number := range files {
 		if number == n {
-			os.Remove(o.path(name))
+			durable.Discard(o.path(name))
 		}
 	}
 }

@@ -1,7 +1,11 @@
 package durable
 
+// This file is for files as large as a model.
+
 import (
 	"os"
+	"runtime"
+	"sync"
 	"sync/atomic"
 )
 
@@ -12,6 +16,7 @@ const syncAheadBytes = 16 << 20
 type EagerFile struct {
 	file    *os.File
 	written atomic.Int64
+	turns   Turns
 	isBusy  atomic.Bool
 }
 
@@ -23,7 +28,7 @@ func (f *EagerFile) Write(data []byte) (int, error) { return f.wrote(f.file.Writ
 
 // WriteAt implements io.WriterAt.
 func (f *EagerFile) WriteAt(data []byte, offset int64) (int, error) {
-	return f.wrote(f.file.WriteAt(data, offset))
+	return f.wrote(f.turns.WriteAt(f.file, data, offset))
 }
 
 func (f *EagerFile) wrote(bytes int, err error) (int, error) {
@@ -35,4 +40,24 @@ func (f *EagerFile) wrote(bytes int, err error) (int, error) {
 		}()
 	}
 	return bytes, err
+}
+
+// Turns has the writers of one file sleep while they wait for each other. In the kernel they would spin.
+type Turns struct{ mu sync.Mutex }
+
+// WriteAt is the file's.
+func (t *Turns) WriteAt(f *os.File, data []byte, offset int64) (int, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return f.WriteAt(data, offset)
+}
+
+// Discard deletes a file if it can. It does not wait for the space to be freed, which may take a second for each GB.
+func Discard(path string) {
+	if runtime.GOOS != "windows" { // That deletes no file that is open.
+		if f, err := os.Open(path); err == nil {
+			defer func() { go f.Close() }()
+		}
+	}
+	_ = os.Remove(path)
 }
