@@ -62,6 +62,10 @@ def samples(path: Path, dtype: str) -> Any:
     return (values.astype("<u4") << 16).view("<f4") if dtype == "BF16" else values
 
 
+def pins_in(folder: Path) -> set[bytes]:
+    return {path.read_bytes() for path in folder.glob("c/nodes/*/data/store/base/pin")}
+
+
 def measure(args: argparse.Namespace, folder: Path, kind: str, parameters: int) -> None:
     def run(*words: str) -> bytes:
         return subprocess.run([args.command, *words], check=True, stdout=subprocess.PIPE).stdout
@@ -96,9 +100,12 @@ def measure(args: argparse.Namespace, folder: Path, kind: str, parameters: int) 
             timed("submit", n, "--weight=1", str(update), *([] if kind == "sums" else [f"--after={n - 1}"]))
             while json.loads(run("status", "--json", kit))["newest_round"] <= n:
                 time.sleep(0.05)
+            pins = pins_in(folder)
             timed("fetch", n, f"--out={result}", f"--like={update}")
             if not abs(samples(result, dtype) - samples(update, dtype)).max() <= 3e-3:
                 raise SystemExit("the result is not the bank's update")
+            if kind == "snapshots" and n > 1 and not pins_in(folder) - pins:
+                raise SystemExit("no node has a new snapshot")
     finally:
         run("dev", "down", cluster)
 

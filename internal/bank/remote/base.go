@@ -160,7 +160,21 @@ func (c *Cluster) GiveBase(
 	if err != nil {
 		return err
 	}
-	conn, tag := c.Conn(to), p.Tag()
+	// The node names other chunks to each giver, so a second keeps the link busy while the first waits for the disk.
+	var g errgroup.Group
+	for range min(1+x.Chunks()/chunksWorthAGiver, mostGivers) {
+		g.Go(func() error { return c.give(ctx, c.Conn(to), p, x, read) })
+	}
+	return g.Wait()
+}
+
+// A node takes only two large messages of a bank's at once.
+const mostGivers, chunksWorthAGiver = 2, 8
+
+func (c *Cluster) give(
+	ctx context.Context, conn *api.Conn, p *snapshot.Pin, x *snapshot.Index, read func(chunk int) ([]byte, error),
+) error {
+	tag := p.Tag()
 	wanted, err := c.whenNotBusy(ctx, func(ctx context.Context) (*api.WantedChunk, error) { return conn.OfferBase(ctx, p) })
 	for sent := 0; err == nil && wanted.Chunk != nil; sent++ {
 		chunk := *wanted.Chunk
