@@ -5,7 +5,7 @@ import os
 import shutil
 import tempfile
 import weakref
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, Literal
@@ -88,8 +88,11 @@ class LocalCluster:
 
 
 @contextmanager
-def _file_of(tensors: Tensors) -> Iterator[str]:
+def _file_of(tensors: Tensors | str | os.PathLike[str]) -> Iterator[str]:
     """Writes a model for the command to look at, one tensor at a time. Only floating-point values matter."""
+    if isinstance(tensors, str | os.PathLike):
+        yield str(Path(tensors).absolute())
+        return
     blanks = {name: _blank(tensor) for name, tensor in tensors.items()}
     buffers = [name for name in getattr(tensors, "buffers", ()) if name in tensors]
     with tempfile.NamedTemporaryFile(prefix="sealedsum-", suffix=".safetensors") as file:
@@ -117,7 +120,7 @@ def _choice(tensors: Tensors, local: Patterns, share: Patterns) -> list[str]:
         [patterns] if isinstance(patterns, str) else list(patterns) for patterns in (local, share)
     )
     chosen = tensors.names if isinstance(tensors, _tensors.Chosen) else ()
-    for name, tensor in tensors.items():
+    for name, tensor in tensors.items() if isinstance(tensors, Mapping) else ():
         if (name in chosen or getattr(tensor, "requires_grad", False)) and _tensors.is_floating(tensor):
             share.append(name)
     return [*(f"--local={pattern}" for pattern in local), *(f"--share={pattern}" for pattern in share)]
@@ -160,8 +163,9 @@ def local_cluster(
     A round closes when every bank is in, or when its deadline has passed and a quorum is.
 
     Args:
-        base: the model. Its integer buffers, running statistics and masks stay at each bank. If all its
-            tensors are integers, they are summed exactly, with weights of 1 and the planner's bound.
+        base: the model's tensors, or its safetensors file or folder. Its integer buffers, running statistics
+            and masks stay at each bank. If all its tensors are integers, they are summed exactly, with
+            weights of 1 and the planner's bound.
         banks: how many kits to deal.
         quorum: banks needed to publish a round; by default all of them.
         nodes: how many server processes to start.

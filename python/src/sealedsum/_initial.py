@@ -24,6 +24,7 @@ FLOATS = ("F64", "F32", "F16", "BF16")
 START = FIRST + "/digest"
 """The name under which the last update keeps the `start_of` the weights that it was trained from."""
 MOST_NAMED = 8
+INDEX = ".safetensors.index.json"
 
 
 def digest_of(base: Tensors) -> str:
@@ -97,16 +98,30 @@ def trained(tensors: Mapping[str, T]) -> dict[str, T]:
 
 
 def read(path: str | os.PathLike[str], wanted: Mapping[str, tuple[int, ...]]) -> Base:
-    """Returns the base in a safetensors file, which may have other tensors too."""
+    """Returns the base in a safetensors file, or in a folder of them. It may have other tensors too."""
+    places = {}
     try:
-        with safetensors.safe_open(path, "numpy"), Path(path).open("rb") as file:  # The first checks it.
-            header = json.loads(file.read(int.from_bytes(file.read(8), "little")))
-            start = file.tell()
-    except (safetensors.SafetensorError, OSError) as error:
+        for shard in _shards(Path(path)):
+            with safetensors.safe_open(shard, "numpy"), shard.open("rb") as file:  # The first checks it.
+                header = json.loads(file.read(int.from_bytes(file.read(8), "little")))
+                places |= {name: (shard, file.tell(), name, fields) for name, fields in header.items()}
+    except (safetensors.SafetensorError, OSError, ValueError, KeyError) as error:
         raise BadRequest(f"cannot read the initial weights in {path}: {error}") from error
-    found = _tensors.find(wanted, header, missing=f"is not in {path}")
-    base = {name: _in_file(Path(path), start, own, header[own]) for name, own in found.items()}
-    return dict(_tensors.to_layout(base, wanted))
+    found = _tensors.find(wanted, places, missing=f"is not in {path}")
+    return dict(_tensors.to_layout({name: _in_file(*places[own]) for name, own in found.items()}, wanted))
+
+
+def _shards(path: Path) -> list[Path]:
+    if path.is_dir():
+        # A folder that was saved to twice can have a whole file beside an index, and either may be old.
+        indexes, files = list(path.glob(f"[!.]*{INDEX}")), path.glob("[!.]*.safetensors")
+        found = indexes + [file for file in files if not indexes or indexes[0].name.startswith(file.name)]
+        if len(found) != 1:
+            raise ValueError("a folder must have one index of shards, or else one safetensors file")
+        path = found[0]
+    if not path.name.endswith(INDEX):
+        return [path]
+    return [path.with_name(name) for name in sorted(set(json.loads(path.read_text())["weight_map"].values()))]
 
 
 def _in_file(path: Path, data_start: int, name: str, fields: Mapping[str, Any]) -> LazyTensor:

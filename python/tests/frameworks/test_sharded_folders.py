@@ -4,11 +4,13 @@ import json
 from pathlib import Path
 from typing import Any
 
+import pytest
 import torch
 import transformers
 
 import sealedsum
 from sealedsum._command import run
+from sealedsum.torch import SharedBase
 from support import PATIENCE_S
 
 
@@ -41,3 +43,14 @@ def test_a_folder_and_a_live_model_in_bfloat16_get_the_same_average(tmp_path: Pa
     for name, tensor in live.state_dict().items():
         torch.testing.assert_close(loaded[name], tensor, rtol=0, atol=0)
         torch.testing.assert_close(tensor.double(), mean[name], rtol=2**-8, atol=2e-5)
+
+
+@pytest.mark.parametrize("shard_size", ["40KB", "1GB"])
+def test_python_founds_a_model_on_a_folder_and_starts_from_it(shard_size: str, tmp_path: Path) -> None:
+    (pretrained := llama(1)).save_pretrained(folder := tmp_path / "saved", max_shard_size=shard_size)
+    with sealedsum.local_cluster(folder, banks=1, differences=True) as cluster:
+        shared = SharedBase(cluster.banks()[0], model := llama(2))
+        with pytest.raises(sealedsum.BadRequest, match="one index"):
+            shared.catch_up(initial=tmp_path)
+        shared.run(lambda: 10**6, initial=folder, until_round=1)
+    torch.testing.assert_close(model.state_dict(), pretrained.state_dict(), rtol=0, atol=0)
