@@ -10,50 +10,55 @@ extra_css: [site.css]
 nav:
   - Start:
       - What SealedSum is: README.md
+      - Guarantees: docs/guarantees.md
       - Security: SECURITY.md
       - Known issues: docs/known-issues.md
       - Changelog: CHANGELOG.md
-  - Data scientists:
+  - Training:
       - A bank's guide: docs/bank-guide.md
       - Model files: docs/model-files.md
       - Pretrained models: docs/transformers.md
+      - Sending differences: docs/differences.md
       - scikit-learn and LoRA: docs/other-models.md
       - Sums and statistics: docs/statistics.md
       - Differential privacy: docs/privacy.md
       - "Example: a fraud model": examples/fraud/README.md
       - "The same as a notebook": examples/fraud/fraud.ipynb.md
       - "Example: boosted trees": examples/trees/README.md
-  - Operators:
+  - Operating:
       - Setting up: docs/operations.md
-      - Joining, renewal and new keys: docs/credentials.md
       - Sizing: docs/sizing.md
+      - Certificates and keys: docs/credentials.md
       - Administration: docs/administration.md
-      - Key holders: docs/holders.md
       - Several models: docs/models.md
-      - Sending differences: docs/differences.md
+      - Key holders: docs/holders.md
       - Monitoring: docs/monitoring.md
       - Runbook: docs/runbook.md
-      - Versions: docs/compatibility.md
-  - Reviewers:
-      - Guarantees: docs/guarantees.md
-      - Every promise, by its id: lab/promises/promises.md
-      - Checking them from outside: lab/promises/README.md
-      - What is deleted: docs/deletions.md
-      - Architecture and glossary: docs/architecture.md
-      - Who suspects whom: docs/failures.md
-      - Performance: docs/performance.md
+  - Performance:
+      - Figures: docs/performance.md
       - Against FLARE: docs/flare-comparison.md
       - Against Flower: docs/flower-comparison.md
-  - Developers:
+  - Developing:
+      - Architecture and glossary: docs/architecture.md
       - Contributing: CONTRIBUTING.md
-      - Workloads: docs/workloads.md
       - The journal of decisions: journal/README.md
-      - Writing another client:
+      - The lab:
+          - Workloads: docs/workloads.md
+          - The tests of each promise: lab/promises/tests.md
+          - Every promise, by its id: lab/promises/promises.md
+          - Checking them from outside: lab/promises/README.md
+  - Reference:
+      - The cluster file: docs/cluster-file.md
+      - Metrics: docs/metrics.md
+      - Versions: docs/compatibility.md
+      - Timeouts: docs/failures.md
+      - What is deleted: docs/deletions.md
+      - Cryptography: docs/cryptography.md
+      - Formats and protocol:
           - Kits: docs/kits.md
           - Protocol: docs/protocol.md
           - Ciphertexts: docs/ciphertexts.md
           - OpenAPI: source/docs/openapi.yaml.md
-  - Reference:
       - Python:
           - python/sealedsum.md
           - python/sealedsum.torch.md

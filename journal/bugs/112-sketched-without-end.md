@@ -15,7 +15,7 @@ header of the shares names a manifest, so nodes could make a bank's kept encrypt
 ## The fix
 
 With the screen, a bank encrypts the same values at most 8 times for a round. It counts the encryptions in its state folder. Those that it has can still be sent.
-Sketches still add up over rounds, and over values that are nearly the same, as [SECURITY.md](../../SECURITY.md#the-screen) says.
+Sketches still add up over rounds, and over values that are nearly the same, as [SECURITY.md](../../docs/cryptography.md#the-screen) says.
 
 ## The test
 

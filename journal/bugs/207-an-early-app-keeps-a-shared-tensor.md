@@ -38,4 +38,4 @@ Two cases still end in `CheckpointError`, with nothing sent and the checkpoint a
 - A new shape that shares a tensor which the checkpoint has as a private one. That does not come from this fix, or from that of bug 187.
 
 A later check judged, by reading, that neither breaks a promise. No training is lost without that error, and the old checkpoint is kept.
-[The guide](../../docs/bank-guide.md#several-models-and-new-shapes) says to start the new app once its round is open, and with `shared=`. It also names the second case.
+[The guide](../../docs/models.md#a-new-shape) says to start the new app once its round is open, and with `shared=`. It also names the second case.

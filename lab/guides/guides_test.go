@@ -79,7 +79,7 @@ func (f *federation) renew() *guide {
 
 func TestNewAuthorities(t *testing.T) {
 	f := newFederation(t)
-	g := follow(t, "operations.md", "Replacing the certificate authorities")
+	g := follow(t, "credentials.md", "Replacing the certificate authorities")
 	trustEverywhere := func(orElse string) {
 		g.says("Every bank, operator, node and key holder runs")
 		for _, kit := range f.kits("banks/*", "operator", "nodes/*", "holders/*") {

@@ -1082,7 +1082,7 @@ class Nemesis:
         self.fault("rot-in-turn", *struck, voters=voters)
 
     def new_authorities(self, rng):
-        """The five steps of docs/operations.md that replace the certificate authorities."""
+        """The five steps of docs/credentials.md that replace the certificate authorities."""
         cluster = self.cluster
 
         def trust(verb):

@@ -28,7 +28,7 @@ const DefaultPort = 7400
 // page, and the embedded ledger's client and peer ports.
 const PortsPerNode = 4
 
-// clusterFile is the TOML form of a Spec. docs/operations.md lists its settings.
+// clusterFile is the TOML form of a Spec. docs/cluster-file.md lists its settings.
 type clusterFile struct {
 	Federation federationTable `toml:"federation"`
 	Defaults   nodeSettings    `toml:"node_defaults"`
@@ -100,7 +100,7 @@ type federationTable struct {
 	Cadence string `toml:"cadence"`
 	// Manual lets an operator decide when each round opens. No gain was measured. It is off because no round then opens
 	// unattended. Turn it on to start rounds by hand, or to stop a model's rounds. No journal entry covers it: see
-	// docs/operations.md and docs/models.md.
+	// docs/cluster-file.md and docs/models.md.
 	Manual       bool   `toml:"manual"`
 	RetainRounds int    `toml:"retain_rounds"`
 	ReplaceAfter string `toml:"replace_after"`

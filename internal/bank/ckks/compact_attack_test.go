@@ -13,7 +13,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 )
 
-// These are attacks on the compact profile. SECURITY.md discusses them.
+// These are attacks on the compact profile. docs/cryptography.md discusses them.
 
 // No tolerance could show these miscounts, because the bank has one part in 2^32
 // of the weight. Each is made in one ciphertext at a time, and no fingerprint is

@@ -3,7 +3,7 @@
 //
 // The banks share one 32-byte secret, from which every CKKS key is derived. In
 // the compact profile each upload has its own key, and in the standard profile
-// each ciphertext of each round has. SECURITY.md gives the argument and
+// each ciphertext of each round has. docs/cryptography.md gives the argument and
 // docs/ciphertexts.md the formats.
 package ckks
 

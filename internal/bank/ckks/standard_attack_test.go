@@ -15,7 +15,7 @@ import (
 )
 
 // These are attacks on the standard profile, by a server that has got hold of a
-// bank's decrypted output. SECURITY.md discusses both.
+// bank's decrypted output. docs/cryptography.md discusses both.
 
 // oneCiphertextKey has updates that fill exactly one ciphertext, with one body.
 func oneCiphertextKey(profile plan.Profile) *Key {

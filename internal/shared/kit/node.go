@@ -154,7 +154,7 @@ func ReadTOML(path string, v any) error {
 	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(v)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
-		return fmt.Errorf("%s:%d: unknown setting %q: check its spelling in docs/operations.md, or remove it",
+		return fmt.Errorf("%s:%d: unknown setting %q: check its spelling in docs/cluster-file.md, or remove it",
 			path, line, strings.Join(unknown.Errors[0].Key(), "."))
 	} else if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := bad.Position()

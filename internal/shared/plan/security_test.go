@@ -26,10 +26,10 @@ func primalBlockSize(n int, modulusBits, secret, noise float64) int {
 	}
 }
 
-// SECURITY.md gives these figures. "Core-SVP" counts one sieve in the block's
+// docs/cryptography.md gives these figures. "Core-SVP" counts one sieve in the block's
 // dimension and nothing else, so it is well below the real cost of the attack.
 func TestTheDocumentedLatticeEstimates(t *testing.T) {
-	document, err := os.ReadFile("../../../SECURITY.md")
+	document, err := os.ReadFile("../../../docs/cryptography.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -53,7 +53,7 @@ func TestTheDocumentedLatticeEstimates(t *testing.T) {
 		row := fmt.Sprintf("| %s | %d | %.0f | %.2f | %d | %.0f | %.0f |",
 			c.name, c.n, c.modulusBits, c.noise, block, 0.292*float64(block), 0.265*float64(block))
 		if !strings.Contains(string(document), row) {
-			t.Errorf("SECURITY.md lacks the row\n%s", row)
+			t.Errorf("docs/cryptography.md lacks the row\n%s", row)
 		}
 	}
 }

@@ -80,7 +80,7 @@ func (p Plan) bodyVariance() float64 {
 
 // gridHidesKey reports whether the grid is at least 8 deviations of the noise
 // that depends on the key. Then a rounded value says about one bit of that
-// noise at most, which is what the argument in SECURITY.md needs.
+// noise at most, which is what the argument in docs/cryptography.md needs.
 func (p Plan) gridHidesKey() bool { return p.Grid >= 8*math.Sqrt(p.keyedVariance()) }
 
 // keyedVariance is the variance of the part of a value's noise that depends on

@@ -1,4 +1,4 @@
-// Package metrics is what a node tells Prometheus. docs/monitoring.md lists it.
+// Package metrics is what a node tells Prometheus. docs/metrics.md lists it.
 //
 // Every label takes its values from a list in the code or from the few models, never from a bank, a
 // round or a shard. Requests and writes are counted once each, when they end;

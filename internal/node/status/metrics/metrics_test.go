@@ -88,7 +88,7 @@ func TestANodeServesWhatIsUsedAndDocumented(t *testing.T) {
 		}
 	}
 	ours := matches(`^# TYPE (sealedsum_\w+)`, before)
-	documented := matches("^\\| `(sealedsum_\\w+)", read(t, docs+"monitoring.md"))
+	documented := matches("^\\| `(sealedsum_\\w+)", read(t, docs+"metrics.md"))
 	if !slices.Equal(ours, documented) {
 		t.Errorf("served:\n%v\ndocumented:\n%v", ours, documented)
 	}
