@@ -227,6 +227,7 @@ func TestRoundsGoOnAfterNodesLeave(t *testing.T) {
 		},
 		"it is a drain": func(x largeCluster, leaving, _ *node) {
 			x.Order(policy.Instruction{Drain: leaving.self})
+			pass(timing.SlowRetry) // The first question may come before the node has seen the order.
 			if x.signer.IsCollecting() || !x.bystander.IsCollecting() {
 				x.Error("the drain would not wait for just those that have yet to hear the node")
 			}
