@@ -10,6 +10,7 @@ extra_css: [site.css]
 nav:
   - Start:
       - What SealedSum is: README.md
+      - The alternatives: docs/comparison.md
       - Guarantees: docs/guarantees.md
       - Security: SECURITY.md
       - Known issues: docs/known-issues.md

@@ -1,5 +1,6 @@
-// Package timing has the timeouts and pauses that several packages share. None of them
-// affects whether an answer is right: a timeout that is too short or too long only costs time.
+// Package timing has the timeouts and pauses that several packages share. Inside the fault
+// model, a timeout that is too short or too long only costs time. But a witness that does not
+// answer in time is passed over, and so counts among the nodes that are out of reach.
 //
 // Use one of these names where it fits. A duration that matters to one package only stays
 // there. It is a formula only if it must outlast another timeout, or end before one, and
