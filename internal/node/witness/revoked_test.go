@@ -87,6 +87,9 @@ func withDeletedReceipt(t *testing.T, test func(x largeCluster, first, second *n
 		x.Receive(0)
 		must.Do(errors.Join(x.gatherers[0].confirm("bank-0"), x.gatherers[1].confirm("bank-0")))
 		x.DeleteReceipts()
+		if must.Get(x.signer.View.Fresh(x.Context())).IsReceiptInView(1, "bank-0") {
+			t.Fatal("the signer would know of the receipt by itself")
+		}
 		test(x, x.gatherers[0], x.gatherers[1])
 	})
 }
