@@ -149,20 +149,26 @@ func (c *Cluster) Begin(ctx context.Context, n round.Number, b api.Begin) (*api.
 	return info, err
 }
 
+const mostAsksForTicket = 8
+
 // awaitAdmission is Begin for a bank that needs a ticket. On a cluster that has room it takes one round trip.
 func (c *Cluster) awaitAdmission(ctx context.Context, n round.Number, b api.Begin) (*api.RoundInfo, error) {
 	c.tickets.update(n, func(t *ticket) { b.Head, t.head = t.head, 0 })
-	info, err := c.Begin(ctx, n, b)
-	if err != nil || info.Ticket != "" {
-		return info, err
-	}
-	// That node takes none of this bank's pieces, so it cannot tell whether there is room for them.
-	c.nodes.prefer(func(name round.NodeName) bool {
-		return slices.ContainsFunc(info.PieceReplicas, func(set round.ReplicaSet) bool {
-			return slices.Contains(set.Active(), name)
+	for asked := 1; ; asked++ {
+		info, err := c.Begin(ctx, n, b)
+		// A bank that has stood in the queues of its own group goes on to other nodes, and must then go back.
+		// But a node that lies could withhold the ticket for ever.
+		mayAskAgain := asked == 1 || c.tickets.of(n).hasWaited && asked < mostAsksForTicket
+		if err != nil || info.Ticket != "" || !mayAskAgain {
+			return info, err
+		}
+		// That node takes none of this bank's pieces, so it cannot tell whether there is room for them.
+		c.nodes.prefer(func(name round.NodeName) bool {
+			return slices.ContainsFunc(info.PieceReplicas, func(set round.ReplicaSet) bool {
+				return slices.Contains(set.Active(), name)
+			})
 		})
-	})
-	return c.Begin(ctx, n, b)
+	}
 }
 
 var probePadding [4 << 20]byte

@@ -55,8 +55,10 @@ func (a *Controller) Admit(ctx context.Context, v Visit) (Ticket, error) {
 	if !r.IsOpen {
 		a.door.dismiss(r.Number)
 	}
-	if err != nil || ticket.Admitted || !r.IsReplica {
+	if ticket.Admitted {
 		return ticket, err
+	} else if err != nil || !r.IsReplica {
+		return Ticket{}, err // The bank would take the ticket with which it waits for one that lets it in.
 	}
 	// The read may have shown that the round has just opened. Each piece is checked against a newer view anyway.
 	ticket = a.ticket(v.Bank, r.Number, v.Token)

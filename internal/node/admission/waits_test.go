@@ -117,3 +117,12 @@ func TestTheDoorOpensAgainOnceTheWorkHasEndedHoweverItEnded(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeOfAnotherGroupDoesNotPassAWaitingTicketOffAsAdmitted(t *testing.T) {
+	a, v := newNode(), visit("alder", large, "")
+	v.Token = must.Get(a.issue("alder", large.Number, 1, false)).Token
+	v.Round = func() Round { return Round{Number: large.Number, IsOpen: true, MayUpload: true} }
+	if ticket := must.Get(a.Admit(t.Context(), v)); ticket.Token != "" {
+		t.Error("the bank got a ticket, and will send pieces that its own nodes refuse")
+	}
+}
