@@ -15,3 +15,27 @@ Third copies are used when a node has over 120 MiB of sums, when its disk's meas
 The first number is just under the memory that keeps a result safe from [rot](bugs/217-rot-just-as-a-round-publishes.md), so every model has one protection or the other.
 
 To start every process with third copies, until it has seen a quick checkpoint, would need no forecast. It would slow every first round, and was not built.
+
+A small round whose checkpoint was late at first fetched all its uncovered pieces too. On a saturated disk that was 1,700 pieces, and receipts fell from 350 to 50 MB/s. It now fetches those of three receipts at most.
+
+## The close
+
+With the pieces on three disks, a checkpoint only frees their room. It now comes after eight receipts, or after 5 s for each 120 MiB of a node's sums.
+
+The least that can follow the last receipt is to read that update's pieces on two replicas, add them, and write the sum on two disks. At a billion on twelve nodes that is 345 MB read and as much written on each, or about 1 s.
+
+| option | verdict |
+| --- | --- |
+| **keep running sums packed** | [Turned down before](sums-on-disk.md), since memory still grows. But a factor of four is what lets a billion stay in the memory of twelve nodes. A checkpoint also needs no copy |
+| **add several packed fields as one word**, where there is a common mask | To unpack, add and pack was 8% of a node's time. This takes 0.17 ns a value with AVX-512, where packing alone takes 0.14. In plain Go it takes 2.2 on the same busy machine, so a processor without AVX-512 now folds more slowly than with unpacked sums |
+| **link the result's sum to the last partial sum** | The second file was no protection against rot that strikes a whole disk. The third replica's pieces are |
+| **store the aggregate as a recipe** | Shrinking a sum costs less than hashing it. With the link, each disk writes a result once instead of three times, and retains half as much |
+| **the standby copies the last sum after the downloads** | It has the pieces meanwhile. It waits for at most a second for each 50 MB |
+| **a bank gets all three acks** | With two, a kill made 12 banks ask for acks again, which took up to 17 s |
+| read pieces and sums through the page cache | On one machine it would save most reads. But separate nodes are short of processor time, not of disk, and it adds a copy. Not built |
+| do not hash a piece that is read back | It would save about 3%, and leave rot to a fingerprint that may have only 16 bits. Not built |
+
+A recipe is the 7 bytes `shrink\n`, the sum's hash and the total weight as 8 big-endian bytes, under the aggregate's name. The simulation's disk has no links, so it plays third copies but no recipes.
+Tests of whole nodes do, and so did the workloads `bitrot`, `wipe`, `rollback`, `disk-full` and `groups`, which passed on a build in which every round was large.
+
+## What it gave

@@ -1,5 +1,7 @@
 # Sums on the disk
 
+Running sums are now packed, and a large model has [third copies and a shorter close](large-rounds.md) in place of the rest between checkpoints.
+
 **The problem.** At a billion parameters a node took 8.3 GB, where `plan` recommended 4. Five things grew with the model: the running sums, at 8 bytes a value,
 the last round's aggregate, its low and high bits, the spare sums of [bug 217](bugs/217-rot-just-as-a-round-publishes.md), and the files that all shards read at once at a close or a restart.
 
