@@ -11,12 +11,15 @@ Checkpoints then took half of the disks' time, and [promise 11 was broken](bugs/
 | the standby fetches the pieces after the receipt | It has 10 s for its share of a whole update, which also fails at some size, and each piece is read once more. Kept only for copies that were missed |
 | **three copies as each piece arrives** | The bank waits for the third unless it is late, so nothing is left to copy at the receipt, at any size. It costs half as much again for each byte |
 
-Third copies are used when a node has over 120 MiB of sums, when its disk's measured rate foretells a checkpoint of over 4 s, or when the last one took that long with no node failing.
+Third copies are used when a node has over 120 MiB of sums, when its disk's measured rate foretells a checkpoint of over 4 s, or when the last one took that long for three receipts or fewer, with no node failing.
 The first number is just under the memory that keeps a result safe from [rot](bugs/217-rot-just-as-a-round-publishes.md), so every model has one protection or the other.
 
 To start every process with third copies, until it has seen a quick checkpoint, would need no forecast. It would slow every first round, and was not built.
 
 A small round whose checkpoint was late at first fetched all its uncovered pieces too. On a saturated disk that was 1,700 pieces, and receipts fell from 350 to 50 MB/s. It now fetches those of three receipts at most.
+
+At first any late checkpoint began third copies. With 10,000 banks on 15 saturated machines, checkpoints took 4 to 7 s, and the copies then kept them slow, at 1.4 to 1.9 copies a byte.
+A busy round now begins its checkpoints earlier instead, by as much as they are late.
 
 ## The close
 

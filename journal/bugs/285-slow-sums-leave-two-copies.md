@@ -20,5 +20,5 @@ So a receipt waits instead while the fold is over 2 s behind, which cannot delay
 
 ## What is left
 
-With under 120 MiB of sums on a node, a link or a disk that suddenly slows makes one checkpoint late before third copies begin.
+With under 120 MiB of sums on a node, a link or a disk that suddenly slows makes one checkpoint late before the nodes adapt, and a busy round whose checkpoints take over about 6 s stays late.
 And no receipt waits near or after the deadline, since that could leave its bank out.

@@ -180,7 +180,10 @@ var (
 	}{
 		{"one ack", func(_ *record.Claim, p *record.PieceClaim) { p.Acks = p.Acks[:1] }},
 		{"one ack twice", func(_ *record.Claim, p *record.PieceClaim) { p.Acks = []record.Ack{p.Acks[0], p.Acks[0]} }},
-		{"a forged ack", func(_ *record.Claim, p *record.PieceClaim) { p.Acks[1].Signature = p.Acks[0].Signature }},
+		{"a forged ack", func(_ *record.Claim, p *record.PieceClaim) {
+			p.Acks = p.Acks[:round.AcksNeeded] // a third would make up for it
+			p.Acks[1].Signature = p.Acks[0].Signature
+		}},
 		{"a fingerprint that was not acked", func(_ *record.Claim, p *record.PieceClaim) { p.Fingerprint[0] ^= 1 }},
 		{"a weight that was not acked", func(c *record.Claim, _ *record.PieceClaim) { c.Weight-- }},
 		{"a shard left out", func(c *record.Claim, _ *record.PieceClaim) { c.Pieces = c.Pieces[1:] }},

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -63,18 +64,43 @@ func TestManySlowUploadsThatEndTogetherEachReachThreeDisksInTime(t *testing.T) {
 		x.commitAt = time.Now().Add(banks*apart + time.Second)
 		var wg sync.WaitGroup
 		for i := range banks {
-			wg.Go(func() {
-				x.mustSubmit(1, i)
-				time.Sleep(10 * time.Second)
-				state, id := x.state(), round.GroupShard{GroupID: round.GroupID{Round: 1}}
-				receipts, _ := state.ReceiptsOf(id.GroupID)
-				place := slices.IndexFunc(receipts, func(r *record.Receipt) bool { return r.Bank == bankName(i) })
-				isLasting := func(sum record.PartialSum) bool { return state.IsLasting(id, sum) }
-				if !slices.ContainsFunc(state.AgreedSums(id, place+1), isLasting) {
-					x.Errorf("10 s after its receipt, %s is in no sum on three disks", bankName(i))
-				}
-			})
+			wg.Go(func() { x.submitAndExpectSlack(i) })
 			time.Sleep(apart)
+		}
+		wg.Wait()
+	})
+}
+
+func (x *wholeNodes) submitAndExpectSlack(i int) {
+	x.mustSubmit(1, i)
+	time.Sleep(10 * time.Second)
+	state, id := x.state(), round.GroupShard{GroupID: round.GroupID{Round: 1}}
+	receipts, _ := state.ReceiptsOf(id.GroupID)
+	place := slices.IndexFunc(receipts, func(r *record.Receipt) bool { return r.Bank == bankName(i) })
+	isLasting := func(sum record.PartialSum) bool { return state.IsLasting(id, sum) }
+	if !slices.ContainsFunc(state.AgreedSums(id, place+1), isLasting) {
+		x.Errorf("10 s after its receipt, %s is in no sum on three disks", bankName(i))
+	}
+}
+
+func TestABusyRoundWithSlowSumsHasEarlierCheckpointsAndNoThirdCopies(t *testing.T) {
+	const banks, early = 40, 15
+	shape := clusterShape{nodes: 3, banks: banks + 1, quorum: banks + 1, diskBytes: ampleDisk, before: func(x *wholeNodes) {
+		for _, disk := range x.disks {
+			disk.sumTime = 2800 * time.Millisecond
+		}
+	}}
+	withWholeNodes(t, shape, func(x *wholeNodes) {
+		var wg sync.WaitGroup
+		for i := range banks {
+			if time.Sleep(time.Second); i < early {
+				x.mustSubmit(1, i)
+			} else {
+				wg.Go(func() { x.submitAndExpectSlack(i) })
+			}
+			if state := x.state(); must.Get(x.node(nodeName(0))).Fold.NeedsThirdCopies(state, state.Rounds[1]) {
+				x.Error("pieces get third copies")
+			}
 		}
 		wg.Wait()
 	})

@@ -1,6 +1,7 @@
 package fold
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -31,37 +32,78 @@ func (s *Service) NeedsThirdCopies(state *rules.State, r *round.Round) bool {
 
 // stopwatch times checkpoints, for what neither the model's size nor this node's disk foretells, such as a slow link.
 type stopwatch struct {
+	// lately is how long they have taken, in nanoseconds.
+	lately atomic.Int64
+	// wasLate is set only for a checkpoint of a few receipts. One of many is more likely late for the
+	// load, which third copies would add to. It helps more to begin the next one sooner.
 	wasLate atomic.Bool
 
-	// begun is the state in which the checkpoint that is being timed was first seen, or nil.
-	begun   *rules.State
-	begunAt time.Time
+	// last is the state at the last look, and pending has the checkpoints that are being timed, the oldest first.
+	last    *rules.State
+	pending []timedCheckpoint
 }
 
-// timeCheckpoint is called by one goroutine, at each news. A node that fails says nothing of the others' pace.
-func (s *Service) timeCheckpoint(state *rules.State) {
+type timedCheckpoint struct {
+	// before is the last state without it, and first the first with it.
+	before, first *rules.State
+	seenAt        time.Time
+}
+
+// maxTimed bounds the states that are kept while checkpoints do not end.
+const maxTimed = 8
+
+// timeCheckpoints is called by one goroutine, at each news. A node that fails says nothing of the others' pace.
+func (s *Service) timeCheckpoints(state *rules.State) {
 	w := &s.stopwatch
+	before := cmp.Or(w.last, state)
+	w.last = state
 	isSameRun := func(a, b round.Node) bool { return a.Incarnation == b.Incarnation && a.TakesWork() && b.TakesWork() }
-	if w.begun != nil && !slices.EqualFunc(w.begun.Nodes, state.Nodes, isSameRun) {
-		w.begun = nil
+	if !slices.EqualFunc(before.Nodes, state.Nodes, isSameRun) {
+		w.pending = nil
 		w.wasLate.Store(false)
+		w.lately.Store(0)
+		return
 	}
-	if w.begun != nil && s.areOnThreeDisks(w.begun, state) {
-		took := time.Since(w.begunAt)
-		if isLate := took > timelyCheckpoint; !w.wasLate.Swap(isLate) && isLate {
+	if newlyDue, _ := receiptsAfter(before, state); newlyDue > 0 && len(w.pending) < maxTimed {
+		w.pending = append(w.pending, timedCheckpoint{before, state, time.Now()})
+	}
+	for ; len(w.pending) > 0 && s.areOnThreeDisks(w.pending[0].first, state); w.pending = w.pending[1:] {
+		c := w.pending[0]
+		took := time.Since(c.seenAt)
+		_, atFirst := receiptsAfter(c.before, c.first)
+		_, atLast := receiptsAfter(c.before, state)
+		w.lately.Store(max(int64(took), w.lately.Load()*3/4))
+		isLate := took > timelyCheckpoint && max(atFirst, atLast) <= checkpointPasses
+		if !w.wasLate.Swap(isLate) && isLate {
 			s.Log.Info("sums are slow to reach three disks, so pieces get a third copy for now", "took", took)
 		}
-		w.begun = nil
-	}
-	if w.begun == nil && !s.areOnThreeDisks(state, state) {
-		w.begun, w.begunAt = state, time.Now()
 	}
 }
 
-// areOnThreeDisks reports whether the sums of this node's shards that were due in one state have three signers in another.
+// receiptsAfter counts the receipts of which no sum was due in an earlier state: those of which one is now, and all.
+func receiptsAfter(before, now *rules.State) (due, all int) {
+	for id := range now.GroupsInView() {
+		receipts, _ := now.ReceiptsOf(id)
+		dueNow, _ := now.DueSum(id)
+		dueBefore, _ := before.DueSum(id)
+		due, all = due+dueNow-dueBefore, all+len(receipts)-dueBefore
+	}
+	return due, all
+}
+
+// CheckpointTime is how long sums have lately taken to reach three disks, or 0 if no update waits for that.
+func (s *Service) CheckpointTime(state *rules.State, r *round.Round) time.Duration {
+	if s.NeedsThirdCopies(state, r) {
+		return 0
+	}
+	return time.Duration(s.stopwatch.lately.Load())
+}
+
+// areOnThreeDisks reports whether the sums of this node's shards that were due in one state have three
+// signers in another. A large round's updates do not wait for that.
 func (s *Service) areOnThreeDisks(asked, now *rules.State) bool {
 	r := asked.Current()
-	if r == nil || now.Rounds[r.Number] == nil || now.Rounds[r.Number].Phase == round.Retired {
+	if r == nil || s.Files.IsLarge(asked, r) || now.Rounds[r.Number] == nil || now.Rounds[r.Number].Phase == round.Retired {
 		return true
 	}
 	return !slices.ContainsFunc(r.GroupShardsOf(s.self), func(id round.GroupShard) bool {

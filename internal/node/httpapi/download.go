@@ -177,7 +177,9 @@ func (s *Server) peerFile(c *call) error {
 	if !s.Node.View.Joined() {
 		return refusal.New(refusal.Unavailable, "this node is starting; try another")
 	}
-	err := s.hold(c, admission.Request{Use: admission.PeerPiece, Bytes: max(s.pieceSize(c), s.fileSize(c, api.Sum))})
+	// What has its receipt goes before every upload.
+	bytes := max(s.pieceSize(c), s.fileSize(c, api.Sum))
+	err := s.hold(c, admission.Request{Use: admission.PeerPiece, Bytes: bytes, Place: 1})
 	if err != nil {
 		return err
 	}
