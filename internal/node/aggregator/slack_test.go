@@ -54,11 +54,12 @@ func TestAnUpdateSurvivesTwoDisksAfterTenSecondsThoughSumsAreSlow(t *testing.T) 
 
 func TestManySlowUploadsThatEndTogetherEachReachThreeDisksInTime(t *testing.T) {
 	const banks = 50
-	shape := clusterShape{nodes: 3, banks: banks + 1, quorum: banks + 1, diskBytes: ampleDisk, before: func(x *wholeNodes) {
+	shape := clusterShape{nodes: 3, banks: banks + 1, quorum: banks + 1, diskBytes: ampleDisk}
+	shape.before = func(x *wholeNodes) {
 		for _, disk := range x.disks {
 			disk.writeTime, disk.readTime = 100*time.Millisecond, 200*time.Millisecond // two workers read at once
 		}
-	}}
+	}
 	withWholeNodes(t, shape, func(x *wholeNodes) {
 		const apart = 350 * time.Millisecond
 		x.commitAt = time.Now().Add(banks*apart + time.Second)
@@ -85,11 +86,12 @@ func (x *wholeNodes) submitAndExpectSlack(i int) {
 
 func TestABusyRoundWithSlowSumsHasEarlierCheckpointsAndNoThirdCopies(t *testing.T) {
 	const banks, early = 40, 15
-	shape := clusterShape{nodes: 3, banks: banks + 1, quorum: banks + 1, diskBytes: ampleDisk, before: func(x *wholeNodes) {
+	shape := clusterShape{nodes: 3, banks: banks + 1, quorum: banks + 1, diskBytes: ampleDisk}
+	shape.before = func(x *wholeNodes) {
 		for _, disk := range x.disks {
 			disk.sumTime = 2800 * time.Millisecond
 		}
-	}}
+	}
 	withWholeNodes(t, shape, func(x *wholeNodes) {
 		var wg sync.WaitGroup
 		for i := range banks {

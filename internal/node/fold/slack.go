@@ -103,7 +103,8 @@ func (s *Service) CheckpointTime(state *rules.State, r *round.Round) time.Durati
 // signers in another. A large round's updates do not wait for that.
 func (s *Service) areOnThreeDisks(asked, now *rules.State) bool {
 	r := asked.Current()
-	if r == nil || s.Files.IsLarge(asked, r) || now.Rounds[r.Number] == nil || now.Rounds[r.Number].Phase == round.Retired {
+	if r == nil || s.Files.IsLarge(asked, r) ||
+		now.Rounds[r.Number] == nil || now.Rounds[r.Number].Phase == round.Retired {
 		return true
 	}
 	return !slices.ContainsFunc(r.GroupShardsOf(s.self), func(id round.GroupShard) bool {

@@ -57,7 +57,8 @@ func addWordsPortable(sum, other []byte, f *fields) {
 		a, b := binary.LittleEndian.Uint64(sum[at:at+8:at+8]), binary.LittleEndian.Uint64(other[at:at+8:at+8])
 		word := f.add(a>>shift, b>>shift) & mask
 		pending |= word << (filled & 63)
-		if filled += width; filled >= 64 {
+		filled += width
+		if filled >= 64 {
 			binary.LittleEndian.PutUint64(out, pending)
 			out, filled = out[8:], filled-64
 			pending = word >> ((width - filled) & 63)
