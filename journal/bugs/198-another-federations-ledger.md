@@ -89,11 +89,22 @@ A node refuses the calls of another founding, so the stray node gets no witness,
 
 `TestADiskFromATrialDoesNotBringTheTrialsOrders` has three cases on real nodes, of which one has a disk without the marker, as the first release left it. `TestOrdersFromAnotherFoundingAreNotPutBack` is for an existing etcd.
 
+## The fifth fix
+
+The case without a marker failed once under load, and the trial's orders were put back. There were four ways, and our first guess was only the second.
+
+- **A true cluster did not know its own founding for its first second**, and so refused nobody. Once rounds had become quicker, the plain case of the test failed in each of eight runs. A member now knows it from its first write.
+- A disk without a marker went by the voter's note, which is up to a second behind the log. The log now counts too.
+- A disk that has orders and still no founding now joins a ledger that names one only if that has all those orders. If it shows no ledger at all, it passes on none of its revocations meanwhile.
+- Calls between the nodes' APIs named no founding, so the stray could show the others an order, for which they then waited. They name it now.
+
+Two new cases of the test force the second and the third, and both failed before.
+
 ## What is still open
 
 By reading, these are not covered, since nothing on the disks tells the two apart:
 
-- A cluster, or a trial's disk, that the first release had restored, or overridden with a first round, has no founding. Nor has one that is restored from that release's backup, or a trial's disk of that release with an existing etcd.
+- A cluster that the first release had restored, or overridden with a first round, has no founding. Nor has one that is restored from that release's backup.
 - A node with an empty disk has none until it has read the head. If the stray node greets it just then, it can pass the trial's revocations on until it restarts.
 
 ## Another federation's orders

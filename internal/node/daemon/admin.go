@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/status/metrics"
 	"github.com/sealedsum/sealedsum/internal/node/status/page"
 	"github.com/sealedsum/sealedsum/internal/node/store"
@@ -125,8 +126,11 @@ func (m *machine) healthOf(md *model) *api.Health {
 			status.Reason = *other + " says that this node has been revoked: see 'sealedsum log'"
 		}
 		if h.Problem != "" && status.Reason != "" {
-			h.Problem += " (" + status.Reason + ")"
+			h.Problem += " (" + status.Reason + "); an operator's 'sealedsum status' gives the next step"
 		}
+	}
+	if m.ledger.IsOfAnotherFounding() {
+		h.Problem = ledger.ErrOtherFounding.Error()
 	}
 	if md == m.first() {
 		m.addModelsHealth(h)

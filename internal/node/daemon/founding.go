@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/voter"
@@ -25,10 +26,18 @@ import (
 // foundingMarker names an empty folder in the data folder.
 const foundingMarker = "founding-%x"
 
-// recallFounding must come before the voter starts. A folder that has no marker yet may still have a voter's notes.
+// recallFounding comes after the orders are recalled, and before the voter starts.
+// A folder that has no marker yet may still have a voter's notes, or its log.
 func (m *machine) recallFounding() error {
 	marked, err := markedFounding(m.config.DataDir)
-	m.founding.Store(cmp.Or(marked, voter.FoundingIn(filepath.Join(m.config.DataDir, ledgerDir))))
+	showsLedger := marked != 0
+	if !showsLedger {
+		marked, showsLedger = voter.FoundingIn(filepath.Join(m.config.DataDir, ledgerDir))
+	}
+	m.founding.Store(marked)
+	kept, _ := m.ledger.State()
+	m.ledger.OrdersMayBeStray = marked == 0 && len(kept.Orders) > 0
+	m.revocations.MayBeStray = m.ledger.OrdersMayBeStray && !showsLedger
 	return err
 }
 
@@ -51,7 +60,7 @@ func (m *machine) keepFounding(ctx context.Context) {
 			return
 		} else {
 			m.log.Debug("could not note the cluster's founding", "error", err)
-			clock.Sleep(ctx, timing.SlowRetry)
+			clock.Await(ctx, changed, nil, timing.SlowRetry) // A voter may write it meanwhile.
 		}
 	}
 }
@@ -85,7 +94,7 @@ func (m *machine) noteFounding(ctx context.Context) error {
 // unlessStray keeps a node that may have a trial's disk from refusing callers whom only the trial has revoked.
 func (m *machine) unlessStray(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if m.mayBeStray() && r.URL.Path != api.PingPath {
+		if (m.mayBeStray() || m.isStranger(r)) && r.URL.Path != api.PingPath {
 			sendProblem(w, refusal.New(refusal.Unavailable, "the cluster was founded twice, and the data folder of %s may "+
 				"be from the wrong time; try another node", m.config.Name))
 			return
@@ -94,10 +103,27 @@ func (m *machine) unlessStray(next http.Handler) http.Handler {
 	})
 }
 
-func (m *machine) mayBeStray() bool {
-	if m.voter == nil {
-		return m.ledger.IsOfAnotherFounding()
+// foundingForPeers is what the node names in its calls, and holds callers to. Otherwise a trial's disk could show
+// the true nodes its orders, for which they would then wait.
+func (m *machine) foundingForPeers() uint64 {
+	const unlikeAny = 2 // Foundings are odd.
+	if m.revocations.MayBeStray {
+		if state, _ := m.ledger.State(); state.HeadRevision == 0 {
+			return unlikeAny
+		}
 	}
-	state, _ := m.ledger.State()
-	return state.HeadRevision == 0 && m.voter.HasMetStrangers()
+	return m.founding.Load()
+}
+
+func (m *machine) isStranger(r *http.Request) bool {
+	named := r.Header.Get(api.HeaderFounding)
+	own := m.foundingForPeers()
+	return named != "" && own != 0 && named != strconv.FormatUint(own, 16)
+}
+
+func (m *machine) mayBeStray() bool {
+	if state, _ := m.ledger.State(); state.HeadRevision != 0 {
+		return false
+	}
+	return m.ledger.IsOfAnotherFounding() || m.voter != nil && m.voter.HasMetStrangers()
 }

@@ -27,7 +27,10 @@ func TestADiskFromATrialDoesNotBringTheTrialsOrders(t *testing.T) {
 		t.Skip("long: run 'make test-long'")
 	}
 	t.Parallel()
-	for _, how := range []string{"into a running cluster", "without its marker", "overridden, after a full stop"} {
+	for _, how := range []string{
+		"into a running cluster", "without its marker", "with only its log to go by", "with nothing to go by",
+		"overridden, after a full stop",
+	} {
 		t.Run(how, func(t *testing.T) {
 			t.Parallel()
 			ctx, c := clustertest.Context(t), clustertest.Up(t, clustertest.Small())
@@ -46,6 +49,12 @@ func TestADiskFromATrialDoesNotBringTheTrialsOrders(t *testing.T) {
 			switch how {
 			case "without its marker": // as the first release left it
 				must.Do(os.Remove(must.Get(filepath.Glob(markers))[0]))
+			case "with only its log to go by": // The note of the voters is up to a second behind.
+				must.Do(os.Remove(must.Get(filepath.Glob(markers))[0]))
+				must.Do(os.RemoveAll(filepath.Join(stray.DataDir, "ledger", "peers")))
+			case "with nothing to go by":
+				must.Do(os.Remove(must.Get(filepath.Glob(markers))[0]))
+				must.Do(os.RemoveAll(filepath.Join(stray.DataDir, "ledger")))
 			case "overridden, after a full stop": // Its log then has a later epoch, and names no other voter.
 				sealedsumd("override", "--kit", stray.Dir, "--gone", "node-2,node-3", "--first-round", "100")
 				must.Do(c.Start(ctx, stray.Name))
@@ -98,7 +107,7 @@ func awaitReadiness(ctx context.Context, t *testing.T, node devcluster.Node, rea
 	t.Helper()
 	var said []byte
 	for !strings.Contains(string(said), reason) {
-		if !clock.Sleep(ctx, timing.QuickRetry) {
+		if string(said) == "ready\n" || !clock.Sleep(ctx, timing.QuickRetry) {
 			t.Fatalf("%s does not say %q, but %s", node.Name, reason, said)
 		}
 		if resp, err := http.Get(node.AdminURL() + "/readyz"); err == nil {

@@ -17,6 +17,9 @@ import (
 
 // Connections are a machine's connections to the other nodes, which all its models use.
 type Connections struct {
+	// Founding, if set, gives [api.Conn.Founding].
+	Founding func() uint64
+
 	credentials *identity.Credentials
 	sites       transport.Sites
 
@@ -63,6 +66,9 @@ func (p *Peers) conn(node round.Node) (*api.Conn, error) {
 	}
 	p.sites.Add(conn.Conn, node.Zone)
 	conn = &api.Conn{Conn: conn.Conn, Model: p.model}
+	if p.Founding != nil {
+		conn.Founding = p.Founding()
+	}
 	if conn.Suspect() {
 		return conn, fmt.Errorf("%s is not answering", node.Name)
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -21,6 +22,10 @@ import (
 // Revocations tells the embedded ledger who is revoked: by the orders in this node's view, which starts
 // from those on its disk, or by what other nodes have shown it. It implements voter.Revocations.
 type Revocations struct {
+	// MayBeStray keeps the node from passing its own on before it has joined. It is for a disk with orders and no trace
+	// of their ledger, whose word counts as an empty disk's anyway. Set it before the voter starts.
+	MayBeStray bool
+
 	view  *ledger.Ledger
 	self  string
 	heard atomic.Pointer[policy.Notices]
@@ -48,6 +53,9 @@ func NewRevocations(view *ledger.Ledger, self string) *Revocations {
 // Encode also passes on what this node has only been shown. Another may take it for a witness on the strength of that.
 func (r *Revocations) Encode() json.RawMessage {
 	state, _ := r.view.State()
+	if r.MayBeStray && state.HeadRevision == 0 {
+		state = new(rules.State)
+	}
 	orders, resume := slices.Clone(state.Notices), lastResume(state.Notices)
 	for revocation, shown := range r.shown.Range {
 		signed := shown.(*policy.SignedOrder)

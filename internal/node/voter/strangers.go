@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
@@ -97,16 +98,31 @@ func (v *Voter) HasMetStrangers() bool { return v.strangers.obstacle() != "" }
 // is in use, and once it has been restored or has lost writes in an override.
 func (v *Voter) Founding() uint64 {
 	known, _ := v.known.membership()
-	return foundingOf(known)
+	return cmp.Or(v.foundingOfMember(), foundingOf(known))
 }
 
-// FoundingIn is Founding for the ledger folder of a node that has not started. It is 0 if that cannot be read.
-func FoundingIn(dir string) uint64 {
+// foundingOfMember knows it from the ledger's very first write, which is before the data folder does.
+func (v *Voter) foundingOfMember() uint64 {
+	if s := v.running(); s != nil {
+		return foundingOf(s.membership())
+	}
+	return 0
+}
+
+// FoundingIn is Founding for the ledger folder of a node that has not started.
+// It also reports whether that shows any ledger that has been in use.
+func FoundingIn(dir string) (founding uint64, wasInUse bool) {
 	var saved savedPeers
 	if etcdfiles.Folder(dir).ReadNote(peersNote, &saved) != nil {
-		return 0
+		saved = savedPeers{}
 	}
-	return foundingOf(saved.Membership)
+	known := saved.Membership
+	if known.At.Index <= recovery.Genesis.Index { // The note is written later than the log.
+		if c, err := etcdfiles.Folder(dir).Load(); err == nil {
+			known = recovery.Membership{At: c.Log.Last(), Origin: c.Header.Origin}
+		}
+	}
+	return foundingOf(known), known.At.Index > recovery.Genesis.Index
 }
 
 func foundingOf(m recovery.Membership) uint64 {

@@ -236,7 +236,7 @@ func (w *witnesses) obstacle() string {
 	}
 	if len(w.unheard) > 0 {
 		return fmt.Sprintf("too few nodes have told it who is revoked, and there is no answer from %s: start what is "+
-			"missing or, if it is lost for good, override with --gone on this node",
+			"missing or, if it is lost for good, override with --gone",
 			strings.Join(w.unheard, ", "))
 	}
 	return ""

@@ -25,7 +25,12 @@ type Conn struct {
 	*transport.Conn
 	// Model names the added model that the calls are about, or is "" for the first.
 	Model string
+	// Founding, unless it is 0, is that of the calling node. A node of another founding refuses the call.
+	Founding uint64
 }
+
+// HeaderFounding has that number, in hexadecimal.
+const HeaderFounding = "Sealedsum-Founding"
 
 // ModelsPath, followed by a name, takes the place of /v1 in the paths of an added model.
 const ModelsPath = "/v1/models/"
@@ -44,6 +49,9 @@ func (c *Conn) Do(ctx context.Context, r transport.Request, read func(*http.Resp
 		r.Header = http.Header{}
 	}
 	r.Header.Set(HeaderProtocol, strconv.Itoa(version.Protocol))
+	if c.Founding != 0 {
+		r.Header.Set(HeaderFounding, strconv.FormatUint(c.Founding, 16))
+	}
 	if c.Model != "" {
 		r.Path = ModelsPath + c.Model + strings.TrimPrefix(r.Path, "/v1")
 	}
