@@ -26,7 +26,12 @@ from measures import peak_bytes, peak_in, print_row
 
 HERE = Path(__file__).parent.absolute()
 TOLERANCE = 1e-3
-POLL_S, MIB = 0.05, 1 << 20
+POLL_S = 0.05
+LARGE_CHUNKS = {
+    "NVFLARE_STREAMING_CHUNK_SIZE": str(8 << 20),
+    "NVFLARE_STREAMING_WINDOW_SIZE": str(128 << 20),
+    "NVFLARE_TENSOR_DOWNLOAD_CHUNK_SIZE": str(64 << 20),
+}
 COLUMNS = [
     "system",
     "median round, s",
@@ -64,7 +69,7 @@ def flare(folder: Path, job: list[Any], *, is_tuned: bool = True, is_lean: bool 
         enable_tensor_disk_offload=is_lean,
         server_memory_gc_rounds=int(is_lean),
     ).export(str(folder))
-    environment = {"MALLOC_ARENA_MAX": "4"} if is_lean else {}
+    environment = {"MALLOC_ARENA_MAX": "4"} if is_lean else LARGE_CHUNKS if is_tuned else {}
     if is_tuned:
         file = folder / "job/app/config/config_fed_server.json"
         config = json.loads(file.read_text()) | {"server": {"task_request_interval": POLL_S}}
@@ -114,7 +119,7 @@ def outcome_of(folder: Path, round: int) -> tuple[float, float]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--parameters", type=float, default=5e7, help="1e9 needs 100 GB of disk")
+    parser.add_argument("--parameters", type=float, default=5e7, help="1e9 needs 70 GB of disk")
     parser.add_argument("--dtype", choices=["bfloat16", "float32"], default="bfloat16")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--systems", choices=SYSTEMS, nargs="+", default=list(SYSTEMS), help="in this order")
