@@ -1,7 +1,7 @@
 """The bank's last update, which it trains on from if that reaches no round. It is kept encrypted.
 
 The executable does that, with AES-256-GCM and a key that it derives from the bank's own private key.
-Tensors that are not in memory come first in the file, as `SealedFile` writes them. The part that the
+Large or lazy tensors come first in the file, as `SealedFile` writes them. The part that the
 executable encrypts then has their key and their places, and is followed by its own offset and by `LARGE`.
 """
 
@@ -23,6 +23,8 @@ from sealedsum.errors import CheckpointError, VerificationFailed
 ROUND_BYTES = OFFSET_BYTES = 8
 LARGE = b"sealedsum-last-update-3"
 INDEX = "sealed-blocks/"
+MOST_PIPED = 1 << 14
+"""A larger tensor is quicker to encrypt here than to copy to the executable and back."""
 
 
 class LastUpdate:
@@ -36,10 +38,10 @@ class LastUpdate:
     def _write(self, file: IO[bytes], update: Checkpoint) -> None:
         blocks, small, places = SealedFile(file), {}, {}
         for name, tensor in update.tensors.items():
-            if isinstance(tensor, np.ndarray):
+            if isinstance(tensor, np.ndarray) and tensor.size <= MOST_PIPED:
                 small[name] = np.asarray(tensor, order="C")
             else:
-                places[name] = blocks.size, tensor.shape
+                places[name] = blocks.size, tensor.shape, isinstance(tensor, np.ndarray)
                 blocks.add(tensor)
         if places:
             small[INDEX] = np.frombuffer(json.dumps([blocks.key.hex(), places]).encode(), np.uint8)
@@ -75,9 +77,12 @@ class LastUpdate:
         if INDEX in tensors:
             key, places = json.loads(tensors.pop(INDEX).tobytes())
             blocks = SealedFile(file, bytes.fromhex(key))
-            for name, (offset, shape) in places.items():  # Measuring a tensor also finds any damage now.
+            for name, (offset, shape, was_in_memory) in places.items():
                 unmeasured = _values.mapped(np.asarray, blocks.tensor(offset, shape, (0, 0)))
-                tensors[name] = blocks.tensor(offset, shape, _values.extent(unmeasured))
+                if was_in_memory:
+                    tensors[name] = _values.whole(unmeasured)
+                else:  # Measuring a tensor also finds any damage now.
+                    tensors[name] = blocks.tensor(offset, shape, _values.extent(unmeasured))
         return Checkpoint(int.from_bytes(plain[:ROUND_BYTES], "big"), tensors)
 
 

@@ -18,8 +18,10 @@ def make() -> torch.nn.ParameterDict:
     return torch.nn.ParameterDict({"weight": torch.linspace(-1, 1, VALUES), "still": torch.ones(3, 5).t()})
 
 
-def test_a_base_on_disk_is_averaged_and_resumed_in_little_memory(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(_shelf, "MOST_IN_MEMORY", 0)
+@pytest.mark.parametrize("on_disk", [False, True])
+def test_a_large_base_is_averaged_and_resumed(on_disk: bool, monkeypatch: pytest.MonkeyPatch) -> None:
+    if on_disk:
+        monkeypatch.setattr(_shelf, "MOST_IN_MEMORY", 0)
     with sealedsum.local_cluster(shared_tensors(make()), banks=2) as cluster:
         bank, other = cluster.banks()
         trained, restarted = make(), make()
@@ -33,7 +35,7 @@ def test_a_base_on_disk_is_averaged_and_resumed_in_little_memory(monkeypatch: py
             assert torch.equal(restarted["weight"], trained["weight"])
             other.submit(make().state_dict(), round=1, weight=3)
             shared.exchange(weight=1, wait=PATIENCE_S)
-            assert tracemalloc.get_traced_memory()[1] < 4 * VALUES
+            assert tracemalloc.get_traced_memory()[1] < 4 * VALUES or not on_disk
         finally:
             tracemalloc.stop()
         torch.testing.assert_close(restarted["weight"], make()["weight"] + 0.25, rtol=0, atol=1e-4)
