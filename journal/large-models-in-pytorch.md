@@ -23,7 +23,7 @@ That adds the `cryptography` package. The executable could encrypt instead, but 
 | 100 million | 0.35 GB, against 2.7 GB before | 10 to 14 s |
 | 200 million | 0.40 GB | 33 to 72 s |
 
-These are from `benchmarks/training/exchange.py`. The machine was overloaded, most of all for the first and last rows, so the times say little. A billion was not run, for lack of disk.
+These are from `benchmarks/training/exchange.py`. The machine was overloaded, most of all for the first and last rows, so the times say little. A billion was [run later](large-race.md).
 In a profile at 100 million, about half of an exchange waited for the command, and the largest part of the rest was reading and writing the files.
 The benchmark's check first allowed one round's noise in every round, and failed by one step of bfloat16. The float32 base keeps earlier rounds' noise too.
 
@@ -35,7 +35,7 @@ Most of the gain from 25 s came [earlier](roles.md#the-frozen-model).
 
 The first rank runs all the rules. When it needs a sharded tensor, it tells the others to gather that one, and it sends them each tensor to load. So the rules do not know about ranks,
 and DDP uses the same messages. Having each rank encrypt its own shard would use all their processors, but a ciphertext would span ranks, and each would need the kit.
-On a CPU, Accelerate wraps a model in DDP, so the test applies `fully_shard` by hand. Nothing was run on a GPU.
+On a CPU, Accelerate wraps a model in DDP, so one test applies `fully_shard` by hand. Another makes Accelerate heed the Trainer's `fsdp=` there, with PEFT, activation checkpointing and a resume, and found no fault. Nothing was run on a GPU.
 
 ## The Trainer
 

@@ -99,7 +99,7 @@ def trained(tensors: Mapping[str, T]) -> dict[str, T]:
 
 def read(path: str | os.PathLike[str], wanted: Mapping[str, tuple[int, ...]]) -> Base:
     """Returns the base in a safetensors file, or in a folder of them. It may have other tensors too."""
-    places = {}
+    places: dict[str, tuple[Path, int, str, Any]] = {}
     try:
         for shard in _shards(Path(path)):
             with safetensors.safe_open(shard, "numpy"), shard.open("rb") as file:  # The first checks it.
