@@ -1,6 +1,6 @@
 # Bug 146: After an outage of key holders, every bank is forbidden and the round never closes
 
-Status: mended. Eight screened uploads are a limit.
+Status: mended, unless the model has a `norm_limit`. There eight uploads are a limit.
 
 ## How it showed
 
@@ -30,11 +30,11 @@ A bank that lies can store 30 uploads in a round that is a day late, where it co
 
 ## The holders' own limit
 
-The key holders had a limit of eight too, which counted shares that were never sketched. One number bounded both their memory and [what nodes can learn](../../SECURITY.md#key-holders).
-They now take 32 shares of a bank, as nodes do in a round that is two days late, and count the eight sketches by themselves, on disk. That costs one more sync for a screened upload, and a bank that lies can take four times the memory.
-`TestHoldersThatCannotSaveSharesDoNotUseUpABanksUploads` failed without that, and `TestAHolderSketchesOnlyAFewOfABanksUploads` checks the bound.
+The key holders had a limit of eight too. Without a screen that bounds only their memory, so they now take 32 shares of a bank, as nodes do in a round that is two days late.
+A bank that lies can take four times the memory. `TestHoldersThatCannotSaveSharesDoNotUseUpABanksUploads` covers that.
 
-With a `norm_limit`, eight uploads that all fail after they were sketched still shut a bank out of the round. More sketches would show more of its update, so that stays.
+With a `norm_limit` it stays at eight, and a round that needs such a bank must be abandoned. We first raised it there too, and counted the sketches by themselves on disk, since we took the limit to guard only
+[what nodes can learn](../../SECURITY.md#key-holders). `TestAnUploadHasOneChallengeAndOneSetOfMasks` then failed, and was right: each checked share also shows the bank a new challenge, which is one more chance to cheat the screen.
 
 ## The attack
 

@@ -151,7 +151,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [143](143-older-program-overwrites-the-head.md) | An older copy of a program overwrote the newer head | mended |
 | [144](144-wrong-statistics.md) | Statistics gave wrong numbers for some kinds of input | mended |
 | [145](145-noise-changes-between-batches.md) | The privacy budget undercounted when the noise changed between batches | mended |
-| [146](146-uploads-used-up.md) | After an outage of key holders, every bank is forbidden and the round never closes | mended |
+| [146](146-uploads-used-up.md) | After an outage of key holders, every bank is forbidden and the round never closes | mended, but for a limit with a screen |
 | [147](147-fedadam-turned-on-loses-training.md) | Turning FedAdam on threw away all training | mended |
 | [148](148-advice-of-a-node-that-stops.md) | A node that stops for its ledger says that it is ready, and advises giving up rounds | mended |
 | [149](149-restore-from-a-backup-with-no-round.md) | After a restore from a backup with no round, training could never start | mended |

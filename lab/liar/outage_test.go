@@ -45,13 +45,16 @@ func TestAnOutageOfHoldersDoesNotUseUpABanksUploads(t *testing.T) {
 }
 
 // Two holders pass the nodes' probe, and can save no share. The other two count each of the bank's tries.
+// With a screen they must stop at eight, as TestAnUploadHasOneChallengeAndOneSetOfMasks checks.
 func TestHoldersThatCannotSaveSharesDoNotUseUpABanksUploads(t *testing.T) {
 	if testing.Short() {
 		t.Skip("long: run 'make test-long'")
 	}
 	ctx, cancel := patience.WithLimit(t.Context(), 3*clustertest.Patience) // The tries can take over a minute.
 	defer cancel()
-	e := newEscrow(t, 4)
+	spec := clustertest.Small()
+	spec.Holders = 4
+	e := escrowOf(t, spec)
 	must.Do(e.Start(ctx))
 	var blocked []string
 	for _, h := range e.Holders()[:2] {

@@ -72,11 +72,6 @@ func (h *Holder) part(r *roundShares, asked holders.Upload) (a holders.Answer, e
 	if u == nil {
 		return a, errNoShare
 	}
-	if r.charter.Plan.IsScreened() {
-		if err := h.disk.countSketch(u.header.Header, u.id); err != nil {
-			return a, err
-		}
-	}
 	h.queue.Add(1)
 	defer h.queue.Add(-1)
 	h.cores <- struct{}{}

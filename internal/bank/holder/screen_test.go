@@ -124,18 +124,3 @@ func TestTooFewPartsAreNoReasonToRejectABank(t *testing.T) {
 		t.Errorf("promise 13, that only a bank that cheats is named: with no parts, the verdict is %v", a.Refusal)
 	}
 }
-
-func TestAHolderSketchesOnlyAFewOfABanksUploads(t *testing.T) {
-	p := newPanel(t)
-	for i := range maxAttempts + 1 {
-		e, want := p.encrypt(0, 1), ""
-		if i == maxAttempts {
-			want = "8 uploads checked"
-		}
-		p.restart(0)
-		p.hand(0, e)
-		call := holders.Call{Part: &holders.Upload{Bank: e.Header.Bank, ID: e.Header.ID()}}
-		expectAnswer(t, "promise 13: a sketch", p.ask(0, call), want)
-		expectAnswer(t, "promise 13: that sketch again", p.ask(0, call), want)
-	}
-}
