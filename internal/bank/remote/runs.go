@@ -71,22 +71,38 @@ func (s *schedule) takeRun(r shardRequest, placement []round.ReplicaSet) []int {
 	return run
 }
 
-// fitRuns is told that the bank's link has carried so many pieces in the time of a request. It divides those that
-// fit in runTime among the window, and narrows that if it makes runs longer, for as long as it costs no speed.
-func (s *schedule) fitRuns(r shardRequest, pieces int, took time.Duration) {
+// narrowing is a trial of fewer connections, which makes runs longer. A request can also be slow because its
+// node is busy. So one that keeps up shows that the path allows it, and it takes two slow ones to show otherwise.
+type narrowing struct {
+	// fitOfConnection is how many pieces one connection will probably carry in runTime.
+	fitOfConnection int
+	// wideFit is how many the first window carried, or 0 if it has not been narrowed.
+	wideFit  int
+	failures int
+	isProved bool
+}
+
+func (n narrowing) isNarrowed() bool { return n.wideFit > 0 && n.failures < 2 }
+
+// fitRuns is told that the bank's link has carried so many pieces in the time
+// of a request. It divides those that fit in runTime among the window.
+func (s *schedule) fitRuns(f *flight, pieces int, took time.Duration) {
 	fit := int(min(runTime*time.Duration(pieces)/max(took, 1), round.MaxShards))
 	switch {
 	case s.longestRun < 2:
 		return
-	case s.widestFit == 0 && 2 <= fit && fit < min(s.size*s.longestRun, minWindow*s.fitOfConnection):
-		s.widestFit, s.size = fit, min(max(fit/s.longestRun, 1+fit/s.fitOfConnection), s.size)
-	case r.run != nil && 3*fit < 2*s.widestFit:
-		s.widestFit, s.size = -1, min(max(s.size, 2*firstUploadWindow), s.max)
+	case s.wideFit == 0 && 2 <= fit && fit < min(s.size*s.longestRun, minWindow*s.fitOfConnection):
+		s.wideFit, s.size = fit, min(max(fit/s.longestRun, 1+fit/s.fitOfConnection), s.size)
+	case !f.isNarrow || !s.isNarrowed():
+	case s.isProved || 3*fit >= 2*s.wideFit:
+		s.isProved, fit = true, max(fit, s.runLength*s.size*3/4)
+	default:
+		if s.failures++; !s.isNarrowed() {
+			s.size = min(2*firstUploadWindow, s.max)
+		}
 	}
 	s.runLength = min(fit/s.size, s.longestRun)
 }
-
-func (s *schedule) isNarrowed() bool { return s.widestFit > 0 && s.runLength > 1 }
 
 // followWithRun reports whether the node of a request that has ended has a run still to get.
 // That goes next, on the same connection, and the window need not grow.
@@ -106,6 +122,7 @@ func (s *schedule) followWithRun(r shardRequest) bool {
 // There are no more runs, and the window grows so that those pieces can go side by side.
 func (s *schedule) split(r shardRequest, goesOn bool) {
 	s.end(r)
+	s.narrowing = narrowing{}
 	s.longestRun, s.runLength, s.size = 1, 1, min(s.size+len(r.run)-1, s.max)
 	for i := 0; goesOn && i < len(r.run); i++ {
 		s.waiting = slices.Insert(s.waiting, i, shardRequest{shard: r.run[i], node: r.planned, planned: r.planned})

@@ -72,10 +72,8 @@ type schedule struct {
 	left, busy map[round.NodeName]int
 	// runLength is how many pieces the next request may carry, and longestRun bounds that; see runs.go.
 	runLength, longestRun int
-	// fitOfConnection is how many pieces one connection will probably carry in runTime. widestFit is how
-	// many the window carried before it was narrowed, or -1 once that has proved slower.
-	fitOfConnection, widestFit int
-	isLinkSlow                 bool
+	narrowing
+	isLinkSlow bool
 	// flights has the requests that are under way, by their shards.
 	flights map[int]*flight
 	// nearest, if set, may swap a node for another of a shard's first few replicas, which are so many.
@@ -85,8 +83,8 @@ type schedule struct {
 
 // flight is a request that is under way.
 type flight struct {
-	pieces int
-	isSent bool
+	pieces           int
+	isSent, isNarrow bool
 	// These are the most pieces that were under way at any time during it, and the most that were still being sent.
 	beside, besideSending int
 }
@@ -150,7 +148,7 @@ func (s *schedule) next(placement []round.ReplicaSet) (r shardRequest, ok bool) 
 		r.node = s.nearest(r.node, placement[r.shard][:s.choices])
 	}
 	s.running++
-	s.flights[r.shard] = &flight{pieces: r.pieces()}
+	s.flights[r.shard] = &flight{pieces: r.pieces(), isNarrow: s.isNarrowed()}
 	all, sending := s.piecesUnderWay()
 	for _, f := range s.flights {
 		f.beside, f.besideSending = max(f.beside, all), max(f.besideSending, sending)
@@ -202,9 +200,9 @@ func (s *schedule) hasWorkFor(name round.NodeName, placement []round.ReplicaSet)
 // hasRoom allows a request beyond the window once all of a slow link's have been
 // sent. They tend to end together, and the link would be idle while they wait for their acks.
 func (s *schedule) hasRoom() bool {
-	_, sending := s.piecesUnderWay()
-	return s.running < s.size || sending == 0 &&
-		(s.isLinkSlow && s.running <= max(s.size, firstUploadWindow) || s.isNarrowed() && s.running == s.size)
+	all, sending := s.piecesUnderWay()
+	isIdle := sending == 0 && (s.isLinkSlow || s.isNarrowed())
+	return s.running < s.size || isIdle && (s.running == s.size || all <= firstUploadWindow)
 }
 
 func (s *schedule) piecesUnderWay() (all, sending int) {
@@ -223,13 +221,13 @@ func (s *schedule) sent(r shardRequest, took time.Duration) {
 		return
 	}
 	if f.isSent, s.isLinkSlow = true, took >= slowToSend; s.isLinkSlow {
-		s.fitRuns(r, f.besideSending, took)
+		s.fitRuns(f, f.besideSending, took)
 	}
 }
 
 func (s *schedule) finished(r shardRequest, took time.Duration) {
-	if !s.isLinkSlow {
-		s.fitRuns(r, s.flights[r.shard].beside, took)
+	if f := s.flights[r.shard]; !s.isLinkSlow {
+		s.fitRuns(f, f.beside, took)
 	}
 	s.end(r)
 	s.left[r.planned] -= r.pieces()
