@@ -4,30 +4,102 @@ package wide
 
 import "golang.org/x/sys/cpu"
 
-var hasVectors = cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VPOPCNTDQ
+var hasVectors, hasAVX512 = cpu.X86.HasAVX2, cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VPOPCNTDQ
 
-// Each takes the length of its first argument, which is one or more whole vectors. kernel_amd64.s describes them.
+func widest[F any](avx512, avx2 F) F {
+	if hasAVX512 {
+		return avx512
+	}
+	return avx2
+}
+
+// Each takes the length of its first argument, which is one or more whole vectors. The assembly describes them.
+
+func forwardStage(dst, src []uint64, roots []vector, prime uint64) {
+	widest(forwardStageAVX512, forwardStageAVX2)(dst, src, roots, prime)
+}
+
+func backwardStage(dst, src []uint64, roots []vector, prime uint64) {
+	widest(backwardStageAVX512, backwardStageAVX2)(dst, src, roots, prime)
+}
+
+func scaleWords(dst, src []uint64, value, places, prime uint64) {
+	widest(scaleWordsAVX512, scaleWordsAVX2)(dst, src, value, places, prime)
+}
+
+func multiplyWords(dst, src, other []uint64, prime, inverse uint64) {
+	widest(multiplyWordsAVX512, multiplyWordsAVX2)(dst, src, other, prime, inverse)
+}
+
+func addWords(dst []uint64, src []int64, flip, plus uint64) {
+	widest(addWordsAVX512, addWordsAVX2)(dst, src, flip, plus)
+}
+
+func uniformWords(dst []uint64, src []byte) {
+	widest(uniformWordsAVX512, uniformWordsAVX2)(dst, src)
+}
+
+func addHeadsWords(dst []int64, src []byte, mask uint64, mean int) {
+	widest(addHeadsWordsAVX512, addHeadsWordsAVX2)(dst, src, mask, mean)
+}
+
+func encodeWords(dst []int64, src []float64, scale float64) {
+	widest(encodeWordsAVX512, encodeWordsAVX2)(dst, src, scale)
+}
+
+func rescaleWords(dst []uint64, modulus, ratio uint64) {
+	widest(rescaleWordsAVX512, rescaleWordsAVX2)(dst, modulus, ratio)
+}
+
+func decodeWords(dst []float64, src, keyPart []uint64, toTop uint, unit float64) {
+	widest(decodeWordsAVX512, decodeWordsAVX2)(dst, src, keyPart, toTop, unit)
+}
+
+func completeWords(dst, src []uint64, guesses []float64, perValue float64, toTop uint, mask uint64) {
+	widest(completeWordsAVX512, completeWordsAVX2)(dst, src, guesses, perValue, toTop, mask)
+}
 
 //go:noescape
-func forwardStage(dst, src []uint64, roots []vector, prime uint64)
+func forwardStageAVX512(dst, src []uint64, roots []vector, prime uint64)
 
 //go:noescape
-func backwardStage(dst, src []uint64, roots []vector, prime uint64)
+func forwardStageAVX2(dst, src []uint64, roots []vector, prime uint64)
 
 //go:noescape
-func scaleWords(dst, src []uint64, value, places, prime uint64)
+func backwardStageAVX512(dst, src []uint64, roots []vector, prime uint64)
 
 //go:noescape
-func multiplyWords(dst, src, other []uint64, prime, inverse uint64)
+func backwardStageAVX2(dst, src []uint64, roots []vector, prime uint64)
 
 //go:noescape
-func addWords(dst []uint64, src []int64, flip, plus uint64)
+func scaleWordsAVX512(dst, src []uint64, value, places, prime uint64)
 
 //go:noescape
-func uniformWords(dst []uint64, src []byte)
+func scaleWordsAVX2(dst, src []uint64, value, places, prime uint64)
 
 //go:noescape
-func addHeadsWords(dst []int64, src []byte, mask uint64, mean int)
+func multiplyWordsAVX512(dst, src, other []uint64, prime, inverse uint64)
+
+//go:noescape
+func multiplyWordsAVX2(dst, src, other []uint64, prime, inverse uint64)
+
+//go:noescape
+func addWordsAVX512(dst []uint64, src []int64, flip, plus uint64)
+
+//go:noescape
+func addWordsAVX2(dst []uint64, src []int64, flip, plus uint64)
+
+//go:noescape
+func uniformWordsAVX512(dst []uint64, src []byte)
+
+//go:noescape
+func uniformWordsAVX2(dst []uint64, src []byte)
+
+//go:noescape
+func addHeadsWordsAVX512(dst []int64, src []byte, mask uint64, mean int)
+
+//go:noescape
+func addHeadsWordsAVX2(dst []int64, src []byte, mask uint64, mean int)
 
 //go:noescape
 func widenWords(dst []float64, src []float32)
@@ -36,16 +108,28 @@ func widenWords(dst []float64, src []float32)
 func clampWords(dst []float32, src []float64, bound float64)
 
 //go:noescape
-func encodeWords(dst []int64, src []float64, scale float64)
+func encodeWordsAVX512(dst []int64, src []float64, scale float64)
 
 //go:noescape
-func rescaleWords(dst []uint64, modulus, ratio uint64)
+func encodeWordsAVX2(dst []int64, src []float64, scale float64)
 
 //go:noescape
-func decodeWords(dst []float64, src, keyPart []uint64, toTop uint, unit float64)
+func rescaleWordsAVX512(dst []uint64, modulus, ratio uint64)
 
 //go:noescape
-func completeWords(dst, src []uint64, guesses []float64, perValue float64, toTop uint, mask uint64)
+func rescaleWordsAVX2(dst []uint64, modulus, ratio uint64)
+
+//go:noescape
+func decodeWordsAVX512(dst []float64, src, keyPart []uint64, toTop uint, unit float64)
+
+//go:noescape
+func decodeWordsAVX2(dst []float64, src, keyPart []uint64, toTop uint, unit float64)
+
+//go:noescape
+func completeWordsAVX512(dst, src []uint64, guesses []float64, perValue float64, toTop uint, mask uint64)
+
+//go:noescape
+func completeWordsAVX2(dst, src []uint64, guesses []float64, perValue float64, toTop uint, mask uint64)
 
 //go:noescape
 func quantizeWords(values []float32, data []byte, scale float64)

@@ -3,7 +3,7 @@
 package wide
 
 // Without vectors, none of the functions below is called.
-var hasVectors = false
+var hasVectors, hasAVX512 bool
 
 func forwardStage(dst, src []uint64, roots []vector, prime uint64) {}
 

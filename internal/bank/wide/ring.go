@@ -1,5 +1,5 @@
 // Package wide has the loops over 64-bit words through which every value of a model of whole weights passes, in vector
-// code where the processor has AVX-512. It draws nothing at random and derives no key. Every processor gets the same
+// code where the processor has AVX2. It draws nothing at random and derives no key. Every processor gets the same
 // bits. journal/wide-ring.md has its speed.
 package wide
 
@@ -8,7 +8,7 @@ import (
 	"sync"
 )
 
-// lanes is how many words the vector code takes at a time.
+// lanes is how many words the widest vector has.
 const lanes = 8
 
 // Ring multiplies polynomials modulo X^n + 1 and a prime of at most 61 bits.

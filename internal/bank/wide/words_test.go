@@ -47,10 +47,10 @@ func outputs(seed uint64) map[string]any {
 }
 
 func TestVectorCodeGivesTheSameBits(t *testing.T) {
-	has := hasVectors
-	defer func() { hasVectors = has }()
-	for seed := range uint64(1000) {
-		hasVectors = false
+	has, has512 := hasVectors, hasAVX512
+	defer func() { hasVectors, hasAVX512 = has, has512 }()
+	for seed := range uint64(2000) {
+		hasVectors, hasAVX512 = false, has512 && seed%2 == 0
 		want := outputs(seed)
 		hasVectors = has
 		for name, got := range outputs(seed) {
@@ -62,13 +62,14 @@ func TestVectorCodeGivesTheSameBits(t *testing.T) {
 }
 
 func TestRescalingRoundsExactly(t *testing.T) {
-	defer func(has bool) { hasVectors = has }(hasVectors)
+	defer func(has, has512 bool) { hasVectors, hasAVX512 = has, has512 }(hasVectors, hasAVX512)
 	quotient := func(x, y, plus, by uint64) uint64 {
 		of := func(x uint64) *big.Int { return new(big.Int).SetUint64(x) }
 		z := of(x)
 		return z.Mul(z, of(y)).Add(z, of(plus)).Div(z, of(by)).Uint64()
 	}
-	for _, hasVectors = range []bool{hasVectors, false} {
+	for _, has := range [][2]bool{{hasVectors, hasAVX512}, {hasVectors, false}, {}} {
+		hasVectors, hasAVX512 = has[0], has[1]
 		for width := 16; width <= 60; width++ {
 			for _, modulus := range []uint64{1 << width, 1<<width - 1 - rand.Uint64N(1<<(width-1))} {
 				words := []uint64{0, 1, q - 1, q, q + 1, 2 * q, 3 * q, 4*q - 1}
@@ -83,6 +84,28 @@ func TestRescalingRoundsExactly(t *testing.T) {
 						t.Fatalf("%d modulo %d becomes %d, not %d", x, modulus, got[i], want)
 					}
 				}
+			}
+		}
+	}
+}
+
+// Package ckks compares the ring with Lattigo's, in the widest vectors that the processor has. Any factors will do here.
+func TestTheRingIsTheSameInEachWidthOfVector(t *testing.T) {
+	const n = 256
+	defer func(has bool) { hasAVX512 = has }(hasAVX512)
+	widths := []bool{hasAVX512, false}
+	for _, prime := range []uint64{q, 1099511480321} {
+		residue := func() uint64 { return min(rand.Uint64N(prime+prime/2), prime-1) }
+		r := NewRing(prime, n, func(int) (uint64, uint64) { return residue(), residue() })
+		for trial := 0; r != nil && trial < 100; trial++ {
+			a, b, results := draw(n, residue), draw(n, residue), [2][n]uint64{}
+			for i := range results {
+				hasAVX512 = widths[i]
+				r.Product(results[i][:], a, b)
+				r.Transform(results[i][:])
+			}
+			if results[0] != results[1] {
+				t.Fatalf("AVX2 and AVX-512 differ modulo %d", prime)
 			}
 		}
 	}

@@ -5,23 +5,9 @@
 
 #include "textflag.h"
 #include "go_asm.h"
+#include "loops_amd64.h"
 
-// BEGIN takes two slices. CX counts words up to the length of the first, which is in DX.
-#define BEGIN(first, length, second) \
-	MOVQ first, DI;  \
-	MOVQ length, DX; \
-	MOVQ second, SI; \
-	XORQ CX, CX
-
-#define NEXT \
-	ADDQ $const_lanes, CX; \
-	CMPQ CX, DX;           \
-	JLT  loop
-
-#define END \
-	NEXT;       \
-	VZEROUPPER; \
-	RET
+#define LANES 8
 
 #define SPLAT(word, z) \
 	MOVQ         word, AX; \
@@ -92,8 +78,8 @@ DATA orders<>+16(SB)/8, $0x0e0c0a0806040200
 DATA orders<>+24(SB)/8, $0x0f0d0b0907050301
 GLOBL orders<>(SB), RODATA|NOPTR, $32
 
-// forwardStage takes words half a polynomial apart, and writes neighbours. All are below eight times the prime.
-TEXT ·forwardStage(SB), NOSPLIT, $0-80
+// forwardStageAVX512 takes words half a polynomial apart, and writes neighbours. All are below eight times the prime.
+TEXT ·forwardStageAVX512(SB), NOSPLIT, $0-80
 	BEGIN(dst_base+0(FP), dst_len+8(FP), src_base+24(FP))
 	PRIME(prime+72(FP))
 	MOVQ roots_base+48(FP), R9
@@ -118,8 +104,8 @@ loop:
 	ADDQ      $128, DI
 	END
 
-// backwardStage is the reverse. Its words are below four times the prime.
-TEXT ·backwardStage(SB), NOSPLIT, $0-80
+// backwardStageAVX512 is the reverse. Its words are below four times the prime.
+TEXT ·backwardStageAVX512(SB), NOSPLIT, $0-80
 	BEGIN(dst_base+0(FP), dst_len+8(FP), src_base+24(FP))
 	PRIME(prime+72(FP))
 	MOVQ roots_base+48(FP), R9
@@ -144,8 +130,8 @@ loop:
 	VMOVDQU64 Z1, (R10)(CX*8)
 	END
 
-// scaleWords multiplies any words by a factor, and reduces them fully.
-TEXT ·scaleWords(SB), NOSPLIT, $0-72
+// scaleWordsAVX512 multiplies any words by a factor, and reduces them fully.
+TEXT ·scaleWordsAVX512(SB), NOSPLIT, $0-72
 	BEGIN(dst_base+0(FP), dst_len+8(FP), src_base+24(FP))
 	SPLAT(value+48(FP), Z8)
 	SPLAT(places+56(FP), Z9)
@@ -159,8 +145,8 @@ loop:
 	VMOVDQU64 Z0, (DI)(CX*8)
 	END
 
-// multiplyWords is Montgomery's multiplication. Its products are below twice the prime.
-TEXT ·multiplyWords(SB), NOSPLIT, $0-88
+// multiplyWordsAVX512 is Montgomery's multiplication. Its products are below twice the prime.
+TEXT ·multiplyWordsAVX512(SB), NOSPLIT, $0-88
 	BEGIN(dst_base+0(FP), dst_len+8(FP), src_base+24(FP))
 	MOVQ other_base+48(FP), R8
 	PRIME(prime+72(FP))
@@ -179,8 +165,8 @@ loop:
 	VMOVDQU64 Z2, (DI)(CX*8)
 	END
 
-// addWords sets dst to dst^flip + src + plus.
-TEXT ·addWords(SB), NOSPLIT, $0-64
+// addWordsAVX512 sets dst to dst^flip + src + plus.
+TEXT ·addWordsAVX512(SB), NOSPLIT, $0-64
 	BEGIN(dst_base+0(FP), dst_len+8(FP), src_base+24(FP))
 	SPLAT(flip+48(FP), Z8)
 	SPLAT(plus+56(FP), Z9)
@@ -192,7 +178,7 @@ loop:
 	VMOVDQU64 Z0, (DI)(CX*8)
 	END
 
-TEXT ·uniformWords(SB), NOSPLIT, $0-48
+TEXT ·uniformWordsAVX512(SB), NOSPLIT, $0-48
 	BEGIN(dst_base+0(FP), dst_len+8(FP), src_base+24(FP))
 	PRIME($const_q)
 	SPLAT($((1<<61)-1), Z8)
@@ -203,7 +189,7 @@ loop:
 	VMOVDQU64 Z0, (DI)(CX*8)
 	END
 
-TEXT ·addHeadsWords(SB), NOSPLIT, $0-64
+TEXT ·addHeadsWordsAVX512(SB), NOSPLIT, $0-64
 	BEGIN(dst_base+0(FP), dst_len+8(FP), src_base+24(FP))
 	SPLAT(mask+48(FP), Z8)
 	SPLAT(mean+56(FP), Z9)
@@ -216,28 +202,7 @@ loop:
 	VMOVDQU64 Z0, (DI)(CX*8)
 	END
 
-TEXT ·widenWords(SB), NOSPLIT, $0-48
-	BEGIN(dst_base+0(FP), dst_len+8(FP), src_base+24(FP))
-
-loop:
-	VCVTPS2PD (SI)(CX*4), Z0
-	VMOVUPD   Z0, (DI)(CX*8)
-	END
-
-TEXT ·clampWords(SB), NOSPLIT, $0-56
-	BEGIN(dst_base+0(FP), dst_len+8(FP), src_base+24(FP))
-	SPLAT(bound+48(FP), Z8)
-	VPXORQ Z9, Z9, Z9
-	VSUBPD Z8, Z9, Z9
-
-loop:
-	VMINPD    (SI)(CX*8), Z8, Z0
-	VMAXPD    Z0, Z9, Z0
-	VCVTPD2PS Z0, Y0
-	VMOVUPS   Y0, (DI)(CX*4)
-	END
-
-TEXT ·encodeWords(SB), NOSPLIT, $0-56
+TEXT ·encodeWordsAVX512(SB), NOSPLIT, $0-56
 	BEGIN(dst_base+0(FP), dst_len+8(FP), src_base+24(FP))
 	SPLAT(scale+48(FP), Z8)
 
@@ -254,7 +219,7 @@ loop:
 	VPSUBQ  multiple, Z0, K1, Z0; \
 	VPADDQ  count, Z4, K1, Z4
 
-TEXT ·rescaleWords(SB), NOSPLIT, $0-40
+TEXT ·rescaleWordsAVX512(SB), NOSPLIT, $0-40
 	BEGIN(dst_base+0(FP), dst_len+8(FP), DI)
 	SPLAT(modulus+24(FP), Z8)
 	SPLAT(ratio+32(FP), Z9)
@@ -277,7 +242,7 @@ loop:
 	VMOVDQU64 Z4, (DI)(CX*8)
 	END
 
-TEXT ·decodeWords(SB), NOSPLIT, $0-88
+TEXT ·decodeWordsAVX512(SB), NOSPLIT, $0-88
 	BEGIN(dst_base+0(FP), dst_len+8(FP), src_base+24(FP))
 	MOVQ keyPart_base+48(FP), R8
 	SPLAT(toTop+72(FP), Z8)
@@ -293,7 +258,7 @@ loop:
 	VMOVUPD   Z0, (DI)(CX*8)
 	END
 
-TEXT ·completeWords(SB), NOSPLIT, $0-96
+TEXT ·completeWordsAVX512(SB), NOSPLIT, $0-96
 	BEGIN(dst_base+0(FP), dst_len+8(FP), src_base+24(FP))
 	MOVQ guesses_base+48(FP), R8
 	SPLAT(perValue+72(FP), Z9)
@@ -315,43 +280,3 @@ loop:
 	VPANDQ     Z10, Z0, Z0
 	VMOVDQU64  Z0, (DI)(CX*8)
 	END
-
-TEXT ·quantizeWords(SB), NOSPLIT, $0-56
-	BEGIN(data_base+24(FP), values_len+8(FP), values_base+0(FP))
-	SPLAT(scale+48(FP), Z8)
-
-loop:
-	VCVTPS2PD (SI)(CX*4), Z0
-	VMULPD    Z8, Z0, Z0
-	VCVTPD2QQ Z0, Z0
-	VPMOVQW   Z0, X0
-	VMOVDQU   X0, (DI)(CX*2)
-	END
-
-TEXT ·dequantizeWords(SB), NOSPLIT, $0-52
-	BEGIN(dst_base+0(FP), dst_len+8(FP), src_base+24(FP))
-	VBROADCASTSS unit+48(FP), Y8
-
-loop:
-	VPMOVSXWD (SI)(CX*2), Y0
-	VCVTDQ2PS Y0, Y0
-	VMULPS    Y8, Y0, Y0
-	VMOVUPS   Y0, (DI)(CX*4)
-	END
-
-TEXT ·distanceWords(SB), NOSPLIT, $0-56
-	BEGIN(a_base+0(FP), a_len+8(FP), b_base+24(FP))
-	SHRQ  $1, DX
-	VPXOR Y2, Y2, Y2
-
-loop:
-	VPMOVSXWD (DI)(CX*2), Y0
-	VPMOVSXWD (SI)(CX*2), Y1
-	VPSUBD    Y1, Y0, Y0
-	VPABSD    Y0, Y0
-	VPMAXUD   Y0, Y2, Y2
-	NEXT
-	MOVQ      largest+48(FP), AX
-	VMOVDQU   Y2, (AX)
-	VZEROUPPER
-	RET
