@@ -38,6 +38,43 @@ One bank, 100 million parameters, four cores of a machine with a load of about 7
 That misses the aim of 50 million. No idle machine was measured, and nothing above 200 million parameters, where the peaks were 167 and 243 MB.
 Over half of a fetch is in the kernel. In `BenchmarkStep`, 50% is reading and writing the file, 20% AES-GCM, 14% hashing and 9% the additions, so faster arithmetic would gain little.
 
+## Closer to the roofline
+
+| for each value | bytes | ns, estimated from profiles |
+| --- | --- | --- |
+| `submit`: keystream; AES-GCM for the base twice, and TLS | 28; 10 | 4.6; 3 |
+| reading the update and the base twice, and the spool; hashes; the ring | 18; 18 | 2.5; 2.2; 2.5 |
+| `fetch`: AES-GCM for the base three times, and TLS; hashes; the ring | 14; 14 | 4; 2.5; 2 |
+| reading; writing the download, the base and the output | 10; 10 | 1.3; 2 to 16 |
+
+So a `submit` cannot pass about 65 million a core-second, nor a `fetch` 85, while the base is sealed and an update is checked before it is sent.
+A write costs the higher figure where a virtual machine must first get each page from its host. At a billion, the disk is the limit: it took about 0.5 GB/s, and a fetch synced 6 to 8 GB.
+
+| change | effect |
+| --- | --- |
+| Gather each 2 MiB in memory, and hash it there | No reading back, and one write for 130 |
+| **Do not sync a step** | 4 GB less to wait for at a billion. A state that a power cut tears fails its AES-GCM, and is made again from the one before, which is synced before any older one is deleted. A state in which a cell was written twice, as for tied weights, is still synced: its first content would pass |
+| Begin the writeback of spools and outputs early, and free large files in the background | Deleting the download had taken 0.4 s of a fetch of 400 million |
+| Steps, packing and 16-bit types in vector code | About 6% of a fetch of float32, by the profile |
+| Check the nonces of the initial weights, instead of sealing them again | A first `submit` writes the base once, not twice |
+| Give a snapshot over two requests at once | A fetch that gives one of 100 million: 2.58, 2.90, 2.54 s, then 1.69, 2.00, 1.55, with files in memory |
+
+Only the last was timed alone. These are all together, from `benchmarks/kinds.py --parameters 1e8`, alternately on two cores of an idle AMD EPYC that [seemed to lack AVX-512](wide-ring.md).
+
+| core-seconds; the aim is 2.0 | d0c6d655 | 53daec9d |
+| --- | --- | --- |
+| the first `submit` | 5.97, 4.38, 4.39 | 3.92, 3.97, 4.68 |
+| a later `submit` | 3.00, 2.28, 2.20 | 2.41, 2.44, 2.61 |
+| the first `fetch` | 5.70, 2.84, 2.71 | 2.55, 2.01, 2.28 |
+| a later `fetch` | 5.00, 2.51, 2.58 | 2.13, 2.16, 2.18 |
+
+**Both still miss the aim there, and `submit` gained nothing.** One run of a billion in bfloat16, on eight cores, took 17.5 and 10.5 s to submit and 16.2 and 13.8 s to fetch, in at most 370 MB.
+
+These were not kept.
+
+- [Sharing each shard among all the cores](trials/shard-on-all-cores.patch). At a billion, the one thread that may write to the file was already busy 90% of the time. The one comparison was slower, on a machine too busy to tell. It may pay beyond 3 billion, where few shards fit in memory.
+- Delivering the result while the snapshot is still being given. It seemed to gain a second, but by reading, the call's end then cancels the giving.
+
 ## Wrong guesses
 
 - A bank with no state for a round that a restore had lost measured its move from the latest round, and signed the round that its caller had named. A node that called the named round lost could so have its step counted twice.

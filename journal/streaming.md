@@ -61,8 +61,8 @@ Memory is beyond the bank's own model. The command and PyTorch have bf16, and Go
 | | command | 10.1 | 272 | 30.0 | 494 |
 | | PyTorch | 9.9 | 162 | 18.7 | 532 |
 
-Go lets garbage grow as large as the caller's model, and each piece is a new buffer. Since that run, the spool collects after every 128 MB.
-At 150 million that took a submit from 507 MB to 236, and a fetch from 613 to 400. It has not been run again at a billion. Reusing the buffers would be better, but needs to know when the transport is done with one.
+Go lets garbage grow as large as the caller's model, and each piece is a new buffer. Since that run, a large call collects after every 128 MB of garbage.
+One run at a billion then took 236 MB for a submit, and 369 for a fetch. Reusing the buffers would be better, but needs to know when the transport is done with one.
 
 The same run gave no figures for 51b61273: after the upload of a billion, its ledger did not answer `status`, three times out of three, and the script stopped.
 These are for 200 million, once each, on two cores of a busy machine, with files in memory. Only the memory can be trusted.
