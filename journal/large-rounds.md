@@ -30,7 +30,7 @@ The least that can follow the last receipt is to read that update's pieces on tw
 | option | verdict |
 | --- | --- |
 | **keep running sums packed** | [Turned down before](sums-on-disk.md), since memory still grows. But a factor of four is what lets a billion stay in the memory of twelve nodes. A checkpoint also needs no copy |
-| **add several packed fields as one word**, where there is a common mask | To unpack, add and pack was 8% of a node's time. This takes 0.17 ns a value with AVX-512, where packing alone takes 0.14. In plain Go it takes 2.2 on the same busy machine, so a processor without AVX-512 now folds more slowly than with unpacked sums |
+| **add several packed fields as one word**, where there is a common mask | To unpack, add and pack was 8% of a node's time. This takes about 0.2 ns a value with AVX-512, as packing alone does. With AVX2 it takes 0.8, and in plain Go 2.4, on the same busy machine (`BenchmarkRecoders`) |
 | **link the result's sum to the last partial sum** | The second file was no protection against rot that strikes a whole disk. The third replica's pieces are |
 | **store the aggregate as a recipe** | Shrinking a sum costs less than hashing it. With the link, each disk writes a result once instead of three times, and retains half as much |
 | **the standby copies the last sum after the downloads** | It has the pieces meanwhile. It waits for at most a second for each 50 MB |
@@ -42,3 +42,21 @@ A recipe is the 7 bytes `shrink\n`, the sum's hash and the total weight as 8 big
 Tests of whole nodes do, and so did the workloads `bitrot`, `wipe`, `rollback`, `disk-full` and `groups`, which passed on a build in which every round was large.
 
 ## What it gave
+
+Two banks of differences, with three nodes on one machine and one disk. Old and new were timed alternately. "Before" is 357c6af6, which has only two copies.
+
+| | before | after |
+| --- | --- | --- |
+| a billion, at da04c2e0: close to publication, s | 15.5, 11.0, 15.8 | 9.7, 9.6, 8.3 |
+| added wait, s | 23.7, 18.8, 22.7 | **25.3, 23.1, 22.6** |
+| a node's peak memory, MB | 1,271, 1,288, 1,247 | 624, 617, 620 |
+| written to the disk, GB | 26.5 | 18.3 |
+| 200 million, at 6c98358e, on a busy machine: close to publication, s | 2.4, 2.0, 3.6 | 1.0, 1.1, 1.6 |
+| added wait, s | 4.0, 5.1, 5.1 | 2.7, 2.7, 3.0 |
+| a node's peak memory, MB | 1,098, 1,127, 1,075 | 592, 537, 618 |
+
+**At a billion the first version gained no time**, because the download grew from 4 s to 9. The standby's copies ran beside it, and a bank could have only 8 MB under way at a node, which caused some 1,500 refusals.
+The later version changes both, and has the packed addition. The three were not timed apart.
+
+`billion.toml` ran on twelve two-core machines at 8ba74e7d, also before those changes and the third ack. The close took 1.5 s, a node 1.17 GB and a round 200 s. But the added wait was 30.8 s, and 22.5 s with the kill, against a target of 15.
+The wrong guess was that the close would be the hard part. All the rest was late uploads: with three copies the nodes spend 14 core-seconds on a GB, mostly in TLS and TCP.

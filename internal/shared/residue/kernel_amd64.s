@@ -2,9 +2,7 @@
 
 #include "textflag.h"
 #include "go_asm.h"
-
-// Everywhere: AX is the layout, SI the packed group, DI its 8 coefficients or
-// accumulators, CX the values that remain (never zero on entry), DX the width.
+#include "groups_amd64.h"
 
 // K1 selects a group's bytes, as many as a value has bits, so that no load
 // passes the end of the input.
@@ -20,12 +18,6 @@
 	VPERMB     x, Z13, x \
 	VPSRLVQ    Z14, x, x \
 	VPANDQ     Z15, x, x
-
-#define NEXT(loop) \
-	ADDQ DX, SI \
-	ADDQ $64, DI \
-	SUBQ $8, CX \
-	JNZ  loop
 
 // A product takes four cycles, so odd and even groups have sums of their own. Z4 has the largest values.
 #define VALUES512 \
@@ -155,25 +147,6 @@ loop:
 
 	VZEROUPPER
 	RET
-
-// R8 to R11 are where the four pairs of lanes start. Y14 masks a value and Y15 a limb.
-#define SETUP256 \
-	MOVQ         layout_width(AX), DX \
-	MOVQ         layout_pairs+0(AX), R8 \
-	MOVQ         layout_pairs+8(AX), R9 \
-	MOVQ         layout_pairs+16(AX), R10 \
-	MOVQ         layout_pairs+24(AX), R11 \
-	VPBROADCASTQ layout_mask(AX), Y14 \
-	VPCMPEQQ     Y15, Y15, Y15 \
-	VPSRLQ       $(64-const_limbBits), Y15, Y15
-
-// Leaves four values in Y0. half is 0 or 32.
-#define UNPACK256(first, second, half) \
-	VMOVDQU     (SI)(first*1), X0 \
-	VINSERTI128 $1, (SI)(second*1), Y0, Y0 \
-	VPSHUFB     (layout_shuffle+half)(AX), Y0, Y0 \
-	VPSRLVQ     (layout_shifts+half)(AX), Y0, Y0 \
-	VPAND       Y14, Y0, Y0
 
 #define SPLIT(low, high) \
 	VPSRLQ $const_limbBits, low, high \

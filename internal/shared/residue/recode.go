@@ -20,7 +20,8 @@ type cutting struct{ q, half, shift uint64 }
 
 var (
 	portableRecoder = recoder{unpack[uint64], cutPortable, addTurns, addWordsPortable, unpackWords, packWords}
-	recode          = fastestRecoder()
+	recoders        = append(vectorRecoders(), portableRecoder)
+	recode          = recoders[0]
 )
 
 func cutPortable(dst []byte, values []uint64, width int, c cutting) {

@@ -4,11 +4,15 @@ package residue
 
 import "golang.org/x/sys/cpu"
 
-func fastestRecoder() recoder {
+// vectorRecoders lists what this CPU can run, fastest first.
+func vectorRecoders() (all []recoder) {
 	if cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ {
-		return recoder{unpack512, cut512, addTurns512, addWords512, unpackWords512, packWords512}
+		all = append(all, recoder{unpack512, cut512, addTurns512, addWords512, unpackWords512, packWords512})
 	}
-	return portableRecoder
+	if cpu.X86.HasAVX2 {
+		all = append(all, recoder{unpack256, cut256, addTurns256, addWords256, unpackWords256, packWords256})
+	}
+	return all
 }
 
 // gathering is the inverse of a layout. With 8 bits or more to a value, each

@@ -2,4 +2,4 @@
 
 package residue
 
-func fastestRecoder() recoder { return portableRecoder }
+func vectorRecoders() []recoder { return nil }

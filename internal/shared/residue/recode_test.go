@@ -2,12 +2,19 @@ package residue
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 )
 
 func TestRecodersGiveTheSameBytes(t *testing.T) {
+	for _, r := range recoders {
+		compareWithPortable(t, r)
+	}
+}
+
+func compareWithPortable(t *testing.T, recode recoder) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for width := 4; width <= MaxPrimeBits; width++ {
 		for _, count := range []int{16, 1032} {
@@ -44,14 +51,14 @@ func BenchmarkRecoders(b *testing.B) {
 	const count, width = 8192, 21
 	values, packed := make([]uint64, count), make([]byte, count*width/8)
 	other, f := slices.Clone(packed), fieldsOf(1<<width-1, width)
-	for name, r := range map[string]recoder{"portable": portableRecoder, "fastest": recode} {
+	for rank, r := range recoders {
 		for loop, run := range map[string]func(){
 			"unpack":    func() { r.unpack(values, packed, width) },
 			"cut":       func() { r.cut(packed, values, width, cutting{q: 1<<width - 1}) },
 			"addPacked": func() { r.addPacked(packed, other, &f) },
 			"addTurns":  func() { r.addTurns(values, packed, width, fraction{3, 5}) },
 		} {
-			b.Run(name+"/"+loop, func(b *testing.B) {
+			b.Run(fmt.Sprint(rank, "/", loop), func(b *testing.B) {
 				for b.Loop() {
 					run()
 				}
@@ -62,7 +69,7 @@ func BenchmarkRecoders(b *testing.B) {
 }
 
 func TestWordsArePackedAsLongerValuesAre(t *testing.T) {
-	for _, r := range []recoder{recode, portableRecoder} {
+	for _, r := range recoders {
 		for width := minShrunkBits; width <= 30; width++ {
 			words, back := make([]uint32, 64), make([]uint32, 64)
 			for i := range words {
@@ -96,7 +103,7 @@ func TestPackedStreamsAddUpAsTheirValuesDo(t *testing.T) {
 					pack(stream[:size], values, width)
 					return stream
 				}
-				for _, r := range []recoder{recode, portableRecoder} {
+				for _, r := range recoders {
 					got := packed(a)
 					if r.addPacked(got[:size], packed(b)[:size], new(fieldsOf(q, width))); !bytes.Equal(got, packed(sums)) {
 						t.Fatalf("%d values modulo %d add up wrongly", count, q)
