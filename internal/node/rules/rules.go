@@ -72,7 +72,7 @@ func (s *State) isCloseDue(r *round.Round, clock Clock) bool {
 	return in >= r.Quorum && (in >= s.reachable(r) || clock.SinceOpening >= r.Deadline) && !s.isLopsided(r)
 }
 
-// close keeps the statement of a close that lacked its proof, as those of earlier versions do. Nodes may be bound by it.
+// close keeps the statement of a close that lacked its proof, as an earlier version's does. Nodes may be bound by it.
 func (s *State) close(r *round.Round, clock Clock) *Change {
 	c := s.edit()
 	closed := c.editRound(r)

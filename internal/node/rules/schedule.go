@@ -11,7 +11,7 @@ import (
 )
 
 // Any node can write a round's record, so none takes from it when the round may close. The deadline and the banks
-// follow from the signed orders, and a close that lacks a bank needs two nodes' signatures that the deadline has passed.
+// follow from the signed orders, and a close that lacks a bank needs two nodes' signatures that it is due.
 
 const purposeOverdue = "overdue"
 

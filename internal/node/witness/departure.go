@@ -14,7 +14,7 @@ import (
 
 // A revocation ends a liar's false claims, but it would also end an honest witness's true ones. So when a node leaves,
 // each of the others collects what the rest have witnessed, and passes over none that it has not heard since.
-// A node that drains stops witnessing and is heard first, so nobody need be waited for. The rules are decide.Departures.
+// A node that drains stops witnessing and is heard first, so nobody need be waited for. Package decide has the rules.
 
 var errAwaitsWitnesses = errors.New("a node has left, and not all the others have said what they have witnessed")
 

@@ -14,7 +14,7 @@ import (
 )
 
 // A report takes a round trip and a half to pass through the ledger. So a node also sends its voucher straight to
-// the one that will publish. That needs nothing of the ledger: the voucher is signed, and the head guards the incarnation.
+// the one that will publish. The voucher is signed, and the head guards the incarnation.
 
 // forwarded has the last report that each node has sent here, this one included.
 type forwarded struct {

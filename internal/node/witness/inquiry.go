@@ -36,7 +36,7 @@ type inquiries struct {
 
 	mu           sync.Mutex
 	known, saved map[round.NodeName]acquaintance
-	// answering says of each node whether it has spoken since it last missed a question. It lacks one that has done neither.
+	// answering says of each node whether it has spoken since it last missed a question, if it has done either.
 	answering   map[round.NodeName]bool
 	told        map[round.NodeName]toldOrder // see orders.go
 	heard       decide.Heard
