@@ -17,6 +17,7 @@ package admission
 import (
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -41,6 +42,7 @@ type Controller struct {
 	// pieces times banks' pieces, without their way here, and copies those of other nodes.
 	pieces, copies, reads gauge
 	laggards              laggards
+	queuedBytes           atomic.Int64 // of the pieces that wait for turns
 
 	mu       sync.Mutex
 	accounts map[Caller]*account // only owners of a certificate get one, which bounds the map

@@ -185,6 +185,8 @@ func (a *Controller) measure() load {
 	roundTrip := a.Supplies.RoundTrip()
 	pieces, reads := a.pieces.read(pieceQueue, roundTrip), a.reads.read(readQueue, roundTrip)
 	l := load{strain: pieces.strain(), hasSlack: pieces.hasSlack(), startTime: 2*pieces.usual + 3*reads.usual}
+	queued := float64(a.queuedBytes.Load()) / float64(forDistance(mostQueuedBytes, roundTrip))
+	l.strain, l.hasSlack = max(l.strain, queued), l.hasSlack && queued < 0.25
 	// Otherwise fewer reads would be no quicker, since all those that wait share one.
 	if a.Supplies.ProcessorIsShort() {
 		l.strain, l.hasSlack = max(l.strain, reads.strain()), l.hasSlack && reads.hasSlack()

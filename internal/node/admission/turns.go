@@ -16,11 +16,17 @@ const (
 	firstTurns, leastTurns, mostTurns = 2, 1, 16
 	// A large piece takes a turn for each turnBytes.
 	turnBytes = 512 << 10
-	// A long link has mostTurns again for each farRoundTrip, and up to farFactor times as many.
+	// A quick node is kept busy by so many waiting bytes. More would only need memory, which is dear to touch.
+	mostQueuedBytes = 24 << 20
+	// Long links have these limits again for each farRoundTrip, and up to farFactor times in all.
 	farRoundTrip, farFactor = 10 * time.Millisecond, 4
 	// A turn is slow if it waits for other work so many times as long as an overdue piece does.
 	slowTurn = 3
 )
+
+func forDistance(limit int, roundTrip time.Duration) int {
+	return limit * min(1+int(roundTrip/farRoundTrip), farFactor)
+}
 
 // turnSupply is a supply whose size follows the time that turns take.
 type turnSupply struct {
@@ -60,7 +66,9 @@ func (a *Controller) takeTurn(
 	defer cancel()
 	turns, link := a.turnsTo(peer)
 	amount := max(1, (bytes+turnBytes/2)/turnBytes)
+	a.queuedBytes.Add(int64(bytes))
 	release, err := turns.takeUntil(ctx, amount, place)
+	a.queuedBytes.Add(-int64(bytes))
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +78,7 @@ func (a *Controller) takeTurn(
 	began, limit := time.Now(), alone+slowTurn*(r.allowed-alone)
 	return func(succeeded bool) {
 		if took := time.Since(began); succeeded {
-			link.adjust(began, took, limit, amount, mostTurns*min(1+int(roundTrip/farRoundTrip), farFactor))
+			link.adjust(began, took, limit, amount, forDistance(mostTurns, roundTrip))
 		}
 		release()
 	}, nil

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"context"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -37,6 +38,34 @@ func TestAFullLinkTakesNoTurnsFromAnother(t *testing.T) {
 		began := time.Now()
 		if work(40, "idle"); time.Since(began) > 100*time.Millisecond {
 			t.Errorf("a piece for an idle link took %s", time.Since(began))
+		}
+	})
+}
+
+func TestTheDoorShutsOnceEnoughBytesWaitHoweverYoungTheyAre(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newNode()
+		ctx, cancel := context.WithCancel(t.Context())
+		for bank := range 2 + mostQueuedBytes/round.MaxPieceBytes {
+			if strain := a.measure().strain; strain > 1 {
+				t.Fatalf("%d pieces have shut the door", bank)
+			}
+			request := piece(bankName(bank), "", 0)
+			request.Bytes = round.MaxPieceBytes
+			lease := must.Get(a.Acquire(ctx, request))
+			go func() {
+				err := lease.Work(ctx, "peer")
+				<-ctx.Done()
+				lease.Done(err)
+			}()
+			synctest.Wait()
+		}
+		if a.measure().strain <= 1 {
+			t.Error("the door is open")
+		}
+		cancel()
+		if synctest.Wait(); a.measure().strain > 0 {
+			t.Error("pieces that have left still count")
 		}
 	})
 }
