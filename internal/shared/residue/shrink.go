@@ -39,7 +39,9 @@ func (p *Params) ShrinkInto(buf, sum []byte, totalWeight uint64) ([]byte, error)
 		buf = make([]byte, size)
 	}
 	out := buf[:size]
-	turns := make([]uint64, p.lit.Degree)
+	room := unpackedRows.Get().(*[maxDegree]uint64)
+	defer unpackedRows.Put(room)
+	turns := room[:p.lit.Degree]
 	widths := []int{p.lit.BodyBits, p.lit.MaskBits}[:len(p.rows)/len(steps)]
 	dst := out
 	for index := 0; len(sum) > 0; index, sum = index+1, sum[p.sumBytes:] {
