@@ -127,7 +127,7 @@ func (r *release) buildFor(p platform) error {
 	if p.os == "windows" {
 		return nil
 	}
-	_, err := run(filepath.Join(r.source, "python"), env, r.python, "-m",
+	_, err = run(filepath.Join(r.source, "python"), env, r.python, "-m",
 		"hatchling", "build", "--target", "wheel", "--directory", r.out)
 	return err
 }
