@@ -110,6 +110,7 @@ def test_a_real_file_needs_no_flags() -> None:
         assert load_file("seven")["bn.weight"].dtype == np.float16
         save_file({"other": np.ones(2)}, "other")
         run("fetch", kit(3), "--like=other", "--out=out4", refusal="bad_request")
+        run("fetch", kit(3), "--dtype=int8", "--out=out4", refusal="bad_request")
         assert not Path("out4").exists()
 
         # A new key leaves the bank's own tensors readable.

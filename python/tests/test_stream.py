@@ -2,6 +2,7 @@
 
 import copy
 import itertools
+import os
 import tracemalloc
 from typing import Any, NamedTuple
 
@@ -141,8 +142,7 @@ def test_a_nested_tree_comes_back_as_one(wrap: Any) -> None:
         aggregate.like({"other": tree(0)})
 
 
-@pytest.mark.parametrize("dtype", [np.float64, np.int64])
-@pytest.mark.parametrize("blocks_written", [1, 2, 3])
+@pytest.mark.parametrize(("dtype", "blocks_written"), [("f4", 1), ("f2", 2), ("f8", 2), ("i8", 3)])
 def test_a_fetch_that_is_cut_short_leaves_no_mix_of_rounds(
     dtype: Any, blocks_written: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -153,19 +153,19 @@ def test_a_fetch_that_is_cut_short_leaves_no_mix_of_rounds(
             "c": np.array(value, dtype),
         }
 
-    def decode_until_interrupted(entry: _stream.Entry, raw: Any) -> Any:
-        if next(blocks) < blocks_written:
-            return decode(entry, raw)
+    def read_until_interrupted(pipe: int, buffers: Any) -> int:
+        if next(reads) < 2 + blocks_written:  # The header takes two.
+            return read(pipe, buffers)
         if_killed.update(copy.deepcopy(into))
         raise KeyboardInterrupt
 
-    into, if_killed, blocks, decode = model(5), Model(), itertools.count(), _stream.Entry.decode
+    into, if_killed, reads, read = model(5), Model(), itertools.count(), os.readv
     with sealedsum.local_cluster(model(0), banks=1) as cluster:
         (bank,) = cluster.banks()
         bank.submit(model(1), round=1, weight=1)
         with monkeypatch.context() as patch:
             patch.setattr(_in_place, "BLOCK_VALUES", 4)
-            patch.setattr(_stream.Entry, "decode", decode_until_interrupted)
+            patch.setattr(os, "readv", read_until_interrupted)
             with pytest.raises(KeyboardInterrupt):
                 bank.fetch(1, wait=PATIENCE_S, into=into)
         assert not any((array == 5).any() for array in into.values())
