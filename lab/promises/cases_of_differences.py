@@ -84,6 +84,7 @@ class Training:
         for bank in BANKS:
             limits = "--differences", "--step-bound", 0.5, "--tolerance", STEP_ERROR, *flags
             f.must("model", "accept", "--kit", f.kit(bank), CARDS, *limits)
+            f.must("base", "--kit", f.kit(bank), "--model", CARDS, file)
 
     def insist(self, op: str, bank: str, rng: random.Random, *args: object) -> Any:
         """Repeat a call until it has a definite answer. Some are killed on the way."""
