@@ -21,6 +21,9 @@ A small round whose checkpoint was late at first fetched all its uncovered piece
 At first any late checkpoint began third copies. With 10,000 banks on 15 saturated machines, checkpoints took 4 to 7 s, and the copies then kept them slow, at 1.4 to 1.9 copies a byte.
 A busy round now begins its checkpoints earlier instead, by as much as they are late.
 
+In a group with one saturated node, the standbys took over from it, fetched 2.2 GB of pieces from that very node, and by the code would stand down whenever it had copied a sum. The close took 9.6 s.
+A standby now asks the replica that is furthest ahead, and stays until the slow one signs before it. The slow one cannot just take its peer's sum, since two nodes must each make it.
+
 ## The close
 
 With the pieces on three disks, a checkpoint only frees their room. It now comes after eight receipts, or after 5 s for each 120 MiB of a node's sums.

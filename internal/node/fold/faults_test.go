@@ -181,3 +181,24 @@ func TestAfterTheCloseAStandbyTakesOverSoonerAndAsksLittle(t *testing.T) {
 		}
 	})
 }
+
+func TestAStandbySparesAReplicaThatIsBehindAndStaysWhileThatOnlyCopies(t *testing.T) {
+	withCluster(t, func(t *testing.T, x *cluster) {
+		x.upload(5, x.a, x.b)
+		x.checkpoint()
+		x.a.disk.Intercept(func(op blobstest.Operation, name string) error {
+			if op == blobstest.Get && strings.Contains(name, "pieces") {
+				t.Error("the replica that is behind was asked for a piece")
+			}
+			return nil
+		})
+		x.work(x.b, x.c)
+		time.Sleep(whileOpen.afterFirst)
+		x.work(x.c, x.a, x.c)
+		x.expectSums(1, x.a, x.b, x.c)
+		x.upload(6, x.a, x.b)
+		x.checkpoint()
+		x.work(x.b, x.c)
+		x.expectSums(2, x.b, x.c)
+	})
+}

@@ -42,7 +42,8 @@ var (
 
 // standby is what the third replica of a shard remembers in order to know when to take over.
 type standby struct {
-	takenOver bool
+	// isForLag means that it took over because the others were slow, and not because one had failed.
+	takenOver, isForLag bool
 	// waitingSince is when it first saw a due sum without agreement, and
 	// firstReportAt when it then saw one node report it.
 	waitingSince, firstReportAt time.Time
@@ -62,7 +63,7 @@ func (r *replica) shouldFold(
 	}
 	if agreed := state.AgreedSums(r.id, due); due == 0 || len(agreed) > 0 {
 		s.waitingSince, s.firstReportAt = time.Time{}, time.Time{}
-		if due > 0 && containsAll(state.SignersOf(r.id, agreed[0]), first) {
+		if due > 0 && s.mayStandDown(r.self, state.SignersOf(r.id, agreed[0]), first) {
 			s.takenOver = false
 		}
 		return s.takenOver, timing.Idle
@@ -85,7 +86,8 @@ func (r *replica) shouldFold(
 	isCutOff := func(name round.NodeName) bool { node, _ := state.Node(name); return r.View.IsInSilentZone(node) }
 	s.takenOver = s.takenOver || slices.ContainsFunc(first, isCutOff)
 	if !s.takenOver {
-		s.takenOver = waitedTooLong || oneIsFarBehind || mayProbe && !r.prober.allAnswer(ctx, state, first, wait.probe)
+		s.isForLag = waitedTooLong || oneIsFarBehind
+		s.takenOver = s.isForLag || mayProbe && !r.prober.allAnswer(ctx, state, first, wait.probe)
 	}
 	return s.takenOver, 125 * time.Millisecond
 }
@@ -114,6 +116,15 @@ func (r *replica) leavesDisksToOthers(state *rules.State, theRound *round.Round)
 
 func longestDeferral(state *rules.State, r *round.Round) time.Duration {
 	return timeToPass(max(state.SumBytesPerNode(r), place.LargeSumBytes))
+}
+
+// mayStandDown is given the signers of the due sum, the earliest first. A replica that was behind and signs
+// after the standby may only have copied the sum, and would be behind again at the next.
+func (s *standby) mayStandDown(self round.NodeName, signers, first []round.NodeName) bool {
+	if own := slices.Index(signers, self); s.isForLag && own >= 0 {
+		signers = signers[:own]
+	}
+	return containsAll(signers, first)
 }
 
 func containsAll(nodes, wanted []round.NodeName) bool {
