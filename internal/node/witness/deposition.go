@@ -83,8 +83,7 @@ func (d *depositions) noteTry(drain uint64) {
 func (w *Service) IsCollecting() bool {
 	const enoughTries = 3
 	first, d, in := w.View.FirstState(), &w.depositions, &w.inquiries
-	if !w.roll(nil, nil).WasLarge(w.turnover().left) ||
-		d.triedFor.Load() == first.LastDrain() && d.tries.Load() >= enoughTries {
+	if !w.mayBeLarge(w.turnover()) || d.triedFor.Load() == first.LastDrain() && d.tries.Load() >= enoughTries {
 		return false
 	}
 	saved, nodes := *d.saved.Load(), w.toAsk()
@@ -146,10 +145,19 @@ func (w *Service) collectOnce(ctx context.Context) (isIdle bool) {
 	return len(heard) == len(nodes)
 }
 
+// mayBeLarge also counts the nodes that only the ledger lists. This one may meet them once it is too late to ask.
+func (w *Service) mayBeLarge(t turnover) bool {
+	roll := w.roll(nil, nil)
+	for _, node := range w.toAsk() {
+		roll[node.Name] = decide.Peer{}
+	}
+	return roll.WasLarge(t.left)
+}
+
 // dueToDepose returns the nodes to ask, and the drains and revocations that their answers will follow.
 func (w *Service) dueToDepose(areAllDue bool) (nodes []round.Node, causes []string) {
 	first, t, saved := w.View.FirstState(), w.turnover(), *w.depositions.saved.Load()
-	if !w.roll(nil, nil).WasLarge(t.left) {
+	if !w.mayBeLarge(t) {
 		return nil, nil
 	}
 	nodes, causes = w.toAsk(), t.causes

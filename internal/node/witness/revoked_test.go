@@ -297,3 +297,13 @@ func TestADrainedNodesVoucherBindsTheOthersUnlessItIsRevokedToo(t *testing.T) {
 		must.Do(b.confirm("bank-1"))
 	})
 }
+
+func TestADrainWaitsForANodeThatHasYetToMeetTheOtherFour(t *testing.T) {
+	withCluster(t, 5, nil, func(x *cluster) {
+		a := x.start("a")
+		x.Order(policy.Instruction{Drain: "b"})
+		if must.Get(a.View.Fresh(x.Context())); !a.IsCollecting() {
+			t.Error("promise 10: b could leave unheard, and the round would then wait for any node that is down")
+		}
+	})
+}
