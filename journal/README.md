@@ -39,7 +39,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [outages](outages.md) | why an outage of the whole cluster does not count towards a deadline, with no new record |
 | [slow-nodes](slow-nodes.md) | finding a slow node by trial, and moving off it |
 | [silent-sites](silent-sites.md) | a silent site is one failure, and one that returns takes work at once |
-| [groups-behind](groups-behind.md) | helping a group whose nodes are all slow; votes spread over groups |
+| [groups-behind](groups-behind.md) | helping a group whose nodes are slow or starved, or whose site is lost; votes spread over groups |
 | [round-trips](round-trips.md) | what a bank waits for when a node stops at the close, and from far away |
 | [fewer-round-trips](fewer-round-trips.md) | every trip between sites in a submit and a close, and why the promises hold without the reads that were removed |
 | [paused-at-the-close](paused-at-the-close.md) | why the slowest banks lost two seconds more than the election took |
@@ -124,7 +124,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [scale](scale.md) | what broke on the way to 10,000 banks, and what would next |
 | [groups](groups.md) | groups of banks, each on a few nodes, and why that is safe |
 | [cost-of-a-bank](cost-of-a-bank.md) | groups with thousands of banks: the voters, slow pieces, and what breaks first at 100,000 |
-| [cheaper-receipts](cheaper-receipts.md) | the witness's log, receipts in batches, few shards and kept connections, and why a bank still costs 12 ms |
+| [cheaper-receipts](cheaper-receipts.md) | the witness's log, receipts in batches, few shards and kept connections, and why a bank still costs 11 ms |
 | [placement](placement.md) | rings, triples and random sets |
 | [equal-shares](equal-shares.md) | why seven nodes did the work of five, and what the gate costs near the limit |
 | **Using it** | |

@@ -72,8 +72,8 @@ func OpenBank(kits string, name round.Bank, weightCap uint64) (*Bank, error) {
 	return b, nil
 }
 
-// Reconnect makes the bank forget its TLS sessions and which nodes have failed, as a
-// newly started command would.
+// Reconnect makes the bank forget its connections and which nodes have failed, as a
+// newly started command would. Like that, it keeps its TLS sessions.
 func (b *Bank) Reconnect() {
 	b.Cluster = remote.New(b.Kit, func(next http.RoundTripper) http.RoundTripper { return transport{b, next} })
 	b.Cluster.UseMemory(&b.nodes)
