@@ -105,6 +105,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [runs](runs.md) | fewer requests for a fast bank, and fewer wake-ups |
 | [wake-ups](wake-ups.md) | waking a busy node once for a batch, and once for all its waiting banks |
 | [cost-of-a-byte](cost-of-a-byte.md) | checks as bytes arrive, huge pages, and an allowance at the door that lost; what is left above the roofline |
+| [account-of-a-byte](account-of-a-byte.md) | where the processor time of a byte goes; fewer uploads at once, and runs for slow banks and downloads |
 | [durable-sums](durable-sums.md) | a receipt for a durable sum in place of durable pieces, which is faster and was not shipped |
 | [idle-nodes](idle-nodes.md) | polling rarely while nothing happens, without noticing a failure later |
 | [copies](copies.md) | three at once, or two and a hedge |
