@@ -2,7 +2,11 @@
 
 package residue
 
-import "golang.org/x/sys/cpu"
+import (
+	"slices"
+
+	"golang.org/x/sys/cpu"
+)
 
 // vectorKernels lists what this CPU can run, fastest first.
 func vectorKernels() []kernel {
@@ -12,7 +16,9 @@ func vectorKernels() []kernel {
 		kernels = append(kernels, kernel{"avx512-ifma", 50, dotIFMA, dotBothIFMA, mulAddIFMA})
 	}
 	if cpu.X86.HasAVX2 {
-		kernels = append(kernels, kernel{"avx2", MaxPrimeBits, dotAVX2, twice(dotAVX2), mulAddAVX2})
+		kernels = append(kernels,
+			kernel{"avx2-one-limb", limbBits, dotAVX2, dotBothOneLimb, mulAddAVX2},
+			kernel{"avx2", MaxPrimeBits, dotAVX2, twice(dotAVX2), mulAddAVX2})
 	}
 	return kernels
 }
@@ -100,6 +106,23 @@ func dotAVX2(coefficients []uint64, packed []byte, width int, limit uint64) (pro
 	return product, ok
 }
 
+// dotBothOneLimb is for a prime that needs no second limb.
+func dotBothOneLimb(first, second []uint64, packed []byte, width int, limit uint64) (products [2]uint128, ok bool) {
+	const batch = 128 * group // 256 products of 56 bits in a lane cannot overflow
+	last := safeToLoad(len(first), width)
+	rest := packed[last/group*width : len(first)/group*width]
+	products, ok = portable.dotBoth(first[last:], second[last:len(first)], rest, width, limit)
+	for at := 0; at < last; at += batch {
+		var out [3][4]uint64 // the two sums, and the largest values
+		dotBothGroupsOneLimb(&out, first[at:min(at+batch, last)], &second[at], &packed[at/group*width], &layouts[width])
+		for n := range products {
+			products[n] = products[n].plusShifted(out[n][:], 0)
+		}
+		ok = ok && slices.Max(out[2][:]) < limit
+	}
+	return products, ok
+}
+
 func mulAddAVX2(acc []uint64, packed []byte, width int, w, q uint64) {
 	last := safeToLoad(len(acc), width)
 	mulAddPortable(acc[last:], packed[last/group*width:len(acc)/group*width], width, w, q)
@@ -123,6 +146,9 @@ func mulAddGroupsIFMA(acc []uint64, packed *byte, l *layout, w, ratio, q uint64)
 
 //go:noescape
 func dotGroupsAVX2(sums *[3][4]uint64, coefficients []uint64, packed *byte, l *layout, limit uint64) (ok bool)
+
+//go:noescape
+func dotBothGroupsOneLimb(out *[3][4]uint64, first []uint64, second *uint64, packed *byte, l *layout)
 
 //go:noescape
 func mulAddGroupsAVX2(acc []uint64, packed *byte, l *layout, wLow, wHigh, ratioLow, ratioHigh, q uint64)

@@ -201,6 +201,40 @@ loop:
 	VZEROUPPER
 	RET
 
+#define DOT_BOTH256(half) \
+	VPMAXUD  Y0, Y10, Y10 \
+	VPMULUDQ half(DI), Y0, Y1 \
+	VPMULUDQ half(DI)(BX*1), Y0, Y2 \
+	VPADDQ   Y1, Y8, Y8 \
+	VPADDQ   Y2, Y9, Y9
+
+TEXT ·dotBothGroupsOneLimb(SB), NOSPLIT, $0-56
+	MOVQ  first_base+8(FP), DI
+	MOVQ  first_len+16(FP), CX
+	MOVQ  second+32(FP), BX
+	SUBQ  DI, BX
+	MOVQ  packed+40(FP), SI
+	MOVQ  l+48(FP), AX
+	SETUP256
+	VPXOR Y8, Y8, Y8
+	VPXOR Y9, Y9, Y9
+	VPXOR Y10, Y10, Y10
+
+loop:
+	PREFETCHT0 2048(SI)
+	UNPACK256(R8, R9, 0)
+	DOT_BOTH256(0)
+	UNPACK256(R10, R11, 32)
+	DOT_BOTH256(32)
+	NEXT(loop)
+
+	MOVQ    out+0(FP), AX
+	VMOVDQU Y8, (AX)
+	VMOVDQU Y9, 32(AX)
+	VMOVDQU Y10, 64(AX)
+	VZEROUPPER
+	RET
+
 // Shoup's multiplication of both limbs at once, modulo 2^64. The quotient is
 // short by less than 1 + 2*2^28/2^32, so the remainder is below 2q.
 #define MULADD256(half) \
