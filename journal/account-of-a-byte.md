@@ -47,8 +47,7 @@ Times on the shared machine varied by a fifth, so most rows show a count.
 | A bank divides a second of its link among its window, and narrows the window to make runs longer | requests for an upload: 7.2 from 10.7 in `compact`; 12 to 16 from 34 at 2 MB/s |
 | A bank in a crowd downloads about 1 MB of small shards in one request | 6 to 10 requests, from 36 |
 | A slow link starts another request once the last has been sent, without waiting for its acks | in a test, the link idles for at most three acks' time in an upload |
-
-RESULT
+| With only AVX2, a prime of up to 28 bits is checked in one pass, with two products for a value in place of eight | `BenchmarkKernels`: 6.4 and 6.9 GB/s, from 2.3 and 3.1 |
 
 ## What it costs
 
@@ -65,6 +64,7 @@ RESULT
 | --- | --- | --- | --- | --- | --- |
 | disk | 58 | 67 | 60 | 58 | 87% |
 | links | 19 | 19 | 18 | 16 | 84% |
+| processor | 239 | 256 | not run | 216 | 84% |
 
 **Narrow links carry 28 to 42% of the 57 updates that would fit, where the aim is 60%.** Other runs at 2x gave 20 to 24. A trace shows three losses. The links' queues hold 12 kB, so TCP loses packets, and a copy takes 1.65 s in place of 1.1.
 Fetches add half as many bytes again: sums, and pieces whose third copy won. And the ledger's messages are lost too, so some receipts take seconds. To pace copies a little below a link's rate might cure the first and the last, and was not tried.
