@@ -92,8 +92,8 @@ func (r *replica) shouldFold(
 	return s.takenOver, 125 * time.Millisecond
 }
 
-// leavesDisksToOthers reports whether a large round's standby should put off copying the last sum. It has the
-// pieces, and banks are waiting for the publication, and then for their downloads. It waits only so long,
+// leavesDisksToOthers reports whether a large round's standby should put off copying the last sum, if it has the
+// pieces. Banks are waiting for the publication, and then for their downloads. It waits only so long,
 // in case the round cannot publish without it.
 func (r *replica) leavesDisksToOthers(state *rules.State, theRound *round.Round) bool {
 	replicas := theRound.ReplicasOf(r.id)
