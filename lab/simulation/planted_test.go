@@ -177,7 +177,8 @@ func mayShow(s Scenario, bugs string) bool {
 		return len(s.Faults) < 8 && s.StormRounds > 1 &&
 			slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "bit rot" })
 	case "report outlives restart":
-		return slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "empty disk" || f.Name == "old disk" })
+		return len(s.Faults) < 12 &&
+			slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "empty disk" || f.Name == "old disk" })
 	}
 	return true
 }
