@@ -53,6 +53,7 @@ nav:
       - Metrics: docs/metrics.md
       - Versions: docs/compatibility.md
       - Timeouts: docs/failures.md
+      - A node's limits: docs/limits.md
       - What is deleted: docs/deletions.md
       - Cryptography: docs/cryptography.md
       - Formats and protocol:

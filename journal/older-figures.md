@@ -226,3 +226,89 @@ One bank encrypts 5 million parameters in about 0.2 core-seconds in compact and 
 [the journal](bank-speed.md) has a bank's time and memory with 100 million parameters.
 
 `python benchmarks/results/older/plot.py` draws the plots again.
+
+## Three thousand rounds
+
+We ran 3,000 rounds on 5 nodes, with 4 banks and
+2,000 parameters, checked every average, and read all the manifests back:
+
+    go test ./internal/node/daemon -run Endurance -v -timeout 0 -rounds 3000
+
+Each figure is the highest on any node during the 300 rounds before its row. The ledger keeps up to a minute of history, so its size follows the *rate*
+of rounds, here about 11 a second.
+
+| rounds | ledger database | ledger folder | memory | open files | files of rounds | manifests |
+| ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 300 | 12.1 MB | 109 MB | 138 MB | 91 | 82 | 0.6 MB |
+| 900 | 20.9 MB | 143 MB | 170 MB | 83 | 83 | 1.9 MB |
+| 1,800 | 22.4 MB | 143 MB | 174 MB | 84 | 86 | 3.9 MB |
+| 3,000 | 22.4 MB | 143 MB | 174 MB | 86 | 85 | 5.0 MB |
+
+That was one run of five minutes, at 93972b8. A much shorter run fails the test, which compares its two halves, because the nodes are still warming up.
+[Another run](five-thousand-rounds.md) had 5,000 rounds with key holders, whose sums add 34 kB each to every manifest.
+
+### A year of 10,000 banks, at 144 rounds a day
+
+That is 52,560 rounds, here of 5 million compact parameters on 100 nodes. These figures are arithmetic.
+
+| what | size | after a year |
+| --- | --- | --- |
+| receipts in the ledger | about 1.1 KB each, 11 MB a round | the same: deleted when the round retires |
+| records of rounds | about 35 KB each, 13 at most | the same |
+| pieces | at most 500 GB a round with copies, 5 GB on a node | the same: deleted within seconds while three replicas work, and otherwise after the publication |
+| manifests | up to 0.85 MB a round, with names of 16 bytes | 45 GB; with copies 134 GB, or 1.3 GB on the average node |
+| archive files | one for each round, on three nodes | about 1,600 on the average node |
+
+Manifests are placed 256 at a time on three nodes chosen by a hash, which is uneven, so allow each node three times
+the average. The ledger's limit is 4 GB, and each operator's order takes about 1 KB of it for good.
+
+## Against FLARE
+
+These are the method and the runs behind [the comparison](../docs/flare-comparison.md).
+
+Both sides get the same updates: one tensor of heavy-tailed values within ±8, with Zipf weights up to 10 million.
+On both sides every bank has encrypted its update before the clock starts, and every bank downloads and decrypts the
+aggregate before it stops. Starting processes and making keys are not timed. The error is against a float64 average.
+
+**FLARE** is `nvflare` 2.9.0 with `tenseal` 0.3.18. Keys come from its `HEBuilder` with the defaults (degree 8192,
+primes of 60, 40 and 40 bits, scale 2^40). The components are those of its `FedAvgRecipeWithHE`, set up alike:
+`HEModelEncryptor`, `HEInTimeAccumulateWeightedAggregator` and `HEModelDecryptor`, with its own serialization.
+Each bank is a process. The time has the upload, the server's deserializing and adding, the division, the download,
+and each bank's deserializing and decrypting.
+
+This is not a whole FLARE deployment, and what is left out is in FLARE's favour:
+
+- Bytes travel over plain loopback TCP, without TLS, FLARE's message layer or its polling for tasks.
+- A bank's serializing counts as encryption, before the clock.
+- The aggregate is serialized once, and not for each bank. Nothing is written to disk.
+- The model is one tensor, and FLARE sends an encryption context with each tensor.
+- The server reads four uploads at a time. All 40 at once would add 10 GB to its memory.
+
+**SealedSum** is a real cluster of three nodes, at commit `c6aaf54`. The time has the upload over mutual TLS,
+two copies and partial sums with fsync, the receipts, the close, the fingerprint check, publication, the download, and each bank's
+verifying and decrypting.
+
+- In its favour, the banks are one Go program that calls the client's packages, each bank with its own connections.
+  The real client encrypts while it uploads, and keeps its ciphertext on its own disk, which is left out here.
+- Also in its favour, the roster has a least weight, that of the lightest bank. Without one a compact upload is 26 MB.
+- Against it, all copies go to the same disk: 16 GB in the standard profile. Its servers' CPU includes their idle
+  time while the banks start and encrypt.
+
+### Every run
+
+`load` is the machine's load average just before the run. Here it is only what the runs before it left.
+
+| system | run | load | first upload to aggregate, s | encryption, s | upload, MB | download, MB | server CPU, s | banks' CPU, s | encryption CPU, s | server peak, MB | largest error |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| FLARE | 1 | 22 | 54.80 | 15.98 | 287.7 | 160.2 | 69.3 | 78.5 | 463.2 | 4444 | 3.7e-05 |
+| SealedSum compact | 1 | 10 | 1.94 | 0.43 | 15.6 | 10.0 | 10.2 | 13.5 | 9.8 | 906 | 1.8e-04 |
+| SealedSum standard | 1 | 9 | 18.02 | 3.50 | 200.2 | 33.8 | 59.8 | 41.3 | 107.1 | 2321 | 4.8e-04 |
+| FLARE | 2 | 22 | 54.15 | 10.73 | 287.7 | 160.2 | 69.3 | 88.3 | 267.9 | 4471 | 3.7e-05 |
+| SealedSum compact | 2 | 12 | 2.20 | 0.50 | 15.6 | 10.0 | 10.7 | 15.9 | 10.2 | 911 | 1.7e-04 |
+| SealedSum standard | 2 | 15 | 20.52 | 4.07 | 200.2 | 33.8 | 62.2 | 45.6 | 117.2 | 2341 | 4.8e-04 |
+| FLARE | 3 | 61 | 57.48 | 10.76 | 287.7 | 160.2 | 71.9 | 81.9 | 285.1 | 4533 | 3.7e-05 |
+| SealedSum compact | 3 | 21 | 1.99 | 0.42 | 15.6 | 10.0 | 10.3 | 14.0 | 8.9 | 949 | 1.7e-04 |
+| SealedSum standard | 3 | 18 | 20.53 | 3.88 | 200.2 | 33.8 | 65.3 | 43.1 | 115.8 | 2270 | 4.9e-04 |
+
+At `a1663d4`, on another such machine, all three were quicker: 50.6, 1.83 and 17.2 s, which gave 24 to 30 times for compact and 2.5 to 2.9 for standard.
+On a busy machine, an earlier compact was only 7 to 14 times faster. At `48ca443`, with three full copies and the earlier compact format, six runs gave 15 to 23 times for compact and 1.5 to 2.2 for standard.

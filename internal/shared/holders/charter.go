@@ -1,5 +1,5 @@
 // Package holders has what banks, nodes and key holders send each other. Everything in
-// it is public or sealed, and nothing in it can unseal anything. docs/holders.md describes
+// it is public or sealed, and nothing in it can unseal anything. docs/protocol.md describes
 // the protocol.
 package holders
 
