@@ -20,19 +20,22 @@ var plantedBugs = []struct{ file, after, insert string }{
 			return Fingerprint{}, nil
 		}`},
 	// A bank of weight 1 is miscounted in the last ciphertext of a shard.
-	{"sum.go", "func (s *Sum) Add(upload []byte, weight uint64) {", `
-		if weight == 1 {
-			last := &Sum{p: s.p, count: 1, residues: s.residues[len(s.residues)-s.p.lit.Degree:]}
-			size := s.p.uploadBytes
+	{"sum.go", "func (s *Sum) AddAll(uploads ...Upload) {", `
+		for i, u := range uploads {
+			if u.Weight != 1 {
+				continue
+			}
+			upload, size := u.Ciphertexts, s.p.uploadBytes
+			last := s.p.ResumeSum(s.Bytes()[len(s.packed)-s.p.sumBytes:])
 			switch os.Getenv("PLANTED_BUG") {
 			case "dropped":
-				upload = append(append([]byte{}, upload[:len(upload)-size]...), make([]byte, size)...)
+				uploads[i].Ciphertexts = append(append([]byte{}, upload[:len(upload)-size]...), make([]byte, size)...)
 			case "doubled":
-				last.fold(upload[len(upload)-size:], size, 1)
+				last.fold(size, Upload{upload[len(upload)-size:], 1})
 			case "invented":
-				last.fold(upload[:size], size, 1)
+				last.fold(size, Upload{upload[:size], 1})
 			}
-		}`},
+		};`},
 	{"sum.go", "package residue", "\nimport \"os\""},
 }
 

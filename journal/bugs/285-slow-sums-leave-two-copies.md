@@ -1,6 +1,6 @@
 # Bug 285: Slow sums leave an update on two disks for over 10 s
 
-Status: mended, with a limit.
+Status: partly mended.
 
 ## The cause
 

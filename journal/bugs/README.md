@@ -294,7 +294,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [286](286-a-trained-tensor-named-like-a-statistic.md) | The command never averages a trained tensor that is named like a running statistic | mended |
 | [287](287-a-fetch-leaves-a-mix-of-rounds.md) | A fetch into the model that is cut short leaves a mix of two rounds | mended |
 | [288](288-clipping-moves-a-pretrained-weight.md) | Clipping moves a weight that was beyond the bound before training | mended |
-| [285](285-slow-sums-leave-two-copies.md) | Slow sums leave an update on two disks for over 10 s | mended, with a limit |
+| [285](285-slow-sums-leave-two-copies.md) | Slow sums leave an update on two disks for over 10 s | partly mended |
 | [290](290-infinity-in-float16.md) | An infinite value became a half in float16 | mended |
 | [292](292-a-standby-waits-without-a-piece.md) | A large round's standby puts off the last sum though it lacks a piece | mended |
 | [291](291-a-waiting-bank-skips-the-queue.md) | A waiting bank leaves the queue by way of another group's node | mended |
