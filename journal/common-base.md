@@ -59,16 +59,19 @@ A write costs the higher figure where a virtual machine must first get each page
 | Check the nonces of the initial weights, instead of sealing them again | A first `submit` writes the base once, not twice |
 | Give a snapshot over two requests at once | A fetch that gives one of 100 million: 2.58, 2.90, 2.54 s, then 1.69, 2.00, 1.55, with files in memory |
 
-Only the last was timed alone. These are all together, from `benchmarks/kinds.py --parameters 1e8`, alternately on two cores of an idle AMD EPYC that [seemed to lack AVX-512](wide-ring.md).
+Only the last was timed alone. These are all together, from `benchmarks/kinds.py --parameters 1e8`, alternately on two cores of an idle AMD EPYC without AVX-512.
+Each pair of columns is one sitting.
 
-| core-seconds; the aim is 2.0 | d0c6d655 | 53daec9d |
-| --- | --- | --- |
-| the first `submit` | 5.97, 4.38, 4.39 | 3.92, 3.97, 4.68 |
-| a later `submit` | 3.00, 2.28, 2.20 | 2.41, 2.44, 2.61 |
-| the first `fetch` | 5.70, 2.84, 2.71 | 2.55, 2.01, 2.28 |
-| a later `fetch` | 5.00, 2.51, 2.58 | 2.13, 2.16, 2.18 |
+| core-seconds; the aim is 2.0 | d0c6d655 | 53daec9d | d0c6d655 | bf87abc8 |
+| --- | --- | --- | --- | --- |
+| the first `submit` | 5.97, 4.38, 4.39 | 3.92, 3.97, 4.68 | 5.49, 4.52, 4.53 | 3.88, 4.17, 3.93 |
+| a later `submit` | 3.00, 2.28, 2.20 | 2.41, 2.44, 2.61 | 3.11, 2.33, 2.39 | 2.40, 2.47, 2.15 |
+| the first `fetch` | 5.70, 2.84, 2.71 | 2.55, 2.01, 2.28 | 5.81, 2.95, 2.75 | 2.01, 2.62, 2.04 |
+| a later `fetch` | 5.00, 2.51, 2.58 | 2.13, 2.16, 2.18 | 5.71, 2.92, 2.95 | 2.02, 2.15, 2.18 |
 
-**Both still miss the aim there, and `submit` gained nothing.** One run of a billion in bfloat16, on eight cores, took 17.5 and 10.5 s to submit and 16.2 and 13.8 s to fetch, in at most 370 MB.
+**Both still miss the aim there, and a later `submit` gained nothing.** Each sitting's first run was on a fresh machine, which flatters the new code.
+On a busy machine with AVX-512, two later rounds took 1.71 and 1.86 to submit, and 3.15 and 2.99 to fetch.
+One run of a billion in bfloat16, on eight cores, took 17.5 and 10.5 s to submit and 16.2 and 13.8 s to fetch, in at most 370 MB.
 
 These were not kept.
 
