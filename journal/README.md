@@ -153,6 +153,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [sixth-attack](sixth-attack.md) | another, on the operators' commands, backups, joining and the screen: four more ways to stay on an expelled bank's key |
 | [seventh-attack](seventh-attack.md) | what one operator's new shape did to the Python package: initial weights again, and sums of different units |
 | [eighth-attack](eighth-attack.md) | promises 12 and 13 afresh, after the mends: six things that lying nodes could make a bank sign or send |
+| [second-reading-of-the-data-path](second-reading-of-the-data-path.md) | large rounds, the vector code, the base and the witnesses, read by somebody else; verdicts on their changed tests |
 | [letters](letters.md) | joining, renewal and new keys with no secret carried by hand; encrypted kits |
 | [models](models.md) | several models with the same kits, and new shapes |
 | [exact-sums](exact-sums.md) | whole numbers through the compact profile, with no error |

@@ -297,4 +297,5 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [285](285-slow-sums-leave-two-copies.md) | Slow sums leave an update on two disks for over 10 s | partly mended |
 | [290](290-infinity-in-float16.md) | An infinite value became a half in float16 | mended |
 | [292](292-a-standby-waits-without-a-piece.md) | A large round's standby puts off the last sum though it lacks a piece | mended |
+| [294](294-a-newly-shared-tensor-is-rounded.md) | A fetch into a 16-bit model rounds a float32 tensor that has become shared | mended |
 | [291](291-a-waiting-bank-skips-the-queue.md) | A waiting bank leaves the queue by way of another group's node | mended |

@@ -356,6 +356,22 @@ def test_a_bank_that_has_not_heard_of_new_roles_is_not_refused() -> None:
             np.testing.assert_array_equal(load_file("out")["head"], head)
 
 
+def test_a_tensor_that_has_become_shared_is_not_rounded_to_the_type_of_the_others() -> None:
+    """Bug 294."""
+    save_file({"base": np.ones(4, np.float16), "head": np.full(2, 7.002, np.float32)}, "one")
+    with dev_up("c", "--banks=1", "--model=one", "--local=head"):
+        unaware = sealedsum.Bank("c/banks/bank-0001")
+        run("model", "reshape", "--kit=c/operator", "default", "one", "--share=head")
+        run("model", "accept", kit(1), "default", "--share=head")
+        run("submit", kit(1), "--round=1", "--weight=1", "one")
+        eventually(lambda: run("status", "--kit=c/operator")[0]["open_round"] == 2)
+        run("submit", kit(1), "--round=2", "--weight=1", "one")
+        for head in {"head": np.zeros(2, np.float32)}, Model():
+            into: Model = {"base": np.zeros(4, np.float16), **head}
+            rest = unaware.fetch(2, wait=PATIENCE_S, into=into).tensors
+            np.testing.assert_allclose((into | rest)["head"], 7.002, rtol=0, atol=1e-3)
+
+
 def test_a_fetched_dictionary_is_copied_and_stored_like_any_other() -> None:
     with sealedsum.local_cluster({"w": np.zeros(4)}, banks=1) as cluster:
         bank = cluster.banks()[0]
