@@ -219,6 +219,9 @@ func (c *call) send(status int, contentType string, body ...[]byte) {
 	for _, part := range body {
 		left += len(part)
 	}
+	if c.caller.Role == identity.Bank {
+		defer transport.AwaitLink(c.Request, left)()
+	}
 	transport.Answering(c.Request)
 	c.w.Header().Set("Content-Type", contentType)
 	c.w.Header().Set("Content-Length", strconv.Itoa(left))

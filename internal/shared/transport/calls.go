@@ -30,10 +30,14 @@ const (
 )
 
 // Calls is the calls that a node is serving. The zero value is ready to use.
-type Calls struct{ byName sync.Map }
+type Calls struct {
+	byName  sync.Map
+	outflow outflow
+}
 
 type servedCall struct {
 	socket                 *batchingSocket // nil if it is not known
+	outflow                *outflow
 	isReading, isAnswering atomic.Bool
 }
 
@@ -65,7 +69,7 @@ func socketOf(conn net.Conn) *batchingSocket {
 func (all *Calls) Serve(h http.Handler, w http.ResponseWriter, r *http.Request) {
 	if name := r.Header.Get(headerCall); name != "" && len(name) <= maxCallName {
 		conn, _ := r.Context().Value(connKey{}).(net.Conn)
-		c := &servedCall{socket: socketOf(conn)}
+		c := &servedCall{socket: socketOf(conn), outflow: &all.outflow}
 		// net/http may repeat a request under the same name, and it is then the later one that counts.
 		all.byName.Store(name, c)
 		defer all.byName.CompareAndDelete(name, c)

@@ -25,15 +25,8 @@ const (
 
 // patientReaderOf returns nil if there is no socket under a connection.
 func patientReaderOf(conn net.Conn) func(coming int) (*batchBuffer, int, error) {
-	switch conn := conn.(type) {
-	case *greetedSocket:
-		return patientReaderOf(conn.Conn)
-	case *limitedConn:
-		return patientReaderOf(conn.Conn)
-	case *net.TCPConn:
-		if raw, err := conn.SyscallConn(); err == nil {
-			return patientSocket{raw}.read
-		}
+	if raw := kernelSocketOf(conn); raw != nil {
+		return patientSocket{raw}.read
 	}
 	return nil
 }

@@ -1,0 +1,138 @@
+package transport
+
+import (
+	"container/list"
+	"context"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Each connection may send a whole window at once. When a thousand do, they overfill the node's link: half of what
+// it sends is lost, and the unlucky wait for TCP's timeouts. So a large answer begins only while those under way
+// have no more in flight than the link has been seen to carry, twice over (journal/download-rush.md).
+const (
+	// leastOutflow is in bytes a second, like every demand.
+	leastOutflow = 600e6
+	// No one answer counts for more than mostDemand, so a few readers cannot hold up the rest.
+	mostDemand   = leastOutflow / 16
+	measureEvery = 500 * time.Millisecond
+	// Smaller answers never wait, nor do readers so near that a loss is soon made good.
+	leastCountedBytes, leastCountedRoundTrip = 64 << 10, 5 * time.Millisecond
+	// An answer is looked at twice in a round trip. It stops counting after so many looks without progress.
+	mostStalledLooks = 16
+)
+
+// flight is what the kernel knows of a connection's sending.
+type flight struct {
+	roundTrip time.Duration // the shortest
+	// window is what it may have in flight. All are bytes.
+	window, unacked, acked int64
+	hasUnsent              bool
+}
+
+func (f flight) demandOf(bytes int64) int64 {
+	return min(bytes*int64(time.Second)/int64(max(f.roundTrip, leastCountedRoundTrip)), mostDemand)
+}
+
+// outflow lets answers begin in the order in which they came. The zero value is ready to use.
+type outflow struct {
+	mu      sync.Mutex
+	demand  int64
+	waiting list.List // of *answer
+	// acked counts from measuredAt, and rates has the two spans before that.
+	measuredAt time.Time
+	acked      int64
+	rates      [2]int64
+}
+
+type answer struct {
+	demand   int64
+	mayBegin chan struct{}
+}
+
+// AwaitLink returns when an answer of some size may be sent, or its request has ended.
+// The caller runs written when it has no more to write.
+func AwaitLink(r *http.Request, bytes int) (written func()) {
+	c, isServed := r.Context().Value(callKey{}).(*servedCall)
+	if !isServed || c.socket == nil || bytes < leastCountedBytes {
+		return func() {}
+	}
+	return c.outflow.await(r.Context(), int64(bytes), func() flight { return flightOf(c.socket.Conn) })
+}
+
+// await looks at a connection with look, which gives the zero value once that has closed.
+func (o *outflow) await(ctx context.Context, bytes int64, look func() flight) (written func()) {
+	first := look()
+	if first.roundTrip < leastCountedRoundTrip {
+		return func() {}
+	}
+	a := &answer{first.demandOf(min(bytes, first.window)), make(chan struct{})}
+	o.mu.Lock()
+	place := o.waiting.PushBack(a)
+	o.letBegin()
+	o.mu.Unlock()
+	select {
+	case <-a.mayBegin:
+		var isWritten atomic.Bool
+		go o.follow(a, first, look, &isWritten)
+		return func() { isWritten.Store(true) }
+	case <-ctx.Done():
+		o.withdraw(a, place)
+		return func() {}
+	}
+}
+
+func (o *outflow) withdraw(a *answer, place *list.Element) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	select {
+	case <-a.mayBegin:
+		o.demand -= a.demand
+	default:
+		o.waiting.Remove(place)
+	}
+	o.letBegin()
+}
+
+// follow counts an answer by what it really has in flight, so that a slow reader takes up little.
+func (o *outflow) follow(a *answer, last flight, look func() flight, isWritten *atomic.Bool) {
+	defer o.update(a, 0, 0)
+	for stalledLooks := 0; stalledLooks < mostStalledLooks; stalledLooks++ {
+		time.Sleep(min(last.roundTrip/2, measureEvery))
+		wasWritten := isWritten.Load()
+		now := look()
+		if now == (flight{}) {
+			return
+		}
+		if now.acked > last.acked {
+			stalledLooks = 0
+		}
+		o.update(a, now.demandOf(now.unacked), now.acked-last.acked)
+		if wasWritten && now.unacked == 0 && !now.hasUnsent {
+			return
+		}
+		last = now
+	}
+}
+
+func (o *outflow) update(a *answer, demand, acked int64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.demand, o.acked, a.demand = o.demand+demand-a.demand, o.acked+acked, demand
+	o.letBegin()
+}
+
+// letBegin must be called with o.mu held.
+func (o *outflow) letBegin() {
+	if span := time.Since(o.measuredAt); span >= measureEvery {
+		o.rates = [2]int64{int64(float64(o.acked) / span.Seconds()), o.rates[0]}
+		o.measuredAt, o.acked = time.Now(), 0
+	}
+	for o.waiting.Len() > 0 && o.demand < max(leastOutflow, 2*o.rates[0], 2*o.rates[1]) {
+		a := o.waiting.Remove(o.waiting.Front()).(*answer)
+		o.demand += a.demand
+		close(a.mayBegin)
+	}
+}
