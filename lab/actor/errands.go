@@ -21,9 +21,8 @@ import (
 	"github.com/sealedsum/sealedsum/lab/workload"
 )
 
-// A real bank asks this often whether the cluster needs its pieces, while a download
-// is held up, and whether the key holders need their shares, while it waits.
-const mendEvery, sharesEvery = 6 * time.Second, 30 * time.Second
+// While a real bank waits, it asks this often whether the key holders need their shares.
+const sharesEvery = 30 * time.Second
 
 // An outbox has the rounds whose ciphertext a real bank would still have on its disk.
 type outbox struct {

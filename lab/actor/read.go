@@ -81,7 +81,7 @@ func (t *Turn) Await(ctx context.Context) (p *remote.Publication) {
 // This one does so only while since gives a time other than 0, and its receipt is no older than that.
 func (t *Turn) KeepMending(ctx context.Context, since func() time.Duration) {
 	defer t.Cluster.CloseIdle()
-	for clock.Sleep(ctx, mendEvery) {
+	for clock.Sleep(ctx, remote.LookAtDownloadEvery) {
 		if from := since(); from == 0 || time.Duration(t.receiptAt.Load()) < from {
 			continue
 		}
@@ -131,7 +131,9 @@ func (r *Result) takeManifest(p *remote.Publication, key *ckks.Key) round.Hash {
 func (t *Turn) Download(ctx context.Context, p *remote.Publication) {
 	t.Call(ctx, 0, history.Event{Op: history.Download, Round: t.Number, Bank: t.Name},
 		func(ctx context.Context, _ *history.Event) error {
-			stop := t.askMeanwhile(ctx, mendEvery, timing.LedgerRequest)
+			stop := t.Cluster.WhileDownloadIsHeldUp(ctx, func(ctx context.Context) {
+				t.Cluster.NeedOfUpdate(ctx, t.Number, timing.LedgerRequest)
+			})
 			err := t.Cluster.Receive(ctx, p, reader{t, t.fetched == p.Manifest.Previous})
 			stop()
 			if err == nil {

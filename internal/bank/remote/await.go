@@ -163,7 +163,7 @@ func (w *waiter) askForManifest(
 	timeLeft := func() time.Duration {
 		mu.Lock()
 		defer mu.Unlock()
-		return min(due.Add(grace+roundTrips*node.RoundTrip()).Sub(w.env.Now()), pulseGrace)
+		return min(due.Add(grace+w.allowance(roundTrips, node.RoundTrip())).Sub(w.env.Now()), pulseGrace)
 	}
 	err = w.unlessLate(ctx, timeLeft, func(ctx context.Context) (err error) {
 		encoded, err = node.AwaitManifest(ctx, n, detail, wait, heard)

@@ -76,7 +76,7 @@ func (c *Cluster) waitAt(
 	timeLeft := func() time.Duration {
 		mu.Lock()
 		defer mu.Unlock()
-		return min(due.Add(callRoundTrips*node.RoundTrip()).Sub(c.env.Now()), queueGrace)
+		return min(due.Add(c.allowance(callRoundTrips, node.RoundTrip())).Sub(c.env.Now()), queueGrace)
 	}
 	heard := func(p api.Pulse) {
 		// An honest node has answered by then, so pulses cannot hold a bank for ever.

@@ -79,6 +79,14 @@ func (n *network) Dial(a api.Address) Node {
 	return &api.Conn{Conn: n.dialer.Dial(a.URL, config), Model: n.Model()}
 }
 
+// slowness is what load and distance now add to a call. A caller that asked another node any sooner would add to the load.
+func (c *Cluster) slowness() time.Duration {
+	if n, ok := c.env.(*network); ok {
+		return n.dialer.Slowness()
+	}
+	return 0
+}
+
 func (*network) Now() time.Time                                  { return time.Now() }
 func (*network) Sleep(ctx context.Context, d time.Duration) bool { return clock.Sleep(ctx, d) }
 func (*network) IntN(n int) int                                  { return rand.IntN(n) }

@@ -29,6 +29,11 @@ const (
 	lookAgain = 125 * time.Millisecond
 )
 
+// allowance is the time for so many round trips, or for two handshakes if load has made those slower.
+func (c *Cluster) allowance(roundTrips, roundTrip time.Duration) time.Duration {
+	return max(roundTrips*roundTrip, 2*c.slowness())
+}
+
 // unlessLate makes a call, and ends it with errLate once timeLeft is no longer positive.
 func (c *Cluster) unlessLate(
 	ctx context.Context, timeLeft func() time.Duration, call func(context.Context) error,
@@ -75,7 +80,9 @@ func impatientOnce[T any](
 		}
 		isFirst = false
 		began := c.env.Now()
-		timeLeft := func() time.Duration { return limit + callRoundTrips*node.RoundTrip() - c.env.Now().Sub(began) }
+		timeLeft := func() time.Duration {
+			return limit + c.allowance(callRoundTrips, node.RoundTrip()) - c.env.Now().Sub(began)
+		}
 		err = c.unlessLate(ctx, timeLeft, func(ctx context.Context) (err error) {
 			answer, err = call(ctx, node)
 			return err

@@ -57,8 +57,9 @@ type mailPoll struct {
 	// endsAt is when no more nodes are asked. It counts only once the bank is in.
 	endsAt time.Time
 	// late ticks when another node should be asked, which is after each pause.
-	late  *time.Ticker
-	pause time.Duration
+	late    *time.Ticker
+	pause   time.Duration
+	askedAt time.Time
 
 	// leaveQueue ends the call that waits in a queue. It is nil if there is none.
 	leaveQueue context.CancelCauseFunc
@@ -154,7 +155,7 @@ func (p *mailPoll) askAnother(ctx context.Context) {
 	} else if p.mustQueue {
 		how = ifNoQueue
 	}
-	p.unasked, p.awaited = p.unasked[1:], p.awaited+1
+	p.unasked, p.awaited, p.askedAt = p.unasked[1:], p.awaited+1, p.env.Now()
 	go func() { p.answers <- p.askForMail(ctx, name, how, query) }()
 }
 
@@ -170,6 +171,7 @@ func (p *mailPoll) whenLate(ctx context.Context) {
 		// Where one node has time to say that it has a queue, so has the bank's own, unless it has stopped.
 		p.hasMoved = true
 		p.leaveQueue(errLate)
+	case p.env.Now().Sub(p.askedAt) < p.allowance(0, 0):
 	default:
 		if p.sawQueue && p.mustQueue {
 			p.setPause(min(2*p.pause, crowdedAskAfter))

@@ -71,7 +71,7 @@ func (c *Cluster) NeedOfUpdate(ctx context.Context, n round.Number, limit time.D
 		}
 	}
 	go func() {
-		for c.env.Sleep(ctx, askAnotherAfter) {
+		for c.env.Sleep(ctx, max(askAnotherAfter, c.allowance(0, 0))) {
 			select {
 			case late <- struct{}{}:
 			default:

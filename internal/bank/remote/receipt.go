@@ -114,13 +114,11 @@ func (x *confirmation) gather(ctx context.Context) error {
 			x.askNext(ctx)
 		}
 		if len(x.awaited) > 0 {
-			select {
-			case a := <-x.answers:
+			if a, ok := x.awaitAnswer(); ok {
 				x.take(ctx, a)
 				continue
-			case <-time.After(askAnotherAfter + callRoundTrips*x.nodes.roundTrip()):
-				spare += x.agreed.lacking() + 1 // The next node may be in the same silent site.
 			}
+			spare += x.agreed.lacking() + 1 // The next node may be in the same silent site.
 		}
 		// A node that hangs must not keep those that have failed from being asked again.
 		if len(x.awaited) == 0 || len(x.untried) == 0 && x.failure != nil {
@@ -130,6 +128,21 @@ func (x *confirmation) gather(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// awaitAnswer returns false once all the calls are late. Their own handshakes may put that off.
+func (x *confirmation) awaitAnswer() (_ confirmAnswer, ok bool) {
+	for began := time.Now(); ; {
+		left := askAnotherAfter + x.allowance(callRoundTrips, x.nodes.roundTrip()) - time.Since(began)
+		if left <= 0 {
+			return confirmAnswer{}, false
+		}
+		select {
+		case a := <-x.answers:
+			return a, true
+		case <-time.After(left):
+		}
+	}
 }
 
 func (x *confirmation) listUntried() {

@@ -153,7 +153,11 @@ func (l *liveness) alive(call context.Context) bool {
 		return true
 	}
 	home := l.site.Load()
-	home.doubt(l)
+	// Where pings are slow, a silence says little, and each second ping would cost a handshake.
+	isSlow := l.expected() > 2*timing.RoundTrip
+	if !isSlow {
+		home.doubt(l)
+	}
 	asking, stop := home.untilGivenUp()
 	defer stop()
 	answer := make(chan bool, 1)
@@ -162,7 +166,11 @@ func (l *liveness) alive(call context.Context) bool {
 	began := time.Now()
 	patience := func() time.Duration { return min(max(4*l.expected(), minPingTimeout), maxPingTimeout) }
 	var frozen time.Duration
-	if clock.Sleep(asking, patience()-thaw) && l.awaitUplink != nil {
+	isLate := clock.Sleep(asking, patience()-thaw)
+	if isLate && isSlow {
+		home.doubt(l)
+	}
+	if isLate && l.awaitUplink != nil {
 		waiting, cancel := context.WithCancel(call)
 		context.AfterFunc(asking, cancel)
 		frozen = l.awaitUplink(waiting)
