@@ -1,7 +1,7 @@
 # The download rush
 
-**The problem.** With 10,000 banks, most of the added wait is the download. On [separate machines](separate-machines.md) it took twice as long as the links required,
-and its slowest banks took twice as long as the median. One machine never showed it, because nothing there drops a packet for lack of room.
+**The problem.** With 10,000 banks, most of the added wait is the download. On [separate machines](separate-machines.md) its slowest banks took
+twice as long as the median. One machine never showed it, because nothing there drops a packet for lack of room.
 
 **How it was found.** Six nodes got Network's load for each node, with a count of every call and every new connection by its cause, and the kernel's figures for each socket.
 Five seconds after the publication a node had about 860 connections with 400 KB in flight each, and half of them were waiting for a retransmission timeout.
@@ -25,15 +25,20 @@ It is `transport/outflow.go`. An answer that waits gets heartbeats, so its bank 
 
 ## What it gave
 
-2,000 banks downloaded 10 MB each from six nodes of two cores, with 12 generators. The two builds differed only in the limit. One run each, one after the other on the same machines.
+2,000 banks downloaded 10 MB each from six nodes of two cores, with 12 generators. Only 30 banks uploaded, so that the rush was timed alone. The builds differed only in the least limit.
+Each ran once for three rounds, one after the other on the same shared machines, so a difference of a second may be the hosts'.
 
-| | no limit | with it |
-| --- | ---: | ---: |
-| from the publication until the last bank was done | 21 s | 13 s |
-| packets that a node sent again in that time | 10,000 to 53,000 | 3,000 to 6,000 |
-| a node's connections that waited for a timeout, after 5 s | 10 to 625 | 0 to 2 |
+| added wait, s | no limit | 600 MB/s | **1,200 MB/s** |
+| --- | --- | --- | --- |
+| median | 11.3, 10.5, 10.8 | 13.0, 12.0, 11.9 | 11.0, 11.1, 10.9 |
+| p99 | 15.4, 12.7, 13.5 | 16.2, 13.3, 13.4 | 12.4, 12.5, 12.3 |
+| longest | 16.8, 16.6, 14.6 | 16.6, 13.7, 13.7 | 13.6, 13.7, 12.5 |
+| the nodes' core-seconds | 62, 58, 60 | 58, 53, 51 | 54, 56, 55 |
 
-Three smaller changes at the bank were in both builds, and were not timed apart.
+So the gain is a tenth at the p99, and none at the median. After whole rounds, 600 MB/s took the packets that a node sent again from between 10,000 and 53,000 to between 3,000 and 6,000,
+and the last bank's download from 21 s to 15 s, but the p99 from 13.8 s to 14.7 s. No limit above 1,200 was tried.
+
+Three smaller changes at the bank were in all the builds, and were not timed apart.
 
 - It asks about lost pieces only when a node has refused a shard, or nothing has arrived for 18 s.
 - Before it asks a further node, it allows for how slow handshakes have lately been. With starved nodes on one machine, that took the waits for a manifest that were moved from 1,272 to 450, in one run each. Connections fell by only 5%.
@@ -44,3 +49,4 @@ Three smaller changes at the bank were in both builds, and were not timed apart.
 - That the second attempt at a TCP connection made the 12,000 unfinished handshakes on each node. Those attempts never reach a handshake.
 - That etcd's compactions were a cost. They took 22 s by the clock, and almost no processor time: the leader was starved.
 - The first trial of the limit showed no gain. It had three generators, and plain TCP then showed that one of them could take in only 200 MB/s.
+- That ending the retransmissions would halve the download. Packets that are dropped early cost the links little.

@@ -9,12 +9,12 @@ import (
 	"time"
 )
 
-// Each connection may send a whole window at once. When a thousand do, they overfill the node's link: half of what
+// Each connection may send a whole window at once. When a thousand do, they overfill the node's link: much of what
 // it sends is lost, and the unlucky wait for TCP's timeouts. So a large answer begins only while those under way
 // have no more in flight than the link has been seen to carry, twice over (journal/download-rush.md).
 const (
-	// leastOutflow is in bytes a second, like every demand.
-	leastOutflow = 600e6
+	// leastOutflow is in bytes a second, like every demand. Half of it left the link idle at times.
+	leastOutflow = 1200e6
 	// No one answer counts for more than mostDemand, so a few readers cannot hold up the rest.
 	mostDemand   = leastOutflow / 16
 	measureEvery = 500 * time.Millisecond

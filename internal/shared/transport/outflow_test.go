@@ -55,9 +55,9 @@ func withOutflow(t *testing.T, test func(*testing.T, *outflow)) {
 
 func TestARushBeginsInTurnAndSpeedsUpWithTheLink(t *testing.T) {
 	withOutflow(t, func(t *testing.T, o *outflow) {
-		waits := rush(t.Context(), o, 3000, testAnswerBytes)
-		if waits[29] != 0 || waits[30] != testRoundTrip {
-			t.Errorf("600 MB/s is 30 answers in a round trip, but the 30th waited %v and the 31st %v", waits[29], waits[30])
+		waits := rush(t.Context(), o, 6000, testAnswerBytes)
+		if waits[59] != 0 || waits[60] != testRoundTrip {
+			t.Errorf("1.2 GB/s is 60 answers in a round trip, but the 60th waited %v and the 61st %v", waits[59], waits[60])
 		}
 		if last := waits[len(waits)-1]; last > 2*time.Second {
 			t.Errorf("on a link without a limit the last answer waited %v; at the least rate it would be 5 s", last)
