@@ -49,6 +49,26 @@ Times on the shared machine varied by a fifth, so most rows show a count.
 | A slow link starts another request once the last has been sent, without waiting for its acks | in a test, the link idles for at most three acks' time in an upload |
 | With only AVX2, a prime of up to 28 bits is checked in one pass, with two products for a value in place of eight | `BenchmarkKernels`: 6.4 and 6.9 GB/s, from 2.3 and 3.1 |
 
+## The result
+
+**The aim was missed: a byte costs about 0.9 of what it did in `standard`, and about 0.8 in `compact`.** 51b61273 and 738f2490 ran `benchmarks/node_cost.py` alternately, on 32 virtual cores with
+only AVX2 and one disk. Every sum was checked. The later commit also has that time's changes to sums and receipts.
+
+| | 51b61273 | 738f2490 | ratio of the medians |
+| --- | --- | --- | ---: |
+| `node-standard`, core-s/GB | 7.01, 5.85, 6.63 | 5.55, 6.38, 6.03 | 0.91, within the noise |
+| GB read for a GB | 1.03, 0.98, 0.95 | 0.43, 0.34, 0.30 | |
+| MB resident | 808, 794, 790 | 797, 814, 797 | |
+| `node-compact`, core-s/GB | 12.31, 8.95, 10.64 | 7.31, 7.57, 7.48 | 0.70 |
+| `node-slow-links`, one run | | 11.1 core-s/GB, and 93 MB/s a node | |
+
+The 0.70 flatters the new code, because the host was busiest during the old commit's runs. In a calmer series those cost 8.84, 7.97 and 9.32, which would make it 0.85.
+In that series the new code, still without the 24 MB limit and the AVX2 kernels, gained nothing: 7.77, 9.45 and 9.49 in `compact`, and 5.90, 5.94 and 6.86 against 6.62, 5.21 and 6.62 in `standard`.
+
+The busy machine has AVX-512. There, alternate runs with 16 banks in `standard` gave 4.85, 5.14 and 5.22 against 5.53, 5.32 and 5.40, which is 0.95. With 150 in `compact` they gave 6.31, 6.89 and 6.69 against 8.50, 8.55 and 9.32, which is 0.78.
+
+Slow links took 73 MB/s a node before, and the aim is 120. In a trace the three nodes reached 500 MB/s until the first uploads ended. Then their pieces had to be read back, the door shut, and the next banks began late.
+
 ## What it costs
 
 - A bank narrows its window only if the kernel's round trip says that few connections will do. A proxy beside the bank can hide a long path. Two slow requests show that, and in a test they cost 2 to 3 s.
@@ -66,7 +86,7 @@ Times on the shared machine varied by a fifth, so most rows show a count.
 | links | 19 | 19 | 18 | 16 | 84% |
 | processor | 239 | 256 | not run | 216 | 84% |
 
-**Narrow links carry 28 to 42% of the 57 updates that would fit, where the aim is 60%.** Other runs at 2x gave 20 to 24. A trace shows three losses. The links' queues hold 12 kB, so TCP loses packets, and a copy takes 1.65 s in place of 1.1.
+**Narrow links carry 28 to 42% of the 57 updates that would fit, where the aim is 60%.** Other runs at 2x gave 20 to 24, against 19 before the fixes. A trace shows three losses. The links' queues hold 12 kB, so TCP loses packets, and a copy takes 1.65 s in place of 1.1.
 Fetches add half as many bytes again: sums, and pieces whose third copy won. And the ledger's messages are lost too, so some receipts take seconds. To pace copies a little below a link's rate might cure the first and the last, and was not tried.
 
 ## Not built
