@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/backup"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 )
 
@@ -162,6 +164,11 @@ func printIndex(cmd *cobra.Command, dir string, index *backup.Index) error {
 	summary := *index
 	summary.Ledger, summary.Orders, summary.FirstModelOrders = nil, nil, nil
 	return printResult(cmd, summary, func(w io.Writer) {
+		if index.Last == 0 {
+			fmt.Fprintf(w, "%s has no round of model %s, since none has published yet.\n",
+				dir, cmp.Or(index.Model, policy.FirstModel))
+			return
+		}
 		fmt.Fprintf(w, "%s has the manifests of rounds %d to %d, and the ciphertext of %d of them.\n",
 			dir, index.First, index.Last, len(index.WithSums))
 	})

@@ -25,9 +25,13 @@ func checkLocalPaths(cmd *cobra.Command) error {
 			continue
 		}
 		if remoteAddress.MatchString(flag.Value.String()) {
-			return usageError(cmd, fmt.Errorf("--%s takes only a path on this machine, and %q looks like an address. "+
+			takes := "a path on this machine"
+			if cmd.Annotations[takesS3] == name {
+				takes = "s3://BUCKET/PREFIX or " + takes
+			}
+			return usageError(cmd, fmt.Errorf("--%s takes only %s, and %q looks like an address. "+
 				"Write to a local folder and copy that; for a local name with a colon, begin it with ./",
-				name, flag.Value))
+				name, takes, flag.Value))
 		}
 	}
 	return nil

@@ -127,6 +127,25 @@ func lostOrders(stateDir string, whole backup.Whole, models []string) (lost []lo
 	return lost, nil
 }
 
+// checkModelNotLost refuses the name of a model that the kit has seen, and that the cluster has never heard of.
+// Its rounds would begin with 1 again, and the first bank that remembers a later one would stop them.
+func checkModelNotLost(ctx context.Context, first *remote.Cluster, stateDir, name string) error {
+	ledger, err := agreedLedger(ctx, first)
+	if err != nil {
+		return err
+	}
+	known, err := readSeen(stateDir, ledger.Head.Founding)
+	if _, wasSeen := known.Newest[name]; err != nil || !wasSeen || name == "" {
+		return err
+	}
+	orders, err := first.Orders(ctx)
+	if err != nil || slices.Contains(append(policy.ModelsIn(orders), policy.RemovedIn(orders)...), name) {
+		return err
+	}
+	return refusal.New(refusal.BadRequest, "cannot add model %q: a restore or a recovery has lost a model of that name, "+
+		"and banks remember its rounds; choose another name", name)
+}
+
 // repetition says what has become of the lost orders.
 type repetition struct {
 	Repeated []string `json:"repeated"`

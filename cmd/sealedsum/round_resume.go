@@ -78,7 +78,18 @@ func inEveryModel(ctx context.Context, first *remote.Cluster, do func(*remote.Cl
 func resumeAll(
 	ctx context.Context, cmd *cobra.Command, first *remote.Cluster, confirmed *confirmationFile,
 ) (outcome *api.Outcome, err error) {
+	orders, err := first.Orders(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var addedSince []string // If the command is repeated, these have nothing to resume.
+	if i := indexOfResume(orders, confirmed.FirstRound); i >= 0 {
+		addedSince = policy.ModelsIn(orders[i:])
+	}
 	err = inEveryModel(ctx, first, func(c *remote.Cluster) error {
+		if slices.Contains(addedSince, c.Model()) {
+			return nil
+		}
 		its, err := resume(ctx, cmd, c, confirmed.FirstRound, confirmed)
 		outcome = cmp.Or(outcome, its)
 		return err
@@ -144,11 +155,16 @@ func readRestore(ctx context.Context, cmd *cobra.Command, c *remote.Cluster, n r
 	}
 	r.seen = r.seen.with(seen{Revoked: r.first.Notices().Revoked.Sorted()})
 	orders, err := c.Orders(ctx)
-	r.isResumed = slices.ContainsFunc(orders, func(signed *policy.SignedOrder) bool {
+	r.isResumed = indexOfResume(orders, n) >= 0
+	return r, err
+}
+
+// indexOfResume finds the order to resume with round n, or returns -1.
+func indexOfResume(orders []*policy.SignedOrder, n round.Number) int {
+	return slices.IndexFunc(orders, func(signed *policy.SignedOrder) bool {
 		o := signed.Peek()
 		return o.Resume && o.At.Newest+1 == n
 	})
-	return r, err
 }
 
 // checkFirstRound refuses a number that the kit knows another cluster to have used, or to have been resumed with.

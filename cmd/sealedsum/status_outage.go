@@ -43,7 +43,17 @@ func readOutage(ctx context.Context, stateDir string, first *remote.Cluster) (*o
 	}
 	o.firstRound = round.FirstAfter(o.newest, time.Since(known.since(models, first.Credentials().Founded())))
 	o.Outage, err = operate.Diagnose(ctx, nodes)
-	return o, err
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range o.Silent {
+		if first.Notices().Revoked.Has(round.RevocationOfNode(round.NodeName(name))) {
+			o.ToTell, o.Obstacle = nil, fmt.Sprintf("the nodes wait for %s, so they have not heard that it is revoked: "+
+				"start any node with a newer disk. If there is none, run 'sealedsumd override' on those that are left or, "+
+				"if they were emptied and given 'init' again, empty them once more and run 'sealedsum restore'", name)
+		}
+	}
+	return o, nil
 }
 
 // checkAdmitted passes on the refusal of a kit that no node takes.

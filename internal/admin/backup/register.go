@@ -53,6 +53,10 @@ func onAllNodes(ctx context.Context, c *remote.Cluster, call func(context.Contex
 	wg.Wait()
 	failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil })
 	if len(conns)-len(failures) < min(round.VouchersNeeded, len(status.Nodes)) {
+		mayPass := func(err error) bool { return !refusal.Is(err, refusal.Forbidden) }
+		if len(failures) > 0 && !slices.ContainsFunc(failures, mayPass) {
+			return failures[0]
+		}
 		return refusal.New(refusal.Unavailable, "fewer than two nodes answer about backups; try again: %v",
 			errors.Join(failures...))
 	}
