@@ -57,10 +57,14 @@ func convertBackup(t *testing.T, dir string) {
 	}
 }
 
+// withoutBackup, after a federation's name, has it migrated from its data folders.
+const withoutBackup = " without its backup"
+
 // migrated follows docs/compatibility.md, up to a restored cluster that runs.
 func migrated(t *testing.T, name string) *devcluster.Cluster {
+	name, hasNoBackup := strings.CutSuffix(name, withoutBackup)
 	dir := unpackFormer(t, name)
-	if name == unlimited || name == withHistory {
+	if hasNoBackup {
 		fromDataFolders(t, dir)
 	}
 	convertBackup(t, dir)
@@ -98,7 +102,7 @@ func restoreConverted(t *testing.T, dir string) *devcluster.Cluster {
 }
 
 func TestAMigratedFederationGoesOn(t *testing.T) {
-	for _, name := range []string{plain, unlimited, "holders"} {
+	for _, name := range []string{plain, unlimited, unlimited + withoutBackup, "holders"} {
 		t.Run(name, func(t *testing.T) {
 			if testing.Short() && name != plain {
 				t.Skip("long: run 'make test-long'")
@@ -115,7 +119,7 @@ func TestAMigratedFederationGoesOn(t *testing.T) {
 					t.Errorf("round 2 has the manifest %s, and the first bank remembers %v", got, remembered)
 				}
 			}
-			if name == unlimited { // where the banks' own signatures still hold
+			if strings.HasPrefix(name, unlimited) { // where the banks' own signatures still hold
 				run(t, c.Dir, "sealedsum", "audit", "--kit", c.OperatorKit(), "--export", "converted")
 			}
 			resume(t, c)
@@ -141,13 +145,17 @@ func TestAMigratedFederationWithAHistoryGoesOn(t *testing.T) {
 	if testing.Short() {
 		t.Skip("long: run 'make test-long'")
 	}
-	c := migrated(t, withHistory)
-	wantHistory(t, c)
-	fetch(t, c, 3, 0)
-	wantCounts(t, c, 1, 0)
-	wantAverage(t, bankOf(t, c, 0, "cards"), 3, cardsSizes[3])
-	resume(t, c)
-	fetch(t, c, firstAfterRestore, 0)
+	for _, name := range []string{withHistory, withHistory + withoutBackup} {
+		t.Run(name, func(t *testing.T) {
+			c := migrated(t, name)
+			wantHistory(t, c)
+			fetch(t, c, 3, 0)
+			wantCounts(t, c, 1, 0)
+			wantAverage(t, bankOf(t, c, 0, "cards"), 3, cardsSizes[3])
+			resume(t, c)
+			fetch(t, c, firstAfterRestore, 0)
+		})
+	}
 }
 
 // Here the hash of every order changes, and with it the banks' running hash of the revocations.

@@ -65,3 +65,21 @@ Somebody else again checked what changed after that review, and looked a second 
 | 98c3846 | Seeds with runs of pieces go in batches of 25, not 250. | The same seeds and checks. A batch still has 15 minutes, so a slow seed has ten times the room, but the oracle goes by simulated time. |
 | e2c56ec | `TestOldMembershipDoesNotComeBack` waits until the drained node knows its successor. | The test was wrong to expect that reason in every case. The wait comes before the faults, has a limit, and every assertion stands. No test now reaches the rarer state, in which the node does not know yet. |
 | 06ec83f, 301bee7 | 47 tests move to the long suite. | Each gains only the three lines that skip it, and `.ci/run` runs them all. But `make test` no longer runs `TestRandomFaults` or most of `lab/fault`, so it is not enough after a change to recovery. |
+
+## Recovery and backups
+
+The model that did [the operator's drills](operator-drills.md) compared these tests with those of 407626e7. Nobody has checked its own changes to them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestAFailedListingDoesNotEndTheNode` | It hides one folder, where every listing used to fail for good. | **Milder**, since the node's next start met a sound disk. That start now meets an I/O error too. We also had `strace` fail every `getdents64` of a real node for 100 s: it kept its process, and then voted again. The test is stricter in that the node must vote. |
+| `TestTheLedgersCertificateIsRenewedThoughItsFileCannotBeWritten` | The node chooses the file. | As strict on Linux. The old test named the file itself, so a fix that chooses another could not pass. The folder still goes away, and the renewal must still be in the file. |
+| `TestADiskFromATrialDoesNotBringTheTrialsOrders` | Two more cases, and it fails once the stray node is ready. | Stricter. |
+| `TestRestore` in `lab/guides` | It follows the new procedure. | **Looser in two ways**, both undone. Banks started only after the resume, so none called while the cluster had the old key. And a renewal that was not published again was only a warning. |
+| `TestLostMachineInAPowerCut` | It uses `recover`. | As strict: the ledger must wait, and the command must ask for a flag. |
+| `migration_test.go` | "unlimited" and "history" start from the data folders. | **Looser**, since their recorded backups were no longer converted and restored. Each now goes both ways. |
+| `inTraining` in `client` | The first base is sealed. | As strict. Swapped weights must still fail on their digest. |
+| `differences.txtar` | It expects "an operator has no key". | Right, and it now looks for the weights on the nodes. But **no test was left** for "pins no initial_digest", which `slips.txtar` now has. |
+| `slips.txtar` | The refused `s3://` is now `export`'s. | As strict. `backup` must still refuse other addresses. |
+| `TestNodeThatWasRevokedWhileStoppedExits` | It runs the node itself. | Stricter: the same words, and status 3. |
+| `lab/fault/runbook_test.go` | Four more procedures. | It only adds. RoundOverdue shares a script that does not cause that alert. |

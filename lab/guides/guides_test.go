@@ -59,10 +59,14 @@ func TestRestore(t *testing.T) {
 	})
 	first := f.find(`go on from (\d+)`, f.run(g.command("sealedsum key confirm")))
 	f.givesUpBelow.Store(must.Get(strconv.ParseUint(first, 10, 64)))
-	f.run(g.command("sealedsum restore --kit olga /backups/federation --confirmation"), "/backups/federation", "backup")
 	g.says("Then restart the key holders, and any bank's program that keeps its kit open")
+	f.startBanks() // They call all through the restore, while the cluster still has the old key.
+	said := f.run(g.command("sealedsum restore --kit olga /backups/federation --confirmation"),
+		"/backups/federation", "backup")
+	if strings.Contains(said, "needs a new one") {
+		t.Error("the restore has not published the renewal again")
+	}
 	f.restartInTurn(holders...)
-	f.startBanks()
 
 	f.find("resume with round "+first+", from a backup whose latest round is [1-9]", f.run("sealedsum log --kit olga"))
 	f.roundsReach(f.givesUpBelow.Load() + 1)

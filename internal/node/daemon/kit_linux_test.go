@@ -43,19 +43,24 @@ func TestANodeWaitsForADiskThatFailsToReadItsLedgerFolder(t *testing.T) {
 // startWithUnreadable starts a node while a file fails to be read. It then mends that, and starts the others.
 func startWithUnreadable(t *testing.T, c *devcluster.Cluster, node devcluster.Node, file string, others ...string) {
 	ctx := clustertest.Context(t)
-	must.Do(os.Rename(file, file+".sound"))
-	must.Do(os.Symlink("/proc/self/mem", file)) // To read its start is an I/O error.
+	repair := makeUnreadable(file)
 	must.Do(c.Launch(node.Name))
 	for !bytes.Contains(must.Get(os.ReadFile(node.LogPath())), []byte("input/output error")) {
 		if !clock.Sleep(ctx, 50*time.Millisecond) {
 			t.Fatal("the node does not say what it waits for")
 		}
 	}
-	must.Do(os.Rename(file+".sound", file))
+	repair()
 	for _, name := range others {
 		must.Do(c.Launch(name))
 	}
 	if err := c.WaitReady(ctx, node.Name); err != nil {
 		t.Errorf("the node did not go on by itself: %v", err)
 	}
+}
+
+func makeUnreadable(file string) (repair func()) {
+	must.Do(os.Rename(file, file+".sound"))
+	must.Do(os.Symlink("/proc/self/mem", file)) // To read its start is an I/O error.
+	return func() { must.Do(os.Rename(file+".sound", file)) }
 }
