@@ -218,12 +218,20 @@ func (v *victim) impostor(node, bank int) *impostor {
 	return i
 }
 
+// hear notes a request once for each of its shards. A bank starts at a random shard, so its runs differ each time.
+func (i *impostor) hear(r *http.Request) {
+	run := r.PathValue("shards")
+	for shard := range strings.SplitSeq(run, ",") {
+		i.heard = append(i.heard, r.Method+" "+strings.Replace(r.URL.Path, "/shards/"+run, "/shards/"+shard, 1))
+	}
+}
+
 func (i *impostor) routes() http.Handler {
 	mux := http.NewServeMux()
 	handle := func(pattern string, answer func(r *http.Request, m *record.Manifest) any) {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 			i.mu.Lock()
-			i.heard = append(i.heard, r.Method+" "+r.URL.Path)
+			i.hear(r)
 			n, _ := strconv.Atoi(r.PathValue("round"))
 			value := answer(r, i.manifests[round.Number(n)])
 			i.mu.Unlock()
@@ -247,8 +255,12 @@ func (i *impostor) routes() http.Handler {
 	handle("GET /v1/rounds/{round}/manifest", func(r *http.Request, m *record.Manifest) any {
 		return record.Shorten(m.Bytes(), api.Details[r.URL.Query().Get("detail")])
 	})
-	handle("GET /v1/rounds/{round}/shards/{shard}/{part}", func(r *http.Request, m *record.Manifest) any {
-		return i.aggregates[api.Part(r.PathValue("part")).HashIn(m.Shards[must.Get(strconv.Atoi(r.PathValue("shard")))])]
+	handle("GET /v1/rounds/{round}/shards/{shards}/{part}", func(r *http.Request, m *record.Manifest) any {
+		part, files := api.Part(r.PathValue("part")), []byte{}
+		for shard := range strings.SplitSeq(r.PathValue("shards"), ",") {
+			files = append(files, i.aggregates[part.HashIn(m.Shards[must.Get(strconv.Atoi(shard))])]...)
+		}
+		return files
 	})
 	handle("GET /v1/orders/tip", func(*http.Request, *record.Manifest) any { return policy.Tip{} })
 	handle("POST /v1/orders", func(*http.Request, *record.Manifest) any { return api.Outcome{} })

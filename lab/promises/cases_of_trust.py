@@ -183,7 +183,8 @@ def how_a_bank_downloads_shows_one_bit_at_most(f):
             for bank, (kit, asked) in banks.items():
                 asked.clear()
                 f.must("fetch", "--kit", kit, "--round", number, "--out", f.folder / "average")
-                shards[bank] = {tuple(path.split("/")[-2:]) for path in asked if "/shards/" in path}
+                runs = [path.split("/")[-2:] for path in asked if "/shards/" in path]
+                shards[bank] = {(shard, kind) for run, kind in runs for shard in run.split(",")}
                 averages.add(read(f.folder / "average"))
             every = {shard for shard, _ in shards[cautious]}
             kinds.append(sorted({kind for _, kind in shards[inside]}))
