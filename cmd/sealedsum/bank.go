@@ -66,7 +66,7 @@ func weightsCommand(mayEnrol bool, cmd *cobra.Command) *cobra.Command {
 				bank)
 		}
 		if isNew && c.First != nil {
-			if err := checkIsInFirstModel(ctx, c.First, bank); err != nil {
+			if err := warnUnlessInFirstModel(ctx, cmd, c.First, bank); err != nil {
 				return err
 			}
 		}
@@ -92,14 +92,15 @@ func weightsCommand(mayEnrol bool, cmd *cobra.Command) *cobra.Command {
 	})
 }
 
-// checkIsInFirstModel keeps an added model from waiting for a bank that could never open it.
-func checkIsInFirstModel(ctx context.Context, first *remote.Cluster, bank round.Bank) error {
+// warnUnlessInFirstModel does not refuse, since an operator may enrol a bank in its models in any order.
+func warnUnlessInFirstModel(ctx context.Context, cmd *cobra.Command, first *remote.Cluster, bank round.Bank) error {
 	ledger, err := first.AgreedPolicy(ctx)
 	if err != nil || slices.ContainsFunc(ledger.Members, func(m policy.Member) bool { return m.Bank == bank }) {
 		return err
 	}
-	return fmt.Errorf("%q must be in the first model too, through which it gets its keys and learns of this one: "+
-		"enrol it without --model. To keep it out of that model's rounds, which it can then read, suspend it there", bank)
+	cmd.PrintErrf("Warning: %s cannot open this model until it is in the first model too: enrol it without --model. "+
+		"To keep it out of that model's rounds, which it can then read, suspend it there.\n", bank)
+	return nil
 }
 
 func newBankSuspendCommand() *cobra.Command {
