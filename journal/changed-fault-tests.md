@@ -68,7 +68,7 @@ Somebody else again checked what changed after that review, and looked a second 
 
 ## Recovery and backups
 
-The model that did [the operator's drills](operator-drills.md) compared these tests with those of 407626e7. Nobody has checked its own changes to them.
+The model that did [the operator's drills](operator-drills.md) compared these tests with those of 407626e7. Another [read its own changes](second-reading-of-the-data-path.md) to them.
 
 | test | change | verdict |
 | --- | --- | --- |

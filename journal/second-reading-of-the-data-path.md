@@ -18,6 +18,8 @@ We first took a failed check of a receipt, in the middle of a pass over eight pi
 
 ## What is left
 
+- The simulation's disks have no hard links, so it never plays a result that is written once. [A patch](trials/simulated-hard-links.patch) adds them, with rot that strikes both names.
+  With it, 1,560 seeds made some 9,000 links and lost nothing, and `TestInnerBuild` passes. But no seed of `TestSeedsWithRuns2` then reaches a refused run, so that test needs more seeds first.
 - The simulation's seed 3222 waits for ever with three sound nodes. Two nodes die 1.5 s apart, and one of them is drained and removed. That is [the wait after a departure](departures.md#what-it-costs),
   and the status names the other. The simulated operator follows that advice only after a revocation of its own.
 - By reading: a node that has come back can count as lost until it next speaks or is greeted, some 5 s later. Meanwhile a close gives it only twice the time of the others, so it may still count as out of reach.
@@ -43,3 +45,14 @@ We first took a failed check of a receipt, in the middle of a pass over eight pi
 | Initial weights are sealed, or given by the banks; `bank cap` stands for `bank enrol` | As strict |
 | The known bugs 13 and 275 lost their marks; the liars' oracle reads the mail | Stricter |
 | Those of `admission`, `speed`, `control`, `fold` and `remote/sites_test.go`, and Python's trainer and large base | New signatures or more cases, with the same expectations |
+
+## Later changes, by those who drilled and who mended
+
+| test | verdict |
+| --- | --- |
+| [The four of the drills](changed-fault-tests.md#recovery-and-backups): the failed listing, `TestRestore`, `migration_test.go` and `slips.txtar` | Each only adds a fault or a check. The first now runs only on Linux, as it did at 407626e7 |
+| `init-after-the-loss-of-every-disk.txtar` waits until the kit has noted the revocation | Right: the wait comes before the fault. No test has the advice to a kit that missed it |
+| The planted miscounts of `cmd/sealedsum` moved to `AddAll` | As strict |
+| The impostor and `cases_of_trust.py` count each shard of a run | Each shard and part is compared as before. How shards are grouped into runs is not, since that is random |
+| Fewer seeds are searched for "report outlives restart" | As strict: one must still catch it |
+| `bank enrol --model` warns, where it refused | It follows the product |
