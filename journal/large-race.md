@@ -18,8 +18,13 @@ SealedSum ran three nodes at a tolerance of 1e-3. They and both banks shared the
 | whole weights, at first | two rounds did not end in 170 s, with the setting up | | over 40 |
 | differences, at first | 80.6, and the second did not end in the time allowed | | |
 | whole weights, at first, with every file in memory | 38.0, 41.8 | 3.8, and 1.3 at the largest node | |
+| **differences, now** | **35.5**, the only round | **1.5**, and 0.54 at the largest | |
+| differences, now, with every file in memory | 27.7, 24.3, 19.8 | | |
 
-**The race is lost on time, and on one such disk it cannot be won.** Two copies of two updates, each bank's stored ciphertext and three copies of the result are 18 GB at 16 bits a value, which takes this disk 36 s.
+The last two rows are from another such machine, after work on the nodes, the client and Python, and FLARE was not run again there. The very last ran out of time before its averages were checked.
+Of the 35.5 s, 12.5 went to the submit, and 23 passed from the receipt until the model had the average.
+
+**The target for memory is met, at a ninth of FLARE's. The race is lost on time, and on one such disk it cannot be won.** Two copies of two updates, each bank's stored ciphertext and three copies of the result are 18 GB at 16 bits a value, which takes this disk 36 s once its short burst of 2 GB/s is spent.
 FLARE keeps no update, and loses the round if its server dies. With a disk for each party the nodes would write about 5 GB each, but that was not run.
 
 ## Each interface
