@@ -220,6 +220,24 @@ def differences_work_with_key_holders_under_faults(f: Federation) -> None:
     Training(f).play()
 
 
+class TornBases(Training):
+    def strike_a_bank(self, number: int) -> None:
+        """A power cut just after a fetch leaves zeros in some pages of the newest base."""
+        for bank in self.rng.sample(BANKS, self.rng.randint(1, len(BANKS))):
+            files = [path for path in self.f.kit(bank).glob("state/**/base/*") if path.stat().st_size > 65536]
+            newest = max(files, key=lambda path: path.stat().st_mtime)
+            size = newest.stat().st_size
+            with newest.open("r+b") as file:
+                for at in self.rng.sample(range(0, size, 4096), self.rng.choice([1, 40])):
+                    os.pwrite(file.fileno(), bytes(min(4096, size - at)), at)
+            self.counts["torn-base"] += 1
+
+
+@case("D1 D2 D4 D10", nodes=3, edit=short_retention)
+def differences_outlive_bases_that_had_not_reached_the_disk(f: Federation) -> None:
+    TornBases(f).play()
+
+
 def chunks_at(f: Federation, node: str) -> list[Path]:
     return [path for path in f.data(node).glob("store/**/base/*/*") if path.is_file()]
 

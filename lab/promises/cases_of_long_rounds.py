@@ -26,12 +26,12 @@ def long_rounds(text: str) -> str:
 class LongRounds:
     """A bank destroys its state as soon as it has a receipt, so it cannot mend what the nodes lose."""
 
-    def __init__(self, f: Federation) -> None:
-        self.f, self.rng, self.counts = f, draws(), Counter[str]()
+    def __init__(self, f: Federation, size: int = SIZE) -> None:
+        self.f, self.size, self.rng, self.counts = f, size, draws(), Counter[str]()
 
     def submit(self, bank: str, number: int) -> None:
         give_up = now() + PATIENCE_S
-        while (answer := self.f.submit(bank, number, size=SIZE))["code"] in PERHAPS and now() < give_up:
+        while (answer := self.f.submit(bank, number, size=self.size))["code"] in PERHAPS and now() < give_up:
             self.counts["repeats"] += 1
         expect(answer["code"] in ("ok", "duplicate"), f"{bank} has no receipt in round {number}: {answer}")
         shutil.rmtree(self.f.kit(bank) / "state")

@@ -38,6 +38,7 @@ RUNS = [
     "--nodes 3 --only revoke suspend rotate kill",
     "--nodes 5 --only restore revoke rotate kill cut",
     "--nodes 5 --only witnessed vouched acquaintances kept-orders abandon rotate kill pause cut",
+    "--nodes 5 --from-kit --disasters 1 --only override restore revoke rotate suspend kill",
 ]
 
 # Their 300 processes would starve any other job.
@@ -66,6 +67,7 @@ OCCASIONS = {
     "K2": "renew", "K4": "rotate", "M1": "added-round", "M2": "reshape", "H2": "cheat", "H4": "holder-shift",
     "H5": "old-holder", "B3": "bank-state", "X1": "search", "V4": "submit fetch status audit",
     "Q2": "wrong-clock long-outage", "A16": "forgotten-revocation", "F19": "wipe rollback two-disks ledgers",
+    "F25": "recover", "A19": "kit-restore",
     "F18": "flip-witnessed flip-vouched flip-acquaintances flip-kept-orders",
 }  # fmt: skip
 LOSSES = "recovers", "served", "receipts_count", "exported", "immutable", "chain", "accurate"
@@ -93,6 +95,7 @@ IN_PART = {
     "V4": "only what these scripts use", "A17": "only a confirmation of another first round",
     "Q13": "freezes of up to 13 s", "F19": "no node runs twice",
     "S12": "only that a site's disks can be lost at a receipt", "F22": "the site's processes are paused",
+    "D10": "pages are zeroed, and no power is cut",
     "D5": "no backup", "D7": "only consent to the kind", "D8": "no buffers",
 }  # fmt: skip
 

@@ -275,17 +275,46 @@ class Nemesis:
         """Choose a first round above any that has opened. Now and then it is very large."""
         first = max(load.newest for load in self.loads) + rng.randint(5, 20)
         first = max(first, rng.choice([0, 0, 0, 0, 5000, 2**31 - 2, 2**32 - 2, 2**39 + 1, 2**40 - 10**6]))
+        if self.options.from_kit:  # `recover` refuses a number that a round could have reached by now
+            first = max(load.newest for load in self.loads) + 10**6
         for load in self.loads:
             load.skipped.append((load.newest, first))
         return first
 
     def override_on(self, nodes, gone, first=None):
         """Stop some nodes, and give each the same override. Without a first round nothing may be lost."""
+        if self.options.from_kit:
+            self.recover_from_kit(nodes, gone, first)
+            return
         self.cluster.kill(*nodes)
         for node in nodes:
             answer = self.cluster.override(node, gone, first, current=not first)
             if answer["code"] != "ok":
                 raise Stall(f"the override failed: {answer['message']}")
+
+    def start_and_reach(self, nodes):
+        """`recover` and `restore` refuse at once while a node does not answer."""
+
+        def answers(node):
+            with contextlib.suppress(OSError), contextlib.closing(self.cluster.connect(node, READER, 5)) as c:
+                c.connect()
+                return True
+
+        self.cluster.start(*nodes)
+        give_up = now() + PATIENCE_S
+        while not all(map(answers, nodes)) and now() < give_up:
+            time.sleep(0.1)
+
+    def recover_from_kit(self, nodes, gone, first):
+        self.start_and_reach(nodes)
+        args = ["--gone", ",".join(gone)] * bool(gone)
+        args += ["--first-round", first] if first else ["--disks-are-current"]
+        if self.options.recover_once:
+            answer = self.cluster.call("recover", "recover", *args, "--kit", self.cluster.operator)
+        else:
+            answer = self.cluster.order("recover", "recover", *args)
+        if answer["code"] != "ok":
+            raise Stall(f"the recovery failed: {answer['message']}")
 
     def give_up_rounds(self, nodes, gone, first, **fields):
         """Override at some nodes, accepting that the rounds since the last safe one may be lost."""
@@ -1348,6 +1377,9 @@ class Nemesis:
             last = {
                 m: json.loads((folder / "index.json").read_text())["last"] for m, folder in folders.items()
             }
+            if self.options.from_kit:
+                self.restore_from_kit(backup, last)
+                return self.repeat_orders
             self.first = first = self.skip_rounds(rng)
             self.fault("restore", *cluster.nodes, last=last, first=first)
             if len(cluster.named) == cluster.size and not self.restored and rng.random() < 0.5:
@@ -1363,6 +1395,29 @@ class Nemesis:
             cluster.hand_out_addresses()
             cluster.start(*cluster.nodes)
         return self.repeat_orders
+
+    def restore_from_kit(self, backup, last):
+        """The three commands of docs/administration.md. Rounds resume before the script repeats any order."""
+        cluster, plan, confirmation = self.cluster, self.folder / "plan", self.folder / "confirmation"
+
+        def restore(*args):
+            if (answer := cluster.order("kit-restore", "restore", backup, *args))["code"] != "ok":
+                raise Stall(f"restore {args[0]} failed: {answer['message']}")
+
+        for path in plan, confirmation:
+            path.unlink(missing_ok=True)
+        for node in cluster.nodes:
+            shutil.rmtree(cluster.data(node))
+        self.restored = self.restoring = True
+        self.start_and_reach(cluster.nodes)
+        restore("--out", plan)
+        args = "--authority", cluster.authority, "--plan", plan, "--out", confirmation
+        cluster.must("key", "confirm", *args)
+        self.first = json.loads(confirmation.read_text())["first_round"]
+        for load in self.loads:
+            load.skipped.append((load.newest, self.first))
+        self.fault("restore", *cluster.nodes, last=last, first=self.first)
+        restore("--confirmation", confirmation)
 
     def repeat_orders(self, _):
         """Step 6 of a restore in docs/administration.md."""

@@ -29,6 +29,7 @@ from pathlib import Path
 
 import numpy as np
 
+import cases_of_departures  # noqa: F401
 import cases_of_differences  # noqa: F401
 import cases_of_load  # noqa: F401
 import cases_of_long_rounds  # noqa: F401

@@ -177,6 +177,8 @@ def parse_options():
     add("--disasters", type=float, default=0.15, help="the share of the others that have a disaster")
     add("--without", **kinds, help=f"leave out some of: {', '.join(Nemesis.KINDS)}")
     add("--only", **kinds, help=f"leave out all others. These run only so: {', '.join(Nemesis.SLOW)}")
+    add("--from-kit", action="store_true", help="recover and restore from an operator's kit")
+    add("--recover-once", action="store_true", help="let `recover` wait, instead of repeating it every 5 s")
     add("--record", type=Path, help="write the record here too")
     add("--check", type=Path, metavar="RECORD", help="play nothing, and check this record")
     add("--summary", type=Path, help="write the counts and the violations here, as JSON")
