@@ -107,6 +107,11 @@ func (o *Outage) Check(r api.Recovery, first round.Number) error {
 // Recover gives the nodes the operator's word, and waits until they have a ledger again.
 func (o *Outage) Recover(ctx context.Context, r api.Recovery, patience time.Duration, waiting func(string)) error {
 	err := o.ToTell.each(func(row NodeRow) error {
+		if begun := row.Standing.Recovery; begun != nil && slices.Equal(begun.Gone, r.Gone) &&
+			begun.FirstRound == r.FirstRound && begun.DisksAreCurrent == r.DisksAreCurrent {
+			row.Standing.Start = "" // It has started afresh already.
+			return nil
+		}
 		word := r
 		word.Start = row.Standing.Start
 		return row.Conn.Recover(ctx, word)

@@ -24,10 +24,14 @@ import (
 // After a recovery that may be ahead of the ledger, and an etcd that has halted still holds its locks.
 var ErrStartAfresh = errors.New("the node must start afresh")
 
+// recoveryTime is how long a recovery is left alone. After that, the same command begins it again.
+const recoveryTime = time.Minute
+
 // rescue implements httpapi.Rescue.
 type rescue struct {
 	*machine
-	start string // see api.Standing
+	start     string // see api.Standing
+	startedAt time.Time
 
 	mu   sync.Mutex    // orders the calls that change the data folder
 	told chan struct{} // closed once the node is to start afresh
@@ -71,7 +75,7 @@ func (r *rescue) Standing(ctx context.Context) (*api.Standing, error) {
 	}
 	var err error
 	if r.voter != nil {
-		err = r.addVoter(s)
+		err = r.addVoter(s, state.HeadRevision != 0)
 	}
 	switch vacancy, failure := r.vacancy(); {
 	case failure != nil:
@@ -86,12 +90,18 @@ func (r *rescue) Standing(ctx context.Context) (*api.Standing, error) {
 
 func (r *rescue) Genesis() (policy.Genesis, error) { return r.kit.Genesis() }
 
-func (r *rescue) addVoter(s *api.Standing) (err error) {
+func (r *rescue) addVoter(s *api.Standing, hasHadLedger bool) (err error) {
 	status, report := r.voter.Status(), r.voter.Report()
 	s.IsVoter, s.IsWaiting = slices.Contains(status.Voters, r.config.Name), s.IsWaiting || !s.HasLedger
 	s.Newest = max(s.Newest, round.Number(r.voter.Epoch()))
 	if !s.HasLedger && !s.LostWrites && r.membership.CalledRevoked() == nil {
 		s.Why = cmp.Or(status.Reason, "the ledger has no quorum")
+	}
+	if !hasHadLedger && time.Since(r.startedAt) < recoveryTime && (report.Override || report.IsRunning) &&
+		(len(report.Gone) > 0 || report.SkipsRounds) {
+		s.Recovery = &api.Recovery{
+			Gone: report.Gone, FirstRound: round.Number(report.FirstRound), DisksAreCurrent: report.DisksAreCurrent,
+		}
 	}
 	if log := report.Log; log != nil {
 		s.Log = &api.LogEnd{Term: log.Last.Term, Index: log.Last.Index, IsDamaged: report.Damaged}

@@ -32,6 +32,8 @@ type Standing struct {
 	Newest round.Number `json:"newest_round,omitempty"`
 	// Restore is the id of its ledger's last restore.
 	Restore round.RestoreID `json:"restore,omitempty"`
+	// Recovery is one that it has only just begun. To tell it again would put it back to the beginning.
+	Recovery *Recovery `json:"recovery,omitempty"`
 	// Vacancy is set while it may take a backup. See [policy.Founder].
 	Vacancy string `json:"vacancy,omitempty"`
 	// RestoreFailed says that it does so again, because it could not use the last. Why has the reason.
