@@ -300,3 +300,5 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [294](294-a-newly-shared-tensor-is-rounded.md) | A fetch into a 16-bit model rounds a float32 tensor that has become shared | mended |
 | [291](291-a-waiting-bank-skips-the-queue.md) | A waiting bank leaves the queue by way of another group's node | mended |
 | [293](293-a-lost-model-is-added-again.md) | A model that a restore has lost can be added again under its name | mended, with a limit |
+| [295](295-a-repeated-recover-begins-again.md) | A repeated `recover` makes the nodes begin again | mended |
+| [296](296-an-audit-passes-a-wrong-spare-signature.md) | An audit passes a manifest with a wrong spare signature | open in part |

@@ -105,7 +105,19 @@ func TestBackup(t *testing.T) {
 	t.Run("signed again but unchanged, it passes", func(t *testing.T) {
 		f := duplicate(t)
 		f.editManifest(2, func(*record.Manifest) {})
-		if found, err := open(f).Audit(0, 0); err != nil || found.Manifests != 2 || found.Sums != 2 {
+		if found, err := open(f).Audit(0, 0); err != nil || found.Manifests != 2 || found.Sums != 2 ||
+			found.BadSignatures != nil {
+			t.Errorf("%+v, %v", found, err)
+		}
+	})
+	t.Run("the audit names a wrong signature that it does not need", func(t *testing.T) {
+		f := duplicate(t)
+		m := must.Get(record.ParseManifest(must.Get(os.ReadFile(f.manifestPath(2)))))
+		other := must.Get(record.ParseManifest(must.Get(os.ReadFile(f.manifestPath(1)))))
+		roundtest.Vouch(m, f.nodes...)
+		m.Vouchers = append(m.Vouchers, record.Voucher{Results: m.Vouchers[0].Results, Signature: other.Vouchers[0].Signature})
+		must.Do(f.write(f.manifestPath(2), m.Bytes()))
+		if found, err := open(f).Audit(0, 0); err != nil || !slices.Equal(found.BadSignatures, []round.Number{2}) {
 			t.Errorf("%+v, %v", found, err)
 		}
 	})

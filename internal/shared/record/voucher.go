@@ -72,7 +72,7 @@ func (m *Manifest) CheckVouchers(
 	var refused error
 	statement, counts := m.Statement(), make([]int, len(m.Shards))
 	for _, voucher := range m.Vouchers {
-		by, err := v.Verify(identity.Node, PurposeVoucher, VoucherMessage(statement, voucher.Results), voucher.Signature)
+		by, err := voucher.signer(v, statement)
 		if err == nil && unpublishedAt.After(by.NotAfter) {
 			err = fmt.Errorf("the certificate of %s had expired", by.Identity)
 		}
@@ -95,6 +95,19 @@ func (m *Manifest) CheckVouchers(
 	}
 	slices.Sort(nodes)
 	return nodes, nil
+}
+
+// HasBadSignature reports whether any voucher's signature is wrong. CheckVouchers passes over one that it does not need.
+func (m *Manifest) HasBadSignature(v round.Verifier) bool {
+	statement := m.Statement()
+	return slices.ContainsFunc(m.Vouchers, func(voucher Voucher) bool {
+		_, err := voucher.signer(v, statement)
+		return err != nil
+	})
+}
+
+func (v Voucher) signer(verifier round.Verifier, statement round.Hash) (identity.Signer, error) {
+	return verifier.Verify(identity.Node, PurposeVoucher, VoucherMessage(statement, v.Results), v.Signature)
 }
 
 // EncodeVouchers leaves out each result that is the manifest's own, as nearly all are.
