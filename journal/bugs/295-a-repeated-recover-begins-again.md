@@ -9,5 +9,6 @@ It did so 28 times, and the ledger came back only 8 s after the last (§F12, §F
 
 **The fix.** A node says which recovery it has begun, and the command then only waits for it. That ends once the node has had a ledger or has dropped the override, and after a minute in any case.
 So the runbook's "recover again" still restarts a recovery that is stuck.
+A repeat also got `bad_request` if it came while every node was starting afresh. It now gets `unavailable`. If only some are, it may still be refused, and names them.
 
 **The test** is `an-impatient-operator-repeats-it.txtar`.

@@ -302,3 +302,4 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [293](293-a-lost-model-is-added-again.md) | A model that a restore has lost can be added again under its name | mended, with a limit |
 | [295](295-a-repeated-recover-begins-again.md) | A repeated `recover` makes the nodes begin again | mended |
 | [296](296-an-audit-passes-a-wrong-spare-signature.md) | An audit passes a manifest with a wrong spare signature | open in part |
+| [297](297-four-nodes-count-as-five.md) | Four nodes count as five while one is replaced | open |

@@ -86,6 +86,8 @@ func (o *Outage) Check(r api.Recovery, first round.Number) error {
 	unnamed := slices.DeleteFunc(slices.Clone(o.Silent), func(name string) bool { return slices.Contains(r.Gone, name) })
 	bad := func(format string, args ...any) error { return refusal.New(refusal.BadRequest, format, args...) }
 	switch {
+	case len(o.Nodes.Heard()) == 0: // They may all be starting afresh, on this operator's word.
+		return refusal.New(refusal.Unavailable, "%s", o.Obstacle)
 	case len(o.ToTell) == 0, o.LedgerWorks && (r.FirstRound != 0 || len(r.Gone) == 0):
 		return bad("%s", o.Obstacle)
 	case len(unnamed) > 0:
