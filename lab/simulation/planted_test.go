@@ -166,14 +166,12 @@ func mayShow(s Scenario, bugs string) bool {
 	case "one clock decides":
 		return len(s.Faults) < 12 &&
 			slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "clock step across a restart" })
-	case "damaged sum supersedes":
-		return slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "bit rot" })
 	case "old piece is not checked":
 		return slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "bit rot" }) &&
 			slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "kill" })
 	case "unverified read":
 		return len(s.Faults) < 12 && slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "bit rot" })
-	case "no scrub":
+	case "no scrub", "damaged sum supersedes":
 		return len(s.Faults) < 8 && s.StormRounds > 1 &&
 			slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "bit rot" })
 	case "report outlives restart":
