@@ -303,3 +303,4 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [295](295-a-repeated-recover-begins-again.md) | A repeated `recover` makes the nodes begin again | mended |
 | [296](296-an-audit-passes-a-wrong-spare-signature.md) | An audit passes a manifest with a wrong spare signature | open in part |
 | [297](297-four-nodes-count-as-five.md) | Four nodes count as five while one is replaced | open |
+| [298](298-the-status-counts-too-few-receipts.md) | With groups, the status can count too few receipts | open |
