@@ -2568,3 +2568,87 @@ The first three runs of long rounds did not yet check that they had seen the pie
 
 **Not run:** the cases of Harrowgate and of 300 banks, those with an existing etcd, the release, and short certificates. No model was large enough to keep its running sums on the disk or to spool a download.
 No power was cut under a model of differences, and no bug was planted to try the random cases. §S13, §F23, §F24, §M5, §D6, §D9 and §B16 to §B18 were not checked from outside.
+
+## After large rounds, departures and recovery from a kit, from bf87abc8 to 08f911ed
+
+The list has six new promises. There are five new cases, and a run can now recover and restore from an operator's kit. **This was not the whole check, and it did not pass.**
+No sum was wrong, and no receipt was lost. The clusters were in memory (tmpfs), on 32 cores at a load of 50 to 350, so the runs had few episodes.
+
+- [Bug 295](bugs/295-a-repeated-recover-begins-again.md): a repeated `recover` made the nodes begin again (§F12). Whoever made this check also mended that.
+- [Bug 296](bugs/296-an-audit-passes-a-wrong-spare-signature.md): an audit passed a wrong spare signature (§C9). It now warns, but still passes.
+- [Bug 297](bugs/297-four-nodes-count-as-five.md): a round of four nodes stopped while one was replaced (§F19). It is open.
+- [Bug 298](bugs/298-the-status-counts-too-few-receipts.md): the status counted too few receipts (§R10). It is open.
+
+"All large" is a build that takes every round for a large one.
+
+| seed | commit | recording run | rounds | faults | calls | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 562101 | bf87abc8 | `--nodes 5 --only eleven eleven-revoked two-disks kill revoke resize` | 25 | 2 | 2,589 | passed |
+| 562102 | bf87abc8 | `--nodes 5 --only restore override lose-node revoke rotate kill cut` | 26 | 7 | 2,573 | passed |
+| 562103 | bf87abc8 | `--nodes 3 --edges 0.6` | 31 | 11 | 2,549 | passed |
+| 562104 | bf87abc8 | `--nodes 7 --groups 2 --disasters 0.3` | 29 | 3 | 2,155 | passed |
+| 562105 | bf87abc8 | `--nodes 3 --holders 4 --disasters 0.3` | 24 | 11 | 2,257 | passed |
+| 562106 | bf87abc8 | `--nodes 5 --edges 0.6` | 32 | 6 | 2,652 | passed |
+| 562107 | bf87abc8 | `--nodes 5 --only storm-and-disk lost-before-drain standby` | 62 | 31 | 4,594 | passed |
+| 562121 | bf87abc8 | `--nodes 5 --from-kit --only override lossy-override kill` | 6 | 2 | 352 | **failed** |
+| 562121 | bf87abc8 | `--nodes 5 --from-kit --only override lossy-override kill` | 6 | 2 | 1,804 | **failed** |
+| 562122 | bf87abc8, all large | `--nodes 5 --only pieces partials sums wipe rollback two-disks kill pause cut` | 68 | 0 | 3,198 | **failed** |
+| 562124 | bf87abc8 | `--nodes 5 --from-kit --disasters 1 --only restore revoke rotate suspend kill` | 75 | 17 | 5,093 | passed |
+| 562125 | bf87abc8 | `--nodes 3 --from-kit --disasters 1 --only override restore revoke rotate kill wipe` | 6 | 0 | 359 | **failed** |
+| 562125 | bf87abc8 | `--nodes 3 --from-kit --disasters 1 --only override restore revoke rotate kill wipe` | 14 | 6 | 5,211 | **failed** |
+| 562125 | c0bfbe1f | `--nodes 3 --from-kit --disasters 1 --only override restore revoke rotate kill wipe` | 80 | 26 | 5,873 | passed |
+| 562131 | bf87abc8 | `--nodes 5 --from-kit --recover-once --only lossy-override` | 40 | 10 | 3,838 | passed |
+| 562132 | bf87abc8 | `--nodes 3 --from-kit --recover-once --disasters 1 --only override revoke rotate kill wipe` | 50 | 21 | 3,867 | passed |
+| 562133 | bf87abc8 | `--nodes 5 --from-kit --recover-once --disasters 1 --only override restore kill` | 65 | 10 | 4,223 | passed |
+| 562151 | c0bfbe1f | `--nodes 5 --from-kit --only lossy-override` | 20 | 4 | 1,364 | **failed** |
+| 562151 | 08f911ed | `--nodes 5 --from-kit --only lossy-override` | 60 | 12 | 5,241 | passed |
+| 562152 | c0bfbe1f | `--nodes 5 --from-kit --disasters 1 --only override kill` | 8 | 4 | 840 | **failed** |
+| 562152 | 08f911ed | `--nodes 5 --from-kit --disasters 1 --only override kill` | 3 | 1 | 441 | **failed** |
+| 562161 | 9a7e6528 | `--nodes 5 --edges 0.6` | 23 | 9 | 1,713 | passed |
+| 562162 | 9a7e6528 | `--nodes 3 --edges 0.6` | 30 | 4 | 2,243 | passed |
+| 562163 | 9a7e6528 | `--nodes 7 --groups 2 --disasters 0.3` | 17 | 7 | 1,389 | **failed** |
+| 562164 | 9a7e6528 | `--nodes 3 --holders 4 --disasters 0.3` | 29 | 8 | 2,523 | passed |
+| 562165 | 9a7e6528 | `--nodes 5 --only eleven eleven-revoked storm-and-disk` | 26 | 2 | 2,242 | passed |
+| 562166 | 9a7e6528 | `--nodes 5 --holders 4 --models cards --from-kit --disasters 1 --only restore revoke rotate kill` | 69 | 5 | 7,810 | passed |
+| all 27 | | | 924 | 221 | 78,993 | |
+
+| seed | commit | campaign of 120 s | rounds | faults | result |
+| --- | --- | --- | --- | --- | --- |
+| 562111 | bf87abc8 | `--nodes 5 --harsh` | 21 | 40 | passed |
+| 562112 | bf87abc8 | `--nodes 3 --liar` | 12 | 44 | passed |
+| 562123 | bf87abc8, all large | `--nodes 5 --harsh` | 23 | 49 | passed |
+| 562141 | 4ad4661f | `--nodes 5 --harsh --disasters --training` | 34 | 27 | passed |
+| 562142 | 4ad4661f | `--nodes 5 --administer --mail --holders 4` | 54 | 69 | passed |
+| 562143 | 4ad4661f | `--nodes 3 --restores --harsh` | 32 | 49 | passed |
+| 562144 | 4ad4661f | `--nodes 5 --calamities` | 34 | 36 | passed |
+| 562153 | c0bfbe1f, all large | `--nodes 5 --harsh --disasters` | 30 | 38 | passed |
+| 562154 | c0bfbe1f, all large | `--nodes 5 --administer --restores` | 80 | 41 | passed |
+| 562171 | 9a7e6528 | `--nodes 5 --harsh --profile standard` | 23 | 46 | passed |
+| 562172 | 9a7e6528 | `--nodes 5 --liar` | 15 | 49 | passed |
+| all 11 | | | 358 | 488 | |
+
+Of 57 plays of cases, 55 passed. One failure was bug 296. The other was the new case of a large round, whose 8 million parameters turned out not to make one. With 11 million it passed twice.
+At 4ad4661f the case of bug 267 passed twice. Those of bugs 120 and 200, and the restart under 300 banks, passed once each.
+
+### The runs that failed
+
+- **The first 562121 and the first 562125** were the script's mistake: it called before the nodes listened. In the second 562121 it gave a first round that `recover` refuses.
+- **The second 562125** is bug 295, and passed after the fix. Runs 562131 to 562133 gave `recover` only once, to check the rest of it meanwhile.
+- **562151 and 562152 at c0bfbe1f** got `bad_request` from `recover` while the nodes restarted. With that mended, 562152 failed because a repeat after the recovery is refused. That remains.
+- **562122** never saw all nodes finished at once, with no fault, though its 68 rounds were right. A standby puts off a large round's last sum for 2.5 s, and these rounds took under 2 s. That is the likely cause, and is not proven.
+- **562163** is bug 298.
+
+### The simulation
+
+| commit | kind | first seed | seeds | failed |
+| --- | --- | --- | --- | --- |
+| 4ad4661f | main | 5620000 | 600 | 1, bug 297 |
+| 9a7e6528 | main | 5630000 | 5,000 | 0 |
+| 9a7e6528 | key holders | 1005630000 | 750 | 0 |
+| 9a7e6528 | differences | 10005630000 | 1,500 | 0 |
+| 9a7e6528 | runs of pieces | 505630000 | 150 | 0 |
+
+All the others passed. So did `TestLiars`, with 400 seeds. Its variants had not finished.
+
+**Not run:** about half of the cases, among them Harrowgate's, those of Python and those with an existing etcd; the release; short certificates; the voters' simulation; and backups in S3.
+No power was cut at a bank, and no bug was planted to try the new cases. §A20 and §Q11 were not checked.
