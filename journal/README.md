@@ -42,6 +42,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [silent-sites](silent-sites.md) | a silent site is one failure, and one that returns takes work at once |
 | [separate-machines](separate-machines.md) | the targets for three sites, six nodes, 10,000 banks and a billion parameters |
 | [download-rush](download-rush.md) | a limit on the bytes in flight, and fewer needless calls from banks that wait |
+| [figures-in-one-site](figures-in-one-site.md) | up to 30,000 banks and 100 nodes, at an earlier commit |
 | [groups-behind](groups-behind.md) | helping a group whose nodes are slow or starved, or whose site is lost; votes spread over groups |
 | [round-trips](round-trips.md) | what a bank waits for when a node stops at the close, and from far away |
 | [fewer-round-trips](fewer-round-trips.md) | every trip between sites in a submit and a close, and why the promises hold without the reads that were removed |
