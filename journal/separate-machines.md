@@ -46,7 +46,7 @@ Two rounds at 407626e7 gave an added wait of 4.4 s, and 5.8 s with the busiest n
 
 | build | nodes | banks in | close to publish, s | what had changed |
 | --- | ---: | ---: | ---: | --- |
-| after promise 11's third copies | 15 | 8,033, after 203 s | 2.3 | late checkpoints turned on third copies, which made them later. The run was ended in its second round |
+| c8cc0398 | 15 | 8,033, after 203 s | 2.3 | late checkpoints turned on third copies, which made them later. The run was ended in its second round |
 | a8f924e9 | 6 | 1,633 | 1.1 | |
 | 7b613bd0 | 6 | 1,824 | 5.0 | no third copies in a busy round; bug 291 |
 | 4bc4ae75, twice, on other machines | 6 | 1,816; 1,611 | 10.9; 6.1 | |
@@ -57,7 +57,7 @@ Each group of three moves at the speed of its slowest machine. The voters are am
 
 ## A billion parameters
 
-The build was the main line just after running sums became packed, with only this page added. Added waits were 30.8 s, and 22.5 s with a kill. The close took 1.6 s.
+At c8cc0398 the added waits were 30.8 s, and 22.5 s with a kill. The close took 1.6 s.
 All the rest was late uploads: three copies cost 14 core-seconds a GB, two machines were saturated, and one bank stood 30 s at the door. A bank whose upload fills its link for 41 s cannot make that up.
 
 At a5a6356a the two rounds published 35 and 18 s after the ideal close, so nothing was gained. One machine lost a third of its time to its host, while the others were 18 to 38% idle.
