@@ -14,12 +14,13 @@ These questions need each node to have two cores, a disk and a link of its own. 
 | Which of the banks' calls are wasted once such nodes are saturated? Starved processes on one machine did not show it | 6 nodes with the same load each, and 3 generators |
 | Does a limit on the bytes in flight shorten the [download rush](download-rush.md)? Three generators were too few to tell | 6 nodes, and 12 generators |
 | What do ordinary packets of 1,500 bytes cost? | as for the first |
+| Harrowgate on six nodes became worse between two runs. Was that the code, or the machines? | 6 nodes and 12 generators, with the two commits in turn |
 
 ## The machines
 
 They were virtual and shared. Their tunnels ran on the nodes' own two cores. Under Network's load the tunnels took 0.7 of a core, the host took 0.25, and the node got 0.55.
 Plain TCP between the sites, with 60,000-byte packets, carried 190 to 330 MB/s each way on each node. Network needs 154 MB/s into each of 15 nodes, and 231 with a site lost.
-Faults came from outside, within half a second of their announcement, except that kills came up to 9 s late. Each line below is one run, and figures are p99 seconds.
+Faults came from outside, within half a second of their announcement, except that kills came up to 11 s late. Each line below is one run, and figures are p99 seconds.
 
 ## Three sites
 
@@ -36,9 +37,22 @@ Nobody was left out. Both runs fail their limit of 5 s in the first round. In th
   and one of its nodes was marked up while it could not yet reach the ledger. In the second we suspect the new wait for the fold (`ingest/backlog.go`), since a replica that takes over a shard has a long backlog.
 - **The healthy 6.0 s** is the tail of the download. The median was 3.0 s.
 
+With 1,500-byte packets, plain TCP brought 62 to 89 MB/s into each node, and the round needs about 83. One healthy round at a5a6356a published after 187 s, with 241 banks of 290.
+Its added wait was 56 s. That is about 45 MB/s into each node, or three fifths of what the machines could carry with nothing else to do.
+
 ## Harrowgate on six nodes
 
 Two rounds at 407626e7 gave an added wait of 4.4 s, and 5.8 s with the busiest node killed. Receipts waited 3.0 and 9.8 s. The nodes used 5.8 core-seconds a GB, and at most 977 MB.
+
+The whole workload, at a5a6356a, drew machines without AVX-512. Its six rounds gave 5.3, 6.5, 5.2, 7.3, 5.6 and 8.04 s, and the three with a kill left out 2, 7 and 20 banks. Receipts waited 23 to 48 s.
+The nodes used 7.8 core-seconds a GB, and at most 1,049 MB. The run counts as passed only because that workload has no limits.
+
+One healthy round of each commit then ran on the same machines, which had AVX-512. That points to the machines and not the code, but it is one pair, and not at saturation.
+
+| | added wait | receipt wait | nodes' core-seconds |
+| --- | ---: | ---: | ---: |
+| 407626e7 | 4.4 | 4.5 | 383 |
+| 25e3d34f | 4.5 | 3.2 | 351 |
 
 ## 10,000 banks on 15 nodes
 
