@@ -304,4 +304,4 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [296](296-an-audit-passes-a-wrong-spare-signature.md) | An audit passes a manifest with a wrong spare signature | open in part |
 | [297](297-four-nodes-count-as-five.md) | Four nodes count as five while one is replaced | open |
 | [298](298-the-status-counts-too-few-receipts.md) | With groups, the status can count too few receipts | open |
-| [299](299-the-lab-writes-over-a-nodes-stack.md) | The lab's full disk can write over a node's stack | open |
+| [299](299-the-lab-writes-over-a-nodes-stack.md) | The lab's full disk can write over a node's stack | fixed |

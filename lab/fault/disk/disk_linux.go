@@ -150,10 +150,13 @@ func (d *Disk) judgeStatfs(r *request) verdict {
 	}
 	blocks := uint64(d.free()) / uint64(answer[0].Bsize)
 	answer[0].Bfree, answer[0].Bavail = blocks, blocks
-	if transfer(r, unix.ProcessVMWritev, answer, r.args[1]) != nil {
-		return proceed
-	}
-	return verdict{}
+	v := proceed
+	r.ifWaiting(func() {
+		if transfer(r, unix.ProcessVMWritev, answer, r.args[1]) == nil {
+			v = verdict{}
+		}
+	})
+	return v
 }
 
 func (d *Disk) judgeSync(r *request, name string, info fs.FileInfo) verdict {
@@ -166,8 +169,10 @@ func (d *Disk) judgeSync(r *request, name string, info fs.FileInfo) verdict {
 	case d.is(FailingSync):
 		if storeFile {
 			// Linux drops the pages that it failed to write, and keeps the size.
-			os.Truncate(r.file(), min(d.synced(info), info.Size()))
-			os.Truncate(r.file(), info.Size())
+			r.ifWaiting(func() {
+				os.Truncate(r.file(), min(d.synced(info), info.Size()))
+				os.Truncate(r.file(), info.Size())
+			})
 		}
 		return fail(unix.EIO)
 	case d.is(Full) && storeFile && info.Size() > d.synced(info):

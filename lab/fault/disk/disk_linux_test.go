@@ -8,6 +8,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -67,6 +69,36 @@ func TestFull(t *testing.T) {
 	want(t, d, write("store/large", 100, "fsync"), "")
 }
 
+// Bug 299. A signal ends the call, which is made again. The answer to the first must not come after that to the second.
+func TestAnInterruptedCallGetsNoLateAnswer(t *testing.T) {
+	if path := os.Getenv("SEALEDSUM_TEST_FILE"); path != "" {
+		runtime.LockOSThread()
+		go func(thread int) {
+			for ; ; time.Sleep(rand.N(200 * time.Microsecond)) {
+				unix.Tgkill(os.Getpid(), thread, unix.SIGURG)
+			}
+		}(unix.Gettid())
+		answers, full := make([]unix.Statfs_t, 3000), 0
+		for i := range answers {
+			if unix.Statfs(path, &answers[i]) == nil && answers[i].Blocks > 0 && answers[i].Bavail == 0 {
+				full++
+			}
+			answers[i] = unix.Statfs_t{}
+		}
+		late := slices.DeleteFunc(answers, func(a unix.Statfs_t) bool { return a == unix.Statfs_t{} })
+		fmt.Printf("%d full, %d late\n", full, len(late))
+		return
+	}
+	d := newDisk(t)
+	d.Set(Full)
+	want(t, d, runAgain(t, "store"), "3000 full, 0 late")
+}
+
+// runAgain is a script that runs the test in another process, and shows the first line that it prints.
+func runAgain(t *testing.T, path string) string {
+	return fmt.Sprintf("SEALEDSUM_TEST_FILE=%s '%s' -test.run=%s | head -1", path, must.Get(os.Executable()), t.Name())
+}
+
 func TestSlow(t *testing.T) {
 	d := newDisk(t)
 	d.Set(Slow)
@@ -96,7 +128,7 @@ func TestAWriteThatSyncsItselfFailsLikeASync(t *testing.T) {
 		return
 	}
 	d := newDisk(t)
-	script := fmt.Sprintf("SEALEDSUM_TEST_FILE=store/a '%s' -test.run=%s | head -1", must.Get(os.Executable()), t.Name())
+	script := runAgain(t, "store/a")
 	want(t, d, script, "<nil>")
 	d.Set(FailingSync)
 	want(t, d, script, "input/output error")

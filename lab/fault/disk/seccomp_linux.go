@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -16,8 +17,16 @@ import (
 // times over. A small write to a file meets its fault at its fsync instead.
 const maxUntrappedWrite = 17 << 10
 
-// request is struct seccomp_notif: a system call that waits for a verdict.
+// request is a system call that waits for a verdict.
 type request struct {
+	notification
+	// ifWaiting runs change only if the caller is still in the call, and keeps it there meanwhile. A signal can
+	// end a call at any time. It is then made again, and once that is answered, its memory and files are reused.
+	ifWaiting func(change func())
+}
+
+// notification is struct seccomp_notif.
+type notification struct {
 	id     uint64
 	thread uint32
 	_      uint32
@@ -85,7 +94,7 @@ func supervise(judge func(*request) verdict) (chan<- func(), error) {
 	r := <-installed
 	if r.errno != 0 {
 		close(tasks)
-		return nil, fmt.Errorf("disk faults need seccomp notifications, from Linux 5.8 (%v): %w",
+		return nil, fmt.Errorf("disk faults need seccomp notifications, from Linux 5.9 (%v): %w",
 			r.errno, errors.ErrUnsupported)
 	}
 	go serve(os.NewFile(r.listener, "seccomp"), judge)
@@ -109,19 +118,31 @@ func serve(listener *os.File, judge func(*request) verdict) {
 		})
 		return ok
 	}
+	// The kernel could keep signals from a call instead, but a node on a hung disk could then not be paused.
+	var answering sync.RWMutex
+	answer := func(n *notification) {
+		v := judge(&request{*n, func(change func()) {
+			answering.Lock()
+			defer answering.Unlock()
+			if ioctl(unix.SECCOMP_IOCTL_NOTIF_ID_VALID, unsafe.Pointer(&n.id)) {
+				change()
+			}
+		}})
+		v.id = n.id
+		answering.RLock()
+		defer answering.RUnlock()
+		ioctl(unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&v))
+	}
 	for poll := []unix.PollFd{{Fd: int32(listener.Fd()), Events: unix.POLLIN}}; ; {
 		if _, err := unix.Poll(poll, -1); err != nil {
 			continue
 		} else if poll[0].Revents&unix.POLLHUP != 0 {
 			return
 		}
-		// Either ioctl fails if a signal has ended the call. It is then made again.
-		if r := new(request); poll[0].Revents&unix.POLLIN != 0 && ioctl(unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(r)) {
-			go func() {
-				v := judge(r)
-				v.id = r.id
-				ioctl(unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&v))
-			}()
+		// Each ioctl fails if a signal has ended the call.
+		n := new(notification)
+		if poll[0].Revents&unix.POLLIN != 0 && ioctl(unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(n)) {
+			go answer(n)
 		}
 	}
 }
