@@ -1,6 +1,6 @@
 # Bug 277: One node can close a round early, once it has its quorum
 
-Status: mended for the close. A forger can still open a round early.
+Status: mended. That a forger can open a round early is a limit.
 
 **How it showed.** §Q2 says that one lying node cannot close a round early, and SECURITY.md said that it can. Five nodes had a round with a deadline of an hour, and receipts from four banks of eight, which was the quorum.
 With one node's kit, the check wrote a deadline of 1 s into the round's record. The round published, the fifth bank got `round_closed`, and no node set `sealedsum_ledger_tampered`.
@@ -25,7 +25,34 @@ A close that 51b61273 stored has no signatures. The nodes close that round again
 
 **A wrong first version** judged the close while a starting node had read the round's record and not yet its receipts. That node then opened a full round again. The simulation's seed 7200199 found it.
 
-**What is left.** A forger can open a round before its cadence, or without the operator's order. That round still has its whole deadline.
-It can also stop a round, as the fault model allows, and so keep it from closing at all.
+## A proof that was kept
 
-**The tests** are in `control/forged_schedule_test.go`, and the case `a-node-that-forges-the-ledger-closes-no-round-early` in `lab/promises`.
+The signature first named only the federation and the round. A second reading suspected that one from a trial with the same kits would do, and a test showed it, with three more ways to close a round at its quorum.
+
+| the forger has | now |
+| --- | --- |
+| Two signatures from a trial | They name the founding. A node goes by the first that its data folder has known, since the forger can put the trial's into the head |
+| Two from another restore or override with the same round numbers | They name the last order before the round opened, which also tells models apart. An abandoned round's number is never used again |
+| Two from a round that it opened and took back | They name the manifest before it, and that last order is the operator's `round open`, if there is one |
+| None. For a moment it has the head name the next round, which starts every node's clock | A node whose head goes back starts that clock afresh. Before, the true round closed after 0.25 s of its minute |
+
+The nodes' other signatures need nothing. A `stop` can only stop, and must hold in a ledger that has gone back. Those of sums and receipts name the banks' own random updates.
+
+Orders, claims and manifests name no founding, and operators and banks cannot know one. So a forger that took part in a trial can still show those.
+Two foundings are the loss of every disk, which lies outside the fault model, and the manual has new kits dealt after a trial.
+
+## An early opening
+
+A forger can open a round before its cadence, or without the operator's order, and the whole deadline then runs from that moment.
+§Q2's last sentence is therefore true of a node that lies about the time, and only its "close early" of one that also writes the ledger.
+
+Point 4 of the fault model grants that. Such a node may stop the service for any banks and any time, so it can put a close off for ever.
+It can also wait for the true opening, let a quorum in, and spoil the placement for the others until the deadline. An early opening leaves out no bank that this does not,
+and it gets no update that a bank has not signed for that very round.
+
+| option | why not |
+| --- | --- |
+| Two signatures for an opening too | The head names the newest round, and orders, clocks and banks all go by that. It needs a phase "not open yet" in all of them, and rounds that 51b61273 opened have no proof |
+| Each node starts the deadline only at the cadence, by its own clock | The round is open all the same. A node that has joined since the last opening cannot know that time, and would put honest closes off |
+
+**The tests** are in `control/forged_schedule_test.go` and `control/replayed_proof_test.go`, and the case `a-node-that-forges-the-ledger-closes-no-round-early` in `lab/promises`.

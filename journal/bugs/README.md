@@ -286,7 +286,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [280](280-a-killed-fetch-leaves-a-file.md) | Each killed fetch leaves part of a model for good | mended |
 | [281](281-new-shards-beside-an-old-file.md) | A fetch writes shards beside an old file that is loaded instead | mended |
 | [282](282-a-bank-of-only-an-added-model.md) | A bank that is enrolled only in an added model cannot open it | partly mended |
-| [277](277-a-forged-deadline.md) | One node can close a round early, once it has its quorum | mended for the close |
+| [277](277-a-forged-deadline.md) | One node can close a round early, once it has its quorum | mended |
 | [278](278-safe-without-a-snapshot.md) | The status calls a disk safe to take away while it has the only sound snapshot | mended |
 | [283](283-a-joining-node-is-taken-for-the-old-cluster.md) | A node that is joining is taken for the old cluster | mended |
 | [284](284-initial-weights-at-the-nodes.md) | The nodes could read a model's initial weights | mended |

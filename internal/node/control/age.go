@@ -50,6 +50,13 @@ func (t *roundTimer) follow(r reading, deadline time.Duration) (isLater bool) {
 	return isLater
 }
 
+// forget is for an opening that a forger has taken back. The true one would otherwise find its deadline used up.
+func (t *roundTimer) forget() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.last, t.deadline, t.agreed, t.lead = reading{}, 0, 0, 0
+}
+
 // touch notes when the node was last in touch with the ledger. It reports whether it is, or was, out of touch.
 // What was agreed is then void, since it may have counted the beginning of an outage.
 func (t *roundTimer) touch(now, inTouchAt time.Time) (wasAway bool) {

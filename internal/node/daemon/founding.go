@@ -34,7 +34,7 @@ func (m *machine) recallFounding() error {
 	if !showsLedger {
 		marked, showsLedger = voter.FoundingIn(filepath.Join(m.config.DataDir, ledgerDir))
 	}
-	m.founding.Store(marked)
+	m.ledger.OwnFounding.Store(marked)
 	kept, _ := m.ledger.State()
 	m.ledger.OrdersMayBeStray = marked == 0 && len(kept.Orders) > 0
 	m.revocations.MayBeStray = m.ledger.OrdersMayBeStray && !showsLedger
@@ -72,7 +72,7 @@ func (m *machine) noteFounding(ctx context.Context) error {
 		drawn = m.voter.Founding()
 	}
 	_, err := m.ledger.Update(ctx, func(s *rules.State) (*rules.Change, error) {
-		return s.NoteFounding(cmp.Or(m.founding.Load(), drawn)), nil
+		return s.NoteFounding(cmp.Or(m.ledger.OwnFounding.Load(), drawn)), nil
 	})
 	if err != nil {
 		return err
@@ -81,8 +81,7 @@ func (m *machine) noteFounding(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	m.founding.CompareAndSwap(0, state.Founding)
-	founding := m.founding.Load()
+	founding := m.ledger.OwnFounding.Load()
 	if founding == 0 && state.RestoredAt == 0 {
 		return errors.New("its voter does not know of it yet")
 	} else if founding == 0 {
@@ -112,7 +111,7 @@ func (m *machine) foundingForPeers() uint64 {
 			return unlikeAny
 		}
 	}
-	return m.founding.Load()
+	return m.ledger.OwnFounding.Load()
 }
 
 func (m *machine) isStranger(r *http.Request) bool {

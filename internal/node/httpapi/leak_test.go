@@ -60,7 +60,7 @@ func TestEveryQueryIsSearchedForLeaks(t *testing.T) {
 var opaqueFields = map[string]string{
 	"Status.Rounds.Manifest":                  "the manifest's hash, which covers the uploads only through the salt",
 	"Status.Nodes.Health.Overdue.Certificate": "a node's",
-	"Status.Nodes.Health.Overdue.Value":       "of a round's number",
+	"Status.Nodes.Health.Overdue.Value":       "of a round's number, the founding, and the order and manifest before it",
 
 	"Status.ShapeOrder":                   "the hash of an order",
 	"RoundInfo.Key.ID":                    "in every kit",

@@ -23,7 +23,7 @@ const (
 // It has its own keys in the same etcd, so no transaction of one model waits for another's.
 func (l *Ledger) ForModel(first policy.Policy, log *slog.Logger) *Ledger {
 	other := New(modelKV{l.kv, keyPrefix + "models/" + first.Model + "/"}, first, l.node, log)
-	other.pollEvery = modelPollEvery
+	other.pollEvery, other.OwnFounding = modelPollEvery, l.OwnFounding
 	return other
 }
 

@@ -15,18 +15,30 @@ import (
 
 const purposeOverdue = "overdue"
 
-func (s *State) overdueMessage(n round.Number) []byte {
-	return binary.BigEndian.AppendUint64(slices.Clone(s.Genesis[:]), uint64(n))
+// OverdueMessage names round n with all that led up to it, so that a signature is of no use in another history.
+// The orders tell federations, models, restores and overrides apart, and the founding tells a trial with the same kits.
+func (s *State) OverdueMessage(n round.Number) []byte {
+	var previous round.Hash
+	if r := s.Rounds[n]; r != nil {
+		previous = r.PreviousManifest
+	}
+	var founding uint64
+	if s.OwnFounding != nil && s.ResumedAt == 0 { // After a restore from an old backup, only some nodes may know it.
+		founding = s.OwnFounding.Load()
+	}
+	orders := s.PositionBefore(n).Hash
+	message := binary.BigEndian.AppendUint64(slices.Concat(orders[:], previous[:]), founding)
+	return binary.BigEndian.AppendUint64(message, uint64(n))
 }
 
 // SignOverdue is for a node whose own clock has reached the deadline of round n.
 func (s *State) SignOverdue(signer round.Signer, n round.Number) (identity.Signature, error) {
-	return signer.Sign(purposeOverdue, s.overdueMessage(n))
+	return signer.Sign(purposeOverdue, s.OverdueMessage(n))
 }
 
 // IsOverdue reports whether two nodes have signed that of round n. A later revocation does not undo a close.
 func (s *State) IsOverdue(n round.Number, signatures []identity.Signature) bool {
-	return s.AreByTwoNodes(n, purposeOverdue, s.overdueMessage(n), signatures)
+	return s.AreByTwoNodes(n, purposeOverdue, s.OverdueMessage(n), signatures)
 }
 
 // AreByTwoNodes reports whether the first two signatures are those of different nodes, neither

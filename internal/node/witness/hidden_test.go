@@ -10,6 +10,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/node/rules/rulestest"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
@@ -271,6 +272,7 @@ func TestANodeThatStartedWithoutAnOrderAsksAgainBeforeItSigns(t *testing.T) {
 					x.file(orders[:1])
 					x.nodes.Delete(b.self)
 					a := x.start("a")
+					x.Forge(func(r *round.Round) { r.Overdue = rulestest.Overdue(kits, a.View.FirstState()) })
 					a.RunLoops(a.keepInTouch)
 					if isHandedOver {
 						b.HandOver(x.Context())
@@ -284,6 +286,9 @@ func TestANodeThatStartedWithoutAnOrderAsksAgainBeforeItSigns(t *testing.T) {
 						t.Errorf("the node says: %s", said)
 					}
 					x.file(orders)
+					if isLeftOut {
+						x.Forge(func(*round.Round) {}) // so that the proof of the deadline fits these orders too
+					}
 					if pass(never); a.vouches(x.State()) == isLeftOut {
 						t.Errorf("with the order, it vouches: %v (%v)", isLeftOut, a.Objection())
 					}
