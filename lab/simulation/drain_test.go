@@ -3,7 +3,6 @@ package simulation
 import (
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -43,10 +42,7 @@ func rotThenDrain(seed uint64, kind string) Scenario {
 		w.drain(m, d, 0)
 		w.machines[len(w.machines)-1].scrap() // a newcomer would find the rot by asking for the files
 	}
-	var once sync.Once
-	s.Faults = []Fault{{"rot, then drain", func(w *world, _ *machine, d dice, _ time.Duration) {
-		once.Do(func() { w.spawn(func() { play(w, d) }) })
-	}}}
+	s.Faults = onlyFault("rot, then drain", play)
 	return s
 }
 
@@ -75,10 +71,7 @@ func drainAtAReceipt(seed uint64) Scenario {
 		w.drain(w.machines[leaving], d, 0)
 		w.machines[len(w.machines)-1].scrap() // a newcomer's disk would be quick
 	}
-	var once sync.Once
-	s.Faults = []Fault{{"drain at a receipt", func(w *world, _ *machine, d dice, _ time.Duration) {
-		once.Do(func() { w.spawn(func() { play(w, d) }) })
-	}}}
+	s.Faults = onlyFault("drain at a receipt", play)
 	return s
 }
 

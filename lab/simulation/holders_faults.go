@@ -128,6 +128,8 @@ func (f holderFileSet) paths() []string      { return slices.Sorted(maps.Keys(f)
 type holderDrive struct {
 	visible, durable, backup holderFileSet
 	failingUntil             time.Time
+	// failsPledgeSync makes the next write of a pledge fail when it is visible, and not yet durable.
+	failsPledgeSync bool
 	// swapped is set once it has been replaced by an old or an empty one.
 	swapped bool
 	// steps counts its writes, so that two at one instant need not fail together.
@@ -226,6 +228,11 @@ func (f holderFiles) Replace(path string, data []byte) error {
 		return fs.ErrNotExist
 	}
 	v.visible[path] = slices.Clone(data)
+	if v.failsPledgeSync && filepath.Dir(path) == filepath.Join(holderDir, "pledges") {
+		v.failsPledgeSync = false
+		f.w.note("pledge's sync failed", f.name, path)
+		return errIO
+	}
 	if err := f.step(path); err != nil {
 		return err
 	}

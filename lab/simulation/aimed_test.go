@@ -1,0 +1,104 @@
+package simulation
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/blobs"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// aims has a scenario for each planted bug that ordinary seeds meet only by luck. Any change to the
+// node reshuffles those seeds, so these scenarios wait for the moment that the bug needs.
+var aims = []struct {
+	bug, verdict string
+	scenario     func(seed uint64) Scenario
+	event        string
+}{
+	{"found pledge counts as synced", "pledge is not durable", pledgesAreNotSynced, "pledge's sync failed"},
+	{"damaged sum supersedes", "deleted what is needed", newerSumRots, "newer sum found rotten"},
+}
+
+const aimedSeeds = 8
+
+func TestAimedFaultsBreakNoPromise(t *testing.T) {
+	for _, aim := range aims {
+		t.Run(aim.event, func(t *testing.T) { playSeeds(t, 3, aim.scenario, aim.event) })
+	}
+}
+
+func TestPlantedRareBugsAreCaught(t *testing.T) {
+	for _, aim := range aims {
+		t.Run(aim.bug, func(t *testing.T) {
+			plant(t, aim.bug)
+			for seed := range uint64(aimedSeeds) {
+				if o := play(t, aim.scenario(seed), nil); strings.Contains(o.Violation, aim.verdict) {
+					t.Logf("seed %d: %s", seed, o.Violation)
+					if again := play(t, aim.scenario(seed), nil); again.Trace != o.Trace {
+						t.Errorf("seed %d does not replay; it ends in %q", seed, again.Violation)
+					}
+					return
+				}
+			}
+			t.Errorf("none of %d seeds ended in %q", aimedSeeds, aim.verdict)
+		})
+	}
+}
+
+// onlyFault is a list of one fault, which strikes once and may take its time.
+func onlyFault(name string, play func(*world, dice)) []Fault {
+	var once sync.Once
+	return []Fault{{name, func(w *world, _ *machine, d dice, _ time.Duration) {
+		once.Do(func() { w.spawn(func() { play(w, d) }) })
+	}}}
+}
+
+// pledgesAreNotSynced leaves each holder's first pledge visible and not durable. The nodes must ask again.
+func pledgesAreNotSynced(seed uint64) Scenario {
+	s := withHolderFaults(seed)
+	s.Nodes, s.StormRounds, s.Mischief, s.FaultGap = 3, 1, 0, s.Latency
+	s.Faults = onlyFault("pledges are not synced", func(w *world, _ dice) {
+		for _, m := range w.panel.seats {
+			m.disk.failsPledgeSync = true
+		}
+	})
+	return s
+}
+
+// newerSumRots takes one of three nodes away once all have signed a partial sum, so that the others
+// keep that sum beside their next. The newer one then rots on a node, which reads it.
+func newerSumRots(seed uint64) Scenario {
+	s := calm(seed)
+	s.Nodes, s.UsedRounds, s.Mischief, s.Weights = 3, 0, 0, slices.Repeat([]uint64{1}, 9)
+	s.Latency, s.FaultGap, s.StormRounds, s.StormLength = 2*time.Millisecond, 300*time.Millisecond, 1, 2*time.Minute
+	s.Settings.Manual, s.Settings.Quorum, s.Settings.Deadline = false, len(s.Weights), 30*time.Second
+	s.Faults = onlyFault("newer sum rots", func(w *world, d dice) {
+		m, place := w.machines[0], round.GroupShard{GroupID: round.GroupID{Round: 1}}
+		sums := func() []*item { return w.oracle.history(1).sums[place] }
+		if !w.await(time.Minute, func() bool { return slices.ContainsFunc(sums(), w.oracle.isSignedThrice) }) {
+			return
+		}
+		w.restart(w.machines[2], time.Minute)
+		isNewer := func(sum *item) bool { return len(w.oracle.signersOf(sum)) == 2 && m.drive.keeps(sum.hash) }
+		if !w.await(time.Minute, func() bool { return slices.ContainsFunc(sums(), isNewer) }) {
+			return
+		}
+		store := m.process.node.Blobs
+		hash := store.Partial(place).Hash
+		for _, name := range m.drive.durable.names() {
+			if slices.Contains(m.drive.durable[name].items, w.oracle.items[partialID(hash)]) {
+				w.rotFile(m, name, d)
+				break
+			}
+		}
+		var err error
+		w.unlocked(func() { _, err = store.Load(blobs.Shard{Round: 1}.Partial(hash), nil) })
+		if err != nil {
+			w.note("newer sum found rotten", m.name, "")
+		}
+	})
+	return s
+}
