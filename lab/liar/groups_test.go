@@ -7,8 +7,10 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
@@ -51,6 +53,17 @@ func TestNodeCannotAddABankToAGroupsSummary(t *testing.T) {
 	for name, report := range f.state().Reports[1] {
 		if report.Signature.Value != nil {
 			t.Errorf("%s vouched for the round", name)
+		}
+	}
+}
+
+func TestEveryNodeCountsEveryGroupsReceipts(t *testing.T) {
+	v := newVictim(t, twoGroups)
+	bank := remote.New(must.Get(kit.Open(v.BankKit(0))), nil)
+	clustertest.Submit(t, v.Cluster, 1, 0, 1)
+	for name := range bank.Nodes() {
+		if got := must.Get(bank.Conn(name).Status(v.ctx)).Receipts; got != 2 {
+			t.Errorf("%s counts %d receipts, not 2", name, got)
 		}
 	}
 }

@@ -39,6 +39,18 @@ func (e Etcd) Revision(ctx context.Context, key string) (revision int64, err err
 	return revision, err
 }
 
+// Count returns the number of keys under a prefix.
+func (e Etcd) Count(ctx context.Context, prefix string) (count int, err error) {
+	err = e.Do(ctx, func(ctx context.Context, c *clientv3.Client) error {
+		resp, err := c.Get(ctx, prefix, clientv3.WithPrefix(), clientv3.WithCountOnly())
+		if err == nil {
+			count = int(resp.Count)
+		}
+		return err
+	})
+	return count, err
+}
+
 // List implements KV. Every page is read at the first one's revision.
 func (e Etcd) List(ctx context.Context, prefix string) ([]Entry, error) {
 	var entries []Entry

@@ -20,6 +20,19 @@ type KV interface {
 	Watch(ctx context.Context, prefix string, after int64, apply func([]Entry) error) error
 }
 
+// counter is a KV that can count the keys under a prefix, linearizably, without sending them.
+type counter interface {
+	Count(ctx context.Context, prefix string) (int, error)
+}
+
+func countKeys(ctx context.Context, kv KV, prefix string) (int, error) {
+	if kv, canCount := kv.(counter); canCount {
+		return kv.Count(ctx, prefix)
+	}
+	entries, err := kv.List(ctx, prefix)
+	return len(entries), err
+}
+
 // ErrRejected marks an error of Txn that trying again at once will not mend, such
 // as a full database. The transaction may still have taken effect.
 var ErrRejected = errors.New("the ledger refused a write")

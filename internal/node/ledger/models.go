@@ -76,6 +76,10 @@ func (m modelKV) List(ctx context.Context, prefix string) ([]Entry, error) {
 	return m.shown(entries), err
 }
 
+func (m modelKV) Count(ctx context.Context, prefix string) (int, error) {
+	return countKeys(ctx, m.kv, m.stored(prefix))
+}
+
 func (m modelKV) Txn(ctx context.Context, guards []Guard, ops []Op) (bool, error) {
 	guards, ops = slices.Clone(guards), slices.Clone(ops)
 	for i, g := range guards {

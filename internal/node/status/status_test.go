@@ -104,7 +104,20 @@ func TestReceiptsOfOtherGroupsAreCountedByTheirOwnNodes(t *testing.T) {
 		&api.Health{Round: 2, Receipts: map[int]int{1: 5}},
 		&api.Health{Round: 1, Receipts: map[int]int{1: 60}}, // This node is still in the last round.
 	)
-	if got := receiptCount(state, r, nodes); got != 3+5 {
+	if got := receiptCount(state, r, nil, nodes); got != 3+5 {
 		t.Errorf("counted %d receipts", got)
 	}
+}
+
+// A survey from before the call could say that a disk may be taken away, although one just has been.
+func TestNobodySharesAReadThatBeganBeforeItsCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var shared sharedRead[time.Time]
+		read := func() time.Time { defer time.Sleep(time.Second); return time.Now() }
+		go shared.get(read)
+		time.Sleep(time.Second / 2)
+		if called := time.Now(); shared.get(read).Before(called) {
+			t.Error("the read is older than the call")
+		}
+	})
 }

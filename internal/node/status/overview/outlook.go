@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/node/status"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -36,10 +37,26 @@ func fill(o *api.Overview, s *rules.State, activities []api.Activity) {
 	if r := s.Current(); r != nil {
 		o.Roster = roster(s, r, o.DeadlineInS, activities)
 		o.Outlook, o.Forecast = outlook(o, r)
+		o.Warnings = append(o.Warnings, unheardGroups(s, r, o.Nodes)...)
 	}
 	if len(s.ComplaintsAbout(s.Latest)) > 0 && o.Outlook != api.Blocked {
 		o.Outlook = api.Refused
 	}
+}
+
+// unheardGroups names the groups of which nobody has said which banks are in.
+func unheardGroups(s *rules.State, r *round.Round, nodes []api.NodeStatus) (warnings []string) {
+	for _, id := range status.UnfollowedGroups(s) {
+		speaksForIt := func(n api.NodeStatus) bool {
+			return n.Health != nil &&
+				slices.ContainsFunc(r.Groups[id.Group], func(replicas round.ReplicaSet) bool { return replicas.Has(n.Name) })
+		}
+		if !slices.ContainsFunc(nodes, speaksForIt) {
+			warnings = append(warnings, fmt.Sprintf(
+				"No node of group %d answers, so its banks are shown as absent even if they have receipts.", id.Group))
+		}
+	}
+	return warnings
 }
 
 // markUnknown withdraws the verdict of a node that has lost touch with the ledger.

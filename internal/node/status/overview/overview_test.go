@@ -181,3 +181,15 @@ func TestViewersShareOneSurvey(t *testing.T) {
 		}
 	})
 }
+
+func TestThePageSaysWhenNoNodeOfAGroupAnswers(t *testing.T) {
+	s := scene{}.state()
+	s.Followed, s.Rounds[7].Groups = []int{0}, [][]round.ReplicaSet{{{"a", "b", "c"}}, {{"d", "e", "f"}}}
+	for answers, want := range map[round.NodeName]int{"a": 1, "e": 0} {
+		o := new(api.Overview)
+		o.Nodes = []api.NodeStatus{{Address: api.Address{Name: answers}, Health: new(api.Health)}}
+		if fill(o, s, nil); len(o.Warnings) != want {
+			t.Errorf("only %s answers, and the warnings are %q", answers, o.Warnings)
+		}
+	}
+}

@@ -88,6 +88,10 @@ func (w *Watcher) build() *api.Overview {
 	if len(nodes) == 0 {
 		nodes = []round.Node{w.Node.View.Self}
 	}
+	if _, stale := w.Node.View.OutOfTouch(); !stale && status.UnfollowedGroups(state) != nil {
+		// The page never waits for the ledger. A count that comes too late serves the next overview.
+		go func() { _ = w.Node.Status.Recount(context.Background()) }()
+	}
 	activities := w.survey(nodes)
 	// Banks that got their receipts during the survey are in nobody's uploads.
 	state, _ = w.Node.View.State()
