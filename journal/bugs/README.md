@@ -301,7 +301,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [291](291-a-waiting-bank-skips-the-queue.md) | A waiting bank leaves the queue by way of another group's node | mended |
 | [293](293-a-lost-model-is-added-again.md) | A model that a restore has lost can be added again under its name | mended, with a limit |
 | [295](295-a-repeated-recover-begins-again.md) | A repeated `recover` makes the nodes begin again | mended |
-| [296](296-an-audit-passes-a-wrong-spare-signature.md) | An audit passes a manifest with a wrong spare signature | open in part |
+| [296](296-an-audit-passes-a-wrong-spare-signature.md) | An audit passes a manifest with a wrong spare signature | mended |
 | [297](297-four-nodes-count-as-five.md) | Four nodes count as five while one is replaced | open |
-| [298](298-the-status-counts-too-few-receipts.md) | With groups, the status can count too few receipts | open |
+| [298](298-the-status-counts-too-few-receipts.md) | With groups, the status can count too few receipts | mended |
 | [299](299-the-lab-writes-over-a-nodes-stack.md) | The lab's full disk can write over a node's stack | fixed |

@@ -11,7 +11,12 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -72,4 +77,44 @@ func TestAuditChecksEachBanksSignature(t *testing.T) {
 	}
 	must.Do(v.Start(v.ctx))
 	v.wantOutput("audit --round 1", v.OperatorKit(), `"code":"verification_failed"`)
+}
+
+// No hash covers the vouchers, so any node can add one to the round's record.
+func TestAWrongSpareVoucherInTheLedgerSpoilsNoAudit(t *testing.T) {
+	v := newVictim(t, nil)
+	m := v.play(1).Manifest
+	v.awaitAudit(1)
+	m.Vouchers = append(m.Vouchers, must.Get(record.Vouch(v.credentials(0), round.Hash{}, m.Vouchers[0].Results)))
+	f := v.forger()
+	f.await("the round retires", func(s *rules.State) bool { return s.Rounds[1].Phase == round.Retired })
+	f.editRound(1, func(r *round.Round) { r.Vouchers = record.EncodeVouchers(m.Vouchers, m.Shards) })
+	// Older programs also stored such a manifest as it was.
+	must.Do(v.Kill())
+	files, checksum := 0, round.HashOf(m.Bytes())
+	for _, node := range v.Nodes() {
+		for _, file := range must.Get(filepath.Glob(filepath.Join(node.DataDir, "*", "manifests", "*", "1"))) {
+			must.Do(os.WriteFile(file, append(checksum[:], m.Bytes()...), 0o600))
+			files++
+		}
+	}
+	if files < round.VouchersNeeded {
+		t.Fatalf("found %d copies of the manifest", files)
+	}
+	must.Do(v.Start(v.ctx))
+	v.awaitAudit(1)
+	backup := t.TempDir()
+	v.run("backup --out "+backup, v.OperatorKit())
+	v.wantOutput("audit --export "+backup, v.OperatorKit(), `{"ok":true`)
+}
+
+func TestAnAuditorRefusesAWrongSpareVoucher(t *testing.T) {
+	v := newVictim(t, nil)
+	p, i := v.play(1), v.impostor(0, 0)
+	i.serve(v, p)
+	i.forge(p.Manifest, func(m *record.Manifest) {
+		m.Vouchers = append(m.Vouchers, must.Get(record.Vouch(v.credentials(0), round.Hash{}, m.Vouchers[0].Results)))
+	})
+	must.Get(i.bank.Fetch(v.ctx, 1, 0))
+	_, err := remote.New(must.Get(kit.Open(i.kitDir)), nil).Manifest(v.ctx, 1, record.Full, 0)
+	v.want("a wrong spare voucher", err, refusal.VerificationFailed, "signature in the manifest of round 1 is wrong")
 }

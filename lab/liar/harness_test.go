@@ -182,9 +182,10 @@ func (f *forger) overdue(s *rules.State, n round.Number) (signatures []identity.
 // impostor answers a bank in the place of a node whose kit it holds. It is the only
 // node that the bank reaches, which is the worst case.
 type impostor struct {
-	name round.NodeName
-	url  string
-	bank *client.Bank
+	name   round.NodeName
+	url    string
+	bank   *client.Bank
+	kitDir string
 
 	mu         sync.Mutex
 	manifests  map[round.Number]*record.Manifest
@@ -214,6 +215,7 @@ func (v *victim) impostor(node, bank int) *impostor {
 	must.Do(filepath.WalkDir(dir, func(path string, _ os.DirEntry, err error) error { return os.Chmod(path, 0o700) }))
 	must.Do(os.RemoveAll(filepath.Join(dir, "state", "nodes.json")))
 	must.Do(kit.SetNodes(dir, []kit.Address{{Name: string(i.name), URL: i.url}}))
+	i.kitDir = dir
 	i.bank = must.Get(client.Open(dir, client.Options{Patience: clustertest.Patience}))
 	return i
 }

@@ -110,15 +110,21 @@ func TestBackup(t *testing.T) {
 			t.Errorf("%+v, %v", found, err)
 		}
 	})
-	t.Run("the audit names a wrong signature that it does not need", func(t *testing.T) {
+	t.Run("a wrong spare signature fails the audit, but no restore, and the next backup mends it", func(t *testing.T) {
 		f := duplicate(t)
 		m := must.Get(record.ParseManifest(must.Get(os.ReadFile(f.manifestPath(2)))))
 		other := must.Get(record.ParseManifest(must.Get(os.ReadFile(f.manifestPath(1)))))
 		roundtest.Vouch(m, f.nodes...)
 		m.Vouchers = append(m.Vouchers, record.Voucher{Results: m.Vouchers[0].Results, Signature: other.Vouchers[0].Signature})
 		must.Do(f.write(f.manifestPath(2), m.Bytes()))
-		if found, err := open(f).Audit(0, 0); err != nil || !slices.Equal(found.BadSignatures, []round.Number{2}) {
-			t.Errorf("%+v, %v", found, err)
+		found := must.Get(open(f).Audit(0, 0))
+		if found.CheckWhole("it") == nil || !slices.Equal(found.BadSignatures, []round.Number{2}) {
+			t.Errorf("the audit passes, with %+v", found)
+		}
+		must.Do(open(f).CheckBackup())
+		must.Get(From(operator).Backup(ctx, string(f.folder)))
+		if !open(f).passesAudit() {
+			t.Error("the next backup fails its audit too")
 		}
 	})
 	for name, forgery := range forgeries {

@@ -98,6 +98,10 @@ func (c *Cluster) verify(
 	if _, err := m.CheckVouchers(c.env, known.Revoked, m.OpenedAt); err != nil {
 		return nil, forgery{err}
 	}
+	// This is for an audit or a backup. No honest node passes on a wrong voucher, so another is asked.
+	if detail == record.Full && m.HasBadSignature(c.env) {
+		return nil, forgery{fmt.Errorf("a node's signature in the manifest of round %d is wrong", n)}
+	}
 	m, err = record.ParseManifest(encoded)
 	if err != nil {
 		return nil, forgery{err}

@@ -99,8 +99,19 @@ func (m *Manifest) CheckVouchers(
 
 // HasBadSignature reports whether any voucher's signature is wrong. CheckVouchers passes over one that it does not need.
 func (m *Manifest) HasBadSignature(v round.Verifier) bool {
+	return len(m.signedVouchers(v)) < len(m.Vouchers)
+}
+
+// DropBadSignatures leaves out those vouchers, and reports whether there were any. The manifest's hash stays.
+func (m *Manifest) DropBadSignatures(v round.Verifier) bool {
+	before := len(m.Vouchers)
+	m.Vouchers = m.signedVouchers(v)
+	return len(m.Vouchers) < before
+}
+
+func (m *Manifest) signedVouchers(v round.Verifier) []Voucher {
 	statement := m.Statement()
-	return slices.ContainsFunc(m.Vouchers, func(voucher Voucher) bool {
+	return slices.DeleteFunc(slices.Clone(m.Vouchers), func(voucher Voucher) bool {
 		_, err := voucher.signer(v, statement)
 		return err != nil
 	})
