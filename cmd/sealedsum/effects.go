@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -86,7 +87,8 @@ func ofRevoking(r round.Revocation) consequence {
 		case "":
 			return []string{"No certificate of that key, or from that authority, is ever accepted again."}
 		case identity.Node:
-			return ofLosing(round.NodeName(r.Name))(now)
+			name := round.NodeName(r.Name)
+			return append(ofLosing(name)(now), waitAfterRevoking(name, now.status, now.ledger.Revoked)...)
 		case identity.Bank:
 			left := slices.DeleteFunc(slices.Clone(now.ledger.Members), func(m policy.Member) bool {
 				return m.Cap == 0 || string(m.Bank) == r.Name
@@ -117,4 +119,23 @@ func ofLosing(name round.NodeName) consequence {
 		}
 		return effects
 	}
+}
+
+// waitAfterRevoking is for a cluster of five or more, whose signers pass over no node that they have not heard since
+// a running one was revoked. A compromised node must be revoked all the same, so this is no refusal.
+func waitAfterRevoking(name round.NodeName, status *api.Status, revoked []round.Revocation) []string {
+	const nodesForThreeWitnesses = 5
+	var silent []string
+	var isRunning bool
+	for _, n := range status.Nodes {
+		isRunning = isRunning || n.Name == name && n.Health != nil
+		if n.Health == nil && !slices.Contains(revoked, round.RevocationOfNode(n.Name)) {
+			silent = append(silent, string(n.Name))
+		}
+	}
+	if !isRunning || silent == nil || len(status.Nodes) < nodesForThreeWitnesses {
+		return nil
+	}
+	return []string{fmt.Sprintf("THE ROUND WILL WAIT for %s to answer, or to be revoked too. Unless %s is "+
+		"compromised, use 'sealedsum node drain', after which nothing waits.", strings.Join(silent, ", "), name)}
 }

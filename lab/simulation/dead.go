@@ -5,34 +5,50 @@ import (
 	"strings"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // findWitnesses follows the status's advice, but only where the fault model lets rounds wait for an operator.
 // With fewer than three nodes that work it revokes the dead, and with only one it ends a handicap.
-// Once it has revoked a node, the round may wait for any other, so it then follows all of the advice.
+// So few nodes cannot tell that one was lost, so a round that such a revocation concerns may wait for the other dead.
 // Anywhere else the cluster must get on by itself.
 func (c client) findWitnesses(at *machine, why string) {
 	_, advice, isShort := strings.Cut(why, "has too few witnesses")
-	mustFinish := c.w.revokedIn != 0 && c.w.oracle.state.Latest <= c.w.revokedIn
-	if !isShort || c.w.soundMachines() >= round.MostWitnesses && !mustFinish {
+	mustFinish := c.w.hasRevokedInThisRound()
+	sound := c.w.soundMachines()
+	if !isShort || sound >= round.MostWitnesses && !mustFinish {
 		return
 	}
 	named := strings.FieldsFunc(advice, func(r rune) bool { return strings.ContainsRune(" ,.", r) })
 	for _, m := range c.w.machines {
 		switch {
 		case !slices.Contains(named, m.name):
-		case m.handicap != "" && (mustFinish || c.w.soundMachines() < round.VouchersNeeded):
+		case m.handicap != "" && (sound < round.VouchersNeeded || mustFinish && sound < round.MostWitnesses):
 			c.w.note("handicapped node brought back", c.name, m.name)
 			m.isBroughtBack = true
 		case m.lost:
 			revocation := round.RevocationOfNode(m.record.Name)
-			c.w.revokedIn = c.w.oracle.state.Newest
 			c.w.note("dead node revoked", c.name, m.name)
 			_ = c.order(at, "revoke "+m.name, policy.Instruction{Revoke: &revocation}, rules.Handover{}) // or next time
 		}
 	}
+}
+
+// hasRevokedInThisRound reports whether a node was revoked since the last close that published, and since
+// the last abandonment. Drains do not count.
+func (w *world) hasRevokedInThisRound() (has bool) {
+	s := w.oracle.state
+	var before uint64
+	if latest := s.Rounds[s.Latest]; latest != nil {
+		before = latest.Orders
+	}
+	for _, signed := range s.Orders[before:] {
+		o := signed.Peek()
+		has = has && o.Abandon == nil || o.Revoke != nil && o.Revoke.Role == string(identity.Node)
+	}
+	return has
 }
 
 // soundMachines counts those that have no handicap, and have all their notes.

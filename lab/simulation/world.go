@@ -73,8 +73,6 @@ type world struct {
 	harmed bool
 	// lastRound, once set, is the last round that banks take part in.
 	lastRound round.Number
-	// revokedIn is the newest round when the operator last revoked a dead node.
-	revokedIn round.Number
 }
 
 // Run plays a scenario, and writes its events to log unless that is nil. It

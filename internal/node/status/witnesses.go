@@ -18,8 +18,12 @@ func (s *Service) tooFewWitnesses(r *round.Round, nodes []api.NodeStatus) string
 	if !wereSurveyed(nodes) {
 		return ""
 	}
+	waiting, awaited := s.View.Self.Name, s.Witness.AwaitedNodes(nodes)
+	if len(awaited) == 0 {
+		waiting, awaited = awaitedBySigner(r, nodes)
+	}
 	var silent []string
-	for _, name := range s.Witness.AwaitedNodes(nodes) {
+	for _, name := range awaited {
 		silent = append(silent, string(name))
 	}
 	if silent == nil {
@@ -27,5 +31,23 @@ func (s *Service) tooFewWitnesses(r *round.Round, nodes []api.NodeStatus) string
 	}
 	return fmt.Sprintf("Round %d has too few witnesses: %s finds %s silent or failing. Bring those back, "+
 		"or revoke the ones that are gone for good, with 'sealedsum revoke --node'.",
-		r.Number, s.View.Self.Name, strings.Join(silent[:min(len(silent), maxNamed)], ", "))
+		r.Number, waiting, strings.Join(silent[:min(len(silent), maxNamed)], ", "))
+}
+
+// awaitedBySigner returns the first node that says that it waits for others. It may lie, so only listed names count.
+func awaitedBySigner(r *round.Round, nodes []api.NodeStatus) (signer round.NodeName, awaited []round.NodeName) {
+	for _, n := range nodes {
+		if r.Phase != round.Closed || n.Health == nil || n.Health.Round != r.Number {
+			continue
+		}
+		for _, other := range nodes {
+			if slices.Contains(n.Health.Awaits, other.Name) {
+				awaited = append(awaited, other.Name)
+			}
+		}
+		if awaited != nil {
+			return n.Name, awaited
+		}
+	}
+	return "", nil
 }

@@ -48,9 +48,21 @@ type turnover struct {
 	left decide.Departures
 	// causes names the revocations.
 	causes []string
+	// causeOf has the one that concerns each of left.
+	causeOf map[round.NodeName]round.Revocation
+	// leftFew has those that are not in left, since this node saw them leave a cluster of fewer than five.
+	leftFew []round.NodeName
 }
 
 func (w *Service) turnover() turnover {
+	t := w.turnoverAtAnySize()
+	if len(t.left) > 0 && !w.roll(nil, nil).WasLarge(t.left) {
+		return turnover{leftFew: t.leftFew}
+	}
+	return t
+}
+
+func (w *Service) turnoverAtAnySize() turnover {
 	first, in := w.View.FirstState(), &w.inquiries
 	state, _ := w.View.State()
 	if len(first.Revoked) == 0 {
@@ -60,7 +72,8 @@ func (w *Service) turnover() turnover {
 	if len(revoked) == 0 {
 		return turnover{}
 	}
-	roll, saved, t := w.roll(nil, nil), *w.depositions.saved.Load(), turnover{left: decide.Departures{}}
+	saved := *w.depositions.saved.Load()
+	t := turnover{left: decide.Departures{}, causeOf: map[round.NodeName]round.Revocation{}}
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for _, name := range slices.AppendSeq(w.Orders.KitNames(), maps.Keys(in.known)) {
@@ -70,13 +83,14 @@ func (w *Service) turnover() turnover {
 		} else if !revoked.Has(cause) {
 			continue
 		}
-		t.causes = append(t.causes, cause.String())
+		if saved[name].LeftFewBy == cause {
+			t.leftFew = append(t.leftFew, name)
+			continue
+		}
+		t.causes, t.causeOf[name] = append(t.causes, cause.String()), cause
 		t.left[name] = decide.Departure{
 			IsDrained: drain != 0, HasToldAll: drain != 0 && saved[name].DrainOrder == drain, WasLost: met.IsLost,
 		}
-	}
-	if !roll.WasLarge(t.left) {
-		return turnover{}
 	}
 	slices.Sort(t.causes)
 	t.causes = slices.Compact(t.causes)
@@ -106,15 +120,35 @@ func (t turnover) excusingNone() turnover {
 	for name, gone := range t.left {
 		left[name] = decide.Departure{IsDrained: gone.IsDrained, HasToldAll: gone.HasToldAll}
 	}
-	return turnover{left, t.causes}
+	t.left = left
+	return t
 }
 
 // settled is as in api.Testimony.
 func (w *Service) settled() []round.NodeName {
-	if t := w.turnover(); !w.isUnsettled(t) {
-		return slices.Sorted(maps.Keys(t.left))
+	t := w.turnover()
+	names := t.leftFew
+	if !w.isUnsettled(t) {
+		names = slices.AppendSeq(names, maps.Keys(t.left))
 	}
-	return nil
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// noteLeavingFew marks the nodes that this process has seen leave a cluster of fewer than five, so that their
+// replacements do not make it five. Of a departure before its start it cannot know, since its disk may be old.
+func (w *Service) noteLeavingFew(kept map[round.NodeName]deposition) (hasChanged bool) {
+	d := &w.depositions
+	if t := w.turnoverAtAnySize(); len(t.left) > 0 && !w.mayBeLarge(t) {
+		maps.Copy(d.leftFew, t.causeOf)
+	}
+	for name, cause := range d.leftFew {
+		if last := kept[name]; last.LeftFewBy != cause && !d.revokedAtStart.Has(cause) {
+			last.LeftFewBy = cause
+			kept[name], hasChanged = last, true
+		}
+	}
+	return hasChanged
 }
 
 // WitnessesOfReceipt is Witnesses, but a cluster that has shrunk needs three until this node has heard the rest.

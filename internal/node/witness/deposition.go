@@ -29,6 +29,8 @@ type deposition struct {
 	By identity.Identity `json:"by,omitzero"`
 	// After names the revocations and drains that were known when it was asked.
 	After []string `json:"after,omitempty"`
+	// LeftFewBy is the revocation by which it left a cluster of fewer than five, if it has.
+	LeftFewBy round.Revocation `json:"left_few_by,omitzero"`
 }
 
 type depositions struct {
@@ -37,6 +39,9 @@ type depositions struct {
 	areAllDue atomic.Bool
 	// sinceStart has the nodes that have given one to this process. Only collectDepositions uses it.
 	sinceStart map[round.NodeName]bool
+	// These two are for noteLeavingFew.
+	leftFew        map[round.NodeName]round.Revocation
+	revokedAtStart round.Revocations
 	// triedFor is the last drain about which it has asked, and tries is how often.
 	triedFor, tries atomic.Uint64
 	lastClose       atomic.Pointer[provenClose]
@@ -78,24 +83,34 @@ func (d *depositions) noteTry(drain uint64) {
 	d.tries.Add(1)
 }
 
-// IsCollecting reports whether a drain should wait until this node has heard the one that leaves, or has found it
-// silent. If it went ahead, a round could then have to wait for some third node that is down.
+// IsCollecting reports whether a drain should wait until this node has heard the one that leaves, or has noted it
+// as lost. If it went ahead, a round would have to wait for any third node that is silent.
 func (w *Service) IsCollecting() bool {
 	const enoughTries = 3
-	first, d, in := w.View.FirstState(), &w.depositions, &w.inquiries
-	if !w.mayBeLarge(w.turnover()) || d.triedFor.Load() == first.LastDrain() && d.tries.Load() >= enoughTries {
+	if !w.mayBeLarge(w.turnover()) {
 		return false
 	}
-	saved, nodes := *d.saved.Load(), w.toAsk()
+	first, d, in := w.View.FirstState(), &w.depositions, &w.inquiries
+	saved, nodes, roll := *d.saved.Load(), w.toAsk(), w.roll(nil, nil)
+	var isAnyUnheard, isWitnessUnheard, isAnySilent bool
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for _, node := range nodes {
-		if saved[node.Name].DrainOrder < first.DrainOrder(node.Name) && !in.known[node.Name].IsLost {
-			d.due.Raise() // An added model's head does not change with a drain.
-			return true
+		name := node.Name
+		peer, counts := roll[name]
+		if saved[name].DrainOrder < first.DrainOrder(name) && !(peer.IsLost && in.saved[name].IsLost) {
+			isAnyUnheard = true
+			isWitnessUnheard = isWitnessUnheard || counts && !first.Revoked.Bars(in.known[name].By)
 		}
+		isAnySilent = isAnySilent || counts && !peer.IsGone && !in.answering[name]
 	}
-	return false
+	if !isAnyUnheard {
+		return false
+	}
+	d.due.Raise()      // An added model's head does not change with a drain.
+	in.rollDue.Raise() // Only a question that two others answer shows a loss.
+	hasTriedEnough := d.triedFor.Load() == first.LastDrain() && d.tries.Load() >= enoughTries
+	return !hasTriedEnough || isWitnessUnheard && isAnySilent
 }
 
 // collectDepositions asks each node after this one's start and after each drain or departure, until it answers.
@@ -125,13 +140,14 @@ func (w *Service) collectOnce(ctx context.Context) (isIdle bool) {
 				continue
 			}
 			heard = append(heard, nodes[i].Name)
-			if d := (deposition{answer.Handover[w.modelID()], answer.Commitment.By, causes}); !d.isEmpty() {
+			d := deposition{Seen: answer.Handover[w.modelID()], By: answer.Commitment.By, After: causes}
+			if !d.isEmpty() {
 				kept[nodes[i].Name], hasChanged = d, true
 			}
 		}
 	}
 	// What they have committed to takes the place of the word of those that have left.
-	if hasChanged {
+	if w.noteLeavingFew(kept) || hasChanged {
 		if w.saveHeard(false) != nil || w.notes.depositions.Write(kept) != nil {
 			w.depositions.areAllDue.CompareAndSwap(false, areAllDue)
 			return false

@@ -46,6 +46,31 @@ func (w *Service) greetAgain(name round.NodeName) {
 	in.hasMissed.Raise()
 }
 
+// CallRoll has each of the machine's models greet all the nodes now. It is for when one may have been lost or have
+// come back, this one included. Until then a lost node could not leave without a wait, and one that is back would
+// get less time at a close.
+func (w *Service) CallRoll() {
+	h := w.handovers
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, model := range h.models {
+		model.inquiries.rollDue.Raise()
+	}
+}
+
+func (w *Service) callRolls(ctx context.Context) {
+	for pause := time.Duration(0); clock.Sleep(ctx, pause); pause = timing.SlowRetry {
+		select {
+		case <-w.inquiries.rollDue:
+		case <-ctx.Done():
+			return
+		}
+		if w.mayBeLarge(w.turnover()) { // Among fewer than five, it does not matter who is lost.
+			w.survey(ctx, w.toAsk(), api.Lists{}, w.Orders.End())
+		}
+	}
+}
+
 // keepInTouch greets all the nodes, and then those that have missed a question, until they answer.
 // One that was only cut off would otherwise not hear what this node has signed meanwhile, nor show its orders.
 // Now and then it greets them all again, since an order may have been given and deleted while it had no ledger.

@@ -37,7 +37,10 @@ type inquiries struct {
 	mu           sync.Mutex
 	known, saved map[round.NodeName]acquaintance
 	// answering says of each node whether it has spoken since it last missed a question, if it has done either.
-	answering   map[round.NodeName]bool
+	answering map[round.NodeName]bool
+	// words counts all that has been heard, and lastWord has that count from when each node last spoke.
+	words       atomic.Uint64
+	lastWord    map[round.NodeName]uint64
 	told        map[round.NodeName]toldOrder // see orders.go
 	heard       decide.Heard
 	hasHeard    clock.Signal
@@ -46,6 +49,7 @@ type inquiries struct {
 	// missed has the nodes that are to be greeted again: they have not answered, or may have other orders.
 	missed    map[round.NodeName]bool
 	hasMissed clock.Signal
+	rollDue   clock.Signal
 }
 
 // Inquiry is one question to all the nodes. Its findings may be read once it is done.
@@ -94,7 +98,7 @@ func (w *Service) hear(from round.NodeName, word api.Word) {
 	if !in.answering[from] {
 		w.depositions.due.Raise()
 	}
-	in.answering[from] = true
+	in.answering[from], in.lastWord[from] = true, in.words.Add(1)
 	before, isKnown := in.known[from]
 	met := acquaintance{URL: word.URL, Orders: len(state.Orders), By: word.Commitment.By}
 	if len(met.URL) <= maxURLBytes && (!isKnown || met != before) {
@@ -171,7 +175,7 @@ func (w *Service) survey(
 }
 
 func (w *Service) ask(ctx context.Context, nodes []round.Node, question *api.Inquiry) []*api.Testimony {
-	state := w.View.FirstState()
+	state, wordsBefore := w.View.FirstState(), w.inquiries.words.Load()
 	answers := w.poll(ctx, nodes, question)
 	missed := map[round.NodeName]bool{}
 	for _, node := range nodes {
@@ -187,7 +191,7 @@ func (w *Service) ask(ctx context.Context, nodes []round.Node, question *api.Inq
 	}
 	if in := &w.inquiries; len(missed) > 0 {
 		if ctx.Err() == nil {
-			w.noteLoss(nodes, answers)
+			w.noteLoss(nodes, answers, wordsBefore)
 		}
 		in.mu.Lock()
 		defer in.mu.Unlock()

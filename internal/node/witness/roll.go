@@ -26,6 +26,8 @@ type acquaintance struct {
 	By identity.Identity `json:"by,omitzero"`
 	// IsLost is as in decide.Peer.
 	IsLost bool `json:"lost,omitempty"`
+	// IsUnmet is set if only the kit names it, and it was lost before it had spoken.
+	IsUnmet bool `json:"unmet,omitempty"`
 	// IsLeftBehind is set if a restore seems to have left it behind. It is then greeted, but no round waits for it.
 	IsLeftBehind bool `json:"left_behind,omitempty"`
 }
@@ -75,7 +77,7 @@ func (w *Service) inheritAcquaintances() {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for name, met := range inherited {
-		if own, isKnown := in.known[name]; !isKnown || own.Orders < met.Orders {
+		if own, isKnown := in.known[name]; !isKnown || own.Orders < met.Orders || own.IsUnmet {
 			in.known[name] = met
 		}
 	}
@@ -104,12 +106,13 @@ func (w *Service) others(evenDoubtful bool) []round.Node {
 	for _, name := range slices.Sorted(maps.Keys(in.known)) {
 		met := in.known[name]
 		url, isListed := listed[name]
-		if (!isListed || url != met.URL) && (isListed || evenDoubtful || !met.IsLeftBehind) {
+		if isHidden := !isListed || url != met.URL; isHidden && !met.IsUnmet && (isListed || evenDoubtful || !met.IsLeftBehind) {
 			nodes = append(nodes, round.Node{Name: name, PeerURL: met.URL})
 		}
 	}
 	for _, node := range w.Orders.KitNodes {
-		_, isMet := in.known[node.Name]
+		met, isKnown := in.known[node.Name]
+		isMet := isKnown && !met.IsUnmet
 		url, isListed := listed[node.Name]
 		if isHidden := !isListed || url != node.PeerURL; evenDoubtful && isHidden && !isMet {
 			nodes = append(nodes, node)
@@ -164,8 +167,9 @@ func (w *Service) roll(asked []round.Node, answers []*api.Testimony) decide.Roll
 	return roll
 }
 
-// noteLoss marks the silent nodes as lost, if the answers to one question show that.
-func (w *Service) noteLoss(asked []round.Node, answers []*api.Testimony) {
+// noteLoss marks the silent nodes as lost, if the answers to one question show that. One that has spoken since
+// the question was put has come back.
+func (w *Service) noteLoss(asked []round.Node, answers []*api.Testimony, wordsBefore uint64) {
 	all, roll, in := w.roll(asked, answers), decide.Roll{}, &w.inquiries
 	// It is no loss if a revocation has silenced a node, and a forger may be keeping that from this one.
 	revoked := w.View.FirstState().Revoked
@@ -176,8 +180,7 @@ func (w *Service) noteLoss(asked []round.Node, answers []*api.Testimony) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for _, node := range asked {
-		met, isMet := in.known[node.Name]
-		if peer, counts := all[node.Name]; counts && isMet && !revoked.Bars(met.By) {
+		if peer, counts := all[node.Name]; counts && !revoked.Bars(in.known[node.Name].By) {
 			roll[node.Name] = peer
 		}
 	}
@@ -185,8 +188,8 @@ func (w *Service) noteLoss(asked []round.Node, answers []*api.Testimony) {
 		return
 	}
 	for name, peer := range roll {
-		if met := in.known[name]; !peer.HasAnswered && !met.IsLost {
-			met.IsLost = true
+		if met, isMet := in.known[name]; !peer.HasAnswered && !met.IsLost && in.lastWord[name] <= wordsBefore {
+			met.IsLost, met.IsUnmet = true, !isMet
 			in.known[name] = met
 			w.Blobs.Stored.Raise() // so that it is noted on the disk
 		}

@@ -75,8 +75,10 @@ func New(c Config) *Service {
 	w.inquiries.answering, w.inquiries.told = map[round.NodeName]bool{}, map[round.NodeName]toldOrder{}
 	w.inquiries.hasHeard, w.inquiries.savingHeard = clock.NewSignal(), make(chan struct{}, 1)
 	w.inquiries.missed, w.inquiries.hasMissed = map[round.NodeName]bool{}, clock.NewSignal()
+	w.inquiries.lastWord, w.inquiries.rollDue = map[round.NodeName]uint64{}, clock.NewSignal()
 	w.forwarded.reports, w.forwarded.arrived = map[round.NodeName]*rules.Report{}, clock.NewSignal()
 	w.depositions.due, w.depositions.sinceStart = clock.NewSignal(), map[round.NodeName]bool{}
+	w.depositions.leftFew = map[round.NodeName]round.Revocation{}
 	w.depositions.saved.Store(new(map[round.NodeName]deposition))
 	w.clearances.changed = make(chan struct{})
 	w.handovers = &handovers{first: w, writing: make(chan struct{}, 1), with: map[round.NodeName]exchange{}}
@@ -115,6 +117,7 @@ func (w *Service) hasRecalled() bool {
 // Recall holds the node's notes against the ledger. It must be called before the node serves any bank, and before Run.
 func (w *Service) Recall(s *rules.State) {
 	w.ReadNotes()
+	w.depositions.revokedAtStart = w.View.FirstState().Revoked
 	w.noteIfBehind(s)
 }
 
@@ -123,6 +126,7 @@ func (w *Service) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	for _, loop := range []func(context.Context){
 		w.report, w.provePublished, w.keepInTouch, w.keepConnected, w.keepHeard, w.relearn, w.collectDepositions,
+		w.callRolls,
 	} {
 		wg.Go(func() { loop(ctx) })
 	}

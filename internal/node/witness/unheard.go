@@ -25,6 +25,15 @@ func (w *Service) AwaitedNodes(survey []api.NodeStatus) []round.NodeName {
 	return slices.Sorted(maps.Keys(roll))
 }
 
+// Awaits returns the nodes without whose word this one will not sign for the closed round, because another has left.
+// The node that gives the status may not know of that departure, or may have heard them.
+func (w *Service) Awaits() []round.NodeName {
+	if !w.vouching.awaitsWitnesses.Load() {
+		return nil
+	}
+	return w.awaited(w.turnover(), w.roll(nil, nil))
+}
+
 // areTooManyDraining reports whether a receipt would need one of those, which confirm none.
 func (w *Service) areTooManyDraining(roll decide.Roll) bool {
 	first, working := w.View.FirstState(), []round.NodeName{w.self}

@@ -40,7 +40,7 @@ type commitment struct {
 }
 
 // vouching is used only by the loop in report.go, so it needs no lock. Other goroutines
-// use only the last three fields.
+// use only the last four fields.
 type vouching struct {
 	// wanted is the newest commitment, and durable the one on the disk. The node
 	// signs nothing until they have the same statement.
@@ -60,6 +60,7 @@ type vouching struct {
 	voucher  record.Voucher
 	signedBy *x509.Certificate // of the voucher
 
+	awaitsWitnesses atomic.Bool
 	objection       atomic.Pointer[error]
 	seen            atomic.Pointer[commitment] // a copy of wanted
 	provenPublished atomic.Uint64              // see provePublished
@@ -87,6 +88,7 @@ func (w *Service) extendCommitment(ctx context.Context, state *rules.State) erro
 	v.seen.Store(new(v.wanted))
 	v.isCleared, v.isAsking = false, false
 	var draftErr error
+	var awaitsWitnesses bool
 	if v.checked != nil {
 		err := w.checkWithOthers(ctx, state)
 		if v.prepared != v.wanted.Statement && len(v.checked.ShardsOf(w.self)) > 0 {
@@ -97,10 +99,12 @@ func (w *Service) extendCommitment(ctx context.Context, state *rules.State) erro
 			}
 		}
 		v.isCleared, v.isAsking = err == nil, errors.Is(err, errStillAsking)
-		if !errors.Is(err, errStillAsking) && !errors.Is(err, errLeaving) && !errors.Is(err, errAwaitsWitnesses) {
+		awaitsWitnesses = errors.Is(err, errAwaitsWitnesses)
+		if !v.isAsking && !awaitsWitnesses && !errors.Is(err, errLeaving) {
 			objection = err
 		}
 	}
+	v.awaitsWitnesses.Store(awaitsWitnesses)
 	if before := v.objection.Swap(&objection); objection != nil && (before == nil || *before == nil) {
 		w.Log.Error("refusing to vouch", "error", objection)
 	}

@@ -1,0 +1,163 @@
+package witness
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/sealedsum/sealedsum/internal/node/blobs/blobstest"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// Bug 297. Nobody lies. A node leaves while another is silent, and the round must go on.
+
+// startWithKit starts a node whose kit names the founders.
+func (x *cluster) startWithKit(name round.NodeName) *node {
+	n := x.prepare(name, blobstest.New())
+	n.Orders.KitNodes = x.Genesis.Nodes
+	<-n.join().greet(x.Context()).done
+	return n
+}
+
+func TestFourNodesDoNotCountAsFiveOnceOneIsReplaced(t *testing.T) {
+	withCluster(t, 4, nil, func(x *cluster) {
+		a, b, leaving, away := x.startWithKit("a"), x.startWithKit("b"), x.startWithKit("c"), x.startWithKit("d")
+		stop := a.RunLoops(a.collectDepositions, b.collectDepositions)
+		x.nodes.Delete(away.self)
+		x.revoke(leaving)
+		stop()
+		must.Do(a.saveAcquaintances())
+		newcomer := x.startWithKit("e")
+		a = a.restart()
+		x.Receive(0)
+		x.Step()
+		x.Forge(func(r *round.Round) {
+			r.ResultReplicas = []round.ReplicaSet{{"a", "d", "e"}, {"a", "d", "e"}}
+		})
+		a.vouchAndStop()
+		newcomer.vouchAndStop()
+	})
+}
+
+// It may have an old disk, and the liar may be keeping a fifth node off the list.
+func TestANodeThatStartsAfterADepartureDoesNotTakeItForOneAmongFour(t *testing.T) {
+	withCluster(t, 4, nil, func(x *cluster) {
+		x.startWithKit("b")
+		first, second := x.startWithKit("c"), x.startWithKit("d")
+		x.Receive(0)
+		must.Do(errors.Join(first.confirm("bank-0"), second.confirm("bank-0")))
+		x.DeleteReceipts()
+		x.revoke(first)
+		x.nodes.Delete(second.self)
+		a := x.startWithKit("a")
+		a.RunLoops(a.collectDepositions)
+		x.startWithKit("e")
+		x.Receive(1)
+		x.Step()
+		a.RunLoops(a.report)
+		a.StoreResults(nil, 0, 1)
+		x.ExpectAfter(never, noDroppedReceipt+", a voucher", a.vouches)
+		if got := a.Awaits(); !slices.Equal(got, []round.NodeName{"d"}) {
+			t.Errorf("the node tells the others that it waits for %v", got)
+		}
+	})
+}
+
+func (x largeCluster) expectVoucher() {
+	x.Helper()
+	x.closeWith()
+	if pass(timing.SlowRetry); !x.signer.vouches(x.State()) {
+		x.Errorf("promise 10: the round still waits: %v", x.signer.Objection())
+	}
+}
+
+// The others give their depositions one by one, so no question for those is answered by two.
+func TestADeadNodesDrainWaitsUntilItIsKnownToBeLost(t *testing.T) {
+	withFive(t, func(x *cluster, a, b, _, dead *node) {
+		x.nodes.Delete(dead.self)
+		x.nodes.Delete(round.NodeName("e"))
+		x.without([]*node{b}, func() {
+			a.RunLoops(a.collectDepositions, a.callRolls, a.report)
+			x.Order(policy.Instruction{Drain: dead.self})
+			if pass(never); !a.IsCollecting() {
+				t.Error("promise 10: the drain would end, and the round then wait for e")
+			}
+		})
+		for range 3 { // as the operator's command asks
+			pass(2 * timing.SlowRetry)
+			a.IsCollecting()
+		}
+		if a.IsCollecting() {
+			t.Fatal("the drain never ends")
+		}
+		x.remove(dead)
+		x.Receive(0)
+		x.Step()
+		a.StoreResults(nil, 0, 1)
+		x.ExpectAfter(0, "the voucher", a.vouches)
+	})
+}
+
+func TestNodesThatMissARollCallCanBeRevokedOneByOne(t *testing.T) {
+	withNodesThatHaveMet(t, 9, func(x largeCluster) {
+		x.signer.RunLoops(x.signer.callRolls)
+		x.nodes.Delete(x.gatherers[0].self)
+		x.nodes.Delete(x.gatherers[1].self)
+		x.signer.CallRoll()
+		pass(0)
+		x.revoke(x.gatherers[0])
+		x.expectVoucher()
+	})
+}
+
+func TestANodeFindsOneLostThatDiedBeforeTheyHadMet(t *testing.T) {
+	withCluster(t, 5, nil, func(x *cluster) {
+		x.start("b")
+		x.start("c")
+		a := x.startWithKit("a")
+		x.Order(policy.Instruction{Revoke: new(round.RevocationOfNode("d"))})
+		x.Receive(0)
+		x.Step()
+		a.vouchAndStop()
+	})
+}
+
+func TestANodeThatReturnsAndCallsTheRollIsNoLongerLost(t *testing.T) {
+	withDeletedReceipt(t, func(x largeCluster, first, second *node) {
+		x.without([]*node{first}, func() { x.signer.survey(x.Context(), x.signer.toAsk(), api.Lists{}, round.Position{}) })
+		first.RunLoops(first.callRolls)
+		first.CallRoll()
+		pass(0)
+		x.nodes.Delete(second.self)
+		x.revoke(first)
+		x.closeWith()
+		x.expectNoVoucher()
+	})
+}
+
+// askedVia lets a test act while a question is under way.
+type askedVia func(round.Node, *api.Inquiry) (*api.Testimony, error)
+
+func (ask askedVia) Testimony(_ context.Context, of round.Node, q *api.Inquiry) (*api.Testimony, error) {
+	return ask(of, q)
+}
+
+func TestANodeThatSpeaksWhileAnOldQuestionTimesOutIsNotLost(t *testing.T) {
+	withFive(t, func(x *cluster, a, b, _, _ *node) {
+		a.Peers = askedVia(func(of round.Node, q *api.Inquiry) (*api.Testimony, error) {
+			if of.Name != b.self {
+				return a.Testimony(x.Context(), of, q)
+			}
+			b.survey(x.Context(), b.toAsk(), api.Lists{}, round.Position{})
+			return nil, errBroken
+		})
+		if a.survey(x.Context(), a.toAsk(), api.Lists{}, round.Position{}); a.roll(nil, nil)[b.self].IsLost {
+			t.Error("the node is back, and a close would not give it its full time")
+		}
+	})
+}
