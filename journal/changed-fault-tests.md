@@ -76,6 +76,7 @@ The model that did [the operator's drills](operator-drills.md) compared these te
 | `TestTheLedgersCertificateIsRenewedThoughItsFileCannotBeWritten` | The node chooses the file. | As strict on Linux. The old test named the file itself, so a fix that chooses another could not pass. The folder still goes away, and the renewal must still be in the file. |
 | `TestADiskFromATrialDoesNotBringTheTrialsOrders` | Two more cases, and it fails once the stray node is ready. | Stricter. |
 | `TestRestore` in `lab/guides` | It follows the new procedure. | **Looser in two ways**, both undone. Banks started only after the resume, so none called while the cluster had the old key. And a renewal that was not published again was only a warning. |
+| `TestNewHolderKeys` | It no longer waits for `/readyz` of the holder that has lost its disk. | The test was wrong. That holder is ready only until it has refused two banks' shares, and a test that missed that moment waited in vain. It must now say that it needs a new key. As before, it must be ready under that key, and stand in for another. |
 | `TestLostMachineInAPowerCut` | It uses `recover`. | As strict: the ledger must wait, and the command must ask for a flag. |
 | `migration_test.go` | "unlimited" and "history" start from the data folders. | **Looser**, since their recorded backups were no longer converted and restored. Each now goes both ways. |
 | `inTraining` in `client` | The first base is sealed. | As strict. Swapped weights must still fail on their digest. |

@@ -13,4 +13,5 @@ makes 3,000 calls under a stream of signals. Before the fix, 34 to 57 of them we
 
 `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` would have been one line. But a node on a hung disk could then not be paused, and a snapshot of it would wait for ever.
 
-Another of those runs failed after 190 s on a quiet machine. Its output was not kept, so we know neither the test nor the cause. The time suggests a wait that ran out, and so perhaps another fault.
+**Another of those runs failed after 190 s,** and its output was not kept. A loop then caught a failure after 192 s, which was [a wrong wait in `TestNewHolderKeys`](../changed-fault-tests.md#recovery-and-backups).
+Rounds had gone on all the while.

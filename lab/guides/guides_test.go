@@ -139,8 +139,9 @@ func TestNewAuthorities(t *testing.T) {
 // Three holders change their keys, and the fourth needs new ones because it has lost its disk.
 func TestNewHolderKeys(t *testing.T) {
 	f := newFederation(t)
-	f.must(f.first.Kill("holder-4"))
-	f.must(os.RemoveAll(must.Get(f.first.Node("holder-4")).DataDir))
+	lost := must.Get(f.first.Node("holder-4"))
+	f.must(f.first.Kill(lost.Name))
+	f.must(os.RemoveAll(lost.DataDir))
 
 	g := follow(t, "holders.md", "Replacing a holder, or its keys", "sealedsum deal --add")
 	var cards string
@@ -149,8 +150,15 @@ func TestNewHolderKeys(t *testing.T) {
 		said := f.run(g.command("sealedsum-holder init"), "DIR", "members/holders/"+name, "NAME", name)
 		cards, fingerprints = cards+" --holder "+name+".json", append(fingerprints, f.find(`[0-9a-f]{64}`, said))
 		g.says("then restart it")
-		f.restartInTurn(name)
+		if name != lost.Name {
+			f.restartInTurn(name)
+		}
 	}
+	// It is ready only until two banks have sent it shares under the old key.
+	f.must(f.first.Launch(lost.Name))
+	f.until(lost.Name+" says that it needs a new key", func() bool {
+		return strings.Contains(readyz(lost.AdminURL()), "the banks must make a key with its present card")
+	})
 	f.run(g.command("sealedsum key new"), " --holder a.json --holder b.json ...", cards)
 	id := f.find(`key ([0-9a-f]{32})`, f.run(g.command("sealedsum key rotate")))
 
