@@ -168,6 +168,10 @@ func (p *pace) end(name round.NodeName, started, now time.Time, succeeded bool) 
 	p.running--
 	if succeeded {
 		node.silentSince = now
+		if p.finished > 0 && started.After(p.finishedAt) {
+			// It has overtaken all that were under way, so the wait before it says nothing about the link.
+			p.began = p.began.Add(started.Sub(p.finishedAt))
+		}
 		p.finished, p.finishedAt = p.finished+1, now
 		p.recent = append(p.recent[max(len(p.recent)+1-usualWindow, 0):], now.Sub(started))
 	}

@@ -82,6 +82,21 @@ func TestABankStaysWithAStandbyRatherThanGoBack(t *testing.T) {
 	}
 }
 
+func TestTheWaitForAStoppedNodeDoesNotMakeTheLinkSeemSlow(t *testing.T) {
+	p, at := pace{lateness: lateUpload}, time.UnixMilli
+	p.start("stopped", at(0))
+	p.start("well", at(0))
+	p.end("well", at(0), at(10), true)
+	p.start("stopped", at(90))
+	// The first request is late, and is moved.
+	p.end("stopped", at(0), at(2000), false)
+	p.start("well", at(2000))
+	p.end("well", at(2000), at(2010), true)
+	if left := p.timeLeft("stopped", at(90), at(2090), 0); left > 0 {
+		t.Errorf("the second request is as late as the first was, and gets another %v", left)
+	}
+}
+
 func TestABankWithASlowLinkRepeatsNothing(t *testing.T) {
 	const steps = 20
 	for _, perShard := range []time.Duration{50 * time.Millisecond, 400 * time.Millisecond, 20 * time.Second} {
