@@ -8,8 +8,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
@@ -53,63 +54,106 @@ func buildWithProtocol(t *testing.T, name string, protocol int) string {
 	return buildAs(t, name, root, "-overlay", overlay)
 }
 
-// buildPrevious builds the git revision in SEALEDSUM_PREVIOUS, which should be the last
-// release. Only that can show that no format has changed by accident.
+// beforeAnyRelease is a commit that speaks the first release's protocol.
+const beforeAnyRelease = "cb4751b6"
+
+func git(args ...string) *exec.Cmd {
+	return exec.Command("git", append([]string{"-C", root}, args...)...)
+}
+
+// lastRelease returns the commit that recorded the federations of the newest release whose code is not this tree's.
+func lastRelease(t *testing.T) string {
+	commits, listed := []string{beforeAnyRelease}, must.Get(os.ReadFile(root+"/testdata/releases/SHA256SUMS"))
+	for _, file := range regexp.MustCompile(`\d+\.\d+\.\d+/protocol\.md`).FindAllString(string(listed), -1) {
+		added, _ := git("log", "-1", "--format=%h", "--", "testdata/releases/"+file).Output() // empty without a history
+		commits = append(commits, strings.Fields(string(added))...)
+	}
+	for _, commit := range slices.Backward(commits) {
+		changed, err := git("diff", "--name-only", commit, "--", "client/*.go", "cmd/*.go", "internal/*.go", "go.mod",
+			":!*_test.go").Output()
+		if err == nil && len(changed) > 0 {
+			return commit
+		}
+	}
+	t.Skip("there is no earlier commit to build: this checkout lacks the history")
+	return ""
+}
+
+// buildPrevious builds the git revision in SEALEDSUM_PREVIOUS, or else the last release.
 func buildPrevious(t *testing.T) string {
 	revision := os.Getenv("SEALEDSUM_PREVIOUS")
 	if revision == "" {
-		t.Logf(
-			"The previous build is THIS TREE patched to speak protocol %d. Its formats are the same as the current build's. "+
-				"Set SEALEDSUM_PREVIOUS to a git revision to test against older code.", version.Protocol-1)
-		return buildWithProtocol(t, "previous", version.Protocol-1)
+		revision = lastRelease(t)
 	}
-	t.Logf("The previous build is git revision %s.", revision)
 	source := t.TempDir()
 	runIn(t, root, "git", "archive", "--output", filepath.Join(source, "source.tar"), revision)
 	runIn(t, source, "tar", "-xf", "source.tar")
+	download := exec.CommandContext(t.Context(), "go", "list", "-C", source, "-buildvcs=false", "-deps", "./cmd/...")
+	if download.Run() != nil {
+		t.Skipf("there is no earlier commit to build: the modules of %s could not be downloaded", revision)
+	}
+	t.Logf("The previous build is git revision %s.", revision)
 	return buildAs(t, "previous", source)
 }
 
-// installed holds, by node, the folder of the build that the node runs at its next start.
-type installed struct{ sync.Map }
-
-func (i *installed) launch(node string, cmd *exec.Cmd) error {
-	if dir, ok := i.Load(node); ok {
-		cmd.Path = filepath.Join(dir.(string), "sealedsumd")
-	}
-	return cmd.Start()
-}
-
-// The previous build founds the cluster. One bank keeps the previous client throughout,
-// and the others have the current one from the start. Each round needs all of them.
 func TestRollingUpgradeUnderLoad(t *testing.T) {
 	if testing.Short() {
 		t.Skip("long: run 'make test-long'")
 	}
-	previous, current, builds := buildPrevious(t), clustertest.Binaries(t), new(installed)
+	// Only older code can show that no format has changed by accident.
+	t.Run("from the last release", func(t *testing.T) {
+		t.Parallel()
+		previous := buildPrevious(t)
+		t.Run("five nodes", func(t *testing.T) { upgradeInTurn(t, previous, "--nodes=5") })
+		t.Run("key holders", func(t *testing.T) { upgradeInTurn(t, previous, "--nodes=3", "--holders=4") })
+	})
+	t.Run("from the protocol before", func(t *testing.T) {
+		upgradeInTurn(t, buildWithProtocol(t, "previous", version.Protocol-1), "--nodes=3")
+	})
+}
+
+// upgradeInTurn has the previous build deal the kits and found the cluster. Two banks keep the previous
+// client until the end, and two have the current one from the start. Each round needs all of them.
+func upgradeInTurn(t *testing.T, previous string, flags ...string) {
+	t.Parallel()
+	current, dir := clustertest.Binaries(t), t.TempDir()
 	if versionOf(previous) == versionOf(current) {
 		t.Fatalf("both builds say that they are %s, so the test could not tell them apart", versionOf(current))
 	}
-	spec := clustertest.Small()
-	spec.Dir, spec.Binary, spec.Launch = t.TempDir(), filepath.Join(previous, "sealedsumd"), builds.launch
-	c := must.Get(devcluster.Create(t.Context(), spec))
+	program := filepath.Join(t.TempDir(), "sealedsum")
+	must.Do(os.Symlink(filepath.Join(previous, "sealedsum"), program))
+	runIn(t, dir, program, append([]string{
+		"dev", "up", "--dir", dir, "--banks=4", "--max-weight=1000", "--parameters=10000", "--deadline=1h",
+	}, flags...)...)
+	starting := func(build string) *devcluster.Cluster {
+		return must.Get(devcluster.Open(dir, devcluster.Options{Binary: filepath.Join(build, "sealedsumd")}))
+	}
+	c := starting(previous)
 	t.Cleanup(func() { clustertest.Finish(t, c) })
-	must.Do(c.Start(clustertest.Context(t)))
-	tr := startTraffic(t, c, len(spec.Caps), filepath.Join(previous, "sealedsum"))
+	tr := startTraffic(t, c, 4, program, program)
 	tr.awaitRound()
 
-	install := func(node devcluster.Node, dir string) {
-		builds.Store(node.Name, dir)
-		restart(t, c, node.Name)
+	install := func(node devcluster.Node, build string) {
+		restart(t, starting(build), node.Name)
 		tr.awaitRound()
-		wantVersion(t, c, node, versionOf(dir))
 	}
 	// The first node is rolled back once, as an operator would after a bad start.
-	install(c.Nodes()[0], current)
-	install(c.Nodes()[0], previous)
+	for _, build := range []string{current, previous} {
+		install(c.Nodes()[0], build)
+		wantVersion(t, c, c.Nodes()[0], versionOf(build))
+	}
 	for _, node := range c.Nodes() {
 		install(node, current)
+		wantVersion(t, c, node, versionOf(current))
 	}
+	for _, holder := range c.Holders() {
+		install(holder, current)
+		log := string(must.Get(os.ReadFile(holder.LogPath())))
+		wantText(t, "a holder's log", log, fmt.Sprintf(`"version":%q`, versionOf(current)))
+	}
+	must.Do(os.Symlink(filepath.Join(current, "sealedsum"), program+".new"))
+	must.Do(os.Rename(program+".new", program))
+	tr.awaitRound()
 }
 
 // versionOf returns the version of the node in a folder, which prints "sealedsumd version VERSION (...)".
