@@ -42,6 +42,7 @@ nav:
   - Developing:
       - Architecture and glossary: docs/architecture.md
       - Contributing: CONTRIBUTING.md
+      - Making a release: docs/releasing.md
       - The journal of decisions: journal/README.md
       - The lab:
           - Workloads: docs/workloads.md
