@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/witness/decide"
@@ -20,7 +21,11 @@ import (
 // which includes all that it may have witnessed with them, and passes that on as their word. It does the same
 // when a node leaves (departure.go). A cluster of fewer than five has no second honest witness to learn from.
 
-const depositionsFile = "depositions"
+const (
+	depositionsFile = "depositions"
+	// drainPatience is how long a drain waits for a node that answers, but has not heard of it or has a damaged note.
+	drainPatience = 30 * time.Second
+)
 
 // deposition is what a node had witnessed when this one last collected that.
 type deposition struct {
@@ -45,6 +50,8 @@ type depositions struct {
 	// triedFor is the last drain about which it has asked, and tries is how often.
 	triedFor, tries atomic.Uint64
 	lastClose       atomic.Pointer[provenClose]
+	// patienceEnds is set while only drainPatience holds a drain up. The inquiries' lock guards it.
+	patienceEnds time.Time
 }
 
 // askAll is for a damaged note, and for a departure that another node tells of and the ledger does not show.
@@ -104,13 +111,18 @@ func (w *Service) IsCollecting() bool {
 		}
 		isAnySilent = isAnySilent || counts && !peer.IsGone && !in.answering[name]
 	}
+	if !isWitnessUnheard || isAnySilent {
+		d.patienceEnds = time.Time{}
+	} else if d.patienceEnds.IsZero() {
+		d.patienceEnds = time.Now().Add(drainPatience)
+	}
 	if !isAnyUnheard {
 		return false
 	}
 	d.due.Raise()      // An added model's head does not change with a drain.
 	in.rollDue.Raise() // Only a question that two others answer shows a loss.
 	hasTriedEnough := d.triedFor.Load() == first.LastDrain() && d.tries.Load() >= enoughTries
-	return !hasTriedEnough || isWitnessUnheard && isAnySilent
+	return !hasTriedEnough || isWitnessUnheard && (isAnySilent || time.Now().Before(d.patienceEnds))
 }
 
 // collectDepositions asks each node after this one's start and after each drain or departure, until it answers.
@@ -135,7 +147,9 @@ func (w *Service) collectOnce(ctx context.Context) (isIdle bool) {
 	var heard []round.NodeName
 	if len(nodes) > 0 {
 		question := &api.Inquiry{Word: w.ownWord(), Orders: w.Orders.End(), WantsHandover: true}
-		for i, answer := range w.ask(ctx, nodes, question) {
+		answers := w.ask(ctx, nodes, question)
+		defer w.noteReturns(nodes, answers)
+		for i, answer := range answers {
 			if answer == nil || answer.IsInDoubt || isTooLarge(answer.Handover) {
 				continue
 			}

@@ -101,6 +101,8 @@ func (w *Service) hear(from round.NodeName, word api.Word) {
 	in.answering[from], in.lastWord[from] = true, in.words.Add(1)
 	before, isKnown := in.known[from]
 	met := acquaintance{URL: word.URL, Orders: len(state.Orders), By: word.Commitment.By}
+	// Its removal may be under way because it was lost, so that mark stays for the moment until its deposition.
+	met.IsLost = before.IsLost && (*w.depositions.saved.Load())[from].DrainOrder < state.DrainOrder(from)
 	if len(met.URL) <= maxURLBytes && (!isKnown || met != before) {
 		in.known[from] = met
 		w.Blobs.Stored.Raise() // so that it is noted on the disk

@@ -161,3 +161,41 @@ func TestANodeThatSpeaksWhileAnOldQuestionTimesOutIsNotLost(t *testing.T) {
 		}
 	})
 }
+
+// It answers, but has no ledger, and so goes on witnessing.
+func TestADrainWaitsAWhileForANodeThatHasNotHeardOfIt(t *testing.T) {
+	withFive(t, func(x *cluster, a, b, _, _ *node) {
+		a.Peers = askedVia(func(of round.Node, q *api.Inquiry) (*api.Testimony, error) {
+			answer, err := a.Testimony(x.Context(), of, q)
+			if of.Name == b.self {
+				answer.Handover = nil
+			}
+			return answer, err
+		})
+		a.RunLoops(a.collectDepositions)
+		x.Order(policy.Instruction{Drain: b.self})
+		for range 5 { // as the operator's command asks
+			a.IsCollecting()
+			pass(timing.SlowRetry)
+		}
+		if !a.IsCollecting() {
+			t.Error("promise 10: the drain would end, and the round wait for any node that failed just then")
+		}
+		if pass(drainPatience); a.IsCollecting() {
+			t.Error("the drain never ends, although all the other nodes can be heard")
+		}
+	})
+}
+
+func TestADrainingNodeThatComesBackStaysLostUntilItsDeposition(t *testing.T) {
+	withFive(t, func(x *cluster, a, b, _, _ *node) {
+		x.without([]*node{b}, func() { a.survey(x.Context(), a.toAsk(), api.Lists{}, round.Position{}) })
+		x.Order(policy.Instruction{Drain: b.self})
+		if b.survey(x.Context(), b.toAsk(), api.Lists{}, round.Position{}); !a.roll(nil, nil)[b.self].IsLost {
+			t.Error("promise 10: a removal that is under way would find it neither lost nor heard")
+		}
+		if a.RunLoops(a.collectDepositions); a.roll(nil, nil)[b.self].IsLost {
+			t.Error("it has answered, and still counts as lost")
+		}
+	})
+}

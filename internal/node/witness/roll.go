@@ -196,6 +196,20 @@ func (w *Service) noteLoss(asked []round.Node, answers []*api.Testimony, wordsBe
 	}
 }
 
+// noteReturns clears the marks that hear has left on draining nodes.
+func (w *Service) noteReturns(asked []round.Node, answers []*api.Testimony) {
+	first, in := w.View.FirstState(), &w.inquiries
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for i, node := range asked {
+		if met := in.known[node.Name]; answers[i] != nil && met.IsLost && first.DrainOrder(node.Name) != 0 {
+			met.IsLost = false
+			in.known[node.Name] = met
+			w.Blobs.Stored.Raise() // so that it is noted on the disk
+		}
+	}
+}
+
 func (w *Service) restoredAt() (first round.Number) {
 	if w.RestoredAt != nil {
 		first, _ = w.RestoredAt() // A node that cannot tell yet waits for more witnesses.
