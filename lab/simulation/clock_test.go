@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -8,7 +9,12 @@ import (
 
 // oneWrongClock restarts one node with its clock two hours ahead, while a round
 // that needs only one receipt waits for its other banks.
-func oneWrongClock(seed uint64) Scenario {
+func oneWrongClock(seed uint64) Scenario { return oneClockAhead(seed, 2*time.Hour) }
+
+// smallStep is too short for the node to take it for an outage, so it counts towards the deadline.
+const smallStep = 10 * time.Second
+
+func oneClockAhead(seed uint64, by time.Duration) Scenario {
 	s := NewScenario(seed)
 	s.Handicap, s.MishapRate, s.FaultGap = nil, 0, 2*time.Second
 	s.Settings.Manual = false
@@ -18,7 +24,7 @@ func oneWrongClock(seed uint64) Scenario {
 	var once sync.Once
 	s.Faults = []Fault{{"one wrong clock", func(w *world, m *machine, _ dice, _ time.Duration) {
 		once.Do(func() {
-			m.skew += 2 * time.Hour
+			m.skew += by
 			w.restart(m, time.Second)
 		})
 	}}}
@@ -27,10 +33,23 @@ func oneWrongClock(seed uint64) Scenario {
 
 func TestOneWrongClockHurriesNoRound(t *testing.T) {
 	for seed := range uint64(12) {
-		if o := play(t, oneWrongClock(seed), nil); o.Violation != "" {
-			t.Errorf("seed %d: %s", seed, o.Violation)
+		for _, s := range []Scenario{oneWrongClock(seed), oneClockAhead(seed, smallStep)} {
+			if o := play(t, s, nil); o.Violation != "" {
+				t.Errorf("seed %d: %s", seed, o.Violation)
+			}
 		}
 	}
+}
+
+// Ordinary seeds meet this bug only by luck.
+func TestPlantedTrustInOneClockIsCaught(t *testing.T) {
+	plant(t, "one clock decides")
+	for seed := range uint64(12) {
+		if strings.Contains(play(t, oneClockAhead(seed, smallStep), nil).Violation, "closed early") {
+			return
+		}
+	}
+	t.Error("no round closed early")
 }
 
 // longOutages stops the ledger, or every node, for longer than is left of a round that has its quorum.

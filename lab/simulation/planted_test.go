@@ -131,7 +131,6 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"hasty removal", "removed too early"},
 		{"stale refusal", "false refusal"},
 		{"unverified read", "that was not published"},
-		{"one clock decides", "closed early"},
 		{"memory is not given back", "memory leaked"},
 		{"no scrub", "no repair"},
 		{"trusts another's clock", "no progress"},
@@ -163,9 +162,6 @@ func mayShow(s Scenario, bugs string) bool {
 		return slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "forged partial sum" })
 	case "bank joins any group":
 		return s.Settings.GroupBanks == 1 && s.Nodes >= 6
-	case "one clock decides":
-		return len(s.Faults) < 12 &&
-			slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "clock step across a restart" })
 	case "old piece is not checked":
 		return slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "bit rot" }) &&
 			slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "kill" })

@@ -67,7 +67,7 @@ func (s *State) StillNeeded(name round.NodeName, h Handover) string {
 		case holding.RereadFor < leaving.DrainOrder:
 			return fmt.Sprintf("%s is reading its files again", other)
 		case holding.IsCollecting:
-			return fmt.Sprintf("%s is collecting what the others have witnessed", other)
+			return fmt.Sprintf("%s is collecting what the others have witnessed; if that lasts, stop %s", other, name)
 		case holding.Snapshot != "":
 			return fmt.Sprintf("%s %s", other, holding.Snapshot)
 		}
