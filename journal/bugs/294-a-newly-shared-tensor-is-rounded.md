@@ -17,4 +17,4 @@ It asks for 16 bits only if `into` has every local tensor, and all of its floati
 
 ## What is left
 
-By reading: until `refresh`, a fetch that is [cut short](287-a-fetch-leaves-a-mix-of-rounds.md) does not make such a tensor void. The call still raises.
+A fetch that was cut short did not make such a tensor void: [bug 302](302-a-newly-shared-tensor-is-not-voided.md).

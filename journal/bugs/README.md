@@ -305,3 +305,6 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [297](297-four-nodes-count-as-five.md) | Four nodes count as five while one is replaced | open |
 | [298](298-the-status-counts-too-few-receipts.md) | With groups, the status can count too few receipts | mended |
 | [299](299-the-lab-writes-over-a-nodes-stack.md) | The lab's full disk can write over a node's stack | fixed |
+| [300](300-ties-in-a-model-of-differences.md) | A model of differences ties weights that are trained apart, and parts tied ones | mended |
+| [301](301-a-log-variance-stays-at-zero.md) | A trained `log_var` cannot leave zero by small steps | mended |
+| [302](302-a-newly-shared-tensor-is-not-voided.md) | A fetch that is cut short leaves the old values in a tensor that has become shared | mended |

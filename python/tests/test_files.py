@@ -372,6 +372,29 @@ def test_a_tensor_that_has_become_shared_is_not_rounded_to_the_type_of_the_other
             np.testing.assert_allclose((into | rest)["head"], 7.002, rtol=0, atol=1e-3)
 
 
+def test_a_fetch_that_is_cut_short_voids_a_tensor_that_has_become_shared() -> None:
+    """Bug 302."""
+
+    def interrupt(*_: object) -> None:
+        raise KeyboardInterrupt
+
+    save_file({name: np.ones(2, np.float32) for name in ("base", "between", "head", "own")}, "one")
+    with dev_up("c", "--banks=1", "--model=one", "--local=between", "--local=head", "--local=own"):
+        unaware = sealedsum.Bank("c/banks/bank-0001")
+        run("model", "reshape", "--kit=c/operator", "default", "one", "--share=between", "--share=head")
+        run("model", "accept", kit(1), "default", "--share=between", "--share=head")
+        run("submit", kit(1), "--round=1", "--weight=1", "one")
+        eventually(lambda: run("status", "--kit=c/operator")[0]["open_round"] == 2)
+        run("submit", kit(1), "--round=2", "--weight=1", "one")
+        for round in 2, None:
+            into = {name: np.full(2, 5.0) for name in ("base", "head", "own")}
+            with pytest.raises(KeyboardInterrupt):
+                unaware.fetch(round, wait=PATIENCE_S, into=into, each=interrupt)
+            np.testing.assert_allclose(into["base"], 1, rtol=0, atol=1e-3)
+            assert np.isnan(into["head"]).all()
+            assert np.isfinite(into["own"]).all()
+
+
 def test_a_fetched_dictionary_is_copied_and_stored_like_any_other() -> None:
     with sealedsum.local_cluster({"w": np.zeros(4)}, banks=1) as cluster:
         bank = cluster.banks()[0]

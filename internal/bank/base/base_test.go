@@ -126,7 +126,7 @@ func TestAThousandRoundsGiveTheSameBitsEverywhere(t *testing.T) {
 		}
 	}
 	defer s.Close()
-	if tag := s.Tag.String(); tag != "8f16a650371a9c2bfb4de5bb171dcb394ffdd3dbdda970b568fcbd60cf893cba" {
+	if tag := s.Tag.String(); tag != "06bde5ef449bf0ae90615af1c575dfcf8a4fbd0cab0f883709618c5183c2797b" {
 		t.Errorf("the tag is %s, so this bank would not agree with one on another processor or version", tag)
 	}
 }

@@ -65,15 +65,30 @@ func (d *Draft) writeCell(values []float32, p part, cell int, buf *buffer) error
 
 // WriteValues changes weights that have been written before. Calls must not be concurrent.
 func (d *Draft) WriteValues(values []float32, first int) error {
+	return d.write(values, weights, first)
+}
+
+// draftMomentum is a momentum that can be changed likewise.
+type draftMomentum struct{ *Draft }
+
+func (m draftMomentum) ReadValues(dst []float32, first int) error {
+	return m.read(dst, momentum, first)
+}
+
+func (m draftMomentum) WriteValues(values []float32, first int) error {
+	return m.write(values, momentum, first)
+}
+
+func (d *Draft) write(values []float32, p part, first int) error {
 	buf := d.buffers.Get().(*buffer)
 	defer d.buffers.Put(buf)
 	for each := int(d.CellValues); len(values) > 0; {
 		cell := buf.values[:d.valuesIn(first/each)]
-		if err := d.readCell(cell, weights, first/each, buf); err != nil {
+		if err := d.readCell(cell, p, first/each, buf); err != nil {
 			return err
 		}
 		count := copy(cell[first%each:], values)
-		if err := d.writeCell(cell, weights, first/each, buf); err != nil {
+		if err := d.writeCell(cell, p, first/each, buf); err != nil {
 			return err
 		}
 		values, first = values[count:], first+count

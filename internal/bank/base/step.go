@@ -93,7 +93,17 @@ func stopAtZero(steps, variances []float32) {
 
 // Finish comes after every cell's step. It makes tied tensors equal again, since each has had noise of its own.
 func (s *Stepper) Finish() error {
-	// Their momenta differ too, by the noise of all the rounds before.
-	gain := max(1, float64(s.plan.OuterRate)/(1-float64(s.plan.OuterMomentum)))
-	return s.layout.RemoveImpossibleNoise(s.to, s.plan.ErrorBound*gain, s.plan.HalfError)
+	p := s.plan
+	if err := s.layout.RaiseVariances(s.to, p.ErrorBound, p.HalfError); err != nil || !p.HalfError {
+		return err
+	}
+	gain := 1.0
+	if p.OuterRate > 0 {
+		gain = float64(p.OuterRate) * (1 + float64(p.OuterMomentum))
+	}
+	var speeds model.Vector[float32]
+	if s.to.HasMomentum {
+		speeds = draftMomentum{s.to}
+	}
+	return s.layout.Retie(s.to, speeds, p.ErrorBound, gain)
 }

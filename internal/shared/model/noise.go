@@ -5,6 +5,7 @@ package model
 
 import (
 	"math"
+	"regexp"
 	"slices"
 )
 
@@ -16,52 +17,84 @@ func (l Layout) IsSensitiveToNoise() bool {
 
 func isRunningVariance(name string) bool { return isStatistic(name) && varianceName.MatchString(name) }
 
+var logarithmName = regexp.MustCompile(`(?i)(^|[./_])log_[^./]*$`)
+
+// isPlainVariance leaves out a logarithm, which often starts at 0 and is trained downwards.
+func isPlainVariance(name string) bool {
+	return varianceName.MatchString(name) && !logarithmName.MatchString(name)
+}
+
 // RemoveImpossibleNoise makes variances no less than 0, and tied weights equal. It moves no value by more than
 // errorBound: a tensor that is further off is no variance, or no longer tied, and stays as it is.
 // Unless the plan has room for that move, it raises only what [Extremes.CheckRunningVariances] has checked.
 func (l Layout) RemoveImpossibleNoise(averages Vector[float32], errorBound float64, hasRoom bool) error {
-	for first, t := range l.Placed() {
-		if isRunningVariance(t.Name) || hasRoom && varianceName.MatchString(t.Name) {
-			if err := adjust(averages, []int{first}, t.Parameters(), errorBound, raiseToZero); err != nil {
-				return err
-			}
-		}
-	}
-	if !hasRoom {
-		return nil
+	if err := l.RaiseVariances(averages, errorBound, hasRoom); err != nil || !hasRoom {
+		return err
 	}
 	for name, starts := range l.ties() {
 		leader, _ := l.find(name)
-		if err := adjust(averages, starts, leader.Parameters(), errorBound, makeEqual); err != nil {
+		if _, err := adjust(averages, starts, leader.Parameters(), errorBound, makeEqual(0)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// RaiseVariances is the part of [Layout.RemoveImpossibleNoise] that is about variances.
+func (l Layout) RaiseVariances(averages Vector[float32], errorBound float64, hasRoom bool) error {
+	for first, t := range l.Placed() {
+		if isRunningVariance(t.Name) || hasRoom && isPlainVariance(t.Name) {
+			if _, err := adjust(averages, []int{first}, t.Parameters(), errorBound, raiseToZero); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Retie is the part that is about ties, for weights that have taken a step of gain times an average move.
+// A pair that is still tied gets one momentum too, so that no noise gathers there. The momentum may be nil.
+func (l Layout) Retie(weights, momentum Vector[float32], errorBound, gain float64) error {
+	equalize := makeEqual(0x1p-23) // The error bound is that of a move, and leaves out the rounding of its weight.
+	for name, starts := range l.ties() {
+		leader, _ := l.find(name)
+		isTied, err := adjust(weights, starts, leader.Parameters(), gain*errorBound, equalize)
+		if isTied && momentum != nil {
+			_, err = adjust(momentum, starts, leader.Parameters(), errorBound, equalize)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// change is given the same block of some tensors, and returns how far it has moved any value.
+type change func(tensors [][]float32) float64
+
 // adjust changes some tensors of one length, unless that would move any value by more than most. So it goes through
-// them twice, and writes only the second time. change is given the same block of each, and returns its largest move.
-func adjust(v Vector[float32], starts []int, length int, most float64, change func([][]float32) float64) error {
+// them twice, and writes only the second time. It reports whether it has done so.
+func adjust(v Vector[float32], starts []int, length int, most float64, change change) (bool, error) {
 	parts := make([][]float32, len(starts))
 	for _, writes := range []bool{false, true} {
 		for first, count := range blocks(length, BlockValues) {
 			for i, start := range starts {
 				parts[i] = slices.Grow(parts[i][:0], count)[:count]
 				if err := v.ReadValues(parts[i], start+first); err != nil {
-					return err
+					return false, err
 				}
 			}
 			if change(parts) > most {
-				return nil
+				return false, nil
 			}
 			for i := 0; writes && i < len(starts); i++ {
 				if err := v.WriteValues(parts[i], starts[i]+first); err != nil {
-					return err
+					return false, err
 				}
 			}
 		}
 	}
-	return nil
+	return true, nil
 }
 
 // ties returns the positions of each group of tied tensors, by the name of its first.
@@ -94,18 +127,21 @@ func raiseToZero(tensors [][]float32) (move float64) {
 	return move
 }
 
-// makeEqual sets all the tensors to the middle of their values.
-func makeEqual(tensors [][]float32) (move float64) {
-	for i := range tensors[0] {
-		low, high := math.Inf(1), math.Inf(-1)
-		for _, values := range tensors {
-			low, high = min(low, float64(values[i])), max(high, float64(values[i]))
+// makeEqual sets all the tensors to the middle of their values. Such a fraction of a value as rounding does not count
+// as a move. It must be 0 or a power of two, so that the result is the same where products and sums are fused.
+func makeEqual(rounding float64) change {
+	return func(tensors [][]float32) (move float64) {
+		for i := range tensors[0] {
+			low, high := math.Inf(1), math.Inf(-1)
+			for _, values := range tensors {
+				low, high = min(low, float64(values[i])), max(high, float64(values[i]))
+			}
+			middle := float64(float32((low + high) / 2))
+			move = max(move, max(high-middle, middle-low)-rounding*math.Abs(middle))
+			for _, values := range tensors {
+				values[i] = float32(middle)
+			}
 		}
-		middle := float32((low + high) / 2)
-		move = max(move, high-float64(middle), float64(middle)-low)
-		for _, values := range tensors {
-			values[i] = middle
-		}
+		return move
 	}
-	return move
 }

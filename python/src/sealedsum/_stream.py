@@ -64,17 +64,19 @@ class Entry(NamedTuple):
         return raw.view(self.dtype)
 
 
-def read_header() -> Generator[memoryview, None, list[Entry]]:
+def read_header(metadata: dict[str, str] | None = None) -> Generator[memoryview, None, list[Entry]]:
     """Yields buffers for the start of the command's output, and returns its tensors in the order they come.
 
-    Each buffer must be full before the next is asked for.
+    Each buffer must be full before the next is asked for. The file's metadata is added to metadata.
     """
     length = bytearray(8)
     yield memoryview(length)
     text = bytearray(int.from_bytes(length, "little"))
     yield memoryview(text)
     header = json.loads(text)
-    header.pop(METADATA, None)
+    found = header.pop(METADATA, {})
+    if metadata is not None:
+        metadata.update(found)
     entries = [Entry(name, e["dtype"], tuple(e["shape"]), *e["data_offsets"]) for name, e in header.items()]
     return sorted(entries, key=lambda entry: entry.start)
 
