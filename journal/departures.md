@@ -6,7 +6,7 @@ No node can tell whether the one that left was the liar, so the rules must be ri
 
 ## The rules
 
-They apply if the cluster had five nodes or more with those that left. `witness/decide/departure.go` has them.
+They apply if the cluster had five nodes or more with those that left, [not counting replacements](bugs/297-four-nodes-count-as-five.md). `witness/decide/departure.go` has them.
 
 1. **After a departure, a signer passes over no node that it has not heard since.** A receipt has two honest witnesses, so if one left, the other is heard.
    Each node collects these *depositions* at once and keeps them on its disk, so a node that fails later holds nothing up.
@@ -36,10 +36,36 @@ It then has whatever it had witnessed together with another honest node. That fa
 | Rule 1 alone | Two drains in one round still lose a receipt, and a drain beside one dead node stops the rounds |
 | Wait only if exactly one node is silent, since two are outside the fault model | The liar falls silent too |
 
+## Waits that safety did not need
+
+Five of 12,400 seeds stalled with three sound nodes. Rules 4 and 5 would have let them go on, but the nodes had not collected what those rules need.
+
+| why the round waited | now |
+| --- | --- |
+| A dead node's drain ended after three tries. They went only to nodes that had yet to answer, so none was answered by two, and none showed a loss (seed 3222) | The drain has all nodes greeted. While another is silent, it waits until the one that leaves is heard, or noted on the disk as lost |
+| The tries were used up just before a node that had been cut off, or had a damaged note, could be heard | If all answer, the drain still gives it 30 s |
+| By reading: it spoke just before its removal, and so was neither lost nor heard | A draining node stays lost until it answers for its deposition |
+| A death went unnoticed until the next close, or for a minute | A node greets all when a neighbour's probe or any mark changes, and after its own pause. That is the *roll call* |
+| A node that had never met the dead one could not call it lost | It can, if its kit names that one |
+
+The roll call also ends the mark of a node that has come back, at that node's next probe. A question that was put before it spoke no longer marks it again.
+Seeds that were aimed at drains, with one node cut off or paused as the faults end, stalled in 2 of 2,773 without the second and third rows, and in none of 5,557 with them.
+
+## The wait that stays
+
+A running node R is revoked, and S is silent. The signer hears all the others, and none objects.
+
+| | R | S | one of the others | the signer must |
+| --- | --- | --- | --- | --- |
+| first run | was the liar | is dead | is honest | sign, by point 5 of the fault model |
+| second run | witnessed a receipt | witnessed it too, and is cut off | is the third witness, and has deleted it | not sign, by point 4 |
+
+It gets the same messages in both, so it waits until S answers or is revoked too, and the status names S. The same two runs arise if R has left in good order, and all but one of the nodes that heard it are then silent or have lost their disks.
+`sealedsum revoke` says so before it asks for consent, and names the drain, after which nothing waits. It does not refuse, since a compromised node must go at once.
+
 ## What it costs
 
-- If a running node is revoked while another is silent, the round waits until that one answers or is revoked too. The status names it.
-  The same goes for a lost site, if a node of it is revoked before the others have missed it: they ask at each close, and once a minute.
+- A roll call is one small call to every other node, for each model, at most once a second, and only with five nodes or more.
 - A draining node is none of the three that a receipt needs.
 - Each drain or revocation makes every node call every other once. We did not time that.
 

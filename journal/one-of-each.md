@@ -55,3 +55,30 @@ the voter's survey, and the calls to key holders. They differ only in when they 
 with a callback that says "enough". But the key holders' loop goes on for a while after it has enough, which a loop says more plainly.
 `All` cancels nothing itself, since a voter learns the membership from late answers too. No timeout changed. One behaviour did: the deadline's
 check no longer waits for its cancelled calls to return.
+
+## Greetings, and two nodes that agree
+
+A review asked for one greeting in place of four, and one way to have two nodes agree in place of eight. **Neither was reached: there are still four, and seven.**
+We judged the merges below by reading, and built none of them.
+
+| greeting | when, and between whom | why it stays apart |
+| --- | --- | --- |
+| `voter.greet` | Voters, on the ledger's port, before they vote | It must end before there is a ledger, and the voter is changed only for a failing test |
+| `witness.survey` | Each model, at a start, a close and a roll call | This is the common one. It carries commitments, the end of the orders and the last restore, and the depositions were built on it |
+| `Restores.Ask` | With an existing etcd, once at a start | It reads the health, keeps nothing, and stops at the second answer. The common greeting waits for all, and what it hears binds |
+| `AskWhetherRevoked` | While a node has no ledger | Its answer is a refusal, on a new connection. The others take no greeting from a revoked node |
+
+| loop | what it does that the others do not |
+| --- | --- |
+| `OnWitnesses`, with `OnTwoNodes` | Makes a call until two or three have accepted it. Orders, letters, shares and restores all use it |
+| `agreeOn`, with `AgreedNodes` and `AgreedPolicy` | Goes on until two answers are equal, so a node may be asked again |
+| `agreedSnapshot` | The same for a backup, but of all nodes at once, since the head keeps changing |
+| `ConfirmReceipt` | Asks several at once and keeps their signatures. Its round trips are part of every round's wait |
+| `agreeOnMail` | Takes a letter from any one, and a key only from all that it needs |
+| `NeedOfUpdate` | Counts answers for and against, and waits for the replicas |
+| `twoNodesSay` | Takes silence for no, and never tries again |
+
+`complain`, which the review counted, needs no agreement: it tells two nodes, and one is enough. `agreedSnapshot` was not in its list.
+One loop for all would need a switch for each line of that table, in the code that guards promise 12.
+
+The numbers were merged. `round.VouchersNeeded` replaced two more constants for the two, and `round.NodesForMostWitnesses` both spellings of the five.

@@ -25,6 +25,8 @@ We first took a failed check of a receipt, in the middle of a pass over eight pi
 - By reading: a node that has come back can count as lost until it next speaks or is greeted, some 5 s later. Meanwhile a close gives it only twice the time of the others, so it may still count as out of reach.
 - By reading: a signature that a round is overdue names the federation and the round, and not the founding. A compromised node that kept two from a trial with the same kits could close that round at its quorum.
 
+The last three have been mended since: see [the departures](departures.md#waits-that-safety-did-not-need) and [bug 277](bugs/277-a-forged-deadline.md#a-proof-that-was-kept).
+
 ## The tests that changed
 
 | test | verdict |

@@ -302,7 +302,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [293](293-a-lost-model-is-added-again.md) | A model that a restore has lost can be added again under its name | mended, with a limit |
 | [295](295-a-repeated-recover-begins-again.md) | A repeated `recover` makes the nodes begin again | mended |
 | [296](296-an-audit-passes-a-wrong-spare-signature.md) | An audit passes a manifest with a wrong spare signature | mended |
-| [297](297-four-nodes-count-as-five.md) | Four nodes count as five while one is replaced | open |
+| [297](297-four-nodes-count-as-five.md) | Four nodes count as five while one is replaced | mended |
 | [298](298-the-status-counts-too-few-receipts.md) | With groups, the status can count too few receipts | mended |
 | [299](299-the-lab-writes-over-a-nodes-stack.md) | The lab's full disk can write over a node's stack | fixed |
 | [300](300-ties-in-a-model-of-differences.md) | A model of differences ties weights that are trained apart, and parts tied ones | mended |
