@@ -124,7 +124,6 @@ func ofLosing(name round.NodeName) consequence {
 // waitAfterRevoking is for a cluster of five or more, whose signers pass over no node that they have not heard since
 // a running one was revoked. A compromised node must be revoked all the same, so this is no refusal.
 func waitAfterRevoking(name round.NodeName, status *api.Status, revoked []round.Revocation) []string {
-	const nodesForThreeWitnesses = 5
 	var silent []string
 	var isRunning bool
 	for _, n := range status.Nodes {
@@ -133,7 +132,7 @@ func waitAfterRevoking(name round.NodeName, status *api.Status, revoked []round.
 			silent = append(silent, string(n.Name))
 		}
 	}
-	if !isRunning || silent == nil || len(status.Nodes) < nodesForThreeWitnesses {
+	if !isRunning || silent == nil || len(status.Nodes) < round.NodesForMostWitnesses {
 		return nil
 	}
 	return []string{fmt.Sprintf("THE ROUND WILL WAIT for %s to answer, or to be revoked too. Unless %s is "+

@@ -132,7 +132,7 @@ func (p *mailPoll) askedAtFirst() int {
 	if p.asksAll() {
 		return mailNodes
 	}
-	if len(p.nodes.names()) >= 2*round.MostWitnesses-1 {
+	if len(p.nodes.names()) >= round.NodesForMostWitnesses {
 		return round.MostWitnesses
 	}
 	return round.VouchersNeeded

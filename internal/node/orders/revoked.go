@@ -22,10 +22,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
-// witnessesOfRevocation is how many nodes must say that this one is revoked. One may lie. The signed
-// order would be no proof either, since a node can keep an order that was never carried out.
-const witnessesOfRevocation = 2
-
 // PeersToAsk limits the calls that a node of a large cluster makes when it starts.
 const PeersToAsk = 4
 
@@ -81,7 +77,8 @@ func (m *Membership) AskWhetherRevoked(ctx context.Context, first *view.View) er
 				witnesses, said = append(witnesses, string(asked[i].Name)), answer
 			}
 		}
-		if len(witnesses) >= witnessesOfRevocation {
+		// The signed order would be no proof, since a node can keep one that was never carried out.
+		if len(witnesses) >= round.VouchersNeeded {
 			return fmt.Errorf("%w, according to %s: %w", ErrRemoved, strings.Join(witnesses, " and "), said)
 		}
 		if len(witnesses) == 0 {

@@ -27,6 +27,8 @@ const (
 	// MostWitnesses is the number that must confirm a receipt or an order in a cluster of five nodes or more,
 	// since one may lie and another be out of reach when the round is signed.
 	MostWitnesses = 3
+	// NodesForMostWitnesses is the smallest cluster that still has so many nodes when two, or a site, are lost.
+	NodesForMostWitnesses = 5
 	// MaxNameBytes bounds the name of a bank or a node.
 	MaxNameBytes = 48
 )

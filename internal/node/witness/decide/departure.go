@@ -31,7 +31,7 @@ func (r Roll) WasLarge(d Departures) bool {
 			nodes++
 		}
 	}
-	return nodes >= nodesForThreeWitnesses
+	return nodes >= round.NodesForMostWitnesses
 }
 
 // untold counts those that may have taken some testimony with them, and those of them that are worth a wait.

@@ -8,13 +8,6 @@ package decide
 
 import "github.com/sealedsum/sealedsum/internal/shared/round"
 
-const (
-	// nodesForThreeWitnesses is the smallest cluster that still has three nodes when two, or a site, are lost.
-	nodesForThreeWitnesses = 5
-	// othersToHear is how many other nodes include an honest one.
-	othersToHear = 2
-)
-
 // Peer is what a node knows of another.
 type Peer struct {
 	// HasAnswered is about the question in hand. IsInDoubt is set if it said that it has lost some of its memory.
@@ -44,14 +37,15 @@ func (r Roll) count(is func(Peer) bool) (n int) {
 // and the last still tells whoever is about to sign. After a restore, three would need a fourth to bear a fault.
 func (r Roll) Witnesses() int {
 	nodes, present := 1+len(r), 1+r.count(func(p Peer) bool { return !p.IsGone })
-	if nodes >= nodesForThreeWitnesses && present > round.MostWitnesses {
+	if nodes >= round.NodesForMostWitnesses && present > round.MostWitnesses {
 		return round.MostWitnesses
 	}
 	return round.VouchersNeeded
 }
 
+// hasHeardEnough reports whether those that have answered include an honest one.
 func (r Roll) hasHeardEnough() bool {
-	return r.count(func(p Peer) bool { return p.HasAnswered && !p.IsInDoubt }) >= othersToHear
+	return r.count(func(p Peer) bool { return p.HasAnswered && !p.IsInDoubt }) >= round.VouchersNeeded
 }
 
 // ShowsLoss reports whether it is the silent nodes that are out of reach, and not this one.
