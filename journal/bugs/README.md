@@ -308,3 +308,4 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [300](300-ties-in-a-model-of-differences.md) | A model of differences ties weights that are trained apart, and parts tied ones | mended |
 | [301](301-a-log-variance-stays-at-zero.md) | A trained `log_var` cannot leave zero by small steps | mended |
 | [302](302-a-newly-shared-tensor-is-not-voided.md) | A fetch that is cut short leaves the old values in a tensor that has become shared | mended |
+| [303](303-a-checkpoint-lacks-trained-tensors.md) | A resumed Trainer sets back what its checkpoint lacks | mended |

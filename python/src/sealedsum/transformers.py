@@ -18,8 +18,10 @@ from sealedsum import _carried
 from sealedsum._bank import Bank
 from sealedsum._carried import Report
 from sealedsum._member import Member
+from sealedsum._roles import Roles
+from sealedsum._saves import Saves
 from sealedsum._waiting import Deadline, log
-from sealedsum.errors import BadRequest
+from sealedsum.errors import BadRequest, CheckpointError
 from sealedsum.torch import Exchange, SharedBase
 
 __all__ = ["SealedSumCallback"]
@@ -33,7 +35,8 @@ class SealedSumCallback(TrainerCallback):
 
     It works with PEFT, `DistributedDataParallel` and FSDP2: give it to the Trainer on every rank. Training
     starts from the federation's latest base. With `resume_from_checkpoint`, it goes on from the checkpoint's
-    own weights, unless the bank has sent an update or a round has published since.
+    own weights, unless it lacks some that train, or the bank has sent an update or a round has published
+    since.
 
     Args:
         kit: the folder that the bank was dealt, or a `Bank`.
@@ -81,7 +84,8 @@ class SealedSumCallback(TrainerCallback):
         targets: list[str | Report] = [self._report_to] if self._report_to else [*followed]
         self._reports = [_carried.reporter(target, folder) for target in targets]
         saved = [line for line in state.log_history if str(line.get(SOURCE)) == self._source]
-        self._shared = _Resumable(self.bank, kwargs["model"], saved[-1] if saved else None, **self._options)
+        last = {**saved[-1], "step": state.global_step} if saved else None
+        self._shared = _Resumable(self.bank, kwargs["model"], last, **self._options)
         self._start = self._shared.begin(self._initial)
         self._logged_at = state.global_step
         self._note(state, {})
@@ -108,6 +112,11 @@ class SealedSumCallback(TrainerCallback):
     ) -> None:
         if self._is_due:  # Another callback, or a subclass, has kept the Trainer from logging its loss.
             self._exchange(state)
+
+    def on_save(
+        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
+    ) -> None:
+        self._shared.note_save(state.global_step)
 
     def on_train_end(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
@@ -148,9 +157,23 @@ class _Resumable(SharedBase):
         if self._saved is None or not member.is_newest(self._saved[ROUND], Deadline(math.inf)):
             self._saved = None
             return None
+        if not Saves(self.bank, self._saved[ROUND]).is_restored(self._saved["step"], member.roles):
+            why = (
+                f"the Trainer's checkpoint may lack some of what {self.bank.name} had trained, "
+                "as when PEFT saves only its adapters"
+            )
+            if not self._saved[ROUND]:  # The model no longer has the initial weights either.
+                raise CheckpointError(f"{why}: train without resume_from_checkpoint")
+            log.warning("%s, so it goes on from round %d", why, self._saved[ROUND])
+            self._saved = None
+            return None
         if START in self._saved:
             member.go_on_from(self._saved[START])
         return int(self._saved[ROUND])
+
+    def note_save(self, step: int) -> None:
+        roles = Roles.of_module(self._model)
+        self._together(lambda: Saves(self.bank, self.round).note(step, roles))
 
     def begin(self, initial: str | os.PathLike[str] | None) -> str:
         """Catches up, and returns the name of the initial weights."""

@@ -166,6 +166,31 @@ def test_a_resumed_trainer_starts_from_the_newest_weights(saved: int, stopped: i
     torch.testing.assert_close(began, dict(shared_tensors(before)), rtol=0, atol=0)
 
 
+@pytest.mark.parametrize("private", [(), HEAD])
+def test_a_checkpoint_that_lacks_a_trained_tensor_sets_nothing_back(private: Any, tmp_path: Path) -> None:
+    """Bug 303. PEFT saves only its adapters."""
+
+    def train(steps: int, resume: bool) -> dict[str, torch.Tensor]:
+        model, begun = get_peft_model(make(), LoraConfig(r=2, fan_in_fan_out=True)), []
+        model.get_submodule("base_model.model.transformer.ln_f").requires_grad_()
+
+        class Watcher(TrainerCallback):
+            def on_step_begin(self, *_: Any, **__: Any) -> None:
+                begun.append(shared_tensors(model))
+
+        callback = SealedSumCallback(cluster.kits[0], every=2)
+        trainer_for(model, tmp_path, steps, callback, Watcher()).train(resume_from_checkpoint=resume)
+        return begun[-1]
+
+    first = get_peft_model(make(), LoraConfig(r=2, fan_in_fan_out=True))
+    with sealedsum.local_cluster(shared_tensors(first, ["*lora*", HEAD], private), banks=1) as cluster:
+        train(1, resume=False)
+        with pytest.raises(sealedsum.CheckpointError, match="without resume_from_checkpoint"):
+            train(2, resume=True)
+        after_the_round = train(3, resume=False)
+        torch.testing.assert_close(train(4, resume=True), after_the_round, rtol=0, atol=0)
+
+
 def test_a_trainer_that_logs_nothing_still_takes_part(tmp_path: Path) -> None:
     class Quiet(TrainerCallback):
         def on_step_end(self, args: Any, state: Any, control: Any, **_: Any) -> None:
