@@ -45,16 +45,10 @@ func TestAnOutageOfHoldersDoesNotUseUpABanksUploads(t *testing.T) {
 }
 
 // Two holders pass the nodes' probe, and can save no share. The other two count each of the bank's tries.
-// With a screen they must stop at eight, as TestAnUploadHasOneChallengeAndOneSetOfMasks checks.
-func TestHoldersThatCannotSaveSharesDoNotUseUpABanksUploads(t *testing.T) {
-	if testing.Short() {
-		t.Skip("long: run 'make test-long'")
-	}
+// This returns how a ninth try ends, once all can save again.
+func afterEightUnsavedShares(t *testing.T, e *escrow) error {
 	ctx, cancel := patience.WithLimit(t.Context(), 3*clustertest.Patience) // The tries can take over a minute.
 	defer cancel()
-	spec := clustertest.Small()
-	spec.Holders = 4
-	e := escrowOf(t, spec)
 	must.Do(e.Start(ctx))
 	var blocked []string
 	for _, h := range e.Holders()[:2] {
@@ -86,7 +80,27 @@ func TestHoldersThatCannotSaveSharesDoNotUseUpABanksUploads(t *testing.T) {
 		must.Do(e.Kill(node.Name))
 	}
 	must.Do(e.Start(ctx))
-	if err := e.send(0, e.honest(0), clustertest.Patience); err != nil {
+	return e.send(0, e.honest(0), clustertest.Patience)
+}
+
+func TestHoldersThatCannotSaveSharesDoNotUseUpABanksUploads(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
+	spec := clustertest.Small()
+	spec.Holders = 4
+	if err := afterEightUnsavedShares(t, escrowOf(t, spec)); err != nil {
 		t.Errorf("rounds must go on once the holders are mended: %v", err)
+	}
+}
+
+// This is a limit: each share that is checked gives the bank another chance to cheat the screen.
+func TestWithAScreenUnsavedSharesUseUpABanksUploads(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
+	err := afterEightUnsavedShares(t, newEscrow(t, 4))
+	if !strings.Contains(fmt.Sprint(err), "has had 8 uploads checked") {
+		t.Errorf("a ninth upload must be refused, with the reason: %v", err)
 	}
 }

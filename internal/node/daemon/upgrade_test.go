@@ -55,7 +55,7 @@ func buildWithProtocol(t *testing.T, name string, protocol int) string {
 }
 
 // beforeAnyRelease is a commit that speaks the first release's protocol.
-const beforeAnyRelease = "cb4751b6"
+const beforeAnyRelease = "3e4676fe"
 
 func git(args ...string) *exec.Cmd {
 	return exec.Command("git", append([]string{"-C", root}, args...)...)
