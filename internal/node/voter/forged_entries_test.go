@@ -17,6 +17,9 @@ import (
 // Two voters are given what a thief could have made them take: a log without the
 // seal, which has the term and index of the true one's last entry, and then goes on.
 func TestARunningVoterTakesNoEntriesFromALogThatLacksItsSeal(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	t.Parallel()
 	c := startCluster(t, 3)
 	knowing, misled := c.nodes[0], c.nodes[1:]

@@ -107,6 +107,9 @@ func TestAVoteThatWasTakenWithNoQuorumIsRecordedAfterwards(t *testing.T) {
 
 // The third voter answers the comparison of logs, and hears nothing of Raft after it.
 func TestAVoteThatWasTakenWithNoQuorumIsNotUsedTwice(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
 	t.Parallel()
 	c := startCluster(t, 3)
 	c.verify(c.nodes...)
