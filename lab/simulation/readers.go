@@ -111,11 +111,22 @@ func (w *world) readEverything() {
 			w.violate("%s cannot serve the manifest of round %d", m.name, number)
 		}
 		if r := w.oracle.state.Rounds[number]; r != nil {
-			for shard, replicas := range r.ResultReplicas {
-				if err := c.readShard(w.machine(pick(c.dice, replicas[:]...)), number, shard, api.Aggregate); err != nil {
+			for shard := range r.ResultReplicas {
+				if err := c.readFromAReplica(number, shard); err != nil {
 					w.violate("shard %d of round %d cannot be read: %v", shard, number, err)
 				}
 			}
+		}
+	}
+}
+
+// readFromAReplica excuses only a node that has lost its seat during the call, as when a slow one takes its own back.
+func (c client) readFromAReplica(number round.Number, shard int) error {
+	for {
+		name := pick(c.dice, c.w.oracle.state.Rounds[number].ResultReplicas[shard][:]...)
+		err := c.readShard(c.w.machine(name), number, shard, api.Aggregate)
+		if r := c.w.oracle.state.Rounds[number]; err == nil || r == nil || r.Serves(name, shard) {
+			return err
 		}
 	}
 }
