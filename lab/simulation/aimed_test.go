@@ -20,6 +20,9 @@ var aims = []struct {
 }{
 	{"found pledge counts as synced", "pledge is not durable", pledgesAreNotSynced, "pledge's sync failed"},
 	{"damaged sum supersedes", "deleted what is needed", newerSumRots, "newer sum found rotten"},
+	{"unverified read", "that was not published", resultsRot, "rotten results asked for"},
+	{"old piece is not checked", "receipt without two durable copies", pieceRotsBeforeItsAck, "new piece rotted"},
+	{"report outlives restart", "with too few copies", reporterLosesItsDisk, "reporter joined again"},
 }
 
 const aimedSeeds = 8
@@ -68,13 +71,19 @@ func pledgesAreNotSynced(seed uint64) Scenario {
 	return s
 }
 
-// newerSumRots takes one of three nodes away once all have signed a partial sum, so that the others
-// keep that sum beside their next. The newer one then rots on a node, which reads it.
-func newerSumRots(seed uint64) Scenario {
+// longRound is a calm round on three nodes, whose banks come over many seconds.
+func longRound(seed uint64) Scenario {
 	s := calm(seed)
 	s.Nodes, s.UsedRounds, s.Mischief, s.Weights = 3, 0, 0, slices.Repeat([]uint64{1}, 9)
 	s.Latency, s.FaultGap, s.StormRounds, s.StormLength = 2*time.Millisecond, 300*time.Millisecond, 1, 2*time.Minute
 	s.Settings.Manual, s.Settings.Quorum, s.Settings.Deadline = false, len(s.Weights), 30*time.Second
+	return s
+}
+
+// newerSumRots takes one of three nodes away once all have signed a partial sum, so that the others
+// keep that sum beside their next. The newer one then rots on a node, which reads it.
+func newerSumRots(seed uint64) Scenario {
+	s := longRound(seed)
 	s.Faults = onlyFault("newer sum rots", func(w *world, d dice) {
 		m, place := w.machines[0], round.GroupShard{GroupID: round.GroupID{Round: 1}}
 		sums := func() []*item { return w.oracle.history(1).sums[place] }
@@ -101,4 +110,81 @@ func newerSumRots(seed uint64) Scenario {
 		}
 	})
 	return s
+}
+
+// resultsRot has readers ask a node for results that rotted while it was down.
+func resultsRot(seed uint64) Scenario {
+	s := longRound(seed)
+	s.Weights, s.Settings.Quorum, s.Settings.RetainRounds, s.StormRounds, s.SumBytes = s.Weights[:2], 2, 12, 2, 0
+	s.Faults = onlyFault("results rot", func(w *world, d dice) {
+		m := w.machines[0]
+		if !w.await(time.Minute, func() bool { r := w.oracle.state.Rounds[1]; return r != nil && r.Phase == round.Retired }) {
+			return
+		}
+		for _, name := range m.filesOf(aResult) {
+			w.rotFile(m, name, d)
+		}
+		w.restart(m, w.Latency)
+		if w.sleep(w.ctx, time.Second) {
+			w.note("rotten results asked for", m.name, "")
+			w.newClient("reader").readShardsOf(m)
+		}
+	})
+	return s
+}
+
+// pieceRotsBeforeItsAck restarts a node with a rotten piece that a bank will send again. Only one other node works.
+func pieceRotsBeforeItsAck(seed uint64) Scenario {
+	s := longRound(seed)
+	s.Faults = onlyFault("piece rots before its ack", func(w *world, d dice) {
+		m := w.machines[0]
+		if !w.await(time.Minute, func() bool { return len(w.oracle.history(1).updates) > 0 }) {
+			return
+		}
+		w.restart(w.machines[2], 40*time.Second)
+		for old := m.filesOf(aPiece); w.stormy && w.sleep(w.ctx, w.Latency/4); {
+			for _, name := range m.filesOf(aPiece) {
+				if !slices.Contains(old, name) && m.drive.durable[name].items[0].receipts == 0 {
+					w.note("new piece rotted", m.name, name)
+					w.rotFile(m, name, d)
+					w.restart(m, w.Latency)
+					return
+				}
+			}
+		}
+	})
+	return s
+}
+
+// reporterLosesItsDisk empties the disk of one of the two nodes that published a round. It joins again, and
+// loses the ledger before it can correct its report. The third node, which was away, then makes its own.
+func reporterLosesItsDisk(seed uint64) Scenario {
+	s := longRound(seed)
+	s.Weights, s.Settings.Quorum, s.Settings.RetainRounds, s.StormRounds = s.Weights[:3], 3, 12, 2
+	s.Faults = onlyFault("reporter loses its disk", func(w *world, _ dice) {
+		m, third := w.machines[0], w.machines[2]
+		incarnation := func() any { node, _ := w.oracle.state.Node(m.record.Name); return node.Incarnation }
+		if !w.await(time.Minute, func() bool { return len(w.oracle.history(1).updates) > 0 }) {
+			return
+		}
+		third.kill()
+		defer w.after(0, func() { w.boot(third) })
+		before := incarnation()
+		if !w.await(time.Minute, func() bool { return w.oracle.state.Latest > 0 }) || !w.sleep(w.ctx, time.Second) {
+			return
+		}
+		w.swapDisk(m, files{}, w.Latency)
+		if w.await(time.Minute, func() bool { return incarnation() != before }) {
+			w.note("reporter joined again", m.name, "")
+			w.cut(link{m.name, theLedger}, 10*time.Second)
+			w.extend(&m.drive.hungUntil, 10*time.Second)
+		}
+	})
+	return s
+}
+
+func (m *machine) filesOf(kind string) []string {
+	return slices.DeleteFunc(m.drive.durable.names(), func(name string) bool {
+		return !slices.ContainsFunc(m.drive.durable[name].items, func(it *item) bool { return it.kind == kind })
+	})
 }

@@ -20,19 +20,14 @@ func rotThenDrain(seed uint64, kind string) Scenario {
 	s.Settings.Deadline = 30 * time.Second
 	s.Settings.RetainRounds = 12
 	s.Settings.ReplaceAfter = time.Second
-	filesOf := func(m *machine) []string {
-		return slices.DeleteFunc(m.drive.durable.names(), func(name string) bool {
-			return !slices.ContainsFunc(m.drive.durable[name].items, func(it *item) bool { return it.kind == kind })
-		})
-	}
 	play := func(w *world, d dice) {
 		m := w.machines[0]
-		for len(filesOf(m)) == 0 && w.sleep(w.ctx, time.Second) {
+		for len(m.filesOf(kind)) == 0 && w.sleep(w.ctx, time.Second) {
 			m = pick(d, w.machines...)
 		}
 		cutFrom(func(string) bool { return true })(w, m, d, 10*time.Second)
 		w.sleep(w.ctx, 13*time.Second)
-		for _, name := range filesOf(m) {
+		for _, name := range m.filesOf(kind) {
 			for _, other := range w.machines {
 				if other != m {
 					w.rotFile(other, name, d)

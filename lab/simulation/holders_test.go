@@ -100,7 +100,6 @@ func TestPlantedHolderBugsAreCaught(t *testing.T) {
 		{"verdict is ignored", "has a receipt", anySeed},
 		{"spares are not saved", "receipt without durable shares", anySeed},
 		{"found folder counts as synced", "share is not durable", unreliable},
-		{"found pledge counts as synced", "pledge is not durable", unreliable},
 		{"no catching up", "no progress", anySeed},
 	} {
 		t.Run(c.bugs, func(t *testing.T) {

@@ -109,8 +109,6 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"late checkpoints", "no slack"},
 		{"barrier is not awaited", "torn view"},
 		{"superseded too early", "deleted what is needed"},
-		{"damaged sum supersedes", "deleted what is needed"},
-		{"old piece is not checked", "receipt without two durable copies"},
 		{"bank joins any group", "second receipt"},
 		{"ack before fsync", "receipt without two durable copies"},
 		{"one replica", "receipt without two durable copies"},
@@ -118,7 +116,6 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"stale latest", "stale latest"},
 		{"shard missing, no publish check, no vouchers", "published with a shard missing"},
 		{"one result is enough, no vouchers", "published with too few copies"},
-		{"report outlives restart", "with too few copies"},
 		{"retire on two copies", "retired with too few copies"},
 		{"retire without signatures", "signatures"},
 		{"pieces go without their sum", "with a piece of round"},
@@ -130,7 +127,6 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"read counts as synced", "receipt without two durable copies"},
 		{"hasty removal", "removed too early"},
 		{"stale refusal", "false refusal"},
-		{"unverified read", "that was not published"},
 		{"memory is not given back", "memory leaked"},
 		{"no scrub", "no repair"},
 		{"trusts another's clock", "no progress"},
@@ -162,17 +158,9 @@ func mayShow(s Scenario, bugs string) bool {
 		return slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "forged partial sum" })
 	case "bank joins any group":
 		return s.Settings.GroupBanks == 1 && s.Nodes >= 6
-	case "old piece is not checked":
-		return slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "bit rot" }) &&
-			slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "kill" })
-	case "unverified read":
-		return len(s.Faults) < 12 && slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "bit rot" })
-	case "no scrub", "damaged sum supersedes":
+	case "no scrub":
 		return len(s.Faults) < 8 && s.StormRounds > 1 &&
 			slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "bit rot" })
-	case "report outlives restart":
-		return len(s.Faults) < 12 &&
-			slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "empty disk" || f.Name == "old disk" })
 	}
 	return true
 }
