@@ -23,11 +23,14 @@ import (
 // publishAroundAHeldOrder runs publish until it asks a lying node first where the chain ends. That node has just been
 // handed another operator's order. It names the end that will follow that order, and files it only once publish has
 // signed for that place. The result is the key of that publish, and whether it signed.
+// A publish that passes the lie over never signs, so a few of those end the attack.
 func (v *victim) publishAroundAHeldOrder(other func() policy.Instruction) (key round.KeyID, signed bool) {
 	honest := v.operator.Conn("node-2")
 	var mu sync.Mutex
 	var held *policy.SignedOrder
 	var lie policy.Tip
+	const enoughLies = 3
+	lies := 0 // about the place of the key's order
 	liar := v.standIn(0, v.OperatorKit(), func(w http.ResponseWriter, r *http.Request) bool {
 		mu.Lock()
 		defer mu.Unlock()
@@ -46,6 +49,7 @@ func (v *victim) publishAroundAHeldOrder(other func() policy.Instruction) (key r
 				held = must.Get(tip.Sign(v.operator.Credentials(), time.Now(), other()))
 			}
 			lie = policy.Tip{Position: round.Position{Count: tip.Position.Count + 1, Hash: held.Hash()}, Moment: tip.Moment}
+			lies++
 			return json.NewEncoder(w).Encode(lie) == nil
 		case "POST/v1/orders":
 			body, order := must.Get(io.ReadAll(r.Body)), new(policy.SignedOrder)
@@ -54,6 +58,7 @@ func (v *victim) publishAroundAHeldOrder(other func() policy.Instruction) (key r
 			if o := order.Peek(); held != nil && o.After == lie.Position && len(o.BarKeys) == 0 {
 				signed = signed || honest.Call(v.ctx, r.Method, r.URL.Path, held, nil) == nil
 			} else if held != nil && o.After == lie.Position {
+				lies--
 				return json.NewEncoder(w).Encode(struct{}{}) == nil // It is only the bar again.
 			}
 		}
@@ -64,11 +69,14 @@ func (v *victim) publishAroundAHeldOrder(other func() policy.Instruction) (key r
 		file, newKey := v.newKey(nil)
 		output := v.run("publish "+file, v.OperatorKit())
 		mu.Lock()
-		isDone := signed
+		isDone, hasResisted := signed, lies >= enoughLies
 		mu.Unlock()
 		if isDone {
 			v.t.Logf("publish: %s", output)
 			return newKey.ID(), true
+		}
+		if hasResisted {
+			break
 		}
 	}
 	return key, false
