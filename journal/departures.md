@@ -61,7 +61,8 @@ A running node R is revoked, and S is silent. The signer hears all the others, a
 | second run | witnessed a receipt | witnessed it too, and is cut off | is the third witness, and has deleted it | not sign, by point 4 |
 
 It gets the same messages in both, so it waits until S answers or is revoked too, and the status names S. The same two runs arise if R has left in good order, and all but one of the nodes that heard it are then silent or have lost their disks.
-`sealedsum revoke` says so before it asks for consent, and names the drain, after which nothing waits. It does not refuse, since a compromised node must go at once.
+A dead node counts as running if it is revoked while fewer than three nodes work and have their notes, since so few cannot show a loss. The simulation's operator revokes only then, and so follows all the advice for that round.
+For a running node, `sealedsum revoke` tells of the wait before it asks for consent, and names the drain, after which nothing waits. It does not refuse, since a compromised node must go at once.
 
 ## What it costs
 

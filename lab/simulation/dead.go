@@ -12,7 +12,7 @@ import (
 
 // findWitnesses follows the status's advice, but only where the fault model lets rounds wait for an operator.
 // With fewer than three nodes that work it revokes the dead, and with only one it ends a handicap.
-// So few nodes cannot tell that one was lost, so a round that such a revocation concerns may wait for the other dead.
+// So few nodes cannot tell that one was lost, so a round that such a revocation concerns may wait for any other.
 // Anywhere else the cluster must get on by itself.
 func (c client) findWitnesses(at *machine, why string) {
 	_, advice, isShort := strings.Cut(why, "has too few witnesses")
@@ -25,7 +25,7 @@ func (c client) findWitnesses(at *machine, why string) {
 	for _, m := range c.w.machines {
 		switch {
 		case !slices.Contains(named, m.name):
-		case m.handicap != "" && (sound < round.VouchersNeeded || mustFinish && sound < round.MostWitnesses):
+		case m.handicap != "" && (sound < round.VouchersNeeded || mustFinish):
 			c.w.note("handicapped node brought back", c.name, m.name)
 			m.isBroughtBack = true
 		case m.lost:
