@@ -41,3 +41,22 @@ source.
 
 One message misled too. After the restore, a `fetch` with no round waited for a minute, and then began with "the cluster
 did not answer in time". The true reason and the remedy came only at the end, in brackets.
+
+## The reference, against the code
+
+A script compared every command and flag in the pages with `--help`, and looked for every quoted name in the source. All
+of them exist. The same model then compared the constants behind the timeouts and limits, and the fields of kits, plans,
+orders and workloads. It did not derive the cryptographic argument again, or trace each deletion through the code.
+
+- The protocol lacked the order `remove_model`, which matters because unknown fields of an order are refused.
+- The kit's page lacked `zones` and `buffer`, and the list of deletions lacked a bank's local tensors.
+- The page on workloads called the round time the main figure. It is the added wait.
+
+| words | before | after | after, without code blocks and table marks |
+| --- | ---: | ---: | ---: |
+| the manual | 32,900 | 33,100 | 27,300 |
+| the reference and the page on workloads | 31,000 | 30,200 | 26,200 |
+
+**By `wc -w`, the manual still misses its aim of 30,000.** The trial asked for more words, and not fewer. A search for
+similar sentences on different pages found mostly definitions and promises that each page's reader needs. What is left
+to cut is limits and recovery steps, so we stopped.
