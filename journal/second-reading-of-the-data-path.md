@@ -18,8 +18,8 @@ We first took a failed check of a receipt, in the middle of a pass over eight pi
 
 ## What is left
 
-- The simulation's disks have no hard links, so it never plays a result that is written once. [A patch](trials/simulated-hard-links.patch) adds them, with rot that strikes both names.
-  With it, 1,560 seeds made some 9,000 links and lost nothing, and `TestInnerBuild` passes. But no seed of `TestSeedsWithRuns2` then reaches a refused run, so that test needs more seeds first.
+- The simulation's disks had no hard links, so it never played a result that is written once. `lab/simulation/links.go` adds them, with rot that strikes both names.
+  With it, 1,560 seeds made some 9,000 links and lost nothing, and `TestInnerBuild` passes. It was held back while no seed of `TestSeedsWithRuns2` reached a refused run. With later traces one does, and 4,000 more seeds made 22,154 links and passed.
 - The simulation's seed 3222 waits for ever with three sound nodes. Two nodes die 1.5 s apart, and one of them is drained and removed. That is [the wait after a departure](departures.md#what-it-costs),
   and the status names the other. The simulated operator follows that advice only after a revocation of its own.
 - By reading: a node that has come back can count as lost until it next speaks or is greeted, some 5 s later. Meanwhile a close gives it only twice the time of the others, so it may still count as out of reach.

@@ -52,7 +52,7 @@ func (o *oracle) expect(u *update) {
 func (o *oracle) identify(name string, data []byte) *content {
 	c := &content{data: data}
 	const size = len(round.Hash{})
-	hash := round.HashOf(data)
+	hash := round.HashOf(o.followRecipe(data))
 	if strings.Contains(name, aPartial) {
 		hash = partialID(hash)
 	}

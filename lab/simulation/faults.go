@@ -202,16 +202,27 @@ func (w *world) rotFile(m *machine, name string, d dice) {
 	// A file whose removal is not synced yet is no copy to fall back on.
 	left := maps.Clone(v.durable)
 	maps.DeleteFunc(left, func(name string, _ *content) bool { return v.visible[name] == nil })
-	old, c := left[name], w.oracle.identify(name, flipBit(left[name].data, d))
-	left[name] = c
-	rotted := slices.DeleteFunc(slices.Clone(old.items), func(it *item) bool { return slices.Contains(c.items, it) })
-	c.rotted = slices.Concat(old.rotted, rotted)
-	if len(old.rotted) > 0 {
-		c.readAt = old.readAt
+	data := flipBit(left[name].data, d)
+	names := slices.DeleteFunc(left.names(), func(other string) bool {
+		return other != name && !left[other].isSameFile(left[name])
+	})
+	for _, name := range names {
+		if v.visible[name] != v.durable[name] {
+			return
+		}
+		old, c := left[name], w.oracle.identify(name, data)
+		left[name] = c
+		rotted := slices.DeleteFunc(slices.Clone(old.items), func(it *item) bool { return slices.Contains(c.items, it) })
+		c.rotted = slices.Concat(old.rotted, rotted)
+		if len(old.rotted) > 0 {
+			c.readAt = old.readAt
+		}
 	}
 	if w.destroy(v, left) {
-		v.visible[name] = c
-		m.noteDamage(name)
+		for _, name := range names {
+			v.visible[name] = left[name]
+			m.noteDamage(name)
+		}
 	}
 }
 

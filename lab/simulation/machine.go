@@ -118,7 +118,7 @@ func (w *world) boot(m *machine) {
 		Self: m.record, AckKey: ed25519.NewKeyFromSeed(w.dice(m.name).bytes(ed25519.SeedSize)),
 		Ledger: view, Peers: peers{p}, SumBytes: w.SumBytes, Log: log,
 	}).NewNode(aggregator.Config{
-		Ledger: view, Disk: disk{p}, Peers: peers{p}, Signer: w.federation.Node(m.record.Name),
+		Ledger: view, Disk: linkingDisk{disk{p}}, Peers: peers{p}, Signer: w.federation.Node(m.record.Name),
 		Workers: w.Workers, CacheBytes: w.CacheBytes, Log: log,
 	})
 	p.admission = w.newAdmission(m, log)
