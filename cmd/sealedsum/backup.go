@@ -66,6 +66,9 @@ func newBackupCommand() *cobra.Command {
 
 // parseAge reads a positive duration, or a number of days.
 func parseAge(text string) (time.Duration, error) {
+	if strings.HasSuffix(text, "m") && !strings.Contains(text, "h") { // Whoever meant months would lose them all.
+		return 0, errors.New("m could mean minutes or months: write an age such as 180d or 12h")
+	}
 	age, _ := time.ParseDuration(text)
 	if number, inDays := strings.CutSuffix(text, "d"); inDays {
 		days, _ := strconv.ParseUint(number, 10, 16)

@@ -87,10 +87,14 @@ func filesAfter(n int) fstest.MapFS {
 var sound = backup.Mark{PassedAudit: true, HasModel: true}
 
 func (w world) send(files fstest.MapFS, mark backup.Mark) error {
+	return w.sendModels(files, backup.Marks{"": mark})
+}
+
+func (w world) sendModels(files fstest.MapFS, marks backup.Marks) error {
 	dir := w.TempDir()
 	must.Do(os.CopyFS(dir, files))
 	d := must.Get(w.open().Begin(w.Context(), []string{w.key.Recipient().String()}))
-	return d.Commit(w.Context(), dir, slices.Collect(maps.Keys(files)), backup.Marks{"": mark})
+	return d.Commit(w.Context(), dir, slices.Collect(maps.Keys(files)), marks)
 }
 
 func (w world) backUpAndPrune(n int) error {
@@ -158,6 +162,7 @@ func TestOnlyAStoreThatIsTrustedIsCalled(t *testing.T) {
 func testStore(t *testing.T, newStore func() store) {
 	for name, test := range map[string]func(fresh func() world){
 		"interruptions": testInterruptions, "pruning": testPruning, "two runs": testTwoRuns, "keys and damage": testKeys,
+		"a removed model": testRemovedModel,
 	} {
 		t.Run(name, func(t *testing.T) {
 			test(func() world {
@@ -280,4 +285,15 @@ func testKeys(fresh func() world) {
 	if err := extract(); !refusal.Is(err, refusal.VerificationFailed) {
 		w.Errorf("a catalogue that leaves its folder gives %v", err)
 	}
+}
+
+// The last backup with a removed model is the only copy of its rounds.
+func testRemovedModel(fresh func() world) {
+	w := fresh()
+	for n := 2; n <= 3; n++ {
+		must.Do(w.sendModels(filesAfter(n), backup.Marks{"": sound, "cards": sound}))
+	}
+	must.Do(w.backUpAndPrune(4))
+	must.Do(w.backUpAndPrune(5))
+	w.expect(5, 3)
 }

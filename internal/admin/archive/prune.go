@@ -57,10 +57,10 @@ func (a *Archive) Prune(ctx context.Context, keep time.Duration) error {
 
 // addsTo reports whether an older backup is better, in some model, than all that were found before, and notes that.
 func addsTo(found, older backup.Marks) (isBetter bool) {
-	for name, before := range found {
-		best := before
-		best.PassedAudit = best.PassedAudit || older[name].PassedAudit
-		best.HasModel = best.HasModel || older[name].HasModel
+	for name, mark := range older { // The newer ones lack a model that has been removed.
+		before, best := found[name], found[name]
+		best.PassedAudit = best.PassedAudit || mark.PassedAudit
+		best.HasModel = best.HasModel || mark.HasModel
 		found[name], isBetter = best, isBetter || best != before
 	}
 	return isBetter
