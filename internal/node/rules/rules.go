@@ -352,8 +352,14 @@ func (s *State) Readable(n round.Number) error {
 
 // CheckEnrolled refuses a bank that is not on the roster.
 func (s *State) CheckEnrolled(bank round.Bank) error {
-	if _, enrolled := s.Members[bank]; !enrolled {
-		return refusal.New(refusal.Forbidden, "%q is not enrolled in this federation; ask the operator", bank)
+	if _, enrolled := s.Members[bank]; enrolled {
+		return nil
 	}
-	return nil
+	where := "this federation"
+	if s.Model != "" {
+		where = "model " + s.Model
+	} else if len(s.Models) > 0 {
+		where = "the first model, without which it cannot open an added model either"
+	}
+	return refusal.New(refusal.Forbidden, "%q is not enrolled in %s; ask the operator", bank, where)
 }
