@@ -56,12 +56,8 @@ func recoverLedger(cmd *cobra.Command, flags *kitFlags, c *remote.Cluster, word 
 		return err
 	}
 	printSurvey(cmd.ErrOrStderr(), o.Nodes)
-	if err := o.Check(word, o.firstRound); err != nil {
+	if err := o.check(word); err != nil && !o.TakeAsRepeat(word) {
 		return err
-	}
-	if word.FirstRound != 0 && word.FirstRound <= o.newest || word.FirstRound > round.MaxFirstRound {
-		return refusal.New(refusal.BadRequest, "round %d has been used, and more may have been since; "+
-			"give --first-round %d", o.newest, o.firstRound)
 	}
 	if err := goAhead(cmd, o.effects(word)...); err != nil {
 		return err
@@ -93,6 +89,17 @@ func recoverLedger(cmd *cobra.Command, flags *kitFlags, c *remote.Cluster, word 
 			fmt.Fprintf(w, "Then add new nodes, and run 'sealedsum node drain' for %s.\n", strings.Join(word.Gone, ", "))
 		}
 	})
+}
+
+func (o *outage) check(word api.Recovery) error {
+	if err := o.Check(word, o.firstRound); err != nil {
+		return err
+	}
+	if word.FirstRound != 0 && word.FirstRound <= o.newest || word.FirstRound > round.MaxFirstRound {
+		return refusal.New(refusal.BadRequest, "round %d has been used, and more may have been since; "+
+			"give --first-round %d", o.newest, o.firstRound)
+	}
+	return nil
 }
 
 func (o *outage) effects(word api.Recovery) (effects []string) {

@@ -11,6 +11,6 @@ It did so 28 times, and the ledger came back only 8 s after the last (§F12, §F
 So the runbook's "recover again" still restarts a recovery that is stuck.
 A repeat also got `bad_request` if it came while every node was starting afresh. It now gets `unavailable`. If only some are, it may still be refused, and names them.
 
-**What is left.** A repeat that comes just after the ledger is back changes nothing, but is refused with "the ledger works". §F12 wants the first answer, so a run with `--from-kit` can fail there.
+A repeat just after the ledger was back was refused with "the ledger works". A node now says which recovery it started with, so until it next restarts, the same command gets the first answer.
 
-**The test** is `an-impatient-operator-repeats-it.txtar`.
+**The tests** are `an-impatient-operator-repeats-it.txtar`, `a-power-cut-with-one-dead-node.txtar` and `all-ledgers-are-old-copies.txtar`.

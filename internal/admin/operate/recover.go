@@ -78,6 +78,24 @@ func (o *Outage) compareLogs(ctx context.Context, heard Survey) (err error) {
 	return nil
 }
 
+func isSame(a *api.Recovery, b api.Recovery) bool {
+	return a != nil && slices.Equal(a.Gone, b.Gone) && a.FirstRound == b.FirstRound &&
+		a.DisksAreCurrent == b.DisksAreCurrent
+}
+
+// TakeAsRepeat reports whether this very recovery has brought the ledger back. ToTell then has the nodes that took it.
+func (o *Outage) TakeAsRepeat(r api.Recovery) bool {
+	hasFinished := func(s *api.Standing) bool { return isSame(s.Recovered, r) }
+	if !o.LedgerWorks || len(o.Nodes.Where(hasFinished)) == 0 || o.Nodes.CheckGone(r.Gone) != nil {
+		return false
+	}
+	o.ToTell = o.Nodes.Where(func(s *api.Standing) bool {
+		isKeptOut := s.IsWaiting && r.FirstRound == 0 // Rounds are never given up twice.
+		return hasFinished(s) || isSame(s.Recovery, r) || isKeptOut
+	})
+	return true
+}
+
 // Check refuses a recovery that the nodes would not carry out, or that has a slip in it. It suggests round first.
 func (o *Outage) Check(r api.Recovery, first round.Number) error {
 	if err := o.Nodes.CheckGone(r.Gone); err != nil {
@@ -109,8 +127,7 @@ func (o *Outage) Check(r api.Recovery, first round.Number) error {
 // Recover gives the nodes the operator's word, and waits until they have a ledger again.
 func (o *Outage) Recover(ctx context.Context, r api.Recovery, patience time.Duration, waiting func(string)) error {
 	err := o.ToTell.each(func(row NodeRow) error {
-		if begun := row.Standing.Recovery; begun != nil && slices.Equal(begun.Gone, r.Gone) &&
-			begun.FirstRound == r.FirstRound && begun.DisksAreCurrent == r.DisksAreCurrent {
+		if isSame(row.Standing.Recovery, r) || o.LedgerWorks && isSame(row.Standing.Recovered, r) {
 			row.Standing.Start = "" // It has started afresh already.
 			return nil
 		}

@@ -97,10 +97,15 @@ func (r *rescue) addVoter(s *api.Standing, hasHadLedger bool) (err error) {
 	if !s.HasLedger && !s.LostWrites && r.membership.CalledRevoked() == nil {
 		s.Why = cmp.Or(status.Reason, "the ledger has no quorum")
 	}
-	if !hasHadLedger && time.Since(r.startedAt) < recoveryTime && (report.Override || report.IsRunning) &&
-		(len(report.Gone) > 0 || report.SkipsRounds) {
-		s.Recovery = &api.Recovery{
+	if len(report.Gone) > 0 || report.SkipsRounds {
+		word := &api.Recovery{
 			Gone: report.Gone, FirstRound: round.Number(report.FirstRound), DisksAreCurrent: report.DisksAreCurrent,
+		}
+		if !hasHadLedger && time.Since(r.startedAt) < recoveryTime && (report.Override || report.IsRunning) {
+			s.Recovery = word
+		}
+		if s.HasLedger {
+			s.Recovered = word
 		}
 	}
 	if log := report.Log; log != nil {

@@ -34,6 +34,8 @@ type Standing struct {
 	Restore round.RestoreID `json:"restore,omitempty"`
 	// Recovery is one that it has only just begun. To tell it again would put it back to the beginning.
 	Recovery *Recovery `json:"recovery,omitempty"`
+	// Recovered is the one with which it last started, now that it has a ledger.
+	Recovered *Recovery `json:"recovered,omitempty"`
 	// Vacancy is set while it may take a backup. See [policy.Founder].
 	Vacancy string `json:"vacancy,omitempty"`
 	// RestoreFailed says that it does so again, because it could not use the last. Why has the reason.
