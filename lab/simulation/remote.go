@@ -124,8 +124,15 @@ func (r remoteNode) Confirm(ctx context.Context, number round.Number) (*api.Rece
 		fmt.Sprint("confirm ", number), func(ctx context.Context, n *aggregator.Node) (*api.Receipt, error) {
 			entry, err := n.Ingest.Confirm(ctx, number, round.Bank(r.name))
 			receipt := r.receipt(number, entry)
-			receipt.Witnesses = n.Witness.WitnessesOfReceipt()
+			receipt.Witnesses, receipt.Slack = n.Witness.WitnessesOfReceipt(), n.Ingest.Slack(number, round.Bank(r.name))
 			return receipt, err
+		})
+}
+
+func (r remoteNode) AwaitSlack(ctx context.Context, number round.Number) (api.Slack, error) {
+	return askRemote(ctx, r,
+		fmt.Sprint("slack ", number), func(ctx context.Context, n *aggregator.Node) (api.Slack, error) {
+			return n.Ingest.AwaitSlack(ctx, number, round.Bank(r.name))
 		})
 }
 

@@ -37,6 +37,9 @@ type boundedDisk struct {
 	capacity int64
 	// writeTime is how long a write takes, and sumTime how much longer that of a partial sum does.
 	writeTime, sumTime time.Duration
+	// slowdown is how many nanoseconds longer each write of a piece or a sum has come to take.
+	// sumSlowdown is the same for sums alone.
+	slowdown, sumSlowdown atomic.Int64
 	// readTime is how long it takes to read a piece.
 	readTime time.Duration
 	// fails, if set, may refuse a read or a write of a name.
@@ -68,7 +71,10 @@ func (d *boundedDisk) Free() int64 {
 func (d *boundedDisk) Put(name string, data []byte) error {
 	time.Sleep(d.writeTime)
 	if strings.Contains(name, "partials") {
-		time.Sleep(d.sumTime)
+		time.Sleep(d.sumTime + time.Duration(d.sumSlowdown.Load()))
+	}
+	if strings.Contains(name, "partials") || strings.Contains(name, "pieces") {
+		time.Sleep(time.Duration(d.slowdown.Load()))
 	}
 	if int64(len(data)) > d.Free() {
 		return errors.New("the disk is full")
@@ -173,6 +179,8 @@ type wholeNodes struct {
 	zones   map[round.NodeName]string
 	// sendTime is how many nanoseconds a node takes to answer another that asks for a file.
 	sendTime atomic.Int64
+	// thirdLinkTime is how many nanoseconds longer a piece or a sum takes to get to node-3.
+	thirdLinkTime atomic.Int64
 	// commitAt is the earliest time at which a bank commits.
 	commitAt time.Time
 	// sumBytes is as in MachineConfig. With 1, every round is large.
@@ -448,10 +456,17 @@ func onNode[T any](p directPeers, to round.Node, call func(*Node) (T, error)) (n
 	return call(n)
 }
 
+func (p directPeers) carryTo(name round.NodeName) {
+	if name == "node-3" {
+		time.Sleep(time.Duration(p.x.thirdLinkTime.Load()))
+	}
+}
+
 func (p directPeers) File(
 	_ context.Context, to round.Node, r round.Number, shard int, hash round.Hash,
 ) ([]byte, error) {
 	time.Sleep(time.Duration(p.x.sendTime.Load()))
+	defer p.carryTo(p.self)
 	return onNode(p, to, func(n *Node) ([]byte, error) { return n.Blobs.File(r, shard, hash) })
 }
 
@@ -464,6 +479,7 @@ func (p directPeers) Consents(_ context.Context, to round.Node, r round.Number) 
 }
 
 func (p directPeers) KeepCopy(ctx context.Context, to round.Node, run ingest.Run) (record.Ack, error) {
+	p.carryTo(to.Name)
 	return onNode(p, to, func(n *Node) (record.Ack, error) { return n.Ingest.KeepCopy(ctx, run) })
 }
 

@@ -2,6 +2,7 @@ package fold
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
@@ -50,6 +51,35 @@ func (s *Service) awaitTurn(ctx context.Context) bool {
 }
 
 func (s *Service) isBehind() bool {
-	cached := s.CacheBytes - s.cache.free()
-	return s.Files.WriteTime(s.backlog.Load()-int64(cached)) > longestBacklog
+	return s.Files.WriteTime(s.toReadBack(0, false)) > longestBacklog
+}
+
+// toReadBack counts the bytes of receipted pieces that the fold has yet to read from the disk,
+// and if asked those of round n's uploads that are still under way.
+func (s *Service) toReadBack(n round.Number, withUploads bool) int64 {
+	bytes := s.backlog.Load()
+	if withUploads {
+		bytes = max(bytes, s.unfolded.add(n, 0))
+	}
+	return max(bytes-int64(s.CacheBytes-s.cache.free()), 0)
+}
+
+// unfolded counts the bytes of the newest round's pieces that this node has taken, and not yet added up.
+type unfolded struct {
+	mu    sync.Mutex
+	round round.Number
+	bytes int64
+}
+
+// add returns round n's new count.
+func (u *unfolded) add(n round.Number, bytes int) int64 {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if n < u.round {
+		return 0
+	} else if n > u.round {
+		u.round, u.bytes = n, 0
+	}
+	u.bytes = max(u.bytes+int64(bytes), 0)
+	return u.bytes
 }

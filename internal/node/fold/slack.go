@@ -1,10 +1,8 @@
 package fold
 
 import (
-	"cmp"
 	"context"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
@@ -16,102 +14,22 @@ import (
 
 // An update must be on three disks within 10 s of its receipt. The cheap way is a partial sum, which a
 // checkpoint asks for after 5 s. Where that would be late, the pieces themselves go to the third replica.
+// In a busy round that would only add to the load, so there the bank is told to wait before it takes its receipt.
 
 const (
 	// timelyCheckpoint is the longest that making and copying the sums may take.
 	timelyCheckpoint = 4 * time.Second
 	// checkpointPasses is about how often a checkpoint reads or writes as much as a node's sums.
 	checkpointPasses = 3
+	// gatherWhenDue is how long a standby waits for a due sum of a few receipts before it fetches their pieces.
+	gatherWhenDue = 2 * time.Second
 )
 
 // NeedsThirdCopies reports whether a round's pieces cannot count on a sum to reach a third disk in time.
 func (s *Service) NeedsThirdCopies(state *rules.State, r *round.Round) bool {
-	return s.Files.IsLarge(state, r) || s.stopwatch.wasLate.Load() ||
+	_, pace := s.exposure.look()
+	return s.Files.IsLarge(state, r) || pace.wasLate ||
 		s.Files.WriteTime(checkpointPasses*state.SumBytesPerNode(r)) > timelyCheckpoint
-}
-
-// stopwatch times checkpoints, for what neither the model's size nor this node's disk foretells, such as a slow link.
-type stopwatch struct {
-	// lately is how long they have taken, in nanoseconds.
-	lately atomic.Int64
-	// wasLate is set only for a checkpoint of a few receipts. One of many is more likely late for the
-	// load, which third copies would add to. It helps more to begin the next one sooner.
-	wasLate atomic.Bool
-
-	// last is the state at the last look, and pending has the checkpoints that are being timed, the oldest first.
-	last    *rules.State
-	pending []timedCheckpoint
-}
-
-type timedCheckpoint struct {
-	// before is the last state without it, and first the first with it.
-	before, first *rules.State
-	seenAt        time.Time
-}
-
-// maxTimed bounds the states that are kept while checkpoints do not end.
-const maxTimed = 8
-
-// timeCheckpoints is called by one goroutine, at each news. A node that fails says nothing of the others' pace.
-func (s *Service) timeCheckpoints(state *rules.State) {
-	w := &s.stopwatch
-	before := cmp.Or(w.last, state)
-	w.last = state
-	isSameRun := func(a, b round.Node) bool { return a.Incarnation == b.Incarnation && a.TakesWork() && b.TakesWork() }
-	if !slices.EqualFunc(before.Nodes, state.Nodes, isSameRun) {
-		w.pending = nil
-		w.wasLate.Store(false)
-		w.lately.Store(0)
-		return
-	}
-	if newlyDue, _ := receiptsAfter(before, state); newlyDue > 0 && len(w.pending) < maxTimed {
-		w.pending = append(w.pending, timedCheckpoint{before, state, time.Now()})
-	}
-	for ; len(w.pending) > 0 && s.areOnThreeDisks(w.pending[0].first, state); w.pending = w.pending[1:] {
-		c := w.pending[0]
-		took := time.Since(c.seenAt)
-		_, atFirst := receiptsAfter(c.before, c.first)
-		_, atLast := receiptsAfter(c.before, state)
-		w.lately.Store(max(int64(took), w.lately.Load()*3/4))
-		isLate := took > timelyCheckpoint && max(atFirst, atLast) <= checkpointPasses
-		if !w.wasLate.Swap(isLate) && isLate {
-			s.Log.Info("sums are slow to reach three disks, so pieces get a third copy for now", "took", took)
-		}
-	}
-}
-
-// receiptsAfter counts the receipts of which no sum was due in an earlier state: those of which one is now, and all.
-func receiptsAfter(before, now *rules.State) (due, all int) {
-	for id := range now.GroupsInView() {
-		receipts, _ := now.ReceiptsOf(id)
-		dueNow, _ := now.DueSum(id)
-		dueBefore, _ := before.DueSum(id)
-		due, all = due+dueNow-dueBefore, all+len(receipts)-dueBefore
-	}
-	return due, all
-}
-
-// CheckpointTime is how long sums have lately taken to reach three disks, or 0 if no update waits for that.
-func (s *Service) CheckpointTime(state *rules.State, r *round.Round) time.Duration {
-	if s.NeedsThirdCopies(state, r) {
-		return 0
-	}
-	return time.Duration(s.stopwatch.lately.Load())
-}
-
-// areOnThreeDisks reports whether the sums of this node's shards that were due in one state have three
-// signers in another. A large round's updates do not wait for that.
-func (s *Service) areOnThreeDisks(asked, now *rules.State) bool {
-	r := asked.Current()
-	if r == nil || s.Files.IsLarge(asked, r) ||
-		now.Rounds[r.Number] == nil || now.Rounds[r.Number].Phase == round.Retired {
-		return true
-	}
-	return !slices.ContainsFunc(r.GroupShardsOf(s.self), func(id round.GroupShard) bool {
-		due, _ := asked.DueSum(id.GroupID)
-		isLasting := func(sum record.PartialSum) bool { return now.IsLasting(id, sum) }
-		return due > 0 && !slices.ContainsFunc(now.AgreedSums(id, due), isLasting)
-	})
 }
 
 // hasPieces reports whether this disk has the shard's piece of each receipt.
@@ -128,7 +46,9 @@ func (r *replica) gatherPieces(
 ) time.Duration {
 	// In a small round, to fetch many would cost more than the sum that is late, and make it later still.
 	isDear := len(receipts)-held > checkpointPasses && !r.Files.IsLarge(state, theRound)
-	if isDear || theRound.IsPublished() || !r.NeedsThirdCopies(state, theRound) {
+	since := r.standby.waitingSince
+	isWanted := r.NeedsThirdCopies(state, theRound) || !since.IsZero() && time.Since(since) >= gatherWhenDue
+	if isDear || theRound.IsPublished() || !isWanted {
 		return timing.Idle
 	}
 	if left := time.Until(r.gatherAfter); left > 0 {

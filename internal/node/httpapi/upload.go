@@ -229,6 +229,11 @@ func (s *Server) confirm(c *call) error {
 	return c.sendJSON(s.signReceipt(c.round, entry))
 }
 
+func (s *Server) slack(c *call) error {
+	slack, err := s.Node.Ingest.AwaitSlack(c.Context(), c.round, c.bank())
+	return c.sendJSON(api.SlackAnswer{Slack: slack}, err)
+}
+
 // readClaim waits for a claim that arrives slowly. With key holders it carries hundreds of
 // kilobytes of shares, which a slow link could never deliver in the time that readJSON allows.
 func (s *Server) readClaim(c *call, claim *record.Claim) error {
@@ -252,5 +257,8 @@ func (s *Server) readClaim(c *call, claim *record.Claim) error {
 
 func (s *Server) signReceipt(n round.Number, entry record.Entry) (*api.Receipt, error) {
 	signature, err := s.Credentials.Sign(api.PurposeReceipt, entry.ReceiptMessage(n))
-	return &api.Receipt{Round: n, Entry: entry, Signature: signature, Witnesses: s.Node.Witness.WitnessesOfReceipt()}, err
+	return &api.Receipt{
+		Round: n, Entry: entry, Signature: signature,
+		Witnesses: s.Node.Witness.WitnessesOfReceipt(), Slack: s.Node.Ingest.Slack(n, entry.Bank),
+	}, err
 }

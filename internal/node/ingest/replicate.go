@@ -180,7 +180,8 @@ func (s *Service) copyTo(ctx context.Context, state *rules.State, name round.Nod
 		// The view is newer than the round's record, and that replica has been removed since.
 		return copyOutcome{node: name, err: refusal.New(refusal.Unavailable, "%s has left the cluster", name)}
 	}
-	o := copyOutcome{node: name}
+	o, began := copyOutcome{node: name}, time.Now()
+	defer func() { s.copyTimes.note(name, max(time.Since(began)-2*s.Pace.RoundTrip(name), 0)) }()
 	if name == s.self {
 		o.ack, o.err = s.keep(run)
 	} else {
@@ -226,6 +227,12 @@ func (c *lateCopies) choose(
 		fit++
 	}
 	return replicas[:], fit
+}
+
+func (c *lateCopies) has(name round.NodeName) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.counts[name] > 0
 }
 
 func (c *lateCopies) add(name round.NodeName, delta int) {

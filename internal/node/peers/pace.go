@@ -81,10 +81,13 @@ func Unmeasured() *Pace {
 }
 
 // Distance is the part of a transfer's time that the round trips to a peer explain.
-func (p *Pace) Distance(name round.NodeName) time.Duration {
+func (p *Pace) Distance(name round.NodeName) time.Duration { return coldRoundTrips * p.RoundTrip(name) }
+
+// RoundTrip is that to a peer, or 0 if it is not known.
+func (p *Pace) RoundTrip(name round.NodeName) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return coldRoundTrips * p.peers[name].roundTrip
+	return p.peers[name].roundTrip
 }
 
 // AtBest is how long some bytes would take, the slower way, at the best rate that any link has lately shown.

@@ -1,0 +1,180 @@
+package aggregator
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/blobs"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// takeReceipt submits to round 1, and then waits as a client does. It returns how long that wait was.
+func (x *wholeNodes) takeReceipt(i int) time.Duration {
+	x.mustSubmit(1, i)
+	filedAt := time.Now()
+	said := map[api.Slack]*Node{}
+	for _, name := range x.all()[:round.VouchersNeeded] {
+		node := must.Get(x.node(name))
+		must.Get(node.Ingest.Confirm(x.Context(), 1, bankName(i)))
+		said[node.Ingest.Slack(1, bankName(i))] = node
+	}
+	if said[api.SlackLate] != nil || said[api.SlackTimely] == nil {
+		x.within(mendingTime, func() bool {
+			slack, err := cmp.Or(said[api.SlackLate], said[api.SlackUnknown]).Ingest.AwaitSlack(x.Context(), 1, bankName(i))
+			return err == nil && slack == api.SlackTimely
+		})
+	}
+	return time.Since(filedAt)
+}
+
+// takeReceiptAndExpectSlack looks at the disks 10 s after the bank has its receipt.
+func (x *wholeNodes) takeReceiptAndExpectSlack(i int) {
+	x.takeReceipt(i)
+	time.Sleep(10 * time.Second)
+	if disks := x.disksWith(bankName(i)); disks < round.Replicas {
+		x.Errorf("10 s after %s had its receipt, a piece of its update is on %d disks", bankName(i), disks)
+	}
+}
+
+// disksWith counts the disks that have a bank's piece of round 1 or a sum of it, for the shard with the fewest.
+func (x *wholeNodes) disksWith(bank round.Bank) int {
+	state, group, fewest := x.state(), round.GroupID{Round: 1}, round.Replicas
+	if state.Rounds[1].Phase == round.Retired {
+		return fewest // That takes three copies of the result.
+	}
+	receipts, _ := state.ReceiptsOf(group)
+	place := slices.IndexFunc(receipts, func(r *record.Receipt) bool { return r.Bank == bank })
+	for shard, hash := range receipts[place].Pieces {
+		disks := 0
+		for _, name := range x.all() {
+			files := must.Get(x.node(name)).Blobs
+			if files.Holds(blobs.Shard{Round: 1, Index: shard}.Piece(hash)) ||
+				files.Partial(round.GroupShard{GroupID: group, Shard: shard}).Receipts > place {
+				disks++
+			}
+		}
+		fewest = min(fewest, disks)
+	}
+	return fewest
+}
+
+func openRoundOf(banks int) clusterShape {
+	return clusterShape{nodes: 3, banks: banks + 1, quorum: banks + 1, diskBytes: ampleDisk}
+}
+
+func (x *wholeNodes) inTurn(banks int, apart time.Duration, play func(bank int)) {
+	var wg sync.WaitGroup
+	for i := range banks {
+		wg.Go(func() { play(i) })
+		time.Sleep(apart)
+	}
+	wg.Wait()
+}
+
+// Only the sums show it. They take longer and longer, until a checkpoint needs 16 s.
+func TestSlackHoldsWhileNodesBecomeSaturated(t *testing.T) {
+	const banks = 100
+	withWholeNodes(t, openRoundOf(banks), func(x *wholeNodes) {
+		x.inTurn(banks, time.Second/2, func(i int) {
+			for _, disk := range x.disks {
+				disk.sumSlowdown.Store(int64(time.Duration(min(i, 80)) * 100 * time.Millisecond))
+			}
+			x.takeReceiptAndExpectSlack(i)
+		})
+	})
+}
+
+func TestSlackHoldsThoughALinkOrADiskHasJustSlowed(t *testing.T) {
+	for name, slow := range map[string]func(*wholeNodes){
+		"a link": func(x *wholeNodes) { x.thirdLinkTime.Store(int64(7 * time.Second)) },
+		"a disk": func(x *wholeNodes) { x.disks["node-3"].slowdown.Store(int64(7 * time.Second)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			const banks = 6
+			withWholeNodes(t, openRoundOf(banks+1), func(x *wholeNodes) {
+				x.takeReceiptAndExpectSlack(banks)
+				slow(x)
+				x.inTurn(banks, 100*time.Millisecond, x.takeReceiptAndExpectSlack)
+			})
+		})
+	}
+}
+
+func TestSlackHoldsThoughBothDisksSlowJustAfterTheReceipt(t *testing.T) {
+	withWholeNodes(t, openRoundOf(1), func(x *wholeNodes) {
+		x.takeReceipt(0)
+		id := round.GroupShard{GroupID: round.GroupID{Round: 1}}
+		replicas := x.state().Rounds[1].ReplicasOf(id)
+		for _, name := range replicas.Active() {
+			x.disks[name].slowdown.Store(int64(8 * time.Second))
+		}
+		time.Sleep(10 * time.Second)
+		receipt, _ := x.state().ReceiptOf(1, bankName(0))
+		if !must.Get(x.node(replicas.Standby())).Blobs.Holds(blobs.Shard{Round: 1}.Piece(receipt.Pieces[0])) {
+			x.Error("the third disk is sound, and lacks the piece")
+		}
+	})
+}
+
+func TestSlackHoldsForManySlowUploadsThatEndAtTheDeadline(t *testing.T) {
+	const banks = 70
+	shape := openRoundOf(banks)
+	shape.quorum, shape.before = banks/2, func(x *wholeNodes) {
+		x.commitAt = time.Now().Add(x.genesis.Settings.Deadline - time.Second)
+		for _, disk := range x.disks {
+			disk.writeTime, disk.readTime = 100*time.Millisecond, 200*time.Millisecond // two workers read at once
+		}
+	}
+	withWholeNodes(t, shape, func(x *wholeNodes) {
+		x.inTurn(banks, 350*time.Millisecond, x.takeReceiptAndExpectSlack)
+		if x.mustRead(1); x.state().Rounds[1].BanksIn != banks {
+			x.Errorf("%d of %d banks are in", x.state().Rounds[1].BanksIn, banks)
+		}
+	})
+}
+
+func TestNoBankWaitsWhileSumsAreQuick(t *testing.T) {
+	const banks = 30
+	withWholeNodes(t, openRoundOf(banks), func(x *wholeNodes) {
+		x.sendTime.Store(int64(time.Second))
+		x.inTurn(banks, 700*time.Millisecond, func(i int) {
+			if waited := x.takeReceipt(i); waited > 100*time.Millisecond {
+				x.Errorf("%s waited %s", bankName(i), waited)
+			}
+		})
+	})
+}
+
+func TestNoBankWaitsForAThirdReplicaThatIsDown(t *testing.T) {
+	withWholeNodes(t, openRoundOf(2), func(x *wholeNodes) {
+		x.stop("node-3")
+		x.mustSubmit(1, 0)
+		time.Sleep(20 * time.Second)
+		if waited := x.takeReceipt(1); waited > 100*time.Millisecond {
+			x.Errorf("the bank waited %s", waited)
+		}
+	})
+}
+
+func TestSumsThatNeverArriveShowInTheHealthAndHoldAReceiptForAMinuteAtMost(t *testing.T) {
+	withWholeNodes(t, openRoundOf(2), func(x *wholeNodes) {
+		age := func() time.Duration { return must.Get(x.node("node-1")).Status.Health().OnTwoDisks.Round(time.Second) }
+		x.sendTime.Store(int64(2 * time.Minute))
+		x.mustSubmit(1, 0)
+		if time.Sleep(20 * time.Second); age() != 20*time.Second {
+			x.Errorf("after 20 s the health says %s", age())
+		}
+		if waited := x.takeReceipt(1); waited < 39*time.Second || waited > 41*time.Second {
+			x.Errorf("the bank waited %s, and not the rest of the minute", waited)
+		}
+		if x.sendTime.Store(0); !x.within(mendingTime, func() bool { return age() == 0 }) {
+			x.Errorf("with all on three disks the health says %s", age())
+		}
+	})
+}
