@@ -64,6 +64,13 @@ func (s *Service) toReadBack(n round.Number, withUploads bool) int64 {
 	return max(bytes-int64(s.CacheBytes-s.cache.free()), 0)
 }
 
+// CountPiece notes a piece that has just become durable, and that the fold may have to read back.
+func (s *Service) CountPiece(n round.Number, piece []byte) {
+	if state, _ := s.View.State(); s.isActiveFor(state, state.Rounds[n], piece) {
+		s.unfolded.add(n, len(piece))
+	}
+}
+
 // unfolded counts the bytes of the newest round's pieces that this node has taken, and not yet added up.
 type unfolded struct {
 	mu    sync.Mutex
