@@ -103,6 +103,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [honest-measurement](honest-measurement.md) | how a cluster could flatter itself, and the checks against it |
 | [partial-sums](partial-sums.md) | three full copies, or two and a sum every few seconds |
 | [covered-pieces](covered-pieces.md) | deleting pieces within seconds, and why that takes no update off a disk |
+| [held-receipts](held-receipts.md) | a receipt counts at once, and its bank waits while the third disk is late |
 | [large-rounds](large-rounds.md) | three copies of each piece and few checkpoints, for models whose sums are slow to store |
 | [sums-on-disk](sums-on-disk.md) | a node's memory at a billion parameters, and what the close still costs |
 | [node-cpu](node-cpu.md) | BLAKE3, shared buffers and the size of a piece; what signatures cost |
