@@ -157,6 +157,18 @@ func TestALongOutageDoesNotCountTowardsTheDeadline(t *testing.T) {
 	}
 }
 
+func TestAReadThatWaitsForItsEndDoesNotSplitAnOutage(t *testing.T) {
+	for length := 16 * second; length < 30*second; length += second {
+		withTimed(t, length.String(), 3, nil, func(x *timed) {
+			for _, n := range x.nodes {
+				n.Line.IsPatient.Store(true)
+			}
+			x.away(cutOff, 20*second, 20*second+length, x.all...)
+			x.expectClose(deadline+length, 1)
+		})
+	}
+}
+
 func TestNothingButALongOutageMovesTheDeadline(t *testing.T) {
 	for what, how := range absences {
 		withTimed(t, what+" briefly", 3, nil, func(x *timed) {

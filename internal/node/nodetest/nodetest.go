@@ -149,9 +149,14 @@ type Line struct {
 	ledger.KV
 	IsCut, IsFull atomic.Bool
 	Writes        atomic.Int64 // all that were tried
+	// IsPatient makes a read wait for a cut to end, as it does when most voters are paused.
+	IsPatient atomic.Bool
 }
 
 func (l *Line) Revision(ctx context.Context, key string) (int64, error) {
+	for l.IsPatient.Load() && l.IsCut.Load() && ctx.Err() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
 	if l.IsCut.Load() {
 		return 0, ErrBroken
 	}
