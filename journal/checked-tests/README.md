@@ -71,3 +71,4 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed tests: restarts, constants and the first round; and a reading of the late fixes](late-fixes.md)
 - [Changed tests: covered pieces, gatherers, sites and the simulated operator](sums-trips-and-sites.md)
 - [Changed tests: differences, streaming, starts and constants; and a trial of them](differences-and-streaming.md)
+- [Changed tests: aimed scenarios, proofs of a deadline and spare vouchers](aims-proofs-and-spare-vouchers.md)
