@@ -8,6 +8,7 @@ The folder gets each job's output and report.md. The exit status is 1 if anythin
 import argparse
 import fnmatch
 import json
+import os
 import random
 import re
 import subprocess
@@ -17,6 +18,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from checks import CHECKS
+from common import now
 from promise_cases import CASES
 
 HERE = Path(__file__).resolve().parent
@@ -124,10 +126,15 @@ def open_bugs():
 
 
 def play(options, name, *command):
-    with (options.out / f"{name}.log").open("w") as log:
-        code = subprocess.run([*map(str, command)], stdout=log, stderr=subprocess.STDOUT).returncode
-    print("FAIL" if code else "ok  ", name, flush=True)
-    return code
+    began = now()
+    with (
+        (options.out / f"{name}.log").open("w") as log,
+        subprocess.Popen([*map(str, command)], stdout=log, stderr=subprocess.STDOUT) as process,
+    ):
+        _, status, used = os.wait4(process.pid, 0)
+    cost = f"{now() - began:.0f} s, {used.ru_utime + used.ru_stime:.0f} core-seconds"
+    print(f"{'FAIL' if status else 'ok  '} {name} ({cost})", flush=True)
+    return status
 
 
 def run(options, seed, settings):
@@ -151,7 +158,8 @@ def case(options, name):
     elif name == "release":
         promises, command = ["V5"], ["make", "-C", HERE.parents[1], "release-check"]
     else:
-        promises, command = CASES[name][2], [sys.executable, HERE / "promise_cases.py", options.bin, name]
+        promises = CASES[name][2]
+        command = [sys.executable, HERE / "promise_cases.py", options.bin, "--keep", name]
     result = {"name": name, "promises": promises, "held": play(options, f"case-{name}", *command) == 0}
     (options.out / f"case-{name}.json").write_text(json.dumps(result))
 
