@@ -520,7 +520,7 @@ def revoke_and_see_off(f, node, how):
     f.signal(node, signal.SIGCONT)
     began, end = now(), ends(f, node)
     expect(
-        end and end[0] == 1 and "revoked" in end[1], f"{node} was {how} when it was revoked, and then: {end}"
+        end and end[0] == 3 and "revoked" in end[1], f"{node} was {how} when it was revoked, and then: {end}"
     )
     print(f"  {node} was {how}, and exited after {now() - began:.1f} s")
     f.strays.clear()

@@ -7,6 +7,7 @@ The folder gets each job's output and report.md. The exit status is 1 if anythin
 
 import argparse
 import fnmatch
+import itertools
 import json
 import os
 import random
@@ -41,6 +42,15 @@ RUNS = [
     "--nodes 5 --only restore revoke rotate kill cut",
     "--nodes 5 --only witnessed vouched acquaintances kept-orders abandon rotate kill pause cut",
     "--nodes 5 --from-kit --disasters 1 --only override restore revoke rotate suspend kill",
+]
+# These are played in turn, after all the rest, until there have been enough faults.
+STORMS = [
+    "--nodes 5 --only storm-and-disk",
+    "--nodes 3 --holders 4 --only storm-and-disk",
+    "--nodes 7 --groups 2 --only storm storm-and-disk",
+    "--nodes 3 --models cards --only storm storm-and-disk",
+    "--nodes 5 --holders 4 --only storm storm-and-disk",
+    "--nodes 3 --only storm-and-disk killed-catching-up",
 ]
 
 # Their 300 processes would starve any other job.
@@ -143,6 +153,16 @@ def run(options, seed, settings):
     play(options, f"run-{seed}", sys.executable, HERE / "record_and_check.py", *args)
     result = json.loads(summary.read_text()) if summary.exists() else {"violations": ["the script failed"]}
     summary.write_text(json.dumps(result | {"seed": seed, "settings": settings}))
+    return result.get("faults", 0)
+
+
+def storms(options, turns, faults):
+    """Play storms until the runs' faults add up. One that had none has failed, and ends this."""
+    while sum(faults) < options.faults:
+        turn = next(turns)
+        faults.append(struck := run(options, options.seed + turn, STORMS[turn % len(STORMS)]))
+        if not struck:
+            return
 
 
 def case(options, name):
@@ -246,6 +266,7 @@ def main():
     )
     add("--runs", type=int, default=len(RUNS), help="how many runs; they go round the kinds of cluster")
     add("--seconds", type=int, default=300, help="how long each run begins new episodes")
+    add("--faults", type=int, default=0, help="add runs of storms until all the runs have had so many faults")
     add("--jobs", type=int, default=1, help="how many at once; each needs about two cores")
     add("--no-cases", action="store_true", help="play only the runs")
     add("--only", nargs="+", default=["*"], metavar="CASE", help="play only the cases with these patterns")
@@ -261,7 +282,11 @@ def main():
     names = [name for name in names if any(fnmatch.fnmatch(name, pattern) for pattern in options.only)]
     with ThreadPoolExecutor(options.jobs) as pool:
         jobs = [pool.submit(run, options, options.seed + i, RUNS[i % len(RUNS)]) for i in range(options.runs)]
+        turns, faults = itertools.count(options.runs), []
+        for job in jobs:
+            job.add_done_callback(lambda done: faults.append(done.result()))
         jobs += [pool.submit(case, options, name) for name in names if name not in ALONE]
+        jobs += [pool.submit(storms, options, turns, faults) for _ in range(options.jobs)]
         for job in jobs:
             job.result()
     for name in names:

@@ -36,6 +36,7 @@ import cases_of_long_rounds  # noqa: F401
 import cases_of_mends  # noqa: F401
 import cases_of_python  # noqa: F401
 import cases_of_recovery  # noqa: F401
+import cases_of_slack  # noqa: F401
 import cases_of_trust  # noqa: F401
 import harrowgate  # noqa: F401
 from common import (
