@@ -41,7 +41,7 @@ class SlowRounds:
         self.receipted.setdefault(bank, answer["end"])
 
     def strike(self, number: int, nth: int) -> tuple[list[str], list[str]]:
-        """Kill two nodes 10 s after the nth receipt. Return them, and the banks that had one by then."""
+        """Kill every node 10 s after the nth receipt. Return two replicas, and the banks that it covers."""
         f, give_up = self.f, now() + PATIENCE_S
         nodes = self.rng.choice(f.placement("default", number, SOME[0]))[:2]
         while len(self.receipted) < nth:
@@ -49,7 +49,7 @@ class SlowRounds:
             time.sleep(0.01)
         time.sleep(max(0, sorted(self.receipted.values())[nth - 1] + SLACK_S - now()))
         gone = [bank for bank, at in list(self.receipted.items()) if at <= now() - SLACK_S]
-        f.kill(*nodes)
+        f.kill(*f.nodes)  # or the sockets of a slow link would still deliver megabytes from the dead
         print(f"  round {number}: {nodes} go; {len(gone)} of {len(self.receipted)} receipts are 10 s old")
         return nodes, gone
 
@@ -72,6 +72,7 @@ class SlowRounds:
             for bank in gone:
                 shutil.rmtree(f.kit(bank) / "state")
             empty(f, nodes)
+            f.start(*f.nodes)
             self.finish(number, gone, [call.result for call in calls])
 
     def finish(self, number: int, gone: list[str], pending: list[Callable[[], None]]) -> None:
