@@ -309,3 +309,5 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [301](301-a-log-variance-stays-at-zero.md) | A trained `log_var` cannot leave zero by small steps | mended |
 | [302](302-a-newly-shared-tensor-is-not-voided.md) | A fetch that is cut short leaves the old values in a tensor that has become shared | mended |
 | [303](303-a-checkpoint-lacks-trained-tensors.md) | A resumed Trainer sets back what its checkpoint lacks | mended |
+| [304](304-a-slow-read-splits-an-outage.md) | An outage can count towards the deadline while some nodes run on | open |
+| [305](305-a-repeated-recover-names-a-sound-node.md) | A repeated `recover` is refused, and names a sound node | open |
