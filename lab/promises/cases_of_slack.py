@@ -1,4 +1,4 @@
-"""Promise 11 while sums are slow: two disks go 10 s after a receipt, and the banks that had one by then too."""
+"""Promise 11 while sums are slow: two disks go 10 s after a receipt, and so does its bank."""
 
 import contextlib
 import os
