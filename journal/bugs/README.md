@@ -309,5 +309,6 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [301](301-a-log-variance-stays-at-zero.md) | A trained `log_var` cannot leave zero by small steps | mended |
 | [302](302-a-newly-shared-tensor-is-not-voided.md) | A fetch that is cut short leaves the old values in a tensor that has become shared | mended |
 | [303](303-a-checkpoint-lacks-trained-tensors.md) | A resumed Trainer sets back what its checkpoint lacks | mended |
-| [304](304-a-slow-read-splits-an-outage.md) | An outage can count towards the deadline while some nodes run on | open |
+| [304](304-a-slow-read-splits-an-outage.md) | An outage can count towards the deadline while some nodes run on | mended |
 | [305](305-a-repeated-recover-names-a-sound-node.md) | A repeated `recover` is refused, and names a sound node | open |
+| [306](306-pruning-deletes-a-removed-model.md) | Pruning deletes the last backup of a removed model | mended |
