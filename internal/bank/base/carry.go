@@ -2,7 +2,6 @@ package base
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 )
@@ -19,17 +18,16 @@ type Carried struct {
 
 // Carry takes the other tensors from fresh, which has the new shape. A source that is nil has only zeros.
 func Carry(old model.Source[float32], from, to model.Layout, fresh model.Source[float32]) *Carried {
-	c := &Carried{old: old, fresh: fresh, spans: spansOf(to)}
-	places, shapes := map[string]int{}, map[string][]int{}
+	c := &Carried{old: old, fresh: fresh, spans: spansOf(to), Fresh: to.AddedSince(from)}
+	places := map[string]int{}
 	for first, t := range from.Placed() {
-		places[t.Name], shapes[t.Name] = first, t.Shape
+		places[t.Name] = first
+	}
+	for _, name := range c.Fresh {
+		places[name] = -1
 	}
 	for _, t := range to.Placed() {
-		place, isOld := places[t.Name]
-		if !isOld || !slices.Equal(shapes[t.Name], t.Shape) {
-			place, c.Fresh = -1, append(c.Fresh, t.Name)
-		}
-		c.places = append(c.places, place)
+		c.places = append(c.places, places[t.Name])
 	}
 	return c
 }

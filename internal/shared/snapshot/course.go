@@ -1,0 +1,95 @@
+package snapshot
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Course says where a model's rounds do not follow from the rounds before them. Whoever must know whether a snapshot
+// and some rounds lead to the model asks [Course.Check].
+type Course struct {
+	hasDigest bool
+	// shapes has the layouts, and restores the first round after each restore. Both have the oldest first.
+	shapes   []shape
+	restores []round.Number
+}
+
+type shape struct {
+	from   round.Number
+	layout model.Layout
+}
+
+// CourseOf takes a model's first layout, the digest of its initial weights, which may be zero, and its verified orders.
+func CourseOf(first model.Layout, initialDigest round.Hash, orders []*policy.SignedOrder) *Course {
+	c := &Course{hasDigest: initialDigest != round.Hash{}, shapes: []shape{{0, first}}}
+	return c.With(orders)
+}
+
+// With returns the course after some more orders.
+func (c *Course) With(orders []*policy.SignedOrder) *Course {
+	next := &Course{c.hasDigest, slices.Clip(c.shapes), slices.Clip(c.restores)}
+	for _, signed := range orders {
+		o := signed.Peek()
+		if o.Reshape != nil {
+			next.shapes = append(next.shapes, shape{o.At.Newest + 1, o.Reshape.Layout})
+		}
+		if o.Resume {
+			next.restores = append(next.restores, o.At.Newest+1)
+		}
+	}
+	return next
+}
+
+func (c *Course) layoutIn(n round.Number) model.Layout {
+	i := len(c.shapes) - 1
+	for c.shapes[i].from > n {
+		i--
+	}
+	return c.shapes[i].layout
+}
+
+// Check returns nil if a bank with no state can work out round latest from a snapshot, which may be nil, and the
+// rounds at hand. Otherwise it says why not. atHand returns nil for a round whose record or sum is lacking.
+// The caller answers for the snapshot's chunks, and for the model being one of differences.
+func (c *Course) Check(p *Pin, latest round.Number, atHand func(round.Number) *round.Round) error {
+	switch {
+	case latest == 0:
+		return nil
+	case p == nil:
+		return errors.New("there is no snapshot of the base")
+	case p.Round == 0 && !c.hasDigest:
+		return errors.New("the snapshot has initial weights that no digest pins, and banks do not take those")
+	}
+	for n := latest; n >= p.Round; {
+		r := atHand(n)
+		if r == nil || r.Previous >= n {
+			return fmt.Errorf("the snapshot of the base needs the sum of round %d, which is lacking", n)
+		}
+		if n == p.Round {
+			return nil
+		}
+		if err := c.checkFollows(r); err != nil || r.Previous == 0 && p.Round == 0 {
+			return err
+		}
+		n = r.Previous
+	}
+	return fmt.Errorf("the snapshot of the base is pinned by round %d, which does not lead to round %d", p.Round, latest)
+}
+
+// checkFollows returns nil if the base of a round can be worked out from the result of the one before.
+func (c *Course) checkFollows(r *round.Round) error {
+	if added := c.layoutIn(r.Number).AddedSince(c.layoutIn(r.Previous)); added != nil {
+		return fmt.Errorf("the shape of round %d adds %s, whose first values are not in the snapshot of the base",
+			r.Number, model.Some(added))
+	}
+	if slices.ContainsFunc(c.restores, func(first round.Number) bool { return r.Previous < first && first <= r.Number }) {
+		return fmt.Errorf("round %d follows a restore, so its banks may have gone on from a lost round, "+
+			"and the snapshot of the base is older", r.Number)
+	}
+	return nil
+}
