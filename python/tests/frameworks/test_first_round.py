@@ -7,13 +7,13 @@ from pathlib import Path
 import numpy as np
 import pytest
 import torch
-from safetensors.numpy import save_file
+from safetensors.numpy import load_file
 from torch import nn
 
 import sealedsum
 from sealedsum import BadUpdate, Bank
 from sealedsum.torch import SharedBase, shared_tensors
-from support import PATIENCE_S, assert_close, average
+from support import PATIENCE_S, assert_close, average, command, eventually
 
 
 def make(seed: int, last_seed: int | None = None) -> nn.Module:
@@ -53,9 +53,9 @@ def test_no_bank_trains_on_the_average_of_unrelated_models_even_after_a_restart(
             list(pool.map(refuse, cluster.banks(), list(map(make, seeds))))
         assert len(trainings) == 3
         bank, model = cluster.banks()[0], make(0)
-        save_file(bank.fetch(1).tensors, tmp_path / "blend")  # as the error says, for those who want it
+        command("fetch", "--kit", bank.kit, "--round=1", "--out", tmp_path / "blend")  # as the error says
         SharedBase(bank, model, shared="*").catch_up(initial=tmp_path / "blend")
-        assert_close(arrays(model), bank.fetch(1).tensors)
+        assert_close(arrays(model), load_file(tmp_path / "blend"))
 
 
 def refusals(models: list[nn.Module], steps: list[int], rate: float) -> list[str]:
@@ -111,7 +111,7 @@ def test_a_bank_that_was_not_in_the_first_round_refuses_its_blend_too() -> None:
         *early, late = cluster.banks()
         for seed, bank in enumerate(early):
             bank.submit(arrays(make(seed)), round=1, weight=1, after=0, start=str(seed))
-        late.fetch(1, wait=PATIENCE_S)
+        eventually(lambda: late.status().latest_published == 1)
         with pytest.raises(BadUpdate, match="did not start from the same initial weights"):
             SharedBase(late, make(0), shared="*").catch_up()
 
