@@ -103,6 +103,7 @@ type State struct {
 	Nodes      []Node
 	Live       map[string]recovery.Report // members seen just now, caught up and following the leader
 	PassedOver map[string]bool            // nodes that lately failed to catch up as learners
+	Ended      map[string]bool            // nodes whose hosts refuse calls, so that no process of theirs can wake
 }
 
 // Node finds a node in the list.

@@ -42,9 +42,12 @@ func TestFounders(t *testing.T) {
 
 // Each case plays moves until there are none. Nodes are a, b, c... and a leads.
 func TestMoves(t *testing.T) {
-	for _, tc := range []struct{ name, members, zones, down, silent, draining, slow, want string }{
+	for _, tc := range []struct{ name, members, zones, down, silent, ended, draining, slow, want string }{
 		{name: "nothing to do", members: "abc", zones: "xxxx"},
-		{name: "a dead voter goes first", members: "abc", zones: "xxxx", down: "c", silent: "c", want: "-c +d ^d"},
+		{name: "a dead voter goes first", members: "abc", zones: "xxxx", down: "c", silent: "c", ended: "c",
+			want: "-c +d ^d"},
+		{name: "a silent one waits for its spare", members: "abc", zones: "xxxx", down: "c", silent: "c", want: "+d -c ^d"},
+		{name: "which may be silent too", members: "abcde", zones: "xxxxxx", down: "e", silent: "ef", want: "+f"},
 		{name: "a working voter goes last", members: "abc", zones: "xxxx", draining: "c", want: "+d ^d -c"},
 		{
 			name:    "a dead voter stays while the rest could not vote without it",
@@ -53,7 +56,18 @@ func TestMoves(t *testing.T) {
 			down:    "c",
 			silent:  "bc",
 		},
-		{name: "no spare", members: "abc", zones: "xxx", down: "c", silent: "c", want: "-c"},
+		{name: "no spare", members: "abc", zones: "xxx", down: "c", silent: "c", ended: "c", want: "-c"},
+		{name: "no spare for a silent voter", members: "abc", zones: "xxx", down: "c", silent: "c"},
+		{name: "no spare for a silent site", members: "abcde", zones: "xyzxy", down: "be", silent: "be"},
+		{name: "no spare for a dead site", members: "abcde", zones: "xyzxy", down: "be", silent: "be", ended: "be"},
+		{name: "one spare for two", members: "abcde", zones: "xyzxyz", down: "be", silent: "be", want: "+f -b ^f"},
+		{name: "an operator takes a silent vote", members: "abcde", zones: "xxxxxx", down: "def", silent: "def",
+			draining: "e", want: "-e"},
+		{name: "a spare goes to a drain first", members: "abcde", zones: "xxxxxx", down: "d", silent: "d", draining: "e",
+			want: "+f ^f -e"},
+		{name: "a silent vote is the first that is too many", members: "abcde", zones: "xxxxx", down: "d", silent: "d",
+			draining: "e", want: "-d -e"},
+		{name: "growing takes no silent vote", members: "abc", zones: "xxxxx", down: "c", silent: "c", want: "+d ^d +e ^e"},
 		{name: "never one voter", members: "ab", zones: "xx", draining: "b"},
 		{name: "seen by the leader is not down", members: "abc", zones: "xxxx", down: "abc"},
 		{name: "the quorum stays live", members: "abc", zones: "xxx", silent: "b", draining: "c"},
@@ -64,11 +78,18 @@ func TestMoves(t *testing.T) {
 		{name: "a slow leader hands over, and keeps its vote", members: "abc", zones: "xxxx", slow: "ab", want: ">c"},
 		{name: "spread over zones", members: "abc", zones: "xxyz", want: "+d ^d -b"},
 		{name: "a dead learner", members: "abD", zones: "xxxx", down: "d", silent: "d", want: "-d +c ^c"},
-		{name: "a whole zone", members: "abcde", zones: "xyyzzxy", down: "de", silent: "de", want: "-d -e +f ^f +g ^g"},
+		{name: "a whole zone", members: "abcde", zones: "xyyzzxy", down: "de", silent: "de", want: "+f -d ^f"},
+		{name: "no zone gets the majority", members: "abcde", zones: "xyzxyxy", down: "c", silent: "c"},
+		{name: "a vote moves within its zone", members: "abcde", zones: "xyzxyxy", down: "ce", silent: "ce",
+			want: "+g -e ^g"},
+		{name: "one of two zones has the majority anyway", members: "abcde", zones: "xyxyxx", down: "d", silent: "d",
+			want: "+f -d ^f"},
 	} {
 		s := State{Leader: "a", Members: membersNamed(tc.members), Live: map[string]recovery.Report{}}
+		s.Ended = map[string]bool{}
 		for i, zone := range tc.zones {
 			name := string(rune('a' + i))
+			s.Ended[name] = strings.Contains(tc.ended, name)
 			s.Nodes = append(s.Nodes, Node{
 				recovery.Peer{Name: name, Zone: string(zone)}, strings.Contains(tc.down, name),
 				strings.Contains(tc.draining, name), strings.Contains(tc.slow, name),
