@@ -5,7 +5,7 @@ Libraries are known by their attributes, since the package depends on none of th
 """
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import cached_property
 from numbers import Real
 from typing import Any
@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from sealedsum import _tensors, _times
+from sealedsum import _columns
 from sealedsum.errors import BadUpdate
 
 BY_POSITION = "or pass plain arrays, which go by position"
@@ -83,21 +83,40 @@ def read(data: Any) -> Labelled:
     if isinstance(data, tuple) and hasattr(data, "_fields"):
         return _stack(data, Axis(data._fields))
     if isinstance(data, list | tuple):
-        return _stack(data, None) if _has_labels(data) else Labelled(_tensors.to_array(data), {})
-    values = _tensors.to_array(data)
+        return _stack(data, None) if _has_labels(data) else Labelled(_columns.to_array(data), {})
+    columns = _columns.split(data)
+    values = _columns.join(columns, 1) if columns else _columns.to_array(data)
     if fields := values.dtype.names:
-        return Labelled(_join([values[field] for field in fields], values.ndim), {values.ndim: Axis(fields)})
+        return Labelled(
+            _columns.join([values[field] for field in fields], values.ndim), {values.ndim: Axis(fields)}
+        )
     return Labelled(values, _axes(data), getattr(data, "name", None) if _is_named(data, values) else None)
 
 
-def read_rows(rows: Any) -> Labelled:
-    """Returns a table with its columns on the first axis. The labels of its rows are each bank's own."""
+def read_rows(rows: Any) -> tuple[list[NDArray[Any]], Labelled]:
+    """Returns a table's columns, and their labelled numbers. The labels of its rows are each bank's own."""
+    columns, axis = _split_rows(rows)
+    if columns is None:
+        table = read(rows)
+        if table.values.ndim == 1:
+            return [table.values], Labelled(np.zeros((), np.intp), {}, table.title)
+        if table.values.ndim != 2:
+            raise BadUpdate(f"rows must be one column or a table, and not of shape {table.values.shape}")
+        columns, axis = list(table.values.T), table.axes.get(1)
+    if not columns or any(column.ndim > 1 for column in columns):
+        raise BadUpdate("rows must be one column or a table, which has columns and one value in each cell")
+    if any(column.ndim == 0 for column in columns):
+        raise BadUpdate("a dictionary of rows has a list of values for each column")
+    return columns, Labelled(np.arange(len(columns)), {0: axis} if axis else {})
+
+
+def _split_rows(rows: Any) -> tuple[list[NDArray[Any]] | None, Axis | None]:
     if isinstance(rows, Mapping):
-        return Labelled(_join(list(map(_tensors.to_array, rows.values())), 0), {0: Axis(list(rows))})
-    table = read(rows)
-    if table.values.ndim != 2:
-        return replace(table, axes={})
-    return Labelled(table.values.T, {0: table.axes[1]} if 1 in table.axes else {})
+        return list(map(_columns.to_array, rows.values())), Axis(list(rows))
+    if isinstance(rows, np.ndarray) and rows.ndim == 1 and (fields := rows.dtype.names):
+        return [_columns.to_array(rows[field]) for field in fields], Axis(fields)
+    columns = _columns.split(rows)
+    return columns, None if columns is None else _axes(rows).get(1)
 
 
 def sort_edges(edges: Any, columns: Labelled) -> NDArray[Any]:
@@ -168,22 +187,12 @@ def _stack(parts: Sequence[Any], axis: Axis | None) -> Labelled:
     first = found[0]
     if any((part._labels(), part.values.shape) != (first._labels(), first.values.shape) for part in found):
         raise BadUpdate("the parts of one argument have different labels or lengths: give them all the same")
-    values = _join([first.unsort(part.sort(part.values)) for part in found], 0)
+    values = _columns.join([first.unsort(part.sort(part.values)) for part in found], 0)
     inner = {number + 1: inner for number, inner in first.axes.items()}
     if axis is not None:
         return Labelled(values, {0: axis} | inner)
     titles = tuple(part.title for part in found)
     return Labelled(values, inner, None if set(titles) == {None} else titles)
-
-
-def _join(arrays: list[NDArray[Any]], axis: int) -> NDArray[Any]:
-    if len({array.shape for array in arrays}) != 1:
-        raise BadUpdate("a table needs columns of one length: fill the shorter ones with NaN")
-    # NumPy would make a duration of a whole number.
-    if len({_times.KINDS.get(array.dtype.kind) for array in arrays}) > 1:
-        raise BadUpdate(f"the columns are of different kinds. {_tensors.OF_TIMES}")
-    stack: Any = np.ma.stack if any(map(np.ma.isMaskedArray, arrays)) else np.stack
-    return _tensors.to_array(stack(arrays, axis))
 
 
 def _key(label: Any) -> tuple[str, Any]:

@@ -50,6 +50,22 @@ def exactly(edges: NDArray[Any]) -> NDArray[np.object_]:
     return np.array(seconds, object).reshape(edges.shape)
 
 
+def in_one_unit(arrays: list[NDArray[Any]]) -> list[NDArray[Any]]:
+    """Converts times to the finest of their units. It refuses one that would overflow there."""
+    try:
+        finest = np.result_type(*{array.dtype for array in arrays})
+        converted = [array.astype(finest) for array in arrays]
+        if all(
+            np.array_equal(new.astype(old.dtype), old, True)
+            for new, old in zip(converted, arrays, strict=True)
+        ):
+            return converted
+    except (OverflowError, TypeError):
+        pass
+    units = ", ".join(sorted({str(array.dtype) for array in arrays}))
+    raise BadUpdate(f"times of {units} do not all fit the finest of those units: give them one that they fit")
+
+
 def histogram(times: NDArray[np.generic], edges: NDArray[np.object_]) -> NDArray[np.int64]:
     """Counts one column between edges from `exactly`, with no rounding."""
     ticks, missing, unit, multiple = _ticks(times)
