@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/bank/scratch"
@@ -22,6 +23,7 @@ type updateFile struct {
 	// It is either stored, and read by ranges, or a pipe, which can be read only once.
 	stored *model.Template
 	pipe   io.Reader
+	onDisk *modelfile.Model // nil unless it is stored in files
 	layout model.Layout
 	// unknown are its buffers that the layout does not name.
 	unknown []string
@@ -73,7 +75,7 @@ func (f *updateFile) readHeader() (err error) {
 		if err != nil {
 			return err
 		}
-		f.stored, f.opened = &stored.Template, append(f.opened, stored)
+		f.stored, f.onDisk, f.opened = &stored.Template, stored, append(f.opened, stored)
 	default:
 		pipe, err := os.Open(f.path)
 		if err != nil {
@@ -94,7 +96,13 @@ func (f *updateFile) readPipe(pipe *os.File) (err error) {
 }
 
 func (f *updateFile) fit(ctx context.Context, bank *client.Bank, round uint64) (err error) {
-	if _, err := f.header.Fit(layoutOf(bank, round)); err != nil {
+	_, err = f.header.Fit(layoutOf(bank, round))
+	if err == nil && f.stored != nil {
+		err = f.stored.CheckConstants(layoutOf(bank, round))
+	}
+	// A pipe's constants cannot be read beforehand.
+	isConstant := func(t model.Tensor) bool { return t.Constant != "" }
+	if err != nil || f.pipe != nil && slices.ContainsFunc(layoutOf(bank, round), isConstant) {
 		// The model may have a new shape, so the file cannot be called bad unless the cluster says that it has none.
 		if _, err := bank.Refresh(ctx); err != nil {
 			return err
@@ -169,5 +177,21 @@ func storedValues[T model.Value](f *updateFile, local io.Writer) (model.Source[T
 	if err == nil {
 		err = f.stored.WriteRest(local, f.layout)
 	}
+	if f.onDisk != nil {
+		return unchanged[T]{values, f}, f.refuse(err)
+	}
 	return values, f.refuse(err)
+}
+
+// unchanged ends each reading with a check that no file has been replaced.
+type unchanged[T model.Value] struct {
+	model.Source[T]
+	file *updateFile
+}
+
+func (u unchanged[T]) ReadValues(dst []T, first int) error {
+	if err := u.Source.ReadValues(dst, first); err != nil || first+len(dst) < u.file.layout.Parameters() {
+		return err
+	}
+	return u.file.onDisk.CheckUnchanged()
 }

@@ -48,6 +48,16 @@ func (h *Header) copyLocal(w io.Writer, r io.Reader, e entry, l Layout) error {
 	return err
 }
 
+// CheckConstants refuses a model in which a tensor that l has as a constant has changed.
+func (t *Template) CheckConstants(l Layout) error {
+	for _, e := range t.unshared(l) {
+		if err := t.checkConstant(t.bytesOf(e), e, l); err != nil {
+			return inTensor(e, err)
+		}
+	}
+	return nil
+}
+
 // checkConstant refuses a tensor that was taken for a constant, and is none. It reads no other tensor.
 func (h *Header) checkConstant(r io.Reader, e entry, l Layout) error {
 	t, _ := l.find(e.name)

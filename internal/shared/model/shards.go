@@ -28,15 +28,20 @@ type index struct {
 
 // Add reads the header of one more file.
 func (t *Template) Add(name string, content io.ReaderAt) error {
+	return t.AddWithPrefix(name, "", content)
+}
+
+// AddWithPrefix is Add for a part of a model. Its tensors have that prefix in the model, and not in the file.
+func (t *Template) AddWithPrefix(name, prefix string, content io.ReaderAt) error {
 	h, err := ReadHeader(io.NewSectionReader(content, 0, math.MaxInt64))
 	if err != nil {
 		return err
 	}
 	for _, e := range h.entries {
-		e.file = len(t.files)
+		e.file, e.name = len(t.files), prefix+e.name
 		t.entries = append(t.entries, e)
 	}
-	t.files = append(t.files, templateFile{name, content, h})
+	t.files = append(t.files, templateFile{name, prefix, content, h})
 	if t.Metadata == nil {
 		t.Metadata = maps.Clone(h.Metadata)
 	}
@@ -100,7 +105,16 @@ func WriteShard[T Value](
 		return err
 	}
 	entries = slices.DeleteFunc(entries, func(e entry) bool { return e.file != file })
-	return writeFile(w, entries, l, values, like, like.metadataOf(file, metadata))
+	inFile := slices.Clone(entries)
+	for i, e := range inFile {
+		if file < len(like.files) {
+			inFile[i].name = strings.TrimPrefix(e.name, like.files[file].prefix)
+		}
+	}
+	if err := writeHeader(w, like.metadataOf(file, metadata), inFile); err != nil {
+		return err
+	}
+	return writeTensors(w, entries, l, values, like)
 }
 
 // metadataOf returns one file's own metadata, with what the model's has gained.

@@ -18,9 +18,9 @@ type Template struct {
 }
 
 type templateFile struct {
-	name    string
-	content io.ReaderAt
-	header  *Header
+	name, prefix string
+	content      io.ReaderAt
+	header       *Header
 }
 
 // OpenTemplate reads only the file's header.
@@ -81,6 +81,15 @@ func Write[T Value](w io.Writer, l Layout, values Source[T], like *Template, met
 	return writeFile(w, entries, l, values, like, metadata)
 }
 
+func writeFile[T Value](
+	w io.Writer, entries []entry, l Layout, values Source[T], like *Template, metadata map[string]string,
+) error {
+	if err := writeHeader(w, metadata, entries); err != nil {
+		return err
+	}
+	return writeTensors(w, entries, l, values, like)
+}
+
 // complete returns the template's entries and those of l that it lacks, in the order in which they are written.
 func (t *Template) complete(l Layout, isIntegers bool) ([]entry, error) {
 	if err := l.CheckVector(l.Parameters(), isIntegers); err != nil {
@@ -105,12 +114,7 @@ func (t *Template) complete(l Layout, isIntegers bool) ([]entry, error) {
 	return entries, nil
 }
 
-func writeFile[T Value](
-	w io.Writer, entries []entry, l Layout, values Source[T], like *Template, metadata map[string]string,
-) error {
-	if err := writeHeader(w, metadata, entries); err != nil {
-		return err
-	}
+func writeTensors[T Value](w io.Writer, entries []entry, l Layout, values Source[T], like *Template) error {
 	starts := l.starts()
 	var raw []byte
 	for _, e := range entries {

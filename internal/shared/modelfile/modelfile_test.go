@@ -3,6 +3,7 @@ package modelfile
 import (
 	"encoding/binary"
 	"errors"
+	"io/fs"
 	"maps"
 	"math"
 	"os"
@@ -45,6 +46,7 @@ func shardsOf(round string, a, b, c float32) folder {
 func (f folder) save(t *testing.T) string {
 	dir := t.TempDir()
 	for name, content := range f {
+		must.Do(makeSubfolders(dir, []string{name}))
 		must.Do(os.WriteFile(filepath.Join(dir, name), []byte(content), 0o600))
 	}
 	return dir
@@ -53,9 +55,12 @@ func (f folder) save(t *testing.T) string {
 func (f folder) mustBeIn(t *testing.T, dir string) {
 	t.Helper()
 	got := folder{}
-	for _, file := range must.Get(os.ReadDir(dir)) {
-		got[file.Name()] = string(must.Get(os.ReadFile(filepath.Join(dir, file.Name()))))
-	}
+	must.Do(fs.WalkDir(os.DirFS(dir), ".", func(path string, d fs.DirEntry, err error) error {
+		if err == nil && (!d.IsDir() || path == stagingFolder) {
+			got[path] = string(must.Get(os.ReadFile(filepath.Join(dir, path))))
+		}
+		return err
+	}))
 	if !maps.Equal(got, f) {
 		t.Errorf("the folder has\n%q, not\n%q", got, f)
 	}

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -15,7 +17,7 @@ import (
 )
 
 const (
-	// asideSuffix is added to the name of an index while its files are being replaced.
+	// asideSuffix is added to the name of a folder's main file while the others are being replaced.
 	asideSuffix   = ".replacing"
 	maxIndexBytes = 100_000_000
 )
@@ -23,12 +25,20 @@ const (
 // Model is an open model. The zero value is one with no tensors.
 type Model struct {
 	model.Template
-	files []*os.File
+	files []openFile
 
-	folder, indexName string
-	index             []byte
-	// isHalfReplaced says that the index was found set aside.
+	// folder is empty for a file that was named by itself. mainName is that of the index, or else of the first file.
+	folder, mainName string
+	index            []byte
+	modules          []string // the subfolders that are part of the model
+	// isHalfReplaced says that the main file was found set aside.
 	isHalfReplaced bool
+}
+
+type openFile struct {
+	*os.File
+	name   string // its path from the folder
+	opened fs.FileInfo
 }
 
 // Open reads the headers of a model: a safetensors file, an index, or a folder that has one of those.
@@ -51,6 +61,9 @@ func Open(path string) (*Model, error) {
 // OpenLike is Open for a caller that wants none of the shared values, so that they may be from different rounds.
 func OpenLike(path string) (*Model, error) {
 	info, err := os.Stat(path)
+	if aside, _ := os.Stat(path + asideSuffix); errors.Is(err, fs.ErrNotExist) && aside != nil && isIndex(path) {
+		path, info, err = path+asideSuffix, aside, nil
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -62,10 +75,17 @@ func OpenLike(path string) (*Model, error) {
 		}
 		t.folder, path = path, filepath.Join(path, name)
 	}
-	if isIndex(path) {
+	t.mainName, t.isHalfReplaced = strings.CutSuffix(filepath.Base(path), asideSuffix)
+	switch {
+	case isIndex(path):
 		err = t.addIndex(path)
-	} else {
-		err = t.addFile(path)
+	case t.IsFolder():
+		err = t.addFile(filepath.Base(path), "")
+	default:
+		err = t.addFile(path, "")
+	}
+	if err == nil && t.IsFolder() {
+		err = t.addModules()
 	}
 	if err != nil {
 		_ = t.Close()
@@ -78,15 +98,26 @@ func isIndex(name string) bool {
 	return strings.HasSuffix(strings.TrimSuffix(name, asideSuffix), ".json")
 }
 
-// modelFilesIn leaves out hidden files, such as those that macOS adds.
+// indexName has the name of the whole file that an index stands for, in three parts: "model", ".safetensors" and any
+// variant, such as ".fp16".
+var indexName = regexp.MustCompile(`^(.*)(\.\w+)\.index(\..+)?\.json$`)
+
+// IsIndexName reports whether a file is named as a library names the index of its shards.
+func IsIndexName(name string) bool { return indexName.MatchString(name) }
+
+// wholeFileOf names the file that a library would load in place of an index.
+func wholeFileOf(index string) string {
+	return indexName.ReplaceAllString(strings.TrimSuffix(index, asideSuffix), "$1$3$2")
+}
+
 func modelFilesIn(dir string) (files, indexes []string, err error) {
 	all, err := os.ReadDir(dir)
 	for _, file := range all {
 		switch name := file.Name(); {
-		case strings.HasPrefix(name, "."):
-		case strings.HasSuffix(name, model.FileSuffix):
+		case isHidden(name):
+		case strings.HasSuffix(strings.TrimSuffix(name, asideSuffix), model.FileSuffix):
 			files = append(files, name)
-		case strings.HasSuffix(strings.TrimSuffix(name, asideSuffix), model.IndexSuffix):
+		case strings.HasSuffix(wholeFileOf(name), model.FileSuffix):
 			indexes = append(indexes, name)
 		}
 	}
@@ -97,7 +128,9 @@ func modelFilesIn(dir string) (files, indexes []string, err error) {
 func mainFileOf(dir string) (string, error) {
 	files, indexes, err := modelFilesIn(dir)
 	if len(indexes) > 0 {
-		files = slices.DeleteFunc(files, func(name string) bool { return !strings.HasPrefix(indexes[0], name) })
+		files = slices.DeleteFunc(files, func(name string) bool {
+			return name != wholeFileOf(indexes[0]) && !strings.HasPrefix(indexes[0], name)
+		})
 	}
 	switch found := append(files, indexes...); {
 	case err != nil:
@@ -123,18 +156,37 @@ func (t *Model) addIndex(path string) error {
 		return err
 	}
 	t.folder, t.index = filepath.Dir(path), bytes.TrimPrefix(text, []byte("\uFEFF"))
-	t.indexName, t.isHalfReplaced = strings.CutSuffix(filepath.Base(path), asideSuffix)
-	add := func(name string) error { return t.addFile(filepath.Join(t.folder, name)) }
-	return t.AddIndexed(t.indexName, t.index, add)
+	return t.AddIndexed(t.mainName, t.index, func(name string) error { return t.addFile(name, "") })
 }
 
-func (t *Model) addFile(path string) error {
-	file, err := os.Open(path)
+// addFile puts a prefix before the names of the file's tensors.
+func (t *Model) addFile(name, prefix string) error {
+	file, err := os.Open(filepath.Join(t.folder, name))
 	if err != nil {
 		return err
 	}
-	t.files = append(t.files, file)
-	return t.Add(filepath.Base(path), file)
+	info, err := file.Stat()
+	t.files = append(t.files, openFile{file, strings.TrimSuffix(name, asideSuffix), info})
+	if err != nil {
+		return err
+	}
+	return t.AddWithPrefix(filepath.Base(name), prefix, file)
+}
+
+// CheckUnchanged refuses a model of which a file has been replaced since it was opened. The old file can still be
+// read, and may be from another checkpoint than the rest.
+func (t *Model) CheckUnchanged() error {
+	for _, file := range t.files {
+		now, err := os.Stat(file.Name())
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if !os.SameFile(file.opened, now) {
+			return fmt.Errorf("the update changed while it was being read, since %s was replaced: "+
+				"let saving finish, and submit it again", filepath.Base(file.name))
+		}
+	}
+	return nil
 }
 
 // IsFolder reports whether the model was opened as a folder or by its index.

@@ -20,37 +20,32 @@ import (
 // stagingFolder is inside the folder that is being written, and so on the same disk.
 const stagingFolder = ".sealedsum-partial"
 
-// companionTypes are those of a model's configuration, tokenizer and code. None of them holds weights.
-var companionTypes = []string{".json", ".txt", ".model", ".tiktoken", ".jinja", ".py"}
-
 // fileNames returns those that WriteFolder gives the template's files.
 func (t *Model) fileNames() (names []string) {
 	if !t.IsFolder() {
 		return []string{"model" + model.FileSuffix}
 	}
 	for _, file := range t.files {
-		names = append(names, filepath.Base(file.Name()))
+		names = append(names, file.name)
 	}
 	return names
 }
 
 // CheckFolder refuses to write into a folder from which a library could then load other weights.
 func (t *Model) CheckFolder(dir string) error {
-	out, err := os.Stat(dir)
-	if errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if own, _ := os.Stat(t.folder); os.SameFile(own, out) {
-		whole := strings.TrimSuffix(t.indexName, ".index.json")
-		if t.index != nil && whole != t.indexName && !slices.Contains(t.fileNames(), whole) &&
-			durable.MayExist(filepath.Join(dir, whole)) {
+	if isSameFile(t.folder, dir) {
+		whole := wholeFileOf(t.mainName)
+		if whole != t.mainName && !slices.Contains(t.fileNames(), whole) && durable.MayExist(filepath.Join(dir, whole)) {
 			return fmt.Errorf("it has %s, which a library would load in place of the shards: move that away", whole)
 		}
 		return nil
 	}
 	files, indexes, err := modelFilesIn(dir)
 	others := slices.DeleteFunc(append(files, indexes...), func(name string) bool {
-		return slices.Contains(t.fileNames(), name) || strings.TrimSuffix(name, asideSuffix) == t.indexName
+		return slices.Contains(t.fileNames(), name) || strings.TrimSuffix(name, asideSuffix) == t.mainName
 	})
 	if len(others) > 0 {
 		return fmt.Errorf("it has %s, which this fetch would not replace: name a new folder, or give it as --like too",
@@ -60,10 +55,10 @@ func (t *Model) CheckFolder(dir string) error {
 }
 
 // WriteFolder is [model.Write] for a folder with the template's files and index. It also gets the configuration and the
-// tokenizer from the template's folder, unless it has its own. Whatever else is in it stays.
+// tokenizer from the template's folder, in place of any that it has. Whatever else is in it stays.
 //
-// No file is replaced until all are durable. The index is then set aside, and comes back last. So a crash leaves
-// the old model, the new one, or one that nothing will load, and never the shards of two rounds under one index.
+// No file is replaced until all are durable. The main file is then set aside, and comes back last. So a crash leaves
+// the old model, the new one, or one that nothing will load, and never the files of two rounds as one model.
 func WriteFolder[T model.Value](
 	dir string, l model.Layout, values model.Source[T], like *Model, metadata map[string]string,
 ) error {
@@ -80,6 +75,13 @@ func WriteFolder[T model.Value](
 		return err
 	}
 	defer os.RemoveAll(staging)
+	companions, _, err := like.Companions(dir)
+	if err == nil {
+		err = makeSubfolders(staging, slices.Concat(names, companions))
+	}
+	if err != nil {
+		return err
+	}
 	var g errgroup.Group
 	g.SetLimit(4) // One file can be synced while others are made.
 	for i, name := range names {
@@ -89,65 +91,61 @@ func WriteFolder[T model.Value](
 			})
 		})
 	}
+	for _, name := range companions {
+		g.Go(func() error { return copyFile(filepath.Join(like.folder, name), filepath.Join(staging, name)) })
+	}
+	if like.index != nil {
+		g.Go(func() error { return durable.WriteFile(filepath.Join(staging, like.mainName), like.index, 0o600) })
+		names = slices.Concat([]string{like.mainName}, names)
+	}
 	if err := g.Wait(); err != nil {
 		return err
 	}
-	companions, err := like.copyCompanions(dir, staging)
-	if err != nil {
-		return err
-	}
-	return like.install(dir, staging, append(companions, names...))
+	_ = like.Close() // These may be the very files, and Windows replaces none that is open.
+	return install(dir, staging, names[0], slices.Concat(names[1:], companions))
 }
 
-func (t *Model) copyCompanions(dir, staging string) (names []string, err error) {
-	if !t.IsFolder() {
-		return nil, nil
+// foldersOf returns each folder that has one of the files, once.
+func foldersOf(dir string, files []string) (folders []string) {
+	for _, name := range files {
+		folders = append(folders, filepath.Join(dir, filepath.Dir(name)))
 	}
-	files, err := os.ReadDir(t.folder)
-	for _, file := range files {
-		name, from := file.Name(), filepath.Join(t.folder, file.Name())
-		if !slices.Contains(companionTypes, filepath.Ext(name)) || strings.HasSuffix(name, ".index.json") {
-			continue
-		}
-		_, absent := os.Lstat(filepath.Join(dir, name))
-		if info, err := os.Stat(from); err != nil || !info.Mode().IsRegular() || absent == nil {
-			continue
-		}
-		if err := copyFile(from, filepath.Join(staging, name)); err != nil {
-			return nil, err
-		}
-		names = append(names, name)
-	}
-	return names, err
+	slices.Sort(folders)
+	return slices.Compact(folders)
 }
 
-func copyFile(from, to string) error {
-	file, err := os.Open(from)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return durable.Replace(to, 0o600, func(w io.Writer) error { _, err := io.Copy(w, file); return err })
-}
-
-func (t *Model) install(dir, staging string, names []string) error {
-	_ = t.Close() // These may be the very files, and Windows replaces none that is open.
-	index := filepath.Join(dir, t.indexName)
-	if t.index != nil {
-		if err := os.Rename(index, index+asideSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		if err := durable.WriteFile(index+asideSuffix, t.index, 0o600); err != nil {
+func makeSubfolders(dir string, files []string) error {
+	for _, folder := range foldersOf(dir, files) {
+		if err := durable.MkdirAll(folder, 0o700); err != nil {
 			return err
 		}
 	}
-	for _, name := range names {
+	return nil
+}
+
+func install(dir, staging, mainName string, others []string) error {
+	staged, main := filepath.Join(staging, mainName), filepath.Join(dir, mainName)
+	if err := makeSubfolders(dir, others); err != nil {
+		return err
+	}
+	if len(others) > 0 || durable.MayExist(main+asideSuffix) {
+		if err := os.Rename(main, main+asideSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if err := cmp.Or(os.Rename(staged, main+asideSuffix), durable.Sync(dir)); err != nil {
+			return err
+		}
+		staged = main + asideSuffix
+	}
+	for _, name := range others {
 		if err := os.Rename(filepath.Join(staging, name), filepath.Join(dir, name)); err != nil {
 			return err
 		}
 	}
-	if err := durable.Sync(dir); err != nil || t.index == nil {
-		return err
+	for _, folder := range foldersOf(dir, others) {
+		if err := durable.Sync(folder); err != nil {
+			return err
+		}
 	}
-	return cmp.Or(os.Rename(index+asideSuffix, index), durable.Sync(dir))
+	return cmp.Or(os.Rename(staged, main), durable.Sync(dir))
 }
