@@ -13,20 +13,23 @@ import (
 // Node is a peer with what the ledger knows of its health.
 type Node struct {
 	recovery.Peer
-	Down     bool // it has been unresponsive for long enough to lose its vote
+	Down     bool // it has been unresponsive for long enough that a spare may take its vote
 	Draining bool // an operator is taking it out of service
 	Slow     bool // its link or its disk is much slower than the others'
 }
 
-// fewestVoters is how far the ledger shrinks when no spare node can take a
-// vote. Two voters of two tolerate as much as two of three, every write is
+// fewestVoters is how far a ledger of three shrinks when a voter's process has ended. That one could
+// help to form no quorum, so two voters of two tolerate as much as two of three. Every write is
 // still on two disks, and either can restart while the other runs.
 const fewestVoters = 2
 
+// mostVoters puts each write on three disks.
+const mostVoters = 5
+
 // WantedVoters is the number of voters for a number of nodes.
 func WantedVoters(nodes int) int {
-	if nodes >= 5 {
-		return 5
+	if nodes >= mostVoters {
+		return mostVoters
 	}
 	return min(nodes, 3)
 }
@@ -179,12 +182,13 @@ func (s State) slowerThan(successor recovery.Member) bool {
 	return own > slow && other > 0 && own > factor*other && s.mayStay(successor.Name) && !s.isSlow(successor.Name)
 }
 
-// placeVotes returns one step towards the wanted voters. A voter that still works
-// is removed only after its replacement is promoted. A dead one goes first: while
-// it is a member, one restart of another voter could need an operator.
+// placeVotes returns one step towards the wanted voters. A voter that still works is removed only after its
+// replacement is promoted. One that is away keeps its vote until a spare has caught up, or an operator drains it:
+// fewer voters would put each write on fewer disks, and could stop at the next fault though this one had healed.
 func (s State) placeVotes() Move {
-	var keep []recovery.Peer
-	var leaving recovery.Members
+	spares, wanted := s.spares()
+	var keep, away []recovery.Peer
+	var leaving, learners recovery.Members
 	for _, m := range s.Members {
 		n, listed := s.Node(m.Name)
 		switch {
@@ -193,19 +197,41 @@ func (s State) placeVotes() Move {
 			return Move{Readdress, m}
 		case m.Learner && (!s.mayStay(m.Name) || s.PassedOver[m.Name]):
 			return Move{Remove, m}
-		case m.Learner && s.isLive(m.Name):
-			return Move{Promote, m}
 		case m.Learner:
-			return Move{}
+			learners = append(learners, m)
 		case s.mayStay(m.Name):
 			keep = append(keep, n.Peer)
+		case listed && !n.Draining && !(s.Ended[m.Name] && wanted == fewestVoters+1):
+			away = append(away, n.Peer)
 		case !s.isLive(m.Name) && s.canLose(m):
 			return Move{Remove, m}
 		default:
 			leaving = append(leaving, m)
 		}
 	}
-	spares, wanted := s.spares()
+	tipsZones := func(spare recovery.Peer) bool { return givesAZoneTheMajority(spare, keep, away) }
+	staying, next := len(keep)+len(away), Move{}
+	if len(learners) > 0 {
+		learner := learners[0]
+		n, _ := s.Node(learner.Name)
+		switch {
+		case !s.isLive(learner.Name):
+			return Move{}
+		case tipsZones(n.Peer):
+			return Move{Remove, learner}
+		}
+		keep, staying, next = append(keep, n.Peer), staying+1, Move{Promote, learner}
+	}
+	// The removal comes before the promotion, since one more voter would need a larger quorum.
+	if len(away) > 0 && staying > wanted {
+		if m := s.Members.Named(s.mostCrowded(away, slices.Concat(keep, away)).Name); s.canLose(m) {
+			return Move{Remove, m}
+		}
+	}
+	if next.Kind != Stay {
+		return next
+	}
+	spares = slices.DeleteFunc(spares, tipsZones)
 	if len(keep) < wanted && len(spares) > 0 && len(s.Members) <= wanted {
 		return Move{Add, recovery.Member{Peer: emptiest(spares, keep)}}
 	}
@@ -217,7 +243,7 @@ func (s State) placeVotes() Move {
 	if len(keep) == 0 {
 		return Move{}
 	}
-	crowded := s.mostCrowded(keep)
+	crowded := s.mostCrowded(keep, keep)
 	if m := s.Members.Named(crowded.Name); len(keep) > wanted && s.canLose(m) {
 		return Move{Remove, m}
 	}
@@ -244,9 +270,18 @@ func (s State) spares() (spares []recovery.Peer, wanted int) {
 	return spares, WantedVoters(staying)
 }
 
-// mostCrowded picks the voter to give up: from the fullest zone, one that is not
+// givesAZoneTheMajority reports whether a spare would do so by taking one of five votes from another zone.
+// The ledger would then stop if the spare's zone went silent just after the other had returned.
+func givesAZoneTheMajority(spare recovery.Peer, keep, away []recovery.Peer) bool {
+	voters := slices.Concat(keep, away)
+	hasMajority := func(p recovery.Peer) bool { return inZone(voters, p.Zone) > mostVoters/2 }
+	return len(voters) == mostVoters && len(away) > 0 && inZone(away, spare.Zone) == 0 &&
+		inZone(keep, spare.Zone) == mostVoters/2 && !slices.ContainsFunc(voters, hasMajority)
+}
+
+// mostCrowded picks the candidate to give up: from the zone with the most voters, one that is not
 // live if possible, and the leader last.
-func (s State) mostCrowded(voters []recovery.Peer) recovery.Peer {
+func (s State) mostCrowded(candidates, voters []recovery.Peer) recovery.Peer {
 	rank := func(p recovery.Peer) int {
 		switch {
 		case !s.isLive(p.Name):
@@ -256,7 +291,7 @@ func (s State) mostCrowded(voters []recovery.Peer) recovery.Peer {
 		}
 		return 0
 	}
-	return slices.MaxFunc(voters, func(a, b recovery.Peer) int {
+	return slices.MaxFunc(candidates, func(a, b recovery.Peer) int {
 		return cmp.Or(cmp.Compare(inZone(voters, a.Zone), inZone(voters, b.Zone)), cmp.Compare(rank(a), rank(b)))
 	})
 }
