@@ -133,12 +133,13 @@ func TestALagReachesBackNoFurtherThanTheNotesOfClaims(t *testing.T) {
 
 func TestABankNotesThatItWasLeftOutOnlyOfARoundThatHasItsValues(t *testing.T) {
 	d := Dir(t.TempDir())
-	d.note(offersDir, 1, 2, 3)
+	d.note(offersDir, 1, 2, 3, 5)
+	d.NoteLeftOut(5, refusal.New(refusal.Expired, "a test"))
 	d.NoteLeftOut(1, refusal.New(refusal.RoundClosed, "a test"))
 	d.NoteLeftOut(2, refusal.New(refusal.Unavailable, "a test"))
 	d.NoteLeftOut(4, refusal.New(refusal.RoundClosed, "a test"))
 	must.Do(os.WriteFile(d.recordPath(leftOutDir, 3), []byte("rot"), 0o600))
-	for n, want := range map[round.Number]bool{1: true, 2: false, 3: true, 4: false} {
+	for n, want := range map[round.Number]bool{1: true, 2: false, 3: true, 4: false, 5: false} {
 		if d.WasLeftOut(n) != want {
 			t.Errorf("promise 13, that no two sums differ by one update: round %d counts as left out: %v", n, !want)
 		}

@@ -105,9 +105,10 @@ func (d Dir) DropOffers() {
 }
 
 // NoteLeftOut returns err. If that tells the caller that an update which has a receipt is not in round n,
-// it first makes a note, because the caller may now send it again in good faith.
+// it first makes a note, because the caller may now send it again in good faith. A round that has expired
+// has published, with every receipt.
 func (d Dir) NoteLeftOut(n round.Number, err error) error {
-	if !refusal.Is(err, refusal.RoundClosed, refusal.Abandoned, refusal.Expired) {
+	if !refusal.Is(err, refusal.RoundClosed, refusal.Abandoned) {
 		return err
 	}
 	offers, failure := d.files(offersDir, ".json")

@@ -181,11 +181,11 @@ func (mem *memory) commit(d *ckks.Decryptor, guessed, missed bool) {
 func (mem *memory) close() {
 	mem.lastFile.Close()
 	mem.nextFile.Close()
-	files, _ := filepath.Glob(filepath.Join(mem.dir, "*.bin"))
+	files, _ := os.ReadDir(mem.dir)
 	kept := readLabel(mem.dir).valuesFile()
 	for _, file := range files {
-		if filepath.Base(file) != kept {
-			durable.Discard(file)
+		if filepath.Ext(file.Name()) == ".bin" && file.Name() != kept {
+			durable.Discard(filepath.Join(mem.dir, file.Name()))
 		}
 	}
 }

@@ -204,3 +204,15 @@ func TestLowBitsCannotSlipInAnotherAverage(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheLastAverageIsKeptWhateverTheFolderIsCalled(t *testing.T) {
+	x := newTraining(t, 1e-3)
+	x.dir = filepath.Join(x.dir, "bank [prod]")
+	for _, part := range []api.Part{api.Aggregate, api.Low, api.Low} {
+		x.publish(0)
+		x.want("a model that stands still", part)
+	}
+	if files := must.Get(os.ReadDir(x.dir)); len(files) != 2 {
+		t.Errorf("the folder has %v, and not just one average and its label", files)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -33,16 +34,19 @@ func New(dir string, length int) (model.Vector[float32], error) {
 	return onDisk(dir, length)
 }
 
-// sealedFile only ever appends. An extent's place in the file is its nonce, so none is used twice.
+// sealedFile has each value in one extent. It appends those that are new, and seals the others again where they are.
 type sealedFile struct {
 	file    *os.File
 	turns   durable.Turns
 	cipher  cipher.AEAD
 	size    atomic.Int64
+	seals   atomic.Uint64 // Each has a nonce of its own.
 	buffers sync.Pool
 
+	rewriting sync.RWMutex // keeps readers from an extent that is half written
+
 	mu sync.Mutex
-	// blocks has the extents of each block, the oldest first.
+	// blocks has the extents of each block, in no order.
 	blocks [][]extent
 }
 
@@ -50,10 +54,11 @@ type sealedFile struct {
 type extent struct {
 	first, count int
 	offset       int64
+	seal         uint64
 }
 
 func (e extent) nonce() []byte {
-	return binary.BigEndian.AppendUint64(make([]byte, 4, 12), uint64(e.offset))
+	return binary.BigEndian.AppendUint64(make([]byte, 4, 12), e.seal)
 }
 
 func (e extent) bytes() int { return 4*e.count + tagBytes }
@@ -83,6 +88,48 @@ func onDisk(dir string, length int) (model.Vector[float32], error) {
 }
 
 func (s *sealedFile) WriteValues(values []float32, first int) error {
+	if len(s.extentsIn(first, first+len(values))) == 0 {
+		return s.add(values, first)
+	}
+	s.rewriting.Lock()
+	defer s.rewriting.Unlock()
+	for _, e := range s.extentsIn(first, first+len(values)) {
+		gap, whole := max(e.first-first, 0), make([]float32, e.count)
+		if err := errors.Join(s.add(values[:gap], first), s.read(whole, e.first)); err != nil {
+			return err
+		}
+		done := gap + copy(whole[first+gap-e.first:], values[gap:])
+		if err := s.replace(e, whole); err != nil {
+			return err
+		}
+		values, first = values[done:], first+done
+	}
+	return s.add(values, first)
+}
+
+// extentsIn returns those that have any value of a range, in order.
+func (s *sealedFile) extentsIn(first, end int) []extent {
+	s.mu.Lock()
+	extents := slices.Concat(s.blocks[first/blockValues : end/blockValues+1]...)
+	s.mu.Unlock()
+	extents = slices.DeleteFunc(extents, func(e extent) bool { return max(first, e.first) >= min(end, e.first+e.count) })
+	slices.SortFunc(extents, func(a, b extent) int { return a.first - b.first })
+	return extents
+}
+
+func (s *sealedFile) replace(old extent, values []float32) error {
+	e := old
+	e.seal = s.seals.Add(1)
+	_, err := s.turns.WriteAt(s.file, s.cipher.Seal(nil, e.nonce(), model.Memory(values), nil), e.offset)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	block := s.blocks[e.first/blockValues]
+	block[slices.Index(block, old)] = e
+	return err
+}
+
+// add appends values that no extent has.
+func (s *sealedFile) add(values []float32, first int) error {
 	var extents []extent
 	size := 0
 	for at, end := first, first+len(values); at < end; {
@@ -95,7 +142,7 @@ func (s *sealedFile) WriteValues(values []float32, first int) error {
 	*buf = slices.Grow((*buf)[:0], size)
 	for i := range extents {
 		e := &extents[i]
-		e.offset += start
+		e.offset, e.seal = e.offset+start, s.seals.Add(1)
 		*buf = s.cipher.Seal(*buf, e.nonce(), model.Memory(values[e.first-first:][:e.count]), nil)
 	}
 	if _, err := s.turns.WriteAt(s.file, *buf, start); err != nil {
@@ -111,18 +158,18 @@ func (s *sealedFile) WriteValues(values []float32, first int) error {
 }
 
 func (s *sealedFile) ReadValues(dst []float32, first int) error {
+	s.rewriting.RLock()
+	defer s.rewriting.RUnlock()
+	return s.read(dst, first)
+}
+
+func (s *sealedFile) read(dst []float32, first int) error {
 	end := first + len(dst)
-	s.mu.Lock()
-	extents := slices.Concat(s.blocks[first/blockValues : end/blockValues+1]...)
-	s.mu.Unlock()
 	buf := s.buffers.Get().(*[]byte)
 	defer s.buffers.Put(buf)
 	clear(dst)
-	for _, e := range extents {
+	for _, e := range s.extentsIn(first, end) {
 		from, to := max(first, e.first), min(end, e.first+e.count)
-		if from >= to {
-			continue
-		}
 		*buf = slices.Grow((*buf)[:0], e.bytes())[:e.bytes()]
 		if _, err := s.file.ReadAt(*buf, e.offset); err != nil {
 			return err

@@ -33,14 +33,19 @@ func TestAFileIsLikeMemoryBeyond32Bits(t *testing.T) {
 func TestTheFileShowsNothingAndDamageIsNoticed(t *testing.T) {
 	v, values := must.Get(onDisk(t.TempDir(), 100)), make([]float32, 100)
 	defer v.Close()
-	must.Do(v.WriteValues(values, 0))
-	must.Do(v.WriteValues(values, 0))
 	file := v.(*sealedFile).file
-	data := must.Get(io.ReadAll(file))
+	var data []byte
+	for range 2 {
+		must.Do(v.WriteValues(values, 0))
+		data = append(data, must.Get(io.ReadAll(io.NewSectionReader(file, 0, 1000)))...)
+	}
+	if len(data) != 2*(4*len(values)+tagBytes) {
+		t.Error("values that are written again take more room")
+	}
 	if bytes.Contains(data, make([]byte, 16)) || bytes.Count(data, data[:16]) != 1 {
 		t.Error("the file has plaintext, or used a nonce twice")
 	}
-	must.Get(file.WriteAt([]byte{^data[500]}, 500))
+	must.Get(file.WriteAt([]byte{^data[500]}, int64(500-len(data)/2)))
 	if v.ReadValues(values, 0) == nil {
 		t.Error("damaged values were read")
 	}

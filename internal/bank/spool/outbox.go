@@ -89,14 +89,34 @@ func (o Outbox) open(labelName string, params ParamsOf) (*Spool, error) {
 
 // HasUnsealed reports whether an encryption for round n was left without its label.
 func (o Outbox) HasUnsealed(n round.Number) bool {
-	files, _ := notes.List(string(o), "")
-	for name, number := range files {
-		stem, isCiphertext := strings.CutSuffix(name, ".bin")
-		if _, isSealed := files[stem+".json"]; number == n && isCiphertext && !isSealed {
-			return true
+	return slices.Contains(slices.Collect(maps.Values(o.unsealed())), n)
+}
+
+// unsealed returns the files of ciphertext that have no label, with their rounds.
+func (o Outbox) unsealed() map[string]round.Number {
+	files, _ := notes.List(string(o), ".bin")
+	maps.DeleteFunc(files, func(name string, _ round.Number) bool { return o.mayBeSealed(name) })
+	return files
+}
+
+func (o Outbox) mayBeSealed(name string) bool {
+	return durable.MayExist(o.path(strings.TrimSuffix(name, ".bin") + ".json"))
+}
+
+// EmptyUnsealed frees the room of each encryption whose process was killed. An empty file stays, as in Close.
+func (o Outbox) EmptyUnsealed() {
+	for name := range o.unsealed() {
+		file, err := os.OpenFile(o.path(name), os.O_RDWR, 0)
+		if err != nil {
+			continue
 		}
+		// A new file is claimed before it is written to, and sealed before the claim ends.
+		info, err := file.Stat()
+		if err == nil && info.Size() > 0 && durable.Claim(file) && !o.mayBeSealed(name) {
+			_ = file.Truncate(0) // A failure costs only disk space.
+		}
+		file.Close()
 	}
-	return false
 }
 
 // CloseAll closes each spool.

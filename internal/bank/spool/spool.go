@@ -53,10 +53,12 @@ func (o Outbox) New(l Label, params *residue.Params, encrypt Encrypt) (*Spool, e
 	if err := notes.MakeFolderFor(path); err != nil {
 		return nil, err
 	}
+	o.EmptyUnsealed()
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return nil, err
 	}
+	durable.Claim(file) // Where that fails, nobody else can claim the file either.
 	s := &Spool{Label: l, outbox: o, params: params, file: file}
 	s.prepare(encrypt)
 	return s, nil

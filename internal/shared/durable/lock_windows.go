@@ -3,6 +3,7 @@ package durable
 import (
 	"errors"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -26,4 +27,11 @@ func Lock(dir string) (unlock func() error, err error) {
 			return nil, &fs.PathError{Op: "lock", Path: dir, Err: err}
 		}
 	}
+}
+
+// Claim locks a file until it is closed or its process ends. It reports false if another has it, or locks do not work.
+// Windows lets nobody else read a range that is locked, so it is one far beyond the end.
+func Claim(f *os.File) bool {
+	const flags = windows.LOCKFILE_EXCLUSIVE_LOCK | windows.LOCKFILE_FAIL_IMMEDIATELY
+	return windows.LockFileEx(windows.Handle(f.Fd()), flags, 0, 1, 0, &windows.Overlapped{OffsetHigh: 1 << 30}) == nil
 }
