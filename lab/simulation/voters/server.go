@@ -315,8 +315,10 @@ func (s *server) placeVotes() {
 		return
 	}
 	state := electorate.State{Leader: s.p.Name, Members: s.db.applied.Members, Live: map[string]recovery.Report{}}
+	state.Ended = map[string]bool{}
 	for _, n := range s.w.nodes {
 		n = s.w.route(s.p.node, n)
+		state.Ended[n.Name] = n.process == nil
 		q := n.process
 		reachable := s.w.reaches(s.p.node, n)
 		// A voter that only the leader cannot reach keeps its vote.

@@ -3,7 +3,8 @@
 import hashlib
 import json
 import os
-from collections.abc import Mapping
+import re
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -24,7 +25,8 @@ FLOATS = ("F64", "F32", "F16", "BF16")
 START = FIRST + "/digest"
 """The name under which the last update keeps the `start_of` the weights that it was trained from."""
 MOST_NAMED = 8
-INDEX = ".safetensors.index.json"
+INDEX = "[!.]*.safetensors.index*.json"
+"""A variant, such as "fp16", comes before the last dot."""
 
 
 def digest_of(base: Tensors) -> str:
@@ -101,25 +103,36 @@ def read(path: str | os.PathLike[str], wanted: Mapping[str, tuple[int, ...]]) ->
     """Returns the base in a safetensors file, or in a folder of them. It may have other tensors too."""
     places: dict[str, tuple[Path, int, str, Any]] = {}
     try:
-        for shard in _shards(Path(path)):
+        for prefix, shard in _files(Path(path), wanted):
             with safetensors.safe_open(shard, "numpy"), shard.open("rb") as file:  # The first checks it.
                 header = json.loads(file.read(int.from_bytes(file.read(8), "little")))
-                places |= {name: (shard, file.tell(), name, fields) for name, fields in header.items()}
+                for name, fields in header.items():
+                    places[prefix + name] = shard, file.tell(), name, fields
     except (safetensors.SafetensorError, OSError, ValueError, KeyError) as error:
         raise BadRequest(f"cannot read the initial weights in {path}: {error}") from error
     found = _tensors.find(wanted, places, missing=f"is not in {path}")
     return dict(_tensors.to_layout({name: _in_file(*places[own]) for name, own in found.items()}, wanted))
 
 
+def _files(path: Path, wanted: Mapping[str, Any], prefix: str = "") -> Iterator[tuple[str, Path]]:
+    """Yields each file with the prefix of its tensors' names. A module's tensors begin with its subfolder."""
+    if not prefix or any(path.glob("*.safetensors")):
+        yield from ((prefix, shard) for shard in _shards(path))
+    for inner in filter(Path.is_dir, path.glob("*")):
+        if any(name.startswith(f"{prefix}{inner.name}.") for name in wanted):
+            yield from _files(inner, wanted, f"{prefix}{inner.name}.")
+
+
 def _shards(path: Path) -> list[Path]:
     if path.is_dir():
         # A folder that was saved to twice can have a whole file beside an index, and either may be old.
-        indexes, files = list(path.glob(f"[!.]*{INDEX}")), path.glob("[!.]*.safetensors")
-        found = indexes + [file for file in files if not indexes or indexes[0].name.startswith(file.name)]
+        indexes, files = list(path.glob(INDEX)), path.glob("[!.]*.safetensors")
+        wholes = [re.sub(r"(\.safetensors)\.index(.*)\.json", r"\2\1", index.name) for index in indexes]
+        found = indexes + [file for file in files if not indexes or file.name in wholes]
         if len(found) != 1:
             raise ValueError("a folder must have one index of shards, or else one safetensors file")
         path = found[0]
-    if not path.name.endswith(INDEX):
+    if not path.match(INDEX):
         return [path]
     return [path.with_name(name) for name in sorted(set(json.loads(path.read_text())["weight_map"].values()))]
 

@@ -66,7 +66,7 @@ class Outgoing:
         elif self.dtype != BFLOAT16:
             array = np.asarray(_tensors.to_numpy(part), self.dtype, order="C")
         else:
-            array = (np.asarray(_tensors.to_numpy(part), "<f4", order="C").view("<u4") >> 16).astype("<u2")
+            array = _to_bfloat16(np.asarray(_tensors.to_numpy(part), "<f4", order="C"))
         if array.size != stop - start:
             raise BadUpdate(f'tensor "{self.name}" gave {array.size} values for the slice {start}:{stop}')
         if self.limit is None:
@@ -80,6 +80,12 @@ class Outgoing:
 
 
 Update = dict[str, Outgoing]
+
+
+def _to_bfloat16(values: NDArray[np.float32]) -> NDArray[Any]:
+    """Rounds to the nearest, and a tie to the even one, as PyTorch does."""
+    bits = values.view("<u4")
+    return np.where(np.isnan(values), 0x7FC0, (bits + 0x7FFF + (bits >> 16 & 1)) >> 16).astype("<u2")
 
 
 def _slice_of(tensor: Any, start: int, stop: int) -> Any:
@@ -125,6 +131,19 @@ def of_floats(tensors: _tensors.Tensors) -> Update:
 
 def of_integers(tensors: _tensors.Tensors) -> Update:
     return of_arrays(_tensors.to_int64(tensors))
+
+
+def of_local(tensors: _tensors.Tensors) -> Update:
+    """Is for tensors of any type that stay at the bank. The usual floats are not copied either."""
+    update = {}
+    for name, tensor in tensors.items():
+        is_sliced = isinstance(tensor, LazyTensor) or hasattr(tensor, "detach")
+        if is_sliced and _tensors.is_whole(tensor) and dtype_of(tensor) is not None:
+            dtype = FLOAT32 if dtype_of(tensor) is BFLOAT16 else AS_THEY_ARE[name_of(tensor.dtype)]
+            update[name] = Outgoing(name, tensor, dtype)
+        else:
+            update |= of_arrays({name: _tensors.to_storable(name, tensor)})
+    return update
 
 
 def of_arrays(arrays: Mapping[str, NDArray[Any]]) -> Update:

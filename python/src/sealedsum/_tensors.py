@@ -1,7 +1,7 @@
 """Turns the tensors of NumPy or PyTorch into what is encrypted."""
 
 import re
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from collections.abc import Iterable, Mapping
 from difflib import get_close_matches
 from fnmatch import fnmatchcase
@@ -130,22 +130,29 @@ def to_int64(tensors: Tensors) -> Model:
 
 def set_aside(
     tensors: Tensors, layout: Iterable[str], local: Iterable[str], *, buffers: bool
-) -> tuple[Tensors, Model]:
+) -> tuple[Tensors, Tensors]:
     """Returns the tensors that may be shared, and those that stay at the bank under the layout's names.
 
     With buffers, that includes any counter or running statistic that the layout does not have.
     """
     if not isinstance(tensors, Mapping):
         return tensors, {}
-    shared, known = set(map(plain_name, layout)), {plain_name(name): name for name in local}
+    layout, local = set(layout), list(local)
+    shared, known = set(map(plain_name, layout)), set(map(plain_name, local))
+    in_layout = {own: name for name, own in find_some(local, tensors).items()} | {
+        name: name for name in local
+    }
+    namesakes = Counter(map(plain_name, tensors))
     others, kept = {}, {}
     for name, tensor in tensors.items():
         plain = plain_name(name)
         is_buffer = buffers and (not is_floating(tensor) or _is_any_statistic(name))
-        if plain in shared or not (plain in known or is_buffer):
+        if in_layout.get(name) != name and (plain in shared or not (plain in known or is_buffer)):
             others[name] = tensor
+        elif plain in known and name not in in_layout:
+            raise BadUpdate(f'tensor "{name}" could be any of several: give the model without its wrapper')
         else:
-            kept[known.get(plain, plain)] = to_storable(name, tensor)
+            kept[in_layout.get(name, plain if namesakes[plain] == 1 else name)] = tensor
     return others, kept
 
 

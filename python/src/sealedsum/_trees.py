@@ -69,6 +69,6 @@ def _is_branch(node: Any) -> bool:
     """A list of plain numbers, however nested, is a tensor."""
     if not isinstance(node, list | tuple):
         return isinstance(node, Mapping)
-    return not node or (
-        _is_branch(node[0]) if isinstance(node[0], list | tuple) else not np.isscalar(node[0])
+    return not node or any(
+        _is_branch(child) if isinstance(child, list | tuple) else not np.isscalar(child) for child in node
     )
