@@ -90,6 +90,9 @@ func (s *State) abandon(n round.Number) (*Change, error) {
 // revoke stops the open round from waiting for a revoked bank, whose receipt
 // stands if it has one already, and takes a revoked node out of service.
 func (s *State) revoke(o *policy.Order, h Handover) (*Change, error) {
+	if err := s.checkKeepsMajority(o, h); err != nil && s.Model == "" {
+		return nil, err
+	}
 	c, name := s.edit(), o.Revoke.Name
 	switch identity.Role(o.Revoke.Role) {
 	case identity.Bank:
@@ -99,9 +102,6 @@ func (s *State) revoke(o *policy.Order, h Handover) (*Change, error) {
 	case identity.Node:
 		// A node that has taken itself off the list can be revoked all the same.
 		if i, known := s.IndexOf(round.NodeName(name)); known && s.Model == "" {
-			if err := s.checkKeepsMajority(o, h.Voters); err != nil {
-				return nil, err
-			}
 			// Its acks and reports are void, and its shards and its vote move.
 			node := &c.Head.Nodes[i]
 			node.Incarnation, node.AckKey, node.Down, node.Draining = node.Incarnation+1, nil, true, true

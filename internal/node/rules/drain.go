@@ -40,6 +40,8 @@ func (s *State) drain(o *policy.Order, name round.NodeName, draining bool) (*Cha
 type Handover struct {
 	Holdings map[round.NodeName]round.Holding
 	Voters   []round.NodeName
+	// SilentVoters did not answer just now. Only a revocation needs them.
+	SilentVoters []round.NodeName
 	// OtherModels, if not empty, says why an added model still needs the node.
 	OtherModels string
 }

@@ -29,22 +29,25 @@ const voteMovesWithin = time.Minute
 // checkKeepsMajority puts off the revocation of a voter that would stop the ledger, while a spare node is about to get
 // the vote of one that was revoked just before. A compromised node can invent a spare, or keep the vote from
 // moving. So the wait ends by the times that operators have signed.
-func (s *State) checkKeepsMajority(o *policy.Order, voters []round.NodeName) error {
-	name := round.NodeName(o.Revoke.Name)
-	left := slices.DeleteFunc(slices.Clone(voters), func(voter round.NodeName) bool {
-		return voter == name || s.Revoked.Has(round.RevocationOfNode(voter))
+//
+// An order does not say whose a serial number is, so any may be that of a voter.
+func (s *State) checkKeepsMajority(o *policy.Order, h Handover) error {
+	voters := h.Voters
+	working := slices.DeleteFunc(slices.Clone(voters), func(voter round.NodeName) bool {
+		return slices.Contains(h.SilentVoters, voter) || s.Revoked.Has(round.RevocationOfNode(voter))
 	})
-	if !slices.Contains(voters, name) || 2*len(left) > len(voters) {
+	isOfVoter := o.Revoke.Role == string(identity.Node) && slices.Contains(working, round.NodeName(o.Revoke.Name))
+	if !isOfVoter && o.Revoke.Serial == "" || len(voters) == 0 || 2*(len(working)-1) > len(voters) {
 		return nil
 	}
 	isSpare := func(n round.Node) bool { return n.Usable() && !slices.Contains(voters, n.Name) }
 	isRecent := func(signed *policy.SignedOrder) bool {
 		earlier := signed.Peek()
-		isOfNode := earlier.Revoke != nil && earlier.Revoke.Role == string(identity.Node)
+		isOfNode := earlier.Revoke != nil && (earlier.Revoke.Role == string(identity.Node) || earlier.Revoke.Serial != "")
 		return isOfNode && o.Time.Sub(earlier.Time).Abs() < voteMovesWithin
 	}
 	if slices.ContainsFunc(s.Nodes, isSpare) && slices.ContainsFunc(s.Notices, isRecent) {
-		return refusal.New(refusal.Unavailable, "the ledger needs the vote of %s until another has one; try again", name)
+		return refusal.New(refusal.Unavailable, "the ledger can lose no voter until a spare has a vote; try again")
 	}
 	return nil
 }

@@ -39,3 +39,19 @@ func TestARevocationIsPutOffOnlyWhileAVoteIsAboutToMove(t *testing.T) {
 		}
 	}
 }
+
+func TestAnySerialNumberMayBeAVoters(t *testing.T) {
+	f, now := play(t, "next -> 1 open"), time.Now()
+	s, operator := *f.State, f.kits.Operator("olga")
+	revoke := func(serial string) *policy.SignedOrder {
+		return must.Get(s.Tip().Sign(operator, now, policy.Instruction{Revoke: &round.Revocation{Serial: serial}}))
+	}
+	s.Policy = must.Get(s.With(revoke("a1")))
+	s.Nodes = []round.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}}
+	for _, silent := range [][]round.NodeName{nil, {"a"}} {
+		h := rules.Handover{Voters: []round.NodeName{"a", "b", "c"}, SilentVoters: silent}
+		if _, err := s.CarryOut(revoke("b2"), now, h); refusal.Is(err, refusal.Unavailable) != (silent != nil) {
+			t.Errorf("with %v silent: %v", silent, err)
+		}
+	}
+}
