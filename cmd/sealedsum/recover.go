@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"strings"
@@ -11,9 +12,11 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 func newRecoverCommand() *cobra.Command {
@@ -49,14 +52,43 @@ func newRecoverCommand() *cobra.Command {
 	return cmd
 }
 
+// restartTime is how long a node may be silent after it has taken an operator's word.
+const restartTime = timing.Shutdown + 2*timing.ProbeTimeout
+
+// checkedOutage looks again while a node may only be starting afresh, on the word of an earlier run of this command.
+func checkedOutage(ctx context.Context, flags *kitFlags, c *remote.Cluster, word api.Recovery) (*outage, error) {
+	for began := time.Now(); ; {
+		o, err := readOutage(ctx, flags.stateFolder(), c)
+		if err != nil {
+			return nil, err
+		}
+		err = o.check(word)
+		if err == nil || o.TakeAsRepeat(word) {
+			return o, nil
+		}
+		silent, patience := o.MayBeRestarting(word), restartTime
+		if o.Nodes.CheckGone(word.Gone) != nil || len(silent) == 0 && !o.IsUnderWay(word) {
+			return o, err
+		}
+		if o.IsUnderWay(word) {
+			err = refusal.New(refusal.Unavailable, "nodes have your word, and are still starting afresh: run this again")
+		}
+		if refusal.Is(err, refusal.Unavailable) { // That advises nothing, so it need not wait for a restart.
+			patience = flags.patience
+		}
+		if time.Since(began) >= patience || !clock.Sleep(ctx, timing.Retry) {
+			return o, err
+		}
+	}
+}
+
 func recoverLedger(cmd *cobra.Command, flags *kitFlags, c *remote.Cluster, word api.Recovery) error {
 	ctx := cmd.Context()
-	o, err := readOutage(ctx, flags.stateFolder(), c)
-	if err != nil {
-		return err
+	o, err := checkedOutage(ctx, flags, c, word)
+	if o != nil {
+		printSurvey(cmd.ErrOrStderr(), o.Nodes)
 	}
-	printSurvey(cmd.ErrOrStderr(), o.Nodes)
-	if err := o.check(word); err != nil && !o.TakeAsRepeat(word) {
+	if err != nil {
 		return err
 	}
 	if err := goAhead(cmd, o.effects(word)...); err != nil {

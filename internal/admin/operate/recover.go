@@ -96,6 +96,20 @@ func (o *Outage) TakeAsRepeat(r api.Recovery) bool {
 	return true
 }
 
+// IsUnderWay reports whether a node has taken this very word, and the ledger is not yet back.
+func (o *Outage) IsUnderWay(r api.Recovery) bool {
+	return !o.LedgerWorks && len(o.Nodes.Where(func(s *api.Standing) bool { return isSame(s.Recovery, r) })) > 0
+}
+
+// MayBeRestarting names the nodes that show no log and are not named as gone, while there is no ledger.
+// A node that has taken an operator's word is so for a moment.
+func (o *Outage) MayBeRestarting(r api.Recovery) Survey {
+	return slices.DeleteFunc(slices.Clone(o.Nodes), func(row NodeRow) bool {
+		s := row.Standing
+		return o.LedgerWorks || slices.Contains(r.Gone, string(row.Name)) || s != nil && (s.Log != nil || s.IsExternal)
+	})
+}
+
 // Check refuses a recovery that the nodes would not carry out, or that has a slip in it. It suggests round first.
 func (o *Outage) Check(r api.Recovery, first round.Number) error {
 	if err := o.Nodes.CheckGone(r.Gone); err != nil {

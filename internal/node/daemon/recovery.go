@@ -93,7 +93,8 @@ func (r *rescue) Genesis() (policy.Genesis, error) { return r.kit.Genesis() }
 func (r *rescue) addVoter(s *api.Standing, hasHadLedger bool) (err error) {
 	status, report := r.voter.Status(), r.voter.Report()
 	s.IsVoter, s.IsWaiting = slices.Contains(status.Voters, r.config.Name), s.IsWaiting || !s.HasLedger
-	s.Newest = max(s.Newest, round.Number(r.voter.Epoch()))
+	onDisk, unread := r.voter.NewestRound() // With no quorum since the start, the views are empty.
+	s.Newest = max(s.Newest, round.Number(max(onDisk, r.voter.Epoch())))
 	if !s.HasLedger && !s.LostWrites && r.membership.CalledRevoked() == nil {
 		s.Why = cmp.Or(status.Reason, "the ledger has no quorum")
 	}
@@ -108,7 +109,7 @@ func (r *rescue) addVoter(s *api.Standing, hasHadLedger bool) (err error) {
 			s.Recovered = word
 		}
 	}
-	if log := report.Log; log != nil {
+	if log := report.Log; log != nil && unread == nil {
 		s.Log = &api.LogEnd{Term: log.Last.Term, Index: log.Last.Index, IsDamaged: report.Damaged}
 	}
 	inKit := r.kit.Federation.Nodes
