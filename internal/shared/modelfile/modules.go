@@ -26,8 +26,11 @@ func (t *Model) addModules() error {
 		return err
 	}
 	var modules []struct{ Path string }
-	if err := json.Unmarshal(text, &modules); err != nil {
-		return fmt.Errorf("%s is no list of modules, so save the model again: %w", modulesFile, err)
+	err = json.Unmarshal(text, &modules)
+	if _, isOfAnotherKind := errors.AsType[*json.UnmarshalTypeError](err); isOfAnotherKind {
+		return nil // Other programs use that name too.
+	} else if err != nil {
+		return fmt.Errorf("%s is not JSON, so save the model again: %w", modulesFile, err)
 	}
 	for _, module := range modules {
 		path := filepath.Clean(module.Path)
