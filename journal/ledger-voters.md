@@ -59,6 +59,8 @@ from a quorum of the rest. With no spare node it still removes a dead voter, dow
 Two of two tolerate as much as two of three, and can restart without an
 operator. The price is a few seconds to seat the third again when it returns.
 
+That made the ledger fragile, and [a node that is away now keeps its vote](keeping-votes.md).
+
 The leader steps aside if its own fsync takes over 150 ms and five times another's. That rule was
 later made more patient; see [overload.md](overload.md#the-ledger).
 

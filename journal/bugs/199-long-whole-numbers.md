@@ -15,7 +15,7 @@ Rows and edges were turned into floats. Bug 144 had mended that only for dates a
 A column or a list of edges that has such a whole number stays whole. `histogram` compares it exactly, and `moments` measures from the column's first value, as for times.
 An edge that a float holds names the same question in either type. `quantiles` is unchanged, since it promises only 1 part in 2,048.
 
-It takes an array of an integer type. NumPy has already rounded a table or a list that mixes such numbers with floats.
+A table or a list that mixes such numbers with floats was still rounded, until the fix of [bug 379](379-a-missing-category-is-counted.md).
 
 ## The tests
 

@@ -1,6 +1,6 @@
 # Bug 229: Two revocations back to back stop a ledger of three voters
 
-Status: mended, for revocations by name.
+Status: fixed. [Bug 430](430-two-revocations-by-serial-number.md) has serial numbers.
 
 ## How it showed
 
