@@ -41,6 +41,18 @@ class Backbone:
     def __contains__(self, name: str) -> bool:
         return name in self._hashes
 
+    def note_trained(self, names: Iterable[str], recorded: dict[str, bytes]) -> None:
+        """These tensors were not as the program made them even at first sight, so they must be saved."""
+        for name in self._glances.keys() & names:
+            del self._glances[name]
+            self._hashes[name] = recorded.get(name, self._hashes[name])
+
+    def first_hash(self, name: str) -> bytes:
+        return self._hashes.get(name) or hash_of(self._roles.tensors[name])
+
+    def _in_use(self, hashes: dict[str, bytes]) -> dict[str, bytes]:
+        return {n: one for n, one in hashes.items() if not (self._roles.has_adapters and is_replaced(n))}
+
     def unchanged(self, model: Tensors) -> set[str]:
         """Returns the tensors that are still as the program made them. Only one that looks new is hashed."""
         for name, before in list(self._glances.items()):
@@ -57,9 +69,8 @@ class Backbone:
 
     def check(self, recorded: dict[str, bytes], left_out: Iterable[str]) -> None:
         """Compares the private tensors that the checkpoint leaves out with those of the last program."""
-        now = {name: self._hashes.get(name) or hash_of(self._roles.tensors[name]) for name in left_out}
-        unused = set(filter(is_replaced, now)) if self._roles.has_adapters else set()
-        others = [name for name in now if now[name] != recorded.get(name) and name not in unused]
+        now = self._in_use({name: self.first_hash(name) for name in left_out})
+        others = [name for name in now if now[name] != recorded.get(name)]
         consent = consent_file(self.path, (now[name] for name in others))
         if recorded and others and not (consent.exists() or self._is_another_release(others)):
             raise CheckpointError(
@@ -91,7 +102,8 @@ class Backbone:
         if self._is_recorded:
             return
         with suppress(CheckpointError):
-            self._is_recorded = hashes_in(_checkpoint.read(self.path)) == self._hashes
+            recorded = hashes_in(_checkpoint.read(self.path))
+            self._is_recorded = self._in_use(recorded) == self._in_use(self._hashes)
         if not self._is_recorded:
             _checkpoint.keep_copy(self.path)
             _checkpoint.write(self.path, Checkpoint(0, self.hashes() | self._smallest(model)), check)

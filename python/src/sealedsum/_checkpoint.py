@@ -88,6 +88,10 @@ class HeadFile:
         self._known = {_checksum(saved)} if saved else set()
         return saved
 
+    def read_if_sound(self) -> Checkpoint | None:
+        """Is `read`, for a program that has the head already, and so can do without a damaged file."""
+        return self.read() if self._current() else None
+
     def take_over(self) -> Path | None:
         """Allows the file to be replaced as it is now, and returns a copy of it."""
         self._known = {self._current()}

@@ -7,13 +7,14 @@ from typing import Any
 import numpy as np
 
 from sealedsum import _checkpoint, _storable, _tensors
-from sealedsum._backbone import Backbone, hashes_in
+from sealedsum._backbone import HASH, Backbone, hash_of, hashes_in
 from sealedsum._bank import Bank
 from sealedsum._checkpoint import REMEDY, Checkpoint, HeadFile
+from sealedsum._origin import Origin, OwnHead
 from sealedsum._records import Arrays, Manifest, Model
 from sealedsum._roles import Role, Roles
 from sealedsum._tensors import Tensors
-from sealedsum._untouched import Untouched
+from sealedsum._untouched import UNTOUCHED, Untouched, is_untouched
 from sealedsum._waiting import log
 from sealedsum.errors import BadUpdate, CheckpointError
 
@@ -33,27 +34,81 @@ class Head:
         self.file = HeadFile(bank.checkpoint)
         self.saved_in = 0
         """The round of the checkpoint that was restored, or 0."""
+        self.fitted_to: int | None = None
+        """The round that was loaded at the last save, if there has been one."""
         self._sizes: dict[str, float] = {}
         self._is_in_doubt = False
 
-    def restore(self, model: Tensors, last_base: Callable[[], Arrays]) -> Model:
+    def restore(self, model: Tensors, origin: Origin, last_base: Callable[[], Arrays]) -> Model:
         """Returns the saved private tensors. One that a new shape took out of the base is in last_base."""
         checkpoint = self.file.read()
+        trained = self._recall(checkpoint, origin) & origin.own
         if checkpoint is None:
             self._is_in_doubt = any(map(self._roles.is_learned, self._shapes))
             return {}
-        self.saved_in, recorded = checkpoint.round, hashes_in(checkpoint)
-        private = self._match(checkpoint.tensors, model)
+        self.saved_in = self.fitted_to = checkpoint.round
+        private, recorded = self._match(checkpoint.tensors, model), hashes_in(checkpoint)
         if not recorded and len(newer := self._backbone.without_older_release(private)) < len(private):
             _checkpoint.keep_copy(self._bank.checkpoint)
             private = newer
         if absent := [name for name in self._shapes if name not in private and name not in recorded]:
             private |= self._from_the_base(absent, last_base())
-        left_out = [name for name in self._shapes if name not in private]
+        left_out = [name for name in self._shapes if name not in private and name not in trained]
         self._backbone.check(recorded, [n for n in left_out if n in recorded or n in self._backbone])
-        private = self._untouched.check(checkpoint.tensors, private, self._roles.tensors)
+        private = self._untouched.check(checkpoint.tensors, private, self._roles.tensors, trained)
         self._sizes = self._sizes_of(private)
         return private
+
+    def keep(self, origin: Origin) -> None:
+        """Goes on with the model's own private tensors, and allows the checkpoint to be replaced."""
+        checkpoint = None if origin.head is OwnHead.NEW else self.file.read_if_sound()
+        trained, recorded = self._recall(checkpoint, origin), hashes_in(checkpoint)
+        held = self._held_in(checkpoint)
+        remade = [name for name in self._shapes if name in recorded and name not in trained]
+        self._backbone.check(recorded, [name for name in remade if name not in held])
+        if checkpoint is not None:
+            self._sizes, self.fitted_to = self._sizes_of(held), checkpoint.round
+            if origin.head is OwnHead.CONTINUED or self._has_all_of(checkpoint):
+                return
+        if old := self.file.take_over():
+            log.warning("%s keeps the model's own private head. The saved one is in %s", self._bank.name, old)
+
+    def lacks(self, restored: frozenset[str]) -> bool:
+        """Whether the checkpoint has a tensor that the model does not, apart from those restored."""
+        held = self._held_in(self.file.read_if_sound())
+        return not all(name in restored or self._has(name, array) for name, array in held.items())
+
+    def _recall(self, checkpoint: Checkpoint | None, origin: Origin) -> set[str]:
+        """Returns the private tensors that training may have changed before the model came here."""
+        if origin.is_untrained:
+            return set()
+        held, recorded = self._held_in(checkpoint), hashes_in(checkpoint)
+
+        def has_changed(name: str) -> bool:
+            if name in held:
+                return not self._has(name, held[name])
+            if name in recorded:
+                return self._backbone.first_hash(name) != recorded[name]
+            return self._roles.of[name] is not Role.FROZEN or origin.head is OwnHead.CONTINUED
+
+        trained = {name for name in held if checkpoint and not is_untouched(name, checkpoint.tensors)}
+        trained |= set(filter(has_changed, (origin.own & self._shapes.keys()) - trained))
+        self._backbone.note_trained(trained, recorded)
+        self._untouched.note_trained(trained)
+        return trained
+
+    def _held_in(self, checkpoint: Checkpoint | None) -> Model:
+        saved = checkpoint.tensors if checkpoint else {}
+        return {name: saved[kept] for name, kept in _tensors.find_some(self._shapes, saved).items()}
+
+    def _has(self, name: str, saved: Any) -> bool:
+        tensor = self._roles.tensors[name]
+        return hash_of(tensor) == hash_of(_storable.as_held_in(tensor, saved))
+
+    def _has_all_of(self, checkpoint: Checkpoint) -> bool:
+        held = self._held_in(checkpoint)
+        count = sum(not name.startswith((HASH, UNTOUCHED, UNTRAINED_SHAPE)) for name in checkpoint.tensors)
+        return len(held) == count and all(self._has(name, array) for name, array in held.items())
 
     def _match(self, saved: Model, model: Tensors) -> Model:
         own = _tensors.find_some(self._roles.tensors, saved)
@@ -102,16 +157,14 @@ class Head:
     def _of_another_model(self, why: str) -> CheckpointError:
         return CheckpointError(f"{self._bank.checkpoint} is of another model: {why}. {REMEDY}")
 
-    def take_over(self) -> None:
-        """Allows the checkpoint to be replaced, whatever it holds."""
-        if old := self.file.take_over():
-            log.warning(
-                "%s does not restore its private head, as asked; it is now in %s", self._bank.name, old
-            )
+    def remade(self, model: Tensors) -> set[str]:
+        """Returns the private tensors that need no saving, since the program makes them at each start."""
+        return self._backbone.unchanged(model)
 
     def save(self, model: Tensors, round: int, *, has_trained: bool) -> None:
         """Writes the private tensors that train or have changed, unless training has spoiled them."""
-        unchanged = self._backbone.unchanged(model)
+        self.check_not_lost()
+        unchanged = self.remade(model)
         private = {name: _storable.to_array(model[name]) for name in self._shapes if name not in unchanged}
         for name, array in private.items():
             # Infinity is allowed, since attention masks hold it on purpose.
@@ -134,23 +187,25 @@ class Head:
         marks = self._untouched.marks(private, has_trained)
         self.file.write(Checkpoint(round, private | resized | marks | self._backbone.hashes()))
         self._backbone.record(model, self.file.check)
-        self._sizes, self._is_in_doubt = sizes, False
+        self._sizes, self._is_in_doubt, self.fitted_to = sizes, False, round
         self._untouched.check_saved(marks)
 
-    def check_not_lost(self, manifest: Manifest) -> None:
-        """A bank with no checkpoint is new, unless it took part in the round that it is about to load."""
+    def check_not_lost(self, manifest: Manifest | None = None) -> None:
+        """A bank with no checkpoint is new, unless it has a receipt, or is in the round that it loads."""
         if not self._is_in_doubt:
             return
-        if self._bank.name in manifest.banks:
+        is_listed = manifest is not None and self._bank.name in manifest.banks
+        if round := manifest.round if manifest and is_listed else self._bank._last_receipt():
             raise CheckpointError(
-                f"{self._bank.name} took part in round {manifest.round}, but its private head is not in "
+                f"{self._bank.name} took part in round {round}, but its private head is not in "
                 f"{self._bank.checkpoint}. {REMEDY}"
             )
-        log.warning(
-            "%s joins at round %d with the head that its program made, since there is no %s",
-            *(self._bank.name, manifest.round, self._bank.checkpoint),
-        )
-        self._is_in_doubt = False
+        if manifest is not None:
+            log.warning(
+                "%s joins at round %d with the head that its program made, since there is no %s",
+                *(self._bank.name, manifest.round, self._bank.checkpoint),
+            )
+            self._is_in_doubt = False
 
     def _sizes_of(self, private: Model) -> dict[str, float]:
         """Returns the largest magnitude in each learned tensor."""

@@ -28,11 +28,13 @@ MOST_PIPED = 1 << 14
 
 
 class LastUpdate:
-    def __init__(self, bank: Bank) -> None:
-        self.path = bank.checkpoint.with_suffix(".last-update")
-        self._args = ["state-cipher", *flags(kit=bank.kit, purpose=f"last update 2 of {bank.model}")]
+    SUFFIX, PURPOSE = ".last-update", "last update 2"
 
-    def write(self, update: Checkpoint, check: Callable[[], None]) -> None:
+    def __init__(self, bank: Bank) -> None:
+        self.path = bank.checkpoint.with_suffix(self.SUFFIX)
+        self._args = ["state-cipher", *flags(kit=bank.kit, purpose=f"{self.PURPOSE} of {bank.model}")]
+
+    def write(self, update: Checkpoint, check: Callable[[], None] | None = None) -> None:
         _checkpoint.replace(self.path, lambda file: self._write(file, update), check)
 
     def _write(self, file: IO[bytes], update: Checkpoint) -> None:
@@ -84,6 +86,12 @@ class LastUpdate:
                 else:  # Measuring a tensor also finds any damage now.
                     tensors[name] = blocks.tensor(offset, shape, _values.extent(unmeasured))
         return Checkpoint(int.from_bytes(plain[:ROUND_BYTES], "big"), tensors)
+
+
+class Start(LastUpdate):
+    """The initial weights, which are kept in the same way until the bank has loaded a round."""
+
+    SUFFIX, PURPOSE = ".start", "start"
 
 
 def _pipe_through(args: list[str], parts: list[bytes]) -> bytes:

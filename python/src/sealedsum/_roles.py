@@ -4,8 +4,8 @@ PyTorch is not imported here, since the package works without it, and whoever ha
 """
 
 import sys
-from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, field
+from collections.abc import Container, Iterable, Iterator
+from dataclasses import dataclass, field, replace
 from enum import Enum
 from functools import cached_property
 from importlib import import_module
@@ -14,7 +14,7 @@ from typing import Any
 from sealedsum import _tensors
 from sealedsum._sharded import Sharded
 from sealedsum._tensors import Patterns, Tensors
-from sealedsum.errors import BadRequest
+from sealedsum.errors import BadRequest, BadUpdate
 
 
 class Role(Enum):
@@ -35,8 +35,8 @@ class Roles:
     tensors: dict[str, Any]
     """The tensors themselves, and not copies."""
     of: dict[str, Role]
-    aliases: dict[str, str] = field(default_factory=dict)
-    """The model's names, by those that another library gives the same tensors."""
+    aliases: dict[str, list[str]] = field(default_factory=dict)
+    """The model's names, by those that another library gives the same tensors. One may fit several."""
     has_adapters: bool = False
     """Whether it is a pretrained model with adapters, so that its frozen tensors come from a file."""
     knows_buffers: bool = True
@@ -86,6 +86,27 @@ class Roles:
     def ties(self) -> dict[str, list[str]]:
         """For each tensor, the other names under which the same memory appears."""
         return _tensors.ties(self.tensors)
+
+    def meaning(self, allowed: Container[str]) -> "Roles":
+        """Returns these roles, in which a name that fits several tensors stands only for those allowed."""
+        narrowed = {name: [one for one in own if one in allowed] for name, own in self.aliases.items()}
+        return replace(self, aliases=self.aliases | {name: own for name, own in narrowed.items() if own})
+
+    def own_names(self, names: Iterable[str]) -> dict[str, str]:
+        """Returns the model's name for each of the federation's that it has. It never guesses between two."""
+        known = {name: [name] for name in self.tensors} | self.aliases
+        fitting = {name: known[other] for name, other in _tensors.find_some(names, known).items()}
+        taken = {own[0] for own in fitting.values() if len(own) == 1}
+        found = {}
+        for name, own in fitting.items():
+            first, *others = [one for one in own if one not in taken] or own
+            if rival := next((other for other in others if other not in self.ties[first]), None):
+                raise BadUpdate(
+                    f'tensor "{name}" of the federation\'s base may be "{first}" or "{rival}": '
+                    "say which with shared="
+                )
+            found[name] = first
+        return found
 
     def is_learned(self, name: str) -> bool:
         """Counters and running statistics are not learned: a few batches make them again."""
@@ -151,16 +172,20 @@ def _role(name: str, original: Any) -> Role:
     return Role.STATISTIC if is_running_statistic(name) else Role.BUFFER
 
 
-def _adapter_names(adapted: Any, tensors: Tensors) -> dict[str, str]:
-    """Asks PEFT what its adapter file calls the model's tensors."""
-    adapter = getattr(adapted, "active_adapter", None)
-    if not isinstance(adapter, str):
+def _adapter_names(adapted: Any, tensors: Tensors) -> dict[str, list[str]]:
+    """Asks PEFT what its adapter files call the model's tensors. Every adapter's file has the same names."""
+    if not hasattr(adapted, "active_adapter") or callable(adapted.active_adapter):
         return {}
     as_saved = import_module("peft").get_peft_model_state_dict
     state = adapted.state_dict(keep_vars=True)
-    in_file = as_saved(adapted, state_dict=state, adapter_name=adapter, save_embedding_layers=False)
     own = {_place(tensor): name for name, tensor in tensors.items()}
-    return {name: own[place] for name, tensor in in_file.items() if (place := _place(tensor)) in own}
+    names: dict[str, list[str]] = {}
+    for adapter in adapted.peft_config:
+        in_file = as_saved(adapted, state_dict=dict(state), adapter_name=adapter, save_embedding_layers=False)
+        for name, tensor in in_file.items():
+            if (place := _place(tensor)) in own and own[place] not in names.setdefault(name, []):
+                names[name].append(own[place])
+    return names
 
 
 def _place(tensor: Any) -> object:
@@ -168,10 +193,11 @@ def _place(tensor: Any) -> object:
     return _tensors.place(Sharded("", tensor) if is_bare else tensor)
 
 
-def _pretrained_names(module: Any, tensors: Tensors) -> dict[str, str]:
+def _pretrained_names(module: Any, tensors: Tensors) -> dict[str, list[str]]:
     """Transformers saves a model that has no head without the prefix that it has under one."""
-    prefix = getattr(module, "base_model_prefix", "")
-    return {name.removeprefix(f"{prefix}."): name for name in tensors} if prefix else {}
+    prefix = getattr(module, "base_model_prefix", "") + "."
+    short = {name.removeprefix(prefix): name for name in tensors if name.startswith(prefix)}
+    return {name: [own, name] if name in tensors else [own] for name, own in short.items()}
 
 
 def _is_parameter(tensor: Any) -> bool:

@@ -1,4 +1,4 @@
-"""Shows whether another library's checkpoint has brought back all that was trained.
+"""Shows which tensors another library's checkpoint has brought back.
 
 PEFT saves only its adapters, and of a prompt's encoder only the output. A model that resumes without the rest
 would pull the average back to its initial values, or lose its private layers.
@@ -6,39 +6,43 @@ would pull the average back to its initial values, or lose its private layers.
 
 import hashlib
 import json
-from collections.abc import Iterable
 from typing import Any
 
-from sealedsum import _initial, _storable, _tensors
+from sealedsum import _checkpoint, _initial
+from sealedsum._backbone import hash_of
 from sealedsum._bank import Bank
-from sealedsum._roles import Role, Roles
+from sealedsum._tensors import Tensors
+
+HASH_BYTES = 12
 
 
 class Saves:
-    """A hash of the trained tensors at each step that was saved since the model was given its base."""
+    """The hash of each tensor, at each step that was saved since the model was given its base."""
 
     def __init__(self, bank: Bank, round: int) -> None:
         self._path, self._round = bank.checkpoint.with_suffix(".saves.json"), str(round)
 
-    def note(self, step: int, roles: Roles) -> None:
-        names = [
-            name
-            for name, tensor in roles.tensors.items()
-            if roles.of[name] is Role.TRAINED
-            and _tensors.is_floating(tensor)
-            and not _storable.is_packed(tensor)
-        ]
-        saves = self._read() | {str(step): {"names": names, "hash": _hash_of(roles, names)}}
-        self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-        draft = self._path.with_suffix(".new")
-        draft.write_text(json.dumps({self._round: saves}))
-        draft.replace(self._path)
+    def note(self, step: int, tensors: Tensors) -> None:
+        """Takes all the tensors that the program could not make again."""
+        saves, hashes = self._read(), {name: _hash(tensor) for name, tensor in tensors.items()}
+        if saves.get(str(step)) != {"hashes": hashes}:
+            saves[str(step)] = {"hashes": hashes}
+            _checkpoint.replace(self._path, json.dumps({self._round: saves}).encode())
 
-    def is_restored(self, step: int, roles: Roles) -> bool:
+    def restored(self, step: int, model: Tensors) -> tuple[frozenset[str], bool]:
+        """Returns the tensors that are as they were at a step, and whether those are all that were noted."""
         saved = self._read().get(str(step))
-        if saved is None or not set(saved["names"]) <= roles.tensors.keys():
-            return False
-        return bool(saved["hash"] == _hash_of(roles, saved["names"]))
+        if saved is None:
+            return frozenset(), False
+        if "hashes" in saved:
+            same = frozenset(n for n, was in saved["hashes"].items() if n in model and _hash(model[n]) == was)
+            return same, len(same) == len(saved["hashes"])
+        # Commit 5a25a4ca has one hash, of the tensors that had gradients.
+        digests = "".join(
+            _initial.digest_of({"one": model[n].detach()}) for n in saved["names"] if n in model
+        )
+        is_same = saved["hash"] == hashlib.sha256(digests.encode()).hexdigest()
+        return frozenset(saved["names"] if is_same else ()), is_same
 
     def _read(self) -> dict[str, Any]:
         try:
@@ -47,7 +51,5 @@ class Saves:
             return {}
 
 
-def _hash_of(roles: Roles, names: Iterable[str]) -> str:
-    """A sharded tensor is gathered in its turn."""
-    digests = (_initial.digest_of({"one": roles.tensors[name].detach()}) for name in names)
-    return hashlib.sha256("".join(digests).encode()).hexdigest()
+def _hash(tensor: Any) -> str:
+    return hash_of(tensor)[:HASH_BYTES].hex()

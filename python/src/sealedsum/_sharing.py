@@ -152,8 +152,7 @@ def _as_bfloat16(array: Block) -> Block:
 
 def _own_names(layout: Mapping[str, tuple[int, ...]], roles: Roles) -> dict[str, str]:
     """Returns the model's name for each of the layout's. Only room for a statistic may go without."""
-    known = roles.aliases | {name: name for name in roles.tensors}
-    found = _tensors.find_some(layout, known)
+    found = roles.own_names(layout)
     for name in layout:
         if name not in found and not _tensors.is_statistic(name):
             nearest = "".join(get_close_matches(name, roles.tensors, 1, cutoff=0))
@@ -161,4 +160,4 @@ def _own_names(layout: Mapping[str, tuple[int, ...]], roles: Roles) -> dict[str,
                 f'tensor "{name}" is missing from the model, whose nearest name is "{nearest}": '
                 "use the federation's model, or deal the kits for shared_tensors(model, ...)"
             )
-    return {name: known[other] for name, other in found.items()}
+    return found

@@ -8,6 +8,7 @@ A checkpoint of commit 51b61273 has no marks. It is restored whole, and the firs
 tensors that it replaced are not trained. The refusal then comes before anything is sent.
 """
 
+from collections.abc import Container
 from pathlib import Path
 
 import numpy as np
@@ -31,6 +32,10 @@ class Untouched:
         self._overwritten: dict[str, bytes] = {}
         """The hashes of the program's tensors that a checkpoint without marks has replaced."""
 
+    def note_trained(self, names: Container[str]) -> None:
+        """These tensors were not as the program made them even at first sight."""
+        self._hashes = {name: first for name, first in self._hashes.items() if name not in names}
+
     def marks(self, private: Model, has_trained: bool) -> Model:
         """Returns what must be saved with the head."""
         same = {n: old for n, old in self._hashes.items() if n in private and hash_of(private[n]) == old}
@@ -47,12 +52,16 @@ class Untouched:
         if marks:
             self._overwritten = {}
 
-    def check(self, saved: Model, private: Model, model: Tensors) -> Model:
-        """Returns those of the saved private tensors that are to replace the model's."""
+    def check(self, saved: Model, private: Model, model: Tensors, trained: Container[str]) -> Model:
+        """Returns those of the saved private tensors that are to replace the model's.
+
+        Those in trained are known to have changed since the save, so the program did not make their values.
+        """
         is_marked = UNTOUCHED in saved
         doubtful = [n for n in private if (_mark(n) in saved if is_marked else not is_replaced(n))]
         kept = {name: hash_of(_storable.as_held_in(model[name], private[name])) for name in doubtful}
         others = {name: own for name in doubtful if (own := hash_of(model[name])) != kept[name]}
+        others = {name: own for name, own in others.items() if name not in trained}
         if all(_tensors.is_statistic(name) or name.endswith("num_batches_tracked") for name in others):
             others = {}  # Running statistics alone are no pretrained model.
         self._hashes = {name: own for name, own in self._hashes.items() if name not in private} | kept
@@ -76,6 +85,10 @@ class Untouched:
             "use a seed. If you mean to start again with the new one, create the empty file "
             f"{self._consent(others)}"
         )
+
+
+def is_untouched(name: str, saved: Model) -> bool:
+    return _mark(name) in saved
 
 
 def _mark(name: str) -> str:

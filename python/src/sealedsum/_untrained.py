@@ -158,7 +158,7 @@ def _roles_of_model(model: Any, buffers: Patterns | None) -> Roles:
         roles,
         tensors={names[name]: tensor for name, tensor in roles.tensors.items()},
         of={names[name]: role for name, role in roles.of.items()},
-        aliases={alias: names[name] for alias, name in roles.aliases.items()},
+        aliases={alias: [names[name] for name in own] for alias, own in roles.aliases.items()},
     )
 
 

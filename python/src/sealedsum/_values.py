@@ -84,6 +84,12 @@ def same(one: Values | None, other: Values) -> bool:
     return all(np.array_equal(*pair, equal_nan=True) for pair in zip(blocks(one), blocks(other), strict=True))
 
 
+def only_rounds(values: Any, tensor: Any) -> bool:
+    """Whether loading float32 values would do nothing but round a float64 tensor, such as a constant."""
+    is_narrower = str(tensor.dtype).endswith("float64") and not str(values.dtype).endswith("float64")
+    return is_narrower and same(values, mapped(np.asarray, tensor))
+
+
 def squares(tensors: Base) -> tuple[float, int]:
     """Returns the sum of the squares, and the number of values that are not zero."""
     total, count = 0.0, 0

@@ -8,26 +8,29 @@ import math
 import os
 from collections.abc import Callable, Mapping, Sized
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
 import numpy as np
+from accelerate.data_loader import IterableDatasetShard  # type: ignore[import-untyped]
 from transformers import TrainerCallback, TrainerControl, TrainerState, TrainingArguments
 
-from sealedsum import _carried
+from sealedsum import _carried, _live
 from sealedsum._bank import Bank
 from sealedsum._carried import Report
-from sealedsum._member import Member
-from sealedsum._roles import Roles
+from sealedsum._job import Job
+from sealedsum._origin import Origin, OwnHead
 from sealedsum._saves import Saves
 from sealedsum._waiting import Deadline, log
-from sealedsum.errors import BadRequest, CheckpointError
-from sealedsum.torch import Exchange, SharedBase
+from sealedsum.errors import Abandoned, BadRequest, Expired
+from sealedsum.torch import Exchange, SharedBase, _state
 
 __all__ = ["SealedSumCallback"]
 
 ROUND, SOURCE, START = "sealedsum/round", "sealedsum/model", "sealedsum/start"
 """The Trainer's log history, which is in each of its checkpoints, says which base the model was given."""
+BEGAN = "sealedsum/began_after"
 
 
 class SealedSumCallback(TrainerCallback):
@@ -36,7 +39,7 @@ class SealedSumCallback(TrainerCallback):
     It works with PEFT, `DistributedDataParallel` and FSDP2: give it to the Trainer on every rank. Training
     starts from the federation's latest base. With `resume_from_checkpoint`, it goes on from the checkpoint's
     own weights, unless it lacks some that train, or the bank has sent an update or a round has published
-    since.
+    since. Training ends once the last round has published, even if this bank has steps left.
 
     Args:
         kit: the folder that the bank was dealt, or a `Bank`.
@@ -46,6 +49,8 @@ class SealedSumCallback(TrainerCallback):
         report_to: where the averages go, as in `SharedBase.run`; by default to TensorBoard and MLflow if the
             Trainer reports to them. They are always in `trainer.state.log_history`.
         after_round: is called once each new base is loaded.
+        until_round: the last round. By default it is `max_steps // every` rounds after the one that the job
+            began from, before any restart. A bank that joins late must name it.
         initial: as for `SharedBase.catch_up`.
         options: for `SharedBase`, such as shared, private and max_lag.
     """
@@ -59,6 +64,7 @@ class SealedSumCallback(TrainerCallback):
         metrics: Callable[[], Mapping[str, float]] = dict,
         report_to: str | Report | None = None,
         after_round: Callable[[Exchange], object] | None = None,
+        until_round: float | None = None,
         initial: str | os.PathLike[str] | None = None,
         **options: Any,
     ) -> None:
@@ -71,7 +77,7 @@ class SealedSumCallback(TrainerCallback):
         self._source = f"{federation}/{self.bank.model}"
         self._losses: list[float] = []
         self._steps_of_losses: list[int] = []
-        self._is_due = False
+        self._until_round, self._is_due = until_round, False
 
     def on_train_begin(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
@@ -79,6 +85,7 @@ class SealedSumCallback(TrainerCallback):
         if args.deepspeed:
             raise BadRequest("DeepSpeed would overwrite each average with its own weights: use FSDP2 or DDP")
         self._update_weight = _examples(kwargs["train_dataloader"]) if self._weight is None else self._weight
+        self._is_due, self._saves_on_signal = False, getattr(args, "enable_jit_checkpoint", False)
         followed = [name for name in ("tensorboard", "mlflow") if name in (args.report_to or ())]
         folder = str(Path(args.output_dir or ".", "runs", "federation"))
         targets: list[str | Report] = [self._report_to] if self._report_to else [*followed]
@@ -86,32 +93,62 @@ class SealedSumCallback(TrainerCallback):
         saved = [line for line in state.log_history if str(line.get(SOURCE)) == self._source]
         last = {**saved[-1], "step": state.global_step} if saved else None
         self._shared = _Resumable(self.bank, kwargs["model"], last, **self._options)
-        self._start = self._shared.begin(self._initial)
+        if not self._shared.continues:
+            self._shared._rejoin(self._initial, self._after_round)
+        self._start = self._shared._together(lambda: self._shared._member.start)
+        self._rounds = state.max_steps // self._every
+        self._job = Job(self.bank, self._rounds)
+        if saved:
+            self._began = saved[-1].get(BEGAN, saved[0][ROUND] - saved[0]["step"] // self._every)
+        else:
+            latest = self._shared.round - state.global_step // self._every
+            self._began = self._shared._together(lambda: self._job.begin(latest))
+        # The rest of such a round's steps would make an update with hardly any training, at full weight.
+        self._has_missed_round = bool(
+            last and state.global_step % self._every and self._shared.round > last[ROUND]
+        )
         self._logged_at = state.global_step
         self._note(state, {})
+        control.should_training_stop |= self._is_over(state)
 
-    def on_step_end(
-        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
-    ) -> None:
-        # The Trainer tells its loss only when it logs. That comes before it evaluates or saves.
-        if state.global_step % self._every == 0:
-            self._is_due = control.should_log = True
-
-    def on_log(
-        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
-    ) -> None:
-        if "loss" in kwargs["logs"] and hasattr(self, "_shared"):
-            self._losses.append(float(kwargs["logs"]["loss"]))
-            self._steps_of_losses.append(state.global_step - self._logged_at)
-            self._logged_at = state.global_step
-            if self._is_due:
-                self._exchange(state)
+    @property
+    def _last_round(self) -> float:
+        return self._began + self._rounds if self._until_round is None else self._until_round
 
     def on_step_begin(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
     ) -> None:
-        if self._is_due:  # Another callback, or a subclass, has kept the Trainer from logging its loss.
-            self._exchange(state)
+        self._settle(state, control)
+
+    def on_pre_optimizer_step(
+        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
+    ) -> None:
+        self._settle(state, control)
+
+    def on_step_end(
+        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
+    ) -> None:
+        # The Trainer takes one step even if it is told to stop before the first.
+        if state.global_step % self._every == 0 or self._is_over(state):
+            # It tells its loss only when it logs. That comes before it evaluates or saves.
+            self._is_due = control.should_log = True
+        else:
+            self._settle(state, control)
+
+    def on_log(
+        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
+    ) -> None:
+        if "loss" in kwargs["logs"] and hasattr(self, "_logged_at"):
+            self._losses.append(float(kwargs["logs"]["loss"]))
+            self._steps_of_losses.append(state.global_step - self._logged_at)
+            self._logged_at = state.global_step
+        if self._is_due:
+            self._settle(state, control)
+
+    def on_epoch_end(
+        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
+    ) -> None:
+        self._settle(state, control)  # By `on_train_end`, the Trainer may have loaded its best checkpoint.
 
     def on_save(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
@@ -121,73 +158,103 @@ class SealedSumCallback(TrainerCallback):
     def on_train_end(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
     ) -> None:
-        self.on_step_begin(args, state, control)
-        if left := state.global_step % self._every:
+        self._job.end()
+        if self._is_over(state):
+            log.warning(
+                "%s ends at step %d, since round %d has published. To go on, pass a later until_round",
+                *(self.bank.name, state.global_step, self._shared.round),
+            )
+        elif left := state.global_step % self._every:
             log.warning(
                 "the last %d steps of %s are in no round, and only in its model", left, self.bank.name
             )
 
-    def _exchange(self, state: TrainerState) -> None:
+    def _settle(self, state: TrainerState, control: TrainerControl) -> None:
+        """Ends a round that is due, even if nothing was logged, and notes a model that may be saved."""
+        if self._is_due:
+            self._is_due = False  # after_round may evaluate, which logs.
+            self._end_round(state)
+            control.should_training_stop |= self._is_over(state)
+        # A kill may come before `on_save`, and a save on SIGTERM only stops the training.
+        if control.should_save or (control.should_training_stop and self._saves_on_signal):
+            self._shared.note_save(state.global_step)
+
+    def _end_round(self, state: TrainerState) -> None:
+        if self._has_missed_round or self._shared.round >= self._last_round:
+            self._has_missed_round = False
+            self._shared._rejoin(self._initial, self._after_round)
+            self._note(state, {})
+            return
         has_loss = self._losses and _carried.ROOM in self.bank.layout
         loss = {"loss": np.average(self._losses, weights=self._steps_of_losses)} if has_loss else {}
         last = self._shared.round
         result = self._shared._round_of(
-            self._update_weight, loss | dict(self._metrics()), math.inf, self._reports
+            self._update_weight, loss | dict(self._metrics()), self._last_round, self._reports
         )
         self._note(state, result.metrics)
         if self._after_round is not None and self._shared.round > last:
             self._after_round(result)
             self._shared.save()
 
+    def _is_over(self, state: TrainerState) -> bool:
+        """Whether the last round has published, and the steps that are left would reach another."""
+        return self._shared.round >= self._last_round and state.global_step < self._rounds * self._every
+
     def _note(self, state: TrainerState, averages: Mapping[str, float]) -> None:
+        if self._shared.round > self._began + self._rounds:
+            # The federation did not end there, or a restore has skipped numbers. The steps must decide.
+            self._began = self._shared.round - state.global_step // self._every
         line: dict[str, Any] = {ROUND: self._shared.round, SOURCE: self._source, "step": state.global_step}
-        line |= {} if self._shared.round else {START: self._start}
+        line |= {BEGAN: self._began} | ({} if self._shared.round else {START: self._start})
         state.log_history.append(line | {f"federation/{name}": value for name, value in averages.items()})
-        self._losses, self._steps_of_losses, self._is_due = [], [], False
+        self._losses, self._steps_of_losses = [], []
 
 
 class _Resumable(SharedBase):
     """Keeps the weights of the Trainer's checkpoint, if they are the newest that the bank has."""
 
     def __init__(self, bank: Bank, model: Any, saved: Mapping[str, Any] | None, **options: Any) -> None:
-        self._saved = saved
+        self._saved, self._continues = saved, False
         super().__init__(bank, model, **options)
+        self.continues = self._together(lambda: self._continues)
+        """Whether training goes on from the checkpoint's own weights."""
 
-    def _restored_round(self, member: Member, round: int) -> int | None:
-        if self._saved is None or not member.is_newest(self._saved[ROUND], Deadline(math.inf)):
-            self._saved = None
-            return None
-        if not Saves(self.bank, self._saved[ROUND]).is_restored(self._saved["step"], member.roles):
-            why = (
-                f"the Trainer's checkpoint may lack some of what {self.bank.name} had trained, "
-                "as when PEFT saves only its adapters"
-            )
-            if not self._saved[ROUND]:  # The model no longer has the initial weights either.
-                raise CheckpointError(f"{why}: train without resume_from_checkpoint")
-            log.warning("%s, so it goes on from round %d", why, self._saved[ROUND])
-            self._saved = None
-            return None
-        if START in self._saved:
-            member.go_on_from(self._saved[START])
-        return int(self._saved[ROUND])
+    def _origin(self, uses: _live.Uses, round: int | None) -> Origin:
+        if self._saved is None:
+            origin = super()._origin(uses, round)
+            return replace(origin, head=OwnHead.RESTORED) if uses.has_joined else origin
+        member, round = self._member, int(self._saved[ROUND])
+        own, is_whole = Saves(self.bank, round).restored(self._saved["step"], member.roles.tensors)
+        origin = Origin(False, own, OwnHead.CONTINUED, round, self._saved.get(START, ""))
+        if self._despite_lockouts(lambda: member.is_newest(round, Deadline(math.inf))):
+            self._continues = is_whole and member.can_continue(origin)
+            if not self._continues:
+                log.warning(
+                    "the Trainer's checkpoint may lack some of what %s had trained, as when PEFT saves only "
+                    "its adapters, so it goes on from round %d",
+                    *(self.bank.name, round),
+                )
+        return origin if self._continues else replace(origin, head=None, round=None)
+
+    def _recall_base(self, *, is_needed: bool) -> bool:
+        try:
+            self._despite_lockouts(lambda: self._member.recall_base(Deadline(math.inf)))
+        except (Expired, Abandoned):
+            self._continues = False
+        return self._continues
 
     def note_save(self, step: int) -> None:
-        roles = Roles.of_module(self._model)
-        self._together(lambda: Saves(self.bank, self.round).note(step, roles))
+        def note() -> None:
+            Saves(self.bank, self.round).note(step, self._member.irreplaceable(_state(self._model)))
 
-    def begin(self, initial: str | os.PathLike[str] | None) -> str:
-        """Catches up, and returns the name of the initial weights."""
-
-        def catch_up() -> str:
-            if self._saved is None:
-                self._catch_up(initial, math.inf)
-            return self._member.start
-
-        return self._together(lambda: self._despite_lockouts(catch_up))
+        self._with_the_whole_model(note)
 
 
 def _examples(loader: Any) -> int:
-    if isinstance(getattr(loader, "dataset", None), Sized):
-        with suppress(TypeError):  # Accelerate's wrapper of a stream has a length that fails.
-            return len(loader.dataset)
+    rows = getattr(loader, "dataset", None)
+    while isinstance(rows, IterableDatasetShard):  # Its length is that of one rank's part.
+        rows = rows.dataset
+    if isinstance(rows, Sized):
+        with suppress(TypeError):  # A wrapper of a stream may have a length that fails.
+            return len(rows)
     raise BadRequest("the training data has no length: pass weight=, such as the number of its examples")
