@@ -1,10 +1,13 @@
 """What a bank is shown while it waits in a busy cluster's queue."""
 
 import logging
+import math
+from unittest.mock import Mock
 
 import pytest
 
-from sealedsum import _progress
+import sealedsum
+from sealedsum import _bank, _progress, _waiting
 
 
 def test_a_long_wait_is_shown(monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]) -> None:
@@ -27,3 +30,14 @@ def test_without_progress_it_is_logged(caplog: pytest.LogCaptureFixture) -> None
     with caplog.at_level(logging.INFO, "sealedsum"):
         _progress.queue_reporter(False, "alder")(0, 0)
     assert caplog.messages == ["alder waits for a busy cluster"]
+
+
+def test_a_long_wait_for_a_round_says_what_it_is_for(
+    cluster: sealedsum.LocalCluster, monkeypatch: pytest.MonkeyPatch, caplog: pytest.LogCaptureFixture
+) -> None:
+    monkeypatch.setattr(_waiting, "LOG_EVERY_S", 0)
+    monkeypatch.setattr(_bank, "LONGEST_COMMAND_S", 0.1)
+    monkeypatch.setattr(_waiting.Deadline, "pause", Mock(side_effect=InterruptedError))
+    with pytest.raises(InterruptedError):
+        cluster.banks()[0].fetch(1, wait=math.inf)
+    assert "is still waiting" in caplog.text

@@ -192,7 +192,7 @@ class Head:
 
     def check_not_lost(self, manifest: Manifest | None = None) -> None:
         """A bank with no checkpoint is new, unless it has a receipt, or is in the round that it loads."""
-        if not self._is_in_doubt:
+        if not self._is_in_doubt or self._bank.checkpoint.exists():  # `save` reports another program's.
             return
         is_listed = manifest is not None and self._bank.name in manifest.banks
         if round := manifest.round if manifest and is_listed else self._bank._last_receipt():

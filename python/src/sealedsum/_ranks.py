@@ -1,9 +1,10 @@
 """The processes of one bank under DDP or FSDP2. The first talks to the cluster for all of them."""
 
 import gc
+import sys
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import torch
@@ -18,7 +19,8 @@ FIRST_MEETING_S, LATER_MEETING_S = 30, 600
 LONGEST_PAUSE_S = 0.02
 EVERY_RANK = (
     "with DistributedDataParallel or FSDP2, every rank must make SharedBase, after wrapping the model, and "
-    "must make the same calls of run, catch_up and exchange. Only the first rank talks to the cluster"
+    "must make the same calls of run, catch_up, exchange and Budget.batches. "
+    "Only the first rank talks to the cluster"
 )
 
 _meetings = Counter[tuple[int, ...]]()
@@ -35,19 +37,35 @@ def group_of(model: torch.nn.Module) -> "dist.ProcessGroup | None":
     if meshes:
         widest = max(meshes, key=lambda mesh: mesh.size())
         return dist.group.WORLD if widest.size() == dist.get_world_size() else widest.get_group()
+    if dist.get_world_size() == 1:
+        return None
+    group = _group_among(model.modules(), model) or _group_among(gc.get_objects(), model)
+    if group is None and gc.get_freeze_count():  # The collector lists no object that `gc.freeze` has hidden.
+        gc.unfreeze()
+        group = _group_among(gc.get_objects(), model)
+        gc.collect()
+        gc.freeze()
+    return group
+
+
+def _group_among(objects: Iterable[Any], model: torch.nn.Module) -> "dist.ProcessGroup | None":
+    """Looks for the model's wrapper. Opacus has one of its own, which always spans all the ranks."""
+    of_opacus = getattr(
+        sys.modules.get("opacus.distributed"), "DifferentiallyPrivateDistributedDataParallel", ()
+    )
     own = set(map(id, model.parameters()))
-    for wrapper in (found for found in gc.get_objects() if issubclass(type(found), DistributedDataParallel)):
-        if own & set(map(id, wrapper.parameters())) and wrapper.process_group.size() > 1:
-            group: dist.ProcessGroup = wrapper.process_group
+    for wrapper in (one for one in objects if issubclass(type(one), (DistributedDataParallel, of_opacus))):
+        group = getattr(wrapper, "process_group", dist.group.WORLD)
+        if own & set(map(id, wrapper.parameters())) and group is not None and group.size() > 1:
             return group
     return None
 
 
 class Ranks:
-    def __init__(self, group: "dist.ProcessGroup") -> None:
+    def __init__(self, group: "dist.ProcessGroup", patience_s: int | None = None) -> None:
         self._group, self._ranks = group, tuple(dist.get_process_group_ranks(group))
         self.leads = dist.get_rank() == self._ranks[0]
-        self._patience_s = FIRST_MEETING_S
+        self._patience_s = FIRST_MEETING_S if patience_s is None else patience_s
         self._store, self._counter = (
             dist.distributed_c10d._get_default_store(),
             f"sealedsum/{self._ranks}/sent",
@@ -60,11 +78,12 @@ class Ranks:
         and would be taken for an exchange of gradients by a rank that has not come.
         """
         keys = [f"sealedsum/{self._ranks}/{_meetings[self._ranks]}/{rank}" for rank in self._ranks]
+        self._store.set(keys[self._ranks.index(dist.get_rank())], "here")
         if self.leads:
             self._await_the_others(lambda: self._store.check(keys[1:]))
             self._send(True, message := call())
         else:
-            self._store.set(keys[self._ranks.index(dist.get_rank())], "here")
+            self._await_the_first(lambda: self._store.check(keys[:1]))
             is_last, message = self._receive()
             while not is_last:
                 obey(message)
@@ -93,6 +112,21 @@ class Ranks:
         received = [None, None]
         dist.broadcast_object_list(received, self._ranks[0], self._group)
         return received
+
+    def _await_the_first(self, has_come: Callable[[], bool]) -> None:
+        """The first rank often has work of its own, such as an evaluation, so it is given longer."""
+        began, warn_at_s, pause_s = time.monotonic(), FIRST_MEETING_S, LONGEST_PAUSE_S / 128
+        while not has_come():
+            waited_s = time.monotonic() - began
+            if waited_s > LATER_MEETING_S and not _meetings[self._ranks]:
+                raise BadRequest(
+                    f"the first rank has not made this call in {LATER_MEETING_S} s: {EVERY_RANK}"
+                )
+            if waited_s > warn_at_s:
+                log.warning("rank %d is waiting for the first: %s", dist.get_rank(), EVERY_RANK)
+                warn_at_s += LATER_MEETING_S
+            time.sleep(pause_s)
+            pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
 
     def _await_the_others(self, have_come: Callable[[], bool]) -> None:
         began, has_warned = time.monotonic(), False

@@ -162,7 +162,7 @@ def test_a_resumed_trainer_starts_from_the_newest_weights(saved: int, stopped: i
         trainer_for(before := make(), tmp_path, stopped, SealedSumCallback(kit, 2), save_steps=1).train()
         resumed = trainer_for(make(), tmp_path, 6, SealedSumCallback(kit, 2), Look(), save_steps=1)
         resumed.train(resume_from_checkpoint=str(tmp_path / f"checkpoint-{saved}"))
-        assert cluster.banks()[0].fetch().manifest.round == 3 + stopped - saved
+        assert cluster.banks()[0].fetch().manifest.round == 3
     torch.testing.assert_close(began, dict(shared_tensors(before)), rtol=0, atol=0)
 
 
@@ -184,9 +184,9 @@ def test_a_checkpoint_that_lacks_a_trained_tensor_sets_nothing_back(private: Any
 
     first = get_peft_model(make(), LoraConfig(r=2, fan_in_fan_out=True))
     with sealedsum.local_cluster(shared_tensors(first, ["*lora*", HEAD], private), banks=1) as cluster:
-        train(1, resume=False)
-        with pytest.raises(sealedsum.CheckpointError, match="without resume_from_checkpoint"):
-            train(2, resume=True)
+        initial = train(1, resume=False)
+        resumed = train(2, resume=True)
+        assert all(torch.equal(resumed[name], initial[name]) for name in cluster.banks()[0].layout)
         after_the_round = train(3, resume=False)
         torch.testing.assert_close(train(4, resume=True), after_the_round, rtol=0, atol=0)
 
