@@ -1,5 +1,7 @@
 """A fetch sets no private tensor back, and hands out no blend of unrelated models."""
 
+from typing import Any
+
 import numpy as np
 import pytest
 
@@ -33,3 +35,14 @@ def test_banks_that_signed_different_starts_get_an_error_and_keep_their_models()
             with pytest.raises(sealedsum.BadUpdate, match="did not start from the same initial weights"):
                 bank.fetch(1, wait=PATIENCE_S, into=into)
     assert models[1]["w"].tolist() == [2] * 8
+
+
+def test_a_local_twin_does_not_overwrite_the_average() -> None:
+    """Bug 386. The narrower type comes last in the command's output."""
+    norm: dict[str, Any] = {"norm": np.ones(2, np.float32)}
+    models = [norm | dict.fromkeys(["base", "twin"], np.full(8, value, np.float16)) for value in (1, 3)]
+    with sealedsum.local_cluster(models[0], banks=2, local="twin") as cluster:
+        for bank, model in zip(cluster.banks(), models, strict=True):
+            bank.submit(model, round=1, after=0, weight=1)
+        cluster.banks()[0].fetch(1, wait=PATIENCE_S, into=models[0])
+    np.testing.assert_allclose(models[0]["base"], 2, rtol=0, atol=1e-4)

@@ -176,3 +176,10 @@ def test_a_layer_that_trains_late_is_not_refused(bank: Bank) -> None:
         shared.save()
     SharedBase(bank, restarted := unmarked(2), shared="base")
     torch.testing.assert_close(restarted.state_dict(), model.state_dict(), rtol=0, atol=0)
+
+
+def test_pefts_unused_copy_of_a_random_classifier_leaves_no_file_behind(bank: Bank) -> None:
+    """Bug 403."""
+    for seed in range(3):
+        train_and_save(bank, make(1, seed, modules_to_save=["1"]))
+    assert not list(bank.checkpoint.parent.glob("*-old-*"))

@@ -8,6 +8,8 @@ from pathlib import Path
 import pytest
 import torch
 from opacus.accountants import RDPAccountant
+from opacus.utils.adaptive_clipping.adaptive_clipping_utils import PrivacyEngineAdaptiveClipping
+from torch.utils.data import DataLoader, TensorDataset
 
 import private_bank
 import sealedsum
@@ -131,3 +133,37 @@ def test_a_seed_that_other_banks_know_decides_neither_the_noise_nor_the_batches(
 
 def test_the_guides_recipe() -> None:
     run_guide("docs/privacy.md")
+
+
+def test_the_budget_pays_for_the_rate_that_the_sampler_uses(bank: sealedsum.Bank) -> None:
+    """Bug 370."""
+    budget, (_, optimizer, loader) = Budget.create(bank, epsilon=9, delta=DELTA), make_private()
+    loader.sample_rate /= 10
+    batches = budget.batches(loader, optimizer)
+    assert budget.spent == pytest.approx(epsilon_of(STEPS))
+    loader.batch_sampler.sample_rate *= 2
+    with pytest.raises(sealedsum.BadRequest, match=r"sample rate of 0\.2"):
+        next(batches)
+
+
+def test_noise_that_the_budget_cannot_vouch_for_changes_no_weight(bank: sealedsum.Bank) -> None:
+    """Bug 371."""
+    budget, model = Budget.create(bank, epsilon=9, delta=DELTA), torch.nn.Linear(4, 2)
+    rows, before = TensorDataset(torch.randn(ROWS, 4), torch.randint(2, (ROWS,))), model.weight.clone()
+    wrapped, optimizer, loss, loader = PrivacyEngineAdaptiveClipping().make_private(
+        module=model,
+        optimizer=torch.optim.SGD(model.parameters(), lr=0.1),
+        data_loader=DataLoader(rows, batch_size=BATCH),
+        criterion=torch.nn.CrossEntropyLoss(),
+        noise_multiplier=NOISE,
+        max_grad_norm=1,
+        grad_sample_mode="ghost",
+    )
+    x, y = next(budget.batches(loader, optimizer))
+    loss(wrapped(x), y).backward()
+    with pytest.raises(sealedsum.BadRequest, match="manual_seed"):
+        optimizer.step()
+    assert torch.equal(model.weight, before)
+    optimizer.__class__ = type("Homemade", (type(optimizer),), {})
+    with pytest.raises(sealedsum.BadRequest, match="cannot vouch for the noise of Homemade"):
+        budget.batches(loader, optimizer)

@@ -1,20 +1,24 @@
 """One bank with two ranks under DistributedDataParallel."""
 
+import gc
 import os
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pytest
 import torch
 import torch.distributed as dist
 from torch import nn
+from torch.distributed.fsdp import fully_shard
 from torch.multiprocessing.spawn import spawn
 from torch.nn.parallel import DistributedDataParallel
+from torch.utils.data import DataLoader, TensorDataset
 
 import sealedsum
 from sealedsum import BadRequest, BadUpdate, Bank, _ranks
-from sealedsum.torch import SharedBase, shared_tensors
+from sealedsum.torch import SharedBase, proximal_term, shared_tensors
 from support import PATIENCE_S
 
 
@@ -44,6 +48,7 @@ def trains(rank: int, kit: Path) -> None:
     base = 0.0
     for until, unwrapped in (2, False), (3, True):  # The second time is a restart.
         wrapper = DistributedDataParallel(model := Sum())
+        gc.freeze()  # Bug 394
         shared = SharedBase(bank, model if unwrapped else wrapper, shared="base")
 
         def train(wrapper: nn.Module = wrapper, shared: SharedBase = shared) -> int:
@@ -76,7 +81,55 @@ def misuses(rank: int, kit: Path) -> None:
             SharedBase(Bank(kit), wrapper, shared="base")
 
 
-@pytest.mark.parametrize("program", [trains, misuses])
+def lacks_the_first_rank(rank: int, kit: Path) -> None:
+    """Bug 393."""
+    wrapper = DistributedDataParallel(Sum())
+    if rank:
+        _ranks.LATER_MEETING_S = 1
+        with pytest.raises(BadRequest, match="every rank must make SharedBase"):
+            SharedBase(Bank(kit), wrapper, shared="base")
+
+
+def adds_fedprox_to_shards(rank: int, kit: Path) -> None:
+    """Bug 395."""
+    model: Any = fully_shard(Sum())
+    penalty = proximal_term(model, mu=0.5, shared="base")
+    with torch.no_grad():
+        model.base += 2
+    loss = model(1.0) + penalty()
+    loss.backward()
+    assert (loss.item(), model.base.grad.full_tensor().tolist()) == (8 + 4, [1 + 1] * 4)
+
+
+def pays_once(rank: int, kit: Path) -> None:
+    """Bug 404. Opacus takes seconds to import, which the other programs' ranks are spared."""
+    from opacus import PrivacyEngine
+
+    from sealedsum.privacy import Budget
+
+    if rank == 0:
+        Budget.create(Bank(kit), epsilon=1, delta=1e-5)
+    model, engine = DistributedDataParallel(nn.Linear(4, 1)), PrivacyEngine(accountant="rdp")
+    wrapped, optimizer, loader = engine.make_private(
+        module=model,
+        optimizer=torch.optim.SGD(model.parameters(), lr=0.1),
+        data_loader=DataLoader(TensorDataset(torch.randn(1000, 4)), batch_size=100),
+        noise_multiplier=2,
+        max_grad_norm=1,
+    )
+    budget = Budget(Bank(kit))
+    for (rows,) in budget.batches(loader, optimizer):
+        optimizer.zero_grad()
+        wrapped(rows).mean().backward()
+        optimizer.step()
+    assert budget.spent == pytest.approx(engine.get_epsilon(1e-5))
+    with pytest.raises(sealedsum.BudgetSpent):
+        budget.batches(loader, optimizer, steps=1000)
+
+
+@pytest.mark.parametrize(
+    "program", [trains, misuses, lacks_the_first_rank, adds_fedprox_to_shards, pays_once]
+)
 def test_every_rank_has_the_average_or_is_told_what_to_do(
     program: Callable[[int, Path], None], tmp_path: Path
 ) -> None:

@@ -11,7 +11,7 @@ from torch import nn
 
 import sealedsum
 from sealedsum import Bank
-from sealedsum.torch import SharedBase, shared_tensors
+from sealedsum.torch import Exchange, SharedBase, shared_tensors
 from support import assert_close, command, eventually
 
 
@@ -117,3 +117,26 @@ def test_a_receipt_of_an_abandoned_round_is_not_reported_as_counted() -> None:
         eventually(lambda: first.status().latest_published == 2)
         result = shared.exchange(weight=1)
     assert (result.receipt, result.manifest.round) == (None, 2)
+
+
+def test_a_bank_with_a_receipt_is_not_new_even_if_no_published_round_has_it() -> None:
+    """Bug 377."""
+    with sealedsum.local_cluster(values(make_model(), "base"), banks=2) as cluster:
+        cluster.add_model("added", values(make_model(), "base"))
+        for bank in cluster.banks()[0], cluster.banks("added")[0]:
+            eventually(lambda bank=bank: bank.status().open_round)  # type: ignore[misc]
+            with pytest.raises(sealedsum.NotPublished):
+                SharedBase(bank, model := make_model(), shared="base").exchange(weight=train(model), wait=0)
+            bank.checkpoint.unlink()
+            with pytest.raises(sealedsum.CheckpointError, match="took part in round 1"):
+                SharedBase(bank, make_model(), shared="base").catch_up()
+
+
+def test_after_round_is_called_once_for_a_round_that_the_head_has_not_seen(
+    trained: tuple[Bank, nn.Module],
+) -> None:
+    """Bug 405."""
+    seen: list[Exchange] = []
+    for _ in range(2):
+        SharedBase(trained[0], make_model()).run(lambda: 1, after_round=seen.append, until_round=1)
+    assert [exchange.manifest.round for exchange in seen] == [1]

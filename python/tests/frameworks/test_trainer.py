@@ -44,7 +44,7 @@ def base_of(model: Any, **options: Any) -> dict[str, torch.Tensor]:
 def trainer_for(model: Any, folder: Path, steps: int, *callbacks: TrainerCallback, **options: Any) -> Trainer:
     options |= {"per_device_train_batch_size": 2, "learning_rate": 0.01, "lr_scheduler_type": "constant"}
     args = TrainingArguments(str(folder), max_steps=steps, use_cpu=True, disable_tqdm=True, **options)
-    return Trainer(model, args, train_dataset=ROWS, callbacks=list(callbacks))
+    return Trainer(model, args, train_dataset=ROWS, eval_dataset=ROWS, callbacks=list(callbacks))
 
 
 def train_beside_a_bank_of_halves(kit: Path, folder: Path, model: Any, **options: Any) -> None:

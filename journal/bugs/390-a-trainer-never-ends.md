@@ -1,0 +1,15 @@
+# Bug 390: A restarted or late Trainer waits for ever after the last round
+
+Status: fixed.
+
+**Found by** an independent tester of the training connectors ("training 8").
+
+**How it showed.** A bank that resumed from an older checkpoint, or was late with `max_lag=1`, sent to a round that nobody else came to, and waited in silence.
+
+**The cause.** The callback counted its own steps, and not the federation's rounds.
+
+**The fix.** It has a last round, by default `max_steps // every` after the one that the job began from. [The decision](../one-restart-path.md#the-last-round) has the options. Any long wait now says every five minutes what it is for.
+
+**What it cost.** A bank that misses rounds ends with fewer than `max_steps` steps. One that joins late with no state cannot know where the job began, and must pass `until_round=`.
+
+**The tests** are `test_no_training_counts_twice_no_head_is_reset_and_every_program_ends`, `test_an_update_that_is_late_for_the_last_round_goes_to_no_later_one` and `test_a_long_wait_for_a_round_says_what_it_is_for`.

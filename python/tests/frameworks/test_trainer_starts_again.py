@@ -1,0 +1,194 @@
+"""A Trainer that resumes, or trains a second time, is not taken for an untrained model."""
+
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
+
+import numpy as np
+import pytest
+import torch
+from accelerate.data_loader import IterableDatasetShard  # type: ignore[import-untyped]
+from transformers import Trainer, TrainerCallback
+
+import sealedsum
+from sealedsum import Bank, CheckpointError
+from sealedsum.torch import shared_tensors
+from sealedsum.transformers import SealedSumCallback, _examples
+from support import PATIENCE_S
+from test_trainer import HEAD, ROWS, base_of, make, trainer_for
+
+State = dict[str, torch.Tensor]
+POSITIONS = "base_model.model.transformer.wpe.weight"
+
+
+class Watcher(TrainerCallback):
+    """Notes the model before each step and after it, and can interrupt the training."""
+
+    def __init__(self, stop: int | None = None, each: Callable[[int], object] = int) -> None:
+        self.stop, self.each = stop, each
+        self.before: list[State] = []
+        self.after: list[State] = []
+
+    def on_step_begin(self, args: Any, state: Any, control: Any, **kwargs: Any) -> None:
+        self.each(state.global_step)
+        self.before.append(dict(shared_tensors(kwargs["model"], "*")))
+        if state.global_step == self.stop:
+            raise InterruptedError
+
+    def on_step_end(self, args: Any, state: Any, control: Any, **kwargs: Any) -> None:
+        self.after.append(dict(shared_tensors(kwargs["model"], "*")))
+
+
+def train(bank: Bank, model: Any, folder: Path, watcher: Watcher, steps: int = 6, **options: Any) -> Watcher:
+    """Trains in rounds of three steps, from the last checkpoint if there is one."""
+    trainer = trainer_for(model, folder, steps, watcher, SealedSumCallback(bank, 3, **options), save_steps=1)
+    with suppress(InterruptedError):
+        trainer.train(resume_from_checkpoint=any(folder.glob("checkpoint-*")))
+    return watcher
+
+
+def assert_same(actual: State, expected: Any, tolerance: float = 0) -> None:
+    for name in expected:
+        np.testing.assert_allclose(actual[name], expected[name], rtol=0, atol=tolerance, err_msg=name)
+
+
+@pytest.mark.parametrize("stop", [1, 4])
+def test_a_resume_notices_another_frozen_layer(stop: int, tmp_path: Path) -> None:
+    """Bug 372."""
+    with sealedsum.local_cluster(base_of(make(lora=True)), banks=1) as cluster:
+        train(cluster.banks()[0], make(lora=True), tmp_path, Watcher(stop))
+        (other := make(lora=True)).get_parameter(POSITIONS).data += 1
+        with pytest.raises(CheckpointError, match="wpe"):
+            train(cluster.banks()[0], other, tmp_path, Watcher())
+
+
+def test_a_resume_keeps_a_layer_that_was_trained_and_then_frozen(tmp_path: Path) -> None:
+    """Bug 372."""
+    with sealedsum.local_cluster(base_of(make(lora=True)), banks=1) as cluster:
+        layer = (model := make(lora=True)).get_parameter(POSITIONS).requires_grad_()
+        first = train(
+            cluster.banks()[0], model, tmp_path, Watcher(3, lambda at: layer.requires_grad_(at < 2))
+        )
+        (again := make(lora=True)).get_parameter(POSITIONS).requires_grad_()
+        second = train(cluster.banks()[0], again, tmp_path, Watcher(3))
+    assert not torch.equal(first.before[0][POSITIONS], first.before[-1][POSITIONS])
+    assert_same(second.before[0], first.before[-1])
+
+
+def test_fedadam_steps_from_the_initial_weights_after_a_resume(tmp_path: Path) -> None:
+    """Bug 373."""
+    adam, start = sealedsum.FedAdam(), base_of(make())
+    with sealedsum.local_cluster(adam.layout(start), banks=1) as cluster:
+        train(cluster.banks()[0], make(), tmp_path, Watcher(2), 3, optimizer=adam)
+        sent = train(cluster.banks()[0], model := make(), tmp_path, Watcher(), 3, optimizer=adam).after[-1]
+    means = {name: (sent[name] - start[name]) / 10 for name in start}
+    stepped = {name: start[name] + adam.lr * mean / (mean.abs() + adam.tau) for name, mean in means.items()}
+    assert_same(base_of(model), stepped, 1e-4)
+
+
+def test_a_weight_that_passed_the_bound_before_a_resume_is_clipped(tmp_path: Path) -> None:
+    """Bug 373. The weights of the normalizations start at the bound."""
+    with sealedsum.local_cluster(base_of(make()), banks=1, bound=1) as cluster:
+        for stop in 2, 5, None:
+            train(cluster.banks()[0], make(), tmp_path, Watcher(stop), clip=True)
+        assert cluster.banks()[0].status().latest_published == 2
+
+
+@pytest.mark.parametrize("resumes", [False, True], ids=["train again", "resume"])
+def test_round_1_keeps_its_initial_weights(resumes: bool, tmp_path: Path) -> None:
+    """Bugs 389 and 391."""
+    given: list[Any] = []
+
+    class Watched(Bank):
+        def give_base(self, tensors: Any, **options: Any) -> None:
+            given.append(tensors)
+            super().give_base(tensors, **options)
+
+    with sealedsum.local_cluster(base_of(make()), banks=1, differences=True, max_weight=8) as cluster:
+        train(bank := Watched(cluster.kits[0]), model := make(), tmp_path, Watcher(2), 3)
+        train(bank, make() if resumes else model, tmp_path if resumes else tmp_path / "anew", Watcher(), 3)
+        assert not bank.checkpoint.with_suffix(".start").exists()
+    assert_same(given[0], base_of(make()))
+
+
+def test_a_head_that_a_resume_brought_back_still_counts_as_trained(tmp_path: Path) -> None:
+    """Bug 392."""
+    with sealedsum.local_cluster(base_of(make()), banks=1) as cluster:
+        first = train(cluster.banks()[0], make(), tmp_path, Watcher(3))
+        train(cluster.banks()[0], make(), tmp_path, Watcher(3))
+        last = train(cluster.banks()[0], make(), tmp_path / "anew", Watcher(0))
+    assert_same(last.before[0], first.before[-1])
+
+
+def test_the_callback_keeps_a_head_that_the_program_has_restored(tmp_path: Path) -> None:
+    """Bug 401."""
+    with sealedsum.local_cluster(base_of(make()), banks=1) as cluster:
+        train(cluster.banks()[0], make(), tmp_path, Watcher(3))
+        (model := make()).transformer.ln_f.bias.data += 1
+        head = shared_tensors(model, HEAD)
+        assert_same(train(cluster.banks()[0], model, tmp_path / "anew", Watcher(0), round=1).before[0], head)
+
+
+def test_a_checkpoint_that_was_saved_on_a_signal_is_used(tmp_path: Path) -> None:
+    """Bug 400."""
+
+    def signal_at(step: int) -> None:
+        saver: Any = next(one for one in trainer.callback_handler.callbacks if hasattr(one, "jit_manager"))
+        saver.jit_manager.is_checkpoint_requested = step == 4
+
+    with sealedsum.local_cluster(base_of(make()), banks=1) as cluster:
+        first, callback = Watcher(each=signal_at), SealedSumCallback(cluster.kits[0], 3)
+        trainer = trainer_for(make(), tmp_path, 6, first, callback, enable_jit_checkpoint=True)
+        trainer.train()
+        second = train(cluster.banks()[0], make(), tmp_path, Watcher(4))
+    assert_same(second.before[0], first.before[4])
+
+
+def test_a_second_callback_does_not_set_the_base_of_the_first_back(tmp_path: Path) -> None:
+    """Bug 383."""
+    watchers = Watcher(2), Watcher(0)
+    with sealedsum.local_cluster(shared_tensors(make(), "transformer.h"), banks=1) as cluster:
+        cluster.add_model("places", shared_tensors(make(), "*wpe"))
+        for watcher in watchers:
+            places = SealedSumCallback(cluster.banks("places")[0], 2, shared="*wpe")
+            layers = SealedSumCallback(cluster.kits[0], 1)
+            callbacks = (places, layers) if watcher is watchers[0] else (layers, places)
+            with suppress(InterruptedError):
+                trainer_for(make(), tmp_path, 4, watcher, *callbacks).train()
+    assert_same(watchers[1].before[0], watchers[0].before[-1])
+
+
+def test_the_last_round_gets_the_last_step_and_not_the_best_checkpoint(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Bug 384. This Trainer logs nothing."""
+    monkeypatch.setattr(Trainer, "log", lambda *_, **__: None)
+    options = {"eval_strategy": "steps", "eval_steps": 1, "save_steps": 1, "greater_is_better": True}
+    with sealedsum.local_cluster(base_of(make()), banks=1) as cluster:
+        callbacks = (watcher := Watcher()), SealedSumCallback(cluster.kits[0], 3)
+        trainer = trainer_for(make(), tmp_path, 3, *callbacks, load_best_model_at_end=True, **options)
+        trainer.train()
+        assert trainer.state.best_global_step != 3
+        assert_same(watcher.after[-1], cluster.banks()[0].fetch(1).tensors, 1e-4)
+
+
+def test_an_update_that_is_late_for_the_last_round_goes_to_no_later_one(tmp_path: Path) -> None:
+    """Bug 390."""
+
+    def overtake(step: int) -> None:
+        if step == 5:
+            other.submit(other.fetch(1).tensors, round=2, weight=8, wait=PATIENCE_S)
+            other.fetch(2, wait=PATIENCE_S)
+
+    with sealedsum.local_cluster(base_of(make()), banks=2, quorum=1, deadline=0.1) as cluster:
+        bank, other = cluster.banks()
+        train(bank, make(), tmp_path, Watcher(each=overtake), max_lag=1)
+        assert bank.status().latest_published == 2
+
+
+def test_the_weight_of_a_stream_is_that_of_all_ranks() -> None:
+    """Bug 374."""
+    part = IterableDatasetShard(ROWS, batch_size=2, num_processes=2)
+    assert _examples(SimpleNamespace(dataset=part)) == len(ROWS) == 2 * len(part)
