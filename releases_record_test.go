@@ -46,7 +46,8 @@ func TestRecordThisRelease(t *testing.T) {
 		must.Do(os.WriteFile(filepath.Join(out, page), text, 0o644))
 	}
 	for name, change := range map[string]func(*devcluster.Spec){
-		withHistory: func(s *devcluster.Spec) { s.Nodes, s.Caps = 5, append(s.Caps, 1000) },
+		withHistory:  func(s *devcluster.Spec) { s.Nodes, s.Caps = 5, append(s.Caps, 1000) },
+		withTraining: func(s *devcluster.Spec) { s.Nodes = 5 },
 		plain + "-screen": func(s *devcluster.Spec) {
 			s.Holders, s.Federation.NormLimit, s.Federation.Model = 4, 400, model.Flat(4000)
 		},
@@ -60,8 +61,11 @@ func TestRecordThisRelease(t *testing.T) {
 			spec.Federation.Name, spec.Federation.Model = "test-keys-not-secret", model.Flat(1000)
 			change(&spec)
 			play := playPlainRounds
-			if name == withHistory {
+			switch name {
+			case withHistory:
 				play = playHistory
+			case withTraining:
+				play = playTraining
 			}
 			recordFederation(t, spec, play, filepath.Join(out, name+archiveSuffix))
 		})

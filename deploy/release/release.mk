@@ -32,5 +32,5 @@ release-check: release
 		diff dist/release/SHA256SUMS $$again/release/SHA256SUMS
 	@echo "Both builds gave the same $$(wc -l < dist/release/SHA256SUMS) files."
 
-release-fixtures:
+release-fixtures: python-frameworks
 	$(GO) test -trimpath -count=1 -run TestRecordThisRelease . -record
