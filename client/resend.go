@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -72,6 +73,17 @@ func (b *Bank) tendSpools(ctx context.Context, upTo round.Number, began time.Tim
 // It grows with the time that the call has taken so far, so that a slow link has enough.
 func timeToMend(ctx context.Context, began time.Time) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(ctx, timing.Transfer+2*time.Since(began))
+}
+
+// mender returns what a wait calls when nodes lack pieces of round n.
+func (b *Bank) mender(n round.Number) func(context.Context, remote.Need) {
+	var firstAsked time.Time
+	return func(ctx context.Context, need remote.Need) {
+		firstAsked = cmp.Or(firstAsked, time.Now())
+		ctx, cancel := timeToMend(ctx, firstAsked)
+		defer cancel()
+		b.mend(ctx, n, need)
+	}
 }
 
 // mend sends the pieces that nodes lack, from every encryption that was signed for a round. The cluster takes only

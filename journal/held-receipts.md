@@ -1,5 +1,7 @@
 # Held receipts
 
+This design lost updates, and [was replaced](three-disks.md).
+
 **The problem.** With under 120 MiB of sums on a node, only a checkpoint takes an update to its third disk. When checkpoints were late, [promise 11 was broken](bugs/285-slow-sums-leave-two-copies.md).
 
 | option | verdict |

@@ -1,13 +1,15 @@
 # Bug 285: Slow sums leave an update on two disks for over 10 s
 
-Status: partly mended.
+Status: fixed.
+
+The three mends below were not enough. Since [bug 307](307-a-receipt-before-the-third-disk.md), a bank [waits for the third disk itself](../three-disks.md), and the forecast is gone.
 
 ## The cause
 
 Only a partial sum took an update to its third disk. With a large model or slow disks, that took longer than promise 11 allows.
 For the same reason, rot on two disks could take a large result that had just published: the memory of [bug 217](217-rot-just-as-a-round-publishes.md) holds only 128 MiB.
 
-## The fix
+## The first mends
 
 In such rounds [each piece goes to all three replicas](../large-rounds.md).
 
@@ -22,7 +24,7 @@ Where a checkpoint is still likely to be late, the receipt counts at once, but [
 
 So do the four whose names begin with `TestSlackHolds`: saturation, a link or disk that has just slowed, two disks that slow after the receipt, and slow uploads that end at the deadline.
 
-## What is left
+## What they left
 
 The bank's wait rests on a forecast. An update can still be on two disks for over 10 s after its bank has the receipt:
 

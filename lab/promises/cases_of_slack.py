@@ -1,4 +1,4 @@
-"""Promise 11 while sums are slow: two disks go 10 s after a receipt, and so does its bank."""
+"""Promise 11 while sums are slow: two disks go just after a receipt, and so does its bank."""
 
 import contextlib
 import os
@@ -13,7 +13,6 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from cases_of_departures import empty, rounds_to_play
-from cases_of_long_rounds import SLACK_S
 from common import PATIENCE_S, TOLERANCE, now, read_tensor, write_tensor
 from federation import Federation, case, draws, expect
 from harrowgate import CAPS, RANKED, federation, update
@@ -41,16 +40,15 @@ class SlowRounds:
         self.receipted.setdefault(bank, answer["end"])
 
     def strike(self, number: int, nth: int) -> tuple[list[str], list[str]]:
-        """Kill every node 10 s after the nth receipt. Return two replicas, and the banks that it covers."""
+        """Kill every node at the nth receipt. Return two replicas, and the banks that it covers."""
         f, give_up = self.f, now() + PATIENCE_S
         nodes = self.rng.choice(f.placement("default", number, SOME[0]))[:2]
         while len(self.receipted) < nth:
             expect(now() < give_up, f"only {len(self.receipted)} banks have a receipt after {PATIENCE_S} s")
             time.sleep(0.01)
-        time.sleep(max(0, sorted(self.receipted.values())[nth - 1] + SLACK_S - now()))
-        gone = [bank for bank, at in list(self.receipted.items()) if at <= now() - SLACK_S]
+        gone = list(self.receipted)
         f.kill(*f.nodes)  # or the sockets of a slow link would still deliver megabytes from the dead
-        print(f"  round {number}: {nodes} go; {len(gone)} of {len(self.receipted)} receipts are 10 s old")
+        print(f"  round {number}: {nodes} go; {len(gone)} banks have receipts")
         return nodes, gone
 
     def play_round(self, number: int, trouble: Trouble, early: int, gap: float) -> None:
@@ -94,7 +92,7 @@ class SlowRounds:
         self.f.nobody_exited()
 
 
-@case("S3 C1 C6", nodes=5, edit=everybody_is_needed)
+@case("S3 S15 C1 C6", nodes=5, edit=everybody_is_needed)
 def slack_holds_at_saturated_nodes(f: Federation) -> None:
     """The nodes share one core, and run for a quarter of the time."""
 
@@ -126,7 +124,7 @@ def slack_holds_at_saturated_nodes(f: Federation) -> None:
     SlowRounds(f).play(saturated)
 
 
-@case("S3 C1 C6", nodes=5, edit=everybody_is_needed)
+@case("S3 S15 C1 C6", nodes=5, edit=everybody_is_needed)
 def slack_holds_behind_links_that_have_just_slowed(f: Federation) -> None:
     """A node needs over 5 s to copy the sums of which it is the third replica."""
 
@@ -143,7 +141,7 @@ def slack_holds_behind_links_that_have_just_slowed(f: Federation) -> None:
     SlowRounds(f).play(narrow)
 
 
-@case("S3 C1 C6", nodes=5, edit=everybody_is_needed)
+@case("S3 S15 C1 C6", nodes=5, edit=everybody_is_needed)
 def slack_holds_on_disks_that_have_just_slowed(f: Federation) -> None:
     """Each fsync of a store is late. The ledger calls fdatasync, and stays quick. This needs strace."""
 
@@ -160,7 +158,7 @@ def slack_holds_on_disks_that_have_just_slowed(f: Federation) -> None:
     SlowRounds(f).play(late_syncs)
 
 
-@case("S3 C1 C6", nodes=5, proxied=True, edit=everybody_is_needed)
+@case("S3 S15 C1 C6", nodes=5, proxied=True, edit=everybody_is_needed)
 def slack_holds_when_slow_uploads_end_together_at_the_deadline(f: Federation) -> None:
     """The links between the nodes have only a fifth more room than the uploads' copies need."""
     deadline = 25

@@ -171,6 +171,14 @@ func (p peers) HeldResults(ctx context.Context, of round.Node, number round.Numb
 		})
 }
 
+func (p peers) Held(ctx context.Context, by round.Node, number round.Number, q api.CopiesQuestion) (*api.Held, error) {
+	defer p.enter()()
+	return callPeer(ctx, p, opCall, by,
+		fmt.Sprint("held ", number, q.Bank), func(ctx context.Context, n *aggregator.Node) (*api.Held, error) {
+			return n.Copies.Held(ctx, number, q)
+		})
+}
+
 func (p peers) FinalSums(ctx context.Context, of round.Node, r round.Number, shard int) (map[int]round.Hash, error) {
 	defer p.enter()()
 	return callPeer(ctx, p, opCall, of,

@@ -124,15 +124,16 @@ func (r remoteNode) Confirm(ctx context.Context, number round.Number) (*api.Rece
 		fmt.Sprint("confirm ", number), func(ctx context.Context, n *aggregator.Node) (*api.Receipt, error) {
 			entry, err := n.Ingest.Confirm(ctx, number, round.Bank(r.name))
 			receipt := r.receipt(number, entry)
-			receipt.Witnesses, receipt.Slack = n.Witness.WitnessesOfReceipt(), n.Ingest.Slack(number, round.Bank(r.name))
+			receipt.Witnesses = n.Witness.WitnessesOfReceipt()
 			return receipt, err
 		})
 }
 
-func (r remoteNode) AwaitSlack(ctx context.Context, number round.Number) (api.Slack, error) {
+func (r remoteNode) Copies(ctx context.Context, number round.Number, q api.CopiesQuestion) (*api.Copies, error) {
+	q.Bank = round.Bank(r.name)
 	return askRemote(ctx, r,
-		fmt.Sprint("slack ", number), func(ctx context.Context, n *aggregator.Node) (api.Slack, error) {
-			return n.Ingest.AwaitSlack(ctx, number, round.Bank(r.name))
+		fmt.Sprint("copies ", number), func(ctx context.Context, n *aggregator.Node) (*api.Copies, error) {
+			return n.Copies.Collect(ctx, number, q)
 		})
 }
 

@@ -42,9 +42,9 @@ func (c *Cluster) Await(ctx context.Context, n round.Number, wait time.Duration)
 	return c.AwaitAndMend(ctx, n, wait, nil)
 }
 
-// AwaitAndMend is Await for a bank that still has its update. Two disks that are lost
-// within seconds of its receipt can take a piece with them, and the round then stays
-// closed. In that case it calls resend, which should pass the update to [Cluster.Mend].
+// AwaitAndMend is Await for a bank that still has its update. Disks that are lost can take a piece with them,
+// and the round then stays closed.
+// In that case it calls resend, which should pass the update to [Cluster.Mend].
 func (c *Cluster) AwaitAndMend(
 	ctx context.Context, n round.Number, wait time.Duration, resend func(ctx context.Context, need Need),
 ) (*Publication, error) {

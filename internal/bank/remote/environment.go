@@ -46,7 +46,7 @@ type Node interface {
 	AckAgain(ctx context.Context, n round.Number, shard int, hash round.Hash, ticket string) ([]record.Ack, error)
 	Commit(context.Context, round.Number, record.Claim) (*api.Receipt, error)
 	Confirm(context.Context, round.Number) (*api.Receipt, error)
-	AwaitSlack(context.Context, round.Number) (api.Slack, error)
+	Copies(context.Context, round.Number, api.CopiesQuestion) (*api.Copies, error)
 	AwaitManifest(
 		ctx context.Context, n round.Number, detail record.Detail, wait time.Duration, heard func(api.Pulse),
 	) ([]byte, error)

@@ -53,7 +53,6 @@ type confirmation struct {
 
 	agreed     witnesses
 	signatures map[round.NodeName]identity.Signature
-	slack      map[round.NodeName]api.Slack
 	// closedAt has the nodes that say that the round is over without the receipt.
 	closedAt map[round.NodeName]bool
 
@@ -73,8 +72,15 @@ type confirmAnswer struct {
 // They are two, or three in a cluster of five nodes or more, and are asked for at the same time.
 // A node gives one only once it has noted it on its disk, and then lets no round be signed without it.
 // Once two nodes say that the round is over without it, as after an override, the bank does not wait for the rest.
-// It does wait while they say that the update would be slow to reach a third disk.
+// It then waits until the update is on three disks.
 func (c *Cluster) ConfirmReceipt(ctx context.Context, receipt *api.Receipt) ([]identity.Signature, error) {
+	return c.ConfirmAndMend(ctx, receipt, nil)
+}
+
+// ConfirmAndMend is ConfirmReceipt for a bank that still has its update. resend is as in [Cluster.AwaitAndMend].
+func (c *Cluster) ConfirmAndMend(
+	ctx context.Context, receipt *api.Receipt, resend func(context.Context, Need),
+) ([]identity.Signature, error) {
 	first, err := c.env.Verify(identity.Node, api.PurposeReceipt, receipt.ReceiptMessage(receipt.Round), receipt.Signature)
 	if err != nil {
 		return nil, err
@@ -88,7 +94,6 @@ func (c *Cluster) ConfirmReceipt(ctx context.Context, receipt *api.Receipt) ([]i
 		Cluster: c, receipt: receipt, first: round.NodeName(first.Name), retry: c.backoff(),
 		agreed: witnesses{}, signatures: map[round.NodeName]identity.Signature{}, closedAt: map[round.NodeName]bool{},
 		awaited: map[round.NodeName]bool{}, answers: make(chan confirmAnswer, confirmsAtOnce),
-		slack: map[round.NodeName]api.Slack{round.NodeName(first.Name): receipt.Slack},
 	}
 	// A receipt that does not say how many are needed leaves its node to be asked like any other.
 	if receipt.Witnesses != 0 && c.Notices().Revoked.CheckAt(first.Identity, round.AtAnyMoment) == nil {
@@ -97,7 +102,9 @@ func (c *Cluster) ConfirmReceipt(ctx context.Context, receipt *api.Receipt) ([]i
 	if err := x.gather(ctx); err != nil {
 		return nil, err
 	}
-	if err := x.awaitSlack(ctx); err != nil {
+	// The witnesses have just answered, and the bank has connections to them.
+	nearest := slices.DeleteFunc(c.nodes.names(), func(name round.NodeName) bool { return x.agreed[name] == 0 })
+	if err := c.awaitDisks(ctx, receipt, nearest, resend); err != nil {
 		return nil, err
 	}
 	var signatures []identity.Signature
@@ -185,7 +192,6 @@ func (x *confirmation) take(ctx context.Context, a confirmAnswer) {
 		return
 	}
 	x.agreed[a.from], x.signatures[a.from] = a.receipt.Witnesses, a.receipt.Signature
-	x.slack[a.from] = a.receipt.Slack
 }
 
 // check makes every refusal one that may pass, since one node's word ends nothing.

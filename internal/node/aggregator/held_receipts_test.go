@@ -1,7 +1,6 @@
 package aggregator
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"testing"
@@ -18,27 +17,21 @@ import (
 func (x *wholeNodes) takeReceipt(i int) time.Duration {
 	x.mustSubmit(1, i)
 	filedAt := time.Now()
-	said := map[api.Slack]*Node{}
-	for _, name := range x.all()[:round.VouchersNeeded] {
-		node := must.Get(x.node(name))
-		must.Get(node.Ingest.Confirm(x.Context(), 1, bankName(i)))
-		said[node.Ingest.Slack(1, bankName(i))] = node
-	}
-	if said[api.SlackLate] != nil || said[api.SlackTimely] == nil {
-		x.within(mendingTime, func() bool {
-			slack, err := cmp.Or(said[api.SlackLate], said[api.SlackUnknown]).Ingest.AwaitSlack(x.Context(), 1, bankName(i))
-			return err == nil && slack == api.SlackTimely
-		})
+	receipt, _ := x.state().ReceiptOf(1, bankName(i))
+	q := api.CopiesQuestion{Bank: bankName(i), Digest: receipt.Digest}
+	if !x.within(mendingTime, func() bool {
+		return must.Get(must.Get(x.node(nodeName(0))).Copies.Collect(x.Context(), 1, q)).AreEnough()
+	}) {
+		x.Errorf("%s waits in vain", bankName(i))
 	}
 	return time.Since(filedAt)
 }
 
-// takeReceiptAndExpectSlack looks at the disks 10 s after the bank has its receipt.
+// takeReceiptAndExpectSlack looks at the disks the moment that the bank has its receipt.
 func (x *wholeNodes) takeReceiptAndExpectSlack(i int) {
 	x.takeReceipt(i)
-	time.Sleep(10 * time.Second)
 	if disks := x.disksWith(bankName(i)); disks < round.Replicas {
-		x.Errorf("10 s after %s had its receipt, a piece of its update is on %d disks", bankName(i), disks)
+		x.Errorf("%s has its receipt, and a piece of its update is on %d disks", bankName(i), disks)
 	}
 }
 
@@ -95,14 +88,18 @@ func TestSlackHoldsThoughALinkOrADiskHasJustSlowed(t *testing.T) {
 		"a link": func(x *wholeNodes) { x.thirdLinkTime.Store(int64(7 * time.Second)) },
 		"a disk": func(x *wholeNodes) { x.disks["node-3"].slowdown.Store(int64(7 * time.Second)) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			const banks = 6
-			withWholeNodes(t, openRoundOf(banks+1), func(x *wholeNodes) {
-				x.takeReceiptAndExpectSlack(banks)
-				slow(x)
-				x.inTurn(banks, 100*time.Millisecond, x.takeReceiptAndExpectSlack)
+		for size, before := range map[string]func(*wholeNodes){"small": nil, "large": asLarge(0)} {
+			t.Run(name+" in a "+size+" round", func(t *testing.T) {
+				const banks = 6
+				shape := openRoundOf(banks + 1)
+				shape.before = before
+				withWholeNodes(t, shape, func(x *wholeNodes) {
+					x.takeReceiptAndExpectSlack(banks)
+					slow(x)
+					x.inTurn(banks, 100*time.Millisecond, x.takeReceiptAndExpectSlack)
+				})
 			})
-		})
+		}
 	}
 }
 
@@ -114,7 +111,6 @@ func TestSlackHoldsThoughBothDisksSlowJustAfterTheReceipt(t *testing.T) {
 		for _, name := range replicas.Active() {
 			x.disks[name].slowdown.Store(int64(8 * time.Second))
 		}
-		time.Sleep(10 * time.Second)
 		receipt, _ := x.state().ReceiptOf(1, bankName(0))
 		if !must.Get(x.node(replicas.Standby())).Blobs.Holds(blobs.Shard{Round: 1}.Piece(receipt.Pieces[0])) {
 			x.Error("the third disk is sound, and lacks the piece")
@@ -139,12 +135,12 @@ func TestSlackHoldsForManySlowUploadsThatEndAtTheDeadline(t *testing.T) {
 	})
 }
 
-func TestNoBankWaitsWhileSumsAreQuick(t *testing.T) {
+func TestABankWaitsOnlyForItsCopyWhileThatIsQuick(t *testing.T) {
 	const banks = 30
 	withWholeNodes(t, openRoundOf(banks), func(x *wholeNodes) {
-		x.sendTime.Store(int64(time.Second))
+		x.sendTime.Store(int64(500 * time.Millisecond))
 		x.inTurn(banks, 700*time.Millisecond, func(i int) {
-			if waited := x.takeReceipt(i); waited > 100*time.Millisecond {
+			if waited := x.takeReceipt(i); waited > time.Second { // A sum may be under way before its piece.
 				x.Errorf("%s waited %s", bankName(i), waited)
 			}
 		})
@@ -162,7 +158,7 @@ func TestNoBankWaitsForAThirdReplicaThatIsDown(t *testing.T) {
 	})
 }
 
-func TestSumsThatNeverArriveShowInTheHealthAndHoldAReceiptForAMinuteAtMost(t *testing.T) {
+func TestCopiesThatDoNotArriveShowInTheHealthAndHoldAReceiptUntilTheyDo(t *testing.T) {
 	withWholeNodes(t, openRoundOf(2), func(x *wholeNodes) {
 		age := func() time.Duration { return must.Get(x.node("node-1")).Status.Health().OnTwoDisks.Round(time.Second) }
 		x.sendTime.Store(int64(2 * time.Minute))
@@ -170,11 +166,35 @@ func TestSumsThatNeverArriveShowInTheHealthAndHoldAReceiptForAMinuteAtMost(t *te
 		if time.Sleep(20 * time.Second); age() != 20*time.Second {
 			x.Errorf("after 20 s the health says %s", age())
 		}
-		if waited := x.takeReceipt(1); waited < 39*time.Second || waited > 41*time.Second {
-			x.Errorf("the bank waited %s, and not the rest of the minute", waited)
-		}
-		if x.sendTime.Store(0); !x.within(mendingTime, func() bool { return age() == 0 }) {
+		time.AfterFunc(5*time.Minute, func() { x.sendTime.Store(0) })
+		x.takeReceiptAndExpectSlack(1)
+		if !x.within(mendingTime, func() bool { return age() == 0 }) {
 			x.Errorf("with all on three disks the health says %s", age())
 		}
+	})
+}
+
+func TestASignerThatHasLostItsDiskShowsInTheHealth(t *testing.T) {
+	withWholeNodes(t, openRoundOf(1), func(x *wholeNodes) {
+		x.takeReceipt(0)
+		time.Sleep(20 * time.Second) // All three have signed the sum.
+		x.thirdLinkTime.Store(int64(20 * time.Second))
+		x.lose("node-3")
+		time.Sleep(10 * time.Second)
+		if age := must.Get(x.node("node-3")).Status.Health().OnTwoDisks; age < 10*time.Second {
+			x.Errorf("10 s after the loss, the health says %s", age)
+		}
+	})
+}
+
+func TestABurstOfBanksHasItsCheckpointAtOnce(t *testing.T) {
+	const banks = 20
+	withWholeNodes(t, openRoundOf(banks), func(x *wholeNodes) {
+		x.sendTime.Store(int64(200 * time.Millisecond))
+		x.inTurn(banks, 0, func(i int) {
+			if waited := x.takeReceipt(i); waited > time.Second {
+				x.Errorf("%s waited %s", bankName(i), waited)
+			}
+		})
 	})
 }

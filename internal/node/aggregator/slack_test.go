@@ -1,13 +1,10 @@
 package aggregator
 
 import (
-	"slices"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/sealedsum/sealedsum/internal/shared/must"
-	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -21,7 +18,7 @@ func asLarge(sumTime time.Duration) func(*wholeNodes) {
 	}
 }
 
-func TestAnUpdateSurvivesTwoDisksAfterTenSecondsThoughSumsAreSlow(t *testing.T) {
+func TestAnUpdateSurvivesTwoDisksAtItsReceiptThoughSumsAreSlow(t *testing.T) {
 	for name, c := range map[string]struct {
 		before func(*wholeNodes)
 		// earlier is how many updates the nodes have seen through a checkpoint.
@@ -42,8 +39,7 @@ func TestAnUpdateSurvivesTwoDisksAfterTenSecondsThoughSumsAreSlow(t *testing.T) 
 			withWholeNodes(t, shape, func(x *wholeNodes) {
 				x.mustSubmit(1, firstBanks(c.earlier)...)
 				time.Sleep(20 * time.Second)
-				x.mustSubmit(1, c.earlier)
-				time.Sleep(10 * time.Second)
+				x.takeReceipt(c.earlier)
 				x.lose(nodeName(0), nodeName(1))
 				x.mustSubmit(1, banks-1)
 				x.mustRead(1)
@@ -65,26 +61,14 @@ func TestManySlowUploadsThatEndTogetherEachReachThreeDisksInTime(t *testing.T) {
 		x.commitAt = time.Now().Add(banks*apart + time.Second)
 		var wg sync.WaitGroup
 		for i := range banks {
-			wg.Go(func() { x.submitAndExpectSlack(i) })
+			wg.Go(func() { x.takeReceiptAndExpectSlack(i) })
 			time.Sleep(apart)
 		}
 		wg.Wait()
 	})
 }
 
-func (x *wholeNodes) submitAndExpectSlack(i int) {
-	x.mustSubmit(1, i)
-	time.Sleep(10 * time.Second)
-	state, id := x.state(), round.GroupShard{GroupID: round.GroupID{Round: 1}}
-	receipts, _ := state.ReceiptsOf(id.GroupID)
-	place := slices.IndexFunc(receipts, func(r *record.Receipt) bool { return r.Bank == bankName(i) })
-	isLasting := func(sum record.PartialSum) bool { return state.IsLasting(id, sum) }
-	if !slices.ContainsFunc(state.AgreedSums(id, place+1), isLasting) {
-		x.Errorf("10 s after its receipt, %s is in no sum on three disks", bankName(i))
-	}
-}
-
-func TestABusyRoundWithSlowSumsHasEarlierCheckpointsAndNoThirdCopies(t *testing.T) {
+func TestSlackHoldsInABusyRoundWithSlowSums(t *testing.T) {
 	const banks, early = 40, 15
 	shape := clusterShape{nodes: 3, banks: banks + 1, quorum: banks + 1, diskBytes: ampleDisk}
 	shape.before = func(x *wholeNodes) {
@@ -98,10 +82,7 @@ func TestABusyRoundWithSlowSumsHasEarlierCheckpointsAndNoThirdCopies(t *testing.
 			if time.Sleep(time.Second); i < early {
 				x.mustSubmit(1, i)
 			} else {
-				wg.Go(func() { x.submitAndExpectSlack(i) })
-			}
-			if state := x.state(); must.Get(x.node(nodeName(0))).Fold.NeedsThirdCopies(state, state.Rounds[1]) {
-				x.Error("pieces get third copies")
+				wg.Go(func() { x.takeReceiptAndExpectSlack(i) })
 			}
 		}
 		wg.Wait()

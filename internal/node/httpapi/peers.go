@@ -155,6 +155,15 @@ func (p *Peers) HeldResults(ctx context.Context, of round.Node, n round.Number) 
 	return conn.HeldResults(ctx, n)
 }
 
+// Held implements aggregator.Peers.
+func (p *Peers) Held(ctx context.Context, by round.Node, n round.Number, q api.CopiesQuestion) (*api.Held, error) {
+	conn, err := p.conn(by)
+	if err != nil {
+		return nil, err
+	}
+	return conn.Held(ctx, n, q)
+}
+
 // FinalSums implements aggregator.Peers.
 func (p *Peers) FinalSums(ctx context.Context, of round.Node, n round.Number, shard int) (map[int]round.Hash, error) {
 	conn, err := p.conn(of)

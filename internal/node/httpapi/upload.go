@@ -229,9 +229,21 @@ func (s *Server) confirm(c *call) error {
 	return c.sendJSON(s.signReceipt(c.round, entry))
 }
 
-func (s *Server) slack(c *call) error {
-	slack, err := s.Node.Ingest.AwaitSlack(c.Context(), c.round, c.bank())
-	return c.sendJSON(api.SlackAnswer{Slack: slack}, err)
+func (s *Server) copies(c *call) error {
+	var q api.CopiesQuestion
+	if err := c.readJSON(&q); err != nil {
+		return err
+	}
+	q.Bank = c.bank()
+	return c.sendJSON(s.Node.Copies.Collect(c.Context(), c.round, q))
+}
+
+func (s *Server) held(c *call) error {
+	var q api.CopiesQuestion
+	if err := c.readJSON(&q); err != nil {
+		return err
+	}
+	return c.sendJSON(s.Node.Copies.Held(c.Context(), c.round, q))
 }
 
 // readClaim waits for a claim that arrives slowly. With key holders it carries hundreds of
@@ -257,8 +269,5 @@ func (s *Server) readClaim(c *call, claim *record.Claim) error {
 
 func (s *Server) signReceipt(n round.Number, entry record.Entry) (*api.Receipt, error) {
 	signature, err := s.Credentials.Sign(api.PurposeReceipt, entry.ReceiptMessage(n))
-	return &api.Receipt{
-		Round: n, Entry: entry, Signature: signature,
-		Witnesses: s.Node.Witness.WitnessesOfReceipt(), Slack: s.Node.Ingest.Slack(n, entry.Bank),
-	}, err
+	return &api.Receipt{Round: n, Entry: entry, Signature: signature, Witnesses: s.Node.Witness.WitnessesOfReceipt()}, err
 }

@@ -62,9 +62,6 @@ func (s *Service) ExpectClaim(ctx context.Context, number round.Number, bank rou
 func (s *Service) Commit(
 	ctx context.Context, number round.Number, bank round.Bank, claim record.Claim,
 ) (record.Entry, error) {
-	if err := s.awaitFold(ctx, number); err != nil {
-		return record.Entry{}, err
-	}
 	toScreen, err := s.checkBeforeScreen(ctx, number, bank, claim)
 	if err != nil {
 		return record.Entry{}, s.withEarlierReceipt(ctx, err, number, bank)

@@ -29,7 +29,7 @@ type copyOutcome struct {
 }
 
 // replicate writes a checked run on two of its replicas, and returns their acks.
-// The third gets it if one of those fails or is late, or if the round needs third copies. The bank
+// The third gets it if one of those fails or is late, or if the round is large. The bank
 // then waits for all three, unless one is late, so that no replica falls behind however long the upload is.
 //
 // The replicas are those of the first piece. If the others' have changed since the bank
@@ -55,7 +55,7 @@ func (s *Service) replicate(ctx context.Context, run *checkedRun, release func()
 		}
 	}
 	wanted := round.AcksNeeded
-	if fit == round.Replicas && s.NeedsThirdCopies != nil && s.NeedsThirdCopies(state, run.record) {
+	if fit == round.Replicas && s.Blobs.IsLarge(state, run.record) {
 		wanted = round.Replicas
 	}
 	for range wanted {
@@ -180,8 +180,7 @@ func (s *Service) copyTo(ctx context.Context, state *rules.State, name round.Nod
 		// The view is newer than the round's record, and that replica has been removed since.
 		return copyOutcome{node: name, err: refusal.New(refusal.Unavailable, "%s has left the cluster", name)}
 	}
-	o, began := copyOutcome{node: name}, time.Now()
-	defer func() { s.copyTimes.note(name, max(time.Since(began)-2*s.Pace.RoundTrip(name), 0)) }()
+	o := copyOutcome{node: name}
 	if name == s.self {
 		o.ack, o.err = s.keep(run)
 	} else {

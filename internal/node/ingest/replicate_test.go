@@ -7,10 +7,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
-	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // The five digits of each case, in base three, say what becomes of the three writes and the two copies.
@@ -111,7 +110,7 @@ func TestThirdCopiesStopOnLinksThatAreAllNarrow(t *testing.T) {
 func TestWithThirdCopiesAnyTwoOfTheAcksGetTheReceipt(t *testing.T) {
 	for lost := range 3 {
 		withCluster(t, func(x *cluster) {
-			x.a.NeedsThirdCopies = func(*rules.State, *round.Round) bool { return true }
+			x.a.Blobs = blobs.New(blobs.Config{Self: x.a.self, View: x.a.View, Disk: &x.a.disk, LargeBytes: 1})
 			u := x.upload(0)
 			acks := must.Get(u.sendTo(x.a))
 			if len(acks) != 3 {

@@ -163,7 +163,7 @@ func (s *State) Agreement(r *round.Round, shard int) (best round.Result, agreein
 // restarted since, for then its disk may have changed.
 func (s *State) CurrentReport(n round.Number, name round.NodeName) Report {
 	report := s.Reports[n][name]
-	if node, known := s.Node(name); !known || report == nil || report.Incarnation != node.Incarnation {
+	if report == nil || !s.IsSameRun(name, report.Incarnation) {
 		return Report{}
 	}
 	return *report

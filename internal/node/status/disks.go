@@ -3,6 +3,7 @@ package status
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -25,6 +26,26 @@ func judgeDisks(state *rules.State, nodes []api.NodeStatus) *api.Disks {
 		}
 	}
 	return &api.Disks{SafeToRemoveOne: true}
+}
+
+// lateCopy is how long a third copy may take before the status names the node that lacks it.
+const lateCopy = 10 * time.Second
+
+// thirdDisks says if there is no third disk, or banks wait long for one.
+func thirdDisks(state *rules.State, nodes []api.NodeStatus) []string {
+	if len(state.Nodes) > 0 && state.HasNoThirdDisk() {
+		return []string{"Fewer than three nodes work, so new updates and results are on only two disks."}
+	}
+	var behind []string
+	for _, node := range nodes {
+		if node.Health != nil && node.Health.OnTwoDisks > lateCopy {
+			behind = append(behind, string(node.Name))
+		}
+	}
+	if behind == nil {
+		return nil
+	}
+	return []string{"Receipts wait for a third copy, which these nodes have yet to store: " + someOf(behind) + "."}
 }
 
 // losses names the files of published rounds that no node has, and the pieces that such a round needs again.

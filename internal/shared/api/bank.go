@@ -103,13 +103,6 @@ func (c *Conn) Confirm(ctx context.Context, n round.Number) (*Receipt, error) {
 	return callFor[Receipt](ctx, c, http.MethodPost, fmt.Sprintf("/v1/rounds/%d/confirm", n), nil)
 }
 
-// AwaitSlack waits a few seconds at most for the bank's update in round n to come near its third disk.
-func (c *Conn) AwaitSlack(ctx context.Context, n round.Number) (Slack, error) {
-	var answer SlackAnswer
-	err := c.Call(ctx, http.MethodPost, fmt.Sprintf("/v1/rounds/%d/slack", n), nil, &answer)
-	return answer.Slack, err
-}
-
 // SendShares gives a node the envelope of an upload again, for key holders that have lost their shares.
 func (c *Conn) SendShares(ctx context.Context, n round.Number, envelope json.RawMessage) error {
 	return c.Call(ctx, http.MethodPost, fmt.Sprintf("/v1/rounds/%d/shares", n), envelope, nil)

@@ -75,14 +75,9 @@ const (
 	Shutdown = LedgerRequest + DiskSync
 )
 
-// The third disk.
-const (
-	// Slack is how soon after a bank has its receipt the update must be on three disks.
-	Slack = 10 * time.Second
-	// CheckpointAfter is how long a receipt waits for a checkpoint. The rest of the slack is for making and
-	// copying the sum. journal/partial-sums.md measures a round with this.
-	CheckpointAfter = 5 * time.Second
-)
+// CheckpointAfter is how long a receipt waits for a checkpoint, unless banks wait for that.
+// journal/partial-sums.md measures a round with this.
+const CheckpointAfter = 5 * time.Second
 
 // ReportDelay is how long finished shards wait for the node's others, so that one report usually covers them all.
 const ReportDelay = 150 * time.Millisecond

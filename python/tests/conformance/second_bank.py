@@ -32,6 +32,7 @@ from second_formats import (
     Manifest,
     Terms,
     claim_message,
+    copies_statement,
     hash_of,
     piece_header,
     receipt_statement,
@@ -43,7 +44,7 @@ Tensors = Mapping[str, NDArray[Any]]
 
 NEVER = 2**64  # the first round of a key that has only been offered
 KIT_VERSION = 4
-PROTOCOL = "14"
+PROTOCOL = "16"
 PATIENCE_S = 300
 MAX_ANSWER_BYTES = 64 << 20
 ECDSA = ec.ECDSA(hashes.SHA256())
@@ -319,6 +320,7 @@ class SecondBank:
         statement = receipt_statement(round, sender, digest, fingerprint)
         first = subject(kit.verify_json("node", "receipt", statement, receipt["signature"]).certificate)
         self._confirm(round, statement, {first: receipt["witnesses"]}, info["piece_replicas"][0])
+        self._await_disks(round, digest, info["piece_replicas"])
         self.sent[round] = sender
         return receipt
 
@@ -330,6 +332,23 @@ class SecondBank:
             signer = subject(signature.certificate)
             assert signer not in needed, "a node has passed on another's signature"
             needed[signer] = receipt["witnesses"]
+
+    def _await_disks(self, round: int, digest: bytes, placement: list[list[str]]) -> None:
+        give_up = time.monotonic() + PATIENCE_S
+        while True:
+            challenge = secrets.randbits(32)
+            question = {"digest": digest.hex(), "challenge": challenge}
+            answer = self.cluster.call("POST", f"/v1/rounds/{round}/copies", question, placement[0])
+            said = {}
+            for held in json.loads(answer)["held"]:
+                statement = copies_statement(round, digest, challenge, held)
+                signer = self.kit.verify_json("node", "copies", statement, held["signature"])
+                said[subject(signer.certificate)] = held
+            holders = [[h for h in said.values() if i in h.get("shards", [])] for i in range(len(placement))]
+            if all(len(some) >= 3 or sum(h.get("no_third", False) for h in some) >= 2 for some in holders):
+                return
+            require(time.monotonic() < give_up, "the update is counted, but is not yet on three disks")
+            time.sleep(0.25)
 
     def _send(
         self, info: Json, key: Key, sender: Contributor, run: list[int], ciphertexts: list[bytes]

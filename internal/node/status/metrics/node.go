@@ -98,7 +98,7 @@ func (s sink) node(h *api.Health) {
 	s.gauge("unfinished_shards",
 		"0 only when it has verified all that it must hold, in every model.", float64(h.Unfinished))
 	s.gauge("on_two_disks_seconds",
-		"The age of the oldest receipt that waits for a sum to take it to a third disk.", h.OnTwoDisks.Seconds())
+		"The age of the oldest receipt that is short of its third disk.", h.OnTwoDisks.Seconds())
 	s.gauge("lacking_pieces", "Receipted pieces that it can get from nowhere; a lower bound.", float64(len(h.Lacking)))
 	for state, notes := range map[string][]string{"in_doubt": h.NotesInDoubt, "recovered": h.NotesRecovered} {
 		s.labelled("damaged_notes", "Its own small files that it has found damaged. A recovered one counts for an hour.",

@@ -12,25 +12,11 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
-// An update must be on three disks within 10 s of its receipt. The cheap way is a partial sum, which a
-// checkpoint asks for after 5 s. Where that would be late, the pieces themselves go to the third replica.
-// In a busy round that would only add to the load, so there the bank is told to wait before it takes its receipt.
+// A bank waits until its update is on three disks. A standby that lacks only a few pieces fetches those, which is the
+// quickest way. If it lacks more, it is cheaper to have a checkpoint at once, and to copy one sum of them all.
 
-const (
-	// timelyCheckpoint is the longest that making and copying the sums may take.
-	timelyCheckpoint = 4 * time.Second
-	// checkpointPasses is about how often a checkpoint reads or writes as much as a node's sums.
-	checkpointPasses = 3
-	// gatherWhenDue is how long a standby waits for a due sum of a few receipts before it fetches their pieces.
-	gatherWhenDue = 2 * time.Second
-)
-
-// NeedsThirdCopies reports whether a round's pieces cannot count on a sum to reach a third disk in time.
-func (s *Service) NeedsThirdCopies(state *rules.State, r *round.Round) bool {
-	_, pace := s.exposure.look()
-	return s.Files.IsLarge(state, r) || pace.wasLate ||
-		s.Files.WriteTime(checkpointPasses*state.SumBytesPerNode(r)) > timelyCheckpoint
-}
+// fewPieces is about how often a checkpoint reads or writes as much as one update.
+const fewPieces = 3
 
 // hasPieces reports whether this disk has the shard's piece of each receipt.
 func (r *replica) hasPieces(receipts []*record.Receipt) bool {
@@ -44,17 +30,14 @@ func (r *replica) hasPieces(receipts []*record.Receipt) bool {
 func (r *replica) gatherPieces(
 	ctx context.Context, state *rules.State, theRound *round.Round, receipts []*record.Receipt, held int,
 ) time.Duration {
-	// In a small round, to fetch many would cost more than the sum that is late, and make it later still.
-	isDear := len(receipts)-held > checkpointPasses && !r.Files.IsLarge(state, theRound)
-	since := r.standby.waitingSince
-	isWanted := r.NeedsThirdCopies(state, theRound) || !since.IsZero() && time.Since(since) >= gatherWhenDue
-	if isDear || theRound.IsPublished() || !isWanted {
+	wanted := r.worthGathering(state, theRound, len(receipts))
+	if max(r.gathered, held) >= wanted {
 		return timing.Idle
 	}
 	if left := time.Until(r.gatherAfter); left > 0 {
 		return left
 	}
-	for r.gathered = max(r.gathered, held); r.gathered < len(receipts); r.gathered++ {
+	for r.gathered = max(r.gathered, held); r.gathered < wanted; r.gathered++ {
 		receipt := receipts[r.gathered]
 		if r.checkReceipt(state, theRound, receipt) != nil {
 			break
@@ -71,6 +54,25 @@ func (r *replica) gatherPieces(
 		return 0 // That took time, and a sum may have come.
 	}
 	return timing.Idle
+}
+
+// worthGathering is how many of the group's first receipts should get here as pieces, and not in a sum.
+func (r *replica) worthGathering(state *rules.State, theRound *round.Round, receipts int) int {
+	awaited := min(r.awaited(), receipts)
+	switch {
+	case theRound.IsPublished():
+		return 0
+	case r.Files.IsLarge(state, theRound):
+		return receipts
+	case theRound.Phase != round.Open || awaited <= r.gathered: // At the close, the last sum is on its way.
+		return 0
+	}
+	missing := r.Files.MissingUpdates(state, r.id, fewPieces+1)
+	if len(missing) <= fewPieces {
+		return awaited
+	}
+	r.Hurry(r.id.GroupID, awaited)
+	return 0
 }
 
 // gather gets one piece onto the disk, or says how long to wait.

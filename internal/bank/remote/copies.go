@@ -1,0 +1,118 @@
+package remote
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// diskWait is one wait for an update's third disk.
+type diskWait struct {
+	*Cluster
+	receipt *api.Receipt
+	resend  func(context.Context, Need)
+	retry   *backoff
+	// safe is the most shards that have been safe in any answer, and stands describes the last answer.
+	safe   int
+	stands error
+	// deny has the nodes that say that the ledger lacks the receipt, or that the bank has been shut out.
+	deny map[round.NodeName]bool
+}
+
+// awaitDisks returns once enough nodes have signed, for each shard, that their own disk has the update.
+// Any node can collect those signatures. The bank asks one after another, since one may be cut off from a replica.
+// Its patience counts from the last progress.
+func (c *Cluster) awaitDisks(
+	ctx context.Context, receipt *api.Receipt, first []round.NodeName, resend func(context.Context, Need),
+) error {
+	w := &diskWait{Cluster: c, receipt: receipt, resend: resend, retry: c.backoff(), deny: map[round.NodeName]bool{}}
+	for {
+		others := slices.DeleteFunc(c.nodes.names(), func(name round.NodeName) bool { return slices.Contains(first, name) })
+		for name := range c.nodes.healthyFirst(slices.Concat(first, others)) {
+			began := c.env.Now()
+			failure := w.ask(ctx, name)
+			if failure == nil {
+				return nil
+			}
+			if len(w.deny) >= round.VouchersNeeded && refusal.Is(failure, refusal.Forbidden) {
+				return failure
+			} else if len(w.deny) >= round.VouchersNeeded {
+				return refusal.New(refusal.Unavailable, "the ledger has lost the update before it was safe; "+
+					"submit again, to hear what has become of round %d", receipt.Round)
+			}
+			if c.env.Now().Sub(began) > timing.SlowRetry {
+				w.retry.pause = 0 // The node has done the waiting.
+			}
+			w.retry.pause = min(w.retry.pause, timing.Retry)
+			if w.retry.wait(ctx, failure) != nil {
+				return refusal.New(refusal.Unavailable, "the update is counted in round %d, but is not yet safe on three "+
+					"disks; keep the state folder, and submit again for the receipt (%v)",
+					receipt.Round, cmp.Or(w.stands, w.retry.cause))
+			}
+		}
+	}
+}
+
+// ask returns nil if the answers that one node collects show the update to be safe.
+func (w *diskWait) ask(ctx context.Context, name round.NodeName) error {
+	q := api.CopiesQuestion{Digest: w.receipt.Digest, Challenge: uint32(w.env.IntN(math.MaxInt32))}
+	collect := func(ctx context.Context, node Node) (*api.Copies, error) { return node.Copies(ctx, w.receipt.Round, q) }
+	var copies *api.Copies
+	_, err := w.try(ctx, name, w.retry, func(node Node) (err error) {
+		copies, err = impatientOnce(ctx, w.Cluster, timing.Stall, collect)(node)
+		return err
+	})
+	if refusal.Is(err, refusal.NotHeld, refusal.Forbidden) {
+		w.deny[name] = true
+	}
+	if err != nil {
+		return err
+	}
+	copies.Held = slices.DeleteFunc(copies.Held, func(h api.Held) bool { return !w.isSigned(h, q) })
+	if copies.AreEnough() {
+		return nil
+	}
+	safe, shards := copies.SafeShards()
+	if safe > w.safe {
+		w.safe, w.retry = safe, w.backoff()
+	}
+	w.mend(ctx, copies.Held)
+	w.stands = fmt.Errorf("%d of %d shards are safe, and %s waits for %q",
+		safe, shards, name, copies.Awaits[:min(len(copies.Awaits), refusal.MaxOthers)])
+	return w.stands
+}
+
+func (w *diskWait) isSigned(h api.Held, q api.CopiesQuestion) bool {
+	by, err := w.env.Verify(identity.Node, api.PurposeCopies, h.Message(w.receipt.Round, q), h.Signature)
+	return err == nil && round.NodeName(by.Name) == h.Node && !w.Notices().Revoked.Bars(by.Identity)
+}
+
+// mend sends again the pieces that replicas can get from nowhere. The wait could not end without them.
+func (w *diskWait) mend(ctx context.Context, answers []api.Held) {
+	asking, cancel := context.WithTimeout(ctx, api.MaxWait)
+	defer cancel()
+	if w.resend == nil || !slices.ContainsFunc(answers, func(h api.Held) bool { return h.IsLacking }) {
+		return
+	}
+	_, _ = w.Round(asking, w.receipt.Round) // for the address of a replica that is new to the bank
+	var need Need
+	for _, h := range answers {
+		if !h.IsLacking || w.nodes.conn(h.Node) == nil {
+			continue
+		}
+		if a := w.askAboutRound(asking, h.Node, w.receipt.Round); a.err == nil && len(a.info.Lacking) > 0 {
+			need.lacks = append(need.lacks, a)
+		}
+	}
+	if need.IsLacking() {
+		w.resend(ctx, need)
+	}
+}

@@ -1,0 +1,96 @@
+package copies
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// answerWithin is how long a replica waits for what it lacks, before it says what it has.
+const answerWithin = 2 * time.Second
+
+// Held says what this disk has of an update. It first sets out to get the rest, and waits a little for that.
+func (s *Service) Held(ctx context.Context, n round.Number, q api.CopiesQuestion) (*api.Held, error) {
+	if _, err := s.View.Current(); err != nil {
+		return nil, err
+	}
+	s.View.Ledger.Activity().Note() // An idle node's view may be too old.
+	s.awaitOwn(ctx, n, q)
+	state, _ := s.View.State()
+	if state.HasNoThirdDisk() {
+		// A node that was marked down may be back.
+		var err error
+		state, err = s.View.Fresh(ctx)
+		if err != nil {
+			return nil, err
+		}
+	}
+	held := s.look(state, n, q)
+	signature, err := s.Signer.Sign(api.PurposeCopies, held.Message(n, q))
+	held.Signature = signature
+	return held, err
+}
+
+func (s *Service) awaitOwn(ctx context.Context, n round.Number, q api.CopiesQuestion) {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	for ctx.Err() == nil {
+		state, changed := s.View.State()
+		r := state.Rounds[n]
+		if r == nil && n <= state.Newest || r != nil && r.Phase == round.Retired {
+			return
+		}
+		if group, index := placeOf(state, r, q); index >= 0 {
+			s.Fold.AwaitCopy(ctx, group, index)
+			return
+		}
+		clock.Await(ctx, changed, nil, answerWithin) // The receipt is on its way to this view.
+	}
+}
+
+// placeOf finds an update among its group's receipts. The index is negative if the view lacks it.
+func placeOf(state *rules.State, r *round.Round, q api.CopiesQuestion) (_ round.GroupID, index int) {
+	if r == nil {
+		return round.GroupID{}, -1
+	}
+	group := state.GroupOf(r, q.Bank)
+	receipt, _ := state.ReceiptOf(r.Number, q.Bank)
+	if receipt == nil || receipt.Digest != q.Digest {
+		return group, -1
+	}
+	receipts, _ := state.ReceiptsOf(group)
+	return group, slices.Index(receipts, receipt)
+}
+
+func (s *Service) look(state *rules.State, n round.Number, q api.CopiesQuestion) *api.Held {
+	held := &api.Held{
+		Node: s.View.Self.Name, Incarnation: s.View.Incarnation(), NoThird: state.HasNoThirdDisk(),
+		IsOver: isOver(state, n), IsLacking: len(s.Fold.Lacking(n, q.Bank)) > 0,
+	}
+	r := state.Rounds[n]
+	if r == nil {
+		return held
+	}
+	held.Of = r.Shards()
+	group, index := placeOf(state, r, q)
+	for shard := range r.Shards() {
+		switch id := (round.GroupShard{GroupID: group, Shard: shard}); {
+		case index >= 0 && s.Blobs.HoldsUpdate(state, id, index), r.IsPublished() && s.Blobs.HoldsResult(r, shard):
+			held.Shards = append(held.Shards, shard)
+		case r.Phase == round.Retired && r.ResultReplicas[shard].Has(held.Node):
+			held.IsLacking = true
+		}
+	}
+	return held
+}
+
+// isOver is false for a round whose record a forger has deleted.
+func isOver(state *rules.State, n round.Number) bool {
+	_, isGivenUp := state.Gap(n)
+	return isGivenUp || state.Rounds[n] == nil && n <= state.Latest && !state.LacksRecord(n)
+}

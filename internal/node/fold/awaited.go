@@ -1,0 +1,81 @@
+package fold
+
+import (
+	"context"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// demand connects a replica with the banks that wait for it.
+type demand struct {
+	// receipts is how many of the group's first receipts they wait for. Service.mu guards it.
+	receipts int
+	// raised wakes the replica, and stepped those who wait.
+	raised  clock.Signal
+	stepped news
+}
+
+// AwaitCopy has this node get its part of the update with some index among a group's receipts.
+// It returns once that is on the disk, the round is over, or ctx ends.
+func (s *Service) AwaitCopy(ctx context.Context, group round.GroupID, index int) {
+	isSettled := func(id round.GroupShard) bool {
+		state, _ := s.View.State()
+		r := state.Rounds[id.Round]
+		return id.GroupID != group || r == nil || r.Phase == round.Retired || s.Files.HoldsUpdate(state, id, index)
+	}
+	state, _ := s.View.State()
+	r := state.Rounds[group.Round]
+	if r == nil {
+		return
+	}
+	missing := slices.DeleteFunc(r.GroupShardsOf(s.self), isSettled)
+	for _, id := range missing {
+		s.ask(id, index+1)
+	}
+	for _, id := range missing {
+		for stepped := s.ask(id, index+1); !isSettled(id) && ctx.Err() == nil; stepped = s.ask(id, index+1) {
+			clock.Await(ctx, stepped, nil, timing.Retry)
+		}
+	}
+}
+
+// ask tells a replica that a bank waits for so many receipts. It returns a channel that closes
+// after the replica's next step, or nil if that is not running.
+func (s *Service) ask(id round.GroupShard, receipts int) (stepped <-chan struct{}) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	d := s.demands[id]
+	if d == nil {
+		return nil
+	}
+	if receipts > d.receipts {
+		d.receipts = receipts
+		d.raised.Raise()
+	}
+	return d.stepped.await()
+}
+
+// takeDemands lets banks wait for the replica, until stop is called.
+func (r *replica) takeDemands() (stop func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.demand.raised, r.demands[r.id] = clock.NewSignal(), &r.demand
+	return func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if r.demands[r.id] == &r.demand { // Its successor may have begun.
+			delete(r.demands, r.id)
+		}
+		r.demand.stepped.tell()
+	}
+}
+
+// awaited is how many of the group's first receipts banks have waited for.
+func (r *replica) awaited() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.demand.receipts
+}

@@ -1,0 +1,106 @@
+package api
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"net/http"
+
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// PurposeCopies is that of the signature of a [Held].
+const PurposeCopies = "copies"
+
+// CopiesQuestion asks which disks have an update that the ledger has counted.
+type CopiesQuestion struct {
+	// Bank is filled in by the node that passes the question on.
+	Bank   round.Bank `json:"bank,omitempty"`
+	Digest round.Hash `json:"digest"`
+	// Challenge is new in each question, so that no node can pass off an old answer.
+	Challenge uint32 `json:"challenge"`
+}
+
+// Held is one node's signed answer for its own disk.
+type Held struct {
+	Node        round.NodeName `json:"node"`
+	Incarnation uint64         `json:"incarnation"`
+	// Shards lists those of which it has the update's piece, an agreed sum that covers it, or the published result.
+	Shards []int `json:"shards,omitempty"`
+	// Of is how many shards the update has, or 0 if the node does not know the round.
+	Of int `json:"of"`
+	// NoThird is as in [round.Copy].
+	NoThird bool `json:"no_third,omitempty"`
+	// IsOver says that the round has expired or was abandoned, so that there is nothing to keep.
+	IsOver bool `json:"is_over,omitempty"`
+	// IsLacking says that the node can get some piece from nowhere, and wants it again.
+	IsLacking bool               `json:"is_lacking,omitempty"`
+	Signature identity.Signature `json:"signature"`
+}
+
+// Message is what the node signs.
+func (h Held) Message(n round.Number, q CopiesQuestion) []byte {
+	b := append(binary.BigEndian.AppendUint64(nil, uint64(n)), q.Digest[:]...)
+	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(b, q.Challenge), h.Incarnation)
+	b, _ = binary.Append(b, binary.BigEndian, []bool{h.NoThird, h.IsOver, h.IsLacking}) // their size is fixed
+	for _, shard := range append([]int{h.Of}, h.Shards...) {
+		b = binary.BigEndian.AppendUint64(b, uint64(shard))
+	}
+	return b
+}
+
+// Copies has the answers that a node has collected from an update's replicas.
+type Copies struct {
+	Held []Held `json:"held"`
+	// Awaits names the replicas that were silent, or lack something. It is only shown to people.
+	Awaits []round.NodeName `json:"awaits,omitempty"`
+}
+
+// AreEnough reports whether the bank may take its receipt: every shard is safe, or two nodes call the round over.
+func (c Copies) AreEnough() bool {
+	callOver := map[round.NodeName]bool{}
+	for _, h := range c.Held {
+		if h.IsOver {
+			callOver[h.Node] = true
+		}
+	}
+	safe, shards := c.SafeShards()
+	return safe > 0 && safe == shards || len(callOver) >= round.VouchersNeeded
+}
+
+// SafeShards counts the update's shards, and those that are on enough disks. Nodes that differ on the
+// number of shards do not count together, so no one of them decides it.
+func (c Copies) SafeShards() (safe, shards int) {
+	type part struct{ shard, of int }
+	copies := map[part][]round.Copy{}
+	for _, h := range c.Held {
+		for _, shard := range h.Shards {
+			if p := (part{shard, h.Of}); shard >= 0 && shard < h.Of {
+				copies[p] = append(copies[p], round.Copy{Node: h.Node, NoThird: h.NoThird})
+			}
+		}
+	}
+	safeOf := map[int]int{}
+	for p, its := range copies {
+		if round.OnEnoughDisks(its) {
+			safeOf[p.of]++
+		}
+	}
+	for _, h := range c.Held {
+		if shards == 0 || safeOf[h.Of] > safe {
+			safe, shards = safeOf[h.Of], h.Of
+		}
+	}
+	return safe, shards
+}
+
+// Copies has a node ask the replicas of the bank's update in round n. They wait a little for what they lack.
+func (c *Conn) Copies(ctx context.Context, n round.Number, q CopiesQuestion) (*Copies, error) {
+	return callFor[Copies](ctx, c, http.MethodPost, fmt.Sprintf("/v1/rounds/%d/copies", n), q)
+}
+
+// Held passes a bank's question on to a replica.
+func (c *Conn) Held(ctx context.Context, n round.Number, q CopiesQuestion) (*Held, error) {
+	return callFor[Held](ctx, c, http.MethodPost, fmt.Sprintf("/v1/peer/rounds/%d/copies", n), q)
+}
