@@ -317,3 +317,24 @@ func TestAReceiptThatComesAsADuplicateBindsTheBankToItsKey(t *testing.T) {
 		})
 	}
 }
+
+func TestTwoDisksThatAreLostAsFetchReturnsTakeNothing(t *testing.T) {
+	for _, holders := range []int{0, 4} {
+		t.Run(fmt.Sprint(holders, " key holders"), func(t *testing.T) {
+			inMemory(t, specOf(5, 3, holders), func(w *world) {
+				w.submit(1, 0, 1)
+				w.slowFiles(25 * time.Second)
+				if err := w.submitWithin(time.Second, 2); err == nil {
+					w.Fatal("the last bank did not have to wait")
+				}
+				if why := must.Get(w.operator.Status(w.Context())).Why; !strings.Contains(why, w.replicas()[2]+" has the third") {
+					w.Errorf("the status says: %s", why)
+				}
+				must.Get(w.bank(1).Fetch(w.Context(), 1, wait))
+				w.destroy(w.replicas()[:2]...)
+				must.Do(errors.Join(os.RemoveAll(w.stateOf(1, "")), os.RemoveAll(w.stateOf(2, ""))))
+				w.expect(1, 0, 1, 2)
+			})
+		})
+	}
+}

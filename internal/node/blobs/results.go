@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
@@ -18,8 +16,7 @@ import (
 
 // results remembers the result that this process has stored for each shard.
 type results struct {
-	reads        singleflight.Group
-	downloadedAt atomic.Pointer[time.Time]
+	reads singleflight.Group
 
 	mu  sync.Mutex
 	own map[Shard]ownResult
@@ -134,17 +131,11 @@ func (s *Store) ReadResult(ctx context.Context, f File) ([]byte, error) {
 // ReadResultInto is ReadResult for a reader who shares no copy with others, and has a buffer of its own.
 func (s *Store) ReadResultInto(ctx context.Context, buf []byte, f File) ([]byte, error) {
 	if buf != nil && s.Holds(f) {
-		s.results.downloadedAt.Store(new(time.Now()))
 		if data, err := s.Load(f, buf); err == nil {
 			return data, nil
 		}
 	}
 	return s.ReadResult(ctx, f)
-}
-
-// SinceDownload is how long ago a download last needed the disk.
-func (s *Store) SinceDownload() time.Duration {
-	return time.Since(*cmp.Or(s.results.downloadedAt.Load(), new(time.Time)))
 }
 
 // ReadBits returns the low or the high bits of a published aggregate, whichever has the hash.

@@ -2,7 +2,6 @@ package fold
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
@@ -17,13 +16,6 @@ import (
 
 // fewPieces is about how often a checkpoint reads or writes as much as one update.
 const fewPieces = 3
-
-// hasPieces reports whether this disk has the shard's piece of each receipt.
-func (r *replica) hasPieces(receipts []*record.Receipt) bool {
-	return !slices.ContainsFunc(receipts, func(receipt *record.Receipt) bool {
-		return r.id.Shard >= len(receipt.Pieces) || !r.Files.Holds(r.files().Piece(receipt.Pieces[r.id.Shard]))
-	})
-}
 
 // gatherPieces fetches the third copies that this node has missed, of the receipts after those in its sum.
 // It says when to try again. A piece that cannot be had is left to the fold, which reports it.

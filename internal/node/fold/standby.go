@@ -1,7 +1,6 @@
 package fold
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -9,7 +8,6 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"github.com/sealedsum/sealedsum/internal/node/place"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -47,8 +45,6 @@ type standby struct {
 	// waitingSince is when it first saw a due sum without agreement, and
 	// firstReportAt when it then saw one node report it.
 	waitingSince, firstReportAt time.Time
-	// closedAt is when it first saw a large round closed and not yet published, and lastClosedAt when it last did.
-	closedAt, lastClosedAt time.Time
 }
 
 // shouldFold reports whether this replica should add up pieces now, and when to ask again.
@@ -90,32 +86,6 @@ func (r *replica) shouldFold(
 		s.takenOver = s.isForLag || mayProbe && !r.prober.allAnswer(ctx, state, first, wait.probe)
 	}
 	return s.takenOver, 125 * time.Millisecond
-}
-
-// leavesDisksToOthers reports whether a large round's standby should put off copying the last sum, if it has the
-// pieces. Banks are waiting for the publication, and then for their downloads. It waits only so long,
-// in case the round cannot publish without it.
-func (r *replica) leavesDisksToOthers(state *rules.State, theRound *round.Round) bool {
-	replicas := theRound.ReplicasOf(r.id)
-	isUnfit := func(name round.NodeName) bool {
-		n, _ := state.Node(name)
-		return !n.TakesWork() || r.prober.hasFailed(name)
-	}
-	if theRound.Phase == round.Open || replicas.Standby() != r.self || !r.Files.IsLarge(state, theRound) ||
-		r.standby.takenOver || slices.ContainsFunc(replicas.Active(), isUnfit) {
-		return false
-	}
-	s := &r.standby
-	if theRound.Phase == round.Closed {
-		s.closedAt, s.lastClosedAt = cmp.Or(s.closedAt, time.Now()), time.Now()
-	}
-	// It looks once a second, and the first downloads take a moment to come.
-	banksWait := time.Since(s.lastClosedAt) < 2*timing.SlowRetry || r.Files.SinceDownload() < timing.SlowRetry
-	return banksWait && time.Since(s.closedAt) < longestDeferral(state, theRound)
-}
-
-func longestDeferral(state *rules.State, r *round.Round) time.Duration {
-	return timeToPass(max(state.SumBytesPerNode(r), place.LargeSumBytes))
 }
 
 // mayStandDown is given the signers of the due sum, the earliest first. A replica that was behind and signs

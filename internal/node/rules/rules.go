@@ -109,7 +109,7 @@ func (s *State) open(c *Change, now time.Time) error {
 }
 
 // publish needs two replicas of every shard to hold the same result and vouch
-// for it, and the results to match the receipts.
+// for it, and the results to match the receipts. No reader gets a result that is not on enough disks.
 func (s *State) publish(r *round.Round, clock Clock) (*Change, error) {
 	if s.Stage(r) != AwaitingPublication {
 		return nil, nil
@@ -125,6 +125,9 @@ func (s *State) publish(r *round.Round, clock Clock) (*Change, error) {
 	m := s.ManifestOf(published)
 	if err := cmp.Or(m.Check(), m.CheckFingerprints(r.Params)); err != nil {
 		return nil, err
+	}
+	if _, _, isUnsafe := s.UnsafeResult(r); isUnsafe {
+		return nil, nil
 	}
 	vouchers, enough := s.vouchersFor(r, m, clock.Now)
 	if !enough {

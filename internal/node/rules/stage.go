@@ -20,7 +20,7 @@ const (
 	// AwaitingResults lasts until two replicas of every shard report the same result.
 	// From here on the manifest is known but for its results, so a node can vouch for it.
 	AwaitingResults
-	// AwaitingPublication lasts until a node finds the results vouched for and true to the receipts.
+	// AwaitingPublication lasts until a node finds the results on enough disks, vouched for and true to the receipts.
 	AwaitingPublication
 	// AwaitingCopies lasts from publication until three nodes hold all that must be kept.
 	AwaitingCopies

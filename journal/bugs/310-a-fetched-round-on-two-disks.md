@@ -1,0 +1,19 @@
+# Bug 310: A round that a bank has fetched is lost with two disks
+
+Status: fixed.
+
+The guarantees gave it as a limit, and an independent tester showed it ("leads 7"). The standby was paused for 2 s while a round published and was fetched. The two other replicas then lost their disks, and the last bank its state. No other bank could fetch that round.
+
+## The cause
+
+Two replicas that agreed on a result were enough to publish it.
+
+## The fix
+
+A round publishes only when each shard's result is on enough disks, by [the rule of receipts](../three-disks.md). A report does not count once its node has restarted. A large round's standby no longer puts off its copy of the last sum, since the round now waits for it.
+
+It costs one more copy and one more report at every close. A replica that is silent at the close holds the round until it is marked down, which is 10 s by default, where it used to cost under a second.
+
+## The test
+
+`TestTwoDisksThatAreLostAsFetchReturnsTakeNothing`.
