@@ -146,10 +146,10 @@ groups:
           runbook: '{{ $externalLabels.source_url }}docs/runbook.md#sealedsumdisklow'
 
       - alert: SealedSumDiskFailing
-        expr: increase(sealedsum_failed_writes_total[10m]) > 0
+        expr: increase(sealedsum_failed_writes_total[10m]) > 0 or increase(sealedsum_failed_reads_total[10m]) > 0
         labels: {severity: warning}
         annotations:
-          summary: Writes have failed on {{ $labels.instance }}.
+          summary: Reads or writes have failed on {{ $labels.instance }}.
           runbook: '{{ $externalLabels.source_url }}docs/runbook.md#sealedsumdiskfailing'
 
       - alert: SealedSumNotesDamaged

@@ -37,7 +37,9 @@ type entry struct {
 	// writeFailed stays set until a write succeeds. Such a file may be there to
 	// read, and yet not outlast a power cut.
 	writeFailed bool
-	writers     int
+	// readFailed means that the disk has refused to read it, since it was last found sound.
+	readFailed bool
+	writers    int
 	// failedAt is when it last could not be read, written or replaced.
 	failedAt time.Time
 	// lostAt, if set, is when the last search for it began, which found that no node has it.
@@ -50,6 +52,7 @@ type entry struct {
 func (e *entry) markSound(began moment) {
 	if !began.time.Before(e.failedAt) {
 		e.sound, e.verified, e.lostAt, e.unasked = true, began, moment{}, ""
+		e.readFailed = false
 	}
 }
 
@@ -155,6 +158,11 @@ func (v *inventory) noteFailedRead(f File) (wasSound bool) {
 		}
 	})
 	return wasSound
+}
+
+// noteRefusedRead goes before noteFailedRead, if the file may be there and sound.
+func (v *inventory) noteRefusedRead(f File) {
+	v.update(f, func(e *entry) { e.readFailed = *e != (entry{}) })
 }
 
 // forgetFile drops the entry of a piece or a partial sum, unless that is being written.

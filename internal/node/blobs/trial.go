@@ -33,7 +33,11 @@ func (s *Store) Trial(data []byte) error {
 func (d *disk) Get(name string, buf []byte) ([]byte, error) {
 	d.reads.Begin()
 	defer d.reads.End()
-	return d.Disk.Get(name, buf)
+	data, err := d.Disk.Get(name, buf)
+	if err != nil && !isAbsent(err) {
+		d.failedReads.Add(1)
+	}
+	return data, err
 }
 
 // ReadSilence is how long the disk has had something to read, and finished nothing.

@@ -12,33 +12,51 @@ import (
 
 // HoldsUpdate reports whether this disk has one shard of the update with some index among its group's receipts.
 func (s *Store) HoldsUpdate(state *rules.State, id round.GroupShard, index int) bool {
+	return s.FileOfUpdate(state, id, index) != File{}
+}
+
+// FileOfUpdate names the piece or the sum that makes HoldsUpdate true, or is zero.
+func (s *Store) FileOfUpdate(state *rules.State, id round.GroupShard, index int) File {
 	receipts, _ := state.ReceiptsOf(id.GroupID)
-	return index < len(receipts) && (s.holdsPiece(id, receipts[index]) || s.summed(state, id) > index)
+	if index >= len(receipts) {
+		return File{}
+	}
+	if f := pieceFile(id, receipts[index]); s.Holds(f) {
+		return f
+	}
+	if sum := s.agreedSum(state, id); sum.Receipts > index {
+		return partialFile(id, sum)
+	}
+	return File{}
 }
 
 // MissingUpdates returns the first few indexes for which HoldsUpdate is false.
 func (s *Store) MissingUpdates(state *rules.State, id round.GroupShard, most int) (indexes []int) {
 	receipts, _ := state.ReceiptsOf(id.GroupID)
-	for index := s.summed(state, id); index < len(receipts) && len(indexes) < most; index++ {
-		if !s.holdsPiece(id, receipts[index]) {
+	for index := s.agreedSum(state, id).Receipts; index < len(receipts) && len(indexes) < most; index++ {
+		if !s.Holds(pieceFile(id, receipts[index])) {
 			indexes = append(indexes, index)
 		}
 	}
 	return indexes
 }
 
-func (s *Store) holdsPiece(id round.GroupShard, receipt *record.Receipt) bool {
-	return id.Shard < len(receipt.Pieces) && s.Holds(Shard{id.Round, id.Shard}.Piece(receipt.Pieces[id.Shard]))
+// pieceFile is zero for a forged receipt that lacks the shard.
+func pieceFile(id round.GroupShard, receipt *record.Receipt) File {
+	if id.Shard >= len(receipt.Pieces) {
+		return File{}
+	}
+	return Shard{id.Round, id.Shard}.Piece(receipt.Pieces[id.Shard])
 }
 
-// summed counts the receipts in this disk's newest agreed sum. No node would take up any other after a restart.
-func (s *Store) summed(state *rules.State, id round.GroupShard) (receipts int) {
+// agreedSum is this disk's newest sum that two nodes have signed. No node would take up any other after a restart.
+func (s *Store) agreedSum(state *rules.State, id round.GroupShard) (newest record.PartialSum) {
 	for _, sum := range slices.Backward(s.partials.list(id)) {
-		if sum.Receipts > receipts && s.Holds(partialFile(id, sum)) && state.IsAgreed(id, sum) {
-			receipts = sum.Receipts
+		if sum.Receipts > newest.Receipts && s.Holds(partialFile(id, sum)) && state.IsAgreed(id, sum) {
+			newest = sum
 		}
 	}
-	return receipts
+	return newest
 }
 
 // HoldsResult reports whether this disk has one shard of a published round.

@@ -7,6 +7,8 @@ package copies
 
 import (
 	"context"
+	"sync/atomic"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/node/fold"
@@ -27,4 +29,6 @@ type Service struct {
 	Fold   *fold.Service
 	Peers  Peers
 	Signer round.Signer
+
+	readAt atomic.Pointer[time.Time] // when canRead last read a file
 }

@@ -5,10 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // answerWithin is how long a replica waits for what it lacks, before it says what it has.
@@ -30,7 +32,10 @@ func (s *Service) Held(ctx context.Context, n round.Number, q api.CopiesQuestion
 			return nil, err
 		}
 	}
-	held := s.look(state, n, q)
+	held, files := s.look(state, n, q)
+	if len(files) > 0 && !s.canRead(ctx, files[uint(q.Challenge)%uint(len(files))]) {
+		held.Shards = nil
+	}
 	signature, err := s.Signer.Sign(api.PurposeCopies, held.Message(n, q))
 	held.Signature = signature
 	return held, err
@@ -67,26 +72,48 @@ func placeOf(state *rules.State, r *round.Round, q api.CopiesQuestion) (_ round.
 	return group, slices.Index(receipts, receipt)
 }
 
-func (s *Service) look(state *rules.State, n round.Number, q api.CopiesQuestion) *api.Held {
-	held := &api.Held{
+// canRead tries one of the files that the node is about to sign for, unless it has just read another. A standby reads
+// nothing otherwise, and would not know that its disk fails every read.
+func (s *Service) canRead(ctx context.Context, f blobs.File) bool {
+	if s.Blobs.ReadError() != nil {
+		return false
+	}
+	if at := s.readAt.Load(); at != nil && time.Since(*at) < timing.ProbeEvery {
+		return true
+	}
+	if !s.Fold.CanRead(ctx, f) {
+		return false
+	}
+	s.readAt.Store(new(time.Now()))
+	return true
+}
+
+// look also returns a file for each shard that it lists.
+func (s *Service) look(state *rules.State, n round.Number, q api.CopiesQuestion) (held *api.Held, files []blobs.File) {
+	held = &api.Held{
 		Node: s.View.Self.Name, Incarnation: s.View.Incarnation(), NoThird: state.HasNoThirdDisk(),
 		IsOver: isOver(state, n), IsLacking: len(s.Fold.Lacking(n, q.Bank)) > 0,
 	}
 	r := state.Rounds[n]
 	if r == nil {
-		return held
+		return held, nil
 	}
 	held.Of = r.Shards()
 	group, index := placeOf(state, r, q)
 	for shard := range r.Shards() {
-		switch id := (round.GroupShard{GroupID: group, Shard: shard}); {
-		case index >= 0 && s.Blobs.HoldsUpdate(state, id, index), r.IsPublished() && s.Blobs.HoldsResult(r, shard):
-			held.Shards = append(held.Shards, shard)
-		case r.Phase == round.Retired && r.ResultReplicas[shard].Has(held.Node):
+		var f blobs.File
+		if r.IsPublished() && s.Blobs.HoldsResult(r, shard) {
+			f = blobs.Shard{Round: n, Index: shard}.Result(r.Results[shard].Sum)
+		} else if index >= 0 {
+			f = s.Blobs.FileOfUpdate(state, round.GroupShard{GroupID: group, Shard: shard}, index)
+		}
+		if f != (blobs.File{}) {
+			held.Shards, files = append(held.Shards, shard), append(files, f)
+		} else if r.Phase == round.Retired && r.ResultReplicas[shard].Has(held.Node) {
 			held.IsLacking = true
 		}
 	}
-	return held
+	return held, files
 }
 
 // isOver is false for a round whose record a forger has deleted.

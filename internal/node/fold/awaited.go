@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -78,4 +79,17 @@ func (r *replica) awaited() int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.demand.receipts
+}
+
+// CanRead reads a file, when a worker is free to. One that cannot be read no longer counts as held.
+func (s *Service) CanRead(ctx context.Context, f blobs.File) (isSound bool) {
+	_ = s.work(ctx, func(buf []byte) []byte { // If ctx has ended, nothing has been read.
+		data, err := s.Files.Load(f, buf)
+		isSound = err == nil
+		if isSound {
+			return data
+		}
+		return buf
+	})
+	return isSound
 }

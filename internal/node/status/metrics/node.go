@@ -20,6 +20,7 @@ func (m *Metrics) Watch(node *aggregator.Node, health func() *api.Health, creden
 	m.registry.MustRegister(collector(func(s sink) {
 		h := health()
 		s.node(h)
+		s.counter("failed_reads_total", "Reads of existing files that have failed.", node.Blobs.FailedReads())
 		s.lastBackup(node)
 		s.gauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.",
 			float64(credentials.Certificate().NotAfter.Unix()))
