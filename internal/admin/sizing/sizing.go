@@ -153,7 +153,7 @@ func (l Load) on(nodes int) Cluster {
 	taken, kept := fullest(p, groups...), fullest(p, results)
 	stored := banks * taken * float64(p.UploadBytes())
 	partial := taken * float64(p.SumBytes())
-	isLarge := place.SumBytesPerNode(p.Ciphertexts(), p.SumBytes(), max(nodes, voters), len(groups)) > place.LargeSumBytes
+	isLarge := partial > place.LargeSumBytes
 	in := stored / l.UploadWindow.Seconds()
 	served := (banks*taken*float64(p.ShrunkBytes())/round.ActiveReplicas +
 		float64(l.Banks)*float64(l.Banks)*shortEntryBytes/float64(nodes-nodes/round.Replicas)) / l.DownloadWindow.Seconds()

@@ -110,6 +110,7 @@ type Store struct {
 	damageFound clock.Signal
 	repairs     atomic.Int64
 	sumsRoom    atomic.Pointer[sumsRoom]
+	sumBytes    atomic.Pointer[sumsRoom]
 	// clearing is the round whose pieces Run is deleting before its retirement, or 0.
 	clearing atomic.Uint64
 	// cleared says how many receipts' pieces DeleteCoveredPieces has deleted in each shard of the open round.

@@ -7,7 +7,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/node/place"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -15,8 +15,16 @@ import (
 // sum, and the file of its aggregate is a recipe, by which Load shrinks that sum. journal/large-rounds.md has the gain.
 
 // IsLarge reports whether a round's sums are too large to be stored and copied within seconds.
-func (s *Store) IsLarge(state *rules.State, r *round.Round) bool {
-	return r != nil && state.SumBytesPerNode(r) > s.largeBytes
+func (s *Store) IsLarge(r *round.Round) bool { return r != nil && s.SumBytesPerNode(r) > s.largeBytes }
+
+// SumBytesPerNode is that of package place. It is asked for every piece, so the last answer is remembered.
+func (s *Store) SumBytesPerNode(r *round.Round) int64 {
+	last := s.sumBytes.Load()
+	if last == nil || last.record != r {
+		last = &sumsRoom{r, place.SumBytesPerNode(r)}
+		s.sumBytes.Store(last)
+	}
+	return last.bytes
 }
 
 // Linker is a Disk that can give a durable file a second name.
@@ -35,8 +43,7 @@ func Link(d Disk, name, existing string) error {
 // WritesOnce reports whether a round's results are for PutResultOnce.
 func (s *Store) WritesOnce(n round.Number) bool {
 	_, canLink := s.disk.Disk.(Linker)
-	state := s.state()
-	return canLink && s.IsLarge(state, state.Rounds[n])
+	return canLink && s.IsLarge(s.state().Rounds[n])
 }
 
 // linkSum stores a result's sum. The caller has just written or read any partial sum with the same bytes.

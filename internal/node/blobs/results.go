@@ -68,7 +68,7 @@ func (s *Store) PutResult(id Shard, r round.Result, basis round.Hash, aggregate,
 	if err := g.Wait(); err != nil {
 		return err
 	}
-	if state := s.state(); !s.IsLarge(state, state.Rounds[id.Round]) {
+	if !s.IsLarge(s.state().Rounds[id.Round]) {
 		s.memory.sums.put(s, id.Result(r.Sum), sum, spareBytes)
 	}
 	s.noteResult(id, ownResult{r, basis}, aggregate)

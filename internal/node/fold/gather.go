@@ -54,7 +54,7 @@ func (r *replica) worthGathering(state *rules.State, theRound *round.Round, rece
 	switch {
 	case theRound.IsPublished():
 		return 0
-	case r.Files.IsLarge(state, theRound):
+	case r.Files.IsLarge(theRound):
 		return receipts
 	case theRound.Phase != round.Open || awaited <= r.gathered: // At the close, the last sum is on its way.
 		return 0

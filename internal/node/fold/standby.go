@@ -64,7 +64,7 @@ func (r *replica) shouldFold(
 		}
 		return s.takenOver, timing.Idle
 	}
-	wait, isLarge := whileOpen, r.Files.IsLarge(state, theRound)
+	wait, isLarge := whileOpen, r.Files.IsLarge(theRound)
 	if theRound.Phase != round.Open && !isLarge {
 		wait = afterClose
 	}

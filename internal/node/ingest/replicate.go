@@ -55,7 +55,7 @@ func (s *Service) replicate(ctx context.Context, run *checkedRun, release func()
 		}
 	}
 	wanted := round.AcksNeeded
-	if fit == round.Replicas && s.Blobs.IsLarge(state, run.record) {
+	if fit == round.Replicas && s.Blobs.IsLarge(run.record) {
 		wanted = round.Replicas
 	}
 	for range wanted {

@@ -7,7 +7,20 @@ import "github.com/sealedsum/sealedsum/internal/shared/round"
 // journal/large-rounds.md has the reasons.
 const LargeSumBytes = 120 << 20
 
-// SumBytesPerNode is about how much each node keeps of a sum of so many ciphertexts, while all nodes work.
-func SumBytesPerNode(ciphertexts, bytesEach, nodes, groups int) int64 {
-	return int64(ciphertexts) * int64(bytesEach) * round.Replicas / int64(max(nodes/max(groups, 1), round.Replicas))
+// SumBytesPerNode is about how much of a round's sums the busiest node keeps.
+// One that is alone in its zone may be a replica of every shard.
+func SumBytesPerNode(r *round.Round) int64 {
+	if r.Params == nil {
+		return 0
+	}
+	shardsAt, most := map[round.NodeName]int{}, 0
+	for _, placement := range r.Groups {
+		for _, replicas := range placement {
+			for _, name := range replicas {
+				shardsAt[name]++
+				most = max(most, shardsAt[name])
+			}
+		}
+	}
+	return int64(r.Params.Ciphertexts()) * int64(r.Params.SumBytes()) * int64(most) / int64(max(r.Shards(), 1))
 }
