@@ -198,3 +198,22 @@ func TestABurstOfBanksHasItsCheckpointAtOnce(t *testing.T) {
 		})
 	})
 }
+
+func TestPiecesStayUntilASignerThatHasLostItsDiskHasTheSumAgain(t *testing.T) {
+	withWholeNodes(t, openRoundOf(1), func(x *wholeNodes) {
+		replicas := x.state().Rounds[1].Groups[0][0]
+		x.disks[replicas.Standby()].sumSlowdown.Store(int64(20 * time.Second))
+		x.mustSubmit(1, 0)
+		time.Sleep(10 * time.Second) // The first two have signed the sum.
+		x.wipe(replicas[0])
+		x.disks[replicas[0]].sumSlowdown.Store(int64(40 * time.Second))
+		x.start(replicas[0])
+		hasPieces := func() bool { return len(must.Get(x.disks[replicas[1]].List("rounds/1/pieces"))) > 0 }
+		if time.Sleep(30 * time.Second); !hasPieces() {
+			x.Error("the pieces are gone, and only two disks have their sum")
+		}
+		if !x.within(time.Minute, func() bool { return !hasPieces() }) {
+			x.Error("the pieces stay, though three disks have their sum")
+		}
+	})
+}

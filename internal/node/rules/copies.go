@@ -1,6 +1,10 @@
 package rules
 
-import "github.com/sealedsum/sealedsum/internal/shared/round"
+import (
+	"cmp"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
 
 // HasNoThirdDisk reports whether fewer than three nodes work. One that is slow or draining still does.
 func (s *State) HasNoThirdDisk() bool {
@@ -19,31 +23,34 @@ func (s *State) IsSameRun(name round.NodeName, incarnation uint64) bool {
 	return known && node.Incarnation == incarnation
 }
 
-// OnEnoughDisks is [round.OnEnoughDisks] for the nodes that hold something.
-func (s *State) OnEnoughDisks(holders []round.NodeName) bool {
-	copies, noThird := make([]round.Copy, len(holders)), s.HasNoThirdDisk()
-	for i, name := range holders {
-		copies[i] = round.Copy{Node: name, NoThird: noThird}
+// awaitedOf applies [round.OnEnoughDisks] to the replicas that hold something. If they are too few, it names another.
+func (s *State) awaitedOf(
+	replicas round.ReplicaSet, holds func(round.NodeName) bool,
+) (awaited round.NodeName, isAwaited bool) {
+	var copies []round.Copy
+	noThird := s.HasNoThirdDisk()
+	for _, name := range replicas {
+		if holds(name) {
+			copies = append(copies, round.Copy{Node: name, NoThird: noThird})
+		} else {
+			awaited = cmp.Or(awaited, name)
+		}
 	}
-	return round.OnEnoughDisks(copies)
+	return awaited, !round.OnEnoughDisks(copies)
 }
 
 // UnsafeResult returns the first shard of a closed round whose result is not on enough disks,
-// and the replicas that have yet to report it.
-func (s *State) UnsafeResult(r *round.Round) (shard int, awaited []round.NodeName, found bool) {
+// and a replica that has yet to report it.
+func (s *State) UnsafeResult(r *round.Round) (shard int, awaited round.NodeName, found bool) {
 	for shard, replicas := range r.ResultReplicas {
 		agreed, _ := s.Agreement(r, shard)
-		var holders, awaited []round.NodeName
-		for _, name := range replicas {
-			if result, ok := s.CurrentReport(r.Number, name).Results[shard]; ok && result == agreed {
-				holders = append(holders, name)
-			} else {
-				awaited = append(awaited, name)
-			}
-		}
-		if !s.OnEnoughDisks(holders) {
+		awaited, found = s.awaitedOf(replicas, func(name round.NodeName) bool {
+			result, isReported := s.CurrentReport(r.Number, name).Results[shard]
+			return isReported && result == agreed
+		})
+		if found {
 			return shard, awaited, true
 		}
 	}
-	return 0, nil, false
+	return 0, "", false
 }

@@ -54,9 +54,8 @@ func (s *State) StillNeeded(name round.NodeName, h Handover) string {
 	}
 	leaving, _ := s.Node(name)
 	for _, other := range usable {
-		node, _ := s.Node(other)
 		switch holding := h.Holdings[other]; {
-		case holding.Incarnation != node.Incarnation:
+		case !s.IsSameRun(other, holding.Incarnation):
 			return fmt.Sprintf("%s has not said what it holds", other)
 		case holding.Unreadable != 0 && leaving.Down && !s.Revoked.Has(round.RevocationOfNode(name)):
 			return fmt.Sprintf("%s cannot read the manifest of round %d, and %s may have the last copy: "+
@@ -79,7 +78,7 @@ func (s *State) StillNeeded(name round.NodeName, h Handover) string {
 			return fmt.Sprintf("its shards of round %d have no successors yet", r.Number)
 		}
 		if slices.Contains(r.Former, name) {
-			if why := h.lacking(r, usable); why != "" {
+			if why := s.lacking(h, r, usable); why != "" {
 				return why
 			}
 		}
@@ -93,15 +92,14 @@ func (s *State) StillNeeded(name round.NodeName, h Handover) string {
 // lacking names a replica that does not have its part of a round yet, or returns "".
 // A node that was replaced acked nothing that was receipted after the round's record
 // changed, so partial sums up to that change cover all its pieces.
-func (h Handover) lacking(r *round.Round, usable []round.NodeName) string {
-	for _, placement := range append([][]round.ReplicaSet{r.ResultReplicas}, r.Groups...) {
-		for _, replicas := range placement {
-			for _, name := range replicas {
-				revision, finished := h.Holdings[name].Finished[r.Number]
-				if !slices.Contains(usable, name) || !finished || revision < r.Revision {
-					return fmt.Sprintf("%s does not have all its files of round %d", name, r.Number)
-				}
-			}
+func (s *State) lacking(h Handover, r *round.Round, usable []round.NodeName) string {
+	hasItsPart := func(name round.NodeName) bool {
+		revision, finished := h.Holdings[name].Finished[r.Number]
+		return slices.Contains(usable, name) && finished && revision >= r.Revision
+	}
+	for _, replicas := range slices.Concat(r.ResultReplicas, slices.Concat(r.Groups...)) {
+		if name, isAwaited := s.awaitedOf(replicas, hasItsPart); isAwaited {
+			return fmt.Sprintf("%s does not have all its files of round %d", name, r.Number)
 		}
 	}
 	return ""

@@ -1,0 +1,41 @@
+# Three disks before a receipt
+
+**The problem.** A bank took its receipt on [a forecast](held-receipts.md) that its update would soon reach a third disk. That was mended three times. Testers then lost updates on steady slow links, in a large round and under a sudden load (bugs [307](bugs/307-a-receipt-before-the-third-disk.md), [308](bugs/308-a-late-third-copy-in-a-large-round.md) and [309](bugs/309-a-sudden-load-after-a-receipt.md)), and [a round that had been fetched](bugs/310-a-fetched-round-on-two-disks.md).
+
+## The rule
+
+`round.OnEnoughDisks` decides: three nodes say that their own disk has it, or two that both say that fewer than three nodes work. The bank's wait, the publication and a drain use it. What a node said before it last started does not count.
+
+Deleting pieces and retiring a round always take three nodes. They only free room, and a sum with two signers is void once either is revoked.
+
+## Where the bank waits
+
+| option | verdict |
+| --- | --- |
+| three acks before the ledger's write | A replica that is slow, and not down, would leave punctual banks out |
+| the bank asks each replica | A bank that cannot reach one sound node would never get a receipt |
+| two nodes each ask the replicas, and give a verdict | With a cut between two of three sites, only the third site hears everybody, and it may have one node |
+| reports in the ledger | Each waiting bank would need a checkpoint, and a large round's third copies are pieces, which nobody reports |
+| **each replica signs, and any one node collects the signatures** | One call, and the collector need not be trusted. A challenge keeps it from showing old answers |
+
+Only the last was built. If the answers took over a second to collect, the node asks once more, since the first disk may have gone meanwhile.
+
+## How the third copy is made
+
+A standby that a bank waits for fetches the piece at once, if it lacks at most three. If it lacks more, it asks for a checkpoint at once. Such checkpoints are 250 ms to 5 s apart, by the size of the sums. A large round sends each piece to all three replicas, as before.
+
+## Where the reader waits
+
+The publication itself waits for the third replica's report. To hold back only the manifest would have let `status` name a round that cannot be fetched, and a restart would have hidden a round again.
+
+The manifest needs no wait of its own. Until the round retires it is made from the ledger's records, and a commit of five voters is on three disks. With three voters, two lost disks are a majority, which is outside the fault model.
+
+## What it costs
+
+- Each `submit` has one more call, and waits for one copy. Each close waits for one more copy and report.
+- A silent replica holds up receipts and the close until it is marked down, after 10 s by default. The ledger goes on counting updates meanwhile.
+- A compromised replica that answers probes, and signs for nothing, stops both until it is revoked. The fault model allows that, and the status or the bank's error names it.
+
+## What is left
+
+An update that is counted, and whose bank is still waiting, is on two disks. If both are lost and that bank never returns, the round must be abandoned, with the other banks' receipts.
