@@ -338,3 +338,22 @@ func TestTwoDisksThatAreLostAsFetchReturnsTakeNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestRoundsGoOnThoughAReplicaAnswersAndCannotCall(t *testing.T) {
+	for _, nodes := range []int{3, 5} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			inMemory(t, specOf(nodes, 3, 0), func(w *world) {
+				third := w.replicas()[2]
+				w.intercept(func(e *exchange) {
+					if e.from.Name != third {
+						e.deliver()
+					}
+				})
+				for i := range 3 {
+					must.Do(w.submitWithin(30*time.Second, i))
+				}
+				w.expect(1, 0, 1, 2)
+			})
+		})
+	}
+}

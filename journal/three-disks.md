@@ -24,6 +24,8 @@ Only the last was built. If the answers took over a second to collect, the node 
 
 A standby that a bank waits for fetches the piece at once, if it lacks at most three. If it lacks more, it asks for a checkpoint at once. Such checkpoints are 250 ms to 5 s apart, by the size of the sums. A large round sends each piece to all three replicas, as before.
 
+A replica may answer every probe and still get no copy, since its own calls are cut off, or its disk takes only small writes. After 5 s of such failures it calls itself unfit, and is marked down like a silent one. The first version lacked this, and waited for ever.
+
 ## Where the reader waits
 
 The publication itself waits for the third replica's report. To hold back only the manifest would have let `status` name a round that cannot be fetched, and a restart would have hidden a round again.

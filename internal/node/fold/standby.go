@@ -111,8 +111,8 @@ type prober struct {
 }
 
 type answer struct {
-	working bool
-	at      time.Time
+	reached, working bool
+	at               time.Time
 }
 
 func newProber(peers Peers) *prober {
@@ -146,7 +146,7 @@ func (p *prober) probe(ctx context.Context, node round.Node, timeout time.Durati
 	health, err := p.peers.Health(ctx, node)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.answers[node.Name] = answer{err == nil && health.Problem == "", time.Now()}
+	p.answers[node.Name] = answer{err == nil, err == nil && health.Problem == "", time.Now()}
 }
 
 func (p *prober) hasFailed(name round.NodeName) bool {

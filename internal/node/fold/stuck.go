@@ -1,0 +1,60 @@
+package fold
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// Receipts and rounds wait for a replica for as long as it is not marked down. One may answer every probe, and yet
+// get no copy: its own calls are cut off, or its disk takes only the small write that tests it. It must then say so.
+
+// stuckAfter is how long such failures must go on before they count, and how long after the last one they still do.
+// Nodes that have just died are thus marked down before the one that cannot reach them.
+const stuckAfter = 5 * time.Second
+
+// failures is a series of them.
+type failures struct {
+	mu          sync.Mutex
+	first, last time.Time
+	cause       string
+}
+
+func (f *failures) note(cause string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if time.Since(f.last) > stuckAfter {
+		f.first = time.Now()
+	}
+	f.last, f.cause = time.Now(), cause
+}
+
+// Problem says why this node keeps failing to get its copies, or returns "". To be slow is no failure.
+func (s *Service) Problem() string {
+	f := &s.failures
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if time.Since(f.last) > stuckAfter || f.last.Sub(f.first) < stuckAfter {
+		return ""
+	}
+	return f.cause
+}
+
+// noteFailedFetch blames this node if at least two of those that it asked are up, and none of them answers it.
+func (s *Service) noteFailedFetch(ctx context.Context, asked []round.NodeName) {
+	state, _ := s.View.State()
+	up := slices.DeleteFunc(slices.Clone(asked), func(name round.NodeName) bool {
+		node, known := state.Node(name)
+		return !known || node.Down || name == s.self
+	})
+	if len(up) < round.AcksNeeded || ctx.Err() != nil || s.prober.allAnswer(ctx, state, up, timing.ProbeTimeout) {
+		return
+	}
+	if !slices.ContainsFunc(up, func(name round.NodeName) bool { return s.prober.last(name).reached }) {
+		s.failures.note("it cannot call the nodes that have its shards")
+	}
+}
