@@ -274,6 +274,16 @@ func (w *world) submit(n uint64, banks ...int) {
 	}
 }
 
+// submitTogether is submit for banks that would otherwise miss the deadline, while the first waits for a silent node.
+func (w *world) submitTogether(n uint64, banks ...int) {
+	var all sync.WaitGroup
+	for _, i := range banks {
+		all.Go(func() { w.submit(n, i) })
+		time.Sleep(100 * time.Millisecond)
+	}
+	all.Wait()
+}
+
 // expect wants the first bank to get the average of just these banks.
 func (w *world) expect(n uint64, banks ...int) {
 	w.Helper()

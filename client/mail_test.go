@@ -239,6 +239,16 @@ func TestAReceiptForADistantRoundDoesNotLetABankGoBackToTheOldKey(t *testing.T) 
 			switch {
 			case !strings.HasPrefix(e.URL.Path, "/v1/rounds/1000/"):
 				e.deliver()
+			case strings.HasSuffix(e.URL.Path, "/copies"): // and even if two call the round over
+				var q api.CopiesQuestion
+				var copies api.Copies
+				must.Do(json.Unmarshal(e.body, &q))
+				for i := range round.VouchersNeeded {
+					h := api.Held{Node: round.NodeName(nodeName(i)), IsOver: true}
+					h.Signature = must.Get(w.nodeKit(nodeName(i)).Credentials.Sign(api.PurposeCopies, h.Message(distant, q)))
+					copies.Held = append(copies.Held, h)
+				}
+				e.status, e.answer = http.StatusOK, must.Get(json.Marshal(copies))
 			case given != nil: // even if a second node confirms it
 				var second api.Receipt
 				must.Do(json.Unmarshal(given, &second))

@@ -83,7 +83,7 @@ func TestANodeThatWasAwayForTheCloseStillNotesThatTheRoundPublished(t *testing.T
 // Much can happen between the commit and the bank's call to a second node.
 func TestASecondNodeConfirmsAReceiptWhateverHasBecomeOfItsRound(t *testing.T) {
 	publish := func(w *world) {
-		w.submit(1, 1, 2, 3)
+		w.submitTogether(1, 1, 2, 3)
 		time.Sleep(time.Minute)
 	}
 	for name, c := range map[string]struct {
@@ -213,7 +213,7 @@ func TestAnUploadEndsThoughTheRecordNamesOneReplicaThreeTimes(t *testing.T) {
 func TestABankKeepsItsCiphertextThroughAForgedRetirement(t *testing.T) {
 	inMemory(t, specOf(3, 4, 0), func(w *world) {
 		w.stop(nodeName(2))
-		w.submit(1, 0, 1, 2, 3)
+		w.submitTogether(1, 0, 1, 2, 3)
 		must.Get(w.bank(0).Fetch(w.Context(), 1, wait))
 		time.Sleep(time.Minute) // in which the nodes store the manifest
 		w.forgeRound(1, func(r *round.Round) { r.Phase = round.Retired })
@@ -426,7 +426,7 @@ func TestALyingNodeDoesNotKeepTheTrueKeySumsFromTheHolders(t *testing.T) {
 
 func publishUnfetched(w *world) {
 	w.stop(nodeName(2))
-	w.submit(1, 0, 1, 2, 3)
+	w.submitTogether(1, 0, 1, 2, 3)
 	w.within(wait, "the publication", func(s *rules.State) bool { return s.Latest == 1 })
 }
 
@@ -533,7 +533,9 @@ func TestASecondNodeMustSignTheReceiptThatItConfirms(t *testing.T) {
 		"the first again": func(first identity.Signature, second *identity.Signature) { *second = first },
 	} {
 		t.Run(name, func(t *testing.T) {
-			inMemory(t, specOf(3, 4, 0), func(w *world) {
+			spec := specOf(3, 4, 0)
+			spec.Federation.Deadline = time.Minute // The first bank waits until the node is marked down.
+			inMemory(t, spec, func(w *world) {
 				w.stop(nodeName(2))
 				w.submit(1, 1, 2, 3)
 				var first atomic.Pointer[api.Receipt]
@@ -690,7 +692,7 @@ func TestNoRoundPublishesWithForgedLinksToEarlierOnes(t *testing.T) {
 
 func loseAfterAForgedRetirement(w *world, folders ...string) {
 	w.stop(nodeName(2))
-	w.submit(1, 0, 1, 2, 3)
+	w.submitTogether(1, 0, 1, 2, 3)
 	must.Get(w.bank(0).Fetch(w.Context(), 1, wait))
 	retireAndLose(w, folders...)
 }

@@ -414,6 +414,7 @@ func TestNothingIsDeletedUntilThreeNodesSayThatTheyHoldTheResult(t *testing.T) {
 			return nil
 		})
 		x.mustSubmit(1, 0, 1, 2, 3)
+		x.forgeReport(slow)
 		x.mustRead(1)
 		forge := func(change *rules.Change) {
 			x.state()
@@ -469,6 +470,7 @@ func TestAResultIsAddedUpAgainFromItsGroupsAfterAForgedRetirement(t *testing.T) 
 			return nil
 		})
 		x.mustSubmit(1, 0, 1, 2, 3)
+		x.forgeReport(slow)
 		x.mustRead(1)
 		time.Sleep(time.Second)
 		for group := range 3 {
@@ -485,6 +487,19 @@ func TestAResultIsAddedUpAgainFromItsGroupsAfterAForgedRetirement(t *testing.T) 
 		x.start(x.all()...)
 		x.mustRead(1)
 	})
+}
+
+// forgeReport says that a node has its results of round 1, so that the round publishes on two disks.
+func (x *wholeNodes) forgeReport(name round.NodeName) {
+	x.within(mendingTime, func() bool { s := x.state(); return s.Stage(s.Rounds[1]) == rules.AwaitingPublication })
+	must.Get(x.ledger.Update(x.Context(), func(s *rules.State) (*rules.Change, error) {
+		node, _ := s.Node(name)
+		report := rules.Report{Round: 1, Node: name, Incarnation: node.Incarnation, Results: map[int]round.Result{}}
+		for _, shard := range s.Rounds[1].ShardsOf(name) {
+			report.Results[shard], _ = s.Agreement(s.Rounds[1], shard)
+		}
+		return s.Report(report), nil
+	}))
 }
 
 func (x *wholeNodes) forgeRetirement(n round.Number) {

@@ -54,16 +54,15 @@ func buildWithProtocol(t *testing.T, name string, protocol int) string {
 	return buildAs(t, name, root, "-overlay", overlay)
 }
 
-// beforeAnyRelease is a commit that speaks the first release's protocol.
-const beforeAnyRelease = "3e4676fe"
-
 func git(args ...string) *exec.Cmd {
 	return exec.Command("git", append([]string{"-C", root}, args...)...)
 }
 
 // lastRelease returns the commit that recorded the federations of the newest release whose code is not this tree's.
+// Before the first release, that is the last commit that changed the versions.
 func lastRelease(t *testing.T) string {
-	commits, listed := []string{beforeAnyRelease}, must.Get(os.ReadFile(root+"/testdata/releases/SHA256SUMS"))
+	versioned, _ := git("log", "-1", "--format=%h", "--", "internal/shared/version/version.go").Output()
+	commits, listed := strings.Fields(string(versioned)), must.Get(os.ReadFile(root+"/testdata/releases/SHA256SUMS"))
 	for _, file := range regexp.MustCompile(`\d+\.\d+\.\d+/protocol\.md`).FindAllString(string(listed), -1) {
 		added, _ := git("log", "-1", "--format=%h", "--", "testdata/releases/"+file).Output() // empty without a history
 		commits = append(commits, strings.Fields(string(added))...)
@@ -85,6 +84,10 @@ func buildPrevious(t *testing.T) string {
 	if revision == "" {
 		revision = lastRelease(t)
 	}
+	return buildRevision(t, revision)
+}
+
+func buildRevision(t *testing.T, revision string) string {
 	source := t.TempDir()
 	runIn(t, root, "git", "archive", "--output", filepath.Join(source, "source.tar"), revision)
 	runIn(t, source, "tar", "-xf", "source.tar")
@@ -154,6 +157,40 @@ func upgradeInTurn(t *testing.T, previous string, flags ...string) {
 	must.Do(os.Symlink(filepath.Join(current, "sealedsum"), program+".new"))
 	must.Do(os.Rename(program+".new", program))
 	tr.awaitRound()
+}
+
+// Protocol 14 gave a receipt on two disks, so no mix of the two builds may give one.
+func TestUpgradeFromProtocol14BetweenTwoRounds(t *testing.T) {
+	const revision = "5a25a4ca"
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	} else if git("cat-file", "-e", revision).Run() != nil {
+		t.Skip("there is no earlier commit to build: this checkout lacks the history")
+	}
+	t.Parallel()
+	previous, current, dir := buildRevision(t, revision), clustertest.Binaries(t), t.TempDir()
+	runIn(t, dir, filepath.Join(previous, "sealedsum"), "dev", "up", "--dir", dir,
+		"--nodes=5", "--holders=4", "--banks=4", "--max-weight=1000", "--parameters=10000", "--deadline=1h")
+	c := must.Get(devcluster.Open(dir, devcluster.Options{Binary: filepath.Join(current, "sealedsumd")}))
+	t.Cleanup(func() { clustertest.Finish(t, c) })
+	play := func(build string, n uint64) error {
+		tr := &traffic{t: t}
+		for i := range 4 {
+			player := commandPlayer(filepath.Join(build, "sealedsum"), c.BankKit(i), filepath.Join(t.TempDir(), "model"))
+			tr.banks, tr.players = append(tr.banks, clustertest.Bank(t, c, i)), append(tr.players, player)
+		}
+		return tr.playRound(n)
+	}
+	must.Do(play(previous, 1))
+	wantText(t, "a new bank at old nodes", fmt.Sprint(play(current, 2)), "accepts at most 15")
+	var all []string
+	for _, server := range slices.Concat(c.Nodes(), c.Holders()) {
+		all = append(all, server.Name)
+	}
+	must.Do(c.Stop(clustertest.Context(t), all...))
+	must.Do(c.Start(clustertest.Context(t), all...))
+	wantText(t, "an old bank at new nodes", fmt.Sprint(play(previous, 2)), "upgrade this program")
+	must.Do(play(current, 2))
 }
 
 // versionOf returns the version of the node in a folder, which prints "sealedsumd version VERSION (...)".

@@ -96,11 +96,7 @@ func startTraffic(t *testing.T, c *devcluster.Cluster, banks int, programs ...st
 		defer close(tr.ended)
 		for !tr.last.Load() {
 			n := uint64(tr.rounds.Load() + 1)
-			group, ctx := errgroup.WithContext(context.Background())
-			for i := range tr.banks {
-				group.Go(func() error { return tr.play(ctx, n, i) })
-			}
-			if err := group.Wait(); err != nil {
+			if err := tr.playRound(n); err != nil {
 				t.Errorf("round %d: %v", n, err)
 				return
 			}
@@ -113,6 +109,14 @@ func startTraffic(t *testing.T, c *devcluster.Cluster, banks int, programs ...st
 		t.Logf("%d rounds", tr.rounds.Load())
 	})
 	return tr
+}
+
+func (tr *traffic) playRound(n uint64) error {
+	group, ctx := errgroup.WithContext(context.Background())
+	for i := range tr.banks {
+		group.Go(func() error { return tr.play(ctx, n, i) })
+	}
+	return group.Wait()
 }
 
 func trafficValue(round uint64, bank, i int) float32 {

@@ -6,8 +6,8 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
 )
 
-// Bug 292. With a billion parameters, a standby may put off its copy for a minute.
-func TestALargeRoundsStandbyPutsOffTheLastSumOnlyIfItHasEveryPiece(t *testing.T) {
+// Bug 292. The round waits for that copy.
+func TestALargeRoundsStandbyCopiesTheLastSumAtOnce(t *testing.T) {
 	for _, hasMissedOne := range []bool{false, true} {
 		withCluster(t, func(t *testing.T, x *cluster) {
 			c := x.c
@@ -21,13 +21,13 @@ func TestALargeRoundsStandbyPutsOffTheLastSumOnlyIfItHasEveryPiece(t *testing.T)
 			}
 			x.close()
 			x.work(x.a, x.b)
-			if _, err := c.try(); err != nil { // The round may publish after this step, and no piece is gathered then.
+			if _, err := c.try(); err != nil {
 				t.Fatal(err)
 			}
 			if hasMissedOne {
 				x.expectSums(3, x.a, c)
 			} else {
-				x.expectSums(1, c)
+				x.expectSums(2, x.a, c)
 			}
 		})
 	}

@@ -26,6 +26,8 @@ func published(t testing.TB) *federation {
 		next -> 1 closed
 		report a 1
 		report c 1
+		report b 1 unsigned
+		report d 1 unsigned
 		next -> 1 published with weight 11 after 0, 2 open
 		upload x 7`)
 }
