@@ -95,7 +95,7 @@ func TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing(t *testing.T) {
 		for spared := range round.Replicas {
 			t.Run(fmt.Sprintf("%d key holders, replica %d is left", holders, spared), func(t *testing.T) {
 				inMemory(t, specOf(5, 3, holders), func(w *world) {
-					w.slowFiles(25 * time.Second)
+					w.slowFiles(12 * time.Second)
 					w.submit(1, 1)
 					w.destroy(slices.Delete(w.replicas(), spared, spared+1)...)
 					must.Do(os.RemoveAll(w.stateOf(1, "")))
@@ -136,7 +136,7 @@ func TestADuplicateWaitsForTheThirdDiskToo(t *testing.T) {
 	inMemory(t, specOf(3, 3, 0), func(w *world) {
 		w.keepFrom(w.replicas()[2], nil)
 		_, _ = w.expectNotYetSafe(1), w.expectNotYetSafe(1)
-		w.slowFiles(20 * time.Second)
+		w.slowFiles(12 * time.Second)
 		if err := w.submitWithin(wait, 1); !errors.Is(err, client.ErrDuplicate) {
 			w.Fatalf("once the copy can be made, Submit says: %v", err)
 		}
@@ -323,14 +323,16 @@ func TestTwoDisksThatAreLostAsFetchReturnsTakeNothing(t *testing.T) {
 		t.Run(fmt.Sprint(holders, " key holders"), func(t *testing.T) {
 			inMemory(t, specOf(5, 3, holders), func(w *world) {
 				w.submit(1, 0, 1)
-				w.slowFiles(25 * time.Second)
+				w.slowFiles(12 * time.Second)
 				if err := w.submitWithin(time.Second, 2); err == nil {
 					w.Fatal("the last bank did not have to wait")
 				}
 				if why := must.Get(w.operator.Status(w.Context())).Why; !strings.Contains(why, w.replicas()[2]+" has the third") {
 					w.Errorf("the status says: %s", why)
 				}
-				must.Get(w.bank(1).Fetch(w.Context(), 1, wait))
+				if _, err := w.bank(1).Fetch(w.Context(), 1, wait); err != nil {
+					w.Fatalf("%v; the status says: %s", err, must.Get(w.operator.Status(w.Context())).Why)
+				}
 				w.destroy(w.replicas()[:2]...)
 				must.Do(errors.Join(os.RemoveAll(w.stateOf(1, "")), os.RemoveAll(w.stateOf(2, ""))))
 				w.expect(1, 0, 1, 2)
