@@ -168,9 +168,11 @@ func TestABankThatWaitsSendsLostPiecesAgain(t *testing.T) {
 func TestTwoDisksAreEnoughOnlyWhileNoThirdNodeWorks(t *testing.T) {
 	for nodes, want := range map[int]int{3: 2, 4: 3} {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
-			inMemory(t, specOf(nodes, 3, 0), func(w *world) {
+			spec := specOf(nodes, 3, 0)
+			spec.Federation.ReplaceAfter = time.Hour
+			inMemory(t, spec, func(w *world) {
 				w.stop(w.replicas()[2])
-				w.submit(1, 0)
+				must.Do(w.submitWithin(15*time.Second, 0))
 				disks := 0
 				for i := range nodes {
 					if w.node(nodeName(i)).Blobs.HoldsUpdate(w.state(), round.GroupShard{GroupID: round.GroupID{Round: 1}}, 0) {

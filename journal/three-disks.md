@@ -35,7 +35,7 @@ The manifest needs no wait of its own. Until the round retires it is made from t
 ## What it costs
 
 - Each `submit` has one more call, and waits for one copy. Each close waits for one more copy and report.
-- A silent replica holds up receipts and the close until it is marked down, after 10 s by default. The ledger goes on counting updates meanwhile.
+- A silent replica holds up receipts and the close until it is marked down, after 10 s. A longer `replace_after` does not apply while banks wait. The ledger goes on counting updates meanwhile.
 - A compromised replica that answers probes, and signs for nothing, stops both until it is revoked. The fault model allows that, and the status or the bank's error names it.
 
 ## What is left

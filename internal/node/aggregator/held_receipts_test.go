@@ -11,6 +11,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // takeReceipt submits to round 1, and then waits as a client does. It returns how long that wait was.
@@ -215,5 +216,12 @@ func TestPiecesStayUntilASignerThatHasLostItsDiskHasTheSumAgain(t *testing.T) {
 		if !x.within(time.Minute, func() bool { return !hasPieces() }) {
 			x.Error("the pieces stay, though three disks have their sum")
 		}
+	})
+}
+
+func TestACopyArrivesThoughEachFileTakesLongerThanTheUsualLimit(t *testing.T) {
+	withWholeNodes(t, openRoundOf(1), func(x *wholeNodes) {
+		x.sendTime.Store(int64(timing.Transfer * 3 / 2))
+		x.takeReceiptAndExpectSlack(0)
 	})
 }

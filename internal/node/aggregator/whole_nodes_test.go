@@ -463,9 +463,12 @@ func (p directPeers) carryTo(name round.NodeName) {
 }
 
 func (p directPeers) File(
-	_ context.Context, to round.Node, r round.Number, shard int, hash round.Hash,
+	ctx context.Context, to round.Node, r round.Number, shard int, hash round.Hash,
 ) ([]byte, error) {
 	time.Sleep(time.Duration(p.x.sendTime.Load()))
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return nil, ctx.Err()
+	}
 	defer p.carryTo(p.self)
 	return onNode(p, to, func(n *Node) ([]byte, error) { return n.Blobs.File(r, shard, hash) })
 }

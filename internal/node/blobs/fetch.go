@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/peers"
@@ -29,6 +30,8 @@ type fetcher struct {
 	peers Peers
 	pace  *peers.Pace // may be nil
 	slots chan struct{}
+	// tooSlowAt is when a fetch last ran out of time.
+	tooSlowAt atomic.Pointer[time.Time]
 
 	mu          sync.Mutex
 	overtakenAt map[round.NodeName]time.Time
@@ -97,13 +100,28 @@ func shardBytes(r *round.Round, shard int) int {
 }
 
 func (x *fetcher) fetchFrom(ctx context.Context, peer round.Node, ask request) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, timing.Transfer)
+	ctx, cancel := context.WithTimeoutCause(ctx, x.timeLimit(), errTooSlow)
 	defer cancel()
 	data, err := ask(ctx, peer)
+	if context.Cause(ctx) == errTooSlow {
+		x.tooSlowAt.Store(new(time.Now()))
+	}
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		x.noteOvertaken([]round.NodeName{peer.Name})
 	}
 	return data, err
+}
+
+var errTooSlow = errors.New("the file took too long")
+
+// timeLimit is longer once a fetch has run out of time. The fetches on a slow link share it, so they could all be
+// given up just before their end, again and again.
+func (x *fetcher) timeLimit() time.Duration {
+	const patient = 20 * timing.Transfer
+	if at := x.tooSlowAt.Load(); at != nil && time.Since(*at) < patient {
+		return patient
+	}
+	return timing.Transfer
 }
 
 func (x *fetcher) noteOvertaken(names []round.NodeName) {

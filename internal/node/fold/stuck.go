@@ -17,14 +17,14 @@ import (
 // Nodes that have just died are thus marked down before the one that cannot reach them.
 const stuckAfter = 5 * time.Second
 
-// failures is a series of them.
-type failures struct {
+// Failures is a series of them, in all the models of a machine. Its zero value is ready for use.
+type Failures struct {
 	mu          sync.Mutex
 	first, last time.Time
 	cause       string
 }
 
-func (f *failures) note(cause string) {
+func (f *Failures) note(cause string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if time.Since(f.last) > stuckAfter {
@@ -34,8 +34,7 @@ func (f *failures) note(cause string) {
 }
 
 // Problem says why this node keeps failing to get its copies, or returns "". To be slow is no failure.
-func (s *Service) Problem() string {
-	f := &s.failures
+func (f *Failures) Problem() string {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if time.Since(f.last) > stuckAfter || f.last.Sub(f.first) < stuckAfter {
@@ -55,6 +54,6 @@ func (s *Service) noteFailedFetch(ctx context.Context, asked []round.NodeName) {
 		return
 	}
 	if !slices.ContainsFunc(up, func(name round.NodeName) bool { return s.prober.last(name).reached }) {
-		s.failures.note("it cannot call the nodes that have its shards")
+		s.Failures.note("it cannot call the nodes that have its shards")
 	}
 }

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -53,4 +54,19 @@ func (s *State) UnsafeResult(r *round.Round) (shard int, awaited round.NodeName,
 		}
 	}
 	return 0, "", false
+}
+
+// MayHoldUp reports whether a receipt or the closed round may be waiting for a node's copy.
+func (s *State) MayHoldUp(name round.NodeName) bool {
+	r := s.Current()
+	if r == nil || r.Phase == round.Closed {
+		return r != nil && r.Involves(name)
+	}
+	return slices.ContainsFunc(r.GroupShardsOf(name), func(id round.GroupShard) bool {
+		g := s.groups[id.GroupID]
+		receipts := max(len(g.receipts), g.Summary.Banks)
+		return receipts > 0 && !slices.ContainsFunc(s.signedSums(id), func(h SignedSum) bool {
+			return h.Report.Node == name && h.Receipts == receipts
+		})
+	})
 }
