@@ -52,10 +52,10 @@ func (w *world) flipAByteOfResult(node string, n round.Number, shard int, hash r
 }
 
 // Three banks' updates are on three disks. The fourth bank's receipt closes the round, which publishes
-// from two replicas. Those two lose their disks before the standby has the result. The fourth bank
+// while only two nodes work. Those lose the round's files before the third has the result. The fourth bank
 // still has its ciphertext, and the ledger still has every receipt, so nothing need be lost.
 func TestBankMendsAPublishedRoundWhoseTwoReplicasLostTheirDisks(t *testing.T) {
-	w := newWorldWith(t, 5, time.Hour, workload.Wipe, workload.Pause)
+	w := newWorld(t, 3, workload.Kill, workload.Pause)
 	w.publishAndLoseTwoDisks()
 	if err := w.trySubmit(w.ctx, 1, 3); !refusal.Is(err, refusal.Duplicate) {
 		t.Fatalf("got %v", err)
@@ -66,8 +66,8 @@ func TestBankMendsAPublishedRoundWhoseTwoReplicasLostTheirDisks(t *testing.T) {
 // The fourth bank never asks for that round again. It only goes on to the next, and another bank fetches.
 func TestABankMendsAnEarlierRoundWhenItSubmitsToTheNext(t *testing.T) {
 	spec := clustertest.Small()
-	spec.Nodes, spec.Holders, spec.Federation.ReplaceAfter = 5, 4, time.Hour
-	w := newWorldOf(t, spec, workload.Wipe, workload.Pause)
+	spec.Nodes, spec.Holders, spec.Federation.ReplaceAfter = 3, 4, 3*time.Second
+	w := newWorldOf(t, spec, workload.Kill, workload.Pause)
 	w.publishAndLoseTwoDisks()
 	w.until("the status names the bank", func(s *api.Status) bool {
 		// On a slow machine the paused node may have been sent the piece, and then nothing is lacking.
@@ -91,7 +91,10 @@ func (w *world) publishAndLoseTwoDisks() {
 	resume := w.apply(workload.Pause, string(replicas.Standby()))
 	w.submit(1, 3)
 	must.Get(w.operator.Await(w.ctx, 1, time.Hour))
-	restart := w.apply(workload.Wipe, string(replicas[0]), string(replicas[1]))
+	restart := w.apply(workload.Kill, string(replicas[0]), string(replicas[1]))
+	for _, name := range replicas.Active() {
+		w.must(os.RemoveAll(filepath.Join(w.dataDir(string(name)), "store/rounds")))
+	}
 	resume()
 	restart()
 	w.must(w.cluster.WaitReady(w.ctx))
