@@ -40,6 +40,7 @@ type cachedModel struct {
 	owner *Store
 	files map[File]cachedFile
 	bytes int
+	needs int // the bytes that its readers ask for
 }
 
 type cachedFile struct {
@@ -105,19 +106,39 @@ func (c *cache) forget(owner *Store, match func(File) bool) {
 	}
 }
 
+// hasRoom notes what a model needs, and reports whether the cache will keep that much of it.
+func (c *cache) hasRoom(owner *Store, needs, limit int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.of(owner).needs = needs
+	total := 0
+	for _, m := range c.models {
+		if m.bytes > 0 || m.owner == owner {
+			total += min(max(m.needs, m.bytes), needs) // A model that holds more would give way first.
+		}
+	}
+	return total <= limit
+}
+
+// SharesOneCopy is FitsInMemory for a cache in which the other models need room too.
+func (s *Store) SharesOneCopy(r *round.Round) bool {
+	return s.memory.aggregates.hasRoom(s, downloadBytes(r, s.self), cacheBytes)
+}
+
 // FitsInMemory reports whether a node can keep all that banks download from it of a round, so that they share one copy.
 func FitsInMemory(r *round.Round, node round.NodeName) bool {
+	return downloadBytes(r, node) <= cacheBytes
+}
+
+func downloadBytes(r *round.Round, node round.NodeName) int {
 	shardBytes, shards := r.Span(r.Shards()-1).Count*r.Params.ShrunkBytes(), 0
 	if r.LowBits > 0 {
 		shardBytes *= 2
-	}
-	if shardBytes*r.Shards() <= cacheBytes {
-		return true
 	}
 	for shard := range r.Shards() {
 		if r.Serves(node, shard) {
 			shards++
 		}
 	}
-	return shards*shardBytes <= cacheBytes
+	return shards * shardBytes
 }

@@ -5,7 +5,6 @@ import (
 	"net/http"
 
 	"github.com/sealedsum/sealedsum/internal/node/admission"
-	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
@@ -109,7 +108,7 @@ func (s *Server) holdDownload(c *call, bytes int) error {
 func (s *Server) isShared(c *call) bool {
 	state := s.state()
 	r := state.Rounds[c.round]
-	return c.round >= state.Latest && (r == nil || !r.IsPublished() || blobs.FitsInMemory(r, s.Node.View.Self.Name))
+	return c.round >= state.Latest && (r == nil || !r.IsPublished() || s.Node.Blobs.SharesOneCopy(r))
 }
 
 // fileSize gives the size of one part of the call's shards. One that does not exist has none.
