@@ -4,7 +4,6 @@ package history
 // own data, so that part is kept encrypted.
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -37,20 +36,33 @@ func (d Dir) KeepLocal(n round.Number, secret string, submit func(local io.Write
 		return err
 	}
 	recipient.SetWorkFactor(1) // The secret is random, so there is nothing to gain by stretching it.
-	newest, err := d.newestLocal()
-	if err := errors.Join(err, notes.MakeFolderFor(d.localPath(n))); err != nil {
+	if err := notes.MakeFolderFor(d.localPath(n)); err != nil {
 		return err
 	}
 	var outcome error
 	var isSaved bool
+	unlock := func() error { return nil }
+	defer func() { _ = unlock() }()
 	err = durable.Replace(d.localPath(n), 0o600, func(file io.Writer) error {
 		w, err := age.Encrypt(file, recipient)
 		if err != nil {
 			return err
 		}
 		outcome = submit(w)
-		isSaved = outcome == nil || refusal.Is(outcome, refusal.Duplicate) && newest < n
+		isSaved = outcome == nil || refusal.Is(outcome, refusal.Duplicate)
 		if !isSaved {
+			return outcome
+		}
+		// Another process may have got the receipt meanwhile, and what it keeps must stay.
+		release, err := durable.Lock(d.path("", localDir))
+		if err != nil {
+			return err
+		}
+		unlock = release
+		if newest, err := d.newestLocal(); err != nil {
+			return err
+		} else if outcome != nil && newest >= n {
+			isSaved = false
 			return outcome
 		}
 		return w.Close()
