@@ -94,7 +94,11 @@ func (b *Bank) checkStaysLocal(n round.Number) error {
 	name, layout := cmp.Or(b.cluster.Model(), policy.FirstModel), b.layoutIn(n)
 	accepted := b.choices.get().AcceptedShares[name]
 	exposed := layout.SharesLocalOf(b.kit.Federation.Model, accepted)
-	for _, shape := range b.shapes.all() {
+	lost, err := b.state.LostShapes()
+	if err != nil {
+		return err
+	}
+	for _, shape := range slices.Concat(b.shapes.all(), lost) {
 		if exposed == nil && shape.From <= n {
 			exposed = layout.SharesLocalOf(shape.Layout, accepted)
 		}
