@@ -23,3 +23,7 @@ The tester's script passes. `TestModulesInSubfoldersAreAveragedAndOtherModelsAre
 ## What it cost
 
 A federation that was founded on such a folder lacks those tensors, so its banks are refused until `model reshape`. The changelog has the step.
+
+## The attack
+
+An independent tester of the fixes found that a fetch without `--like` left old modules beside the new body, and that an unlisted subfolder inside a module was sent. The first is now refused, and only the modules that a router lists are followed. A federation that lacks the modules refuses the folder, as is meant.

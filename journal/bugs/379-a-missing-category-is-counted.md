@@ -21,3 +21,7 @@ The tester's script passes. `python/tests/frameworks/test_columns.py` has each f
 ## What it cost
 
 A plain list is looked through once more, in Python. That was not timed.
+
+## The attack
+
+An independent tester of the fixes tried about 65 inputs, and found no fault in it. It saw once that `Decimal`s above 2^53 are rounded, as they were before. That is a lead.

@@ -21,3 +21,7 @@ The tester's script passes. `TestTheFileShowsNothingAndDamageIsNoticed` also che
 ## What it cost
 
 Nothing that was noticed.
+
+## The attack
+
+An independent tester of the fixes played 70 million tied values with three overlapping submits, and killed one. The values were right. It did not measure the room.

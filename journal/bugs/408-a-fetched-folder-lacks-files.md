@@ -12,7 +12,7 @@ Only six suffixes were copied, and no subfolder.
 
 ## The fix
 
-All files at the top and in modules are copied, but for hidden ones, weights and optimizers. Another subfolder is copied only if it has nothing but settings, so that no checkpoint or kit goes along. `fetch` names the subfolders that it leaves out.
+Settings and tokenizers are copied from the top and from each module, with three more suffixes. Another subfolder is copied if it has a configuration or chat templates, and nothing but settings. `fetch` names the subfolders that it leaves out.
 
 ## The tests
 
@@ -21,3 +21,7 @@ The tester's script passes. `TestModulesInSubfoldersAreAveragedAndOtherModelsAre
 ## What it cost
 
 Nothing that was noticed.
+
+## The attack
+
+An independent tester of the fixes found that the first form, which copied all but known weights, took a bank's data and keys along. It is a list of allowed types again.

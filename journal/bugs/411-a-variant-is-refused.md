@@ -21,3 +21,7 @@ The tester's script passes. `TestTheIndexOfAVariantIsFoundAndSoIsOneThatWasSetAs
 ## What it cost
 
 Nothing that was noticed.
+
+## The attack
+
+An independent tester of the fixes found that a folder with both an index and its variant was now refused. The plain one is taken again.

@@ -4,7 +4,6 @@ package modelfile
 
 import (
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,37 +14,27 @@ import (
 )
 
 var (
-	// weightTypes are those of weights and optimizers. A library could load an old one in place of the average.
-	weightTypes = []string{
-		model.FileSuffix, ".bin", ".pt", ".pth", ".ckpt", ".distcp", ".h5", ".keras", ".pb", ".tflite", ".msgpack", ".npz",
-		".onnx", ".onnx_data", ".gguf", ".ot",
-	}
-	// settingTypes are all that a subfolder may have to be copied, unless it is a module's. So no kit or log is.
+	// weightTypes are those in which a module may have its weights.
+	weightTypes = []string{model.FileSuffix, ".bin", ".pt", ".pth", ".onnx"}
+	// settingTypes are all that is copied. A folder may also have old weights, a bank's data or its keys.
 	settingTypes = []string{".json", ".txt", ".model", ".spm", ".tiktoken", ".codes", ".tokenizer", ".jinja", ".py"}
 )
 
-func hasWeights(name string) bool { return slices.Contains(weightTypes, filepath.Ext(name)) }
+func hasWeights(name string) bool {
+	return slices.Contains(weightTypes, filepath.Ext(strings.TrimSuffix(name, asideSuffix)))
+}
 
-func isNoSetting(name string) bool { return !slices.Contains(settingTypes, filepath.Ext(name)) }
+func isNoSetting(name string) bool {
+	return !slices.Contains(settingTypes, filepath.Ext(name)) || IsIndexName(name)
+}
+
+// isOfLibrary tells the subfolder of a second tokenizer, or of chat templates, from one of data.
+func isOfLibrary(name string) bool {
+	return strings.HasSuffix(name, "config.json") || filepath.Ext(name) == ".jinja"
+}
 
 // isHidden is true of such files as those that macOS and Git add.
 func isHidden(name string) bool { return strings.HasPrefix(name, ".") }
-
-// filesUnder lists the files below a subfolder, by their paths from the model's folder. It leaves out hidden ones.
-func (t *Model) filesUnder(subfolder string) (files []string, err error) {
-	err = fs.WalkDir(os.DirFS(t.folder), filepath.ToSlash(subfolder), func(path string, d fs.DirEntry, err error) error {
-		switch {
-		case err != nil:
-			return err
-		case isHidden(d.Name()) && d.IsDir():
-			return fs.SkipDir
-		case !isHidden(d.Name()) && !d.IsDir():
-			files = append(files, filepath.FromSlash(path))
-		}
-		return nil
-	})
-	return files, err
-}
 
 // subfolders follows links, and passes over what it cannot read.
 func (t *Model) subfolders() (names []string) {
@@ -64,35 +53,40 @@ func (t *Model) Companions(dir string) (files, leftOut []string, err error) {
 	if !t.IsFolder() || isSameFile(t.folder, dir) {
 		return nil, nil, nil
 	}
-	entries, err := os.ReadDir(t.folder)
-	if err != nil {
-		return nil, nil, err
-	}
-	for _, entry := range entries {
-		info, err := os.Stat(filepath.Join(t.folder, entry.Name()))
-		if err != nil && !os.IsNotExist(err) { // A link may lead nowhere.
+	for _, folder := range slices.Concat([]string{"."}, t.modules) {
+		inside, err := t.filesIn(folder)
+		if err != nil {
 			return nil, nil, err
+		}
+		files = append(files, slices.DeleteFunc(inside, isNoSetting)...)
+	}
+	for _, folder := range t.subfolders() {
+		inside, err := t.filesIn(folder)
+		switch {
+		case slices.Contains(t.modules, folder), isSameFile(filepath.Join(t.folder, folder), dir):
+		case err == nil && slices.ContainsFunc(inside, isOfLibrary) && !slices.ContainsFunc(inside, isNoSetting):
+			files = append(files, inside...)
+		case err != nil || inside != nil:
+			leftOut = append(leftOut, folder)
+		}
+	}
+	return files, leftOut, nil
+}
+
+// filesIn lists a subfolder's files by their paths from the model's folder. It follows links.
+func (t *Model) filesIn(subfolder string) (files []string, err error) {
+	entries, err := os.ReadDir(filepath.Join(t.folder, subfolder))
+	for _, entry := range entries {
+		path := filepath.Join(subfolder, entry.Name())
+		info, err := os.Stat(filepath.Join(t.folder, path))
+		if err != nil && !os.IsNotExist(err) { // A link may lead nowhere.
+			return nil, err
 		}
 		if err == nil && info.Mode().IsRegular() && !isHidden(entry.Name()) {
-			files = append(files, entry.Name())
+			files = append(files, path)
 		}
 	}
-	for _, name := range t.subfolders() {
-		inside, err := t.filesUnder(name)
-		switch isModule := slices.Contains(t.modules, name); {
-		case isSameFile(filepath.Join(t.folder, name), dir):
-		case isModule && err != nil:
-			return nil, nil, err
-		case isModule || err == nil && !slices.ContainsFunc(inside, isNoSetting):
-			files = append(files, inside...)
-		default:
-			leftOut = append(leftOut, name)
-		}
-	}
-	return slices.DeleteFunc(files, func(name string) bool {
-		name = strings.TrimSuffix(name, asideSuffix)
-		return hasWeights(name) || IsIndexName(name)
-	}), leftOut, nil
+	return files, err
 }
 
 func isSameFile(one, other string) bool {

@@ -22,6 +22,7 @@ func modulesOf(dense, routed, body float32) folder {
 		modulesFile: `[{"path": ""}, {"path": "1_Pooling"}, {"path": "2_Dense"}, {"path": "3_Router"},
 			{"path": "4_Normalize"}]`,
 		"model.safetensors": layerOf(body), "1_Pooling/config.json": "{}", "2_Dense/model.safetensors": layerOf(dense),
+		"3_Router/router_config.json":      `{"types": {"query": "Dense"}}`,
 		"3_Router/query/model.safetensors": layerOf(routed), "bpe.codes": "a b", "additional_chat_templates/a.jinja": "",
 	}
 }
@@ -36,7 +37,11 @@ func writeLike(like, out string, values ...float32) error {
 func TestModulesInSubfoldersAreAveragedAndOtherModelsAreNot(t *testing.T) {
 	own := modulesOf(1, 2, 3)
 	maps.Copy(own, folder{"checkpoint-9/model.safetensors": layerOf(9), "kit/key.pem": "", "pytorch_model.bin": "old"})
+	maps.Copy(own, folder{"2_Dense/old/model.safetensors": layerOf(9), "customers.csv": "", "data/train.json": ""})
 	dir := own.save(t)
+	if new(Model).CheckFolder(dir) == nil {
+		t.Error("a fetch that has no template may leave old modules beside a new body")
+	}
 	opened := must.Get(Open(dir))
 	defer opened.Close()
 	layout, got := must.Get(opened.Survey(model.Choice{})).Layout, make([]float32, 3)
@@ -83,6 +88,13 @@ func TestTheIndexOfAVariantIsFoundAndSoIsOneThatWasSetAside(t *testing.T) {
 	must.Do(os.Rename(filepath.Join(out, variant), filepath.Join(out, variant+asideSuffix)))
 	must.Do(writeLike(filepath.Join(out, variant), out, 1))
 	own.mustBeIn(t, out)
+	both := shardsOf("1", 1, 2, 3)
+	maps.Copy(both, own)
+	plain := must.Get(Open(both.save(t)))
+	defer plain.Close()
+	if plain.mainName != indexFile {
+		t.Error("a variant comes before the model itself")
+	}
 	own["model.fp16.safetensors"] = layerOf(0)
 	if _, err := Open(own.save(t)); err == nil {
 		t.Error("a whole file of the variant may lie beside its shards")

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -19,18 +20,9 @@ const modulesFile = "modules.json"
 
 // addModules adds the weights in the subfolders that the folder's list of modules names, if it has one.
 func (t *Model) addModules() error {
-	text, err := textfile.Read(filepath.Join(t.folder, modulesFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
 	var modules []struct{ Path string }
-	err = json.Unmarshal(text, &modules)
-	if _, isOfAnotherKind := errors.AsType[*json.UnmarshalTypeError](err); isOfAnotherKind {
-		return nil // Other programs use that name too.
-	} else if err != nil {
-		return fmt.Errorf("%s is not JSON, so save the model again: %w", modulesFile, err)
+	if err := readSettings(filepath.Join(t.folder, modulesFile), &modules); err != nil {
+		return err
 	}
 	for _, module := range modules {
 		path := filepath.Clean(module.Path)
@@ -38,7 +30,6 @@ func (t *Model) addModules() error {
 			return fmt.Errorf("%s names %q, and may name only subfolders", modulesFile, module.Path)
 		}
 		if path != "." && !slices.Contains(t.modules, path) {
-			t.modules = append(t.modules, path)
 			if err := t.addModule(path); err != nil {
 				return fmt.Errorf("%s, which %s names: %v", path, modulesFile, err)
 			}
@@ -48,25 +39,65 @@ func (t *Model) addModules() error {
 }
 
 func (t *Model) addModule(path string) error {
-	files, err := t.filesUnder(path)
-	if errors.Is(err, fs.ErrNotExist) && files == nil { // Git keeps no empty folder, such as that of a normalization.
+	dir := filepath.Join(t.folder, path)
+	entries, err := os.ReadDir(dir)
+	if errors.Is(err, fs.ErrNotExist) { // Git keeps no empty folder, such as that of a normalization.
 		return nil
 	} else if err != nil {
 		return err
 	}
-	for _, dir := range foldersOf("", slices.DeleteFunc(files, func(name string) bool { return !hasWeights(name) })) {
-		name, err := mainFileOf(filepath.Join(t.folder, dir))
-		if err == nil && isIndex(name) {
-			err = errors.New("only the first module may be in shards: save this one as a single file")
-		}
-		if err == nil {
-			err = t.addFile(filepath.Join(dir, name), strings.ReplaceAll(filepath.ToSlash(dir), "/", ".")+".")
-		}
-		if err != nil {
+	t.modules = append(t.modules, path)
+	if !slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return hasWeights(e.Name()) && !isHidden(e.Name()) }) {
+		return t.addRoutes(path, entries)
+	}
+	name, err := mainFileOf(dir)
+	if err != nil {
+		return err
+	} else if isIndex(name) {
+		return errors.New("only the first module may be in shards: save this one as a single file")
+	}
+	return t.addFile(filepath.Join(path, name), strings.ReplaceAll(filepath.ToSlash(path), "/", ".")+".")
+}
+
+// addRoutes adds the modules of a router, which lists them in its configuration.
+func (t *Model) addRoutes(path string, entries []fs.DirEntry) error {
+	var router struct{ Types map[string]string }
+	for _, name := range []string{"router_config.json", "config.json"} {
+		if err := readSettings(filepath.Join(t.folder, path, name), &router); err != nil {
 			return err
 		}
 	}
+	for _, entry := range entries {
+		if router.Types[entry.Name()] != "" {
+			if err := t.addModule(filepath.Join(path, entry.Name())); err != nil {
+				return err
+			}
+		}
+	}
 	return nil
+}
+
+// readSettings passes over a file that is missing, or that has another program's JSON under the same name.
+func readSettings(path string, settings any) error {
+	text, err := textfile.Read(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	err = json.Unmarshal(text, settings)
+	if _, isOfAnotherKind := errors.AsType[*json.UnmarshalTypeError](err); err != nil && !isOfAnotherKind {
+		return fmt.Errorf("%s is not JSON, so save the model again: %w", filepath.Base(path), err)
+	}
+	return nil
+}
+
+// moduleFilesIn lists the files that have the weights of a folder's modules.
+func moduleFilesIn(dir string) ([]string, error) {
+	t := &Model{folder: dir}
+	defer t.Close()
+	err := t.addModules()
+	return t.fileNames(), err
 }
 
 // OtherModels names the subfolders that have safetensors files, and are not part of the model.

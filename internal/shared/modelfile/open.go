@@ -127,6 +127,10 @@ func modelFilesIn(dir string) (files, indexes []string, err error) {
 // mainFileOf does not guess. A folder that was saved to twice can have an old whole file beside new shards.
 func mainFileOf(dir string) (string, error) {
 	files, indexes, err := modelFilesIn(dir)
+	isOfVariant := func(name string) bool { return !strings.Contains(name, model.IndexSuffix) }
+	if plain := slices.DeleteFunc(slices.Clone(indexes), isOfVariant); len(plain) > 0 {
+		indexes = plain // A library loads a variant only if it is asked to.
+	}
 	if len(indexes) > 0 {
 		files = slices.DeleteFunc(files, func(name string) bool {
 			return name != wholeFileOf(indexes[0]) && !strings.HasPrefix(indexes[0], name)

@@ -44,14 +44,15 @@ func (t *Model) CheckFolder(dir string) error {
 		return nil
 	}
 	files, indexes, err := modelFilesIn(dir)
-	others := slices.DeleteFunc(append(files, indexes...), func(name string) bool {
+	ofModules, unread := moduleFilesIn(dir)
+	others := slices.DeleteFunc(slices.Concat(files, indexes, ofModules), func(name string) bool {
 		return slices.Contains(t.fileNames(), name) || strings.TrimSuffix(name, asideSuffix) == t.mainName
 	})
 	if len(others) > 0 {
 		return fmt.Errorf("it has %s, which this fetch would not replace: name a new folder, or give it as --like too",
 			model.Some(others))
 	}
-	return err
+	return cmp.Or(err, unread)
 }
 
 // WriteFolder is [model.Write] for a folder with the template's files and index. It also gets the configuration and the
