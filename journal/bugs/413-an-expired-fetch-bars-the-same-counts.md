@@ -12,7 +12,9 @@ An independent tester of model files found it (files 20). A bank that had tried 
 
 ## The fix
 
-It no longer is. A round that has expired has published, so it gives a caller no reason to send the same update again. The other checks of an earlier offer stay.
+Such a note lapses once the caller has fetched a later round. The other checks of an earlier offer stay.
+
+The first form made no note at all. `TestABankThatWasToldItWasLeftOutBelievesThatOverItsReceipt` then failed, rightly: a node could say `expired` falsely, to have the same update sent again at once.
 
 ## The tests
 

@@ -139,10 +139,14 @@ func TestABankNotesThatItWasLeftOutOnlyOfARoundThatHasItsValues(t *testing.T) {
 	d.NoteLeftOut(2, refusal.New(refusal.Unavailable, "a test"))
 	d.NoteLeftOut(4, refusal.New(refusal.RoundClosed, "a test"))
 	must.Do(os.WriteFile(d.recordPath(leftOutDir, 3), []byte("rot"), 0o600))
-	for n, want := range map[round.Number]bool{1: true, 2: false, 3: true, 4: false, 5: false} {
+	for n, want := range map[round.Number]bool{1: true, 2: false, 3: true, 4: false, 5: true} {
 		if d.WasLeftOut(n) != want {
 			t.Errorf("promise 13, that no two sums differ by one update: round %d counts as left out: %v", n, !want)
 		}
+	}
+	d.note(resultsDir, 6)
+	if d.WasLeftOut(5) || !d.WasLeftOut(1) {
+		t.Error("a later result must end the doubt about an expired round, and about no other")
 	}
 }
 

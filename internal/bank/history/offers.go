@@ -99,22 +99,26 @@ func (d Dir) DropOffers() {
 		d.drop(deliveredDir, ".json", before)
 		d.drop(offersDir, ".json", before)
 		d.drop(leftOutDir, ".json", before)
+		d.drop(expiredDir, ".json", before)
 		d.drop(signedDir, ".json", before)
 		d.drop(basesDir, ".json", before)
 	}
 }
 
 // NoteLeftOut returns err. If that tells the caller that an update which has a receipt is not in round n,
-// it first makes a note, because the caller may now send it again in good faith. A round that has expired
-// has published, with every receipt.
+// it first makes a note, because the caller may now send it again in good faith.
 func (d Dir) NoteLeftOut(n round.Number, err error) error {
-	if !refusal.Is(err, refusal.RoundClosed, refusal.Abandoned) {
+	if !refusal.Is(err, refusal.RoundClosed, refusal.Abandoned, refusal.Expired) {
 		return err
+	}
+	folder := leftOutDir
+	if refusal.Is(err, refusal.Expired) {
+		folder = expiredDir
 	}
 	offers, failure := d.files(offersDir, ".json")
 	for _, offered := range offers {
 		if offered == n {
-			_, failure = notes.WriteOnce(d.recordPath(leftOutDir, n), &n)
+			_, failure = notes.WriteOnce(d.recordPath(folder, n), &n)
 		}
 	}
 	if failure != nil {
@@ -123,8 +127,15 @@ func (d Dir) NoteLeftOut(n round.Number, err error) error {
 	return err
 }
 
-// WasLeftOut reports whether NoteLeftOut may have made a note.
+const expiredDir = "expired"
+
+// WasLeftOut reports whether NoteLeftOut may have made a note. One about a round that has only expired
+// lapses once the caller has gone on to a later result.
 func (d Dir) WasLeftOut(n round.Number) bool {
-	note, err := notes.Read[round.Number](d.recordPath(leftOutDir, n))
-	return note != nil || err != nil
+	mayHaveNote := func(folder string) bool {
+		note, err := notes.Read[round.Number](d.recordPath(folder, n))
+		return note != nil || err != nil
+	}
+	last, err := d.LastFetched()
+	return mayHaveNote(leftOutDir) || mayHaveNote(expiredDir) && (err != nil || last <= n)
 }
