@@ -306,14 +306,25 @@ func TestTwoNodesThatMissedARevocationAnswerNothingFromTheThiefsLedger(t *testin
 
 // The node heard its witnesses at its start, long before the revocation.
 func TestANodeThatRanOnWhileCutOffAnswersNothingFromTheThiefsLedger(t *testing.T) {
-	w := newWorld(t, 5, workload.Partition)
+	t.Parallel()
+	t.Run("it keeps its vote", func(t *testing.T) { runOnWhileCutOff(t, 5) })
+	t.Run("spares take the votes", func(t *testing.T) { runOnWhileCutOff(t, 7) })
+}
+
+func runOnWhileCutOff(t *testing.T, nodes int) {
+	w := newWorld(t, nodes, workload.Partition)
 	w.wholeRound(1)
 	voters := w.settled().WithLedgerRole("voter")
 	thief, cutOff := voters[0], voters[1]
 	knowing := slices.DeleteFunc(w.namesWithout(thief), func(name string) bool { return name == cutOff })
 	reconnect := w.apply(workload.Partition, cutOff)
 	w.must(w.cluster.Kill(thief))
-	w.until("both have lost their votes", func(s *api.Status) bool {
+	w.until("both have lost their votes or, with no spares, are down", func(s *api.Status) bool {
+		if nodes == 5 {
+			return !slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool {
+				return n.Down == slices.Contains(knowing, string(n.Name))
+			})
+		}
 		return slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool {
 			return n.Health != nil && slices.Equal(n.Health.LedgerVoters, knowing)
 		})

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/embed"
 
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
@@ -17,12 +18,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 )
 
-// A stock etcd keeps all its history, and takes no write once that fills its quota.
-func TestAnExistingEtcdIsCompactedAndSaidToBeFull(t *testing.T) {
-	if testing.Short() {
-		t.Skip("long: the first compaction takes up to a minute")
-	}
-	t.Parallel()
+func specWithAnExistingEtcd(t *testing.T) (devcluster.Spec, *embed.Etcd) {
 	dir, subject := t.TempDir(), identity.Subject{Role: identity.Node, Name: "etcd", Hosts: []string{"127.0.0.1"}}
 	must.Do(must.Get(identity.NewAuthority("someone else")).Issue(dir, subject))
 	cert, key := filepath.Join(dir, identity.CertFile), filepath.Join(dir, identity.KeyFile)
@@ -39,6 +35,16 @@ func TestAnExistingEtcdIsCompactedAndSaidToBeFull(t *testing.T) {
 		Endpoints: []string{"https://" + etcd.Clients[0].Addr().String()},
 		CertFile:  cert, KeyFile: key, CAFile: filepath.Join(dir, identity.NodeCAFile),
 	}
+	return spec, etcd
+}
+
+// A stock etcd keeps all its history, and takes no write once that fills its quota.
+func TestAnExistingEtcdIsCompactedAndSaidToBeFull(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: the first compaction takes up to a minute")
+	}
+	t.Parallel()
+	spec, etcd := specWithAnExistingEtcd(t)
 	c := clustertest.Up(t, spec)
 	operator := clustertest.Operator(t, c)
 

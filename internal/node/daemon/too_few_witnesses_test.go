@@ -1,7 +1,6 @@
 package daemon_test
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
@@ -20,7 +19,7 @@ func TestTwoOfFiveNodesSayWhomTheyAwaitAndGoOnOnceThoseAreRevoked(t *testing.T) 
 		t.Skip("long: run 'make test-long'")
 	}
 	t.Parallel()
-	spec := clustertest.Small()
+	spec, _ := specWithAnExistingEtcd(t) // Two of five voters would have no ledger.
 	spec.Nodes = 5
 	c := clustertest.Up(t, spec)
 	operator := clustertest.Operator(t, c)
@@ -37,11 +36,6 @@ func TestTwoOfFiveNodesSayWhomTheyAwaitAndGoOnOnceThoseAreRevoked(t *testing.T) 
 		}
 	}
 	must.Do(c.Kill("node-4", "node-5"))
-	await("the dead have lost their votes", func(s *api.Status) bool {
-		return !slices.ContainsFunc(s.Nodes[:3], func(n api.NodeStatus) bool {
-			return n.Health == nil || len(n.Health.LedgerVoters) != 3
-		})
-	})
 	clustertest.Submit(t, c, 1, 0, 1)
 
 	must.Do(c.Kill("node-3"))

@@ -209,7 +209,13 @@ func (s State) placeVotes() Move {
 			leaving = append(leaving, m)
 		}
 	}
-	tipsZones := func(spare recovery.Peer) bool { return givesAZoneTheMajority(spare, keep, away) }
+	// A voter whose process has ended could help no quorum on its return, so any zone may take its vote.
+	ended := slices.DeleteFunc(slices.Clone(away), func(p recovery.Peer) bool { return !s.Ended[p.Name] })
+	tipsZones := func(spare recovery.Peer) bool { return len(ended) == 0 && givesAZoneTheMajority(spare, keep, away) }
+	firstToGo := away
+	if len(ended) > 0 {
+		firstToGo = ended
+	}
 	staying, next := len(keep)+len(away), Move{}
 	if len(learners) > 0 {
 		learner := learners[0]
@@ -224,7 +230,7 @@ func (s State) placeVotes() Move {
 	}
 	// The removal comes before the promotion, since one more voter would need a larger quorum.
 	if len(away) > 0 && staying > wanted {
-		if m := s.Members.Named(s.mostCrowded(away, slices.Concat(keep, away)).Name); s.canLose(m) {
+		if m := s.Members.Named(s.mostCrowded(firstToGo, slices.Concat(keep, away)).Name); s.canLose(m) {
 			return Move{Remove, m}
 		}
 	}

@@ -79,6 +79,8 @@ func TestMoves(t *testing.T) {
 		{name: "spread over zones", members: "abc", zones: "xxyz", want: "+d ^d -b"},
 		{name: "a dead learner", members: "abD", zones: "xxxx", down: "d", silent: "d", want: "-d +c ^c"},
 		{name: "a whole zone", members: "abcde", zones: "xyyzzxy", down: "de", silent: "de", want: "+f -d ^f"},
+		{name: "a dead zone", members: "abcde", zones: "xyyzzxy", down: "de", silent: "de", ended: "de",
+			want: "+f -d ^f +g -e ^g"},
 		{name: "no zone gets the majority", members: "abcde", zones: "xyzxyxy", down: "c", silent: "c"},
 		{name: "a vote moves within its zone", members: "abcde", zones: "xyzxyxy", down: "ce", silent: "ce",
 			want: "+g -e ^g"},
