@@ -1,6 +1,6 @@
 # Bug 277: One node can close a round early, once it has its quorum
 
-Status: mended. That a forger can open a round early is a limit.
+Status: partly fixed. A forger can still open a round early, but it then closes no sooner, unless the nodes have lost their timing. The kits of a trial are a limit.
 
 **How it showed.** §Q2 says that one lying node cannot close a round early, and SECURITY.md said that it can. Five nodes had a round with a deadline of an hour, and receipts from four banks of eight, which was the quorum.
 With one node's kit, the check wrote a deadline of 1 s into the round's record. The round published, the fifth bank got `round_closed`, and no node set `sealedsum_ledger_tampered`.
@@ -43,16 +43,17 @@ Two foundings are the loss of every disk, which lies outside the fault model, an
 
 ## An early opening
 
-A forger can open a round before its cadence, or without the operator's order, and the whole deadline then runs from that moment.
-§Q2's last sentence is therefore true of a node that lies about the time, and only its "close early" of one that also writes the ledger.
+This is 277a in the list of known bugs. A forger opened a round before its cadence, or without the operator's order, and the whole deadline ran from that moment. Punctual banks were refused.
 
-Point 4 of the fault model grants that. Such a node may stop the service for any banks and any time, so it can put a close off for ever.
-It can also wait for the true opening, let a quorum in, and spoil the placement for the others until the deadline. An early opening leaves out no bank that this does not,
-and it gets no update that a bank has not signed for that very round.
+The round still opens, but honest nodes time it from when it was due, and a close needs the signature of one of them.
 
-| option | why not |
-| --- | --- |
-| Two signatures for an opening too | The head names the newest round, and orders, clocks and banks all go by that. It needs a phase "not open yet" in all of them, and rounds that 51b61273 opened have no proof |
-| Each node starts the deadline only at the cadence, by its own clock | The round is open all the same. A node that has joined since the last opening cannot know that time, and would put honest closes off |
+- With `manual`, the clock stands until an operator has signed `round open` for that round. The alert is raised meanwhile.
+- With a cadence, a node starts the new round's age below zero, by as much as the round before lacked. It does so only if it saw that one open too, and it allows for how late it may have seen that. So a node that has joined since puts no honest close off, which is why this was once rejected.
 
-**The tests** are in `control/forged_schedule_test.go` and `control/replayed_proof_test.go`, and the case `a-node-that-forges-the-ledger-closes-no-round-early` in `lab/promises`.
+**What is left.** A node that was away when either round opened, or whose head the forger has moved back by more than one round, times the round from when it saw it. With the forger's, its signature closes the round early. That is from reading.
+
+**Not chosen:** two signatures for an opening too. The head names the newest round, and orders, clocks and banks all go by that. It needs a phase "not open yet" in all of them, and stored rounds have no proof.
+
+**The cost.** A node whose clock runs slow holds its own signature back by what it lost in the round before, until two others correct it.
+
+**The tests** are in `control/early_opening_test.go`, `control/forged_schedule_test.go` and `control/replayed_proof_test.go`, and the case `a-node-that-forges-the-ledger-closes-no-round-early` in `lab/promises`.

@@ -19,15 +19,20 @@ const ageSlack = time.Second
 
 // reading is the age of a round when this node was last in touch with the ledger, by its own clock.
 type reading struct {
-	Round round.Number  `json:"round"`
-	At    time.Time     `json:"at"`
-	Age   time.Duration `json:"age_ns,omitempty"`
+	Round round.Number `json:"round"`
+	At    time.Time    `json:"at"`
+	// Age is negative until a round that was opened before its cadence is due.
+	Age time.Duration `json:"age_ns,omitempty"`
+	// Unseen is the longest that the round can have been open before this node began to time it, or 0 if not known.
+	Unseen time.Duration `json:"unseen_ns,omitempty"`
 }
 
 // roundTimer times the newest round. It is pure: its caller tells it the time.
 type roundTimer struct {
 	mu   sync.Mutex
 	last reading
+	// before is the last reading of the round before.
+	before reading
 	// deadline is 0 unless the round is open.
 	deadline time.Duration
 	// agreed is an age that this node's clock and another's have both reached.
@@ -39,22 +44,48 @@ type roundTimer struct {
 }
 
 // follow moves on to a later round, and reports whether r was of one. It also notes the deadline of the same round.
-func (t *roundTimer) follow(r reading, deadline time.Duration) (isLater bool) {
+// Any node can open a round, so one that comes before its cadence is timed from when it was due.
+func (t *roundTimer) follow(r reading, deadline, cadence time.Duration) (isLater bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if isLater = r.Round > t.last.Round; isLater {
-		t.last, t.deadline, t.agreed, t.lead = r, deadline, 0, 0
+		if r.Round == t.last.Round+1 && !t.last.At.IsZero() && r.Age == 0 {
+			r.Unseen, r.Age = max(r.At.Sub(t.last.At), 0)+ageSlack, -t.timeUntil(r.At, cadence)
+		}
+		t.before, t.last, t.deadline, t.agreed, t.lead = t.last, r, deadline, 0, 0
+	} else if t.last.Round == 0 {
+		t.last.At = r.At
 	} else if r.Round == t.last.Round && deadline == 0 {
 		t.deadline = 0
 	}
 	return isLater
 }
 
-// forget is for an opening that a forger has taken back. The true one would otherwise find its deadline used up.
-func (t *roundTimer) forget() {
+// timeUntil returns how long the round will take at the least to reach an age.
+func (t *roundTimer) timeUntil(now time.Time, age time.Duration) time.Duration {
+	if t.last.Unseen == 0 || t.isUnsure {
+		return 0
+	}
+	return max(age-(t.last.Unseen+t.last.Age+now.Sub(t.last.At)), 0)
+}
+
+// hold keeps the clock of round n from starting.
+func (t *roundTimer) hold(now time.Time, n round.Number) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.last, t.deadline, t.agreed, t.lead = reading{}, 0, 0, 0
+	if n == t.last.Round {
+		t.last.At, t.last.Age = now, -readEvery
+	}
+}
+
+// goBack is for an opening that a forger has taken back. The true one would otherwise find its deadline used up.
+func (t *roundTimer) goBack(n round.Number, deadline time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.before.Round != n {
+		t.before = reading{}
+	}
+	t.last, t.deadline, t.agreed, t.lead = t.before, deadline, 0, 0
 }
 
 // touch notes when the node was last in touch with the ledger. It reports whether it is, or was, out of touch.

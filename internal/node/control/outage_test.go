@@ -209,7 +209,7 @@ func TestOneNodeNeitherShortensARoundNorExtendsIt(t *testing.T) {
 	withTimed(t, "a clock that has run fast", 3, nil, func(x *timed) {
 		pass(10 * second)
 		comeBack := killed(x, "a")
-		must.Do(x.nodes["a"].openingNote().Write(reading{1, time.Now(), deadline + time.Hour}))
+		must.Do(x.nodes["a"].openingNote().Write(reading{Round: 1, At: time.Now(), Age: deadline + time.Hour}))
 		comeBack()
 		// The others' clocks pass the deadline in the first seconds of the outage, before they know of it.
 		x.away(cutOff, deadline-2*second, deadline+30*second, x.all...)
@@ -221,7 +221,7 @@ func TestOneNodeNeitherShortensARoundNorExtendsIt(t *testing.T) {
 	withTimed(t, "a clock that is ahead", 3, nil, func(x *timed) {
 		pass(10 * second)
 		comeBack := killed(x, "a")
-		must.Do(x.nodes["a"].openingNote().Write(reading{1, time.Now(), 50 * second}))
+		must.Do(x.nodes["a"].openingNote().Write(reading{Round: 1, At: time.Now(), Age: 50 * second}))
 		comeBack()
 		x.expectClose(deadline, 0)
 	})

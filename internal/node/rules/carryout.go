@@ -62,9 +62,11 @@ func (s *State) changeFor(o *policy.Order, now time.Time, h Handover) (*Change, 
 	return s.edit(), nil
 }
 
-// openRound opens round n now. It does nothing if n was opened already.
+// openRound opens round n now. It does nothing if n was opened already, unless a forger did that.
 func (s *State) openRound(n round.Number, now time.Time) (*Change, error) {
 	switch {
+	case n == s.Newest && s.IsOpenUnbidden():
+		return s.edit(), nil
 	case n <= s.Newest:
 		return nil, nil
 	case n > s.Newest+1:

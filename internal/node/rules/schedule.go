@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -52,6 +53,21 @@ func (s *State) AreByTwoNodes(n round.Number, purpose string, message []byte, si
 		}
 	}
 	return len(signers) == round.VouchersNeeded
+}
+
+// IsOpenUnbidden reports whether a round is open that only an operator may open, and none has.
+// Its deadline does not begin to run.
+func (s *State) IsOpenUnbidden() bool {
+	r := s.Current()
+	return r != nil && r.Phase == round.Open && s.LacksOrderToOpen(r.Number)
+}
+
+// CadenceOfNewest returns how long after the round before it the newest was due to open, or 0 if an operator decides.
+func (s *State) CadenceOfNewest() time.Duration {
+	if s.Settings.Manual || s.IsOrderedOpen(s.Newest) {
+		return 0
+	}
+	return min(s.Settings.Cadence, s.CadenceOf(s.Newest))
 }
 
 // setSchedule fills in what the orders say of a round whose groups are known.
@@ -106,6 +122,10 @@ func (s *State) CorrectSchedule() {
 	var forgery error
 	if r.Deadline != filed.Deadline || r.Banks-len(r.Barred) != filed.Banks-len(filed.Barred) {
 		forgery = fmt.Errorf("the ledger's record of round %d has another deadline or other banks than the orders", r.Number)
+	}
+	if s.IsOpenUnbidden() {
+		forgery = fmt.Errorf("the ledger has opened round %d with no operator's order; "+
+			"its deadline runs from 'sealedsum round open'", r.Number)
 	}
 	if r.Phase == round.Closed {
 		if early := s.checkNotEarly(&r); early != nil {
