@@ -302,7 +302,7 @@ func TestANodeCannotAskForCiphertextThatWasNeverSentWhileTheBankDownloadsItsRoun
 			switch isLiar := e.URL.Hostname() == nodeName(0); {
 			case e.from.Role != identity.Bank || !isOfRound:
 				e.deliver()
-			case isLiar && rest == "":
+			case isLiar && rest == "" && downloads.Load() > 0: // Before that, its lie would only keep the bank waiting.
 				e.reply(must.Get(json.Marshal(info)))
 			case isLiar && strings.HasPrefix(rest, "/pieces/"):
 				pieces.Add(1)

@@ -17,7 +17,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
@@ -102,7 +101,9 @@ func TestBanksFetchARoundWhoseRecordAForgerHasDeleted(t *testing.T) {
 			}))
 			time.Sleep(time.Minute)
 			_, _ = w.bank(0).Fetch(w.Context(), 1, wait) // so that it can show its manifest
-			if _, err := w.bank(1).Fetch(w.Context(), 1, wait); refusal.Is(err, refusal.Expired) {
+			ctx, cancel := context.WithTimeout(w.Context(), 2*wait)
+			defer cancel()
+			if _, err := w.bank(1).Fetch(ctx, 1, wait); err != nil && !refusal.Is(err, refusal.Unavailable) {
 				w.Fatalf("promise 4: banks are told that the latest round has expired, and no disk is lost: %v", err)
 			}
 			w.expect(1, 0, 1, 2, 3)
@@ -459,9 +460,6 @@ func TestARoundThatExpiredStaysSoWhenMoreAreRetained(t *testing.T) {
 // Bug 15. A backup may honestly lack a round, and any node can write that the cluster was restored.
 func TestAForgedRestoreDoesNotMakeADeletedRoundExpire(t *testing.T) {
 	t.Parallel()
-	if knownbug.Stands(t, "bug 15", "promise 4: banks are told that the latest round has expired") {
-		return
-	}
 	t.Run("before any fetch", func(t *testing.T) {
 		inMemory(t, specOf(3, 4, 0), func(w *world) {
 			w.submit(1, 0, 1, 2, 3)

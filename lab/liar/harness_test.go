@@ -179,8 +179,8 @@ func (f *forger) overdue(s *rules.State, n round.Number) (signatures []identity.
 	return signatures
 }
 
-// impostor answers a bank in the place of a node whose kit it holds. It is the only
-// node that the bank reaches, which is the worst case.
+// impostor answers a bank in the place of a node whose kit it holds. The bank reaches no honest
+// node, but only an accomplice that says the same, which is the worst case.
 type impostor struct {
 	name   round.NodeName
 	url    string
@@ -209,12 +209,21 @@ func (v *victim) impostor(node, bank int) *impostor {
 	server.StartTLS()
 	v.t.Cleanup(server.Close)
 	i.url = server.URL
+	echo := http.NewServeMux()
+	echo.Handle("/", i.routes())
+	echo.HandleFunc("POST /v1/complaints", func(http.ResponseWriter, *http.Request) {})
+	accomplice := httptest.NewUnstartedServer(echo)
+	accomplice.TLS = v.credentials(2).ServerTLS()
+	accomplice.StartTLS()
+	v.t.Cleanup(accomplice.Close)
 
 	dir := filepath.Join(v.t.TempDir(), "kit")
 	must.Do(os.CopyFS(dir, os.DirFS(v.BankKit(bank))))
 	must.Do(filepath.WalkDir(dir, func(path string, _ os.DirEntry, err error) error { return os.Chmod(path, 0o700) }))
 	must.Do(os.RemoveAll(filepath.Join(dir, "state", "nodes.json")))
-	must.Do(kit.SetNodes(dir, []kit.Address{{Name: string(i.name), URL: i.url}}))
+	must.Do(kit.SetNodes(dir, []kit.Address{
+		{Name: string(i.name), URL: i.url}, {Name: devcluster.NodeName(2), URL: accomplice.URL},
+	}))
 	i.kitDir = dir
 	i.bank = must.Get(client.Open(dir, client.Options{Patience: clustertest.Patience}))
 	return i

@@ -37,7 +37,7 @@ type Publication struct {
 }
 
 // Await returns round n once it is published, or the refusal NotPublished if
-// that takes longer than wait. Round 0 is the latest published.
+// that takes longer than wait. Either is the word of two nodes. Round 0 is the latest published.
 func (c *Cluster) Await(ctx context.Context, n round.Number, wait time.Duration) (*Publication, error) {
 	return c.AwaitAndMend(ctx, n, wait, nil)
 }
@@ -49,13 +49,26 @@ func (c *Cluster) AwaitAndMend(
 	ctx context.Context, n round.Number, wait time.Duration, resend func(ctx context.Context, need Need),
 ) (*Publication, error) {
 	w, wasClosed, askedAt := &waiter{Cluster: c}, false, c.env.Now()
-	for until := c.env.Now().Add(wait); ; {
+	for until, denials := c.env.Now().Add(wait), c.backoff(); ; {
 		began := c.env.Now()
 		err := w.poll(ctx, n, min(max(until.Sub(began), 0), pollFor))
+		isOver := !c.env.Now().Before(until)
+		isDenied := isOver && refusal.Is(err, refusal.NotPublished) && w.source != ""
+		// Two nodes have named the latest round, and so have said that it has published.
+		if err == nil && n != 0 || isDenied {
+			said := err
+			err = c.confirmPublication(ctx, w.asked, w.source, said)
+			if err == nil && said != nil { // Another node will have the manifest.
+				if err := denials.wait(ctx, said); err != nil {
+					return nil, err
+				}
+				continue
+			}
+		}
 		if err == nil {
 			return &w.Publication, nil
 		}
-		if !refusal.Is(err, refusal.NotPublished) || !c.env.Now().Before(until) {
+		if !refusal.Is(err, refusal.NotPublished) || isOver {
 			return nil, err
 		}
 		// A question about the latest round is answered at once, and so is any by a node that lies.
@@ -78,6 +91,9 @@ func (c *Cluster) AwaitAndMend(
 type waiter struct {
 	*Cluster
 	Publication
+	// source is the node that the last poll asked for the manifest of round asked, or "" if it asked none.
+	source round.NodeName
+	asked  round.Number
 	// moves counts the nodes that were left for being late, since one last answered.
 	moves int
 
@@ -91,8 +107,9 @@ type waiter struct {
 
 // poll fills in the publication if round n is published within wait.
 func (w *waiter) poll(ctx context.Context, n round.Number, wait time.Duration) (err error) {
+	w.source = ""
 	if n == 0 {
-		w.info, err = w.Round(ctx, 0)
+		w.info, err = w.Latest(ctx)
 		if err != nil {
 			return err
 		}

@@ -94,7 +94,14 @@ func (c *Cluster) Receive(ctx context.Context, p *Publication, r Receiver) error
 }
 
 func (c *Cluster) newDownload(ctx context.Context, p *Publication) (_ *transfer, err error) {
-	fetchInfo := func(ctx context.Context) (*api.RoundInfo, error) { return c.Round(ctx, p.Manifest.Round) }
+	fetchInfo := func(ctx context.Context) (*api.RoundInfo, error) {
+		n := p.Manifest.Round
+		call := func(ctx context.Context, node Node) (*api.RoundInfo, error) {
+			info, err := node.Round(ctx, n)
+			return info, doubt(err, refusal.NotPublished)
+		}
+		return c.roundInfo(ctx, n, impatientOnce(ctx, c, answerWithin, call))
+	}
 	info := p.info
 	if info == nil {
 		info, err = fetchInfo(ctx)
@@ -160,7 +167,8 @@ func (t *transfer) read(
 			isJoined = len(data) > 0
 			data, err = node.Shard(ctx, m.Round, r.shard, part, data)
 			if err != nil || round.HashOf(data) == want {
-				return err
+				// If the round is truly gone, that is said again when the placement is asked for.
+				return doubt(err, refusal.Expired, refusal.NotPublished, refusal.Abandoned)
 			}
 		}
 		damaged++

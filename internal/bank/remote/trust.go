@@ -46,11 +46,15 @@ func (c *Cluster) Manifest(
 }
 
 func (w *waiter) fetchManifest(ctx context.Context, n round.Number, detail record.Detail, wait time.Duration) error {
-	forged, p := 0, &w.Publication
+	forged, p, denials := 0, &w.Publication, w.newTally(refusal.Expired, refusal.Abandoned)
 	return w.onAnyNode(ctx, func(node Node) (err error) {
+		w.source, w.asked = w.nodes.nameOf(node), n
+		if w.source == "" {
+			return refusal.New(refusal.Unavailable, "a node's address has just changed")
+		}
 		p.Encoded, err = w.askAndNoteOutage(ctx, node, n, detail, wait)
 		if err != nil {
-			return err
+			return denials.count(node, err)
 		}
 		p.Manifest, err = w.verify(ctx, node, p.Encoded, n, detail)
 		if _, isForged := errors.AsType[forgery](err); !isForged {

@@ -44,13 +44,18 @@ func (s *Store) isProvenGone(state *rules.State, n round.Number) bool {
 	if _, isGivenUp := state.Gaps.Of(n); isGivenUp {
 		return true
 	}
+	return s.vouchedAfter(state, n) >= max(state.Settings.RetainRounds, 1)
+}
+
+// vouchedAfter counts the rounds after n for which two nodes have vouched.
+func (s *Store) vouchedAfter(state *rules.State, n round.Number) int {
 	for _, r := range state.SortedRounds() {
 		if r.Number > n && r.IsPublished() {
 			s.isVouchedFor(state, r.Number) // which remembers the answer
 		}
 	}
 	later := slices.DeleteFunc(s.vouched.list(), func(other round.Number) bool { return other <= n })
-	return len(later) >= max(state.Settings.RetainRounds, 1)
+	return len(later)
 }
 
 // isVouchedFor reports whether two nodes have signed that a round published.

@@ -3,6 +3,7 @@
 package download
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -23,18 +24,21 @@ type Service struct {
 	Blobs *blobs.Store
 	// Lacking returns the shards of a bank's update that this node can get from nowhere.
 	Lacking func(round.Number, round.Bank) []int
-	Log     *slog.Logger
+	// SawPublished returns the last round that this node knows to have published, whatever the ledger says now.
+	SawPublished func() round.Number
+	Log          *slog.Logger
 
 	sent sentShards
 }
 
 // Latest describes the latest published round to a bank, or with "" to an operator. The answer is linearizable.
 func (d *Service) Latest(ctx context.Context, bank round.Bank) (*api.RoundInfo, error) {
+	published := d.SawPublished()
 	state, err := d.View.FreshRounds(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if err := state.CheckLatest(); err != nil {
+	if err := cmp.Or(state.CheckLatest(), state.CheckKeeps(published)); err != nil {
 		return nil, err
 	}
 	d.putBack(ctx, state, state.Latest)
@@ -47,14 +51,21 @@ func (d *Service) Latest(ctx context.Context, bank round.Bank) (*api.RoundInfo, 
 
 // Round describes a round that has opened and has not expired.
 func (d *Service) Round(ctx context.Context, number round.Number, bank round.Bank) (*api.RoundInfo, error) {
+	published := d.SawPublished()
 	state, err := d.stateFor(ctx, number)
+	if err == nil {
+		err = state.CheckMayDeny(number, published)
+	}
 	if err != nil {
 		return nil, err
 	}
-	r := state.Rounds[number]
+	r := recordOf(state, number)
 	if r == nil {
 		d.putBack(ctx, state, number)
 		_, err := retained(state, number)
+		if refusal.Is(err, refusal.Expired) && !d.Blobs.MayHaveExpired(state, number) {
+			err = errNoRecord(number)
+		}
 		refused := refusal.From(err)
 		refused.InDoubt = bank != "" && (state.LacksRecord(number) ||
 			refusal.Is(err, refusal.Expired, refusal.Abandoned) && !d.isOver(ctx, state, number))
@@ -70,6 +81,15 @@ func (d *Service) Round(ctx context.Context, number round.Number, bank round.Ban
 		info.WantsReceipt = d.Blobs.WantsReceipt(number)
 	}
 	return info, nil
+}
+
+// recordOf passes over a record that calls a round published against the head, or against an operator's order.
+func recordOf(state *rules.State, number round.Number) *round.Round {
+	r := state.Rounds[number]
+	if r != nil && r.IsPublished() && state.Readable(number) != nil {
+		return nil
+	}
+	return r
 }
 
 // stateFor reads the ledger, unless the latest round has retired. Every bank asks about that one as it submits
@@ -102,7 +122,7 @@ func (d *Service) isOver(ctx context.Context, state *rules.State, number round.N
 // not wait for the ledger if the node knows the round, so an election does not hold it up.
 func (d *Service) Placement(ctx context.Context, number round.Number, bank round.Bank) (*api.RoundInfo, error) {
 	state, err := d.View.Current()
-	if _, outOfTouch := d.View.OutOfTouch(); err != nil || outOfTouch || state.Rounds[number] == nil {
+	if _, outOfTouch := d.View.OutOfTouch(); err != nil || outOfTouch || recordOf(state, number) == nil {
 		return d.Round(ctx, number, bank)
 	}
 	return d.View.RoundInfo(state, state.Rounds[number], bank), nil
@@ -132,14 +152,18 @@ func retained(s *rules.State, number round.Number) (*round.Round, error) {
 		return nil, err
 	}
 	if s.LacksRecord(number) {
-		return nil, refusal.New(refusal.Unavailable,
-			"the ledger has lost the record of round %d, which has not expired; try again, and tell the operator", number)
+		return nil, errNoRecord(number)
 	}
 	if s.Rounds[number] == nil {
 		return nil, refusal.New(refusal.Expired,
 			"the aggregate of round %d is no longer kept; fetch the latest, round %d", number, s.Latest)
 	}
 	return s.Rounds[number], nil
+}
+
+func errNoRecord(number round.Number) error {
+	return refusal.New(refusal.Unavailable,
+		"the ledger has lost the record of round %d, which has not expired; try again, and tell the operator", number)
 }
 
 // Manifest returns a round's manifest as soon as the round is published. It
@@ -154,7 +178,7 @@ func (d *Service) Manifest(ctx context.Context, number round.Number, wait time.D
 func (d *Service) AwaitManifest(
 	ctx context.Context, number round.Number, wait time.Duration, waiting func(*rules.State) time.Duration,
 ) (*blobs.Manifest, error) {
-	mark, until := d.View.Ledger.Now(), time.Now().Add(wait)
+	published, mark, until := d.SawPublished(), d.View.Ledger.Now(), time.Now().Add(wait)
 	state, err := d.View.Current()
 	if err != nil {
 		return nil, err
@@ -169,7 +193,7 @@ func (d *Service) AwaitManifest(
 			return nil, err
 		}
 	}
-	if err := state.Readable(number); err != nil {
+	if err := cmp.Or(state.CheckMayDeny(number, published), state.Readable(number)); err != nil {
 		refused, r := refusal.From(err), state.Rounds[number]
 		refused.Closed = r != nil && r.Phase == round.Closed
 		return nil, refused

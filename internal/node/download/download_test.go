@@ -70,7 +70,7 @@ func withNode(t *testing.T, test func(t *testing.T, x fixture)) {
 		})
 		must.Do(files.Put(theShard.Result(result.Sum), sum))
 		must.Do(files.Put(theShard.Result(result.Aggregate), aggregate))
-		x := fixture{&Service{View: v, Blobs: files}, t, peers}
+		x := fixture{&Service{View: v, Blobs: files, SawPublished: func() round.Number { return 0 }}, t, peers}
 		x.commit(func(s *rules.State) (*rules.Change, error) { return s.Next(rules.Clock{}) })
 		test(t, x)
 	})

@@ -232,12 +232,8 @@ func (v *vouching) examine(state *rules.State, mem *memory) error {
 // checkNoneSkipped refuses a round unless an operator has given up all those between it and the one that it follows.
 // Any other of them may have published, and a forger would then have two histories.
 func checkNoneSkipped(state *rules.State, r *round.Round) error {
-	for n := r.Previous + 1; n < r.Number; {
-		gap, isGivenUp := state.Gaps.Of(n)
-		if !isGivenUp {
-			return fmt.Errorf("round %d passes over round %d, which no operator has given up", r.Number, n)
-		}
-		n = min(gap.Last, r.Number) + 1
+	if n := state.FirstNotGivenUp(r.Previous+1, r.Number); n < r.Number {
+		return fmt.Errorf("round %d passes over round %d, which no operator has given up", r.Number, n)
 	}
 	return nil
 }

@@ -57,6 +57,11 @@ func (c *Conn) Order(ctx context.Context, operator round.Signer, what policy.Ins
 	return c.OrderAt(ctx, *tip, operator, what)
 }
 
+// CheckedTip is Tip, but the node refuses a ledger whose rounds are not borne out by signatures and its own memory.
+func (c *Conn) CheckedTip(ctx context.Context) (*policy.Tip, error) {
+	return callFor[policy.Tip](ctx, c, http.MethodGet, "/v1/orders/tip?checked=1", nil)
+}
+
 // Tip asks where the chain of orders ends, and how far the rounds have come.
 func (c *Conn) Tip(ctx context.Context) (*policy.Tip, error) {
 	return callFor[policy.Tip](ctx, c, http.MethodGet, "/v1/orders/tip", nil)

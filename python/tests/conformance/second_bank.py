@@ -4,6 +4,7 @@ It checks what it is told, but keeps nothing on disk, and knows no key holders, 
 """
 
 import base64
+import contextlib
 import hashlib
 import http.client
 import json
@@ -234,6 +235,20 @@ class Cluster:
         except http.client.IncompleteRead as cut:
             return self.call("GET", path, at=replicas[::-1], held=cut.partial)
 
+    def await_publication(self, round: int) -> None:
+        """Return once two nodes say that a round has published."""
+        agreed: set[str] = set()
+        give_up = time.monotonic() + PATIENCE_S
+        while len(agreed) < 2:
+            require(time.monotonic() < give_up, "no second node says that the round has published")
+            for node in self.urls.keys() - agreed:
+                with contextlib.suppress(RefusalError, ConnectionError, TimeoutError):
+                    _, info = self._ask(
+                        node, "GET", f"/v1/rounds/{round}", None, {"Sealedsum-Protocol": PROTOCOL}
+                    )
+                    if json.loads(info)["phase"] in ("published", "retired"):
+                        agreed.add(node)
+
     def round_info(self, method: str, path: str, body: Json = None) -> Json:
         info = json.loads(self.call(method, path, body))
         self.urls |= {node["name"]: node["url"] for node in info["nodes"]}
@@ -371,6 +386,7 @@ class SecondBank:
     def fetch(self, round: int) -> tuple[Tensors, Manifest]:
         manifest = self._manifest(round, "wait_ms=5000")
         self._check_vouchers(manifest, self._notices_of(manifest))
+        self.cluster.await_publication(round)
         key = self.kit.key_to_decrypt(manifest.key_id)
         require(json.loads(manifest.format_json) == key.plan["residue"], "the format is not the key's")
         require(manifest.terms.is_at_least(self.kit.terms), "the round's terms are too weak")

@@ -1,0 +1,140 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
+)
+
+// firstAskedLies is answerWith for one node: the first that gets such a call from now on.
+func (w *world) firstAskedLies(path string, lie func(e *exchange)) {
+	var liar atomic.Value
+	w.answerWith(path, func(e *exchange) {
+		liar.CompareAndSwap(nil, e.URL.Hostname())
+		if liar.Load() == e.URL.Hostname() {
+			lie(e)
+		}
+	})
+}
+
+// holdBack brings round 1 to where any node could publish it, and lets none do so.
+func (w *world) holdBack() {
+	var isHeld atomic.Bool
+	withhold := func(ops []ledger.Op) []ledger.Op {
+		if slices.ContainsFunc(ops, func(op ledger.Op) bool { return bytes.Contains(op.Value, []byte(`"published"`)) }) {
+			isHeld.Store(true)
+			time.Sleep(time.Second)
+			return nil
+		}
+		return ops
+	}
+	for i := range 3 {
+		w.node(nodeName(i)).kv.rewrite.Store(&withhold)
+	}
+	w.submit(1, 0, 1, 2, 3)
+	w.within(wait, "the vouchers", func(s *rules.State) bool { return isHeld.Load() && s.Latest == 0 })
+}
+
+func TestOneNodeCannotShowARoundThatDidNotPublish(t *testing.T) {
+	inMemory(t, specOf(3, 4, 0), func(w *world) {
+		w.holdBack()
+		s := w.state()
+		published := must.Get(s.Next(rules.Clock{Now: time.Now()})).Rounds[0]
+		m := s.ManifestOf(published)
+		roundtest.Vouch(m, w.nodeKit(nodeName(0)).Credentials, w.nodeKit(nodeName(1)).Credentials)
+		expect := func(when string, code client.Code) {
+			w.firstAskedLies("/manifest", func(e *exchange) { e.reply(record.Shorten(m.Bytes(), record.Short)) })
+			w.expectRefusal("promise 4", "a fetch "+when, w.fetch(1, 1), code, "round 1")
+			if last := must.Get(w.bank(1).Status(w.Context())).LatestPublished; last != 0 {
+				w.Errorf("promise 4: %s, the bank takes round %d for published", when, last)
+			}
+		}
+		expect("before the abandonment", client.ErrNotPublished)
+		must.Do(operate.Abandon(w.Context(), w.operator, 1, "it is stuck"))
+		expect("after the abandonment", client.ErrAbandoned)
+		must.Get(w.ledger.Update(w.Context(), func(s *rules.State) (*rules.Change, error) {
+			return &rules.Change{Head: new(s.Head), Rounds: []*round.Round{published}}, nil
+		}))
+		expect("with a forged record", client.ErrAbandoned)
+	})
+}
+
+// The liar has kept the operator's order back, and files it once the round has published.
+func TestARoundThatWasFetchedIsNotCalledAbandoned(t *testing.T) {
+	inMemory(t, specOf(3, 4, 0), func(w *world) {
+		abandon := must.Get(w.state().Tip().Sign(w.operator.Credentials(), time.Now(),
+			policy.Instruction{Abandon: &policy.Abandonment{Round: 1, Reason: "it is stuck"}}))
+		before := w.state().Head
+		w.play(1, 0, 1, 2, 3)
+		must.Get(w.ledger.Update(w.Context(), func(s *rules.State) (*rules.Change, error) {
+			head, gone := s.Head, []round.Number{1, 2}
+			head.Newest, head.Latest, head.LatestManifest, head.LatestLinks = 1, 0, before.LatestManifest, nil
+			return &rules.Change{
+				Head: &head, Retire: gone, Drop: gone, Orders: []*policy.SignedOrder{abandon}, FirstOrder: 1,
+			}, nil
+		}))
+		ctx, cancel := context.WithTimeout(w.Context(), wait)
+		defer cancel()
+		_, err := w.bank(1).Fetch(ctx, 1, 0)
+		w.expectRefusal("promise 4", "another bank's fetch", err, client.ErrUnavailable, "")
+	})
+}
+
+func TestOneNodeCannotPassOffAnOlderRoundAsTheLatest(t *testing.T) {
+	inMemory(t, specOf(3, 4, 0), func(w *world) {
+		w.play(1, 0, 1, 2, 3)
+		w.play(2, 0, 1, 2, 3)
+		first := must.Get(json.Marshal(must.Get(w.operator.Round(w.Context(), 1))))
+		for i, lie := range []func(*exchange){
+			func(e *exchange) { e.reply(first) },
+			func(e *exchange) { e.refuse(refusal.New(refusal.NotPublished, "no round has published")) },
+		} {
+			w.firstAskedLies("/latest", lie)
+			if a, err := w.bank(i+1).Fetch(w.Context(), client.Latest, 0); err != nil || a.Manifest.Round != 2 {
+				w.Errorf("promise 5: after lie %d, a bank does not get round 2 as the latest: %v", i, err)
+			}
+		}
+	})
+}
+
+func TestNodesDoNotRepeatAHeadThatWasSetBack(t *testing.T) {
+	inMemory(t, specOf(3, 4, 0), func(w *world) {
+		w.play(1, 0, 1, 2, 3)
+		w.play(2, 0, 1, 2, 3)
+		time.Sleep(time.Second)
+		w.deleteRecords(func(h *round.Head) { h.Latest, h.Newest = 1, 2 }, 2, 3)
+		ctx, cancel := context.WithTimeout(w.Context(), wait)
+		defer cancel()
+		_, err := w.bank(1).Fetch(ctx, client.Latest, 0)
+		w.expectRefusal("promise 5", "a fetch of the latest round", err, client.ErrUnavailable, "saw round 2 published")
+	})
+}
+
+func TestOneNodeCannotDenyAPublishedRound(t *testing.T) {
+	inMemory(t, specOf(3, 4, 0), func(w *world) {
+		w.play(1, 0, 1, 2, 3)
+		for _, code := range []refusal.Code{refusal.Expired, refusal.NotPublished} {
+			for _, path := range []string{"/rounds/1", "/manifest", "/shards/"} {
+				w.firstAskedLies(path, func(e *exchange) { e.refuse(refusal.New(code, "so says one node")) })
+				if err := w.fetch(1, 1); err != nil {
+					w.Errorf("promise 4: one node says %s to %s, and the bank gets: %v", code, path, err)
+				}
+			}
+		}
+	})
+}
