@@ -184,6 +184,7 @@ func (f *forger) overdue(s *rules.State, n round.Number) (signatures []identity.
 type impostor struct {
 	name   round.NodeName
 	url    string
+	nodes  []kit.Address // it and its accomplice
 	bank   *client.Bank
 	kitDir string
 
@@ -221,9 +222,8 @@ func (v *victim) impostor(node, bank int) *impostor {
 	must.Do(os.CopyFS(dir, os.DirFS(v.BankKit(bank))))
 	must.Do(filepath.WalkDir(dir, func(path string, _ os.DirEntry, err error) error { return os.Chmod(path, 0o700) }))
 	must.Do(os.RemoveAll(filepath.Join(dir, "state", "nodes.json")))
-	must.Do(kit.SetNodes(dir, []kit.Address{
-		{Name: string(i.name), URL: i.url}, {Name: devcluster.NodeName(2), URL: accomplice.URL},
-	}))
+	i.nodes = []kit.Address{{Name: string(i.name), URL: i.url}, {Name: devcluster.NodeName(2), URL: accomplice.URL}}
+	must.Do(kit.SetNodes(dir, i.nodes))
 	i.kitDir = dir
 	i.bank = must.Get(client.Open(dir, client.Options{Patience: clustertest.Patience}))
 	return i
