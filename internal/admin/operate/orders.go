@@ -26,9 +26,50 @@ import (
 // It succeeds only once two nodes have said that the order is carried out. The first may only
 // pretend, and keep the signed order for a worse moment. If it was honest, the second does nothing.
 func Order(ctx context.Context, c *remote.Cluster, what policy.Instruction) (*api.Outcome, error) {
-	return giveToWitnesses(ctx, c, &what, func(conn *api.Conn) (*api.Outcome, error) {
-		return conn.Order(ctx, c.Credentials(), what)
+	if what.Open != 0 { // It names its round, so it can take effect only once, however often it is signed.
+		return giveToWitnesses(ctx, c, &what, func(conn *api.Conn) (*api.Outcome, error) {
+			return conn.Order(ctx, c.Credentials(), what)
+		})
+	}
+	return giveOnce(ctx, c, &what, func(conn *api.Conn) (*policy.Tip, error) { return conn.Tip(ctx) })
+}
+
+// giveOnce sends one signed order to every witness and on every retry, since a second could undo an order that another
+// operator gave in between. It signs again, at the tip that place returns, only if the first has lapsed.
+func giveOnce(
+	ctx context.Context, c *remote.Cluster, what *policy.Instruction, place func(*api.Conn) (*policy.Tip, error),
+) (*api.Outcome, error) {
+	var signed *policy.SignedOrder
+	return giveToWitnesses(ctx, c, what, func(conn *api.Conn) (*api.Outcome, error) {
+		if signed != nil {
+			outcome, err := conn.Give(ctx, signed)
+			if !refusal.Is(err, refusal.Unavailable) || !hasLapsed(ctx, c, conn, signed) {
+				return outcome, err
+			}
+		}
+		tip, err := place(conn)
+		if err != nil {
+			return nil, err
+		}
+		next, err := tip.Sign(c.Credentials(), time.Now(), *what)
+		if err != nil {
+			return nil, err
+		}
+		signed = next
+		return conn.Give(ctx, signed)
 	})
+}
+
+// hasLapsed reports whether the tip is known to have moved on without an order.
+// The chain is read second, so it has the order if that is what moved the tip.
+func hasLapsed(ctx context.Context, c *remote.Cluster, conn *api.Conn, signed *policy.SignedOrder) bool {
+	o := signed.Peek()
+	tip, err := conn.Tip(ctx)
+	if err != nil || *tip == (policy.Tip{Position: o.After, Moment: o.At}) {
+		return false
+	}
+	chain, err := c.Orders(ctx)
+	return err == nil && !slices.ContainsFunc(chain, func(s *policy.SignedOrder) bool { return s.Text == signed.Text })
 }
 
 // OrderAfresh is Order for an instruction that is worked out from what the cluster has, and so would undo any order
@@ -41,7 +82,7 @@ func OrderAfresh(
 	var what policy.Instruction
 	var after *round.Position
 	var failure error
-	outcome, err := giveToWitnesses(ctx, c, &what, func(conn *api.Conn) (*api.Outcome, error) {
+	outcome, err := giveOnce(ctx, c, &what, func(conn *api.Conn) (*policy.Tip, error) {
 		tip, err := conn.Tip(ctx)
 		if err == nil && (after == nil || *after != tip.Position) {
 			// A node that holds an order back can name the end that will follow it, of which workOut would know nothing.
@@ -60,7 +101,7 @@ func OrderAfresh(
 		if err != nil {
 			return nil, err
 		}
-		return conn.OrderAt(ctx, policy.Tip{Position: *after, Moment: tip.Moment}, c.Credentials(), what)
+		return &policy.Tip{Position: *after, Moment: tip.Moment}, nil
 	})
 	return outcome, cmp.Or(failure, err)
 }

@@ -75,6 +75,11 @@ func (c *Conn) OrderAt(
 	if err != nil {
 		return nil, err
 	}
+	return c.Give(ctx, order)
+}
+
+// Give sends a signed order. A node that has it in the chain already only confirms that.
+func (c *Conn) Give(ctx context.Context, order *policy.SignedOrder) (*Outcome, error) {
 	return callFor[Outcome](ctx, c, http.MethodPost, "/v1/orders", order)
 }
 
