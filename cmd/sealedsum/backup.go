@@ -56,9 +56,14 @@ func newBackupCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&f.isNew, "new", false, "begin a new backup, even if the folder has had one that is gone")
 	return federationCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
 		f.stateDir = stateFolderOf(cmd)
-		index, err := f.run(ctx, c)
+		index, verdict, err := f.run(ctx, c)
 		if err != nil {
 			return err
+		}
+		if err := verdict.CheckWhole(); err != nil {
+			warnOfGaps(cmd, index)
+			return refusal.New(refusal.VerificationFailed, "%s. The rest is saved in %s, and no earlier backup is deleted",
+				refusal.From(err).Message, f.out)
 		}
 		return printIndex(cmd, f.out, index)
 	})
@@ -80,72 +85,89 @@ func parseAge(text string) (time.Duration, error) {
 	return age, nil
 }
 
-func (f backupFlags) run(ctx context.Context, c *remote.Cluster) (index *backup.Index, err error) {
+func (f backupFlags) run(ctx context.Context, c *remote.Cluster) (index *backup.Index, v backup.Verdict, err error) {
 	a, err := archive.Open(ctx, f.out)
 	if err != nil {
-		return nil, err
+		return nil, v, err
 	}
 	places := backup.PlacesIn(f.stateDir)
 	isArchive := archive.IsS3(f.out) || !a.IsEmpty()
 	if !isArchive && !f.isNew {
 		if err := places.Check(ctx, c, f.out); err != nil {
-			return nil, err
+			return nil, v, err
 		}
 	}
 	note, prune := places.Keep, func() error { return a.Prune(ctx, f.keep) }
 	if isArchive || f.recipients != nil {
-		index, err = f.toArchive(ctx, c)
+		index, v, err = f.toArchive(ctx, c)
 	} else {
-		index, err = backup.From(c).Backup(ctx, f.out)
+		index, v, err = f.toFolder(ctx, c)
 		prune = func() error { return backup.Prune(f.out, c.Kit(), f.keep) }
 	}
 	if err != nil {
-		return nil, err
+		return nil, v, err
+	}
+	if v.Lacks != nil { // The nodes are not told, so that the alert for an old backup fires.
+		places.Remember(f.out)
+		return index, v, nil
 	}
 	if archive.IsS3(f.out) {
 		note = backup.Announce
 	}
 	if err := note(ctx, c, f.out); err != nil {
-		return nil, fmt.Errorf("the backup in %s is complete, but the nodes have not noted it: %w", f.out, err)
+		return nil, v, fmt.Errorf("the backup in %s is complete, but the nodes have not noted it: %w", f.out, err)
 	}
 	if f.keep > 0 {
 		if err := prune(); err != nil {
-			return nil, fmt.Errorf("the backup in %s is complete, but older ones are not pruned: %w", f.out, err)
+			return nil, v, fmt.Errorf("the backup in %s is complete, but older ones are not pruned: %w", f.out, err)
 		}
 	}
-	return index, nil
+	return index, v, nil
 }
 
-func (f backupFlags) toArchive(ctx context.Context, c *remote.Cluster) (*backup.Index, error) {
+func (f backupFlags) toFolder(ctx context.Context, c *remote.Cluster) (_ *backup.Index, v backup.Verdict, _ error) {
+	made, err := backup.From(c).Backup(ctx, f.out)
+	if err != nil {
+		return nil, v, err
+	}
+	stored, err := backup.Open(made.Place(), c.Kit())
+	if err == nil {
+		v, err = stored.Examine(c.Kit())
+	}
+	return made.Index, v, err
+}
+
+func (f backupFlags) toArchive(ctx context.Context, c *remote.Cluster) (_ *backup.Index, v backup.Verdict, _ error) {
 	if !archive.IsS3(f.out) && backup.IsIn(f.out) {
-		return nil, refusal.New(refusal.BadRequest, "%s has a backup that is not encrypted: choose another folder", f.out)
+		return nil, v, refusal.New(refusal.BadRequest,
+			"%s has a backup that is not encrypted: choose another folder", f.out)
 	}
 	dir, release, err := f.holdStage(c)
 	if err != nil {
-		return nil, err
+		return nil, v, err
 	}
 	defer release()
 	a, err := archive.Open(ctx, f.out) // It may have waited for another run.
 	if err != nil {
-		return nil, err
+		return nil, v, err
 	}
 	draft, err := a.Begin(ctx, f.recipients)
 	if err != nil {
-		return nil, err
+		return nil, v, err
 	}
 	staged, err := backup.From(c).Stage(ctx, dir)
 	if err != nil {
-		return nil, err
+		return nil, v, err
 	}
-	marks, err := staged.MarksAfter(c.Kit(), draft.Marks(), f.out)
+	marks, v, err := staged.MarksAfter(c.Kit(), draft.Marks(), f.out)
 	if err != nil {
-		return nil, err
+		return nil, v, err
 	}
 	files, err := staged.Files(c.Kit())
 	if err != nil {
-		return nil, err
+		return nil, v, err
 	}
-	return staged.Index, draft.Commit(ctx, dir, files, marks)
+	return staged.Index, v, draft.Commit(ctx, dir, files, marks)
 }
 
 // holdStage returns the folder in which a backup is made and audited. If the state folder can keep that, the next
@@ -160,12 +182,16 @@ func (f backupFlags) holdStage(c *remote.Cluster) (dir string, release func() er
 	return dir, func() error { return os.RemoveAll(dir) }, err
 }
 
-func printIndex(cmd *cobra.Command, dir string, index *backup.Index) error {
+func warnOfGaps(cmd *cobra.Command, index *backup.Index) {
 	for _, warning := range index.Warnings {
 		cmd.PrintErrln("Warning:", warning)
 	}
+}
+
+func printIndex(cmd *cobra.Command, dir string, index *backup.Index) error {
+	warnOfGaps(cmd, index)
 	summary := *index
-	summary.Ledger, summary.Orders, summary.FirstModelOrders = nil, nil, nil
+	summary.Ledger, summary.Orders, summary.FirstModelOrders, summary.Models = nil, nil, nil, nil
 	return printResult(cmd, summary, func(w io.Writer) {
 		if index.Last == 0 {
 			fmt.Fprintf(w, "%s has no round of model %s, since none has published yet.\n",

@@ -13,6 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sealedsum/sealedsum/internal/admin/archive"
+	"github.com/sealedsum/sealedsum/internal/admin/backup"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/textfile"
 )
@@ -24,7 +26,7 @@ type backupOpener func(ctx context.Context, place string) (dir string, cleanup f
 func addBackupFlags(cmd *cobra.Command) backupOpener {
 	keyFile := cmd.Flags().String("identity", "", "for an encrypted backup, a `file` with its secret key from age-keygen")
 	at := cmd.Flags().Time("at", time.Time{}, []string{time.RFC3339, time.DateOnly},
-		"from S3 or an encrypted folder, take the last backup made by this `time` (default: the newest)")
+		"take the last backup made by this `time` (default: the newest)")
 	return func(ctx context.Context, place string) (string, func(), error) {
 		a, err := archive.Open(ctx, place)
 		if err != nil {
@@ -32,8 +34,7 @@ func addBackupFlags(cmd *cobra.Command) backupOpener {
 		}
 		if a.IsEmpty() && !archive.IsS3(place) {
 			if !at.IsZero() {
-				err = refusal.New(refusal.BadRequest,
-					"%s is a plain folder: in place of --at, copy an index from its folder earlier over index.json", place)
+				place, err = backup.MadeBy(place, *at)
 			}
 			return place, func() {}, err
 		}
@@ -54,6 +55,28 @@ func addBackupFlags(cmd *cobra.Command) backupOpener {
 		cmd.PrintErrf("The backup of %s from %s is in %s until this command ends.\n", made.Format(time.RFC3339), place, dir)
 		return dir, cleanup, nil
 	}
+}
+
+// nameLastWhole says which backup at a place is the last that lacks nothing.
+func nameLastWhole(ctx context.Context, place string, k *kit.Kit) string {
+	var name string
+	a, err := archive.Open(ctx, place)
+	if err == nil && a.IsEmpty() {
+		name, err = backup.LastWhole(place, k)
+	} else if err == nil {
+		var made time.Time
+		made, err = a.LastWhole(ctx)
+		if !made.IsZero() {
+			name = fmt.Sprintf("%s --at %s", place, made.Format(time.RFC3339Nano))
+		}
+	}
+	switch {
+	case err != nil:
+		return fmt.Sprintf("The other backups there cannot be read: %v", err)
+	case name == "":
+		return "No backup there is whole"
+	}
+	return fmt.Sprintf("The last whole backup is '%s'", name)
 }
 
 func readIdentities(path string) ([]age.Identity, error) {
@@ -85,8 +108,8 @@ func newUnpackCommand() *cobra.Command {
 			return err
 		}
 		defer cleanup()
-		if dir == args[0] {
-			return refusal.New(refusal.BadRequest, "%s has no packed backup: a plain folder can be used as it is", dir)
+		if dir == args[0] || backup.IsIn(args[0]) {
+			return refusal.New(refusal.BadRequest, "%s has no packed backup: a plain folder can be used as it is", args[0])
 		}
 		if err := os.Mkdir(*out, 0o700); err != nil {
 			return err

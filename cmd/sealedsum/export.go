@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
+	"github.com/sealedsum/sealedsum/internal/admin/archive"
 	"github.com/sealedsum/sealedsum/internal/admin/backup"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -23,6 +25,12 @@ func newExportCommand() *cobra.Command {
 	last := cmd.Flags().Uint64("to", 0, "the last round (default: the highest published)")
 	require(cmd, "out")
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
+		a, err := archive.Open(ctx, *out)
+		if err != nil {
+			return err
+		} else if !a.IsEmpty() {
+			return fmt.Errorf("%s holds an encrypted backup, which an export would spoil: choose another folder", *out)
+		}
 		index, err := backup.From(c).Export(ctx, *out, round.Number(*first), round.Number(*last))
 		if err != nil {
 			return err

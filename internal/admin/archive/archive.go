@@ -3,6 +3,8 @@
 //	backups/N              the catalogue of backup N, which is written last and never changed
 //	files/N/PATH.HASH      a file of a backup's folder that was new in backup N; with .age if it is encrypted
 //
+// The first half of HASH names the file and its recipients, and the second the bytes that are stored.
+//
 // Backup N names only objects under files/N, and objects that backup N-1 names. So once it exists, an object under
 // that number or a lower one which no catalogue names will never be needed, whatever another run is doing.
 package archive
@@ -29,16 +31,14 @@ import (
 type store interface {
 	list(ctx context.Context, folder string) ([]object, error)
 	get(ctx context.Context, name string) (io.ReadCloser, error)
-	// put returns the object's version.
-	put(ctx context.Context, name string, data []byte) (string, error)
+	put(ctx context.Context, name string, data []byte) error
 	// create fails with fs.ErrExist if there is such an object.
 	create(ctx context.Context, name string, data []byte) error
 	remove(ctx context.Context, name string) error
 }
 
 type object struct {
-	// version changes if the object is overwritten.
-	name, version string
+	name string
 	// modified is by the store's clock.
 	modified time.Time
 }
@@ -104,11 +104,10 @@ type catalogue struct {
 }
 
 type file struct {
-	Path    string     `json:"path"`
-	Bytes   int64      `json:"bytes"`
-	Hash    round.Hash `json:"hash"`
-	Object  string     `json:"object"`
-	Version string     `json:"version"`
+	Path   string     `json:"path"`
+	Bytes  int64      `json:"bytes"`
+	Hash   round.Hash `json:"hash"`
+	Object string     `json:"object"`
 }
 
 // isManifest takes the name of a file or of its object.

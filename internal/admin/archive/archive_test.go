@@ -45,9 +45,8 @@ func (d *daily) list(ctx context.Context, top string) ([]object, error) {
 	return objects, err
 }
 
-func (d *daily) put(ctx context.Context, name string, data []byte) (version string, err error) {
-	err = d.around(name, func() (err error) { version, err = d.store.put(ctx, name, data); return err })
-	return version, err
+func (d *daily) put(ctx context.Context, name string, data []byte) error {
+	return d.around(name, func() error { return d.store.put(ctx, name, data) })
 }
 
 func (d *daily) create(ctx context.Context, name string, data []byte) error {
@@ -212,7 +211,7 @@ func testPruning(fresh func() world) {
 	must.Do(w.open().Prune(w.Context(), day))
 	w.expect(6, 5, 3, 2)
 
-	must.Get(w.store.put(w.Context(), "files/00000001/a stranger's", []byte("?")))
+	must.Do(w.store.put(w.Context(), "files/00000001/a stranger's", []byte("?")))
 	withHole := filesAfter(7)
 	delete(withHole, "manifests/1")
 	must.Do(w.send(withHole, sound))
@@ -270,7 +269,7 @@ func testKeys(fresh func() world) {
 	}
 
 	d := must.Get(w.open().Begin(w.Context(), []string{w.key.Recipient().String()}))
-	must.Get(w.store.put(w.Context(), w.objects("rounds/1/")[0].name, must.Get(d.encrypt([]byte("forged")))))
+	must.Do(w.store.put(w.Context(), w.objects("rounds/1/")[0].name, must.Get(d.encrypt([]byte("forged")))))
 	if err := extract(w.key); !refusal.Is(err, refusal.VerificationFailed) {
 		w.Errorf("a forged file gives %v", err)
 	}
@@ -279,7 +278,7 @@ func testKeys(fresh func() world) {
 	w.expect(2)
 
 	outside := file{Path: "../outside", Object: "files/empty", Hash: round.HashOf(nil)}
-	must.Get(w.store.put(w.Context(), outside.Object, nil))
+	must.Do(w.store.put(w.Context(), outside.Object, nil))
 	forged := catalogue{Format: format, Files: []file{outside}}
 	must.Do(w.store.create(w.Context(), catalogueName(9), must.Get(forged.encode())))
 	if err := extract(); !refusal.Is(err, refusal.VerificationFailed) {
@@ -296,4 +295,46 @@ func testRemovedModel(fresh func() world) {
 	must.Do(w.backUpAndPrune(4))
 	must.Do(w.backUpAndPrune(5))
 	w.expect(5, 3)
+}
+
+func inAFolder(t *testing.T) (world, folder) {
+	dir, direct := folder(t.TempDir()), func(_ string, change func() error) error { return change() }
+	return world{t, &daily{dir, direct}, must.Get(age.GenerateHybridIdentity())}, dir
+}
+
+// rot flips a bit, and leaves the file's size and time.
+func rot(path string) {
+	data, info := must.Get(os.ReadFile(path)), must.Get(os.Stat(path))
+	data[len(data)/2] ^= 1
+	must.Do(os.WriteFile(path, data, 0o600))
+	must.Do(os.Chtimes(path, info.ModTime(), info.ModTime()))
+}
+
+// Bug 337.
+func TestACorruptObjectIsWrittenAgain(t *testing.T) {
+	w, dir := inAFolder(t)
+	must.Do(w.backUpAndPrune(2))
+	rot(dir.path(w.objects("manifests/1")[0].name))
+	must.Do(w.backUpAndPrune(3))
+	w.expect(3)
+	if sound := w.objects("manifests/2"); len(sound) != 1 {
+		t.Errorf("a sound object was sent again: %v", sound)
+	}
+}
+
+func TestNothingIsPrunedForABackupThatCannotBeReadBack(t *testing.T) {
+	for _, spoiled := range []string{"files/", "backups/"} {
+		w, dir := inAFolder(t)
+		must.Do(w.backUpAndPrune(2))
+		err := w.through(func(name string, change func() error) error {
+			must.Do(change())
+			if strings.HasPrefix(name, spoiled) {
+				rot(dir.path(name))
+			}
+			return nil
+		}).backUpAndPrune(3)
+		if !refusal.Is(err, refusal.VerificationFailed) || len(w.objects("rounds/1/")) != 1 {
+			t.Errorf("a store that spoils %s gives %v, and has %v", spoiled, err, w.objects(""))
+		}
+	}
 }

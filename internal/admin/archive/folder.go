@@ -3,7 +3,6 @@ package archive
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -18,9 +17,10 @@ type folder string
 
 func (f folder) path(name string) string { return filepath.Join(string(f), name) }
 
-func versionOf(info fs.FileInfo) string { return fmt.Sprint(info.Size(), info.ModTime().UnixNano()) }
-
 func (f folder) list(_ context.Context, top string) (objects []object, err error) {
+	if info, err := os.Stat(string(f)); err == nil && !info.IsDir() {
+		return nil, nil // It may be an index in a plain folder.
+	}
 	err = fs.WalkDir(os.DirFS(f.path(".")), top, func(name string, entry fs.DirEntry, err error) error {
 		var info fs.FileInfo
 		if err == nil {
@@ -30,7 +30,7 @@ func (f folder) list(_ context.Context, top string) (objects []object, err error
 			return nil
 		}
 		if err == nil && name != top && !entry.IsDir() {
-			objects = append(objects, object{name, versionOf(info), info.ModTime()})
+			objects = append(objects, object{name, info.ModTime()})
 		}
 		return err
 	})
@@ -41,15 +41,8 @@ func (f folder) get(_ context.Context, name string) (io.ReadCloser, error) {
 	return os.Open(f.path(name))
 }
 
-func (f folder) put(_ context.Context, name string, data []byte) (string, error) {
-	if err := f.write(durable.WriteFile, name, data); err != nil {
-		return "", err
-	}
-	info, err := os.Stat(f.path(name))
-	if err != nil {
-		return "", err
-	}
-	return versionOf(info), nil
+func (f folder) put(_ context.Context, name string, data []byte) error {
+	return f.write(durable.WriteFile, name, data)
 }
 
 func (f folder) create(_ context.Context, name string, data []byte) error {

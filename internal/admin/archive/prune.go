@@ -10,7 +10,8 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/backup"
 )
 
-var ownObject = regexp.MustCompile(`^files/\d{8,}/.+\.[0-9a-f]{32}(\.age)?$`)
+// ownObject splits an object's name into what its file decides, and the hash of the stored bytes.
+var ownObject = regexp.MustCompile(`^(files/\d{8,}/.+\.[0-9a-f]{16})([0-9a-f]{16})(\.age)?$`)
 
 // Prune deletes the backups that are more than keep older than the newest, by the store's clock, and then the objects
 // that only they needed. It keeps every manifest and, of each model, the last backup that passed its audit and the

@@ -13,6 +13,7 @@ import (
 	"filippo.io/age"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sealedsum/sealedsum/internal/admin/backup"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -52,7 +53,7 @@ func (a *Archive) lastBy(ctx context.Context, by time.Time) (*catalogue, error) 
 		if err != nil {
 			return nil, err
 		}
-		if oldest = c.Made; by.IsZero() || !c.Made.Truncate(time.Second).After(by) {
+		if oldest = c.Made; by.IsZero() || backup.WasMadeBy(c.Made, by) {
 			return a.read(ctx, o.name, withManifests)
 		}
 	}
@@ -71,16 +72,10 @@ func (a *Archive) fetch(ctx context.Context, c *catalogue, f file, keys []age.Id
 	if !filepath.IsLocal(f.Path) || !filepath.IsLocal(f.Object) {
 		return nil, damaged
 	}
-	body, err := a.store.get(ctx, f.Object)
+	data, err := a.stored(ctx, f)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, damaged
 	} else if err != nil {
-		return nil, err
-	}
-	defer body.Close()
-	const headerBytes = 1 << 20
-	data, err := io.ReadAll(io.LimitReader(body, 2*f.Bytes+headerBytes))
-	if err != nil {
 		return nil, err
 	}
 	if c.Recipients != nil {
@@ -93,6 +88,31 @@ func (a *Archive) fetch(ctx context.Context, c *catalogue, f file, keys []age.Id
 		return nil, damaged
 	}
 	return data, nil
+}
+
+// stored returns the bytes of a file's object.
+func (a *Archive) stored(ctx context.Context, f file) ([]byte, error) {
+	body, err := a.store.get(ctx, f.Object)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	const headerBytes = 1 << 20
+	return io.ReadAll(io.LimitReader(body, 2*f.Bytes+headerBytes))
+}
+
+// LastWhole returns the time of the newest backup that lacked nothing when it was made, or zero.
+func (a *Archive) LastWhole(ctx context.Context) (time.Time, error) {
+	for _, o := range a.catalogues {
+		c, err := a.read(ctx, o.name, withoutManifests)
+		if err != nil {
+			return time.Time{}, err
+		}
+		if c.Marks.AreWhole() {
+			return c.Made, nil
+		}
+	}
+	return time.Time{}, nil
 }
 
 func decrypt(sealed []byte, keys []age.Identity) ([]byte, error) {

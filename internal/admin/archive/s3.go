@@ -136,7 +136,7 @@ func (b *bucket) list(ctx context.Context, top string) (objects []object, _ erro
 			return nil, b.explain(o.Err)
 		}
 		if strings.HasPrefix(o.Key, options.Prefix) {
-			objects = append(objects, object{strings.TrimPrefix(o.Key, b.prefix), o.ETag, o.LastModified})
+			objects = append(objects, object{strings.TrimPrefix(o.Key, b.prefix), o.LastModified})
 		}
 	}
 	return objects, ctx.Err() // A listing that is cancelled just ends.
@@ -147,25 +147,24 @@ func (b *bucket) get(ctx context.Context, name string) (io.ReadCloser, error) {
 	return body, b.explain(err)
 }
 
-func (b *bucket) upload(ctx context.Context, name string, data []byte, o minio.PutObjectOptions) (string, error) {
+func (b *bucket) upload(ctx context.Context, name string, data []byte, o minio.PutObjectOptions) error {
 	// One request leaves no parts behind if it is interrupted.
 	const largestRequest = 5 << 30
 	o.SendContentMd5, o.DisableMultipart = true, int64(len(data)) < largestRequest
-	sent, err := b.client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), o)
-	return sent.ETag, err
+	_, err := b.client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), o)
+	return err
 }
 
-func (b *bucket) put(ctx context.Context, name string, data []byte) (string, error) {
-	version, err := b.upload(ctx, name, data, minio.PutObjectOptions{})
-	return version, b.explain(err)
+func (b *bucket) put(ctx context.Context, name string, data []byte) error {
+	return b.explain(b.upload(ctx, name, data, minio.PutObjectOptions{}))
 }
 
 func (b *bucket) create(ctx context.Context, name string, data []byte) error {
 	var onlyIfNew minio.PutObjectOptions
 	onlyIfNew.SetMatchETagExcept("*")
-	_, err := b.upload(ctx, name, data, onlyIfNew)
+	err := b.upload(ctx, name, data, onlyIfNew)
 	if minio.ToErrorResponse(err).StatusCode == http.StatusNotImplemented { // Such a store suits one job at a time.
-		_, err = b.upload(ctx, name, data, minio.PutObjectOptions{})
+		err = b.upload(ctx, name, data, minio.PutObjectOptions{})
 	}
 	return b.explain(err)
 }

@@ -55,8 +55,9 @@ func (a *Archive) Begin(ctx context.Context, keys []string) (d *Draft, err error
 // Marks are those of the newest backup, or nil.
 func (d *Draft) Marks() backup.Marks { return d.previous.Marks }
 
-// Commit sends those of a folder's files that the store lacks, and then the catalogue. If it
-// is interrupted, the earlier backups are as they were, and the next run uses what it has sent.
+// Commit sends those of a folder's files of which the store has no sound copy, and then the catalogue.
+// It reads everything back, old or new.
+// If it is interrupted, the earlier backups are as they were, and the next run uses what it has sent.
 func (d *Draft) Commit(ctx context.Context, dir string, paths []string, marks backup.Marks) error {
 	c := catalogue{Format: format, Made: time.Now().UTC(), Recipients: d.keys, Marks: marks}
 	var err error
@@ -79,6 +80,9 @@ func (d *Draft) Commit(ctx context.Context, dir string, paths []string, marks ba
 	if now.newest() != d.newest() || errors.Is(err, fs.ErrExist) {
 		return refusal.New(refusal.Unavailable, "another backup to %s has finished meanwhile; try again", d.place)
 	}
+	if err == nil {
+		_, err = d.read(ctx, catalogueName(d.newest()+1), withManifests)
+	}
 	return err
 }
 
@@ -87,53 +91,85 @@ func (d *Draft) sendAll(ctx context.Context, dir string, paths []string) ([]file
 	if err != nil {
 		return nil, err
 	}
-	versions, intact := map[string]string{}, map[string]file{}
+	// A run that was interrupted may have sent some of this backup's objects.
+	sent, earlier := map[string][]string{}, map[string]file{}
 	for _, o := range objects {
-		versions[o.name] = o.version
-	}
-	for _, f := range d.previous.Files {
-		if version, exists := versions[f.Object]; exists && version == f.Version {
-			intact[f.Path] = f
+		if parts := ownObject.FindStringSubmatch(o.name); parts != nil {
+			sent[parts[1]] = append(sent[parts[1]], o.name)
 		}
 	}
-	if !slices.Equal(d.keys, d.previous.Recipients) {
-		clear(intact)
+	if slices.Equal(d.keys, d.previous.Recipients) {
+		for _, f := range d.previous.Files {
+			earlier[f.Path] = f
+		}
 	}
 	files := make([]file, len(paths))
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(inFlight)
 	for i, path := range paths {
 		g.Go(func() (err error) {
-			files[i], err = d.send(ctx, dir, path, intact[path], versions)
+			files[i], err = d.send(ctx, dir, path, earlier[path], sent)
 			return err
 		})
 	}
 	return files, g.Wait()
 }
 
-func (d *Draft) send(ctx context.Context, dir, path string, earlier file, versions map[string]string) (file, error) {
+func (d *Draft) send(ctx context.Context, dir, path string, earlier file, sent map[string][]string) (file, error) {
 	if err := ctx.Err(); err != nil {
 		return file{}, err
 	}
 	data, err := os.ReadFile(filepath.Join(dir, path))
-	f := file{Path: path, Bytes: int64(len(data)), Hash: round.HashOf(data)}
-	if err != nil || earlier.Hash == f.Hash {
-		return earlier, err
+	if err != nil {
+		return file{}, err
 	}
+	f := file{Path: path, Bytes: int64(len(data)), Hash: round.HashOf(data)}
 	content := round.HashOf(fmt.Append(nil, f.Hash, d.keys))
-	f.Object = fmt.Sprintf("files/%08d/%s.%.32s", d.newest()+1, path, content.String())
+	stem := fmt.Sprintf("files/%08d/%s.%.16s", d.newest()+1, path, content.String())
+	copies := sent[stem]
+	if earlier.Hash == f.Hash {
+		copies = append([]string{earlier.Object}, copies...)
+	}
+	for _, f.Object = range copies {
+		if isSound, err := d.readBack(ctx, f); isSound || err != nil {
+			return f, err
+		}
+	}
+	data, err = d.encrypt(data)
+	if err != nil {
+		return f, err
+	}
+	f.Object = fmt.Sprintf("%s%.16s", stem, round.HashOf(data).String())
 	if d.keys != nil {
 		f.Object += ".age"
 	}
-	var wasSent bool
-	if f.Version, wasSent = versions[f.Object]; wasSent {
-		return f, nil
+	if err := d.store.put(ctx, f.Object, data); err != nil {
+		return f, err
 	}
-	data, err = d.encrypt(data)
-	if err == nil {
-		f.Version, err = d.store.put(ctx, f.Object, data)
+	if isSound, err := d.readBack(ctx, f); isSound || err != nil {
+		return f, err
 	}
-	return f, err
+	return f, refusal.New(refusal.VerificationFailed,
+		"%s does not give %s back as it was written: check that disk or store", d.place, f.Object)
+}
+
+// readBack reports whether a file's object is there, with the bytes that were written. That needs no secret key.
+func (d *Draft) readBack(ctx context.Context, f file) (bool, error) {
+	parts := ownObject.FindStringSubmatch(f.Object)
+	if parts == nil || !filepath.IsLocal(f.Object) {
+		return false, nil
+	}
+	stored, err := d.stored(ctx, f)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, fmt.Errorf("%s cannot be read back; if that lasts, delete it and back up again: %w", f.Object, err)
+	}
+	hash := round.HashOf(stored)
+	if d.keys == nil {
+		return hash == f.Hash, nil
+	}
+	return strings.HasPrefix(hash.String(), parts[2]), nil
 }
 
 func (d *Draft) encrypt(data []byte) ([]byte, error) {

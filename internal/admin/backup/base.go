@@ -30,14 +30,15 @@ func (f folder) Put(name string, data []byte) error {
 }
 
 // ledgerAndBase is agreedSnapshot that also copies any base. That comes first, so the ledger has the round that pins it.
-func (s Source) ledgerAndBase(ctx context.Context, f folder) (*policy.Snapshot, *snapshot.Pin, error) {
+// It also counts the nodes that did not say which base they have.
+func (s Source) ledgerAndBase(ctx context.Context, f folder) (*policy.Snapshot, *snapshot.Pin, int, error) {
 	ledger, err := s.agreedSnapshot(ctx)
 	if err != nil || !ledger.Settings.Key.Residue.Differences && !endsInAStep(ledger) {
-		return ledger, nil, err
+		return ledger, nil, 0, err
 	}
-	kept, _, err := s.cluster.KeptBases(ctx)
+	kept, silent, err := s.cluster.KeptBases(ctx)
 	if err != nil || kept == nil {
-		return ledger, nil, err
+		return ledger, nil, silent, err
 	}
 	newest, files, tag := kept[0], snapshot.Folder{Files: f}, kept[0].Pin.Tag()
 	err = s.cluster.ReadBase(ctx, newest,
@@ -47,10 +48,10 @@ func (s Source) ledgerAndBase(ctx context.Context, f folder) (*policy.Snapshot, 
 		err = errOvertaken
 	}
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, 0, err
 	}
 	ledger, err = s.agreedSnapshot(ctx)
-	return ledger, newest.Pin, err
+	return ledger, newest.Pin, silent, err
 }
 
 func endsInAStep(ledger *policy.Snapshot) bool {
@@ -59,34 +60,18 @@ func endsInAStep(ledger *policy.Snapshot) bool {
 	})
 }
 
-// lacksModel reports whether a backup's last round is a step to which its base and its sums do not lead.
-func (index *Index) lacksModel() bool {
-	if !endsInAStep(index.Ledger) {
-		return false
-	}
-	if index.Base == nil {
-		return true
-	}
-	for n := index.Last; n >= max(index.Base.Round, 1); n = lastPublished(index.Ledger, n-1) {
-		if !slices.Contains(index.WithSums, n) {
-			return true
-		}
-	}
-	return false
-}
-
-// checkHasModel warns of a backup that lacks the model, and lets it replace none that has it.
-func (f folder) checkHasModel(index *Index) error {
-	if !index.lacksModel() {
+// checkLeadsToModel says why not, if a backup's last round is a step to which its base and its sums do not lead.
+func (e *Export) checkLeadsToModel() error {
+	if !endsInAStep(e.Ledger) {
 		return nil
 	}
-	const why = "the nodes have no snapshot of the base from which the retained rounds lead on: " +
-		"back up again once the banks have fetched another round"
-	if old, err := f.index(); err == nil && old.Ledger != nil && old.Base != nil && !old.lacksModel() {
-		return fmt.Errorf("%s is left as it was, since %s", f, why)
-	}
-	index.warn("this backup lacks the model itself, since %s", why)
-	return nil
+	return e.policy.course.Check(e.Base, e.Last, func(n round.Number) *round.Round {
+		i := slices.IndexFunc(e.Ledger.Rounds, func(r *round.Round) bool { return r != nil && r.Number == n })
+		if i < 0 || !slices.Contains(e.WithSums, n) {
+			return nil
+		}
+		return e.Ledger.Rounds[i]
+	})
 }
 
 // eachChunk hands use the backup's snapshot of the base, verified, if it has one.

@@ -19,7 +19,7 @@ type Whole []*Export
 
 // OpenWhole reads the indexes of a backup, and checks nothing else.
 func OpenWhole(dir string, k *kit.Kit) (Whole, error) {
-	first, err := Open(dir, k)
+	first, err := OpenModel(dir, k, policy.FirstModel)
 	if err != nil {
 		return nil, err
 	}
@@ -69,6 +69,7 @@ func (w Whole) CopyEssentials(put func(name string, data []byte) error) error {
 func (e *Export) copyEssentials(to sink) error {
 	const here folder = "."
 	index := *e.Index
+	index.Models = nil // Their indexes change too, and the copy has only one of each.
 	index.WithSums = slices.DeleteFunc(slices.Clone(e.WithSums), func(n round.Number) bool {
 		return !slices.ContainsFunc(e.Ledger.Rounds, func(r *round.Round) bool { return r.Number == n })
 	})

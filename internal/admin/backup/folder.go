@@ -2,7 +2,7 @@
 // copy with no cluster and no key. An export is a folder:
 //
 //	index.json                 which rounds it has, under a checksum; written last
-//	earlier/ROUND-HASH.json    in a backup, each index that a later one has replaced
+//	earlier/ROUND-HASH.json    in a backup, each index that a later one has replaced, or that was set aside
 //	manifests/N                a manifest, with its vouchers
 //	rounds/N/SHARD.aggregate   what banks download, for the rounds still retained
 //	rounds/N/SHARD.sum         the exact sum, which no bank may see
@@ -50,6 +50,9 @@ type Index struct {
 	Warnings []string `json:"warnings,omitempty"`
 	// Ledger is set in a backup.
 	Ledger *policy.Snapshot `json:"ledger,omitempty"`
+	// Models has the hash of each added model's index, so that writing this one finishes the backup of them all.
+	// Without it, their indexes are matched by the times of the files.
+	Models map[string]round.Hash `json:"models,omitempty"`
 	// Base is the snapshot in the folder "base", in a backup of a model of differences.
 	Base *snapshot.Pin `json:"base,omitempty"`
 	// Orders is the chain of operators' orders, which says which nodes were revoked.
@@ -171,9 +174,7 @@ func (f folder) replaceIndex(index *Index) error {
 
 // keepEarlier copies the index with its time, which Prune goes by.
 func (f folder) keepEarlier(old []byte) error {
-	var header struct{ Last round.Number }
-	_ = json.Unmarshal(old, &header) // it is only for the name
-	path := filepath.Join(f.earlierPath(), fmt.Sprintf("%d-%.16s.json", header.Last, round.HashOf(old).String()))
+	path := f.earlierPathOf(old)
 	if err := f.write(path, old); err != nil {
 		return err
 	}
@@ -182,6 +183,14 @@ func (f folder) keepEarlier(old []byte) error {
 	}
 	return nil
 }
+
+func (f folder) earlierPathOf(encoded []byte) string {
+	var header struct{ Last round.Number }
+	_ = json.Unmarshal(encoded, &header) // it is only for the name
+	return filepath.Join(f.earlierPath(), fmt.Sprint(header.Last, earlierSuffix(round.HashOf(encoded))))
+}
+
+func earlierSuffix(index round.Hash) string { return fmt.Sprintf("-%.16s.json", index.String()) }
 
 func (f folder) writeIndex(index *Index) error {
 	encoded, err := index.encode()

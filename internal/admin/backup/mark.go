@@ -4,10 +4,7 @@ package backup
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
@@ -26,34 +23,44 @@ type Mark struct {
 	PassedAudit  bool         `json:"passed_audit"`
 	// HasModel says that a bank with nothing but its key could get the last round's result from it.
 	HasModel bool `json:"has_model"`
+	// IsWhole says that it lacks no round and no manifest either.
+	IsWhole bool `json:"is_whole,omitempty"`
 }
 
 // Marks has one for each model, by its name. That of the first is "".
 type Marks map[string]Mark
 
-// Stage is Backup into a folder that is only a cache, and that the caller has to itself. It keeps no earlier backup.
-func (s Source) Stage(ctx context.Context, dir string) (*Export, error) {
-	added, _ := fs.Glob(os.DirFS(dir), "models/*/"+indexFile)
-	for _, name := range append(added, indexFile) {
-		if err := os.Remove(filepath.Join(dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
+// AreWhole reports whether a restore would bring back everything.
+func (marks Marks) AreWhole() bool {
+	for _, m := range marks {
+		if !m.IsWhole && !(m.PassedAudit && m.HasModel) {
+			return false
 		}
 	}
-	if _, err := s.Backup(ctx, dir); err != nil {
-		return nil, err
-	}
-	if err := Prune(dir, s.cluster.Kit(), 0); err != nil {
-		return nil, err
-	}
-	return Open(dir, s.cluster.Kit())
+	return true
 }
 
-// MarksAfter audits a backup that is to follow another at some place. It refuses one that
-// cannot be restored, or that lacks any of the other's rounds or orders.
-func (e *Export) MarksAfter(k *kit.Kit, earlier Marks, place string) (Marks, error) {
-	marks := Marks{}
-	return marks, e.everyModel(k, func(m *Export) error {
-		found, err := m.checkBackup()
+// Stage is Backup into a folder that is only a cache, and that the caller has to itself.
+// It keeps the earlier backup only until the new one is there.
+func (s Source) Stage(ctx context.Context, dir string) (*Export, error) {
+	s.isStaging = true
+	staged, err := s.Backup(ctx, dir)
+	if err != nil {
+		return nil, err
+	}
+	k := s.cluster.Kit()
+	if err := staged.everyModel(k, func(m *Export) error { return os.RemoveAll(m.folder.earlierPath()) }); err != nil {
+		return nil, err
+	}
+	return staged, Prune(dir, k, 0)
+}
+
+// MarksAfter is Examine for a backup that is to follow another at some place.
+// It also refuses one that lacks any of the other's rounds or orders.
+func (e *Export) MarksAfter(k *kit.Kit, earlier Marks, place string) (marks Marks, v Verdict, err error) {
+	marks = Marks{}
+	err = e.everyModel(k, func(m *Export) error {
+		own, err := v.add(m)
 		if err != nil {
 			return err
 		}
@@ -63,10 +70,11 @@ func (e *Export) MarksAfter(k *kit.Kit, earlier Marks, place string) (Marks, err
 		marks[m.Model] = Mark{
 			Genesis: m.policy.genesis, Last: m.Last, LastManifest: m.LastManifest,
 			Orders: m.Ledger.Orders.Count, LastOrder: m.Ledger.Orders.Hash,
-			PassedAudit: found.CheckWhole(place) == nil, HasModel: m.hasModel(),
+			PassedAudit: own.Audit == nil, HasModel: m.hasModel(), IsWhole: own.Lacks == nil,
 		}
 		return nil
 	})
+	return marks, v, err
 }
 
 // continues is for a backup that has been checked.
@@ -95,11 +103,11 @@ func (e *Export) passesAudit() bool {
 	return err == nil && found.CheckWhole(string(e.folder)) == nil
 }
 
-func (index *Index) hasModel() bool {
-	if index.Ledger == nil || index.lacksModel() {
+func (e *Export) hasModel() bool {
+	if e.Ledger == nil || e.checkLeadsToModel() != nil {
 		return false
 	}
-	return index.Last == 0 || slices.Contains(index.WithSums, index.Last)
+	return e.Last == 0 || slices.Contains(e.WithSums, e.Last)
 }
 
 // IsIn reports whether a folder may have a plain export or backup.

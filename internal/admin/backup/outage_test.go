@@ -84,7 +84,7 @@ func TestBackupIsNeverSilentlyWithoutSignatures(t *testing.T) {
 	for name := range direct.Nodes() {
 		must.Get(direct.Conn(name).Round(ctx, 1)) // brings the node's view up to date
 	}
-	backUp := func(t *testing.T, patience time.Duration, f fault) (string, *Index, error) {
+	backUp := func(t *testing.T, patience time.Duration, f fault) (string, *Export, error) {
 		t.Parallel()
 		operator := remote.New(k, func(node http.RoundTripper) http.RoundTripper { return faultyLink{f, node} })
 		operator.Patience = patience

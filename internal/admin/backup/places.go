@@ -80,9 +80,16 @@ func (p Places) Keep(ctx context.Context, c *remote.Cluster, dir string) error {
 	if err != nil {
 		return err
 	}
-	note, noteAbove := p.notesOf(own)
-	_, _ = p.create(note), p.create(noteAbove) // If they fail, Check refuses any folder without a backup.
+	p.Remember(dir)
 	return register(ctx, c, own)
+}
+
+// Remember notes that only here. If it cannot, Check refuses any folder without a backup.
+func (p Places) Remember(dir string) {
+	if own, err := hashesOf(dir); err == nil {
+		note, noteAbove := p.notesOf(own)
+		_, _ = p.create(note), p.create(noteAbove)
+	}
 }
 
 // Announce tells the nodes of a backup to an address, which cannot be a disk that is not mounted.

@@ -85,28 +85,45 @@ func Prune(dir string, k *kit.Kit, keep time.Duration) error {
 	if err != nil {
 		return err
 	}
-	return e.everyModel(k, func(m *Export) error { return m.prune(k, keep) })
-}
-
-func (e *Export) prune(k *kit.Kit, keep time.Duration) error {
-	kept, err := e.pruneIndexes(k, keep)
+	kept, err := e.prune(k, keep, nil)
 	if err != nil {
 		return err
 	}
+	return e.eachModel(k, func(m *Export) error {
+		named := map[string]bool{}
+		for _, first := range kept {
+			if place, err := first.placeOfModel(m.Model); err == nil { // It may be older than the model.
+				named[place] = true
+			}
+		}
+		present, err := Open(string(m.folder), k)
+		if err == nil {
+			_, err = present.prune(k, keep, named)
+		}
+		return err
+	})
+}
+
+// prune prunes one model's folder, but for the indexes that are named. It returns the backups that stay.
+func (e *Export) prune(k *kit.Kit, keep time.Duration, named map[string]bool) ([]*Export, error) {
+	kept, err := e.pruneIndexes(k, keep, named)
+	if err != nil {
+		return nil, err
+	}
 	names, err := e.folder.dataFiles()
 	for _, name := range names {
-		if !slices.ContainsFunc(kept, func(index *Index) bool { return index.needs(name) }) {
+		if !slices.ContainsFunc(kept, func(b *Export) bool { return b.needs(name) }) {
 			file := filepath.Join(string(e.folder), name)
 			err = cmp.Or(err, os.Remove(file))
 			_ = os.Remove(filepath.Dir(file)) // This fails until the folder is empty.
 		}
 	}
-	return err
+	return kept, err
 }
 
 // pruneIndexes returns those that stay, once the others are durably gone.
-func (e *Export) pruneIndexes(k *kit.Kit, keep time.Duration) ([]*Index, error) {
-	kept := []*Index{e.Index}
+func (e *Export) pruneIndexes(k *kit.Kit, keep time.Duration, named map[string]bool) ([]*Export, error) {
+	kept := []*Export{e}
 	earlier, err := e.folder.earlier()
 	if err != nil || earlier == nil {
 		return kept, err
@@ -114,16 +131,15 @@ func (e *Export) pruneIndexes(k *kit.Kit, keep time.Duration) ([]*Index, error) 
 	hasAudited, hasModel := e.passesAudit(), e.hasModel()
 	for _, info := range earlier {
 		file := filepath.Join(e.folder.earlierPath(), info.Name())
-		index, err := e.folder.readIndex(file)
+		old, err := Open(file, k)
 		if err != nil {
 			return nil, errors.Join(errors.New("no ciphertext is pruned until this index is mended or deleted"), err)
 		}
-		trust, err := newVoucherPolicy(k, index)
-		isLastAudited := !hasAudited && err == nil && (&Export{index, e.folder, trust}).passesAudit()
-		isLastWithModel := !hasModel && index.hasModel()
+		isLastAudited := !hasAudited && old.passesAudit()
+		isLastWithModel := !hasModel && old.hasModel()
 		hasAudited, hasModel = hasAudited || isLastAudited, hasModel || isLastWithModel
-		if isLastAudited || isLastWithModel || time.Since(info.ModTime()) < keep {
-			kept = append(kept, index)
+		if named[file] || isLastAudited || isLastWithModel || time.Since(info.ModTime()) < keep {
+			kept = append(kept, old)
 		} else if err := os.Remove(file); err != nil {
 			return nil, err
 		}

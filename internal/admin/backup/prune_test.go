@@ -32,7 +32,9 @@ func testPruning(t *testing.T, f folder, k *kit.Kit) {
 }
 
 func testMarks(t *testing.T, e *Export, k *kit.Kit) {
-	own := must.Get(e.MarksAfter(k, nil, "there"))[""]
+	marks, _, err := e.MarksAfter(k, nil, "there")
+	must.Do(err)
+	own := marks[""]
 	_, first, _ := e.folder.manifest(e.policy, 1)
 	if !own.PassedAudit || !own.HasModel {
 		t.Errorf("a sound backup is marked %+v", own)
@@ -47,7 +49,7 @@ func testMarks(t *testing.T, e *Export, k *kit.Kit) {
 	} {
 		earlier := own
 		edit(&earlier)
-		if _, err := e.MarksAfter(k, Marks{"": earlier}, "there"); (err == nil) != (name == "its own past") {
+		if _, _, err := e.MarksAfter(k, Marks{"": earlier}, "there"); (err == nil) != (name == "its own past") {
 			t.Errorf("following a backup with %s gives %v", name, err)
 		}
 	}
