@@ -66,6 +66,8 @@ type confirmationFile struct {
 	*policy.Confirmation
 	// Nodes are all that the authority has dealt kits for. They need no signature, since they only say where to look.
 	Nodes []round.Address `json:"nodes,omitempty"`
+	// MayHoldKey are those who were struck off only after the newest key was made.
+	MayHoldKey []string `json:"may_hold_key,omitempty"`
 	dealer.Permit
 }
 
@@ -111,7 +113,7 @@ func confirmWith(d *dealer.Dealer, first round.Number, id round.RestoreID, p dea
 		return nil, err
 	}
 	c, err := d.Confirm(first, id)
-	return &confirmationFile{c, operate.AddressesIn(nodes), p}, err
+	return &confirmationFile{c, operate.AddressesIn(nodes), d.MayHoldKey(), p}, err
 }
 
 // confirmationFor checks the authority's file. Without one, it signs with the authority's folder if the operator's

@@ -60,7 +60,7 @@ func newRestoreCommand() *cobra.Command {
 			return err
 		}
 		defer cleanup()
-		if err := r.read(ctx, dir); err != nil {
+		if err := r.read(ctx, args[0], dir); err != nil {
 			return err
 		}
 		switch {
@@ -83,9 +83,13 @@ type restoration struct {
 	ledger *policy.Snapshot // the first model's, in the backup
 	known  seen
 	lost   []lostOrder
+
+	verdict backup.Verdict
+	// others names the backups at the same place that the operator may prefer.
+	others []string
 }
 
-func (r *restoration) read(ctx context.Context, dir string) (err error) {
+func (r *restoration) read(ctx context.Context, place, dir string) (err error) {
 	r.first, err = r.cluster(ctx)
 	if err != nil {
 		return err
@@ -111,7 +115,25 @@ func (r *restoration) read(ctx context.Context, dir string) (err error) {
 		r.known = r.known.with(seen{Newest: map[string]round.Number{e.Model: used}})
 		err = cmp.Or(err, given.checkLatest(r.cmd, e.Ledger.Head.Latest))
 	}
-	return cmp.Or(err, r.backup[0].CheckBackup(), r.backup[0].CheckModels(r.first.Kit()))
+	if err != nil {
+		return err
+	}
+	return r.examine(ctx, place)
+}
+
+func (r *restoration) examine(ctx context.Context, place string) (err error) {
+	r.verdict, err = r.backup[0].Examine(r.first.Kit())
+	if err != nil {
+		return err
+	}
+	if r.verdict.Lacks != nil {
+		r.others = append(r.others, nameLastWhole(ctx, place, r.first.Kit())+".")
+	}
+	later, err := r.backup[0].Later()
+	if later != "" {
+		r.others = append(r.others, fmt.Sprintf("The backup '%s' has later rounds. Its audit says if it is whole.", later))
+	}
+	return err
 }
 
 func (r *restoration) plan(founders []policy.Founder) policy.RestorePlan {
@@ -145,7 +167,8 @@ func (r *restoration) writePlan(ctx context.Context, out string, gone, revoke []
 		return err
 	}
 	plan := r.plan(founders)
-	effects := r.effects(&policy.Warrant{Plan: plan})
+	w := &policy.Warrant{Plan: plan}
+	effects := append(r.effects(w), leftOut(w, r.known.Nodes)...)
 	if isDryRun(r.cmd) {
 		return goAhead(r.cmd, effects...)
 	}
@@ -164,7 +187,17 @@ func (r *restoration) effects(w *policy.Warrant) []string {
 	for _, f := range w.Plan.Founders {
 		names = append(names, string(f.Name))
 	}
-	effects := []string{fmt.Sprintf("The backup has passed its audit, and goes to %s.", strings.Join(names, ", "))}
+	quality := "has passed its audit"
+	if r.verdict.Lacks != nil {
+		quality = "is NOT WHOLE"
+	} else if r.verdict.Audit != nil {
+		quality = "fails its audit for signatures that a restore does not need"
+	}
+	effects := []string{fmt.Sprintf("The backup %s, and goes to %s.", quality, strings.Join(names, ", "))}
+	for _, what := range r.verdict.Lacks {
+		effects = append(effects, fmt.Sprintf("LOST: it lacks %s.", what))
+	}
+	effects = append(effects, r.others...)
 	for _, e := range r.backup {
 		effects = append(effects, fmt.Sprintf("LOST: any round of model %s after round %d.",
 			cmp.Or(e.Model, policy.FirstModel), e.Ledger.Head.Latest))
@@ -178,6 +211,23 @@ func (r *restoration) effects(w *policy.Warrant) []string {
 	return effects
 }
 
+// leftOut names those of some nodes that are neither restored nor revoked.
+func leftOut(w *policy.Warrant, known []round.Address) []string {
+	var names []string
+	restored, out := round.Head{Nodes: w.Plan.Nodes()}, policy.SetOf(w.Out())
+	for _, node := range known {
+		if _, isIn := restored.Node(node.Name); !isIn && !out.Has(round.RevocationOfNode(node.Name)) {
+			names = append(names, string(node.Name))
+		}
+	}
+	if names == nil {
+		return nil
+	}
+	slices.Sort(names)
+	return []string{fmt.Sprintf("Silent, and left out: %s. A disk that is left there may have more than the backup.",
+		strings.Join(slices.Compact(names), ", "))}
+}
+
 func (r *restoration) carryOut(ctx context.Context, file string) error {
 	confirmed, err := readConfirmation(file, r.first.Credentials())
 	if err != nil {
@@ -187,30 +237,47 @@ func (r *restoration) carryOut(ctx context.Context, file string) error {
 	if err := r.checkWarrant(w); err != nil {
 		return err
 	}
-	if err := goAhead(r.cmd, append(r.effects(w), fmt.Sprintf("The next round is %d.", w.FirstRound))...); err != nil {
+	known := slices.Concat(r.known.Nodes, confirmed.Nodes)
+	effects := append(r.effects(w), leftOut(w, known)...)
+	if err := goAhead(r.cmd, append(effects, fmt.Sprintf("The next round is %d.", w.FirstRound))...); err != nil {
 		return err
 	}
-	c, err := r.refound(ctx, r.first, w, slices.Concat(r.known.Nodes, confirmed.Nodes))
-	if err == nil {
-		err = r.publishLetters(ctx, c, confirmed.Permit)
+	if err := r.checkWhole(); err != nil {
+		r.cmd.PrintErrln("Warning:", err)
 	}
+	c, err := r.refound(ctx, r.first, w, known)
 	if err != nil {
 		return err
 	}
-	orders, err := r.repeatOrders(ctx, c, w, confirmed.Key)
+	orders, err := r.bringUpToDate(ctx, c, confirmed)
 	if err != nil {
-		return fmt.Errorf("the cluster is restored, and waits: give what is missing by hand, and run "+
-			"'sealedsum round resume --confirmation %s'. %w", file, err)
+		orders.print(r.cmd.ErrOrStderr())
+		return failedResult{fmt.Errorf("the cluster is restored, and waits: %w. See to that, and run this again. To go "+
+			"on without those orders, run 'sealedsum round resume --confirmation %s'", err, file), unfinished{orders}}
 	}
 	if _, err := resumeAll(ctx, r.cmd, c, confirmed); err != nil {
-		return fmt.Errorf("the cluster is restored, and waits for 'sealedsum round resume': %w", err)
+		orders.print(r.cmd.ErrOrStderr())
+		err = fmt.Errorf("the cluster is restored, and waits for 'sealedsum round resume': %w", err)
+		return failedResult{err, unfinished{orders}}
 	}
 	r.collect(ctx, c)
-	result := map[string]any{"ok": true, "first_round": w.FirstRound, "orders": orders}
+	result := map[string]any{"ok": true, "first_round": w.FirstRound, "orders": orders, "lacks": r.verdict.Lacks}
 	return printResult(r.cmd, result, func(out io.Writer) {
 		orders.print(out)
 		fmt.Fprintf(out, "The cluster is restored, and every model goes on from round %d.\n", w.FirstRound)
 	})
+}
+
+// unfinished goes with the error of a restore that has not resumed.
+type unfinished struct {
+	Orders repetition `json:"orders"`
+}
+
+func (r *restoration) checkWhole() error {
+	if err := r.verdict.CheckWhole(); err != nil {
+		return refusal.New(refusal.VerificationFailed, "%s. %s", refusal.From(err).Message, strings.Join(r.others, " "))
+	}
+	return nil
 }
 
 func (r *restoration) checkWarrant(w *policy.Warrant) error {
@@ -235,16 +302,41 @@ func (r *restoration) refound(
 	return operate.Refound(ctx, first, r.backup, w, former, func(why string) { r.cmd.PrintErrln("Waiting for", why) })
 }
 
-func (r *restoration) publishLetters(ctx context.Context, c *remote.Cluster, permit dealer.Permit) error {
-	if permit.Rotation != nil {
-		if _, err := publishBundle(ctx, r.cmd, c, permit.Rotation); err != nil {
-			return fmt.Errorf("the cluster is restored, but lacks the authority's newest key: %w", err)
+// bringUpToDate repeats the lost orders, with the authority's newest key at its place among them.
+// It fails if anything is left that the first round needs.
+func (r *restoration) bringUpToDate(
+	ctx context.Context, c *remote.Cluster, confirmed *confirmationFile,
+) (repetition, error) {
+	again := repeater{first: c, warrant: confirmed.Warrant, key: confirmed.Key}
+	if confirmed.Rotation != nil {
+		// The key was planned for these. The second pass tries again any that is refused here.
+		before := ordersUpToKey(r.lost, confirmed.Key)
+		done := again.repeat(ctx, before)
+		if _, err := publishBundle(ctx, r.cmd, c, confirmed.Rotation); err != nil {
+			for _, o := range r.lost {
+				if !slices.Contains(before, o) {
+					done.leave(o, "it needs the newest key", true)
+				}
+			}
+			return done, fmt.Errorf("it lacks the authority's newest key: %w", err)
 		}
 	}
-	if permit.Letters != nil && !reflect.DeepEqual(permit.Letters, permit.Rotation) {
-		if _, err := publishBundle(ctx, r.cmd, c, permit.Letters); err != nil {
+	r.publishLetters(ctx, c, confirmed.Permit)
+	done := again.repeat(ctx, r.lost)
+	if done.Awaited != nil {
+		return done, fmt.Errorf("you must %s", strings.Join(done.Awaited, "; and "))
+	}
+	return done, nil
+}
+
+func (r *restoration) publishLetters(ctx context.Context, c *remote.Cluster, permit dealer.Permit) {
+	letters := permit.Letters
+	if slices.ContainsFunc(r.backup[0].Orders, func(s *policy.SignedOrder) bool { return s.Peek().Mail != 0 }) {
+		letters = cmp.Or(letters, permit.Rewritten)
+	}
+	if letters != nil && !reflect.DeepEqual(letters, permit.Rotation) {
+		if _, err := publishBundle(ctx, r.cmd, c, letters); err != nil {
 			r.cmd.PrintErrln("Warning: a member who had not picked up its last letter needs a new one:", err)
 		}
 	}
-	return nil
 }

@@ -5,19 +5,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"strings"
 
 	"github.com/sealedsum/sealedsum/internal/admin/backup"
-	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
-	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -82,18 +79,27 @@ func noteOrders(ctx context.Context, path string, c *remote.Cluster, ledger *pol
 	return cmp.Or(durable.MkdirAll(filepath.Dir(path), 0o700), durable.WriteFile(path, data, 0o600))
 }
 
-// outlastsRounds leaves out revocations and keys too, which the authority's warrant and letters bring back.
+// outlastsRounds leaves out revocations too, which the authority's warrant brings back.
 func outlastsRounds(o *policy.Order) bool {
-	if o.Amend != nil {
-		return o.Amend.Key == nil
+	return o.Amend != nil || o.Cap != nil || o.Terms != nil || o.AddModel != nil || o.Reshape != nil || o.RemoveModel != ""
+}
+
+// keyOfOrder returns the key in the banks' kits that an order moves its model to or keeps it under, or zero.
+func keyOfOrder(o *policy.Order) (key round.KeyID) {
+	if o.Amend != nil && o.Amend.Key != nil {
+		return o.Amend.Key.ID
+	} else if o.Reshape != nil {
+		return o.Reshape.BaseKey
 	}
-	return o.Cap != nil || o.Terms != nil || o.AddModel != nil || o.Reshape != nil || o.RemoveModel != ""
+	return key
 }
 
 // lostOrder is one that the kit has seen, and that a backup lacks.
 type lostOrder struct {
 	model string
 	*policy.Order
+	// isAgreed marks the second proposal of some terms, with which they came into force.
+	isAgreed bool
 }
 
 func (o lostOrder) String() string {
@@ -104,9 +110,18 @@ func (o lostOrder) String() string {
 	return what
 }
 
+// lostOrders lists them by model, each in its sequence. It leaves out the models that have been removed.
 func lostOrders(stateDir string, whole backup.Whole, models []string) (lost []lostOrder, err error) {
-	for _, model := range models {
-		kept, err := readSeenOrders(seenOrdersFile(stateDir, whole[0].Ledger.Head.Founding, model))
+	founding, err := foundingAfter(stateDir, whole[0])
+	if err != nil {
+		return nil, err
+	}
+	removed := policy.RemovedIn(whole[0].Orders)
+	for _, model := range models { // The first model comes first, with the removals.
+		if slices.Contains(removed, model) {
+			continue
+		}
+		kept, err := readSeenOrders(seenOrdersFile(stateDir, founding, model))
 		if err != nil {
 			return nil, err
 		}
@@ -114,17 +129,62 @@ func lostOrders(stateDir string, whole backup.Whole, models []string) (lost []lo
 		if i := slices.IndexFunc(whole, func(e *backup.Export) bool { return e.Model == model }); i >= 0 {
 			chain = whole[i].Orders
 		}
-		if kept.ResumedAt < resumedAt(chain) {
-			continue // The kit has not been used since an earlier restore.
-		}
-		for _, text := range kept.Texts {
-			o := (&policy.SignedOrder{Text: text}).Peek()
-			if n := o.Sequence(); n > uint64(len(chain)) || chain[n-1].Text != text {
-				lost = append(lost, lostOrder{model, o})
+		for _, o := range kept.notIn(chain, model) {
+			if o.RemoveModel != "" {
+				removed = append(removed, o.RemoveModel)
 			}
+			lost = append(lost, o)
 		}
 	}
-	return lost, nil
+	cameAndWent := func(name string) bool {
+		return slices.Contains(removed, name) && !slices.Contains(whole[0].Ledger.Models, name)
+	}
+	return slices.DeleteFunc(lost, func(o lostOrder) bool {
+		return cameAndWent(o.RemoveModel) || o.AddModel != nil && cameAndWent(o.AddModel.Name)
+	}), nil
+}
+
+func (kept seenOrders) notIn(chain []*policy.SignedOrder, model string) (lost []lostOrder) {
+	if kept.ResumedAt < resumedAt(chain) {
+		return nil // The kit has not been used since an earlier restore.
+	}
+	proposals := map[string]round.Terms{} // by operator
+	for _, text := range kept.Texts {
+		o := lostOrder{model: model, Order: (&policy.SignedOrder{Text: text}).Peek()}
+		if o.Terms != nil {
+			delete(proposals, o.Operator)
+			o.isAgreed = slices.Contains(slices.Collect(maps.Values(proposals)), *o.Terms)
+			proposals[o.Operator] = *o.Terms
+		}
+		if o.isAgreed {
+			clear(proposals)
+		}
+		if n := o.Sequence(); n > uint64(len(chain)) || chain[n-1].Text != text {
+			lost = append(lost, o)
+		}
+	}
+	return lost
+}
+
+// foundingAfter returns the founding under which the kit has noted what followed a backup. A backup that names none
+// is of a cluster that has got one since: the last that the kit has seen, of those with the backup's orders.
+func foundingAfter(stateDir string, first *backup.Export) (uint64, error) {
+	founding := first.Ledger.Head.Founding
+	if founding != 0 {
+		return founding, nil
+	}
+	all, err := readAllSeen(stateDir)
+	contradicts := func(o lostOrder) bool { return o.Sequence() <= uint64(len(first.Orders)) }
+	for other, s := range all {
+		kept, err := readSeenOrders(seenOrdersFile(stateDir, other, ""))
+		if err != nil {
+			return 0, err
+		}
+		if s.At[""].After(all[founding].At[""]) && !slices.ContainsFunc(kept.notIn(first.Orders, ""), contradicts) {
+			founding = other
+		}
+	}
+	return founding, err
 }
 
 // checkModelNotLost refuses the name of a model that the kit has seen, and that the cluster has never heard of.
@@ -144,105 +204,4 @@ func checkModelNotLost(ctx context.Context, first *remote.Cluster, stateDir, nam
 	}
 	return refusal.New(refusal.BadRequest, "cannot add model %q: a restore or a recovery has lost a model of that name, "+
 		"and banks remember its rounds; choose another name", name)
-}
-
-// repetition says what has become of the lost orders.
-type repetition struct {
-	Repeated []string `json:"repeated"`
-	ByHand   []string `json:"by_hand"`
-}
-
-func (r repetition) print(w io.Writer) {
-	for _, what := range r.Repeated {
-		fmt.Fprintf(w, "Repeated: %s.\n", what)
-	}
-	for _, what := range r.ByHand {
-		fmt.Fprintf(w, "NOT repeated, so give it again if it is still wanted: %s.\n", what)
-	}
-}
-
-// obstacle says why an order cannot be repeated as it was, under the banks' present key, or is empty.
-func (o lostOrder) obstacle(key round.KeyID) string {
-	switch shape := o.Reshape; {
-	case o.Terms != nil:
-		return "it takes two operators"
-	case o.AddModel != nil:
-		return "it needs another name, since banks remember what this one meant"
-	case shape != nil && shape.BaseKey != key:
-		return "it was planned for another key"
-	case shape != nil && shape.Plan.Differences:
-		return "it needs the model's weights"
-	}
-	return ""
-}
-
-// repeatOrders gives the lost orders again, in their order, but for those that an earlier run has given.
-// It goes on past one that is refused, and then fails.
-func (r *restoration) repeatOrders(
-	ctx context.Context, first *remote.Cluster, w *policy.Warrant, key round.KeyID,
-) (done repetition, refusals error) {
-	done = repetition{[]string{}, []string{}}
-	out := policy.SetOf(w.Out())
-	var c *remote.Cluster
-	var given []*policy.SignedOrder
-	for i, o := range r.lost {
-		if i == 0 || o.model != r.lost[i-1].model {
-			var err error
-			c, given, err = ordersSince(ctx, first, o.model, w.FirstRound)
-			if err != nil {
-				return done, err
-			}
-		}
-		at := slices.IndexFunc(given, func(s *policy.SignedOrder) bool {
-			return reflect.DeepEqual(s.Peek().Instruction, o.again())
-		})
-		switch {
-		case o.Cap != nil && out.Has(round.Revocation{Role: string(identity.Bank), Name: string(o.Cap.Bank)}):
-			continue
-		case o.RemoveModel != "" && !slices.Contains(r.ledger.Models, o.RemoveModel):
-			continue
-		case c == nil:
-			done.ByHand = append(done.ByHand, fmt.Sprintf("%s (there is no such model now)", o))
-			continue
-		case at >= 0:
-			given = slices.Delete(given, at, at+1)
-		case o.obstacle(key) != "":
-			done.ByHand = append(done.ByHand, fmt.Sprintf("%s (%s)", o, o.obstacle(key)))
-			continue
-		case resumedAt(given) != 0: // Rounds have gone on, so this could undo a later order.
-			continue
-		default:
-			given = nil // Those that follow this one must follow it again.
-			if _, err := operate.Order(ctx, c, o.again()); err != nil {
-				refusals = errors.Join(refusals, fmt.Errorf("cannot %s: %w", o, err))
-				continue
-			}
-		}
-		done.Repeated = append(done.Repeated, o.String())
-	}
-	return done, refusals
-}
-
-// again is the order's instruction, except that it deletes nothing that the restore has brought back.
-func (o lostOrder) again() policy.Instruction {
-	what := o.Instruction
-	if what.Amend != nil {
-		what.Amend = new(*what.Amend)
-		what.Amend.ExpireNow = false
-	}
-	return what
-}
-
-// ordersSince returns a model's cluster, or nil if there is no such model, and its orders since a restore.
-func ordersSince(
-	ctx context.Context, first *remote.Cluster, model string, restoredAt round.Number,
-) (*remote.Cluster, []*policy.SignedOrder, error) {
-	c, err := first.ForModel(ctx, model)
-	if refusal.Is(err, refusal.BadRequest) {
-		return nil, nil, nil
-	} else if err != nil {
-		return nil, nil, err
-	}
-	chain, err := c.Orders(ctx)
-	return c, slices.DeleteFunc(chain, func(s *policy.SignedOrder) bool { return s.Peek().At.Newest+1 < restoredAt }), err
 }

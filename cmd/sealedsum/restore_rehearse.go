@@ -20,11 +20,15 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // rehearse restores the backup onto three nodes of its own, reads every retained round back, and resumes.
 func (r *restoration) rehearse(ctx context.Context, genesisDir string) error {
+	if err := r.checkWhole(); err != nil {
+		return err
+	}
 	began := time.Now()
 	genesis, err := r.genesis(ctx, genesisDir)
 	if err != nil {
@@ -58,15 +62,17 @@ func (r *restoration) rehearse(ctx context.Context, genesisDir string) error {
 	if err != nil {
 		return err
 	}
-	orders, err := r.repeatOrders(ctx, first, w, w.Plan.Key)
-	if err == nil {
-		err = inEveryModel(ctx, first, func(c *remote.Cluster) error {
-			_, err := operate.Resume(ctx, c, confirmation)
-			return err
-		})
+	orders := repeater{first, w, w.Plan.Key, r.knowsNewerKey()}.repeat(ctx, r.lost)
+	err = inEveryModel(ctx, first, func(c *remote.Cluster) error {
+		_, err := operate.Resume(ctx, c, confirmation)
+		return err
+	})
+	if orders.refused != nil {
+		err = fmt.Errorf("a restore would wait, since it cannot %s", strings.Join(orders.refused, "; or "))
 	}
 	if err != nil {
-		return err
+		orders.print(r.cmd.ErrOrStderr())
+		return failedResult{err, unfinished{orders}}
 	}
 	took := time.Since(began)
 	result := map[string]any{
@@ -78,6 +84,17 @@ func (r *restoration) rehearse(ctx context.Context, genesisDir string) error {
 		fmt.Fprintf(out, "\nThe rehearsal has passed, in %s: its nodes served %d retained rounds whole, and resumed with "+
 			"round %d. They are gone again, and nothing real has changed.\n", took.Round(time.Second), audited, w.FirstRound)
 	})
+}
+
+// knowsNewerKey reports whether the kit has seen or published a key that the backup lacks.
+func (r *restoration) knowsNewerKey() bool {
+	orders := r.backup[0].Orders
+	isNewer := func(key round.KeyID) bool {
+		return key != round.KeyID{} && key != r.ledger.BaseKey() && len(ordersBefore(key, orders)) == len(orders)
+	}
+	published, _ := kit.PublishedKey(r.dir) // Without that note, the orders still say it.
+	return isNewer(published) ||
+		slices.ContainsFunc(r.lost, func(o lostOrder) bool { return isNewer(keyOfOrder(o.Order)) })
 }
 
 // genesis returns the federation's first roster and settings, which only nodes and the authority have.

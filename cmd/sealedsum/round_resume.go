@@ -186,7 +186,7 @@ func (r restore) prepare(ctx context.Context, confirmed *confirmationFile) error
 	// The revocations come first, since a revoked node that still runs must not be able to hold a restore up.
 	out := r.seen.with(seen{Revoked: confirmed.StruckOff}).Revoked
 	err := cmp.Or(checkNoRevokedNode(ctx, r.first, out),
-		policy.CheckStrangers(r.ledger.Strangers(r.seen.Revoked), confirmed.StruckOff))
+		policy.CheckStrangers(r.ledger.Strangers(r.seen.Revoked), confirmed.StruckOff, confirmed.MayHoldKey))
 	if err != nil {
 		return err
 	}
@@ -230,8 +230,7 @@ func checkPublishedKey(ctx context.Context, c *remote.Cluster, dir string) error
 	}
 	for _, signed := range orders {
 		o := signed.Peek()
-		if o.Amend != nil && o.Amend.Key != nil && o.Amend.Key.ID == key ||
-			o.Reshape != nil && o.Reshape.BaseKey == key || slices.Contains(o.BarKeys, key) {
+		if keyOfOrder(o) == key || slices.Contains(o.BarKeys, key) {
 			return nil
 		}
 	}

@@ -40,8 +40,8 @@ func (d *Dealer) Confirm(first round.Number, id round.RestoreID) (*policy.Confir
 	}
 	c := policy.Confirmation{FirstRound: first, Restore: id, StruckOff: d.revocations()}
 	signed, err := policy.Confirm(d.authority, c, keys...)
-	if err != nil {
-		return nil, err
+	if err != nil || first < last.FirstRound { // Either number may be the mistyped one, so the note keeps the higher.
+		return signed, err
 	}
 	return signed, d.writeNote(confirmedFile, signed)
 }

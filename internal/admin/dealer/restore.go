@@ -2,6 +2,7 @@ package dealer
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/mail"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -50,6 +52,8 @@ type Permit struct {
 	// Rotation has the newest key, if the backup lacks that. Letters are the newest of all.
 	Rotation *mail.Bundle `json:"rotation,omitempty"`
 	Letters  *mail.Bundle `json:"letters,omitempty"`
+	// Rewritten stands in for Letters if the authority has kept none. It has each member's present certificate and keys.
+	Rewritten *mail.Bundle `json:"rewritten_letters,omitempty"`
 }
 
 // Permit answers an operator's plan. It refuses now whatever would keep the restored cluster from resuming.
@@ -62,12 +66,15 @@ func (d *Dealer) Permit(plan policy.RestorePlan) (p Permit, err error) {
 	}
 	var last policy.Confirmation
 	struckOff := d.revocations()
-	err = cmp.Or(checkPlan(plan, v, struckOff), d.readNote(confirmedFile, &last))
+	err = cmp.Or(checkPlan(plan, v, struckOff), policy.CheckStrangers(plan.Strangers, struckOff, d.MayHoldKey()),
+		d.readNote(confirmedFile, &last))
 	if err == nil {
 		p.Letters, err = d.keptLetters(lastLettersFile)
 	}
 	if err == nil && plan.Key != d.Key().ID() {
 		p.Rotation, err = d.lostRotation(v, policy.SetOf(plan.Out, struckOff))
+	} else if err == nil && p.Letters == nil {
+		p.Rewritten, err = d.rewriteLetters(policy.SetOf(plan.Out, struckOff))
 	}
 	if err != nil {
 		return p, err
@@ -91,7 +98,7 @@ func checkPlan(plan policy.RestorePlan, v *identity.Credentials, struckOff []rou
 			return fmt.Errorf("%s has been struck off: have the operator plan again, with --revoke %[1]s", f.Name)
 		}
 	}
-	return policy.CheckStrangers(plan.Strangers, struckOff)
+	return nil
 }
 
 func (d *Dealer) lostRotation(v *identity.Credentials, out round.Revocations) (*mail.Bundle, error) {
@@ -109,4 +116,28 @@ func (d *Dealer) lostRotation(v *identity.Credentials, out round.Revocations) (*
 			"run 'sealedsum key rotate --strike-off %s', and confirm again", strings.Join(reached, ","))
 	}
 	return bundle, nil
+}
+
+// MayHoldKey names the banks and serial numbers that are struck off, unless the newest key was made without them.
+func (d *Dealer) MayHoldKey() []string {
+	newest := new(mail.Cover)
+	if bundle, _ := d.keptLetters(lastRotationFile); bundle != nil && bundle.Cover != nil {
+		// It is the authority's own file, whose signature may be a retired authority's.
+		err := json.Unmarshal([]byte(bundle.Cover.Text), newest)
+		if err != nil || newest.NewKey == nil || newest.NewKey.ID != d.Key().ID() {
+			newest = new(mail.Cover)
+		}
+	}
+	return newest.MayReach(policy.SetOf(d.revocations()))
+}
+
+// rewriteLetters writes the present edition again, for all who are not revoked.
+func (d *Dealer) rewriteLetters(out round.Revocations) (*mail.Bundle, error) {
+	bundle, _, err := d.lettersToAll((&kit.Kit{Dir: d.dir}).Edition(), nil, func(_ string, m *member, _ uint64) error {
+		if out.Bars(m.identity()) {
+			return errNoLetter
+		}
+		return nil
+	})
+	return bundle, err
 }

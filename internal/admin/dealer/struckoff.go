@@ -14,7 +14,7 @@ import (
 )
 
 // The register has a file for each name and each serial number that is struck off. The cover of a new key lists them,
-// and an operator takes that to mean that they will never get the key. So no bank is dealt under one of them again.
+// and an operator takes that to mean that they will never get the key. So nobody is dealt under one of them again.
 const struckOffSuffix = ".json.struck-off"
 
 func (d *Dealer) struckOffFile(nameOrSerial string) string {
@@ -89,7 +89,7 @@ func (d *Dealer) noteStruckOff(nameOrSerial string, mustStayOut bool) error {
 	return durable.WriteFile(file, []byte(text), 0o644)
 }
 
-// checkNotStruckOff is for a bank that is about to be given the newest key.
+// checkNotStruckOff is for a member that is about to be dealt.
 func (d *Dealer) checkNotStruckOff(nameOrSerial string) error {
 	file := d.struckOffFile(nameOrSerial)
 	_, err := os.Stat(file)

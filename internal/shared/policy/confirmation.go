@@ -94,7 +94,7 @@ func (p *Policy) decideResumption(o *Order) (effect, error) {
 	}, nil
 }
 
-// admits reports whether a revocation is still needed. A bank that is not on the roster cannot be revoked.
+// admits reports whether a revocation is still needed. A bank that is not on the roster is out without one.
 func (p *Policy) admits(r round.Revocation) bool {
 	_, isEnrolled := p.Members[round.Bank(r.Name)]
 	return !p.Revoked.Has(r) && (isEnrolled || r.Role != string(identity.Bank))

@@ -123,11 +123,11 @@ func (w *Warrant) CheckOut(p *Policy) error {
 	return nil
 }
 
-// CheckStrangers is for revoked banks whose enrolment is lost too. No order can name them, so nothing but the
-// authority's word keeps the rounds from going on under the key that they hold.
-func CheckStrangers(strangers, struckOff []round.Revocation) error {
+// CheckStrangers is for revoked banks whose enrolment is lost too. The authority must have struck each of them off,
+// and have made its newest key after that.
+func CheckStrangers(strangers, struckOff []round.Revocation, mayHoldKey []string) error {
 	for _, out := range strangers {
-		if !slices.Contains(struckOff, out) {
+		if !slices.Contains(struckOff, out) || slices.Contains(mayHoldKey, out.Name) {
 			return refusal.New(refusal.BadRequest, "%s was revoked after the backup, and may hold the key; have the "+
 				"authority run 'sealedsum key rotate --without %s' and confirm again, and publish that key", out, out.Name)
 		}

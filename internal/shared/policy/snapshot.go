@@ -35,7 +35,7 @@ func (s *Snapshot) BaseKey() round.KeyID {
 	return s.Settings.Key.ID
 }
 
-// Strangers returns those of some revocations that name a bank which is not enrolled. No order can revoke it.
+// Strangers returns those of some revocations that name a bank which is not enrolled.
 func (s *Snapshot) Strangers(out []round.Revocation) []round.Revocation {
 	return slices.DeleteFunc(slices.Clone(out), func(r round.Revocation) bool {
 		isIt := func(m Member) bool { return string(m.Bank) == r.Name }
@@ -45,7 +45,7 @@ func (s *Snapshot) Strangers(out []round.Revocation) []round.Revocation {
 
 // Admitted returns those of some revocations that have yet to be ordered.
 func (s *Snapshot) Admitted(out []round.Revocation) []round.Revocation {
-	return slices.DeleteFunc(slices.Clone(out), SetOf(s.Revoked, s.Strangers(out)).Has)
+	return slices.DeleteFunc(slices.Clone(out), SetOf(s.Revoked).Has)
 }
 
 // Past is what a restored cluster starts with.

@@ -1,0 +1,225 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"reflect"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// repetition says what has become of the lost orders.
+type repetition struct {
+	Repeated []string `json:"repeated"`
+	ByHand   []string `json:"by_hand"`
+	// Awaited are those of ByHand without which no round should open, and refused those that were tried in vain.
+	Awaited []string `json:"awaited,omitempty"`
+	refused []string
+	// NotRehearsed may need a key that only the real authority can give.
+	NotRehearsed []string `json:"not_rehearsed,omitempty"`
+}
+
+func (r repetition) print(w io.Writer) {
+	for _, what := range r.Repeated {
+		fmt.Fprintf(w, "Repeated: %s.\n", what)
+	}
+	for _, what := range r.NotRehearsed {
+		fmt.Fprintf(w, "Not rehearsed, since a rehearsal cannot publish the newer key: %s.\n", what)
+	}
+	for _, what := range r.ByHand {
+		if slices.Contains(r.Awaited, what) {
+			fmt.Fprintf(w, "NOT repeated, and a restore opens no round without it: %s.\n", what)
+		} else {
+			fmt.Fprintf(w, "NOT repeated, so give it again if it is still wanted: %s.\n", what)
+		}
+	}
+}
+
+func (r *repetition) leave(o lostOrder, why any, isAwaited bool) string {
+	what := fmt.Sprintf("%s (%v)", o, why)
+	r.ByHand = append(r.ByHand, what)
+	if isAwaited {
+		r.Awaited = append(r.Awaited, what)
+	}
+	return what
+}
+
+// repeater gives lost orders again, in a restored cluster whose banks have one key.
+type repeater struct {
+	first   *remote.Cluster
+	warrant *policy.Warrant
+	key     round.KeyID
+	// lacksNewerKey is set in a rehearsal of a backup from before the newest key.
+	lacksNewerKey bool
+}
+
+// repeat goes on past any order or model that fails, and accounts for every order.
+func (r repeater) repeat(ctx context.Context, lost []lostOrder) repetition {
+	done := repetition{Repeated: []string{}, ByHand: []string{}}
+	for _, orders := range byModel(lost) {
+		if err := r.repeatInModel(ctx, orders, &done); err != nil {
+			for _, o := range orders {
+				done.refused = append(done.refused, done.leave(o, err, true))
+			}
+		}
+	}
+	return done
+}
+
+// byModel splits orders that are sorted by their model.
+func byModel(lost []lostOrder) (models [][]lostOrder) {
+	for i, o := range lost {
+		if i == 0 || o.model != lost[i-1].model {
+			models = append(models, nil)
+		}
+		models[len(models)-1] = append(models[len(models)-1], o)
+	}
+	return models
+}
+
+// ordersUpToKey leaves out each model's orders from the one on that moved it to a key.
+func ordersUpToKey(lost []lostOrder, key round.KeyID) (before []lostOrder) {
+	for _, orders := range byModel(lost) {
+		if i := slices.IndexFunc(orders, func(o lostOrder) bool { return keyOfOrder(o.Order) == key }); i >= 0 {
+			orders = orders[:i]
+		}
+		before = append(before, orders...)
+	}
+	return before
+}
+
+// repeatInModel gives one model's orders in their sequence, but for those that an earlier pass has given in it.
+// It fails only before it has come to any.
+func (r repeater) repeatInModel(ctx context.Context, orders []lostOrder, done *repetition) error {
+	c, given, err := ordersSince(ctx, r.first, orders[0].model, r.warrant.FirstRound)
+	if err != nil {
+		return err
+	}
+	if c == nil {
+		for _, o := range orders {
+			done.leave(o, "there is no such model now", false)
+		}
+		return nil
+	}
+	now, err := c.AgreedPolicy(ctx)
+	if err != nil {
+		return err
+	}
+	out, isResumed := policy.SetOf(r.warrant.Out()), resumedAt(given) != 0
+	for i, o := range orders {
+		at := slices.IndexFunc(given, func(s *policy.SignedOrder) bool {
+			return reflect.DeepEqual(s.Peek().Instruction, o.again())
+		})
+		isOutdated := slices.ContainsFunc(orders[i+1:], o.isOutdatedBy)
+		switch obstacle := o.obstacle(r.key); {
+		case o.Cap != nil && out.Has(round.Revocation{Role: string(identity.Bank), Name: string(o.Cap.Bank)}):
+			continue
+		case o.Amend != nil && o.Amend.Key != nil: // The authority's letters bring the newest key back.
+			continue
+		case at >= 0:
+			given = given[at+1:]
+		case obstacle != "" && isOutdated:
+			continue
+		case obstacle != "" && o.holdsIn(c, now):
+		case o.Reshape != nil && o.Reshape.BaseKey != r.key && r.lacksNewerKey:
+			done.NotRehearsed = append(done.NotRehearsed, o.String())
+			continue
+		case obstacle != "":
+			done.leave(o, obstacle, !isResumed && (o.isAgreed || o.Reshape != nil))
+			continue
+		case isResumed:
+			if !isOutdated {
+				done.leave(o, "rounds have gone on, so it could undo a later order", false)
+			}
+			continue
+		default:
+			_, err := operate.Order(ctx, c, o.again())
+			given = nil // Those that follow this one must follow it again.
+			if err != nil && r.lacksNewerKey {
+				done.NotRehearsed = append(done.NotRehearsed, o.String())
+			} else if err != nil && !isOutdated {
+				done.refused = append(done.refused, done.leave(o, err, true))
+			}
+			if err != nil {
+				continue
+			}
+		}
+		done.Repeated = append(done.Repeated, o.String())
+	}
+	return nil
+}
+
+// obstacle says why an order cannot be repeated as it was, under the banks' present key, or is empty.
+func (o lostOrder) obstacle(key round.KeyID) string {
+	switch shape := o.Reshape; {
+	case o.Terms != nil:
+		return "it takes two operators"
+	case o.AddModel != nil:
+		return "it needs another name, since banks remember what this one meant"
+	case shape != nil && shape.BaseKey != key:
+		return "it was planned for another key"
+	case shape != nil && shape.Plan.Differences:
+		return "it needs the model's weights"
+	}
+	return ""
+}
+
+// isOutdatedBy reports whether a later order sets all that this one did.
+func (o lostOrder) isOutdatedBy(later lostOrder) bool {
+	switch {
+	case o.Cap != nil && later.Cap != nil:
+		return o.Cap.Bank == later.Cap.Bank && (o.Cap.Least == 0 || later.Cap.Least != 0)
+	case o.Amend != nil && later.Amend != nil:
+		own, other := reflect.ValueOf(*o.again().Amend), reflect.ValueOf(*later.Amend)
+		for i := range own.NumField() {
+			if !own.Field(i).IsZero() && other.Field(i).IsZero() {
+				return false
+			}
+		}
+		return true
+	}
+	return o.Terms != nil && later.isAgreed || o.Reshape != nil && later.Reshape != nil
+}
+
+// holdsIn reports whether a model has the order's terms or shape already, under whatever key.
+func (o lostOrder) holdsIn(c *remote.Cluster, now *policy.Snapshot) bool {
+	if o.Reshape == nil {
+		return o.isAgreed && *o.Terms == now.Terms
+	}
+	layout, limits := c.Federation().Model, c.Federation().Plan.Limits()
+	if now.Shape != nil {
+		layout, limits = now.Shape.Layout, now.Shape.Plan.Limits()
+	}
+	return reflect.DeepEqual(layout, o.Reshape.Layout) && limits == o.Reshape.Plan.Limits()
+}
+
+// again is the order's instruction, except that it deletes nothing that the restore has brought back.
+func (o lostOrder) again() policy.Instruction {
+	what := o.Instruction
+	if what.Amend != nil {
+		what.Amend = new(*what.Amend)
+		what.Amend.ExpireNow = false
+	}
+	return what
+}
+
+// ordersSince returns a model's cluster, or nil if there is no such model, and its orders since a restore.
+func ordersSince(
+	ctx context.Context, first *remote.Cluster, model string, restoredAt round.Number,
+) (*remote.Cluster, []*policy.SignedOrder, error) {
+	chain, err := first.Orders(ctx)
+	if err != nil || model != "" && !slices.Contains(policy.ModelsIn(chain), model) {
+		return nil, nil, err
+	}
+	c, err := first.ForModel(ctx, model)
+	if err == nil && model != "" {
+		chain, err = c.Orders(ctx)
+	}
+	return c, slices.DeleteFunc(chain, func(s *policy.SignedOrder) bool { return s.Peek().At.Newest+1 < restoredAt }), err
+}
