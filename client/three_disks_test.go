@@ -272,6 +272,12 @@ func TestABankGetsItsReceiptThoughALinkIsCut(t *testing.T) {
 		"from the bank to a replica": func(from identity.Identity, to string) bool {
 			return from.Role == identity.Bank && to == nodeName(0)
 		},
+		"between two replicas, and from the bank to the third": func(from identity.Identity, to string) bool {
+			if from.Role == identity.Bank {
+				return to == nodeName(2)
+			}
+			return from.Role == identity.Node && from.Name != to && from.Name != nodeName(2) && to != nodeName(2)
+		},
 		"between two replicas": func(from identity.Identity, to string) bool {
 			return from.Role == identity.Node && from.Name != to && from.Name != nodeName(2) && to != nodeName(2)
 		},

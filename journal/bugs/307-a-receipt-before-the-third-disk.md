@@ -15,3 +15,7 @@ The forecast is deleted. A bank takes its receipt only once three nodes have sig
 ## The tests
 
 `TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing` uses the real client, and deletes two nodes' stores and the bank's state as `Submit` returns. The other tests in `client/three_disks_test.go` cover slow and draining replicas, duplicates, cut links and a node that lies.
+
+## The attack
+
+A tester's script cut two sites from each other, and the banks from the third. No node that a bank could reach then heard all three replicas. The bank now also combines the signatures that different nodes collect (`TestABankGetsItsReceiptThoughALinkIsCut`).

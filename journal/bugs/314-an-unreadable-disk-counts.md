@@ -17,3 +17,7 @@ A standby may never read what it stores. So before a node signs for its copies o
 ## The tests
 
 `TestADiskThatFailsItsReadsIsUnfitUntilItHeals` and `TestACopyThatCannotBeReadDoesNotCountForAReceipt`.
+
+## The attack
+
+A tester's script gave one node wrong bytes at every read. Only a read that failed led to a read back, so such a node signed for nothing and yet stayed fit. A damaged file is now read back and checked too (`TestReceiptsGoOnThoughADiskGarblesEveryRead`).

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
@@ -25,6 +26,9 @@ type diskWait struct {
 	stands error
 	// deny has the nodes that say that the ledger lacks the receipt, or that the bank has been shut out.
 	deny map[round.NodeName]bool
+	// heard has each node's last answer since enoughAt, when such answers were last enough together.
+	heard    api.Copies
+	enoughAt time.Time
 }
 
 // awaitDisks returns once enough nodes have signed, for each shard, that their own disk has the update.
@@ -53,8 +57,8 @@ func (c *Cluster) awaitDisks(
 			}
 			w.retry.pause = min(w.retry.pause, timing.Retry)
 			if w.retry.wait(ctx, failure) != nil {
-				return refusal.New(refusal.Unavailable, "the update is counted in round %d, but is not yet safe on three "+
-					"disks; keep the state folder, and submit again for the receipt (%v)",
+				return refusal.New(refusal.Unavailable, "the update is counted in round %d, but is not yet safe without "+
+					"its third copy; keep the state folder, and submit again for the receipt (%v)",
 					receipt.Round, cmp.Or(w.stands, w.retry.cause))
 			}
 		}
@@ -77,7 +81,7 @@ func (w *diskWait) ask(ctx context.Context, name round.NodeName) error {
 		return err
 	}
 	copies.Held = slices.DeleteFunc(copies.Held, func(h api.Held) bool { return !w.isSigned(h, q) })
-	if copies.AreEnough() {
+	if copies.AreEnough() || w.addsUp(copies.Held) {
 		return nil
 	}
 	safe, shards := copies.SafeShards()
@@ -88,6 +92,20 @@ func (w *diskWait) ask(ctx context.Context, name round.NodeName) error {
 	w.stands = fmt.Errorf("%d of %d shards are safe, and %s waits for %q",
 		safe, shards, name, copies.Awaits[:min(len(copies.Awaits), refusal.MaxOthers)])
 	return w.stands
+}
+
+// addsUp is for cuts that leave no one node in reach of both the bank and all replicas. Answers from several calls
+// must be enough twice in quick succession, since a disk may have been lost after an early one.
+func (w *diskWait) addsUp(answers []api.Held) bool {
+	for _, h := range answers {
+		w.heard.Held = append(slices.DeleteFunc(w.heard.Held, func(old api.Held) bool { return old.Node == h.Node }), h)
+	}
+	if !w.heard.AreEnough() {
+		return false
+	}
+	before := w.enoughAt
+	w.heard, w.enoughAt = api.Copies{}, w.env.Now()
+	return w.enoughAt.Sub(before) < api.MaxWait
 }
 
 func (w *diskWait) isSigned(h api.Held, q api.CopiesQuestion) bool {

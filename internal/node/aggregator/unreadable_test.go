@@ -53,3 +53,21 @@ func TestACopyThatCannotBeReadDoesNotCountForAReceipt(t *testing.T) {
 		x.mustRead(1)
 	})
 }
+
+func TestReceiptsGoOnThoughADiskGarblesEveryRead(t *testing.T) {
+	withWholeNodes(t, openRoundOf(1), func(x *wholeNodes) {
+		disk := x.disks["node-3"]
+		disk.failWith(func(write bool, name string) error {
+			if !write && strings.HasPrefix(name, "rounds/") {
+				clear(disk.files[name])
+			}
+			return nil
+		})
+		if waited := x.takeReceipt(0); waited > time.Minute {
+			x.Errorf("the bank waited %s", waited)
+		}
+		if problem := must.Get(x.node("node-3")).Status.Health().Problem; !strings.Contains(problem, "cannot read") {
+			x.Errorf("the node's problem is %q", problem)
+		}
+	})
+}

@@ -37,7 +37,7 @@ type entry struct {
 	// writeFailed stays set until a write succeeds. Such a file may be there to
 	// read, and yet not outlast a power cut.
 	writeFailed bool
-	// readFailed means that the disk has refused to read it, since it was last found sound.
+	// readFailed means that the disk has refused or garbled a read of it, since it was last found sound.
 	readFailed bool
 	writers    int
 	// failedAt is when it last could not be read, written or replaced.
@@ -160,7 +160,7 @@ func (v *inventory) noteFailedRead(f File) (wasSound bool) {
 	return wasSound
 }
 
-// noteRefusedRead goes before noteFailedRead, if the file may be there and sound.
+// noteRefusedRead goes before noteFailedRead, unless the file does not exist.
 func (v *inventory) noteRefusedRead(f File) {
 	v.update(f, func(e *entry) { e.readFailed = *e != (entry{}) })
 }

@@ -1,14 +1,24 @@
 package blobs
 
-// A disk may take every write, and fail every read. So a file that could not be read counts again only once it has
-// been written and read back. If that fails too, the disk is unreadable: the node is unfit, and reads back whatever
-// it writes, until that file can be read or is gone.
+import (
+	"errors"
+	"io/fs"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// A disk may take every write, and fail or garble every read. So a file that could not be read counts again only once
+// it has been written and read back. If that fails too, the disk is unreadable: the node is unfit, and reads back
+// whatever it writes, until that file can be read or is gone.
 
 // unreadable describes a file that could not be read back.
 type unreadable struct {
 	disk *disk // of the file's model
-	name string
+	file File
 	err  error
+	at   time.Time
 }
 
 // readBack reads some files that have just been written, if there is reason to doubt that it can.
@@ -17,15 +27,28 @@ func (s *Store) readBack(files []File) error {
 		if !s.inventory.get(f).readFailed && s.ReadError() == nil {
 			continue
 		}
-		// Drafts and notes are written under the name of a file that does not exist.
-		if _, err := s.disk.Get(f.name(), nil); err != nil && !isAbsent(err) {
-			if s.disk.unreadable.Swap(&unreadable{s.disk, f.name(), err}) == nil {
+		if err := s.disk.tryRead(f); err != nil {
+			if s.disk.unreadable.Swap(&unreadable{s.disk, f, err, time.Now()}) == nil {
 				s.log.Error("cannot read what it has written", "error", err)
 			}
 			return err
 		}
 	}
 	return nil
+}
+
+// tryRead fails only for what the disk is to blame for. Drafts are written under the name of a file that does not exist.
+func (d *disk) tryRead(f File) error {
+	stored, err := d.Get(f.name(), nil)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err == nil && f.hasChecksum():
+		_, err = stripChecksum(stored)
+	case err == nil && len(stored) != recipeBytes && round.HashOf(stored) != f.hash:
+		err = errChecksum
+	}
+	return err
 }
 
 // ReadError says why the disk is unreadable, or returns nil.
@@ -39,9 +62,10 @@ func (s *Store) ReadError() error {
 // FailedReads counts the reads of existing files that have failed since the start, in every model.
 func (s *Store) FailedReads() int64 { return s.disk.failedReads.Load() }
 
+// probeReads also forgets wrong bytes after a while. They may be on the disk for good, in a file that nobody needs now.
 func (h *DiskHealth) probeReads() {
 	if u := h.unreadable.Load(); u != nil {
-		if _, err := u.disk.Get(u.name, nil); err == nil || isAbsent(err) {
+		if err := u.disk.tryRead(u.file); err == nil || err == errChecksum && time.Since(u.at) > timing.Idle {
 			h.unreadable.CompareAndSwap(u, nil)
 		}
 	}
