@@ -84,7 +84,7 @@ func (t *Turn) settle(ctx context.Context) {
 	}
 	outcome := t.Persist(ctx, history.Event{Op: history.Confirm, Round: t.Number, Bank: t.Name},
 		func(ctx context.Context, _ *history.Event) error {
-			_, err := t.Cluster.ConfirmReceipt(ctx, receipt)
+			_, err := t.Cluster.ConfirmAndMend(ctx, receipt, t.resend)
 			return err
 		})
 	if outcome == history.OK {
