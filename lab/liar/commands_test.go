@@ -3,14 +3,12 @@ package liar
 import (
 	"encoding/json"
 	"net/http"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/admin/backup"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
-	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
@@ -119,35 +117,5 @@ func TestOneNodeCannotLeaveOrdersRoundsOrModelsOutOfABackup(t *testing.T) {
 		if err != nil || len(added.Orders) != len(must.Get(cards.Orders(v.ctx))) {
 			t.Errorf("a node hid %s, and the backup lacks the added model's orders (%v)", lie, err)
 		}
-	}
-}
-
-// This is a limit that SECURITY.md states: an operator signs the moment that one node names.
-func TestOneNodeCanPutAStricterQuorumOffButTheLogShowsIt(t *testing.T) {
-	v := newVictim(t, nil)
-	f := v.forger()
-	f.await("round 1", func(s *rules.State) bool { return s.Newest == 1 })
-	liar := v.standIn(0, v.OperatorKit(), func(w http.ResponseWriter, r *http.Request) bool {
-		switch r.Method + r.URL.Path {
-		case "GET/v1/orders/tip":
-			json.NewEncoder(w).Encode(policy.Tip{Position: f.state().Position(), Moment: round.Moment{Newest: 1000}})
-		case "POST/v1/orders":
-			order := new(policy.SignedOrder)
-			must.Do(json.NewDecoder(r.Body).Decode(order))
-			f.write(func(_ *rules.State, c *rules.Change) {
-				c.Orders, c.FirstOrder = []*policy.SignedOrder{order}, order.Peek().Sequence()
-			})
-			json.NewEncoder(w).Encode(api.Outcome{NextRound: 2})
-		default:
-			return false
-		}
-		return true
-	})
-	outcome := must.Get(operate.Amend(v.ctx, v.operatorAskingFirst(liar), policy.Amendment{Quorum: new(4)}))
-	if outcome.NextRound != 2 {
-		t.Errorf("the operator was not deceived, and was told round %d", outcome.NextRound)
-	}
-	if what := must.Get(v.operator.Log(v.ctx))[0].What; !strings.HasSuffix(what, "from round 1001") {
-		t.Errorf("the log says %q", what)
 	}
 }

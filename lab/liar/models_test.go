@@ -1,12 +1,20 @@
 package liar
 
 import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
@@ -132,4 +140,42 @@ func TestOneOperatorCannotMakeBanksClipTheirModelAway(t *testing.T) {
 	reshape(dealt)
 	wantBound(16)
 	must.Get(v.bank(0).Fetch(v.ctx, 1, clustertest.Patience))
+}
+
+// rosterDenier has one node say that a bank is not on an added model's roster, while the others are away.
+type rosterDenier struct {
+	http.RoundTripper
+	liarURL string
+	hasLied *atomic.Bool
+}
+
+func (d rosterDenier) RoundTrip(r *http.Request) (*http.Response, error) {
+	isLiar := strings.HasPrefix(r.URL.String(), d.liarURL+"/")
+	if !strings.HasPrefix(r.URL.Path, api.ModelsPath) || isLiar && r.Method == http.MethodGet {
+		return d.RoundTripper.RoundTrip(r)
+	}
+	problem, answer := api.ProblemOf(refusal.New(refusal.Unavailable, "it is away")), httptest.NewRecorder()
+	if isLiar {
+		problem = api.ProblemOf(refusal.New(refusal.BadRequest, "that bank is not enrolled"))
+		d.hasLied.Store(true)
+	}
+	answer.Header().Set("Content-Type", "application/problem+json")
+	answer.WriteHeader(problem.Status)
+	must.Do(json.NewEncoder(answer).Encode(problem))
+	return answer.Result(), nil
+}
+
+func TestOneNodeCannotMakeARevocationSkipAModel(t *testing.T) {
+	v := newVictim(t, nil)
+	v.addModel(v.newModel("added", nil))
+	var hasLied atomic.Bool
+	operator := remote.New(must.Get(kit.Open(v.OperatorKit())), func(next http.RoundTripper) http.RoundTripper {
+		return rosterDenier{next, v.Nodes()[0].URL, &hasLied}
+	})
+	operator.Patience = 2 * time.Second
+	var err error
+	for !hasLied.Load() && v.ctx.Err() == nil { // On a slow machine, that patience may not even last for the first model.
+		_, err = operate.Revoke(v.ctx, operator, round.Revocation{Role: "bank", Name: "bank-0001"})
+	}
+	v.want("the revocation", err, refusal.Unavailable, "model added has yet to revoke")
 }

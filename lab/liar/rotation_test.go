@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
@@ -107,27 +108,13 @@ func TestOneNodeCannotPutARotationOff(t *testing.T) {
 	f.await("round 2", func(s *rules.State) bool { return s.Newest == 2 })
 	file, key := v.newKey(nil)
 	must.Do(operate.PostMail(v.ctx, v.operator, bundleIn(file), 1<<50))
-	liar := v.standIn(0, v.OperatorKit(), func(w http.ResponseWriter, r *http.Request) bool {
-		switch r.Method + r.URL.Path {
-		case "GET/v1/orders/tip":
-			json.NewEncoder(w).Encode(policy.Tip{Position: f.state().Position(), Moment: round.Moment{Newest: 1000, Latest: 1}})
-		case "POST/v1/orders":
-			order := new(policy.SignedOrder)
-			must.Do(json.NewDecoder(r.Body).Decode(order))
-			f.write(func(_ *rules.State, c *rules.Change) {
-				c.Orders, c.FirstOrder = []*policy.SignedOrder{order}, order.Peek().Sequence()
-			})
-			json.NewEncoder(w).Encode(api.Outcome{NextRound: 3})
-		default:
-			return false
-		}
-		return true
+	// The liar is given an order that is dated far ahead, for which it would have to forge a restore.
+	f.write(func(s *rules.State, c *rules.Change) {
+		misled := policy.Tip{Position: s.Position(), Moment: round.Moment{Newest: 1000, Latest: 1}}
+		rotate := policy.Instruction{Amend: &policy.Amendment{Key: new(sharing.ForNodes(key))}}
+		order := must.Get(misled.Sign(v.operator.Credentials(), time.Now(), rotate))
+		c.Orders, c.FirstOrder = []*policy.SignedOrder{order}, order.Peek().Sequence()
 	})
-	outcome := must.Get(operate.Amend(v.ctx, v.operatorAskingFirst(liar),
-		policy.Amendment{Key: new(sharing.ForNodes(key))}))
-	if outcome.NextRound != 1001 {
-		t.Errorf("the operator was told that the key counts from round %d", outcome.NextRound)
-	}
 	must.Do(operate.Abandon(v.ctx, v.operator, 2, "it has the old key"))
 	f.await("round 3", func(s *rules.State) bool { return s.Newest == 3 })
 	f.editRound(3, func(r *round.Round) { r.Key = old })

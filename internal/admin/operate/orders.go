@@ -31,7 +31,7 @@ func Order(ctx context.Context, c *remote.Cluster, what policy.Instruction) (*ap
 			return conn.Order(ctx, c.Credentials(), what)
 		})
 	}
-	return giveOnce(ctx, c, &what, func(conn *api.Conn) (*policy.Tip, error) { return conn.Tip(ctx) })
+	return giveOnce(ctx, c, &what, func(conn *api.Conn) (*policy.Tip, error) { return tipFor(ctx, c, conn, what) })
 }
 
 // giveOnce sends one signed order to every witness and on every retry, since a second could undo an order that another
@@ -95,8 +95,9 @@ func OrderAfresh(
 				giveUp() // Another node would do no better.
 				return nil, failure
 			}
-			// An order lapses when a round opens or publishes, and the working out may take longer than a round.
-			tip, err = conn.Tip(ctx)
+		}
+		if err == nil { // An order lapses when a round opens or publishes, and the working out may outlast a round.
+			tip, err = tipFor(ctx, c, conn, what)
 		}
 		if err != nil {
 			return nil, err
@@ -131,7 +132,7 @@ func giveToWitnesses(
 		}
 		outcome.Revision, outcome.Models = answer.Revision, slices.Concat(outcome.Models, answer.Models)
 		// The first may have had the order dated far ahead, and would not say so.
-		if what.Reshape != nil || what.Amend != nil && what.Amend.Key != nil {
+		if isDated(*what) || what.Revoke != nil {
 			outcome.NextRound = max(outcome.NextRound, answer.NextRound)
 		}
 		outcome.Waiting, outcome.Warning = cmp.Or(outcome.Waiting, answer.Waiting), cmp.Or(outcome.Warning, answer.Warning)
@@ -211,10 +212,6 @@ func Revoke(ctx context.Context, c *remote.Cluster, r round.Revocation) (*api.Ou
 		return nil, err
 	}
 	return outcome, revokeInModels(ctx, c, r, outcome)
-}
-
-func revoke(ctx context.Context, c *remote.Cluster, r round.Revocation) (*api.Outcome, error) {
-	return Order(ctx, c, policy.Instruction{Revoke: new(r.Canonical())})
 }
 
 // Spread waits until every node that is not marked down has followed the
@@ -323,9 +320,16 @@ func InAddedModels(
 func revokeInModels(ctx context.Context, c *remote.Cluster, r round.Revocation, first *api.Outcome) error {
 	return InAddedModels(ctx, c, first, func(model *remote.Cluster) error {
 		outcome, err := revoke(ctx, model, r)
+		if refusal.Is(err, refusal.BadRequest) && r.Role == string(identity.Bank) {
+			// The first model took the order, so the bank should not be on this roster. But one node may have said that.
+			agreed, failure := model.AgreedPolicy(ctx)
+			isIt := func(m policy.Member) bool { return m.Bank == round.Bank(r.Name) }
+			if failure == nil && !slices.ContainsFunc(agreed.Members, isIt) {
+				return nil
+			}
+			err = cmp.Or(failure, err)
+		}
 		switch {
-		case refusal.Is(err, refusal.BadRequest) && r.Role == string(identity.Bank):
-			// The first model took the order, so this is a bank that is not on this roster.
 		case err != nil:
 			return fmt.Errorf("model %s has yet to revoke %s, so give the order again: %w", model.Model(), r, err)
 		case outcome.Warning != "":

@@ -1,0 +1,130 @@
+package client_test
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/admin/backup"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// nameAFarRound has the node that the operator asks first call round 1000 the newest, and file whatever is signed.
+func (w *world) nameAFarRound() {
+	var liar string
+	for name := range w.operator.Nodes() {
+		liar = string(name)
+		break
+	}
+	w.intercept(func(e *exchange) {
+		switch isLiar := e.URL.Hostname() == liar; {
+		case isLiar && e.URL.Path == "/v1/orders/tip":
+			e.reply(must.Get(json.Marshal(policy.Tip{Position: w.state().Position(), Moment: round.Moment{Newest: 1000}})))
+		case isLiar && e.Method == http.MethodPost && e.URL.Path == "/v1/orders":
+			order := new(policy.SignedOrder)
+			must.Do(json.Unmarshal(e.body, order))
+			must.Get(w.ledger.Update(w.Context(), func(s *rules.State) (*rules.Change, error) {
+				first := order.Peek().Sequence()
+				return &rules.Change{Head: new(s.Head), Orders: []*policy.SignedOrder{order}, FirstOrder: first}, nil
+			}))
+			e.reply(must.Get(json.Marshal(api.Outcome{NextRound: 2})))
+		default:
+			e.deliver()
+		}
+	})
+}
+
+func (w *world) raiseQuorum() error {
+	ctx, cancel := context.WithTimeout(w.Context(), wait)
+	defer cancel()
+	_, err := operate.Amend(ctx, w.operator, policy.Amendment{Quorum: new(4)})
+	return err
+}
+
+func (w *world) revokeFirstBank() error {
+	ctx, cancel := context.WithTimeout(w.Context(), wait)
+	defer cancel()
+	_, err := operate.Revoke(ctx, w.operator, round.Revocation{Role: string(identity.Bank), Name: bankName(0)})
+	return err
+}
+
+func TestOneNodeCannotPutAnOrderOff(t *testing.T) {
+	t.Parallel()
+	for name, give := range map[string]func(*world) error{
+		"a quorum": (*world).raiseQuorum, "a revocation": (*world).revokeFirstBank,
+	} {
+		t.Run(name, func(t *testing.T) {
+			inMemory(t, specOf(3, 4, 0), func(w *world) {
+				w.nameAFarRound()
+				must.Do(give(w))
+				if at := w.state().Orders[0].Peek().At; at.Newest != 1 {
+					w.Errorf("promise 12: the order applies only after round %d", at.Newest)
+				}
+			})
+		})
+	}
+}
+
+func TestNoOrderIsSignedForAForgedHead(t *testing.T) {
+	t.Parallel()
+	for name, forge := range map[string]func(*round.Head){
+		"a far opening": func(h *round.Head) { h.Newest = 1000 },
+		"a publication": func(h *round.Head) { h.Newest, h.Latest = 4, 3 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inMemory(t, specOf(3, 4, 0), func(w *world) {
+				w.deleteRecords(forge, 1)
+				if err := w.raiseQuorum(); err == nil || !strings.Contains(err.Error(), "may have forged") {
+					w.Errorf("promise 12: the operator is told: %v", err)
+				}
+				if orders := w.state().Orders; len(orders) != 0 {
+					w.Errorf("promise 12: the operator has signed %v", orders[0].Peek())
+				}
+			})
+		})
+	}
+}
+
+func TestAForgedRestoreCannotPutAnOrderOff(t *testing.T) {
+	t.Parallel()
+	if knownbug.Stands(t, "bug 439", "promise 12: the order applies only after round 1000") {
+		return
+	}
+	t.Run("a quorum", func(t *testing.T) {
+		inMemory(t, specOf(3, 4, 0), func(w *world) {
+			w.deleteRecords(func(h *round.Head) { h.Newest, h.RestoredAt = 1000, 1001 }, 1)
+			if w.raiseQuorum() == nil && w.state().Orders[0].Peek().At.Newest == 1000 {
+				w.Fatal("promise 12: the order applies only after round 1000")
+			}
+		})
+	})
+}
+
+func TestAForgedHeadHidesNoRoundFromABackup(t *testing.T) {
+	inMemory(t, specOf(3, 4, 0), func(w *world) {
+		w.play(1, 0, 1, 2, 3)
+		before := w.state().Head
+		w.play(2, 0, 1, 2, 3)
+		time.Sleep(time.Second)
+		w.deleteRecords(func(h *round.Head) {
+			h.Newest, h.Latest, h.LatestManifest, h.LatestLinks = 1, 1, before.LatestManifest, before.LatestLinks
+		}, 2, 3)
+		ctx, cancel := context.WithTimeout(w.Context(), wait)
+		defer cancel()
+		_, err := backup.From(w.operator).Backup(ctx, w.TempDir())
+		if !refusal.Is(err, refusal.Unavailable) || !strings.Contains(err.Error(), "saw round 2 published") {
+			w.Errorf("a backup that lacks round 2 gives: %v", err)
+		}
+	})
+}
