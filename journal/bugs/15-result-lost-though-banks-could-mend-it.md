@@ -47,6 +47,16 @@ A forger can also delete a published round's record, and banks were then told th
 So a node now counts those, against the shortest retention that an operator has ever signed (`LacksRecord` in `rules/mend.go`). If there are too few, it answers `unavailable`.
 It also looks for the manifest that two nodes have vouched for, on its disk and on the others', and writes the record again from it, as a retired round's. It does that when a reader asks about the round, and the reader's next try succeeds.
 
+## A false expiry
+
+This is 15b in the list of known bugs. With no disk lost, banks were told that a retained round had expired. A liar could just say so. Or it deleted the record, and wrote that the cluster was restored, or invented later rounds.
+
+A reader now takes `expired` [from two nodes](../two-words.md). A node says it only if an operator has signed for a later restore, or two nodes have vouched for as many later rounds as were ever retained (`blobs/expiry.go`).
+Otherwise it answers `unavailable`. `TestOneNodeCannotDenyAPublishedRound` and `TestAForgedRestoreDoesNotMakeADeletedRoundExpire` show it. The second was a known bug's test.
+
+Two earlier fixes had been dropped. In both, a restore counted only once an operator had confirmed it. With one, a round that had expired got a record again. With the other, its reader waited until `round resume`.
+`TestARoundThatExpiredBeforeARestoreStaysSo` showed both, and passes now, since the later rounds' vouchers prove that expiry. A reader still waits for the resume if the backup has fewer rounds than are retained.
+
 ## What is left
 
 **A round is lost if every honest disk with its manifest or draft is lost, and a forger spoils its record before any bank has fetched it.** The liar cannot bring that about alone.
@@ -58,20 +68,6 @@ It is the stopping of the service that `SECURITY.md` admits, and it deletes no f
 
 **After a fetch, the round is mended unless the forger stops the service outright.** A forger can keep deleting or spoiling the round's record. A deleted record is put back only from a node's manifest, and not from a bank's short copy.
 Until a reader has asked for the round, a backup lacks it.
-
-Banks can still be told that a deleted round has expired, if the forger also writes that the cluster was restored, which stops the rounds. A backup may honestly lack a round, so nodes believe the ledger about all rounds from before a restore.
-`TestAForgedRestoreDoesNotMakeADeletedRoundExpire` shows it, and is expected to fail. By reading, so it is with a round from before a true restore, with one that is older than the shortest retention that was ever set, and if the forger invents later rounds.
-The later rounds' signatures are not checked, so that no honest expiry depends on them. A lying node can also say `expired` itself, to a bank that asks it.
-
-Two fixes for the forged restore were built, and each was run three times in memory. In both, a restore counted only once an operator had confirmed it. Each made that test pass, and neither was kept.
-
-| what was built | what it did when nobody lied |
-| --- | --- |
-| Until the confirmation, nodes put missing records back. | A round that had expired got a record again. |
-| Until the confirmation, nodes only answer `unavailable`. | A reader of a round that had expired was told that it had not, and waited until its time ran out. |
-
-The honest case is `TestARoundThatExpiredBeforeARestoreStaysSo`. It writes the ledger as a restore leaves it if a round expired while the backup was copied, and runs no real restore.
-Until the confirmation, that ledger is just like the forger's. The second fix would thus cost honest readers a wait until `round resume`. By reading, it would gain nothing against a forger who invents later rounds instead.
 
 That is the stopping of the service that `SECURITY.md` admits.
 The same holds, by reading, for a forged head, and for a record with another number of shards, or with a live liar as its only replica. To serve a round in spite of those, nodes would have to answer readers without the ledger. That was not built.
