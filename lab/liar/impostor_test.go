@@ -233,7 +233,7 @@ func TestNodeCannotTalkItsWayOutOfItsRevocation(t *testing.T) {
 	k := must.Get(kit.Open(v.OperatorKit()))
 	k.Federation.Nodes = []kit.Address{{Name: "node-4", URL: i.url}, k.Federation.Nodes[0]}
 	must.Get(operate.Revoke(v.ctx, remote.New(k, nil), stolen))
-	if at := f.state().Revoked[stolen]; at.Latest != 0 || len(i.heard) != 2 {
+	if at := f.state().Revoked[stolen]; at.Latest != 0 || len(i.heard) == 0 {
 		t.Errorf("the revocation applies after round %d, and the impostor heard %v", at.Latest, i.heard)
 	}
 }

@@ -26,7 +26,8 @@ import (
 // It succeeds only once two nodes have said that the order is carried out. The first may only
 // pretend, and keep the signed order for a worse moment. If it was honest, the second does nothing.
 func Order(ctx context.Context, c *remote.Cluster, what policy.Instruction) (*api.Outcome, error) {
-	if what.Open != 0 { // It names its round, so it can take effect only once, however often it is signed.
+	// These name their round, so they can take effect only once, however often they are signed.
+	if what.Open != 0 || what.Abandon != nil {
 		return giveToWitnesses(ctx, c, &what, func(conn *api.Conn) (*api.Outcome, error) {
 			return conn.Order(ctx, c.Credentials(), what)
 		})

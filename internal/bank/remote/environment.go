@@ -129,23 +129,24 @@ func (c *Cluster) Any(ctx context.Context, call func(*api.Conn) error) error {
 	return c.onAnyNode(ctx, func(node Node) error { return call(node.(*api.Conn)) })
 }
 
+// statusWithin lets a node wait for the ledger, and then for the other nodes.
+const statusWithin = timing.LedgerRequest + timing.ProbeTimeout
+
 // Status returns the cluster's status.
 func (c *Cluster) Status(ctx context.Context) (*api.Status, error) {
-	// A node may wait for the ledger, and then for the other nodes.
-	const statusWithin = timing.LedgerRequest + timing.ProbeTimeout
-	call := func(ctx context.Context, node Node) (*api.Status, error) {
-		conn := node.(*api.Conn)
-		status, err := conn.Status(ctx)
-		if err == nil {
-			var addresses []api.Address
-			for _, n := range status.Nodes {
-				addresses = append(addresses, n.Address)
-			}
-			c.learnFrom(conn, addresses)
+	return Ask(ctx, c.onAnyNode, impatientOnce(ctx, c, statusWithin, c.statusOf))
+}
+
+func (c *Cluster) statusOf(ctx context.Context, node Node) (*api.Status, error) {
+	status, err := node.(*api.Conn).Status(ctx)
+	if err == nil {
+		var addresses []api.Address
+		for _, n := range status.Nodes {
+			addresses = append(addresses, n.Address)
 		}
-		return status, err
+		c.learnFrom(node, addresses)
 	}
-	return Ask(ctx, c.onAnyNode, impatientOnce(ctx, c, statusWithin, call))
+	return status, err
 }
 
 // StateFile is the [Memory] in a bank's state folder.

@@ -3,6 +3,7 @@ package remote
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -72,8 +73,8 @@ func (c *Cluster) seconded(
 				break
 			}
 		}
-		if isFirstPass && len(heard) == 1 {
-			c.whenOnlyOneAnswers(ctx)
+		if isFirstPass {
+			c.whenNoTwoAgree(ctx, heard)
 		}
 		if err := retry.wait(ctx, failure); err != nil {
 			return word{refused: err}, err
@@ -81,14 +82,18 @@ func (c *Cluster) seconded(
 	}
 }
 
-func (c *Cluster) whenOnlyOneAnswers(ctx context.Context) {
-	if c.AfterOutage != nil { // If the ledger has gone back, that one must hear of it before the others return.
+func (c *Cluster) whenNoTwoAgree(ctx context.Context, heard map[round.NodeName]word) {
+	// If the ledger has gone back, the only node that answers must hear of it before the others return.
+	if len(heard) == 1 && c.AfterOutage != nil {
 		c.AfterOutage(ctx, 0)
 	}
-	if _, isReal := c.env.(*network); isReal {
-		ctx, cancel := context.WithTimeout(ctx, timing.LedgerRequest)
-		defer cancel()
-		_, _ = c.Status(ctx) // The kit may name only one node that still runs. The status names the others.
+	// The kit may name only one honest node that still runs. Its status names the others.
+	for _, name := range slices.Sorted(maps.Keys(heard)) {
+		if conn := c.Conn(name); conn != nil {
+			limited, cancel := context.WithTimeout(ctx, statusWithin)
+			_, _ = c.statusOf(limited, conn)
+			cancel()
+		}
 	}
 }
 
