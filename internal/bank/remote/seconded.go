@@ -180,7 +180,7 @@ func (t tally) count(from Node, err error) error {
 	code, name := refusal.From(err).Code, t.nodes.nameOf(from)
 	t.first[code] = cmp.Or(t.first[code], name)
 	if name == "" || name == t.first[code] {
-		return doubt(err, code)
+		return refusal.New(refusal.Unavailable, "only %s says so, and it takes two nodes (%v)", t.first[code], err)
 	}
 	return err
 }
