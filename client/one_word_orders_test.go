@@ -111,20 +111,41 @@ func TestAForgedRestoreCannotPutAnOrderOff(t *testing.T) {
 	})
 }
 
+// backUpSetBack makes a backup once a forger has taken round 2 out of the ledger, and has named a newest round.
+func (w *world) backUpSetBack(newest, restoredAt round.Number) error {
+	w.play(1, 0, 1, 2, 3)
+	before := w.state().Head
+	w.play(2, 0, 1, 2, 3)
+	time.Sleep(time.Second)
+	w.deleteRecords(func(h *round.Head) {
+		h.Newest, h.RestoredAt = newest, restoredAt
+		h.Latest, h.LatestManifest, h.LatestLinks = 1, before.LatestManifest, before.LatestLinks
+	}, 2, 3)
+	ctx, cancel := context.WithTimeout(w.Context(), wait)
+	defer cancel()
+	_, err := backup.From(w.operator).Backup(ctx, w.TempDir())
+	return err
+}
+
 func TestAForgedHeadHidesNoRoundFromABackup(t *testing.T) {
 	inMemory(t, specOf(3, 4, 0), func(w *world) {
-		w.play(1, 0, 1, 2, 3)
-		before := w.state().Head
-		w.play(2, 0, 1, 2, 3)
-		time.Sleep(time.Second)
-		w.deleteRecords(func(h *round.Head) {
-			h.Newest, h.Latest, h.LatestManifest, h.LatestLinks = 1, 1, before.LatestManifest, before.LatestLinks
-		}, 2, 3)
-		ctx, cancel := context.WithTimeout(w.Context(), wait)
-		defer cancel()
-		_, err := backup.From(w.operator).Backup(ctx, w.TempDir())
+		err := w.backUpSetBack(1, 0)
 		if !refusal.Is(err, refusal.Unavailable) || !strings.Contains(err.Error(), "saw round 2 published") {
 			w.Errorf("a backup that lacks round 2 gives: %v", err)
 		}
+	})
+}
+
+func TestAForgedRestoreHidesNoRoundFromABackup(t *testing.T) {
+	t.Parallel()
+	if knownbug.Stands(t, "bug 441", "a backup succeeds without round 2") {
+		return
+	}
+	t.Run("to round 1", func(t *testing.T) {
+		inMemory(t, specOf(3, 4, 0), func(w *world) {
+			if w.backUpSetBack(99, 100) == nil {
+				w.Fatal("a backup succeeds without round 2")
+			}
+		})
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
@@ -74,24 +76,42 @@ func TestOneNodeCannotShowARoundThatDidNotPublish(t *testing.T) {
 	})
 }
 
-// The liar has kept the operator's order back, and files it once the round has published.
+// abandonOnceFetched is for a liar that keeps the operator's order back, and files it once round 1 has published.
+func (w *world) abandonOnceFetched() {
+	abandon := must.Get(w.state().Tip().Sign(w.operator.Credentials(), time.Now(),
+		policy.Instruction{Abandon: &policy.Abandonment{Round: 1, Reason: "it is stuck"}}))
+	before := w.state().Head
+	w.play(1, 0, 1, 2, 3)
+	must.Get(w.ledger.Update(w.Context(), func(s *rules.State) (*rules.Change, error) {
+		head, gone := s.Head, []round.Number{1, 2}
+		head.Newest, head.Latest, head.LatestManifest, head.LatestLinks = 1, 0, before.LatestManifest, nil
+		return &rules.Change{
+			Head: &head, Retire: gone, Drop: gone, Orders: []*policy.SignedOrder{abandon}, FirstOrder: 1,
+		}, nil
+	}))
+}
+
 func TestARoundThatWasFetchedIsNotCalledAbandoned(t *testing.T) {
 	inMemory(t, specOf(3, 4, 0), func(w *world) {
-		abandon := must.Get(w.state().Tip().Sign(w.operator.Credentials(), time.Now(),
-			policy.Instruction{Abandon: &policy.Abandonment{Round: 1, Reason: "it is stuck"}}))
-		before := w.state().Head
-		w.play(1, 0, 1, 2, 3)
-		must.Get(w.ledger.Update(w.Context(), func(s *rules.State) (*rules.Change, error) {
-			head, gone := s.Head, []round.Number{1, 2}
-			head.Newest, head.Latest, head.LatestManifest, head.LatestLinks = 1, 0, before.LatestManifest, nil
-			return &rules.Change{
-				Head: &head, Retire: gone, Drop: gone, Orders: []*policy.SignedOrder{abandon}, FirstOrder: 1,
-			}, nil
-		}))
-		ctx, cancel := context.WithTimeout(w.Context(), wait)
-		defer cancel()
-		_, err := w.bank(1).Fetch(ctx, 1, 0)
-		w.expectRefusal("promise 4", "another bank's fetch", err, client.ErrUnavailable, "")
+		w.abandonOnceFetched()
+		w.expectRefusal("promise 4", "another bank's fetch", w.fetch(1, 1), client.ErrUnavailable, "")
+	})
+}
+
+func TestARoundThatWasFetchedIsNotCalledAbandonedAfterTheNext(t *testing.T) {
+	t.Parallel()
+	if knownbug.Stands(t, "bug 437", "promise 4: a round that one bank has fetched is called abandoned") {
+		return
+	}
+	t.Run("no bank names its base", func(t *testing.T) {
+		inMemory(t, specOf(3, 4, 0), func(w *world) {
+			w.abandonOnceFetched()
+			w.submit(2, 1, 2, 3)
+			time.Sleep(time.Minute)
+			if errors.Is(w.fetch(1, 1), client.ErrAbandoned) {
+				w.Fatal("promise 4: a round that one bank has fetched is called abandoned")
+			}
+		})
 	})
 }
 

@@ -64,7 +64,18 @@ The node knows of the restore from the signed `round resume`, or before that fro
 | Three witnesses in different zones | It would also bear a liar and a lost site among twelve. But see above for five, and the zones in the ledger are L's word |
 | Three witnesses, but two if a node finds that it can reach no two others | It keeps two survivors of five going. But a node that is cut off with the liar finds just the same |
 | The second witness asks the third | The bank's code would stay as it was. It adds a round trip |
-| Three witnesses of four nodes | Probably sound by the same argument, and not tried. Four nodes would then need three for a receipt, and the fault model promises nothing for them |
+| Three witnesses of four nodes | [Tried](#four-nodes), and not finished |
+
+## Four nodes
+
+`Roll.Witnesses` was changed to ask for three whenever four nodes are present. With that, the three tests in `client/five_nodes_test.go` of a liar and one other node passed on four nodes.
+Of the quick tests of `witness`, only three failed, and each just states that four nodes need two witnesses. So nothing speaks against the argument.
+
+It is not in the product, for lack of time to settle what it stops. By reading, three things remain, and no seeds were run:
+
+- Two nodes of four are a majority of its three voters, and §F19 says that rounds then go on. They would wait.
+- The roll counts a node that the kit names and that has never run. Three nodes with such a fourth would stop when one dies.
+- A node that drains stops witnessing if three are needed. So a cluster of three would bear no fault while it replaces a node that runs.
 
 ## What it costs
 

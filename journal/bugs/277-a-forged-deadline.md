@@ -50,7 +50,7 @@ The round still opens, but honest nodes time it from when it was due, and a clos
 - With `manual`, the clock stands until an operator has signed `round open` for that round. The alert is raised meanwhile.
 - With a cadence, a node starts the new round's age below zero, by as much as the round before lacked. It does so only if it saw that one open too, and it allows for how late it may have seen that. So a node that has joined since puts no honest close off, which is why this was once rejected.
 
-**What is left.** A node that was away when either round opened, or whose head the forger has moved back by more than one round, times the round from when it saw it. With the forger's, its signature closes the round early. That is from reading.
+**What is left.** A node that was away when either round opened, or whose head the forger has moved back by more than one round, times the round from when it saw it. With the forger's, its signature closes the round early. `TestANodeThatMissedTheLastOpeningClosesNoRoundEarly` shows the first, and is expected to fail.
 
 **Not chosen:** two signatures for an opening too. The head names the newest round, and orders, clocks and banks all go by that. It needs a phase "not open yet" in all of them, and stored rounds have no proof.
 

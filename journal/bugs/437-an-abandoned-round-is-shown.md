@@ -11,8 +11,9 @@ Status: partly fixed.
 **The fix.** A reader takes "published", "not published" and "abandoned" [from two nodes](../two-words.md). An honest node passes over a record that calls a round published against the head or a signed order.
 Nor does it call a round abandoned that it saw published, if the liar sets the ledger back and files an order that it had kept. It answers `unavailable`.
 
-**What is left.** That last defence is a node's memory of its last published round. So by reading, a forger can still fork in two ways.
+**What is left.** That last defence is a node's memory of its last published round. So a forger can still fork in two ways.
 It lets the round publish, and sets the ledger back in the moment between an honest node's answer to a bank and that node's noting it. Or all banks of the next round name no base, so that it publishes, and the memory moves on.
+`TestARoundThatWasFetchedIsNotCalledAbandonedAfterTheNext` shows the second, and is expected to fail.
 
 **The tests** are `TestOneNodeCannotShowARoundThatDidNotPublish` and `TestARoundThatWasFetchedIsNotCalledAbandoned`.
 The impostor in `lab/liar` was the only node that its bank could reach. It now has an accomplice that says the same, so that its forgeries still meet the checks that they are meant for.

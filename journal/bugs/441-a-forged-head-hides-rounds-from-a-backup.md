@@ -12,6 +12,6 @@ Status: partly fixed.
 
 **What is left.** Nobody signs the rest of the ledger. By reading, a forger can still spoil a record so that the backup cannot be restored, or write that the cluster was restored to an earlier round.
 
-**The test** is `TestAForgedHeadHidesNoRoundFromABackup`.
+**The test** is `TestAForgedHeadHidesNoRoundFromABackup`. `TestAForgedRestoreHidesNoRoundFromABackup` shows the forged restore, and is expected to fail.
 
 **The cost** is two small calls for each model.

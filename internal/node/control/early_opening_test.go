@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -57,5 +58,19 @@ func TestARoundThatNoOperatorHasOpenedWaitsForOne(t *testing.T) {
 		}
 		x.Order(policy.Instruction{Open: 2})
 		x.expectCloseNear(time.Minute)
+	})
+}
+
+func TestANodeThatMissedTheLastOpeningClosesNoRoundEarly(t *testing.T) {
+	if knownbug.Stands(t, "bug 277", "the round has closed before its time") {
+		return
+	}
+	withCluster(t, 3, func(s *policy.Settings) { s.Cadence = 10 * time.Minute }, func(x *cluster) {
+		a := x.start("a")
+		x.answerFor("b", nil)
+		a.RunLoops(a.timeRounds, a.takeSteps)
+		pass(2 * time.Minute)
+		x.openEarly()
+		x.expectCloseNear(9 * time.Minute)
 	})
 }
