@@ -1,0 +1,195 @@
+# A verdict on each failure that was known at commit 5a25a4ca
+
+A model read the documents, the journal and the tests of that commit, and listed 191 ways in which it fails. Eight stood in the list twice, and are here once.
+A number is that of a bug, and a letter names one case of it. What had no number begins with K.
+The order is the list's: losses, wrong answers, security, stalls, other promises, what was called outside the fault model, weakened tests, and leads.
+
+Of these 183, 11 are fixed, 11 are partly fixed, 20 are limits or no bugs, and 141 are open.
+"No time" means that no fix has been tried since that commit. Many of those are known only from reading, and have no test that is expected to fail.
+[The known issues](../docs/known-issues.md) state the open losses, wrong answers and security holes.
+
+| id | what it is | verdict |
+| --- | --- | --- |
+| [285a](bugs/285-slow-sums-leave-two-copies.md) | Under a sudden load, two lost disks take an update | Fixed ([309](bugs/309-a-sudden-load-after-a-receipt.md)): `TestSlackHoldsWhileNodesBecomeSaturated` |
+| [285b](bugs/285-slow-sums-leave-two-copies.md) | Banks stop waiting for sums that are a minute late | Fixed ([307](bugs/307-a-receipt-before-the-third-disk.md)): `TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing` |
+| [285c](bugs/285-slow-sums-leave-two-copies.md) | A large round's third copy is late, and no bank waits | Fixed ([308](bugs/308-a-late-third-copy-in-a-large-round.md)): `TestSlackHoldsThoughALinkOrADiskHasJustSlowed` |
+| [285d](bugs/285-slow-sums-leave-two-copies.md) | No bank waits if a replica is down, draining or slow | Partly fixed ([307](bugs/307-a-receipt-before-the-third-disk.md)): `TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing`. Limit: while only two nodes work, two disks must do, or one dead node of three would stop the rounds |
+| K1 | A published result is on only two disks | Partly fixed ([310](bugs/310-a-fetched-round-on-two-disks.md)): `TestTwoDisksThatAreLostAsFetchReturnsTakeNothing`. Limit: as 285d |
+| K2 | Two voters lose their disks, and the override gives up the open round | Partly fixed ([311](bugs/311-a-pause-leaves-three-votes.md)): `TestTwoDisksMayBeLostWhileTwoOtherNodesOfFiveAreDead`. Open on three or four nodes: no time |
+| [177](bugs/177-the-second-of-two-voters.md) | One of two voters loses its disk, which costs the open round | Open. [A fix](bugs/177-the-second-of-two-voters.md) was undone, since a round then published twice |
+| [44](bugs/44-expelled-key.md) | A revocation and a new key abandon the open round | Open: no time |
+| [16](bugs/16-revocation-voids-partial-sums.md) | A sum has one signer left, and its pieces are gone | Open: no time |
+| K3 | Every copy of a sum is lost after its pieces were deleted | Open: no time |
+| K4 | A piece is corrupted on both disks before its receipt | Open: no time |
+| K97 | Every copy of the snapshot is lost, and no bank has its state | Limit: nothing is left to make it from, unless a backup has it |
+| K5 | Four of ten key holders lose their disks, or one gives a false sum | The first is a limit: six shares must reveal nothing. The second is open: no time |
+| [224](bugs/224-two-processes-on-one-data-folder.md) | Two processes share a data folder whose locks do not work | Open: no time |
+| [143](bugs/143-older-program-overwrites-the-head.md) | A private head is overwritten by a second machine, or by a worse one | Open: no time |
+| K6 | A migration from 3bbdef7 gives up the open round | Open: no time |
+| K7 | One node shows an abandoned round as published | Partly fixed ([437](bugs/437-an-abandoned-round-is-shown.md)): `TestOneNodeCannotShowARoundThatDidNotPublish`. Open in two narrow cases if it also sets the ledger back |
+| K8 | One node names an old round as the latest | Partly fixed ([438](bugs/438-an-old-round-as-the-latest.md)): `TestOneNodeCannotPassOffAnOlderRoundAsTheLatest`. Limit: the status is one node's word, so that it works when only one answers |
+| [237](bugs/237-stale-without-after.md) | An update that names no base may be stale | Open: no time |
+| [248](bugs/248-unrelated-initial-models.md) | Unrelated initial models are averaged | Open: no time |
+| [286](bugs/286-a-trained-tensor-named-like-a-statistic.md) | Trained statistics are never averaged by the command | Open: no time |
+| [273](bugs/273-a-trained-mask-is-never-averaged.md) | A trained tensor that looks constant is never averaged | Partly fixed ([376](bugs/376-a-trained-mask-in-a-loop.md)): `test_a_trained_tensor_that_was_taken_for_a_mask_is_refused`. Open outside the training loops: no time |
+| [300](bugs/300-ties-in-a-model-of-differences.md) | Two tensors that begin equal stay tied | Open: no time |
+| K9 | Small moves are dropped with `half_error` | Open: no time |
+| [301](bugs/301-a-log-variance-stays-at-zero.md) | A tensor with `var` in its name never leaves zero | Open: no time |
+| K98 | A constant in a model file takes noise in every round | Open: no time |
+| [202](bugs/202-a-transposed-tie.md) | A private view overwrites the average in Flower or FLARE | Open: no time |
+| [225](bugs/225-a-newer-backup-after-a-resume.md) | A newer backup after a resume gives two histories | Open: no time |
+| [220](bugs/220-a-drained-name-comes-back.md) | A restore brings back a drained name, and banks refuse true rounds | Open: no time |
+| [260](bugs/260-outdated-local-tensors.md) | An old state folder gives outdated local tensors | Open: no time |
+| K10 | A bank trains on with an untrained head, or other frozen weights | Partly fixed ([377](bugs/377-a-bank-with-receipts-is-taken-for-new.md)): `test_a_bank_with_a_receipt_is_not_new_even_if_no_published_round_has_it`. Open for a new release of the frozen model: no time |
+| [253](bugs/253-a-backbone-that-is-not-marked-frozen.md) | An old checkpoint brings back an old pretrained model | Open: no time |
+| [228](bugs/228-small-moves-never-add-up.md) | A bank that misses a round loses tiny steps | Open: no time |
+| [199](bugs/199-long-whole-numbers.md) | Whole numbers above 2^53 are rounded beside floats | Fixed ([379](bugs/379-a-missing-category-is-counted.md)): `test_long_whole_numbers_stay_exact_beside_floats` |
+| K11 | The status blames an honest node | Open: no time |
+| [55](bugs/55-absence-shows-a-step.md) | A bank that misses a round shows its step | Limit: it follows from exact averages with a quorum below all |
+| K12 | A bank and a node read every upload | Limit: the design has one shared key. Key holders prevent it |
+| [47](bugs/47-chosen-base.md) | Whoever chooses the base sees a step | Limit of all secure aggregation |
+| K13 | One bank spoils every round that it is in | Limit: nodes cannot check what is encrypted |
+| K14 | Two nodes forge any result | Limit: two signatures make a result |
+| K15 | A node backdates a round, and signs with an expired key | Open: no time |
+| K16 | One node puts an order off | Partly fixed ([439](bugs/439-an-order-is-put-off.md)): `TestOneNodeCannotPutAnOrderOff`. Open if it forges a restore, or the head for the revocation of anybody but a bank |
+| K17 | A node and an operator stage a restore | Open: no time |
+| [252](bugs/252-a-bank-that-came-and-went-after-the-backup.md) | A restore lets in a bank that was enrolled and expelled since the backup | Open: no time |
+| [234](bugs/234-a-restore-lets-an-expelled-bank-back-in.md) | A restore lets a revoked member back in | Open: no time |
+| [218](bugs/218-a-renewal-for-an-expelled-bank.md) | A restored authority seals the new key to an expelled bank | Open: no time |
+| K18 | One node spoils a backup | Partly fixed ([441](bugs/441-a-forged-head-hides-rounds-from-a-backup.md)): `TestAForgedHeadHidesNoRoundFromABackup`. Open if it forges a record or a restore |
+| K19 | One node makes a revocation skip a model | Fixed ([440](bugs/440-a-revocation-skips-a-model.md)): `TestOneNodeCannotMakeARevocationSkipAModel` |
+| K20 | With a lag and a lost state folder, one base enters two sums | Open: no time |
+| K21 | A slip after a restore with key holders exposes a bank | Open: no time |
+| K22 | Different `Statistics` calls in one round expose a bank | Open: no time |
+| K23 | A flood of handshakes puts a witness out of reach | Open: no time |
+| K24 | The screen shows holders a norm and projections | Limit: that is what the screen checks. That two holders can frame a bank is open: no time |
+| K25 | Nodes keep a bank on replaced key holders | Open: no time |
+| [101](bugs/101-read-only-kit-loses-its-renewal.md) | A lost machine fetches its renewed certificate | Open: no time |
+| K26 | Low-bit downloads show nodes one bit of each average | Open: no time |
+| [145](bugs/145-noise-changes-between-batches.md) | An old privacy budget undercounts | Open: no time |
+| K27 | `standard` has no proof of IND-CPA-D security | Open: it needs a proof, and an outside review |
+| K28 | A large round stalls after disks have healed | Open: no time |
+| K29 | A drain, a lost node, a corrupt note and an old disk stall a round | Open: no time |
+| K30 | A new node once ended without a word | Open: no time |
+| K31 | With quick rounds, no disk is ever called safe to remove | Open: no time |
+| K32 | The test of the guides failed once, and its output was lost | Open: no time |
+| [3](bugs/03-four-of-five.md) | After a power cut, four of five nodes wait for the fifth | Limit: a safe wait that the fault model states, since the four disks may be old |
+| [229](bugs/229-two-revocations-back-to-back.md) | Two voters are revoked by serial number, and the ledger stops | Fixed ([430](bugs/430-two-revocations-by-serial-number.md)): `TestAnySerialNumberMayBeAVoters` |
+| [213](bugs/213-a-database-that-is-cut-short.md) | A voter's database fails a read, and the node crashes or hangs | Open: no time |
+| K99 | A corrupt page crashes a running voter | Open: no time |
+| K100 | A node exits if its clock is past its certificate's end | Open: no time |
+| K101 | A disk that hangs only for reads is never marked down | Open: no time |
+| K33 | A revocation beside a silent node makes the round wait | Limit: [a safe wait](departures.md#the-wait-that-stays) that the fault model states |
+| [272a](bugs/272-dead-nodes-still-count.md) | A damaged note and an absent node stop three nodes | Limit: a safe wait that the fault model states |
+| [146](bugs/146-uploads-used-up.md) | Eight failed uploads bar a bank from a screened round | Open: no time |
+| [251](bugs/251-a-split-makes-voters-give-up-their-cluster.md) | A voter restarts in a split, and the ledger waits for all | Open: no time |
+| K34 | A member that is cut off from Raft holds up a cold start | Open: no time |
+| K35 | Five seeds with drains beside lost nodes stalled | Open: thought to be fixed, and the seeds no longer replay |
+| K36 | The ledger barely advances if an fsync takes a second | Open: no time |
+| K37 | A node exits when it cannot write its ledger | Open: no time |
+| [193](bugs/193-a-superseded-node-says-it-is-ready.md) | Two processes of one node void each other's acks | Open: no time |
+| K38 | A forged head stops the rounds even after the revocation | Limit: the fault model lets a compromised node stop the service |
+| K39 | A receipt that was never filed stops a round | Limit: as K38 |
+| [176](bugs/176-a-lost-manifest-stops-holders.md) | A lost last manifest stops a federation with key holders | Open: no time |
+| [184](bugs/184-room-that-is-kept-stops-a-small-model.md) | One model fills the disks, and the others are refused | Open: no time |
+| [110](bugs/110-planned-disks-fill-in-slow-rounds.md) | A replica that never says what it holds lets pieces fill the disks | Open: no time |
+| K40 | With no third replica, pieces stay for the whole round | Open: no time |
+| [160](bugs/160-a-newcomer-cannot-start.md) | A bank that joins after a new key cannot get the base | Open: no time |
+| [47b](bugs/47-chosen-base.md) | After a restore with key holders, banks are at different rounds | Limit: a sum over different bases could expose a bank, so the round waits |
+| [139](bugs/139-a-bank-names-a-lost-result.md) | A bank lies about its base after a restore, and stops the round | Open: no time |
+| [185](bugs/185-stricter-terms-hide-the-base.md) | Stricter terms hide the base from a bank | Open: no time |
+| [235](bugs/235-a-resume-beside-a-running-cluster.md) | A real restore that was meant as a rehearsal stops the true cluster | Open: no time |
+| [293](bugs/293-a-lost-model-is-added-again.md) | A lost model's name is added again | Open: no time |
+| [135b](bugs/135-deleted-order-goes-unnoticed.md) | A disk from a repeated restore makes nodes wait | Open: no time |
+| [205](bugs/205-a-full-stop-and-a-lost-renewal.md) | Two nodes that have lost their renewals wait for each other | Open: no time |
+| [117](bugs/117-waiting-for-a-removed-node.md) | Old or empty disks wait for a drained node | Open: no time |
+| [45b](bugs/45-old-key-after-a-restore.md) | With an existing etcd, a restart beside a dead node stops uploads | Open: no time |
+| [88](bugs/88-full-ledger.md) | With one of three nodes down, unretired rounds fill the ledger | Open: no time |
+| [121](bugs/121-previous-log-fills-the-disk.md) | Logs that were set aside fill a voter's disk | Open: no time |
+| [22](bugs/22-old-authority.md) | Only banks have the newest key after a restore | Open: no time |
+| [99](bugs/99-banks-programs-after-a-restore.md) | A restore with moved nodes, old kits or as root strands programs | Open: no time |
+| [210](bugs/210-waiting-for-signatures-that-no-node-has.md) | A round without signatures holds up drains and backups | Open: no time |
+| [190](bugs/190-one-site-ends-a-flare-job.md) | A silent site holds up Flower or FLARE for an hour | Open: no time |
+| K41 | Punctual banks are left out under load | Open: no time |
+| [277a](bugs/277-a-forged-deadline.md) | A node opens a round early, and punctual banks are refused | Partly fixed ([277](bugs/277-a-forged-deadline.md)): `TestARoundThatOpensBeforeItsCadenceClosesNoSooner`. Open if an honest node was away at an opening |
+| [305](bugs/305-a-repeated-recover-names-a-sound-node.md) | A repeated `recover` advises `--gone` for a sound node | Fixed: `a-power-cut-with-one-dead-node.txtar` |
+| [200](bugs/200-a-burst-starves-the-ledger.md) | A rush of banks gets fewer receipts than a queue | Open: no time |
+| K42 | A starved leader or a slow group delays receipts | No bug: a missed speed target |
+| K43 | A site that leaves or returns delays receipts | No bug: a missed speed target |
+| K44 | Receipts are slow on separate machines | No bug: a missed speed target |
+| K45 | Saturated nodes are slow to publish | No bug: a missed speed target |
+| [115](bugs/115-a-link-that-freezes.md) | A frozen link makes a bank send its pieces again | Open: no time |
+| K46 | A short outage counts towards the deadline | Open: no time |
+| K47 | Receipts stop until a dead node is marked down | No bug: a wait that ends by itself |
+| K48 | Some models that used to run are refused | No bug: each refusal prevents a wrong model |
+| [303](bugs/303-a-checkpoint-lacks-trained-tensors.md) | A checkpoint that lacks a trained tensor costs the steps since the last round | Limit: those steps were never saved |
+| [173](bugs/173-five-smaller-faults.md) | A backup succeeds with holes | Open: no time |
+| K49 | A disk is called safe to remove though corruption was missed | Open: no time |
+| [77](bugs/77-two-replicas-in-a-zone.md) | Two replicas share a zone | Open: no time |
+| K50 | A deleted note looks like one that was never written | Open: no time |
+| K51 | A mistyped first round can be confirmed twice | Open: no time |
+| K102 | The list of nodes ignores an order that was put back | Open: no time |
+| K52 | A restore leaves out a silent node without saying so | Open: no time |
+| [282](bugs/282-a-bank-of-only-an-added-model.md) | A bank of only an added model is refused | Open: no time |
+| K53 | A slow refusal after a restore, a slow proxy, and an upload that starts again | Open: no time |
+| K54 | Wrong advice in two cases, and values that stay `stale` | Open: no time |
+| K55 | The index of bugs disagrees with their files | Open: no time |
+| [7a](bugs/07-evidence-of-a-loss.md) | Most voters get old disks, and the ledger goes back | Open: no time |
+| [7b](bugs/07-evidence-of-a-loss.md) | The same with two snapshots from before the cluster grew | Open: no time |
+| [183](bugs/183-a-voter-that-missed-an-override.md) | Voters that were named as gone return | Open: no time |
+| [183b](bugs/183-a-voter-that-missed-an-override.md) | A disk is copied during an override | Open: no time |
+| [13](bugs/13-invented-or-deleted-receipt.md) | A liar and a node out of reach drop a receipt | Open. On three nodes, the only fix lets one dead node stop the rounds. [A fix for four](three-witnesses.md#four-nodes) worked, and was not finished |
+| [14](bugs/14-receipt-after-the-close.md) | The same two confirm a late receipt | As 13 |
+| [275](bugs/275-a-revoked-witness-binds-nobody.md) | A liar and two nodes that are revoked together drop a receipt | Open: no time |
+| [1a](bugs/01-revoked-node-replaces-the-ledger.md) | A revoked node gives a voter a forged database | Open: no time |
+| [1b](bugs/01-revoked-node-replaces-the-ledger.md) | A voter with no seal yet takes a forged ledger | Open. [Three fixes](bugs/01-revoked-node-replaces-the-ledger.md) failed |
+| [1c](bugs/01-revoked-node-replaces-the-ledger.md) | Nodes that missed a revocation follow the revoked node | Open: no time |
+| [15a](bugs/15-result-lost-though-banks-could-mend-it.md) | A forger spoils a record, and every manifest is lost | Open: no time |
+| [15b](bugs/15-result-lost-though-banks-could-mend-it.md) | One node calls a retained round expired | Fixed ([15](bugs/15-result-lost-though-banks-could-mend-it.md)): `TestOneNodeCannotDenyAPublishedRound` |
+| [135](bugs/135-deleted-order-goes-unnoticed.md) | A liar keeps deleting an order | Open: no time |
+| [20](bugs/20-old-disk-of-a-holder.md) | A key holder with an old disk pledges twice | Open: no time |
+| [45](bugs/45-old-key-after-a-restore.md) | With an existing etcd, old disks name an expelled bank's key | Open: no time |
+| [272b](bugs/272-dead-nodes-still-count.md) | Two of five nodes wait until the dead are revoked | Limit: a safe wait that the fault model states |
+| [198](bugs/198-another-federations-ledger.md) | A trial's disk passes for a true one | Open: no time |
+| [277b](bugs/277-a-forged-deadline.md) | A liar shows a trial's orders, if its kits are used again | Open: no time |
+| K56 | A node that missed a revocation obeys that operator's `recover` | Open: no time |
+| K57 | An old disk sets an existing etcd back | Open: no time |
+| K58 | The test of saturation was replaced with no second reader | Open: the forecast that it tested is gone ([307](bugs/307-a-receipt-before-the-third-disk.md)), and the tests that replace it await a second reader |
+| K59 | The simulated operator can hide a stall | Open: no time |
+| K60 | No seeds and no check of the promises ran on the final code | Open: no time |
+| K61 | Six tests assert their bugs | Open: no time |
+| K62 | The workload `harrowgate` has no limits | Open: no time |
+| K63 | Five planted bugs get only aimed seeds | Open: no time |
+| K64 | The rollback workload no longer meets bug 7 | Open: no time |
+| K65 | The voter's zone preference had no failing test first | Partly fixed ([313](bugs/313-sites-in-turn-stop-the-ledger.md)): `TestMoves`. That preference was replaced, with failing cases first. Its second reading is open |
+| K66 | The test of a repeated restore is less strict | Open: no time |
+| K67 | The rolling upgrade mixes builds two hours apart | Open: no time |
+| K68 | The checker of the promises excuses too much | Open: no time |
+| K69 | The simulation and the campaigns have excuses | Open: no time |
+| K70 | The check of deleted snapshots is loose | Open: no time |
+| K71 | The attack with a held order passes with no lie | Open: no time |
+| K72 | Smaller losses of strictness | Open: no time |
+| K73 | Changed tests that have no second reader | Open: no time |
+| K74 | A liars' seed sometimes has another trace | Open: no time |
+| K75 | The cases of overload sometimes fail | Open: no time |
+| K76 | Tests that are skipped | Open: no time |
+| K77 | The mutation run is old | Open: no time |
+| K78 | One node's word ends the wait for the third disk | Fixed ([307](bugs/307-a-receipt-before-the-third-disk.md)): `TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing`. Each replica now signs for its own disk |
+| K79 | A standby queues for a sum that is gone by then | Fixed ([307](bugs/307-a-receipt-before-the-third-disk.md)): `TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing`. The bank now waits for that disk, so this can cost only time |
+| K80 | Two rolled-back nodes hung beside a slow link | Open: no time |
+| K81 | Suspected causes of slow receipts | Open: no time |
+| K82 | Fixes that nobody has attacked | Open: no time |
+| K83 | A node loses its vote in a pause, and another dies | Fixed ([313](bugs/313-sites-in-turn-stop-the-ledger.md)): `TestTheLedgerOutlivesASiteThatGoesSilentAsAnotherReturns` |
+| K84 | One of two voters restarts, and waits for the dead node | Open: no time |
+| K85 | Changed addresses stop the ledger, or pass for healthy | Open: no time |
+| K86 | An old disk does not join a cluster on other ports | Open: no time |
+| K87 | A witness with a new disk misses a receipt | Open: no time |
+| K88 | Two origins at a founding, or two processes with one vote | Open: no time |
+| K89 | A bank with no download budget makes the ledger look slow | Open: no time |
+| K90 | A node that refuses a model keeps its shards | Open: no time |
+| K91 | A `publish` to two models did not end | Open: no time |
+| K92 | The voters' simulation acknowledges fewer writes | Open: no time |
+| K93 | Distant receipts, short key ids and old TLS sessions | Open: no time |
+| K94 | Small leads of the tools and clients | Open: no time |
+| K95 | Faults that were never run | Open: no time |
+| K96 | What was never checked from outside | Open: no time |
