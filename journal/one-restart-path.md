@@ -24,7 +24,7 @@ Every start calls `Member.join` with an `Origin`. Only an untrained model's valu
 - a later base is fetched;
 - the head's checkpoint says which private tensors have been trained, and has the hashes of the frozen ones.
 
-A model is known to be trained from `round=`, from the Trainer's log, or because this process has seen its tensors before. The callback notes a hash of each tensor at each save, and no longer one of all.
+A model is known to be trained from `round=`, from the Trainer's log or the hashes of its saves, or because this process has seen its tensors before. The callback notes a hash of each tensor at each save, and no longer one of all.
 So even a checkpoint that lacks some shows which of the others are the bank's own training, and not another release of a pretrained model.
 
 One thing cannot be seen. A program that loads other initial weights into a model that has already caught up gets the recorded ones back, with a warning. `initial=` or a new process changes the start.

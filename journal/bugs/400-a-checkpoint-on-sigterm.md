@@ -8,7 +8,7 @@ Status: fixed.
 
 **The cause.** The hashes were written only in `on_save`, which that kind of save does not call.
 
-**The fix.** They are also written when such a Trainer is told to stop, and before each planned save. `ExportableState` was rejected: only one rank is asked for it, and the Trainer may rebuild the callback from it.
+**The fix.** They are also written when such a Trainer is told to stop, and before each planned save. A checkpoint from between a round's last step and its exchange is sent as soon as it is resumed. `ExportableState` was rejected: only one rank is asked for it, and the Trainer may rebuild the callback from it.
 
 **What it cost.** Nothing more.
 

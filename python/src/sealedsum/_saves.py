@@ -44,6 +44,12 @@ class Saves:
         is_same = saved["hash"] == hashlib.sha256(digests.encode()).hexdigest()
         return frozenset(saved["names"] if is_same else ()), is_same
 
+    def has(self, tensors: Tensors) -> bool:
+        """Whether these tensors are as they were at some step."""
+        saves = self._read().values()
+        hashes = {name: _hash(tensor) for name, tensor in tensors.items() if saves}
+        return any(hashes.items() <= saved.get("hashes", {}).items() for saved in saves)
+
     def _read(self) -> dict[str, Any]:
         try:
             return dict(json.loads(self._path.read_text())[self._round])

@@ -108,7 +108,15 @@ class SealedSumCallback(TrainerCallback):
             last and state.global_step % self._every and self._shared.round > last[ROUND]
         )
         self._logged_at = state.global_step
+        # A save on SIGTERM can come between a round's last step and its exchange.
+        self._is_due = bool(
+            saved
+            and saved[-1]["step"] < state.global_step
+            and state.global_step % self._every == 0
+            and self._shared.round == saved[-1][ROUND]
+        )
         self._note(state, {})
+        self._settle(state, control)
         control.should_training_stop |= self._is_over(state)
 
     @property
@@ -221,7 +229,10 @@ class _Resumable(SharedBase):
 
     def _origin(self, uses: _live.Uses, round: int | None) -> Origin:
         if self._saved is None:
-            origin = super()._origin(uses, round)
+            origin, member = super()._origin(uses, round), self._member
+            base = {own[0]: member.roles.tensors[own[0]] for own in member.sharing.names.values()}
+            if origin.is_untrained and Saves(self.bank, 0).has(base):  # The program has loaded a checkpoint.
+                return Origin(is_untrained=False)
             return replace(origin, head=OwnHead.RESTORED) if uses.has_joined else origin
         member, round = self._member, int(self._saved[ROUND])
         own, is_whole = Saves(self.bank, round).restored(self._saved["step"], member.roles.tensors)
@@ -234,7 +245,7 @@ class _Resumable(SharedBase):
                     "its adapters, so it goes on from round %d",
                     *(self.bank.name, round),
                 )
-        return origin if self._continues else replace(origin, head=None, round=None)
+        return origin if self._continues else replace(origin, own=own | uses.seen, head=None, round=None)
 
     def _recall_base(self, *, is_needed: bool) -> bool:
         try:

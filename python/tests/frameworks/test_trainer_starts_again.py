@@ -96,8 +96,8 @@ def test_a_weight_that_passed_the_bound_before_a_resume_is_clipped(tmp_path: Pat
         assert cluster.banks()[0].status().latest_published == 2
 
 
-@pytest.mark.parametrize("resumes", [False, True], ids=["train again", "resume"])
-def test_round_1_keeps_its_initial_weights(resumes: bool, tmp_path: Path) -> None:
+@pytest.mark.parametrize("how", ["train again", "resume", "from_pretrained"])
+def test_round_1_keeps_its_initial_weights(how: str, tmp_path: Path) -> None:
     """Bugs 389 and 391."""
     given: list[Any] = []
 
@@ -108,7 +108,9 @@ def test_round_1_keeps_its_initial_weights(resumes: bool, tmp_path: Path) -> Non
 
     with sealedsum.local_cluster(base_of(make()), banks=1, differences=True, max_weight=8) as cluster:
         train(bank := Watched(cluster.kits[0]), model := make(), tmp_path, Watcher(2), 3)
-        train(bank, make() if resumes else model, tmp_path if resumes else tmp_path / "anew", Watcher(), 3)
+        if how != "train again":
+            model = make() if how == "resume" else model.from_pretrained(tmp_path / "checkpoint-2")
+        train(bank, model, tmp_path if how == "resume" else tmp_path / "anew", Watcher(), 3)
         assert not bank.checkpoint.with_suffix(".start").exists()
     assert_same(given[0], base_of(make()))
 
@@ -144,6 +146,22 @@ def test_a_checkpoint_that_was_saved_on_a_signal_is_used(tmp_path: Path) -> None
         trainer.train()
         second = train(cluster.banks()[0], make(), tmp_path, Watcher(4))
     assert_same(second.before[0], first.before[4])
+
+
+def test_a_checkpoint_from_just_before_an_exchange_is_sent_when_it_is_resumed(tmp_path: Path) -> None:
+    """Bug 400. The bank would otherwise run out of steps a round before the others."""
+
+    class Quiet(TrainerCallback):
+        def on_step_end(self, args: Any, state: Any, control: Any, **_: Any) -> None:
+            control.should_log = False  # The save then comes before the exchange, as it can on SIGTERM.
+
+    with sealedsum.local_cluster(base_of(make()), banks=1) as cluster:
+        first, callback = Watcher(3), SealedSumCallback(cluster.kits[0], 3)
+        with suppress(InterruptedError):
+            trainer_for(make(), tmp_path, 6, first, callback, Quiet(), save_steps=3).train()
+        train(bank := cluster.banks()[0], make(), tmp_path, Watcher())
+        assert bank.status().latest_published == 2
+        assert_same(first.after[-1], bank.fetch(1).tensors, 1e-4)
 
 
 def test_a_second_callback_does_not_set_the_base_of_the_first_back(tmp_path: Path) -> None:
