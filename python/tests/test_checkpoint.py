@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 import safetensors
 
-from sealedsum import CheckpointError, _checkpoint
+from sealedsum import CheckpointError, SealedSumError, _checkpoint
 from sealedsum._checkpoint import Checkpoint, HeadFile
 
 
@@ -78,3 +78,13 @@ def test_where_no_folder_can_be_locked_a_paused_program_overwrites_no_head(
     with pytest.raises(CheckpointError, match=r"cannot lock.*own head is in"):
         old.write(head(3))
     assert rounds_in(tmp_path) == sorted([saved[-1], 3])
+
+
+def test_a_full_disk_gives_an_error_with_its_place_and_advice(tmp_path: Path) -> None:
+    """Bug 451."""
+
+    def fill(_: object) -> None:
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    with pytest.raises(SealedSumError, match=f"{tmp_path.name}: No space.*Make room"):
+        _checkpoint.replace(tmp_path / "head", fill)

@@ -1,5 +1,6 @@
 """The file in which a bank's private tensors outlive its process."""
 
+import errno
 import fcntl
 import hashlib
 import os
@@ -14,7 +15,7 @@ import numpy as np
 import safetensors
 import safetensors.numpy
 
-from sealedsum.errors import CheckpointError
+from sealedsum.errors import CheckpointError, SealedSumError
 
 UNFINISHED = ".unfinished-"
 FORMAT = "sealedsum-checkpoint-1"
@@ -126,6 +127,22 @@ class HeadFile:
         return _checksum(saved) if saved else None
 
 
+class _CannotWrite(SealedSumError, OSError):
+    """The state folder's disk is full, or has failed."""
+
+
+@contextmanager
+def writing_in(folder: Path) -> Iterator[None]:
+    """Gives a failure of the disk its place, and advice."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in (errno.ENOSPC, errno.EDQUOT, errno.EROFS, errno.EIO, errno.EACCES):
+            raise
+        advice = "Nothing that was saved is lost. Make room or mend the disk, and make the same call again"
+        raise _CannotWrite(error.errno, f"cannot write in {folder}: {error.strerror}. {advice}") from error
+
+
 @contextmanager
 def _only_writer(folder: Path, *, must_lock: bool) -> Iterator[None]:
     """Waits for other writers, and then deletes what killed ones have left."""
@@ -158,6 +175,13 @@ def replace(
     It calls check at the last moment, while no other program writes in the folder. That may raise.
     If it cannot keep other programs out, the check would mean nothing, and it raises `CheckpointError`.
     """
+    with writing_in(path.parent):
+        _replace(path, content, check)
+
+
+def _replace(
+    path: Path, content: bytes | Callable[[IO[bytes]], object], check: Callable[[], None] | None
+) -> None:
     path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
     with _only_writer(path.parent, must_lock=check is not None):
         descriptor, temporary = tempfile.mkstemp(dir=path.parent, prefix=UNFINISHED)

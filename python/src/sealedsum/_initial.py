@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import math
 import os
 import re
 from collections.abc import Iterator, Mapping
@@ -25,6 +26,7 @@ FLOATS = ("F64", "F32", "F16", "BF16")
 START = FIRST + "/digest"
 """The name under which the last update keeps the `start_of` the weights that it was trained from."""
 MOST_NAMED = 8
+FEWEST_TO_JUDGE = 256
 INDEX = "[!.]*.safetensors.index*.json"
 """A variant, such as "fp16", comes before the last dot."""
 
@@ -55,6 +57,24 @@ def start_of(base: Tensors, parameters: list[str], types: str = "") -> NDArray[n
             values.update(block.data)
     hashes = signs, hashlib.sha256(types.encode()), values
     return np.array([list(hash.digest()) for hash in hashes], np.float32)
+
+
+def are_unrelated(start: Base, now: Base, parameters: list[str]) -> bool:
+    """Whether weights cannot have been trained from a start, because less than half of it is left in them.
+
+    That share is their slope against it. Training adds moves, which leave it near 1 however large they are.
+    Another seed makes it near 0, and leaves the spread the same. One layer that is drawn anew is enough.
+    """
+    left = whole = 0.0
+    for name in parameters:
+        for first, later in zip(_values.blocks(start[name]), _values.blocks(now[name]), strict=True):
+            centred = first - first.mean(dtype=np.float64)
+            kept, spread = (float(np.einsum("i,i", centred, block)) for block in (later, centred))
+            has_same_spread = math.isclose(later.var(dtype=np.float64) * later.size, spread, rel_tol=0.25)
+            if first.size >= FEWEST_TO_JUDGE and has_same_spread and abs(kept) < spread / 4:
+                return True
+            left, whole = left + kept, whole + spread
+    return left < whole / 2
 
 
 def narrow_types(tensors: Tensors) -> str:

@@ -3,51 +3,47 @@
 A model that is given to a second `SharedBase`, as by a second `Trainer.train()`, is no longer untrained.
 """
 
-from collections.abc import Container
+from collections.abc import Container, Iterable
+from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
 from torch.utils.weak import WeakIdKeyDictionary
 
 from sealedsum._bank import Bank
-from sealedsum._records import Model
 from sealedsum._sharded import Sharded
 from sealedsum._tensors import Tensors
 
 _uses: Any = WeakIdKeyDictionary()
-"""For each tensor: whether it is shared, by the checkpoint of each bank and model that has had it."""
+"""For each tensor, by the checkpoint of each bank and model that has had it: its base, or None if private."""
 
 
-def note(bank: Bank, tensors: Tensors, private: Container[str]) -> None:
-    for name, tensor in tensors.items():
-        _uses.setdefault(_key(tensor), {})[bank.checkpoint] = name not in private
+@dataclass
+class LiveBase:
+    """The tensors that one of the federation's models shares."""
+
+    is_overwritten: bool = False
+    """Whether the head of another of those models has put its own copy of some of them back."""
 
 
 class Uses:
     """What this process has done with a model, for one bank."""
 
     def __init__(self, bank: Bank, tensors: Tensors) -> None:
-        uses = [
-            (name, path, is_shared)
+        self._own = bank.checkpoint
+        self._of: dict[str, dict[Path, LiveBase | None]] = {
+            name: _uses.setdefault(tensor.parts if isinstance(tensor, Sharded) else tensor, {})
             for name, tensor in tensors.items()
-            for path, is_shared in _uses.get(_key(tensor), {}).items()
-            if path.parent == bank.checkpoint.parent
-        ]
-        self.seen = frozenset(name for name, _, _ in uses)
-        self._checkpoint, paths = bank.checkpoint, {path for _, path, _ in uses}
-        self.has_joined = bank.checkpoint in paths
-        """Whether that was in this very one of the federation's models."""
-        self._elsewhere = [use for use in uses if use[1] != bank.checkpoint]
+        }
+        self.seen = frozenset(n for n in tensors if any(p.parent == self._own.parent for p in self._of[n]))
+        self.seen_here = {name for name in tensors if self._own in self._of[name]}
+        """The tensors that have been in this very one of the federation's models."""
 
-    def outdated(self, head: Model) -> Model:
-        """Returns the part of a saved head to load, if the model is in several of the federation's models.
-
-        What another of them shares comes from its rounds. What none shares comes from the last to save it.
-        """
-        others = {path for _, path, _ in self._elsewhere if head and path.exists()}
-        newer = {path for path in others if path.stat().st_mtime > self._checkpoint.stat().st_mtime}
-        current = {name for name, path, is_shared in self._elsewhere if is_shared or path in newer}
-        return {name: array for name, array in head.items() if name not in current}
-
-
-def _key(tensor: Any) -> Any:
-    return tensor.parts if isinstance(tensor, Sharded) else tensor
+    def note(self, private: Container[str], restored: Iterable[str]) -> LiveBase:
+        """Notes that the model has joined, and which of its tensors come from the saved head."""
+        own = LiveBase()
+        for name, uses in self._of.items():
+            uses[self._own] = None if name in private else own
+        for other in (base for name in restored for base in self._of[name].values() if base):
+            other.is_overwritten = True
+        return own

@@ -16,6 +16,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from sealedsum import _stream, _values
+from sealedsum._checkpoint import writing_in
 from sealedsum._values import BLOCK, Base, Block, Measured
 from sealedsum.errors import CheckpointError
 
@@ -102,8 +103,9 @@ class Shelf:
 
     def keep(self, tensors: Iterable[tuple[str, Any]]) -> Base:
         """Returns float32 copies, made one after another."""
-        copy = self._new_file().add if self.is_on_disk else _values.whole
-        return {name: copy(tensor) for name, tensor in tensors}
+        with writing_in(self._folder):
+            copy = self._new_file().add if self.is_on_disk else _values.whole
+            return {name: copy(tensor) for name, tensor in tensors}
 
     def to_fill(self, tensors: dict[str, Any]) -> Iterator[memoryview]:
         """Is `_stream.to_fill`, for a model that is on disk."""
@@ -113,7 +115,7 @@ class Shelf:
                 yield from _stream.hand_over(entry, tensors.__setitem__)
                 continue
             offset, extent, size = file.size, (0.0, 0.0), math.prod(entry.shape)
-            with file.appending() as append:
+            with writing_in(self._folder), file.appending() as append:
                 for start in range(0, size, BLOCK):
                     block = np.empty(min(BLOCK, size - start), np.float32)
                     yield _stream.memory_of(block)

@@ -22,6 +22,7 @@ from sealedsum._carried import Report
 from sealedsum._job import Job
 from sealedsum._origin import Origin, OwnHead
 from sealedsum._saves import Saves
+from sealedsum._storable import is_packed
 from sealedsum._waiting import Deadline, log
 from sealedsum.errors import Abandoned, BadRequest, Expired
 from sealedsum.torch import Exchange, SharedBase, _state
@@ -30,7 +31,7 @@ __all__ = ["SealedSumCallback"]
 
 ROUND, SOURCE, START = "sealedsum/round", "sealedsum/model", "sealedsum/start"
 """The Trainer's log history, which is in each of its checkpoints, says which base the model was given."""
-BEGAN = "sealedsum/began_after"
+BEGAN, EVERY = "sealedsum/began_after", "sealedsum/every"
 
 
 class SealedSumCallback(TrainerCallback):
@@ -98,16 +99,21 @@ class SealedSumCallback(TrainerCallback):
         self._start = self._shared._together(lambda: self._shared._member.start)
         self._rounds = state.max_steps // self._every
         self._job = Job(self.bank, self._rounds)
-        if saved:
-            self._began = saved[-1].get(BEGAN, saved[0][ROUND] - saved[0]["step"] // self._every)
+        if saved and saved[-1].get(EVERY) == self._every:
+            self._began: int = saved[-1][BEGAN]
+        elif saved:  # The rounds so far may have had another length.
+            self._began = saved[-1][ROUND] - state.global_step // self._every
         else:
             latest = self._shared.round - state.global_step // self._every
             self._began = self._shared._together(lambda: self._job.begin(latest))
+        self._may_be_a_new_job = (
+            not saved and self._until_round is None and 0 < self._rounds == self._shared.round - self._began
+        )
         # The rest of such a round's steps would make an update with hardly any training, at full weight.
         self._has_missed_round = bool(
             last and state.global_step % self._every and self._shared.round > last[ROUND]
         )
-        self._logged_at = state.global_step
+        self._logged_at, self._is_first_epoch = state.global_step, True
         # A save on SIGTERM can come between a round's last step and its exchange.
         self._is_due = bool(
             saved
@@ -122,6 +128,14 @@ class SealedSumCallback(TrainerCallback):
     @property
     def _last_round(self) -> float:
         return self._began + self._rounds if self._until_round is None else self._until_round
+
+    def on_epoch_begin(
+        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
+    ) -> None:
+        """A later callback, of another of the federation's models, has this one's base in its head."""
+        if self._is_first_epoch and self._shared._together(lambda: self._shared._live.is_overwritten):
+            self._shared._rejoin(self._initial, self._after_round)
+        self._is_first_epoch = False
 
     def on_step_begin(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
@@ -188,6 +202,10 @@ class SealedSumCallback(TrainerCallback):
             self._shared.note_save(state.global_step)
 
     def _end_round(self, state: TrainerState) -> None:
+        if self._may_be_a_new_job:
+            self._may_be_a_new_job = False
+            if self._shared._together(lambda: self._job.begin_if_others_do(self._shared.round)):
+                self._began = self._shared.round
         if self._has_missed_round or self._shared.round >= self._last_round:
             self._has_missed_round = False
             self._shared._rejoin(self._initial, self._after_round)
@@ -206,14 +224,17 @@ class SealedSumCallback(TrainerCallback):
 
     def _is_over(self, state: TrainerState) -> bool:
         """Whether the last round has published, and the steps that are left would reach another."""
-        return self._shared.round >= self._last_round and state.global_step < self._rounds * self._every
+        has_published = self._shared.round >= self._last_round and not self._may_be_a_new_job
+        return has_published and state.global_step < self._rounds * self._every
 
     def _note(self, state: TrainerState, averages: Mapping[str, float]) -> None:
         if self._shared.round > self._began + self._rounds:
             # The federation did not end there, or a restore has skipped numbers. The steps must decide.
             self._began = self._shared.round - state.global_step // self._every
         line: dict[str, Any] = {ROUND: self._shared.round, SOURCE: self._source, "step": state.global_step}
-        line |= {BEGAN: self._began} | ({} if self._shared.round else {START: self._start})
+        line |= {BEGAN: self._began, EVERY: self._every} | (
+            {} if self._shared.round else {START: self._start}
+        )
         state.log_history.append(line | {f"federation/{name}": value for name, value in averages.items()})
         self._losses, self._steps_of_losses = [], []
 
@@ -233,7 +254,10 @@ class _Resumable(SharedBase):
             base = {own[0]: member.roles.tensors[own[0]] for own in member.sharing.names.values()}
             if origin.is_untrained and Saves(self.bank, 0).has(base):  # The program has loaded a checkpoint.
                 return Origin(is_untrained=False)
-            return replace(origin, head=OwnHead.RESTORED) if uses.has_joined else origin
+            head = set(filter(member.roles.is_learned, member.sharing.private))
+            is_own = head and head <= uses.seen_here
+            is_sound = is_own and not any(map(_has_diverged, map(member.roles.tensors.get, sorted(head))))
+            return replace(origin, head=OwnHead.RESTORED) if is_sound else origin
         member, round = self._member, int(self._saved[ROUND])
         own, is_whole = Saves(self.bank, round).restored(self._saved["step"], member.roles.tensors)
         origin = Origin(False, own, OwnHead.CONTINUED, round, self._saved.get(START, ""))
@@ -259,6 +283,10 @@ class _Resumable(SharedBase):
             Saves(self.bank, self.round).note(step, self._member.irreplaceable(_state(self._model)))
 
         self._with_the_whole_model(note)
+
+
+def _has_diverged(tensor: Any) -> bool:
+    return bool(tensor.requires_grad and not is_packed(tensor) and not tensor.detach().isfinite().all())
 
 
 def _examples(loader: Any) -> int:

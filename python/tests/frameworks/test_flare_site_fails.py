@@ -1,6 +1,8 @@
 """Bug 190: a FLARE job goes on when one site's task fails."""
 
+import json
 import os
+import traceback
 from pathlib import Path
 from typing import Any
 
@@ -34,7 +36,10 @@ def initial_state() -> dict[str, Any]:
     return {"base": np.zeros(4, np.float32)}
 
 
-def test_a_site_whose_update_is_refused_keeps_nobody_waiting_for_its_metrics() -> None:
+def test_a_site_whose_update_is_refused_keeps_nobody_waiting_for_its_metrics(
+    caplog: pytest.LogCaptureFixture,
+) -> None:
+    """And FLARE, which would pass the error on to its server, is not told the value: bug 448."""
     with sealedsum.local_cluster(initial_state(), banks=1) as cluster:
         cluster.add_model("statistics", sealedsum.Statistics.layout())
         load, context = LoadBase(str(cluster.kits[0]), f"{__name__}:initial_state"), FLContext()
@@ -42,8 +47,10 @@ def test_a_site_whose_update_is_refused_keeps_nobody_waiting_for_its_metrics() -
         load.process(DXO(DataKind.WEIGHTS, {ROUND: 0}).to_shareable(), context)
         meta = {MetaKey.INITIAL_METRICS: {"loss": 0.5}}
         diverged = DXO(DataKind.WEIGHTS, {"base": np.full(4, np.nan, np.float32)}, meta)
-        with pytest.raises(sealedsum.BadUpdate, match="diverged"):
+        with pytest.raises(sealedsum.BadUpdate) as refusal:
             SubmitBase().process(diverged.to_shareable(), context)
+        assert "NaN" not in "".join(traceback.format_exception(refusal.value))
+        assert "training diverged" in caplog.text and {one.levelname for one in caplog.records} == {"WARNING"}
         assert cluster.banks("statistics")[0].fetch(1, wait=PATIENCE_S).manifest.banks
 
 
@@ -99,3 +106,11 @@ def test_a_site_that_fails_before_it_has_metrics_keeps_nobody_waiting(
         recipe.execute(SimEnv(clients=[kit.name for kit in cluster.kits], workspace_root=f"{tmp_path}/work"))
         assert [cluster.banks(model)[0].status().receipts for model in ("default", "statistics")] == [2, 2]
     assert "the federation's metrics are missing" in "".join(map(Path.read_text, tmp_path.rglob("log.txt")))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 450")
+def test_a_job_for_all_sites_may_go_on_without_one(tmp_path: Path) -> None:
+    """FLARE ends a job once fewer sites than its min_clients are alive."""
+    recipe = SealedSumRecipe(initial="task:make", kit="{site}", min_clients=4, train_script=__file__)
+    recipe.export(str(tmp_path))
+    assert json.loads((tmp_path / "sealedsum/meta.json").read_text())["min_clients"] < 4

@@ -19,6 +19,7 @@ from torch import nn
 from transformers import Trainer, TrainingArguments
 
 import sealedsum
+from sealedsum import _job
 from sealedsum.torch import SharedBase, shared_tensors
 from sealedsum.transformers import SealedSumCallback
 from support import PATIENCE_S
@@ -65,6 +66,7 @@ def program(kind: str, kit: Path, index: int, folder: Path, death: int | None) -
             return aggregate
 
     folder.mkdir(exist_ok=True)
+    _job.LATER_START_S = 1  # No job follows this one.
     model = Marks(step)
     optimizer = torch.optim.SGD(model.parameters(), lr=MARK)
 

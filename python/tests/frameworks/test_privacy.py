@@ -4,9 +4,11 @@ import subprocess
 import sys
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
 import torch
+from opacus import PrivacyEngine
 from opacus.accountants import RDPAccountant
 from opacus.utils.adaptive_clipping.adaptive_clipping_utils import PrivacyEngineAdaptiveClipping
 from torch.utils.data import DataLoader, TensorDataset
@@ -167,3 +169,34 @@ def test_noise_that_the_budget_cannot_vouch_for_changes_no_weight(bank: sealedsu
     optimizer.__class__ = type("Homemade", (type(optimizer),), {})
     with pytest.raises(sealedsum.BadRequest, match="cannot vouch for the noise of Homemade"):
         budget.batches(loader, optimizer)
+
+
+@pytest.mark.parametrize(
+    "mode",
+    [
+        {"grad_sample_mode": "ghost", "max_grad_norm": 1},
+        {"clipping": "per_layer", "max_grad_norm": [1.0, 0.3]},
+    ],
+)
+def test_noise_for_a_smaller_norm_than_rows_are_clipped_to_is_refused(
+    bank: sealedsum.Bank, mode: Any
+) -> None:
+    budget, model = Budget.create(bank, epsilon=9, delta=DELTA), torch.nn.Linear(4, 2)
+    wrapped, optimizer, *losses, loader = PrivacyEngine().make_private(
+        module=model,
+        optimizer=torch.optim.SGD(model.parameters(), lr=0.1),
+        data_loader=DataLoader(TensorDataset(torch.randn(ROWS, 4), torch.randint(2, (ROWS,))), BATCH),
+        **mode,
+    )
+    loss = losses[0] if losses else torch.nn.CrossEntropyLoss()
+
+    def take_a_step() -> None:
+        x, y = next(budget.batches(loader, optimizer, steps=1))
+        optimizer.zero_grad()
+        loss(wrapped(x), y).backward()
+        optimizer.step()
+
+    take_a_step()
+    optimizer.max_grad_norm *= 0.95  # as Opacus's schedulers do
+    with pytest.raises(sealedsum.BadRequest, match="they are clipped to"):
+        take_a_step()

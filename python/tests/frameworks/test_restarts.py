@@ -3,6 +3,7 @@
 import shutil
 from collections import OrderedDict
 from collections.abc import Iterator
+from functools import partial
 
 import numpy as np
 import pytest
@@ -140,3 +141,34 @@ def test_after_round_is_called_once_for_a_round_that_the_head_has_not_seen(
     for _ in range(2):
         SharedBase(trained[0], make_model()).run(lambda: 1, after_round=seen.append, until_round=1)
     assert [exchange.manifest.round for exchange in seen] == [1]
+
+
+def test_a_later_stage_gets_its_own_head_back_although_an_earlier_one_shares_that() -> None:
+    """Bug 446."""
+    with sealedsum.local_cluster(values(make_model(), "*"), banks=1) as cluster:
+        cluster.add_model("personal", values(make_model(), "base"))
+        models = make_model(), make_model()
+        for model in models:
+            (first := SharedBase(cluster.banks()[0], model)).run(partial(train, model), until_round=1)
+            second = SharedBase(cluster.banks("personal")[0], model, shared="base")
+            second.run(partial(train, model), until_round=1)
+        np.testing.assert_equal(values(models[1], "*"), values(models[0], "*"))
+        with pytest.raises(sealedsum.BadRequest, match="loaded its head over the base"):
+            first.exchange(weight=1)
+
+
+@pytest.mark.parametrize("is_corrected", [True, False])
+def test_with_round_0_a_half_trained_model_keeps_its_start_and_another_seed_replaces_it(
+    is_corrected: bool,
+) -> None:
+    """Bugs 389 and 447."""
+    with sealedsum.local_cluster(values(make_model(), "base"), banks=2) as cluster:
+        (bank, other), first, second = cluster.banks(), make_model(), make_model()
+        if is_corrected:
+            first.base = nn.Linear(8, 16)
+        else:
+            train(second)
+        SharedBase(bank, first, round=0).catch_up()
+        with pytest.raises(sealedsum.NotPublished):
+            SharedBase(bank, second, round=0).exchange(weight=1, wait=0)
+        assert len(SharedBase(other, make_model()).exchange(weight=1).manifest.bases) == 1

@@ -57,3 +57,28 @@ def test_columns_of_one_matrix_are_not_taken_for_views_of_each_other() -> None:
         for matrix in both:
             columns = task(cluster, {"base": matrix[:, :-1], "head": matrix[:, -1]})
         assert columns.submit({"base": WEIGHT, "head": np.ones(2)}, 1)
+
+
+def test_a_new_job_waits_for_the_round_that_the_last_one_sent_to(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Bug 449. The last bank comes only once the new job has begun to wait."""
+    with sealedsum.local_cluster({"base": WEIGHT}, banks=2, quorum=1, deadline=3600) as cluster:
+        assert task(cluster, {"base": WEIGHT}).submit({"base": WEIGHT + 1}, 1)
+
+        def complete_and_fetch(bank: sealedsum.Bank, round: int | None = None, **options: Any) -> Any:
+            monkeypatch.undo()
+            if round == 1:
+                cluster.banks()[1].submit({"base": WEIGHT + 3}, round=1, after=0, weight=1)
+            return bank.fetch(round, **options)
+
+        monkeypatch.setattr(sealedsum.Bank, "fetch", complete_and_fetch)
+        np.testing.assert_allclose(
+            task(cluster, {"base": WEIGHT}).model["base"], WEIGHT + 2, rtol=0, atol=1e-4
+        )
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the rest of bug 202")
+def test_a_view_that_is_hidden_by_copies_and_a_wrong_untied_is_refused() -> None:
+    with sealedsum.local_cluster({"base": WEIGHT}, banks=2) as cluster, pytest.raises(sealedsum.BadUpdate):
+        task(cluster, {"base": WEIGHT, "head": WEIGHT.T.copy()}).submit(
+            {"base": WEIGHT + 1, "head": WEIGHT.T + 1}, 1
+        )

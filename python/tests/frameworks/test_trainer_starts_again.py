@@ -5,6 +5,7 @@ from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -122,6 +123,42 @@ def test_a_head_that_a_resume_brought_back_still_counts_as_trained(tmp_path: Pat
         train(cluster.banks()[0], make(), tmp_path, Watcher(3))
         last = train(cluster.banks()[0], make(), tmp_path / "anew", Watcher(0))
     assert_same(last.before[0], first.before[-1])
+
+
+@pytest.mark.parametrize("head", ["new", "diverged"])
+def test_a_second_training_keeps_only_a_sound_head_of_its_own(head: str, tmp_path: Path) -> None:
+    """Bug 445."""
+    with sealedsum.local_cluster(base_of(make()), banks=1) as cluster:
+        first = train(cluster.banks()[0], model := make(), tmp_path, Watcher(3))
+        model.transformer.ln_f.bias.data += torch.nan
+        if head == "new":
+            model.transformer.ln_f = make().transformer.ln_f
+        assert_same(
+            train(cluster.banks()[0], model, tmp_path / "anew", Watcher(0)).before[0], first.before[-1]
+        )
+
+
+def test_a_bank_that_never_saw_its_job_end_takes_part_in_the_next(tmp_path: Path) -> None:
+    """Bug 390."""
+    with sealedsum.local_cluster(base_of(make()), banks=2) as cluster:
+        bank, other = cluster.banks()
+        for round, after_round in (1, Mock(side_effect=InterruptedError)), (2, None):
+            other.submit(
+                base_of(make()) if round == 1 else other.fetch(1).tensors,
+                round=round,
+                weight=8,
+                wait=PATIENCE_S,
+            )
+            train(bank, make(), tmp_path / str(round), Watcher(), 3, after_round=after_round)
+        assert bank.status().latest_published == 2
+
+
+def test_a_resume_with_longer_rounds_takes_its_steps(tmp_path: Path) -> None:
+    """Bug 390."""
+    with sealedsum.local_cluster(base_of(make()), banks=1) as cluster:
+        trainer_for(make(), tmp_path, 3, SealedSumCallback(cluster.kits[0], 1)).train()
+        train(cluster.banks()[0], make(), tmp_path, Watcher())
+        assert cluster.banks()[0].status().latest_published == 4
 
 
 def test_the_callback_keeps_a_head_that_the_program_has_restored(tmp_path: Path) -> None:

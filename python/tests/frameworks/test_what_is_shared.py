@@ -28,8 +28,10 @@ def test_a_name_that_fits_two_adapters_is_refused_until_the_bank_chooses(choice:
         parameter.data.fill_(2 if ".own." in name else 1)
     with sealedsum.local_cluster(tmp_path / "adapter_model.safetensors", banks=1) as cluster:
         (bank,) = cluster.banks()
-        with pytest.raises(BadUpdate, match=r"default.* or .*own.*say which"):
-            SharedBase(bank, model)
+        cluster.add_model("added", tmp_path / "adapter_model.safetensors")
+        for either in bank, cluster.banks("added")[0]:
+            with pytest.raises(BadUpdate, match=r"default.* or .*own.*say which"):
+                SharedBase(either, model)
         with pytest.raises(BadUpdate, match="say which"):
             Task(bank, Untrained(model), 0, Options(None, False, 0, PATIENCE_S, None), restore=True)
         SharedBase(bank, model, **choice).exchange(weight=1, wait=PATIENCE_S)
