@@ -100,9 +100,9 @@ class SealedSumCallback(TrainerCallback):
         self._rounds = state.max_steps // self._every
         self._job = Job(self.bank, self._rounds)
         if saved and saved[-1].get(EVERY) == self._every:
-            self._began: int = saved[-1][BEGAN]
+            self._began = int(saved[-1][BEGAN])
         elif saved:  # The rounds so far may have had another length.
-            self._began = saved[-1][ROUND] - state.global_step // self._every
+            self._began = int(saved[-1][ROUND]) - state.global_step // self._every
         else:
             latest = self._shared.round - state.global_step // self._every
             self._began = self._shared._together(lambda: self._job.begin(latest))

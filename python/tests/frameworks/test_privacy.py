@@ -186,6 +186,7 @@ def test_noise_for_a_smaller_norm_than_rows_are_clipped_to_is_refused(
         module=model,
         optimizer=torch.optim.SGD(model.parameters(), lr=0.1),
         data_loader=DataLoader(TensorDataset(torch.randn(ROWS, 4), torch.randint(2, (ROWS,))), BATCH),
+        noise_multiplier=NOISE,
         **mode,
     )
     loss = losses[0] if losses else torch.nn.CrossEntropyLoss()
