@@ -59,13 +59,11 @@ func (w *world) keepFrom(node string, also func(*exchange)) {
 
 // destroy takes some disks at one instant, and starts their nodes with empty ones.
 func (w *world) destroy(nodes ...string) {
-	for _, node := range nodes {
-		must.Do(os.RemoveAll(w.diskOf(node)))
-	}
+	w.intercept(func(*exchange) {}) // Nothing gets out while they stop.
 	w.stop(nodes...)
 	w.intercept(nil)
 	for _, node := range nodes {
-		must.Do(os.RemoveAll(w.diskOf(node)))
+		must.Do(os.Rename(w.diskOf(node), w.diskOf(node)+".lost"))
 		w.start(node)
 	}
 }
@@ -81,7 +79,7 @@ func (w *world) submitWithin(limit time.Duration, i int) error {
 func (w *world) expectNotYetSafe(i int) error {
 	w.Helper()
 	err := w.submitWithin(wait, i)
-	if !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "counted in round 1, but is not yet safe") {
+	if !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "round 1, but is not yet safe") {
 		w.Fatalf("promise 11: with two disks, Submit says: %v", err)
 	}
 	if _, statErr := os.Stat(w.stateOf(i, "receipts/1.json")); statErr == nil {

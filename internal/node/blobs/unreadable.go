@@ -37,7 +37,8 @@ func (s *Store) readBack(files []File) error {
 	return nil
 }
 
-// tryRead fails only for what the disk is to blame for. Drafts are written under the name of a file that does not exist.
+// tryRead fails only for what the disk is to blame for.
+// Drafts are written under the name of a file that does not exist.
 func (d *disk) tryRead(f File) error {
 	stored, err := d.Get(f.name(), nil)
 	switch {

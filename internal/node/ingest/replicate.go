@@ -228,12 +228,6 @@ func (c *lateCopies) choose(
 	return replicas[:], fit
 }
 
-func (c *lateCopies) has(name round.NodeName) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.counts[name] > 0
-}
-
 func (c *lateCopies) add(name round.NodeName, delta int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

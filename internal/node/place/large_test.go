@@ -19,7 +19,7 @@ func TestANodeThatIsAloneInItsZoneHasAllTheSums(t *testing.T) {
 			nodes = append(nodes, round.Node{Name: round.NodeName(fmt.Sprint("node-", i)), Zone: fmt.Sprint(i % 3)})
 		}
 		r := &round.Round{Params: params}
-		r.Groups, r.ResultReplicas = GroupsIn(1, nodes, 3, round.DefaultGroupBanks, params.Ciphertexts(), params.UploadBytes())
+		r.Groups, r.ResultReplicas = GroupsIn(1, nodes, 3, 200, params.Ciphertexts(), params.UploadBytes())
 		part := float64(SumBytesPerNode(r)) / float64(params.Ciphertexts()*params.SumBytes())
 		if part < want || part > 1.1*want {
 			t.Errorf("the busiest of %d nodes has %.2f of the sums, not %.2f", count, part, want)
