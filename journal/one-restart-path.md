@@ -27,7 +27,7 @@ Every start calls `Member.join` with an `Origin`. Only an untrained model's valu
 A model is known to be trained from `round=`, from the Trainer's log or the hashes of its saves, or because this process has seen its tensors before. The callback notes a hash of each tensor at each save, and no longer one of all.
 So even a checkpoint that lacks some shows which of the others are the bank's own training, and not another release of a pretrained model.
 
-One thing cannot be seen. A program that loads other initial weights into a model that has already caught up gets the recorded ones back, with a warning. `initial=` or a new process changes the start.
+I first believed the record for every such model. But a program may have corrected its seed meanwhile, so [its values can now contradict it](bugs/447-a-false-start-is-kept.md).
 
 ## The last round
 

@@ -13,3 +13,5 @@ Status: fixed.
 **What it cost.** A program with two such adapters must now choose, even if the guess was right.
 
 **The test** is `test_a_name_that_fits_two_adapters_is_refused_until_the_bank_chooses`.
+
+**The attack** found that in an added model the adapter with gradients was still taken. Only `shared=` and `private=` now choose.

@@ -13,3 +13,5 @@ Status: fixed.
 **What it cost.** A little more epsilon where a rank's batches have only a few rows.
 
 **The test** is `test_the_budget_pays_for_the_rate_that_the_sampler_uses`.
+
+**The attack** found [bug 452](452-a-schedule-shrinks-the-noise.md), which is of the same kind.

@@ -8,8 +8,10 @@ Status: fixed.
 
 **The cause.** Each head holds the other's base. The second was restored after the first had caught up.
 
-**The fix.** The process remembers which tensors another of the bank's models shares, and no head overwrites those. What neither shares comes from the head whose file was written last. Refusing a second callback was rejected, since that set-up worked until a restart.
+**The fix.** The process notes when a head is loaded over another model's base. A callback then loads its base again before the first step, and `exchange` refuses until `catch_up` has.
 
-**What it cost.** Nothing.
+**What it cost.** One more fetch at such a restart. What no model shares comes from the head of the last to join.
+
+**The attack** found that a first fix lost heads: [bug 446](446-a-second-model-loses-its-head.md).
 
 **The test** is `test_a_second_callback_does_not_set_the_base_of_the_first_back`.

@@ -13,3 +13,5 @@ Status: fixed.
 **What it cost.** The shared tensors lose the steps before the interrupt, as at any restart.
 
 **The test** is `test_round_1_keeps_its_initial_weights`.
+
+**The attack** found that the fix had caused bugs [445](445-a-new-head-passes-for-the-trained-one.md) and [447](447-a-false-start-is-kept.md).

@@ -1,6 +1,6 @@
 # Bug 390: A restarted or late Trainer waits for ever after the last round
 
-Status: fixed.
+Status: partly fixed.
 
 **Found by** an independent tester of the training connectors ("training 8").
 
@@ -13,3 +13,5 @@ Status: fixed.
 **What it cost.** A bank that misses rounds ends with fewer than `max_steps` steps. One that joins late with no state cannot know where the job began, and must pass `until_round=`.
 
 **The tests** are `test_no_training_counts_twice_no_head_is_reset_and_every_program_ends`, `test_an_update_that_is_late_for_the_last_round_goes_to_no_later_one` and `test_a_long_wait_for_a_round_says_what_it_is_for`.
+
+**The attack** found two faults of the fix. A bank that was killed in a job's last round skipped the next job, and now looks whether other banks go on. A resume with a larger `every` ended at once, and now counts from its checkpoint.

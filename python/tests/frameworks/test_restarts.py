@@ -157,17 +157,20 @@ def test_a_later_stage_gets_its_own_head_back_although_an_earlier_one_shares_tha
             first.exchange(weight=1)
 
 
-@pytest.mark.parametrize("is_corrected", [True, False])
+OPEN = pytest.mark.xfail(strict=True, raises=sealedsum.BadUpdate, reason="the rest of bug 447")
+
+
+@pytest.mark.parametrize("false_start", [None, "another seed", pytest.param("similar", marks=OPEN)])
 def test_with_round_0_a_half_trained_model_keeps_its_start_and_another_seed_replaces_it(
-    is_corrected: bool,
+    false_start: str | None,
 ) -> None:
     """Bugs 389 and 447."""
     with sealedsum.local_cluster(values(make_model(), "base"), banks=2) as cluster:
         (bank, other), first, second = cluster.banks(), make_model(), make_model()
-        if is_corrected:
+        if false_start == "another seed":
             first.base = nn.Linear(8, 16)
         else:
-            train(second)
+            train(first if false_start else second)
         SharedBase(bank, first, round=0).catch_up()
         with pytest.raises(sealedsum.NotPublished):
             SharedBase(bank, second, round=0).exchange(weight=1, wait=0)

@@ -66,7 +66,8 @@ def test_one_call_rides_out_an_outage_and_a_kill(tmp_path: Path) -> None:
                 assert bank.stdout.readline() == "2\n"
             finally:
                 bank.kill()
-        assert subprocess.check_output(program, input="\n\n", text=True).split() == ["3", "4", "4.0"]
+        # The kill cut after_round short, so what it did to the head was not saved, and it is called again.
+        assert subprocess.check_output(program, input="\n" * 3, text=True).split() == ["2", "3", "4", "4.0"]
         assert_close(cluster.banks()[0].fetch().tensors, {"base": np.full(4, 0.5)})
 
 

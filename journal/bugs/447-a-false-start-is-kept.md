@@ -1,0 +1,15 @@
+# Bug 447: A corrected start is replaced by the recorded one
+
+Status: partly fixed.
+
+**Found by** an independent tester who attacked the fixes of the training loops ("attack1 5").
+
+**How it showed.** A bank began with the wrong seed, corrected it, and started again with `round=0` or with the same model object. It signed the wrong start, which stopped every bank. The fix of bug 389 caused it, and it was in no release.
+
+**The cause.** Such a model was always taken to be trained from the recorded start.
+
+**The fix.** The values can now contradict that. Training leaves the slope of the weights against their start near 1, and another seed makes it near 0. Below a half, or if one layer looks drawn anew, the model's weights are the new start. Corrected weights that are close to the wrong ones, such as a fine-tuned release, still pass for training. `initial=` always replaces the start.
+
+**What it cost.** One pass over the weights at such a restart.
+
+**The test** is `test_with_round_0_a_half_trained_model_keeps_its_start_and_another_seed_replaces_it`.
