@@ -222,7 +222,7 @@ func (w *world) start(name string) {
 	})}
 	snapshots := &keeper.Keeper{
 		Self: round.NodeName(name), Disk: disk, Verifier: k.Credentials, Rounds: n.Download, Log: discard,
-		Dial: func(to round.Node) (*api.Conn, error) { return peers.to(to), nil },
+		Dial: func(to round.Node) (*api.Conn, error) { return peers.to(to), nil }, Federation: &k.Federation,
 	}
 	n.api = httpapi.New(httpapi.Config{
 		Keeper: snapshots,

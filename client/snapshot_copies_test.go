@@ -164,6 +164,16 @@ func TestNothingCountsOnAFirstSnapshotThatLacksItsCopies(t *testing.T) {
 	})
 }
 
+func (w *world) warningsOfKeepers() string {
+	time.Sleep(10 * time.Second)
+	var nodes []api.NodeStatus
+	for node := range 3 {
+		keeper := w.node(nodeName(node)).api.(*httpapi.Server).Keeper
+		nodes = append(nodes, api.NodeStatus{Health: &api.Health{Bases: keeper.Health()}})
+	}
+	return strings.Join(w.node("node-0").Status.Describe(w.state(), nodes).Warnings, " ")
+}
+
 func TestTheStatusNamesAnotherBaseAndASnapshotThatIsNotRenewed(t *testing.T) {
 	inTraining(t, specOfDifferences(3, 0), func(w *training) {
 		w.intercept(func(e *exchange) {
@@ -173,21 +183,21 @@ func TestTheStatusNamesAnotherBaseAndASnapshotThatIsNotRenewed(t *testing.T) {
 			}
 			e.deliver()
 		})
-		for i, want := range []string{"", "the base of bank-1 was not", "", "is overdue", "no usable snapshot"} {
+		for i, want := range []string{"", "the base of bank-1 was not", "", "is overdue", "keeps 1 more of its rounds"} {
 			if i == 1 {
 				w.falsify(1)
 			}
 			w.round(uint64(i+1), 0, 1, 2)
-			time.Sleep(10 * time.Second)
-			var nodes []api.NodeStatus
-			for node := range 3 {
-				keeper := w.node(nodeName(node)).api.(*httpapi.Server).Keeper
-				nodes = append(nodes, api.NodeStatus{Health: &api.Health{Bases: keeper.Health()}})
-			}
-			got := strings.Join(w.node("node-0").Status.Describe(w.state(), nodes).Warnings, " ")
+			got := w.warningsOfKeepers()
 			if !strings.Contains(got, want) || want == "" && got != "" {
 				w.Errorf("after round %d the status warns %q, and should say %q", i+1, got, want)
 			}
+		}
+		for node := range 3 {
+			w.rotChunk(round.NodeName(nodeName(node)), 0)
+		}
+		if got := w.warningsOfKeepers(); !strings.Contains(got, "no usable snapshot") {
+			w.Errorf("with every copy rotten, the status warns %q", got)
 		}
 	})
 }

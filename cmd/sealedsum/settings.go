@@ -68,6 +68,7 @@ func newSettingsCommand() *cobra.Command {
 			fmt.Fprintf(w, "The new settings apply from round %d.\n", outcome.NextRound)
 			if a.ExpireNow {
 				fmt.Fprintf(w, "All but the newest %d of the published rounds are being deleted.\n", *retain)
+				fmt.Fprintln(w, "A model of differences keeps those that its snapshot needs, until banks have renewed that.")
 			} else if a.RetainRounds != nil {
 				fmt.Fprintln(w, "Earlier rounds are retained for as long as they would have been, or longer.")
 			}

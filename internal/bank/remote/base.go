@@ -30,7 +30,7 @@ type KeptBase struct {
 }
 
 // KeptBases returns the snapshots at the nodes that answer, the newest first. It asks them all, so none can hide one.
-// It also counts the nodes that gave no answer.
+// It also counts the nodes of which that is not known.
 func (c *Cluster) KeptBases(ctx context.Context) (bases []*KeptBase, silent int, err error) {
 	// This waits out an outage, and learns of nodes that the kit does not name.
 	if _, err := c.Status(ctx); err != nil {
@@ -58,6 +58,8 @@ func (c *Cluster) KeptBases(ctx context.Context) (bases []*KeptBase, silent int,
 			b.nodes, b.copies = append(b.nodes, names[i]), append(b.copies, held[i])
 		} else if x, err := p.Check(c.env, manifestOf); err == nil {
 			bases = append(bases, &KeptBase{p, x, []round.NodeName{names[i]}, []*api.HeldBase{held[i]}})
+		} else if !refusal.Is(err, refusal.BadRequest, refusal.Abandoned, refusal.NotPublished) {
+			silent++ // The manifest could not be had.
 		}
 	}
 	bases = slices.DeleteFunc(bases, func(b *KeptBase) bool { return !api.MakeAWhole(b.copies) })
@@ -70,6 +72,9 @@ func (c *Cluster) KeptBases(ctx context.Context) (bases []*KeptBase, silent int,
 
 func (c *Cluster) pinAt(ctx context.Context, name round.NodeName) (*api.HeldBase, *snapshot.Pin, error) {
 	held, err := c.HeldBaseAt(ctx, name)
+	if err == nil && held.IsUnknown && held.Tag == (round.Hash{}) {
+		err = refusal.New(refusal.Unavailable, "%s cannot read which snapshot it has; try again", name)
+	}
 	if err != nil || held.Tag == (round.Hash{}) {
 		return nil, nil, err
 	}
@@ -153,6 +158,7 @@ func (c *Cluster) readChunk(ctx context.Context, b *KeptBase, tag round.Hash, ch
 }
 
 // GiveBase sends one node the chunks that it asks for. It waits for a busy node, but not for one that fails.
+// It succeeds only if the node has that snapshot, or a newer one. One that has restarted meanwhile says not_held.
 func (c *Cluster) GiveBase(
 	ctx context.Context, to round.NodeName, p *snapshot.Pin, read func(chunk int) ([]byte, error),
 ) error {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -36,6 +37,7 @@ func (k *Keeper) Run(ctx context.Context) {
 		} else {
 			k.compared.doubt()
 			k.health.Store(nil)
+			k.Rounds.View.NeededFrom.Store(0)
 			k.handOver(ctx, s)
 		}
 	}
@@ -60,14 +62,18 @@ func (k *Keeper) compare(ctx context.Context, s *rules.State, pass int) {
 	}
 	others, err := k.ask(ctx, s, names)
 	k.noteCopies(s, others)
-	if err := errors.Join(err, k.copyBest(ctx, others, err == nil)); err != nil {
+	haveAllAnswered := err == nil && len(names) == len(s.Nodes) && !isAnyAway(s)
+	err = errors.Join(err, k.copyBest(ctx, s, others, haveAllAnswered))
+	k.Rounds.View.NeededFrom.Store(uint64(k.neededFrom(s, others, haveAllAnswered)))
+	if err != nil {
 		k.Log.Debug("could not copy the snapshot of the base", "error", err)
 		return
 	}
 	done()
 }
 
-// ask returns those of some nodes that have a snapshot. It fails if one that is up has not answered.
+// ask returns those of some nodes that have a snapshot. It fails if one that is up has not answered, or
+// does not know.
 func (k *Keeper) ask(ctx context.Context, s *rules.State, names []round.NodeName) (others []source, failures error) {
 	for _, name := range names {
 		node, _ := s.Node(name)
@@ -84,13 +90,16 @@ func (k *Keeper) ask(ctx context.Context, s *rules.State, names []round.NodeName
 		if err == nil && theirs.Tag != (round.Hash{}) {
 			others = append(others, source{theirs, name, conn})
 		}
+		if err == nil && theirs.IsUnknown && theirs.Tag == (round.Hash{}) {
+			err = fmt.Errorf("%s cannot read which snapshot it has", name)
+		}
 		failures = errors.Join(failures, err)
 	}
 	return others, failures
 }
 
 // copyBest gets the newest snapshot of which each chunk is sound somewhere.
-func (k *Keeper) copyBest(ctx context.Context, others []source, haveAllAnswered bool) (failures error) {
+func (k *Keeper) copyBest(ctx context.Context, s *rules.State, others []source, haveAllAnswered bool) (failures error) {
 	others = slices.Clone(others)
 	slices.SortStableFunc(others, func(a, b source) int { return cmp.Compare(b.Round, a.Round) })
 	for len(others) > 0 {
@@ -98,9 +107,9 @@ func (k *Keeper) copyBest(ctx context.Context, others []source, haveAllAnswered 
 		if own.IsSound() && own.Round >= best.Round {
 			break
 		}
-		// A damaged snapshot gives way to an older one only once it is known that no node can mend it.
+		// A damaged snapshot gives way to an older one only if no node can mend it, and the older one will do.
 		isStepBack := own.Round >= best.Round && len(own.Rotten) > 0 && own.Tag != best.Tag
-		if isStepBack && (failures != nil || !haveAllAnswered) {
+		if isStepBack && (failures != nil || !haveAllAnswered || !k.leadsOn(s, best.Round)) {
 			break
 		}
 		var from []source

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
-	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // check is due at the start and after each doubt, until a pass that began later is done.
@@ -21,8 +20,8 @@ func (c *check) begin() (isDue bool, done func()) {
 }
 
 func hasBase(s *rules.State) bool {
-	newest := s.Rounds[s.Newest]
-	return newest != nil && newest.Key.Residue.Differences && len(s.Nodes) > 0
+	latest := s.Rounds[s.Latest]
+	return len(s.Nodes) > 0 && (s.Settings.Key.Residue.Differences || latest != nil && latest.Key.Residue.Differences)
 }
 
 // Unfinished is 1 while this node must keep a snapshot, and has yet to read all of it, to catch up with the other
@@ -56,7 +55,7 @@ func (k *Keeper) HoldsUp(drain uint64) string {
 		return ""
 	}
 	for _, node := range s.Nodes {
-		if node.Draining && node.Down && !s.Revoked.Has(round.RevocationOfNode(node.Name)) {
+		if node.Draining && isAway(s, node) {
 			return fmt.Sprintf("lacks the snapshot of the base, and %s may have the last copy: "+
 				"start it, or revoke it if it has gone for good", node.Name)
 		}
@@ -70,10 +69,12 @@ func (k *Keeper) Reread() {
 	k.compared.doubt()
 }
 
-// read finds rot: in every chunk if that is due, and otherwise in one.
+// read finds rot: in the pin, and in every chunk if that is due, and otherwise in one.
 func (k *Keeper) read(ctx context.Context, pass int) {
 	isDue, done := k.verified.begin()
-	defer done()
+	if k.scrubPin() {
+		defer done()
+	}
 	held := k.pinned()
 	if held == nil {
 		return

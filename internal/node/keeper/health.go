@@ -5,6 +5,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
@@ -29,6 +30,7 @@ func (k *Keeper) noteHealth(ctx context.Context, s *rules.State) {
 	}
 	held := k.Held()
 	h.IsLost, h.IsOverdue = held.IsLost, held.IsOverdue
+	h.SparedRounds = s.Spared(round.Number(k.Rounds.View.NeededFrom.Load()))
 	if last := k.health.Load(); last != nil && last.Round == s.Latest {
 		h.Round, h.Differing, h.SomeDiffering = last.Round, last.Differing, last.SomeDiffering
 		return

@@ -5,8 +5,6 @@ package keeper
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"log/slog"
 	"slices"
 	"sync"
@@ -17,6 +15,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -39,6 +38,8 @@ type Keeper struct {
 	Rounds   *download.Service
 	Dial     func(round.Node) (*api.Conn, error)
 	Log      *slog.Logger
+	// Federation says how the model began.
+	Federation *kit.Federation
 
 	verified, compared check // the snapshot, with its index and with the other nodes'
 	// rereadsFor is the last order to drain that has made those checks due.
@@ -46,11 +47,13 @@ type Keeper struct {
 	// alone is a snapshot that has no useful one before it, until the other keepers are seen to have it too.
 	alone  atomic.Pointer[snapshot.Pin]
 	health atomic.Pointer[api.BaseHealth]
+	course atomic.Pointer[course]
 
 	// turn guards the fields after it. It is no mutex, since it is held across I/O.
 	turn     chan struct{}
 	makeTurn sync.Once
-	hasRead  bool
+	// hasRead says that the node knows what it has, and isPinInDoubt that the last attempt to read the pin failed.
+	hasRead, isPinInDoubt bool
 	// held has been whole. Banks are giving incoming, and copying comes from other nodes.
 	held, incoming, copying *kept
 }
@@ -72,13 +75,7 @@ func (k *Keeper) lock() (unlock func()) {
 	k.makeTurn.Do(func() { k.turn = make(chan struct{}, 1) })
 	k.turn <- struct{}{}
 	if !k.hasRead {
-		k.hasRead = true
-		p, x, err := k.folder().Pin()
-		if err == nil {
-			k.held = &kept{pin: p, index: x, tag: p.Tag()}
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			k.Log.Warn("the snapshot of the base must be copied again", "error", err)
-		}
+		k.readPin()
 	}
 	return func() { <-k.turn }
 }
@@ -106,6 +103,7 @@ func (k *Keeper) Held() *api.HeldBase {
 func (k *Keeper) describe() *api.HeldBase {
 	s, _ := k.Rounds.View.State()
 	answer, held := &api.HeldBase{Keepers: keepers(s), IsDue: true, IsOverdue: true, IsLost: true}, k.held
+	answer.IsUnknown = k.isPinInDoubt
 	if held == nil {
 		return answer
 	}
@@ -115,9 +113,9 @@ func (k *Keeper) describe() *api.HeldBase {
 		return answer
 	}
 	first, latest := s.Rounds[max(held.pin.Round, 1)], s.Rounds[s.Latest]
-	answer.IsLost = first == nil && s.Latest > 0
+	answer.IsLost = !k.leadsOn(s, held.pin.Round)
 	// A bank that joins under a new key cannot read what came before.
-	if first != nil && latest != nil && first.Key.ID == latest.Key.ID {
+	if !answer.IsLost && first != nil && latest != nil && first.Key.ID == latest.Key.ID {
 		age := int(s.Latest) - int(first.Number)
 		answer.IsDue, answer.IsOverdue = 2*age >= s.Settings.RetainRounds, 4*age >= 3*s.Settings.RetainRounds
 	}
@@ -170,8 +168,11 @@ func (k *Keeper) Offer(ctx context.Context, p *snapshot.Pin) (*api.WantedChunk, 
 		return nil, err
 	}
 	defer k.lock()()
-	if k.held.isNewerThan(offered) || k.incoming.isNewerThan(offered) {
+	if k.held.isSound() && k.held.isNewerThan(offered) {
 		return new(api.WantedChunk), nil
+	}
+	if k.held.isNewerThan(offered) || k.incoming.isNewerThan(offered) {
+		return nil, refusal.New(refusal.NotHeld, "%s has part of a newer snapshot of the base; give that one", k.Self)
 	}
 	return k.begin(&k.incoming, offered)
 }
@@ -204,6 +205,10 @@ func (k *Keeper) begin(place **kept, offered *kept) (*api.WantedChunk, error) {
 			return k.next(known)
 		}
 	}
+	if s, _ := k.Rounds.View.State(); !k.hasRead && !k.leadsOn(s, offered.pin.Round) {
+		return nil, refusal.New(refusal.NotHeld,
+			"%s cannot read which snapshot of the base it has, and that may be a better one; try again", k.Self)
+	}
 	*place = offered
 	k.removeOthers()
 	x := offered.index
@@ -221,11 +226,12 @@ func (k *Keeper) begin(place **kept, offered *kept) (*api.WantedChunk, error) {
 	return k.next(offered)
 }
 
-// Put stores a chunk of a snapshot that the node is taking or mending. Of any other it wants no more.
+// Put stores a chunk of a snapshot that the node is taking or mending. It wants no more only once it
+// has that snapshot, or a newer one.
 func (k *Keeper) Put(tag round.Hash, chunk int, data []byte) (*api.WantedChunk, error) {
 	in, isLacking := k.find(tag, chunk)
 	if in == nil {
-		return new(api.WantedChunk), nil
+		return nil, errNotHeld()
 	}
 	if !in.index.Has(chunk, data) {
 		return nil, refusal.New(refusal.BadUpdate, "chunk %d is not the one that the snapshot names; send it again", chunk)
@@ -236,7 +242,7 @@ func (k *Keeper) Put(tag round.Hash, chunk int, data []byte) (*api.WantedChunk, 
 	}
 	defer k.lock()()
 	if !slices.Contains(k.all(), in) {
-		return new(api.WantedChunk), nil
+		return nil, errNotHeld()
 	}
 	if err != nil {
 		return nil, err
@@ -279,7 +285,7 @@ func (k *Keeper) next(in *kept) (*api.WantedChunk, error) {
 	if in == k.incoming && k.describe().IsLost {
 		k.alone.Store(in.pin)
 	}
-	k.held = in
+	k.held, k.hasRead, k.isPinInDoubt = in, true, false
 	if !k.incoming.isNewerThan(in) {
 		k.incoming = nil
 	}
@@ -292,6 +298,9 @@ func (k *Keeper) next(in *kept) (*api.WantedChunk, error) {
 
 // removeOthers may fail, which costs only space until the next call.
 func (k *Keeper) removeOthers() {
+	if !k.hasRead {
+		return
+	}
 	var wanted []string
 	if k.held != nil {
 		wanted = append(wanted, snapshot.PinName)

@@ -28,6 +28,12 @@ func baseWarnings(nodes []api.NodeStatus) (sentences []string) {
 			sentences = append(sentences, fmt.Sprintf("The snapshot of model %s is overdue. If the next round does not "+
 				"renew it, check that the banks fetch, and that the nodes' disks have room.", model))
 		}
+		bySpared := func(a, b api.BaseHealth) int { return cmp.Compare(a.SparedRounds, b.SparedRounds) }
+		if spared := slices.MinFunc(keepers[model], bySpared).SparedRounds; spared > 0 {
+			sentences = append(sentences, fmt.Sprintf("Model %s keeps %d more of its rounds than its retention, since the "+
+				"snapshot of its base needs them. They expire once a bank's fetch has renewed that at all its keepers.",
+				model, spared))
+		}
 		newest := slices.MaxFunc(keepers[model], func(a, b api.BaseHealth) int { return cmp.Compare(a.Round, b.Round) })
 		var banks []string
 		for _, bank := range newest.SomeDiffering {

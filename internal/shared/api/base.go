@@ -25,6 +25,8 @@ type HeldBase struct {
 	IsOverdue bool `json:"overdue"`
 	// IsLost says that it has none that is sound, and from which the retained rounds lead on.
 	IsLost bool `json:"lost,omitempty"`
+	// IsUnknown says that it cannot read its pin, so that it may have a snapshot that it does not name, or lose this one.
+	IsUnknown bool `json:"unknown,omitempty"`
 	// Rotten has the first MostRotten of the chunks that it has yet to get again.
 	Rotten []int `json:"rotten,omitempty"`
 }
@@ -33,7 +35,9 @@ type HeldBase struct {
 const MostRotten = 256
 
 // IsSound reports whether the node has a snapshot, and knows of no damage to it.
-func (h *HeldBase) IsSound() bool { return h.Tag != round.Hash{} && len(h.Rotten) == 0 }
+func (h *HeldBase) IsSound() bool {
+	return h.Tag != round.Hash{} && len(h.Rotten) == 0 && !h.IsUnknown
+}
 
 // MakeAWhole reports whether no chunk is known to have rotted in all of some copies of one snapshot.
 func MakeAWhole(copies []*HeldBase) bool {
@@ -50,6 +54,8 @@ type BaseHealth struct {
 	// IsLost and IsOverdue are as in [HeldBase], once a round has published.
 	IsLost    bool `json:"lost,omitempty"`
 	IsOverdue bool `json:"overdue,omitempty"`
+	// SparedRounds are past their retention, and kept since some keeper's snapshot needs them.
+	SparedRounds int `json:"spared_rounds,omitempty"`
 	// Differing counts the banks of Round whose base was not that of most.
 	Round         round.Number `json:"round,omitempty"`
 	Differing     int          `json:"differing,omitempty"`

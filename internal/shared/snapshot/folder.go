@@ -15,6 +15,9 @@ const (
 	PinName = "pin"
 )
 
+// ErrDamagedPin says that the pin was read, and has rotted.
+var ErrDamagedPin = errors.New("the pin of the base is damaged")
+
 // Folder is the snapshots of a node or of a backup.
 type Folder struct{ durable.Files }
 
@@ -26,10 +29,13 @@ func (f Folder) Pin() (*Pin, *Index, error) {
 	}
 	p := new(Pin)
 	if !durable.DecodeRecord(data, p) {
-		return nil, nil, errors.New("the pin of the base is damaged")
+		return nil, nil, ErrDamagedPin
 	}
 	x, err := ParseIndex(p.Index)
-	return p, x, err
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: %v", ErrDamagedPin, err)
+	}
+	return p, x, nil
 }
 
 // PutPin must come after all the chunks.

@@ -66,7 +66,7 @@ func (w *world) runNode(p *process, s *store, files map[string][]byte) error {
 	})
 	snapshots := &keeper.Keeper{
 		Self: round.NodeName(p.name), Disk: disk{w, p, files}, Verifier: k.Credentials, Rounds: n.Download,
-		Dial: peers.Dial, Log: log,
+		Dial: peers.Dial, Log: log, Federation: &k.Federation,
 	}
 	n.api = httpapi.New(httpapi.Config{
 		Keeper:      snapshots,
