@@ -58,7 +58,7 @@ func playTraining(t *testing.T, c *devcluster.Cluster) {
 	order("model", "add", "loops", writeModel(c, model.Layout{{Name: "base", Shape: []int{4}}}))
 	run(t, ".", ".venv/bin/python", "python/tests/frameworks/release_loops.py", c.Dir)
 
-	key := must.Get(age.GenerateX25519Identity())
+	key := must.Get(age.GenerateHybridIdentity())
 	must.Do(os.WriteFile(filepath.Join(c.Dir, "backup.key"), []byte(key.String()), 0o600))
 	order("backup", "--out", "backup")
 	order("backup", "--out", "encrypted", "--encrypt-to", key.Recipient().String())

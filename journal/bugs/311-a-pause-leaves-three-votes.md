@@ -21,3 +21,10 @@ A node that is away keeps its vote until a spare has caught up, or an operator d
 ## What it cost
 
 [The decision](../keeping-votes.md) has the account.
+
+## The attack
+
+An independent tester of the fixes cut off, killed and restarted sites, and then destroyed two other disks. Nothing was lost, but for one case: while one of five nodes was draining, only three voted.
+Four now do until the drain is over. Its script and that of the first tester pass.
+
+It also showed two stops that are the price of this fix, and are still open. With a site away, one restart stops the ledger. And a node that is revoked by serial number keeps its vote, so it counts as away.

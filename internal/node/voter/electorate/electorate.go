@@ -273,6 +273,10 @@ func (s State) spares() (spares []recovery.Peer, wanted int) {
 			spares = append(spares, n.Peer)
 		}
 	}
+	// While a fifth node still works, four votes keep each write on three disks.
+	if staying == mostVoters-1 && slices.ContainsFunc(s.Nodes, func(n Node) bool { return n.Draining && !n.Down }) {
+		return spares, staying
+	}
 	return spares, WantedVoters(staying)
 }
 
