@@ -295,15 +295,20 @@ func TestANodeCannotAskForCiphertextThatWasNeverSentWhileTheBankDownloadsItsRoun
 		must.Get(operate.Revoke(w.Context(), w.operator, round.Revocation{Role: "bank", Name: bankName(3)}))
 		w.rotate(nil)
 
-		var pieces, downloads atomic.Int64
+		var pieces, downloads, lies atomic.Int64
 		info.Lacking = []int{0}
 		w.intercept(func(e *exchange) {
 			rest, isOfRound := strings.CutPrefix(e.URL.Path, "/v1/rounds/1")
 			switch isLiar := e.URL.Hostname() == nodeName(0); {
 			case e.from.Role != identity.Bank || !isOfRound:
 				e.deliver()
-			case isLiar && rest == "" && downloads.Load() > 0: // Before that, its lie would only keep the bank waiting.
-				e.reply(must.Get(json.Marshal(info)))
+			case isLiar && rest == "":
+				lie := *info
+				if downloads.Load() == 0 { // To call the round open now would only keep the bank waiting.
+					lie.Phase = round.Published
+				}
+				lies.Add(1)
+				e.reply(must.Get(json.Marshal(lie)))
 			case isLiar && strings.HasPrefix(rest, "/pieces/"):
 				pieces.Add(1)
 				e.reply([]byte("{}"))
@@ -319,9 +324,9 @@ func TestANodeCannotAskForCiphertextThatWasNeverSentWhileTheBankDownloadsItsRoun
 		})
 		w.stop(nodeName(2)) // so that the liar is one of the two that the bank asks
 		w.expect(1, 1, 2, 3)
-		if pieces.Load() > 0 || downloads.Load() == 0 {
+		if pieces.Load() > 0 || lies.Load() == 0 {
 			w.Errorf("promise 12, that no node brings back a key which an expelled bank holds: it got %d pieces "+
-				"during %d slow downloads", pieces.Load(), downloads.Load())
+				"for %d lies during %d slow downloads", pieces.Load(), lies.Load(), downloads.Load())
 		}
 	})
 }

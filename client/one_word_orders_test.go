@@ -76,6 +76,31 @@ func TestOneNodeCannotPutAnOrderOff(t *testing.T) {
 	}
 }
 
+// The liar is given an order that is dated far ahead. The operator repeats it, and must be told the true round.
+func TestAnOrderThatWasPutOffIsShownAsThat(t *testing.T) {
+	inMemory(t, specOf(3, 4, 0), func(w *world) {
+		stricter := policy.Amendment{Quorum: new(4)}
+		misled := policy.Tip{Position: w.state().Position(), Moment: round.Moment{Newest: 1000}}
+		order := must.Get(misled.Sign(w.operator.Credentials(), time.Now(), policy.Instruction{Amend: &stricter}))
+		must.Get(w.ledger.Update(w.Context(), func(s *rules.State) (*rules.Change, error) {
+			return &rules.Change{Head: new(s.Head), Orders: []*policy.SignedOrder{order}, FirstOrder: 1}, nil
+		}))
+		hasLied := false
+		w.answerWith("/orders", func(e *exchange) {
+			if e.Method == http.MethodPost && !hasLied {
+				hasLied = true
+				e.reply(must.Get(json.Marshal(api.Outcome{NextRound: 2})))
+			}
+		})
+		if told := must.Get(operate.Amend(w.Context(), w.operator, stricter)).NextRound; told != 1001 || !hasLied {
+			w.Errorf("the operator is told round %d (a node lied: %t)", told, hasLied)
+		}
+		if what := must.Get(w.operator.Log(w.Context()))[0].What; !strings.HasSuffix(what, "from round 1001") {
+			w.Errorf("the log says %q", what)
+		}
+	})
+}
+
 func TestNoOrderIsSignedForAForgedHead(t *testing.T) {
 	t.Parallel()
 	for name, forge := range map[string]func(*round.Head){

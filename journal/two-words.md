@@ -33,6 +33,8 @@ None of these was built.
 - A change of settings, caps, terms, shape or key, and a revocation, ask two nodes for the tip.
 - While the head is forged, those orders and backups wait. Nodes, operators and certificates can still be revoked, and rounds abandoned.
 
-## A wrong guess
+## Wrong guesses
 
-The first version doubted only `expired` from a replica. Its test then had one say `not_published` to a request for a shard, and the bank passed that on.
+- The first version doubted only `expired` from a replica. Its test then had one say `not_published` to a request for a shard, and the bank passed that on.
+- A bank that reached only one node waited for a second before it showed its proof of a lost round, and that round published again. `TestABankThatShowsALostRoundStopsTheCluster` caught it. The proof now goes to that one node at once.
+- A bank whose kit named only one node that still ran waited for ever for a second `abandoned`. `TestAnOverrideDoesNotPublishARoundASecondTime` caught it. The bank now asks that node for the others.

@@ -73,9 +73,7 @@ func (c *Cluster) seconded(
 				break
 			}
 		}
-		if isFirstPass {
-			c.whenNoTwoAgree(ctx, heard)
-		}
+		c.whenNoTwoAgree(ctx, heard)
 		if err := retry.wait(ctx, failure); err != nil {
 			return word{refused: err}, err
 		}
@@ -87,13 +85,17 @@ func (c *Cluster) whenNoTwoAgree(ctx context.Context, heard map[round.NodeName]w
 	if len(heard) == 1 && c.AfterOutage != nil {
 		c.AfterOutage(ctx, 0)
 	}
-	// The kit may name only one honest node that still runs. Its status names the others.
 	for _, name := range slices.Sorted(maps.Keys(heard)) {
-		if conn := c.Conn(name); conn != nil {
-			limited, cancel := context.WithTimeout(ctx, statusWithin)
-			_, _ = c.statusOf(limited, conn)
-			cancel()
-		}
+		c.askForOthers(ctx, name)
+	}
+}
+
+// askForOthers is for a kit that may name only one honest node that still runs. Its status names the others.
+func (c *Cluster) askForOthers(ctx context.Context, name round.NodeName) {
+	if conn := c.Conn(name); conn != nil {
+		ctx, cancel := context.WithTimeout(ctx, statusWithin)
+		defer cancel()
+		_, _ = c.statusOf(ctx, conn) // The caller tries again anyway.
 	}
 }
 
@@ -163,21 +165,24 @@ func doubt(err error, codes ...refusal.Code) error {
 
 // tally has the first node to give each of the refusals that take two.
 type tally struct {
-	nodes *nodeList
+	*Cluster
 	codes []refusal.Code
 	first map[refusal.Code]round.NodeName
 }
 
 func (c *Cluster) newTally(codes ...refusal.Code) tally {
-	return tally{&c.nodes, codes, map[refusal.Code]round.NodeName{}}
+	return tally{c, codes, map[refusal.Code]round.NodeName{}}
 }
 
 // count returns a node's error, but doubts such a refusal until another node has given it too.
-func (t tally) count(from Node, err error) error {
+func (t tally) count(ctx context.Context, from Node, err error) error {
 	if !refusal.Is(err, t.codes...) {
 		return err
 	}
 	code, name := refusal.From(err).Code, t.nodes.nameOf(from)
+	if name == t.first[code] { // All the others have been tried.
+		t.askForOthers(ctx, name)
+	}
 	t.first[code] = cmp.Or(t.first[code], name)
 	if name == "" || name == t.first[code] {
 		return refusal.New(refusal.Unavailable, "only %s says so, and it takes two nodes (%v)", t.first[code], err)

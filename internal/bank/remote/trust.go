@@ -54,7 +54,7 @@ func (w *waiter) fetchManifest(ctx context.Context, n round.Number, detail recor
 		}
 		p.Encoded, err = w.askAndNoteOutage(ctx, node, n, detail, wait)
 		if err != nil {
-			return denials.count(node, err)
+			return denials.count(ctx, node, err)
 		}
 		p.Manifest, err = w.verify(ctx, node, p.Encoded, n, detail)
 		if _, isForged := errors.AsType[forgery](err); !isForged {
