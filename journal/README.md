@@ -36,6 +36,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [ledger-rot](ledger-rot.md) | a flipped bit in the ledger is noticed before it is used or copied |
 | [ledger-voters](ledger-voters.md), [ledger-under-load](ledger-under-load.md) | restarting a voter without trusting its disk |
 | [keeping-votes](keeping-votes.md) | why a node that is away keeps its vote |
+| [who-checked-what](who-checked-what.md) | which promises independent testers have checked |
 | [two-words](two-words.md) | what a bank or an operator takes only from two nodes |
 | [stopped-or-slow](stopped-or-slow.md) | timeouts that do not collapse under load |
 | [hung-disks](hung-disks.md) | telling a disk that has stopped from a busy one |

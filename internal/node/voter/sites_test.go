@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/voter/electorate"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 )
 
 // startSites deals the nodes to the zones a, b, c and so on in turn. The first five vote.
@@ -75,5 +76,23 @@ func TestNoVoteIsOfferedToAnotherNodeOfASilentSite(t *testing.T) {
 		if string(offer[1]) == "n6" {
 			t.Error("a vote was offered to n6, whose whole site is silent")
 		}
+	}
+}
+
+func TestAVoterRestartsWhileASiteOfTwoIsAway(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
+	t.Parallel()
+	if knownbug.Stands(t, "bug 464", "three of five run, and have no ledger") {
+		return
+	}
+	c := startSites(t, 5, 3)
+	c.isolate(c.nodes[0], c.nodes[3])
+	c.verify(c.nodes[2])
+	kill(c.nodes[2])
+	start(c.nodes[2])
+	if _, err := c.nodes[1].call(call{Create: "after", Timeout: 5 * silentGrace}); err != nil {
+		t.Fatalf("three of five run, and have no ledger: %v", err)
 	}
 }

@@ -1,0 +1,14 @@
+# Which promises independent testers have checked
+
+The testers are models. A promise *held* only as far as that tester's runs show, and many were single runs. [The list](../lab/promises/promises.md) has 329, and most are in no row here.
+
+| tester of | commit | held | broken |
+| --- | --- | --- | --- |
+| the core, with a record of 295 rounds and 143 faults, on up to 20 nodes and with an existing etcd | 5a25a4ca | §S1, §S5, §C1 to §C7, §C9, §R1 to §R6, §R9, §R10, §Q1 to §Q6, §Q12, §F1 to §F4, §F10 to §F12, §F17, §B1, §V3, §N2 | §F9, §F15, §F19, §M4, §M5, §N40, §N43 |
+| the clients, with power cuts and full disks, and a provisioned FLARE | 5a25a4ca | §B3, §B5, §B6, §C1, §C6, §D1 to §D3, §D8 to §D10, §H4, §H5, §Q5, §N46, §N53 to §N56, §N58, §N60, §N77 | §D4, §Q8, §N30, §N80, §N81, §N87 |
+| the operator's tools, with 1,600 rounds in S3, and restores under running loops | 5a25a4ca | §A8, §N100, §N110, §N113, §N115, §N125, §N127, §N131 | §A3, §A9, §A10, §A19, §D2, §D5, §D8, §F17, §F25, §M3, §S4, §N116, §N121, §N122 |
+| the fixes of training and files | 432ef9fa | §B8, §C3, §C6, §Q4, §N55 | §N54, and the saved heads and privacy budget |
+| the fixes of receipts and votes, with two disks destroyed in each of 44 rounds | 72c50160 | §S1, §S5, §C1 to §C7, §C9, §Q1 to §Q3, §Q6, §R1 to §R6, §R9, §R10, §F1 to §F4 | §A5, §A12, §F7, §F9, §F19, §Q4, §Q5, §S4 |
+| the fixes of backups and restores | 7e119964 | not listed | §A9, §A10, §A19, §F12, §Q7, §R5, §S4, §N115, §N116, §N122, §N125 |
+
+Nobody has yet tried the built-in ledger's quota, a real cap on memory, or a model whose own sums do not fit in memory.
