@@ -36,6 +36,7 @@ The manifest needs no wait of its own. Until the round retires it is made from t
 
 - Each `submit` has one more call, and waits for one copy. Each close waits for one more copy and report.
 - A silent replica holds up receipts and the close until it is marked down, after 10 s. A longer `replace_after` does not apply while banks wait. The ledger goes on counting updates meanwhile.
+- A replica that cannot call out seems to be marked up again once its shards have moved, and then holds up the next round too. A tester saw 20 to 26 s for each round's submits.
 - A compromised replica that answers probes, and signs for nothing, stops both until it is revoked. The fault model allows that, and the status or the bank's error names it.
 
 Each figure below is one run of `sealedsum bench` on an idle machine with 32 cores. The builds ran in turn, three times. *Fetch* is the design above, at commit 196a2d02. *Push* is the same with [every piece sent to all three replicas](three-disks-push.patch).

@@ -18,4 +18,6 @@ The forecast is deleted. A bank takes its receipt only once three nodes have sig
 
 ## The attack
 
-A tester's script cut two sites from each other, and the banks from the third. No node that a bank could reach then heard all three replicas. The bank now also combines the signatures that different nodes collect (`TestABankGetsItsReceiptThoughALinkIsCut`).
+An independent tester destroyed two disks as `submit` or `fetch` returned, in 44 rounds with slow links and with paused, dead or restarted nodes, and also with a large model, key holders and a drain. No update or result was lost, but an interrupted drain left the ledger with three votes.
+
+It found one new stop. It cut two sites from each other, and the banks from the third. No node that a bank could reach then heard all three replicas. The bank now also combines the signatures that different nodes collect (`TestABankGetsItsReceiptThoughALinkIsCut`).

@@ -20,4 +20,4 @@ A standby may never read what it stores. So before a node signs for its copies o
 
 ## The attack
 
-A tester's script gave one node wrong bytes at every read. Only a read that failed led to a read back, so such a node signed for nothing and yet stayed fit. A damaged file is now read back and checked too (`TestReceiptsGoOnThoughADiskGarblesEveryRead`).
+An independent tester gave one node wrong bytes at every read. Only a read that failed led to a read back, so such a node signed for nothing and yet stayed fit. A damaged file is now read back and checked too (`TestReceiptsGoOnThoughADiskGarblesEveryRead`).
