@@ -52,7 +52,7 @@ func (w *world) flipAByteOfResult(node string, n round.Number, shard int, hash r
 }
 
 // Three banks' updates are on three disks. The fourth bank's receipt closes the round, which publishes
-// while only two nodes work. Those lose the round's files before the third has the result. The fourth bank
+// while only two nodes work. Those lose their stores before the third has the result. The fourth bank
 // still has its ciphertext, and the ledger still has every receipt, so nothing need be lost.
 func TestBankMendsAPublishedRoundWhoseTwoReplicasLostTheirDisks(t *testing.T) {
 	w := newWorld(t, 3, workload.Kill, workload.Pause)
@@ -93,7 +93,7 @@ func (w *world) publishAndLoseTwoDisks() {
 	must.Get(w.operator.Await(w.ctx, 1, time.Hour))
 	restart := w.apply(workload.Kill, string(replicas[0]), string(replicas[1]))
 	for _, name := range replicas.Active() {
-		w.must(os.RemoveAll(filepath.Join(w.dataDir(string(name)), "store/rounds")))
+		w.must(os.RemoveAll(filepath.Join(w.dataDir(string(name)), "store")))
 	}
 	resume()
 	restart()

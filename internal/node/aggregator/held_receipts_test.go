@@ -138,14 +138,17 @@ func TestSlackHoldsForManySlowUploadsThatEndAtTheDeadline(t *testing.T) {
 
 func TestABankWaitsOnlyForItsCopyWhileThatIsQuick(t *testing.T) {
 	const banks = 30
-	withWholeNodes(t, openRoundOf(banks), func(x *wholeNodes) {
-		x.sendTime.Store(int64(500 * time.Millisecond))
-		x.inTurn(banks, 700*time.Millisecond, func(i int) {
-			if waited := x.takeReceipt(i); waited > time.Second { // A sum may be under way before its piece.
-				x.Errorf("%s waited %s", bankName(i), waited)
-			}
+	// A sum may be ahead of its piece. So may two other pieces, if banks come faster than the standby fetches.
+	for sendTime, files := range map[time.Duration]time.Duration{time.Second / 2: 2, time.Second: 4} {
+		withWholeNodes(t, openRoundOf(banks), func(x *wholeNodes) {
+			x.sendTime.Store(int64(sendTime))
+			x.inTurn(banks, 700*time.Millisecond, func(i int) {
+				if waited := x.takeReceipt(i); waited > files*sendTime {
+					x.Errorf("with %s for a file, %s waited %s", sendTime, bankName(i), waited)
+				}
+			})
 		})
-	})
+	}
 }
 
 func TestNoBankWaitsForAThirdReplicaThatIsDown(t *testing.T) {

@@ -54,15 +54,16 @@ func buildWithProtocol(t *testing.T, name string, protocol int) string {
 	return buildAs(t, name, root, "-overlay", overlay)
 }
 
+// beforeAnyRelease is a commit that speaks the first release's protocol.
+const beforeAnyRelease = "be12c78c"
+
 func git(args ...string) *exec.Cmd {
 	return exec.Command("git", append([]string{"-C", root}, args...)...)
 }
 
 // lastRelease returns the commit that recorded the federations of the newest release whose code is not this tree's.
-// Before the first release, that is the last commit that changed the versions.
 func lastRelease(t *testing.T) string {
-	versioned, _ := git("log", "-1", "--format=%h", "--", "internal/shared/version/version.go").Output()
-	commits, listed := strings.Fields(string(versioned)), must.Get(os.ReadFile(root+"/testdata/releases/SHA256SUMS"))
+	commits, listed := []string{beforeAnyRelease}, must.Get(os.ReadFile(root+"/testdata/releases/SHA256SUMS"))
 	for _, file := range regexp.MustCompile(`\d+\.\d+\.\d+/protocol\.md`).FindAllString(string(listed), -1) {
 		added, _ := git("log", "-1", "--format=%h", "--", "testdata/releases/"+file).Output() // empty without a history
 		commits = append(commits, strings.Fields(string(added))...)
