@@ -169,10 +169,12 @@ def test_a_resumed_trainer_starts_from_the_newest_weights(saved: int, stopped: i
 @pytest.mark.parametrize("private", [(), HEAD])
 def test_a_checkpoint_that_lacks_a_trained_tensor_sets_nothing_back(private: Any, tmp_path: Path) -> None:
     """Bug 303. PEFT saves only its adapters."""
+    models: list[Any] = []
 
     def train(steps: int, resume: bool) -> dict[str, torch.Tensor]:
         model, begun = get_peft_model(make(), LoraConfig(r=2, fan_in_fan_out=True)), []
         model.get_submodule("base_model.model.transformer.ln_f").requires_grad_()
+        models.append(model)
 
         class Watcher(TrainerCallback):
             def on_step_begin(self, *_: Any, **__: Any) -> None:
@@ -185,8 +187,13 @@ def test_a_checkpoint_that_lacks_a_trained_tensor_sets_nothing_back(private: Any
     first = get_peft_model(make(), LoraConfig(r=2, fan_in_fan_out=True))
     with sealedsum.local_cluster(shared_tensors(first, ["*lora*", HEAD], private), banks=1) as cluster:
         initial = train(1, resume=False)
-        resumed = train(2, resume=True)
-        assert all(torch.equal(resumed[name], initial[name]) for name in cluster.banks()[0].layout)
+        saved_head = shared_tensors(models[0], HEAD) if private else {}
+        start = cluster.banks()[0].checkpoint.with_suffix(".start")
+        aside = start.rename(start.with_suffix(".aside"))
+        with pytest.raises(sealedsum.CheckpointError, match="without resume_from_checkpoint"):
+            train(2, resume=True)
+        aside.rename(start)
+        torch.testing.assert_close(dict(train(2, resume=True)), initial | saved_head, rtol=0, atol=0)
         after_the_round = train(3, resume=False)
         torch.testing.assert_close(train(4, resume=True), after_the_round, rtol=0, atol=0)
 

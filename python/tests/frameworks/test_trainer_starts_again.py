@@ -247,3 +247,12 @@ def test_the_weight_of_a_stream_is_that_of_all_ranks() -> None:
     """Bug 374."""
     part = IterableDatasetShard(ROWS, batch_size=2, num_processes=2)
     assert _examples(SimpleNamespace(dataset=part)) == len(ROWS) == 2 * len(part)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of bug 390")
+def test_a_bank_that_joins_a_job_late_ends_at_its_last_round(tmp_path: Path) -> None:
+    with sealedsum.local_cluster(base_of(make()), banks=2, quorum=1, deadline=0.1) as cluster:
+        early, late = cluster.banks()
+        train(early, make(), tmp_path / "early", Watcher(3))
+        train(late, make(), tmp_path / "late", Watcher())
+        assert late.status().latest_published == 2
