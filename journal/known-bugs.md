@@ -4,8 +4,8 @@ A model read the documents, the journal and the tests of that commit, and listed
 A number is that of a bug, and a letter names one case of it. What had no number begins with K.
 The order is the list's: losses, wrong answers, security, stalls, other promises, what was called outside the fault model, weakened tests, and leads.
 
-Of these 183, 11 are fixed, 11 are partly fixed, 20 are limits or no bugs, and 141 are open.
-"No time" means that no fix has been tried since that commit. Many of those are known only from reading, and have no test that is expected to fail.
+Of these 183, 11 are fixed, 12 are partly fixed, 20 are limits or no bugs, and 140 are open.
+"No time" means that no fix has been finished since that commit, and for most none was begun. Many of those are known only from reading, and have no test that is expected to fail.
 [The known issues](../docs/known-issues.md) state the open losses, wrong answers and security holes.
 
 | id | what it is | verdict |
@@ -123,7 +123,7 @@ Of these 183, 11 are fixed, 11 are partly fixed, 20 are limits or no bugs, and 1
 | K47 | Receipts stop until a dead node is marked down | No bug: a wait that ends by itself |
 | K48 | Some models that used to run are refused | No bug: each refusal prevents a wrong model |
 | [303](bugs/303-a-checkpoint-lacks-trained-tensors.md) | A checkpoint that lacks a trained tensor costs the steps since the last round | Limit: those steps were never saved |
-| [173](bugs/173-five-smaller-faults.md) | A backup succeeds with holes | Open: no time |
+| [173](bugs/173-five-smaller-faults.md) | A backup succeeds with holes | Partly fixed: such a backup now fails as not whole. The tests in `lab/fault/lost_files_test.go` show that, and must still be changed to expect it |
 | K49 | A disk is called safe to remove though corruption was missed | Open: no time |
 | [77](bugs/77-two-replicas-in-a-zone.md) | Two replicas share a zone | Open: no time |
 | K50 | A deleted note looks like one that was never written | Open: no time |
