@@ -8,7 +8,7 @@ Status: fixed.
 
 **The cause.** Each head holds the other's base. The second was restored after the first had caught up.
 
-**The fix.** The process notes when a head is loaded over another model's base. A callback then loads its base again before the first step, and `exchange` refuses until `catch_up` has.
+**The fix.** The process notes when a head is loaded over another model's base. A callback then loads its base again at once, and `exchange` refuses until `catch_up` has.
 
 **What it cost.** One more fetch at such a restart. What no model shares comes from the head of the last to join.
 

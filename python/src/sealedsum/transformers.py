@@ -11,6 +11,7 @@ from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
+from weakref import WeakValueDictionary
 
 import numpy as np
 from accelerate.data_loader import IterableDatasetShard  # type: ignore[import-untyped]
@@ -32,6 +33,8 @@ __all__ = ["SealedSumCallback"]
 ROUND, SOURCE, START = "sealedsum/round", "sealedsum/model", "sealedsum/start"
 """The Trainer's log history, which is in each of its checkpoints, says which base the model was given."""
 BEGAN, EVERY = "sealedsum/began_after", "sealedsum/every"
+
+_begun: "WeakValueDictionary[Path, SealedSumCallback]" = WeakValueDictionary()
 
 
 class SealedSumCallback(TrainerCallback):
@@ -96,6 +99,7 @@ class SealedSumCallback(TrainerCallback):
         self._shared = _Resumable(self.bank, kwargs["model"], last, **self._options)
         if not self._shared.continues:
             self._shared._rejoin(self._initial, self._after_round)
+        self._reload_overwritten_bases(state)
         self._start = self._shared._together(lambda: self._shared._member.start)
         self._rounds = state.max_steps // self._every
         self._job = Job(self.bank, self._rounds)
@@ -113,7 +117,7 @@ class SealedSumCallback(TrainerCallback):
         self._has_missed_round = bool(
             last and state.global_step % self._every and self._shared.round > last[ROUND]
         )
-        self._logged_at, self._is_first_epoch = state.global_step, True
+        self._logged_at = state.global_step
         # A save on SIGTERM can come between a round's last step and its exchange.
         self._is_due = bool(
             saved
@@ -129,13 +133,13 @@ class SealedSumCallback(TrainerCallback):
     def _last_round(self) -> float:
         return self._began + self._rounds if self._until_round is None else self._until_round
 
-    def on_epoch_begin(
-        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
-    ) -> None:
-        """A later callback, of another of the federation's models, has this one's base in its head."""
-        if self._is_first_epoch and self._shared._together(lambda: self._shared._live.is_overwritten):
-            self._shared._rejoin(self._initial, self._after_round)
-        self._is_first_epoch = False
+    def _reload_overwritten_bases(self, state: TrainerState) -> None:
+        """This callback's head has the bases of the Trainer's earlier ones, as they were at its last save."""
+        for other in list(_begun.values()):
+            if other._state is state and other._shared.is_overwritten():
+                other._shared._rejoin(other._initial, other._after_round)
+        self._state: TrainerState = state
+        _begun[self.bank.checkpoint] = self
 
     def on_step_begin(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
@@ -277,6 +281,9 @@ class _Resumable(SharedBase):
         except (Expired, Abandoned):
             self._continues = False
         return self._continues
+
+    def is_overwritten(self) -> bool:
+        return self._together(lambda: self._live.is_overwritten)
 
     def note_save(self, step: int) -> None:
         def note() -> None:
