@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/admin/migrate"
@@ -194,6 +195,9 @@ func TestAFederationThatWasRestoredIsMigrated(t *testing.T) {
 	run(t, dir, "sealedsum", "migrate", "backup", "backup", "--kit=nodes/node-3", "--out=converted",
 		"--without-model=loans")
 	convertBackup(t, dir)
+	// Bug 355: a bank may remember a round that the restore gave up.
+	results := filepath.Join(dir, fmt.Sprintf("banks/bank-%04d/state/results", keptBanks))
+	must.Do(os.WriteFile(filepath.Join(results, "2.json"), must.Get(os.ReadFile(filepath.Join(results, "1.json"))), 0o600))
 	c := restoreConverted(t, dir)
 	run(t, dir, "sealedsum", "restore", "--rehearse", "--kit", "operator", "converted")
 	for _, n := range []uint64{1, 50, 51} {
@@ -344,4 +348,29 @@ func TestAMigrationKeepsTheOriginalsAndCanBeRepeated(t *testing.T) {
 			t.Error("a second run gave another kit")
 		}
 	}
+}
+
+// Bugs 344, 365 and 366.
+func TestAMigrationMissesNoModelAndLeavesAFolderThatCanDeal(t *testing.T) {
+	dir := unpackFormer(t, "holders")
+	convertBackup(t, dir)
+	convert := func(member string) error {
+		return migrate.Kit(filepath.Join(dir, member), "", filepath.Join(dir, historyFile))
+	}
+	for member, file := range map[string]string{
+		"nodes/node-1":    "data/store/model-cards/manifests/0/1",
+		"banks/bank-0001": "state/models/cards/results/1.json",
+	} {
+		path := filepath.Join(dir, member, file)
+		must.Do(os.MkdirAll(filepath.Dir(path), 0o700))
+		must.Do(os.WriteFile(path, nil, 0o600))
+		wantRefusal(t, convert(member), "--without-model cards")
+	}
+	must.Do(os.RemoveAll(filepath.Join(dir, "holders/holder-1/data")))
+	must.Do(convert("holders/holder-1"))
+
+	must.Do(convert("authority"))
+	deal := t.TempDir()
+	must.Do(os.Rename(filepath.Join(dir, "authority"), dealer.AuthorityDir(deal)))
+	must.Do(dealer.AddNodeToKits(deal, kit.NodeConfig{Name: "node-4"}))
 }

@@ -117,7 +117,8 @@ func (f backupFlags) run(ctx context.Context, c *remote.Cluster) (index *backup.
 	if err := note(ctx, c, f.out); err != nil {
 		return nil, v, fmt.Errorf("the backup in %s is complete, but the nodes have not noted it: %w", f.out, err)
 	}
-	if f.keep > 0 {
+	// A restore that has not ended may have to be repeated, from the backup that it began with.
+	if head := index.Ledger.Head; f.keep > 0 && head.RestoredAt <= head.Newest {
 		if err := prune(); err != nil {
 			return nil, v, fmt.Errorf("the backup in %s is complete, but older ones are not pruned: %w", f.out, err)
 		}

@@ -65,6 +65,10 @@ func weightsCommand(mayEnrol bool, cmd *cobra.Command) *cobra.Command {
 			return fmt.Errorf("%q is not on the roster: check its spelling with 'sealedsum bank list', or enrol it",
 				bank)
 		}
+		isSuspended := func(m policy.Member) bool { return m.Bank == bank && m.Cap == 0 && !m.Revoked }
+		if !mayEnrol && slices.ContainsFunc(ledger.Members, isSuspended) {
+			return fmt.Errorf("%s is suspended, and a cap would end that: if you mean to, use 'sealedsum bank enrol'", bank)
+		}
 		if isNew && c.First != nil {
 			if err := warnUnlessInFirstModel(ctx, cmd, c.First, bank); err != nil {
 				return err

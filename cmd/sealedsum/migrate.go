@@ -41,7 +41,8 @@ func newMigrateBackupCommand() *cobra.Command {
 			}
 			fmt.Fprintf(w, "%s is a backup of today's format. Give every member %s, and no other file of it, "+
 				"for 'sealedsum migrate kit'.\nThen restore it with a first round above %d. "+
-				"Updates in a round that had not published must be sent again.\n",
+				"Updates in a round that had not published are not carried over: "+
+				"banks train on, and send new ones.\n",
 				*out, filepath.Join(*out, migrate.HistoryFile), progress.Newest)
 			if progress.WithoutConsents {
 				fmt.Fprintf(w, "Banks' signatures of their updates in old rounds could not be carried over. "+

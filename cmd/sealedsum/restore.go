@@ -63,6 +63,16 @@ func newRestoreCommand() *cobra.Command {
 		if err := r.read(ctx, args[0], dir); err != nil {
 			return err
 		}
+		// The scheduled job may have backed up a cluster whose restore was interrupted.
+		if planned := r.timeOfAnotherPlan(*answer); planned != "" && !flags.Changed("at") {
+			_ = flags.Set("at", planned)                             // It has the flag's format.
+			if dir, cleanup, err := open(ctx, args[0]); err == nil { // Otherwise the plan is refused below.
+				defer cleanup()
+				if err := r.read(ctx, args[0], dir); err != nil {
+					return err
+				}
+			}
+		}
 		switch {
 		case *rehearses:
 			return r.rehearse(ctx, *genesis)
@@ -122,6 +132,7 @@ func (r *restoration) read(ctx context.Context, place, dir string) (err error) {
 }
 
 func (r *restoration) examine(ctx context.Context, place string) (err error) {
+	r.others = nil
 	r.verdict, err = r.backup[0].Examine(r.first.Kit())
 	if err != nil {
 		return err
@@ -134,6 +145,15 @@ func (r *restoration) examine(ctx context.Context, place string) (err error) {
 		r.others = append(r.others, fmt.Sprintf("The backup '%s' has later rounds. Its audit says if it is whole.", later))
 	}
 	return err
+}
+
+// timeOfAnotherPlan returns when the plan in a confirmation was made, if that was with another backup.
+func (r *restoration) timeOfAnotherPlan(confirmation string) string {
+	c, err := readConfirmation(confirmation, r.first.Credentials())
+	if err != nil || c.Warrant == nil || c.Warrant.Plan.Backup == r.backup.Hash() {
+		return ""
+	}
+	return c.Warrant.Plan.Time.Format(time.RFC3339Nano)
 }
 
 func (r *restoration) plan(founders []policy.Founder) policy.RestorePlan {
@@ -239,6 +259,10 @@ func (r *restoration) carryOut(ctx context.Context, file string) error {
 	}
 	known := slices.Concat(r.known.Nodes, confirmed.Nodes)
 	effects := append(r.effects(w), leftOut(w, known)...)
+	if confirmed.Key != w.Plan.Key {
+		effects = append(effects, fmt.Sprintf("Every model moves to the authority's newest key, %s, even if no operator "+
+			"had published it. If it needs the banks' consent, no round publishes until they give that.", confirmed.Key))
+	}
 	if err := goAhead(r.cmd, append(effects, fmt.Sprintf("The next round is %d.", w.FirstRound))...); err != nil {
 		return err
 	}
@@ -307,11 +331,10 @@ func (r *restoration) refound(
 func (r *restoration) bringUpToDate(
 	ctx context.Context, c *remote.Cluster, confirmed *confirmationFile,
 ) (repetition, error) {
-	again := repeater{first: c, warrant: confirmed.Warrant, key: confirmed.Key}
 	if confirmed.Rotation != nil {
 		// The key was planned for these. The second pass tries again any that is refused here.
 		before := ordersUpToKey(r.lost, confirmed.Key)
-		done := again.repeat(ctx, before)
+		done := repeater{first: c, warrant: confirmed.Warrant, key: r.ledger.BaseKey()}.repeat(ctx, before)
 		if _, err := publishBundle(ctx, r.cmd, c, confirmed.Rotation); err != nil {
 			for _, o := range r.lost {
 				if !slices.Contains(before, o) {
@@ -322,7 +345,7 @@ func (r *restoration) bringUpToDate(
 		}
 	}
 	r.publishLetters(ctx, c, confirmed.Permit)
-	done := again.repeat(ctx, r.lost)
+	done := repeater{first: c, warrant: confirmed.Warrant, key: confirmed.Key}.repeat(ctx, r.lost)
 	if done.Awaited != nil {
 		return done, fmt.Errorf("you must %s", strings.Join(done.Awaited, "; and "))
 	}
@@ -331,7 +354,7 @@ func (r *restoration) bringUpToDate(
 
 func (r *restoration) publishLetters(ctx context.Context, c *remote.Cluster, permit dealer.Permit) {
 	letters := permit.Letters
-	if slices.ContainsFunc(r.backup[0].Orders, func(s *policy.SignedOrder) bool { return s.Peek().Mail != 0 }) {
+	if followsLetters(r.backup[0].Orders) {
 		letters = cmp.Or(letters, permit.Rewritten)
 	}
 	if letters != nil && !reflect.DeepEqual(letters, permit.Rotation) {

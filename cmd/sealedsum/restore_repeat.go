@@ -112,10 +112,11 @@ func (r repeater) repeatInModel(ctx context.Context, orders []lostOrder, done *r
 		return err
 	}
 	out, isResumed := policy.SetOf(r.warrant.Out()), resumedAt(given) != 0
+	newer := slices.DeleteFunc(slices.Clone(given), func(s *policy.SignedOrder) bool {
+		return slices.ContainsFunc(orders, func(o lostOrder) bool { return o.isRepeatedBy(s) })
+	})
 	for i, o := range orders {
-		at := slices.IndexFunc(given, func(s *policy.SignedOrder) bool {
-			return reflect.DeepEqual(s.Peek().Instruction, o.again())
-		})
+		at := slices.IndexFunc(given, o.isRepeatedBy)
 		isOutdated := slices.ContainsFunc(orders[i+1:], o.isOutdatedBy)
 		switch obstacle := o.obstacle(r.key); {
 		case o.Cap != nil && out.Has(round.Revocation{Role: string(identity.Bank), Name: string(o.Cap.Bank)}):
@@ -132,6 +133,9 @@ func (r repeater) repeatInModel(ctx context.Context, orders []lostOrder, done *r
 			continue
 		case obstacle != "":
 			done.leave(o, obstacle, !isResumed && (o.isAgreed || o.Reshape != nil))
+			continue
+		case slices.ContainsFunc(newer, o.wouldUndo):
+			done.leave(o, "it would undo an order that was given since the restore", false)
 			continue
 		case isResumed:
 			if !isOutdated {
@@ -164,10 +168,27 @@ func (o lostOrder) obstacle(key round.KeyID) string {
 		return "it needs another name, since banks remember what this one meant"
 	case shape != nil && shape.BaseKey != key:
 		return "it was planned for another key"
-	case shape != nil && shape.Plan.Differences:
-		return "it needs the model's weights"
 	}
 	return ""
+}
+
+func (o lostOrder) isRepeatedBy(s *policy.SignedOrder) bool {
+	return reflect.DeepEqual(s.Peek().Instruction, o.again())
+}
+
+// wouldUndo reports whether this order sets anything that another has set.
+func (o lostOrder) wouldUndo(s *policy.SignedOrder) bool {
+	newer := s.Peek()
+	if o.Amend == nil || newer.Amend == nil {
+		return o.Cap != nil && newer.Cap != nil && o.Cap.Bank == newer.Cap.Bank
+	}
+	own, other := reflect.ValueOf(*o.again().Amend), reflect.ValueOf(*newer.Amend)
+	for i := range own.NumField() {
+		if !own.Field(i).IsZero() && !other.Field(i).IsZero() {
+			return true
+		}
+	}
+	return false
 }
 
 // isOutdatedBy reports whether a later order sets all that this one did.

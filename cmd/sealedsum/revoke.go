@@ -52,7 +52,9 @@ func newRevokeCommand() *cobra.Command {
 			}
 		}
 		doubt := func(situation) []string { return slices.Collect(strings.Lines(doubtName(ctx, c, r))) }
-		if err := preview(cmd, c, policy.Instruction{Revoke: new(r.Canonical())}, ofRevoking(r), doubt); err != nil {
+		inModels := func(now situation) []string { return ofRevokingInModels(ctx, c, r, now) }
+		what := policy.Instruction{Revoke: new(r.Canonical())}
+		if err := preview(cmd, c, what, ofRevoking(r), doubt, inModels); err != nil {
 			return err
 		}
 		outcome, err := operate.Revoke(ctx, c, r)
@@ -60,7 +62,7 @@ func newRevokeCommand() *cobra.Command {
 			return err
 		}
 		if r.Role == string(identity.Bank) { // The kit learns of other revocations from any one node.
-			if err := noteSeen(ctx, stateFolderOf(cmd), c); err != nil {
+			if err := noteSeen(ctx, stateFolderOf(cmd), c, timing.Transfer); err != nil {
 				cmd.PrintErrln("Warning: your kit cannot note this, and will not repeat it after a restore:", err)
 			}
 		}
@@ -70,10 +72,11 @@ func newRevokeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		var abandoned map[string]round.Number
 		if r.Role == string(identity.Bank) || r.Serial != "" {
-			abandonAfterRevocation(ctx, cmd, c)
+			abandoned = abandonAfterRevocation(ctx, cmd, c)
 		}
-		return printRevocation(cmd, r, outcome, unconfirmed)
+		return printRevocation(cmd, r, outcome, unconfirmed, abandoned)
 	})
 }
 
@@ -91,7 +94,7 @@ func doubtName(ctx context.Context, c *remote.Cluster, r round.Revocation) strin
 }
 
 // abandonAfterRevocation is for a key that was replaced just before. The revocation stands whatever happens here.
-func abandonAfterRevocation(ctx context.Context, cmd *cobra.Command, c *remote.Cluster) {
+func abandonAfterRevocation(ctx context.Context, cmd *cobra.Command, c *remote.Cluster) map[string]round.Number {
 	ctx, cancel := context.WithTimeout(ctx, timing.Transfer)
 	defer cancel()
 	abandoned, err := operate.AbandonRoundsWithoutKey(ctx, c)
@@ -99,13 +102,18 @@ func abandonAfterRevocation(ctx context.Context, cmd *cobra.Command, c *remote.C
 	if err != nil {
 		cmd.PrintErrln("Warning:", err)
 	}
+	return abandoned
 }
 
-func printRevocation(cmd *cobra.Command, r round.Revocation, o *api.Outcome, unconfirmed []round.NodeName) error {
+func printRevocation(
+	cmd *cobra.Command, r round.Revocation, o *api.Outcome, unconfirmed []round.NodeName,
+	abandoned map[string]round.Number,
+) error {
 	result := struct {
 		*api.Outcome
-		Unconfirmed []round.NodeName `json:"unconfirmed"`
-	}{o, unconfirmed}
+		Unconfirmed []round.NodeName        `json:"unconfirmed"`
+		Abandoned   map[string]round.Number `json:"abandoned,omitempty"`
+	}{o, unconfirmed, abandoned}
 	return printResult(cmd, result, func(w io.Writer) {
 		fmt.Fprintf(w, "Revoked %s.\n", r)
 		if len(unconfirmed) > 0 {

@@ -126,7 +126,9 @@ func addToSeen(stateDir string, founding uint64, more seen) error {
 
 // noteSeen adds the cluster's present state to an operator's kit. One compromised node must not be able to have a
 // bank expelled or a restore refused. So revocations come from the signed orders, and the rest from two nodes.
-func noteSeen(ctx context.Context, stateDir string, c *remote.Cluster) error {
+func noteSeen(whole context.Context, stateDir string, c *remote.Cluster, perModel time.Duration) error {
+	ctx, cancel := context.WithTimeout(whole, perModel)
+	defer cancel()
 	first := cmp.Or(c.First, c)
 	if first.Credentials().Self().Role != identity.Operator {
 		return nil
@@ -147,6 +149,8 @@ func noteSeen(ctx context.Context, stateDir string, c *remote.Cluster) error {
 	err = cmp.Or(addToSeen(stateDir, founding, now), err,
 		noteOrders(ctx, seenOrdersFile(stateDir, founding, ""), first, ledger))
 	inModels := operate.InAddedModels(ctx, first, &api.Outcome{Models: ledger.Models}, func(added *remote.Cluster) error {
+		ctx, cancel := context.WithTimeout(whole, perModel)
+		defer cancel()
 		its, err := agreedLedger(ctx, added)
 		if err != nil {
 			return err
@@ -159,11 +163,15 @@ func noteSeen(ctx context.Context, stateDir string, c *remote.Cluster) error {
 	return cmp.Or(err, inModels)
 }
 
-// noteSeenInPassing is for the end of a command, which must not wait long for a cluster that has stopped.
+// noteSeenInPassing is for the end of a command. One that only reads must not wait long for a cluster that has stopped,
+// and the next looks again. After an order there may be no next command before the cluster is lost.
 func (f *kitFlags) noteSeenInPassing(ctx context.Context, c *remote.Cluster) {
-	ctx, cancel := context.WithTimeout(ctx, 2*timing.ProbeTimeout)
-	defer cancel()
-	_ = noteSeen(ctx, f.stateFolder(), c) // The next command looks again, and a read-only kit relies on the authority.
+	if !f.givesOrders {
+		_ = noteSeen(ctx, f.stateFolder(), c, 2*timing.ProbeTimeout)
+	} else if err := noteSeen(ctx, f.stateFolder(), c, timing.Transfer); err != nil {
+		fmt.Fprintln(os.Stderr, "Warning: your kit has not noted every order, so a restore may not repeat this one. "+
+			"Back up now. The cause:", err)
+	}
 }
 
 // agreedLedger returns a snapshot whose newest round and nodes two nodes name, with the revocations that either does.

@@ -28,7 +28,7 @@ func newMigrateCommand(kitDir *string) *cobra.Command {
 				"start the old programs, and make the backup with those.\n", strings.Join(p.Lacking, ", and "))
 		default:
 			fmt.Fprintf(cmd.OutOrStdout(), "%s is a whole backup of format 1. Add any node that is left, since it may have "+
-				"more.\nNot carried over: %d receipts of rounds that had not published. Banks send those updates again.\n",
+				"more.\nNot carried over: %d receipts of rounds that had not published. Those banks send new updates.\n",
 				*out, p.Receipts)
 		}
 		return err

@@ -194,7 +194,7 @@ func TestBackupSavesWhatIsLeftWhenOneResultIsLost(t *testing.T) {
 		w.must(os.RemoveAll(filepath.Join(w.dataDir(node.Name), "store/rounds/1/results/0")))
 	}
 	dir := w.TempDir()
-	w.operate("backup", "--out", dir)
+	w.backUpTheRest(dir)
 	w.operate("audit", "--export", dir, "--from=2")
 	w.mustBeRestorable(dir, 1)
 	node := w.TempDir()
@@ -272,7 +272,7 @@ func TestADrainAndABackupGoOnWithoutALostResultOrLostSignaturesAndNameThem(t *te
 	if !strings.Contains(drain, "results of rounds 1 to 1") || !strings.Contains(drain, "consents of rounds 2 to 2") {
 		w.Errorf("the drain does not name both losses: %s", drain)
 	}
-	saved := w.operate("backup", "--out", dir)
+	saved := w.backUpTheRest(dir)
 	if !strings.Contains(saved, "round 1 is left out") || !strings.Contains(saved, "round 2 lacks the signatures") {
 		w.Errorf("the backup does not name both losses: %s", saved)
 	}
@@ -295,7 +295,7 @@ func (w *world) loseTheFirstManifestAndDrain() {
 		waiting = must.Get(operate.Order(w.ctx, w.operator, policy.Instruction{Remove: "node-1"})).Waiting
 		if waiting == "" {
 			dir := w.TempDir()
-			w.operate("backup", "--out", dir)
+			w.backUpTheRest(dir)
 			w.mustBeRestorable(dir, 1)
 			return
 		}
@@ -316,8 +316,19 @@ func (w *world) restoreAndGoOn(dir string) {
 	must.Get(w.banks[1].Fetch(w.ctx, 2, mendingTime))
 	w.operate("status", "--reread")
 	again := w.TempDir()
-	w.operate("backup", "--out", again)
+	w.backUpTheRest(again)
 	w.mustBeRestorable(again, 1)
+}
+
+// backUpTheRest backs up a cluster that has lost a file of round 1. The command must fail, and name that round.
+func (w *world) backUpTheRest(dir string) string {
+	w.Helper()
+	output, err := exec.CommandContext(w.ctx, filepath.Join(clustertest.Binaries(w), "sealedsum"),
+		"backup", "--kit", w.cluster.OperatorKit(), "--out", dir).CombinedOutput()
+	if err == nil || !strings.Contains(string(output), "of round 1 of model default. The rest is saved") {
+		w.Fatalf("a backup that lacks a file of round 1 ends with %v: %s", err, output)
+	}
+	return string(output)
 }
 
 // mustBeRestorable checks a backup that lacks a file of one round. The backup and the status must both say so.
@@ -361,11 +372,9 @@ func TestALostManifestStopsNeitherBackupsNorTheRemovalOfADeadNode(t *testing.T) 
 	w.must(w.cluster.Start(w.ctx))
 	w.wholeRound(5)
 
-	backup := exec.CommandContext(w.ctx, filepath.Join(clustertest.Binaries(t), "sealedsum"),
-		"backup", "--kit", w.cluster.OperatorKit(), "--out", filepath.Join(t.TempDir(), "backup"))
-	if output, err := backup.CombinedOutput(); err != nil {
-		t.Errorf("no new backup can be made of the four sound rounds: %s", output)
-	}
+	dir := t.TempDir()
+	w.backUpTheRest(dir)
+	w.must(must.Get(backup.Open(dir, w.operator.Kit())).CheckBackup())
 	w.must(w.cluster.Kill("node-4"))
 	// For all that the others know, it has the last copy. So an operator must sign that it will not come back.
 	w.operate("revoke", "--wait=0s", "--node", "node-4")

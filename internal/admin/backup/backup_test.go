@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -101,6 +102,15 @@ func TestBackup(t *testing.T) {
 	open := func(f forger) *Export { return must.Get(Open(string(f.folder), must.Get(kit.Open(c.OperatorKit())))) }
 
 	t.Run("pruning", func(t *testing.T) { testPruning(t, duplicate(t).folder, operator.Kit()) })
+	t.Run("a failed run leaves the staged copy", func(t *testing.T) {
+		f := duplicate(t)
+		ended, cancel := context.WithCancel(ctx)
+		cancel()
+		if _, err := From(operator).Stage(ended, string(f.folder)); err == nil {
+			t.Fatal("it needs no cluster")
+		}
+		must.Do(open(f).AuditBackup(operator.Kit()))
+	})
 	t.Run("marks", func(t *testing.T) { testMarks(t, open(duplicate(t)), operator.Kit()) })
 	t.Run("signed again but unchanged, it passes", func(t *testing.T) {
 		f := duplicate(t)

@@ -89,15 +89,39 @@ func LastWhole(place string, k *kit.Kit) (string, error) {
 	return "", err
 }
 
-// Later returns a backup in the same folder that has more rounds of the first model, for Open, or "".
+// Later returns a backup in the same folder that has more rounds of some model, for Open, or "".
 func (e *Export) Later() (string, error) {
 	all, err := e.folder.indexes()
 	for _, other := range all[:min(len(all), 2)] { // The present one, and the last that was set aside.
-		if index, err := e.folder.readIndex(other.path); err == nil && index.Last > e.Last {
+		if index, err := e.folder.readIndex(other.path); err == nil && e.isBehind(index, other.path) {
 			return e.folder.placeOf(other), nil
 		}
 	}
 	return "", err
+}
+
+func (e *Export) isBehind(index *Index, path string) bool {
+	other := &Export{Index: index, folder: e.folder, path: path}
+	for name := range index.Models {
+		if other.lastOfModel(name) > e.lastOfModel(name) {
+			return true
+		}
+	}
+	return index.Last > e.Last
+}
+
+// lastOfModel is 0 if the backup has no index of that model which can be read.
+func (e *Export) lastOfModel(name string) round.Number {
+	place, err := e.placeOfModel(name)
+	if err != nil {
+		return 0
+	}
+	f, path := locate(place)
+	index, err := f.readIndex(path)
+	if err != nil {
+		return 0
+	}
+	return index.Last
 }
 
 // added opens the backup of an added model that was made together with this one.

@@ -15,7 +15,7 @@ import (
 // disk, can find the cluster only through a node that its kit names.
 func AddNodeToKits(out string, node kit.NodeConfig) error {
 	var errs []error
-	for _, depth := range []string{"*", "*/*"} {
+	for _, depth := range []string{"*", "banks/*", "nodes/*", "operators/*", "readers/*", "holders/*"} {
 		files, _ := fs.Glob(os.DirFS(out), depth+"/"+kit.FederationFile)
 		for _, file := range files {
 			errs = append(errs, addNodeToKit(filepath.Join(out, filepath.Dir(file)), node))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -46,10 +47,26 @@ func TestTheAuthorityGivesARoundToOneRestoreOnly(t *testing.T) {
 		isGood bool
 	}{
 		{100, 98, false}, {100, 97, true}, {100, 97, true}, {100, 194, false}, {50, 194, false},
-		{200, 194, true}, {100, 97, false},
+		{200, 194, true}, {100, 97, false}, {20, 194, true}, {200, 97, false},
 	} {
 		if _, err := must.Get(Open(AuthorityDir(out))).Confirm(step.first, step.id); (err == nil) != step.isGood {
 			t.Errorf("step %d, round %d of restore %d: %v", i, step.first, step.id, err)
 		}
+	}
+}
+
+// Bug 356.
+func TestAnAuthorityThatHasKeptNoLettersWritesThemAgain(t *testing.T) {
+	out, _, err := dealExample(t)
+	must.Do(err)
+	d := must.Get(Open(AuthorityDir(out)))
+	operator := must.Get(d.authority.Credentials(identity.Subject{Role: identity.Operator, Name: DefaultOperator}))
+	plan := policy.RestorePlan{Key: d.Key().ID()}
+	for serial := range d.owners() {
+		plan.Out = []round.Revocation{{Serial: serial}}
+	}
+	must.Do(plan.Sign(operator))
+	if got := must.Get(d.Permit(plan)).Rewritten.Letters; len(got) != len(d.owners())-1 {
+		t.Errorf("it writes %d letters for %d members, of whom one is revoked", len(got), len(d.owners()))
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
@@ -116,6 +118,9 @@ func convertPledges(dir string) error {
 	if err != nil || durable.MayExist(filepath.Join(config.DataDir, "pledges")) {
 		return err
 	}
+	if entries, err := os.ReadDir(config.DataDir); errors.Is(err, fs.ErrNotExist) || err == nil && len(entries) == 0 {
+		return nil // It has lost its keys too, and must draw new ones.
+	}
 	return durable.Rename(filepath.Join(config.DataDir, "votes"), filepath.Join(config.DataDir, "pledges"))
 }
 
@@ -175,6 +180,9 @@ func (t *translation) checkUpToDate(kitDir string) error {
 	if !durable.MayExist(filepath.Join(config.DataDir, "format-1")) {
 		return nil
 	}
+	if err := t.checkHasModels(filepath.Join(config.DataDir, "store"), "model-", "manifests/*/*"); err != nil {
+		return err
+	}
 	for _, chain := range t.chains {
 		store := filepath.Join(config.DataDir, "store")
 		if chain.model != "" {
@@ -191,11 +199,37 @@ func (t *translation) checkUpToDate(kitDir string) error {
 	return nil
 }
 
+// checkHasModels refuses a backup that lacks a whole model, of which a folder in dir has published rounds.
+func (t *translation) checkHasModels(dir, prefix, rounds string) error {
+	paths, _ := fs.Glob(os.DirFS(dir), prefix+"*/"+rounds) // the pattern is sound
+	for _, path := range paths {
+		model, _, _ := strings.Cut(strings.TrimPrefix(path, prefix), "/")
+		isKnown := slices.Contains(t.from.Without, model) ||
+			slices.ContainsFunc(t.chains, func(c *newChain) bool { return c.model == model })
+		if !isKnown {
+			return fmt.Errorf("%w. To give that model up instead, convert the backup with --without-model %s",
+				errNotInBackup(filepath.Join(dir, path)), model)
+		}
+	}
+	return nil
+}
+
+// hasLost reports whether a restore has given up round n.
+func (c *newChain) hasLost(n round.Number) bool {
+	return slices.ContainsFunc(c.orders, func(s *policy.SignedOrder) bool {
+		o := s.Peek()
+		return o.Resume && o.GivesUp(n)
+	})
+}
+
 // convertState gives a bank's records the new hashes, so that it holds the cluster to the same past as before.
 func (t *translation) convertState(kitDir, dir string) error {
 	if dir == "" {
 		dir = filepath.Join(kitDir, kit.StateDir)
 	} else if _, err := os.Stat(dir); err != nil {
+		return err
+	}
+	if err := t.checkHasModels(filepath.Join(dir, "models"), "", "results/*.json"); err != nil {
 		return err
 	}
 	all, state := changes{}, os.DirFS(dir)
@@ -204,6 +238,9 @@ func (t *translation) convertState(kitDir, dir string) error {
 		for _, pattern := range []string{"results/*", "witnesses/*", "notices/*"} {
 			names, _ := fs.Glob(state, filepath.ToSlash(filepath.Join(modelFolder(".", chain.model), pattern+".json")))
 			for _, name := range names {
+				if n := roundOf(name); pattern != "notices/*" && chain.manifests[n] == nil && chain.hasLost(n) {
+					continue // The notice of that restore tells the bank to disregard it.
+				}
 				value, err := t.convertRecord(chain, filepath.Join(dir, name))
 				if err == nil {
 					all[name], err = durable.EncodeRecord(value)
@@ -226,8 +263,7 @@ func (t *translation) convertRecord(chain *newChain, path string) (any, error) {
 	if kind == "notices" {
 		return value, nil
 	}
-	n, _ := strconv.ParseUint(strings.TrimSuffix(filepath.Base(path), ".json"), 10, 64) // no round is numbered 0
-	m := chain.manifests[round.Number(n)]
+	m := chain.manifests[roundOf(path)]
 	if m == nil {
 		return nil, errNotInBackup(path)
 	}
@@ -239,4 +275,9 @@ func (t *translation) convertRecord(chain *newChain, path string) (any, error) {
 		return nil, errNotInBackup(path)
 	}
 	return hash, nil
+}
+
+func roundOf(record string) round.Number {
+	n, _ := strconv.ParseUint(strings.TrimSuffix(filepath.Base(record), ".json"), 10, 64) // no round is numbered 0
+	return round.Number(n)
 }

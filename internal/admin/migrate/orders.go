@@ -77,7 +77,7 @@ func (t *translation) addRemovals() error {
 	first := t.chains[0]
 	for _, name := range t.from.Without {
 		if !slices.Contains(policy.ModelsIn(first.orders), name) {
-			return policy.NoSuchModel(name)
+			continue // A restore has lost it, or it is newer than the backup.
 		}
 		last := first.orders[len(first.orders)-1]
 		o := last.Peek()

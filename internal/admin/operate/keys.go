@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -18,10 +19,10 @@ func AbandonRoundsWithoutKey(ctx context.Context, first *remote.Cluster) (map[st
 	abandoned := map[string]round.Number{}
 	abandon := func(c *remote.Cluster) error {
 		name := cmp.Or(c.Model(), policy.FirstModel)
-		n, err := roundWithoutKey(ctx, c)
-		if err == nil && n != 0 {
-			abandoned[name] = n
-			err = Abandon(ctx, c, n, "a revoked bank may hold its key, which has been replaced")
+		status, err := StrandedRound(ctx, c, func(round.KeyID) bool { return false })
+		if status != nil {
+			abandoned[name] = status.OpenRound
+			err = Abandon(ctx, c, status.OpenRound, "a revoked bank may hold its key, which has been replaced")
 		}
 		if err != nil {
 			return fmt.Errorf("model %s may have an open round under the old key; see 'sealedsum status': %w", name, err)
@@ -36,20 +37,51 @@ func AbandonRoundsWithoutKey(ctx context.Context, first *remote.Cluster) (map[st
 	return abandoned, cmp.Or(err, InAddedModels(ctx, first, &api.Outcome{Models: policy.ModelsIn(orders)}, abandon))
 }
 
-func roundWithoutKey(ctx context.Context, c *remote.Cluster) (round.Number, error) {
+// StrandedRound returns the status if the open round needs more uploads, and nodes name no key for it, or one that is
+// about to be barred. Otherwise it returns nil.
+func StrandedRound(ctx context.Context, c *remote.Cluster, willBeBarred func(round.KeyID) bool) (*api.Status, error) {
 	status, err := c.Status(ctx)
 	if err != nil || status.OpenRound == 0 {
-		return 0, err
+		return nil, err
 	}
 	n := status.OpenRound
 	key, err := c.BaseKeyOf(ctx, n, ^uint64(0), func(*mail.Bundle) {})
-	if err != nil || key != (round.KeyID{}) {
-		return 0, err
+	if err != nil || key != (round.KeyID{}) && !willBeBarred(key) {
+		return nil, err
 	}
 	// A round that has just closed has no key for uploads either.
 	status, err = c.Status(ctx)
 	if err != nil || status.OpenRound != n || !status.NeedsUploads() {
-		return 0, err
+		return nil, err
 	}
-	return n, nil
+	return status, nil
+}
+
+// Revocation returns the order for a revocation. If the cluster has a certificate which shows that a serial number is
+// no bank's, the order carries that, and then costs no round.
+func Revocation(ctx context.Context, c *remote.Cluster, r round.Revocation) policy.Instruction {
+	what := policy.Instruction{Revoke: new(r.Canonical())}
+	if r.Serial == "" || c.First != nil {
+		return what
+	}
+	known, _ := Certificates(ctx, c) // Without them, the number counts as a bank's.
+	for _, member := range known {
+		for _, cert := range member.DER {
+			if policy.IsNoBanks(c.Credentials(), cert, what.Revoke.Serial) {
+				what.Certificate = cert
+			}
+		}
+	}
+	return what
+}
+
+// CheckMail has a node say whether it would take some letters.
+func CheckMail(ctx context.Context, c *remote.Cluster, bundle *mail.Bundle) error {
+	for letters := range slices.Chunk(bundle.Letters, api.LettersPerPage) {
+		page := &mail.Bundle{Letters: letters, Plans: bundle.Plans}
+		if err := c.Any(ctx, func(conn *api.Conn) error { return conn.CheckMail(ctx, page) }); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -20,8 +20,8 @@ func (s Survey) Founders(gone []string) (founders []policy.Founder, err error) {
 	}
 	if used := s.Where(func(s *api.Standing) bool { return s.Vacancy == "" }); len(used) > 0 {
 		return nil, refusal.New(refusal.BadRequest, "the disks of %s are not empty, and may have more than the backup: "+
-			"see 'sealedsum status'. To give them up, stop all those nodes, move their data folders away, and start them",
-			used)
+			"see 'sealedsum status'. To give them up, stop all those nodes, move their data folders away, and start them. "+
+			"If the ledger is in an existing etcd, delete its keys there too", used)
 	}
 	silent := s.Silent()
 	if slices.ContainsFunc(silent.Names(), func(n string) bool { return !slices.Contains(gone, n) }) {

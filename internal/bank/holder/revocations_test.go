@@ -53,3 +53,25 @@ func TestAHolderReadsTheOrdersThatFollowARestore(t *testing.T) {
 	show("the lost orders again", revoke(lost, "node", "e"), "a", "b", "c")
 	show("a later order", revoke(restored, "node", "d"), "a", "b", "c", "d")
 }
+
+// Bug 351.
+func TestAHolderGoesOnFromOrdersThatItsKitCanNoLongerVerify(t *testing.T) {
+	t.Parallel()
+	p, former, genesis := newPanelWithLimit(t, 0), newPanelWithLimit(t, 0), round.Hash{1}
+	tip := policy.Tip{Position: round.Position{Hash: genesis}}
+	first := must.Get(tip.Sign(former.kits.Operator("olga"), time.Now(), policy.Instruction{Mail: 1}))
+	tip.Position = round.Position{Count: 1, Hash: first.Hash()}
+	second := must.Get(tip.Sign(p.kits.Operator("olga"), time.Now(), policy.Instruction{Mail: 2}))
+	h := p.holders[0]
+	h.orders.orders = []*policy.SignedOrder{first}
+	h.saveOrders()
+	p.restart(0)
+	h = p.holders[0]
+	h.RecallOrders(genesis)
+	h.ReadOrders(t.Context(), func(_ context.Context, after int) ([]*policy.SignedOrder, error) {
+		return []*policy.SignedOrder{first, second}[after:], nil
+	})
+	if h.Orders() != 2 {
+		t.Errorf("it has read %d of 2 orders", h.Orders())
+	}
+}

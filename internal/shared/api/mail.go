@@ -41,6 +41,8 @@ type Certificate struct {
 	// Issued is the end of the certificate in the newest letter that was published for it,
 	// unless Seen is of a newer one. The letter is waiting if the two differ.
 	Issued time.Time `json:"issued,omitzero"`
+	// DER has a certificate for each serial number that the member has had, unless it is a bank.
+	DER [][]byte `json:"der,omitempty"`
 }
 
 // Mail asks for the caller's letter if that is newer than an edition, and for the key of round n.
@@ -55,6 +57,11 @@ func mailPath(after uint64, n round.Number) string {
 // PostMail has the node store a page of letters in the ledger.
 func (c *Conn) PostMail(ctx context.Context, page *mail.Bundle) error {
 	return c.Call(ctx, http.MethodPost, "/v1/mail", page, nil)
+}
+
+// CheckMail is PostMail that stores nothing.
+func (c *Conn) CheckMail(ctx context.Context, page *mail.Bundle) error {
+	return c.Call(ctx, http.MethodPost, "/v1/mail?check=1", page, nil)
 }
 
 // Certificates asks when the members' certificates expire.

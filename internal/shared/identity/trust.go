@@ -108,6 +108,15 @@ func (t *trust) issued(cert *x509.Certificate) (Identity, error) {
 	return id, err
 }
 
+// OwnerOf returns whom a present or retired authority has issued a certificate to. It ignores dates.
+func (t *trust) OwnerOf(der []byte) (Identity, error) {
+	cert, err := x509.ParseCertificate(der)
+	if err != nil {
+		return Identity{}, err
+	}
+	return t.issued(cert)
+}
+
 func errNotIssued(id Identity) error {
 	return fmt.Errorf("the certificate of %s was not issued by this federation", id)
 }

@@ -18,7 +18,7 @@ const (
 	maxOrderBytes = 4 << 10
 )
 
-// Instruction is what an operator asks for. Exactly one field is set, but Resume comes with Confirmation.
+// Instruction is what an operator asks for. Exactly one field is set, apart from Confirmation and Certificate.
 type Instruction struct {
 	// Open opens the next round now.
 	Open round.Number `json:"open,omitempty"`
@@ -37,6 +37,8 @@ type Instruction struct {
 	RemoveModel string `json:"remove_model,omitempty"`
 	// Revoke bars a certificate or an owner at once.
 	Revoke *round.Revocation `json:"revoke,omitempty"`
+	// Certificate may come with the revocation of a serial number, to show that it is no bank's.
+	Certificate []byte `json:"certificate,omitempty"`
 	// Drain starts to take a node out of service, and Keep calls that off.
 	Drain round.NodeName `json:"drain,omitempty"`
 	Keep  round.NodeName `json:"keep,omitempty"`
@@ -148,6 +150,10 @@ func (s *SignedOrder) Open(v round.Verifier, revoked round.Revocations) (*Order,
 func (i Instruction) mayBeLong() bool { return i.AddModel != nil || i.Reshape != nil || i.Resume }
 
 func (i Instruction) count() (set int) {
+	if i.Revoke == nil && i.Certificate != nil {
+		return 0
+	}
+	i.Certificate = nil
 	if i.Resume {
 		i.Confirmation = nil
 	} else if i.Confirmation != nil {
@@ -249,12 +255,25 @@ func (l *Log) Add(v round.Verifier, signed *SignedOrder) error {
 		return refusal.New(refusal.VerificationFailed,
 			"order %d of the log is forged (%v); tell the other banks and operators", l.end.Count+1, err)
 	}
+	l.append(o, signed)
+	return nil
+}
+
+// Recall is Add for an order that the caller has verified before, and has kept on its own disk.
+func (l *Log) Recall(signed *SignedOrder) (follows bool) {
+	if signed == nil || signed.Peek().After != l.end {
+		return false
+	}
+	l.append(signed.Peek(), signed)
+	return true
+}
+
+func (l *Log) append(o *Order, signed *SignedOrder) {
 	if r, ok := o.revocation(); ok && !l.Revoked.Covers(r, o.At) {
 		l.Revoked[r] = o.At
 	}
 	l.end = round.Position{Count: o.Sequence(), Hash: signed.Hash()}
 	l.Actions = append(l.Actions, Action{l.end.Count, o.Time, o.Operator, o.String(), l.end.Hash})
-	return nil
 }
 
 // ReadLog adds all the orders to a new [Log].

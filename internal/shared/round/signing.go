@@ -24,6 +24,7 @@ type Signer interface {
 
 // Verifier says whose certificate made a signature. *identity.Credentials is one.
 type Verifier interface {
+	OwnerOf(certificate []byte) (identity.Identity, error)
 	Verify(role identity.Role, purpose string, message []byte, s identity.Signature) (identity.Signer, error)
 	VerifyPastAuthority(purpose string, message, signature []byte) error
 }
