@@ -35,7 +35,7 @@ func (k *Keeper) leadsOn(s *rules.State, pinnedBy round.Number) bool {
 func (k *Keeper) neededFrom(s *rules.State, others []source, haveAllAnswered bool) round.Number {
 	own, first, copies := k.Held(), round.Number(math.MaxUint64), 0
 	if haveAllAnswered && others == nil && own.Tag == (round.Hash{}) && !own.IsUnknown {
-		return first // There is no snapshot that could need one.
+		return s.Latest // There is no snapshot yet, but one of this round may come at any moment.
 	}
 	held := map[round.NodeName]*api.HeldBase{k.Self: own}
 	for _, other := range others {
