@@ -324,7 +324,7 @@ func TestANodeCannotAskForCiphertextThatWasNeverSentWhileTheBankDownloadsItsRoun
 		})
 		w.stop(nodeName(2)) // so that the liar is one of the two that the bank asks
 		w.expect(1, 1, 2, 3)
-		if pieces.Load() > 0 || lies.Load() == 0 {
+		if pieces.Load() > 0 || lies.Load() == 0 || downloads.Load() == 0 {
 			w.Errorf("promise 12, that no node brings back a key which an expelled bank holds: it got %d pieces "+
 				"for %d lies during %d slow downloads", pieces.Load(), lies.Load(), downloads.Load())
 		}

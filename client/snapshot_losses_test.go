@@ -129,8 +129,8 @@ func TestAQuickRoundDoesNotExpireTheOneThatTheFirstSnapshotNeeds(t *testing.T) {
 	spec.Federation.RetainRounds = 1
 	inTraining(t, spec, func(w *training) {
 		time.Sleep(30 * time.Second) // The keepers find that there is no snapshot.
-		w.round(1, 0, 1, 2, 3)
-		want := w.sendAll(2, 0, 1, 2, 3)
+		w.round(1, 0, 1, 2)
+		want := w.sendAll(2, 0, 1, 2)
 		time.Sleep(30 * time.Second)
 		must.Do(os.RemoveAll(w.stateOf(3, "")))
 		w.expectAll(2, want, 3)

@@ -72,3 +72,4 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed tests: covered pieces, gatherers, sites and the simulated operator](sums-trips-and-sites.md)
 - [Changed tests: differences, streaming, starts and constants; and a trial of them](differences-and-streaming.md)
 - [Changed tests: aimed scenarios, proofs of a deadline and spare vouchers](aims-proofs-and-spare-vouchers.md)
+- [Changed tests: three disks, votes, two words and restarts](three-disks-and-after.md)
