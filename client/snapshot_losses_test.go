@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
@@ -127,7 +128,11 @@ func TestAKeeperDoesNotCallAGiftDoneThatItHasForgotten(t *testing.T) {
 func TestAQuickRoundDoesNotExpireTheOneThatTheFirstSnapshotNeeds(t *testing.T) {
 	spec := specOfDifferences(4, 0)
 	spec.Federation.RetainRounds = 1
-	inTraining(t, spec, func(w *training) {
+	inMemory(t, spec, func(world *world) {
+		w := &training{world: world, base: initialWeights()}
+		for bank := range 3 {
+			must.Do(w.bank(bank).GiveBase(w.Context(), client.Update{Round: 1, Source: initialWeights(), Parameters: len(w.base)}))
+		}
 		time.Sleep(30 * time.Second) // The keepers find that there is no snapshot.
 		w.round(1, 0, 1, 2)
 		want := w.sendAll(2, 0, 1, 2)

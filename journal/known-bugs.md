@@ -4,7 +4,6 @@ A model read the documents, the journal and the tests of that commit, and listed
 A number is that of a bug, and a letter names one case of it. What had no number begins with K.
 The order is the list's: losses, wrong answers, security, stalls, other promises, what was called outside the fault model, weakened tests, and leads.
 
-Of these 183, 11 are fixed, 12 are partly fixed, 20 are limits or no bugs, and 140 are open.
 "No time" means that no fix has been finished since that commit, and for most none was begun. Many of those are known only from reading, and have no test that is expected to fail.
 [The known issues](../docs/known-issues.md) state the open losses, wrong answers and security holes.
 
@@ -17,7 +16,7 @@ Of these 183, 11 are fixed, 12 are partly fixed, 20 are limits or no bugs, and 1
 | K1 | A published result is on only two disks | Partly fixed ([310](bugs/310-a-fetched-round-on-two-disks.md)): `TestTwoDisksThatAreLostAsFetchReturnsTakeNothing`. Limit: as 285d |
 | K2 | Two voters lose their disks, and the override gives up the open round | Partly fixed ([311](bugs/311-a-pause-leaves-three-votes.md)): `TestTwoDisksMayBeLostWhileTwoOtherNodesOfFiveAreDead`. Open on three or four nodes: no time |
 | [177](bugs/177-the-second-of-two-voters.md) | One of two voters loses its disk, which costs the open round | Open. [A fix](bugs/177-the-second-of-two-voters.md) was undone, since a round then published twice |
-| [44](bugs/44-expelled-key.md) | A revocation and a new key abandon the open round | Open: no time |
+| [44](bugs/44-expelled-key.md) | A revocation and a new key abandon the open round | Partly fixed ([345](bugs/345-a-readers-serial-costs-a-round.md)): `dry-runs.txtar`. A round whose key a revoked bank holds is still abandoned |
 | [16](bugs/16-revocation-voids-partial-sums.md) | A sum has one signer left, and its pieces are gone | Open: no time |
 | K3 | Every copy of a sum is lost after its pieces were deleted | Open: no time |
 | K4 | A piece is corrupted on both disks before its receipt | Open: no time |
@@ -53,7 +52,7 @@ Of these 183, 11 are fixed, 12 are partly fixed, 20 are limits or no bugs, and 1
 | K15 | A node backdates a round, and signs with an expired key | Open: no time |
 | K16 | One node puts an order off | Partly fixed ([439](bugs/439-an-order-is-put-off.md)): `TestOneNodeCannotPutAnOrderOff`. Open if it forges a restore, or the head for the revocation of anybody but a bank |
 | K17 | A node and an operator stage a restore | Open: no time |
-| [252](bugs/252-a-bank-that-came-and-went-after-the-backup.md) | A restore lets in a bank that was enrolled and expelled since the backup | Open: no time |
+| [252](bugs/252-a-bank-that-came-and-went-after-the-backup.md) | A restore lets in a bank that was enrolled and expelled since the backup | Fixed ([350](bugs/350-an-expelled-bank-returns.md)): `lost-orders.txtar` |
 | [234](bugs/234-a-restore-lets-an-expelled-bank-back-in.md) | A restore lets a revoked member back in | Open: no time |
 | [218](bugs/218-a-renewal-for-an-expelled-bank.md) | A restored authority seals the new key to an expelled bank | Open: no time |
 | K18 | One node spoils a backup | Partly fixed ([441](bugs/441-a-forged-head-hides-rounds-from-a-backup.md)): `TestAForgedHeadHidesNoRoundFromABackup`. Open if it forges a record or a restore |
@@ -123,13 +122,13 @@ Of these 183, 11 are fixed, 12 are partly fixed, 20 are limits or no bugs, and 1
 | K47 | Receipts stop until a dead node is marked down | No bug: a wait that ends by itself |
 | K48 | Some models that used to run are refused | No bug: each refusal prevents a wrong model |
 | [303](bugs/303-a-checkpoint-lacks-trained-tensors.md) | A checkpoint that lacks a trained tensor costs the steps since the last round | Limit: those steps were never saved |
-| [173](bugs/173-five-smaller-faults.md) | A backup succeeds with holes | Partly fixed: such a backup now fails as not whole. The tests in `lab/fault/lost_files_test.go` show that, and must still be changed to expect it |
+| [173](bugs/173-five-smaller-faults.md) | A backup succeeds with holes | Fixed ([338](bugs/338-a-backup-lacks-the-model.md)): `TestBackupSavesWhatIsLeftWhenOneResultIsLost` |
 | K49 | A disk is called safe to remove though corruption was missed | Open: no time |
 | [77](bugs/77-two-replicas-in-a-zone.md) | Two replicas share a zone | Open: no time |
 | K50 | A deleted note looks like one that was never written | Open: no time |
-| K51 | A mistyped first round can be confirmed twice | Open: no time |
+| K51 | A mistyped first round can be confirmed twice | Partly fixed: the authority keeps the higher number. It has no test yet |
 | K102 | The list of nodes ignores an order that was put back | Open: no time |
-| K52 | A restore leaves out a silent node without saying so | Open: no time |
+| K52 | A restore leaves out a silent node without saying so | Fixed: the plan names it. `lost-orders.txtar` |
 | [282](bugs/282-a-bank-of-only-an-added-model.md) | A bank of only an added model is refused | Open: no time |
 | K53 | A slow refusal after a restore, a slow proxy, and an upload that starts again | Open: no time |
 | K54 | Wrong advice in two cases, and values that stay `stale` | Open: no time |

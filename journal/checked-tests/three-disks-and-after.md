@@ -16,7 +16,7 @@ A second reader, who wrote none of these changes, read those that were made to e
 | `TestTwoOfFiveNodesSayWhomTheyAwaitAndGoOnOnceThoseAreRevoked` | An existing etcd | Same checks, **weaker** reach: the built-in ledger [no longer outlives these faults](../keeping-votes.md) |
 | `TestNoVoteIsOfferedToAnotherNodeOfASilentSite`, `TestMoves`, the simulated voters | Four zones; ended processes; "shrink" in two steps | As strict, for the new rule |
 | `TestANodeThatRanOnWhileCutOffAnswersNothingFromTheThiefsLedger` | Five nodes and seven | As strict |
-| `TestANodeCannotAskForCiphertextThatWasNeverSentWhileTheBankDownloadsItsRound` | The phase is true until the download | **Weaker:** it now wants a lie to have been told, but no longer that a slow download took place |
+| `TestANodeCannotAskForCiphertextThatWasNeverSentWhileTheBankDownloadsItsRound` | The phase is true until the download | **Weaker:** it now wants a lie to have been told, but no longer that a slow download took place. That check has since been put back |
 | The impostor; `TestNodeCannotTalkItsWayOutOfItsRevocation` | An accomplice; any number of calls, not two | As strict on what is accepted and signed. The calls are no longer bounded |
 | One node puts off a quorum or a rotation | The operator no longer signs that | As strict. The lost checks of the log and of the operator's answer were mended |
 | Bug 15 in `client/shown_test.go` | Fewer errors pass; an expected failure must pass | Stricter |
@@ -25,3 +25,5 @@ A second reader, who wrote none of these changes, read those that were made to e
 | `TestTheFileShowsNothingAndDamageIsNoticed`; the power cut with one dead node | Writes in place; one more restart | Stricter |
 | `test_a_checkpoint_that_lacks_a_trained_tensor_sets_nothing_back` | It resumes before round 1 | Stricter. The lost check of the refusal was mended |
 | The rest of `test_trainer.py`; `test_training.py`, `test_first_round.py`, `test_flare_site_fails.py` | Bugs 390, 405, 399 and 448 | As strict |
+
+One later change has had no second reader. `TestOfTwoRunningProcessesTheOneAtTheNodesAddressKeepsTheVote` failed once on an overloaded machine: it killed the leader while the dead twin's last request for the vote was still under way. It now writes through every node first.

@@ -78,6 +78,7 @@ func TestOfTwoRunningProcessesTheOneAtTheNodesAddressKeepsTheVote(t *testing.T) 
 
 	kill(moved)
 	moved.swap(old.swap(nil))
+	c.verify(c.nodes...) // The killed process may have asked for the vote once more, and that commits before these writes.
 	c.awaitVoters(c.nodes...)
 	kill(first)
 	c.verify(c.without(first)...)
