@@ -156,6 +156,9 @@ func deal(spec Spec, out string) (*ckks.Key, error) {
 	if _, err := genesis.Policy(nil); err != nil {
 		return nil, err
 	}
+	if err := genesis.Settings.CheckLimits(); err != nil {
+		return nil, err
+	}
 	return key, write(spec, key, genesis, out)
 }
 

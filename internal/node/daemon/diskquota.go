@@ -89,7 +89,7 @@ func roundBytes(s *rules.State, node round.NodeName) int64 {
 	}
 	bytesHere, aggregateBytes := r.BytesAt(node)
 	need := float64(bytesHere) * float64(r.Banks/len(r.Groups)+sumsAsBanks)
-	need += float64(bytesHere+aggregateBytes) * float64(max(s.Settings.RetainRounds+1-len(s.Rounds), 0))
+	need += float64(bytesHere+aggregateBytes) * max(float64(s.Settings.RetainRounds-len(s.Rounds))+1, 0)
 	return int64(min(need, math.MaxInt64/(policy.MaxAddedModels+2)))
 }
 

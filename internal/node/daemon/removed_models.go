@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
@@ -28,4 +29,11 @@ func (m *machine) dropModel(name string) {
 func (m *machine) dropRecords(ctx context.Context, name string) {
 	for clock.Sleep(ctx, timing.Idle) && m.ledger.DropModel(ctx, name) != nil {
 	}
+}
+
+// isEnding reports whether an added model has been removed, or is being stopped anyway. A node that was away may find
+// the model's records deleted before it has read the order, and its ledger then seems to have gone back in time.
+func (m *machine) isEnding(ctx context.Context, name string) bool {
+	state, err := m.ledger.Sync(ctx)
+	return err != nil || slices.Contains(state.RemovedModels, name)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
+	"github.com/sealedsum/sealedsum/internal/shared/transport"
 )
 
 // admit does some work for a bank once there is room for its upload to round n, and returns its ticket.
@@ -54,7 +55,7 @@ func (s *Server) checkWorthWaiting() error {
 // Room is how many more banks the machine would greet just now. s must be the first model's server.
 func (s *Server) Room() int {
 	if !s.Node.View.Joined() {
-		return 0
+		return transport.Starting
 	}
 	// The model with the most room counts, so that a busy one keeps no other's banks out.
 	room := s.Admission.Room()

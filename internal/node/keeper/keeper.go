@@ -117,7 +117,7 @@ func (k *Keeper) describe() *api.HeldBase {
 	// A bank that joins under a new key cannot read what came before.
 	if !answer.IsLost && first != nil && latest != nil && first.Key.ID == latest.Key.ID {
 		age := int(s.Latest) - int(first.Number)
-		answer.IsDue, answer.IsOverdue = 2*age >= s.Settings.RetainRounds, 4*age >= 3*s.Settings.RetainRounds
+		answer.IsDue, answer.IsOverdue = 2*age >= s.Settings.RetainRounds, age >= s.Settings.RetainRounds-s.Settings.RetainRounds/4
 	}
 	return answer
 }

@@ -53,8 +53,13 @@ func (e Etcd) Count(ctx context.Context, prefix string) (count int, err error) {
 
 // List implements KV. Every page is read at the first one's revision.
 func (e Etcd) List(ctx context.Context, prefix string) ([]Entry, error) {
+	return e.ListAt(ctx, prefix, 0)
+}
+
+// ListAt is List at an earlier revision, unless that is 0.
+func (e Etcd) ListAt(ctx context.Context, prefix string, revision int64) ([]Entry, error) {
 	var entries []Entry
-	for from, revision := prefix, int64(0); ; {
+	for from := prefix; ; {
 		var page *clientv3.GetResponse
 		err := e.Do(ctx, func(ctx context.Context, c *clientv3.Client) (err error) {
 			page, err = c.Get(ctx, from, clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)),

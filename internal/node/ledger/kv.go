@@ -33,6 +33,22 @@ func countKeys(ctx context.Context, kv KV, prefix string) (int, error) {
 	return len(entries), err
 }
 
+// historian is a KV that can list the keys under a prefix as they were at a revision that has not been compacted.
+type historian interface {
+	ListAt(ctx context.Context, prefix string, revision int64) ([]Entry, error)
+}
+
+// listAt is List if the revision is 0.
+func listAt(ctx context.Context, kv KV, prefix string, revision int64) ([]Entry, error) {
+	if revision == 0 {
+		return kv.List(ctx, prefix)
+	}
+	if kv, hasHistory := kv.(historian); hasHistory {
+		return kv.ListAt(ctx, prefix, revision)
+	}
+	return nil, errors.ErrUnsupported
+}
+
 // ErrRejected marks an error of Txn that trying again at once will not mend, such
 // as a full database. The transaction may still have taken effect.
 var ErrRejected = errors.New("the ledger refused a write")

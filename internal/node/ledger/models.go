@@ -72,7 +72,11 @@ func (m modelKV) Revision(ctx context.Context, key string) (int64, error) {
 }
 
 func (m modelKV) List(ctx context.Context, prefix string) ([]Entry, error) {
-	entries, err := m.kv.List(ctx, m.stored(prefix))
+	return m.ListAt(ctx, prefix, 0)
+}
+
+func (m modelKV) ListAt(ctx context.Context, prefix string, revision int64) ([]Entry, error) {
+	entries, err := listAt(ctx, m.kv, m.stored(prefix), revision)
 	return m.shown(entries), err
 }
 

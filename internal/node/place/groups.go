@@ -8,6 +8,9 @@ const (
 	MaxGroups = 50
 	// maxBanksInSummary keeps a group's list of banks within one record of the ledger.
 	maxBanksInSummary = 10_000
+	// maxPlacementBytes keeps a publication within the 1.5 MiB that etcd allows a transaction by default.
+	// That has two rounds' placements, and the results of one.
+	maxPlacementBytes = 400 << 10
 )
 
 // groupCount chooses how many groups a round has.
@@ -17,4 +20,13 @@ func groupCount(banks, groupBanks, nodes int) int {
 		return 1
 	}
 	return groups
+}
+
+// fitsInRecord reports whether a round's record can name the replicas of every shard, in each group and for the results.
+func fitsInRecord(nodes []round.Node, groups, shards int) bool {
+	longest := 0
+	for _, n := range nodes {
+		longest = max(longest, len(n.Name))
+	}
+	return (groups+1)*shards*(round.Replicas*(longest+len(`"",`))+len("[]")) <= maxPlacementBytes
 }

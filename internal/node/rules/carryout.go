@@ -39,6 +39,9 @@ func (s *State) CarryOut(signed *policy.SignedOrder, now time.Time, h Handover) 
 // changeFor always rewrites the head, so that two orders cannot take the same
 // place in the chain, and no rule acts on a policy that has been superseded.
 func (s *State) changeFor(o *policy.Order, now time.Time, h Handover) (*Change, error) {
+	if err := o.CheckLimits(); err != nil {
+		return nil, err
+	}
 	switch {
 	case o.Open != 0:
 		return s.openRound(o.Open, now)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math"
 	"net"
 	"runtime"
 	"slices"
@@ -72,17 +73,35 @@ const (
 var ErrCrowded error = refusal.New(refusal.Overloaded,
 	"the node is busy with earlier banks, or is starting; try again shortly")
 
-// turnedAway recognises a refusalRecord at the caller.
+// ErrStarting is the refusal of a node that has no queue yet. To wait there would not count against a caller's patience.
+var ErrStarting error = refusal.New(refusal.Unavailable, "the node is starting, or waits for its ledger; try again")
+
+// Starting is the room of such a node.
+const Starting = math.MinInt
+
+// turnedAway recognises a porch's refusal at the caller.
 func turnedAway(err error) error {
-	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "remote error" &&
-		failure.Err.Error() == "tls: internal error" {
-		return ErrCrowded
+	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "remote error" {
+		switch failure.Err.Error() {
+		case crowdedAlert.Error():
+			return ErrCrowded
+		case startingAlert.Error():
+			return ErrStarting
+		}
 	}
 	return err
 }
 
-// refusalRecord is the alert "internal_error", as a record of TLS.
-var refusalRecord = []byte{21, 3, 3, 0, 2, 2, 80}
+// A porch refuses with the alerts "internal_error" and "access_denied" of TLS.
+const crowdedAlert, startingAlert tls.AlertError = 80, 49
+
+func (p *porch) refusalRecord(hello []byte) []byte {
+	alert := crowdedAlert
+	if bytes.Contains(hello, []byte(Newcomer)) && p.room() == Starting {
+		alert = startingAlert
+	}
+	return []byte{21, 3, 3, 0, 2, 2, byte(alert)}
+}
 
 // porch is where callers wait for their handshakes. It stands before crypto/tls and net/http, because
 // merely to start those for a caller costs several times what all the rest does (journal/door.md).
@@ -163,7 +182,7 @@ func (p *porch) greet(socket net.Conn) {
 	if !ok {
 		p.refused()
 		_ = socket.SetWriteDeadline(time.Now().Add(timing.SlowRetry))
-		_, _ = socket.Write(refusalRecord)
+		_, _ = socket.Write(p.refusalRecord(hello[:n]))
 		socket.Close()
 		return
 	}
@@ -207,7 +226,7 @@ func (p *porch) awaitRoom(ctx context.Context) bool {
 			return true
 		}
 		p.isCrowded.Store(true)
-		if !clock.Sleep(ctx, porchBeat/2) {
+		if p.room() == Starting || !clock.Sleep(ctx, porchBeat/2) {
 			return false
 		}
 	}

@@ -214,7 +214,7 @@ func (m *Memory) Forget(state *rules.State, committed round.Number) {
 		}
 	}
 	m.Over = max(m.Over, first-1)
-	if extra := len(m.Rounds) - SpareRounds - state.Settings.RetainRounds; extra > 0 {
+	if extra := max(len(m.Rounds)-SpareRounds, 0) - state.Settings.RetainRounds; extra > 0 {
 		m.Over = max(m.Over, slices.Sorted(maps.Keys(m.Rounds))[extra-1])
 	}
 	maps.DeleteFunc(m.Rounds, func(n round.Number, _ RoundSeen) bool {
