@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -19,6 +21,8 @@ import (
 const (
 	// A holder polls again as soon as it has an answer. One that has not for so long is away.
 	awayAfter = time.Second
+	// slowestLink, in bytes a second, gives a holder the time to download its calls before that second begins.
+	slowestLink = 10_000
 	// callsPerPoll keeps the answer to a poll to a few megabytes.
 	callsPerPoll = 8
 )
@@ -28,6 +32,9 @@ type mailbox struct {
 	mu       sync.Mutex
 	polls    int // under way
 	polledAt time.Time
+	// downloadTime is how long the answer to its last poll may take to reach it, and answeredAt when it last answered.
+	downloadTime time.Duration
+	answeredAt   time.Time
 	// returns counts the polls that did not wait. A holder makes one when it starts, or has been cut off.
 	returns int
 	queue   []*holders.Call
@@ -39,6 +46,25 @@ type mailbox struct {
 type Mailboxes struct {
 	mu       sync.Mutex
 	byHolder map[string]*mailbox
+	screens  *semaphore.Weighted
+}
+
+// screensAtOnce bounds the uploads that one node has at the holders. With more, all would advance a little, and none end.
+const screensAtOnce = 4
+
+// awaitTurn waits until another upload may go to the holders. The first to ask is served first.
+func (all *Mailboxes) awaitTurn(ctx context.Context) (end func(), err error) {
+	all.mu.Lock()
+	if all.screens == nil {
+		all.screens = semaphore.NewWeighted(screensAtOnce)
+	}
+	all.mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, timing.Stall/2)
+	defer cancel()
+	if all.screens.Acquire(ctx, 1) != nil {
+		return nil, refusal.New(refusal.Overloaded, "the key holders are busy with earlier uploads; try again shortly")
+	}
+	return func() { all.screens.Release(1) }, nil
 }
 
 func (r *Relay) mailbox(holder string) *mailbox {
@@ -75,6 +101,7 @@ func (r *Relay) Deliver(holder string, a holders.Answer) {
 	m := r.mailbox(holder)
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.answeredAt = time.Now()
 	if answered := m.waiting[a.ID]; answered != nil {
 		delete(m.waiting, a.ID)
 		answered <- a
@@ -102,17 +129,39 @@ func (m *mailbox) countReturns() int {
 func (m *mailbox) take() (calls []holders.Call) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	bytes := 0
 	for _, call := range m.queue[:min(len(m.queue), callsPerPoll)] {
-		calls = append(calls, *call)
+		calls, bytes = append(calls, *call), bytes+sealedBytes(call)
 	}
+	m.downloadTime = min(time.Duration(bytes/slowestLink)*time.Second, timing.Stall)
 	m.queue = slices.Delete(m.queue, 0, len(calls))
 	return calls
 }
 
+// sealedBytes is the size of the shares in a call, beside which the rest is small.
+func sealedBytes(call *holders.Call) (bytes int) {
+	switch {
+	case call.Check != nil:
+		bytes = len(call.Check.Share.Sealed)
+	case call.Keep != nil:
+		for _, share := range call.Keep.Shares {
+			bytes += len(share.Sealed)
+		}
+	case call.Judge != nil:
+		for _, shares := range []map[int][]byte{call.Judge.Spares, call.Judge.Copies, call.Judge.Parts} {
+			for _, sealed := range shares {
+				bytes += len(sealed)
+			}
+		}
+	}
+	return bytes
+}
+
+// isPresent counts a holder that is still downloading its calls, or answering them.
 func (m *mailbox) isPresent() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.polls > 0 || time.Since(m.polledAt) < awayAfter
+	return m.polls > 0 || time.Since(m.polledAt) < awayAfter+m.downloadTime || time.Since(m.answeredAt) < awayAfter
 }
 
 // ask makes one call. It gives up on a holder that is away, and not on one that is only busy.
