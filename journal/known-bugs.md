@@ -91,7 +91,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K39 | A receipt that was never filed stops a round | Limit: as K38 |
 | [176](bugs/176-a-lost-manifest-stops-holders.md) | A lost last manifest stops a federation with key holders | Open: no time |
 | [184](bugs/184-room-that-is-kept-stops-a-small-model.md) | One model fills the disks, and the others are refused | Open: no time |
-| [110](bugs/110-planned-disks-fill-in-slow-rounds.md) | A replica that never says what it holds lets pieces fill the disks | Open: no time |
+| [110](bugs/110-planned-disks-fill-in-slow-rounds.md) | A replica that never says what it holds lets pieces fill the disks | Fixed ([420](bugs/420-a-cut-keeps-retired-pieces.md)): `TestRetiredPiecesGoThoughAReplicaIsBeyondACut` |
 | K40 | With no third replica, pieces stay for the whole round | Open: no time |
 | [160](bugs/160-a-newcomer-cannot-start.md) | A bank that joins after a new key cannot get the base | Open: no time |
 | [47b](bugs/47-chosen-base.md) | After a restore with key holders, banks are at different rounds | Limit: a sum over different bases could expose a bank, so the round waits |
@@ -180,7 +180,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K82 | Fixes that nobody has attacked | Open: no time |
 | K83 | A node loses its vote in a pause, and another dies | Fixed ([313](bugs/313-sites-in-turn-stop-the-ledger.md)): `TestTheLedgerOutlivesASiteThatGoesSilentAsAnotherReturns` |
 | K84 | One of two voters restarts, and waits for the dead node | Open: no time |
-| K85 | Changed addresses stop the ledger, or pass for healthy | Open: no time |
+| K85 | Changed addresses stop the ledger, or pass for healthy | Partly fixed ([432](bugs/432-a-host-that-the-certificate-lacks.md)) |
 | K86 | An old disk does not join a cluster on other ports | Open: no time |
 | K87 | A witness with a new disk misses a receipt | Open: no time |
 | K88 | Two origins at a founding, or two processes with one vote | Open: no time |
