@@ -91,7 +91,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K39 | A receipt that was never filed stops a round | Limit: as K38 |
 | [176](bugs/176-a-lost-manifest-stops-holders.md) | A lost last manifest stops a federation with key holders | Open: no time |
 | [184](bugs/184-room-that-is-kept-stops-a-small-model.md) | One model fills the disks, and the others are refused | Open: no time |
-| [110](bugs/110-planned-disks-fill-in-slow-rounds.md) | A replica that never says what it holds lets pieces fill the disks | Fixed ([420](bugs/420-a-cut-keeps-retired-pieces.md)): `TestRetiredPiecesGoThoughAReplicaIsBeyondACut` |
+| [110](bugs/110-planned-disks-fill-in-slow-rounds.md) | A replica that never says what it holds lets pieces fill the disks | Open: [an attempt](bugs/420-a-cut-keeps-retired-pieces.md) is kept as a patch |
 | K40 | With no third replica, pieces stay for the whole round | Open: no time |
 | [160](bugs/160-a-newcomer-cannot-start.md) | A bank that joins after a new key cannot get the base | Open: no time |
 | [47b](bugs/47-chosen-base.md) | After a restore with key holders, banks are at different rounds | Limit: a sum over different bases could expose a bank, so the round waits |

@@ -4,6 +4,7 @@
 package sizing
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -72,6 +73,8 @@ type Load struct {
 	Banks   int
 	Params  *residue.Params
 	Machine Machine
+	// RetainRounds is the default if it is 0.
+	RetainRounds int
 	// All banks upload within UploadWindow, and download within DownloadWindow.
 	UploadWindow, DownloadWindow time.Duration
 }
@@ -106,7 +109,7 @@ func For(l Load) (Cluster, error) {
 		return Cluster{}, err
 	}
 	// Beyond this, some nodes would hold nothing.
-	groups, results := l.place(round.Replicas * round.MaxShards)
+	groups, results := l.place(records(round.Replicas * round.MaxShards))
 	most := round.Replicas * len(groups) * len(results)
 	if len(groups) > 1 {
 		most += voters
@@ -147,7 +150,7 @@ const diskSpace = "disk space"
 
 func (l Load) on(nodes int) Cluster {
 	p, m := l.Params, l.Machine
-	groups, results := l.place(nodes)
+	groups, results := l.place(records(nodes))
 	banks := math.Ceil(float64(l.Banks) / float64(len(groups)))
 	// With a site lost no replica stands by. The two that are left take every piece, and each serves half of the readers.
 	taken, kept := fullest(p, groups...), fullest(p, results)
@@ -159,7 +162,7 @@ func (l Load) on(nodes int) Cluster {
 		float64(l.Banks)*float64(l.Banks)*shortEntryBytes/float64(nodes-nodes/round.Replicas)) / l.DownloadWindow.Seconds()
 	c := Cluster{
 		Nodes: max(nodes, voters), Groups: len(groups), Shards: len(results), Machine: m, isLarge: isLarge,
-		DiskBytes: StoreBytes(p, banks, taken, kept, isLarge) + fixedDiskBytes, MemoryBytes: NodeMemoryBytes,
+		DiskBytes: l.StoreBytes(banks, taken, kept, l.keptWithoutASite(nodes), isLarge) + fixedDiskBytes, MemoryBytes: NodeMemoryBytes,
 		ArchiveBytes: roundsPerYear * round.Replicas * float64(l.Banks) * entryBytes / float64(nodes),
 		InRate:       in, OutRate: max(in/round.ActiveReplicas, served),
 	}
@@ -194,21 +197,43 @@ func (l Load) on(nodes int) Cluster {
 //
 // With a replica lost, pieces stay for the whole round. If there is no spare node no round retires, so each
 // keeps its last partial sum, and the open one needs room for two of those and a result.
-func StoreBytes(p *residue.Params, banks, taken, kept float64, isLarge bool) float64 {
-	partial, sum, aggregate := taken*float64(p.SumBytes()), kept*float64(p.SumBytes()), kept*float64(p.ShrunkBytes())
-	retained := 2*sum + aggregate
+// If there are spares, rounds retire, and the node keeps up to keptAsSpare of each result.
+func (l Load) StoreBytes(banks, taken, kept, keptAsSpare float64, isLarge bool) float64 {
+	sum, rounds := float64(l.Params.SumBytes()), float64(cmp.Or(l.RetainRounds, policy.DefaultRetainRounds))
+	retired := sum + float64(l.Params.ShrunkBytes())
+	unretired := retired + sum
 	if isLarge {
-		retained = sum // One file is the last partial sum, the sum and the aggregate.
+		retired, unretired = sum, sum // One file is the last partial sum, the sum and the aggregate.
 	}
-	return banks*taken*float64(p.UploadBytes()) + 2*partial + 2*sum + policy.DefaultRetainRounds*retained
+	open := 2 * (taken/kept + 1) * sum
+	return banks*taken*float64(l.Params.UploadBytes()) + max(kept*(open+rounds*unretired), keptAsSpare*(open+rounds*retired))
 }
 
-func (l Load) place(nodes int) (groups [][]round.ReplicaSet, results []round.ReplicaSet) {
+func records(nodes int) []round.Node {
 	records := make([]round.Node, nodes)
 	for i := range records {
-		records[i].Name, records[i].Votes = round.NodeName(strconv.Itoa(i)), i < voters
+		records[i].Name, records[i].Votes = round.NodeName(fmt.Sprintf("%06d", i)), i < voters
 	}
-	return place.Groups(records, l.Banks, round.DefaultGroupBanks, l.Params.Ciphertexts(), l.Params.UploadBytes())
+	return records
+}
+
+func (l Load) place(nodes []round.Node) (groups [][]round.ReplicaSet, results []round.ReplicaSet) {
+	return place.Groups(nodes, l.Banks, round.DefaultGroupBanks, l.Params.Ciphertexts(), l.Params.UploadBytes())
+}
+
+// keptWithoutASite is the most ciphertexts of a result that a node keeps, once a lost site's shards have moved.
+func (l Load) keptWithoutASite(nodes int) float64 {
+	head := round.Head{Nodes: records(nodes)}
+	for i := range head.Nodes {
+		head.Nodes[i].Zone = strconv.Itoa(i % round.Replicas)
+	}
+	_, results := l.place(head.Nodes)
+	for i := 0; i < nodes; i += round.Replicas {
+		head.Nodes[i].Down = true
+	}
+	moved, _ := place.ReplaceUnfit(&head, round.Node.Usable, results)
+	_, later := l.place(head.Nodes)
+	return max(fullest(l.Params, moved...), fullest(l.Params, later))
 }
 
 // fullest returns the most ciphertexts that one node is a replica of.

@@ -22,7 +22,7 @@ func TestThePlannedDiskIsEnoughWithAReplicaDeadAndAFifthLessIsNot(t *testing.T) 
 					p := must.Get(residue.New(x.genesis.Settings.Key.Residue))
 					all := float64(p.Ciphertexts())
 					for _, disk := range x.disks {
-						disk.capacity = int64(part*sizing.StoreBytes(p, banks, all, all, isLarge)) + smallFiles
+						disk.capacity = int64(part*sizing.Load{Params: p}.StoreBytes(banks, all, all, all, isLarge)) + smallFiles
 					}
 					if isLarge {
 						asLarge(0)(x)

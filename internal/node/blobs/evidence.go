@@ -3,6 +3,7 @@ package blobs
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -66,7 +67,7 @@ func (s *Store) isVouchedFor(state *rules.State, n round.Number) bool {
 	if _, isVouchedFor := s.vouchedResults(context.Background(), state, n); !isVouchedFor {
 		return false
 	}
-	s.vouched.add(n, 2*state.Settings.RetainRounds+1)
+	s.vouched.add(n, 2*min(state.Settings.RetainRounds, math.MaxInt/2)+1)
 	return true
 }
 

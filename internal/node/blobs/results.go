@@ -3,15 +3,18 @@ package blobs
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // results remembers the result that this process has stored for each shard.
@@ -115,7 +118,7 @@ func (s *Store) ReadResult(ctx context.Context, f File) ([]byte, error) {
 	}
 	// Many banks ask at the same instant, and one read serves them all.
 	data, err, _ := s.results.reads.Do(f.name(), func() (any, error) {
-		data, err := s.Load(f, nil)
+		data, err := s.loadUnlessHung(f, nil)
 		if err != nil {
 			data, err = s.fetchResult(context.WithoutCancel(ctx), f)
 		}
@@ -131,8 +134,13 @@ func (s *Store) ReadResult(ctx context.Context, f File) ([]byte, error) {
 // ReadResultInto is ReadResult for a reader who shares no copy with others, and has a buffer of its own.
 func (s *Store) ReadResultInto(ctx context.Context, buf []byte, f File) ([]byte, error) {
 	if buf != nil && s.Holds(f) {
-		if data, err := s.Load(f, buf); err == nil {
-			return data, nil
+		// A read that is given up may still end later, so it cannot have the reader's buffer.
+		data, err := s.loadUnlessHung(f, s.memory.buffers.Get(cap(buf)))
+		if err == nil {
+			defer s.memory.buffers.Put(data)
+			return append(buf[:0], data...), nil
+		} else if errors.Is(err, errHung) {
+			return s.fetchResult(ctx, f)
 		}
 	}
 	return s.ReadResult(ctx, f)
@@ -155,4 +163,26 @@ func (s *Store) ReadBits(ctx context.Context, r *round.Round, index int, hash ro
 		return map[round.Hash][]byte{result.Low: low, result.High: high}, nil
 	})
 	return both.(map[round.Hash][]byte)[hash], err
+}
+
+var errHung = errors.New("the read hangs")
+
+// loadUnlessHung is Load for a file that other nodes have too.
+func (s *Store) loadUnlessHung(f File, buf []byte) ([]byte, error) {
+	if s.ReadSilence() > timing.DiskHung {
+		return nil, errHung
+	}
+	var data []byte
+	loaded := make(chan error, 1)
+	go func() {
+		var err error
+		data, err = s.Load(f, buf)
+		loaded <- err
+	}()
+	select {
+	case err := <-loaded:
+		return data, err
+	case <-time.After(timing.DiskHung):
+		return nil, errHung
+	}
 }

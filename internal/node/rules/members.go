@@ -19,9 +19,9 @@ func (s *State) banksIn(n round.Number) int {
 	return banks
 }
 
-// reachable is the most receipts that round r can still come to. It is worked
+// Reachable is the most receipts that round r can still come to. It is worked
 // out afresh, because a receipt may commit just before its bank's revocation.
-func (s *State) reachable(r *round.Round) int {
+func (s *State) Reachable(r *round.Round) int {
 	banks := r.Banks
 	for _, bank := range r.Barred {
 		// A bank of a group that this view does not follow may have its receipt.
@@ -37,12 +37,12 @@ func (s *State) reachable(r *round.Round) int {
 // or the next cannot open, and otherwise returns "".
 func (s *State) Shortfall() string {
 	var advice []string
-	if r := s.Current(); r != nil && r.Phase == round.Open && s.reachable(r) < r.Quorum {
+	if r := s.Current(); r != nil && r.Phase == round.Open && s.Reachable(r) < r.Quorum {
 		advice = append(advice,
 			fmt.Sprintf("Round %d cannot reach its quorum of %d with the %d banks left to it: abandon it.",
-				r.Number, r.Quorum, s.reachable(r)))
+				r.Number, r.Quorum, s.Reachable(r)))
 	}
-	if r := s.Current(); r != nil && r.Phase == round.Open && s.ReceiptCount(r) >= s.reachable(r) && s.isLopsided(r) {
+	if r := s.Current(); r != nil && r.Phase == round.Open && s.ReceiptCount(r) >= s.Reachable(r) && s.isLopsided(r) {
 		advice = append(advice, fmt.Sprintf("Round %d cannot publish, because one bank has more than "+
 			"%d%% of its weight and no other can join: "+
 			"abandon it, and lower the heaviest bank's cap.",

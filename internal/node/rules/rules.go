@@ -69,7 +69,7 @@ func (s *State) isOpeningDue(clock Clock) bool {
 
 func (s *State) isCloseDue(r *round.Round, clock Clock) bool {
 	in := s.ReceiptCount(r)
-	return in >= r.Quorum && (in >= s.reachable(r) || clock.SinceOpening >= r.Deadline) && !s.isLopsided(r)
+	return in >= r.Quorum && (in >= s.Reachable(r) || clock.SinceOpening >= r.Deadline) && !s.isLopsided(r)
 }
 
 // close keeps the statement of a close that lacked its proof, as an earlier version's does. Nodes may be bound by it.
@@ -183,7 +183,7 @@ func (s *State) replace() *Change {
 		}
 		isFit := round.Node.TakesWork
 		if r.Phase == round.Retired {
-			isFit = round.Node.Usable
+			isFit = round.Node.KeepsResults
 		}
 		groups, groupsChanged := place.ReplaceUnfit(head, isFit, r.Groups...)
 		results, resultsChanged := place.ReplaceUnfit(head, isFit, r.ResultReplicas)
@@ -327,17 +327,18 @@ func (s *State) MarkDown(name round.NodeName, incarnation uint64, down bool) *Ch
 	return s.MarkAll([]round.Node{{Name: name, Incarnation: incarnation}}, down)
 }
 
-// MarkAll is MarkDown for several nodes in one step.
+// MarkAll is MarkDown for several nodes in one step. It also records which of those that are down are only full.
 func (s *State) MarkAll(nodes []round.Node, down bool) (c *Change) {
 	for _, node := range nodes {
 		i, known := s.IndexOf(node.Name)
-		if !known || s.Nodes[i].Incarnation != node.Incarnation || s.Nodes[i].Down == down {
+		isFull := down && node.Full
+		if !known || s.Nodes[i].Incarnation != node.Incarnation || s.Nodes[i].Down == down && s.Nodes[i].Full == isFull {
 			continue
 		}
 		if c == nil {
 			c = s.edit()
 		}
-		c.Head.Nodes[i].Down = down
+		c.Head.Nodes[i].Down, c.Head.Nodes[i].Full = down, isFull
 	}
 	return c
 }

@@ -19,6 +19,8 @@ type Node struct {
 	// operator's. Either way the node's shards move, if they can.
 	Down     bool `json:"down,omitempty"`
 	Draining bool `json:"draining,omitempty"`
+	// Full goes with Down, if all that the node lacks is room. It still serves what it has, so retired rounds stay on it.
+	Full bool `json:"full,omitempty"`
 	// Slow is set and cleared by other nodes. Rounds that are under way move off the node.
 	Slow bool `json:"slow,omitempty"`
 	// Votes is set by a voter. Voters are spread over the groups of banks, and in a large cluster get none.
@@ -29,6 +31,9 @@ type Node struct {
 
 // Usable reports whether the node may be given shards.
 func (n Node) Usable() bool { return !n.Down && !n.Draining }
+
+// KeepsResults reports whether the node's shards of retired rounds stay where they are.
+func (n Node) KeepsResults() bool { return (!n.Down || n.Full) && !n.Draining }
 
 // Holding is one incarnation's word on what is durable on its disk. It names
 // what it has, not what it lacks, so an old one can only delay a removal.
