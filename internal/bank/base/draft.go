@@ -1,6 +1,7 @@
 package base
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -148,13 +149,13 @@ func (d *Draft) Commit() (*State, error) {
 	if err := errors.Join(d.body.writeAt(trailer, d.Bytes), d.syncUnlessStep(), d.file.Close()); err != nil {
 		return nil, err
 	}
-	name := Name{d.Round, d.Key}
+	name := d.name()
 	if err := durable.Rename(d.path, d.store.path(name.String())); err != nil {
 		return nil, err
 	}
-	s := d.store.Open(name)
+	s, err := d.store.Open(name)
 	if s == nil {
-		return nil, ErrDamaged
+		return nil, cmp.Or(err, ErrDamaged)
 	}
 	s.cipher, s.nonceKey, s.buffers.New = d.cipher, d.nonceKey, d.buffers.New
 	return s, nil

@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,18 @@ import (
 
 // ErrDamaged says that a state's file has rotted. Close then deletes it, so that the next call makes it again.
 var ErrDamaged = errors.New("this bank's copy of the base is damaged; check its disk, and try again")
+
+// ReadError says that the disk did not give a state's bytes. That is no sign that they are bad, so the file stays.
+type ReadError struct {
+	Name Name
+	Err  error
+}
+
+func (e *ReadError) Error() string {
+	return fmt.Sprintf("this bank's copy of the base cannot be read: %v; check its disk, and try again", e.Err)
+}
+
+func (e *ReadError) Unwrap() error { return e.Err }
 
 // Secret is what the banks seal their states with.
 type Secret = [32]byte
@@ -41,6 +54,8 @@ const (
 type State struct {
 	snapshot.Index
 	Tag round.Hash
+	// IsHanded says that its weights are from a file that another bank handed over, and are no verified result.
+	IsHanded bool
 
 	file         *os.File
 	path         string
@@ -107,11 +122,20 @@ func (s *State) damaged(why error) error {
 	return fmt.Errorf("%s: %v: %w", s.path, why, ErrDamaged)
 }
 
+func (s *State) name() Name { return Name{s.Round, s.Key, s.IsHanded} }
+
+func (s *State) unread(why error) error {
+	if errors.Is(why, io.EOF) { // The file has been cut short.
+		return s.damaged(why)
+	}
+	return &ReadError{s.name(), why}
+}
+
 func (s *State) readCell(dst []float32, p part, cell int, buf *buffer) error {
 	offset, place := s.place(p, cell)
 	sealed := buf.sealed[:4*len(dst)+cellOverhead]
 	if _, err := s.file.ReadAt(sealed, offset); err != nil {
-		return s.damaged(err)
+		return s.unread(err)
 	}
 	if _, err := s.cipher.Open(model.Memory(dst)[:0], sealed[:nonceBytes], sealed[nonceBytes:], place); err != nil {
 		return s.damaged(err)
@@ -170,7 +194,7 @@ func (m momentumOf) ReadValues(dst []float32, first int) error {
 func (s *State) Chunk(chunk int) ([]byte, error) {
 	data := make([]byte, s.ChunkSize(chunk))
 	if _, err := s.file.ReadAt(data, int64(chunk)*snapshot.ChunkBytes); err != nil {
-		return nil, s.damaged(err)
+		return nil, s.unread(err)
 	}
 	if !s.Has(chunk, data) {
 		return nil, s.damaged(fmt.Errorf("chunk %d has another hash", chunk))

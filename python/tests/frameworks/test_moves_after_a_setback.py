@@ -1,0 +1,41 @@
+"""Open bugs of loops that train on in a model of differences, after a restore or an abandoned round."""
+
+from pathlib import Path
+
+import pytest
+import torch
+
+import sealedsum
+from sealedsum.torch import SharedBase
+from support import PATIENCE_S, command, restore
+
+START = {"w": torch.full((600,), 0.5)}
+
+
+def start_and_train(bank: sealedsum.Bank, *steps: float, wait: float = PATIENCE_S) -> None:
+    model = torch.nn.ParameterDict({"w": START["w"].clone()})
+    shared = SharedBase(bank, model, shared="w")
+    shared.catch_up(wait=PATIENCE_S)
+    for step in steps:
+        model.w.data += step
+        assert shared.exchange(weight=1, wait=wait).receipt
+
+
+@pytest.mark.xfail(strict=True, raises=sealedsum.BadUpdate, reason="bug 323")
+def test_a_move_is_checked_against_the_lost_round_that_it_came_from(tmp_path: Path) -> None:
+    with sealedsum.local_cluster(START, banks=1, max_weight=1, differences=True, step_bound=0.01) as cluster:
+        bank = cluster.banks()[0]
+        start_and_train(bank, 0.004)
+        command("backup", "--kit", cluster.operator_kit, "--out", tmp_path / "backup")
+        start_and_train(bank, 0.004, 0.004)
+        restore(cluster, tmp_path / "backup")
+        start_and_train(bank, 0.004)
+
+
+@pytest.mark.xfail(strict=True, raises=sealedsum.BadUpdate, reason="bug 328")
+def test_a_loop_goes_on_after_an_abandoned_round_under_a_tight_bound() -> None:
+    with sealedsum.local_cluster(START, banks=2, max_weight=1, differences=True, step_bound=0.01) as cluster:
+        for round in 1, 2:
+            with pytest.raises((sealedsum.NotPublished, sealedsum.Unavailable)):
+                start_and_train(cluster.banks()[0], 0.006, wait=2)
+            command("round", "abandon", "--kit", cluster.operator_kit, "--round", round, "--reason", "a test")

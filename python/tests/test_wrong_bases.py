@@ -1,0 +1,82 @@
+"""Open bugs of the model of differences."""
+
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+from safetensors.numpy import save_file
+
+import sealedsum
+from sealedsum import Bank, LocalCluster
+from support import PATIENCE_S, command, eventually
+
+START = {"w": np.full(600, 0.5, np.float32)}
+
+
+def cluster_of(start: Any = START, banks: int = 1, **options: Any) -> LocalCluster:
+    return sealedsum.local_cluster(start, banks=banks, max_weight=1, differences=True, **options)
+
+
+def play(bank: Bank, round: int, update: Any) -> Any:
+    bank.submit(update, round=round, after=round - 1, weight=1, wait=PATIENCE_S)
+    return dict(bank.fetch(round, wait=PATIENCE_S).tensors)
+
+
+def reshape_after_round_1(cluster: LocalCluster, file: Path) -> Any:
+    command("model", "reshape", "--kit", cluster.operator_kit, "default", file)
+    for bank in cluster.banks():
+        bank.submit({"w": START["w"] + 0.1}, round=1, after=0, weight=1)
+    results = [dict(bank.fetch(1, wait=PATIENCE_S).tensors) for bank in cluster.banks()]
+    eventually(lambda: bank.status().open_round == 2)
+    return results[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 325")
+def test_small_moves_of_a_row_add_up() -> None:
+    first, moving = np.full((64, 16), 1e-3, np.float32), np.arange(64) % 8 != 0
+    base = {"embedding": first, "bias": np.zeros(512, np.float32)}
+    with cluster_of(base) as cluster:
+        bank = cluster.banks()[0]
+        step = (bank.error_bound / 100 * moving[:, None]).astype(np.float32)
+        for round in 1, 2:
+            base = play(bank, round, base | {"embedding": base["embedding"] + step})
+    assert (base["embedding"] != first)[moving].any(axis=1).all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 326")
+def test_a_trained_tensor_can_go_below_zero_whatever_its_name() -> None:
+    start = START | {"raw_variance": np.zeros(600, np.float32)}
+    with cluster_of(start) as cluster:
+        bank = cluster.banks()[0]
+        result = play(bank, 1, {name: values - bank.error_bound / 100 for name, values in start.items()})
+    assert result["raw_variance"].min() < 0
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 331")
+def test_one_operator_cannot_turn_the_outer_optimizer_off(tmp_path: Path) -> None:
+    save_file(START, tmp_path / "buffers", {"sealedsum.buffers": '["w"]'})
+    with cluster_of(outer_rate=0.1) as cluster:
+        base = reshape_after_round_1(cluster, tmp_path / "buffers")
+        with pytest.raises(sealedsum.Terms):
+            play(cluster.banks()[0], 2, {"w": base["w"] + 0.1})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 336")
+def test_a_tight_tolerance_holds_for_large_weights() -> None:
+    start = {"w": np.full(600, 900, np.float32)}
+    with cluster_of(start, banks=2, step_bound=0.001, tolerance=1e-6) as cluster:
+        for bank, move in zip(cluster.banks(), [0, 2**-14], strict=True):
+            bank.submit({"w": start["w"] + move}, round=1, after=0, weight=1)
+        result = bank.fetch(1, wait=PATIENCE_S).tensors["w"]
+    assert abs(float(result[0]) - (900 + 2**-15)) <= 1e-6
+
+
+@pytest.mark.xfail(strict=True, raises=sealedsum.Stale, reason="bug 463")
+def test_a_lag_counts_only_rounds_that_have_published() -> None:
+    with cluster_of(banks=2, quorum=1, deadline=1) as cluster:
+        quick, late = cluster.banks()
+        command("round", "abandon", "--kit", cluster.operator_kit, "--round", 1, "--reason", "a test")
+        quick.submit(START, round=2, after=0, weight=1, wait=PATIENCE_S)
+        quick.fetch(2, wait=PATIENCE_S)
+        assert late.submit(START, round=3, after=0, max_lag=1, weight=1, wait=PATIENCE_S).round == 3
