@@ -35,6 +35,9 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [ledger-failover](ledger-failover.md) | replacing a dead leader in under a second, without shortening Raft's timeout |
 | [ledger-rot](ledger-rot.md) | a flipped bit in the ledger is noticed before it is used or copied |
 | [ledger-voters](ledger-voters.md), [ledger-under-load](ledger-under-load.md) | restarting a voter without trusting its disk |
+| [three-disks](three-disks.md) | why a receipt and a round wait for three disks, and what that costs |
+| [one-restart-path](one-restart-path.md) | how every training program starts again |
+| [known-bugs](known-bugs.md) | a verdict on each failure that was known |
 | [keeping-votes](keeping-votes.md) | why a node that is away keeps its vote |
 | [who-checked-what](who-checked-what.md) | which promises independent testers have checked |
 | [two-words](two-words.md) | what a bank or an operator takes only from two nodes |

@@ -1,6 +1,7 @@
 # Bugs
 
 Independent checks of commit 3bbdef7 found bugs 1 to 89, which are in order, worst first. Later numbers were found while those were being mended.
+Independent testers of commit 5a25a4ca found 307 to 436. The testers are models.
 Each file says how the bug showed, what caused it, how it was mended, which test shows it, what the mend cost, and what an independent attack on it found.
 Whatever is still open is also in [the known issues](../../docs/known-issues.md).
 
@@ -234,7 +235,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [226](226-two-lost-disks-in-the-workloads.md) | Workloads that lose two disks can fail by their timing | mended |
 | [227](227-one-ledger-with-two-origins.md) | A founder that is initialized again gives one ledger two origins, and the next full stop needs an operator | mended |
 | [228](228-small-moves-never-add-up.md) | Small moves never add up in a tensor that most banks keep exact | mended |
-| [229](229-two-revocations-back-to-back.md) | Two revocations back to back stop a ledger of three voters | mended |
+| [229](229-two-revocations-back-to-back.md) | Two revocations back to back stop a ledger of three voters | fixed |
 | [230](230-new-orders-on-an-old-chain.md) | A node with a disk from before a restore adds new orders to its old chain | mended |
 | [231](231-ages-added-to-amounts.md) | `Statistics` added one bank's ages to another's amounts | mended |
 | [232](232-metrics-that-vanished.md) | Metrics vanished on their way to the framework's server | mended |
@@ -277,29 +278,29 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [269](269-an-idle-door-is-slow-to-open.md) | An idle node takes 8 s to let in 500 banks that send nothing yet | mended |
 | [270](270-one-slow-node-shuts-other-doors.md) | One slow node holds banks up at the other nodes | mended |
 | [271](271-a-straggler-is-slowed-by-full-links.md) | Behind full links between nodes, a straggler takes up to three times its own time | mended |
-| [273](273-a-trained-mask-is-never-averaged.md) | A trained tensor that looks like a constant is never averaged | mended |
 | [272](272-dead-nodes-still-count.md) | A cluster that has lost nodes for good stops at its next fault | the status is mended; the wait is a limit |
+| [273](273-a-trained-mask-is-never-averaged.md) | A trained tensor that looks like a constant is never averaged | mended |
 | [274](274-a-duplicate-that-nobody-checked.md) | One node can tell a bank that it has a receipt, before it has uploaded | mended |
 | [275](275-a-revoked-witness-binds-nobody.md) | An honest node that is revoked in mid-round takes its testimony with it | mended |
 | [276](276-a-sum-that-lacks-pieces-keeps-the-memory.md) | A sum that lacks pieces keeps the memory that other shards wait for | mended |
+| [277](277-a-forged-deadline.md) | One node can close a round early, once it has its quorum | partly fixed |
+| [278](278-safe-without-a-snapshot.md) | The status calls a disk safe to take away while it has the only sound snapshot | mended |
 | [279](279-initial-weights-that-no-node-got.md) | A model is added, and no node has its initial weights | mended |
 | [280](280-a-killed-fetch-leaves-a-file.md) | Each killed fetch leaves part of a model for good | mended |
 | [281](281-new-shards-beside-an-old-file.md) | A fetch writes shards beside an old file that is loaded instead | mended |
 | [282](282-a-bank-of-only-an-added-model.md) | A bank that is enrolled only in an added model cannot open it | partly mended |
-| [277](277-a-forged-deadline.md) | One node can close a round early, once it has its quorum | mended |
-| [278](278-safe-without-a-snapshot.md) | The status calls a disk safe to take away while it has the only sound snapshot | mended |
 | [283](283-a-joining-node-is-taken-for-the-old-cluster.md) | A node that is joining is taken for the old cluster | mended |
 | [284](284-initial-weights-at-the-nodes.md) | The nodes could read a model's initial weights | mended |
-| [289](289-snapshots-with-too-few-copies.md) | A drain, scattered rot or one disk could lose the snapshot of the base | mended |
+| [285](285-slow-sums-leave-two-copies.md) | Slow sums leave an update on two disks for over 10 s | fixed |
 | [286](286-a-trained-tensor-named-like-a-statistic.md) | The command never averages a trained tensor that is named like a running statistic | mended |
 | [287](287-a-fetch-leaves-a-mix-of-rounds.md) | A fetch into the model that is cut short leaves a mix of two rounds | mended |
 | [288](288-clipping-moves-a-pretrained-weight.md) | Clipping moves a weight that was beyond the bound before training | mended |
-| [285](285-slow-sums-leave-two-copies.md) | Slow sums leave an update on two disks for over 10 s | partly mended |
+| [289](289-snapshots-with-too-few-copies.md) | A drain, scattered rot or one disk could lose the snapshot of the base | mended |
 | [290](290-infinity-in-float16.md) | An infinite value became a half in float16 | mended |
-| [292](292-a-standby-waits-without-a-piece.md) | A large round's standby puts off the last sum though it lacks a piece | mended |
-| [294](294-a-newly-shared-tensor-is-rounded.md) | A fetch into a 16-bit model rounds a float32 tensor that has become shared | mended |
 | [291](291-a-waiting-bank-skips-the-queue.md) | A waiting bank leaves the queue by way of another group's node | mended |
+| [292](292-a-standby-waits-without-a-piece.md) | A large round's standby puts off the last sum though it lacks a piece | mended |
 | [293](293-a-lost-model-is-added-again.md) | A model that a restore has lost can be added again under its name | mended, with a limit |
+| [294](294-a-newly-shared-tensor-is-rounded.md) | A fetch into a 16-bit model rounds a float32 tensor that has become shared | mended |
 | [295](295-a-repeated-recover-begins-again.md) | A repeated `recover` makes the nodes begin again | mended |
 | [296](296-an-audit-passes-a-wrong-spare-signature.md) | An audit passes a manifest with a wrong spare signature | mended |
 | [297](297-four-nodes-count-as-five.md) | Four nodes count as five while one is replaced | mended |
@@ -310,5 +311,170 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [302](302-a-newly-shared-tensor-is-not-voided.md) | A fetch that is cut short leaves the old values in a tensor that has become shared | mended |
 | [303](303-a-checkpoint-lacks-trained-tensors.md) | A resumed Trainer sets back what its checkpoint lacks | mended |
 | [304](304-a-slow-read-splits-an-outage.md) | An outage can count towards the deadline while some nodes run on | mended |
-| [305](305-a-repeated-recover-names-a-sound-node.md) | A repeated `recover` is refused, and names a sound node | open |
+| [305](305-a-repeated-recover-names-a-sound-node.md) | A repeated `recover` is refused, and names a sound node | fixed |
 | [306](306-pruning-deletes-a-removed-model.md) | Pruning deletes the last backup of a removed model | mended |
+| [307](307-a-receipt-before-the-third-disk.md) | On steady slow links, a receipt comes long before the third disk | fixed |
+| [308](308-a-late-third-copy-in-a-large-round.md) | In a large round, a late third copy is passed over and no bank waits | fixed |
+| [309](309-a-sudden-load-after-a-receipt.md) | A sudden load just after a receipt leaves the update on two disks | fixed |
+| [310](310-a-fetched-round-on-two-disks.md) | A round that a bank has fetched is lost with two disks | fixed |
+| [311](311-a-pause-leaves-three-votes.md) | After a site's pause five nodes have three votes, and two lost disks cost the open round | fixed |
+| [312](312-a-duplicate-forgets-its-key.md) | After a receipt that came as `duplicate`, a bank can go back to an expelled bank's key | fixed |
+| [313](313-sites-in-turn-stop-the-ledger.md) | A site or node goes silent just after another has returned, and the ledger stops | fixed |
+| [314](314-an-unreadable-disk-counts.md) | A disk that fails every read is called verified, and another safe to remove | fixed |
+| [315](315-a-lone-zone-is-not-large.md) | A node alone in its zone has a large round's sums, and pieces get two copies | fixed |
+| [316](316-a-signer-without-its-disk.md) | A sum's signer that has lost its disk still counts as a copy | fixed |
+| [317](317-expiry-takes-the-model.md) | expiry deletes the rounds that the snapshot needs | fixed |
+| [318](318-a-rotten-pin.md) | `--reread` says safe though the snapshot's pin is corrupt | fixed |
+| [319](319-an-unread-pin.md) | one failed read hides the last snapshot | fixed |
+| [320](320-a-step-back-to-a-useless-snapshot.md) | a keeper deletes a repairable snapshot for a useless older one | fixed |
+| [321](321-lost-rounds-count-twice.md) | after a restore, lost rounds count twice | fixed |
+| [322](322-a-second-base-is-ignored.md) | a second `base` is ignored | fixed |
+| [323](323-a-loop-checks-the-wrong-base.md) | after a restore, a loop checks and clips its move against the wrong base | open |
+| [324](324-a-handed-base-outvotes-the-others.md) | newcomers erase the outer momentum | fixed |
+| [325](325-small-moves-are-dropped.md) | small moves are dropped in every round | open |
+| [326](326-a-tensor-named-like-a-variance.md) | a trained tensor with `var` in its name never leaves zero | open |
+| [327](327-first-values-that-differ.md) | a new shape whose first values differ ends the model | fixed |
+| [328](328-two-rounds-pass-the-step-bound.md) | two rounds' training passes the step bound at every start | open |
+| [329](329-newcomers-never-get-the-base.md) | newcomers who are half of each round never get the base | fixed |
+| [330](330-stricter-terms-block-the-replay.md) | after stricter terms, a bank without state cannot catch up | fixed |
+| [331](331-buffers-need-no-consent.md) | one operator can turn the outer optimizer off | open |
+| [332](332-a-failed-read-deletes-a-base.md) | one failed read makes a bank delete its base | fixed |
+| [333](333-an-unread-note-frees-a-base.md) | an unreadable note lets `fetch` delete the base in use | fixed |
+| [334](334-an-interrupted-gift.md) | an interrupted snapshot counts as given | fixed |
+| [335](335-small-frozen-tensors-get-noise.md) | small frozen tensors get noise | open |
+| [336](336-a-tight-tolerance-and-large-weights.md) | a tight tolerance is missed for large weights | open |
+| [337](337-a-corrupt-object-stays.md) | One corrupt bit spoils every later encrypted backup, and `--keep` deletes the last good one | fixed |
+| [338](338-a-backup-lacks-the-model.md) | A backup after a new shape lacks the model, says nothing, and replaces the good one | fixed |
+| [339](339-a-backup-without-the-keepers.md) | A backup that cannot reach the keepers succeeds without the model | fixed |
+| [340](340-an-earlier-index-destroys-the-newest.md) | The manual's way to read an earlier backup destroys the newest | fixed |
+| [341](341-a-restore-stops-at-a-removed-model.md) | After `model remove`, no restore ends, and other models' lost orders are dropped | fixed |
+| [342](342-a-delayed-command-undoes-an-order.md) | A delayed command gives its order again, and undoes a later confirmed one | fixed |
+| [343](343-an-old-backup-repeats-no-order.md) | A restore from a backup of 51b61273 repeats no lost order | fixed |
+| [344](344-a-migration-drops-a-model.md) | `migrate` drops a model that was added after the backup | fixed |
+| [345](345-a-readers-serial-costs-a-round.md) | Revoking a reader's serial number abandons the open round with its receipts | fixed |
+| [346](346-a-backup-without-the-model-passes.md) | The audit, the rehearsal and the restore pass a backup that lacks the model | fixed |
+| [347](347-a-restore-calls-a-bad-backup-good.md) | A restore says "passed its audit" of a backup that fails it, and omits a saved round | fixed |
+| [348](348-a-rehearsal-fails-a-good-backup.md) | A rehearsal fails a backup that restores well | fixed |
+| [349](349-an-audit-of-another-model.md) | `audit --model default` passes another model's export | fixed |
+| [350](350-an-expelled-bank-returns.md) | After a restore, an expelled bank can be enrolled again, and reads new rounds | fixed |
+| [351](351-holders-read-no-orders.md) | After new authorities, key holders read no orders, keep shares and cannot retire a key | fixed |
+| [352](352-a-restore-under-lost-terms.md) | A restore resumes under terms that the banks no longer accept | fixed |
+| [353](353-a-key-before-its-roster.md) | A restore publishes a lost key before the orders that it was planned for | fixed |
+| [354](354-one-model-stops-all-backups.md) | One model stops the backups of all | fixed |
+| [355](355-a-migration-refuses-a-lost-round.md) | `migrate kit` refuses every bank that saw a round which a restore lost | fixed |
+| [356](356-a-migration-loses-letters.md) | A migration loses the keys that banks had not picked up | fixed |
+| [357](357-a-repeated-recover.md) | A repeated `recover` advises `--gone` for sound nodes | fixed |
+| [358](358-a-first-round-that-was-used.md) | `recover` takes a first round that was used, and the lossless recovery is then refused | fixed |
+| [359](359-a-killed-backup-mixes-two-times.md) | A killed backup leaves a folder with two times in it | fixed |
+| [360](360-a-failed-run-spoils-the-plain-copy.md) | A failed run spoils the plain copy in the state folder | fixed |
+| [361](361-an-export-into-an-encrypted-backup.md) | An export goes into an encrypted backup's folder, and stops the job | fixed |
+| [362](362-a-struck-off-name-is-dealt.md) | A struck-off operator, reader or holder can be dealt again | fixed |
+| [363](363-a-cap-ends-a-suspension.md) | `bank cap` ends a suspension | fixed |
+| [364](364-a-dry-run-passes-a-refused-file.md) | `publish --dry-run` passes files that `publish` refuses | fixed |
+| [365](365-no-new-node-after-a-migration.md) | After a migration, `deal --add` of a node fails | fixed |
+| [366](366-a-holder-without-its-data.md) | A key holder with an empty disk cannot be migrated | fixed |
+| [367](367-wrong-advice-after-a-migration.md) | With key holders, a migration tells banks to send again what is then rightly refused | fixed |
+| [368](368-a-fetch-sets-the-head-back.md) | `fetch(into=...)` sets a trained private head back | fixed |
+| [369](369-a-private-adapter-is-uploaded.md) | A private LoRA adapter is uploaded, and overwritten | fixed |
+| [370](370-the-budget-pays-for-another-rate.md) | The privacy budget charges 0.26 for an epsilon of 2.58 | fixed |
+| [371](371-noise-of-adaptive-clipping.md) | Some noise of adaptive clipping follows `torch.manual_seed` | fixed |
+| [372](372-a-resume-resets-private-layers.md) | A Trainer's resume resets private layers with no error | fixed |
+| [373](373-a-checkpoint-is-taken-for-the-base.md) | A resumed checkpoint is taken for the base | fixed |
+| [374](374-the-weight-of-a-stream.md) | A DDP bank that streams its data sends one rank's share as its weight | fixed |
+| [375](375-initial-races-the-flare-script.md) | In FLARE, `initial` races the script, and round 1 blends unrelated models | fixed |
+| [376](376-a-trained-mask-in-a-loop.md) | A trained mask is never averaged | fixed |
+| [377](377-a-bank-with-receipts-is-taken-for-new.md) | A bank that has lost its checkpoint goes on with an untrained head | fixed |
+| [378](378-weights-in-a-subfolder.md) | Trained weights in a subfolder are never averaged | fixed |
+| [379](379-a-missing-category-is-counted.md) | `Statistics` counts a missing category as -9.2e18 | fixed |
+| [380](380-durations-beside-numbers.md) | Durations beside numbers lose their unit | fixed |
+| [381](381-a-far-date-wraps.md) | 9999-12-31 becomes a day in 1816 | fixed |
+| [382](382-an-old-configuration-stays.md) | A folder that is fetched into twice keeps its old configuration | fixed |
+| [383](383-two-callbacks.md) | With two callbacks, a restart sends an old base as a new one | fixed |
+| [384](384-the-best-checkpoint-is-sent.md) | With `load_best_model_at_end`, an old checkpoint goes to the last round | fixed |
+| [385](385-a-mix-of-two-checkpoints.md) | A folder that is being saved gets a receipt as a mix of two checkpoints | fixed |
+| [386](386-a-local-twin-overwrites-the-average.md) | A local twin overwrites the average | fixed |
+| [387](387-names-that-differ-by-module.md) | Layers whose names differ by `module` get each other's statistics | fixed |
+| [388](388-lazy-bfloat16-is-cut.md) | A bfloat16 `LazyTensor` cuts values towards zero | fixed |
+| [389](389-train-again-spoils-round-1.md) | Ctrl-C and `train()` again at one bank in round 1 stops every bank | fixed |
+| [390](390-a-trainer-never-ends.md) | A restarted or late Trainer waits for ever after the last round | partly fixed |
+| [391](391-no-resume-in-round-1.md) | With differences, a Trainer cannot resume in round 1 | fixed |
+| [392](392-a-trained-head-is-called-untrained.md) | After a resume, the trained head is marked as never trained | fixed |
+| [393](393-another-rank-hangs.md) | If only a rank other than the first makes `SharedBase`, all hang with no message | fixed |
+| [394](394-ranks-after-gc-freeze.md) | After `gc.freeze()`, each rank acts as a bank of its own | fixed |
+| [395](395-fedprox-under-fsdp2.md) | `proximal_term` raises `TypeError` under FSDP2 | fixed |
+| [396](396-a-settled-constant-stays-refused.md) | After the reshape that a refusal asks for, every bank is still refused | fixed |
+| [397](397-a-killed-submit-takes-the-room.md) | One killed submit leaves no room for a fetch | fixed |
+| [398](398-a-tied-model-needs-more-room.md) | A tied model needs more room than is promised | fixed |
+| [399](399-different-starts-give-the-blend.md) | Banks with different `start=` get the blend, and no `BadUpdate` | fixed |
+| [400](400-a-checkpoint-on-sigterm.md) | A checkpoint that was saved on SIGTERM is thrown away | fixed |
+| [401](401-the-callback-ignores-round.md) | The callback ignores `round=`, and overwrites the restored head | fixed |
+| [402](402-flare-hides-the-number-of-rounds.md) | A FLARE Trainer script gets a third of its learning rate | fixed |
+| [403](403-flower-fills-the-state-folder.md) | With Flower and PEFT, the state folder grows in every round | fixed |
+| [404](404-each-rank-pays-the-budget.md) | Each DDP rank pays the privacy budget for the same steps | fixed |
+| [405](405-after-round-is-skipped.md) | `after_round` is skipped for a round that published during a restart | fixed |
+| [406](406-a-float64-constant-is-rounded.md) | A float64 constant is rounded to float32 | fixed |
+| [407](407-a-duplicate-replaces-local-tensors.md) | A refused duplicate replaces the local tensors | partly fixed |
+| [408](408-a-fetched-folder-lacks-files.md) | A fetched folder lacks files, and does not load | fixed |
+| [409](409-a-report-in-the-pipe.md) | `fetch --out /dev/stdout` spoils the model in the pipe | fixed |
+| [410](410-a-killed-fetch-by-index.md) | A killed fetch cannot be repeated if `--like` names the index | fixed |
+| [411](411-a-variant-is-refused.md) | A sharded folder with a variant is refused | fixed |
+| [412](412-ties-are-known-by-name.md) | Ties and variances are known only by some names | open |
+| [413](413-an-expired-fetch-bars-the-same-counts.md) | An expired fetch bars the same counts from a later round | fixed |
+| [414](414-local-tensors-are-copied.md) | `submit` copies all local tensors, as float32 | fixed |
+| [415](415-many-tensors-cannot-be-ordered.md) | A model with a few thousand tensors cannot be added | open |
+| [416](416-a-list-that-begins-with-a-scalar.md) | A list that begins with a scalar is not taken as a tree | fixed |
+| [417](417-brackets-in-the-state-path.md) | Brackets in the state folder's path keep every average | fixed |
+| [418](418-the-largest-retention.md) | The largest retention crashes every node | fixed |
+| [419](419-an-outage-fills-the-disks.md) | A site that is away fills the disks for good | partly fixed |
+| [420](420-a-cut-keeps-retired-pieces.md) | A cut between two sites keeps retired pieces | open |
+| [421](421-busy-holders-are-taken-for-absent.md) | Busy key holders are taken for absent | fixed |
+| [422](422-a-full-link-into-the-cluster.md) | Behind one full link, no bank gets a receipt in time | open |
+| [423](423-saturated-nodes-leave-banks-out.md) | Saturated or killed nodes leave punctual banks out | open |
+| [424](424-a-short-outage-leaves-banks-out.md) | A short outage leaves punctual banks out | open |
+| [425](425-healed-reads-wait-for-deleted-pieces.md) | A replica whose reads have healed waits for deleted pieces | open |
+| [426](426-a-model-is-removed-during-a-pause.md) | A node that is away during `model remove` exits | fixed |
+| [427](427-a-holder-never-catches-up.md) | A key holder on a modest link never catches up | fixed |
+| [428](428-banks-use-up-a-nodes-files.md) | Honest banks use up a node's file descriptors | partly fixed |
+| [429](429-revoking-the-present-authority.md) | Revoking the nodes' present authority ends the rounds | partly fixed |
+| [430](430-two-revocations-by-serial-number.md) | Two voters revoked by serial number stop the ledger | fixed |
+| [431](431-a-restarted-node-never-catches-up.md) | A restarted node cannot catch up beside quick rounds | partly fixed |
+| [432](432-a-host-that-the-certificate-lacks.md) | A node at a host that its certificate lacks passes for healthy | fixed |
+| [433](433-a-fetch-waits-on-a-hung-read.md) | A fetch waits a minute on a read that hangs | fixed |
+| [434](434-a-record-too-large-for-etcd.md) | A round's record is too large for an existing etcd | fixed |
+| [435](435-a-crowd-outlasts-retry-for.md) | Calls outlast `--retry-for` while the nodes wait for their ledger | fixed |
+| [436](436-the-status-waits-for-a-revoked-bank.md) | The status waits for a revoked bank | fixed |
+| [437](437-an-abandoned-round-is-shown.md) | One node shows an abandoned round as published | partly fixed |
+| [438](438-an-old-round-as-the-latest.md) | One node names an old round as the latest | partly fixed |
+| [439](439-an-order-is-put-off.md) | One node puts an order off | partly fixed |
+| [440](440-a-revocation-skips-a-model.md) | One node makes `revoke --bank` skip an added model | fixed |
+| [441](441-a-forged-head-hides-rounds-from-a-backup.md) | A forged ledger hides rounds from a backup | partly fixed |
+| [442](442-a-restore-shares-a-private-tensor.md) | After a restore, banks upload a tensor that had been made private | fixed |
+| [443](443-loops-hide-a-ledger-that-went-back.md) | Training loops never show that the ledger has gone back | fixed |
+| [444](444-downloads-of-several-models.md) | With several models, nothing bounds the memory of downloads | fixed |
+| [445](445-a-new-head-passes-for-the-trained-one.md) | A new head on a kept backbone replaces the saved one | fixed |
+| [446](446-a-second-model-loses-its-head.md) | A model in two of the federation's models loses a saved head | fixed |
+| [447](447-a-false-start-is-kept.md) | A corrected start is replaced by the recorded one | partly fixed |
+| [448](448-flare-gets-a-value.md) | A FLARE server gets a value of a refused update | fixed |
+| [449](449-the-next-job-loses-a-round.md) | A job that follows another at once loses its first round | fixed |
+| [450](450-a-dead-flare-site-ends-the-job.md) | One dead FLARE site ends the job | open |
+| [451](451-a-full-disk-in-python.md) | A full disk gives a bare `OSError` in Python | fixed |
+| [452](452-a-schedule-shrinks-the-noise.md) | A schedule of the clipping norm shrinks the noise | fixed |
+| [453](453-recover-cannot-see-new-nodes.md) | `recover` and `restore` cannot see new nodes | open |
+| [454](454-a-distant-kit-misses-its-order.md) | A distant kit does not note its own order, and a restore drops it | fixed |
+| [455](455-a-key-that-awaits-consent.md) | A restore publishes a key that awaits the banks' consent | open |
+| [456](456-a-backup-bars-a-restore.md) | The scheduled backup makes an interrupted restore unrepeatable | fixed |
+| [457](457-a-surviving-etcd-bars-the-restore.md) | If an existing etcd outlives the nodes' disks, the restore's advice goes in a circle | fixed |
+| [458](458-a-mistyped-first-round.md) | A mistyped first round can be confirmed twice | partly fixed |
+| [459](459-a-silent-node-in-a-restore.md) | A restore leaves out a silent node without saying so | fixed |
+| [460](460-a-new-key-and-a-restore.md) | a new key and a restore repeat the lost rounds' outer steps | fixed |
+| [461](461-no-remedy-for-different-histories.md) | with differences, the remedy for different histories is refused | open |
+| [462](462-catching-up-needs-five-copies.md) | a bank that catches up needs five copies of the base | fixed |
+| [463](463-a-lag-counts-abandoned-rounds.md) | `max_lag` counts abandoned rounds | open |
+| [464](464-a-restart-while-two-voters-are-away.md) | With two of five voters away, one restart stops the ledger | open |
+| [465](465-a-round-waits-for-a-revoked-node.md) | After a second revocation by serial number, the round waits for the first revoked node | open |
+| [466](466-a-repeated-restore-undoes-an-order.md) | A repeated restore undoes an order that was given while it waited | fixed |
+| [467](467-at-takes-an-older-backup.md) | `--at` in a plain folder can take an older backup than the last by that time | open |
+| [468](468-a-later-backup-is-not-named.md) | A backup that was set aside hides an added model's rounds from the restore | fixed |
+| [469](469-a-lost-manifest-ends-pruning.md) | One lost manifest makes every later backup fail, and ends `--keep` | open |
+| [470](470-a-restore-ends-with-another-quorum.md) | A restore reports terms as repeated, and resumes with another quorum | open |
+| [471](471-the-first-snapshot-loses-its-round.md) | Round 1 expires though the first snapshot needs it | fixed |

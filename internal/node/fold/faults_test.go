@@ -79,7 +79,8 @@ func TestAStandbyThatCannotCopyAddsUpThePiecesItself(t *testing.T) {
 		x.upload(1, x.a, x.b, x.c)
 		x.checkpoint()
 		x.work(x.a, x.b)
-		x.a.dead, x.b.dead = true, true
+		x.a.dead.Store(true)
+		x.b.dead.Store(true)
 		x.work(x.c)
 		x.expectSums(1, x.a, x.c)
 		if x.requests.Load() != 2 {
@@ -92,7 +93,7 @@ func TestAStandbyThatCannotCopyAddsUpThePiecesItself(t *testing.T) {
 		x.upload(2, x.a, x.b)
 		x.checkpoint()
 		x.work(x.a, x.b, x.c)
-		x.a.dead = false
+		x.a.dead.Store(false)
 		time.Sleep(timing.SlowRetry)
 		x.work(x.c)
 		x.expectSums(2, x.a, x.c)
@@ -105,12 +106,14 @@ func TestACopiedSumReplacesARunningOneOnlyIfThatIsBehind(t *testing.T) {
 		isFresh bool
 	}{
 		"is behind":     {func(x *cluster) { x.work(x.a); x.upload(1, x.b, x.c) }, true},
-		"lacks a piece": {func(x *cluster) { x.upload(1, x.b, x.c); x.b.dead, x.c.dead = true, true; x.work(x.a) }, true},
+		"lacks a piece": {func(x *cluster) { x.upload(1, x.b, x.c); x.b.dead.Load(), x.c.dead.Load() = true, true; x.work(x.a) }, true},
 		"is as far":     {func(x *cluster) { x.upload(1, x.a, x.b, x.c); x.work(x.a) }, false},
 	} {
 		withCluster(t, func(t *testing.T, x *cluster) {
 			c.before(x)
-			x.b.dead, x.c.dead, x.a.dead = false, false, true
+			x.b.dead.Store(false)
+			x.c.dead.Store(false)
+			x.a.dead.Store(true)
 			x.checkpoint()
 			x.work(x.b, x.c)
 			time.Sleep(whileOpen.total)

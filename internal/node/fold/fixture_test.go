@@ -48,7 +48,7 @@ type testNode struct {
 	name    round.NodeName
 	disk    *blobstest.Disk
 	log     must.Log
-	dead    bool
+	dead    atomic.Bool   // A probe may read it at any moment.
 	silence time.Duration // how long a request for a file takes to fail while it is dead
 	problem string        // what it tells a probe
 }
@@ -117,7 +117,7 @@ func (x *cluster) upload(value uint64, replicas ...*testNode) {
 
 func (x *cluster) File(_ context.Context, from round.Node, n round.Number, shard int, hash round.Hash) ([]byte, error) {
 	x.requests.Add(1)
-	if x.nodes[from.Name].dead {
+	if x.nodes[from.Name].dead.Load() {
 		time.Sleep(x.nodes[from.Name].silence)
 		return nil, errors.New("no answer")
 	}
@@ -146,7 +146,7 @@ func (x *cluster) HeldResults(context.Context, round.Node, round.Number) ([]roun
 
 func (x *cluster) Health(_ context.Context, of round.Node) (*api.Health, error) {
 	x.probes.Add(1)
-	if x.nodes[of.Name].dead {
+	if x.nodes[of.Name].dead.Load() {
 		return nil, errors.New("no answer")
 	}
 	return &api.Health{Problem: x.nodes[of.Name].problem}, nil

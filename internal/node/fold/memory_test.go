@@ -33,14 +33,15 @@ func TestASumOnTheDiskIsTheSameAndTakesNoMemoryBetweenCheckpoints(t *testing.T) 
 
 func TestASumThatLacksAPieceGivesUpItsMemoryAndGoesOnAsking(t *testing.T) {
 	withCluster(t, func(t *testing.T, x *cluster) {
-		x.a.memory, x.b.dead = NewMemory(1).share(), true
+		x.a.memory = NewMemory(1).share()
+		x.b.dead.Store(true)
 		x.upload(5, x.a, x.b)
 		x.upload(6, x.b)
 		x.checkpoint()
 		if x.work(x.a); x.a.hasSumInMemory() || !slices.Equal(x.a.Lacking(1, bankName(1)), []int{0}) {
 			t.Fatal("it should free its memory, and name the piece that it lacks")
 		}
-		x.b.dead = false
+		x.b.dead.Store(false)
 		time.Sleep(timing.SlowRetry)
 		x.work(x.a, x.b)
 		x.expectSums(2, x.a, x.b)
@@ -50,7 +51,9 @@ func TestASumThatLacksAPieceGivesUpItsMemoryAndGoesOnAsking(t *testing.T) {
 // Some of the pieces are then always due to be asked for again, so the replica never pauses.
 func TestASumThatLacksManyPiecesOfASilentNodeGivesUpItsMemory(t *testing.T) {
 	withCluster(t, func(t *testing.T, x *cluster) {
-		x.a.memory, x.b.dead, x.b.silence = NewMemory(1).share(), true, 2*timing.SlowRetry
+		x.a.memory = NewMemory(1).share()
+		x.b.dead.Store(true)
+		x.b.silence = 2 * timing.SlowRetry
 		for range 2 * fetchesPerStep {
 			x.upload(5, x.b)
 		}
@@ -61,7 +64,7 @@ func TestASumThatLacksManyPiecesOfASilentNodeGivesUpItsMemory(t *testing.T) {
 				t.Fatalf("after step %d, it keeps the memory that the node's other shards wait for", step)
 			}
 		}
-		x.b.dead = false
+		x.b.dead.Store(false)
 		time.Sleep(timing.SlowRetry)
 		x.work(x.a, x.b)
 		x.expectSums(2*fetchesPerStep, x.a, x.b)

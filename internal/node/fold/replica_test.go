@@ -99,7 +99,8 @@ func TestLostPieceHoldsUpTheSumUntilItIsSentAgain(t *testing.T) {
 	withCluster(t, func(t *testing.T, x *cluster) {
 		x.upload(1, x.b, x.c)
 		x.upload(2, x.a, x.b)
-		x.b.dead, x.c.dead = true, true
+		x.b.dead.Store(true)
+		x.c.dead.Store(true)
 		x.checkpoint()
 		x.work(x.a)
 		x.expectSums(0, x.a)
@@ -118,7 +119,7 @@ func TestStandbyTakesOverOnlyWhenItMust(t *testing.T) {
 		prepare func(x *cluster)
 		waits   time.Duration
 	}{
-		"one is dead":             {func(x *cluster) { x.b.dead = true }, whileOpen.beforeProbe},
+		"one is dead":             {func(x *cluster) { x.b.dead.Load() = true }, whileOpen.beforeProbe},
 		"one lags":                {func(x *cluster) { x.work(x.a) }, whileOpen.afterFirst},
 		"both answer and neither": {func(*cluster) {}, whileOpen.total},
 	} {
@@ -141,7 +142,7 @@ func TestStandbyTakesOverOnlyWhenItMust(t *testing.T) {
 
 func TestStandbyStandsDownOnceBothOthersAgreeAgain(t *testing.T) {
 	withCluster(t, func(t *testing.T, x *cluster) {
-		x.b.dead = true
+		x.b.dead.Store(true)
 		x.upload(1, x.a, x.c)
 		x.checkpoint()
 		x.work(x.a, x.c)
@@ -150,7 +151,7 @@ func TestStandbyStandsDownOnceBothOthersAgreeAgain(t *testing.T) {
 		if x.c.running == nil {
 			t.Fatal("promise 10, that a fault costs only time: the standby stopped folding while a replica was dead")
 		}
-		x.b.dead = false
+		x.b.dead.Store(false)
 		x.work(x.b, x.c)
 		if x.c.running != nil {
 			t.Error("the standby still folds")

@@ -40,10 +40,10 @@ func TestAPublishedResultIsCopiedAndOtherwiseWorkedOutAgain(t *testing.T) {
 
 		// Node c has another result, and no sum to work from.
 		must.Do(x.c.Files.PutResult(x.c.files(), round.Result{}, round.Hash{}, nil, nil))
-		x.a.dead = true
+		x.a.dead.Store(true)
 		step := x.c.newResultReplica()
 		must.Do(step())
-		x.a.dead = false
+		x.a.dead.Store(false)
 		if must.Do(step()); x.c.result() == published {
 			t.Error("it asked for the result again without a pause")
 		}
@@ -52,7 +52,8 @@ func TestAPublishedResultIsCopiedAndOtherwiseWorkedOutAgain(t *testing.T) {
 			t.Errorf("%s: a replica keeps the result %v", promise, x.c.result())
 		}
 
-		x.a.dead, x.c.dead = true, true
+		x.a.dead.Store(true)
+		x.c.dead.Store(true)
 		if must.Do(x.b.newResultReplica()()); x.b.result() != published {
 			t.Errorf("%s: with every other copy out of reach, a replica has %v", promise, x.b.result())
 		}

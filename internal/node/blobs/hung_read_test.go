@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs/blobstest"
-	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 

@@ -1,0 +1,19 @@
+# Bug 458: A mistyped first round can be confirmed twice
+
+Status: partly fixed.
+
+## How it showed
+
+It was known from reading (K51).
+
+## The cause
+
+The authority's note took the newer number, though it was lower.
+
+## The fix
+
+It keeps the higher one.
+
+## The tests
+
+CI has no test of its own for it yet.
