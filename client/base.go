@@ -8,6 +8,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -30,48 +32,25 @@ type catchUp struct {
 	kept       []*remote.KeptBase
 	silent     int // nodes that did not say what they keep
 	hasAsked   bool
-	// failedReads counts those of each state, and unread is the failure of one that is now passed over.
-	failedReads map[base.Name]int
-	unread      error
-	repairs     int
-	// isChecked says that the state being made will be compared with the tag that an accepted round has pinned.
-	isChecked bool
 }
-
-func (b *Bank) newCatchUp() *catchUp { return &catchUp{Bank: b, failedReads: map[base.Name]int{}} }
 
 // errNoBase means that no way leads to a state, at least until another bank has given the nodes a snapshot.
 var errNoBase = errors.New("neither this bank nor the nodes have a base that leads to it")
 
-// mostRepairs is how often one call begins again after damage or a failed read. A bank has at most four states.
-const mostRepairs = 8
-
-// mayRepair reports whether another attempt may succeed after a fault of the bank's disk.
-func (c *catchUp) mayRepair(err error) bool {
-	if !errors.Is(err, base.ErrDamaged) && !c.noteFailedRead(err) {
-		return false
-	}
-	c.repairs++
-	return c.repairs <= mostRepairs
-}
-
-// statesKept are the newest two. That is pinned only by the next round, and if it proves wrong is made again.
-const statesKept = 2
+// mostRepairs is how many damaged states one call makes again. A bank has no more.
+const mostRepairs = 4
 
 // fetchBase is download for a model of differences.
 func (b *Bank) fetchBase(ctx context.Context, p *remote.Publication, key *ckks.Key) (*Aggregate, error) {
-	m, c := p.Manifest, b.newCatchUp()
+	m, c := p.Manifest, &catchUp{Bank: b}
 	s, err := c.persist(ctx, m.Round, func() (*base.State, error) {
-		if s := c.ownState(m.Round, key); s != nil {
+		if s := b.ownState(m.Round, key); s != nil {
 			defer b.giveSnapshotMeanwhile(ctx, m)()
 			return s, s.Verify()
 		}
 		return c.resultOf(ctx, p, key)
 	})
-	if _, isAttested := m.Attested(); err == nil && s.IsSpoiled && !isAttested {
-		err = refusal.New(refusal.BadUpdate, "round %d has no result: train on from the base that this bank last "+
-			"gave or fetched, and name round %[1]d as that base", m.Round)
-	} else if err == nil && s.IsSpoiled {
+	if err == nil && s.IsSpoiled {
 		err = refusal.New(refusal.VerificationFailed, "the sum of round %d does not decrypt, so all banks leave the base "+
 			"as it was: train on, name round %[1]d as the base, and tell the operator", m.Round)
 	}
@@ -82,7 +61,7 @@ func (b *Bank) fetchBase(ctx context.Context, p *remote.Publication, key *ckks.K
 		_ = s.Close()
 		return nil, err
 	}
-	b.bases().Prune(statesKept)
+	b.bases().Prune()
 	a := &Aggregate{Manifest: manifestOf(m, p.Encoded), Bytes: c.downloaded, Source: s, vector: s}
 	if b.isStreamed {
 		return a, nil
@@ -97,16 +76,15 @@ func (b *Bank) fetchBase(ctx context.Context, p *remote.Publication, key *ckks.K
 func (c *catchUp) persist(
 	ctx context.Context, n round.Number, attempt func() (*base.State, error),
 ) (*base.State, error) {
-	for began := time.Now(); ; c.hasAsked = false {
+	for repairs, began := 0, time.Now(); ; c.hasAsked = false {
 		s, err := attempt()
 		if err == nil {
 			return s, nil
 		}
 		_ = s.Close()
 		switch {
-		case c.mayRepair(err):
-		case c.unread != nil:
-			return nil, c.unread
+		case errors.Is(err, base.ErrDamaged) && repairs < mostRepairs:
+			repairs++
 		case !errors.Is(err, errNoBase):
 			return nil, err
 		case n == 0 && c.silent < round.ActiveReplicas: // An operator gives them to at least so many.
@@ -158,10 +136,6 @@ func (c *catchUp) replay(ctx context.Context, n round.Number) (*base.State, erro
 		return nil, err
 	}
 	key, err := c.accept(ctx, p.Manifest)
-	// A round under weaker terms is only a way to a base that a round under the bank's own has pinned.
-	if c.isChecked && refusal.Is(err, refusal.Terms) {
-		key, err = c.keyOfRound(ctx, p.Manifest)
-	}
 	if err != nil {
 		return nil, c.complain(ctx, n, record.Forged, err)
 	}
@@ -189,24 +163,9 @@ func (c *catchUp) resultOf(ctx context.Context, p *remote.Publication, key *ckks
 		return nil, err
 	}
 	defer start.Close()
-	c.makeRoomAfter(start.Round)
-	defer c.bases().Prune(statesKept, m.Round, start.Round)
+	defer c.bases().Prune(m.Round, start.Round)
 	defer c.giveSnapshotMeanwhile(ctx, m)()
 	return c.step(ctx, p, key, start)
-}
-
-// makeRoomAfter lets a bank that has missed rounds catch up in the room that it needs for one.
-func (c *catchUp) makeRoomAfter(start round.Number) {
-	given, isHeld, _ := c.bases().Held(base.Given)
-	if !isHeld || given >= start {
-		return
-	}
-	receipt, _ := c.state.Receipt(given)
-	// That round has the bank's move, so no other can come from an earlier base.
-	if from, isHeld, _ := c.bases().Held(base.TrainedFrom); isHeld && from < given && receipt != nil {
-		_ = c.bases().Hold(base.TrainedFrom, given) // A failure costs only room.
-	}
-	c.bases().Prune(1, start)
 }
 
 // startOf returns the state from which a round's step is taken.
@@ -215,12 +174,10 @@ func (c *catchUp) startOf(ctx context.Context, m *record.Manifest, key shapedKey
 	if !isPinned {
 		return c.unpinnedStartOf(ctx, m, key)
 	}
-	defer func(before bool) { c.isChecked = before }(c.isChecked)
-	c.isChecked = true
 	hasTag := func(k *remote.KeptBase) bool { return k.Pin.Tag() == tag }
 	for _, way := range []func() (*base.State, error){
 		// After a restore, this may be the state of a lost round.
-		func() (*base.State, error) { return c.stateWithTag(tag) },
+		func() (*base.State, error) { return c.bases().WithTag(tag), nil },
 		func() (*base.State, error) { return c.ownStateAs(ctx, m.Previous, key, nil) },
 		func() (*base.State, error) { return c.downloadState(ctx, key.Key, hasTag) },
 		func() (*base.State, error) { return c.remake(ctx, m.Previous, key, nil) },
@@ -231,16 +188,35 @@ func (c *catchUp) startOf(ctx context.Context, m *record.Manifest, key shapedKey
 			return s, nil
 		}
 		_ = s.Close()
-		if err != nil && !isDeadEnd(err) {
+		// The bank may lack an earlier round's key, or a new shape's first values, or not agree to its terms.
+		isDeadEnd := refusal.Is(err, refusal.WrongKey, refusal.BadUpdate, refusal.Terms, refusal.Expired)
+		if err != nil && !isDeadEnd && !errors.Is(err, errNoBase) {
 			return nil, err
 		}
 	}
 	return nil, errNoBase
 }
 
-// isDeadEnd is true if the bank lacks an earlier round, or its key, or a new shape's first values, or its consent.
-func isDeadEnd(err error) bool {
-	return errors.Is(err, errNoBase) || refusal.Is(err, refusal.WrongKey, refusal.BadUpdate, refusal.Terms, refusal.Expired)
+// unpinnedStartOf is for a round in which no base has a majority. Its step is taken from the result of the round
+// before. If the banks disagree on that, none can tell who is wrong, so each works it out again.
+func (c *catchUp) unpinnedStartOf(ctx context.Context, m *record.Manifest, key shapedKey) (*base.State, error) {
+	s, err := c.stateAfter(ctx, m.Previous, key, nil)
+	if err != nil || !slices.ContainsFunc(m.Bases(), func(b record.SignedBase) bool { return b.Tag != s.Tag }) {
+		return s, err
+	}
+	_ = s.Close()
+	s, err = c.remake(ctx, m.Previous, key, nil)
+	isGivenByBanks := m.Previous == 0 && errors.Is(err, errNoBase) || refusal.Is(err, refusal.BadUpdate)
+	if !isGivenByBanks {
+		return s, err
+	}
+	var groups []string
+	for _, banks := range groupByBase(m) {
+		groups = append(groups, fmt.Sprint(banks[:min(len(banks), 8)]))
+	}
+	return nil, refusal.New(refusal.BadUpdate, "the banks in round %d did not start from the same weights, and none "+
+		"have a majority: %s. Give all banks one file, and start again with 'sealedsum model add'",
+		m.Round, model.Some(groups))
 }
 
 // step downloads a round, and moves a state by it.

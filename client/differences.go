@@ -3,9 +3,10 @@ package client
 // This file has the calls that only a model of differences needs.
 
 import (
-	"cmp"
+	"bytes"
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"github.com/sealedsum/sealedsum/internal/bank/base"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
@@ -37,7 +38,6 @@ func (b *Bank) DifferencesIn(number uint64) (areSent, hasOuterOptimizer bool) {
 //   - the result of a round from before the bank's first key, which another bank has handed over.
 //
 // All banks must give the same values. One that does not is named in [Manifest.Bases], and then takes the others'.
-// A second call replaces what the first gave, or is refused if the bank has sent a move from that.
 func (b *Bank) GiveBase(ctx context.Context, u Update) error {
 	if err := b.PrepareFor(ctx, u.Round); err != nil && !errors.Is(err, ErrRoundNotOpen) {
 		return err
@@ -64,130 +64,59 @@ func (b *Bank) giveBase(ctx context.Context, n, after round.Number, u Update) (*
 	if err := to.layout.CheckVector(u.Parameters, false); err != nil {
 		return nil, badUpdate(err)
 	}
-	c := b.newCatchUp()
-	for {
-		give := c.goOnFrom
-		if after == 0 {
-			give = c.beginFrom
-		}
-		s, err := give(ctx, gift{n, after, to, u.Source})
-		if !c.mayRepair(err) {
-			return s, err
-		}
-		_ = s.Close()
+	if after == 0 {
+		return b.beginFrom(ctx, n, to, u.Source)
 	}
-}
-
-// gift is the weights that the bank will train from for a round, as the result of an earlier one.
-type gift struct {
-	round, after round.Number
-	key          shapedKey
-	weights      Source
-}
-
-// goOnFrom makes the state that follows a round, with whatever the bank can have only from the gift.
-func (c *catchUp) goOnFrom(ctx context.Context, g gift) (*base.State, error) {
-	var last error
-	stateAfter := func(n round.Number) (*base.State, error) {
-		return c.persist(ctx, n, func() (s *base.State, _ error) {
-			s, last = c.stateAfter(ctx, n, g.key, g.weights)
-			return s, last
-		})
+	c := &catchUp{Bank: b}
+	s, err := c.persist(ctx, after, func() (*base.State, error) { return c.stateAfter(ctx, after, to, u.Source) })
+	if refusal.Is(err, refusal.WrongKey) {
+		return b.writeState(ctx, after, key, u.Source, nil)
 	}
-	if s := c.handedState(g.after, g.key.Key); s != nil {
-		return c.replace(ctx, g, s, g.weights)
-	}
-	s, err := stateAfter(g.after)
-	if err == nil && s.IsSpoiled { // An earlier gift may have made it.
-		again, why := c.replay(ctx, g.after)
-		_ = again.Close()
-		if lacking, isLacking := errors.AsType[*noCommonBase](why); isLacking {
-			return c.replace(ctx, g, s, c.withAddedSince(lacking.since, s, g))
-		}
-	}
-	if lacking, isLacking := errors.AsType[*noCommonBase](err); isLacking {
-		weights, momentum := g.weights, Source(nil)
-		if lacking.since > 0 {
-			before, err := stateAfter(lacking.since)
-			if err != nil {
-				return nil, err
-			}
-			defer before.Close()
-			weights, momentum = c.withAddedSince(lacking.since, before, g), before.Momentum()
-		}
-		header := headerOf(g.after, g.key.Key)
-		header.IsSpoiled = true
-		return c.commitState(ctx, header, g.key.Key, func(d *base.Draft) error { return d.Fill(weights, momentum) })
-	}
-	switch {
-	case refusal.Is(err, refusal.WrongKey) || refusal.Is(err, refusal.Unavailable) && errors.Is(last, errNoBase):
-		return c.commitState(ctx, headerOf(g.after, g.key.Key), g.key.Key, func(d *base.Draft) error {
-			d.IsHanded = true
-			return d.Fill(interruptible{g.weights, ctx, c.lifetime}, nil)
-		})
-	case err != nil:
-		return nil, err
-	case !g.key.layout.Equal(c.layoutIn(g.after)):
-		return c.replace(ctx, g, s, c.withAddedSince(g.after, s, g))
-	}
-	if isSame, err := base.Matches(s, g.weights, int(s.Parameters)); !isSame {
-		return s, cmp.Or[error](err, refusal.New(refusal.BadUpdate, "these weights are not the result of round %d, and "+
-			"round %d has the same shape: fetch that result, and train from it", g.after, g.round))
-	}
-	return s, nil
-}
-
-// withAddedSince returns a state's weights, with the gift's values for each tensor that round n's result lacks.
-func (c *catchUp) withAddedSince(n round.Number, s *base.State, g gift) Source {
-	if n == 0 {
-		return g.weights
-	}
-	return base.Replace(s, g.key.layout, g.key.layout.AddedSince(c.layoutIn(n)), g.weights)
-}
-
-// replace gives a state other weights, unless it has those already, or the bank may have sent a move from it.
-func (c *catchUp) replace(ctx context.Context, g gift, s *base.State, weights Source) (*base.State, error) {
-	if isSame, err := base.Matches(s, weights, int(s.Parameters)); isSame || err != nil {
+	if err != nil || to.layout.AddedSince(b.layoutIn(after)) == nil {
 		return s, err
 	}
-	signed, err := c.state.SignedTerms(g.round)
-	result, errOfResult := c.state.Result(g.round)
-	if err := cmp.Or(err, errOfResult); err != nil {
+	return b.replaceAdded(ctx, s, to, u.Source)
+}
+
+// replaceAdded gives a state the caller's values for the tensors that a new shape has added, if it has others.
+func (b *Bank) replaceAdded(ctx context.Context, s *base.State, to shapedKey, given Source) (*base.State, error) {
+	from := b.layoutIn(s.Round)
+	wanted := base.Carry(base.Carry(s, to.layout, from, nil), from, to.layout, given)
+	var differs atomic.Bool
+	err := model.Scan(wanted, to.layout.Parameters(), model.BlockValues, func(values []float32, first int) error {
+		held := make([]float32, len(values))
+		err := s.ReadValues(held, first)
+		differs.CompareAndSwap(false, !bytes.Equal(model.Memory(held), model.Memory(values)))
+		return err
+	}, nil)
+	if err != nil || !differs.Load() {
 		return s, err
 	}
-	// A handed base is in no tag, so once its round has published, nothing rests on it.
-	if signed != nil && (!s.IsHanded || result == nil) {
-		return s, refusal.New(refusal.BadUpdate, "this bank has already sent round %d a move from other weights: keep "+
-			"to those, or if that round was abandoned, name the open one with --round", g.round)
+	if trainedFrom, isHeld := b.bases().Held(base.TrainedFrom); isHeld && trainedFrom == s.Round {
+		return s, refusal.New(refusal.BadUpdate, "this bank has already sent a move from other first values of %s: "+
+			"train from those again", model.Some(wanted.Fresh))
 	}
 	defer s.Close()
-	return c.commitState(ctx, s.Header, g.key.Key, func(d *base.Draft) error {
-		defer s.Close() // Windows replaces no file that is open.
-		d.IsHanded = s.IsHanded
-		return d.Fill(interruptible{weights, ctx, c.lifetime}, s.Momentum())
-	})
+	return b.writeState(ctx, s.Round, to.Key, wanted, s.Momentum())
 }
 
-func (c *catchUp) beginFrom(ctx context.Context, g gift) (*base.State, error) {
-	to, weights := g.key, g.weights
+func (b *Bank) beginFrom(ctx context.Context, n round.Number, to shapedKey, weights Source) (*base.State, error) {
 	digest, err := to.layout.InitialDigest(weights)
 	if errors.Is(err, model.ErrNaN) {
 		return nil, badUpdate(err)
 	} else if err != nil {
 		return nil, err
 	}
-	if pinned := c.InitialDigestIn(uint64(g.round)); pinned != "" && pinned != round.Hash(digest).String() {
+	if pinned := b.InitialDigestIn(uint64(n)); pinned != "" && pinned != round.Hash(digest).String() {
 		return nil, refusal.New(refusal.BadUpdate, "the initial weights have the digest %x, and the model must start "+
 			"from %s: give the federation's file", digest, pinned)
 	}
-	if _, hasSubmitted, err := c.bases().Held(base.TrainedFrom); !hasSubmitted && err == nil {
-		return c.writeState(ctx, 0, to.Key, weights, nil)
+	if _, hasSubmitted := b.bases().Held(base.TrainedFrom); !hasSubmitted {
+		return b.writeState(ctx, 0, to.Key, weights, nil)
 	}
-	s := c.ownState(0, to.Key)
-	if s == nil && c.unread != nil && c.InitialDigestIn(uint64(g.round)) == "" {
-		return nil, c.unread
-	} else if s == nil {
-		return c.writeState(ctx, 0, to.Key, weights, nil)
+	s := b.ownState(0, to.Key)
+	if s == nil {
+		return b.writeState(ctx, 0, to.Key, weights, nil)
 	}
 	earlier, err := to.layout.InitialDigest(s)
 	if err == nil && earlier != digest {

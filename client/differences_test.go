@@ -160,7 +160,7 @@ func (w *training) states(bank int) []string {
 func (w *training) falsify(bank int) *base.State {
 	store, wrong := base.StoreIn(w.stateOf(bank, "")), model.Slice[float32](slices.Clone(w.base))
 	wrong[frozenValues+1] += float32(1+bank) / 1e4
-	right := must.Get(store.Open(must.Get(store.List())[0]))
+	right := store.Open(store.List()[0])
 	defer right.Close()
 	draft := must.Get(store.Begin(w.Context(), right.Header, w.firstKey().BaseSecret()))
 	defer draft.Close()

@@ -36,9 +36,9 @@ func (b *Bank) movesOf(
 			"started from: give --after (after= in Python), with 0 for the initial weights")
 	}
 	to, begin := shapedKey{key, b.layoutIn(n)}, api.Begin{Key: key.ID(), Weight: weight}
-	for c := b.newCatchUp(); ; {
+	for repairs := 0; ; repairs++ {
 		v := &moves{floats: weights, rows: ckks.NewRows(to.layout)}
-		err := c.openStates(ctx, v, n, to, from, begin)
+		err := (&catchUp{Bank: b}).openStates(ctx, v, n, to, from, begin)
 		if err == nil {
 			err = v.checkMoves(to)
 		}
@@ -49,21 +49,13 @@ func (b *Bank) movesOf(
 			return v, nil
 		}
 		v.close()
-		if !c.mayRepair(err) {
+		if !errors.Is(err, base.ErrDamaged) || repairs == mostRepairs {
 			return nil, err
 		}
 	}
 }
 
 func (v *moves) close() { _, _ = v.start.Close(), v.current.Close() }
-
-// signedTag is zero for a base that was handed over, which must outvote nobody.
-func (v *moves) signedTag() round.Hash {
-	if v.current.IsHanded {
-		return round.Hash{}
-	}
-	return v.current.Tag
-}
 
 // origin is what the claim signs: the round that the move is really measured from, and just so much lag that it
 // can follow no later round than current's. A node that lies about the latest round can then only keep it out.
@@ -76,9 +68,6 @@ func (c *catchUp) openStates(
 	ctx context.Context, v *moves, n round.Number, key shapedKey, from history.Origin, begin api.Begin,
 ) error {
 	v.start = c.ownState(from.Base, key.Key)
-	if v.start == nil {
-		v.start = c.handedState(from.Base, key.Key)
-	}
 	v.current = v.start
 	if v.start != nil && from.Base+1 == n {
 		return nil
@@ -101,10 +90,10 @@ func (c *catchUp) openStates(
 	if v.start == nil {
 		v.start, err = stateAfter(from.Base, nil)
 	}
-	// Measured from any other base, the move would have the steps of the lost rounds in it.
-	if refusal.Is(err, refusal.Abandoned) {
-		return refusal.New(refusal.Stale, "the update was trained from round %d, which the cluster has given up, and "+
-			"this bank has no copy of it to measure the move from; train from round %d instead", from.Base, info.Previous)
+	// A move from any other base would have the lost rounds in it, and those may be in the other banks' base already.
+	if refusal.Is(err, refusal.Abandoned) && from.Base > info.Previous {
+		return refusal.New(refusal.Stale, "the update was trained from round %d, which neither the cluster nor this "+
+			"bank has any more; fetch round %d with --restored, and train from that", from.Base, info.Previous)
 	}
 	v.current = v.start
 	if err == nil && info.Previous > from.Base {

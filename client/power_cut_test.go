@@ -27,7 +27,7 @@ func TestAPowerCutAfterEachFetchCostsNoBase(t *testing.T) {
 			}
 			for bank := range 3 {
 				store := base.StoreIn(w.stateOf(bank, ""))
-				path := filepath.Join(string(store), must.Get(store.List())[0].String())
+				path := filepath.Join(string(store), store.List()[0].String())
 				must.Do(os.WriteFile(path, tears[i%len(tears)](must.Get(os.ReadFile(path))), 0o600))
 			}
 			if i >= len(tears) { // These banks have lost the result too.

@@ -106,14 +106,14 @@ func (b *Bank) giveSnapshotMeanwhile(ctx context.Context, m *record.Manifest) (w
 // If that keeper had nothing to fall back on, a second is given it too, so that it is never on one disk only.
 // A failure costs nothing yet, since other banks ask another keeper after the next round.
 func (b *Bank) giveSnapshot(ctx context.Context, m *record.Manifest) {
-	tag, isAttested := m.Attested()
-	if !isAttested {
+	tag, isPinned := m.Pinned()
+	if !isPinned {
 		return
 	}
 	banks, lot := m.Bases()[0].Banks, int(tag[0])<<8|int(tag[1])
 	place := slices.Index(banks, b.cluster.Bank())
 	turn := (place + lot) % len(banks)
-	s, _ := b.newCatchUp().stateWithTag(tag)
+	s := b.bases().WithTag(tag)
 	defer s.Close()
 	if place < 0 || turn >= banksThatAsk || s == nil {
 		return
@@ -126,7 +126,9 @@ func (b *Bank) giveSnapshot(ctx context.Context, m *record.Manifest) {
 		if err != nil {
 			continue
 		}
-		isWanted := held.IsOverdue || held.IsDue && turn < banksThatGive
+		// No rounds lead to the state of a round that a restore has lost, and no bank takes unpinned initial weights.
+		isUseless := s.Round != m.Previous || held.Round == 0 && b.kit.Federation.InitialDigest == round.Hash{}
+		isWanted := isUseless || held.IsOverdue || held.IsDue && turn < banksThatGive
 		if !isWanted || held.Round >= m.Round && held.IsSound() {
 			return
 		}
@@ -134,7 +136,7 @@ func (b *Bank) giveSnapshot(ctx context.Context, m *record.Manifest) {
 			continue
 		}
 		given++
-		if !held.IsLost || given == round.ActiveReplicas {
+		if !held.IsLost && !isUseless || given == round.ActiveReplicas {
 			return
 		}
 	}

@@ -3,15 +3,11 @@ package client
 // This file opens and writes the bank's own states of the base, under the right keys and shapes.
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/bank/base"
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
-	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/snapshot"
@@ -25,94 +21,28 @@ type shapedKey struct {
 
 func (b *Bank) bases() base.Store { return base.StoreIn(string(b.state)) }
 
-// open returns one of the bank's states, or nil. It passes over one that the disk has twice failed to give, so that the
-// call makes that again if it can. Otherwise the call fails for that reason, and the file stays.
-func (c *catchUp) open(name base.Name) *base.State {
-	for c.failedReads[name] < 2 {
-		s, err := c.bases().Open(name)
-		if !c.noteFailedRead(err) {
-			return s
-		}
-	}
-	return nil
-}
-
-func (c *catchUp) noteFailedRead(err error) bool {
-	failure, isOne := errors.AsType[*base.ReadError](err)
-	if !isOne {
-		return false
-	}
-	c.failedReads[failure.Name]++
-	if c.failedReads[failure.Name] > 1 {
-		c.unread = failure
-	}
-	return true
-}
-
 // ownState returns nil unless the bank has the state of round n under this very key.
-func (c *catchUp) ownState(n round.Number, key *ckks.Key) *base.State {
-	return unlocked(c.open(base.Name{Round: n, Key: key.ID()}), key)
-}
-
-// handedState is ownState for the weights that another bank has handed over.
-func (c *catchUp) handedState(n round.Number, key *ckks.Key) *base.State {
-	return unlocked(c.open(base.Name{Round: n, Key: key.ID(), IsHanded: true}), key)
-}
-
-func unlocked(s *base.State, key *ckks.Key) *base.State {
+func (b *Bank) ownState(n round.Number, key *ckks.Key) *base.State {
+	s := b.bases().Open(base.Name{Round: n, Key: key.ID()})
 	if s != nil {
 		s.Unlock(key.BaseSecret())
 	}
 	return s
 }
 
-// stateWithTag returns the bank's state that has a tag, or nil. It is not unlocked.
-func (c *catchUp) stateWithTag(tag round.Hash) (*base.State, error) {
-	names, err := c.bases().List()
-	for _, name := range names {
-		s := c.open(name)
-		if s != nil && s.Tag == tag {
-			return s, nil
-		}
-		_ = s.Close()
-	}
-	return nil, err
-}
-
 // ownStateAs is ownState that also carries one over from another key. fresh is as for stateAfter.
-func (c *catchUp) ownStateAs(ctx context.Context, n round.Number, to shapedKey, fresh Source) (*base.State, error) {
-	if s := c.ownState(n, to.Key); s != nil {
+func (b *Bank) ownStateAs(ctx context.Context, n round.Number, to shapedKey, fresh Source) (*base.State, error) {
+	if s := b.ownState(n, to.Key); s != nil {
 		return s, nil
 	}
-	keys, err := c.lostKeysOf(n)
 	// Only the round's own key will do. Another may be that of an abandoned round, whose shape lacked some tensors.
-	for _, key := range c.spoolKeys(n) {
-		keys = append(keys, shapedKey{key.Key, c.layoutIn(n)})
-	}
-	for _, key := range keys {
-		if s := c.ownState(n, key.Key); s != nil {
+	for _, key := range b.spoolKeys(n) {
+		if s := b.ownState(n, key.Key); s != nil {
 			defer s.Close()
-			return c.carryOver(ctx, s, key.layout, to, fresh)
+			return b.carryOver(ctx, s, b.layoutIn(n), to, fresh)
 		}
 	}
-	return nil, err
-}
-
-// lostKeysOf returns the keys that round n may have had before a restore. An order that is given again makes another.
-func (b *Bank) lostKeysOf(n round.Number) (lost []shapedKey, _ error) {
-	shapes, err := b.state.LostShapes()
-	slices.SortStableFunc(shapes, func(a, b policy.OrderedShape) int { return cmp.Compare(b.From, a.From) })
-	keys := b.keys()
-	for _, shape := range shapes {
-		if i := keys.index(shape.BaseKey); shape.From <= n && i >= 0 {
-			key, err := keys[i].ForShape(shape.Order, shape.Plan)
-			if err != nil {
-				return nil, err
-			}
-			lost = append(lost, shapedKey{key, shape.Layout})
-		}
-	}
-	return lost, err
+	return nil, nil
 }
 
 // carryOver seals a state anew, for another key or shape.

@@ -1,11 +1,23 @@
-# Bug 321: after a restore, lost rounds count twice
+# Bug 321: After a restore, lost rounds count twice, and every bank is 0.065 off
 
 Status: fixed.
 
-An independent tester of the model of differences found it (differences 2). One bank had lost its state and trained from a lost round. Every bank's result was 0.065 off.
+## How it showed
 
-**Cause.** That bank measured its move from the restored round, and the others pinned the lost one.
+An independent tester of models of differences found it (differences 2).
 
-**Fix.** It gets `stale`, and is told which round to train from.
+## The cause
 
-**Test.** `TestAMoveFromALostRoundNeedsThatRoundsBase`. **Cost.** That bank trains the round again.
+A bank that lacked its base measured its move from the restored round, though the other banks' base had the lost rounds already.
+
+## The fix
+
+It is refused as `stale`, and told which round to fetch.
+
+## The tests
+
+The tester's script passes. `test_a_move_from_a_lost_round_is_refused_if_the_bank_lacks_that_base`.
+
+## What it cost
+
+That bank's training since the backup does not count.

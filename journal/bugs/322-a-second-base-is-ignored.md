@@ -1,11 +1,23 @@
-# Bug 322: a second `base` is ignored
+# Bug 322: A second `base` succeeds and is ignored
 
 Status: fixed.
 
-An independent tester of the model of differences found it (differences 1). A bank corrected the file for a new shape, and a tensor that nobody trained moved by 0.096.
+## How it showed
 
-**Cause.** A state that was there already was returned, and the file was never read.
+An independent tester of models of differences found it (differences 1). A second `base` succeeds and is ignored. An untouched tensor moves by 0.096.
 
-**Fix.** The second file replaces the added tensors, or is refused if the bank has signed a move for that round. With no new shape, a file that is not the round's result is refused.
+## The cause
 
-**Test.** `TestASecondGiftReplacesTheFirstUntilAMoveIsSent`. **Cost.** `base` reads the file once more.
+The command returned the state that was there, and never read the file.
+
+## The fix
+
+The new shape's tensors are compared. They are replaced, or refused if the bank has sent a move from that state.
+
+## The tests
+
+The tester's script passes. `test_a_base_that_is_given_again_is_replaced_or_refused`.
+
+## What it cost
+
+Nothing that was noticed.

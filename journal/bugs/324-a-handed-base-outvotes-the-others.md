@@ -1,12 +1,21 @@
-# Bug 324: newcomers erase the outer momentum
+# Bug 324: Newcomers erase every bank's outer momentum
 
-Status: fixed.
+Status: open.
 
-An independent tester of the model of differences found it (differences 6 and 8). Two newcomers and one old bank made a round, and all were 0.104 off. Where newcomers were half of a round, they could never fetch it.
+## How it showed
 
-**Cause.** A handed file has no momentum, and its tag counted like any other.
+An independent tester of models of differences found it (differences 6).
 
-**Fix.** A handed base is kept apart from verified states, and signs no tag. Banks that can work out the round before use that. The others take the snapshot that most signers attest, and a newcomer checks its weights against the handed file.
-Calling that tag pinned was rejected, since a minority of a round could then change every bank's base.
+## The cause
 
-**Test.** `TestAHandedBaseOutvotesNobodyAndGivesWayToTheCommonOne`. **Cost.** A newcomer's fetch waits until an older bank of that round has fetched it, since only those have the momentum. With momentum, a round of newcomers alone needs another handed file.
+A handed base has a momentum of zeros, and counts towards the majority.
+
+## The fix
+
+In [an attempt](../handed-bases.patch), a handed base signed no tag. That patch also addressed bugs 327, 329, 330, 460 and 462, and their scripts passed.
+
+An independent tester then found four wrong answers and a recoverable loss in it. A round of only newcomers gave banks different results, and one bank's wrong values could outvote four. The check of a handed file refused only once. A second `base` could overwrite one that a move had been sent from, and a recovery ignored part of its file. Those were worse than the bug, so the attempt was undone.
+
+## The tests
+
+CI has no test of its own for it yet.

@@ -6,4 +6,4 @@ An independent tester of leads that came from reading found it (leads 14). `raw_
 
 **Cause.** `RaiseVariances` goes by the name alone. A fix must still give the same bits for rounds that have published.
 
-**Test.** `test_a_trained_tensor_can_go_below_zero_whatever_its_name` is expected to fail.
+CI has no test that shows it yet.

@@ -1,11 +1,19 @@
-# Bug 327: a new shape whose first values differ ends the model
+# Bug 327: A new shape whose first values differ between banks ends the model for good
 
-Status: fixed.
+Status: open.
 
-An independent tester of the model of differences found it (differences 5). Each bank gave its own values for a newly shared tensor. Nobody could fetch that round, or submit to a later one.
+## How it showed
 
-**Cause.** Every later round rested on one that had no base.
+An independent tester of models of differences found it (differences 5).
 
-**Fix.** Such a round has no result. All banks give one file to `base --after` that round, as the refusal says, and go on. The older tensors and the momentum carry over.
+## The cause
 
-**Test.** `TestBanksWhoseNewTensorsDifferedGiveThemAgain`. **Cost.** That round's training is not used. The Python loops do not take this step by themselves, so the next round is sent with `submit`.
+Nothing compares the banks' first values before the round publishes.
+
+## The fix
+
+[An attempt](../handed-bases.patch) was undone: see [bug 324](324-a-handed-base-outvotes-the-others.md).
+
+## The tests
+
+`test_a_model_outlives_first_values_that_differ` is expected to fail.

@@ -1,5 +1,19 @@
-# Bug 329: newcomers who are half of each round never get the base
+# Bug 329: Newcomers who are half of each round never get the base
 
-Status: fixed.
+Status: open.
 
-It has the same finder, cause, fix and test as [bug 324](324-a-handed-base-outvotes-the-others.md) (differences 8).
+## How it showed
+
+An independent tester of models of differences found it (differences 8).
+
+## The cause
+
+A handed base has no momentum, so no base has a majority.
+
+## The fix
+
+[An attempt](../handed-bases.patch) was undone: see [bug 324](324-a-handed-base-outvotes-the-others.md).
+
+## The tests
+
+CI has no test of its own for it yet.

@@ -1,11 +1,19 @@
-# Bug 330: after stricter terms, a bank without state cannot catch up
+# Bug 330: After stricter terms, a bank without its state cannot catch up
 
-Status: fixed.
+Status: open.
 
-An independent tester of the model of differences found it (differences 9). The fetch said `unavailable` for good.
+## How it showed
 
-**Cause.** The way from the snapshot led through a round under the old terms.
+An independent tester of models of differences found it (differences 9).
 
-**Fix.** Such a round is replayed if the outcome is compared with a tag that a round under the bank's own terms has pinned. Fetching that round itself is still refused.
+## The cause
 
-**Test.** `TestABankCatchesUpThroughARoundWithWeakerTerms`. It cost nothing.
+The replay from the snapshot passes through a round with the old terms.
+
+## The fix
+
+[An attempt](../handed-bases.patch) was undone: see [bug 324](324-a-handed-base-outvotes-the-others.md).
+
+## The tests
+
+CI has no test of its own for it yet.

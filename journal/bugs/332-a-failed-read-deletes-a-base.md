@@ -1,11 +1,23 @@
-# Bug 332: one failed read makes a bank delete its base
+# Bug 332: One failed read makes a bank delete its base
 
 Status: fixed.
 
-An independent tester of leads that came from reading found it (leads 10 and 11). One failed read deleted the initial weights, and an unreadable note let `fetch` delete the base of a late move.
+## How it showed
 
-**Cause.** A failed read counted as damage, or as an absent file.
+An independent tester of the old leads found it (leads 10).
 
-**Fix.** Only bytes that were read and fail their check are damaged. After a failed read the call tries again, then makes the state anew if it can, and otherwise fails with that error. Nothing is pruned while a note cannot be read.
+## The cause
 
-**Test.** `TestAFailedReadAtABankDeletesNoBase`. It cost nothing.
+A failed read counted as damage.
+
+## The fix
+
+Only a file that is too short, or fails its check, does.
+
+## The tests
+
+The tester's script passes. `TestAStateThatCannotBeReadIsNotDeleted`.
+
+## What it cost
+
+A file that stays unreadable must be moved away by hand.

@@ -1,11 +1,19 @@
-# Bug 460: a new key and a restore repeat the lost rounds' outer steps
+# Bug 460: A new key and a restore send lost rounds through the outer optimizer again
 
-Status: fixed.
+Status: partly fixed.
 
-An independent tester of the operator's tools found it. Three rounds were up to 0.058 off, though no bank had lost its state.
+## How it showed
 
-**Cause.** An order that is given again makes another key, so no bank could open its state of the lost round, and all met [bug 321](321-lost-rounds-count-twice.md).
+An independent tester of the operator's tools found it. Three rounds were up to 0.058 off.
 
-**Fix.** A bank derives the keys of the lost shapes, and carries that state over. It cost nothing.
+## The cause
 
-**Test.** The tester's script passes. Bug 321's test covers the wrong answer, and the project has none yet of the carrying over.
+The restore signs the model's shape anew, so no bank can open its state of the lost round.
+
+## The fix
+
+Since the fix of bug 321 such banks are refused as `stale`, and must fetch the restored round. So the lost rounds' training does not count. [An attempt](../handed-bases.patch) was undone: see [bug 324](324-a-handed-base-outvotes-the-others.md).
+
+## The tests
+
+CI has no test of its own for it yet.

@@ -1,11 +1,19 @@
-# Bug 462: a bank that catches up needs five copies of the base
+# Bug 462: A bank that missed three rounds needs five copies of the base
 
-Status: fixed.
+Status: open.
 
-An independent tester of the clients found it. A bank that had missed three rounds could not fetch on a disk of the promised size.
+## How it showed
 
-**Cause.** It kept the two bases that it had last used, and the two newest.
+An independent tester of the clients found it, on a disk with room for three.
 
-**Fix.** Before each step of catching up, it keeps only that step's start, and the bases from which a move may still come. That costs a sync for each missed round.
+## The cause
 
-**Test.** The tester's script passes. The project has none yet.
+The bank keeps the states that are held, the two newest, and a draft.
+
+## The fix
+
+[An attempt](../handed-bases.patch) was undone: see [bug 324](324-a-handed-base-outvotes-the-others.md).
+
+## The tests
+
+CI has no test of its own for it yet.

@@ -330,13 +330,13 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [321](321-lost-rounds-count-twice.md) | after a restore, lost rounds count twice | fixed |
 | [322](322-a-second-base-is-ignored.md) | a second `base` is ignored | fixed |
 | [323](323-a-loop-checks-the-wrong-base.md) | after a restore, a loop checks and clips its move against the wrong base | open |
-| [324](324-a-handed-base-outvotes-the-others.md) | newcomers erase the outer momentum | fixed |
+| [324](324-a-handed-base-outvotes-the-others.md) | newcomers erase the outer momentum | open |
 | [325](325-small-moves-are-dropped.md) | small moves are dropped in every round | open |
 | [326](326-a-tensor-named-like-a-variance.md) | a trained tensor with `var` in its name never leaves zero | open |
-| [327](327-first-values-that-differ.md) | a new shape whose first values differ ends the model | fixed |
+| [327](327-first-values-that-differ.md) | a new shape whose first values differ ends the model | open |
 | [328](328-two-rounds-pass-the-step-bound.md) | two rounds' training passes the step bound at every start | open |
-| [329](329-newcomers-never-get-the-base.md) | newcomers who are half of each round never get the base | fixed |
-| [330](330-stricter-terms-block-the-replay.md) | after stricter terms, a bank without state cannot catch up | fixed |
+| [329](329-newcomers-never-get-the-base.md) | newcomers who are half of each round never get the base | open |
+| [330](330-stricter-terms-block-the-replay.md) | after stricter terms, a bank without state cannot catch up | open |
 | [331](331-buffers-need-no-consent.md) | one operator can turn the outer optimizer off | open |
 | [332](332-a-failed-read-deletes-a-base.md) | one failed read makes a bank delete its base | fixed |
 | [333](333-an-unread-note-frees-a-base.md) | an unreadable note lets `fetch` delete the base in use | fixed |
@@ -466,9 +466,9 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [457](457-a-surviving-etcd-bars-the-restore.md) | If an existing etcd outlives the nodes' disks, the restore's advice goes in a circle | fixed |
 | [458](458-a-mistyped-first-round.md) | A mistyped first round can be confirmed twice | partly fixed |
 | [459](459-a-silent-node-in-a-restore.md) | A restore leaves out a silent node without saying so | fixed |
-| [460](460-a-new-key-and-a-restore.md) | a new key and a restore repeat the lost rounds' outer steps | fixed |
+| [460](460-a-new-key-and-a-restore.md) | a new key and a restore repeat the lost rounds' outer steps | partly fixed |
 | [461](461-no-remedy-for-different-histories.md) | with differences, the remedy for different histories is refused | open |
-| [462](462-catching-up-needs-five-copies.md) | a bank that catches up needs five copies of the base | fixed |
+| [462](462-catching-up-needs-five-copies.md) | a bank that catches up needs five copies of the base | open |
 | [463](463-a-lag-counts-abandoned-rounds.md) | `max_lag` counts abandoned rounds | open |
 | [464](464-a-restart-while-two-voters-are-away.md) | With two of five voters away, one restart stops the ledger | open |
 | [465](465-a-round-waits-for-a-revoked-node.md) | After a second revocation by serial number, the round waits for the first revoked node | open |

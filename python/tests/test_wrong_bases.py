@@ -1,4 +1,4 @@
-"""Open bugs of the model of differences."""
+"""In a model of differences, a move is measured from the very base that it was trained from."""
 
 from pathlib import Path
 from typing import Any
@@ -9,7 +9,7 @@ from safetensors.numpy import save_file
 
 import sealedsum
 from sealedsum import Bank, LocalCluster
-from support import PATIENCE_S, command, eventually
+from support import PATIENCE_S, command, eventually, restore
 
 START = {"w": np.full(600, 0.5, np.float32)}
 
@@ -32,6 +32,30 @@ def reshape_after_round_1(cluster: LocalCluster, file: Path) -> Any:
     return results[0]
 
 
+def test_a_base_that_is_given_again_is_replaced_or_refused(tmp_path: Path) -> None:
+    wrong, right = ({"new": np.full(600, value, np.float32)} for value in (0.25, 0.5))
+    save_file(START | right, tmp_path / "wider")
+    with cluster_of(step_bound=0.2) as cluster:
+        base, bank = reshape_after_round_1(cluster, tmp_path / "wider"), cluster.banks()[0]
+        bank.give_base(base | wrong, after=1)
+        bank.give_base(base | right, after=1)
+        assert (play(bank, 2, base | right)["new"] == 0.5).all()
+        with pytest.raises(sealedsum.BadUpdate, match="already sent a move"):
+            bank.give_base(base | wrong, after=1)
+
+
+def test_a_move_from_a_lost_round_is_refused_if_the_bank_lacks_that_base(tmp_path: Path) -> None:
+    with cluster_of() as cluster:
+        bank = cluster.banks()[0]
+        play(bank, 1, {"w": START["w"] + 0.1})
+        command("backup", "--kit", cluster.operator_kit, "--out", tmp_path / "backup")
+        play(bank, 2, {"w": START["w"] + 0.2})
+        restore(cluster, tmp_path / "backup")
+        forgetful = Bank(cluster.kits[0], state_dir=tmp_path / "state")
+        with pytest.raises(sealedsum.Stale, match="fetch round 1 with --restored"):
+            forgetful.submit({"w": START["w"] + 0.3}, round=100, after=2, weight=1, wait=PATIENCE_S)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 325")
 def test_small_moves_of_a_row_add_up() -> None:
     first, moving = np.full((64, 16), 1e-3, np.float32), np.arange(64) % 8 != 0
@@ -44,13 +68,16 @@ def test_small_moves_of_a_row_add_up() -> None:
     assert (base["embedding"] != first)[moving].any(axis=1).all()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 326")
-def test_a_trained_tensor_can_go_below_zero_whatever_its_name() -> None:
-    start = START | {"raw_variance": np.zeros(600, np.float32)}
-    with cluster_of(start) as cluster:
-        bank = cluster.banks()[0]
-        result = play(bank, 1, {name: values - bank.error_bound / 100 for name, values in start.items()})
-    assert result["raw_variance"].min() < 0
+@pytest.mark.xfail(strict=True, raises=sealedsum.SealedSumError, reason="bug 327")
+def test_a_model_outlives_first_values_that_differ(tmp_path: Path) -> None:
+    save_file(START | {"new": START["w"]}, tmp_path / "wider")
+    with cluster_of(banks=2) as cluster:
+        base = reshape_after_round_1(cluster, tmp_path / "wider")
+        for n, bank in enumerate(cluster.banks()):
+            own = base | {"new": START["w"] + n}
+            bank.give_base(own, after=1)
+            bank.submit(own, round=2, after=1, weight=1)
+        assert bank.fetch(2, wait=PATIENCE_S).manifest.round == 2
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 331")

@@ -1,7 +1,6 @@
 package operate
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,12 +19,11 @@ import (
 // It returns once two nodes have them. Banks take them only if they have the model's digest.
 func GiveFirstBase(ctx context.Context, c *remote.Cluster, from base.Store) error {
 	var s *base.State
-	names, err := from.List()
-	if len(names) == 1 && names[0].Round == 0 {
-		s, err = from.Open(names[0])
+	if names := from.List(); len(names) == 1 && names[0].Round == 0 {
+		s = from.Open(names[0])
 	}
 	if s == nil {
-		return cmp.Or(err, fmt.Errorf("%s does not have just the sealed initial weights", from))
+		return fmt.Errorf("%s does not have just the sealed initial weights", from)
 	}
 	defer s.Close()
 	pin, err := snapshot.PinFirst(c.Credentials(), &s.Index)

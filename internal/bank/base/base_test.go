@@ -79,7 +79,7 @@ func advance(st Store, from *State, pause func()) *State {
 	pause()
 	next := must.Get(d.Commit())
 	pause()
-	st.Prune(2)
+	st.Prune()
 	pause()
 	return next
 }
@@ -92,7 +92,7 @@ func valuesOf(s *State) []float32 {
 }
 
 func newest(st Store) *State {
-	s := must.Get(st.Open(must.Get(st.List())[0]))
+	s := st.Open(st.List()[0])
 	s.Unlock(Secret{1})
 	return s
 }

@@ -32,7 +32,7 @@ func BenchmarkStep(b *testing.B) {
 		s.Close()
 		s = must.Get(d.Commit())
 		d.Close()
-		st.Prune(2)
+		st.Prune()
 	}
 	s.Close()
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/(each*cells), "ns/value")

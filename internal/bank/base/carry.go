@@ -2,8 +2,6 @@ package base
 
 import (
 	"cmp"
-	"errors"
-	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 )
@@ -48,39 +46,4 @@ func (c *Carried) ReadValues(dst []float32, first int) (err error) {
 		err = cmp.Or(err, source.ReadValues(dst[from:to], at))
 	})
 	return err
-}
-
-// Replace returns old, with some of its tensors taken from fresh.
-func Replace(old model.Source[float32], l model.Layout, tensors []string, fresh model.Source[float32]) *Carried {
-	c := Carry(old, l, l, fresh)
-	for i, s := range c.spans {
-		if slices.Contains(tensors, s.name) {
-			c.places[i] = -1
-		}
-	}
-	return c
-}
-
-var errDiffers = errors.New("the weights differ")
-
-// Matches reports whether a file has a base's weights, each either exactly or as rounded to a type of 16 bits.
-func Matches(base, file model.Source[float32], count int) (bool, error) {
-	err := model.Scan(base, count, model.BlockValues, func(exact []float32, first int) error {
-		given, half, brain := make([]float32, len(exact)), slices.Clone(exact), slices.Clone(exact)
-		model.RoundTo(half, "F16")
-		model.RoundTo(brain, "BF16")
-		if err := file.ReadValues(given, first); err != nil {
-			return err
-		}
-		for i, v := range given {
-			if v != exact[i] && v != half[i] && v != brain[i] {
-				return errDiffers
-			}
-		}
-		return nil
-	}, nil)
-	if errors.Is(err, errDiffers) {
-		return false, nil
-	}
-	return err == nil, err
 }

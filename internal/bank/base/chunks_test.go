@@ -63,7 +63,7 @@ func TestNoStateIsDeletedUntilTheOneBeforeTheNewestIsDurable(t *testing.T) {
 	must.Do(os.WriteFile(st.path(Name{Round: 1}.String()), nil, 0o600))
 	must.Do(os.Symlink("nowhere", st.path(Name{Round: 2}.String())))
 	must.Do(os.WriteFile(st.path(Name{Round: 3}.String()), nil, 0o600))
-	if st.Prune(2); len(must.Get(st.List())) != 3 {
-		t.Errorf("with a state that cannot be synced, the bank keeps only %v", must.Get(st.List()))
+	if st.Prune(); len(st.List()) != 3 {
+		t.Errorf("with a state that cannot be synced, the bank keeps only %v", st.List())
 	}
 }

@@ -1,7 +1,6 @@
 package base
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -149,13 +148,13 @@ func (d *Draft) Commit() (*State, error) {
 	if err := errors.Join(d.body.writeAt(trailer, d.Bytes), d.syncUnlessStep(), d.file.Close()); err != nil {
 		return nil, err
 	}
-	name := d.name()
+	name := Name{d.Round, d.Key}
 	if err := durable.Rename(d.path, d.store.path(name.String())); err != nil {
 		return nil, err
 	}
-	s, err := d.store.Open(name)
+	s := d.store.Open(name)
 	if s == nil {
-		return nil, cmp.Or(err, ErrDamaged)
+		return nil, ErrDamaged
 	}
 	s.cipher, s.nonceKey, s.buffers.New = d.cipher, d.nonceKey, d.buffers.New
 	return s, nil

@@ -24,18 +24,6 @@ import (
 // ErrDamaged says that a state's file has rotted. Close then deletes it, so that the next call makes it again.
 var ErrDamaged = errors.New("this bank's copy of the base is damaged; check its disk, and try again")
 
-// ReadError says that the disk did not give a state's bytes. That is no sign that they are bad, so the file stays.
-type ReadError struct {
-	Name Name
-	Err  error
-}
-
-func (e *ReadError) Error() string {
-	return fmt.Sprintf("this bank's copy of the base cannot be read: %v; check its disk, and try again", e.Err)
-}
-
-func (e *ReadError) Unwrap() error { return e.Err }
-
 // Secret is what the banks seal their states with.
 type Secret = [32]byte
 
@@ -54,8 +42,6 @@ const (
 type State struct {
 	snapshot.Index
 	Tag round.Hash
-	// IsHanded says that its weights are from a file that another bank handed over, and are no verified result.
-	IsHanded bool
 
 	file         *os.File
 	path         string
@@ -122,13 +108,12 @@ func (s *State) damaged(why error) error {
 	return fmt.Errorf("%s: %v: %w", s.path, why, ErrDamaged)
 }
 
-func (s *State) name() Name { return Name{s.Round, s.Key, s.IsHanded} }
-
-func (s *State) unread(why error) error {
-	if errors.Is(why, io.EOF) { // The file has been cut short.
-		return s.damaged(why)
+// unread takes a failed read for damage only if the file is too short. Any other may succeed the next time.
+func (s *State) unread(err error) error {
+	if errors.Is(err, io.EOF) {
+		return s.damaged(err)
 	}
-	return &ReadError{s.name(), why}
+	return fmt.Errorf("%w; try again, and move that file away if it stays unreadable", err)
 }
 
 func (s *State) readCell(dst []float32, p part, cell int, buf *buffer) error {

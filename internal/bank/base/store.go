@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,80 +24,75 @@ type Store string
 // StoreIn returns the one in a model's state folder.
 func StoreIn(stateDir string) Store { return Store(filepath.Join(stateDir, "base")) }
 
-const draftName, suffix, handedSuffix = "draft", ".base", ".handed"
+const draftName, suffix = "draft", ".base"
 
 func (st Store) path(name string) string { return filepath.Join(string(st), name) }
 
 // Name is that of a state's file. After a new key or shape, one round has a state under each key.
 type Name struct {
-	Round    round.Number
-	Key      round.KeyID
-	IsHanded bool
+	Round round.Number
+	Key   round.KeyID
 }
 
-func (n Name) String() string {
-	if n.IsHanded {
-		return fmt.Sprintf("%d-%s%s", n.Round, n.Key, handedSuffix)
-	}
-	return fmt.Sprintf("%d-%s%s", n.Round, n.Key, suffix)
-}
+func (n Name) String() string { return fmt.Sprintf("%d-%s%s", n.Round, n.Key, suffix) }
 
 // List returns the states, the newest first.
-func (st Store) List() (names []Name, _ error) {
-	entries, err := os.ReadDir(string(st))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, &ReadError{Err: err}
-	}
+func (st Store) List() (names []Name) {
+	entries, _ := os.ReadDir(string(st)) // What cannot be read is made again.
 	for _, entry := range entries {
-		kind := filepath.Ext(entry.Name())
-		number, key, _ := strings.Cut(strings.TrimSuffix(entry.Name(), kind), "-")
+		number, key, _ := strings.Cut(strings.TrimSuffix(entry.Name(), suffix), "-")
 		n, err := strconv.ParseUint(number, 10, 64)
-		name := Name{Round: round.Number(n), IsHanded: kind == handedSuffix}
-		if err == nil && name.Key.UnmarshalText([]byte(key)) == nil && name.String() == entry.Name() {
+		name := Name{Round: round.Number(n)}
+		if err == nil && name.Key.UnmarshalText([]byte(key)) == nil {
 			names = append(names, name)
 		}
 	}
 	slices.SortStableFunc(names, func(a, b Name) int { return cmp.Compare(b.Round, a.Round) })
-	return names, nil
+	return names
 }
 
-// Open returns nil if the state is not there, or its index is damaged. Any error is a [ReadError].
-func (st Store) Open(name Name) (*State, error) {
+// Open returns nil unless the state is there, with a sound index.
+func (st Store) Open(name Name) *State {
 	file, err := os.Open(st.path(name.String()))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, &ReadError{name, err}
+	if err != nil {
+		return nil
 	}
 	x, tag, err := readIndex(file)
-	if x != nil && name == (Name{x.Round, x.Key, name.IsHanded}) {
-		return &State{Index: *x, Tag: tag, IsHanded: name.IsHanded, file: file, path: file.Name()}, nil
+	if err != nil || name != (Name{x.Round, x.Key}) {
+		file.Close()
+		return nil
 	}
-	file.Close()
-	if err != nil {
-		return nil, &ReadError{name, err}
-	}
-	return nil, nil
+	return &State{Index: *x, Tag: tag, file: file, path: file.Name()}
 }
 
-// readIndex returns neither an index nor an error if what it has read is damaged.
 func readIndex(file *os.File) (x *snapshot.Index, tag round.Hash, err error) {
 	trailer := make([]byte, len(tag)+4)
-	end, err := file.Seek(0, io.SeekEnd)
-	end -= int64(len(trailer))
-	if err == nil && end >= 0 {
+	end, err := file.Seek(-int64(len(trailer)), io.SeekEnd)
+	if err == nil {
 		_, err = file.ReadAt(trailer, end)
 	}
 	tag, size := round.Hash(trailer), int64(binary.BigEndian.Uint32(trailer[len(tag):]))
 	if err != nil || size > min(end, 1<<10+end>>10) {
-		return nil, tag, err
+		return nil, tag, ErrDamaged
 	}
 	index := make([]byte, size)
 	if _, err := file.ReadAt(index, end-size); err != nil || round.HashOf(index) != tag {
-		return nil, tag, err
+		return nil, tag, ErrDamaged
 	}
-	x, _ = snapshot.ParseIndex(index) // It gives nil for one that is malformed.
-	return x, tag, nil
+	x, err = snapshot.ParseIndex(index)
+	return x, tag, err
+}
+
+// WithTag returns the state that has a tag, or nil.
+func (st Store) WithTag(tag round.Hash) *State {
+	for _, name := range st.List() {
+		s := st.Open(name)
+		if s != nil && s.Tag == tag {
+			return s
+		}
+		s.Close()
+	}
+	return nil
 }
 
 // Use is a reason to keep a round's state, however old it gets.
@@ -112,46 +106,45 @@ const (
 
 // Hold notes a use of round n, in place of the last such use.
 func (st Store) Hold(use Use, n round.Number) error {
-	if held, isHeld, _ := st.Held(use); isHeld && held == n { // A note that cannot be read is written again.
+	if held, isHeld := st.Held(use); isHeld && held == n {
 		return nil
 	}
 	return durable.WriteFile(st.path(string(use)), fmt.Append(nil, n), 0o600)
 }
 
-// Held returns what Hold has noted. After an error, that is not known.
-func (st Store) Held(use Use) (_ round.Number, isHeld bool, _ error) {
+// Held returns what Hold has noted.
+func (st Store) Held(use Use) (round.Number, bool) {
+	n, isHeld, _ := st.readHold(use)
+	return n, isHeld
+}
+
+func (st Store) readHold(use Use) (_ round.Number, isHeld bool, _ error) {
 	text, err := os.ReadFile(st.path(string(use)))
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, false, nil
-	} else if err != nil {
+	if err != nil && !os.IsNotExist(err) {
 		return 0, false, err
 	}
 	n, err := strconv.ParseUint(string(text), 10, 64)
-	return round.Number(n), err == nil, err
+	return round.Number(n), err == nil, nil
 }
 
-// Prune deletes the states but those that are held, those of some rounds, and those of so many of the newest rounds.
-// It deletes nothing if it cannot read which are held.
-func (st Store) Prune(newest int, keep ...round.Number) {
+// Prune deletes the states but those that are held, those of some rounds, and those of the two newest. The newest is
+// pinned only by the next round, and if it then proves wrong, it is made again from the one before.
+func (st Store) Prune(keep ...round.Number) {
 	for _, use := range []Use{Given, TrainedFrom} {
-		n, isHeld, err := st.Held(use)
-		if err != nil {
-			return
-		}
-		if isHeld {
+		if n, isHeld, err := st.readHold(use); err != nil {
+			return // Any state may be the one in use.
+		} else if isHeld {
 			keep = append(keep, n)
 		}
 	}
 	var seen []round.Number
 	var unwanted []string
-	names, _ := st.List() // The next call tries again.
-	for _, name := range names {
+	for _, name := range st.List() {
 		seen = slices.Compact(append(seen, name.Round))
 		path := st.path(name.String())
-		mayTear := len(seen) < newest // in a power cut, since the one before it stays
-		if len(seen) > newest && !slices.Contains(keep, name.Round) {
+		if len(seen) > 2 && !slices.Contains(keep, name.Round) {
 			unwanted = append(unwanted, path)
-		} else if !mayTear && durable.Sync(path) != nil {
+		} else if len(seen) > 1 && durable.Sync(path) != nil { // A power cut may tear only the newest.
 			return
 		}
 	}

@@ -106,7 +106,7 @@ func TestACopiedSumReplacesARunningOneOnlyIfThatIsBehind(t *testing.T) {
 		isFresh bool
 	}{
 		"is behind":     {func(x *cluster) { x.work(x.a); x.upload(1, x.b, x.c) }, true},
-		"lacks a piece": {func(x *cluster) { x.upload(1, x.b, x.c); x.b.dead.Load(), x.c.dead.Load() = true, true; x.work(x.a) }, true},
+		"lacks a piece": {func(x *cluster) { x.upload(1, x.b, x.c); x.b.dead.Store(true); x.c.dead.Store(true); x.work(x.a) }, true},
 		"is as far":     {func(x *cluster) { x.upload(1, x.a, x.b, x.c); x.work(x.a) }, false},
 	} {
 		withCluster(t, func(t *testing.T, x *cluster) {

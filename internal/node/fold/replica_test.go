@@ -119,7 +119,7 @@ func TestStandbyTakesOverOnlyWhenItMust(t *testing.T) {
 		prepare func(x *cluster)
 		waits   time.Duration
 	}{
-		"one is dead":             {func(x *cluster) { x.b.dead.Load() = true }, whileOpen.beforeProbe},
+		"one is dead":             {func(x *cluster) { x.b.dead.Store(true) }, whileOpen.beforeProbe},
 		"one lags":                {func(x *cluster) { x.work(x.a) }, whileOpen.afterFirst},
 		"both answer and neither": {func(*cluster) {}, whileOpen.total},
 	} {

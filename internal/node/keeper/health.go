@@ -42,7 +42,7 @@ func (k *Keeper) noteHealth(ctx context.Context, s *rules.State) {
 		return // The next pass tries again.
 	}
 	h.Round = s.Latest
-	pinned, _ := m.Attested()
+	pinned, _ := m.Pinned()
 	for _, base := range m.Bases() {
 		if base.Tag != pinned {
 			h.Differing += len(base.Banks)

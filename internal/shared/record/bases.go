@@ -40,19 +40,6 @@ func (m *Manifest) Pinned() (round.Hash, bool) {
 	return bases[0].Tag, true
 }
 
-// Attested returns the tag that more than half of those banks signed which signed any. A bank that was handed its base
-// signs none. Unless that tag is pinned too, it shows the result of the round before only to banks that cannot tell.
-func (m *Manifest) Attested() (round.Hash, bool) {
-	bases, signers := m.Bases(), 0
-	for _, base := range bases {
-		signers += len(base.Banks)
-	}
-	if len(bases) == 0 || 2*len(bases[0].Banks) <= signers {
-		return round.Hash{}, false
-	}
-	return bases[0].Tag, true
-}
-
 // hasOtherBase marks a name in a manifest's list if the bank's base is not that of the bank before.
 // So a round in which all agree has one tag, however many they are, and a round with no tags has nothing.
 const hasOtherBase = 128
