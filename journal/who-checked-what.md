@@ -10,5 +10,6 @@ The testers are models. A promise *held* only as far as that tester's runs show,
 | the fixes of training and files | 432ef9fa | §B8, §C3, §C6, §Q4, §N55 | §N54, and the saved heads and privacy budget |
 | the fixes of receipts and votes, with two disks destroyed in each of 44 rounds | 72c50160 | §S1, §S5, §C1 to §C7, §C9, §Q1 to §Q3, §Q6, §R1 to §R6, §R9, §R10, §F1 to §F4 | §A5, §A12, §F7, §F9, §F19, §Q4, §Q5, §S4 |
 | the fixes of backups and restores | 7e119964 | not listed | §A9, §A10, §A19, §F12, §Q7, §R5, §S4, §N115, §N116, §N122, §N125 |
+| the fixes of bases, disks and limits | before they were merged | not listed | those of [an attempt that was undone](handed-bases.patch) |
 
 Nobody has yet tried the built-in ledger's quota, a real cap on memory, or a model whose own sums do not fit in memory.
