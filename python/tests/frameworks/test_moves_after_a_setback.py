@@ -17,7 +17,7 @@ def start_and_train(bank: sealedsum.Bank, *steps: float, wait: float = PATIENCE_
     shared = SharedBase(bank, model, shared="w")
     shared.catch_up(wait=PATIENCE_S)
     for step in steps:
-        model.w.data += step
+        model["w"].data += step
         assert shared.exchange(weight=1, wait=wait).receipt
 
 
