@@ -34,7 +34,7 @@ def run_bank(kit: Path, cores: list[int], rounds: int, keep_model: bool, driver:
             model[name] += STEP * rng.standard_normal(shape, np.float32)
         driver.send(f"submit {round}")
         started = time.monotonic()
-        bank.submit(model, round=round, weight=WEIGHT, wait=60)
+        bank.submit(model, round=round, no_base=True, weight=WEIGHT, wait=60)
         driver.send((time.monotonic() - started, sizes[-1]))
 
         samples = {name: tensor[::997].copy() for name, tensor in model.items()}

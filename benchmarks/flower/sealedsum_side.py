@@ -26,7 +26,7 @@ def run_bank(index: int, kit: str) -> None:
     job.got_model(index, 0, model)
     for round in range(1, job.rounds + 1):
         update = dict(zip(TENSORS, job.update(index, round, model), strict=True))
-        bank.submit(update, round=round, weight=weight(index), wait=PATIENCE_S)
+        bank.submit(update, round=round, no_base=True, weight=weight(index), wait=PATIENCE_S)
         uploaded = sizes[-1]
         model = list(bank.fetch(round, wait=PATIENCE_S).tensors.values())
         job.note("bytes", round, up=uploaded, down=sizes[-1])

@@ -36,7 +36,9 @@ def train(job: str, rounds: int, bound: float | None) -> list[str]:
         for round in range(1, rounds + 1):
             for bank, trainer in zip(banks, trainers, strict=True):
                 trainer.train()
-                bank.submit(trainer.shared.state_dict(), round=round, weight=trainer.weight, wait=60)
+                bank.submit(
+                    trainer.shared.state_dict(), round=round, after=round - 1, weight=trainer.weight, wait=60
+                )
             downloads = Counter[int]()
             for bank, trainer in zip(banks, trainers, strict=True):
                 average = bank.fetch(round, wait=60)

@@ -368,7 +368,7 @@ func TestBackupAndRestoreFinishAfterAKillAtAnyStep(t *testing.T) {
 		run("backup --kit %s --out backup", c.OperatorKit())
 		for _, name := range []string{"default", "cards"} {
 			for bank := range 4 {
-				run("submit --kit %s --model %s --round %d --weight 1000 update", c.BankKit(bank), name, n)
+				run("submit --kit %s --model %s --round %d --no-base --weight 1000 update", c.BankKit(bank), name, n)
 			}
 			run("fetch --kit %s --model %s --round %d --wait 5m --out average", c.BankKit(0), name, n)
 		}

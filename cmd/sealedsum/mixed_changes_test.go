@@ -394,7 +394,7 @@ func (m *mix) play(now expectation) {
 			m.submitFromPython(now, weight)
 		default:
 			m.writeUpdate("update", now, bank)
-			m.call("banks/"+devcluster.BankName(bank), "submit --round %d --weight %d --clip=%t update",
+			m.call("banks/"+devcluster.BankName(bank), "submit --round %d --no-base --weight %d --clip=%t update",
 				m.round, weight, m.hasHolders)
 		}
 		exactWeight := new(big.Rat).SetUint64(weight)

@@ -35,7 +35,7 @@ func (c *Commands) addBase(moves []float32) (err error) {
 // nameBase returns the flags that name the bank's base, once the bank has that.
 func (c *Commands) nameBase(ctx context.Context, t *Turn) (flags []string, err error) {
 	if !c.Differences {
-		return nil, nil
+		return []string{"--no-base"}, nil
 	}
 	if c.fetched == 0 {
 		_, err = c.persist(ctx, t, func(r *RealUse) *Use { return &r.Submit }, "base", c.firstBasePath())

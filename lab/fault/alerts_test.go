@@ -252,10 +252,10 @@ func goOnAfterGarbage(w *world) {
 	refused := update(4, 1)
 	w.wantText(w.submitValuesByCommand(4, 0, refused, "--after=2"), `"code":"stale"`)
 	w.wantText(w.submitValuesByCommand(4, 0, refused, "--after=3"), `"code":"stale"`)
-	w.wantText(w.submitValuesByCommand(4, 0, refused), `"code":"stale"`)
+	w.wantText(w.submitValuesByCommand(4, 0, refused, "--no-base"), `"code":"stale"`)
 	for bank := range w.banks {
 		must.Get(w.banks[bank].Fetch(w.ctx, 2, 0))
-		w.wantText(w.submitByCommand(4, bank), `"receipt"`)
+		w.wantText(w.submitByCommand(4, bank, "--no-base"), `"receipt"`)
 	}
 	w.check(4)
 	for bank := range w.banks {

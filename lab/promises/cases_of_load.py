@@ -178,7 +178,7 @@ def weights_far_apart(f, caps):
         }
 
         def send(bank, number=number, weights=weights, updates=updates):
-            args = "--kit", f.kit(bank), "--round", number, "--weight", weights[bank]
+            args = "--kit", f.kit(bank), "--round", number, "--no-base", "--weight", weights[bank]
             return f.call("submit", "submit", *args, write_tensor(f.folder / bank, updates[bank]))["code"]
 
         with ThreadPoolExecutor(8) as pool:

@@ -40,9 +40,11 @@ def values_within_a_bound_that_was_raised_are_neither_refused_nor_clipped(f):
     wide = np.full(PARAMETERS, -12, np.float32)
     for bank in banks:
         if bank in programs:
-            programs[bank].submit({"base": wide}, round=number, weight=800_000, clip=True, wait=60)
+            programs[bank].submit(
+                {"base": wide}, round=number, no_base=True, weight=800_000, clip=True, wait=60
+            )
         else:
-            args = "--kit", f.kit(bank), "--round", number, "--weight", 800_000
+            args = "--kit", f.kit(bank), "--round", number, "--no-base", "--weight", 800_000
             f.wait(lambda status: status["open_round"] == number)
             f.must("submit", *args, write_tensor(f.folder / "wide", wide))
     expect(f.fetch(BANKS[0], number)["code"] == "ok", f"round {number} cannot be fetched")

@@ -326,7 +326,7 @@ def a_wrong_base_a_wild_value_and_a_renamed_tensor_are_refused(f):
     at_each(banks, lambda bank: SharedBase(bank, linear(), shared="*").run(lambda: 800_000, until_round=1))
     f.wait(lambda status: status["open_round"] == 2, model="cards")
     first = add_model(f, "cards", {"module.weight": base["weight"]}, verb="reshape")
-    at_each(banks, lambda bank: bank.submit(wild, round=2, weight=800_000, clip=True, wait=60))
+    at_each(banks, lambda bank: bank.submit(wild, round=2, no_base=True, weight=800_000, clip=True, wait=60))
     expect(np.abs(banks[0].fetch(2, wait=60).tensors["weight"] - 8).max() <= TOLERANCE, "it was not clipped")
     f.wait(lambda status: status["open_round"] == first, model="cards")
     wrapped = linear("unused")
@@ -477,13 +477,13 @@ def a_bank_holds_no_connection_or_thread_and_works_after_a_fork(f):
     before, update = held(), {"base": np.ones(PARAMETERS, np.float32)}
     banks = [sealedsum.Bank(f.kit(bank), progress=False) for bank in BANKS[:QUORUM]]
     banks[0].fetch(1)
-    banks[0].submit(update, round=2, weight=800_000)
+    banks[0].submit(update, round=2, no_base=True, weight=800_000)
     expect(held() == before, f"before the banks the process had {before}, and now it has {held()}")
     children = []
     for bank in banks[1:]:
         if (child := os.fork()) == 0:
             try:
-                bank.submit(update, round=2, weight=800_000)
+                bank.submit(update, round=2, no_base=True, weight=800_000)
                 os._exit(int(np.abs(banks[0].fetch(2, wait=60).tensors["base"] - 1).max() > TOLERANCE))
             finally:
                 os._exit(1)

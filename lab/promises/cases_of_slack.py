@@ -35,7 +35,7 @@ class SlowRounds:
         file = write_tensor(f.folder / f"update-{bank}", update(number, bank, SIZE))
         time.sleep(delay)
         args = "--kit", f.kit(bank), "--round", number, "--weight", CAPS[bank], "--retry-for", "3m", file
-        answer = f.call("submit", "submit", *args, link=bank)
+        answer = f.call("submit", "submit", "--no-base", *args, link=bank)
         expect(answer["code"] in ("ok", "duplicate"), f"{bank} has no receipt: {answer}")
         self.receipted.setdefault(bank, answer["end"])
 

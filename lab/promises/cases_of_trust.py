@@ -228,7 +228,7 @@ def no_word_of_a_node_makes_a_bank_send_its_values_again(f):
     def send(number):
         file = write_tensor(f.folder / "same", values(1, FIRST, 1, BANKS[-1], 1, PARAMETERS))
         args = "--kit", f.kit(BANKS[-1]), "--round", number, "--weight", CAP, "--retry-for", "20s", file
-        return f.call("submit", "submit", *args)["code"]
+        return f.call("submit", "submit", "--no-base", *args)["code"]
 
     f.play()
     f.wait(lambda status: status["open_round"] == 2)
@@ -503,7 +503,7 @@ def the_screen_needs_4000_parameters_and_gives_eight_verdicts(f):
     for attempt in range(11):
         file = write_tensor(f.folder / "cheat", 3 * values(attempt, FIRST, 2, BANKS[-1], 1, PARAMETERS))
         args = "--kit", f.kit(BANKS[-1]), "--round", 2, "--weight", CAP, "--retry-for", "3s", file
-        codes.append(f.call("submit", "submit", *args)["code"])
+        codes.append(f.call("submit", "submit", "--no-base", *args)["code"])
         if attempt == 6:  # the count must outlive this
             f.kill(*f.everyone())
             f.start(*f.everyone())

@@ -129,6 +129,7 @@ class Federation(Cluster):
             self.folder / f"update-{model}-{bank}", values(1, model, number, bank, weight, size)
         )
         args = "--kit", self.kit(bank), "--round", number, "--weight", weight, "--retry-for", retry, file
+        flags = flags if "--after" in flags else (*flags, "--no-base")
         return self.call("submit", "submit", *args, *flags, model=model, link=bank, **options)
 
     def fetch(self, bank, number, wait="30s", model=FIRST):

@@ -60,7 +60,7 @@ def play(f, number, starts, speeds, meanwhile, caps=CAPS, size=SIZE):
             args += "--uplink-mb-s", speeds[bank] / 1e6
         # Real banks have machines of their own. Here hundreds of them would starve the nodes and the links.
         options = {"link": bank, "nice": bank not in speeds, "kill_after": 900}
-        return f.call("submit", "submit", *args, f.folder / f"update-{bank}", **options)
+        return f.call("submit", "submit", "--no-base", *args, f.folder / f"update-{bank}", **options)
 
     def fetch(bank):
         out = f.folder / f"update-{bank}"
@@ -266,7 +266,7 @@ def a_burst_at_starved_nodes_gets_receipts_or_refusals(f):
         def submit(bank):
             time.sleep(starts[bank])
             args = "--kit", f.kit(bank), "--round", number, "--weight", CAPS[bank], "--retry-for", "10m"
-            return f.call("submit", "submit", *args, f.folder / f"update-{bank}", kill_after=900)
+            return f.call("submit", "submit", "--no-base", *args, f.folder / f"update-{bank}", kill_after=900)
 
         with ThreadPoolExecutor(len(starts)) as pool:
             with starved(f):

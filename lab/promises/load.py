@@ -233,8 +233,8 @@ class Load:
             return {"receipt": {field: receipt[field] for field in fields}} if receipt else {}
 
         return self.call(
-            "submit", "submit", "--kit", kit, "--round", number, "--weight", weight,
-            "--state-dir", self.state(name), "--retry-for", "3s", *["--after", after] * (after is not None),
+            "submit", "submit", "--kit", kit, "--round", number, "--weight", weight, "--retry-for", "3s",
+            "--state-dir", self.state(name), "--no-base" if after is None else f"--after={after}",
             write_tensor(self.folder / f"{name}.update", update), kill_after=kill_after, keep=keep,
             bank=bank, who=name, round=number, weight=weight, size=size, after=after, bad=bad,
         )["code"]  # fmt: skip

@@ -404,7 +404,7 @@ def extreme_weights(f):
         updates = [np.where(np.arange(PARAMETERS) % 2, edge, edge * (-1) ** i) for i in range(len(weights))]
         f.wait(lambda status, number=number: status["open_round"] == number)
         for bank, weight, update in zip(BANKS, weights, updates, strict=False):
-            args = "--kit", f.kit(bank), "--round", number, "--weight", weight
+            args = "--kit", f.kit(bank), "--round", number, "--no-base", "--weight", weight
             f.call("submit", "submit", *args, write_tensor(f.folder / "update", update))
         answer = f.fetch(BANKS[0], number)
         expect(answer["code"] == "ok", f"round {number} got {answer['code']}: {answer.get('message')}")
@@ -667,7 +667,7 @@ def with_holders_the_same_values_do_not_go_to_two_rounds(f):
     def send(number):
         file = write_tensor(f.folder / "same", values(1, FIRST, 1, BANKS[-1], 1, PARAMETERS))
         args = "--kit", f.kit(BANKS[-1]), "--round", number, "--weight", CAP, "--retry-for", "20s", file
-        return f.call("submit", "submit", *args)["code"]
+        return f.call("submit", "submit", "--no-base", *args)["code"]
 
     f.play()
     f.wait(lambda status: status["open_round"] == 2)

@@ -84,7 +84,9 @@ class Banks:
 
     def submit(self, file: str, weight: int, round: int) -> int:
         update = load_file(file)
-        return self._trainer.submit(update, round=round, weight=weight, clip=True, wait=self._wait).round
+        return self._trainer.submit(
+            update, round=round, no_base=True, weight=weight, clip=True, wait=self._wait
+        ).round
 
     def refresh(self, bank: int) -> None:
         self._askers[bank].refresh()

@@ -32,7 +32,7 @@ def test_rounds_give_the_weighted_average(profile: Literal["compact", "standard"
         for round in (1, 2):
             updates = [make_base(10 * round + i) for i in range(3)]
             for bank, update, weight in zip(banks, updates, weights, strict=True):
-                receipt = bank.submit(update, round=round, weight=weight, wait=PATIENCE_S)
+                receipt = bank.submit(update, round=round, no_base=True, weight=weight, wait=PATIENCE_S)
                 assert (receipt.round, receipt.bank, receipt.weight) == (round, bank.name, weight)
             aggregate = banks[0].fetch(round=round, wait=PATIENCE_S)
             assert aggregate.manifest.banks == {b.name: w for b, w in zip(banks, weights, strict=True)}
@@ -121,7 +121,7 @@ def test_refusals_are_exceptions(cluster: LocalCluster, tmp_path: Path) -> None:
     with pytest.raises(sealedsum.BadRequest, match="numbered from 1"):
         first.fetch(round=0)
     with pytest.raises(sealedsum.RoundNotOpen):
-        first.submit(base, round=2, weight=1)
+        first.submit(base, round=2, no_base=True, weight=1)
     with pytest.raises(sealedsum.NotPublished) as early:
         first.fetch()
     assert early.value.retry
@@ -148,7 +148,7 @@ def test_every_code_has_a_class() -> None:
 def test_a_bank_can_wait_for_its_round_to_open(cluster: LocalCluster) -> None:
     first, second = cluster.banks()
     with ThreadPoolExecutor() as pool:
-        early = pool.submit(first.submit, make_base(1), round=2, weight=1, wait=PATIENCE_S)
+        early = pool.submit(first.submit, make_base(1), round=2, no_base=True, weight=1, wait=PATIENCE_S)
         for bank in (first, second):
             bank.submit(make_base(2), round=1, weight=1)
         assert early.result().round == 2
@@ -209,7 +209,7 @@ def test_clipping_waits_for_the_bound_that_its_round_opens_with(
             bank.submit(make_base(1), round=1, weight=1, wait=PATIENCE_S)
 
         monkeypatch.setattr(Deadline, "pause", raise_the_bound_and_end_round_1)
-        bank.submit(update, round=2, weight=1, clip=True, wait=PATIENCE_S)
+        bank.submit(update, round=2, no_base=True, weight=1, clip=True, wait=PATIENCE_S)
         average = bank.fetch(2, wait=PATIENCE_S).tensors["dense.weight"]
     np.testing.assert_allclose(average, update["dense.weight"], atol=1e-3)
 
@@ -233,7 +233,7 @@ def test_clipping_uses_the_bound_of_a_new_key(before: int, after: int) -> None:
         (bank,) = cluster.banks()
         rotate_to_bound(cluster, after)
         bank.submit(make_base(1), round=1, weight=1, wait=PATIENCE_S)
-        bank.submit(update, round=2, weight=1, clip=True, wait=PATIENCE_S)
+        bank.submit(update, round=2, no_base=True, weight=1, clip=True, wait=PATIENCE_S)
         expected = {name: np.clip(array, -after, after) for name, array in update.items()}
         assert_close(bank.fetch(2, wait=PATIENCE_S).tensors, expected)
 

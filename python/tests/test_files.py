@@ -243,7 +243,7 @@ def test_a_fetched_file_names_the_base_of_what_is_trained_from_it() -> None:
         train("first", "stale", 2)
         assert "--ignore-metadata" in submit(1, 3, "stale", refusal="stale")
         save_file(load_file("stale"), "stripped")
-        assert "an earlier call gave round 1" in submit(1, 3, "stripped", refusal="stale")
+        assert "an earlier call gave round 1" in submit(1, 3, "--no-base", "stripped", refusal="stale")
         train("first", "carried", 3)
         submit(1, 3, "--after=2", "carried", refusal="bad_update")
         submit(1, 3, "--after=2", "--ignore-metadata", "carried")
@@ -262,7 +262,9 @@ def test_a_fetched_dictionary_names_its_base_until_another_is_fetched() -> None:
         slow, quick = cluster.banks()
 
         def play(round: int) -> None:
-            quick.submit({"w": np.full(4, float(round))}, round=round, weight=1, wait=PATIENCE_S)
+            quick.submit(
+                {"w": np.full(4, float(round))}, round=round, no_base=True, weight=1, wait=PATIENCE_S
+            )
             quick.fetch(round, wait=PATIENCE_S)
 
         play(1)
@@ -316,7 +318,7 @@ def test_local_tensors_older_than_the_banks_update_are_not_put_back() -> None:
         run("submit", kit(1), "--round=1", "--weight=1", "one")
         shutil.copytree("c/banks/bank-0001/state", "backup")
         eventually(lambda: run("status", kit(1))[0]["open_round"] == 2)
-        submit = "submit", kit(1), "--round=2", "--weight=1", "two"
+        submit = "submit", kit(1), "--round=2", "--no-base", "--weight=1", "two"
         run(*submit)
         fetch = "fetch", kit(1), "--state-dir=backup", WAIT, "--round=2", "--out=out"
         assert "--like" in run(*fetch)[1]
@@ -347,9 +349,9 @@ def test_a_bank_that_has_not_heard_of_new_roles_is_not_refused() -> None:
         for bank in 1, 2, 3:
             run("submit", kit(bank), "--round=1", "--weight=1", "one")
         eventually(lambda: run("status", "--kit=c/operator")[0]["open_round"] == 2)
-        run("submit", kit(1), "--round=2", "--weight=1", "seven")
-        second.submit(model(2, 5), round=2, weight=1)
-        third.submit(model(12, 40), round=2, weight=1, clip=True)
+        run("submit", kit(1), "--round=2", "--no-base", "--weight=1", "seven")
+        second.submit(model(2, 5), round=2, no_base=True, weight=1)
+        third.submit(model(12, 40), round=2, no_base=True, weight=1, clip=True)
         for bank, head in (1, 7), (2, 5), (3, 40):
             run("fetch", kit(bank), WAIT, "--round=2", "--out=out")
             np.testing.assert_allclose(load_file("out")["base"], (1 + 2 + 8) / 3, atol=1e-5)
@@ -365,7 +367,7 @@ def test_a_tensor_that_has_become_shared_is_not_rounded_to_the_type_of_the_other
         run("model", "accept", kit(1), "default", "--share=head")
         run("submit", kit(1), "--round=1", "--weight=1", "one")
         eventually(lambda: run("status", "--kit=c/operator")[0]["open_round"] == 2)
-        run("submit", kit(1), "--round=2", "--weight=1", "one")
+        run("submit", kit(1), "--round=2", "--no-base", "--weight=1", "one")
         for head in {"head": np.zeros(2, np.float32)}, Model():
             into: Model = {"base": np.zeros(4, np.float16), **head}
             rest = unaware.fetch(2, wait=PATIENCE_S, into=into).tensors
@@ -385,7 +387,7 @@ def test_a_fetch_that_is_cut_short_voids_a_tensor_that_has_become_shared() -> No
         run("model", "accept", kit(1), "default", "--share=between", "--share=head")
         run("submit", kit(1), "--round=1", "--weight=1", "one")
         eventually(lambda: run("status", "--kit=c/operator")[0]["open_round"] == 2)
-        run("submit", kit(1), "--round=2", "--weight=1", "one")
+        run("submit", kit(1), "--round=2", "--no-base", "--weight=1", "one")
         for round in 2, None:
             into = {name: np.full(2, 5.0) for name in ("base", "head", "own")}
             with pytest.raises(KeyboardInterrupt):

@@ -124,7 +124,7 @@ def test_after_a_restore_banks_of_which_no_side_is_a_quorum_agree_on_one_model(t
         abandon(101)
         assert not any(have_signed_for(102))
         for bank in banks:
-            bank.submit(agreed, round=102, weight=1, wait=PATIENCE_S)
+            bank.submit(agreed, round=102, no_base=True, weight=1, wait=PATIENCE_S)
         np.testing.assert_allclose(banks[0].fetch(102, wait=PATIENCE_S).tensors["base"], 2, atol=1e-4)
         train(banks, after=0)
         np.testing.assert_allclose(banks[0].fetch(103, wait=PATIENCE_S).tensors["base"], 3, atol=1e-4)

@@ -17,7 +17,7 @@ def test_twenty_small_steps_add_up(profile: Literal["compact", "standard"]) -> N
         for round in range(1, 21):
             update = {name: array + 1e-4 for name, array in base.items()}
             for bank in banks:
-                bank.submit(update, round=round, weight=1, wait=PATIENCE_S)
+                bank.submit(update, round=round, no_base=True, weight=1, wait=PATIENCE_S)
             base = banks[0].fetch(round, wait=PATIENCE_S).tensors
     for name in start:
         np.testing.assert_allclose(base[name] - start[name], 2e-3, rtol=0.05, err_msg=name)

@@ -171,6 +171,6 @@ def test_a_fetch_that_is_cut_short_leaves_no_mix_of_rounds(
         assert not any((array == 5).any() for array in into.values())
         for left in into, if_killed:
             with pytest.raises(sealedsum.BadUpdate, match=r'"[bc]" has'):
-                bank.submit(left, round=2, weight=1, wait=PATIENCE_S)
+                bank.submit(left, round=2, no_base=True, weight=1, wait=PATIENCE_S)
         bank.fetch(1, into=into)
     assert_close(into, model(1))

@@ -72,7 +72,7 @@ def test_a_lag_does_not_carry_an_update_past_a_round_that_may_have_it() -> None:
         restarted, *others = cluster.banks()
         for round, banks in ((1, others), (2, [restarted, others[0]]), (3, others)):
             for bank in banks:
-                bank.submit(make_base(round), round=round, weight=1, wait=PATIENCE_S)
+                bank.submit(make_base(round), round=round, no_base=True, weight=1, wait=PATIENCE_S)
             others[0].fetch(round, wait=PATIENCE_S)
         # It has started again, has been given round 1 as the latest, and has trained round 2's update anew.
         rounds = Rounds(KeptBehind(restarted.kit))
@@ -95,9 +95,9 @@ def test_a_node_cannot_take_a_bank_back_to_an_older_base(cluster: LocalCluster) 
     victim, other = cluster.banks()
     for round in (1, 2):
         for bank in (victim, other):
-            bank.submit(make_base(round), round=round, weight=1, wait=PATIENCE_S)
+            bank.submit(make_base(round), round=round, no_base=True, weight=1, wait=PATIENCE_S)
         victim.fetch(round, wait=PATIENCE_S)
-    other.submit(make_base(3), round=3, weight=1, wait=PATIENCE_S)
+    other.submit(make_base(3), round=3, no_base=True, weight=1, wait=PATIENCE_S)
     rounds = Rounds(SetBack(victim.kit))
     _, aggregate = rounds.exchange(make_base(3), 1, Deadline(PATIENCE_S), base=2, max_lag=1)
     assert aggregate.manifest.round == 3
@@ -137,7 +137,7 @@ def wait_in_round_2(cluster: LocalCluster) -> Path:
     """Plays round 1, and returns the kit of the one bank that round 2 still lacks."""
     victim, other = cluster.banks()
     for round, bank in ((1, victim), (1, other), (2, other)):
-        bank.submit(make_base(1), round=round, weight=1, wait=PATIENCE_S)
+        bank.submit(make_base(1), round=round, no_base=True, weight=1, wait=PATIENCE_S)
     victim.fetch(1, wait=PATIENCE_S)
     return victim.kit
 
@@ -226,7 +226,7 @@ def test_an_encrypted_kit_asks_its_vault_once_and_follows_a_rotation(
     command("publish", "--kit", cluster.operator_kit, letters)
     for round in (1, 2):
         for bank in banks:
-            bank.submit(make_base(round), round=round, weight=1, wait=PATIENCE_S)
+            bank.submit(make_base(round), round=round, no_base=True, weight=1, wait=PATIENCE_S)
         assert_close(banks[0].fetch(round, wait=PATIENCE_S).tensors, make_base(round))
     assert asked.read_text() == "\n"
 
@@ -259,13 +259,13 @@ def test_the_values_of_a_round_that_a_restore_has_lost_go_to_no_other(tmp_path: 
     with local_cluster(make_base(0), banks=1) as cluster:
         (bank,) = cluster.banks()
         for round in (1, 2):
-            bank.submit(make_base(round), round=round, weight=1, wait=PATIENCE_S)
+            bank.submit(make_base(round), round=round, no_base=True, weight=1, wait=PATIENCE_S)
             bank.fetch(round, wait=PATIENCE_S)
             if round == 1:
                 command("backup", "--kit", cluster.operator_kit, "--out", tmp_path / "backup")
         restore(cluster, tmp_path / "backup")
         with pytest.raises(AlreadySent, match="sent to round 2"):
-            bank.submit(make_base(2), round=100, weight=1, wait=PATIENCE_S)
+            bank.submit(make_base(2), round=100, no_base=True, weight=1, wait=PATIENCE_S)
         options = Options(shared=None, clip=False, max_lag=0, wait=PATIENCE_S, optimizer=None)
         task = Task(bank, make_base(0), 0, options, restore=True)  # as a job of Flower or FLARE begins
         assert_close(task.model, make_base(1))
@@ -342,7 +342,7 @@ def test_the_values_of_a_round_that_an_override_gives_up_go_to_no_other() -> Non
         command("round", "resume", "--kit", cluster.operator_kit, "--first-round", 100)
 
         with pytest.raises(AlreadySent, match="sent to round 2"):
-            banks[0].submit(make_base(2), round=100, weight=1, wait=PATIENCE_S)
+            banks[0].submit(make_base(2), round=100, no_base=True, weight=1, wait=PATIENCE_S)
         for bank, start in zip(banks, (2, 1), strict=True):
             task = Task(bank, make_base(0), 2, options, restore=True)
             assert_close(task.model, make_base(start))

@@ -63,7 +63,8 @@ func commandPlayer(program, kit, file string) player {
 		must.Do(os.WriteFile(file, update.Bytes(), 0o600))
 		var fetched struct{ Manifest struct{ Banks []any } }
 		for _, args := range [][]string{
-			{"submit", fmt.Sprint("--weight=", weight), file}, {"fetch", "--wait", clustertest.Patience.String(), "--out", file},
+			{"submit", fmt.Sprint("--after=", round-1), fmt.Sprint("--weight=", weight), file},
+			{"fetch", "--wait", clustertest.Patience.String(), "--out", file},
 		} {
 			args = append(args, "--json", "--kit", kit, fmt.Sprint("--round=", round),
 				"--retry-for", clustertest.Patience.String())

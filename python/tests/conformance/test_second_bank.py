@@ -47,7 +47,7 @@ class Federation:
 
     def submit(self, update: Tensors, round: int, weight: int = OFFICIAL_WEIGHT) -> None:
         save_file(dict(update), self.folder / "update")
-        self.run(f"submit --kit dev/banks/bank-0001 --round {round} --weight {weight} update")
+        self.run(f"submit --kit dev/banks/bank-0001 --round {round} --no-base --weight {weight} update")
 
     def fetch(self, round: int) -> Tensors:
         self.run(f"fetch --kit dev/banks/bank-0001 --round {round} --wait 5m --out average")

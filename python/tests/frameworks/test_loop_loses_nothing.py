@@ -193,7 +193,7 @@ def restored(cluster: LocalCluster, backup: Path) -> Bank:
 
 
 def send(bank: Bank, round: int) -> None:
-    bank.submit({"base": np.full(4, round, np.float32)}, round=round, weight=1, wait=PATIENCE_S)
+    bank.submit({"base": np.full(4, round, np.float32)}, round=round, no_base=True, weight=1, wait=PATIENCE_S)
     bank.fetch(round, wait=PATIENCE_S)
 
 

@@ -57,7 +57,9 @@ def trains(rank: int, kit: Path) -> None:
             wrapper(-0.25 * (1 + 2 * rank)).backward()  # The ranks' mean is -0.5.
             torch.optim.SGD(wrapper.parameters(), lr=1).step()
             if rank:
-                other.submit({"base": np.full(4, 2.0)}, round=shared.round + 1, weight=3, wait=PATIENCE_S)
+                other.submit(
+                    {"base": np.full(4, 2.0)}, round=shared.round + 1, no_base=True, weight=3, wait=PATIENCE_S
+                )
             base = (base + 0.5 + 3 * 2.0) / 4
             return 1
 

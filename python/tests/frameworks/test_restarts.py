@@ -114,7 +114,7 @@ def test_a_receipt_of_an_abandoned_round_is_not_reported_as_counted() -> None:
             shared.exchange(weight=1, wait=0)
         command("round", "abandon", "--kit", cluster.operator_kit, "--round", 1, "--reason", "a test")
         for bank in others:
-            bank.submit(values(model, "base"), round=2, weight=1, wait=60)
+            bank.submit(values(model, "base"), round=2, no_base=True, weight=1, wait=60)
         eventually(lambda: first.status().latest_published == 2)
         result = shared.exchange(weight=1)
     assert (result.receipt, result.manifest.round) == (None, 2)

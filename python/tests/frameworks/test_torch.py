@@ -236,7 +236,7 @@ def test_a_late_update_goes_to_the_last_round_and_to_none_after_it(missed: int) 
         steady, slow = cluster.banks()
 
         def publish(round: int) -> None:
-            steady.submit(base, round=round, weight=1, wait=PATIENCE_S)
+            steady.submit(base, round=round, no_base=True, weight=1, wait=PATIENCE_S)
             steady.fetch(round, wait=PATIENCE_S)
 
         def train() -> int:

@@ -58,7 +58,9 @@ def train_beside_a_bank_of_halves(kit: Path, folder: Path, model: Any, **options
             if state.global_step % 2 == 0 and state.is_world_process_zero:
                 update = {name: np.full(tensor.shape, 0.5, np.float32) for name, tensor in sent.items()}
                 update[_carried.ROOM] = _carried.Carried({"loss": 100}, other.bound * _carried.SIZE).cells()
-                other.submit(update, round=state.global_step // 2, weight=3 * len(ROWS), wait=PATIENCE_S)
+                other.submit(
+                    update, round=state.global_step // 2, no_base=True, weight=3 * len(ROWS), wait=PATIENCE_S
+                )
 
     callback = SealedSumCallback(kit, every=2)
     trainer = trainer_for(model, folder, 4, Other(), callback, save_strategy="no", **options)
