@@ -1,6 +1,6 @@
 # Bug 465: After a second revocation by serial number, the round waits for the first revoked node
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -8,12 +8,16 @@ An independent tester of the fixes found it on five nodes, at 5a25a4ca too. Bank
 
 ## The cause
 
-By reading: the list of witnesses drops only nodes that are revoked by name.
+When a node leaves in mid-round, a signer [waits to hear each of the others](../departures.md). Those included a node whose certificate had been revoked in an earlier round, and which could never answer.
 
 ## The fix
 
-None yet: there was no time.
+No signer waits for a node whose last certificate is revoked. Until it speaks under a new one, it is like a node that has never run.
 
 ## The tests
 
-`TestNoRoundWaitsForANodeThatWasRevokedBySerialNumber` is expected to fail.
+`TestNoRoundWaitsForANodeThatWasRevokedBySerialNumber`.
+
+## What it cost
+
+A node with a new certificate, which the signer has not yet heard, shares the [limit of a new node](../three-witnesses.md#what-it-does-not-cover).

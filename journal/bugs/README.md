@@ -471,7 +471,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [462](462-catching-up-needs-five-copies.md) | a bank that catches up needs five copies of the base | open |
 | [463](463-a-lag-counts-abandoned-rounds.md) | `max_lag` counts abandoned rounds | open |
 | [464](464-a-restart-while-two-voters-are-away.md) | With two of five voters away, one restart stops the ledger | open |
-| [465](465-a-round-waits-for-a-revoked-node.md) | After a second revocation by serial number, the round waits for the first revoked node | open |
+| [465](465-a-round-waits-for-a-revoked-node.md) | After a second revocation by serial number, the round waits for the first revoked node | fixed |
 | [466](466-a-repeated-restore-undoes-an-order.md) | A repeated restore undoes an order that was given while it waited | fixed |
 | [467](467-at-takes-an-older-backup.md) | `--at` in a plain folder can take an older backup than the last by that time | open |
 | [468](468-a-later-backup-is-not-named.md) | A backup that was set aside hides an added model's rounds from the restore | fixed |

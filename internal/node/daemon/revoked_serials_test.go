@@ -2,12 +2,10 @@ package daemon_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -17,9 +15,6 @@ func TestNoRoundWaitsForANodeThatWasRevokedBySerialNumber(t *testing.T) {
 		t.Skip("long: run 'make test-long'")
 	}
 	t.Parallel()
-	if knownbug.Stands(t, "bug 465", "waits for a revoked node") {
-		return
-	}
 	spec := clustertest.Small()
 	spec.Nodes = 5
 	c := clustertest.Up(t, spec)
@@ -27,8 +22,7 @@ func TestNoRoundWaitsForANodeThatWasRevokedBySerialNumber(t *testing.T) {
 		serial := must.Get(identity.Load(node.Dir)).Self().Serial
 		must.Get(operate.Revoke(clustertest.Context(t), clustertest.Operator(t, c), round.Revocation{Serial: serial}))
 		clustertest.Submit(t, c, uint64(i+1), 0, 1, 2, 3)
-		wait := []time.Duration{clustertest.Patience, 15 * time.Second}[i]
-		if _, err := clustertest.Bank(t, c, 0).Fetch(clustertest.Context(t), uint64(i+1), wait); err != nil {
+		if _, err := clustertest.Bank(t, c, 0).Fetch(clustertest.Context(t), uint64(i+1), clustertest.Patience); err != nil {
 			t.Fatalf("round %d waits for a revoked node: %v", i+1, err)
 		}
 	}

@@ -101,7 +101,7 @@ func (w *Service) turnoverAtAnySize() turnover {
 func (w *Service) awaited(t turnover, roll decide.Roll) []round.NodeName {
 	saved, asked := *w.depositions.saved.Load(), decide.Roll{}
 	for _, node := range w.toAsk() { // A kit may name a node that has never run.
-		if peer, counts := roll[node.Name]; counts {
+		if peer, counts := roll[node.Name]; counts && !w.isBarred(node.Name) {
 			peer.HasTestified = saved[node.Name].follows(t.causes)
 			asked[node.Name] = peer
 		}

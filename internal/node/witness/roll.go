@@ -87,6 +87,15 @@ func (w *Service) isRevoked(name round.NodeName) bool {
 	return w.View.FirstState().Revoked.Has(round.RevocationOfNode(name))
 }
 
+// isBarred reports whether the certificate that a node last spoke under is revoked.
+// Until it speaks under another, it is like a node that has never run.
+func (w *Service) isBarred(name round.NodeName) bool {
+	revoked, in := w.View.FirstState().Revoked, &w.inquiries
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return revoked.Bars(in.known[name].By)
+}
+
 // toAsk returns the other nodes, each at the ledger's address and at the one that it gave itself.
 // Only an operator's order makes this node forget one.
 func (w *Service) toAsk() []round.Node { return w.others(false) }
