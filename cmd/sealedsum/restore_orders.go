@@ -100,6 +100,8 @@ type lostOrder struct {
 	*policy.Order
 	// isAgreed marks the second proposal of some terms, with which they came into force.
 	isAgreed bool
+	// isImplied marks the change of the quorum that came with the terms before it. See withQuorums.
+	isImplied bool
 }
 
 func (o lostOrder) String() string {
@@ -125,11 +127,11 @@ func lostOrders(stateDir string, whole backup.Whole, models []string) (lost []lo
 		if err != nil {
 			return nil, err
 		}
-		var chain []*policy.SignedOrder
+		saved := &backup.Index{Ledger: new(policy.Snapshot)}
 		if i := slices.IndexFunc(whole, func(e *backup.Export) bool { return e.Model == model }); i >= 0 {
-			chain = whole[i].Orders
+			saved = whole[i].Index
 		}
-		for _, o := range kept.notIn(chain, model) {
+		for _, o := range kept.notIn(saved, model) {
 			if o.RemoveModel != "" {
 				removed = append(removed, o.RemoveModel)
 			}
@@ -144,22 +146,29 @@ func lostOrders(stateDir string, whole backup.Whole, models []string) (lost []lo
 	}), nil
 }
 
-func (kept seenOrders) notIn(chain []*policy.SignedOrder, model string) (lost []lostOrder) {
+func (kept seenOrders) notIn(saved *backup.Index, model string) (lost []lostOrder) {
+	chain, terms := saved.Orders, saved.Ledger.Terms
 	if kept.ResumedAt < resumedAt(chain) {
 		return nil // The kit has not been used since an earlier restore.
 	}
 	proposals := map[string]round.Terms{} // by operator
 	for _, text := range kept.Texts {
 		o := lostOrder{model: model, Order: (&policy.SignedOrder{Text: text}).Peek()}
+		isLost := o.Sequence() > uint64(len(chain)) || chain[o.Sequence()-1].Text != text
 		if o.Terms != nil {
 			delete(proposals, o.Operator)
+		}
+		if o.Terms != nil && (!isLost || *o.Terms != terms) { // To propose the present terms only withdraws a proposal.
 			o.isAgreed = slices.Contains(slices.Collect(maps.Values(proposals)), *o.Terms)
 			proposals[o.Operator] = *o.Terms
 		}
 		if o.isAgreed {
 			clear(proposals)
 		}
-		if n := o.Sequence(); n > uint64(len(chain)) || chain[n-1].Text != text {
+		if o.isAgreed && isLost {
+			terms = *o.Terms
+		}
+		if isLost {
 			lost = append(lost, o)
 		}
 	}
@@ -180,7 +189,7 @@ func foundingAfter(stateDir string, first *backup.Export) (uint64, error) {
 		if err != nil {
 			return 0, err
 		}
-		if s.At[""].After(all[founding].At[""]) && !slices.ContainsFunc(kept.notIn(first.Orders, ""), contradicts) {
+		if s.At[""].After(all[founding].At[""]) && !slices.ContainsFunc(kept.notIn(first.Index, ""), contradicts) {
 			founding = other
 		}
 	}

@@ -112,9 +112,11 @@ func (r repeater) repeatInModel(ctx context.Context, orders []lostOrder, done *r
 		return err
 	}
 	out, isResumed := policy.SetOf(r.warrant.Out()), resumedAt(given) != 0
+	orders = withQuorums(orders)
 	newer := slices.DeleteFunc(slices.Clone(given), func(s *policy.SignedOrder) bool {
 		return slices.ContainsFunc(orders, func(o lostOrder) bool { return o.isRepeatedBy(s) })
 	})
+	held := -1 // is the last order that was in force without being given again
 	for i, o := range orders {
 		at := slices.IndexFunc(given, o.isRepeatedBy)
 		isOutdated := slices.ContainsFunc(orders[i+1:], o.isOutdatedBy)
@@ -123,11 +125,14 @@ func (r repeater) repeatInModel(ctx context.Context, orders []lostOrder, done *r
 			continue
 		case o.Amend != nil && o.Amend.Key != nil: // The authority's letters bring the newest key back.
 			continue
+		case o.isImplied && (held != i-1 || isOutdated || isResumed):
+			continue
 		case at >= 0:
 			given = given[at+1:]
 		case obstacle != "" && isOutdated:
 			continue
 		case obstacle != "" && o.holdsIn(c, now):
+			held = i
 		case o.Reshape != nil && o.Reshape.BaseKey != r.key && r.lacksNewerKey:
 			done.NotRehearsed = append(done.NotRehearsed, o.String())
 			continue
@@ -159,6 +164,19 @@ func (r repeater) repeatInModel(ctx context.Context, orders []lostOrder, done *r
 	return nil
 }
 
+// withQuorums spells out that new terms also set the quorum. Terms that were changed and changed back need not be
+// given again, but their quorum must.
+func withQuorums(orders []lostOrder) (all []lostOrder) {
+	for _, o := range orders {
+		all = append(all, o)
+		if o.isAgreed {
+			quorum := policy.Instruction{Amend: &policy.Amendment{Quorum: &o.Terms.Quorum}}
+			all = append(all, lostOrder{model: o.model, Order: &policy.Order{Instruction: quorum}, isImplied: true})
+		}
+	}
+	return all
+}
+
 // obstacle says why an order cannot be repeated as it was, under the banks' present key, or is empty.
 func (o lostOrder) obstacle(key round.KeyID) string {
 	switch shape := o.Reshape; {
@@ -179,6 +197,9 @@ func (o lostOrder) isRepeatedBy(s *policy.SignedOrder) bool {
 // wouldUndo reports whether this order sets anything that another has set.
 func (o lostOrder) wouldUndo(s *policy.SignedOrder) bool {
 	newer := s.Peek()
+	if o.Amend != nil && newer.Terms != nil {
+		return o.Amend.Quorum != nil
+	}
 	if o.Amend == nil || newer.Amend == nil {
 		return o.Cap != nil && newer.Cap != nil && o.Cap.Bank == newer.Cap.Bank
 	}

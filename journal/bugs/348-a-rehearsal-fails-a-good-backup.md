@@ -16,7 +16,7 @@ It lists the orders that need the newer key as not rehearsed.
 
 ## The tests
 
-The tester's script passes. CI has no test of its own for it yet.
+The tester's script passes. CI runs `terms-that-came-back.txtar` in `TestRecovery`.
 
 ## What it cost
 

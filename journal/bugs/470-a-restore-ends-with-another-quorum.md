@@ -1,6 +1,6 @@
 # Bug 470: A restore reports terms as repeated, and resumes with another quorum
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -8,12 +8,17 @@ An independent tester of the fixes found it. After the backup came a higher quor
 
 ## The cause
 
-Terms also set the quorum. The restore compares only the terms.
+Terms also set the quorum. The restore compared only the terms.
 
 ## The fix
 
-None yet: there was no time.
+Terms that are in force already are not given again, but their quorum is, at its place among the lost orders.
+Two more mistakes of that kind were found by reading. Two withdrawals of proposals passed for an agreement, and a lost quorum could undo terms that were given since the restore.
 
 ## The tests
 
-CI has no test of its own for it yet.
+The tester's script, and `terms-that-came-back.txtar` in `TestRecovery`.
+
+## What it cost
+
+At most one more order in a restore.
