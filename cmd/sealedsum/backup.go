@@ -62,8 +62,12 @@ func newBackupCommand() *cobra.Command {
 		}
 		if err := verdict.CheckWhole(); err != nil {
 			warnOfGaps(cmd, index)
-			return refusal.New(refusal.VerificationFailed, "%s. The rest is saved in %s, and no earlier backup is deleted",
-				refusal.From(err).Message, f.out)
+			spared := "no earlier backup is deleted"
+			if !verdict.LacksResult {
+				spared = "it has every retained round"
+			}
+			return refusal.New(refusal.VerificationFailed, "%s. The rest is saved in %s, and %s",
+				refusal.From(err).Message, f.out, spared)
 		}
 		return printIndex(cmd, f.out, index)
 	})
@@ -107,7 +111,7 @@ func (f backupFlags) run(ctx context.Context, c *remote.Cluster) (index *backup.
 	if err != nil {
 		return nil, v, err
 	}
-	if v.Lacks != nil { // The nodes are not told, so that the alert for an old backup fires.
+	if v.LacksResult { // The nodes are not told, so that the alert for an old backup fires.
 		places.Remember(f.out)
 		return index, v, nil
 	}
@@ -156,7 +160,7 @@ func (f backupFlags) toArchive(ctx context.Context, c *remote.Cluster) (_ *backu
 	if err != nil {
 		return nil, v, err
 	}
-	staged, err := backup.From(c).Stage(ctx, dir)
+	staged, err := backup.From(c).Stage(ctx, dir, draft.Has)
 	if err != nil {
 		return nil, v, err
 	}

@@ -26,8 +26,8 @@ import (
 
 // rehearse restores the backup onto three nodes of its own, reads every retained round back, and resumes.
 func (r *restoration) rehearse(ctx context.Context, genesisDir string) error {
-	if err := r.checkWhole(); err != nil {
-		return err
+	if r.verdict.LacksResult {
+		return r.checkWhole()
 	}
 	began := time.Now()
 	genesis, err := r.genesis(ctx, genesisDir)
@@ -69,6 +69,10 @@ func (r *restoration) rehearse(ctx context.Context, genesisDir string) error {
 	})
 	if orders.refused != nil {
 		err = fmt.Errorf("a restore would wait, since it cannot %s", strings.Join(orders.refused, "; or "))
+	}
+	if err == nil && r.verdict.Lacks != nil {
+		r.cmd.PrintErrf("The rehearsal's nodes served %d retained rounds whole, and resumed.\n", audited)
+		err = r.checkWhole()
 	}
 	if err != nil {
 		orders.print(r.cmd.ErrOrStderr())

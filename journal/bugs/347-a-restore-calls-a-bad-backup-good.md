@@ -16,7 +16,7 @@ The plan gives the verdict, and names the last whole backup. [Bug 338](338-a-bac
 
 ## The tests
 
-The tester's script now stops early, since the backup that it makes rightly fails. So the restore's side was not run again. CI has no test of its own for it yet.
+The tester's script now stops early, since the backup that it makes rightly fails. `lost-files.txtar` in `TestRecovery` replaces it. That goes on past the failure, reads the plan, and restores the lost round from the backup that the plan names.
 
 ## What it cost
 

@@ -16,7 +16,7 @@ It passes over the rounds that a signed resume gave up.
 
 ## The tests
 
-The tester's script passes, once it takes protocol 16 for the current one. CI has no test of its own for it yet.
+The tester's script passes, once it takes protocol 16 for the current one. CI runs `TestAFederationThatWasRestoredIsMigrated`.
 
 ## What it cost
 

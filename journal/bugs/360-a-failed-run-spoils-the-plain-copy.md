@@ -16,7 +16,7 @@ They stay until they are replaced.
 
 ## The tests
 
-The tester's script passes. CI has no test of its own for it yet.
+The tester's script passes. CI runs "a failed run leaves the staged copy" in `TestBackup`.
 
 ## What it cost
 

@@ -16,7 +16,7 @@ It refuses such a folder.
 
 ## The tests
 
-The tester's script passes. CI has no test of its own for it yet.
+The tester's script passes. CI runs `whole-backups.txtar`.
 
 ## What it cost
 

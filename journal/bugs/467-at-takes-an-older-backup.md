@@ -1,6 +1,6 @@
 # Bug 467: `--at` in a plain folder can take an older backup than the last by that time
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -8,12 +8,17 @@ An independent tester of the fixes found it. It came with the fix of bug 340, an
 
 ## The cause
 
-An index that has not changed is written again, and `--at` goes by the files' times.
+An index that had not changed was written again, and `--at` goes by the files' times.
 
 ## The fix
 
-None yet: there was no time. Naming a file in `earlier/` works.
+Every run keeps the index that it replaces, even an equal one, under a name with its time. An archive has a catalogue for each run too.
+To leave an equal index alone would have mended `--at`, but `--keep` would then delete yesterday's backup of a cluster that had long been idle.
 
 ## The tests
 
-CI has no test of its own for it yet.
+The tester's script, and `TestARunThatFindsNothingNewMovesNoBackupsTime`.
+
+## What it cost
+
+One index for each model and idle run, until `--keep` deletes it. The older names in `earlier/` are read as before.

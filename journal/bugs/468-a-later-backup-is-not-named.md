@@ -16,7 +16,7 @@ It compares every model's, and names the later backup.
 
 ## The tests
 
-The tester's script passes. CI has no test of its own for it yet.
+The tester's script passes. CI runs `TestABackupIsLaterIfOnlyAnAddedModelHasMoreRounds`.
 
 ## What it cost
 

@@ -1,19 +1,27 @@
 # Bug 469: One lost manifest makes every later backup fail, and ends `--keep`
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
-An independent tester of the fixes found it. It came with the fix of bug 338. The rest is still saved.
+An independent tester of the fixes found it. It came with the fix of bug 338. The rest was still saved.
 
 ## The cause
 
-Every hole counts, and manifests never expire.
+Every hole counted, and manifests never expire. An encrypted job with a new state folder could not use the manifest that its archive still had.
 
 ## The fix
 
-None yet: there was no time. A backup could count as good enough if it lacks nothing that an older one has.
+- The new backup names the archive's object, once that has been read back. The job needs no secret key for that. The manifest is held against the chain when the backup is unpacked and audited.
+- If the place never had the manifest, each run still names it and exits non-zero. But it prunes, since pruning deletes no manifest, and it tells the nodes, so the alert for an old backup keeps its meaning.
+  A rehearsal runs to its end, and fails only then.
+
+We did not let later runs succeed. A job's exit status would then hide that a manifest is on a node that is merely down.
 
 ## The tests
 
-CI has no test of its own for it yet.
+The tester's script, and `lost-files.txtar` in `TestRecovery`.
+
+## What it cost
+
+One optional field in the index, and no new format. After a change of `--encrypt-to` the old object cannot be used, so the manifest counts as lost. The last backup that passed its audit stays.

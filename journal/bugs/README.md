@@ -473,9 +473,9 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [464](464-a-restart-while-two-voters-are-away.md) | With two of five voters away, one restart stops the ledger | open |
 | [465](465-a-round-waits-for-a-revoked-node.md) | After a second revocation by serial number, the round waits for the first revoked node | fixed |
 | [466](466-a-repeated-restore-undoes-an-order.md) | A repeated restore undoes an order that was given while it waited | fixed |
-| [467](467-at-takes-an-older-backup.md) | `--at` in a plain folder can take an older backup than the last by that time | open |
+| [467](467-at-takes-an-older-backup.md) | `--at` in a plain folder can take an older backup than the last by that time | fixed |
 | [468](468-a-later-backup-is-not-named.md) | A backup that was set aside hides an added model's rounds from the restore | fixed |
-| [469](469-a-lost-manifest-ends-pruning.md) | One lost manifest makes every later backup fail, and ends `--keep` | open |
-| [470](470-a-restore-ends-with-another-quorum.md) | A restore reports terms as repeated, and resumes with another quorum | open |
+| [469](469-a-lost-manifest-ends-pruning.md) | One lost manifest makes every later backup fail, and ends `--keep` | fixed |
+| [470](470-a-restore-ends-with-another-quorum.md) | A restore reports terms as repeated, and resumes with another quorum | fixed |
 | [471](471-the-first-snapshot-loses-its-round.md) | Round 1 expires though the first snapshot needs it | fixed |
 | [472](472-the-race-detector-crashes.md) | The race detector crashes a test now and then | fixed |

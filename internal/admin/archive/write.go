@@ -55,8 +55,17 @@ func (a *Archive) Begin(ctx context.Context, keys []string) (d *Draft, err error
 // Marks are those of the newest backup, or nil.
 func (d *Draft) Marks() backup.Marks { return d.previous.Marks }
 
+// Has reports whether the newest backup has a sound copy of a file, which this one can use.
+func (d *Draft) Has(ctx context.Context, path string) (bool, error) {
+	i := slices.IndexFunc(d.previous.Files, func(f file) bool { return f.Path == path })
+	if i < 0 || !slices.Equal(d.keys, d.previous.Recipients) {
+		return false, nil
+	}
+	return d.readBack(ctx, d.previous.Files[i])
+}
+
 // Commit sends those of a folder's files of which the store has no sound copy, and then the catalogue.
-// It reads everything back, old or new.
+// It reads everything back, old or new. A manifest that the folder lacks is taken from the newest backup.
 // If it is interrupted, the earlier backups are as they were, and the next run uses what it has sent.
 func (d *Draft) Commit(ctx context.Context, dir string, paths []string, marks backup.Marks) error {
 	c := catalogue{Format: format, Made: time.Now().UTC(), Recipients: d.keys, Marks: marks}
@@ -120,6 +129,11 @@ func (d *Draft) send(ctx context.Context, dir, path string, earlier file, sent m
 		return file{}, err
 	}
 	data, err := os.ReadFile(filepath.Join(dir, path))
+	if errors.Is(err, fs.ErrNotExist) && isManifest(path) {
+		if isSound, err := d.readBack(ctx, earlier); isSound || err != nil {
+			return earlier, err
+		}
+	}
 	if err != nil {
 		return file{}, err
 	}

@@ -106,7 +106,7 @@ func TestBackup(t *testing.T) {
 		f := duplicate(t)
 		ended, cancel := context.WithCancel(ctx)
 		cancel()
-		if _, err := From(operator).Stage(ended, string(f.folder)); err == nil {
+		if _, err := From(operator).Stage(ended, string(f.folder), nil); err == nil {
 			t.Fatal("it needs no cluster")
 		}
 		must.Do(open(f).AuditBackup(operator.Kit()))

@@ -2,7 +2,7 @@
 // copy with no cluster and no key. An export is a folder:
 //
 //	index.json                 which rounds it has, under a checksum; written last
-//	earlier/ROUND-HASH.json    in a backup, each index that a later one has replaced, or that was set aside
+//	earlier/N-TIME-HASH.json   in a backup, the index of each earlier run, or one that was set aside
 //	manifests/N                a manifest, with its vouchers
 //	rounds/N/SHARD.aggregate   what banks download, for the rounds still retained
 //	rounds/N/SHARD.sum         the exact sum, which no bank may see
@@ -21,6 +21,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
@@ -67,6 +68,8 @@ type Hole struct {
 	Round          round.Number `json:"round"`
 	Before         round.Number `json:"before"`
 	BeforeManifest round.Hash   `json:"before_manifest"`
+	// IsArchived says that the archive has it from an earlier backup, so it is there once this one is unpacked.
+	IsArchived bool `json:"archived,omitempty"`
 }
 
 func (index *Index) hole(n round.Number) *Hole {
@@ -157,13 +160,14 @@ func (f folder) lock() (unlock func() error, err error) {
 
 // replaceIndex keeps the index that it replaces. A node that has forged the ledger can get honest nodes to
 // agree on a snapshot that is of no use, and only Prune deletes what an earlier index names.
+// It keeps an equal one too, since MadeBy needs the first time of a state, and Prune the last.
 func (f folder) replaceIndex(index *Index) error {
 	encoded, err := index.encode()
 	if err != nil {
 		return err
 	}
 	old, err := os.ReadFile(f.indexPath())
-	if err == nil && !bytes.Equal(old, encoded) {
+	if err == nil {
 		err = f.keepEarlier(old)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -174,20 +178,23 @@ func (f folder) replaceIndex(index *Index) error {
 
 // keepEarlier copies the index with its time, which Prune goes by.
 func (f folder) keepEarlier(old []byte) error {
-	path := f.earlierPathOf(old)
+	info, err := os.Stat(f.indexPath())
+	if err != nil {
+		return err
+	}
+	path := f.earlierPathOf(old, info.ModTime())
 	if err := f.write(path, old); err != nil {
 		return err
 	}
-	if info, err := os.Stat(f.indexPath()); err == nil {
-		_ = os.Chtimes(path, info.ModTime(), info.ModTime()) // Otherwise it is kept a little longer.
-	}
+	_ = os.Chtimes(path, info.ModTime(), info.ModTime()) // Otherwise it is kept a little longer.
 	return nil
 }
 
-func (f folder) earlierPathOf(encoded []byte) string {
+func (f folder) earlierPathOf(encoded []byte, made time.Time) string {
 	var header struct{ Last round.Number }
 	_ = json.Unmarshal(encoded, &header) // it is only for the name
-	return filepath.Join(f.earlierPath(), fmt.Sprint(header.Last, earlierSuffix(round.HashOf(encoded))))
+	name := fmt.Sprintf("%d-%s", header.Last, made.UTC().Format("20060102T150405.000Z"))
+	return filepath.Join(f.earlierPath(), name+earlierSuffix(round.HashOf(encoded)))
 }
 
 func earlierSuffix(index round.Hash) string { return fmt.Sprintf("-%.16s.json", index.String()) }

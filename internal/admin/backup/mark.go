@@ -42,8 +42,8 @@ func (marks Marks) AreWhole() bool {
 
 // Stage is Backup into a folder that is only a cache, and that the caller has to itself.
 // It keeps the earlier backup only until the new one is there.
-func (s Source) Stage(ctx context.Context, dir string) (*Export, error) {
-	s.isStaging = true
+func (s Source) Stage(ctx context.Context, dir string, archived Archived) (*Export, error) {
+	s.isStaging, s.archived = true, archived
 	staged, err := s.Backup(ctx, dir)
 	if err != nil {
 		return nil, err
@@ -60,7 +60,9 @@ func (s Source) Stage(ctx context.Context, dir string) (*Export, error) {
 func (e *Export) MarksAfter(k *kit.Kit, earlier Marks, place string) (marks Marks, v Verdict, err error) {
 	marks = Marks{}
 	err = e.everyModel(k, func(m *Export) error {
-		own, err := v.add(m)
+		packed := *m
+		packed.isPacked = true
+		own, err := v.add(&packed)
 		if err != nil {
 			return err
 		}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"path"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -52,14 +51,15 @@ func (index *Index) needs(name string) bool {
 func (e *Export) Files(k *kit.Kit) (all []string, err error) {
 	err = e.everyModel(k, func(m *Export) error {
 		names, err := m.folder.dataFiles()
+		for _, hole := range m.Holes {
+			if hole.IsArchived {
+				names = append(names, manifestName(hole.Round))
+			}
+		}
 		for _, name := range append(names, indexFile) {
-			if !m.needs(name) {
-				continue
+			if m.needs(name) {
+				all = append(all, m.nameInBackup(name))
 			}
-			if m != e {
-				name = path.Join("models", m.Model, name)
-			}
-			all = append(all, name)
 		}
 		return err
 	})

@@ -17,6 +17,8 @@ type Verdict struct {
 	Lacks []string
 	// Audit is why it fails its audit, or nil. A whole backup can, for a signature that a restore does not need.
 	Audit error
+	// LacksResult says that more than manifests is missing. Those are never pruned, so only then is an older backup needed.
+	LacksResult bool
 }
 
 // Examine reads all of a backup, in every model. It fails if no cluster can be restored from it.
@@ -34,7 +36,8 @@ func (v *Verdict) add(m *Export) (Verdict, error) {
 	if err != nil {
 		return Verdict{}, err
 	}
-	own := Verdict{m.lacks(), found.CheckWhole(string(m.folder))}
+	own := Verdict{Lacks: m.lacks(), Audit: found.CheckWhole(string(m.folder))}
+	v.LacksResult = v.LacksResult || len(own.Lacks) > len(m.lostManifests())
 	v.Lacks, v.Audit = append(v.Lacks, own.Lacks...), cmp.Or(v.Audit, own.Audit)
 	return own, nil
 }
@@ -50,8 +53,8 @@ func (v Verdict) CheckWhole() error {
 
 func (e *Export) lacks() (lacks []string) {
 	name := cmp.Or(e.Model, policy.FirstModel)
-	for _, hole := range e.Holes {
-		lacks = append(lacks, fmt.Sprintf("the manifest of round %d of model %s", hole.Round, name))
+	for _, n := range e.lostManifests() {
+		lacks = append(lacks, fmt.Sprintf("the manifest of round %d of model %s", n, name))
 	}
 	lost := e.LostSums
 	if e.Last != 0 && !slices.Contains(e.WithSums, e.Last) && !slices.Contains(lost, e.Last) {
