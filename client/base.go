@@ -261,6 +261,6 @@ func (c *catchUp) stepUnlessSpoiled(
 		if err := cmp.Or(err, *cmp.Or(ofDisk.Load(), new(error))); err != nil {
 			return err
 		}
-		return stepper.Finish()
+		return stepper.Finish(rows.Disputed()...)
 	})
 }

@@ -139,13 +139,17 @@ func (v *moves) checkMoves(key shapedKey) error {
 		}
 	}
 	v.measure = base.NewMoves(v.start, key.layout, typeOf)
+	v.measure.LargestMoved = key.Plan().LargestMoved()
+	guesses := base.NewGuesses(key.layout)
 	err := v.scan(key.Plan(), func(weights []float32, first int) error {
+		guesses.Note(weights, first)
 		return v.withRoom(len(weights), func(moved []float32) error {
 			err := v.measure.Of(moved, weights, first)
 			v.measure.Note(moved, weights, first)
 			return err
 		})
 	})
+	v.rows.Dispute(guesses.Disputed()...)
 	return cmp.Or(err, badUpdate(v.measure.Check(key.Plan().Bound)))
 }
 

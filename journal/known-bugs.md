@@ -31,9 +31,9 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [248](bugs/248-unrelated-initial-models.md) | Unrelated initial models are averaged | Open: no time |
 | [286](bugs/286-a-trained-tensor-named-like-a-statistic.md) | Trained statistics are never averaged by the command | Open: no time |
 | [273](bugs/273-a-trained-mask-is-never-averaged.md) | A trained tensor that looks constant is never averaged | Partly fixed ([376](bugs/376-a-trained-mask-in-a-loop.md)): `test_a_trained_tensor_that_was_taken_for_a_mask_is_refused`. Open outside the training loops: no time |
-| [300](bugs/300-ties-in-a-model-of-differences.md) | Two tensors that begin equal stay tied | Open: no time |
-| K9 | Small moves are dropped with `half_error` | Open: no time |
-| [301](bugs/301-a-log-variance-stays-at-zero.md) | A tensor with `var` in its name never leaves zero | Open: no time |
+| [300](bugs/300-ties-in-a-model-of-differences.md) | Two tensors that begin equal stay tied | Fixed |
+| K9 | Small moves are dropped with `half_error` | Fixed for rows. A single zero may wait for its turn: [325](bugs/325-small-moves-are-dropped.md) |
+| [301](bugs/301-a-log-variance-stays-at-zero.md) | A tensor with `var` in its name never leaves zero | Fixed for differences, and open for whole weights: [326](bugs/326-a-tensor-named-like-a-variance.md) |
 | K98 | A constant in a model file takes noise in every round | Open: no time |
 | [202](bugs/202-a-transposed-tie.md) | A private view overwrites the average in Flower or FLARE | Open: no time |
 | [225](bugs/225-a-newer-backup-after-a-resume.md) | A newer backup after a resume gives two histories | Open: no time |

@@ -10,7 +10,8 @@ It also left out the rounding to float32, which at 600 is 70 times the error bou
 
 **The fix.** A pair that is made equal gets one momentum, so the limit is that of one round's move, plus the rounding of each value.
 
-**What is left.** If no value of the pair moves away from their middle by more than the error bound in a round, that is still taken for noise, within the tolerance.
+**The rest.** If no value of the pair moved away from their middle by more than the error bound in a round, that was still taken for noise.
+Now a bank whose two tensors differ at all [disputes the tie](../single-flags.md), which `test_what_a_name_suggests_holds_only_while_the_weights_bear_it_out` shows.
 A test of the root mean square would see smaller moves. It was not built: a row that is taken for unmoved in only one of the two could then part a true tie for good.
 
 **The tests** are in `internal/bank/base/step_test.go`.

@@ -1,9 +1,15 @@
 # Bug 325: small moves are dropped in every round
 
-Status: open.
+Status: partly fixed.
 
-An independent tester of leads that came from reading found it (leads 13). Rows that moved by 2e-5 in each of 70 rounds lost 89% of that.
+An independent tester of leads that came from reading found it (leads 13, K9). Rows that moved by 2e-5 in each of 70 rounds lost 89% of that.
 
-**Cause.** While a block's flag is down, a step within the noise is set to zero, and no bank carries it into its next move.
+**Cause.** While a block's flag is down, a step within the noise is set to zero. One row that nobody moved kept it down.
 
-**Test.** `test_small_moves_of_a_row_add_up` is expected to fail.
+**Fix.** [Each row has a flag of its own](../single-flags.md), and each zero has one in its turn. A model gets them with its next plan.
+
+**Test.** `TestSmallMovesCountBesideValuesThatNobodyMoves` and `test_small_moves_of_a_row_add_up`.
+
+**Cost.** About 2% more bytes, and up to one value for each row if rows are short. Banks learn which rows were moved, and not only which blocks.
+
+**What is left.** A zero among zeros that stay loses its steps that are within the noise until its turn. That is once, and for at most 128 rounds. `TestAZeroNeedNotWaitForItsTurn` is expected to fail.

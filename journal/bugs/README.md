@@ -331,8 +331,8 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [322](322-a-second-base-is-ignored.md) | a second `base` is ignored | fixed |
 | [323](323-a-loop-checks-the-wrong-base.md) | after a restore, a loop checks and clips its move against the wrong base | open |
 | [324](324-a-handed-base-outvotes-the-others.md) | newcomers erase the outer momentum | open |
-| [325](325-small-moves-are-dropped.md) | small moves are dropped in every round | open |
-| [326](326-a-tensor-named-like-a-variance.md) | a trained tensor with `var` in its name never leaves zero | open |
+| [325](325-small-moves-are-dropped.md) | small moves are dropped in every round | partly fixed |
+| [326](326-a-tensor-named-like-a-variance.md) | a trained tensor with `var` in its name never leaves zero | partly fixed |
 | [327](327-first-values-that-differ.md) | a new shape whose first values differ ends the model | open |
 | [328](328-two-rounds-pass-the-step-bound.md) | two rounds' training passes the step bound at every start | open |
 | [329](329-newcomers-never-get-the-base.md) | newcomers who are half of each round never get the base | open |
@@ -341,8 +341,8 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [332](332-a-failed-read-deletes-a-base.md) | one failed read makes a bank delete its base | fixed |
 | [333](333-an-unread-note-frees-a-base.md) | an unreadable note lets `fetch` delete the base in use | fixed |
 | [334](334-an-interrupted-gift.md) | an interrupted snapshot counts as given | fixed |
-| [335](335-small-frozen-tensors-get-noise.md) | small frozen tensors get noise | open |
-| [336](336-a-tight-tolerance-and-large-weights.md) | a tight tolerance is missed for large weights | open |
+| [335](335-small-frozen-tensors-get-noise.md) | small frozen tensors get noise | fixed |
+| [336](336-a-tight-tolerance-and-large-weights.md) | a tight tolerance is missed for large weights | fixed |
 | [337](337-a-corrupt-object-stays.md) | One corrupt bit spoils every later encrypted backup, and `--keep` deletes the last good one | fixed |
 | [338](338-a-backup-lacks-the-model.md) | A backup after a new shape lacks the model, says nothing, and replaces the good one | fixed |
 | [339](339-a-backup-without-the-keepers.md) | A backup that cannot reach the keepers succeeds without the model | fixed |

@@ -56,16 +56,37 @@ def test_a_move_from_a_lost_round_is_refused_if_the_bank_lacks_that_base(tmp_pat
             forgetful.submit({"w": START["w"] + 0.3}, round=100, after=2, weight=1, wait=PATIENCE_S)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 325")
 def test_small_moves_of_a_row_add_up() -> None:
     first, moving = np.full((64, 16), 1e-3, np.float32), np.arange(64) % 8 != 0
     base = {"embedding": first, "bias": np.zeros(512, np.float32)}
     with cluster_of(base) as cluster:
         bank = cluster.banks()[0]
         step = (bank.error_bound / 100 * moving[:, None]).astype(np.float32)
-        for round in 1, 2:
+        for round in 1, 2, 3:
             base = play(bank, round, base | {"embedding": base["embedding"] + step})
     assert (base["embedding"] != first)[moving].any(axis=1).all()
+
+
+def test_what_a_name_suggests_holds_only_while_the_weights_bear_it_out() -> None:
+    zeros, table = np.zeros(20_000, np.float32), np.linspace(0, 0.1, 20_000, dtype=np.float32).reshape(20, -1)
+    start = {"raw_variance": zeros, "variance": zeros, "lm_head.weight": table, "wte.weight": table}
+    with cluster_of(start) as cluster:
+        bank = cluster.banks()[0]
+        moves = {"raw_variance": -2e-5, "variance": 1e-9, "lm_head.weight": 0.01, "wte.weight": 0.01}
+        base = play(bank, 1, {name: start[name] + np.float32(move) for name, move in moves.items()})
+        assert base["raw_variance"].mean() == pytest.approx(-2e-5, rel=0.1)
+        assert base["variance"].min() >= 0
+        assert (base["wte.weight"] == base["lm_head.weight"]).all()
+        base = play(bank, 2, base | {"wte.weight": base["wte.weight"] + np.float32(1e-5)})
+        assert (base["wte.weight"] - base["lm_head.weight"]).mean() == pytest.approx(1e-5, rel=0.1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of bug 326")
+def test_whole_weights_that_are_named_like_a_variance_leave_zero() -> None:
+    zeros = np.zeros(20_000, np.float32)
+    with sealedsum.local_cluster({"raw_variance": zeros}, banks=1, max_weight=1) as cluster:
+        bank = cluster.banks()[0]
+        assert play(bank, 1, {"raw_variance": zeros - 1e-15})["raw_variance"].mean() < 0
 
 
 @pytest.mark.xfail(strict=True, raises=sealedsum.SealedSumError, reason="bug 327")
@@ -89,14 +110,14 @@ def test_one_operator_cannot_turn_the_outer_optimizer_off(tmp_path: Path) -> Non
             play(cluster.banks()[0], 2, {"w": base["w"] + 0.1})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 336")
-def test_a_tight_tolerance_holds_for_large_weights() -> None:
-    start = {"w": np.full(600, 900, np.float32)}
-    with cluster_of(start, banks=2, step_bound=0.001, tolerance=1e-6) as cluster:
-        for bank, move in zip(cluster.banks(), [0, 2**-14], strict=True):
-            bank.submit({"w": start["w"] + move}, round=1, after=0, weight=1)
-        result = bank.fetch(1, wait=PATIENCE_S).tensors["w"]
-    assert abs(float(result[0]) - (900 + 2**-15)) <= 1e-6
+def test_a_weight_may_move_only_where_float32_can_keep_the_tolerance() -> None:
+    start = {"large": np.linspace(800, 900, 600, dtype=np.float32)} | START
+    with cluster_of(start, step_bound=0.001, tolerance=1e-6) as cluster:
+        bank = cluster.banks()[0]
+        with pytest.raises(sealedsum.BadUpdate, match="coarser tolerance"):
+            play(bank, 1, start | {"large": start["large"] + 2**-14})
+        result = play(bank, 1, start | {"w": start["w"] + 2**-14})
+    assert np.abs(result["w"] - (0.5 + 2**-14)).max() <= 1e-6
 
 
 @pytest.mark.xfail(strict=True, raises=sealedsum.Stale, reason="bug 463")

@@ -12,6 +12,9 @@ import (
 
 // Moves works out how far training has moved each weight.
 type Moves struct {
+	// LargestMoved may be lowered to that of a plan, before any moves are noted.
+	LargestMoved float32
+
 	start  model.Source[float32]
 	layout model.Layout
 	spans  []span
@@ -43,7 +46,7 @@ func (e extreme) or(other extreme) extreme {
 
 // NewMoves is for weights that were trained from start. typeOf names the safetensors type in which a tensor was held.
 func NewMoves(start model.Source[float32], l model.Layout, typeOf func(tensor string) string) *Moves {
-	m := &Moves{start: start, layout: l, spans: spansOf(l)}
+	m := &Moves{LargestMoved: plan.LargestMoved, start: start, layout: l, spans: spansOf(l)}
 	for _, s := range m.spans {
 		m.types = append(m.types, typeOf(s.name))
 	}
@@ -73,7 +76,7 @@ func (m *Moves) mayMatter(moves, trained []float32, first int) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	mayBeLongest := m.longest.or(extreme{math.Float32bits(move), first}) != m.longest
-	return move != 0 && (mayBeLongest || !(weight < plan.LargestMoved))
+	return move != 0 && (mayBeLongest || !(weight < m.LargestMoved))
 }
 
 func extremesOf(moves, trained []float32, first int) (longest, heaviest extreme) {
@@ -130,10 +133,14 @@ func (m *Moves) Check(bound float64) error {
 	case m.negative != "":
 		return fmt.Errorf("tensor %q is named like a variance, and has a negative value: rename it, or keep it at the bank",
 			m.negative)
-	case m.heaviest.value() >= plan.LargestMoved:
+	case m.heaviest.value() >= m.LargestMoved:
 		t, at = m.layout.Locate(m.heaviest.position)
-		return fmt.Errorf("tensor %q has moved to a size of %v at %v, and from %d on float32 is too coarse for a step: "+
-			"keep the tensor at the bank, or do not train it", t.Name, m.heaviest.value(), at, plan.LargestMoved)
+		advice := "keep the tensor at the bank, or do not train it"
+		if m.heaviest.value() < plan.LargestMoved {
+			advice = "ask for a coarser tolerance, " + advice
+		}
+		return fmt.Errorf("tensor %q has moved to a size of %v at %v, and from %v on float32 is too coarse for a step: %s",
+			t.Name, m.heaviest.value(), at, m.LargestMoved, advice)
 	}
 	return nil
 }

@@ -92,9 +92,10 @@ func stopAtZero(steps, variances []float32) {
 }
 
 // Finish comes after every cell's step. It makes tied tensors equal again, since each has had noise of its own.
-func (s *Stepper) Finish() error {
+// It changes no tensor that a bank has disputed.
+func (s *Stepper) Finish(disputed ...string) error {
 	p := s.plan
-	if err := s.layout.RaiseVariances(s.to, p.ErrorBound, p.HalfError); err != nil || !p.HalfError {
+	if err := s.layout.RaiseVariances(s.to, p.ErrorBound, p.HalfError, disputed...); err != nil || !p.HalfError {
 		return err
 	}
 	gain := 1.0
@@ -105,5 +106,5 @@ func (s *Stepper) Finish() error {
 	if s.to.HasMomentum {
 		speeds = draftMomentum{s.to}
 	}
-	return s.layout.Retie(s.to, speeds, p.ErrorBound, gain)
+	return s.layout.Retie(s.to, speeds, p.ErrorBound, gain, disputed...)
 }

@@ -19,11 +19,30 @@ var (
 	errWholeWeights = errors.New("this key is not for differences from a base")
 )
 
-// Rows says where a model's rows and blocks are.
-type Rows = model.Rows
+// Rows says where a model's rows and blocks are. For one update or one sum, it also has the disputed tensors:
+// those that are taken for a variance or a tied copy, and that a bank's weights show to be none.
+type Rows struct {
+	*model.Rows
+	disputed sync.Map
+}
 
 // NewRows returns the rows of a layout.
-func NewRows(l model.Layout) *Rows { return model.NewRows(l) }
+func NewRows(l model.Layout) *Rows { return &Rows{Rows: model.NewRows(l)} }
+
+// Dispute comes before an update is encrypted.
+func (r *Rows) Dispute(tensors ...string) {
+	for _, name := range tensors {
+		r.disputed.Store(name, true)
+	}
+}
+
+// Disputed returns what any bank has disputed, once a sum has been decrypted.
+func (r *Rows) Disputed() (tensors []string) {
+	for name := range r.disputed.Range {
+		tensors = append(tensors, name.(string))
+	}
+	return tensors
+}
 
 // MoveError is the largest move of one ciphertext, which is beyond the step bound or is not a number.
 type MoveError struct {
@@ -92,7 +111,8 @@ func (e *Encryptor) EncryptMoves(dst []byte, index int, rows *Rows, moves, base 
 	e.round.narrowProduct(w, index, e.narrowKey)
 	narrow.Encode(w.body[:], moves, p.Scale*float64(e.weight))
 	clear(w.body[len(moves):])
-	raiseFlags(p, w.body[p.ValuesPerCiphertext:narrow.Degree-plan.DifferenceCheckSlots], movements, random)
+	flags := flagged{p, rows, e.round.number, first, base}
+	flags.raise(w.body[p.ValuesPerCiphertext:narrow.Degree-plan.DifferenceCheckSlots], movements, moves, random)
 	w.body.AddNoise(random.fill, &w.coins)
 	w.body.Conceal(&w.product, uint32(p.Residue.Primes[0]))
 	k.params.PackWords(dst, w.body[:])
@@ -132,8 +152,8 @@ func (d *Decryptor) DecryptSteps(steps []float32, index int, rows *Rows, shrunk 
 		return fmt.Errorf("ciphertext %d: %w", index, ErrWrongSum)
 	}
 	values := w.values[:len(steps)]
-	obeyFlags(p, w.values[p.ValuesPerCiphertext:], rows.Blocks(index*p.ValuesPerCiphertext, len(steps)),
-		values, base, d.noise)
+	flags := flagged{p, rows, d.round.number, index * p.ValuesPerCiphertext, base}
+	flags.obey(w.values[p.ValuesPerCiphertext:], values, d.noise)
 	if bound := float32(p.Bound); !areWithin(values, bound) {
 		for i, v := range values {
 			values[i] = max(-bound, min(v, bound))

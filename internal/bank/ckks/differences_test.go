@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
@@ -233,5 +234,87 @@ func BenchmarkDifferences(b *testing.B) {
 		}
 		run("encrypt", func() error { return m.encrypt(a.sum, m.NewEncryptor("a", 1), steps) })
 		run("decrypt", func() error { return m.decrypt(steps, m.NewDecryptor(a.banks), a.shrunk) })
+	}
+}
+
+// Bug 325. A flag of one slot is missed once in 10,000 times, which is why these tests go by many.
+func TestSmallMovesCountBesideValuesThatNobodyMoves(t *testing.T) {
+	for name, c := range map[string]struct {
+		row, rounds int
+		base        float32
+		isTrained   func(i int) bool
+	}{
+		"short rows":    {16, 1, 1, func(i int) bool { return i/16%8 != 0 }},
+		"pairs":         {2, 1, 1, func(i int) bool { return i/2%3 != 0 }},
+		"rows of zeros": {8, 1, 0, func(i int) bool { return i/8%2 != 0 }},
+		"single zeros":  {16, 128, 0, func(i int) bool { return i%2 != 0 }},
+	} {
+		const count = 48_000
+		m := newMovers(plan.Request{}, model.Layout{{Name: "w", Shape: []int{count / c.row, c.row}}}, 1, 3)
+		m.base = slices.Repeat([]float32{c.base}, count)
+		moves, trained := make([]float32, count), 0.0
+		for i := range moves {
+			if c.isTrained(i) {
+				moves[i], trained = 2e-5, trained+1
+			}
+		}
+		hasMoved, sum := map[int]bool{}, 0.0
+		for n := range min(c.rounds, m.key.plan.ValuesPerCiphertext/m.key.plan.ZeroFlags+1) {
+			m.Round = m.key.Round(uint64(1 + n))
+			_, steps := m.play(t, func(bank int, _ plan.Plan) []float32 { return [][]float32{moves, make([]float32, count)}[bank] })
+			for i, step := range steps {
+				if step != 0 && !c.isTrained(i) {
+					t.Fatalf("%s: value %d drifts by %g", name, i, step)
+				} else if step != 0 {
+					hasMoved[i], sum = true, sum+float64(step)
+				}
+			}
+		}
+		if float64(len(hasMoved)) < 0.98*trained || c.rounds == 1 && math.Abs(sum/trained/5e-6-1) > 0.1 {
+			t.Errorf("%s: %d of %v values have moved, by a mean of %g", name, len(hasMoved), trained, sum/trained)
+		}
+	}
+}
+
+// Bugs 300 and 326.
+func TestOneBankCanDisputeATensor(t *testing.T) {
+	l := model.Layout{{Name: "a.var", Shape: []int{20_000}}, {Name: "b.var", Shape: []int{20_000}}}
+	m := newMovers(plan.Request{}, l, 1, 1000)
+	m.play(t, func(bank int, p plan.Plan) []float32 {
+		if m.rows = NewRows(l); bank == 0 {
+			m.rows.Dispute("b.var")
+		}
+		return make([]float32, p.Parameters)
+	})
+	if got := m.rows.Disputed(); !slices.Equal(got, []string{"b.var"}) {
+		t.Errorf("the sum disputes %q", got)
+	}
+}
+
+// Bug 335.
+func TestTinyTensorsThatNobodyMovesGetNoNoise(t *testing.T) {
+	var l model.Layout
+	for i := range 300 {
+		l = append(l, model.Tensor{Name: fmt.Sprint(1000 + i), Shape: []int{16}})
+	}
+	m := newMovers(plan.Request{Tolerance: 4e-5}, l, 1, 49, 50)
+	_, steps := m.play(t, func(int, plan.Plan) []float32 {
+		return append(make([]float32, 1600), slices.Repeat([]float32{0.1}, 3200)...)
+	})
+	if !areZero(steps[:1600]) {
+		t.Error("frozen tensors drift")
+	}
+}
+
+func TestAZeroNeedNotWaitForItsTurn(t *testing.T) {
+	if knownbug.Stands(t, "the rest of bug 325", "trained zeros have moved") {
+		return
+	}
+	const count = 48_000
+	m := newMovers(plan.Request{}, model.Flat(count), 1, 1)
+	clear(m.base)
+	_, steps := m.play(t, func(int, plan.Plan) []float32 { return slices.Repeat([]float32{0, 5e-6}, count/2) })
+	if moved := slices.DeleteFunc(steps, func(step float32) bool { return step == 0 }); len(moved) < 0.49*count {
+		t.Errorf("only %d of %d trained zeros have moved", len(moved), count/2)
 	}
 }

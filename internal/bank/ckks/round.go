@@ -24,7 +24,8 @@ const (
 
 // Round is a key's use in one round. It is safe for concurrent use.
 type Round struct {
-	key *Key
+	key    *Key
+	number uint64
 	// context goes into everything that is derived for the round, so that no two rounds
 	// share a key or a mask. It has the key's id, which differs between plans and models.
 	context []byte
@@ -33,7 +34,7 @@ type Round struct {
 
 // Round returns the key's use in a round.
 func (k *Key) Round(number uint64) *Round {
-	return &Round{key: k, context: slices.Concat(k.id[:], bigEndian(0), bigEndian(number))}
+	return &Round{key: k, number: number, context: slices.Concat(k.id[:], bigEndian(0), bigEndian(number))}
 }
 
 func bigEndian(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }

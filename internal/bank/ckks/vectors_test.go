@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
@@ -158,6 +159,7 @@ func TestDocumentedVectorOfDifferences(t *testing.T) {
 		keyVector
 		Shapes               [][]int
 		Nonce, Flags, Digest string
+		Singles              string
 		Key, Product, Upload []uint64
 		Limit                int64
 		Steps                []float32
@@ -195,6 +197,15 @@ func TestDocumentedVectorOfDifferences(t *testing.T) {
 		flags += map[bool]string{false: "0", true: "1"}[m.raises(&k.plan)]
 	}
 	wantField(t, "flags", flags, v.Flags)
+	finer, singles := k.plan, make([]byte, 90+310)
+	finer.RowFlags, finer.ZeroFlags = 90, 310
+	f := flagged{&finer, NewRows(layout), r.number, v.Index * each, base}
+	for i, isRaised := range f.singleFlags(moves) {
+		if isRaised {
+			singles[i] = 1
+		}
+	}
+	wantField(t, "singles", fmt.Sprintf("%x", sha256.Sum256(singles)), v.Singles)
 	must.Do(d.DecryptSteps(steps, v.Index, NewRows(layout), must.Get(k.params.Shrink(upload, v.Weight)), base))
 	wantField(t, "steps", steps[1499:1503], v.Steps)
 	digest := sha256.Sum256(model.Memory(steps))

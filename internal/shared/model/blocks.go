@@ -16,7 +16,11 @@ const (
 // the blocks that it has moved. Rows is immutable.
 type Rows struct{ tensors []rowsOfTensor }
 
-type rowsOfTensor struct{ first, end, row, block int }
+type rowsOfTensor struct {
+	first, end, row, block int
+	name                   string
+	isSensitive            bool
+}
 
 // NewRows returns the rows of a layout. They lie along a tensor's first axis that is longer than 1.
 func NewRows(l Layout) *Rows {
@@ -32,7 +36,8 @@ func NewRows(l Layout) *Rows {
 				break
 			}
 		}
-		r.tensors = append(r.tensors, rowsOfTensor{first, first + n, row, (leastBlock + row - 1) / row * row})
+		block := (leastBlock + row - 1) / row * row
+		r.tensors = append(r.tensors, rowsOfTensor{first, first + n, row, block, t.Name, t.isSensitiveToNoise()})
 		first += n
 	}
 	return r
@@ -52,12 +57,27 @@ type Block struct {
 	start, row int // start is where the whole block begins, which may be before the range
 }
 
+// within returns the tensors that count values from first on touch.
+func (r *Rows) within(first, count int) []rowsOfTensor {
+	from := sort.Search(len(r.tensors), func(i int) bool { return r.tensors[i].end > first })
+	to := sort.Search(len(r.tensors), func(i int) bool { return r.tensors[i].first >= first+count })
+	return r.tensors[from:to]
+}
+
+// Sensitive names those of them that are taken for a variance, or for a copy of another tensor.
+func (r *Rows) Sensitive(first, count int) (names []string) {
+	for _, t := range r.within(first, count) {
+		if t.isSensitive {
+			names = append(names, t.name)
+		}
+	}
+	return names
+}
+
 // Blocks yields the blocks of count values from first on.
 func (r *Rows) Blocks(first, count int) iter.Seq[Block] {
 	return func(yield func(Block) bool) {
-		i := sort.Search(len(r.tensors), func(i int) bool { return r.tensors[i].end > first })
-		for ; i < len(r.tensors) && r.tensors[i].first < first+count; i++ {
-			t := r.tensors[i]
+		for _, t := range r.within(first, count) {
 			start, end := t.first+max(first-t.first, 0)/t.block*t.block-first, min(t.end-first, count)
 			for ; start < end; start += t.block {
 				if !yield(Block{max(start, 0), min(start+t.block, end), start, t.row}) {
@@ -78,18 +98,38 @@ func (b Block) Rows(yield func(from, to int) bool) {
 }
 
 // MostBlocks is the most blocks that any run of count values touches.
-func (r *Rows) MostBlocks(count int) (most int) {
-	var ends []int // of the blocks that a run can touch together with the newest
+func (r *Rows) MostBlocks(count int) int {
+	return r.mostParts(count, func(t rowsOfTensor) int { return t.block })
+}
+
+// MostRows is the most rows that any run of count values touches, plus the most [Rows.Sensitive] tensors.
+func (r *Rows) MostRows(count int) int {
+	wholeIfSensitive := func(t rowsOfTensor) int {
+		if t.isSensitive {
+			return t.end - t.first
+		}
+		return 0
+	}
+	return r.mostParts(count, func(t rowsOfTensor) int { return t.row }) + r.mostParts(count, wholeIfSensitive)
+}
+
+// mostParts cuts each tensor into parts of some size, or passes over it if that is 0.
+func (r *Rows) mostParts(count int, sizeIn func(rowsOfTensor) int) (most int) {
+	var ends []int // of the parts that a run can touch together with the newest
 	at := 0
 	for _, t := range r.tensors {
-		// A long tensor's middle has nothing new, so whole blocks of it are left out.
-		n := t.end - t.first
-		n -= max(n/t.block-count/t.block-3, 0) * t.block
-		for ; n > 0; n -= t.block {
+		n, size := t.end-t.first, sizeIn(t)
+		if size == 0 {
+			at += n
+			continue
+		}
+		// A long tensor's middle has nothing new, so whole parts of it are left out.
+		n -= max(n/size-count/size-3, 0) * size
+		for ; n > 0; n -= size {
 			for len(ends) > 0 && at-ends[0]+2 > count {
 				ends = ends[1:]
 			}
-			at += min(n, t.block)
+			at += min(n, size)
 			ends = append(ends, at)
 			most = max(most, len(ends))
 		}

@@ -11,9 +11,13 @@ import (
 
 // IsSensitiveToNoise reports whether the model shares a variance or a tied pair.
 func (l Layout) IsSensitiveToNoise() bool {
-	isSensitive := func(t Tensor) bool { return t.TiedTo != "" || varianceName.MatchString(t.Name) }
-	return !l.Summed() && slices.ContainsFunc(l.Shared(), isSensitive)
+	return !l.Summed() && slices.ContainsFunc(l.Shared(), Tensor.isSensitiveToNoise)
 }
+
+func (t Tensor) isSensitiveToNoise() bool { return t.TiedTo != "" || t.IsNamedLikeAVariance() }
+
+// IsNamedLikeAVariance is a guess, which a bank's weights may show to be wrong.
+func (t Tensor) IsNamedLikeAVariance() bool { return varianceName.MatchString(t.Name) }
 
 func isRunningVariance(name string) bool { return isStatistic(name) && varianceName.MatchString(name) }
 
@@ -41,9 +45,10 @@ func (l Layout) RemoveImpossibleNoise(averages Vector[float32], errorBound float
 }
 
 // RaiseVariances is the part of [Layout.RemoveImpossibleNoise] that is about variances.
-func (l Layout) RaiseVariances(averages Vector[float32], errorBound float64, hasRoom bool) error {
+// It passes over the disputed tensors, in which some bank has a negative value.
+func (l Layout) RaiseVariances(averages Vector[float32], errorBound float64, hasRoom bool, disputed ...string) error {
 	for first, t := range l.Placed() {
-		if isRunningVariance(t.Name) || hasRoom && isPlainVariance(t.Name) {
+		if (isRunningVariance(t.Name) || hasRoom && isPlainVariance(t.Name)) && !slices.Contains(disputed, t.Name) {
 			if _, err := adjust(averages, []int{first}, t.Parameters(), errorBound, raiseToZero); err != nil {
 				return err
 			}
@@ -54,9 +59,10 @@ func (l Layout) RaiseVariances(averages Vector[float32], errorBound float64, has
 
 // Retie is the part that is about ties, for weights that have taken a step of gain times an average move.
 // A pair that is still tied gets one momentum too, so that no noise gathers there. The momentum may be nil.
-func (l Layout) Retie(weights, momentum Vector[float32], errorBound, gain float64) error {
+// It passes over the disputed tensors, which some bank does not have tied.
+func (l Layout) Retie(weights, momentum Vector[float32], errorBound, gain float64, disputed ...string) error {
 	equalize := makeEqual(0x1p-23) // The error bound is that of a move, and leaves out the rounding of its weight.
-	for name, starts := range l.ties() {
+	for name, starts := range l.ties(disputed...) {
 		leader, _ := l.find(name)
 		isTied, err := adjust(weights, starts, leader.Parameters(), gain*errorBound, equalize)
 		if isTied && momentum != nil {
@@ -99,10 +105,10 @@ func adjust(v Vector[float32], starts []int, length int, most float64, change ch
 
 // ties returns the positions of each group of tied tensors, by the name of its first.
 // A tensor is in one group at most, so it moves only once.
-func (l Layout) ties() map[string][]int {
+func (l Layout) ties(disputed ...string) map[string][]int {
 	starts, groups := l.starts(), map[string][]int{}
 	for first, t := range l.Placed() {
-		if leader, _ := l.find(t.TiedTo); t.TiedTo != "" && leader.canLead(t) {
+		if leader, _ := l.find(t.TiedTo); t.TiedTo != "" && leader.canLead(t) && !slices.Contains(disputed, t.Name) {
 			groups[leader.Name] = append(groups[leader.Name], first)
 		}
 	}

@@ -41,11 +41,17 @@ def uniform(data: bytes) -> list[int]:
 
 
 class Differences:
-    """One key in one round, for shared tensors of these shapes."""
+    """One key in one round, for shared tensors of these shapes, of which none is sensitive."""
 
     def __init__(self, key: Key, round: int, shapes: Sequence[Sequence[int]]):
         self.use, self.plan, self.format, self.shapes = Profile(key, round), key.plan, key.format, shapes
         self.each: int = key.plan["values_per_ciphertext"]
+        self.row_flags: int = key.plan.get("row_flags", 0)
+        self.round, self.zero_flags = round, key.plan.get("zero_flags", 0)
+
+    @property
+    def in_turn(self) -> list[int]:
+        return [(self.round * self.zero_flags + j) % self.each for j in range(self.zero_flags)]
 
     def upload_key(self, sender: Contributor) -> list[int]:
         subject = sender.nonce + u64(sender.weight) + sender.bank.encode()
@@ -81,6 +87,12 @@ class Differences:
             raise ValueError("some zeros would drift")
         return [any(things) for things in moved]
 
+    def single_flags(self, index: int, moves: Floats, base: Floats) -> list[bool]:
+        rows = [row for block in self.blocks(index) for row in block]
+        of_rows = [bool(moves[row].any() if base[row].any() else moves[row].all()) for row in rows]
+        of_zeros = [i < len(base) and base[i] == 0 and moves[i] != 0 for i in self.in_turn]
+        return (of_rows + [False] * self.row_flags)[: self.row_flags] + of_zeros
+
     def encrypt_one(self, index: int, moves: Floats, base: Floats, sender: Contributor) -> Polynomial:
         if not np.all(np.abs(moves) <= np.float32(self.plan["bound"])):
             raise ValueError("a move is NaN or beyond the bound")
@@ -88,6 +100,7 @@ class Differences:
         message += [0] * (self.each - len(moves))
         for is_raised in self.flags(index, moves, base):
             message += [secrets.randbelow(Q) if is_raised else 0 for _ in range(self.plan["flag_slots"])]
+        message += [secrets.randbelow(Q) if up else 0 for up in self.single_flags(index, moves, base)]
         pairs, p = (
             zip(message + [0] * CHECK_SLOTS, self.product(index, [sender]), strict=True),
             self.format.modulus,
@@ -108,16 +121,19 @@ class Differences:
         t = np.array([signed((body << 25 - bits) + divide(y << 25, Q), 25) for body, y in pairs])
         is_small = np.abs(t) <= self.limit(len(banks))
         require(bool(is_small[-CHECK_SLOTS:].all()), "a check slot is off")
-        is_down = (
-            is_small[self.each : -CHECK_SLOTS].reshape(-1, 2, self.plan["flag_slots"]).all(axis=2).tolist()
-        )
+        singles = self.each + 2 * self.plan["flagged_blocks"] * self.plan["flag_slots"]
+        is_down = is_small[self.each : singles].reshape(-1, 2, self.plan["flag_slots"]).all(axis=2).tolist()
+        of_rows, of_zeros = iter(~is_small[singles:][: self.row_flags]), ~is_small[singles + self.row_flags :]
+        kept = {place: t[place] for j, place in enumerate(self.in_turn) if of_zeros[j] and base[place] == 0}
         for n, block in enumerate(self.blocks(index)):
             for_rows, for_zeros = is_down[n % len(is_down)]
             for row in block:
-                if for_rows and is_small[row].all():
+                is_raised = next(of_rows, False)
+                if for_rows and not is_raised and is_small[row].all():
                     t[row] = 0
-                if for_zeros:
+                if for_zeros and (base[row].any() or not is_raised):
                     t[row][is_small[row] & (base[row] == 0)] = 0
+        t[list(kept)] = list(kept.values())
         unit, bound = (
             np.float32(Q / 2**25 / (self.plan["scale"] * total_weight(banks))),
             np.float32(self.plan["bound"]),

@@ -116,10 +116,12 @@ def test_differences() -> None:
     moves = (((j >= 1500) & (j < 3500) & ((j >= 2500) | (j % 3 != 0))) / 4096).astype(np.float32)
     upload = use.encrypt_one(index, moves, base, sender)
     steps = use.decrypt_one(index, shrink(key.format, [upload], 1, key.format.body_bits), base, [sender])
+    use.row_flags, use.zero_flags = 90, 310
     got = {
         "key": use.upload_key(sender)[:2],
         "product": use.product(index, [sender])[:2],
         "upload": upload[:2],
+        "singles": hashlib.sha256(bytes(map(int, use.single_flags(index, moves, base)))).hexdigest(),
         "flags": "".join(str(int(flag)) for flag in use.flags(index, moves, base)),
         "limit": use.limit(1),
         "steps": [float(str(step)) for step in steps[1499:1503]],
