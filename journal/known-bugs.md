@@ -109,7 +109,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [99](bugs/99-banks-programs-after-a-restore.md) | A restore with moved nodes, old kits or as root strands programs | Open: no time |
 | [210](bugs/210-waiting-for-signatures-that-no-node-has.md) | A round without signatures holds up drains and backups | Open: no time |
 | [190](bugs/190-one-site-ends-a-flare-job.md) | A silent site holds up Flower or FLARE for an hour | Open: no time |
-| K41 | Punctual banks are left out under load | Open: no time |
+| K41 | Punctual banks are left out under load | Fixed: [423](bugs/423-saturated-nodes-leave-banks-out.md) |
 | [277a](bugs/277-a-forged-deadline.md) | A node opens a round early, and punctual banks are refused | Partly fixed ([277](bugs/277-a-forged-deadline.md)): `TestARoundThatOpensBeforeItsCadenceClosesNoSooner`. Open if an honest node was away at an opening |
 | [305](bugs/305-a-repeated-recover-names-a-sound-node.md) | A repeated `recover` advises `--gone` for a sound node | Fixed: `a-power-cut-with-one-dead-node.txtar` |
 | [200](bugs/200-a-burst-starves-the-ledger.md) | A rush of banks gets fewer receipts than a queue | Open: no time |
@@ -118,7 +118,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K44 | Receipts are slow on separate machines | No bug: a missed speed target |
 | K45 | Saturated nodes are slow to publish | No bug: a missed speed target |
 | [115](bugs/115-a-link-that-freezes.md) | A frozen link makes a bank send its pieces again | Open: no time |
-| K46 | A short outage counts towards the deadline | Open: no time |
+| K46 | A short outage counts towards the deadline | Fixed: [424](bugs/424-a-short-outage-leaves-banks-out.md) |
 | K47 | Receipts stop until a dead node is marked down | No bug: a wait that ends by itself |
 | K48 | Some models that used to run are refused | No bug: each refusal prevents a wrong model |
 | [303](bugs/303-a-checkpoint-lacks-trained-tensors.md) | A checkpoint that lacks a trained tensor costs the steps since the last round | Limit: those steps were never saved |
@@ -157,7 +157,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K59 | The simulated operator can hide a stall | Open: no time |
 | K60 | No seeds and no check of the promises ran on the final code | Open: no time |
 | K61 | Six tests assert their bugs | Open: no time |
-| K62 | The workload `harrowgate` has no limits | Open: no time |
+| K62 | The workload `harrowgate` has no limits | Fixed: it may leave out no bank. It has not been run with that limit |
 | K63 | Five planted bugs get only aimed seeds | Open: no time |
 | K64 | The rollback workload no longer meets bug 7 | Open: no time |
 | K65 | The voter's zone preference had no failing test first | Partly fixed ([313](bugs/313-sites-in-turn-stop-the-ledger.md)): `TestMoves`. That preference was replaced, with failing cases first. Its second reading is open |

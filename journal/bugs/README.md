@@ -429,8 +429,8 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [420](420-a-cut-keeps-retired-pieces.md) | A cut between two sites keeps retired pieces | open |
 | [421](421-busy-holders-are-taken-for-absent.md) | Busy key holders are taken for absent | fixed |
 | [422](422-a-full-link-into-the-cluster.md) | Behind one full link, no bank gets a receipt in time | open |
-| [423](423-saturated-nodes-leave-banks-out.md) | Saturated or killed nodes leave punctual banks out | open |
-| [424](424-a-short-outage-leaves-banks-out.md) | A short outage leaves punctual banks out | open |
+| [423](423-saturated-nodes-leave-banks-out.md) | Saturated or killed nodes leave punctual banks out | fixed |
+| [424](424-a-short-outage-leaves-banks-out.md) | A short outage leaves punctual banks out | fixed |
 | [425](425-healed-reads-wait-for-deleted-pieces.md) | A replica whose reads have healed waits for deleted pieces | open |
 | [426](426-a-model-is-removed-during-a-pause.md) | A node that is away during `model remove` exits | fixed |
 | [427](427-a-holder-never-catches-up.md) | A key holder on a modest link never catches up | fixed |

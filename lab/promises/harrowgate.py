@@ -177,8 +177,9 @@ def count_overloaded(f):
 def judge_burst(f, deadline, stragglers, receipts, closed, times):
     peak = max(node["health"]["peak_rss_bytes"] for node in f.status()["nodes"]) / 1e6
     print(f"  it said `overloaded` {count_overloaded(f):.0f} times, and the largest node took {peak:.0f} MB")
+    # Past the deadline it stays open only while banks that had to wait get in, and for one more at most.
     expect(
-        deadline <= closed <= max(deadline, times[19]) + 10,
+        deadline <= closed <= max(min(max(deadline, times[-1]), 2 * deadline), times[19]) + 10,
         f"due after {deadline} s, closed after {closed} s",
     )
     expect(peak < 1000, f"a node with a buffer of 64 MB took {peak:.0f} MB")

@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,6 +24,8 @@ type timed struct {
 	stops  map[round.NodeName]func()
 	// lies changes the age that a node tells others.
 	lies map[round.NodeName]time.Duration
+	// tellsAccounts is off in tests of the round's age alone.
+	tellsAccounts atomic.Bool
 }
 
 // absence takes some nodes away, and returns what brings them back.
@@ -82,6 +85,9 @@ func (x *timed) run(n *node) {
 		h := &api.Health{Round: number, RoundAge: age + x.lies[n.self], Overdue: n.Overdue()}
 		if state, _ := n.View.State(); x.lies[n.self] > 0 {
 			h.Overdue = must.Get(state.SignOverdue(n.Signer, number))
+		}
+		if x.tellsAccounts.Load() {
+			h.Account = n.Account()
 		}
 		return h
 	})

@@ -17,11 +17,15 @@ func (s *Server) admit(c *call, n round.Number, token string, work func() error)
 	if _, err := s.Node.View.Current(); err != nil {
 		return "", err
 	}
+	defer s.Node.Control.KeepWaiting(n, c.bank())()
 	wantsPulses := c.URL.Query().Get("pulse") == "1"
 	admitted, err := s.Admission.Admit(c.Context(), admission.Visit{
 		Bank: c.bank(), Token: token,
 		Round: func() admission.Round { return admission.UploadIn(s.state(), n, s.Admission.Self, c.bank()) },
 		Pulse: func(p api.Pulse) error {
+			if s.Admission.Room() <= 0 {
+				s.Node.Control.NoteCrowd()
+			}
 			err := s.checkWorthWaiting()
 			if err == nil && wantsPulses {
 				c.sendPulse(p)

@@ -74,14 +74,18 @@ func (s *Server) acceptRun(c *call) (_ []record.Ack, err error) {
 	if err != nil {
 		return nil, err
 	}
+	defer s.Node.Control.HearRun(c.round, announced.headers)()
+	endWait := s.Node.Control.KeepWaiting(c.round, c.bank())
 	lease, err := s.acquire(c, admission.Request{
 		Use: admission.BankPiece, Bytes: int(c.ContentLength), Sizes: announced.sizes,
 	})
+	endWait()
 	if err != nil {
 		return nil, err
 	}
 	defer func() { lease.Done(err) }()
 	run, err := s.readRun(c, announced, lease)
+	defer s.Node.Control.KeepWaiting(c.round, c.bank())()
 	if err == nil {
 		err = lease.Work(c.Context(), s.Node.Ingest.SecondReplica(c.round, c.bank(), announced.headers[0].Shard))
 	}
@@ -109,6 +113,7 @@ func (s *Server) copyPiece(c *call) error {
 	if err != nil {
 		return err
 	}
+	defer s.Node.Control.HearRun(c.round, announced.headers)()
 	stored := s.Admission.NoteCopy(announced.headers[0].Bank, s.loadOf(c.round), announced.sizes[0])
 	ack, err := s.Node.Ingest.KeepCopy(c.Context(), run)
 	stored(err == nil)
@@ -118,6 +123,7 @@ func (s *Server) copyPiece(c *call) error {
 // ackAgain reads the piece from the disk and copies it to a second replica, so
 // it costs as much as a piece from the network.
 func (s *Server) ackAgain(c *call) error {
+	defer s.Node.Control.KeepWaiting(c.round, c.bank())()
 	lease, err := s.acquire(c, admission.Request{Use: admission.BankPiece, Bytes: s.pieceSize(c)})
 	if err != nil {
 		return err
@@ -210,10 +216,12 @@ func (s *Server) readRun(c *call, announced *announcedRun, lease *admission.Leas
 }
 
 func (s *Server) commit(c *call) error {
+	defer s.Node.Control.Hear(c.round, c.bank())()
 	var claim record.Claim
 	if err := s.readClaim(c, &claim); err != nil {
 		return err
 	}
+	defer s.Node.Control.KeepWaiting(c.round, c.bank())()
 	entry, err := s.Node.Ingest.Commit(c.Context(), c.round, c.bank(), claim)
 	if err != nil {
 		return err

@@ -22,3 +22,9 @@ func (v *View) SilentZones() []string {
 func (v *View) IsInSilentZone(node round.Node) bool {
 	return slices.Contains(v.SilentZones(), node.Zone)
 }
+
+// NoteUnfitNeighbour records whether some node that this one watches is failing, and has yet to be marked down.
+func (v *View) NoteUnfitNeighbour(isUnfit bool) { v.unfitNeighbour.Store(isUnfit) }
+
+// HasUnfitNeighbour tells that to every model.
+func (v *View) HasUnfitNeighbour() bool { return cmp.Or(v.FirstModel, v).unfitNeighbour.Load() }

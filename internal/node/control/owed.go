@@ -1,0 +1,251 @@
+package control
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// Time that the cluster takes from a bank does not count against it (journal/time-that-is-owed.md). This file keeps
+// one node's account of that time, and putoff.go acts on all the accounts. Every time here is an age of the round.
+
+const (
+	// shortestDelay is the least wait that counts. A sound cluster causes shorter ones all the time.
+	shortestDelay = timing.DiskSync
+	// shortestGap is the least time out of touch with the ledger that counts. An idle node's polls come closer than that.
+	shortestGap = 3 * time.Second
+	// goneAfter is how long a bank may be silent and still be waited for. It outlasts the longest pause between attempts.
+	goneAfter = 10 * time.Second
+	// faultCost is what any fault costs a bank at least, since it must notice, and send some pieces again.
+	faultCost = 5 * time.Second
+	// owedFactor allows for the waits at other nodes, which this one does not see.
+	owedFactor = 2
+	// mostUploadsTold bounds an account. Banks in the queue do not count towards it.
+	mostUploadsTold = 1024
+)
+
+// debts is what the cluster has taken from the banks of the newest round, as far as this node has seen. It is pure.
+type debts struct {
+	mu    sync.Mutex
+	round round.Number
+	banks map[round.Bank]*debt
+	// faults is the time in which something kept receipts from being given.
+	faults lostTime
+	deaf   deafness
+}
+
+type debt struct {
+	askedAt, beganAt, heardAt time.Duration
+	calls, waits              int // under way
+	waitingSince              time.Duration
+	waited                    lostTime
+	// faultsBefore is the part of debts.faults that was over long before the bank asked.
+	faultsBefore time.Duration
+	shards       []byte // as in api.UploadAccount
+}
+
+// lostTime adds up spells that may overlap.
+type lostTime struct{ total, until time.Duration }
+
+func (l lostTime) with(from, to time.Duration) lostTime {
+	return lostTime{l.total + max(to-max(from, l.until), 0), max(l.until, to)}
+}
+
+// deafness is the last spell in which a bank could call and not be heard, with the time that it needs to call again.
+type deafness struct{ from, until time.Duration }
+
+func (d deafness) with(from, until time.Duration) deafness {
+	if d.until > 0 && from <= d.until {
+		return deafness{d.from, max(d.until, until)}
+	}
+	return deafness{from, until}
+}
+
+// update changes the account of round n, unless a later one has begun.
+func (d *debts) update(n round.Number, change func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if n > d.round || d.banks == nil {
+		d.round, d.banks, d.faults, d.deaf = n, map[round.Bank]*debt{}, lostTime{}, deafness{}
+	}
+	if n == d.round {
+		change()
+	}
+}
+
+// hear notes a sign of life from a bank, and changes its debt.
+func (d *debts) hear(n round.Number, bank round.Bank, now time.Duration, change func(*debt)) {
+	d.update(n, func() {
+		if d.banks[bank] == nil {
+			d.banks[bank] = &debt{askedAt: now}
+			if now > d.faults.until+goneAfter { // Otherwise the fault may be why it was not heard sooner.
+				d.banks[bank].faultsBefore = d.faults.total
+			}
+			if now < d.deaf.until {
+				d.banks[bank].askedAt = d.deaf.from
+			}
+		}
+		d.banks[bank].heardAt = now
+		change(d.banks[bank])
+	})
+}
+
+// waitedBy is how long a bank has waited at this node.
+func (b *debt) waitedBy(now time.Duration) lostTime {
+	if b.waits > 0 && now-b.waitingSince >= shortestDelay {
+		return b.waited.with(b.waitingSince, now)
+	}
+	return b.waited
+}
+
+// account tells what round n owes the banks that it still awaits.
+func (d *debts) account(n round.Number, deadline, now time.Duration, isAwaited func(round.Bank) bool) *api.Account {
+	a := &api.Account{}
+	d.update(n, func() {
+		a.SawDelay = d.faults.total > 0
+		if d.deaf.from < deadline {
+			a.Owed = max(d.deaf.until-deadline, 0)
+		}
+		for _, bank := range slices.Sorted(maps.Keys(d.banks)) {
+			b := d.banks[bank]
+			u := api.UploadAccount{
+				Bank: bank, BeganAt: b.beganAt, Shards: slices.Clone(b.shards),
+				IsAtWork: b.calls+b.waits > 0 || now-b.heardAt < goneAfter,
+			}
+			if b.askedAt < deadline {
+				u.Waited = b.waitedBy(now).total
+				if faults := d.faults.total - b.faultsBefore; faults > 0 {
+					u.Faults = faults + faultCost
+				}
+			}
+			a.SawDelay = a.SawDelay || b.waitedBy(now).total > 0
+			switch {
+			case !isAwaited(bank):
+			case b.shards == nil && u.IsAtWork:
+				a.Owed = max(a.Owed, owedFactor*max(u.Waited, u.Faults))
+			case (b.shards != nil || u.Waited > 0) && len(a.Uploads) < mostUploadsTold:
+				a.Uploads = append(a.Uploads, u)
+			}
+		}
+	})
+	return a
+}
+
+// Hear notes that a bank is at work on its upload to round n, until end is called.
+func (c *Controller) Hear(n round.Number, bank round.Bank) (end func()) {
+	return c.during(n, bank, func(b *debt, _ time.Duration) { b.calls++ }, func(b *debt, _ time.Duration) { b.calls-- })
+}
+
+// HearRun is Hear for some pieces of one bank, whose headers have been checked.
+func (c *Controller) HearRun(n round.Number, run []record.Acked) (end func()) {
+	return c.during(n, run[0].Bank, func(b *debt, now time.Duration) {
+		if b.shards == nil {
+			b.beganAt = now
+		}
+		for _, h := range run {
+			b.shards = append(b.shards, make([]byte, max(h.Shard/8+1-len(b.shards), 0))...)
+			b.shards[h.Shard/8] |= 1 << (h.Shard % 8)
+		}
+		b.calls++
+	}, func(b *debt, _ time.Duration) { b.calls-- })
+}
+
+// KeepWaiting notes that a bank's upload to round n waits for the cluster, until end is called.
+func (c *Controller) KeepWaiting(n round.Number, bank round.Bank) (end func()) {
+	return c.during(n, bank, func(b *debt, now time.Duration) {
+		if b.waits == 0 {
+			b.waitingSince = now
+		}
+		b.waits++
+	}, func(b *debt, now time.Duration) {
+		b.waited = b.waitedBy(now)
+		b.waits--
+	})
+}
+
+func (c *Controller) during(n round.Number, bank round.Bank, begin, end func(*debt, time.Duration)) func() {
+	note := func(change func(*debt, time.Duration)) bool {
+		newest, now := c.NewestSeen()
+		if n == newest {
+			c.debts.hear(n, bank, now, func(b *debt) { change(b, now) })
+		}
+		return n == newest
+	}
+	if !note(begin) {
+		return func() {}
+	}
+	return func() { note(end) }
+}
+
+// noteFault records that some receipts could not be given during the last while.
+func (c *Controller) noteFault(lasted time.Duration) {
+	n, now := c.NewestSeen()
+	c.debts.update(n, func() { c.debts.faults = c.debts.faults.with(now-lasted, now) })
+}
+
+// NoteCrowd records that the node is leaving banks without a handshake just now, so that it cannot tell who waits.
+func (c *Controller) NoteCrowd() {
+	c.noteFault(readEvery)
+	n, now := c.NewestSeen()
+	c.debts.update(n, func() { c.debts.deaf = c.debts.deaf.with(now-readEvery, now+faultCost) })
+}
+
+// noteGap records a time out of touch with the ledger, which ended when the timer was last touched.
+func (c *Controller) noteGap(before reading) {
+	after, _, _ := c.timer.snapshot()
+	lasted := after.At.Sub(before.At)
+	if after.Round != before.Round || lasted < shortestGap {
+		return
+	}
+	d := &c.debts
+	d.update(after.Round, func() {
+		// A long outage has added nothing to the age, but has cut the banks' calls all the same.
+		d.faults = d.faults.with(before.Age, after.Age+1)
+		d.deaf = d.deaf.with(before.Age, after.Age+min(lasted, goneAfter))
+		for _, b := range d.banks {
+			if b.heardAt <= before.Age+timing.MaxStaleness {
+				b.heardAt += after.Age - before.Age
+			}
+		}
+	})
+}
+
+// watchFaults notes what has kept receipts back since an earlier state: absent key holders, and nodes that
+// have restarted, are failing or have been marked down.
+func (c *Controller) watchFaults(before, now *rules.State) {
+	if r := now.Current(); r.Key.Holders != nil && c.HolderOutage != nil && c.HolderOutage(r) != nil {
+		c.noteFault(readEvery)
+	}
+	if c.View.HasUnfitNeighbour() {
+		c.noteFault(readEvery)
+	}
+	for _, node := range now.Nodes {
+		switch was, known := before.Node(node.Name); {
+		case !known || was.Down || was.Incarnation == 0:
+		case node.Down:
+			c.noteFault(now.Settings.ReplaceAfter)
+		case node.Incarnation != was.Incarnation:
+			c.noteFault(readEvery)
+		}
+	}
+}
+
+// Account tells what this node has seen the cluster take from banks. It is nil until the open round nears its deadline.
+func (c *Controller) Account() *api.Account {
+	state, _ := c.View.State()
+	n, now := c.NewestSeen()
+	deadline := openDeadline(state)
+	if n != state.Newest || deadline == 0 || now < deadline-timing.MaxStaleness { // This clock may be the slower.
+		return nil
+	}
+	return c.debts.account(n, deadline, now, func(bank round.Bank) bool {
+		return !state.IsReceiptInView(n, bank) && state.Members[bank].CapIn(n) > 0
+	})
+}

@@ -1,0 +1,151 @@
+package control
+
+import (
+	"context"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/peers"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// putOff is what the nodes last said that they owe the banks of a round.
+type putOff struct {
+	round round.Number
+	// by counts from the deadline.
+	by      time.Duration
+	askedAt time.Time
+}
+
+// closesOnABank reports whether a change closes the open round although a bank could still come.
+func closesOnABank(s *rules.State, change *rules.Change) bool {
+	r := s.Current()
+	return r != nil && r.Phase == round.Open && s.ReceiptCount(r) < s.Reachable(r) &&
+		slices.ContainsFunc(change.Rounds, func(next *round.Round) bool { return next.Phase == round.Closed })
+}
+
+// PutOffFor returns for how much longer the open round may wait beyond its deadline, for banks that the cluster held up.
+func (c *Controller) PutOffFor(s *rules.State) time.Duration {
+	p, deadline := c.putOff.Load(), openDeadline(s)
+	if n, age := c.NewestSeen(); p != nil && p.by > 0 && p.round == n && n == s.Newest && deadline > 0 {
+		return max(p.by-(age-deadline), 0)
+	}
+	return 0
+}
+
+// nextInquiry returns how long the last answer still keeps the round open. A large cluster is asked less often.
+func (c *Controller) nextInquiry(s *rules.State) time.Duration {
+	left := c.PutOffFor(s)
+	if left == 0 {
+		return 0
+	}
+	return max(min(left, timing.ProbeEvery*time.Duration(1+len(s.Nodes)/10)-time.Since(c.putOff.Load().askedAt)), 0)
+}
+
+// heardAccount is a node's last account. A busy node may miss an inquiry, and its banks wait none the less.
+type heardAccount struct {
+	*api.Account
+	round round.Number
+	at    time.Time
+}
+
+// inquire asks the nodes what they owe the banks, and reports whether the close must wait.
+func (c *Controller) inquire(ctx context.Context, s *rules.State, heard map[round.NodeName]heardAccount) bool {
+	patience := 3 * timing.RoundTrip
+	if own := c.Account(); own != nil && own.Owed > 0 {
+		patience = timing.ProbeTimeout // The others are probably as busy.
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	nodes := slices.DeleteFunc(slices.Clone(s.Nodes), func(n round.Node) bool {
+		return n.Down || n.Name == c.self || c.View.IsInSilentZone(n)
+	})
+	silent := len(nodes)
+	for answer := range peers.All(ctx, nodes, c.Peers.Health) {
+		if answer.Err != nil {
+			continue
+		}
+		silent--
+		if h := answer.Value; h.Account != nil {
+			heard[nodes[answer.Index].Name] = heardAccount{h.Account, h.Round, time.Now()}
+		}
+	}
+	var accounts []*api.Account
+	if silent > 0 { // It may have failed so lately that nobody has noticed.
+		c.noteFault(readEvery)
+		accounts = append(accounts, &api.Account{SawDelay: true})
+	}
+	heard[c.self] = heardAccount{c.Account(), s.Newest, time.Now()}
+	for _, h := range heard {
+		if h.Account != nil && h.round == s.Newest && time.Since(h.at) < goneAfter {
+			accounts = append(accounts, h.Account)
+		}
+	}
+	r := s.Current()
+	_, age := c.NewestSeen()
+	c.putOff.Store(&putOff{r.Number, timeOwed(accounts, r.Shards(), r.Deadline, age), time.Now()})
+	return c.PutOffFor(s) > 0
+}
+
+// timeOwed returns for how long after its deadline a round should stay open. That is never more than one more deadline.
+// Two nodes must have seen some delay, so one that lies puts off nothing in a sound cluster.
+func timeOwed(accounts []*api.Account, shards int, deadline, age time.Duration) (owed time.Duration) {
+	witnesses, uploads := 0, map[round.Bank][]api.UploadAccount{}
+	for _, a := range accounts {
+		if a.SawDelay {
+			witnesses++
+		}
+		owed = max(owed, a.Owed)
+		for _, u := range a.Uploads {
+			uploads[u.Bank] = append(uploads[u.Bank], u)
+		}
+	}
+	if witnesses < round.VouchersNeeded {
+		return 0
+	}
+	for _, seen := range uploads {
+		owed = max(owed, owedToUpload(seen, shards, deadline, age))
+	}
+	return min(owed, deadline)
+}
+
+// shortestPace is how long an upload must have run before its pace says when it will end.
+const shortestPace = 5 * time.Second
+
+// owedToUpload joins what several nodes have seen of one upload. It is owed nothing if its bank has gone, or is so
+// slow that it would have been late in any case.
+func owedToUpload(seen []api.UploadAccount, shards int, deadline, age time.Duration) time.Duration {
+	var waited, faults time.Duration
+	var starts []time.Duration
+	isAtWork, begun := false, make([]byte, (shards+7)/8)
+	for _, u := range seen {
+		waited, faults = max(waited, min(u.Waited, deadline)), max(faults, min(u.Faults, deadline))
+		isAtWork = isAtWork || u.IsAtWork
+		for i := range min(len(begun), len(u.Shards)) {
+			begun[i] |= u.Shards[i]
+		}
+		if len(u.Shards) > 0 {
+			starts = append(starts, max(u.BeganAt, 0))
+		}
+	}
+	if !isAtWork {
+		return 0
+	}
+	pieces := 0
+	for _, b := range begun {
+		pieces += bits.OnesCount8(b)
+	}
+	if 0 < pieces && pieces < shards {
+		slices.Sort(starts)
+		took := age - starts[min(1, len(starts)-1)] - faults // One node alone cannot make the bank look slow.
+		end := age + took/time.Duration(pieces)*time.Duration(shards-pieces)
+		if took >= shortestPace && end > deadline+max(owedFactor*waited, faults) {
+			return 0
+		}
+	}
+	return owedFactor * max(waited, faults)
+}

@@ -1,0 +1,132 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// withAccounts has five nodes that tell each other their accounts, and gives the test a bank that has no receipt.
+func withAccounts(t *testing.T, what string, test func(x *timed, bank round.Bank)) {
+	withTimed(t, what, 5, nil, func(x *timed) {
+		x.tellsAccounts.Store(true)
+		for bank := range x.State().Members {
+			if !x.State().IsReceiptInView(1, bank) {
+				test(x, bank)
+				return
+			}
+		}
+		x.Fatal("every bank is in")
+	})
+}
+
+func (x *timed) passUntil(age time.Duration) { pass(age - time.Since(x.opened)) }
+
+// queue makes a bank wait at the first so many nodes.
+func (x *timed) queue(bank round.Bank, nodes int) (end func()) {
+	var ends []func()
+	for _, name := range x.all[:nodes] {
+		ends = append(ends, x.nodes[name].KeepWaiting(1, bank))
+	}
+	return func() {
+		for _, end := range ends {
+			end()
+		}
+	}
+}
+
+func (x *timed) expectCloseAt(age time.Duration) {
+	x.Helper()
+	x.passUntil(age - second/2)
+	if x.State().Rounds[1].Phase != round.Open {
+		x.Fatalf("the round has closed before %v", age)
+	}
+	x.passUntil(age + 3*second)
+	if x.State().Rounds[1].Phase == round.Open {
+		x.Fatalf("the round has not closed after %v", age)
+	}
+}
+
+func TestTimeThatTheClusterTakesDoesNotCountAgainstABank(t *testing.T) {
+	withAccounts(t, "a queue that never moves", func(x *timed, bank round.Bank) {
+		x.passUntil(10 * second)
+		x.queue(bank, 2)
+		x.passUntil(deadline + 10*second)
+		for name, n := range x.nodes {
+			if left := n.PutOffFor(x.State()); (left - (deadline - 10*second)).Abs() > second {
+				x.Errorf("%s shows %v more", name, left)
+			}
+		}
+		x.expectCloseAt(2 * deadline)
+	})
+	withAccounts(t, "a bank that waited, and has gone", func(x *timed, bank round.Bank) {
+		x.passUntil(10 * second)
+		leave := x.queue(bank, 2)
+		x.passUntil(deadline + 5*second)
+		leave()
+		x.expectCloseAt(deadline + 5*second + goneAfter)
+	})
+	withAccounts(t, "a short outage before the deadline", func(x *timed, _ round.Bank) {
+		x.away(cutOff, deadline-12*second, deadline-second, x.all...)
+		x.expectCloseAt(deadline - second + goneAfter)
+	})
+	withAccounts(t, "a failing node", func(x *timed, bank round.Bank) {
+		x.passUntil(deadline - 20*second + second/2)
+		x.nodes[x.all[0]].Hear(1, bank)
+		for _, isUnfit := range []bool{true, false} {
+			for _, n := range x.nodes {
+				n.View.NoteUnfitNeighbour(isUnfit)
+			}
+			pass(8 * second)
+		}
+		x.expectCloseAt(deadline + owedFactor*(8*second+faultCost))
+	})
+}
+
+func TestASoundClusterPutsNothingOff(t *testing.T) {
+	withAccounts(t, "a bank's own slow link", func(x *timed, bank round.Bank) {
+		x.passUntil(10 * second)
+		for _, n := range x.nodes {
+			n.HearRun(1, []record.Acked{{Header: record.Header{Bank: bank}}})
+		}
+		x.expectCloseAt(deadline)
+	})
+	withAccounts(t, "one node's word", func(x *timed, bank round.Bank) {
+		x.passUntil(10 * second)
+		x.queue(bank, 1)
+		x.expectCloseAt(deadline)
+	})
+}
+
+func TestAFaultBuysNoTimeForABankThatWouldBeLateAnyway(t *testing.T) {
+	const shards, fault = 16, 15 * second
+	for what, tc := range map[string]struct {
+		secondHalf byte
+		want       time.Duration
+	}{
+		"ten pieces have come": {0x03, 0},
+		"fourteen":             {0x3f, owedFactor * fault},
+		"all":                  {0xff, owedFactor * fault},
+	} {
+		var accounts []*api.Account
+		for _, seen := range [][]byte{{0xff}, {0x0f, tc.secondHalf}} {
+			accounts = append(accounts, &api.Account{
+				SawDelay: true, Uploads: []api.UploadAccount{{Bank: "a", Faults: fault, IsAtWork: true, Shards: seen}},
+			})
+		}
+		if got := timeOwed(accounts, shards, deadline, deadline); got != tc.want {
+			t.Errorf("%s: the close is put off by %v, want %v", what, got, tc.want)
+		}
+	}
+}
+
+func TestABankThatFirstAsksAfterTheDeadlineIsOwedNothing(t *testing.T) {
+	var d debts
+	d.hear(1, "late", deadline+second, func(b *debt) { b.waits, b.waitingSince = 1, deadline+second })
+	if a := d.account(1, deadline, deadline+time.Minute, func(round.Bank) bool { return true }); a.Owed != 0 {
+		t.Errorf("it is owed %v", a.Owed)
+	}
+}
