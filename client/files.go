@@ -5,11 +5,7 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/hex"
 	"fmt"
-	"io"
 	"maps"
 	"strconv"
 
@@ -52,31 +48,4 @@ func (b *Bank) SubmitStamped(
 ) (*Submission, error) {
 	from := history.Origin{Base: round.Number(base), Lag: lag, WasFetched: true}
 	return b.submitPlaintext(ctx, number, from, weight, floatsOf(values))
-}
-
-// KeepLocal calls submit, which must send an update to a round, and returns its error. If the update is saved,
-// the state folder keeps what submit has written, encrypted, in place of what it kept for an earlier one.
-func (b *Bank) KeepLocal(number uint64, submit func(local io.Writer) error) error {
-	secrets := b.localSecrets()
-	return b.state.KeepLocal(round.Number(number), secrets[len(secrets)-1], submit)
-}
-
-// DropLocal deletes what [Bank.KeepLocal] has kept.
-func (b *Bank) DropLocal() { b.state.DropLocalBut(0) }
-
-// WithLocal calls use with what [Bank.KeepLocal] has kept, and the round of that update. With nothing, local is nil.
-func (b *Bank) WithLocal(use func(local io.ReaderAt, number uint64) error) error {
-	return b.state.WithLocal(b.localSecrets(), func(local io.ReaderAt, n round.Number) error {
-		return use(local, uint64(n))
-	})
-}
-
-// localSecrets has a secret for each of the bank's keys, the oldest first.
-func (b *Bank) localSecrets() (secrets []string) {
-	for _, key := range b.keys() {
-		mac := hmac.New(sha256.New, key.Marshal())
-		mac.Write([]byte("local tensors of " + b.Name()))
-		secrets = append(secrets, hex.EncodeToString(mac.Sum(nil)))
-	}
-	return secrets
 }

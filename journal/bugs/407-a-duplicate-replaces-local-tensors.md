@@ -1,6 +1,6 @@
 # Bug 407: A refused duplicate replaces the local tensors
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -14,12 +14,13 @@ A duplicate's local tensors are kept if none are, since a crash may have come ju
 
 It is decided afterwards, under a lock.
 
-One case is left. If a submit is killed once its update counts, and is repeated with a changed file, the local tensors are those of the changed file. A fix would keep them beside the spool, under its nonce. There was no time for that.
+That left one case: a submit was killed once its update counted, and was repeated with a changed file. So the local part is now on the disk, under its upload's nonce, before the claim is signed.
+A receipt or a manifest with that nonce makes it the kept one. A fetch after such a kill therefore needs no second submit. A duplicate's own tensors are kept only if the state folder has nothing of that update.
 
 ## The tests
 
-The tester's script passes. `TestASlowerDuplicateLeavesTheLocalTensorsThatGotTheReceipt`. `TestARepeatWithAChangedFileLeavesTheLocalTensorsThatCount` is expected to fail.
+The tester's script passes. `TestASlowerDuplicateLeavesTheLocalTensorsThatGotTheReceipt`, `TestARepeatWithAChangedFileLeavesTheLocalTensorsThatCount` and `TestADraftThatDoesNotCountReplacesNothing`.
 
 ## What it cost
 
-Nothing that was noticed.
+The local part is synced before the claim, and no longer after the receipt. Each signed upload that fails leaves a copy of it, until a later receipt or fetch.

@@ -31,6 +31,8 @@ import (
 //	claims/ROUND-LATEST.json         a note that an update was signed for one of the last 256 rounds
 //	bases/ROUND-BASE-LAG-VALUES.json a note of the base that was named for some values, for 256 results
 //	local/ROUND.age                  the metadata and the local tensors of the last file that it sent, encrypted
+//	local/ROUND-NONCE.sent           the same for a signed update, until the bank learns whether it counts
+//	local/ROUND.json                 a note that no later round up to this one has an update of the bank's
 //	averages/MODEL/                  the last average, encrypted; see package receive
 //	downloads/                       ciphertext of a download that has not finished; the same
 //	base/ROUND-KEY.base              in a model of differences, the common weights, encrypted; see package base
