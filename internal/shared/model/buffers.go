@@ -4,7 +4,6 @@ package model
 // only ever a proposal: whoever founds a model is told of it and can overrule it, and the layout has the decision.
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"hash"
 	"math"
@@ -34,8 +33,6 @@ var (
 	varianceName  = regexp.MustCompile(`(?i)(^|[./_])var(iance)?s?([_:][^./]*)?$`)
 	maskName      = regexp.MustCompile(`(?i)mask[^./]*$`)
 	weightName    = regexp.MustCompile(`(weight|kernel)(_packed)?(:\d+)?$`)
-	// Transformers unties two such tensors of a file if they differ at all.
-	tiedName = regexp.MustCompile(`(embed[^./]*|wte|shared|lm_head|decoder|proj_out|output)\.weight$`)
 	// Rotary positions multiply this table by thousands, and any noise with it.
 	tableName = regexp.MustCompile(`(^|[./_])(inv_freq|freqs_cis)$`)
 )
@@ -137,9 +134,6 @@ type look struct {
 func newLook(e entry, kind string) *look {
 	l := &look{isTable: tableName.MatchString(e.name) || kind == frozen, isWeight: weightName.MatchString(e.name)}
 	axes := len(e.Shape)
-	if axes == 2 && tiedName.MatchString(e.name) {
-		l.digest = sha256.New()
-	}
 	if axes >= 2 && e.Shape[axes-1] == e.Shape[axes-2] {
 		l.side = e.Shape[axes-1]
 		l.onesBelow, l.onesAbove = l.side > 2, l.side > 2

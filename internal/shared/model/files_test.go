@@ -229,6 +229,7 @@ func TestNoiseMakesNoVarianceNegative(t *testing.T) {
 	for name, isVariance := range map[string]bool{
 		"bn.running_var": true, "bn/moving_variance:0": true, "batch_stats/bn/var": true, "scaler.var_": true,
 		"bn._variance": true, "bn.running_mean": false, "var.weight": false, "log_covar": false,
+		"obsVar": true, "var1": true, "variance2": true, "covariances_": true, "logVar": false, "variable_1": false,
 	} {
 		l, values := Layout{{Name: name, Shape: []int{2}}}, []float32{-2e-4, 3}
 		if removeNoise(l, values, 3e-4, true); (values[0] == 0) != isVariance || values[1] != 3 {
@@ -247,10 +248,10 @@ func TestTiedWeightsComeBackEqualUnlessTrainingHasPartedThem(t *testing.T) {
 	l := must.Get(surveyOf(Choice{},
 		matrix("layer.weight"), matrix("lm_head.weight"), matrix("shared.weight"), matrix("wte.weight"))).Layout
 	for last, want := range map[float32][]float32{
-		3 + 2*e: {1 + e, 2, 3, 1 - e/2, 2, 3 + e, 1 - e/2, 2, 3 + e, 1 - e/2, 2, 3 + e},
-		3 + 3*e: {1 + e, 2, 3, 1, 2, 3, 1, 2, 3, 1 - e, 2, 3 + 3*e},
+		3 + 2*e: {1 + 9*e, 2, 3, 1 - e/2, 2, 3 + e, 1 - e/2, 2, 3 + e, 1 - e/2, 2, 3 + e},
+		3 + 3*e: {1 + 9*e, 2, 3, 1, 2, 3, 1, 2, 3, 1 - e, 2, 3 + 3*e},
 	} {
-		values := []float32{1 + e, 2, 3, 1, 2, 3, 1, 2, 3, 1 - e, 2, last}
+		values := []float32{1 + 9*e, 2, 3, 1, 2, 3, 1, 2, 3, 1 - e, 2, last}
 		if removeNoise(l, values, e, true); !slices.Equal(values, want) {
 			t.Errorf("got %v, want %v", values, want)
 		}

@@ -11,7 +11,8 @@ import (
 
 // IsSensitiveToNoise reports whether the model shares a variance or a tied pair.
 func (l Layout) IsSensitiveToNoise() bool {
-	return !l.Summed() && slices.ContainsFunc(l.Shared(), Tensor.isSensitiveToNoise)
+	isSensitive := func(t Tensor) bool { return t.isSensitiveToNoise() || isJoinedVariance(t.Name) }
+	return !l.Summed() && slices.ContainsFunc(l.Shared(), isSensitive)
 }
 
 func (t Tensor) isSensitiveToNoise() bool { return t.TiedTo != "" || t.IsNamedLikeAVariance() }
@@ -28,6 +29,17 @@ func isPlainVariance(name string) bool {
 	return varianceName.MatchString(name) && !logarithmName.MatchString(name)
 }
 
+var (
+	joinedVarianceName  = regexp.MustCompile(`((?i:(^|[./_])(co)?var)|[a-z\d]Var)(iance)?s?([A-Z\d_:][^./]*)?$`)
+	joinedLogarithmName = regexp.MustCompile(`(?i)log[^./]*$`)
+)
+
+// isJoinedVariance knows names such as obsVar and var1. A model of differences has no flags to dispute those with.
+func isJoinedVariance(name string) bool {
+	return joinedVarianceName.MatchString(name) && !varianceName.MatchString(name) &&
+		!joinedLogarithmName.MatchString(name)
+}
+
 // RemoveImpossibleNoise makes variances no less than 0, and tied weights equal. It moves no value by more than
 // errorBound: a tensor that is further off is no variance, or no longer tied, and stays as it is.
 // Unless the plan has room for that move, it raises only what [Extremes.CheckRunningVariances] has checked.
@@ -35,9 +47,16 @@ func (l Layout) RemoveImpossibleNoise(averages Vector[float32], errorBound float
 	if err := l.RaiseVariances(averages, errorBound, hasRoom); err != nil || !hasRoom {
 		return err
 	}
+	for first, t := range l.Placed() {
+		if isJoinedVariance(t.Name) {
+			if _, err := adjust(averages, []int{first}, t.Parameters(), errorBound, raiseToZero); err != nil {
+				return err
+			}
+		}
+	}
 	for name, starts := range l.ties() {
 		leader, _ := l.find(name)
-		if _, err := adjust(averages, starts, leader.Parameters(), errorBound, makeEqual(0)); err != nil {
+		if err := equalizeTied(averages, starts, leader.Parameters(), errorBound); err != nil {
 			return err
 		}
 	}
@@ -120,9 +139,6 @@ func (l Layout) ties(disputed ...string) map[string][]int {
 
 // canLead refuses the ties that no survey makes, since one operator can write a layout.
 func (t Tensor) canLead(other Tensor) bool {
-	if !tiedName.MatchString(t.Name) || !tiedName.MatchString(other.Name) {
-		return false
-	}
 	return !t.Local && t.TiedTo == "" && slices.Equal(t.Shape, other.Shape)
 }
 

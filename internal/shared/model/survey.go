@@ -3,6 +3,7 @@ package model
 import (
 	"bufio"
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -148,6 +149,7 @@ func (s *Survey) noteConstants(choice Choice, looks map[string]*look) {
 	}
 }
 
+// findTies goes by values alone. Transformers unties two tensors of a file if they differ at all.
 func (s *Survey) findTies(entries map[string]entry, looks map[string]*look) {
 	first := map[string]string{}
 	for i, t := range s.Layout {
@@ -161,24 +163,40 @@ func (s *Survey) findTies(entries map[string]entry, looks map[string]*look) {
 func newLooks(entries map[string]entry) map[string]*look {
 	looks, alike := map[string]*look{}, map[string]int{}
 	for _, e := range entries {
-		looks[e.name] = newLook(e, kindOf(e, entries))
-		if looks[e.name].digest != nil {
-			alike[fmt.Sprint(e.Shape)]++
-		}
+		alike[fmt.Sprint(e.Shape)]++
 	}
 	for _, e := range entries {
-		if alike[fmt.Sprint(e.Shape)] < 2 {
-			looks[e.name].digest = nil
+		looks[e.name] = newLook(e, kindOf(e, entries))
+		if alike[fmt.Sprint(e.Shape)] > 1 {
+			looks[e.name].digest = sha256.New()
 		}
 	}
 	return looks
 }
 
-// lookAt reads the tensors in order. If it may skip, it leaves each as soon as its role is clear.
+// lookAt reads all the tensors. If it may skip, it reads to their end only those that begin as another does.
 func (h *Header) lookAt(looks map[string]*look, bytesOf func(entry) io.Reader, maySkip bool) error {
+	if err := lookAtEach(h.entries, looks, bytesOf, maySkip); err != nil || !maySkip {
+		return err
+	}
+	alike, fresh := map[string]int{}, newLooks(h.byName())
+	for _, e := range h.entries {
+		alike[looks[e.name].identity(e)]++
+	}
+	var twins []entry
+	for _, e := range h.entries {
+		if id := looks[e.name].identity(e); id != "" && alike[id] > 1 {
+			twins, looks[e.name] = append(twins, e), fresh[e.name]
+		}
+	}
+	return lookAtEach(twins, looks, bytesOf, false)
+}
+
+// lookAtEach reads some tensors in order. If it may skip, it leaves each as soon as it is no mask.
+func lookAtEach(entries []entry, looks map[string]*look, bytesOf func(entry) io.Reader, maySkip bool) error {
 	const glance = 1 << 14
 	values, buf := make([]float32, glance), make([]byte, 8*glance)
-	for _, e := range h.entries {
+	for _, e := range entries {
 		r, seen := bytesOf(e), looks[e.name]
 		if !isAveraged(e.Dtype) {
 			if maySkip {
@@ -194,7 +212,7 @@ func (h *Header) lookAt(looks map[string]*look, bytesOf func(entry) io.Reader, m
 				return inTensor(e, err)
 			}
 			seen.add(values[:count])
-			if maySkip && len(seen.distinct) > 2 && seen.digest == nil && !seen.isTable {
+			if maySkip && len(seen.distinct) > 2 && !seen.isTable {
 				break
 			}
 		}
