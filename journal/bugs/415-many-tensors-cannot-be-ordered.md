@@ -1,6 +1,6 @@
 # Bug 415: A model with a few thousand tensors cannot be added
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -12,8 +12,13 @@ An order has the whole layout as JSON, and at most 192 KiB.
 
 ## The fix
 
-None yet: there was no time. The order could sign a compressed layout, or its hash.
+An order that would be too long has its layout compressed. A reader unpacks at most 4 MiB, and the command refuses a longer one before it signs.
+Signing only a hash was turned down: the layout would then need its own place in the ledger, in backups and in audits.
 
 ## The tests
 
-`test_a_model_with_thousands_of_tensors_can_be_added` is expected to fail.
+`test_a_model_with_thousands_of_tensors_can_be_added`.
+
+## What it cost
+
+An order has one more field, `packed_layout`. Orders that fitted before keep their bytes.

@@ -328,6 +328,56 @@ def test_local_tensors_older_than_the_banks_update_are_not_put_back() -> None:
     assert_is_for(2, load_file("out"))
 
 
+def test_a_round_that_the_bank_missed_has_the_local_tensors_of_its_last_update_or_none() -> None:
+    """Bugs 260 and 407. One folder is an old copy, and one is as a kill just before the receipt leaves it."""
+
+    def play(round: int, bank: int) -> Any:
+        save_file(model_of(round), "update")
+        eventually(lambda: run("status", kit(bank))[0]["open_round"] == round)
+        answer, _ = run("submit", kit(bank), f"--round={round}", "--no-base", "--weight=1", "update")
+        return answer["receipt"]["signed"]
+
+    def fetch(state: str) -> Model:
+        run("fetch", kit(1), f"--state-dir={state}", WAIT, "--round=3", "--out=out")
+        return load_file("out")
+
+    save_file(model_of(1), "one")
+    own = "c/banks/bank-0001/state"
+    with dev_up("c", "--banks=2", "--quorum=1", "--deadline=100ms", "--model=one"):
+        play(1, bank=1)
+        for copy in "old", "killed":
+            shutil.copytree(own, copy)
+        nonce = play(2, bank=1)["nonce"]
+        shutil.copy(f"{own}/local/2.age", f"killed/local/2-{nonce}.sent")
+        play(3, bank=2)
+        assert fetch("old").keys() == SHARED
+        for state in own, "killed", own:
+            np.testing.assert_array_equal(fetch(state)["bn.running_mean"], model_of(2)["bn.running_mean"])
+
+
+def test_tied_tensors_come_back_equal_whatever_their_names() -> None:
+    """Bug 412. A copy that is trained apart does not part the others."""
+    table = np.random.default_rng(1).normal(0, 0.02, (100, 16)).astype(np.float32)
+    model = {name: table.copy() for name in ("a_copy", "words", "vocab_projector")}
+    with sealedsum.local_cluster(model, banks=1) as cluster:
+        bank = cluster.banks()[0]
+        bank.submit(model | {"a_copy": table + 1}, round=1, weight=1)
+        average = bank.fetch(1, wait=PATIENCE_S).tensors
+    np.testing.assert_array_equal(average["words"], average["vocab_projector"])
+    np.testing.assert_allclose(average["a_copy"], table + 1, rtol=0, atol=1e-5)
+
+
+def test_a_model_with_thousands_of_tensors_can_be_added() -> None:
+    """Bug 415."""
+    model = {f"model.layers.0.mlp.experts.{n}.gate_proj.weight": np.ones((2, 2), "f4") for n in range(4000)}
+    save_file(model, "experts")
+    with dev_up("c", "--banks=1", "--parameters=2"):
+        run("model", "add", "--kit=c/operator", "experts", "experts")
+        bank = sealedsum.Bank("c/banks/bank-0001", model="experts")
+        bank.submit(model, round=1, weight=1, wait=PATIENCE_S)
+        assert bank.fetch(1, wait=PATIENCE_S).tensors.keys() == model.keys()
+
+
 def test_a_damaged_copy_of_mere_metadata_stops_no_fetch() -> None:
     save_file({"base": np.ones(4)}, "one", {"format": "pt"})
     with dev_up("c", "--banks=1", "--model=one"):

@@ -1,31 +1,48 @@
-"""Bugs of model files that are still open. journal/bugs has each."""
+"""What a bank's file, or its call, does not show. journal/what-a-file-cannot-say.md has each."""
 
-from pathlib import Path
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
-from safetensors.numpy import save_file
 
 import sealedsum
-from sealedsum._command import run
+from sealedsum._records import Model
 from support import PATIENCE_S
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 412")
-def test_tied_tables_come_back_equal_whatever_their_names() -> None:
-    table = np.random.default_rng(1).normal(0, 0.02, (100, 16)).astype(np.float32)
-    model = {"embeddings.word_embeddings.weight": table, "vocab_projector.weight": table.copy()}
-    with sealedsum.local_cluster(model, banks=1) as cluster:
-        bank = cluster.banks()[0]
-        bank.submit(model, round=1, after=0, weight=1)
-        first, second = bank.fetch(1, wait=PATIENCE_S).tensors.values()
-    assert np.array_equal(first, second)
+def average_of(first: Model, *updates: Model) -> Model:
+    with sealedsum.local_cluster(first, banks=len(updates)) as cluster:
+        for bank, update in zip(cluster.banks(), updates, strict=True):
+            bank.submit(update, round=1, after=0, weight=1)
+        return bank.fetch(1, wait=PATIENCE_S).tensors
 
 
-@pytest.mark.xfail(strict=True, raises=sealedsum.BadRequest, reason="bug 415")
-def test_a_model_with_thousands_of_tensors_can_be_added(tmp_path: Path) -> None:
-    names = (f"model.layers.0.mlp.experts.{expert}.gate_proj.weight" for expert in range(4000))
-    save_file({name: np.ones((2, 2), np.float32) for name in names}, tmp_path / "experts")
-    with sealedsum.local_cluster({"w": np.ones(2)}, banks=1) as cluster:
-        run("model", "add", f"--kit={cluster.operator_kit}", "experts", str(tmp_path / "experts"))
-        assert len(sealedsum.Bank(cluster.kits[0], model="experts").layout) == 4000
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the rest of bug 248")
+def test_unrelated_models_are_refused_though_no_bank_names_its_start() -> None:
+    models = [{"w": np.random.default_rng(seed).normal(0, 0.02, 1000)} for seed in range(3)]
+    with pytest.raises(sealedsum.BadUpdate):
+        average_of(*models)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of bug 286")
+def test_trained_statistics_of_a_whole_layer_are_averaged() -> None:
+    rest: Model = {
+        "bn.weight": np.ones(2),
+        "bn.running_var": np.ones(2),
+        "bn.num_batches_tracked": np.array(0),
+    }
+    average = average_of(*(rest | {"bn.running_mean": np.full(2, mean)} for mean in (0.0, 1.0, 3.0)))
+    np.testing.assert_allclose(average["bn.running_mean"], 2, atol=1e-4)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K22")
+def test_the_answers_to_different_questions_cannot_be_decrypted() -> None:
+    def ask(bank: sealedsum.Bank) -> None:
+        with pytest.raises(sealedsum.MixedQuestions):
+            sealedsum.Statistics(bank, round=1, wait=PATIENCE_S).sum([7], name=bank.name)
+
+    with sealedsum.local_cluster(sealedsum.Statistics.layout(), banks=2) as cluster:
+        with ThreadPoolExecutor(2) as pool:
+            list(pool.map(ask, cluster.banks()))
+        with pytest.raises(sealedsum.SealedSumError):
+            cluster.banks()[0].fetch(1)

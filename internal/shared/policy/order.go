@@ -3,6 +3,7 @@ package policy
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"reflect"
 	"slices"
 	"strings"
@@ -95,9 +96,8 @@ type Tip struct {
 
 // Sign makes the order that follows the tip.
 func (t Tip) Sign(operator round.Signer, now time.Time, what Instruction) (*SignedOrder, error) {
-	text, err := json.Marshal(Order{
-		After: t.Position, At: t.Moment, Time: now.UTC(), Operator: operator.Self().Name, Instruction: what,
-	})
+	o := Order{After: t.Position, At: t.Moment, Time: now.UTC(), Operator: operator.Self().Name, Instruction: what}
+	text, err := o.text()
 	if err != nil {
 		return nil, refusal.New(refusal.BadRequest, "%v", err)
 	}
@@ -111,7 +111,7 @@ func (t Tip) Draft(operator identity.Identity, now time.Time, what Instruction) 
 		return nil, refusal.New(refusal.BadRequest, "an order must have exactly one instruction")
 	}
 	o := &Order{After: t.Position, At: t.Moment, Time: now.UTC(), Operator: operator.Name, Instruction: what}
-	text, err := json.Marshal(o)
+	text, err := o.text()
 	o.hash = round.HashOf(text)
 	return o, err
 }
@@ -318,7 +318,15 @@ func (s *SignedOrder) Peek() *Order {
 
 // decode is the only reading of an order's text, or an operator could sign what some readers see and others miss.
 func (s *SignedOrder) decode() (*Order, error) {
-	o, decoder := new(Order), json.NewDecoder(strings.NewReader(s.Text))
+	o := new(Order)
+	if err := decodeStrictly(strings.NewReader(s.Text), o); err != nil {
+		return o, err
+	}
+	return o, o.shape().unpack()
+}
+
+func decodeStrictly(r io.Reader, value any) error {
+	decoder := json.NewDecoder(r)
 	decoder.DisallowUnknownFields()
-	return o, decoder.Decode(o)
+	return decoder.Decode(value)
 }
