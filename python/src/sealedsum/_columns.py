@@ -4,7 +4,10 @@ NumPy and the libraries of tables choose one type for all that they convert at o
 value does not survive that. Libraries are known by their attributes, since the package depends on none.
 """
 
+import math
 from collections.abc import Iterator
+from decimal import Decimal
+from fractions import Fraction
 from typing import Any
 
 import numpy as np
@@ -67,15 +70,23 @@ def join(arrays: list[NDArray[Any]], axis: int) -> NDArray[Any]:
 
 
 def has_long_numbers(array: NDArray[Any]) -> bool:
-    """Whether it has a whole number that a float might round."""
+    """Whether it has a whole number or a decimal that a float might round."""
     if array.dtype == object:
-        return any(map(_is_long, np.ma.compressed(array)))
+        return any(map(is_long, np.ma.compressed(array)))
     return array.dtype.kind in "iu" and bool((np.abs(_tensors.to_float64(array)) >= LEAST_LONG).any())
 
 
-def _is_long(value: Any) -> bool:
+def is_long(value: Any) -> bool:
+    if isinstance(value, Decimal):
+        is_finite = value.is_finite() and math.isfinite(value)
+        return is_finite and (value.copy_abs() >= LEAST_LONG or as_printed(float(value)) != Fraction(value))
     is_whole = isinstance(value, int | np.integer) and not isinstance(value, np.timedelta64)
     return is_whole and abs(int(value)) >= LEAST_LONG
+
+
+def as_printed(number: Any) -> Any:
+    """Reads a float such as 0.1 as that decimal, so that it sorts rightly among longer decimals."""
+    return Fraction(str(number)) if isinstance(number, float) and abs(number) < LEAST_LONG else number
 
 
 def _from_list(values: list[Any] | tuple[Any, ...]) -> NDArray[Any]:
@@ -89,7 +100,7 @@ def _from_list(values: list[Any] | tuple[Any, ...]) -> NDArray[Any]:
 
 def _is_ordinary(value: Any) -> bool:
     is_number = isinstance(value, int | float | np.number | None) and not isinstance(value, np.timedelta64)
-    return is_number and not _is_long(value)
+    return is_number and not is_long(value)
 
 
 def _leaves(values: list[Any] | tuple[Any, ...]) -> Iterator[Any]:
