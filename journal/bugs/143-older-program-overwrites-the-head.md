@@ -52,3 +52,11 @@ was killed, the replacement went on from the saved head. The wait stays, since w
 
 A third check made the lock fail inside a running program. That stopped with its head kept aside, the checkpoint unchanged and nothing submitted, and went on when called again
 with a lock that worked. It had no network file system to try.
+
+## Without a common lock
+
+A writer now makes its unfinished file, deletes all others, looks at the checkpoint, and only then renames. Of two that overlap, one sees the other's head or has lost its own file, whatever the locks do.
+It then stops, and keeps its head aside. That needs a file system whose listing shows another machine's new files. No network file system was tried.
+The test is `test_where_each_machine_has_its_own_locks_a_paused_program_overwrites_no_head`. A wait for the lock now says so after 2 s.
+
+A head that training makes worse is saved as any other. That is what the bank trained, and no loss: only its own evaluation can tell.

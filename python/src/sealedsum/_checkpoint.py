@@ -5,6 +5,7 @@ import fcntl
 import hashlib
 import os
 import tempfile
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
@@ -15,6 +16,7 @@ import numpy as np
 import safetensors
 import safetensors.numpy
 
+from sealedsum._waiting import log
 from sealedsum.errors import CheckpointError, SealedSumError
 
 UNFINISHED = ".unfinished-"
@@ -149,7 +151,7 @@ def _only_writer(folder: Path, *, must_lock: bool) -> Iterator[None]:
     descriptor = os.open(folder, os.O_RDONLY)
     try:
         try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            _lock(descriptor, folder)
         except OSError as error:  # Some network file systems lock no folder. Nothing is deleted there.
             if must_lock:
                 raise CheckpointError(
@@ -157,14 +159,30 @@ def _only_writer(folder: Path, *, must_lock: bool) -> Iterator[None]:
                     "Move the state folder to a local disk, and name it with state_dir=."
                 ) from error
         else:
-            with suppress(OSError):
-                for leftover in folder.glob(f"{UNFINISHED}*"):
-                    leftover.unlink()
+            _delete_unfinished(folder)
         yield
     finally:
         with suppress(OSError):  # Closing is not enough if the program has forked meanwhile.
             fcntl.flock(descriptor, fcntl.LOCK_UN)
         os.close(descriptor)
+
+
+def _lock(descriptor: int, folder: Path) -> None:
+    """Says why it waits, since the program that has the lock may be paused."""
+    for _ in range(100):
+        with suppress(BlockingIOError):
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return
+        time.sleep(0.02)
+    log.warning("waiting for another program that is saving in %s; end it if it is stuck", folder)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+
+
+def _delete_unfinished(folder: Path, but: str = "") -> None:
+    for other in folder.glob(f"{UNFINISHED}*"):
+        if other.name != but:
+            with suppress(OSError):
+                other.unlink()
 
 
 def replace(
@@ -194,8 +212,16 @@ def _replace(
                 file.flush()
                 os.fsync(file.fileno())
             if check is not None:
+                # A lock may hold on only one machine. A writer that has passed its check now loses its file.
+                _delete_unfinished(path.parent, but=Path(temporary).name)
                 check()
-            Path(temporary).replace(path)
+            try:
+                Path(temporary).replace(path)
+            except FileNotFoundError:
+                raise CheckpointError(
+                    f"another program has saved in {path.parent} at the same time. "
+                    "Use a state folder from only one machine, and start this program again."
+                ) from None
         finally:
             Path(temporary).unlink(missing_ok=True)
     for folder in (path.parent, path.parent.parent):  # The first may be new as well.
