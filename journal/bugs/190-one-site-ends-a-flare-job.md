@@ -44,4 +44,8 @@ with one of FLARE's auxiliary messages, as the Flower strategy does. A site read
 A second task with an executor of its own would have changed every job that is not built from the recipe. Ending the wait when the round of training publishes would not help where that round needs the failed site too.
 
 `test_a_site_that_fails_before_it_has_metrics_keeps_nobody_waiting` now runs a job in FLARE's simulator, with the default `wait` of an hour and a script that raises at one site.
-A site that falls silent between its answer and the server's question can still hold the server for up to an hour, as in Flower.
+
+## A site that falls silent
+
+One that did so between its answer and the server's question held the server for an hour, in Flower too. Every site has the same averages, so the server now waits a minute, and takes any answer. It asks again, for longer, only if there is none.
+The test is `test_a_site_that_falls_silent_after_its_answer_holds_up_no_averages`.

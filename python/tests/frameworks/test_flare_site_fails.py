@@ -1,20 +1,36 @@
 """Bug 190: a FLARE job goes on when one site's task fails."""
 
-import json
 import os
 import traceback
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
+from unittest.mock import MagicMock
 
 import numpy as np
 import pytest
 from nvflare.apis.dxo import DXO, DataKind, MetaKey, from_shareable
+from nvflare.apis.fl_constant import FLContextKey, ReturnCode
 from nvflare.apis.fl_context import FLContext
+from nvflare.apis.job_def import job_from_meta
+from nvflare.apis.shareable import Shareable, make_reply
+from nvflare.app_common.workflows.fedavg import FedAvg
+from nvflare.fuel.common.exit_codes import ProcessExitCode
+from nvflare.private.defs import JobFailureMsgKey
+from nvflare.private.fed.server.fed_server import FederatedServer
 from nvflare.recipe import SimEnv
 
 import sealedsum
 from example_apps import load
-from sealedsum.flare import AVERAGES, ROUND, LoadBase, SealedSumRecipe, SubmitBase
+from sealedsum.flare import (
+    AVERAGES,
+    ROUND,
+    LiveSitesFedAvg,
+    LoadBase,
+    ReceiptAggregator,
+    SealedSumRecipe,
+    SubmitBase,
+)
 from support import PATIENCE_S, command
 
 pytestmark = pytest.mark.usefixtures("flare_ports")
@@ -108,9 +124,33 @@ def test_a_site_that_fails_before_it_has_metrics_keeps_nobody_waiting(
     assert "the federation's metrics are missing" in "".join(map(Path.read_text, tmp_path.rglob("log.txt")))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 450")
-def test_a_job_for_all_sites_may_go_on_without_one(tmp_path: Path) -> None:
-    """FLARE ends a job once fewer sites than its min_clients are alive."""
-    recipe = SealedSumRecipe(initial="task:make", kit="{site}", min_clients=4, train_script=__file__)
-    recipe.export(str(tmp_path))
-    assert json.loads((tmp_path / "sealedsum/meta.json").read_text())["min_clients"] < 4
+def test_a_job_for_all_sites_goes_on_without_a_dead_one(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Bug 450. FLARE ends a job once fewer sites than its min_clients are alive."""
+    workflow, meta = LiveSitesFedAvg(num_clients=3), {"min_clients": 3}
+    workflow.fl_ctx = FLContext()
+    workflow.fl_ctx.set_prop(FLContextKey.JOB_META, meta)
+    workflow.engine = SimpleNamespace(get_clients=lambda: [SimpleNamespace(name=name) for name in "abc"])
+    monkeypatch.setattr(workflow, "get_client_disconnect_time", {"b": 1.0}.get)
+    monkeypatch.setattr(FedAvg, "run", lambda _: None)
+    workflow.run()
+    assert job_from_meta(meta).min_sites == 1
+    assert workflow.sample_clients(3) == ["a", "c"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of bug 450")
+def test_flare_keeps_a_job_whose_process_has_died_at_one_site() -> None:
+    server, report = MagicMock(), MagicMock()
+    report.payload = {JobFailureMsgKey.JOB_ID: "job", JobFailureMsgKey.CODE: ProcessExitCode.EXCEPTION}
+    FederatedServer.process_job_failure(server, report)
+    server.engine.job_runner.fail_run.assert_not_called()
+
+
+@pytest.mark.parametrize("averages", [{"loss": 1.0}, {}])
+def test_a_site_that_falls_silent_after_its_answer_holds_up_no_averages(averages: dict[str, float]) -> None:
+    """Bug 190."""
+    server = ReceiptAggregator()
+    server._summing, server.fl_ctx, server.warning = ["alive", "silent"], MagicMock(), MagicMock()
+    ask = server.fl_ctx.get_engine().send_aux_request
+    ask.return_value = {"alive": Shareable({AVERAGES: averages}), "silent": make_reply(ReturnCode.TIMEOUT)}
+    assert server._ask_for_averages() == averages
+    assert sum(call.args[3] for call in ask.call_args_list) <= 180
