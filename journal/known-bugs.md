@@ -23,24 +23,24 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K97 | Every copy of the snapshot is lost, and no bank has its state | Limit: nothing is left to make it from, unless a backup has it |
 | K5 | Four of ten key holders lose their disks, or one gives a false sum | The first is a limit: six shares must reveal nothing. The second is open: no time |
 | [224](bugs/224-two-processes-on-one-data-folder.md) | Two processes share a data folder whose locks do not work | Open: no time |
-| [143](bugs/143-older-program-overwrites-the-head.md) | A private head is overwritten by a second machine, or by a worse one | Open: no time |
+| [143](bugs/143-older-program-overwrites-the-head.md) | A private head is overwritten by a second machine, or by a worse one | Fixed: `test_where_each_machine_has_its_own_locks_a_paused_program_overwrites_no_head`. Saving a head that training made worse is no bug |
 | K6 | A migration from 3bbdef7 gives up the open round | Open: no time |
 | K7 | One node shows an abandoned round as published | Partly fixed ([437](bugs/437-an-abandoned-round-is-shown.md)): `TestOneNodeCannotShowARoundThatDidNotPublish`. Open in two narrow cases if it also sets the ledger back |
 | K8 | One node names an old round as the latest | Partly fixed ([438](bugs/438-an-old-round-as-the-latest.md)): `TestOneNodeCannotPassOffAnOlderRoundAsTheLatest`. Limit: the status is one node's word, so that it works when only one answers |
 | [237](bugs/237-stale-without-after.md) | An update that names no base may be stale | Open: no time |
-| [248](bugs/248-unrelated-initial-models.md) | Unrelated initial models are averaged | Open: no time |
-| [286](bugs/286-a-trained-tensor-named-like-a-statistic.md) | Trained statistics are never averaged by the command | Open: no time |
+| [248](bugs/248-unrelated-initial-models.md) | Unrelated initial models are averaged | Open for plain `submit` ([the options](what-a-file-cannot-say.md)). Expected to fail: `test_unrelated_models_are_refused_though_no_bank_names_its_start` |
+| [286](bugs/286-a-trained-tensor-named-like-a-statistic.md) | Trained statistics are never averaged by the command | Open ([the options](what-a-file-cannot-say.md)). Expected to fail: `test_trained_statistics_of_a_whole_layer_are_averaged` |
 | [273](bugs/273-a-trained-mask-is-never-averaged.md) | A trained tensor that looks constant is never averaged | Partly fixed ([376](bugs/376-a-trained-mask-in-a-loop.md)): `test_a_trained_tensor_that_was_taken_for_a_mask_is_refused`. Open outside the training loops: no time |
 | [300](bugs/300-ties-in-a-model-of-differences.md) | Two tensors that begin equal stay tied | Fixed |
 | K9 | Small moves are dropped with `half_error` | Fixed for rows. A single zero may wait for its turn: [325](bugs/325-small-moves-are-dropped.md) |
 | [301](bugs/301-a-log-variance-stays-at-zero.md) | A tensor with `var` in its name never leaves zero | Fixed for differences, and open for whole weights: [326](bugs/326-a-tensor-named-like-a-variance.md) |
-| K98 | A constant in a model file takes noise in every round | Open: no time |
-| [202](bugs/202-a-transposed-tie.md) | A private view overwrites the average in Flower or FLARE | Open: no time |
+| K98 | A constant in a model file takes noise in every round | No bug: each round is within the tolerance, and only the training loops and differences promise exact constants ([the options](what-a-file-cannot-say.md)) |
+| [202](bugs/202-a-transposed-tie.md) | A private view overwrites the average in Flower or FLARE | Open if `untied=True` is false ([the options](what-a-file-cannot-say.md)). Expected to fail: `test_a_view_that_is_hidden_by_copies_and_a_wrong_untied_is_refused` |
 | [225](bugs/225-a-newer-backup-after-a-resume.md) | A newer backup after a resume gives two histories | Open: no time |
 | [220](bugs/220-a-drained-name-comes-back.md) | A restore brings back a drained name, and banks refuse true rounds | Open: no time |
-| [260](bugs/260-outdated-local-tensors.md) | An old state folder gives outdated local tensors | Open: no time |
+| [260](bugs/260-outdated-local-tensors.md) | An old state folder gives outdated local tensors | Fixed: `test_a_round_that_the_bank_missed_has_the_local_tensors_of_its_last_update_or_none` |
 | K10 | A bank trains on with an untrained head, or other frozen weights | Partly fixed ([377](bugs/377-a-bank-with-receipts-is-taken-for-new.md)): `test_a_bank_with_a_receipt_is_not_new_even_if_no_published_round_has_it`. Open for a new release of the frozen model: no time |
-| [253](bugs/253-a-backbone-that-is-not-marked-frozen.md) | An old checkpoint brings back an old pretrained model | Open: no time |
+| [253](bugs/253-a-backbone-that-is-not-marked-frozen.md) | An old checkpoint brings back an old pretrained model | Limit: the model is the one that was saved, and it is refused before anything is sent ([the options](what-a-file-cannot-say.md)) |
 | [228](bugs/228-small-moves-never-add-up.md) | A bank that misses a round loses tiny steps | Open: no time |
 | [199](bugs/199-long-whole-numbers.md) | Whole numbers above 2^53 are rounded beside floats | Fixed ([379](bugs/379-a-missing-category-is-counted.md)): `test_long_whole_numbers_stay_exact_beside_floats` |
 | K11 | The status blames an honest node | Open: no time |
@@ -59,7 +59,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K19 | One node makes a revocation skip a model | Fixed ([440](bugs/440-a-revocation-skips-a-model.md)): `TestOneNodeCannotMakeARevocationSkipAModel` |
 | K20 | With a lag and a lost state folder, one base enters two sums | Open: no time |
 | K21 | A slip after a restore with key holders exposes a bank | Open: no time |
-| K22 | Different `Statistics` calls in one round expose a bank | Open: no time |
+| K22 | Different `Statistics` calls in one round expose a bank | Open, with no fix built ([the options](what-a-file-cannot-say.md)). Expected to fail: `test_the_answers_to_different_questions_cannot_be_decrypted` |
 | K23 | A flood of handshakes puts a witness out of reach | Open: no time |
 | K24 | The screen shows holders a norm and projections | Limit: that is what the screen checks. That two holders can frame a bank is open: no time |
 | K25 | Nodes keep a bank on replaced key holders | Open: no time |
@@ -108,7 +108,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [22](bugs/22-old-authority.md) | Only banks have the newest key after a restore | Open: no time |
 | [99](bugs/99-banks-programs-after-a-restore.md) | A restore with moved nodes, old kits or as root strands programs | Open: no time |
 | [210](bugs/210-waiting-for-signatures-that-no-node-has.md) | A round without signatures holds up drains and backups | Open: no time |
-| [190](bugs/190-one-site-ends-a-flare-job.md) | A silent site holds up Flower or FLARE for an hour | Open: no time |
+| [190](bugs/190-one-site-ends-a-flare-job.md) | A silent site holds up Flower or FLARE for an hour | Fixed: `test_a_site_that_falls_silent_after_its_answer_holds_up_no_averages`, `test_a_wait_for_another_programs_save_says_so` |
 | K41 | Punctual banks are left out under load | Fixed: [423](bugs/423-saturated-nodes-leave-banks-out.md) |
 | [277a](bugs/277-a-forged-deadline.md) | A node opens a round early, and punctual banks are refused | Partly fixed ([277](bugs/277-a-forged-deadline.md)): `TestARoundThatOpensBeforeItsCadenceClosesNoSooner`. Open if an honest node was away at an opening |
 | [305](bugs/305-a-repeated-recover-names-a-sound-node.md) | A repeated `recover` advises `--gone` for a sound node | Fixed: `a-power-cut-with-one-dead-node.txtar` |

@@ -206,6 +206,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [197](197-a-state-of-copies.md) | `SharedBase` loaded nothing into a model whose `state_dict()` gives copies | mended |
 | [198](198-another-federations-ledger.md) | Nodes take another federation's ledger for their own, and expire its rounds | mended |
 | [199](199-long-whole-numbers.md) | `Statistics` rounded whole numbers above 2^53 | mended |
+| [477](477-long-decimals-are-rounded.md) | `Statistics` rounds long decimals | fixed |
 | [200](200-a-burst-starves-the-ledger.md) | A burst at nodes that are short of processor time starves the ledger, and no bank gets a receipt | mended |
 | [201](201-read-only-kits-and-other-formats.md) | Three small faults of read-only kits, and of kits of another format | mended |
 | [202](202-a-transposed-tie.md) | In Flower and FLARE, a private view of a shared tensor overwrote every average | mended |
@@ -413,15 +414,15 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [404](404-each-rank-pays-the-budget.md) | Each DDP rank pays the privacy budget for the same steps | fixed |
 | [405](405-after-round-is-skipped.md) | `after_round` is skipped for a round that published during a restart | fixed |
 | [406](406-a-float64-constant-is-rounded.md) | A float64 constant is rounded to float32 | fixed |
-| [407](407-a-duplicate-replaces-local-tensors.md) | A refused duplicate replaces the local tensors | partly fixed |
+| [407](407-a-duplicate-replaces-local-tensors.md) | A refused duplicate replaces the local tensors | fixed |
 | [408](408-a-fetched-folder-lacks-files.md) | A fetched folder lacks files, and does not load | fixed |
 | [409](409-a-report-in-the-pipe.md) | `fetch --out /dev/stdout` spoils the model in the pipe | fixed |
 | [410](410-a-killed-fetch-by-index.md) | A killed fetch cannot be repeated if `--like` names the index | fixed |
 | [411](411-a-variant-is-refused.md) | A sharded folder with a variant is refused | fixed |
-| [412](412-ties-are-known-by-name.md) | Ties and variances are known only by some names | open |
+| [412](412-ties-are-known-by-name.md) | Ties and variances are known only by some names | fixed |
 | [413](413-an-expired-fetch-bars-the-same-counts.md) | An expired fetch bars the same counts from a later round | fixed |
 | [414](414-local-tensors-are-copied.md) | `submit` copies all local tensors, as float32 | fixed |
-| [415](415-many-tensors-cannot-be-ordered.md) | A model with a few thousand tensors cannot be added | open |
+| [415](415-many-tensors-cannot-be-ordered.md) | A model with a few thousand tensors cannot be added | fixed |
 | [416](416-a-list-that-begins-with-a-scalar.md) | A list that begins with a scalar is not taken as a tree | fixed |
 | [417](417-brackets-in-the-state-path.md) | Brackets in the state folder's path keep every average | fixed |
 | [418](418-the-largest-retention.md) | The largest retention crashes every node | fixed |
@@ -456,7 +457,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [447](447-a-false-start-is-kept.md) | A corrected start is replaced by the recorded one | partly fixed |
 | [448](448-flare-gets-a-value.md) | A FLARE server gets a value of a refused update | fixed |
 | [449](449-the-next-job-loses-a-round.md) | A job that follows another at once loses its first round | fixed |
-| [450](450-a-dead-flare-site-ends-the-job.md) | One dead FLARE site ends the job | open |
+| [450](450-a-dead-flare-site-ends-the-job.md) | One dead FLARE site ends the job | partly fixed |
 | [451](451-a-full-disk-in-python.md) | A full disk gives a bare `OSError` in Python | fixed |
 | [452](452-a-schedule-shrinks-the-noise.md) | A schedule of the clipping norm shrinks the noise | fixed |
 | [453](453-recover-cannot-see-new-nodes.md) | `recover` and `restore` cannot see new nodes | open |
