@@ -140,6 +140,9 @@ func (v *moves) checkMoves(key shapedKey) error {
 	}
 	v.measure = base.NewMoves(v.start, key.layout, typeOf)
 	v.measure.LargestMoved = key.Plan().LargestMoved()
+	if v.clipsMoves {
+		v.measure.ClipsTo = float32(key.Plan().Bound)
+	}
 	guesses := base.NewGuesses(key.layout)
 	err := v.scan(key.Plan(), func(weights []float32, first int) error {
 		guesses.Note(weights, first)

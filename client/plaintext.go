@@ -95,6 +95,8 @@ type floats struct {
 	extremes *model.Extremes
 	layout   model.Layout
 	unread   error
+
+	clipsMoves bool
 }
 
 func newFloats(source model.Source[float32], length int) *floats {

@@ -31,6 +31,9 @@ type Update struct {
 	Round, Base, Lag, Weight uint64
 	// IsStamped says that [Bank.BaseIn] gave the base, as for [Bank.SubmitStamped].
 	IsStamped bool
+	// ClipsMoves cuts each move down to the step bound, in a model of differences, where it would be refused. It is
+	// for weights that were trained on from an update that reached no round, and so have more than one round's training.
+	ClipsMoves bool
 	// Source has Parameters values.
 	Source     Source
 	Parameters int
@@ -44,6 +47,7 @@ func (b *Bank) SubmitFrom(ctx context.Context, u Update) (*Submission, error) {
 	}
 	from := history.Origin{Base: round.Number(u.Base), Lag: u.Lag, WasFetched: u.IsStamped}
 	values := newFloats(interruptible{u.Source, ctx, b.lifetime}, u.Parameters)
+	values.clipsMoves = u.ClipsMoves
 	return b.submitPlaintext(ctx, u.Round, from, u.Weight, values)
 }
 

@@ -14,6 +14,8 @@ import (
 type Moves struct {
 	// LargestMoved may be lowered to that of a plan, before any moves are noted.
 	LargestMoved float32
+	// ClipsTo, unless it is 0, is the size to which a larger move is cut down, if that is finite.
+	ClipsTo float32
 
 	start  model.Source[float32]
 	layout model.Layout
@@ -27,6 +29,7 @@ type Moves struct {
 	negative string
 	// These are of a sample of the moves that are not zero.
 	squares, sampled float64
+	clipped          int
 }
 
 // extreme has a magnitude as bits, which put NaN above infinity.
@@ -67,7 +70,18 @@ func (m *Moves) Of(dst, trained []float32, first int) error {
 func (m *Moves) From(dst, trained []float32, first int) {
 	overlapping(m.spans, first, len(dst), func(i, from, to int) { model.RoundTo(dst[from:to], m.types[i]) })
 	narrow.Moves(dst, trained)
+	if m.ClipsTo == 0 {
+		return
+	}
+	for i, move := range dst {
+		if !math.IsInf(float64(move), 0) {
+			dst[i] = max(-m.ClipsTo, min(move, m.ClipsTo))
+		}
+	}
 }
+
+// Clipped counts the noted moves that have the size of ClipsTo.
+func (m *Moves) Clipped() int { return m.clipped }
 
 // mayMatter is a quick test of whether Check could have to name any of these values.
 func (m *Moves) mayMatter(moves, trained []float32, first int) bool {
@@ -102,6 +116,11 @@ func (m *Moves) Note(moves, trained []float32, first int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.longest, m.heaviest = m.longest.or(longest), m.heaviest.or(heaviest)
+	for i := 0; m.ClipsTo > 0 && i < len(moves); i++ {
+		if max(moves[i], -moves[i]) == m.ClipsTo {
+			m.clipped++
+		}
+	}
 	for i := 0; i < len(moves); i += len(moves)>>10 | 1 {
 		if move := float64(moves[i]); move != 0 {
 			m.squares, m.sampled = m.squares+move*move, m.sampled+1
