@@ -40,7 +40,7 @@ func (c *choices) read() error {
 	}
 	f.Terms.Quorum = max(f.Terms.Quorum, c.leastQuorum)
 	c.last = kit.Choices{Terms: &f.Terms, WholeDownloads: f.WholeDownloads, Accepted: f.Accepted}
-	c.last.AcceptedShares = f.AcceptedShares
+	c.last.AcceptedShares, c.last.AcceptedRoles = f.AcceptedShares, f.AcceptedRoles
 	return nil
 }
 
@@ -109,6 +109,30 @@ func (b *Bank) checkStaysLocal(n round.Number) error {
 	return refusal.New(refusal.Terms, "round %d would share %s, which used to stay at the bank; if the banks have "+
 		"agreed to that, run 'sealedsum model accept --kit KIT %s --share PATTERN', and otherwise tell them",
 		n, model.Some(exposed), name)
+}
+
+// checkRoles refuses a round whose outer optimizer would step other tensors than the bank has agreed to.
+func (b *Bank) checkRoles(n round.Number) error {
+	if b.planIn(n).OuterRate == 0 {
+		return nil
+	}
+	name, layouts := cmp.Or(b.cluster.Model(), policy.FirstModel), []model.Layout{b.kit.Federation.Model}
+	for _, shape := range b.shapes.all() {
+		if shape.From <= n {
+			layouts = append(layouts, shape.Layout)
+		}
+	}
+	changed := b.choices.get().AcceptedRoles[name].Unagreed(layouts)
+	tensors, effect, flag := changed.Buffers, "leave out", "--buffer"
+	if tensors == nil {
+		tensors, effect, flag = changed.Trained, "begin to step", "--trained"
+	}
+	if tensors == nil {
+		return nil
+	}
+	return refusal.New(refusal.Terms, "in round %d the outer optimizer would %s %s; if the banks have agreed to that, "+
+		"run 'sealedsum model accept --kit KIT %s %s PATTERN', and otherwise tell them",
+		n, effect, model.Some(tensors), name, flag)
 }
 
 // newestAgreedShape returns the newest shape up to round n that the bank would encrypt for, or nil.

@@ -338,7 +338,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [328](328-two-rounds-pass-the-step-bound.md) | two rounds' training passes the step bound at every start | open |
 | [329](329-newcomers-never-get-the-base.md) | newcomers who are half of each round never get the base | open |
 | [330](330-stricter-terms-block-the-replay.md) | after stricter terms, a bank without state cannot catch up | open |
-| [331](331-buffers-need-no-consent.md) | one operator can turn the outer optimizer off | open |
+| [331](331-buffers-need-no-consent.md) | one operator can turn the outer optimizer off | fixed |
 | [332](332-a-failed-read-deletes-a-base.md) | one failed read makes a bank delete its base | fixed |
 | [333](333-an-unread-note-frees-a-base.md) | an unreadable note lets `fetch` delete the base in use | fixed |
 | [334](334-an-interrupted-gift.md) | an interrupted snapshot counts as given | fixed |

@@ -101,13 +101,15 @@ def test_a_model_outlives_first_values_that_differ(tmp_path: Path) -> None:
         assert bank.fetch(2, wait=PATIENCE_S).manifest.round == 2
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 331")
 def test_one_operator_cannot_turn_the_outer_optimizer_off(tmp_path: Path) -> None:
     save_file(START, tmp_path / "buffers", {"sealedsum.buffers": '["w"]'})
     with cluster_of(outer_rate=0.1) as cluster:
         base = reshape_after_round_1(cluster, tmp_path / "buffers")
-        with pytest.raises(sealedsum.Terms):
+        with pytest.raises(sealedsum.Terms, match="--buffer"):
             play(cluster.banks()[0], 2, {"w": base["w"] + 0.1})
+        command("model", "accept", "--kit", cluster.kits[0], "default", "--buffer", "w")
+        result = play(cluster.banks()[0], 2, {"w": base["w"] + 0.1})
+    assert result["w"] == pytest.approx(base["w"] + 0.1, abs=1e-3)
 
 
 def test_a_weight_may_move_only_where_float32_can_keep_the_tolerance() -> None:

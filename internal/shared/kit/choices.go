@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/textfile"
@@ -28,6 +29,7 @@ type Choices struct {
 	Accepted       map[string][]plan.Limits `json:"accepted_plans,omitempty"`
 	AcceptedKeys   []round.KeyID            `json:"accepted_keys,omitempty"`
 	AcceptedShares map[string][]string      `json:"accepted_shares,omitempty"`
+	AcceptedRoles  map[string]model.Roles   `json:"accepted_roles,omitempty"`
 }
 
 func (c Choices) applyTo(f Federation) Federation {
@@ -35,7 +37,7 @@ func (c Choices) applyTo(f Federation) Federation {
 	if c.Accepted != nil {
 		f.Accepted = c.Accepted
 	}
-	f.AcceptedShares = c.AcceptedShares
+	f.AcceptedShares, f.AcceptedRoles = c.AcceptedShares, c.AcceptedRoles
 	if c.AcceptedKeys != nil {
 		f.AcceptedKeys = c.AcceptedKeys
 	}
@@ -65,7 +67,11 @@ func Choose(dir string, change func(*Choices)) error {
 	if err != nil {
 		return err
 	}
-	c := Choices{&f.Terms, f.WholeDownloads, map[string][]plan.Limits{}, f.AcceptedKeys, map[string][]string{}}
+	c := Choices{
+		&f.Terms, f.WholeDownloads, map[string][]plan.Limits{}, f.AcceptedKeys, map[string][]string{},
+		map[string]model.Roles{},
+	}
+	maps.Copy(c.AcceptedRoles, f.AcceptedRoles)
 	maps.Copy(c.AcceptedShares, f.AcceptedShares)
 	maps.Copy(c.Accepted, f.Accepted)
 	change(&c)

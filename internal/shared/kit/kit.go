@@ -61,6 +61,8 @@ type Federation struct {
 	AcceptedKeys []round.KeyID `json:"accepted_keys,omitempty"`
 	// AcceptedShares has, by model, patterns for the tensors that were local and that a bank has consented to share.
 	AcceptedShares map[string][]string `json:"accepted_shares,omitempty"`
+	// AcceptedRoles likewise has those that may become buffers, or cease to be.
+	AcceptedRoles map[string]model.Roles `json:"accepted_roles,omitempty"`
 	// Founding says how many banks were dealt first, and when their first certificates expire.
 	Founding Founding `json:"founding,omitzero"`
 }
