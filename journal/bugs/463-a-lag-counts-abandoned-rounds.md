@@ -1,9 +1,13 @@
 # Bug 463: `max_lag` counts abandoned rounds
 
-Status: open.
+Status: fixed.
 
 An independent tester of the clients found it. An update that was one published round late got `stale` with `--max-lag 1`.
 
-**Cause.** The lag is a difference of round numbers.
+**Cause.** The lag was a difference of round numbers, in the client and in the training loops.
 
-**Test.** `test_a_lag_counts_only_rounds_that_have_published` is expected to fail.
+**Fix.** If the numbers are further apart than the lag, the client counts the rounds along the signed manifests. The loops leave that to it.
+
+**Test.** `test_a_lag_counts_only_rounds_that_have_published`.
+
+**Cost.** Such a `submit` reads one manifest for each round of its lag. A loop that is too late learns so from a refusal.

@@ -9,6 +9,8 @@ from safetensors.numpy import save_file
 
 import sealedsum
 from sealedsum import Bank, LocalCluster
+from sealedsum._rounds import Rounds
+from sealedsum._waiting import Deadline
 from support import PATIENCE_S, command, eventually, restore
 
 START = {"w": np.full(600, 0.5, np.float32)}
@@ -122,11 +124,13 @@ def test_a_weight_may_move_only_where_float32_can_keep_the_tolerance() -> None:
     assert np.abs(result["w"] - (0.5 + 2**-14)).max() <= 1e-6
 
 
-@pytest.mark.xfail(strict=True, raises=sealedsum.Stale, reason="bug 463")
-def test_a_lag_counts_only_rounds_that_have_published() -> None:
-    with cluster_of(banks=2, quorum=1, deadline=1) as cluster:
+@pytest.mark.parametrize("differences", [False, True])
+def test_a_lag_counts_only_rounds_that_have_published(differences: bool) -> None:
+    options: dict[str, Any] = {"banks": 2, "max_weight": 1, "quorum": 1, "deadline": 1}
+    with sealedsum.local_cluster(START, differences=differences, **options) as cluster:
         quick, late = cluster.banks()
         command("round", "abandon", "--kit", cluster.operator_kit, "--round", 1, "--reason", "a test")
         quick.submit(START, round=2, after=0, weight=1, wait=PATIENCE_S)
         quick.fetch(2, wait=PATIENCE_S)
-        assert late.submit(START, round=3, after=0, max_lag=1, weight=1, wait=PATIENCE_S).round == 3
+        outcome = Rounds(late).submit(START, 1, Deadline(PATIENCE_S), base=0, max_lag=1)
+        assert isinstance(outcome, sealedsum.Receipt) and outcome.round == 3
