@@ -123,7 +123,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K48 | Some models that used to run are refused | No bug: each refusal prevents a wrong model |
 | [303](bugs/303-a-checkpoint-lacks-trained-tensors.md) | A checkpoint that lacks a trained tensor costs the steps since the last round | Limit: those steps were never saved |
 | [173](bugs/173-five-smaller-faults.md) | A backup succeeds with holes | Fixed ([338](bugs/338-a-backup-lacks-the-model.md)): `TestBackupSavesWhatIsLeftWhenOneResultIsLost` |
-| K49 | A disk is called safe to remove though corruption was missed | Open: no time |
+| K49 | A disk is called safe to remove though corruption was missed | Fixed ([473](bugs/473-a-corrupt-header-is-not-seen.md)): `TestARecordThatWasReadBackOutlivesARestart`. Without `--reread`, the command calls no disk safe |
 | [77](bugs/77-two-replicas-in-a-zone.md) | Two replicas share a zone | Open: no time |
 | K50 | A deleted note looks like one that was never written | Open: no time |
 | K51 | A mistyped first round can be confirmed twice | Partly fixed: the authority keeps the higher number. It has no test yet |

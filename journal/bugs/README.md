@@ -480,3 +480,4 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [470](470-a-restore-ends-with-another-quorum.md) | A restore reports terms as repeated, and resumes with another quorum | fixed |
 | [471](471-the-first-snapshot-loses-its-round.md) | Round 1 expires though the first snapshot needs it | fixed |
 | [472](472-the-race-detector-crashes.md) | The race detector crashes a test now and then | fixed |
+| [473](473-a-corrupt-header-is-not-seen.md) | A piece with a corrupt header passes for sound | fixed |

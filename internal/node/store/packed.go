@@ -245,11 +245,28 @@ func (p *Packed) Get(name string, buf []byte) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading %s: %w", name, err)
 	}
-	data, err := r.read(buf)
+	data, hasSoundHeader, err := r.read(buf)
+	if err == nil && !hasSoundHeader {
+		err = k.mendHeader(file{record: r, name: within, data: data})
+	}
 	if _, gone := k.lookUp(within); gone != nil {
 		return nil, fmt.Errorf("reading %s: %w", name, gone) // it was removed meanwhile, and is not damaged
 	}
 	return data, err
+}
+
+// mendHeader writes a corrupt header again, or the next process would not find the record.
+func (k *pack) mendHeader(f file) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.records[f.name] != f.record {
+		return nil // It was removed or replaced meanwhile.
+	}
+	head, err := f.head()
+	if err == nil {
+		_, err = f.write(head)
+	}
+	return err
 }
 
 // Remove is Store.Remove, for anything but part of a pack.

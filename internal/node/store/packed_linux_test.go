@@ -160,6 +160,24 @@ func TestRottenHeaderCostsOnlyItsRecord(t *testing.T) {
 	}
 }
 
+func TestARecordThatWasReadBackOutlivesARestart(t *testing.T) {
+	p, pieces := open(t, t.TempDir()).Pack("p"), [][]byte{random(50_000), random(10), random(4095)}
+	for i, piece := range pieces {
+		mustPut(t, p, fmt.Sprint("r/p/", i), piece)
+	}
+	content := must.Get(os.ReadFile(onlySegment(t, p)))
+	for _, r := range p.packs["r/p/"].records {
+		content[r.offset+100] ^= 1
+	}
+	must.Do(os.WriteFile(onlySegment(t, p), content, 0o600))
+	for range 2 {
+		for i, piece := range pieces {
+			wantPacked(t, p, fmt.Sprint("r/p/", i), piece)
+		}
+		p = open(t, p.root).Pack("p")
+	}
+}
+
 func TestRunSharesOneFsync(t *testing.T) {
 	p := open(t, t.TempDir()).Pack("p")
 	mustPut(t, p, "r/p/first", random(10))
