@@ -19,7 +19,7 @@ func newRoundCommand() *cobra.Command {
 }
 
 func newRoundOpenCommand() *cobra.Command {
-	cmd := withDryRun(&cobra.Command{
+	cmd := forGood(&cobra.Command{
 		Use: "open --kit KIT --round R", Args: cobra.NoArgs,
 		Short:   "Open the next round now",
 		Example: "  sealedsum round open --kit olga --round 8",
