@@ -79,7 +79,10 @@ func (b *backoff) wait(ctx context.Context, failure error) error {
 	if b.expired != nil && b.refused == nil {
 		return b.expired
 	}
+	if b.refused != nil {
+		return refusal.New(refusal.Unavailable, "%s (that was the last answer, so the outcome is unknown; try again)",
+			refusal.From(b.refused).Message)
+	}
 	return refusal.New(refusal.Unavailable,
-		"the cluster did not answer in time, so the outcome is unknown; try again (last failure: %v)",
-		cmp.Or(b.refused, b.cause))
+		"the cluster did not answer in time, so the outcome is unknown; try again (last failure: %v)", b.cause)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -112,6 +113,17 @@ func TestPatience(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACallThatGivesUpBeginsWithTheNodesReason(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		restored := (&round.Head{RestoredAt: 5}).CheckLatest()
+		cluster := scripted(map[string]*reply{"https://a": {err: restored}}, api.Address{Name: "a", URL: "https://a"})
+		cluster.Patience = time.Minute
+		if _, err := cluster.Round(t.Context(), 1); !strings.HasPrefix(fmt.Sprint(err), restored.Error()) {
+			t.Error(err)
+		}
+	})
 }
 
 func TestACancelledCallBlamesNoNode(t *testing.T) {
