@@ -239,6 +239,18 @@ func TestTricklingSendersYieldOnlyToThoseWhoWait(t *testing.T) {
 	})
 }
 
+func TestOneBankHoldsAtMostAnEighthOfTheMemoryForDownloads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newNode()
+		request := Request{Caller: bankCaller("deaf"), Use: Download, Bytes: a.Supplies.pools[Download].size / 16, Round: large}
+		for i := 1; i <= 3; i++ {
+			if _, err := a.Acquire(t.Context(), request); (err == nil) != (i <= 2) {
+				t.Errorf("its request for %d sixteenths got %v", i, err)
+			}
+		}
+	})
+}
+
 func TestBankThatStopsReadingHoldsLittleOfTheMemoryForDownloads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := newNode()
