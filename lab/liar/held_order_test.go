@@ -79,6 +79,11 @@ func (v *victim) publishAroundAHeldOrder(other func() policy.Instruction) (key r
 			break
 		}
 	}
+	mu.Lock()
+	defer mu.Unlock()
+	if lies == 0 {
+		v.t.Fatal("publish never asked the liar, so nothing was tried")
+	}
 	return key, false
 }
 
