@@ -130,7 +130,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K102 | The list of nodes ignores an order that was put back | Open: no time |
 | K52 | A restore leaves out a silent node without saying so | Fixed: the plan names it. `lost-orders.txtar` |
 | [282](bugs/282-a-bank-of-only-an-added-model.md) | A bank of only an added model is refused | Open: no time |
-| K53 | A slow refusal after a restore, a slow proxy, and an upload that starts again | Open: no time |
+| K53 | A slow refusal after a restore, a slow proxy, and an upload that starts again | Fixed ([475](bugs/475-a-refusal-is-called-silence.md)): `TestACallThatGivesUpBeginsWithTheNodesReason`. The proxy costs only time. An upload that was not all encrypted starts again, which ends as §Q5 says |
 | K54 | Wrong advice in two cases, and values that stay `stale` | Open: no time |
 | K55 | The index of bugs disagrees with their files | Open: no time |
 | [7a](bugs/07-evidence-of-a-loss.md) | Most voters get old disks, and the ledger goes back | Open: no time |
@@ -166,7 +166,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K68 | The checker of the promises excuses too much | Open: no time |
 | K69 | The simulation and the campaigns have excuses | Open: no time |
 | K70 | The check of deleted snapshots is loose | Open: no time |
-| K71 | The attack with a held order passes with no lie | Open: no time |
+| K71 | The attack with a held order passes with no lie | Partly fixed: it now fails if no lie was told. It still ends after three lies |
 | K72 | Smaller losses of strictness | Open: no time |
 | K73 | Changed tests that have no second reader | Open: no time |
 | K74 | A liars' seed sometimes has another trace | Open: no time |

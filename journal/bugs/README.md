@@ -167,7 +167,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [158](158-fetch-gives-up-before-the-resume.md) | A fetch gives up at once between a restore and the resume | mended |
 | [159](159-old-certificate-on-busy-connections.md) | After new private keys and `revoke --serial`, a running member keeps calling with its old certificate | mended |
 | [160](160-a-newcomer-cannot-start.md) | A bank that replaces an expelled one cannot start by itself, if the quorum needs it | closed, as a limit |
-| [161](161-three-faults-of-the-operators-tools.md) | Three faults of the operator's tools: a refused key, an unlisted renewal and a backup's false alarm | mended |
+| [161](161-three-faults-of-the-operators-tools.md) | Three faults of the operator's tools: a refused key, an unlisted renewal and a backup's false alarm | partly mended |
 | [162](162-no-second-other.md) | With two nodes left, one that loses its disk waits for ever | mended |
 | [163](163-an-order-outlived-by-a-round.md) | A new key or shape is never ordered while rounds are short | mended |
 | [164](164-a-failed-read-of-the-kit.md) | A node exits if its disk fails a read of its kit | mended |
@@ -261,8 +261,8 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [251](251-a-split-makes-voters-give-up-their-cluster.md) | Voters that were only split give up their cluster, and then need one that is dead | mended |
 | [252](252-a-bank-that-came-and-went-after-the-backup.md) | A restored cluster goes on under the key of a bank that came and went after the backup | mended |
 | [253](253-a-backbone-that-is-not-marked-frozen.md) | A restart replaces a newer pretrained model that is not marked as frozen | mended |
-| [254](254-values-just-below-zero.md) | The care for variances spoils values that are just below zero | partly mended |
-| [255](255-a-clipped-constant-is-loaded.md) | A bank loads the clipped stand-in of a constant | partly mended |
+| [254](254-values-just-below-zero.md) | The care for variances spoils values that are just below zero | mended |
+| [255](255-a-clipped-constant-is-loaded.md) | A bank loads the clipped stand-in of a constant | mended |
 | [256](256-a-common-start-is-refused.md) | Banks that started alike are told that they did not | mended |
 | [257](257-voters-reach-different-processes.md) | A cold start never ends while voters have connections to different processes of one node | mended |
 | [258](258-removing-noise-passes-the-tolerance.md) | Raising a variance or equalizing a tied pair passes the tolerance | mended |
@@ -481,3 +481,6 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [471](471-the-first-snapshot-loses-its-round.md) | Round 1 expires though the first snapshot needs it | fixed |
 | [472](472-the-race-detector-crashes.md) | The race detector crashes a test now and then | fixed |
 | [473](473-a-corrupt-header-is-not-seen.md) | A piece with a corrupt header passes for sound | fixed |
+| [474](474-two-orders-do-not-ask.md) | `round open` and `model add` do not ask first | fixed |
+| [475](475-a-refusal-is-called-silence.md) | A call says that the cluster did not answer, though it had said why not | fixed |
+| [476](476-a-bank-holds-a-quarter.md) | A bank that stops reading holds a quarter of the memory for downloads | fixed |

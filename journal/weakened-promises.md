@@ -1,0 +1,47 @@
+# Promises that had become weaker, or that disagreed
+
+An independent reader compared the documents of 5a25a4ca with those of 51b61273, and with each other. These are the verdicts.
+
+## Weakened
+
+| id | what had changed | verdict |
+| --- | --- | --- |
+| W1 | Two lost disks had exceptions | Made true, and stronger: [three disks before a receipt](three-disks.md) |
+| W2 | A fault costs no right answer only inside the fault model | Open. [Each limit](known-bugs.md) has its own verdict |
+| W3 | Five nodes need three that work | The price of [three witnesses](three-witnesses.md), which keep a liar from dropping a receipt |
+| W4 | Restarted voters must each reach every other | The price of [bug 192](bugs/192-two-processes-with-one-vote.md) |
+| W5 | After a revocation, the round may wait for each other node | The price of [bug 275](bugs/275-a-revoked-witness-binds-nobody.md). It is now among the promises that were given up |
+| W6 | Pieces are deleted once three nodes have signed their sum | Open. It bought room, and not safety. It matters only if all three disks fail |
+| W7 | Differences have a default tolerance of 1e-3 | No bug. That kind of model is new, and the others keep 1e-5 |
+| W8 | A node with a damaged note waits for others | The price of [bug 249](bugs/249-a-damaged-note-is-overwritten.md) |
+| W9 | An old disk, or two nodes revoked together, count as out of reach | Open: bugs [13](bugs/13-invented-or-deleted-receipt.md) and 275 |
+| W10 | A lying node can open a round early | Partly made true: [bug 277](bugs/277-a-forged-deadline.md) |
+| W11 | The answers after a timeout were not listed | The sentence is back |
+| W12 | The status names only the bank of a lost piece | The runbook was mistaken: it names the shard too |
+| W13 | Two limits on one bank were gone | Made true ([bug 476](bugs/476-a-bank-holds-a-quarter.md)), and the sentences are back |
+
+## Contradictions
+
+| id | about | verdict |
+| --- | --- | --- |
+| T1 to T3 | the third copy | Gone with the forecast |
+| T4 | copies in different sites | The changelog had left out the exceptions |
+| T5 | a bank with another base | Both hold. `fetch` names it at every bank, from the manifest. Only an operator's status does |
+| T6 | clipping of moves | Both hold. A move is clipped only if the bank asks for that |
+| T7 | old rounds of a model of differences | Open. A bank with no state cannot fetch a retained round from before the snapshot |
+| T8 | room for a large fetch | The figure now stands once |
+| T9 | a bank's memory | The changelog is about the commands and averaged models. The guides have the exceptions |
+| T10, T11 | the ninth upload, and `forbidden` | That is [bug 146](bugs/146-uploads-used-up.md). The protocol's table had left the case out |
+| T12 | two revocations by serial number | Made true: [bug 430](bugs/430-two-revocations-by-serial-number.md) |
+| T13 | a repeated `recover` | Made true: bug 305 |
+| T14 to T16 | a large round that stalls, room for each model, a lost model's name | These are K28, 184 and 293 among [the known bugs](known-bugs.md) |
+| T17 | `revoke --bank` in every model | Made true |
+| T18 | voters after a full stop | §F6 was given up for [bug 4](bugs/04-a-lost-majority.md). The snapshots from before a growth are [bug 7](bugs/07-evidence-of-a-loss.md), and open |
+| T19 | a disk from another founding | Open: [bug 198](bugs/198-another-federations-ledger.md) |
+| T20 | updates in the state folder | §B4 was mistaken. They are always encrypted |
+| T21 | how many nodes confirm an order | §A7 and §Q7 were out of date |
+| T22 | one more round under an old key | Open: [bug 439](bugs/439-an-order-is-put-off.md) |
+| T23 | the run with a billion parameters | The README named the wrong round |
+| T24 | `bound` and `tolerance` | The operations guide was out of date |
+| T25 | orders that ask | Made true: [bug 474](bugs/474-two-orders-do-not-ask.md) |
+| T26, T27 | the codes, and the extra `transformers` | Two lists were incomplete |
