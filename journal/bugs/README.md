@@ -484,3 +484,9 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [474](474-two-orders-do-not-ask.md) | `round open` and `model add` do not ask first | fixed |
 | [475](475-a-refusal-is-called-silence.md) | A call says that the cluster did not answer, though it had said why not | fixed |
 | [476](476-a-bank-holds-a-quarter.md) | A bank that stops reading holds a quarter of the memory for downloads | fixed |
+| [482](482-one-write-hangs.md) | A write that hangs, while the probe of the disk works, stops the rounds | fixed |
+| [483](483-a-long-replace-after-stops-receipts.md) | With a long `replace_after`, two dead nodes stop all receipts | fixed |
+| [484](484-a-long-replace-after-stops-a-drain.md) | With a long `replace_after`, a dead node cannot be drained | fixed |
+| [485](485-a-long-replace-after-withholds-a-receipt.md) | With a long `replace_after`, a bank cannot get its receipt again | fixed |
+| [486](486-a-dead-node-behind-a-cut.md) | A node that dies behind a cut between two sites is never marked down | fixed |
+| [487](487-an-existing-etcd-and-the-largest-site.md) | With an existing etcd, the loss of most nodes stops the rounds | fixed |

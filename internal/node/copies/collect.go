@@ -27,6 +27,7 @@ func (s *Service) Collect(ctx context.Context, n round.Number, q api.CopiesQuest
 	if err != nil {
 		return nil, err
 	}
+	s.View.NoteWaitingBank()
 	began := time.Now()
 	copies := s.askReplicas(ctx, n, q)
 	if copies.AreEnough() && time.Since(began) > timing.SlowRetry {

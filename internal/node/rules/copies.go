@@ -56,8 +56,11 @@ func (s *State) UnsafeResult(r *round.Round) (shard int, awaited round.NodeName,
 	return 0, "", false
 }
 
-// MayHoldUp reports whether a receipt or the closed round may be waiting for a node's copy.
+// MayHoldUp reports whether a receipt, the closed round or a drain may be waiting for a node.
 func (s *State) MayHoldUp(name round.NodeName) bool {
+	if slices.ContainsFunc(s.Nodes, func(n round.Node) bool { return n.Draining }) {
+		return true
+	}
 	r := s.Current()
 	if r == nil || r.Phase == round.Closed {
 		return r != nil && r.Involves(name)

@@ -1,0 +1,109 @@
+package control
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/blobs/blobstest"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/node/view"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+func TestALongReplaceAfterHoldsOnlyWhileNobodyWaits(t *testing.T) {
+	for who, waits := range map[string]func(x *cluster){
+		"a bank at another node": func(x *cluster) { x.answerFor("c", &api.Health{BanksWait: true}) },
+		"a drain": func(x *cluster) {
+			x.Commit(func(s *rules.State) (*rules.Change, error) {
+				change := s.MarkAll(s.Nodes[1:2], true)
+				change.Head.Nodes[1].Down, change.Head.Nodes[1].Draining = false, true
+				return change, nil
+			})
+		},
+	} {
+		withCluster(t, 4, func(s *policy.Settings) { s.ReplaceAfter = time.Hour }, func(x *cluster) {
+			a := x.start("a")
+			a.MayHoldUp = func(name round.NodeName) bool {
+				state, _ := a.View.State()
+				return state.MayHoldUp(name)
+			}
+			x.answerFor("b", nil)
+			a.RunLoops(a.trackNodes)
+			x.ExpectAfter(never, "a mark while nobody waits", isDown("b"))
+			waits(x)
+			if pass(2 * timing.ProbeEvery); !isDown("b")(x.State()) {
+				t.Errorf("%s waits for a dead node", who)
+			}
+		})
+	}
+}
+
+func TestWithAnExternalLedgerThreeNodesOutliveFour(t *testing.T) {
+	for _, isOnlyCutOff := range []bool{false, true} {
+		withCluster(t, 7, nil, func(x *cluster) {
+			a := x.start("a")
+			a.Voters = func() []string { return nil }
+			for _, name := range []round.NodeName{"d", "e", "f", "g"} {
+				x.answerFor(name, nil)
+			}
+			a.RunLoops(a.trackNodes)
+			pass(2 * replaceAfter)
+			want := 4
+			if isOnlyCutOff {
+				x.markDown("a", true)
+				want = 1
+			}
+			if pass(never); countDown(x.State()) != want {
+				t.Errorf("%d nodes are marked down, and not %d", countDown(x.State()), want)
+			}
+		})
+	}
+}
+
+func TestEveryNodeIsWatchedFromTwoZones(t *testing.T) {
+	state := new(rules.State)
+	for i := 1; i <= 30; i++ {
+		state.Nodes = append(state.Nodes, round.Node{Name: round.NodeName(fmt.Sprint("node-", i)), Zone: fmt.Sprint(i % 3)})
+		zones := map[round.NodeName]map[string]bool{}
+		for _, node := range state.Nodes {
+			zones[node.Name] = map[string]bool{}
+		}
+		for _, self := range state.Nodes {
+			for _, node := range New(Config{View: &view.View{Self: self}}).neighbours(state) {
+				zones[node.Name][self.Zone] = true
+			}
+		}
+		for name, from := range zones {
+			if i >= 3 && len(from) < 2 {
+				t.Errorf("of %d nodes, %s is watched only from %v", i, name, from)
+			}
+		}
+	}
+}
+
+func TestANodeIsUnfitIfOneWriteHangsWhileOthersEnd(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a := x.start("a")
+		a.Disk.Intercept(func(_ blobstest.Operation, name string) error {
+			if name == "stuck" {
+				clock.Sleep(x.Context(), 75*time.Second+time.Millisecond)
+			}
+			return nil
+		})
+		go a.Blobs.Notes().Put("stuck", []byte{1})
+		for second := 1; second <= 80; second++ {
+			pass(time.Second)
+			must.Do(a.Blobs.Notes().Put("other", []byte{1}))
+			if got := a.Problem(); strings.Contains(got, "one write has not ended") != (second > 60 && second <= 75) {
+				t.Fatalf("after %d s, its problem is %q", second, got)
+			}
+		}
+	})
+}

@@ -1,0 +1,9 @@
+# Bug 486: A node that dies behind a cut between two sites is never marked down
+
+Status: fixed.
+
+An independent tester of the core found it on nine nodes. No bank got a receipt until the cut healed.
+
+All three of the node's watchers were in the site that was cut from it, and a watcher marks nobody across a cut.
+
+If a node's watchers share a zone, the next node from another zone now watches it too. That costs a few more probes. The test is `TestEveryNodeIsWatchedFromTwoZones`.

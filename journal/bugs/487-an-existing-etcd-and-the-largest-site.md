@@ -1,0 +1,23 @@
+# Bug 487: With an existing etcd, the loss of most nodes stops the rounds
+
+Status: fixed.
+
+## How it showed
+
+An independent tester of the core killed a site with five of nine nodes. The etcd and two replicas of every shard worked, and nobody was marked down.
+
+## The cause
+
+A node that reached fewer than half of the nodes took itself to be cut off, and set no mark.
+
+## The fix
+
+If it were cut off, the majority would mark it down. So it waits 20 s more, and sets its mark if that has not happened, and three nodes that it reaches are fit.
+
+## The test
+
+`TestWithAnExternalLedgerThreeNodesOutliveFour`.
+
+## What it cost
+
+By reading: three nodes that can be called, but can call only each other, may now mark sound nodes down twice a minute. The others clear those marks.
