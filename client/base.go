@@ -8,8 +8,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -32,6 +30,10 @@ type catchUp struct {
 	kept       []*remote.KeptBase
 	silent     int // nodes that did not say what they keep
 	hasAsked   bool
+	// isChecked says that the state being made will be compared with the tag that an accepted round has pinned.
+	isChecked bool
+	// wasHanded says that a way has ended at a base that the bank was handed.
+	wasHanded bool
 }
 
 // errNoBase means that no way leads to a state, at least until another bank has given the nodes a snapshot.
@@ -44,10 +46,13 @@ const mostRepairs = 4
 func (b *Bank) fetchBase(ctx context.Context, p *remote.Publication, key *ckks.Key) (*Aggregate, error) {
 	m, c := p.Manifest, &catchUp{Bank: b}
 	s, err := c.persist(ctx, m.Round, func() (*base.State, error) {
-		if s := b.ownState(m.Round, key); s != nil {
+		s := b.ownState(m.Round, key)
+		// If the round has no result, its state is only what the bank has been given since.
+		if _, isPinned := m.Pinned(); s != nil && (isPinned || !s.IsSpoiled) {
 			defer b.giveSnapshotMeanwhile(ctx, m)()
 			return s, s.Verify()
 		}
+		_ = s.Close()
 		return c.resultOf(ctx, p, key)
 	})
 	if err == nil && s.IsSpoiled {
@@ -136,6 +141,10 @@ func (c *catchUp) replay(ctx context.Context, n round.Number) (*base.State, erro
 		return nil, err
 	}
 	key, err := c.accept(ctx, p.Manifest)
+	// A round under weaker terms is only a way to a base that a round under the bank's own has pinned.
+	if c.isChecked && refusal.Is(err, refusal.Terms) {
+		key, err = c.keyOfRound(ctx, p.Manifest)
+	}
 	if err != nil {
 		return nil, c.complain(ctx, n, record.Forged, err)
 	}
@@ -170,53 +179,36 @@ func (c *catchUp) resultOf(ctx context.Context, p *remote.Publication, key *ckks
 
 // startOf returns the state from which a round's step is taken.
 func (c *catchUp) startOf(ctx context.Context, m *record.Manifest, key shapedKey) (*base.State, error) {
-	tag, isPinned := m.Pinned()
-	if !isPinned {
+	if _, isPinned := m.Pinned(); !isPinned {
 		return c.unpinnedStartOf(ctx, m, key)
 	}
-	hasTag := func(k *remote.KeptBase) bool { return k.Pin.Tag() == tag }
+	pinned, _ := m.Attested()
+	defer func(before bool) { c.isChecked = before }(c.isChecked)
+	c.isChecked = true
+	hasTag := func(k *remote.KeptBase) bool { return pinned.Is(k.Pin.Tag()) }
 	for _, way := range []func() (*base.State, error){
 		// After a restore, this may be the state of a lost round.
-		func() (*base.State, error) { return c.bases().WithTag(tag), nil },
+		func() (*base.State, error) { return c.bases().WithTag(pinned.Is), nil },
 		func() (*base.State, error) { return c.ownStateAs(ctx, m.Previous, key, nil) },
 		func() (*base.State, error) { return c.downloadState(ctx, key.Key, hasTag) },
 		func() (*base.State, error) { return c.remake(ctx, m.Previous, key, nil) },
 	} {
 		s, err := way()
-		if s != nil && s.Tag == tag && s.Key == key.ID() {
+		if s != nil && pinned.Is(s.Tag) && s.Key == key.ID() {
 			s.Unlock(key.BaseSecret())
 			return s, nil
 		}
 		_ = s.Close()
-		// The bank may lack an earlier round's key, or a new shape's first values, or not agree to its terms.
-		isDeadEnd := refusal.Is(err, refusal.WrongKey, refusal.BadUpdate, refusal.Terms, refusal.Expired)
-		if err != nil && !isDeadEnd && !errors.Is(err, errNoBase) {
+		if err != nil && !isDeadEnd(err) {
 			return nil, err
 		}
 	}
 	return nil, errNoBase
 }
 
-// unpinnedStartOf is for a round in which no base has a majority. Its step is taken from the result of the round
-// before. If the banks disagree on that, none can tell who is wrong, so each works it out again.
-func (c *catchUp) unpinnedStartOf(ctx context.Context, m *record.Manifest, key shapedKey) (*base.State, error) {
-	s, err := c.stateAfter(ctx, m.Previous, key, nil)
-	if err != nil || !slices.ContainsFunc(m.Bases(), func(b record.SignedBase) bool { return b.Tag != s.Tag }) {
-		return s, err
-	}
-	_ = s.Close()
-	s, err = c.remake(ctx, m.Previous, key, nil)
-	isGivenByBanks := m.Previous == 0 && errors.Is(err, errNoBase) || refusal.Is(err, refusal.BadUpdate)
-	if !isGivenByBanks {
-		return s, err
-	}
-	var groups []string
-	for _, banks := range groupByBase(m) {
-		groups = append(groups, fmt.Sprint(banks[:min(len(banks), 8)]))
-	}
-	return nil, refusal.New(refusal.BadUpdate, "the banks in round %d did not start from the same weights, and none "+
-		"have a majority: %s. Give all banks one file, and start again with 'sealedsum model add'",
-		m.Round, model.Some(groups))
+// isDeadEnd is true if the bank lacks an earlier round, or its key, or a new shape's first values, or its consent.
+func isDeadEnd(err error) bool {
+	return errors.Is(err, errNoBase) || refusal.Is(err, refusal.WrongKey, refusal.BadUpdate, refusal.Terms, refusal.Expired)
 }
 
 // step downloads a round, and moves a state by it.

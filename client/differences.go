@@ -3,10 +3,8 @@ package client
 // This file has the calls that only a model of differences needs.
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"sync/atomic"
 
 	"github.com/sealedsum/sealedsum/internal/bank/base"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
@@ -35,9 +33,11 @@ func (b *Bank) DifferencesIn(number uint64) (areSent, hasOuterOptimizer bool) {
 //
 //   - the initial weights, except in a trial cluster;
 //   - the tensors that a new shape has added;
-//   - the result of a round from before the bank's first key, which another bank has handed over.
+//   - the result of a round from before the bank's first key, which another bank has handed over;
+//   - all the weights, after a round that has no result since its banks gave different ones.
 //
 // All banks must give the same values. One that does not is named in [Manifest.Bases], and then takes the others'.
+// A second call replaces what the first gave, or is refused if the bank has sent a move from that.
 func (b *Bank) GiveBase(ctx context.Context, u Update) error {
 	if err := b.PrepareFor(ctx, u.Round); err != nil && !errors.Is(err, ErrRoundNotOpen) {
 		return err
@@ -67,37 +67,61 @@ func (b *Bank) giveBase(ctx context.Context, n, after round.Number, u Update) (*
 	if after == 0 {
 		return b.beginFrom(ctx, n, to, u.Source)
 	}
-	c := &catchUp{Bank: b}
-	s, err := c.persist(ctx, after, func() (*base.State, error) { return c.stateAfter(ctx, after, to, u.Source) })
-	if refusal.Is(err, refusal.WrongKey) {
-		return b.writeState(ctx, after, key, u.Source, nil)
-	}
-	if err != nil || to.layout.AddedSince(b.layoutIn(after)) == nil {
-		return s, err
-	}
-	return b.replaceAdded(ctx, s, to, u.Source)
+	return (&catchUp{Bank: b}).goOnFrom(ctx, after, to, interruptible{u.Source, ctx, b.lifetime})
 }
 
-// replaceAdded gives a state the caller's values for the tensors that a new shape has added, if it has others.
-func (b *Bank) replaceAdded(ctx context.Context, s *base.State, to shapedKey, given Source) (*base.State, error) {
-	from := b.layoutIn(s.Round)
-	wanted := base.Carry(base.Carry(s, to.layout, from, nil), from, to.layout, given)
-	var differs atomic.Bool
-	err := model.Scan(wanted, to.layout.Parameters(), model.BlockValues, func(values []float32, first int) error {
-		held := make([]float32, len(values))
-		err := s.ReadValues(held, first)
-		differs.CompareAndSwap(false, !bytes.Equal(model.Memory(held), model.Memory(values)))
-		return err
-	}, nil)
-	if err != nil || !differs.Load() {
+// goOnFrom makes the state after round n, with whatever the bank can have only from the given weights.
+func (c *catchUp) goOnFrom(ctx context.Context, n round.Number, to shapedKey, given Source) (*base.State, error) {
+	if s := c.handedState(n, to.Key); s != nil {
+		return c.replace(ctx, s, to, given)
+	}
+	s, err := c.persist(ctx, n, func() (*base.State, error) {
+		s, err := c.stateAfter(ctx, n, to, given)
+		isHanded := refusal.Is(err, refusal.WrongKey) || c.wasHanded && errors.Is(err, errNoBase)
+		if !isHanded && !isNoResult(err) {
+			return s, err
+		}
+		header := headerOf(n, to.Key)
+		header.IsSpoiled = !isHanded
+		return c.commitState(ctx, header, to.Key, func(d *base.Draft) error {
+			d.IsHanded = isHanded
+			return d.Fill(given, nil)
+		})
+	})
+	if err != nil || s.IsHanded {
+		return s, err
+	}
+	if s.IsSpoiled { // If the round has no result, an earlier call has given all the weights.
+		again, err := c.replay(ctx, n)
+		_ = again.Close()
+		if isNoResult(err) {
+			return c.replace(ctx, s, to, given)
+		} else if err != nil && !isDeadEnd(err) {
+			return s, err
+		}
+	}
+	from := c.layoutIn(n)
+	if to.layout.AddedSince(from) == nil {
+		return s, nil
+	}
+	return c.replace(ctx, s, to, base.Carry(base.Carry(s, to.layout, from, nil), from, to.layout, given))
+}
+
+// replace gives a state other weights, unless it has those already, or the bank may have sent a move from it.
+func (b *Bank) replace(ctx context.Context, s *base.State, to shapedKey, weights Source) (*base.State, error) {
+	if isSame, err := s.HasWeights(weights); isSame || err != nil {
 		return s, err
 	}
 	if trainedFrom, isHeld := b.bases().Held(base.TrainedFrom); isHeld && trainedFrom == s.Round {
-		return s, refusal.New(refusal.BadUpdate, "this bank has already sent a move from other first values of %s: "+
-			"train from those again", model.Some(wanted.Fresh))
+		return s, refusal.New(refusal.BadUpdate, "this bank has already sent a move from other weights that it gave "+
+			"after round %d: train from those again", s.Round)
 	}
 	defer s.Close()
-	return b.writeState(ctx, s.Round, to.Key, wanted, s.Momentum())
+	return b.commitState(ctx, s.Header, to.Key, func(d *base.Draft) error {
+		defer s.Close() // Windows replaces no file that is open.
+		d.IsHanded = s.IsHanded
+		return d.Fill(weights, s.Momentum())
+	})
 }
 
 func (b *Bank) beginFrom(ctx context.Context, n round.Number, to shapedKey, weights Source) (*base.State, error) {

@@ -57,6 +57,18 @@ func (b *Bank) movesOf(
 
 func (v *moves) close() { _, _ = v.start.Close(), v.current.Close() }
 
+// signedTag marks a base that was handed over, which must outvote nobody. No file has the outer momentum, so with that
+// such a base has no say at all.
+func (v *moves) signedTag() round.Hash {
+	switch {
+	case !v.current.IsHanded:
+		return v.current.Tag
+	case v.current.HasMomentum:
+		return round.Hash{}
+	}
+	return record.AsHanded(v.current.Tag)
+}
+
 // origin is what the claim signs: the round that the move is really measured from, and just so much lag that it
 // can follow no later round than current's. A node that lies about the latest round can then only keep it out.
 func (v *moves) origin(named history.Origin) history.Origin {
@@ -67,7 +79,10 @@ func (v *moves) origin(named history.Origin) history.Origin {
 func (c *catchUp) openStates(
 	ctx context.Context, v *moves, n round.Number, key shapedKey, from history.Origin, begin api.Begin,
 ) error {
-	v.start = c.ownState(from.Base, key.Key)
+	v.start = c.handedState(from.Base, key.Key)
+	if v.start == nil {
+		v.start = c.ownState(from.Base, key.Key)
+	}
 	v.current = v.start
 	if v.start != nil && from.Base+1 == n {
 		return nil

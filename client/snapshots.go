@@ -106,14 +106,17 @@ func (b *Bank) giveSnapshotMeanwhile(ctx context.Context, m *record.Manifest) (w
 // If that keeper had nothing to fall back on, a second is given it too, so that it is never on one disk only.
 // A failure costs nothing yet, since other banks ask another keeper after the next round.
 func (b *Bank) giveSnapshot(ctx context.Context, m *record.Manifest) {
-	tag, isPinned := m.Pinned()
-	if !isPinned {
+	attested, isAttested := m.Attested()
+	if !isAttested {
 		return
 	}
-	banks, lot := m.Bases()[0].Banks, int(tag[0])<<8|int(tag[1])
-	place := slices.Index(banks, b.cluster.Bank())
-	turn := (place + lot) % len(banks)
-	s := b.bases().WithTag(tag)
+	place, lot := slices.Index(attested.Banks, b.cluster.Bank()), int(attested.Tag[0])<<8|int(attested.Tag[1])
+	turn := (place + lot) % len(attested.Banks)
+	_, isPinned := m.Pinned()
+	if !isPinned { // Newcomers wait for it, and few banks have signed it, so any bank that has it gives it.
+		place, turn = 0, 0
+	}
+	s := b.bases().WithTag(attested.Is)
 	defer s.Close()
 	if place < 0 || turn >= banksThatAsk || s == nil {
 		return
@@ -128,7 +131,8 @@ func (b *Bank) giveSnapshot(ctx context.Context, m *record.Manifest) {
 		}
 		// No rounds lead to the state of a round that a restore has lost, and no bank takes unpinned initial weights.
 		isUseless := s.Round != m.Previous || held.Round == 0 && b.kit.Federation.InitialDigest == round.Hash{}
-		isWanted := isUseless || held.IsOverdue || held.IsDue && turn < banksThatGive
+		isDue := held.IsDue || !isPinned || b.hasPinnedNothing(held.Round)
+		isWanted := isUseless || held.IsOverdue || isDue && turn < banksThatGive
 		if !isWanted || held.Round >= m.Round && held.IsSound() {
 			return
 		}
@@ -140,4 +144,14 @@ func (b *Bank) giveSnapshot(ctx context.Context, m *record.Manifest) {
 			return
 		}
 	}
+}
+
+// hasPinnedNothing goes by the bank's own copy of round n's manifest, and is false without one.
+func (b *Bank) hasPinnedNothing(n round.Number) bool {
+	m, _ := b.state.Manifest(n)
+	if m == nil {
+		return false
+	}
+	_, isPinned := m.Pinned()
+	return !isPinned
 }

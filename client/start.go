@@ -75,7 +75,8 @@ func areAlike(a, b round.Hash) bool {
 // groupByBase returns [Manifest.Bases].
 func groupByBase(m *record.Manifest) (groups [][]string) {
 	var tags [][]round.Hash // of each group
-	for _, base := range m.Bases() {
+	bases := m.Bases()
+	for _, base := range bases {
 		differs := func(other round.Hash) bool { return !areAlike(base.Tag, other) }
 		i := slices.IndexFunc(tags, func(others []round.Hash) bool { return !slices.ContainsFunc(others, differs) })
 		if i < 0 {
@@ -86,6 +87,8 @@ func groupByBase(m *record.Manifest) (groups [][]string) {
 			groups[i] = append(groups[i], string(bank))
 		}
 	}
-	slices.SortStableFunc(groups, func(a, b []string) int { return len(b) - len(a) })
+	if len(groups) < len(bases) { // Otherwise they are in order, in which handed bases count for less.
+		slices.SortStableFunc(groups, func(a, b []string) int { return len(b) - len(a) })
+	}
 	return groups
 }

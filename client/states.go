@@ -23,7 +23,18 @@ func (b *Bank) bases() base.Store { return base.StoreIn(string(b.state)) }
 
 // ownState returns nil unless the bank has the state of round n under this very key.
 func (b *Bank) ownState(n round.Number, key *ckks.Key) *base.State {
-	s := b.bases().Open(base.Name{Round: n, Key: key.ID()})
+	return unlocked(b.bases().Open(base.Name{Round: n, Key: key.ID()}), key)
+}
+
+// handedState is ownState for the weights that another bank has handed over, until the bank has fetched that round.
+func (b *Bank) handedState(n round.Number, key *ckks.Key) *base.State {
+	if fetched, isHeld := b.bases().Held(base.Given); isHeld && fetched == n {
+		return nil
+	}
+	return unlocked(b.bases().Open(base.Name{Round: n, Key: key.ID(), IsHanded: true}), key)
+}
+
+func unlocked(s *base.State, key *ckks.Key) *base.State {
 	if s != nil {
 		s.Unlock(key.BaseSecret())
 	}

@@ -56,6 +56,7 @@ type Manifest struct {
 	TotalWeight uint64         `json:"total_weight"`
 	Banks       []Contribution `json:"banks"` // sorted by name
 	// Bases groups the banks that signed which weights they trained from, the largest group first.
+	// Banks that were handed their base only break ties.
 	// With more than one group, the banks did not all train from the same.
 	Bases [][]string `json:"bases,omitempty"`
 	// Encoded is the manifest, with its vouchers, in the format of docs/protocol.md.

@@ -75,6 +75,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [one-time-keys](one-time-keys.md) | a compact upload that is smaller than the plaintext |
 | [differences-format](differences-format.md) | flags that keep untrained values exact, and the widths of a move |
 | [single-flags](single-flags.md) | banks say which rows they moved, and which tensors are no variances or ties |
+| [handed-bases](handed-bases.md) | what a newcomer's unverified base counts for, and rounds with no result |
 | [wide-ring](wide-ring.md) | whole weights in vector code |
 | [narrow-ring](narrow-ring.md) | the 30-bit ring of differences: its security, its noise and its speed |
 | [key-holders](key-holders.md) | no bank reads another's update; the screen; where the shares live |

@@ -1,21 +1,17 @@
 # Bug 324: Newcomers erase every bank's outer momentum
 
-Status: open.
+Status: partly fixed.
 
-## How it showed
+An independent tester of models of differences found it (differences 6). Two newcomers and one older bank made a round, and all five banks were 0.104 off.
 
-An independent tester of models of differences found it (differences 6).
+**Cause.** A handed base has a momentum of zeros, and counted towards the majority.
 
-## The cause
+**Fix.** [It outvotes no bank of its round that has verified its base](../handed-bases.md).
 
-A handed base has a momentum of zeros, and counts towards the majority.
+**Tests.** `TestNewcomersTakeTheOuterMomentumFromTheOthers`, `TestAWrongHandedBaseOutvotesNobody` and their neighbours.
 
-## The fix
+**Cost.** With momentum, newcomers who are half of a round wait for an older bank's fetch, and such a round has no result if it adds tensors.
 
-In [an attempt](../handed-bases.patch), a handed base signed no tag. That patch also addressed bugs 327, 329, 330, 460 and 462, and their scripts passed.
+**The attack.** An independent tester found five bugs in a first attempt, which was undone. The entry above has each, and what became of it.
 
-An independent tester then found four wrong answers and a recoverable loss in it. A round of only newcomers gave banks different results, and one bank's wrong values could outvote four. The check of a handed file refused only once. A second `base` could overwrite one that a move had been sent from, and a recovery ignored part of its file. Those were worse than the bug, so the attempt was undone.
-
-## The tests
-
-CI has no test of its own for it yet.
+**What is left.** Without momentum, a round of only newcomers pins the file that most were handed, even if it is wrong. `TestARoundOfOnlyNewcomersCannotUndoTraining` is expected to fail.

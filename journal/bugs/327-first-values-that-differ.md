@@ -1,19 +1,13 @@
 # Bug 327: A new shape whose first values differ between banks ends the model for good
 
-Status: open.
+Status: fixed.
 
-## How it showed
+An independent tester of models of differences found it (differences 5). The round published, nobody could fetch it, and no later round took an update.
 
-An independent tester of models of differences found it (differences 5).
+**Cause.** Every later round rested on one that had no base.
 
-## The cause
+**Fix.** Such a round [has no result](../handed-bases.md), and the banks go on from one file that they all give to `base`. The error says so.
 
-Nothing compares the banks' first values before the round publishes.
+**Tests.** `TestBanksWhoseNewTensorsDifferedGoOnFromOneFile` and `test_a_model_outlives_first_values_that_differ`.
 
-## The fix
-
-[An attempt](../handed-bases.patch) was undone: see [bug 324](324-a-handed-base-outvotes-the-others.md).
-
-## The tests
-
-`test_a_model_outlives_first_values_that_differ` is expected to fail.
+**Cost.** That round's average and any outer momentum are lost. People must agree on the file, and send one round without their training loops.

@@ -1,19 +1,13 @@
 # Bug 329: Newcomers who are half of each round never get the base
 
-Status: open.
+Status: fixed.
 
-## How it showed
+An independent tester of models of differences found it (differences 8). Each of the newcomers' fetches got `wrong_key`.
 
-An independent tester of models of differences found it (differences 8).
+**Cause.** A handed base has no momentum, so no base had a majority, and no bank gave a snapshot.
 
-## The cause
+**Fix.** Newcomers [take the base that the older banks signed](../handed-bases.md), if its weights are those that they were handed.
 
-A handed base has no momentum, so no base has a majority.
+**Test.** `TestNewcomersTakeTheOuterMomentumFromTheOthers`.
 
-## The fix
-
-[An attempt](../handed-bases.patch) was undone: see [bug 324](324-a-handed-base-outvotes-the-others.md).
-
-## The tests
-
-CI has no test of its own for it yet.
+**Cost.** One more snapshot is given.

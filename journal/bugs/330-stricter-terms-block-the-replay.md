@@ -1,19 +1,13 @@
 # Bug 330: After stricter terms, a bank without its state cannot catch up
 
-Status: open.
-
-## How it showed
+Status: fixed.
 
 An independent tester of models of differences found it (differences 9).
 
-## The cause
+**Cause.** The way from the snapshot passed through a round with the old terms, which the bank refused.
 
-The replay from the snapshot passes through a round with the old terms.
+**Fix.** A bank passes through such a round if it then compares the result with a tag that a round under its own terms has pinned. It still refuses to fetch the weaker round itself.
 
-## The fix
+**Test.** `TestABankCatchesUpThroughARoundWithWeakerTerms`.
 
-[An attempt](../handed-bases.patch) was undone: see [bug 324](324-a-handed-base-outvotes-the-others.md).
-
-## The tests
-
-CI has no test of its own for it yet.
+**Cost.** Nothing that was noticed.

@@ -148,7 +148,7 @@ func (d *Draft) Commit() (*State, error) {
 	if err := errors.Join(d.body.writeAt(trailer, d.Bytes), d.syncUnlessStep(), d.file.Close()); err != nil {
 		return nil, err
 	}
-	name := Name{d.Round, d.Key}
+	name := Name{d.Round, d.Key, d.IsHanded}
 	if err := durable.Rename(d.path, d.store.path(name.String())); err != nil {
 		return nil, err
 	}

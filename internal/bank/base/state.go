@@ -42,6 +42,8 @@ const (
 type State struct {
 	snapshot.Index
 	Tag round.Hash
+	// IsHanded says that its weights are from a file that another bank handed over, and are no verified result.
+	IsHanded bool
 
 	file         *os.File
 	path         string

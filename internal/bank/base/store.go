@@ -24,25 +24,32 @@ type Store string
 // StoreIn returns the one in a model's state folder.
 func StoreIn(stateDir string) Store { return Store(filepath.Join(stateDir, "base")) }
 
-const draftName, suffix = "draft", ".base"
+const draftName, suffix, handedSuffix = "draft", ".base", ".handed"
 
 func (st Store) path(name string) string { return filepath.Join(string(st), name) }
 
 // Name is that of a state's file. After a new key or shape, one round has a state under each key.
 type Name struct {
-	Round round.Number
-	Key   round.KeyID
+	Round    round.Number
+	Key      round.KeyID
+	IsHanded bool
 }
 
-func (n Name) String() string { return fmt.Sprintf("%d-%s%s", n.Round, n.Key, suffix) }
+func (n Name) String() string {
+	if n.IsHanded {
+		return fmt.Sprintf("%d-%s%s", n.Round, n.Key, handedSuffix)
+	}
+	return fmt.Sprintf("%d-%s%s", n.Round, n.Key, suffix)
+}
 
 // List returns the states, the newest first.
 func (st Store) List() (names []Name) {
 	entries, _ := os.ReadDir(string(st)) // What cannot be read is made again.
 	for _, entry := range entries {
-		number, key, _ := strings.Cut(strings.TrimSuffix(entry.Name(), suffix), "-")
+		rest, isHanded := strings.CutSuffix(entry.Name(), handedSuffix)
+		number, key, _ := strings.Cut(strings.TrimSuffix(rest, suffix), "-")
 		n, err := strconv.ParseUint(number, 10, 64)
-		name := Name{Round: round.Number(n)}
+		name := Name{Round: round.Number(n), IsHanded: isHanded}
 		if err == nil && name.Key.UnmarshalText([]byte(key)) == nil {
 			names = append(names, name)
 		}
@@ -58,11 +65,11 @@ func (st Store) Open(name Name) *State {
 		return nil
 	}
 	x, tag, err := readIndex(file)
-	if err != nil || name != (Name{x.Round, x.Key}) {
+	if err != nil || name != (Name{x.Round, x.Key, name.IsHanded}) {
 		file.Close()
 		return nil
 	}
-	return &State{Index: *x, Tag: tag, file: file, path: file.Name()}
+	return &State{Index: *x, Tag: tag, IsHanded: name.IsHanded, file: file, path: file.Name()}
 }
 
 func readIndex(file *os.File) (x *snapshot.Index, tag round.Hash, err error) {
@@ -83,11 +90,11 @@ func readIndex(file *os.File) (x *snapshot.Index, tag round.Hash, err error) {
 	return x, tag, err
 }
 
-// WithTag returns the state that has a tag, or nil.
-func (st Store) WithTag(tag round.Hash) *State {
+// WithTag returns a state that has such a tag, or nil.
+func (st Store) WithTag(isWanted func(round.Hash) bool) *State {
 	for _, name := range st.List() {
 		s := st.Open(name)
-		if s != nil && s.Tag == tag {
+		if s != nil && isWanted(s.Tag) {
 			return s
 		}
 		s.Close()

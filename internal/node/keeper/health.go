@@ -42,9 +42,9 @@ func (k *Keeper) noteHealth(ctx context.Context, s *rules.State) {
 		return // The next pass tries again.
 	}
 	h.Round = s.Latest
-	pinned, _ := m.Pinned()
+	common, _ := m.Attested()
 	for _, base := range m.Bases() {
-		if base.Tag != pinned {
+		if base.Tag != common.Tag {
 			h.Differing += len(base.Banks)
 			h.SomeDiffering = append(h.SomeDiffering, base.Banks[:min(len(base.Banks), mostNamed-len(h.SomeDiffering))]...)
 		}

@@ -1,43 +1,91 @@
 package record
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// SignedBase is one [Entry.Base], and the banks of a round that signed it.
-type SignedBase struct {
-	Tag   round.Hash
-	Banks []round.Bank
+// AsHanded returns what a bank signs for a base that another has handed it, and that it cannot verify.
+func AsHanded(tag round.Hash) round.Hash {
+	copy(tag[:], "handed")
+	return tag
 }
 
-// Bases returns the tags that the banks signed, the commonest first.
+// SignedBase is one [Entry.Base], and the banks of a round that signed it, as it is or as handed.
+type SignedBase struct {
+	// Tag is as handed only if all of them signed it so.
+	Tag   round.Hash
+	Banks []round.Bank
+
+	verified int // counts the others
+}
+
+// Is reports whether it is the base that has a tag. It goes only by the 26 bytes that every one of the banks signed.
+func (b SignedBase) Is(tag round.Hash) bool {
+	return b.Banks != nil && AsHanded(b.Tag) == AsHanded(tag)
+}
+
+// Bases returns the tags that the banks signed, the commonest first. Banks that were handed theirs only break ties.
 func (m *Manifest) Bases() (bases []SignedBase) {
-	places := map[round.Hash]int{}
+	places, whole := map[round.Hash]int{}, map[round.Hash]round.Hash{}
+	for _, e := range m.Banks {
+		if e.Base != AsHanded(e.Base) {
+			whole[AsHanded(e.Base)] = e.Base
+		}
+	}
 	for _, e := range m.Banks {
 		if e.Base == (round.Hash{}) {
 			continue
 		}
-		place, isKnown := places[e.Base]
+		tag := cmp.Or(whole[e.Base], e.Base)
+		place, isKnown := places[tag]
 		if !isKnown {
-			place, places[e.Base] = len(bases), len(bases)
-			bases = append(bases, SignedBase{Tag: e.Base})
+			place, places[tag] = len(bases), len(bases)
+			bases = append(bases, SignedBase{Tag: tag})
 		}
 		bases[place].Banks = append(bases[place].Banks, e.Bank)
+		if e.Base != AsHanded(e.Base) {
+			bases[place].verified++
+		}
 	}
-	slices.SortStableFunc(bases, func(a, b SignedBase) int { return len(b.Banks) - len(a.Banks) })
+	slices.SortStableFunc(bases, func(a, b SignedBase) int {
+		return cmp.Or(b.verified-a.verified, len(b.Banks)-len(a.Banks))
+	})
 	return bases
 }
 
-// Pinned returns the tag that more than half of the banks signed, if there is one.
+// leading returns the first of the bases, and how many more of the banks that verified theirs are for it than against.
+func (m *Manifest) leading() (first SignedBase, lead int) {
+	for i, base := range m.Bases() {
+		if i == 0 {
+			first, lead = base, base.verified
+		} else {
+			lead -= base.verified
+		}
+	}
+	return first, lead
+}
+
+// Pinned returns the tag that more than half of the banks signed, unless most of those that verified theirs did not.
 func (m *Manifest) Pinned() (round.Hash, bool) {
-	bases := m.Bases()
-	if len(bases) == 0 || 2*len(bases[0].Banks) <= len(m.Banks) {
+	first, lead := m.leading()
+	if lead < 0 || 2*len(first.Banks) <= len(m.Banks) {
 		return round.Hash{}, false
 	}
-	return bases[0].Tag, true
+	return first.Tag, true
+}
+
+// Attested returns the pinned base, or else the one that most of the banks which verified theirs signed. Those may be
+// a minority of the round, so that one binds no bank that can work out the result of the round before.
+func (m *Manifest) Attested() (SignedBase, bool) {
+	first, lead := m.leading()
+	if _, isPinned := m.Pinned(); !isPinned && lead <= 0 {
+		return SignedBase{}, false
+	}
+	return first, true
 }
 
 // hasOtherBase marks a name in a manifest's list if the bank's base is not that of the bank before.

@@ -85,7 +85,7 @@ func (x *Index) Has(chunk int, data []byte) bool {
 // Pin is an index, with the reason to believe it.
 type Pin struct {
 	Index []byte `json:"index"`
-	// Round is the one in which more than half of the banks signed the index's tag. It is 0 for the initial weights,
+	// Round is the one in which the banks pinned or attested the index's tag. It is 0 for the initial weights,
 	// which have an operator's Signature instead. Banks check those against the model's digest too.
 	Round     round.Number        `json:"round"`
 	Signature *identity.Signature `json:"signature,omitempty"`
@@ -123,7 +123,8 @@ func (p *Pin) Check(v round.Verifier, manifestOf func(round.Number) (*record.Man
 	if err != nil {
 		return nil, err
 	}
-	if pinned, _ := m.Pinned(); pinned != tag {
+	_, isPinned := m.Pinned()
+	if attested, _ := m.Attested(); !attested.Is(tag) || !isPinned && x.Round != m.Previous {
 		return nil, notPinned(fmt.Errorf("most banks of round %d did not sign it", p.Round))
 	}
 	return x, nil

@@ -1,0 +1,27 @@
+# A handed base may confirm, and may not outvote
+
+**Problem.** A round's step is taken from [the base that most of its banks signed](common-base.md). A newcomer under a new key has only a file that it was handed. That has no outer momentum, and may be old or rounded.
+Yet it counted like any other (bugs [324](bugs/324-a-handed-base-outvotes-the-others.md) and [329](bugs/329-newcomers-never-get-the-base.md)).
+
+| option | what goes wrong |
+| --- | --- |
+| Newcomers sign nothing, and the majority is among the rest | One bank could choose the base for all. It was not built. |
+| Newcomers sign nothing, and without a majority each bank works the base out | It was [built](handed-bases.patch), and undone after the attack below. |
+| **Newcomers sign a marked tag, which counts only if the others do not outvote it** | A round with only newcomers has no others. |
+
+With momentum a handed base is never the true one, so there newcomers sign nothing.
+
+If no base is pinned, a bank that can work out the round before does so. One that cannot takes the snapshot that most of the older banks signed, and compares its weights with any file that it was handed.
+So it has the momentum on the word of what may be a minority, and without a file the weights too. Its tag in the next round shows if that was false, and that round's snapshot replaces this one.
+
+First values of a new tensor cannot be worked out. So a round that adds tensors and pins nothing has no result, which every bank can tell from the manifest (bug [327](bugs/327-first-values-that-differ.md)).
+
+## What an independent tester found in the second option
+
+| find | now |
+| --- | --- |
+| A round of only newcomers gave each its own result | Their marked tags pin one base. |
+| One bank's wrong first values replaced those of four | That round has no result. |
+| The check of a handed file refused only once | A bank with such a file never passes the check by. |
+| A second `base` overwrote one that a move had been sent from | It goes by the base that was last trained from, and not by a guess at the round. |
+| After a round with no result, part of the agreed file was ignored | All of it is taken. The momentum starts again, so newcomers agree too. |
