@@ -329,10 +329,28 @@ func TestTheBaseCarriesOverToANewKeyAndANewShape(t *testing.T) {
 func TestAfterARestoreTheBanksGoOnFromTheBaseThatMostOfThemHave(t *testing.T) {
 	inTraining(t, specOfDifferences(4, 0), func(w *training) {
 		w.goingBack(func() { w.round(1, 0, 1, 2) })
-		w.state()
-		must.Get(w.ledger.Update(w.Context(), func(s *rules.State) (*rules.Change, error) { return s.SkipTo(10) }))
-		authority := must.Get(dealer.Open(dealer.AuthorityDir(w.dir)))
-		must.Get(operate.Resume(w.Context(), w.operator, must.Get(authority.Confirm(10, 0))))
+		w.resumeAt(10)
+		w.round(10, 0, 1, 2)
+		w.joins(3)
+	})
+}
+
+func (w *training) resumeAt(n round.Number) {
+	w.state()
+	must.Get(w.ledger.Update(w.Context(), func(s *rules.State) (*rules.Change, error) { return s.SkipTo(n) }))
+	authority := must.Get(dealer.Open(dealer.AuthorityDir(w.dir)))
+	must.Get(operate.Resume(w.Context(), w.operator, must.Get(authority.Confirm(n, 0))))
+}
+
+// Bug 460.
+func TestBanksGoOnFromALostRoundWhoseShapeWasLostToo(t *testing.T) {
+	inTraining(t, specOfDifferences(4, 0), func(w *training) {
+		w.goingBack(func() {
+			w.orderShape(pretrained)
+			w.round(1, 0, 1, 2)
+			w.round(2, 0, 1, 2)
+		})
+		w.resumeAt(10)
 		w.round(10, 0, 1, 2)
 		w.joins(3)
 	})

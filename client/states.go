@@ -4,6 +4,7 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/bank/base"
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
@@ -46,14 +47,35 @@ func (b *Bank) ownStateAs(ctx context.Context, n round.Number, to shapedKey, fre
 	if s := b.ownState(n, to.Key); s != nil {
 		return s, nil
 	}
+	lost, err := b.lostKeysOf(n)
 	// Only the round's own key will do. Another may be that of an abandoned round, whose shape lacked some tensors.
+	var keys []shapedKey
 	for _, key := range b.spoolKeys(n) {
+		keys = append(keys, shapedKey{key.Key, b.layoutIn(n)})
+	}
+	for _, key := range slices.Concat(lost, keys) {
 		if s := b.ownState(n, key.Key); s != nil {
 			defer s.Close()
-			return b.carryOver(ctx, s, b.layoutIn(n), to, fresh)
+			return b.carryOver(ctx, s, key.layout, to, fresh)
 		}
 	}
-	return nil, nil
+	return nil, err
+}
+
+// lostKeysOf returns the keys that round n may have had before a restore. An order that is given again makes another.
+func (b *Bank) lostKeysOf(n round.Number) (lost []shapedKey, _ error) {
+	shapes, err := b.state.LostShapes()
+	keys := b.keys()
+	for _, shape := range shapes {
+		if i := keys.index(shape.BaseKey); shape.From <= n && i >= 0 {
+			key, err := keys[i].ForShape(shape.Order, shape.Plan)
+			if err != nil {
+				continue // The bank has had no state under a plan that it refuses.
+			}
+			lost = append(lost, shapedKey{key, shape.Layout})
+		}
+	}
+	return lost, err
 }
 
 // carryOver seals a state anew, for another key or shape.

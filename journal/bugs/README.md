@@ -467,7 +467,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [457](457-a-surviving-etcd-bars-the-restore.md) | If an existing etcd outlives the nodes' disks, the restore's advice goes in a circle | fixed |
 | [458](458-a-mistyped-first-round.md) | A mistyped first round can be confirmed twice | partly fixed |
 | [459](459-a-silent-node-in-a-restore.md) | A restore leaves out a silent node without saying so | fixed |
-| [460](460-a-new-key-and-a-restore.md) | a new key and a restore repeat the lost rounds' outer steps | partly fixed |
+| [460](460-a-new-key-and-a-restore.md) | a new key and a restore repeat the lost rounds' outer steps | fixed |
 | [461](461-no-remedy-for-different-histories.md) | with differences, the remedy for different histories is refused | open |
 | [462](462-catching-up-needs-five-copies.md) | a bank that catches up needs five copies of the base | open |
 | [463](463-a-lag-counts-abandoned-rounds.md) | `max_lag` counts abandoned rounds | fixed |
