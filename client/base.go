@@ -172,9 +172,24 @@ func (c *catchUp) resultOf(ctx context.Context, p *remote.Publication, key *ckks
 		return nil, err
 	}
 	defer start.Close()
+	c.makeRoomAfter(start.Round)
 	defer c.bases().Prune(m.Round, start.Round)
 	defer c.giveSnapshotMeanwhile(ctx, m)()
 	return c.step(ctx, p, key, start)
+}
+
+// makeRoomAfter lets a bank that has missed rounds catch up in the room that it needs for one.
+func (b *Bank) makeRoomAfter(start round.Number) {
+	fetched, isHeld := b.bases().Held(base.Given)
+	if !isHeld || fetched >= start {
+		return
+	}
+	receipt, _ := b.state.Receipt(fetched)
+	// That round has the bank's move, so no other can come from an earlier base.
+	if from, isHeld := b.bases().Held(base.TrainedFrom); isHeld && from < fetched && receipt != nil {
+		_ = b.bases().Hold(base.TrainedFrom, fetched) // A failure costs only room.
+	}
+	b.bases().MakeRoom(start)
 }
 
 // startOf returns the state from which a round's step is taken.

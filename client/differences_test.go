@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -421,6 +422,34 @@ func TestRoundingIntoANarrowTypeIsNoMove(t *testing.T) {
 		}
 		if a, _ := w.bank(0).Fetch(w.Context(), 2, wait); a == nil || !slices.Equal(a.Values, w.base) {
 			w.Errorf("the base has changed, although nobody trained: %v", err)
+		}
+	})
+}
+
+// Bug 462.
+func TestABankCatchesUpInTheRoomOfThreeCopies(t *testing.T) {
+	spec := specOfDifferences(4, 0)
+	spec.Federation.RetainRounds = 24
+	inTraining(t, spec, func(w *training) {
+		w.round(1, 3, 0, 1)
+		for n := uint64(2); n <= 5; n++ {
+			w.round(n, 0, 1, 2)
+		}
+		var sawDraft atomic.Bool
+		w.intercept(func(e *exchange) {
+			e.deliver()
+			kept := w.states(3)
+			if _, err := os.Stat(w.stateOf(3, "base/draft")); err == nil && slices.Equal(kept, w.states(3)) {
+				sawDraft.Store(true)
+				if len(kept) > 2 {
+					w.Errorf("beside its draft, the bank keeps %v", kept)
+				}
+			}
+		})
+		w.expectAll(5, widened(w.base), 3)
+		w.intercept(nil)
+		if !sawDraft.Load() {
+			w.Error("the test never saw a draft")
 		}
 	})
 }

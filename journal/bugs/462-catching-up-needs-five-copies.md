@@ -1,19 +1,13 @@
 # Bug 462: A bank that missed three rounds needs five copies of the base
 
-Status: open.
-
-## How it showed
+Status: fixed.
 
 An independent tester of the clients found it, on a disk with room for three.
 
-## The cause
+**Cause.** The bank kept the two states that are held, the two newest, and a draft.
 
-The bank keeps the states that are held, the two newest, and a draft.
+**Fix.** While it catches up, it keeps only the newest. It lets go of the base that it last trained from, once it has fetched the round that has that move.
 
-## The fix
+**Test.** `TestABankCatchesUpInTheRoomOfThreeCopies`.
 
-[An attempt](../handed-bases.patch) was undone: see [bug 324](324-a-handed-base-outvotes-the-others.md).
-
-## The tests
-
-CI has no test of its own for it yet.
+**Cost.** Each state on the way is synced before the next step, and not during it.

@@ -469,7 +469,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [459](459-a-silent-node-in-a-restore.md) | A restore leaves out a silent node without saying so | fixed |
 | [460](460-a-new-key-and-a-restore.md) | a new key and a restore repeat the lost rounds' outer steps | fixed |
 | [461](461-no-remedy-for-different-histories.md) | with differences, the remedy for different histories is refused | open |
-| [462](462-catching-up-needs-five-copies.md) | a bank that catches up needs five copies of the base | open |
+| [462](462-catching-up-needs-five-copies.md) | a bank that catches up needs five copies of the base | fixed |
 | [463](463-a-lag-counts-abandoned-rounds.md) | `max_lag` counts abandoned rounds | fixed |
 | [464](464-a-restart-while-two-voters-are-away.md) | With two of five voters away, one restart stops the ledger | open |
 | [465](465-a-round-waits-for-a-revoked-node.md) | After a second revocation by serial number, the round waits for the first revoked node | fixed |

@@ -136,7 +136,12 @@ func (st Store) readHold(use Use) (_ round.Number, isHeld bool, _ error) {
 
 // Prune deletes the states but those that are held, those of some rounds, and those of the two newest. The newest is
 // pinned only by the next round, and if it then proves wrong, it is made again from the one before.
-func (st Store) Prune(keep ...round.Number) {
+func (st Store) Prune(keep ...round.Number) { st.prune(2, keep) }
+
+// MakeRoom is Prune that keeps only the newest one, for a bank that can make that again from one that is held.
+func (st Store) MakeRoom(keep ...round.Number) { st.prune(1, keep) }
+
+func (st Store) prune(newest int, keep []round.Number) {
 	for _, use := range []Use{Given, TrainedFrom} {
 		if n, isHeld, err := st.readHold(use); err != nil {
 			return // Any state may be the one in use.
@@ -149,9 +154,9 @@ func (st Store) Prune(keep ...round.Number) {
 	for _, name := range st.List() {
 		seen = slices.Compact(append(seen, name.Round))
 		path := st.path(name.String())
-		if len(seen) > 2 && !slices.Contains(keep, name.Round) {
+		if len(seen) > newest && !slices.Contains(keep, name.Round) {
 			unwanted = append(unwanted, path)
-		} else if len(seen) > 1 && durable.Sync(path) != nil { // A power cut may tear only the newest.
+		} else if len(seen) >= newest && durable.Sync(path) != nil { // A power cut may tear only the newer of two.
 			return
 		}
 	}
