@@ -105,7 +105,10 @@ func (f folder) index() (*Index, error) { return f.readIndex(f.indexPath()) }
 
 func (f folder) readIndex(path string) (*Index, error) {
 	// The version is read first, because another format might look damaged to this program.
-	var header struct{ Version int }
+	var header struct {
+		Version  int
+		Checksum string
+	}
 	data, err := os.ReadFile(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -116,10 +119,13 @@ func (f folder) readIndex(path string) (*Index, error) {
 	if err := json.Unmarshal(data, &header); err != nil {
 		return nil, damaged(path, err)
 	}
-	if err := version.Backup.Check(path, header.Version); err != nil {
+	isSound := bytes.Equal(data, withChecksum(data[min(len(data), checksumBytes):]))
+	if err := version.Backup.Check(path, header.Version); err != nil && !isSound && header.Checksum != "" {
+		return nil, fmt.Errorf("%w. Or it is damaged, since its checksum is wrong: %s", err, otherIndexes)
+	} else if err != nil {
 		return nil, err
 	}
-	if !bytes.Equal(data, withChecksum(data[min(len(data), checksumBytes):])) {
+	if !isSound {
 		return nil, damaged(path, errors.New("it does not match its checksum"))
 	}
 	var index Index
@@ -129,9 +135,10 @@ func (f folder) readIndex(path string) (*Index, error) {
 	return &index, nil
 }
 
+const otherIndexes = "use another copy, or an index from the folder earlier, or write a new one to another folder"
+
 func damaged(path string, err error) error {
-	return refusal.New(refusal.VerificationFailed, "%s is damaged: %v; use another copy, or an index from the folder "+
-		"earlier, or write a new one to another folder", path, err)
+	return refusal.New(refusal.VerificationFailed, "%s is damaged: %v; %s", path, err, otherIndexes)
 }
 
 // withChecksum opens a JSON object with the checksum of the rest. Nobody signs a ledger, so nothing else shows its rot.
