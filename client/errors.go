@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -80,11 +81,13 @@ func (e *Error) Unwrap() []error { return e.causes }
 // Is reports whether target is the refusal's Code.
 func (e *Error) Is(target error) bool { return target == e.Code }
 
-// publicError turns a refusal into an *Error, and leaves other errors alone.
+// publicError turns a refusal or an interruption into an *Error, and leaves other errors alone.
 // interruption is why the call's context ended, or nil.
 func publicError(err, interruption error) error {
 	refused, ok := errors.AsType[*refusal.Error](err)
-	if !ok {
+	if !ok && interruption != nil && (errors.Is(err, interruption) || errors.Is(err, context.Canceled)) {
+		refused = refusal.New(refusal.Unavailable, "interrupted")
+	} else if !ok {
 		return err
 	}
 	public := &Error{

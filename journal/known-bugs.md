@@ -81,7 +81,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K33 | A revocation beside a silent node makes the round wait | Limit: [a safe wait](departures.md#the-wait-that-stays) that the fault model states |
 | [272a](bugs/272-dead-nodes-still-count.md) | A damaged note and an absent node stop three nodes | Limit: a safe wait that the fault model states |
 | [146](bugs/146-uploads-used-up.md) | Eight failed uploads bar a bank from a screened round | Open: no time |
-| [251](bugs/251-a-split-makes-voters-give-up-their-cluster.md) | A voter restarts in a split, and the ledger waits for all | Open: no time |
+| [251](bugs/251-a-split-makes-voters-give-up-their-cluster.md) | A voter restarts in a split, and the ledger waits for all | No bug: a safe wait that the fault model states, and the price of [bug 192](bugs/192-two-processes-with-one-vote.md) |
 | K34 | A member that is cut off from Raft holds up a cold start | Open: no time |
 | K35 | Five seeds with drains beside lost nodes stalled | Open: thought to be fixed, and the seeds no longer replay |
 | K36 | The ledger barely advances if an fsync takes a second | Open: no time |
@@ -102,7 +102,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [135b](bugs/135-deleted-order-goes-unnoticed.md) | A disk from a repeated restore makes nodes wait | Open: no time |
 | [205](bugs/205-a-full-stop-and-a-lost-renewal.md) | Two nodes that have lost their renewals wait for each other | Open: no time |
 | [117](bugs/117-waiting-for-a-removed-node.md) | Old or empty disks wait for a drained node | Open: no time |
-| [45b](bugs/45-old-key-after-a-restore.md) | With an existing etcd, a restart beside a dead node stops uploads | Open: no time |
+| [45b](bugs/45-old-key-after-a-restore.md) | With an existing etcd, a restart beside a dead node stops uploads | No bug: a safe wait, which is among the promises that were given up. The alternative names an expelled bank's key |
 | [88](bugs/88-full-ledger.md) | With one of three nodes down, unretired rounds fill the ledger | Open: no time |
 | [121](bugs/121-previous-log-fills-the-disk.md) | Logs that were set aside fill a voter's disk | Open: no time |
 | [22](bugs/22-old-authority.md) | Only banks have the newest key after a restore | Open: no time |
@@ -125,14 +125,14 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [173](bugs/173-five-smaller-faults.md) | A backup succeeds with holes | Fixed ([338](bugs/338-a-backup-lacks-the-model.md)): `TestBackupSavesWhatIsLeftWhenOneResultIsLost` |
 | K49 | A disk is called safe to remove though corruption was missed | Fixed ([473](bugs/473-a-corrupt-header-is-not-seen.md)): `TestARecordThatWasReadBackOutlivesARestart`. Without `--reread`, the command calls no disk safe |
 | [77](bugs/77-two-replicas-in-a-zone.md) | Two replicas share a zone | Open: no time |
-| K50 | A deleted note looks like one that was never written | Open: no time |
+| K50 | A deleted note looks like one that was never written | No bug beyond an old disk. A node cannot tell that either, so [every start collects](departures.md#a-node-that-starts) what the others have witnessed |
 | K51 | A mistyped first round can be confirmed twice | Partly fixed: the authority keeps the higher number. It has no test yet |
 | K102 | The list of nodes ignores an order that was put back | Open: no time |
 | K52 | A restore leaves out a silent node without saying so | Fixed: the plan names it. `lost-orders.txtar` |
 | [282](bugs/282-a-bank-of-only-an-added-model.md) | A bank of only an added model is refused | Open: no time |
 | K53 | A slow refusal after a restore, a slow proxy, and an upload that starts again | Fixed ([475](bugs/475-a-refusal-is-called-silence.md)): `TestACallThatGivesUpBeginsWithTheNodesReason`. The proxy costs only time. An upload that was not all encrypted starts again, which ends as §Q5 says |
-| K54 | Wrong advice in two cases, and values that stay `stale` | Open: no time |
-| K55 | The index of bugs disagrees with their files | Open: no time |
+| K54 | Wrong advice in two cases, and values that stay `stale` | Partly fixed ([495](bugs/495-a-corrupt-format-number.md)): `TestACorruptFormatNumberPointsToTheEarlierIndexes`. The advice for a note of an override, and the `stale` values, are open: no time |
+| K55 | The index of bugs disagrees with their files | Fixed for 161, 229, 254, 255 and 277. Not every limit has a test |
 | [7a](bugs/07-evidence-of-a-loss.md) | Most voters get old disks, and the ledger goes back | Open: no time |
 | [7b](bugs/07-evidence-of-a-loss.md) | The same with two snapshots from before the cluster grew | Open: no time |
 | [183](bugs/183-a-voter-that-missed-an-override.md) | Voters that were named as gone return | Open: no time |
@@ -179,7 +179,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K81 | Suspected causes of slow receipts | Open: no time |
 | K82 | Fixes that nobody has attacked | Open: no time |
 | K83 | A node loses its vote in a pause, and another dies | Fixed ([313](bugs/313-sites-in-turn-stop-the-ledger.md)): `TestTheLedgerOutlivesASiteThatGoesSilentAsAnotherReturns` |
-| K84 | One of two voters restarts, and waits for the dead node | Open: no time |
+| K84 | One of two voters restarts, and waits for the dead node | No bug: a safe wait. One of two voters is half of them, and the fault model then waits for all |
 | K85 | Changed addresses stop the ledger, or pass for healthy | Partly fixed ([432](bugs/432-a-host-that-the-certificate-lacks.md)) |
 | K86 | An old disk does not join a cluster on other ports | Open: no time |
 | K87 | A witness with a new disk misses a receipt | Open: no time |
@@ -189,6 +189,6 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K91 | A `publish` to two models did not end | Open: no time |
 | K92 | The voters' simulation acknowledges fewer writes | Open: no time |
 | K93 | Distant receipts, short key ids and old TLS sessions | Open: no time |
-| K94 | Small leads of the tools and clients | Open: no time |
+| K94 | Small leads of the tools and clients | Partly fixed ([494](bugs/494-two-faults-of-the-go-client.md)): `TestAnInterruptedCallHasACodeWhereverItWas`. The leads of the operator's tools are open: no time |
 | K95 | Faults that were never run | Open: no time |
 | K96 | What was never checked from outside | Open: no time |

@@ -490,3 +490,5 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [485](485-a-long-replace-after-withholds-a-receipt.md) | With a long `replace_after`, a bank cannot get its receipt again | fixed |
 | [486](486-a-dead-node-behind-a-cut.md) | A node that dies behind a cut between two sites is never marked down | fixed |
 | [487](487-an-existing-etcd-and-the-largest-site.md) | With an existing etcd, the loss of most nodes stops the rounds | fixed |
+| [494](494-two-faults-of-the-go-client.md) | An interrupted Go call has no code, and reports of progress overlap | fixed |
+| [495](495-a-corrupt-format-number.md) | A backup whose format number is corrupt gets the wrong advice | fixed |
