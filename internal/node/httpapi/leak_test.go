@@ -62,6 +62,8 @@ var opaqueFields = map[string]string{
 	"Status.Nodes.Health.Overdue.Certificate": "a node's",
 	"Status.Nodes.Health.Overdue.Value":       "of a round's number, the founding, and the order and manifest before it",
 
+	"Status.Nodes.Health.Account.Uploads.Shards": "which pieces have begun to arrive, and nothing of what they hold",
+
 	"Status.ShapeOrder":                   "the hash of an order",
 	"RoundInfo.Key.ID":                    "in every kit",
 	"RoundInfo.Key.Holders.Panel":         "in every kit",
