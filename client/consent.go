@@ -2,13 +2,11 @@ package client
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
-	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
@@ -148,15 +146,7 @@ func (b *Bank) newestAgreedShape(n round.Number) *policy.OrderedShape {
 // objectionTo says how a key from the authority differs from the one before it in what the bank
 // agreed to, unless the bank has accepted that key. Whoever chooses the holders could read every update.
 func (b *Bank) objectionTo(next, present *ckks.Key) error {
-	difference := present.Plan().Limits().Admit(next.Plan())
-	if present.Plan().Profile != next.Plan().Profile {
-		difference = fmt.Errorf("its profile is %s, not %s", next.Plan().Profile, present.Plan().Profile)
-	}
-	if present.Holders() != nil && next.Holders() == nil {
-		difference = errors.New("it has no key holders, so any bank with one node could read this bank's updates")
-	} else if !haveSameHolders(present.Holders(), next.Holders()) {
-		difference = errors.New("it has other key holders, whose cards 'sealedsum key show --kit KIT' lists")
-	}
+	difference := next.NeedsConsent(present)
 	if difference == nil {
 		return nil
 	}
@@ -166,12 +156,4 @@ func (b *Bank) objectionTo(next, present *ckks.Key) error {
 		return nil
 	}
 	return difference
-}
-
-func haveSameHolders(a, b *holders.Panel) bool {
-	if a == nil || b == nil {
-		return a == b
-	}
-	sameCard := func(x, y holders.Seat) bool { return x.Fingerprint() == y.Fingerprint() }
-	return a.Threshold == b.Threshold && slices.EqualFunc(a.Seats, b.Seats, sameCard)
 }

@@ -15,5 +15,3 @@ func ConnectThrough(b *Bank, network api.Wrap) *Bank {
 	b.cluster.Patience = patience
 	return b
 }
-
-var HaveSameHolders = haveSameHolders

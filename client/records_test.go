@@ -339,7 +339,7 @@ func TestANewKeyNeedsConsentIfAnythingAboutItsHoldersDiffers(t *testing.T) {
 	for next, same := range map[*holders.Panel]bool{
 		panel(3, 1, 1): true, panel(2, 1, 1): false, panel(3, 2, 1): false, panel(3, 1, 2): false, nil: false,
 	} {
-		if client.HaveSameHolders(present, next) != same {
+		if present.Equal(next) != same {
 			t.Errorf("promise 13, that whoever makes a key cannot choose who holds it: %+v", next)
 		}
 	}

@@ -54,6 +54,9 @@ func newKeyConfirmCommand() *cobra.Command {
 		}
 		result := map[string]any{"file": *out, "key": c.Key, "first_round": c.FirstRound}
 		return printResult(cmd, result, func(w io.Writer) {
+			for _, note := range c.ofUnpublishedKey() {
+				fmt.Fprintln(w, note)
+			}
 			fmt.Fprintf(w, "The rounds may go on from %d, under key %s.\nSend %s to the operator, who gives it as "+
 				"--confirmation. It is not secret.\n", c.FirstRound, c.Key, *out)
 		})
@@ -69,6 +72,15 @@ type confirmationFile struct {
 	// MayHoldKey are those who were struck off only after the newest key was made.
 	MayHoldKey []string `json:"may_hold_key,omitempty"`
 	dealer.Permit
+}
+
+func (c *confirmationFile) ofUnpublishedKey() []string {
+	if c.Unpublished == (round.KeyID{}) {
+		return nil
+	}
+	return []string{fmt.Sprintf("The newer key %s needs the banks' consent, and the operator's kit has not seen it "+
+		"published, so it stays unused. If another operator has published it, plan again with that kit. "+
+		"After the restore, publish any renewal that was made after that key.", c.Unpublished)}
 }
 
 func writeJSON(path string, v any) error {
@@ -112,7 +124,7 @@ func confirmWith(d *dealer.Dealer, first round.Number, id round.RestoreID, p dea
 	if err != nil {
 		return nil, err
 	}
-	c, err := d.Confirm(first, id)
+	c, err := d.ConfirmWith(first, id, p)
 	return &confirmationFile{c, operate.AddressesIn(nodes), d.MayHoldKey(), p}, err
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -164,11 +165,27 @@ func (r *restoration) plan(founders []policy.Founder) policy.RestorePlan {
 		}
 	}
 	return policy.RestorePlan{
-		Backup: r.backup.Hash(), Key: r.ledger.BaseKey(), Founders: founders,
+		Backup: r.backup.Hash(), Key: r.ledger.BaseKey(), LaterKeys: r.laterKeys(), Founders: founders,
 		Out: policy.SetOf(r.ledger.Revoked, r.known.Revoked).Sorted(), Strangers: r.ledger.Strangers(r.known.Revoked),
 		Newest: r.known.highest(), Since: r.known.since(slices.Collect(maps.Keys(r.known.Newest)), backedUp).UTC(),
 		Time: now,
 	}
+}
+
+// laterKeys lists those that the kit has seen or published, and that the backup lacks.
+func (r *restoration) laterKeys() (later []round.KeyID) {
+	published, _ := kit.PublishedKey(r.dir) // Without that note, the orders still say it.
+	known, orders := []round.KeyID{published}, r.backup[0].Orders
+	for _, o := range r.lost {
+		known = append(known, keyOfOrder(o.Order))
+	}
+	for _, key := range known {
+		isSaved := key == r.ledger.BaseKey() || len(ordersBefore(key, orders)) < len(orders)
+		if key != (round.KeyID{}) && !isSaved && !slices.Contains(later, key) {
+			later = append(later, key)
+		}
+	}
+	return later
 }
 
 func (r *restoration) writePlan(ctx context.Context, out string, gone, revoke []string) error {
@@ -258,9 +275,9 @@ func (r *restoration) carryOut(ctx context.Context, file string) error {
 		return err
 	}
 	known := slices.Concat(r.known.Nodes, confirmed.Nodes)
-	effects := append(r.effects(w), leftOut(w, known)...)
+	effects := slices.Concat(r.effects(w), leftOut(w, known), confirmed.ofUnpublishedKey())
 	if confirmed.Key != w.Plan.Key {
-		effects = append(effects, fmt.Sprintf("Every model moves to the authority's newest key, %s, even if no operator "+
+		effects = append(effects, fmt.Sprintf("Every model moves to the authority's key %s, even if no operator "+
 			"had published it. If it needs the banks' consent, no round publishes until they give that.", confirmed.Key))
 	}
 	if err := goAhead(r.cmd, append(effects, fmt.Sprintf("The next round is %d.", w.FirstRound))...); err != nil {

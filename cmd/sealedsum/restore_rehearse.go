@@ -20,7 +20,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
-	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
@@ -62,7 +61,7 @@ func (r *restoration) rehearse(ctx context.Context, genesisDir string) error {
 	if err != nil {
 		return err
 	}
-	orders := repeater{first, w, w.Plan.Key, r.knowsNewerKey()}.repeat(ctx, r.lost)
+	orders := repeater{first, w, w.Plan.Key, w.Plan.LaterKeys != nil}.repeat(ctx, r.lost)
 	err = inEveryModel(ctx, first, func(c *remote.Cluster) error {
 		_, err := operate.Resume(ctx, c, confirmation)
 		return err
@@ -88,17 +87,6 @@ func (r *restoration) rehearse(ctx context.Context, genesisDir string) error {
 		fmt.Fprintf(out, "\nThe rehearsal has passed, in %s: its nodes served %d retained rounds whole, and resumed with "+
 			"round %d. They are gone again, and nothing real has changed.\n", took.Round(time.Second), audited, w.FirstRound)
 	})
-}
-
-// knowsNewerKey reports whether the kit has seen or published a key that the backup lacks.
-func (r *restoration) knowsNewerKey() bool {
-	orders := r.backup[0].Orders
-	isNewer := func(key round.KeyID) bool {
-		return key != round.KeyID{} && key != r.ledger.BaseKey() && len(ordersBefore(key, orders)) == len(orders)
-	}
-	published, _ := kit.PublishedKey(r.dir) // Without that note, the orders still say it.
-	return isNewer(published) ||
-		slices.ContainsFunc(r.lost, func(o lostOrder) bool { return isNewer(keyOfOrder(o.Order)) })
 }
 
 // genesis returns the federation's first roster and settings, which only nodes and the authority have.

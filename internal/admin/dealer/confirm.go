@@ -24,6 +24,11 @@ const (
 // Confirm signs which key is the newest and who is struck off, for a cluster that was restored or overridden with a
 // first round. It gives a round to only one cluster, since two sums of one round would give away their difference.
 func (d *Dealer) Confirm(first round.Number, id round.RestoreID) (*policy.Confirmation, error) {
+	return d.ConfirmWith(first, id, Permit{})
+}
+
+// ConfirmWith is Confirm for the key that a permit has chosen.
+func (d *Dealer) ConfirmWith(first round.Number, id round.RestoreID, p Permit) (*policy.Confirmation, error) {
 	var last policy.Confirmation
 	switch err := d.readNote(confirmedFile, &last); {
 	case err != nil:
@@ -37,6 +42,9 @@ func (d *Dealer) Confirm(first round.Number, id round.RestoreID) (*policy.Confir
 	var keys []round.KeyID
 	for _, key := range d.keys {
 		keys = append(keys, key.ID())
+		if key.ID() == p.inUse {
+			break
+		}
 	}
 	c := policy.Confirmation{FirstRound: first, Restore: id, StruckOff: d.revocations()}
 	signed, err := policy.Confirm(d.authority, c, keys...)

@@ -48,6 +48,7 @@ func TestTheAuthorityGivesARoundToOneRestoreOnly(t *testing.T) {
 	}{
 		{100, 98, false}, {100, 97, true}, {100, 97, true}, {100, 194, false}, {50, 194, false},
 		{200, 194, true}, {100, 97, false}, {20, 194, true}, {200, 97, false},
+		{150, 291, false}, // Bug 458: the lower number has not replaced the higher.
 	} {
 		if _, err := must.Get(Open(AuthorityDir(out))).Confirm(step.first, step.id); (err == nil) != step.isGood {
 			t.Errorf("step %d, round %d of restore %d: %v", i, step.first, step.id, err)

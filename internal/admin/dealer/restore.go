@@ -49,7 +49,10 @@ func (d *Dealer) keptLetters(name string) (*mail.Bundle, error) {
 // Permit is all that the authority gives an operator for a restore, besides the confirmation.
 type Permit struct {
 	Warrant *policy.Warrant `json:"warrant,omitempty"`
-	// Rotation has the newest key, if the backup lacks that. Letters are the newest of all.
+	// Unpublished is the authority's newest key, if that awaits the banks' consent and the rounds go on without it.
+	Unpublished round.KeyID `json:"unpublished_key,omitzero"`
+	inUse       round.KeyID
+	// Rotation has the key for the rounds, if the backup lacks that. Letters are the newest of all.
 	Rotation *mail.Bundle `json:"rotation,omitempty"`
 	Letters  *mail.Bundle `json:"letters,omitempty"`
 	// Rewritten stands in for Letters if the authority has kept none. It has each member's present certificate and keys.
@@ -68,13 +71,19 @@ func (d *Dealer) Permit(plan policy.RestorePlan) (p Permit, err error) {
 	struckOff := d.revocations()
 	err = cmp.Or(checkPlan(plan, v, struckOff), policy.CheckStrangers(plan.Strangers, struckOff, d.MayHoldKey()),
 		d.readNote(confirmedFile, &last))
-	if err == nil {
-		p.Letters, err = d.keptLetters(lastLettersFile)
+	out := policy.SetOf(plan.Out, struckOff)
+	p.inUse = d.keyInUse(plan, out)
+	isNewest := p.inUse == d.Key().ID()
+	if !isNewest {
+		p.Unpublished = d.Key().ID()
 	}
-	if err == nil && plan.Key != d.Key().ID() {
-		p.Rotation, err = d.lostRotation(v, policy.SetOf(plan.Out, struckOff))
-	} else if err == nil && p.Letters == nil {
-		p.Rewritten, err = d.rewriteLetters(policy.SetOf(plan.Out, struckOff))
+	if err == nil { // Nodes resume under no older key than their letters have.
+		p.Letters, err = d.keptLetters(d.fileAsOf(p.inUse, lastLettersFile))
+	}
+	if err == nil && plan.Key != p.inUse {
+		p.Rotation, err = d.lostRotation(v, p.inUse, out)
+	} else if err == nil && p.Letters == nil && isNewest {
+		p.Rewritten, err = d.rewriteLetters(out)
 	}
 	if err != nil {
 		return p, err
@@ -101,13 +110,13 @@ func checkPlan(plan policy.RestorePlan, v *identity.Credentials, struckOff []rou
 	return nil
 }
 
-func (d *Dealer) lostRotation(v *identity.Credentials, out round.Revocations) (*mail.Bundle, error) {
-	bundle, err := d.keptLetters(lastRotationFile)
+func (d *Dealer) lostRotation(v *identity.Credentials, key round.KeyID, out round.Revocations) (*mail.Bundle, error) {
+	bundle, err := d.keptLetters(d.fileAsOf(key, lastRotationFile))
 	if bundle == nil { // The operator then has to publish that file.
 		return nil, err
 	}
 	cover, err := bundle.OpenAll(v, d.federation)
-	if err != nil || cover.NewKey == nil || cover.NewKey.ID != d.Key().ID() {
+	if err != nil || cover.NewKey == nil || cover.NewKey.ID != key {
 		return nil, errors.New("the backup lacks the newest key, whose letters are out of date: " +
 			"run 'sealedsum key rotate', and confirm again")
 	}
@@ -119,16 +128,18 @@ func (d *Dealer) lostRotation(v *identity.Credentials, out round.Revocations) (*
 }
 
 // MayHoldKey names the banks and serial numbers that are struck off, unless the newest key was made without them.
-func (d *Dealer) MayHoldKey() []string {
+func (d *Dealer) MayHoldKey() []string { return d.mayHold(d.Key().ID(), policy.SetOf(d.revocations())) }
+
+func (d *Dealer) mayHold(key round.KeyID, out round.Revocations) []string {
 	newest := new(mail.Cover)
-	if bundle, _ := d.keptLetters(lastRotationFile); bundle != nil && bundle.Cover != nil {
+	if bundle, _ := d.keptLetters(d.fileAsOf(key, lastRotationFile)); bundle != nil && bundle.Cover != nil {
 		// It is the authority's own file, whose signature may be a retired authority's.
 		err := json.Unmarshal([]byte(bundle.Cover.Text), newest)
-		if err != nil || newest.NewKey == nil || newest.NewKey.ID != d.Key().ID() {
+		if err != nil || newest.NewKey == nil || newest.NewKey.ID != key {
 			newest = new(mail.Cover)
 		}
 	}
-	return newest.MayReach(policy.SetOf(d.revocations()))
+	return newest.MayReach(out)
 }
 
 // rewriteLetters writes the present edition again, for all who are not revoked.

@@ -63,6 +63,15 @@ func (p Panel) Check(served plan.Plan) error {
 	return p.public().Check()
 }
 
+// Equal reports whether two panels have the same cards and threshold. Either may be nil.
+func (p *Panel) Equal(other *Panel) bool {
+	if p == nil || other == nil {
+		return p == other
+	}
+	sameCard := func(x, y Seat) bool { return x.Fingerprint() == y.Fingerprint() }
+	return p.Threshold == other.Threshold && slices.EqualFunc(p.Seats, other.Seats, sameCard)
+}
+
 func (p Panel) public() *round.Holders {
 	h := &round.Holders{Threshold: p.Threshold}
 	for _, seat := range p.Seats {

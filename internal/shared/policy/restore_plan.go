@@ -31,6 +31,8 @@ type RestorePlan struct {
 	Backup   round.Hash  `json:"backup"`
 	Key      round.KeyID `json:"key"`
 	Founders []Founder   `json:"founders"`
+	// LaterKeys are those that the operator's kit has seen published since.
+	LaterKeys []round.KeyID `json:"later_keys,omitempty"`
 	// Out must be revoked from the restored ledger's first moment.
 	Out []round.Revocation `json:"out,omitempty"`
 	// Strangers are the banks among them that the backup has not even enrolled.
