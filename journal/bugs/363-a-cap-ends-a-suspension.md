@@ -16,7 +16,7 @@ It refuses a suspended bank, and names `bank enrol`.
 
 ## The tests
 
-The tester's script now stops early, since its dry run gets the refusal too. `dry-runs.txtar`.
+The tester's script now stops early, since its dry run gets the refusal too. `dry-runs.txtar` replaces it. It expects both refusals, and that the bank gets no receipt in the next round.
 
 ## What it cost
 

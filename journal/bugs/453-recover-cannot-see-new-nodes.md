@@ -1,6 +1,6 @@
 # Bug 453: `recover` and `restore` cannot see new nodes
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -8,12 +8,17 @@ An independent tester of the operator's tools found it. With one node of three l
 
 ## The cause
 
-The command asks only the nodes in the kit and in the ledger. A node that has not joined is in neither.
+The command asked only the nodes in the kit and in the ledger. A node that has not joined is in neither.
 
 ## The fix
 
-None yet: there was no time. Nodes could name those that have greeted them. The runbook now has a way that works: `deal --add`, and then `node refresh --from`.
+Until it has joined, a node gives its address to the nodes in its kit, and they name it to the operator. It counts only if it answers there with its own certificate.
+The voter's greeting was no use for this, since it has only the ledger's addresses.
 
 ## The tests
 
-`TestAnOperatorSeesANewNodeThatWaitsForNodesThatAreGone` is expected to fail.
+The tester's two scripts, and `TestAnOperatorSeesANewNodeThatWaitsForNodesThatAreGone`.
+
+## What it cost
+
+One endpoint, and one call a second to each node from a node that has never had a ledger.

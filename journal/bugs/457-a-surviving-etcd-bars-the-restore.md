@@ -16,7 +16,7 @@ The message names the existing etcd.
 
 ## The tests
 
-CI has no test of its own for it yet.
+`external-etcd.txtar`.
 
 ## What it cost
 

@@ -1,6 +1,6 @@
 # Bug 458: A mistyped first round can be confirmed twice
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -16,4 +16,4 @@ It keeps the higher one.
 
 ## The tests
 
-CI has no test of its own for it yet.
+The last step of `TestTheAuthorityGivesARoundToOneRestoreOnly`.

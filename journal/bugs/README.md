@@ -460,12 +460,12 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [450](450-a-dead-flare-site-ends-the-job.md) | One dead FLARE site ends the job | partly fixed |
 | [451](451-a-full-disk-in-python.md) | A full disk gives a bare `OSError` in Python | fixed |
 | [452](452-a-schedule-shrinks-the-noise.md) | A schedule of the clipping norm shrinks the noise | fixed |
-| [453](453-recover-cannot-see-new-nodes.md) | `recover` and `restore` cannot see new nodes | open |
+| [453](453-recover-cannot-see-new-nodes.md) | `recover` and `restore` cannot see new nodes | fixed |
 | [454](454-a-distant-kit-misses-its-order.md) | A distant kit does not note its own order, and a restore drops it | fixed |
-| [455](455-a-key-that-awaits-consent.md) | A restore publishes a key that awaits the banks' consent | open |
+| [455](455-a-key-that-awaits-consent.md) | A restore publishes a key that awaits the banks' consent | fixed |
 | [456](456-a-backup-bars-a-restore.md) | The scheduled backup makes an interrupted restore unrepeatable | fixed |
 | [457](457-a-surviving-etcd-bars-the-restore.md) | If an existing etcd outlives the nodes' disks, the restore's advice goes in a circle | fixed |
-| [458](458-a-mistyped-first-round.md) | A mistyped first round can be confirmed twice | partly fixed |
+| [458](458-a-mistyped-first-round.md) | A mistyped first round can be confirmed twice | fixed |
 | [459](459-a-silent-node-in-a-restore.md) | A restore leaves out a silent node without saying so | fixed |
 | [460](460-a-new-key-and-a-restore.md) | a new key and a restore repeat the lost rounds' outer steps | fixed |
 | [461](461-no-remedy-for-different-histories.md) | with differences, the remedy for different histories is refused | open |

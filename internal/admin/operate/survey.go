@@ -50,6 +50,8 @@ func TakeSurvey(ctx context.Context, first *remote.Cluster, former []round.Addre
 			}
 			if row.Standing != nil {
 				named = append(named, row.Standing.Nodes[:min(len(row.Standing.Nodes), api.MaxNodes)]...)
+				newcomers := row.Standing.Newcomers // Like former nodes, these count only if they run.
+				former = slices.Concat(former, newcomers[:min(len(newcomers), api.MaxNodes)])
 			}
 		}
 	}

@@ -30,6 +30,7 @@ const recoveryTime = time.Minute
 // rescue implements httpapi.Rescue.
 type rescue struct {
 	*machine
+	newcomers
 	start     string // see api.Standing
 	startedAt time.Time
 
@@ -57,7 +58,7 @@ func (r *rescue) Standing(ctx context.Context) (*api.Standing, error) {
 	state, _ := view.State()
 	s := &api.Standing{
 		Node: r.config.Record(), Start: r.start, HasLedger: unreachable == nil, Why: r.health().Problem,
-		IsExternal: r.voter == nil, Restore: state.Restore, Models: state.ModelNames(),
+		IsExternal: r.voter == nil, Restore: state.Restore, Models: state.ModelNames(), Newcomers: r.newcomers.addresses(),
 	}
 	for _, md := range r.models.all() {
 		its, _ := md.ledger.State()

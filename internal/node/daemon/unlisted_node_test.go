@@ -7,25 +7,22 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 )
 
+// Bug 453.
 func TestAnOperatorSeesANewNodeThatWaitsForNodesThatAreGone(t *testing.T) {
 	if testing.Short() {
 		t.Skip("long: run 'make test-long'")
 	}
 	t.Parallel()
-	if knownbug.Stands(t, "bug 453", "cannot tell the new node") {
-		return
-	}
 	c := clustertest.Up(t, clustertest.Small())
 	operator := clustertest.Operator(t, c)
 	must.Do(c.Kill("node-2", "node-3"))
 	added := must.Get(c.AddNode("")).Name
 	must.Do(c.Launch(added))
-	for range 10 {
-		if slices.Contains(operate.TakeSurvey(t.Context(), operator, nil).Heard().Names(), added) {
+	for ctx := clustertest.Context(t); ctx.Err() == nil; {
+		if slices.Contains(operate.TakeSurvey(ctx, operator, nil).Heard().Names(), added) {
 			return
 		}
 		time.Sleep(time.Second)

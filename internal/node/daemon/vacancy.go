@@ -65,7 +65,7 @@ func (r *rescue) incoming(name string) string {
 
 // vacancy returns "" unless the node may take a backup.
 func (r *rescue) vacancy() (string, error) {
-	if state, _ := r.ledger.State(); state.HeadRevision != 0 || !hasOnlyWaited(r.config.DataDir) {
+	if !r.isNewcomer() {
 		return "", nil
 	}
 	if r.voter != nil {

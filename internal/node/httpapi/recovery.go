@@ -10,6 +10,8 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/transport"
 )
 
 // maxRescueBytes bounds an operator's request in a recovery or a restore.
@@ -20,6 +22,7 @@ type Rescue interface {
 	// Admit refuses an operator of whose revocation the node, or any that it can ask, has heard.
 	Admit(context.Context, *x509.Certificate) error
 	Standing(context.Context) (*api.Standing, error)
+	NoteNewcomer(round.Address)
 	Foresee(reports []json.RawMessage) (*api.RecoveryOutlook, error)
 	Recover(ctx context.Context, operator string, r api.Recovery) error
 	TakeFiles(api.BackupFiles) error
@@ -38,6 +41,19 @@ func rescue(handle func(*Server, *call) error) func(*Server, *call) error {
 }
 
 func (s *Server) standing(c *call) error { return c.sendJSON(s.Rescue.Standing(c.Context())) }
+
+func (s *Server) newcomer(c *call) error {
+	var url string
+	if err := c.readJSON(&url); err != nil {
+		return err
+	}
+	const maxURLBytes = 300
+	if len(url) > maxURLBytes || !transport.IsAddress(url) {
+		return refusal.New(refusal.BadRequest, "that is not a node's address; check the url in its node.toml")
+	}
+	s.Rescue.NoteNewcomer(round.Address{Name: round.NodeName(c.caller.Name), URL: url})
+	return c.sendJSON(struct{}{}, nil)
+}
 
 func (s *Server) foresee(c *call) error {
 	var reports []json.RawMessage

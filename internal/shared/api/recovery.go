@@ -43,6 +43,8 @@ type Standing struct {
 	Models        []string `json:"models,omitempty"`
 	// Nodes are those that it knows of, and does not know to be revoked. It may lack their URLs.
 	Nodes []round.Address `json:"nodes,omitempty"`
+	// Newcomers have told it that they wait to join. Some may have joined or stopped since.
+	Newcomers []round.Address `json:"newcomers,omitempty"`
 	// Report is for [Conn.Foresee].
 	Report json.RawMessage `json:"report,omitempty"`
 }
@@ -77,6 +79,11 @@ type Recovery struct {
 // Standing asks a node how it stands.
 func (c *Conn) Standing(ctx context.Context) (*Standing, error) {
 	return getLarge[Standing](ctx, c, "/v1/standing")
+}
+
+// Introduce gives a node the address of the calling one, for [Standing.Newcomers].
+func (c *Conn) Introduce(ctx context.Context, url string) error {
+	return c.Call(ctx, http.MethodPost, "/v1/peer/newcomer", url, nil)
 }
 
 // Foresee has a node compare the reports of all that answer. It changes nothing.
