@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -34,6 +35,26 @@ func (s *State) drain(o *policy.Order, name round.NodeName, draining bool) (*Cha
 		c.Head.Nodes[i].DrainOrder = o.Sequence()
 	}
 	return c, nil
+}
+
+// RedoDrains is for a change that puts lost orders back. It has the list of nodes follow those that began or called
+// off a drain, and that still hold. A drain that would now leave too few nodes waits for the operator.
+func (s *State) RedoDrains(c *Change) {
+	for _, signed := range c.Orders {
+		o := signed.Peek()
+		name := cmp.Or(o.Drain, o.Keep)
+		i, known := c.Head.IndexOf(name)
+		if !known || s.Revoked.Has(round.RevocationOfNode(name)) || c.Head.Nodes[i].DrainOrder >= o.Sequence() {
+			continue
+		}
+		others := slices.DeleteFunc(c.Head.UsableNodes(), func(n round.NodeName) bool { return n == name })
+		switch node := &c.Head.Nodes[i]; {
+		case o.Keep != "" && s.DrainOrder(name) == 0:
+			node.Draining = false
+		case s.DrainOrder(name) == o.Sequence() && len(others) >= round.Replicas:
+			node.Draining, node.DrainOrder = true, o.Sequence()
+		}
+	}
 }
 
 // Handover is what is known of the nodes that take over from a draining one.
