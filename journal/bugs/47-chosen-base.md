@@ -77,3 +77,10 @@ Another check read that mend, and found no fault. A previous round before the ba
 
 That mend failed `TestUpdateFromAnOldBaseEntersNoSum` every time. The update was rightly refused as `stale`, but now by the bank, in other words than the node's. The bank now gives the same reason as a node,
 and the test is unchanged. With key holders it therefore no longer reaches the node's own refusal. The holders' refusal has its test in `internal/bank/holder`.
+
+## A real update among the agreed models
+
+Holders compared the lost results only of banks that named their base. So one loop's update could join the round in which all others sent the agreed model, and name none.
+Now, if any bank of a set names its base, all must have the same lost result. Where no side is a quorum, no set with a loop's update is then unmasked.
+`TestNoTrainedUpdateJoinsBanksWithDifferentHistories` tests the rule. It costs a wait in a federation where only some banks name their base, with the same remedy as for the others.
+A bank that sends a real update with `--no-base` is still not protected, since holders cannot tell it from the agreed model.

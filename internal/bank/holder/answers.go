@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
@@ -260,20 +261,24 @@ func (h *Holder) checkSet(r *roundShares, banks []holders.Listed) (uploads []*up
 
 // checkOneBase refuses banks that trained from different results before a restore. They may all be honest, but nodes
 // may as well have kept from one bank an average from which the rest can learn nothing. It names the odd ones out.
+// Only if no bank names its base may they differ, as when all send one agreed model. A real update must not join those.
 func checkOneBase(uploads []*upload) error {
 	const mostNamed = 50
+	if !slices.ContainsFunc(uploads, func(u *upload) bool { return u.header.FromBase }) {
+		return nil
+	}
 	var commonest holders.Result
 	counts := map[holders.Result]int{}
 	for _, u := range uploads {
-		if lost := u.header.Lost; u.header.FromBase {
-			if counts[lost]++; counts[lost] > counts[commonest] {
-				commonest = lost
-			}
+		lost := u.header.Lost
+		counts[lost]++
+		if counts[lost] > counts[commonest] {
+			commonest = lost
 		}
 	}
 	var odd []round.Bank
 	for _, u := range uploads {
-		if u.header.FromBase && u.header.Lost != commonest {
+		if u.header.Lost != commonest {
 			odd = append(odd, u.header.Bank)
 		}
 	}
