@@ -1,6 +1,6 @@
 # Bug 99: After a restore onto other addresses, a bank's program never finds the cluster
 
-Status: mended.
+Status: fixed.
 
 ## How it showed
 
@@ -27,3 +27,8 @@ One more step for each bank. A program that is not restarted still answers `unav
 
 An independent check read the guide beside `TestRestore`, and ran that once. The test takes its commands from the guide, and restarts the banks' programs and resumes the added
 model where the guide says so. Nothing was found. The mend is in the guide alone: a program that runs still does not notice that its kit has new addresses.
+
+## The second fix
+
+When a node is silent, a bank's program now looks whether its kit's list of nodes has changed, and takes in the new addresses. That costs one `stat` for each call that gets no answer.
+`TestRestore` no longer restarts the banks. Key holders must still be restarted.
