@@ -21,6 +21,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/notes"
 	"github.com/sealedsum/sealedsum/internal/node/salvage"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -373,4 +374,28 @@ func TestAMigrationMissesNoModelAndLeavesAFolderThatCanDeal(t *testing.T) {
 	deal := t.TempDir()
 	must.Do(os.Rename(filepath.Join(dir, "authority"), dealer.AuthorityDir(deal)))
 	must.Do(dealer.AddNodeToKits(deal, kit.NodeConfig{Name: "node-4"}))
+}
+
+func TestAMigrationMissesNoOrder(t *testing.T) {
+	dir := unpackFormer(t, unlimited)
+	convertBackup(t, dir)
+	// The node's database gets the key of a later order.
+	node := filepath.Join(dir, "nodes/node-3")
+	path := must.Get(filepath.Glob(filepath.Join(node, "data/ledger/log-*/member/snap/db")))[0]
+	key := func(n int) []byte { return fmt.Appendf(nil, "state/order/%020d", n) }
+	must.Do(os.WriteFile(path, bytes.ReplaceAll(must.Get(os.ReadFile(path)), key(1), key(9)), 0o600))
+	wantRefusal(t, migrate.Kit(node, "", filepath.Join(dir, historyFile)), "has order 9 of model default")
+	_, err := signAgain(dir, "nodes/node-3")
+	wantRefusal(t, err, "has order 9 of model default")
+}
+
+func TestAMigrationKeepsTheOpenRoundsReceipts(t *testing.T) {
+	if knownbug.Stands(t, "journal/migration.md", "the migration gives up 1 receipts") {
+		return
+	}
+	dir := t.TempDir()
+	run(t, ".", "tar", "--no-same-owner", "-xpJf", filepath.Join(formerDir, plain+archiveSuffix), "-C", dir)
+	if lost := must.Get(salvage.Add(filepath.Join(dir, "nodes/node-2/data"), t.TempDir())).Receipts; lost > 0 {
+		t.Fatalf("the migration gives up %d receipts", lost)
+	}
 }

@@ -159,12 +159,14 @@ func (c changes) apply(dir string) error {
 	return nil
 }
 
+const backUpAgain = "stop the nodes, make a new backup from all their data folders with 'sealedsumd migrate', " +
+	"and convert that one"
+
 func errNotInBackup(path string) error {
-	return fmt.Errorf("%s is of a round that the backup lacks, or has otherwise: stop the nodes, make a new backup "+
-		"from all their data folders with 'sealedsumd migrate', and convert that one", path)
+	return fmt.Errorf("%s is of a round that the backup lacks, or has otherwise: %s", path, backUpAgain)
 }
 
-// checkUpToDate refuses a backup that would lose a round which a node has published.
+// checkUpToDate refuses a backup that would lose a node's order, or a round that it has published.
 func (t *translation) checkUpToDate(kitDir string) error {
 	text, err := os.ReadFile(filepath.Join(kitDir, kit.NodeFile))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -179,6 +181,9 @@ func (t *translation) checkUpToDate(kitDir string) error {
 	}
 	if !durable.MayExist(filepath.Join(config.DataDir, "format-1")) {
 		return nil
+	}
+	if err := t.from.checkHasOrders(config.DataDir); err != nil {
+		return err
 	}
 	if err := t.checkHasModels(filepath.Join(config.DataDir, "store"), "model-", "manifests/*/*"); err != nil {
 		return err
