@@ -57,6 +57,9 @@ func newRevokeCommand() *cobra.Command {
 		if err := preview(cmd, c, what, ofRevoking(r), doubt, inModels); err != nil {
 			return err
 		}
+		if err := checkSerialsCost(cmd, c, r); err != nil {
+			return err
+		}
 		outcome, err := operate.Revoke(ctx, c, r)
 		if err != nil {
 			return err
@@ -78,6 +81,18 @@ func newRevokeCommand() *cobra.Command {
 		}
 		return printRevocation(cmd, r, outcome, unconfirmed, abandoned)
 	})
+}
+
+// checkSerialsCost is for a key that was replaced just before, and still has an open round.
+func checkSerialsCost(cmd *cobra.Command, c *remote.Cluster, r round.Revocation) error {
+	if r.Serial == "" || !operate.Revocation(cmd.Context(), c, r).ExposesKey() {
+		return nil
+	}
+	ledger, err := operate.Snapshot(cmd.Context(), c)
+	if err != nil {
+		return nil // That must not hold up a revocation.
+	}
+	return checkLossIsNeeded(cmd, c, ledger.BaseKey(), r.Canonical())
 }
 
 // doubtName returns a warning if an operator's or a key holder's name may be misspelt. No roster lists those.

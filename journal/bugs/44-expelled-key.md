@@ -52,3 +52,9 @@ It now notes each encryption before it signs it, in the state folder's `signed`,
 `TestAFetchThatEndsEarlyLetsNoNodeAskForCiphertextThatWasNeverSent`, which that check wrote, failed before this mend and passes with it. The check also read the mend, and found no fault. It did not attack the count of sketches.
 
 One more check read the notes in `signed`, and ran their test. It found no way to the pieces or the shares of an encryption that has no note and no receipt.
+
+## Receipts that need not be lost
+
+[Bug 345](345-a-readers-serial-costs-a-round.md) left a serial number that the cluster has never seen, such as a mistyped one. Nodes must still count it as a bank's.
+They now note the serial numbers with which banks call, in a record that they wrote anyway. If only other numbers would cost a round with receipts, `revoke` and `publish` refuse, until that round has closed or the operator says yes.
+`a-serial-number-in-doubt.txtar` and `dry-runs.txtar` test that. An unattended job needs `--yes` for such a number, which includes that of a retired authority.

@@ -43,6 +43,8 @@ type Certificate struct {
 	Issued time.Time `json:"issued,omitzero"`
 	// DER has a certificate for each serial number that the member has had, unless it is a bank.
 	DER [][]byte `json:"der,omitempty"`
+	// Serials are the serial numbers with which a bank has called.
+	Serials []string `json:"serials,omitempty"`
 }
 
 // Mail asks for the caller's letter if that is newer than an edition, and for the key of round n.
