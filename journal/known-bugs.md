@@ -16,7 +16,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K1 | A published result is on only two disks | Partly fixed ([310](bugs/310-a-fetched-round-on-two-disks.md)): `TestTwoDisksThatAreLostAsFetchReturnsTakeNothing`. Limit: as 285d |
 | K2 | Two voters lose their disks, and the override gives up the open round | Partly fixed ([311](bugs/311-a-pause-leaves-three-votes.md)): `TestTwoDisksMayBeLostWhileTwoOtherNodesOfFiveAreDead`. Open on three or four nodes: no time |
 | [177](bugs/177-the-second-of-two-voters.md) | One of two voters loses its disk, which costs the open round | Open. [A fix](bugs/177-the-second-of-two-voters.md) was undone, since a round then published twice |
-| [44](bugs/44-expelled-key.md) | A revocation and a new key abandon the open round | Partly fixed ([345](bugs/345-a-readers-serial-costs-a-round.md)): `dry-runs.txtar`. A round whose key a revoked bank holds is still abandoned |
+| [44](bugs/44-expelled-key.md) | A revocation and a new key abandon the open round | Fixed where no bank is known to hold the key: `a-serial-number-in-doubt.txtar`. Otherwise the round cannot go on without showing updates to the revoked bank |
 | [16](bugs/16-revocation-voids-partial-sums.md) | A sum has one signer left, and its pieces are gone | Open: no time |
 | K3 | Every copy of a sum is lost after its pieces were deleted | Open: no time |
 | K4 | A piece is corrupted on both disks before its receipt | Open: no time |
@@ -24,7 +24,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K5 | Four of ten key holders lose their disks, or one gives a false sum | The first is a limit: six shares must reveal nothing. The second is open: no time |
 | [224](bugs/224-two-processes-on-one-data-folder.md) | Two processes share a data folder whose locks do not work | Open: no time |
 | [143](bugs/143-older-program-overwrites-the-head.md) | A private head is overwritten by a second machine, or by a worse one | Fixed: `test_where_each_machine_has_its_own_locks_a_paused_program_overwrites_no_head`. Saving a head that training made worse is no bug |
-| K6 | A migration from 3bbdef7 gives up the open round | Open: no time |
+| K6 | A migration from 3bbdef7 gives up the open round | Open: a backup has no updates, and their signatures name hashes that change. `TestAMigrationKeepsTheOpenRoundsReceipts` is expected to fail. Later orders are no longer lost ([478](bugs/478-a-migration-drops-orders.md)) |
 | K7 | One node shows an abandoned round as published | Partly fixed ([437](bugs/437-an-abandoned-round-is-shown.md)): `TestOneNodeCannotShowARoundThatDidNotPublish`. Open in two narrow cases if it also sets the ledger back |
 | K8 | One node names an old round as the latest | Partly fixed ([438](bugs/438-an-old-round-as-the-latest.md)): `TestOneNodeCannotPassOffAnOlderRoundAsTheLatest`. Limit: the status is one node's word, so that it works when only one answers |
 | [237](bugs/237-stale-without-after.md) | An update that names no base may be stale | Open: no time |
@@ -36,9 +36,9 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [301](bugs/301-a-log-variance-stays-at-zero.md) | A tensor with `var` in its name never leaves zero | Fixed for differences, and open for whole weights: [326](bugs/326-a-tensor-named-like-a-variance.md) |
 | K98 | A constant in a model file takes noise in every round | No bug: each round is within the tolerance, and only the training loops and differences promise exact constants ([the options](what-a-file-cannot-say.md)) |
 | [202](bugs/202-a-transposed-tie.md) | A private view overwrites the average in Flower or FLARE | Open if `untied=True` is false ([the options](what-a-file-cannot-say.md)). Expected to fail: `test_a_view_that_is_hidden_by_copies_and_a_wrong_untied_is_refused` |
-| [225](bugs/225-a-newer-backup-after-a-resume.md) | A newer backup after a resume gives two histories | Open: no time |
-| [220](bugs/220-a-drained-name-comes-back.md) | A restore brings back a drained name, and banks refuse true rounds | Open: no time |
 | [260](bugs/260-outdated-local-tensors.md) | An old state folder gives outdated local tensors | Fixed: `test_a_round_that_the_bank_missed_has_the_local_tensors_of_its_last_update_or_none` |
+| [225](bugs/225-a-newer-backup-after-a-resume.md) | A newer backup after a resume gives two histories | Fixed for `sealedsum restore`: `TestNoOtherOperatorGoesOnFromARoundThatWasGivenUp`. Open for `sealedsumd restore`, which has no plan |
+| [220](bugs/220-a-drained-name-comes-back.md) | A restore brings back a drained name, and banks refuse true rounds | A limit: no party to the restore knows of the drain, and banks must not take a revocation back |
 | K10 | A bank trains on with an untrained head, or other frozen weights | Partly fixed ([377](bugs/377-a-bank-with-receipts-is-taken-for-new.md)): `test_a_bank_with_a_receipt_is_not_new_even_if_no_published_round_has_it`. Open for a new release of the frozen model: no time |
 | [253](bugs/253-a-backbone-that-is-not-marked-frozen.md) | An old checkpoint brings back an old pretrained model | Limit: the model is the one that was saved, and it is refused before anything is sent ([the options](what-a-file-cannot-say.md)) |
 | [228](bugs/228-small-moves-never-add-up.md) | A bank that misses a round loses tiny steps | Open: no time |
@@ -53,13 +53,13 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K16 | One node puts an order off | Partly fixed ([439](bugs/439-an-order-is-put-off.md)): `TestOneNodeCannotPutAnOrderOff`. Open if it forges a restore, or the head for the revocation of anybody but a bank |
 | K17 | A node and an operator stage a restore | Open: no time |
 | [252](bugs/252-a-bank-that-came-and-went-after-the-backup.md) | A restore lets in a bank that was enrolled and expelled since the backup | Fixed ([350](bugs/350-an-expelled-bank-returns.md)): `lost-orders.txtar` |
-| [234](bugs/234-a-restore-lets-an-expelled-bank-back-in.md) | A restore lets a revoked member back in | Open: no time |
-| [218](bugs/218-a-renewal-for-an-expelled-bank.md) | A restored authority seals the new key to an expelled bank | Open: no time |
+| [234](bugs/234-a-restore-lets-an-expelled-bank-back-in.md) | A restore lets a revoked member back in | Partly fixed: `what-only-another-kit-knows.txtar`. A limit while no kit in use knows of the revocation |
+| [218](bugs/218-a-renewal-for-an-expelled-bank.md) | A restored authority seals the new key to an expelled bank | Partly fixed, for a restore. An offline copy cannot know that it is old: `TestAnOldAuthoritySealsNoKeyToABankThatWasStruckOff` is expected to fail |
 | K18 | One node spoils a backup | Partly fixed ([441](bugs/441-a-forged-head-hides-rounds-from-a-backup.md)): `TestAForgedHeadHidesNoRoundFromABackup`. Open if it forges a record or a restore |
 | K19 | One node makes a revocation skip a model | Fixed ([440](bugs/440-a-revocation-skips-a-model.md)): `TestOneNodeCannotMakeARevocationSkipAModel` |
 | K20 | With a lag and a lost state folder, one base enters two sums | Open: no time |
-| K21 | A slip after a restore with key holders exposes a bank | Open: no time |
 | K22 | Different `Statistics` calls in one round expose a bank | Open, with no fix built ([the options](what-a-file-cannot-say.md)). Expected to fail: `test_the_answers_to_different_questions_cannot_be_decrypted` |
+| K21 | A slip after a restore with key holders exposes a bank | Fixed for an update that names its base ([47](bugs/47-chosen-base.md)): `TestNoTrainedUpdateJoinsBanksWithDifferentHistories` |
 | K23 | A flood of handshakes puts a witness out of reach | Open: no time |
 | K24 | The screen shows holders a norm and projections | Limit: that is what the screen checks. That two holders can frame a bank is open: no time |
 | K25 | Nodes keep a bank on replaced key holders | Open: no time |
@@ -89,7 +89,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [193](bugs/193-a-superseded-node-says-it-is-ready.md) | Two processes of one node void each other's acks | Open: no time |
 | K38 | A forged head stops the rounds even after the revocation | Limit: the fault model lets a compromised node stop the service |
 | K39 | A receipt that was never filed stops a round | Limit: as K38 |
-| [176](bugs/176-a-lost-manifest-stops-holders.md) | A lost last manifest stops a federation with key holders | Open: no time |
+| [176](bugs/176-a-lost-manifest-stops-holders.md) | A lost last manifest stops a federation with key holders | A limit: it takes the loss of every copy, and a bank must not sign for a result that it has not checked |
 | [184](bugs/184-room-that-is-kept-stops-a-small-model.md) | One model fills the disks, and the others are refused | Open: no time |
 | [110](bugs/110-planned-disks-fill-in-slow-rounds.md) | A replica that never says what it holds lets pieces fill the disks | Open: [an attempt](bugs/420-a-cut-keeps-retired-pieces.md) is kept as a patch |
 | K40 | With no third replica, pieces stay for the whole round | Open: no time |
@@ -97,18 +97,18 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [47b](bugs/47-chosen-base.md) | After a restore with key holders, banks are at different rounds | Limit: a sum over different bases could expose a bank, so the round waits |
 | [139](bugs/139-a-bank-names-a-lost-result.md) | A bank lies about its base after a restore, and stops the round | Open: no time |
 | [185](bugs/185-stricter-terms-hide-the-base.md) | Stricter terms hide the base from a bank | Open: no time |
-| [235](bugs/235-a-resume-beside-a-running-cluster.md) | A real restore that was meant as a rehearsal stops the true cluster | Open: no time |
-| [293](bugs/293-a-lost-model-is-added-again.md) | A lost model's name is added again | Open: no time |
+| [235](bugs/235-a-resume-beside-a-running-cluster.md) | A real restore that was meant as a rehearsal stops the true cluster | A limit: the true cluster cannot tell that bank's result from one that it has lost, so it must stop. `restore --rehearse` is safe |
+| [293](bugs/293-a-lost-model-is-added-again.md) | A lost model's name is added again | Fixed if the restoring kit saw the model: `what-only-another-kit-knows.txtar`. Otherwise only banks know of it |
 | [135b](bugs/135-deleted-order-goes-unnoticed.md) | A disk from a repeated restore makes nodes wait | Open: no time |
 | [205](bugs/205-a-full-stop-and-a-lost-renewal.md) | Two nodes that have lost their renewals wait for each other | Open: no time |
 | [117](bugs/117-waiting-for-a-removed-node.md) | Old or empty disks wait for a drained node | Open: no time |
 | [45b](bugs/45-old-key-after-a-restore.md) | With an existing etcd, a restart beside a dead node stops uploads | No bug: a safe wait, which is among the promises that were given up. The alternative names an expelled bank's key |
 | [88](bugs/88-full-ledger.md) | With one of three nodes down, unretired rounds fill the ledger | Open: no time |
 | [121](bugs/121-previous-log-fills-the-disk.md) | Logs that were set aside fill a voter's disk | Open: no time |
-| [22](bugs/22-old-authority.md) | Only banks have the newest key after a restore | Open: no time |
-| [99](bugs/99-banks-programs-after-a-restore.md) | A restore with moved nodes, old kits or as root strands programs | Open: no time |
-| [210](bugs/210-waiting-for-signatures-that-no-node-has.md) | A round without signatures holds up drains and backups | Open: no time |
 | [190](bugs/190-one-site-ends-a-flare-job.md) | A silent site holds up Flower or FLARE for an hour | Fixed: `test_a_site_that_falls_silent_after_its_answer_holds_up_no_averages`, `test_a_wait_for_another_programs_save_says_so` |
+| [22](bugs/22-old-authority.md) | Only banks have the newest key after a restore | A limit if only banks know of the key, since they cannot tell which is newer. If the operator's kit saw it, the authority now refuses before the restore ([218](bugs/218-a-renewal-for-an-expelled-bank.md)) |
+| [99](bugs/99-banks-programs-after-a-restore.md) | A restore with moved nodes, old kits or as root strands programs | Fixed for banks' programs: `TestRestore` in `lab/guides`. By reading, the old founders (191) and root (196) concern only the commands of `sealedsumd` |
+| [210](bugs/210-waiting-for-signatures-that-no-node-has.md) | A round without signatures holds up drains and backups | Not changed: these waits follow the loss of every copy of a file, and keep a drain from taking what may be the last |
 | K41 | Punctual banks are left out under load | Fixed: [423](bugs/423-saturated-nodes-leave-banks-out.md) |
 | [277a](bugs/277-a-forged-deadline.md) | A node opens a round early, and punctual banks are refused | Partly fixed ([277](bugs/277-a-forged-deadline.md)): `TestARoundThatOpensBeforeItsCadenceClosesNoSooner`. Open if an honest node was away at an opening |
 | [305](bugs/305-a-repeated-recover-names-a-sound-node.md) | A repeated `recover` advises `--gone` for a sound node | Fixed: `a-power-cut-with-one-dead-node.txtar` |
@@ -127,7 +127,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [77](bugs/77-two-replicas-in-a-zone.md) | Two replicas share a zone | Open: no time |
 | K50 | A deleted note looks like one that was never written | No bug beyond an old disk. A node cannot tell that either, so [every start collects](departures.md#a-node-that-starts) what the others have witnessed |
 | K51 | A mistyped first round can be confirmed twice | Fixed: the authority keeps the higher number. `TestTheAuthorityGivesARoundToOneRestoreOnly` |
-| K102 | The list of nodes ignores an order that was put back | Open: no time |
+| K102 | The list of nodes ignores an order that was put back | Fixed ([479](bugs/479-a-drain-that-was-called-off.md)): `TestTheListOfNodesFollowsAnOrderThatIsPutBack` |
 | K52 | A restore leaves out a silent node without saying so | Fixed: the plan names it. `lost-orders.txtar` |
 | [282](bugs/282-a-bank-of-only-an-added-model.md) | A bank of only an added model is refused | Open: no time |
 | K53 | A slow refusal after a restore, a slow proxy, and an upload that starts again | Fixed ([475](bugs/475-a-refusal-is-called-silence.md)): `TestACallThatGivesUpBeginsWithTheNodesReason`. The proxy costs only time. An upload that was not all encrypted starts again, which ends as §Q5 says |

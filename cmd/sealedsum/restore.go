@@ -164,7 +164,16 @@ func (r *restoration) plan(founders []policy.Founder) policy.RestorePlan {
 			backedUp = published.OpenedAt
 		}
 	}
+	latest := map[string]round.Number{}
+	for _, e := range r.backup {
+		latest[e.Model] = e.Ledger.Head.Latest
+	}
+	lostModels := slices.DeleteFunc(slices.Sorted(maps.Keys(r.known.Newest)), func(name string) bool {
+		_, isSaved := latest[name]
+		return isSaved || slices.Contains(policy.RemovedIn(r.backup[0].Orders), name)
+	})
 	return policy.RestorePlan{
+		Latest: latest, LostModels: lostModels, DespiteLostRounds: isDespiteLostRounds(r.cmd),
 		Backup: r.backup.Hash(), Key: r.ledger.BaseKey(), LaterKeys: r.laterKeys(), Founders: founders,
 		Out: policy.SetOf(r.ledger.Revoked, r.known.Revoked).Sorted(), Strangers: r.ledger.Strangers(r.known.Revoked),
 		Newest: r.known.highest(), Since: r.known.since(slices.Collect(maps.Keys(r.known.Newest)), backedUp).UTC(),
@@ -172,15 +181,15 @@ func (r *restoration) plan(founders []policy.Founder) policy.RestorePlan {
 	}
 }
 
-// laterKeys lists those that the kit has seen or published, and that the backup lacks.
+// laterKeys lists those that the kit has seen or published, and that the backup lacks, the oldest first.
 func (r *restoration) laterKeys() (later []round.KeyID) {
 	published, _ := kit.PublishedKey(r.dir) // Without that note, the orders still say it.
-	known, orders := []round.KeyID{published}, r.backup[0].Orders
+	var known []round.KeyID
 	for _, o := range r.lost {
 		known = append(known, keyOfOrder(o.Order))
 	}
-	for _, key := range known {
-		isSaved := key == r.ledger.BaseKey() || len(ordersBefore(key, orders)) < len(orders)
+	for _, key := range append(known, published) {
+		isSaved := key == r.ledger.BaseKey() || namesKey(r.backup[0].Orders, key)
 		if key != (round.KeyID{}) && !isSaved && !slices.Contains(later, key) {
 			later = append(later, key)
 		}

@@ -196,7 +196,7 @@ func foundingAfter(stateDir string, first *backup.Export) (uint64, error) {
 	return founding, err
 }
 
-// checkModelNotLost refuses the name of a model that the kit has seen, and that the cluster has never heard of.
+// checkModelNotLost refuses the name of a model that this kit or a restore's has seen, and that the cluster lacks.
 // Its rounds would begin with 1 again, and the first bank that remembers a later one would stop them.
 func checkModelNotLost(ctx context.Context, first *remote.Cluster, stateDir, name string) error {
 	ledger, err := agreedLedger(ctx, first)
@@ -204,11 +204,16 @@ func checkModelNotLost(ctx context.Context, first *remote.Cluster, stateDir, nam
 		return err
 	}
 	known, err := readSeen(stateDir, ledger.Head.Founding)
-	if _, wasSeen := known.Newest[name]; err != nil || !wasSeen || name == "" {
+	if err != nil || name == "" {
 		return err
 	}
 	orders, err := first.Orders(ctx)
-	if err != nil || slices.Contains(append(policy.ModelsIn(orders), policy.RemovedIn(orders)...), name) {
+	_, wasSeen := known.Newest[name]
+	wasSeen = wasSeen || slices.ContainsFunc(orders, func(signed *policy.SignedOrder) bool {
+		c := signed.Peek().Confirmation
+		return c != nil && slices.Contains(c.LostModels, name)
+	})
+	if err != nil || !wasSeen || slices.Contains(append(policy.ModelsIn(orders), policy.RemovedIn(orders)...), name) {
 		return err
 	}
 	return refusal.New(refusal.BadRequest, "cannot add model %q: a restore or a recovery has lost a model of that name, "+

@@ -52,9 +52,14 @@ func addDespiteFlag(cmd *cobra.Command) {
 		"go on even from a round that an earlier resume gave up, and that banks may refuse")
 }
 
+func isDespiteLostRounds(cmd *cobra.Command) bool {
+	despite, _ := cmd.Flags().GetBool("despite-lost-rounds")
+	return despite
+}
+
 // checkLatest refuses a cluster whose latest round, the base of the next, has been given up.
 func (l lostRounds) checkLatest(cmd *cobra.Command, latest round.Number) error {
-	if despite, _ := cmd.Flags().GetBool("despite-lost-rounds"); despite || !l.resumes.IsLost(latest) {
+	if isDespiteLostRounds(cmd) || !l.resumes.IsLost(latest) {
 		return nil
 	}
 	return refusal.New(refusal.BadRequest, "an earlier resume gave up round %d, which is this cluster's latest, and "+

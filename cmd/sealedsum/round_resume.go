@@ -197,25 +197,58 @@ func (r restore) prepare(ctx context.Context, confirmed *confirmationFile) error
 	return operate.CheckAlone(ctx, r.first, r.ledger.Head, round.JoinAddresses(r.seen.Nodes, confirmed.Nodes))
 }
 
+// checkNoOrderFrom fails if operators who have just been revoked again gave orders while the restore had let them in.
+func (r restore) checkNoOrderFrom(ctx context.Context, revoked []round.Revocation, out round.Revocations) error {
+	var theirs []string
+	err := inEveryModel(ctx, r.first, func(c *remote.Cluster) error {
+		_, given, err := ordersSince(ctx, r.first, c.Model(), r.ledger.Head.RestoredAt)
+		for _, signed := range given {
+			o, by, err := signed.Open(c.Credentials(), nil)
+			if err == nil && policy.SetOf(revoked).Bars(by) && (o.Revoke == nil || !out.Has(*o.Revoke)) {
+				theirs = append(theirs, fmt.Sprintf("%s: %s", by.Name, lostOrder{model: c.Model(), Order: o}))
+			}
+		}
+		return err
+	})
+	if theirs == nil {
+		return err
+	}
+	return refusal.New(refusal.BadRequest, "a revoked operator has given orders since the restore (%s); undo them and "+
+		"run this again, or restore again with 'sealedsum restore', which keeps it out from the start",
+		strings.Join(theirs, "; "))
+}
+
 func (r restore) revokeAgain(ctx context.Context, out []round.Revocation) error {
 	given, err := operate.RevokeAgain(ctx, r.first, r.ledger, out)
 	for _, revocation := range given {
 		r.cmd.PrintErrf("Revoked %s again, since the restore had let it back in.\n", revocation)
 	}
-	return err
+	if err != nil || given == nil {
+		return err
+	}
+	return r.checkNoOrderFrom(ctx, given, policy.SetOf(out))
 }
 
 // revokeAgainIfRestored comes before letters are published, which would otherwise reach an expelled bank.
+// That holds after the resume too, since the kit which gave that may not have known what this one does.
 func revokeAgainIfRestored(ctx context.Context, cmd *cobra.Command, first *remote.Cluster) error {
 	ledger, err := operate.Snapshot(ctx, first)
-	if err != nil || ledger.Head.RestoredAt <= ledger.Head.Newest {
+	if err != nil || ledger.Head.RestoredAt == 0 {
 		return err
 	}
 	r, err := readRestore(ctx, cmd, first, ledger.Head.RestoredAt)
-	if err != nil || r.isResumed {
+	if err != nil {
 		return err
 	}
+	if r.isResumed {
+		return r.revokeAgain(ctx, backIn(r.ledger, r.seen.Revoked))
+	}
 	return r.revokeAgain(ctx, r.seen.Revoked)
+}
+
+// backIn returns the revocations that a ledger lacks, but for those of banks that it has not enrolled either.
+func backIn(ledger *policy.Snapshot, out []round.Revocation) []round.Revocation {
+	return slices.DeleteFunc(ledger.Admitted(out), policy.SetOf(ledger.Strangers(out)).Has)
 }
 
 // checkPublishedKey refuses a restored cluster whose orders lack the last key that was published with this kit.
@@ -225,17 +258,19 @@ func checkPublishedKey(ctx context.Context, c *remote.Cluster, dir string) error
 		return err
 	}
 	orders, err := cmp.Or(c.First, c).Orders(ctx)
-	if err != nil {
+	if err != nil || namesKey(orders, key) {
 		return err
-	}
-	for _, signed := range orders {
-		o := signed.Peek()
-		if keyOfOrder(o) == key || slices.Contains(o.BarKeys, key) {
-			return nil
-		}
 	}
 	return refusal.New(refusal.BadRequest, "you published key %s after the backup, so the rounds would go on under "+
 		"one that it replaced; repeat any revocation, and then publish that key's file or a new key", key)
+}
+
+// namesKey reports whether some order has moved the rounds to a key, or past it.
+func namesKey(orders []*policy.SignedOrder, key round.KeyID) bool {
+	return slices.ContainsFunc(orders, func(signed *policy.SignedOrder) bool {
+		o := signed.Peek()
+		return keyOfOrder(o) == key || slices.Contains(o.BarKeys, key)
+	})
 }
 
 // checkNoRevokedNode refuses a restored cluster that counts on a node which was revoked or struck off.

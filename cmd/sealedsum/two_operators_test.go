@@ -20,6 +20,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // A new key and a new shape each keep what they do not set. So they read it first, and another order may come between.
@@ -157,5 +158,20 @@ func TestAKeyIsNotOrderedAfterABankThatHoldsItIsRevoked(t *testing.T) {
 			}
 		}
 		rotate = "key rotate --authority " + filepath.Join(c.Dir, "authority") + " --out " + mail + " --without " + bank
+	}
+}
+
+// Bug 454.
+func TestAKitNotesItsOrderThoughTheClusterIsSlowToAnswer(t *testing.T) {
+	t.Parallel()
+	c, ctx := clustertest.Up(t, clustertest.Small()), clustertest.Context(t)
+	operator, flags := clustertest.Operator(t, c), kitFlags{stateDir: t.TempDir(), givesOrders: true}
+	must.Get(operate.Order(ctx, operator, policy.Instruction{Amend: &policy.Amendment{RetainRounds: new(7)}}))
+	delay := sync.OnceFunc(func() { time.Sleep(2 * timing.ProbeTimeout) }) // all the time that a reading command has
+	slow := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GetConn: func(string) { delay() }})
+	flags.noteSeenInPassing(slow, operator)
+	founding := must.Get(operate.Snapshot(ctx, operator)).Head.Founding
+	if noted := must.Get(readSeenOrders(seenOrdersFile(flags.stateDir, founding, ""))); len(noted.Texts) != 1 {
+		t.Errorf("the kit has noted %q, want the order", noted.Texts)
 	}
 }

@@ -1,6 +1,6 @@
 # Bug 218: A restored authority's renewal gives an expelled bank the newest key
 
-Status: mended.
+Status: partly fixed.
 
 ## How it showed
 
@@ -41,3 +41,11 @@ An independent check ran the tester's case again, and these on the real programs
 - If the cluster is restored from a backup that lacks the newest key, a renewal with a letter for a revoked bank is refused, as that key's own file already was. The new key that the refusal asks for works, and both models resume.
 
 `cert renew --without` also gets a renewal past the refusal. The rounds then keep the key that is in the refused file, so that is safe only if nobody else has seen that file.
+
+## In a restore
+
+An old copy of the authority also confirmed the key that an expulsion had replaced. Only the kit that had published the newer key objected, and only at the resume.
+The plan now lists each later key that the kit has seen. The authority refuses if it lacks the last, until it has made a new one. `TestAnOldAuthorityConfirmsNoKeyThatTheOperatorHasSeenReplaced` tests that.
+
+It still writes a file for a bank that it has forgotten to be struck off. Offline, an old copy looks just like one that never struck anybody off.
+`TestAnOldAuthoritySealsNoKeyToABankThatWasStruckOff` is expected to fail.

@@ -1,6 +1,6 @@
 # Bug 225: Banks refuse the rounds that a second restore brings back
 
-Status: closed. What is left is a bank's rightful refusal.
+Status: partly fixed.
 
 ## How it showed
 
@@ -43,3 +43,9 @@ An independent check ran the tester's case again, and these on the real programs
 Whoever repeats a resume that needed the flag needs it again, until a new round has published.
 
 The Python tests that restore, override or renew still pass. So do the campaign's restore and override, and eleven such cases of `lab/promises`. Its random runs found no violation in four overrides with a first round and two restores.
+
+## Another operator's kit
+
+The authority now notes each restore that it permits, and refuses another operator's plan from a round that one of them gave up. An earlier plan does not count if one of its nodes still has the same empty disk.
+`TestNoOtherOperatorGoesOnFromARoundThatWasGivenUp` tests that. It costs one small file, `permitted`.
+`sealedsumd restore` and `recover` have no plan, so the authority does not learn what they give up. After those, or `--despite-lost-rounds`, banks still refuse the round.

@@ -1,6 +1,6 @@
 # Bug 234: A restore lets an expelled bank back in
 
-Status: mended.
+Status: partly fixed.
 
 ## How it showed
 
@@ -22,3 +22,10 @@ The script `whoever-was-put-out-stays-out` in `TestResume`, `TestAConfirmationLi
 
 Until the resume, such a member could still read, or give orders. With `sealedsum restore` [the ledger begins with those revocations](../one-operator.md#restore), which the script `a-restore-in-three-commands` checks.
 `sealedsumd restore` sees neither the kit nor the authority, so after it the gap remains.
+
+## What only another kit knows
+
+- A kit that has seen a revocation which the restored cluster lacks warns after every command. Its `publish` first revokes again, after the resume too, so it delivers no new key to that bank.
+- Whatever revokes an operator again lists the orders that it has given since the restore, and fails once. That covers the time before the resume after `sealedsumd restore`.
+
+`what-only-another-kit-knows.txtar` in `TestRecovery` tests both. Until that kit is used, the member is back in. No party to the restore has any trace of the revocation, and banks keep none of a bank's.

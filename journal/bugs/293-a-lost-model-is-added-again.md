@@ -1,6 +1,6 @@
 # Bug 293: A model that a restore has lost can be added again under its name
 
-Status: mended, with a limit.
+Status: fixed.
 
 **How it showed.** In [a drill](../operator-drills.md), the model `loans` was added after the backup, and published round 1. After the restore, `model add loans` was accepted, against the manual, and round 1 opened a second time. Banks told the nodes of the old round 2, so the model stopped with "the ledger has lost writes". The first model went on.
 
@@ -15,3 +15,8 @@ Nothing was published twice. But banks that had not seen the old model could hav
 **The fix** is the last, and the only one that was built. **The limit:** a kit that never saw the model can still add it. The model then stops as above, and `model remove` ends it.
 
 **The test** is `a-restore-in-three-commands.txtar`.
+
+## A kit that never saw the model
+
+The restore's plan now names the lost models, and the authority's confirmation carries them into the order to resume. `model add` looks there, with any kit. `what-only-another-kit-knows.txtar` tests that.
+It costs an optional field in the confirmation, so programs from before protocol 16 could not check such an order. If neither kit saw the model, or there was no plan, only banks know of it, and the limit stands.

@@ -16,4 +16,4 @@ Each model has its own time, and far more after an order. The command warns if t
 
 ## The tests
 
-CI has no test of its own for it yet.
+`TestAKitNotesItsOrderThoughTheClusterIsSlowToAnswer`.

@@ -105,7 +105,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [96](96-agreed-clock-runs-behind.md) | Right clocks date a round too early | mended |
 | [97](97-lost-piece-not-noticed.md) | A bank does not notice that a published round has lost its piece | mended |
 | [98](98-clipped-to-the-old-key.md) | after a rotation to a larger bound, Python clipped legal values to the old one | mended |
-| [99](99-banks-programs-after-a-restore.md) | After a restore onto other addresses, a bank's program never finds the cluster | mended |
+| [99](99-banks-programs-after-a-restore.md) | After a restore onto other addresses, a bank's program never finds the cluster | fixed |
 | [100](100-consent-to-unseen-cards.md) | The guide had banks consent to new holder keys that they could not yet see | mended |
 | [101](101-read-only-kit-loses-its-renewal.md) | A node with a read-only kit loses its renewal with its disk | mended |
 | [102](102-holders-list-of-nodes.md) | One node's word overwrote a key holder's list of nodes | mended |
@@ -225,14 +225,14 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [215](215-a-late-flare-site-keeps-its-head.md) | With `restore_head=False`, a FLARE site that missed the first round kept its old head | mended |
 | [216](216-a-head-cut-down-to-integers.md) | A saved head was cut down to the untrained model's type | mended |
 | [217](217-rot-just-as-a-round-publishes.md) | Rot on two disks takes the sum of a round that has just published | mended |
-| [218](218-a-renewal-for-an-expelled-bank.md) | A restored authority's renewal gives an expelled bank the newest key | mended |
+| [218](218-a-renewal-for-an-expelled-bank.md) | A restored authority's renewal gives an expelled bank the newest key | partly fixed |
 | [219](219-a-tensor-that-comes-late.md) | `SharedBase` neither saved nor averaged a tensor that the model gained later | mended |
 | [220](220-a-drained-name-comes-back.md) | A restore brings back a name that was drained after the backup | closed |
 | [221](221-another-models-scores.md) | Two models' loops got each other's scores | mended |
 | [222](222-a-node-without-a-vote-believes-a-thief.md) | A node without a vote follows a revoked node, though it knows of one that has the revocation | mended |
 | [223](223-noise-in-a-mask.md) | One round's noise removed an attention mask | mended |
 | [224](224-two-processes-on-one-data-folder.md) | Second processes on the nodes' data folders replace the ledger | mended |
-| [225](225-a-newer-backup-after-a-resume.md) | Banks refuse the rounds that a second restore brings back | closed |
+| [225](225-a-newer-backup-after-a-resume.md) | Banks refuse the rounds that a second restore brings back | partly fixed |
 | [226](226-two-lost-disks-in-the-workloads.md) | Workloads that lose two disks can fail by their timing | mended |
 | [227](227-one-ledger-with-two-origins.md) | A founder that is initialized again gives one ledger two origins, and the next full stop needs an operator | mended |
 | [228](228-small-moves-never-add-up.md) | Small moves never add up in a tensor that most banks keep exact | mended |
@@ -241,7 +241,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [231](231-ages-added-to-amounts.md) | `Statistics` added one bank's ages to another's amounts | mended |
 | [232](232-metrics-that-vanished.md) | Metrics vanished on their way to the framework's server | mended |
 | [233](233-layers-swapped-names.md) | A `NumPyClient`'s layers swapped names if `initial` came from a file | mended |
-| [234](234-a-restore-lets-an-expelled-bank-back-in.md) | A restore lets an expelled bank back in | mended |
+| [234](234-a-restore-lets-an-expelled-bank-back-in.md) | A restore lets an expelled bank back in | partly fixed |
 | [235](235-a-resume-beside-a-running-cluster.md) | A resume goes ahead beside a running cluster, or with a round that was used | mended |
 | [236](236-negative-variances-from-files.md) | Noise made running variances negative, and a real ResNet gave only NaN | mended |
 | [237](237-stale-without-after.md) | A stale update got a receipt when `--after` was left out | mended where a base can be known |
@@ -300,7 +300,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [290](290-infinity-in-float16.md) | An infinite value became a half in float16 | mended |
 | [291](291-a-waiting-bank-skips-the-queue.md) | A waiting bank leaves the queue by way of another group's node | mended |
 | [292](292-a-standby-waits-without-a-piece.md) | A large round's standby puts off the last sum though it lacks a piece | mended |
-| [293](293-a-lost-model-is-added-again.md) | A model that a restore has lost can be added again under its name | mended, with a limit |
+| [293](293-a-lost-model-is-added-again.md) | A model that a restore has lost can be added again under its name | fixed |
 | [294](294-a-newly-shared-tensor-is-rounded.md) | A fetch into a 16-bit model rounds a float32 tensor that has become shared | mended |
 | [295](295-a-repeated-recover-begins-again.md) | A repeated `recover` makes the nodes begin again | mended |
 | [296](296-an-audit-passes-a-wrong-spare-signature.md) | An audit passes a manifest with a wrong spare signature | mended |
@@ -478,6 +478,8 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [468](468-a-later-backup-is-not-named.md) | A backup that was set aside hides an added model's rounds from the restore | fixed |
 | [469](469-a-lost-manifest-ends-pruning.md) | One lost manifest makes every later backup fail, and ends `--keep` | fixed |
 | [470](470-a-restore-ends-with-another-quorum.md) | A restore reports terms as repeated, and resumes with another quorum | fixed |
+| [478](478-a-migration-drops-orders.md) | `migrate` drops the orders that were given after the backup | fixed |
+| [479](479-a-drain-that-was-called-off.md) | The list of nodes ignores an order that was put back | fixed |
 | [471](471-the-first-snapshot-loses-its-round.md) | Round 1 expires though the first snapshot needs it | fixed |
 | [472](472-the-race-detector-crashes.md) | The race detector crashes a test now and then | fixed |
 | [473](473-a-corrupt-header-is-not-seen.md) | A piece with a corrupt header passes for sound | fixed |

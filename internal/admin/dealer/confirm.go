@@ -47,6 +47,9 @@ func (d *Dealer) ConfirmWith(first round.Number, id round.RestoreID, p Permit) (
 		}
 	}
 	c := policy.Confirmation{FirstRound: first, Restore: id, StruckOff: d.revocations()}
+	if p.Warrant != nil {
+		c.LostModels = p.Warrant.Plan.LostModels
+	}
 	signed, err := policy.Confirm(d.authority, c, keys...)
 	if err != nil || first < last.FirstRound { // Either number may be the mistyped one, so the note keeps the higher.
 		return signed, err

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -73,6 +74,7 @@ func (d *Dealer) Permit(plan policy.RestorePlan) (p Permit, err error) {
 		d.readNote(confirmedFile, &last))
 	out := policy.SetOf(plan.Out, struckOff)
 	p.inUse = d.keyInUse(plan, out)
+	err = cmp.Or(err, d.checkIsCurrent(p.inUse, plan))
 	isNewest := p.inUse == d.Key().ID()
 	if !isNewest {
 		p.Unpublished = d.Key().ID()
@@ -90,7 +92,20 @@ func (d *Dealer) Permit(plan policy.RestorePlan) (p Permit, err error) {
 	}
 	p.Warrant = policy.NewWarrant(plan, last.FirstRound, time.Now())
 	p.Warrant.StruckOff = struckOff
-	return p, p.Warrant.Sign(d.authority)
+	by, _ := plan.Signer(v) // checkPlan has verified it.
+	return p, cmp.Or(d.notePermitted(by.Name, p.Warrant), p.Warrant.Sign(d.authority))
+}
+
+// checkIsCurrent refuses a key that the operator has seen replaced, by one that this copy of the folder lacks.
+func (d *Dealer) checkIsCurrent(key round.KeyID, plan policy.RestorePlan) error {
+	seen := append([]round.KeyID{plan.Key}, plan.LaterKeys...)
+	last := seen[len(seen)-1]
+	if !slices.Contains(seen, key) || slices.ContainsFunc(d.keys, func(g generation) bool { return g.ID() == last }) {
+		return nil
+	}
+	return fmt.Errorf("the operator has seen key %s published, so this copy of the authority's folder is old, and may "+
+		"have forgotten whom it struck off: use the newest copy. Or copy that key from a bank's kit into its keys "+
+		"folder, and run 'sealedsum key rotate' without every bank that has been revoked", last)
 }
 
 func checkPlan(plan policy.RestorePlan, v *identity.Credentials, struckOff []round.Revocation) error {

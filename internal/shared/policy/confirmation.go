@@ -28,7 +28,9 @@ type Confirmation struct {
 	Replaced []round.KeyID `json:"replaced,omitempty"`
 	// StruckOff must all be revoked first, since the restore may have lost their revocations too.
 	StruckOff []round.Revocation `json:"struck_off,omitempty"`
-	Signature []byte             `json:"signature,omitempty"`
+	// LostModels are names that banks may remember, and that no operator should use again.
+	LostModels []string `json:"lost_models,omitempty"`
+	Signature  []byte   `json:"signature,omitempty"`
 }
 
 // Confirm adds to c that the last of some keys has replaced the others, and signs it.

@@ -37,6 +37,11 @@ type RestorePlan struct {
 	Out []round.Revocation `json:"out,omitempty"`
 	// Strangers are the banks among them that the backup has not even enrolled.
 	Strangers []round.Revocation `json:"strangers,omitempty"`
+	// Latest has each model's last round in the backup, and LostModels those that the kit has seen and the backup lacks.
+	Latest     map[string]round.Number `json:"latest,omitempty"`
+	LostModels []string                `json:"lost_models,omitempty"`
+	// DespiteLostRounds is the operator's word to go on from a round that an earlier restore gave up.
+	DespiteLostRounds bool `json:"despite_lost_rounds,omitempty"`
 	// At the time Since, no model had gone beyond round Newest.
 	Newest    round.Number       `json:"newest_round"`
 	Since     time.Time          `json:"since"`

@@ -1,0 +1,81 @@
+package dealer
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+func permitFor(d *Dealer, operator string, plan policy.RestorePlan) error {
+	must.Do(plan.Sign(must.Get(d.authority.Credentials(identity.Subject{Role: identity.Operator, Name: operator}))))
+	_, err := d.Permit(plan)
+	return err
+}
+
+// Bug 225.
+func TestNoOtherOperatorGoesOnFromARoundThatWasGivenUp(t *testing.T) {
+	out, _, err := dealExample(t)
+	must.Do(err)
+	for i, step := range []struct {
+		operator, disk  string
+		latest          round.Number
+		despite, isGood bool
+	}{
+		{"olga", "a", 1, false, true},
+		{"oscar", "a", 2, false, true}, // The first plan was never carried out.
+		{"oscar", "b", 2, false, true},
+		{"olga", "c", 3, false, false},
+		{"olga", "c", 3, true, true},
+		{"oscar", "d", 3, false, true},
+		{"oscar", "e", 4, false, false},
+	} {
+		d := must.Get(Open(AuthorityDir(out)))
+		err := permitFor(d, step.operator, policy.RestorePlan{
+			Key: d.Key().ID(), Founders: []policy.Founder{{Vacancy: step.disk}}, Newest: 10,
+			Latest: map[string]round.Number{"": 1, "cards": step.latest}, DespiteLostRounds: step.despite,
+		})
+		if (err == nil) != step.isGood {
+			t.Errorf("step %d gives %v", i, err)
+		}
+	}
+}
+
+// Bug 218.
+func TestAnOldAuthorityConfirmsNoKeyThatTheOperatorHasSeenReplaced(t *testing.T) {
+	out, _, err := dealExample(t)
+	must.Do(err)
+	d := must.Get(Open(AuthorityDir(out)))
+	plan := policy.RestorePlan{Key: d.Key().ID(), LaterKeys: []round.KeyID{{1}}}
+	if err := permitFor(d, "olga", plan); err == nil || !strings.Contains(err.Error(), "folder is old") {
+		t.Errorf("the old copy answers %v", err)
+	}
+	must.Get(d.Rotate(out+"/key.mail", must.Get(ckks.GenerateKey(d.Key().Plan()))))
+	if err := permitFor(d, "olga", plan); err != nil {
+		t.Errorf("a new key is refused: %v", err)
+	}
+}
+
+func TestAnOldAuthoritySealsNoKeyToABankThatWasStruckOff(t *testing.T) {
+	if knownbug.Stands(t, "bug 218", "the old copy seals a new key to") {
+		return
+	}
+	out, _, err := dealExample(t)
+	must.Do(err)
+	old := t.TempDir()
+	must.Do(os.CopyFS(old, os.DirFS(AuthorityDir(out))))
+	bank := must.Get(os.ReadDir(BankDir(out, "")))[0].Name()
+	must.Do(must.Get(Open(AuthorityDir(out))).StrikeOff(bank))
+	d := must.Get(Open(old))
+	cover := must.Get(d.Rotate(out+"/key.mail", must.Get(ckks.GenerateKey(d.Key().Plan()))))
+	if slices.ContainsFunc(cover.To, func(to identity.Identity) bool { return to.Name == bank }) {
+		t.Fatal("the old copy seals a new key to", bank)
+	}
+}
