@@ -14,3 +14,8 @@ If any node says that it has this very word, the command advises nothing: it loo
 **The test.** `a-power-cut-with-one-dead-node.txtar` starts a node only after the command has begun.
 
 **What it cost.** The advice to name a node that really is gone comes about 8 s later.
+
+## A second race
+
+The tester's script failed once more, on a busy machine. The killed run had told a node just after the second run had looked at it, and the node called the second word a `bad_request`.
+A node now accepts the word that it has already taken, and answers `unavailable` if it has restarted meanwhile. `TestARepeatedRecoveryIsNoSlip` tests both.

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"errors"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -38,6 +39,7 @@ type rescue struct {
 	told chan struct{} // closed once the node is to start afresh
 	// notBefore is when it may do so.
 	notBefore time.Time
+	taken     *api.Recovery // the word for which it does so, if any
 
 	drawing sync.Mutex // held while the vacancy is read or drawn
 	failure error      // why this start could not restore, if it was to
@@ -139,12 +141,16 @@ func (r *rescue) Foresee(encoded []json.RawMessage) (*api.RecoveryOutlook, error
 func (r *rescue) Recover(ctx context.Context, operator string, word api.Recovery) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if reflect.DeepEqual(r.taken, &word) { // An earlier run of the command has told it.
+		return nil
+	}
+	if word.Start != r.start || r.isTold() {
+		return refusal.New(refusal.Unavailable, "%s has started afresh meanwhile; run the command again", r.config.Name)
+	}
 	s, err := r.Standing(ctx)
 	switch {
 	case err != nil:
 		return err
-	case word.Start != r.start || r.isTold():
-		return refusal.New(refusal.BadRequest, "%s has started afresh meanwhile; run the command again", r.config.Name)
 	case s.IsExternal:
 		return refusal.New(refusal.BadRequest, "the ledger is an existing etcd; mend that instead")
 	case !s.IsWaiting && word.FirstRound == 0:
@@ -159,6 +165,7 @@ func (r *rescue) Recover(ctx context.Context, operator string, word api.Recovery
 	if s.HasLedger || s.LostWrites { // A node that finds a leader drops the override, so all must have stopped first.
 		r.notBefore = time.Now().Add(timing.Shutdown + timing.ProbeTimeout)
 	}
+	r.taken = &word
 	close(r.told)
 	return nil
 }
