@@ -1,8 +1,12 @@
 # Bug 425: A replica whose reads have healed waits for deleted pieces
 
-Status: open.
+Status: fixed.
 
-An independent tester of storage found it (storage 3).
+An independent tester of storage found it (storage 3). Reads failed for a while on two disks, the third node was away, and the round then never published.
 
-While a partial sum cannot be read, a replica starts a running sum from nothing. Once the disk heals, it goes on waiting for the pieces in that partial sum, which it has deleted. The round publishes if those banks send again.
-`situation.next` should start again if the disk has a later sum than the running one began with. The project has no test of it yet.
+While a partial sum could not be read, a replica started a running sum from nothing. Once the disk had healed, it went on waiting for the pieces in that partial sum, which it had deleted.
+
+A running sum that lacks pieces now starts again if the disk has a later sum than it began with. Two other failures were also remembered for good, and are not now.
+A replica reads its own disk again for a piece that no other node can send, and it writes a sum again whose last write had failed.
+
+The tests are in `internal/node/fold/healed_test.go`. The cost is one more read for each try of a missing piece.

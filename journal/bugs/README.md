@@ -432,7 +432,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [422](422-a-full-link-into-the-cluster.md) | Behind one full link, no bank gets a receipt in time | open |
 | [423](423-saturated-nodes-leave-banks-out.md) | Saturated or killed nodes leave punctual banks out | fixed |
 | [424](424-a-short-outage-leaves-banks-out.md) | A short outage leaves punctual banks out | fixed |
-| [425](425-healed-reads-wait-for-deleted-pieces.md) | A replica whose reads have healed waits for deleted pieces | open |
+| [425](425-healed-reads-wait-for-deleted-pieces.md) | A replica whose reads have healed waits for deleted pieces | fixed |
 | [426](426-a-model-is-removed-during-a-pause.md) | A node that is away during `model remove` exits | fixed |
 | [427](427-a-holder-never-catches-up.md) | A key holder on a modest link never catches up | fixed |
 | [428](428-banks-use-up-a-nodes-files.md) | Honest banks use up a node's file descriptors | partly fixed |
@@ -486,6 +486,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [474](474-two-orders-do-not-ask.md) | `round open` and `model add` do not ask first | fixed |
 | [475](475-a-refusal-is-called-silence.md) | A call says that the cluster did not answer, though it had said why not | fixed |
 | [476](476-a-bank-holds-a-quarter.md) | A bank that stops reading holds a quarter of the memory for downloads | fixed |
+| [480](480-a-checkpoint-takes-an-updates-room.md) | A checkpoint takes the room of an update | fixed |
 | [482](482-one-write-hangs.md) | A write that hangs, while the probe of the disk works, stops the rounds | fixed |
 | [483](483-a-long-replace-after-stops-receipts.md) | With a long `replace_after`, two dead nodes stop all receipts | fixed |
 | [484](484-a-long-replace-after-stops-a-drain.md) | With a long `replace_after`, a dead node cannot be drained | fixed |

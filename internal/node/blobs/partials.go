@@ -123,7 +123,11 @@ func (s *Store) PutPartial(id round.GroupShard, sum record.PartialSum, data []by
 // RecoverPartial takes a partial sum into use if an earlier process left it on this disk.
 func (s *Store) RecoverPartial(id round.GroupShard, sum record.PartialSum) bool {
 	f := partialFile(id, sum)
-	if _, err := s.Load(f, nil); err != nil || !s.Holds(f) {
+	data, err := s.Load(f, nil)
+	if err == nil && !s.Holds(f) {
+		err = s.Put(f, data) // Its last write failed, so a power cut could take it.
+	}
+	if err != nil || !s.Holds(f) {
 		return false
 	}
 	s.partials.add(id, sum)

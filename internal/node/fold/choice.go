@@ -30,6 +30,8 @@ type situation struct {
 	isOnDisk, lacksRoom bool
 	// running is nil if there is no running sum.
 	running *progress
+	// began is how many receipts the running sum took over from a sum on the disk, or last stored there.
+	began int
 	// hasFolded means that it has added the pieces that it could since it last looked at the ledger.
 	hasFolded bool
 }
@@ -44,9 +46,9 @@ func (s situation) next() action {
 		return copySum
 	case !s.isOnDuty && !s.copyFailed, s.isClosed && s.held == s.due, s.isOnDisk && !s.isBehind():
 		return rest
-	case s.lacksRoom && (s.running == nil || s.running.missing == 0 || s.running.receipts > s.due):
+	case s.lacksRoom && (s.running == nil || s.running.missing == 0 || s.running.receipts > s.due || s.isOvertaken()):
 		return awaitRoom
-	case s.running == nil, s.isBehind() && s.running.receipts > s.due:
+	case s.running == nil, s.isBehind() && s.running.receipts > s.due, s.isOvertaken():
 		// Nothing can be taken out of a sum that has gone past the due count.
 		return startSum
 	case !s.hasFolded:
@@ -61,6 +63,10 @@ func (s situation) next() action {
 }
 
 func (s situation) isBehind() bool { return s.held < s.due }
+
+// isOvertaken reports whether the pieces that the running sum lacks may be in the sum on the disk, which could not
+// be read when it began. They may have been deleted for that reason.
+func (s situation) isOvertaken() bool { return s.running.missing > 0 && s.began < s.held }
 
 // foldLimit is how many of a group's receipts to fold. A replica that owes a sum stops at
 // exactly the due count, so that every replica stores the same bytes.

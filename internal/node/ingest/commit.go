@@ -29,7 +29,8 @@ func (s *Service) Begin(
 		return nil, err
 	}
 	bytesHere, _ := r.BytesAt(s.self)
-	if err := s.Blobs.CheckRoom(bytesHere); err != nil {
+	// An upload that was cut short needs room only for the rest.
+	if err := s.Blobs.CheckRoom(max(bytesHere-s.bytesStored(r, bank), 0)); err != nil {
 		return nil, s.View.Redirect(err)
 	}
 	return s.View.RoundInfo(state, r, bank), nil

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -138,6 +139,21 @@ func TestAPieceIsAckedAgainFromAnyReplicasDiskButOnlyToItsBank(t *testing.T) {
 		u.expectAcks(must.Get(x.c.AckAgain(x.Context(), u.Bank, 1, 0, u.Hash, nil, u.release)), x.c, x.a)
 		if synctest.Wait(); u.releases.Load() != 4 {
 			x.Errorf("four calls released their buffers %d times", u.releases.Load())
+		}
+	})
+}
+
+func TestAnUploadThatWasCutShortNeedsRoomOnlyForTheRest(t *testing.T) {
+	withCluster(t, func(x *cluster) {
+		begun, other := x.upload(0), x.upload(1)
+		must.Get(begun.sendTo(x.a))
+		x.a.disk.SetFree(blobs.RoomForSums(x.state().Rounds[1], x.a.self))
+		begin := api.Begin{Key: begun.Key, Weight: 1}
+		if _, err := x.a.Begin(x.Context(), 1, begun.Bank, begin); err != nil {
+			x.Error(err)
+		}
+		if _, err := x.a.Begin(x.Context(), 1, other.Bank, begin); err == nil {
+			x.Error("a new upload was let onto a full disk")
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -89,4 +90,17 @@ func (v *versions) admit(state *rules.State, h record.Header, hash round.Hash, l
 	}
 	seen[key] = append(seen[key], hash)
 	return nil
+}
+
+// bytesStored is how much of a bank's latest upload this disk has.
+func (s *Service) bytesStored(r *round.Round, bank round.Bank) (bytes int) {
+	s.versions.mu.Lock()
+	defer s.versions.mu.Unlock()
+	for shard := range r.Shards() {
+		hashes := s.versions.seen[r.Number][bankShard{bank, shard}]
+		if len(hashes) > 0 && s.Blobs.Holds(blobs.Shard{Round: r.Number, Index: shard}.Piece(hashes[len(hashes)-1])) {
+			bytes += r.PieceBytes(shard)
+		}
+	}
+	return bytes
 }
