@@ -15,8 +15,8 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [285d](bugs/285-slow-sums-leave-two-copies.md) | No bank waits if a replica is down, draining or slow | Partly fixed ([307](bugs/307-a-receipt-before-the-third-disk.md)): `TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing`. Limit: while only two nodes work, two disks must do, or one dead node of three would stop the rounds |
 | K1 | A published result is on only two disks | Partly fixed ([310](bugs/310-a-fetched-round-on-two-disks.md)): `TestTwoDisksThatAreLostAsFetchReturnsTakeNothing`. Limit: as 285d |
 | K2 | Two voters lose their disks, and the override gives up the open round | Partly fixed ([311](bugs/311-a-pause-leaves-three-votes.md)): `TestTwoDisksMayBeLostWhileTwoOtherNodesOfFiveAreDead`. Open on three or four nodes: no time |
-| [177](bugs/177-the-second-of-two-voters.md) | One of two voters loses its disk, which costs the open round | Open. [A fix](bugs/177-the-second-of-two-voters.md) was undone, since a round then published twice |
 | [44](bugs/44-expelled-key.md) | A revocation and a new key abandon the open round | Fixed where no bank is known to hold the key: `a-serial-number-in-doubt.txtar`. Otherwise the round cannot go on without showing updates to the revoked bank |
+| [177](bugs/177-the-second-of-two-voters.md) | One of two voters loses its disk, which costs the open round | Fixed: `TestOneOfTwoVotersGoesOnWhenTheOtherHasLostItsDisk` |
 | [16](bugs/16-revocation-voids-partial-sums.md) | A sum has one signer left, and its pieces are gone | Open: no time |
 | K3 | Every copy of a sum is lost after its pieces were deleted | Open: no time |
 | K4 | A piece is corrupted on both disks before its receipt | Open: no time |

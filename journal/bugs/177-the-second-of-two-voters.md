@@ -1,6 +1,6 @@
 # Bug 177: With two voters after an override, one lost disk costs the open round
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -30,17 +30,30 @@ A round that publishes twice is worse than an open round that an operator knowin
 
 A second check confirmed that recovery's code is just as it was before the fix, and reran the cases of bug 183.
 
-## Why it stays open
+## Why it takes an operator
 
-Bug 183 is now mended for every voter that an override hears. That is not enough to bring the fix back. Take two voters a and b, and two runs:
+Take two voters a and b, and two runs:
 
 - b loses its disk. a has every write, and should go on.
 - b overrides with `--gone a` and a first round, publishes with a new node, and both lose their disks. Then a turns up. It must not go on.
 
-In both, a has the same disk, and hears the same empty b. So any rule that keeps the open round in the first run goes back in the second. The same holds with a and b exchanged.
-Two voters that a removal has left do go on in both, which is part of what is left of bug 183. A fix of this bug would extend that to the pairs that an override leaves, which now wait.
+In both, a has the same disk, and hears the same empty b. We took that to show that there is no fix. But the operator can tell the two apart,
+and since bug 183, `--disks-are-current` says that no disk was named as gone before. An override that a only missed is in its announcements.
+
+## The fix
+
+Once a leader has applied the promotion of a second voter, it writes both ids to the key `sealedsum/pair`. Whatever it committed alone comes before that write.
+So if a database has the write, either voter has every committed entry, and `--disks-are-current` is enough when one is lost. That flag no longer needs `--gone`.
+
+## What is left
+
+A disk that is lost in the second between the override and that write still costs the open round. `recover` has not returned by then.
 
 ## The tests
 
-`TestTheFirstOfTwoVotersGoesOnWhenTheSecondHasLostItsDisk` and `TestTheSecondOfTwoVotersGoesOnWhenTheFirstHasLostItsDisk` show recovery's decisions, and are expected to fail.
-`TestNorDoesOneOfTwoVotersThatAPromotionHasMade` passes, and is the case that failed with the fix.
+`TestOneOfTwoVotersGoesOnWhenTheOtherHasLostItsDisk` replaces two expected failures, whose logs lacked the new write. `one-of-three-is-gone.txtar` has real processes.
+`TestNorDoesOneOfTwoVotersThatAPromotionHasMade` is the case that failed with the first fix.
+
+## What it cost
+
+One write after each override, and one optional field in the ledger's header.

@@ -69,7 +69,7 @@ func (o *Outage) compareLogs(ctx context.Context, heard Survey) (err error) {
 	case outlook.Newest == "":
 		o.Obstacle = "no node that answers has a ledger: start the others or, if all their disks are lost, " +
 			"run 'sealedsum restore'"
-	case len(outlook.Silent) == 0 && !outlook.NeedsFirstRound:
+	case len(outlook.Silent) == 0 && !outlook.NeedsFirstRound && !outlook.RestsOnDisks:
 		o.Obstacle = "every node that the ledger needs answers you, so it should go on by itself: if it has not " +
 			"within a minute, mend the network between the nodes, or what they say is wrong"
 	default:

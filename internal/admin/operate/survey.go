@@ -157,13 +157,14 @@ func (s Survey) each(call func(NodeRow) error) error {
 	return errors.Join(failures...)
 }
 
-// awaitLedger waits until all the nodes have started afresh, and have a ledger. Now and then it says why they have not.
+// awaitLedger waits until all the nodes have started afresh, and have a ledger and their votes.
+// Now and then it says why they have not.
 func (s Survey) awaitLedger(ctx context.Context, patience time.Duration, waiting func(why string)) error {
 	const tellEvery = 15 * time.Second
 	began, told := time.Now(), time.Now()
 	for _, row := range s {
 		start := row.Standing.Start
-		for row.Standing == nil || row.Standing.Start == start || !row.Standing.HasLedger {
+		for row.Standing == nil || row.Standing.Start == start || !row.Standing.HasLedger || row.Standing.AwaitsVote {
 			why := fmt.Sprintf("%s: %s", row.Name, cmp.Or(row.Silence, cmp.Or(row.Standing, new(api.Standing)).Why))
 			hasFailed := row.Standing != nil && row.Standing.Start != start && row.Standing.RestoreFailed
 			if hasFailed || time.Since(began) > patience || !clock.Sleep(ctx, timing.Retry) {

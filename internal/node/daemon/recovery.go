@@ -101,7 +101,10 @@ func (r *rescue) addVoter(s *api.Standing, hasHadLedger bool) (err error) {
 	if !s.HasLedger && !s.LostWrites && r.membership.CalledRevoked() == nil {
 		s.Why = cmp.Or(status.Reason, "the ledger has no quorum")
 	}
-	if len(report.Gone) > 0 || report.SkipsRounds {
+	if s.AwaitsVote = r.voter.AwaitsVote() || s.IsVoter && report.Membership.NewPair() != ""; s.AwaitsVote {
+		s.Why = cmp.Or(s.Why, "it has yet to get its vote")
+	}
+	if len(report.Gone) > 0 || report.SkipsRounds || report.DisksAreCurrent {
 		word := &api.Recovery{
 			Gone: report.Gone, FirstRound: round.Number(report.FirstRound), DisksAreCurrent: report.DisksAreCurrent,
 		}

@@ -18,6 +18,8 @@ type Standing struct {
 	Start string `json:"start"`
 	// HasLedger says that it is in touch with a ledger that has a quorum.
 	HasLedger bool `json:"has_ledger"`
+	// AwaitsVote says that it lacks a vote that it is due, so the ledger can lose fewer disks than it should.
+	AwaitsVote bool `json:"awaits_vote,omitempty"`
 	// Why says what keeps it from its work, if anything does.
 	Why string `json:"why,omitempty"`
 	// LostWrites says that it knows of something that the ledger has lost.

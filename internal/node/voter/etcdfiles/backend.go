@@ -303,6 +303,7 @@ func (tx checkedBatchTx) UnsafeSeqPut(bucket backend.Bucket, key, record []byte)
 	stored, checksum := appendChecksum(key, record)
 	tx.b.header.Records.add(checksum)
 	tx.b.noteSeal(record)
+	tx.b.notePair(record)
 	tx.BatchTx.UnsafeSeqPut(bucket, key, stored)
 }
 

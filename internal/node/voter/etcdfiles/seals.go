@@ -20,8 +20,10 @@ const (
 	maxSealBytes = 40
 )
 
-// sealRecord is how a record of SealKey begins, in protobuf.
-var sealRecord = append([]byte{1<<3 | 2, byte(len(SealKey))}, SealKey...)
+var sealRecord = recordOf(SealKey)
+
+// recordOf is how a record of a short key begins, in protobuf.
+func recordOf(key string) []byte { return append([]byte{1<<3 | 2, byte(len(key))}, key...) }
 
 // withSeal leaves the list that it is given as it is.
 func withSeal(seals []string, value []byte) []string {

@@ -58,13 +58,14 @@ type Summary struct {
 	// the voters was a promotion, or a removal is under way.
 	Unsettled bool   `json:",omitempty"`
 	Origin    uint64 `json:",omitempty"` // see Membership
+	Paired    bool   `json:",omitempty"` // likewise, unless a later change of the voters is in the log
 }
 
 // Summarize adds the log's changes of membership to those already applied. A
 // change that may not be committed counts in the way that asks for more voters:
 // a promotion has happened, and a removal has not.
 func (l Log) Summarize(applied Membership) *Summary {
-	members, unsettled := slices.Clone(applied.Members), applied.Grown
+	members, unsettled, paired := slices.Clone(applied.Members), applied.Grown, applied.Paired
 	for _, e := range l.Entries {
 		var change raftpb.ConfChange
 		if e.GetIndex() <= applied.At.Index || e.GetType() != raftpb.EntryConfChange ||
@@ -72,7 +73,11 @@ func (l Log) Summarize(applied Membership) *Summary {
 			continue
 		}
 		var detail membership.ConfigChangeContext
-		switch kind, i := change.GetType(), members.Index(change.GetNodeId()); {
+		kind, i := change.GetType(), members.Index(change.GetNodeId())
+		if kind == raftpb.ConfChangeAddNode || kind == raftpb.ConfChangeRemoveNode && i >= 0 && !members[i].Learner {
+			paired = false
+		}
+		switch {
 		case kind == raftpb.ConfChangeRemoveNode && i >= 0 && e.GetIndex() <= l.Commit:
 			unsettled = unsettled && members[i].Learner
 			members = slices.Delete(members, i, i+1)
@@ -84,7 +89,7 @@ func (l Log) Summarize(applied Membership) *Summary {
 			members = append(members, MemberOf(&detail.Member))
 		}
 	}
-	return &Summary{l.Last(), l.Term, members.Sorted(), unsettled, applied.Origin}
+	return &Summary{l.Last(), l.Term, members.Sorted(), unsettled, applied.Origin, paired}
 }
 
 // after orders logs as Raft does, and the founders' first logs by their origins.

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -123,6 +124,9 @@ type Membership struct {
 	At      Position
 	Members Members
 	Grown   bool `json:",omitempty"` // the last change of the voters was a promotion
+	// Paired says that this left two voters, and that their leader has since written that it counts both.
+	// Whatever the first of them committed alone comes before that write.
+	Paired bool `json:",omitempty"`
 	// Origin is a random number, which tells a ledger from another that was founded with the same kits, or restored
 	// with the same first round. Each founder draws one, and all of them then take the log with the highest,
 	// or that of a member which already runs.
@@ -143,10 +147,18 @@ func (m Membership) Supersedes(old Membership) bool { return m.At.After(old.At) 
 // With returns the membership after at most one change.
 func (m Membership) With(members Members) Membership {
 	if before, now := len(m.Members.Voters()), len(members.Voters()); now != before {
-		m.Grown = now > before
+		m.Grown, m.Paired = now > before, false
 	}
 	m.Members = members
 	return m
+}
+
+// NewPair names the two voters that a promotion has left, until they are Paired. It is otherwise empty.
+func (m Membership) NewPair() string {
+	if voters := m.Members.Voters(); len(voters) == 2 && m.Grown && !m.Paired {
+		return fmt.Sprint(voters[0].ID, voters[1].ID)
+	}
+	return ""
 }
 
 // Removes reports whether a member that started from a log ending at start has

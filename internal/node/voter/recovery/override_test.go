@@ -69,35 +69,27 @@ func TestWhenANodeOverrides(t *testing.T) {
 	}
 }
 
-// Before b had its vote, a committed alone, and after that nothing was committed without a. So a has every write.
-func TestTheFirstOfTwoVotersGoesOnWhenTheSecondHasLostItsDisk(t *testing.T) {
-	if knownbug.Stands(t, "bug 177", "a has every write, and the override .*--first-round") {
-		return
-	}
-	promotion, _ := proto.Marshal(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(uint64('b'))})
-	log := Log{Base: Position{2, 8}, Term: 2, Commit: 9, Entries: []*raftpb.Entry{
-		{Term: new(uint64(2)), Index: new(uint64(9)), Type: raftpb.EntryConfChange.Enum(), Data: promotion},
-	}}
-	a, b := idle("a", 9), Report{Name: "b", Log: &Summary{}, From: Peer{Name: "b"}}
-	a.Log = log.Summarize(Membership{At: log.Base, Members: membersNamed("aB")})
-	a.Override, a.DisksAreCurrent, a.Gone = true, true, []string{"c"}
-	if _, action := surveyed(a, b); action.Kind == Wait {
-		t.Errorf("a has every write, and the override waits: %s", action.Reason)
-	}
-}
-
-// The promotion is long past, so nothing has been committed without b for as long.
-func TestTheSecondOfTwoVotersGoesOnWhenTheFirstHasLostItsDisk(t *testing.T) {
-	if knownbug.Stands(t, "bug 177", "b has every write, and the override .*--first-round") {
-		return
-	}
-	applied := Membership{At: Position{2, 9}, Members: membersNamed("aB")}.With(membersNamed("ab"))
-	applied.At.Index = 9000
-	a, b := Report{Name: "a", Log: &Summary{}, From: Peer{Name: "a"}}, idle("b", 9000)
-	b.Log = Log{Base: applied.At, Term: 2, Commit: 9000}.Summarize(applied)
-	b.Override, b.DisksAreCurrent, b.Gone = true, true, []string{"c"}
-	if _, action := surveyed(b, a); action.Kind == Wait {
-		t.Errorf("b has every write, and the override waits: %s", action.Reason)
+// Before b had its vote, a committed alone. All of that comes before the leader's word that it counts both.
+func TestOneOfTwoVotersGoesOnWhenTheOtherHasLostItsDisk(t *testing.T) {
+	promotion, _ := proto.Marshal(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(uint64('c'))})
+	third := []*raftpb.Entry{{Term: new(uint64(2)), Index: new(uint64(10)), Type: raftpb.EntryConfChange.Enum(), Data: promotion}}
+	for _, c := range []struct {
+		isPaired, disksAreCurrent bool
+		later                     []*raftpb.Entry
+		want                      Kind
+	}{
+		{true, true, nil, Announce}, {false, true, nil, Wait}, {true, false, nil, Wait}, {true, true, third, Wait},
+	} {
+		for left, lost := range map[string]string{"a": "b", "b": "a"} {
+			applied := Membership{At: Position{2, 9}, Members: membersNamed("aB")}.With(membersNamed("abC"))
+			applied.Paired = c.isPaired
+			own := idle(left, 9)
+			own.Log = Log{Base: applied.At, Term: 2, Commit: 9, Entries: c.later}.Summarize(applied)
+			own.Override, own.DisksAreCurrent, own.Gone = true, c.disksAreCurrent, []string{"c"}
+			if _, action := surveyed(own, Report{Name: lost, Log: &Summary{}, From: Peer{Name: lost}}); action.Kind != c.want {
+				t.Errorf("%+v: %s does %+v", c, left, action)
+			}
+		}
 	}
 }
 

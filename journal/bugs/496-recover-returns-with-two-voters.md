@@ -1,0 +1,23 @@
+# Bug 496: `recover` returns while the ledger has only two voters
+
+Status: fixed.
+
+## How it showed
+
+An independent tester of the operator's tools found it on five nodes. The leader lost its disk a second after `recover` had said that every receipt was kept. Only `--first-round` was then offered.
+
+## The cause
+
+An override founds a ledger of one voter, which then grows. The command waited only until each node reached that ledger.
+
+## The fix
+
+`recover` and `restore` also wait until each node has the vote that it is due. A disk that is lost sooner is [bug 177](177-the-second-of-two-voters.md).
+
+## The test
+
+`one-of-three-is-gone.txtar` reads the voters as soon as the command has returned.
+
+## What it cost
+
+The command takes about a second longer for each voter.
