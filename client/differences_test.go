@@ -343,6 +343,36 @@ func (w *training) resumeAt(n round.Number) {
 	must.Get(operate.Resume(w.Context(), w.operator, must.Get(authority.Confirm(n, 0))))
 }
 
+// Bug 461.
+func TestBanksWithDifferentHistoriesSendAnAgreedModelAsDifferences(t *testing.T) {
+	for name, rate := range map[string]float32{"plain": 0, "with an outer optimizer": 0.7} {
+		t.Run(name, func(t *testing.T) {
+			spec := specOfDifferences(3, 4)
+			spec.Federation.OuterRate = rate
+			inTraining(t, spec, func(w *training) {
+				var agreed []float32
+				w.goingBack(func() {
+					w.sendAll(1, 0, 1, 2)
+					agreed = must.Get(w.bank(0).Fetch(w.Context(), 1, wait)).Values
+				})
+				w.resumeAt(10)
+				must.Do(w.giveFirstBase(initialWeights()))
+				send := func(bank int) error {
+					_, err := w.bank(bank).Submit(w.Context(), w.openRound(), 5, agreed)
+					return err
+				}
+				if rate > 0 {
+					w.expectRefusal("promise 6", "a lost result", send(0), client.ErrBadUpdate, "--restored")
+					agreed = w.base
+				}
+				must.Do(errors.Join(send(0), send(1), send(2)))
+				w.expectAll(10, widened(agreed), 0, 1, 2)
+				w.expectRefusal("promise 6", "no base in a later round", send(0), client.ErrBadUpdate, "--after")
+			})
+		})
+	}
+}
+
 // Bug 460.
 func TestBanksGoOnFromALostRoundWhoseShapeWasLostToo(t *testing.T) {
 	inTraining(t, specOfDifferences(4, 0), func(w *training) {

@@ -12,6 +12,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/history"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -31,14 +32,21 @@ type moves struct {
 func (b *Bank) movesOf(
 	ctx context.Context, n round.Number, key *ckks.Key, from history.Origin, weight uint64, weights *floats,
 ) (*moves, error) {
-	if from.Base == history.NoBase {
-		return nil, refusal.New(refusal.BadUpdate, "this model is sent as differences, so name the round that training "+
-			"started from: give --after (after= in Python), with 0 for the initial weights")
-	}
 	to, begin := shapedKey{key, b.layoutIn(n)}, api.Begin{Key: key.ID(), Weight: weight}
+	isAgreed := from.Base == history.NoBase
+	if isAgreed {
+		restored, err := b.baseOfAgreedModel(ctx, n, key, begin)
+		if err != nil {
+			return nil, err
+		}
+		from = history.Origin{Base: restored}
+	}
 	for repairs := 0; ; repairs++ {
 		v := &moves{floats: weights, rows: ckks.NewRows(to.layout)}
 		err := (&catchUp{Bank: b}).openStates(ctx, v, n, to, from, begin)
+		if err == nil && isAgreed && key.Plan().OuterRate > 0 {
+			err = v.checkUnmoved()
+		}
 		if err == nil {
 			err = v.checkMoves(to)
 		}
@@ -53,6 +61,37 @@ func (b *Bank) movesOf(
 			return nil, err
 		}
 	}
+}
+
+// baseOfAgreedModel is for weights that name no base. Only one round takes those: with key holders, the first after
+// a restore, to which banks with different histories all send one model. Its move is from the restored round.
+// The key holders let no move from a lost round into the same sum.
+func (b *Bank) baseOfAgreedModel(
+	ctx context.Context, n round.Number, key *ckks.Key, begin api.Begin,
+) (round.Number, error) {
+	unnamed := refusal.New(refusal.BadUpdate, "this model is sent as differences, so name the round that training "+
+		"started from: give --after (after= in Python), with 0 for the initial weights")
+	if key.Holders() == nil {
+		return 0, unnamed
+	}
+	info, err := b.cluster.Begin(ctx, n, begin)
+	if err != nil {
+		return 0, err
+	}
+	restores, err := b.restoresBefore(ctx, n)
+	if err == nil && !(policy.Notices{All: restores}).IsLost(info.Previous+1) {
+		return 0, unnamed
+	}
+	return info.Previous, err
+}
+
+func (v *moves) checkUnmoved() error {
+	isSame, err := v.start.RoundsTo(v.source)
+	if err == nil && !isSame {
+		return refusal.New(refusal.BadUpdate, "the outer optimizer would take the steps of this model again: "+
+			"have all banks fetch round %d with --restored, and send that", v.start.Round)
+	}
+	return err
 }
 
 func (v *moves) close() { _, _ = v.start.Close(), v.current.Close() }

@@ -468,7 +468,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [458](458-a-mistyped-first-round.md) | A mistyped first round can be confirmed twice | fixed |
 | [459](459-a-silent-node-in-a-restore.md) | A restore leaves out a silent node without saying so | fixed |
 | [460](460-a-new-key-and-a-restore.md) | a new key and a restore repeat the lost rounds' outer steps | fixed |
-| [461](461-no-remedy-for-different-histories.md) | with differences, the remedy for different histories is refused | open |
+| [461](461-no-remedy-for-different-histories.md) | with differences, the remedy for different histories is refused | fixed |
 | [462](462-catching-up-needs-five-copies.md) | a bank that catches up needs five copies of the base | fixed |
 | [463](463-a-lag-counts-abandoned-rounds.md) | `max_lag` counts abandoned rounds | fixed |
 | [464](464-a-restart-while-two-voters-are-away.md) | With two of five voters away, one restart stops the ledger | open |
