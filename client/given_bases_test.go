@@ -8,6 +8,7 @@ import (
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/bank/sharing"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
@@ -36,6 +37,7 @@ func (w *training) orderShape(l model.Layout) {
 	key := must.Get(dealer.Open(dealer.AuthorityDir(w.dir))).Key()
 	must.Get(operate.Order(w.Context(), w.operator, policy.Instruction{Reshape: &policy.Shape{
 		Layout: l, Plan: must.Get(plan.New(key.Plan().ForLayout(l).ForZeros(true))), BaseKey: key.ID(),
+		Holders: sharing.ForNodes(key).Holders,
 	}}))
 }
 

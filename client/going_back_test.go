@@ -29,6 +29,15 @@ import (
 
 // goingBack runs do, and then restarts every node on the ledger as it was before. Only the named keep their stores.
 func (w *world) goingBack(do func(), keeping ...string) {
+	w.goingBackTo(do, func(node string) {
+		if !slices.Contains(keeping, node) {
+			must.Do(os.RemoveAll(w.diskOf(node)))
+		}
+	})
+}
+
+// goingBackTo is goingBack with any change to the disk of each node, while that is stopped.
+func (w *world) goingBackTo(do func(), changeDisk func(node string)) {
 	var ops []ledger.Op
 	for _, e := range must.Get(w.store.List(w.Context(), "")) {
 		ops = append(ops, ledger.Op{Key: e.Key, Value: e.Value})
@@ -42,9 +51,7 @@ func (w *world) goingBack(do func(), keeping ...string) {
 	w.ledger = ledger.New(w.store, must.Get(w.genesis.Policy(w.nodeKit(nodeName(0)).Credentials)), "", discard)
 	go w.ledger.Run(w.Context())
 	for i := range w.genesis.Nodes {
-		if !slices.Contains(keeping, nodeName(i)) {
-			must.Do(os.RemoveAll(w.diskOf(nodeName(i))))
-		}
+		changeDisk(nodeName(i))
 		w.start(nodeName(i))
 	}
 	time.Sleep(time.Second)
