@@ -330,12 +330,12 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [320](320-a-step-back-to-a-useless-snapshot.md) | a keeper deletes a repairable snapshot for a useless older one | fixed |
 | [321](321-lost-rounds-count-twice.md) | after a restore, lost rounds count twice | fixed |
 | [322](322-a-second-base-is-ignored.md) | a second `base` is ignored | fixed |
-| [323](323-a-loop-checks-the-wrong-base.md) | after a restore, a loop checks and clips its move against the wrong base | open |
+| [323](323-a-loop-checks-the-wrong-base.md) | after a restore, a loop checks and clips its move against the wrong base | fixed |
 | [324](324-a-handed-base-outvotes-the-others.md) | newcomers erase the outer momentum | partly fixed |
 | [325](325-small-moves-are-dropped.md) | small moves are dropped in every round | partly fixed |
 | [326](326-a-tensor-named-like-a-variance.md) | a trained tensor with `var` in its name never leaves zero | partly fixed |
 | [327](327-first-values-that-differ.md) | a new shape whose first values differ ends the model | fixed |
-| [328](328-two-rounds-pass-the-step-bound.md) | two rounds' training passes the step bound at every start | open |
+| [328](328-two-rounds-pass-the-step-bound.md) | two rounds' training passes the step bound at every start | fixed |
 | [329](329-newcomers-never-get-the-base.md) | newcomers who are half of each round never get the base | fixed |
 | [330](330-stricter-terms-block-the-replay.md) | after stricter terms, a bank without state cannot catch up | fixed |
 | [331](331-buffers-need-no-consent.md) | one operator can turn the outer optimizer off | fixed |

@@ -1,4 +1,4 @@
-"""Open bugs of loops that train on in a model of differences, after a restore or an abandoned round."""
+"""Bugs 323 and 328: loops that train on in a model of differences, after a restore or an abandoned round."""
 
 from pathlib import Path
 
@@ -21,7 +21,6 @@ def start_and_train(bank: sealedsum.Bank, *steps: float, wait: float = PATIENCE_
         assert shared.exchange(weight=1, wait=wait).receipt
 
 
-@pytest.mark.xfail(strict=True, raises=sealedsum.BadUpdate, reason="bug 323")
 def test_a_move_is_checked_against_the_lost_round_that_it_came_from(tmp_path: Path) -> None:
     with sealedsum.local_cluster(START, banks=1, max_weight=1, differences=True, step_bound=0.01) as cluster:
         bank = cluster.banks()[0]
@@ -29,13 +28,19 @@ def test_a_move_is_checked_against_the_lost_round_that_it_came_from(tmp_path: Pa
         command("backup", "--kit", cluster.operator_kit, "--out", tmp_path / "backup")
         start_and_train(bank, 0.004, 0.004)
         restore(cluster, tmp_path / "backup")
+        with pytest.raises(sealedsum.BadUpdate, match="beyond the step bound"):
+            start_and_train(bank, 0.011)
         start_and_train(bank, 0.004)
+        assert bank.fetch().tensors["w"] == pytest.approx(0.516, abs=1e-4)
 
 
-@pytest.mark.xfail(strict=True, raises=sealedsum.BadUpdate, reason="bug 328")
 def test_a_loop_goes_on_after_an_abandoned_round_under_a_tight_bound() -> None:
     with sealedsum.local_cluster(START, banks=2, max_weight=1, differences=True, step_bound=0.01) as cluster:
         for round in 1, 2:
             with pytest.raises((sealedsum.NotPublished, sealedsum.Unavailable)):
                 start_and_train(cluster.banks()[0], 0.006, wait=2)
             command("round", "abandon", "--kit", cluster.operator_kit, "--round", round, "--reason", "a test")
+        for bank in cluster.banks()[1:]:
+            bank.submit(START, round=3, after=0, weight=1, wait=PATIENCE_S)
+        start_and_train(cluster.banks()[0], 0.006)
+        assert bank.fetch().tensors["w"] == pytest.approx(0.505, abs=1e-4)
