@@ -18,8 +18,8 @@ type Guesses struct {
 }
 
 type guess struct {
-	tiedTo                 string
-	mayBeVariance, isInTie bool
+	leader        string // is the first of the tensors that began equal to it, if any did
+	mayBeVariance bool
 
 	hasNegative atomic.Bool
 	digest      atomic.Uint64 // is a sum, so it does not depend on how the values were cut up, or on their order
@@ -33,7 +33,7 @@ func NewGuesses(l model.Layout) *Guesses {
 	}
 	for _, t := range l.Shared() {
 		if own, leader := g.tensors[t.Name], g.tensors[t.TiedTo]; t.TiedTo != "" && leader != nil {
-			own.tiedTo, own.isInTie, leader.isInTie = t.TiedTo, true, true
+			own.leader, leader.leader = t.TiedTo, t.TiedTo
 		}
 	}
 	return g
@@ -46,7 +46,7 @@ func (g *Guesses) Note(weights []float32, first int) {
 		if t.mayBeVariance && slices.Min(values) < 0 {
 			t.hasNegative.Store(true)
 		}
-		if t.isInTie {
+		if t.leader != "" {
 			t.digest.Add(g.digestOf(values, first+from-g.spans[i].first))
 		}
 	})
@@ -60,12 +60,31 @@ func (g *Guesses) digestOf(values []float32, place int) (sum uint64) {
 }
 
 // Disputed names the tensors of which the weights have shown the guess to be wrong.
+// Of those that began equal, only the largest group that still is stays tied.
 func (g *Guesses) Disputed() (names []string) {
+	sizes, largest := map[tie]int{}, map[string]tie{}
+	for _, s := range g.spans {
+		own := g.tensors[s.name].tie()
+		if own.leader != "" {
+			sizes[own]++
+		}
+		if sizes[own] > max(sizes[largest[own.leader]], 1) {
+			largest[own.leader] = own
+		}
+	}
 	for _, s := range g.spans {
 		t := g.tensors[s.name]
-		if t.hasNegative.Load() || t.tiedTo != "" && t.digest.Load() != g.tensors[t.tiedTo].digest.Load() {
+		if t.hasNegative.Load() || t.leader != "" && t.tie() != largest[t.leader] {
 			names = append(names, s.name)
 		}
 	}
 	return names
 }
+
+// tie is the same for tensors that began equal, and still are.
+type tie struct {
+	leader string
+	digest uint64
+}
+
+func (t *guess) tie() tie { return tie{t.leader, t.digest.Load()} }

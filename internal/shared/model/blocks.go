@@ -24,7 +24,10 @@ type rowsOfTensor struct {
 
 // NewRows returns the rows of a layout. They lie along a tensor's first axis that is longer than 1.
 func NewRows(l Layout) *Rows {
-	r, first := new(Rows), 0
+	r, first, isCopied := new(Rows), 0, map[string]bool{}
+	for _, t := range l {
+		isCopied[t.TiedTo] = t.TiedTo != ""
+	}
 	for _, t := range l.Shared() {
 		n, row := t.Parameters(), vectorRow
 		if n < 1 {
@@ -37,7 +40,8 @@ func NewRows(l Layout) *Rows {
 			}
 		}
 		block := (leastBlock + row - 1) / row * row
-		r.tensors = append(r.tensors, rowsOfTensor{first, first + n, row, block, t.Name, t.isSensitiveToNoise()})
+		isSensitive := t.isSensitiveToNoise() || isCopied[t.Name]
+		r.tensors = append(r.tensors, rowsOfTensor{first, first + n, row, block, t.Name, isSensitive})
 		first += n
 	}
 	return r
@@ -64,7 +68,7 @@ func (r *Rows) within(first, count int) []rowsOfTensor {
 	return r.tensors[from:to]
 }
 
-// Sensitive names those of them that are taken for a variance, or for a copy of another tensor.
+// Sensitive names those of them that are taken for a variance, or are tied.
 func (r *Rows) Sensitive(first, count int) (names []string) {
 	for _, t := range r.within(first, count) {
 		if t.isSensitive {

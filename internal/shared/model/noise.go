@@ -82,6 +82,9 @@ func (l Layout) RaiseVariances(averages Vector[float32], errorBound float64, has
 func (l Layout) Retie(weights, momentum Vector[float32], errorBound, gain float64, disputed ...string) error {
 	equalize := makeEqual(0x1p-23) // The error bound is that of a move, and leaves out the rounding of its weight.
 	for name, starts := range l.ties(disputed...) {
+		if len(starts) < 2 {
+			continue
+		}
 		leader, _ := l.find(name)
 		isTied, err := adjust(weights, starts, leader.Parameters(), gain*errorBound, equalize)
 		if isTied && momentum != nil {
@@ -132,7 +135,9 @@ func (l Layout) ties(disputed ...string) map[string][]int {
 		}
 	}
 	for name, others := range groups {
-		groups[name] = append(others, starts[name])
+		if !slices.Contains(disputed, name) {
+			groups[name] = append(others, starts[name])
+		}
 	}
 	return groups
 }
