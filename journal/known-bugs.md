@@ -41,7 +41,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [220](bugs/220-a-drained-name-comes-back.md) | A restore brings back a drained name, and banks refuse true rounds | A limit: no party to the restore knows of the drain, and banks must not take a revocation back |
 | K10 | A bank trains on with an untrained head, or other frozen weights | Partly fixed ([377](bugs/377-a-bank-with-receipts-is-taken-for-new.md)): `test_a_bank_with_a_receipt_is_not_new_even_if_no_published_round_has_it`. Open for a new release of the frozen model: no time |
 | [253](bugs/253-a-backbone-that-is-not-marked-frozen.md) | An old checkpoint brings back an old pretrained model | Limit: the model is the one that was saved, and it is refused before anything is sent ([the options](what-a-file-cannot-say.md)) |
-| [228](bugs/228-small-moves-never-add-up.md) | A bank that misses a round loses tiny steps | Open: no time |
+| [228](bugs/228-small-moves-never-add-up.md) | A bank that misses a round loses tiny steps | Fixed |
 | [199](bugs/199-long-whole-numbers.md) | Whole numbers above 2^53 are rounded beside floats | Fixed ([379](bugs/379-a-missing-category-is-counted.md)): `test_long_whole_numbers_stay_exact_beside_floats` |
 | K11 | The status blames an honest node | Open: no time |
 | [55](bugs/55-absence-shows-a-step.md) | A bank that misses a round shows its step | Limit: it follows from exact averages with a quorum below all |

@@ -31,8 +31,8 @@ A test over many rounds might, but it would need a record that survives restarts
 ## The fix
 
 While a tensor's average is within the error bound of its first values, a bank that trains it [sends all its steps so far again](../roles.md#constants). The others keep their exact values, and the moves add up.
-A bank that is left out of a round starts that sum again, and so loses less than the tolerance.
+At first a bank that was left out of a round started that sum again, so one that often was never moved the tensor. It now keeps the steps of the last round that it was in and loaded, also through a restart.
 
 ## The tests
 
-`test_small_moves_add_up_to_their_plain_average`, in `python/tests/frameworks/test_constants.py`.
+`test_small_moves_add_up_to_their_plain_average` and `test_small_moves_outlast_a_restart_and_a_round_that_their_bank_misses`, in `python/tests/frameworks/test_constants.py`.

@@ -15,6 +15,8 @@ from sealedsum._values import BLOCK, Base, Block, Values, same
 
 FIRST = "first-values/"
 """The last update has a sample of each unmoved tensor's first values, under this prefix."""
+COUNTED = "counted-values/"
+"""Under this one it has what the bank sent for such a tensor in the last round that it was in."""
 SAMPLE = 4096
 SMALL_MOVE = 10
 """Steps are not sent again once they alone would move the average by this many times the error bound."""
@@ -36,6 +38,7 @@ class Unmoved:
             or (FIRST + name in last and same(last[FIRST + name], sample(array)))
         }
         self._sent: Base = {}
+        self._counted: Base = {name: last[COUNTED + name] for name in self._first if COUNTED + name in last}
         self.note(last)
 
     def __bool__(self) -> bool:
@@ -49,7 +52,8 @@ class Unmoved:
 
     def to_keep(self) -> Base:
         """Returns what must go with the last update."""
-        return {FIRST + name: sample(tensor) for name, tensor in self._first.items()}
+        counted: Base = {COUNTED + name: tensor for name, tensor in self._counted.items()}
+        return counted | {FIRST + name: sample(tensor) for name, tensor in self._first.items()}
 
     def has(self, name: str, array: Values) -> bool:
         """Whether these are a tensor's first values, which no training has changed."""
@@ -71,11 +75,15 @@ class Unmoved:
             # An update that was left out of the round is dropped, as it is for any other tensor.
             if is_near and (sent is None or not share):
                 values[name] = first
+                if name in self._counted:  # Without this bank, the average has lost its earlier steps.
+                    owed[name] = _values.mapped(np.subtract, self._counted[name], first)
             elif is_near and sent is not None and share * _distance(sent, first) <= SMALL_MOVE * error:
                 values[name], owed[name] = average, _values.mapped(np.subtract, sent, average)
+                self._counted[name] = sent
             else:
                 del self._first[name]
                 self._sent.pop(name, None)
+                self._counted.pop(name, None)
         return values, owed
 
 

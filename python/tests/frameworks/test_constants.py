@@ -10,7 +10,9 @@ import torch
 
 import sealedsum
 from sealedsum._site import Options, Task
+from sealedsum._unmoved import Unmoved
 from sealedsum._untrained import Untrained
+from sealedsum._values import whole
 from sealedsum.torch import SharedBase, shared_tensors
 from support import PATIENCE_S, command
 
@@ -113,6 +115,18 @@ def test_small_moves_add_up_to_their_plain_average(steps: tuple[float, float]) -
         for bank in banks:
             moved = (task(bank, {"mask": MASK}, 12).model["mask"] - MASK).mean()
             assert moved == pytest.approx(12 * np.average(steps, weights=(99, 1)), abs=3e-4)
+
+
+def test_small_moves_outlast_a_restart_and_a_round_that_their_bank_misses() -> None:
+    unmoved = Unmoved({"mask": MASK}, {})
+    unmoved.note({"mask": MASK + 0.02})
+    both = sealedsum.Manifest(1, 100, {"heavy": 99, "light": 1}, 0)
+    unmoved.settle(sealedsum.Aggregate(both, {"mask": MASK + 0.0002}), "light", 1e-3)
+    restarted = Unmoved({"mask": MASK}, unmoved.to_keep() | {"mask": MASK + 0.04})
+    alone = sealedsum.Manifest(2, 99, {"heavy": 99}, 1)
+    values, owed = restarted.settle(sealedsum.Aggregate(alone, {"mask": MASK + 1e-5}), "light", 1e-3)
+    assert values["mask"] is MASK
+    assert whole(owed["mask"]) == pytest.approx(0.02, abs=1e-6)
 
 
 def test_a_parameter_that_no_bank_changes_stays_exact() -> None:
