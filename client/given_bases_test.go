@@ -196,3 +196,16 @@ func TestABankCatchesUpThroughARoundWithWeakerTerms(t *testing.T) {
 		w.expectRefusal(noForgery, "the weaker round itself", w.fetch(3, 1), client.ErrTerms, "")
 	})
 }
+
+func TestABankThatNamesAnotherHistoryStopsNoRound(t *testing.T) {
+	if knownbug.Stands(t, "bug 139", "a round after the restore: not within") {
+		return
+	}
+	inTraining(t, specOfDifferences(4, 4), func(w *training) {
+		w.goingBack(func() { w.round(1, 0, 1, 2, 3) })
+		w.resumeAt(10)
+		w.sendAll(10, 0, 1, 2)
+		_, _ = w.bank(3).SubmitAfter(w.Context(), 10, 0, 5, initialWeights()) // A refusal would be right.
+		w.within(30*time.Second, "a round after the restore", func(s *rules.State) bool { return s.Latest >= 10 })
+	})
+}

@@ -93,12 +93,12 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [184](bugs/184-room-that-is-kept-stops-a-small-model.md) | One model fills the disks, and the others are refused | Open: no time |
 | [110](bugs/110-planned-disks-fill-in-slow-rounds.md) | A replica that never says what it holds lets pieces fill the disks | Open: [an attempt](bugs/420-a-cut-keeps-retired-pieces.md) is kept as a patch |
 | K40 | With no third replica, pieces stay for the whole round | Open: no time |
-| [160](bugs/160-a-newcomer-cannot-start.md) | A bank that joins after a new key cannot get the base | Open: no time |
+| [160](bugs/160-a-newcomer-cannot-start.md) | A bank that joins after a new key cannot get the base | Limit: people must decide to hand the base over. Open with FedAdam, which cannot take it |
 | [47b](bugs/47-chosen-base.md) | After a restore with key holders, banks are at different rounds | Limit: a sum over different bases could expose a bank, so the round waits |
-| [139](bugs/139-a-bank-names-a-lost-result.md) | A bank lies about its base after a restore, and stops the round | Open: no time |
-| [185](bugs/185-stricter-terms-hide-the-base.md) | Stricter terms hide the base from a bank | Open: no time |
 | [235](bugs/235-a-resume-beside-a-running-cluster.md) | A real restore that was meant as a rehearsal stops the true cluster | A limit: the true cluster cannot tell that bank's result from one that it has lost, so it must stop. `restore --rehearse` is safe |
 | [293](bugs/293-a-lost-model-is-added-again.md) | A lost model's name is added again | Fixed if the restoring kit saw the model: `what-only-another-kit-knows.txtar`. Otherwise only banks know of it |
+| [139](bugs/139-a-bank-names-a-lost-result.md) | A bank lies about its base after a restore, and stops the round | Open: a node cannot tell which history to refuse |
+| [185](bugs/185-stricter-terms-hide-the-base.md) | Stricter terms hide the base from a bank | Limit: only the bank may consent to a weaker latest round. Earlier ones no longer stand in its way ([330](bugs/330-stricter-terms-block-the-replay.md)) |
 | [135b](bugs/135-deleted-order-goes-unnoticed.md) | A disk from a repeated restore makes nodes wait | Open: no time |
 | [205](bugs/205-a-full-stop-and-a-lost-renewal.md) | Two nodes that have lost their renewals wait for each other | Open: no time |
 | [117](bugs/117-waiting-for-a-removed-node.md) | Old or empty disks wait for a drained node | Open: no time |

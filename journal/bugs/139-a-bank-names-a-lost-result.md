@@ -1,6 +1,6 @@
 # Bug 139: One bank stops a round by naming a lost result
 
-Status: closed. What is left is a limit.
+Status: partly fixed.
 
 ## How it showed
 
@@ -18,7 +18,7 @@ A node refuses, as `stale`, a lost result whose round is not between the previou
 ## The tests
 
 `TestABankCannotStopARoundByNamingAResultThatNoRestoreLost` in `internal/node/relay` fails without the fix.
-`TestABankThatStopsTheFirstRoundAfterARestoreIsNamed` in `lab/liar` shows what is left.
+`TestABankThatStopsTheFirstRoundAfterARestoreIsNamed` in `lab/liar` shows what is left, and `TestABankThatNamesAnotherHistoryStopsNoRound` is expected to fail.
 
 ## What it cost
 

@@ -1,6 +1,6 @@
 # Bug 160: A bank that replaces an expelled one cannot start by itself, if the quorum needs it
 
-Status: closed, as a limit.
+Status: open with FedAdam, and otherwise a limit.
 
 ## How it showed
 
@@ -22,6 +22,7 @@ And a new key is how a federation keeps earlier results from a newcomer, so peop
 ## The tests
 
 Both are in `python/tests/frameworks/test_newcomer.py`. `test_a_newcomer_is_told_how_to_get_a_base_that_it_may_not_read` shows the limit. `test_a_newcomer_starts_from_a_base_that_another_bank_hands_it` takes the way out, with key holders and without.
+`test_a_newcomer_can_be_handed_the_base_of_fedadam` is expected to fail.
 
 ## What it cost
 

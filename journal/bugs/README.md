@@ -145,7 +145,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [136](136-a-call-that-spans-a-restore.md) | A bank's call that spans a restore can get `verification_failed` | mended |
 | [137](137-nodes-behind-narrow-links.md) | Behind narrow links, nodes keep taking each other for stopped, and no upload finishes | mended |
 | [138](138-revocation-put-back-leaves-acks-valid.md) | A node's revocation that is put back leaves its acks valid | mended |
-| [139](139-a-bank-names-a-lost-result.md) | One bank stops a round by naming a lost result | closed, with a limit |
+| [139](139-a-bank-names-a-lost-result.md) | One bank stops a round by naming a lost result | partly fixed |
 | [140](140-a-false-compaction.md) | A false word on compaction stalls a node until it restarts | mended |
 | [141](141-a-new-key-undoes-a-reshape.md) | A new key undoes a reshape that is ordered at the same time | mended |
 | [142](142-key-of-a-late-bank.md) | `publish` takes a key that a revoked bank was dealt after the rotation | mended |
@@ -166,7 +166,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [157](157-stale-genesis.md) | A disk from just after `sealedsumd restore` never catches up | mended |
 | [158](158-fetch-gives-up-before-the-resume.md) | A fetch gives up at once between a restore and the resume | mended |
 | [159](159-old-certificate-on-busy-connections.md) | After new private keys and `revoke --serial`, a running member keeps calling with its old certificate | mended |
-| [160](160-a-newcomer-cannot-start.md) | A bank that replaces an expelled one cannot start by itself, if the quorum needs it | closed, as a limit |
+| [160](160-a-newcomer-cannot-start.md) | A bank that replaces an expelled one cannot start by itself, if the quorum needs it | open with FedAdam |
 | [161](161-three-faults-of-the-operators-tools.md) | Three faults of the operator's tools: a refused key, an unlisted renewal and a backup's false alarm | partly mended |
 | [162](162-no-second-other.md) | With two nodes left, one that loses its disk waits for ever | mended |
 | [163](163-an-order-outlived-by-a-round.md) | A new key or shape is never ordered while rounds are short | mended |

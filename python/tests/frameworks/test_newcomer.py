@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -30,17 +31,27 @@ class Trainer:
         self.model["base"].data += self.step
         return 10
 
-    def run(self, until_round: int) -> None:
-        SharedBase(self.bank, self.model, shared="base").run(self.train, until_round=until_round)
+    def run(self, until_round: int, optimizer: sealedsum.FedAdam | None = None) -> None:
+        shared = SharedBase(self.bank, self.model, shared="base", optimizer=optimizer)
+        shared.run(self.train, until_round=until_round)
 
 
 @pytest.fixture(params=[None, 4], ids=["shared secret", "key holders"])
 def kits(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[list[Path]]:
+    with replaced_bank(tmp_path, request.param, None) as kits:
+        yield kits
+
+
+@contextmanager
+def replaced_bank(
+    tmp_path: Path, holders: int | None, adam: sealedsum.FedAdam | None
+) -> Iterator[list[Path]]:
     """Two old banks and the newcomer. Round 1 has the base 0.5, round 2 is abandoned, and all are needed."""
     base = {"base": torch.zeros(4)}
-    with sealedsum.local_cluster(base, banks=3, max_weight=10, holders=request.param) as cluster:
+    layout = adam.layout(base) if adam else base
+    with sealedsum.local_cluster(layout, banks=3, max_weight=10, holders=holders) as cluster:
         with ThreadPoolExecutor() as pool:
-            list(pool.map(lambda kit: Trainer(kit, 0.5).run(1), cluster.kits))
+            list(pool.map(lambda kit: Trainer(kit, 0.5).run(1, adam), cluster.kits))
         *remaining, expelled = cluster.kits
         operator, letters, file = ("--kit", cluster.operator_kit), tmp_path / "letters", tmp_path / "c.toml"
         file.write_text(CLUSTER_FILE)
@@ -59,6 +70,15 @@ def test_a_newcomer_is_told_how_to_get_a_base_that_it_may_not_read(kits: list[Pa
     newcomer = Trainer(kits[-1], 0)
     with pytest.raises(sealedsum.WrongKey, match="another bank must hand it"):
         SharedBase(newcomer.bank, newcomer.model, shared="base").catch_up()
+
+
+@pytest.mark.xfail(strict=True, raises=sealedsum.WrongKey, reason="the rest of bug 160")
+def test_a_newcomer_can_be_handed_the_base_of_fedadam(tmp_path: Path) -> None:
+    adam = sealedsum.FedAdam()
+    with replaced_bank(tmp_path, None, adam) as kits:
+        newcomer = Trainer(kits[-1], 0)
+        newcomer.model["base"].data = torch.tensor(sealedsum.Bank(kits[0]).fetch(1).tensors["base"])
+        assert SharedBase(newcomer.bank, newcomer.model, shared="base", round=1, optimizer=adam).round == 1
 
 
 def test_a_newcomer_starts_from_a_base_that_another_bank_hands_it(kits: list[Path], tmp_path: Path) -> None:
