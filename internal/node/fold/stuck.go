@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
@@ -55,5 +56,22 @@ func (s *Service) noteFailedFetch(ctx context.Context, asked []round.NodeName) {
 	}
 	if !slices.ContainsFunc(up, func(name round.NodeName) bool { return s.prober.last(name).reached }) {
 		s.Failures.note("it cannot call the nodes that have its shards")
+		s.unreached.Store(&up)
+	}
+}
+
+// retryCalls keeps trying the nodes that this one could not call, for as long as it is marked down. It has no shards
+// then, so nothing else would fail. It would be marked up again, and hold up the next round too.
+func (s *Service) retryCalls(ctx context.Context) {
+	for ctx.Err() == nil {
+		state, headChanged := s.View.Head()
+		if self, _ := state.Node(s.self); !self.Down {
+			clock.Await(ctx, headChanged, nil, timing.Idle)
+			continue
+		}
+		if names := s.unreached.Swap(nil); names != nil {
+			s.noteFailedFetch(ctx, *names)
+		}
+		clock.Sleep(ctx, timing.ProbeEvery)
 	}
 }
