@@ -6,4 +6,4 @@ An independent tester of earlier leads showed it (leads 18).
 
 The ledger checks a node's host, and the protocol does not. A node now refuses to start if its certificate lacks the host of its ledger's addresses.
 
-The tester's script passed once on real nodes. The project has no test of its own yet.
+The tester's script passed once on real nodes. `TestEachOfTheLedgersHostsMustBeInTheCertificate` tests the check, and starts no node.

@@ -6,4 +6,4 @@ An independent tester of overload found it (stress 4).
 
 A node that had not joined kept each newcomer for 25 s, which banks counted as time in a queue. It now turns them away at once, as `unavailable`.
 
-In the tester's script all 150 calls then ended within 6 s. The project has no test of its own yet.
+In the tester's script all 150 calls then ended within 6 s. The test is `TestANodeThatIsStartingKeepsNoNewcomerWaiting`.

@@ -16,7 +16,7 @@ It counts the receipts that the round can still come to, as the rules do.
 
 ## The tests
 
-The tester's script passed once. CI has no test of its own for it yet.
+The tester's script passed once. CI runs `TestTheStatusDoesNotWaitForARevokedBank`.
 
 ## What it cost
 

@@ -114,10 +114,7 @@ func (s *State) publish(r *round.Round, clock Clock) (*Change, error) {
 	if s.Stage(r) != AwaitingPublication {
 		return nil, nil
 	}
-	results := make([]round.Result, r.Shards())
-	for shard := range results {
-		results[shard], _ = s.Agreement(r, shard)
-	}
+	results := s.agreedResults(r)
 	c := s.edit()
 	published := c.editRound(r)
 	published.Phase, published.PublishedAt, published.Results = round.Published, clock.Now, results
@@ -129,9 +126,9 @@ func (s *State) publish(r *round.Round, clock Clock) (*Change, error) {
 	if _, _, isUnsafe := s.UnsafeResult(r); isUnsafe {
 		return nil, nil
 	}
-	vouchers, enough := s.vouchersFor(r, m, clock.Now)
-	if !enough {
-		return nil, nil
+	vouchers, lack := s.vouchersFor(r, m, clock.Now)
+	if lack != nil {
+		return nil, nil // More may come. The status shows what is lacking.
 	}
 	published.Vouchers = record.EncodeVouchers(vouchers, results)
 	published.Manifest, published.BanksIn, published.TotalWeight = m.Hash(), len(m.Banks), m.TotalWeight

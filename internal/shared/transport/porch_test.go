@@ -128,3 +128,19 @@ func TestCallersThatStallInTheHandshakeHoldNobodyUp(t *testing.T) {
 		}
 	})
 }
+
+// Bug 435. A wait there would not count against the bank's patience.
+func TestANodeThatIsStartingKeepsNoNewcomerWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, began := newTestPorch(t), time.Now()
+		defer time.Sleep(NewcomerWait) // for the last handshakes to end
+		p.room.Store(Starting)
+		var err error
+		for range fewNewcomers + 1 {
+			err = <-p.call(t.Context(), Newcomer, plain)
+		}
+		if !errors.Is(err, ErrStarting) || time.Since(began) > 0 {
+			t.Errorf("the last heard %v after %s", err, time.Since(began))
+		}
+	})
+}
