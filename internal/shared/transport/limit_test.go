@@ -3,6 +3,7 @@ package transport
 import (
 	"io"
 	"net"
+	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -45,6 +46,31 @@ func TestSilentConnectionsWithNoKitKeepNoBankOut(t *testing.T) {
 		newBank := connect("10.0.0.2")
 		if isOpen(oldest) || !isOpen(behindTheSameProxy) || !isOpen(newBank) || !isOpen(slowBank) {
 			t.Error("a stranger's connections have taken a bank's place")
+		}
+	})
+}
+
+// Bug 428.
+func TestAFullPortClosesAnIdleConnectionAndSparesAHandshake(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		port := new(pipePort)
+		limited := Limit(port, 4)
+		connect := func() net.Conn {
+			_, far := net.Pipe()
+			port.next = callerConn{far, "10.0.0.1"}
+			return must.Get(limited.Accept())
+		}
+		conns := []net.Conn{connect(), connect(), connect()}
+		for _, c := range conns {
+			Trust(c)
+		}
+		conns = append(conns, connect())
+		ConnState(conns[1], http.StateIdle)
+		connect()
+		for i, c := range conns {
+			if isClosed := c.SetDeadline(time.Time{}) == io.ErrClosedPipe; isClosed != (i == 1) {
+				t.Errorf("connection %d is closed: %v", i, isClosed)
+			}
 		}
 	})
 }
