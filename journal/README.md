@@ -47,6 +47,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [budget](budget.md) | heartbeats, lateness that follows each peer, and one budget for third copies and trials |
 | [outages](outages.md) | why an outage of the whole cluster does not count towards a deadline, with no new record |
 | [time-that-is-owed](time-that-is-owed.md) | why a round stays open for banks that the cluster has held up, and for no others |
+| [full-link](full-link.md) | how the doors tell one full link from many slow ones, and why uploads must be able to give way |
 | [slow-nodes](slow-nodes.md) | finding a slow node by trial, and moving off it |
 | [silent-sites](silent-sites.md) | a silent site is one failure, and one that returns takes work at once |
 | [separate-machines](separate-machines.md) | the targets for three sites, six nodes, 10,000 banks and a billion parameters |

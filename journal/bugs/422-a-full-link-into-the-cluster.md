@@ -1,8 +1,19 @@
 # Bug 422: Behind one full link, no bank gets a receipt in time
 
-Status: open.
+Status: fixed.
 
-An independent tester of overload found it (stress 1).
+## How it showed
 
-Of 72 banks behind a link that carries 24 updates by the deadline, none had a receipt by then. The door times a piece only once it has arrived, so it lets everybody in.
-No fix has been tried, and the project has no test of it yet.
+An independent tester of overload found it (stress 1). Of 72 banks behind a link that carries 24 updates by the deadline, none had a receipt by then. The round closed after three deadlines, with 16.
+
+## The cause
+
+The door timed a piece only once it had arrived, so it let everybody in.
+
+## The fix
+
+The nodes compare what arrives, and let few uploads through a link that they find full. [The entry](../full-link.md) has the design, the runs and the cost.
+
+## The test
+
+`TestFewUploadsShareAFullLinkAndSlowBanksGoSideBySide`, in `admission`, has five doors and a model of the link.

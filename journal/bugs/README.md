@@ -429,14 +429,14 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [419](419-an-outage-fills-the-disks.md) | A site that is away fills the disks for good | partly fixed |
 | [420](420-a-cut-keeps-retired-pieces.md) | A cut between two sites keeps retired pieces | open |
 | [421](421-busy-holders-are-taken-for-absent.md) | Busy key holders are taken for absent | fixed |
-| [422](422-a-full-link-into-the-cluster.md) | Behind one full link, no bank gets a receipt in time | open |
+| [422](422-a-full-link-into-the-cluster.md) | Behind one full link, no bank gets a receipt in time | fixed |
 | [423](423-saturated-nodes-leave-banks-out.md) | Saturated or killed nodes leave punctual banks out | fixed |
 | [424](424-a-short-outage-leaves-banks-out.md) | A short outage leaves punctual banks out | fixed |
 | [425](425-healed-reads-wait-for-deleted-pieces.md) | A replica whose reads have healed waits for deleted pieces | fixed |
 | [426](426-a-model-is-removed-during-a-pause.md) | A node that is away during `model remove` exits | fixed |
 | [427](427-a-holder-never-catches-up.md) | A key holder on a modest link never catches up | fixed |
 | [428](428-banks-use-up-a-nodes-files.md) | Honest banks use up a node's file descriptors | partly fixed |
-| [429](429-revoking-the-present-authority.md) | Revoking the nodes' present authority ends the rounds | partly fixed |
+| [429](429-revoking-the-present-authority.md) | Revoking the nodes' present authority ends the rounds | fixed |
 | [430](430-two-revocations-by-serial-number.md) | Two voters revoked by serial number stop the ledger | fixed |
 | [431](431-a-restarted-node-never-catches-up.md) | A restarted node cannot catch up beside quick rounds | partly fixed |
 | [432](432-a-host-that-the-certificate-lacks.md) | A node at a host that its certificate lacks passes for healthy | fixed |
@@ -444,6 +444,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [434](434-a-record-too-large-for-etcd.md) | A round's record is too large for an existing etcd | fixed |
 | [435](435-a-crowd-outlasts-retry-for.md) | Calls outlast `--retry-for` while the nodes wait for their ledger | fixed |
 | [436](436-the-status-waits-for-a-revoked-bank.md) | The status waits for a revoked bank | fixed |
+| [497](497-a-node-that-cannot-call-out.md) | A node that cannot call out is marked up again after every round | fixed |
 | [437](437-an-abandoned-round-is-shown.md) | One node shows an abandoned round as published | partly fixed |
 | [438](438-an-old-round-as-the-latest.md) | One node names an old round as the latest | partly fixed |
 | [439](439-an-order-is-put-off.md) | One node puts an order off | partly fixed |

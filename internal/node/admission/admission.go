@@ -3,7 +3,8 @@
 //
 //   - The door (door.go) holds new uploads back while the node's gauges (gauge.go) show that it is busy
 //     with earlier ones. Admit (admit.go) waits there, and gives each a signed ticket (ticket.go).
-//     Pieces that only wait for one slow node do not count (laggards.go).
+//     Pieces that only wait for one slow node do not count (laggards.go). It also stays shut while the
+//     bytes that arrive (inflow.go) show that the link from the banks is full (ingress.go).
 //   - Probes (probe.go) measure the links of the banks that wait there, so that a
 //     bank which needs most of the round starts at once.
 //   - Leases (lease.go) bound memory, and turns (turns.go) the pieces that are being stored. Both
@@ -15,11 +16,13 @@
 package admission
 
 import (
+	"context"
 	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -31,12 +34,15 @@ type Config struct {
 	Supplies *Supplies
 	Signer   Signer
 	Log      *slog.Logger
+	// AskInflow, if set, calls Inflow on another node.
+	AskInflow func(context.Context, round.Node) (*api.Inflow, error)
 }
 
 // Controller is one node's admission for one model.
 type Controller struct {
 	Config
 	door   door
+	inflow inflow
 	probes *queue
 	pools  [uses]*queue
 	// pieces times banks' pieces, without their way here, and copies those of other nodes.
@@ -82,11 +88,12 @@ type account struct {
 
 // upload is what the node remembers of a bank's upload to one round.
 type upload struct {
-	round   round.Number
-	ticket  Ticket // the best that this node has issued or verified
-	letInAt Place  // when it last passed the door
-	probes  int
-	pieces  map[round.Hash]bool // that the bank has sent here
+	round      round.Number
+	ticket     Ticket // the best that this node has issued or verified
+	letInAt    Place  // when it last passed the door
+	timesLetIn int
+	probes     int
+	pieces     map[round.Hash]bool // that the bank has sent here
 }
 
 // Supplies are the memory, the scratch space and the turns that a machine has for all its models.
@@ -127,6 +134,7 @@ func New(c Config) *Controller {
 	s := c.Supplies
 	a := &Controller{Config: c, accounts: map[Caller]*account{}, turns: map[round.NodeName]*queue{}}
 	a.laggards.paces = map[round.NodeName]pace{}
+	a.inflow.senders, a.inflow.arriving = map[round.Bank]sender{}, map[time.Time]int{}
 	a.door.measure, a.door.places = a.measure, firstPlaces
 	a.probes = s.probes.addQueue()
 	for use := range a.pools {

@@ -27,6 +27,8 @@ const (
 type Visit struct {
 	Bank  round.Bank
 	Token string
+	// GivesWay is as in api.Begin.
+	GivesWay bool
 	// Round describes the round as the node knows it now.
 	Round func() Round
 	// Pulse is told how the bank stands while it waits. An error sends the bank away.
@@ -41,7 +43,7 @@ type Visit struct {
 func (a *Controller) Admit(ctx context.Context, v Visit) (Ticket, error) {
 	r := v.Round()
 	ticket := a.ticket(v.Bank, r.Number, v.Token)
-	hasWaited := a.mustWait(r, ticket)
+	hasWaited := a.mustWait(r, ticket) || v.GivesWay && a.mayWaitAgain(v.Bank, r)
 	if hasWaited {
 		if err := a.wait(ctx, v, r, ticket); err != nil {
 			return Ticket{}, err
@@ -75,14 +77,25 @@ func (a *Controller) mustWait(r Round, ticket Ticket) bool {
 	return r.MayUpload && !ticket.Admitted && (r.IsReplica || a.Supplies.ProcessorIsShort())
 }
 
+// mayWaitAgain bounds how often a bank that has been let in can take a place from the front of the line.
+func (a *Controller) mayWaitAgain(bank round.Bank, r Round) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return r.MayUpload && r.IsReplica && a.upload(bank, r.Number).timesLetIn <= api.MostGivingsWay
+}
+
 func (a *Controller) wait(ctx context.Context, v Visit, r Round, ticket Ticket) error {
 	place := a.placeFor(v.Bank, r.Number, ticket)
+	if ticket.Admitted { // It has given way, and goes before those that have sent nothing.
+		place = ticket.Place - 2*r.Deadline.Milliseconds()
+	}
 	visitor := a.door.join(v.Bank, r.Number, place)
 	if visitor == nil {
 		return errBusy()
 	}
+	a.watchIngress(r, v.Round)
 	// The first call is held for less long, so that the bank soon has a ticket.
-	wantsProbe, hold := a.wantsProbe(v.Bank, r), api.MaxWait
+	wantsProbe, hold := !ticket.Admitted && a.wantsProbe(v.Bank, r), api.MaxWait
 	if ticket.Token == "" {
 		hold = timing.QueueWait
 		if wantsProbe {
@@ -128,7 +141,8 @@ func (a *Controller) placeFor(bank round.Bank, n round.Number, ticket Ticket) Pl
 func (a *Controller) spendPlace(bank round.Bank, n round.Number) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.upload(bank, n).letInAt = placeNow()
+	u := a.upload(bank, n)
+	u.letInAt, u.timesLetIn = placeNow(), u.timesLetIn+1
 }
 
 func (a *Controller) pulseUntilAnswered(ctx context.Context, v *visitor, visit Visit) (p api.Pulse, err error) {
@@ -187,6 +201,7 @@ func (a *Controller) measure() load {
 	l := load{strain: pieces.strain(), hasSlack: pieces.hasSlack(), startTime: 2*pieces.usual + 3*reads.usual}
 	queued := float64(a.queuedBytes.Load()) / float64(forDistance(mostQueuedBytes, roundTrip))
 	l.strain, l.hasSlack = max(l.strain, queued), l.hasSlack && queued < 0.25
+	l.link = a.inflow.limit()
 	// Otherwise fewer reads would be no quicker, since all those that wait share one.
 	if a.Supplies.ProcessorIsShort() {
 		l.strain, l.hasSlack = max(l.strain, reads.strain()), l.hasSlack && reads.hasSlack()
@@ -214,7 +229,10 @@ func (a *Controller) Queue() *api.Queue {
 // a bank's piece also for the link to a second node.
 func (a *Controller) shortage() api.Resource {
 	pieces, copies := a.pieces.read(pieceQueue, 0), a.copies.read(pieceQueue, 0)
+	link := a.inflow.limit()
 	switch {
+	case link != nil && link.places == 0:
+		return api.Ingress
 	case a.pools[BankPiece].wanted():
 		return api.Memory
 	case a.Supplies.ProcessorIsShort():

@@ -36,6 +36,7 @@ type load struct {
 	startTime time.Duration
 	// isIdle says that no upload has caused it any work of late.
 	isIdle bool
+	link   *linkLimit
 }
 
 // door lets uploads begin, the lowest place first.
@@ -179,15 +180,23 @@ const intervalsRemembered = 16
 func (d *door) letIn() {
 	l, before := d.measure(), len(d.starting)
 	keep := showWithin + l.startTime
-	if l.isIdle && len(d.line) > 0 && time.Since(d.lineSince) > keep {
+	if l.link != nil {
+		keep = max(keep, slowShowWithin)
+	} else if l.isIdle && len(d.line) > 0 && time.Since(d.lineSince) > keep {
 		keep = idleShowWithin
 	}
-	d.starting = slices.DeleteFunc(d.starting, func(s start) bool { return time.Since(s.since) > keep })
+	d.starting = slices.DeleteFunc(d.starting, func(s start) bool {
+		return time.Since(s.since) > keep || l.link != nil && l.link.shown[s.bank] > 0
+	})
 	d.grow(before-len(d.starting), l)
 	if l.strain > 1 && time.Since(d.shrunkAt) > l.startTime {
 		d.places, d.shrunkAt = max(d.places/2, leastPlaces), time.Now()
 	}
-	for l.strain <= 1 && len(d.line) > 0 && len(d.starting) < int(d.places) {
+	places := int(d.places)
+	if l.link != nil && places > l.link.places {
+		places, d.places = l.link.places, max(float64(l.link.places), leastPlaces)
+	}
+	for l.strain <= 1 && len(d.line) > 0 && len(d.starting) < places {
 		v := d.line[0]
 		d.line, d.starting = slices.Delete(d.line, 0, 1), append(d.starting, start{bank: v.bank, since: time.Now()})
 		if d.isPolled {

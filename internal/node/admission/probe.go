@@ -4,7 +4,9 @@ import (
 	"context"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // A straggler is a bank whose upload needs more than a quarter of the deadline. It
@@ -53,6 +55,11 @@ func (a *Controller) wantsProbe(bank round.Bank, r Round) bool {
 func (a *Controller) Probe(
 	ctx context.Context, bank round.Bank, r Round, receive func() (time.Duration, error),
 ) (ticket Ticket, again bool, err error) {
+	for began := time.Now(); a.mayBeTheClustersLink(); { // In a rush, the first pieces have yet to arrive.
+		if time.Since(began) >= timing.QueueWait/2 || !clock.Sleep(ctx, doorPoll) {
+			return Ticket{}, false, nil
+		}
+	}
 	endTurn, err := a.probes.take(ctx, 1, placeNow())
 	if err != nil {
 		return Ticket{}, false, err
@@ -78,6 +85,13 @@ func (a *Controller) Probe(
 		"bank", bank, "round", r.Number, "needs", time.Duration(needs).Round(time.Second))
 	ticket, err = a.issue(bank, r.Number, placeNow()-r.Deadline.Milliseconds(), true)
 	return ticket, false, err
+}
+
+// mayBeTheClustersLink is true unless a piece has just arrived quickly, or something else keeps the door shut.
+// A slow probe then says nothing about its bank, and takes from the uploads.
+func (a *Controller) mayBeTheClustersLink() bool {
+	mayBeFull, isFull := a.inflow.mayBeFull()
+	return isFull || mayBeFull && a.measure().strain <= 1
 }
 
 // countProbe returns how many probes the bank has begun in the round, this one included. The

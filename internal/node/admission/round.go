@@ -17,10 +17,12 @@ type Round struct {
 	// UploadBytes and DownloadBytes are how much of one update, and of the
 	// aggregate, this node is a replica for.
 	UploadBytes, DownloadBytes int
-	IsOpen                     bool
+	IsOpen, LacksQuorum        bool
 	// The rest is about one bank. IsReplica says that some of its pieces are meant for this node,
 	// and MayUpload that the round is open and has no receipt of it.
 	IsReplica, MayUpload bool
+	// Doors are the nodes for which its pieces are meant, unless they are down.
+	Doors []round.Node
 }
 
 // RoundIn describes round n as a node sees it. A round that the node does not know is empty.
@@ -30,7 +32,7 @@ func RoundIn(s *rules.State, n round.Number, self round.NodeName) Round {
 		return Round{}
 	}
 	load := Round{Number: n, Deadline: r.Deadline, UpdateBytes: r.Params.WholeUpdateBytes()}
-	load.IsOpen = r.Phase == round.Open
+	load.IsOpen, load.LacksQuorum = r.Phase == round.Open, s.ReceiptCount(r) < r.Quorum
 	load.UploadBytes, load.DownloadBytes = r.BytesAt(self)
 	return load
 }
@@ -39,7 +41,13 @@ func RoundIn(s *rules.State, n round.Number, self round.NodeName) Round {
 func UploadIn(s *rules.State, n round.Number, self round.NodeName, bank round.Bank) Round {
 	load := RoundIn(s, n, self)
 	receipt, _ := s.ReceiptOf(n, bank)
-	load.IsReplica, load.MayUpload = slices.Contains(ReplicasOf(s, n, bank), self), load.IsOpen && receipt == nil
+	replicas := ReplicasOf(s, n, bank)
+	load.IsReplica, load.MayUpload = slices.Contains(replicas, self), load.IsOpen && receipt == nil
+	for _, node := range s.Nodes {
+		if !node.Down && slices.Contains(replicas, node.Name) {
+			load.Doors = append(load.Doors, node)
+		}
+	}
 	return load
 }
 

@@ -128,7 +128,7 @@ func (d *debts) account(n round.Number, deadline, now time.Duration, isAwaited f
 			a.SawDelay = a.SawDelay || b.waitedBy(now).total > 0
 			switch {
 			case !isAwaited(bank):
-			case b.shards == nil && u.IsAtWork:
+			case b.shards == nil && u.IsAtWork || b.calls == 0 && b.waits > 0: // It has no pace.
 				a.Owed = max(a.Owed, owedFactor*max(u.Waited, u.Faults))
 			case (b.shards != nil || u.Waited > 0) && len(a.Uploads) < mostUploadsTold:
 				a.Uploads = append(a.Uploads, u)

@@ -143,6 +143,12 @@ func (p *Peers) Activity(ctx context.Context, of round.Node) (*api.Activity, err
 	return conn.Activity(ctx)
 }
 
+// Inflow asks a node, suspect or not, what has reached it from the banks.
+func (p *Peers) Inflow(ctx context.Context, of round.Node) (*api.Inflow, error) {
+	conn, _ := p.conn(of)
+	return conn.Inflow(ctx)
+}
+
 // Holding asks a node, suspect or not, what it has whole.
 func (p *Peers) Holding(ctx context.Context, of round.Node) (*round.Holding, error) {
 	conn, _ := p.conn(of)

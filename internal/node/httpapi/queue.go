@@ -13,14 +13,14 @@ import (
 )
 
 // admit does some work for a bank once there is room for its upload to round n, and returns its ticket.
-func (s *Server) admit(c *call, n round.Number, token string, work func() error) (ticket string, err error) {
+func (s *Server) admit(c *call, n round.Number, b api.Begin, work func() error) (ticket string, err error) {
 	if _, err := s.Node.View.Current(); err != nil {
 		return "", err
 	}
 	defer s.Node.Control.KeepWaiting(n, c.bank())()
 	wantsPulses := c.URL.Query().Get("pulse") == "1"
 	admitted, err := s.Admission.Admit(c.Context(), admission.Visit{
-		Bank: c.bank(), Token: token,
+		Bank: c.bank(), Token: b.Ticket, GivesWay: b.GivesWay,
 		Round: func() admission.Round { return admission.UploadIn(s.state(), n, s.Admission.Self, c.bank()) },
 		Pulse: func(p api.Pulse) error {
 			if s.Admission.Room() <= 0 {
@@ -55,6 +55,8 @@ func (s *Server) checkWorthWaiting() error {
 	}
 	return nil
 }
+
+func (s *Server) inflow(c *call) error { return c.sendJSON(s.Admission.Inflow(), nil) }
 
 // Room is how many more banks the machine would greet just now. s must be the first model's server.
 func (s *Server) Room() int {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/admission"
 	"github.com/sealedsum/sealedsum/internal/node/ingest"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -24,6 +25,11 @@ func ciphertextsIn(lease *admission.Lease) (parts [][]byte, bytes int) {
 func (s *Server) fill(c *call, lease *admission.Lease, body io.Reader, digests []*ingest.Digest) error {
 	pieces := lease.Buffers()
 	parts, total := ciphertextsIn(lease)
+	if c.caller.Role == identity.Bank {
+		note, end := s.Admission.Arrive(c.bank(), s.loadOf(c.round))
+		defer end()
+		body = notedReader{body, note}
+	}
 	// The first n bytes of part i have arrived, and left bytes of the run have not.
 	for i, n, left, maySpill := 0, 0, total, s.ScratchDir != ""; ; {
 		read, err := body.Read(parts[i][n:])
@@ -53,6 +59,17 @@ func (s *Server) fill(c *call, lease *admission.Lease, body io.Reader, digests [
 			maySpill = false
 		}
 	}
+}
+
+type notedReader struct {
+	io.Reader
+	note func(bytes int)
+}
+
+func (r notedReader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	r.note(n)
+	return n, err
 }
 
 // newScratchFile returns a file with the start of a run. It has no name, so that a crash leaves nothing behind.

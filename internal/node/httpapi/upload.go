@@ -31,7 +31,7 @@ func (s *Server) begin(c *call) error {
 		err := begin()
 		return c.sendJSON(info, err)
 	}
-	ticket, err := s.admit(c, c.round, b.Ticket, begin)
+	ticket, err := s.admit(c, c.round, b, begin)
 	if err != nil {
 		return err
 	}
@@ -65,7 +65,7 @@ func (s *Server) probe(c *call) error {
 
 func (s *Server) putPiece(c *call) error {
 	acks, err := s.acceptRun(c)
-	return c.sendJSON(api.Acks{Acks: acks}, err)
+	return c.sendJSON(api.Acks{Acks: acks, GiveWay: s.Admission.MustGiveWay(c.bank())}, err)
 }
 
 // acceptRun ends its turn before the answer is sent. A bank that did not read that would keep the door shut.

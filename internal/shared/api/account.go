@@ -10,7 +10,7 @@ import (
 type Account struct {
 	// SawDelay says that the node has seen a fault in the round, or some bank wait.
 	SawDelay bool `json:"saw_delay,omitempty"`
-	// Owed is for how long after its deadline the round should wait for banks of which the node has seen no piece.
+	// Owed is for how long after its deadline the round should wait for banks that wait, or have sent no piece.
 	Owed time.Duration `json:"owed_ns,omitempty"`
 	// Uploads are the others that have no receipt yet.
 	Uploads []UploadAccount `json:"uploads,omitempty"`

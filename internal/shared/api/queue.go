@@ -21,16 +21,17 @@ type Queue struct {
 // Resource is something of which a node can be short.
 type Resource string
 
-// The resources. Link is the way to the other nodes, and to their disks.
+// The resources. Link is the way to the other nodes, and to their disks. Ingress is the way from the banks.
 const (
 	Processor Resource = "processor"
 	Disk      Resource = "disk"
 	Link      Resource = "link"
 	Memory    Resource = "memory"
+	Ingress   Resource = "ingress"
 )
 
 // Resources lists them all.
-var Resources = []Resource{Processor, Disk, Link, Memory}
+var Resources = []Resource{Processor, Disk, Link, Memory, Ingress}
 
 // The values of the parameter "queue", with which a bank asks for its mail before an upload.
 const (
@@ -63,4 +64,15 @@ func (c *Conn) doInQueue(ctx context.Context, r transport.Request, heard func(Pu
 		heard(Pulse{Next: answerTime(resp.ContentLength)})
 		return readJSON(answer)(resp)
 	})
+}
+
+// Inflow is how many bytes of a round's pieces a node has received from each bank that has sent it some lately.
+type Inflow struct {
+	Round round.Number         `json:"round"`
+	Bytes map[round.Bank]int64 `json:"bytes"`
+}
+
+// Inflow asks another node for that.
+func (c *Conn) Inflow(ctx context.Context) (*Inflow, error) {
+	return getLarge[Inflow](ctx, c, "/v1/peer/inflow")
 }

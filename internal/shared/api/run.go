@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -22,7 +23,20 @@ type Piece struct {
 func (c *Conn) PutRun(ctx context.Context, n round.Number, ticket string, run []Piece) ([]record.Ack, error) {
 	hashes, body := encodeRun(run)
 	answer, err := c.put(ctx, fmt.Sprintf("/v1/rounds/%d/pieces/%s", n, hashes), http.Header{HeaderTicket: {ticket}}, body)
+	if asked, ok := ctx.Value(giveWayKey{}).(*atomic.Bool); ok && answer.GiveWay {
+		asked.Store(true)
+	}
 	return answer.Acks, err
+}
+
+type giveWayKey struct{}
+
+// MostGivingsWay is how often one upload can be sent back to the queue.
+const MostGivingsWay = 2
+
+// NoteGiveWay returns a context in which PutRun sets asked, if an answer has GiveWay.
+func NoteGiveWay(ctx context.Context, asked *atomic.Bool) context.Context {
+	return context.WithValue(ctx, giveWayKey{}, asked)
 }
 
 // CopyRun sends a run from one replica to another.
