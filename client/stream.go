@@ -23,7 +23,7 @@ type Typed interface {
 	Dtype(tensor string) string
 }
 
-// NoBase is the [Update.Base] of values whose base is not known, as for [Bank.Submit].
+// NoBase is the [Update.Base] of values that were trained from no round, as for [Bank.Submit].
 const NoBase = math.MaxUint64
 
 // Update is what [Bank.SubmitFrom] sends. [Bank.SubmitLate] explains the numbers.
@@ -34,6 +34,8 @@ type Update struct {
 	// ClipsMoves cuts each move down to the step bound, in a model of differences, where it would be refused. It is
 	// for weights that were trained on from an update that reached no round, and so have more than one round's training.
 	ClipsMoves bool
+	// IsUnsaid says that Base is NoBase only because the user named none. After round 1, that gets [ErrBadUpdate].
+	IsUnsaid bool
 	// Source has Parameters values.
 	Source     Source
 	Parameters int
@@ -45,7 +47,7 @@ func (b *Bank) SubmitFrom(ctx context.Context, u Update) (*Submission, error) {
 	if u.Source == nil {
 		return nil, publicError(refusal.New(refusal.BadUpdate, "the update has no Source: give it one"), nil)
 	}
-	from := history.Origin{Base: round.Number(u.Base), Lag: u.Lag, WasFetched: u.IsStamped}
+	from := history.Origin{Base: round.Number(u.Base), Lag: u.Lag, WasFetched: u.IsStamped, IsUnsaid: u.IsUnsaid}
 	values := newFloats(interruptible{u.Source, ctx, b.lifetime}, u.Parameters)
 	values.clipsMoves = u.ClipsMoves
 	return b.submitPlaintext(ctx, u.Round, from, u.Weight, values)

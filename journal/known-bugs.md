@@ -27,7 +27,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K6 | A migration from 3bbdef7 gives up the open round | Open: a backup has no updates, and their signatures name hashes that change. `TestAMigrationKeepsTheOpenRoundsReceipts` is expected to fail. Later orders are no longer lost ([478](bugs/478-a-migration-drops-orders.md)) |
 | K7 | One node shows an abandoned round as published | Partly fixed ([437](bugs/437-an-abandoned-round-is-shown.md)): `TestOneNodeCannotShowARoundThatDidNotPublish`. Open in two narrow cases if it also sets the ledger back |
 | K8 | One node names an old round as the latest | Partly fixed ([438](bugs/438-an-old-round-as-the-latest.md)): `TestOneNodeCannotPassOffAnOlderRoundAsTheLatest`. Limit: the status is one node's word, so that it works when only one answers |
-| [237](bugs/237-stale-without-after.md) | An update that names no base may be stale | Open: no time |
+| [237](bugs/237-stale-without-after.md) | An update that names no base may be stale | Fixed: `named-base.txtar` |
 | [248](bugs/248-unrelated-initial-models.md) | Unrelated initial models are averaged | Open for plain `submit` ([the options](what-a-file-cannot-say.md)). Expected to fail: `test_unrelated_models_are_refused_though_no_bank_names_its_start` |
 | [286](bugs/286-a-trained-tensor-named-like-a-statistic.md) | Trained statistics are never averaged by the command | Open ([the options](what-a-file-cannot-say.md)). Expected to fail: `test_trained_statistics_of_a_whole_layer_are_averaged` |
 | [273](bugs/273-a-trained-mask-is-never-averaged.md) | A trained tensor that looks constant is never averaged | Partly fixed ([376](bugs/376-a-trained-mask-in-a-loop.md)): `test_a_trained_tensor_that_was_taken_for_a_mask_is_refused`. Open outside the training loops: no time |

@@ -40,7 +40,11 @@ The sum is still exactly that of the updates with receipts. A model of differenc
 - **Python.** `fetch` returns a subclass of `dict` that knows its round. A program may keep its first dictionary and copy later averages into it, which nothing can see. So the round counts only until this process fetches another for that kit.
   Marking the arrays instead was turned down: NumPy passes a subclass on through arithmetic, so a blend of two rounds would carry one of them.
 
-## What is left
+## The refusal, after all
 
-A fresh file with no metadata and no `--after` can be stale, and nothing can tell. Transformers and most other libraries drop metadata when they save, so in practice `--after` remains the way.
-Two procedures send an update with no base on purpose, after a spoiled round and after a restore. They now need `--ignore-metadata`.
+That left a fresh file with no metadata and no `--after`, which is what Transformers and most other libraries save. The warning stopped nothing, so the interface was changed, and the first option taken.
+
+- `--no-base` keeps the old behaviour for values that are no training, and for the two procedures after a spoiled round and a restore. It overrules neither the metadata nor an earlier call, since a script may give it always.
+- Round 1 needs neither flag, because nothing can have published before it.
+- The cluster is asked first. So a repeated call still gets `duplicate` with its receipt, and `round_closed` keeps its meaning.
+- Go's `Bank.Submit` stays the call with no base. Its caller has chosen it over `SubmitAfter`.

@@ -1,6 +1,6 @@
 # Bug 237: A stale update got a receipt when `--after` was left out
 
-Status: mended where a base can be known. A fresh file with no metadata and no `--after` is still taken on its caller's word, with a warning.
+Status: fixed.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ Only the flag could name a base, and the bank forgot what it had been told. A ca
 
 ## The fix
 
-See [the base of an update](../named-base.md).
+After round 1, the command and Python refuse an update that names no base, unless the caller says that it has none. That breaks scripts which gave neither. See [the base of an update](../named-base.md).
 
 ## The tests
 

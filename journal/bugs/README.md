@@ -244,7 +244,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [234](234-a-restore-lets-an-expelled-bank-back-in.md) | A restore lets an expelled bank back in | partly fixed |
 | [235](235-a-resume-beside-a-running-cluster.md) | A resume goes ahead beside a running cluster, or with a round that was used | mended |
 | [236](236-negative-variances-from-files.md) | Noise made running variances negative, and a real ResNet gave only NaN | mended |
-| [237](237-stale-without-after.md) | A stale update got a receipt when `--after` was left out | mended where a base can be known |
+| [237](237-stale-without-after.md) | A stale update got a receipt when `--after` was left out | fixed |
 | [238](238-tolerance-coarsened-in-silence.md) | A large bound coarsened the tolerance in silence | mended |
 | [239](239-a-parameter-named-like-a-statistic.md) | A parameter named like a running statistic is never averaged | mended |
 | [240](240-a-buffers-variance-turns-negative.md) | Noise or FedAdam makes a scaler's variance negative | mended |

@@ -232,12 +232,12 @@ def test_a_fetched_file_names_the_base_of_what_is_trained_from_it() -> None:
 
     with dev_up("c", "--banks=2", "--quorum=2", "--model=start"):
         for bank in 1, 2:
-            assert "no base was named" in submit(bank, 1, "start")
+            submit(bank, 1, "start")
         fetch(1, "first")
         train("first", "a", 1)
         assert "--after says 0" in submit(1, 2, "--after=0", "a", refusal="bad_update")
-        assert "no base" not in submit(1, 2, "--after=1", "a")
-        assert "no base" not in submit(2, 2, "a")  # It has fetched nothing itself.
+        submit(1, 2, "--after=1", "a")
+        submit(2, 2, "a")  # It has fetched nothing itself.
         fetch(2, "second")
 
         train("first", "stale", 2)
@@ -250,8 +250,8 @@ def test_a_fetched_file_names_the_base_of_what_is_trained_from_it() -> None:
         # Another federation's round says nothing here, and nor does another model's.
         for key in "sealedsum.federation", "sealedsum.model":
             save_file({"base": np.full(4, 4.0)}, "foreign", metadata_of("first") | {key: "other"})
-            refusal = "duplicate" if key == "sealedsum.model" else None
-            assert "no base was named" in submit(2, 3, "foreign", refusal=refusal)
+            assert "names no base" in submit(2, 3, "foreign", refusal="bad_update")
+        submit(2, 3, "--no-base", "foreign")
         fetch(3, "third")
     np.testing.assert_allclose(load_file("third")["base"], 3.5, atol=1e-4)
     assert metadata_of("third") == metadata_of("first") | {"sealedsum.round": "3"}
@@ -276,7 +276,9 @@ def test_a_fetched_dictionary_names_its_base_until_another_is_fetched() -> None:
         with pytest.raises(sealedsum.BadUpdate, match="from round 1, and --after says 2"):
             slow.submit(model, round=3, weight=1, after=2)
         model["w"][:] = slow.fetch().tensors["w"] + 0.5
-        slow.submit(model, round=3, weight=1, wait=PATIENCE_S)
+        with pytest.raises(sealedsum.BadUpdate, match="names no base"):
+            slow.submit(model, round=3, weight=1, wait=PATIENCE_S)
+        slow.submit(model, round=3, after=2, weight=1)
         np.testing.assert_allclose(slow.fetch(3, wait=PATIENCE_S).tensors["w"], 2.5, atol=1e-4)
 
 

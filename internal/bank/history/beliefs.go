@@ -27,6 +27,8 @@ type Origin struct {
 	Lag  uint64
 	// WasFetched says that a fetch wrote Base into a file, though perhaps with another state folder.
 	WasFetched bool
+	// IsUnsaid says of NoBase that the caller has not vouched for it, and may only have left the base out.
+	IsUnsaid bool `json:"-"`
 }
 
 // OriginOf returns the origin of an update for round n. It notes one that names a base, and otherwise returns
