@@ -1,5 +1,6 @@
 """A bank's privacy budget counts every step that it has ever taken."""
 
+import math
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -201,3 +202,36 @@ def test_noise_for_a_smaller_norm_than_rows_are_clipped_to_is_refused(
     optimizer.max_grad_norm *= 0.95  # as Opacus's schedulers do
     with pytest.raises(sealedsum.BadRequest, match="they are clipped to"):
         take_a_step()
+
+
+def test_adaptive_clipping_shows_no_more_of_a_row_than_is_paid_for(
+    bank: sealedsum.Bank, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The noise covers a row that moves the count of unclipped rows by a half, whatever the others are."""
+    budget = Budget.create(bank, epsilon=99, delta=DELTA)
+    monkeypatch.setattr(torch.special, "ndtri", torch.zeros_like)
+
+    def count_after(rows: torch.Tensor) -> float:
+        model = torch.nn.Linear(1, 1, bias=False)
+        _, optimizer, loader = PrivacyEngine().make_private(
+            module=model,
+            optimizer=torch.optim.SGD(model.parameters(), lr=0.1),
+            data_loader=DataLoader(TensorDataset(torch.ones(100, 1)), batch_size=10),
+            noise_multiplier=1,
+            max_grad_norm=1,
+            clipping="adaptive",
+            target_unclipped_quantile=0.5,
+            clipbound_learning_rate=1,
+            max_clipbound=9,
+            min_clipbound=0.1,
+            unclipped_num_std=1,
+        )
+        budget.batches(loader, optimizer, steps=1)
+        model(rows).mean().backward()
+        optimizer.step()
+        return -10 * math.log(optimizer.max_grad_norm)
+
+    clipped = torch.full((8, 1), 5.0)
+    for row, half in (0.1, 0.5), (5.0, -0.5):
+        more = count_after(torch.cat([clipped, torch.tensor([[row]])])) - count_after(clipped)
+        assert more == pytest.approx(half, abs=1e-4)
