@@ -22,6 +22,7 @@ from sealedsum._bank import Bank
 from sealedsum._carried import Report
 from sealedsum._job import Job
 from sealedsum._origin import Origin, OwnHead
+from sealedsum._rounds import LastRoundAbandoned
 from sealedsum._saves import Saves
 from sealedsum._storable import is_packed
 from sealedsum._waiting import Deadline, log
@@ -90,6 +91,7 @@ class SealedSumCallback(TrainerCallback):
             raise BadRequest("DeepSpeed would overwrite each average with its own weights: use FSDP2 or DDP")
         self._update_weight = _examples(kwargs["train_dataloader"]) if self._weight is None else self._weight
         self._is_due, self._saves_on_signal = False, getattr(args, "enable_jit_checkpoint", False)
+        self._is_given_up = False
         followed = [name for name in ("tensorboard", "mlflow") if name in (args.report_to or ())]
         folder = str(Path(args.output_dir or ".", "runs", "federation"))
         targets: list[str | Report] = [self._report_to] if self._report_to else [*followed]
@@ -185,7 +187,11 @@ class SealedSumCallback(TrainerCallback):
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
     ) -> None:
         self._job.end()
-        if self._is_over(state):
+        if self._is_given_up:
+            log.warning(
+                "the last round was abandoned, so the last steps of %s are only in its model", self.bank.name
+            )
+        elif self._is_over(state):
             log.warning(
                 "%s ends at step %d, since round %d has published. To go on, pass a later until_round",
                 *(self.bank.name, state.global_step, self._shared.round),
@@ -218,18 +224,23 @@ class SealedSumCallback(TrainerCallback):
         has_loss = self._losses and _carried.ROOM in self.bank.layout
         loss = {"loss": np.average(self._losses, weights=self._steps_of_losses)} if has_loss else {}
         last = self._shared.round
-        result = self._shared._round_of(
-            self._update_weight, loss | dict(self._metrics()), self._last_round, self._reports
-        )
+        self._shared.end_with(self._began + self._rounds)
+        try:
+            result = self._shared._round_of(
+                self._update_weight, loss | dict(self._metrics()), self._last_round, self._reports
+            )
+        except LastRoundAbandoned:
+            self._is_given_up = True
+            return
         self._note(state, result.metrics)
         if self._after_round is not None and self._shared.round > last:
             self._after_round(result)
             self._shared.save()
 
     def _is_over(self, state: TrainerState) -> bool:
-        """Whether the last round has published, and the steps that are left would reach another."""
+        """Whether the last round has ended, and the steps that are left would reach another."""
         has_published = self._shared.round >= self._last_round and not self._may_be_a_new_job
-        return has_published and state.global_step < self._rounds * self._every
+        return (has_published or self._is_given_up) and state.global_step < self._rounds * self._every
 
     def _note(self, state: TrainerState, averages: Mapping[str, float]) -> None:
         if self._shared.round > self._began + self._rounds:
@@ -281,6 +292,10 @@ class _Resumable(SharedBase):
         except (Expired, Abandoned):
             self._continues = False
         return self._continues
+
+    def end_with(self, round: int) -> None:
+        if self._ranks is None or self._ranks.leads:
+            self._member.rounds.last = round
 
     def is_overwritten(self) -> bool:
         return self._together(lambda: self._live.is_overwritten)

@@ -17,7 +17,7 @@ import sealedsum
 from sealedsum import Bank, CheckpointError
 from sealedsum.torch import shared_tensors
 from sealedsum.transformers import SealedSumCallback, _examples
-from support import PATIENCE_S
+from support import PATIENCE_S, command
 from test_trainer import HEAD, ROWS, base_of, make, trainer_for
 
 State = dict[str, torch.Tensor]
@@ -241,6 +241,16 @@ def test_an_update_that_is_late_for_the_last_round_goes_to_no_later_one(tmp_path
         bank, other = cluster.banks()
         train(bank, make(), tmp_path, Watcher(each=overtake), max_lag=1)
         assert bank.status().latest_published == 2
+
+
+def test_a_bank_that_had_not_sent_to_an_abandoned_last_round_ends_too(tmp_path: Path) -> None:
+    def abandon(step: int) -> None:
+        if step == 2:
+            command("round", "abandon", "--kit", cluster.operator_kit, "--round=1", "--reason=a test")
+
+    with sealedsum.local_cluster(base_of(make()), banks=1) as cluster:
+        train(bank := cluster.banks()[0], make(), tmp_path, Watcher(each=abandon), steps=3)
+        assert bank._last_receipt() == 0
 
 
 def test_the_weight_of_a_stream_is_that_of_all_ranks() -> None:
