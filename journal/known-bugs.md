@@ -129,10 +129,10 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K51 | A mistyped first round can be confirmed twice | Fixed: the authority keeps the higher number. `TestTheAuthorityGivesARoundToOneRestoreOnly` |
 | K102 | The list of nodes ignores an order that was put back | Fixed ([479](bugs/479-a-drain-that-was-called-off.md)): `TestTheListOfNodesFollowsAnOrderThatIsPutBack` |
 | K52 | A restore leaves out a silent node without saying so | Fixed: the plan names it. `lost-orders.txtar` |
-| [282](bugs/282-a-bank-of-only-an-added-model.md) | A bank of only an added model is refused | Open: no time |
 | K53 | A slow refusal after a restore, a slow proxy, and an upload that starts again | Fixed ([475](bugs/475-a-refusal-is-called-silence.md)): `TestACallThatGivesUpBeginsWithTheNodesReason`. The proxy costs only time. An upload that was not all encrypted starts again, which ends as §Q5 says |
 | K54 | Wrong advice in two cases, and values that stay `stale` | Partly fixed ([495](bugs/495-a-corrupt-format-number.md)): `TestACorruptFormatNumberPointsToTheEarlierIndexes`. The advice for a note of an override, and the `stale` values, are open: no time |
 | K55 | The index of bugs disagrees with their files | Fixed for 161, 229, 254, 255 and 277. Not every limit has a test |
+| [282](bugs/282-a-bank-of-only-an-added-model.md) | A bank of only an added model is refused | Open: it needs a new kind of member, which was not built. Expected to fail: `TestABankOfOnlyAnAddedModelCanLearnOfIt` |
 | [7a](bugs/07-evidence-of-a-loss.md) | Most voters get old disks, and the ledger goes back | Open: no time |
 | [7b](bugs/07-evidence-of-a-loss.md) | The same with two snapshots from before the cluster grew | Open: no time |
 | [183](bugs/183-a-voter-that-missed-an-override.md) | Voters that were named as gone return | Open: no time |

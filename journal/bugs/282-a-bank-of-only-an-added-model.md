@@ -13,3 +13,6 @@ The command does not do that by itself, because the bank can then read the first
 which the release allows. `TestEveryAverageIsRightThroughMixedChanges` met the refusal.
 
 **The test** is in `a-key-changes-only-what-it-changes.txtar`.
+
+**Why it is still open.** Nodes could let such a bank read only the first model's orders and mail. But a bank is revoked in the first model's chain, which refuses a name that is not on its roster.
+So the fix needs a new kind of member there, or it would let in a bank that cannot be expelled. That was not built. `TestABankOfOnlyAnAddedModelCanLearnOfIt` is expected to fail.
