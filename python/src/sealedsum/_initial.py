@@ -154,7 +154,11 @@ def _shards(path: Path) -> list[Path]:
         path = found[0]
     if not path.match(INDEX):
         return [path]
-    return [path.with_name(name) for name in sorted(set(json.loads(path.read_text())["weight_map"].values()))]
+    try:
+        index = json.loads(path.read_bytes())
+    except ValueError as error:
+        raise ValueError(f"{path.name} is not JSON, so save the model again: {error}") from error
+    return [path.with_name(name) for name in sorted(set(index["weight_map"].values()))]
 
 
 def _in_file(path: Path, data_start: int, name: str, fields: Mapping[str, Any]) -> LazyTensor:
