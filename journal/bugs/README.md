@@ -458,6 +458,12 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [447](447-a-false-start-is-kept.md) | A corrected start is replaced by the recorded one | partly fixed |
 | [448](448-flare-gets-a-value.md) | A FLARE server gets a value of a refused update | fixed |
 | [449](449-the-next-job-loses-a-round.md) | A job that follows another at once loses its first round | fixed |
+| [488](488-adaptive-clipping-is-undercharged.md) | Adaptive clipping shows more than the budget pays for | fixed |
+| [489](489-an-outage-fails-the-first-task.md) | An outage fails the first task that uses an added model | fixed |
+| [490](490-a-new-random-head-bars-a-bank.md) | After one failed task, a new random head bars its bank | fixed |
+| [491](491-sites-a-round-apart.md) | A job's second task is thrown away | fixed |
+| [492](492-metrics-never-return.md) | After one missed step, Flower's metrics never return | fixed |
+| [493](493-an-abandoned-last-round.md) | An abandoned last round leaves a Trainer waiting for ever | fixed |
 | [450](450-a-dead-flare-site-ends-the-job.md) | One dead FLARE site ends the job | partly fixed |
 | [451](451-a-full-disk-in-python.md) | A full disk gives a bare `OSError` in Python | fixed |
 | [452](452-a-schedule-shrinks-the-noise.md) | A schedule of the clipping norm shrinks the noise | fixed |

@@ -1,0 +1,15 @@
+# Bug 491: A job's second task is thrown away
+
+Status: fixed.
+
+**Found by** a second independent tester of the clients (`flower_next_job_loses_a_round`).
+
+**How it showed.** A job began while a round that three of four banks had sent to was open. Those three then trained twice for one round, and the server was shown their receipts twice.
+
+**The cause.** The fourth bank's first task went to the open round, and theirs to the next. The server then named the earlier round for all.
+
+**The fix.** If receipts are of different rounds, the server gives the sites that are behind one more task, whose metrics go to no sum. Having each site wait for its own round was turned down: they would stay apart for good, and their metrics with them.
+
+**The test** is `test_a_job_that_begins_in_an_open_round_loses_no_task`, with `test_flare_gives_one_more_task_to_a_site_that_is_a_round_behind`.
+
+**What it cost.** Such a job takes part in one more round of the federation than it has rounds of its own.

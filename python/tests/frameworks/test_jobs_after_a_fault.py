@@ -1,0 +1,97 @@
+"""One failed task, or one round that was left open, does not spoil the rest of a job."""
+
+import threading
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+from flwr.clientapp import ClientApp
+from nvflare.app_common.abstract.fl_model import FLModel
+from safetensors.numpy import save_file
+
+import sealedsum
+import sites
+from sealedsum import _metrics, _site
+from sealedsum.flare import RECEIPT, ReceiptAggregator
+from sealedsum.flower import SealedSumFedAvg, SealedSumMod
+from support import PATIENCE_S, command
+from test_flower_server_is_not_trusted import Grid
+
+BASE = {"base": np.zeros(4, np.float32)}
+
+
+def grid_of(cluster: sealedsum.LocalCluster, script: sites.Script, mod: Callable[[], SealedSumMod]) -> Grid:
+    """Each task has a mod of its own, as in a SuperNode."""
+    app = ClientApp(mods=[lambda *task: mod()(*task)])
+    app.train()(lambda message, context: sites._train(script, message, context))
+    return Grid(app, list(cluster.kits))
+
+
+def step(bank: int, model: sites.Model) -> tuple[sites.Model, int, sites.Model]:
+    return {name: array + 0.5 for name, array in model.items()}, 1, {"loss": 2.0}
+
+
+def test_a_failed_first_task_does_not_bar_a_bank_with_a_new_random_head() -> None:
+    faults = [OSError("the database is away")]
+
+    def script(bank: int, model: sites.Model) -> Any:
+        if bank == 1 and faults:
+            raise faults.pop()
+        return step(bank, model)
+
+    def mod() -> SealedSumMod:
+        head = {"head": np.random.default_rng().random(4, np.float32)}
+        return SealedSumMod(BASE | head, untied=True, restore_head=False, wait=PATIENCE_S)
+
+    with sealedsum.local_cluster(BASE, banks=2, quorum=1, deadline=0.1) as cluster:
+        (grid := grid_of(cluster, script, mod)).run(SealedSumFedAvg(fraction_evaluate=0), rounds=2)
+    assert sum("the task failed" in reply for reply in grid.seen) == 1
+
+
+def test_a_job_that_begins_in_an_open_round_loses_no_task(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(_site, "LOOK_AGAIN_S", PATIENCE_S)
+    with sealedsum.local_cluster(BASE, banks=2) as cluster:
+        cluster.banks()[0].submit(BASE, round=1, weight=1)
+        strategy = SealedSumFedAvg(fraction_evaluate=0)
+        grid_of(cluster, step, lambda: SealedSumMod(BASE, wait=PATIENCE_S)).run(strategy, rounds=2)
+    assert sorted(receipt.round for receipt in strategy.receipts) == [1, 2, 2, 3, 3]
+
+
+def test_flare_gives_one_more_task_to_a_site_that_is_a_round_behind() -> None:
+    def answer(site: str, round: int) -> FLModel:
+        receipt = {"round": round, "bank": f"bank of {site}", "weight": 1, "digest": ""}
+        return FLModel(params={RECEIPT: receipt}, meta={"client_name": site})
+
+    server = ReceiptAggregator()
+    server.info = print
+    for site, round in ("ahead", 2), ("behind", 1):
+        server.accept_model(answer(site, round))
+    assert server.level(lambda asked, _: [answer("behind", 2)] * (asked == ["behind"])) == 2
+
+
+def test_the_first_use_of_an_added_model_waits_out_an_outage(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(_site, "Bank", Mock(side_effect=[sealedsum.Unavailable("away"), bank := Mock()]))
+    context = Mock(node_config={"sealedsum-kit": "kit"})
+    assert SealedSumMod(BASE)._bank(context, "statistics") is bank
+
+
+def test_metrics_return_after_a_step_that_a_bank_missed(tmp_path: Path) -> None:
+    """The first bank's answer to that step is still in the open round, and it is always the slower one."""
+    both_have_begun = threading.Barrier(2)
+
+    def script(bank: int, model: sites.Model) -> Any:
+        both_have_begun.wait(PATIENCE_S)
+        if bank == 0:
+            slow.fetch(1, wait=PATIENCE_S)
+        return step(bank, model)
+
+    save_file(sealedsum.Statistics.layout(), tmp_path / "cells")
+    with sealedsum.local_cluster(BASE, banks=2) as cluster:
+        command("model", "add", "--kit", cluster.operator_kit, "statistics", tmp_path / "cells")
+        _metrics.send(slow := cluster.banks("statistics")[0], 1, {"loss": 1.0}, 1, PATIENCE_S, "that step")
+        grid = grid_of(cluster, script, lambda: SealedSumMod(BASE, statistics="statistics", wait=PATIENCE_S))
+        result = grid.run(SealedSumFedAvg(fraction_evaluate=0), rounds=2)
+    assert result.train_metrics_clientapp[2]["loss"] == pytest.approx(2)
