@@ -458,6 +458,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [447](447-a-false-start-is-kept.md) | A corrected start is replaced by the recorded one | partly fixed |
 | [448](448-flare-gets-a-value.md) | A FLARE server gets a value of a refused update | fixed |
 | [449](449-the-next-job-loses-a-round.md) | A job that follows another at once loses its first round | fixed |
+| [499](499-a-narrow-type-raises-the-sample-rate.md) | A default type of 16 bits draws more rows than the budget pays for | fixed |
 | [488](488-adaptive-clipping-is-undercharged.md) | Adaptive clipping shows more than the budget pays for | fixed |
 | [489](489-an-outage-fails-the-first-task.md) | An outage fails the first task that uses an added model | fixed |
 | [490](490-a-new-random-head-bars-a-bank.md) | After one failed task, a new random head bars its bank | fixed |

@@ -235,3 +235,21 @@ def test_adaptive_clipping_shows_no_more_of_a_row_than_is_paid_for(
     for row, half in (0.1, 0.5), (5.0, -0.5):
         more = count_after(torch.cat([clipped, torch.tensor([[row]])])) - count_after(clipped)
         assert more == pytest.approx(half, abs=1e-4)
+
+
+def test_a_default_type_of_16_bits_draws_no_more_rows_than_are_paid_for(bank: sealedsum.Bank) -> None:
+    model, rows = torch.nn.Linear(1, 1), TensorDataset(torch.ones(500_000, 1))
+    _, optimizer, loader = PrivacyEngine().make_private(
+        module=model,
+        optimizer=torch.optim.SGD(model.parameters(), lr=0.1),
+        data_loader=DataLoader(rows, batch_size=100),
+        noise_multiplier=1,
+        max_grad_norm=1,
+    )
+    batches = Budget.create(bank, epsilon=9, delta=DELTA).batches(loader, optimizer, steps=1)
+    torch.set_default_dtype(torch.bfloat16)
+    try:
+        (batch,) = next(batches)
+    finally:
+        torch.set_default_dtype(torch.float32)
+    assert len(batch) < 300
