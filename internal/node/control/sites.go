@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
@@ -56,6 +57,13 @@ func (c *Controller) noteSites(ctx context.Context, answers map[string]*api.Heal
 	c.sites.mu.Lock()
 	c.sites.answers = answers
 	c.sites.mu.Unlock()
+	cuts := map[string]time.Time{}
+	for _, zone := range silent {
+		if c.isCutFrom(zone) {
+			cuts[zone] = cmp.Or(c.View.CutZones()[zone], time.Now())
+		}
+	}
+	c.View.NoteCutZones(cuts)
 	if len(silent) > 1 && len(silent) == len(answers) {
 		silent = nil // It is this node that is cut off, and it must not draw banks to itself.
 	}

@@ -3,6 +3,7 @@ package view
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -28,3 +29,14 @@ func (v *View) NoteUnfitNeighbour(isUnfit bool) { v.unfitNeighbour.Store(isUnfit
 
 // HasUnfitNeighbour tells that to every model.
 func (v *View) HasUnfitNeighbour() bool { return cmp.Or(v.FirstModel, v).unfitNeighbour.Load() }
+
+// NoteCutZones replaces the silent zones that a third one reaches, each with the time since when that has been so.
+func (v *View) NoteCutZones(since map[string]time.Time) { v.cutZones.Store(&since) }
+
+// CutZones returns those, which the caller must not change.
+func (v *View) CutZones() map[string]time.Time {
+	if since := cmp.Or(v.FirstModel, v).cutZones.Load(); since != nil {
+		return *since
+	}
+	return nil
+}
