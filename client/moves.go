@@ -146,8 +146,10 @@ func (c *catchUp) openStates(
 	}
 	// A move from any other base would have the lost rounds in it, and those may be in the other banks' base already.
 	if refusal.Is(err, refusal.Abandoned) && from.Base > info.Previous {
-		return refusal.New(refusal.Stale, "the update was trained from round %d, which neither the cluster nor this "+
+		refused := refusal.New(refusal.Stale, "the update was trained from round %d, which neither the cluster nor this "+
 			"bank has any more; fetch round %d with --restored, and train from that", from.Base, info.Previous)
+		refused.LacksBase = true
+		return refused
 	}
 	v.current = v.start
 	if err == nil && info.Previous > from.Base {

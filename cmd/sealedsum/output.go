@@ -89,7 +89,10 @@ func printFailure(stdout, stderr io.Writer, asJSON bool, err error) {
 			json.Unmarshal(fields, &object)
 		}
 	}
-	object["error"], _ = json.Marshal(failure)
+	object["error"], _ = json.Marshal(struct {
+		*refusal.Error
+		LacksBase bool `json:"lacks_base,omitempty"`
+	}{failure, failure.LacksBase})
 	printJSON(stdout, object)
 }
 

@@ -505,4 +505,5 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [495](495-a-corrupt-format-number.md) | A backup whose format number is corrupt gets the wrong advice | fixed |
 | [496](496-recover-returns-with-two-voters.md) | `recover` returns while the ledger has only two voters | fixed |
 | [498](498-a-first-round-after-a-second-outage.md) | After another power cut, the same `--first-round` is refused | no bug |
+| [500](500-a-loop-lacks-a-lost-base.md) | A loop waits for good if it lacks the base of a lost round | fixed |
 | [501](501-a-cut-with-no-replica-in-the-third-site.md) | A cut between two sites stops the receipts, if a shard has no replica in the third | fixed |

@@ -97,6 +97,8 @@ type Error struct {
 	InDoubt bool `json:"in_doubt,omitempty"`
 	// SentTo is, with Terms, a round that may already have the same values. Only a bank's own client sets it.
 	SentTo uint64 `json:"sent_to,omitempty"`
+	// LacksBase says, with Stale, that a bank cannot measure a move from a lost round. No node can set it.
+	LacksBase bool `json:"-"`
 	// Ticket keeps the place of a bank that is told Overloaded while it waits to begin an upload.
 	// ProbeBytes then asks it for a probe of that size, by which the node measures its link.
 	Ticket     string `json:"ticket,omitempty"`

@@ -131,6 +131,8 @@ class Stale(SealedSumError):
     """A round has published since the one that this update was trained from. Train from the latest."""
 
     code = "stale"
+    lacks_base: bool = False
+    """Whether the cause is instead that a restore lost its base, and the bank has no copy of that."""
 
 
 class CheckpointError(SealedSumError):
@@ -154,6 +156,8 @@ def from_json(fields: dict[str, Any]) -> SealedSumError:
     error = kind(fields["message"])
     if not error.code:  # It has no class of its own.
         error.code, error.retry = fields["code"], bool(fields.get("retry"))
+    if isinstance(error, Stale):
+        error.lacks_base = bool(fields.get("lacks_base"))
     if isinstance(error, Duplicate):
         error.receipt = Receipt.from_json(fields["receipt"])
     return error

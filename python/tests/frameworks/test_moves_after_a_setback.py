@@ -1,5 +1,6 @@
-"""Bugs 323 and 328: loops that train on in a model of differences, after a restore or an abandoned round."""
+"""Bugs 323, 328 and 500: loops that train on with differences, after a restore or an abandoned round."""
 
+import shutil
 from pathlib import Path
 
 import pytest
@@ -32,6 +33,28 @@ def test_a_move_is_checked_against_the_lost_round_that_it_came_from(tmp_path: Pa
             start_and_train(bank, 0.011)
         start_and_train(bank, 0.004)
         assert bank.fetch().tensors["w"] == pytest.approx(0.516, abs=1e-4)
+
+
+@pytest.mark.parametrize("rounds_in_backup", [0, 1])
+def test_a_loop_without_the_lost_base_goes_back_to_the_backup(tmp_path: Path, rounds_in_backup: int) -> None:
+    with sealedsum.local_cluster(START, banks=1, max_weight=1, differences=True, step_bound=0.01) as cluster:
+        bank, model = cluster.banks()[0], torch.nn.ParameterDict({"w": START["w"].clone()})
+        start_and_train(bank, *[0.004] * rounds_in_backup)
+        command("backup", "--kit", cluster.operator_kit, "--out", tmp_path / "backup")
+        start_and_train(bank, 0.004, 0.004)
+        restore(cluster, tmp_path / "backup")
+        shutil.rmtree(bank.kit / "state" / "base")
+        shared = SharedBase(bank, model, shared="w")
+        shared.catch_up(wait=PATIENCE_S)
+        model["w"].data += 0.004
+        if rounds_in_backup:
+            assert shared.exchange(weight=1, wait=PATIENCE_S).receipt is None
+            assert model["w"].data.numpy() == pytest.approx(0.504, abs=1e-4)
+        else:
+            with pytest.raises(sealedsum.Stale, match="start the program again"):
+                shared.exchange(weight=1, wait=PATIENCE_S)
+        start_and_train(bank, 0.003)
+        assert bank.fetch().tensors["w"] == pytest.approx(0.503 + 0.004 * rounds_in_backup, abs=1e-4)
 
 
 def test_a_loop_goes_on_after_an_abandoned_round_under_a_tight_bound() -> None:
