@@ -27,7 +27,7 @@ const (
 	faultCost = 5 * time.Second
 	// owedFactor allows for the waits at other nodes, which this one does not see.
 	owedFactor = 2
-	// mostUploadsTold bounds an account. Banks in the queue do not count towards it.
+	// mostUploadsTold bounds an account.
 	mostUploadsTold = 1024
 )
 
@@ -108,6 +108,7 @@ func (b *debt) waitedBy(now time.Duration) lostTime {
 // account tells what round n owes the banks that it still awaits.
 func (d *debts) account(n round.Number, deadline, now time.Duration, isAwaited func(round.Bank) bool) *api.Account {
 	a := &api.Account{}
+	var queued []api.UploadAccount
 	d.update(n, func() {
 		a.SawDelay = d.faults.total > 0
 		if d.deaf.from < deadline {
@@ -130,11 +131,16 @@ func (d *debts) account(n round.Number, deadline, now time.Duration, isAwaited f
 			case !isAwaited(bank):
 			case b.shards == nil && u.IsAtWork || b.calls == 0 && b.waits > 0: // It has no pace.
 				a.Owed = max(a.Owed, owedFactor*max(u.Waited, u.Faults))
-			case (b.shards != nil || u.Waited > 0) && len(a.Uploads) < mostUploadsTold:
+				queued = append(queued, u)
+			case b.shards != nil || u.Waited+u.Faults > 0:
 				a.Uploads = append(a.Uploads, u)
 			}
 		}
 	})
+	if a.Owed < deadline { // They may have stood in another node's queue before.
+		a.Uploads = append(queued[:min(len(queued), mostUploadsTold/4)], a.Uploads...)
+	}
+	a.Uploads = a.Uploads[:min(len(a.Uploads), mostUploadsTold)]
 	return a
 }
 

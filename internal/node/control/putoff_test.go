@@ -69,6 +69,14 @@ func TestTimeThatTheClusterTakesDoesNotCountAgainstABank(t *testing.T) {
 		leave()
 		x.expectCloseAt(deadline + 5*second + goneAfter)
 	})
+	withAccounts(t, "a bank that moves to another queue", func(x *timed, bank round.Bank) {
+		x.passUntil(10 * second)
+		leave := x.queue(bank, 2)
+		x.passUntil(deadline + 5*second)
+		leave()
+		x.nodes[x.all[2]].KeepWaiting(1, bank)
+		x.expectCloseAt(2 * deadline)
+	})
 	withAccounts(t, "a short outage before the deadline", func(x *timed, _ round.Bank) {
 		x.away(cutOff, deadline-12*second, deadline-second, x.all...)
 		x.expectCloseAt(deadline - second + goneAfter)

@@ -12,7 +12,7 @@ type Account struct {
 	SawDelay bool `json:"saw_delay,omitempty"`
 	// Owed is for how long after its deadline the round should wait for banks that wait, or have sent no piece.
 	Owed time.Duration `json:"owed_ns,omitempty"`
-	// Uploads are the others that have no receipt yet.
+	// Uploads are those without a receipt of which other nodes may know more.
 	Uploads []UploadAccount `json:"uploads,omitempty"`
 }
 
