@@ -10,6 +10,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
+	"github.com/sealedsum/sealedsum/internal/shared/transport"
 )
 
 // The pause between attempts doubles up to a second. After that it is a part of the time that they have been failing
@@ -62,7 +63,9 @@ func (b *backoff) wait(ctx context.Context, failure error) error {
 		b.cause = failure
 	}
 	longest := min(max(b.env.Now().Sub(b.since)/pausesInOutage, timing.SlowRetry), longestPause)
-	if refusal.Is(b.refused, refusal.Overloaded) {
+	if errors.Is(failure, transport.ErrCrowded) {
+		b.pause, longest = max(b.pause, timing.SlowRetry), longestPause // Each attempt costs a connection to every node.
+	} else if refusal.Is(b.refused, refusal.Overloaded) {
 		longest = timing.SlowRetry // A node has made the bank wait already, or says how long it should.
 	}
 	b.pause = min(max(2*b.pause, timing.QuickRetry), longest)

@@ -1,5 +1,7 @@
 package daemon
 
+import "github.com/sealedsum/sealedsum/internal/shared/refusal"
+
 // connectionLimit leaves half of the files that the process may open to its disk, its ledger and its own calls.
 func (m *machine) connectionLimit() int {
 	files := openFilesLimit()
@@ -8,4 +10,14 @@ func (m *machine) connectionLimit() int {
 			"limit", files, "wanted", 2*maxConnections)
 	}
 	return int(min(files/2, maxConnections))
+}
+
+// noteTurnedAway is for a caller that got no handshake. It may have been a punctual bank of any model.
+func (m *machine) noteTurnedAway() {
+	m.metrics.Refused(refusal.Overloaded)
+	for _, md := range m.models.all() {
+		if md.node.View.Joined() {
+			md.node.Control.NoteCrowd()
+		}
+	}
 }

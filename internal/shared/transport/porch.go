@@ -178,7 +178,7 @@ func (p *porch) greet(socket net.Conn) {
 		return
 	}
 	_ = socket.SetReadDeadline(time.Time{})
-	endTurn, ok := p.await(hello[:n])
+	endTurn, ok := p.await(hello[:n], isPortNearlyFull(socket))
 	if !ok {
 		p.refused()
 		_ = socket.SetWriteDeadline(time.Now().Add(timing.SlowRetry))
@@ -195,12 +195,12 @@ func (p *porch) greet(socket net.Conn) {
 }
 
 // await looks for an errand anywhere in the start of a first message, since a mistake costs only time.
-func (p *porch) await(hello []byte) (endTurn func(), ok bool) {
+func (p *porch) await(hello []byte, isNearlyFull bool) (endTurn func(), ok bool) {
 	is := func(e Errand) bool { return bytes.Contains(hello, []byte(e)) }
 	if is(Peer) {
 		return func() {}, true
 	}
-	if is(Passerby) && (p.isCrowded.Load() || p.room() <= 0) {
+	if is(Passerby) && (isNearlyFull || p.isCrowded.Load() || p.room() <= 0) || is(Newcomer) && isNearlyFull {
 		return nil, false
 	}
 	ctx, cancel := context.WithTimeout(p.open, porchWait)
