@@ -1,6 +1,6 @@
 # A disk that hangs
 
-**Since then:** A disk that hangs only on reads [is noticed too](slow-nodes.md#smaller-decisions), and a node is marked down after 10 s.
+**Since then:** A disk that hangs only on reads [is noticed too](slow-nodes.md#smaller-decisions), and so is [one that hangs for some files](bugs/503-a-disk-hangs-for-one-file.md). A node is marked down after 10 s.
 
 ## The problem
 

@@ -18,8 +18,8 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [44](bugs/44-expelled-key.md) | A revocation and a new key abandon the open round | Fixed where no bank is known to hold the key: `a-serial-number-in-doubt.txtar`. Otherwise the round cannot go on without showing updates to the revoked bank |
 | [177](bugs/177-the-second-of-two-voters.md) | One of two voters loses its disk, which costs the open round | Fixed: `TestOneOfTwoVotersGoesOnWhenTheOtherHasLostItsDisk` |
 | [16](bugs/16-revocation-voids-partial-sums.md) | A sum has one signer left, and its pieces are gone | Open: no time |
-| K3 | Every copy of a sum is lost after its pieces were deleted | Open: no time |
-| K4 | A piece is corrupted on both disks before its receipt | Open: no time |
+| K3 | Every copy of a sum is lost after its pieces were deleted | Fixed for deleted reports: [504](bugs/504-deleted-reports-lose-a-sum.md). Three rotten disks are beyond the fault model |
+| K4 | A piece is corrupted on both disks before its receipt | Fixed by [the wait for three disks](three-disks.md): the third gets the piece only from a sound copy, and until then the bank has no receipt and sends it again (`TestABankThatWaitsSendsLostPiecesAgain`). While only two nodes work, it is bug 310 |
 | K97 | Every copy of the snapshot is lost, and no bank has its state | Limit: nothing is left to make it from, unless a backup has it |
 | K5 | Four of ten key holders lose their disks, or one gives a false sum | The first is a limit: six shares must reveal nothing. The second is open: no time |
 | [224](bugs/224-two-processes-on-one-data-folder.md) | Two processes share a data folder whose locks do not work | Open: no time |
@@ -75,9 +75,9 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [3](bugs/03-four-of-five.md) | After a power cut, four of five nodes wait for the fifth | Limit: a safe wait that the fault model states, since the four disks may be old |
 | [229](bugs/229-two-revocations-back-to-back.md) | Two voters are revoked by serial number, and the ledger stops | Fixed ([430](bugs/430-two-revocations-by-serial-number.md)): `TestAnySerialNumberMayBeAVoters` |
 | [213](bugs/213-a-database-that-is-cut-short.md) | A voter's database fails a read, and the node crashes or hangs | Open: no time |
-| K99 | A corrupt page crashes a running voter | Open: no time |
-| K100 | A node exits if its clock is past its certificate's end | Open: no time |
-| K101 | A disk that hangs only for reads is never marked down | Open: no time |
+| K99 | A corrupt page crashes a running voter | Open, for the reason of [213](bugs/213-a-database-that-is-cut-short.md): Go cannot survive a fault in one of etcd's goroutines |
+| K100 | A node exits if its clock is past its certificate's end | Fixed: [502](bugs/502-a-node-exits-for-a-passing-fault.md) |
+| K101 | A disk that hangs only for reads is never marked down | Fixed: [503](bugs/503-a-disk-hangs-for-one-file.md) |
 | K33 | A revocation beside a silent node makes the round wait | Limit: [a safe wait](departures.md#the-wait-that-stays) that the fault model states |
 | [272a](bugs/272-dead-nodes-still-count.md) | A damaged note and an absent node stop three nodes | Limit: a safe wait that the fault model states |
 | [146](bugs/146-uploads-used-up.md) | Eight failed uploads bar a bank from a screened round | Open: no time |
@@ -85,14 +85,14 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K34 | A member that is cut off from Raft holds up a cold start | Open: no time |
 | K35 | Five seeds with drains beside lost nodes stalled | Open: thought to be fixed, and the seeds no longer replay |
 | K36 | The ledger barely advances if an fsync takes a second | Open: no time |
-| K37 | A node exits when it cannot write its ledger | Open: no time |
+| K37 | A node exits when it cannot write its ledger | Fixed: [502](bugs/502-a-node-exits-for-a-passing-fault.md) |
 | [193](bugs/193-a-superseded-node-says-it-is-ready.md) | Two processes of one node void each other's acks | Open: no time |
 | K38 | A forged head stops the rounds even after the revocation | Limit: the fault model lets a compromised node stop the service |
 | K39 | A receipt that was never filed stops a round | Limit: as K38 |
 | [176](bugs/176-a-lost-manifest-stops-holders.md) | A lost last manifest stops a federation with key holders | A limit: it takes the loss of every copy, and a bank must not sign for a result that it has not checked |
 | [184](bugs/184-room-that-is-kept-stops-a-small-model.md) | One model fills the disks, and the others are refused | Open: no time |
 | [110](bugs/110-planned-disks-fill-in-slow-rounds.md) | A replica that never says what it holds lets pieces fill the disks | Open: [an attempt](bugs/420-a-cut-keeps-retired-pieces.md) is kept as a patch |
-| K40 | With no third replica, pieces stay for the whole round | Open: no time |
+| K40 | With no third replica, pieces stay for the whole round | A limit: a sum with two signers is void once either is revoked, so its pieces must stay. `plan` allows for them, and smaller disks go on once a third node is back (`TestARoundThatHasFilledTwoDisksGoesOnOnceTheThirdNodeIsBack`) |
 | [160](bugs/160-a-newcomer-cannot-start.md) | A bank that joins after a new key cannot get the base | Limit: people must decide to hand the base over. Open with FedAdam, which cannot take it |
 | [47b](bugs/47-chosen-base.md) | After a restore with key holders, banks are at different rounds | Limit: a sum over different bases could expose a bank, so the round waits |
 | [235](bugs/235-a-resume-beside-a-running-cluster.md) | A real restore that was meant as a rehearsal stops the true cluster | A limit: the true cluster cannot tell that bank's result from one that it has lost, so it must stop. `restore --rehearse` is safe |
@@ -185,7 +185,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K87 | A witness with a new disk misses a receipt | Open: no time |
 | K88 | Two origins at a founding, or two processes with one vote | Open: no time |
 | K89 | A bank with no download budget makes the ledger look slow | Open: no time |
-| K90 | A node that refuses a model keeps its shards | Open: no time |
+| K90 | A node that refuses a model keeps its shards | Fixed: [481](bugs/481-one-model-makes-a-node-unfit.md) |
 | K91 | A `publish` to two models did not end | Open: no time |
 | K92 | The voters' simulation acknowledges fewer writes | Open: no time |
 | K93 | Distant receipts, short key ids and old TLS sessions | Open: no time |

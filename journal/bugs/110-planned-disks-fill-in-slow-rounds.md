@@ -43,7 +43,7 @@ An independent check lost nothing, could not fill the disks with a dead node, an
 - **By reading.** A forged retirement or placement cannot make the first fix delete pieces from a disk that lacks the vouched result, and an old disk keeps them until it has fetched that. The banks keep their ciphertext meanwhile.
 
 With more than three nodes, no disk need have a whole result. A replica that stays up but never says what it holds then keeps the pieces on the others' disks, which was seen with four and six nodes.
-That can stop the rounds until it answers or is revoked. [One node can stop the service](../../SECURITY.md) in other ways too.
+That could stop the rounds, until [bug 420](420-a-cut-keeps-retired-pieces.md) was fixed.
 
 A second check looked for what could use up that test's 0.5 MB. Two writes of one piece are now one ([bug 125](125-a-piece-is-written-twice.md)).
 It played the test twice with the race detector on overloaded cores, and six times while it paused one or both of the nodes, for up to 4 s or up to 7 s, and 7 to 30 times in a run. All eight passed, three of them before that mend.

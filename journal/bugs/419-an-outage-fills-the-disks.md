@@ -1,13 +1,30 @@
 # Bug 419: A site that is away fills the disks for good
 
-Status: partly fixed.
+Status: fixed.
 
 An independent tester of storage found it (storage 1).
 
 A lost site's results moved to the others, and took the room of the open round. Each full node was marked down, which moved its results onto the next. Only a publication frees room, so the rounds never came back.
 
-A moved result now leaves room for the open round's sums and eight banks' pieces. Retired rounds stay on a node that is only full. `plan` allows for a lost site's placement, and for the file's retention.
+## The fix
 
-The tester's script passed once with a further change, in which a former replica deletes a result once three others say that they hold it. That is not in the product: the simulation's check of deletions refused the change that had it, and there was no time to settle which is right. [The patch](../deleting-moved-results.patch) has it. The script has not been run without it.
+- A moved result leaves room for the open round's sums and eight banks' pieces.
+- Retired rounds stay on a node that is only full.
+- `plan` allows for a lost site's placement, and for the file's retention.
+- While some nodes of a returning site are still down, the others get only their own share of each retired round. The first used to get twice that.
+- A former replica deletes a result once three others say that they hold it, and one has sent it back.
 
-The test is `TestARetiredRoundStaysOnANodeThatIsOnlyFull`. The cost is that on tight disks an old result may stay on two of them. The first node of a returning site still gets twice its share.
+The simulation refused a first form of that deletion. Its check said that no result may go before its round does, which was the design until then, so it refused every such deletion whatever the evidence.
+It now allows one only at a former replica of a retired round, while three other disks have the result or lost it to a fault.
+
+The deletion had two faults of its own, found by reading. It rested on the three nodes' word alone, though each speaks of its last read. And a forged record of the round could name other files than the manifest does,
+so that two nodes could each delete on the other's word.
+
+## The tests
+
+`TestARetiredRoundStaysOnANodeThatIsOnlyFull`, `TestAResultThatHasMovedIsDeletedOnlyWithTheEvidence` and `TestEachNodeOfASiteThatReturnsGetsItsOwnShareOfARetiredRound`.
+
+## The cost
+
+On tight disks an old result may stay on two of them. A result that moves crosses the network once more, and leaves no fourth copy behind.
+While a node of a returning site stays down and is not drained, its share of the retired rounds stays in the other two sites.

@@ -426,8 +426,8 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [416](416-a-list-that-begins-with-a-scalar.md) | A list that begins with a scalar is not taken as a tree | fixed |
 | [417](417-brackets-in-the-state-path.md) | Brackets in the state folder's path keep every average | fixed |
 | [418](418-the-largest-retention.md) | The largest retention crashes every node | fixed |
-| [419](419-an-outage-fills-the-disks.md) | A site that is away fills the disks for good | partly fixed |
-| [420](420-a-cut-keeps-retired-pieces.md) | A cut between two sites keeps retired pieces | open |
+| [419](419-an-outage-fills-the-disks.md) | A site that is away fills the disks for good | fixed |
+| [420](420-a-cut-keeps-retired-pieces.md) | A cut between two sites keeps retired pieces | fixed |
 | [421](421-busy-holders-are-taken-for-absent.md) | Busy key holders are taken for absent | fixed |
 | [422](422-a-full-link-into-the-cluster.md) | Behind one full link, no bank gets a receipt in time | fixed |
 | [423](423-saturated-nodes-leave-banks-out.md) | Saturated or killed nodes leave punctual banks out | fixed |
@@ -495,6 +495,10 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [475](475-a-refusal-is-called-silence.md) | A call says that the cluster did not answer, though it had said why not | fixed |
 | [476](476-a-bank-holds-a-quarter.md) | A bank that stops reading holds a quarter of the memory for downloads | fixed |
 | [480](480-a-checkpoint-takes-an-updates-room.md) | A checkpoint takes the room of an update | fixed |
+| [481](481-one-model-makes-a-node-unfit.md) | A node with no room for one model keeps its shards, or becomes unfit for all | fixed |
+| [502](502-a-node-exits-for-a-passing-fault.md) | A node exits for a fault that passes | fixed |
+| [503](503-a-disk-hangs-for-one-file.md) | A disk that hangs for one file is never marked down | fixed |
+| [504](504-deleted-reports-lose-a-sum.md) | Deleted reports and a restart lose a sum whose pieces are gone | fixed |
 | [482](482-one-write-hangs.md) | A write that hangs, while the probe of the disk works, stops the rounds | fixed |
 | [483](483-a-long-replace-after-stops-receipts.md) | With a long `replace_after`, two dead nodes stop all receipts | fixed |
 | [484](484-a-long-replace-after-stops-a-drain.md) | With a long `replace_after`, a dead node cannot be drained | fixed |

@@ -170,10 +170,26 @@ func (o *oracle) checkDeletion(m *machine, name string, old *content, calledAt t
 		return other != name && (durable == nil || !slices.Equal(durable.data, c.data))
 	})
 	for _, it := range old.items {
-		if o.isNeeded(it) && !left.holds(it.hash) && !o.isSuperseded(it, left, calledAt) {
+		if o.isNeeded(it) && !left.holds(it.hash) && !o.isSuperseded(it, left, calledAt) && !o.hasMoved(it, m) {
 			o.w.violate("deleted what is needed: %s removed %s, with a %s of round %d", m.name, name, it.kind, it.round)
 		}
 	}
+}
+
+// hasMoved says whether a node may delete a result: it was replaced in a retired round, and three other nodes have
+// the result, or had it until a fault. A copy that its node has deleted does not count.
+func (o *oracle) hasMoved(it *item, from *machine) bool {
+	r := o.state.Rounds[it.round]
+	if it.kind != aResult || r.Phase != round.Retired || !slices.Contains(r.Former, from.record.Name) {
+		return false
+	}
+	copies := 0
+	for _, m := range o.w.machines {
+		if _, struck := m.drive.destroyed[it.hash]; m != from && (struck || m.drive.keeps(it.hash)) {
+			copies++
+		}
+	}
+	return copies >= round.Replicas
 }
 
 // isIrreplaceable says whether a drive has the last copy of something that the

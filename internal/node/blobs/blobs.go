@@ -111,8 +111,12 @@ type Store struct {
 	repairs     atomic.Int64
 	sumsRoom    atomic.Pointer[sumsRoom]
 	sumBytes    atomic.Pointer[sumsRoom]
+	// atQuota is since when files have been refused for the quota, with no piece stored in between.
+	atQuota atomic.Pointer[time.Time]
 	// clearing is the round whose pieces Run is deleting before its retirement, or 0.
 	clearing atomic.Uint64
+	// shedding lists the results that shedResults is about to delete.
+	shedding atomic.Pointer[[]File]
 	// cleared says how many receipts' pieces DeleteCoveredPieces has deleted in each shard of the open round.
 	cleared map[round.GroupShard]int
 }

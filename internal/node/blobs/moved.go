@@ -1,9 +1,20 @@
 package blobs
 
-import "github.com/sealedsum/sealedsum/internal/shared/round"
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
 
 // When nodes leave and return, the results of retired rounds move. Nothing frees room but a publication, so
-// they must not take what the open round needs. journal/bugs/419 has the reasons.
+// they must not take what the open round needs, nor pile up where they have been. journal/bugs/419 has the reasons.
 
 // banksBetweenSums is how many banks' pieces a node may have to hold before a sum takes their place.
 const banksBetweenSums = 8
@@ -17,5 +28,83 @@ func (s *Store) hasRoomToTakeOver(f File) bool {
 	}
 	pieceBytes, _ := newest.BytesAt(s.self)
 	kept := RoomForSums(newest, s.self) + int64(min(newest.Banks, banksBetweenSums))*int64(pieceBytes)
-	return s.disk.Free()-int64(r.Span(f.Index).Count*r.Params.SumBytes()) >= kept
+	return s.fits(int64(r.Span(f.Index).Count*r.Params.SumBytes()), s.disk.Free()-kept)
+}
+
+// shedResults deletes the results that have moved to other nodes, until ctx ends.
+func (s *Store) shedResults(ctx context.Context) {
+	shedAt := map[round.Number]int64{} // the revision of a round's record, by which nothing is left to delete
+	for pause := timing.SlowRetry; ctx.Err() == nil; {
+		state, headChanged := s.view.Head()
+		maps.DeleteFunc(shedAt, func(n round.Number, _ int64) bool { return state.Rounds[n] == nil })
+		// A draining node keeps all, in case the others find rot when they read their files again.
+		me, _ := state.Node(s.self)
+		for _, r := range state.SortedRounds() {
+			revision, wasShed := shedAt[r.Number]
+			hasMoved := r.Phase == round.Retired && slices.Contains(r.Former, s.self) && (!wasShed || revision != r.Revision)
+			if hasMoved && !me.Draining && s.shed(ctx, state, r) {
+				shedAt[r.Number] = r.Revision
+			}
+		}
+		clock.Sleep(ctx, timing.SlowRetry)
+		clock.Await(ctx, headChanged, nil, pause)
+		pause = min(2*pause, timing.Idle)
+		if isOver(ctx, headChanged) {
+			pause = timing.Retry
+		}
+	}
+}
+
+// shed deletes each shard of a round's result that is no longer this node's, if three others say that they hold it,
+// and one of them has sent it back. Their word rests on their last reads, and all may have rotted since.
+// It reports whether none is left.
+func (s *Store) shed(ctx context.Context, state *rules.State, r *round.Round) (isDone bool) {
+	folder := roundFolder(r.Number) + "/" + result
+	names, err := s.disk.List(folder)
+	var shards []int
+	var files []File
+	for index, replicas := range r.ResultReplicas {
+		if !replicas.Has(s.self) && slices.Contains(names, strconv.Itoa(index)) {
+			shards, files = append(shards, index), append(files, s.resultFilesOf(r, index)...)
+		}
+	}
+	if len(shards) == 0 {
+		return err == nil
+	}
+	// It stops answering for these before it asks, so no two nodes can each delete on the other's word.
+	s.shedding.Store(&files)
+	defer s.shedding.Store(nil)
+	// The ledger's record names those files, and a forged one could name others.
+	if vouched, _ := s.vouchedResults(ctx, state, r.Number); !slices.Equal(vouched, r.Results) {
+		return false
+	}
+	copies, isDone := s.countCopies(ctx, state, r), true
+	for _, index := range shards {
+		isOfShard := func(f File) bool { return f.kind == result && f.Shard == Shard{r.Number, index} }
+		if index >= len(copies) || copies[index] < round.Replicas || !s.isSentBack(ctx, r, index) ||
+			s.inventory.forget(isOfShard)[r.Number] {
+			isDone = false
+			continue
+		}
+		if err := s.disk.Remove(fmt.Sprintf("%s/%d", folder, index)); err != nil {
+			s.log.Warn("cannot delete a result that has moved", "error", err)
+			isDone = false
+		}
+		for _, f := range s.resultFilesOf(r, index) {
+			s.inventory.update(f, (*entry).markFailed) // so that no read which began earlier shows it to be sound
+		}
+		s.damageFound.Raise() // It may have moved back.
+	}
+	return isDone
+}
+
+// isSentBack reads a shard's sum from one of its replicas. The aggregate can be made from that.
+func (s *Store) isSentBack(ctx context.Context, r *round.Round, index int) bool {
+	_, err := s.FetchFrom(ctx, Shard{r.Number, index}.Result(r.Results[index].Sum), r.ResultReplicas[index][:])
+	return err == nil
+}
+
+func (s *Store) isShedding(f File) bool {
+	files := s.shedding.Load()
+	return files != nil && slices.Contains(*files, f)
 }

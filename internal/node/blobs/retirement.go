@@ -30,6 +30,8 @@ type retirements struct {
 type retirement struct {
 	isProven bool
 	askedAt  time.Time
+	// copies is what countCopies gave.
+	copies []int
 }
 
 // HeldResults gives another node the hashes of the sums and aggregates of a round that are sound on this disk.
@@ -37,7 +39,7 @@ func (s *Store) HeldResults(n round.Number) []round.Hash {
 	held, r := []round.Hash{}, s.state().Rounds[n]
 	for index := 0; r != nil && index < r.Shards(); index++ {
 		for _, f := range s.resultFilesOf(r, index) {
-			if s.Holds(f) {
+			if !s.isShedding(f) && s.Holds(f) {
 				held = append(held, f.hash)
 			}
 		}
@@ -61,11 +63,12 @@ func (s *Store) IsOver(ctx context.Context, state *rules.State, n round.Number) 
 		return r.Phase == round.Retired && last.isProven
 	}
 	return await(ctx, all.asking.DoChan(fmt.Sprint(n), func() (any, error) {
-		isProven := s.hasThreeCopies(context.WithoutCancel(ctx), state, r)
+		copies := s.countCopies(context.WithoutCancel(ctx), state, r)
+		isProven := len(copies) > 0 && slices.Min(copies) >= round.Replicas
 		all.mu.Lock()
 		defer all.mu.Unlock()
 		maps.DeleteFunc(all.rounds, func(other round.Number, _ retirement) bool { return state.Rounds[other] == nil })
-		all.rounds[n] = retirement{isProven, time.Now()}
+		all.rounds[n] = retirement{isProven, time.Now(), copies}
 		return isProven, nil
 	}))
 }
@@ -87,16 +90,36 @@ func await(ctx context.Context, answer <-chan singleflight.Result) bool {
 	}
 }
 
-// hasThreeCopies reports whether, for each result that two nodes have vouched for, three say that they hold it.
-func (s *Store) hasThreeCopies(ctx context.Context, state *rules.State, r *round.Round) bool {
+// arePiecesSpare reports whether a retired round's pieces may go although IsOver has not heard from every replica,
+// as when one has died or is beyond a cut. The disk would fill otherwise. Each shard's result must be on this disk,
+// or on two others by their own word, and on three others if it should be here.
+func (s *Store) arePiecesSpare(state *rules.State, r *round.Round) bool {
+	s.retirements.mu.Lock()
+	copies := s.retirements.rounds[r.Number].copies
+	s.retirements.mu.Unlock()
+	results, isVouchedFor := s.vouchedResults(context.Background(), state, r.Number)
+	own := r.ShardsOf(s.self)
+	for index, result := range results {
+		needed := round.VouchersNeeded
+		if slices.Contains(own, index) {
+			needed = round.Replicas
+		}
+		isLacking := slices.ContainsFunc(Shard{r.Number, index}.resultFiles(result), func(f File) bool { return !s.Holds(f) })
+		if isLacking && (index >= len(copies) || copies[index] < needed) {
+			return false
+		}
+	}
+	return isVouchedFor
+}
+
+// countCopies returns, for each shard, how many nodes say that they hold the result that two have vouched for.
+// It returns nil if it cannot find their vouchers.
+func (s *Store) countCopies(ctx context.Context, state *rules.State, r *round.Round) (copies []int) {
 	results, isVouchedFor := s.vouchedResults(ctx, state, r.Number)
 	if !isVouchedFor {
-		return false
+		return nil
 	}
-	lacking := map[round.Hash]int{}
-	for _, result := range results {
-		lacking[result.Sum], lacking[result.Aggregate] = round.Replicas, round.Replicas
-	}
+	holders := map[round.Hash]int{}
 	nodes := slices.DeleteFunc(slices.Clone(state.Nodes), func(node round.Node) bool {
 		return len(r.ShardsOf(node.Name)) == 0 || state.Revoked.Has(round.RevocationOfNode(node.Name))
 	})
@@ -110,14 +133,16 @@ func (s *Store) hasThreeCopies(ctx context.Context, state *rules.State, r *round
 	}) {
 		counted := map[round.Hash]bool{}
 		for _, hash := range answer.Value {
-			if answer.Err == nil && lacking[hash] > 0 && !counted[hash] {
+			if answer.Err == nil && !counted[hash] {
 				counted[hash] = true
-				lacking[hash]--
+				holders[hash]++
 			}
 		}
 	}
-	maps.DeleteFunc(lacking, func(_ round.Hash, copies int) bool { return copies == 0 })
-	return len(lacking) == 0
+	for _, result := range results {
+		copies = append(copies, min(holders[result.Sum], holders[result.Aggregate]))
+	}
+	return copies
 }
 
 // vouchedResults reads a round's manifest, and leaves the cache to those that banks ask for.

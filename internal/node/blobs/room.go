@@ -17,30 +17,28 @@ func (s *Store) CheckRoom(bytes int) error {
 		_ = s.disk.write(probeFile, nil) // It fails, and notes why.
 		return refusal.New(refusal.Overloaded, "%s cannot reach its disk; try another node", s.self)
 	}
-	if room-kept >= int64(bytes) && s.isWithinQuota(int64(bytes), room-kept) {
+	if s.fits(int64(bytes), room-kept) {
 		return nil
 	}
-	kept = s.RoomForSumsToCome(s.state().Current())
+	state := s.state()
+	kept = s.RoomForSumsToCome(state.Current())
 	free := max(room-kept, 0)
 	// A model that has used up its quota does not make the node unfit for the others.
 	if free >= int64(min(bytes, maxProbeBytes)) && !s.isWithinQuota(int64(bytes), free) {
-		return refusal.New(refusal.Overloaded, "this model has used up its quota of the disk of %s; try another node", s.self)
+		return s.refuseForQuota(state.Newest)
 	}
 	if free >= int64(bytes) {
 		return nil
 	}
 	// Nor does one whose sums would not fit. Only its own shards move.
-	state := s.state()
-	if hasOthers := state.Model != "" || len(state.Models) > 0; hasOthers && room >= int64(min(bytes, maxProbeBytes)) {
-		select {
-		case s.Cramped <- state.Newest:
-		default:
-		}
-		return refusal.New(refusal.Overloaded, "the disk of %s has no room for this model's sums; try another node", s.self)
+	if sharesDisk(state) && room >= int64(min(bytes, maxProbeBytes)) {
+		return s.refuseAsCramped(state.Newest)
 	}
 	s.disk.noteWrite(store.ErrFull, bytes+int(kept))
 	return refusal.New(refusal.Overloaded, "the disk of %s is full; try another node", s.self)
 }
+
+func (s *Store) fits(bytes, free int64) bool { return free >= bytes && s.isWithinQuota(bytes, free) }
 
 func (s *Store) isWithinQuota(bytes, free int64) bool {
 	return s.disk.mayStore == nil || s.disk.mayStore(bytes, free)
@@ -55,6 +53,7 @@ func (s *Store) holdRoom(bytes int) (release func(), err error) {
 		release()
 		return nil, refusal.New(refusal.Overloaded, "the disk of %s is full; try another node", s.self)
 	}
+	s.atQuota.Store(nil)
 	return release, nil
 }
 

@@ -2,6 +2,8 @@ package control
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
@@ -11,8 +13,24 @@ import (
 // reportCramped gives up this node's shards of a round whose pieces it has refused for lack of room.
 // If that fails, the next refusal brings it back here.
 func (c *Controller) reportCramped(ctx context.Context) {
+	var recheck <-chan time.Time
 	for {
+		state, headChanged := c.View.Head()
+		r := state.Current()
+		// If no node could take its shards, receipts do not wait for this one. They must again once it has room.
+		isExcused := r != nil && slices.Contains(r.Cramped, c.self) && r.Involves(c.self)
+		if isExcused && recheck == nil {
+			recheck = time.After(timing.SlowRetry)
+		}
 		select {
+		case <-headChanged:
+		case <-recheck:
+			recheck = nil
+			if isExcused && c.Blobs.HasRoomFor(r) {
+				_, _ = c.View.Attempt(ctx, "take up a round's shards again", func(s *rules.State) (*rules.Change, error) {
+					return s.MarkRoomy(r.Number, c.self), nil // If that fails, the mark brings it back here.
+				})
+			}
 		case <-ctx.Done():
 			return
 		case n := <-c.Blobs.Cramped:

@@ -24,7 +24,7 @@ func (s *Service) Held(ctx context.Context, n round.Number, q api.CopiesQuestion
 	s.View.Ledger.Activity().Note() // An idle node's view may be too old.
 	s.awaitOwn(ctx, n, q)
 	state, _ := s.View.State()
-	if state.HasNoThirdDisk() {
+	if state.HasNoThirdDisk(state.Rounds[n]) {
 		// A node that was marked down may be back.
 		var err error
 		state, err = s.View.Fresh(ctx)
@@ -91,7 +91,7 @@ func (s *Service) canRead(ctx context.Context, f blobs.File) bool {
 // look also returns a file for each shard that it lists.
 func (s *Service) look(state *rules.State, n round.Number, q api.CopiesQuestion) (held *api.Held, files []blobs.File) {
 	held = &api.Held{
-		Node: s.View.Self.Name, Incarnation: s.View.Incarnation(), NoThird: state.HasNoThirdDisk(),
+		Node: s.View.Self.Name, Incarnation: s.View.Incarnation(), NoThird: state.HasNoThirdDisk(state.Rounds[n]),
 		IsOver: isOver(state, n), IsLacking: len(s.Fold.Lacking(n, q.Bank)) > 0,
 	}
 	r := state.Rounds[n]

@@ -438,3 +438,54 @@ func playBesideAModelThatFillsTheDisks(t *testing.T, thirdNodeReturns bool) {
 		must.Get(small[0].Fetch(ctx, n, clustertest.Patience))
 	}
 }
+
+func TestANodeWithNoRoomForOneModelHoldsUpNeitherThatNorTheOthers(t *testing.T) {
+	if ranWithOwnMounts(t) {
+		return
+	}
+	const banks, parameters, roomy = 4, 300_000, 50e6
+	x := onSmallDisks(t, banks, banks, roomy, roomy, 3e6)
+	ctx, large := clustertest.Context(t), x.addModel("large", parameters)
+	for n := uint64(1); n <= 2; n++ {
+		for _, bank := range large {
+			for x.forLackOfRoom(ctx, func() error {
+				_, err := bank.Submit(ctx, n, 1, make([]float32, parameters))
+				return err
+			}) != nil {
+				t.Log("the bank's patience has ended at the small disk")
+			}
+		}
+		must.Get(large[0].Fetch(ctx, n, clustertest.Patience))
+	}
+	if err := x.Nodes()[2].Ready(ctx); strings.Contains(fmt.Sprint(err), "cannot write") {
+		t.Fatalf("node-3 has room for the small model, but: %v", err)
+	}
+	x.play(1)
+}
+
+func TestARoundThatHasFilledTwoDisksGoesOnOnceTheThirdNodeIsBack(t *testing.T) {
+	if ranWithOwnMounts(t) {
+		return
+	}
+	const banks = 12
+	updateBytes, _ := planned(t, banks, banks)
+	x := onSmallDisks(t, banks, banks, 14*updateBytes, 14*updateBytes, 14*updateBytes)
+	ctx, submitted := clustertest.Context(t), make(chan error, 1)
+	x.keepPieces()
+	go func() {
+		var err error
+		for _, bank := range x.banks {
+			err = errors.Join(err, x.submit(ctx, bank, 1))
+		}
+		submitted <- err
+	}()
+	for !strings.Contains(fmt.Sprint(x.Nodes()[0].Ready(ctx), x.Nodes()[1].Ready(ctx)), "the disk is full") {
+		if !clock.Sleep(ctx, timing.Retry) {
+			t.Fatal("the disks have the wrong size for this test: they never filled")
+		}
+	}
+	time.Sleep(5 * time.Second) // It must also go on if the full nodes have been marked down by then.
+	must.Do(x.Start(ctx, "node-3"))
+	must.Do(<-submitted)
+	x.wantAverage(1, x.banks)
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
@@ -73,5 +74,13 @@ func (s *Service) retryCalls(ctx context.Context) {
 			s.noteFailedFetch(ctx, *names)
 		}
 		clock.Sleep(ctx, timing.ProbeEvery)
+	}
+}
+
+// awaitDiskRoom holds up a step that was refused room on the disk, so that nothing is fetched or added only to be
+// refused again.
+func (s *Service) awaitDiskRoom(ctx context.Context, n round.Number, err error) {
+	for refusal.Is(err, refusal.Overloaded) && clock.Sleep(ctx, timing.SlowRetry) {
+		err = s.Files.CheckRoomForSums(n, 0)
 	}
 }

@@ -13,7 +13,29 @@ import (
 // A shard loses one replica at most, and the other two stay. No node gets more than twice the mean number of
 // shards, so the first node of a zone to come back leaves some for the others.
 func Spread(h *round.Head, placements ...[]round.ReplicaSet) (_ [][]round.ReplicaSet, left []round.NodeName) {
-	s := newSpreader(h, slices.Concat(placements...))
+	return newSpreader(h, slices.Concat(placements...)).spreadAll(placements)
+}
+
+// SpreadRetired is Spread for a retired round. Those are most of a disk, and are in no hurry.
+// So while some nodes of a zone are still down, the others get only their own share.
+func SpreadRetired(h *round.Head, placements ...[]round.ReplicaSet) (_ [][]round.ReplicaSet, left []round.NodeName) {
+	sets := slices.Concat(placements...)
+	s, size := newSpreader(h, sets), map[string]int{}
+	staying := withoutVoters(slices.DeleteFunc(slices.Clone(h.Nodes), func(n round.Node) bool { return n.Draining }))
+	for _, n := range staying {
+		size[n.Zone]++
+	}
+	for _, n := range staying {
+		for _, name := range s.idle[n.Zone] {
+			if n.Down {
+				s.share[name] = min((len(sets)+size[n.Zone]-1)/size[n.Zone], s.mostShards)
+			}
+		}
+	}
+	return s.spreadAll(placements)
+}
+
+func (s *spreader) spreadAll(placements [][]round.ReplicaSet) (_ [][]round.ReplicaSet, left []round.NodeName) {
 	if len(s.idle) == 0 {
 		return placements, nil
 	}
@@ -37,11 +59,14 @@ type spreader struct {
 	// shards counts each node's, and active those of which it takes pieces.
 	shards, active map[round.NodeName]int
 	mostShards     int
+	// share replaces mostShards for some nodes.
+	share map[round.NodeName]int
 }
 
 func newSpreader(h *round.Head, sets []round.ReplicaSet) *spreader {
 	s := &spreader{
 		head: h, idle: map[string][]round.NodeName{}, shards: map[round.NodeName]int{}, active: map[round.NodeName]int{},
+		share: map[round.NodeName]int{},
 	}
 	if !slices.ContainsFunc(h.Nodes, func(n round.Node) bool { return n.Zone != h.Nodes[0].Zone }) {
 		return s
@@ -90,7 +115,9 @@ func (s *spreader) spread(replicas *round.ReplicaSet, group, groups int) (round.
 			candidates = append(candidates, idle[first:max((group+1)*len(idle)/groups, first+1)]...)
 		}
 	}
-	candidates = slices.DeleteFunc(candidates, func(name round.NodeName) bool { return s.shards[name] >= s.mostShards })
+	candidates = slices.DeleteFunc(candidates, func(name round.NodeName) bool {
+		return s.shards[name] >= cmp.Or(s.share[name], s.mostShards)
+	})
 	if len(candidates) == 0 {
 		return "", false
 	}

@@ -7,16 +7,9 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// HasNoThirdDisk reports whether fewer than three nodes work. One that is slow or draining still does.
-func (s *State) HasNoThirdDisk() bool {
-	working := 0
-	for _, node := range s.Nodes {
-		if !node.Down {
-			working++
-		}
-	}
-	return working < round.Replicas
-}
+// HasNoThirdDisk reports whether fewer than three nodes work for a round, which may be nil.
+// One that is slow or draining still does.
+func (s *State) HasNoThirdDisk(r *round.Round) bool { return s.workingFor(r, "") < round.Replicas }
 
 // IsSameRun reports whether a node has not restarted since it said something. If it has, its disk may be another.
 func (s *State) IsSameRun(name round.NodeName, incarnation uint64) bool {
@@ -26,10 +19,10 @@ func (s *State) IsSameRun(name round.NodeName, incarnation uint64) bool {
 
 // awaitedOf applies [round.OnEnoughDisks] to the replicas that hold something. If they are too few, it names another.
 func (s *State) awaitedOf(
-	replicas round.ReplicaSet, holds func(round.NodeName) bool,
+	r *round.Round, replicas round.ReplicaSet, holds func(round.NodeName) bool,
 ) (awaited round.NodeName, isAwaited bool) {
 	var copies []round.Copy
-	noThird := s.HasNoThirdDisk()
+	noThird := s.HasNoThirdDisk(r)
 	for _, name := range replicas {
 		if holds(name) {
 			copies = append(copies, round.Copy{Node: name, NoThird: noThird})
@@ -45,7 +38,7 @@ func (s *State) awaitedOf(
 func (s *State) UnsafeResult(r *round.Round) (shard int, awaited round.NodeName, found bool) {
 	for shard, replicas := range r.ResultReplicas {
 		agreed, _ := s.Agreement(r, shard)
-		awaited, found = s.awaitedOf(replicas, func(name round.NodeName) bool {
+		awaited, found = s.awaitedOf(r, replicas, func(name round.NodeName) bool {
 			result, isReported := s.CurrentReport(r.Number, name).Results[shard]
 			return isReported && result == agreed
 		})

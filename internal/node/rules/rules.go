@@ -171,7 +171,7 @@ func (s *State) CurrentReport(n round.Number, name round.NodeName) Report {
 
 // replace moves the shards of one round off nodes that are down or draining, starting
 // with the newest round. Until a round retires, its shards also move off slow nodes.
-// The old replica deletes nothing, so the new one can still copy files from it.
+// The old replica keeps its files until the new one has copied them.
 func (s *State) replace() *Change {
 	for _, r := range slices.Backward(s.SortedRounds()) {
 		head := s.headFor(r)

@@ -34,8 +34,12 @@ func (s *State) spread() *Change {
 }
 
 func (s *State) spreadRound(r *round.Round) *Change {
-	groups, leftGroups := place.Spread(s.headFor(r), r.Groups...)
-	results, leftResults := place.Spread(s.headFor(r), r.ResultReplicas)
+	spread := place.Spread
+	if r.Phase == round.Retired {
+		spread = place.SpreadRetired
+	}
+	groups, leftGroups := spread(s.headFor(r), r.Groups...)
+	results, leftResults := spread(s.headFor(r), r.ResultReplicas)
 	if len(leftGroups)+len(leftResults) == 0 {
 		return nil
 	}

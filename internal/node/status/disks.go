@@ -32,9 +32,21 @@ func judgeDisks(state *rules.State, nodes []api.NodeStatus) *api.Disks {
 const lateCopy = 10 * time.Second
 
 // thirdDisks says if there is no third disk, or banks wait long for one.
-func thirdDisks(state *rules.State, nodes []api.NodeStatus) []string {
-	if len(state.Nodes) > 0 && state.HasNoThirdDisk() {
-		return []string{"Fewer than three nodes work, so new updates and results are on only two disks."}
+func thirdDisks(state *rules.State, nodes []api.NodeStatus) (warnings []string) {
+	r := state.Rounds[state.Newest]
+	if r != nil && len(r.Cramped) == 0 && state.ReceiptCount(r) == 0 {
+		r = state.Rounds[state.Latest] // No upload has tried the disks since.
+	}
+	if r != nil && len(r.Cramped) > 0 {
+		var names []string
+		for _, name := range r.Cramped {
+			names = append(names, string(name))
+		}
+		warnings = []string{fmt.Sprintf("These nodes have had no room for round %d of this model, and need larger disks: %s.",
+			r.Number, someOf(names))}
+	}
+	if len(state.Nodes) > 0 && state.HasNoThirdDisk(r) {
+		return append(warnings, "Fewer than three nodes work, so new updates and results are on only two disks.")
 	}
 	var behind []string
 	for _, node := range nodes {
@@ -43,9 +55,9 @@ func thirdDisks(state *rules.State, nodes []api.NodeStatus) []string {
 		}
 	}
 	if behind == nil {
-		return nil
+		return warnings
 	}
-	return []string{"Receipts wait for a third copy, which these nodes have yet to store: " + someOf(behind) + "."}
+	return append(warnings, "Receipts wait for a third copy, which these nodes have yet to store: "+someOf(behind)+".")
 }
 
 // losses names the files of published rounds that no node has, and the pieces that such a round needs again.

@@ -1,0 +1,68 @@
+package blobs
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/sealedsum/sealedsum/internal/node/blobs/blobstest"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
+)
+
+func TestAResultThatHasMovedIsDeletedOnlyWithTheEvidence(t *testing.T) {
+	for name, spoil := range map[string]func(*fixture, *round.Round){
+		"": func(*fixture, *round.Round) {},
+		"only two say that they hold it": func(x *fixture, _ *round.Round) {
+			x.saysItHolds = func(name round.NodeName) bool { return name != "successor" }
+		},
+		"none can send it":          func(x *fixture, _ *round.Round) { x.remote[theResult] = []byte("rot") },
+		"the node is draining":      func(x *fixture, _ *round.Round) { x.ledger.Nodes[3].Draining = true },
+		"the round has not retired": func(_ *fixture, r *round.Round) { r.Phase = round.Published },
+		"it has moved back":         func(_ *fixture, r *round.Round) { r.ResultReplicas[0][0] = "self" },
+		"the record is forged":      func(_ *fixture, r *round.Round) { r.Results[0].Aggregate = round.Hash{1} },
+	} {
+		onMemoryDisk(t, round.Retired, func(t *testing.T, x *fixture, _ *blobstest.Disk) {
+			x.listReplicas()
+			r := x.ledger.Rounds[1]
+			r.ResultReplicas[0][0], r.Former = "successor", []round.NodeName{"self"}
+			x.remote[theResult] = content
+			x.saysItHolds = func(round.NodeName) bool {
+				if len(x.HeldResults(1)) > 0 {
+					t.Errorf("%s: another node could delete its copy on this one's word", name)
+				}
+				return true
+			}
+			spoil(x, r)
+			go x.shedResults(t.Context())
+			synctest.Wait()
+			if stays := name != ""; x.hasOnDisk(theResult.name()) != stays || x.Holds(theResult) != stays {
+				t.Errorf("%q: the result should stay: %t", name, stays)
+			}
+		})
+	}
+}
+
+func TestARetiredRoundsPiecesGoThoughAReplicaIsBeyondACut(t *testing.T) {
+	for reached, want := range map[int]bool{1: true, 2: false} {
+		onMemoryDisk(t, round.Published, func(t *testing.T, x *fixture, _ *blobstest.Disk) {
+			must.Do(x.PutPartial(theSum, record.PartialSum{Receipts: 1, Hash: hash}, content))
+			m := must.Get(record.ParseManifest(manifestContent))
+			own := round.HashOf(nil)
+			m.Shards, m.Key.Residue.Ciphertexts, m.Vouchers = []round.Result{{Sum: own, Aggregate: own}, m.Shards[0]}, 2, nil
+			r := x.ledger.Rounds[1]
+			r.Phase, r.Results, r.Manifest = round.Retired, m.Shards, m.Hash()
+			r.ResultReplicas = append(r.ResultReplicas, round.ReplicaSet{"other", "successor", "gone"})
+			x.restart()
+			must.Do(x.Put(manifestFile(1), roundtest.Vouch(m, kits.Node("a"), kits.Node("b")).Bytes()))
+			must.Do(x.Put(firstShard.Result(own), nil))
+			x.listReplicas()
+			x.saysItHolds = func(name round.NodeName) bool { return name == "other" || reached == 2 && name == "successor" }
+			x.deleteUnneeded(x.ledger)
+			if x.hasOnDisk(firstShard.Piece(hash).name()) != want || !x.hasOnDisk(firstShard.Partial(hash).name()) {
+				t.Errorf("with %d replicas of another shard in reach, the sum should stay, and the piece: %t", reached, want)
+			}
+		})
+	}
+}
