@@ -200,7 +200,9 @@ func TestFullDisk(t *testing.T) {
 	g.says("Grow the disk or add nodes")
 	grow := must.Get(f.rig.Apply(workload.DiskFull))
 	for _, node := range f.first.Nodes() {
-		f.until(node.Name+" has met its full disk", func() bool { return node.Pid() == 0 || isFull(node.AdminURL()) })
+		f.until(node.Name+" has met its full disk", func() bool {
+			return isFull(node.AdminURL()) || strings.Contains(string(must.Get(os.ReadFile(node.LogPath()))), "the ledger failed")
+		})
 	}
 	f.must(grow())
 	f.until("the nodes are ready", func() bool {

@@ -112,7 +112,8 @@ type Store struct {
 	sumsRoom    atomic.Pointer[sumsRoom]
 	sumBytes    atomic.Pointer[sumsRoom]
 	// atQuota is since when files have been refused for the quota, with no piece stored in between.
-	atQuota atomic.Pointer[time.Time]
+	atQuota  atomic.Pointer[time.Time]
+	covering atomic.Pointer[coveringNote]
 	// clearing is the round whose pieces Run is deleting before its retirement, or 0.
 	clearing atomic.Uint64
 	// shedding lists the results that shedResults is about to delete.

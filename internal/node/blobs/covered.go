@@ -1,10 +1,12 @@
 package blobs
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/node/store"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -24,6 +26,11 @@ func (s *Store) DeleteCoveredPieces(state *rules.State) {
 	maps.DeleteFunc(s.cleared, func(id round.GroupShard, _ int) bool { return id.Round != r.Number })
 	sums, pieces := s.newlyCovered(state, r)
 	if len(pieces) == 0 {
+		return
+	}
+	// A crash after this leaves a note of sums whose pieces are still there. A full disk needs the room more.
+	if err := s.noteCovering(r.Number, sums); err != nil && !errors.Is(err, store.ErrFull) {
+		s.log.Warn("cannot note which sums take the place of pieces", "error", err)
 		return
 	}
 	// A bank may send a piece again at any time, and it must not be taken for held while it is being deleted.

@@ -33,6 +33,7 @@ func (s *Store) Trial(data []byte) error {
 func (d *disk) Get(name string, buf []byte) ([]byte, error) {
 	d.reads.Begin()
 	defer d.reads.End()
+	defer d.reading.begin(name)()
 	data, err := d.Disk.Get(name, buf)
 	if err != nil && !isAbsent(err) {
 		d.failedReads.Add(1)

@@ -57,7 +57,7 @@ func (s *Store) ReadError() error {
 	if u := s.disk.unreadable.Load(); u != nil {
 		return u.err
 	}
-	return nil
+	return s.disk.reading.hang()
 }
 
 // FailedReads counts the reads of existing files that have failed since the start, in every model.

@@ -74,3 +74,20 @@ func TestPiecesStayWithoutTheEvidence(t *testing.T) {
 		})
 	}
 }
+
+func TestSumsOutliveTheirDeletedReportsAndARestart(t *testing.T) {
+	withCluster(t, func(t *testing.T, x *cluster) {
+		x.upload(5, x.a, x.b)
+		x.checkpoint()
+		withoutReports := x.state()
+		x.work(x.a, x.b, x.c)
+		for _, n := range []*testNode{x.a, x.b} {
+			if n.piecesLeft(x.state()) > 0 {
+				t.Fatal("the piece stays")
+			}
+			n.restart()
+			must.Get(n.step(t.Context(), withoutReports, withoutReports.Rounds[1]))
+		}
+		x.expectSums(1, x.a, x.b)
+	})
+}
