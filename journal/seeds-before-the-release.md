@@ -20,8 +20,8 @@ No seed showed a loss or a wrong answer.
 
 | seeds | what happened | state |
 | --- | --- | --- |
-| 10084004659 | Three nodes whose disks fail reads and writes for a while, in a large round. The disks heal, and one node then loses its network. For three minutes a shard has its result from only one of the other two. One asks the other for a file that is not there. | **Open**, cause not established. Two replicas work, so the round should publish. |
-| 1083000160 | In one round a node drains from five, another is lost, a third's note rots, and a fourth gets an old disk. The round waits for the lost node's revocation, and the status says so. Probably the nodes forgot whom they had heard. | **Open.** The oracle does not excuse it. |
+| 10084004659 | Three nodes whose disks fail reads and writes for a while, in a large round. The disks heal, and one node then loses its network. For three minutes a shard has its result from only one of the other two. One asks the other for a file that is not there. | Fixed. It replays at 72d74d9d, and is [bug 425](bugs/425-healed-reads-wait-for-deleted-pieces.md): node-3 holds a sum of the first receipt, and waits for that receipt's piece. With only that mended, the seed passes there. The test is `TestAReplicaWhoseReadsHaveHealedWaitsForNoPieceThatIsInItsSum`. |
+| 1083000160 | In one round a node drains from five, another is lost, a third's note rots, and a fourth gets an old disk. The round waits for the lost node's revocation, and the status says so. | A limit. It replays at 50e3333a. Three nodes had heard the one that drained. Node-4 was then lost, and node-2's note rotted, which left only node-5's word. Node-1 had missed it, with a full disk. That is [the wait that stays](departures.md#the-wait-that-stays), and a case of `TestRoundsGoOnAfterNodesLeave` shows it. The oracle still does not excuse it. |
 | 63007069 | The operator revoked two dead nodes while fewer than three were sound. The round then waited for a node with a hung disk, and the status said so. | A limit. Since 795d5d2b the simulated operator brings that node back. |
 | 61001227, 61001768 | After a drain, a round waited for a lost node, while the status said "about to publish". | Thought to be mended by 70bcec3a and the fix of bug 297. Those change the traces, so the seeds cannot show it. |
 | 61003327, 11062001065, 11062001686 | A round had too few witnesses. | The same. |

@@ -10,3 +10,5 @@ A running sum that lacks pieces now starts again if the disk has a later sum tha
 A replica reads its own disk again for a piece that no other node can send, and it writes a sum again whose last write had failed.
 
 The tests are in `internal/node/fold/healed_test.go`. The cost is one more read for each try of a missing piece.
+
+It is also the cause of [seed 10084004659](../seeds-before-the-release.md). The tester's script wanted receipts while both disks failed their reads, which they no longer give. It passes once it only wants those updates counted.

@@ -228,6 +228,20 @@ func TestRoundsGoOnAfterNodesLeave(t *testing.T) {
 			x.revoke(leaving)
 			x.closeWith()
 		},
+		"only one other node remembers what a drained one said": func(x largeCluster, leaving, away *node) {
+			x.bystander.RunLoops(x.bystander.collectDepositions)
+			x.Order(policy.Instruction{Drain: leaving.self})
+			pass(2 * timing.SlowRetry)
+			x.remove(leaving)
+			pass(timing.SlowRetry)
+			x.signer.depositions.saved.Store(&map[round.NodeName]deposition{})
+			x.closeWith()
+			x.expectNoVoucher()
+			if got := x.signer.AwaitedNodes(x.healthBut(away)); !slices.Equal(got, []round.NodeName{away.self}) {
+				x.Errorf("the status would name %v", got)
+			}
+			x.revoke(away)
+		},
 		"it is a drain": func(x largeCluster, leaving, _ *node) {
 			x.Order(policy.Instruction{Drain: leaving.self})
 			pass(timing.SlowRetry) // The first question may come before the node has seen the order.
