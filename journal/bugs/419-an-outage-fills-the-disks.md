@@ -15,7 +15,7 @@ A lost site's results moved to the others, and took the room of the open round. 
 - A former replica deletes a result once three others say that they hold it, and one has sent it back.
 
 The simulation refused a first form of that deletion. Its check said that no result may go before its round does, which was the design until then, so it refused every such deletion whatever the evidence.
-It now allows one only at a former replica of a retired round, while three other disks have the result or lost it to a fault.
+It now allows one only at a former replica of a retired round, while three other disks have the result or lost it to a fault. Beside a node that lies, two honest disks must have it, as for pieces.
 
 The deletion had two faults of its own, found by reading. It rested on the three nodes' word alone, though each speaks of its last read. And a forged record of the round could name other files than the manifest does,
 so that two nodes could each delete on the other's word.
@@ -27,4 +27,5 @@ so that two nodes could each delete on the other's word.
 ## The cost
 
 On tight disks an old result may stay on two of them. A result that moves crosses the network once more, and leaves no fourth copy behind.
+A compromised node that forges a move to itself, and says that it holds the result, can leave it on two honest disks.
 While a node of a returning site stays down and is not drained, its share of the retired rounds stays in the other two sites.

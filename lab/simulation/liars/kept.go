@@ -177,7 +177,7 @@ func (o *oracle) checkRemoved(p *process, names []string) {
 		case kind == "pieces" && o.vouched[n] && slices.ContainsFunc(slices.Collect(maps.Keys(p.files)), isSum):
 			// A sum of them stays.
 		case kind == "pieces" && o.isCovered(p, n, rest):
-		case (kind == "pieces" || kind == "partials") && o.hasCopies(n):
+		case (kind == "pieces" || kind == "partials" || kind == "results") && o.hasCopies(n):
 		case kind == "partials" && slices.ContainsFunc(slices.Collect(maps.Keys(p.files)), isBeside):
 			// A later sum has taken its place.
 		case strings.HasPrefix(name, snapshot.FolderName+"/") && o.mayDeleteSnapshot(p.party, name):
