@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -10,12 +11,15 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/sharing"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	snapshots "github.com/sealedsum/sealedsum/internal/shared/snapshot"
 )
 
 func (w *training) giveBaseTo(bank int, weights model.Slice[float32]) error {
@@ -99,6 +103,36 @@ func TestNewcomersTakeTheOuterMomentumFromTheOthers(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNewcomersNeedNoOlderBankToFetch(t *testing.T) {
+	withNewcomers(t, 0.9, func(w *training, outer *nesterov) {
+		must.Do(w.giveBaseTo(3, w.base))
+		must.Do(w.giveBaseTo(4, w.base))
+		w.expectAll(2, outer.step(w.base, w.sendAll(2, 3, 4, 0)), 3, 4)
+	})
+}
+
+func TestAnEarlySnapshotThatNoRoundPinsIsDropped(t *testing.T) {
+	inTraining(t, specOfDifferences(4, 0), func(w *training) {
+		w.round(1, 0, 1, 2, 3)
+		wrong := w.falsify(3)
+		offer := func() error {
+			pin := &snapshots.Pin{Index: wrong.Encode(), Round: round.Number(w.openRound()), IsEarly: true}
+			return w.operator.GiveBase(w.Context(), "node-0", pin, wrong.Chunk)
+		}
+		must.Do(offer())
+		w.joins(3)
+		w.round(2, 0, 1, 2)
+		time.Sleep(10 * time.Second)
+		if durable.MayExist(filepath.Join(w.diskOf("node-0"), snapshots.FolderName, wrong.Tag.String())) {
+			w.Errorf("%s: the node has kept a snapshot on one party's word", noForgery)
+		}
+		wrong.Bytes = snapshots.ChunkBytes
+		if err := offer(); !refusal.Is(err, refusal.BadRequest) {
+			w.Errorf("a snapshot that is larger than the model gave %v", err)
+		}
+	})
 }
 
 func TestARoundOfOnlyNewcomersKeepsTheOuterMomentum(t *testing.T) {

@@ -155,3 +155,23 @@ func (b *Bank) hasPinnedNothing(n round.Number) bool {
 	_, isPinned := m.Pinned()
 	return !isPinned
 }
+
+// giveSnapshotEarly is for the first round under a new key, whose newcomers can have the outer momentum from no file.
+// If it fails, they wait until an older bank has fetched that round.
+func (b *Bank) giveSnapshotEarly(ctx context.Context, n round.Number, s *base.State) {
+	if !s.HasMomentum || s.IsHanded {
+		return
+	}
+	before, _ := b.state.Manifest(s.Round)
+	if before == nil || b.baseKeyID(s.Round, before.Key.ID) == b.baseKeyID(n, s.Key) {
+		return
+	}
+	keepers, _ := b.cluster.BaseKeepers(ctx)
+	pin := &snapshot.Pin{Index: s.Encode(), Round: n, IsEarly: true}
+	for _, keeper := range keepers {
+		_, err := b.cluster.HeldBaseAt(ctx, keeper) // This gives up sooner on one that is silent.
+		if err == nil && b.cluster.GiveBase(ctx, keeper, pin, s.Chunk) == nil {
+			return
+		}
+	}
+}

@@ -9,8 +9,8 @@ Yet it counted like any other (bugs [324](bugs/324-a-handed-base-outvotes-the-ot
 | Newcomers sign nothing, and without a majority each bank works the base out | It was [built](handed-bases.patch), and undone after the attack below. |
 | **Newcomers sign a marked tag, which counts only if the others do not outvote it** | A round with only newcomers has no others. |
 
-With momentum a handed base is never the true one, so there newcomers sign nothing. They can then fetch only after an older bank has, since only such a bank has the momentum.
-It could give its base to the nodes when it submits, but they would have to keep snapshots that no round vouches for. That was not built.
+With momentum a handed base is never the true one, so there newcomers sign nothing. At first they could then fetch only after an older bank had, since only such a bank has the momentum.
+Now those give their base to a node when they first submit under a new key. The node sets it aside, and takes it only if the published round vouches for it.
 
 If no base is pinned, a bank that can work out the round before does so. One that cannot takes the snapshot that most of the older banks signed, and compares its weights with any file that it was handed.
 So it has the momentum on the word of what may be a minority, and without a file the weights too. Its tag in the next round shows if that was false, and that round's snapshot replaces this one.

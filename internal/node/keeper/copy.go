@@ -30,6 +30,7 @@ func (k *Keeper) Run(ctx context.Context) {
 			k.Reread()
 			k.rereadsFor.Store(order)
 		}
+		k.settleEarly(ctx, s)
 		k.read(ctx, pass)
 		if k.mustKeep(s) {
 			k.compare(ctx, s, pass)

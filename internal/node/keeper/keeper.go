@@ -56,6 +56,8 @@ type Keeper struct {
 	hasRead, isPinInDoubt bool
 	// held has been whole. Banks are giving incoming, and copying comes from other nodes.
 	held, incoming, copying *kept
+	// early awaits the round that may pin it. Nothing is lost with it.
+	early *kept
 }
 
 type kept struct {
@@ -163,6 +165,9 @@ func (a *kept) gain(chunk int) {
 
 // Offer begins to take a snapshot, if it is pinned and no older than what the node has or is being given.
 func (k *Keeper) Offer(ctx context.Context, p *snapshot.Pin) (*api.WantedChunk, error) {
+	if p.IsEarly {
+		return k.setAside(p)
+	}
 	offered, err := k.check(ctx, p)
 	if err != nil {
 		return nil, err
@@ -195,13 +200,13 @@ func (k *Keeper) check(ctx context.Context, p *snapshot.Pin) (*kept, error) {
 
 // all returns the snapshots of which the disk has any part.
 func (k *Keeper) all() []*kept {
-	return slices.DeleteFunc([]*kept{k.incoming, k.copying, k.held}, func(a *kept) bool { return a == nil })
+	return slices.DeleteFunc([]*kept{k.incoming, k.copying, k.held, k.early}, func(a *kept) bool { return a == nil })
 }
 
 // begin goes on with a snapshot if the node has part of it. Otherwise that replaces the one in a place.
 func (k *Keeper) begin(place **kept, offered *kept) (*api.WantedChunk, error) {
 	for _, known := range k.all() {
-		if known.tag == offered.tag && known.pin.Round == offered.pin.Round {
+		if known.tag == offered.tag && known.pin.Round == offered.pin.Round && (known != k.early || place == &k.early) {
 			return k.next(known)
 		}
 	}
@@ -275,7 +280,7 @@ func (k *Keeper) next(in *kept) (*api.WantedChunk, error) {
 		in.lacking = append(in.lacking[1:], chunk)
 		return &api.WantedChunk{Chunk: &chunk}, nil
 	}
-	if in == k.held || k.held.isSound() && k.held.isNewerThan(in) {
+	if in == k.held || in == k.early || k.held.isSound() && k.held.isNewerThan(in) {
 		return new(api.WantedChunk), nil
 	}
 	// A crash before this leaves the old snapshot whole, and chunks that the next offer uses or deletes.

@@ -89,6 +89,8 @@ type Pin struct {
 	// which have an operator's Signature instead. Banks check those against the model's digest too.
 	Round     round.Number        `json:"round"`
 	Signature *identity.Signature `json:"signature,omitempty"`
+	// IsEarly offers it before Round has published. The node sets it aside, and trusts it only once that has pinned it.
+	IsEarly bool `json:"early,omitempty"`
 }
 
 // PinFirst is how an operator vouches for the initial weights.
@@ -108,6 +110,9 @@ func (p *Pin) Check(v round.Verifier, manifestOf func(round.Number) (*record.Man
 	x, err := ParseIndex(p.Index)
 	if err != nil {
 		return nil, notPinned(err)
+	}
+	if p.IsEarly {
+		return nil, notPinned(errors.New("it is only a bank's word so far"))
 	}
 	tag := p.Tag()
 	if p.Round == 0 {
