@@ -198,8 +198,8 @@ func (w *world) submitByCommand(n uint64, bank int, flags ...string) string {
 func (w *world) submitValuesByCommand(n uint64, bank int, values []float32, flags ...string) string {
 	header := fmt.Sprintf(`{"base":{"dtype":"F32","shape":[%d],"data_offsets":[0,%d]}}`, parameters, 4*parameters)
 	file := append(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), header...)
-	cmd := w.program(w.ctx, "sealedsum", append(flags, "submit", "--kit", w.cluster.BankKit(bank), "--json",
-		fmt.Sprint("--round=", n), fmt.Sprint("--weight=", weight(bank)), "-")...)
+	cmd := w.program(w.ctx, "sealedsum", append([]string{"submit", "--kit", w.cluster.BankKit(bank), "--json",
+		fmt.Sprint("--round=", n), fmt.Sprint("--weight=", weight(bank)), "-"}, flags...)...)
 	cmd.Stdin = bytes.NewReader(must.Get(binary.Append(file, binary.LittleEndian, values)))
 	output, _ := cmd.CombinedOutput() // it says why it failed
 	return string(output)

@@ -461,7 +461,7 @@ def test_a_fetched_dictionary_is_copied_and_stored_like_any_other() -> None:
 def test_one_operator_cannot_have_a_local_tensor_sent() -> None:
     save_file({"base": np.ones(4), "head.weight": np.ones(2)}, "one")
     save_file({"base": np.ones(4)}, "narrow")
-    submit = "submit", kit(1), "--weight=1", "one"
+    submit = "submit", kit(1), "--no-base", "--weight=1", "one"
     with dev_up("c", "--banks=1", "--model=one", "--local=head"):
         # A shape between the two hides nothing.
         run("model", "reshape", "--kit=c/operator", "default", "narrow")
