@@ -8,7 +8,7 @@ Status: fixed.
 
 **The cause.** The next answer completed the round that had been left open. A slow bank chose its round after training, and so left the next one open in the same way.
 
-**The fix.** A bank chooses the round before it trains, as in FLARE. If banks still name different rounds, the server has all of them complete the last.
+**The fix.** A bank chooses the round before it trains, as in FLARE. A task can also begin late, so after a step that only some banks have answered, the server has all of them complete that round.
 
 **The test** is `test_metrics_return_after_a_step_that_a_bank_missed`.
 
