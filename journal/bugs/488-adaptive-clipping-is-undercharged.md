@@ -8,8 +8,8 @@ Status: fixed.
 
 **The cause.** Opacus divides its noisy count of unclipped rows by the batch's true size. A row then moves that by up to twice what the noise is chosen for.
 
-**The fix.** The budget centres the count, so that each row adds or takes a half, and has it divided by the expected size.
+**The fix.** The budget centres the count, so that each row adds or takes a half, and has it divided by the expected size. That alone failed the tester's script, since the expected size follows the number of rows. So the count's noise is doubled too.
 
 **The test** is `test_adaptive_clipping_shows_no_more_of_a_row_than_is_paid_for`.
 
-**What it cost.** Nothing that was noticed. An account that was kept with such clipping is too low.
+**What it cost.** The clipping norm is noisier. An account that was kept with such clipping is too low.

@@ -207,7 +207,7 @@ def test_noise_for_a_smaller_norm_than_rows_are_clipped_to_is_refused(
 def test_adaptive_clipping_shows_no_more_of_a_row_than_is_paid_for(
     bank: sealedsum.Bank, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """The noise covers a row that moves the count of unclipped rows by a half, whatever the others are."""
+    """A row moves the count of unclipped rows by a half, and the two parts of its noise add up to 2."""
     budget = Budget.create(bank, epsilon=99, delta=DELTA)
     monkeypatch.setattr(torch.special, "ndtri", torch.zeros_like)
 
@@ -235,6 +235,9 @@ def test_adaptive_clipping_shows_no_more_of_a_row_than_is_paid_for(
     for row, half in (0.1, 0.5), (5.0, -0.5):
         more = count_after(torch.cat([clipped, torch.tensor([[row]])])) - count_after(clipped)
         assert more == pytest.approx(half, abs=1e-4)
+    without_noise = count_after(clipped)
+    monkeypatch.setattr(torch.special, "ndtri", torch.ones_like)
+    assert count_after(clipped) - without_noise == pytest.approx(1 + math.sqrt(3), abs=1e-4)
 
 
 def test_a_default_type_of_16_bits_draws_no_more_rows_than_are_paid_for(bank: sealedsum.Bank) -> None:
