@@ -38,6 +38,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [three-disks](three-disks.md) | why a receipt and a round wait for three disks, and what that costs |
 | [one-restart-path](one-restart-path.md) | how every training program starts again |
 | [known-bugs](known-bugs.md) | a verdict on each failure that was known |
+| [cost-of-the-later-fixes](cost-of-the-later-fixes.md) | timed runs before and after the put-off close and the door for a full link |
 | [weakened-promises](weakened-promises.md) | a verdict on each promise that had become weaker, or that another contradicted |
 | [keeping-votes](keeping-votes.md) | why a node that is away keeps its vote |
 | [who-checked-what](who-checked-what.md) | which promises independent testers have checked |

@@ -62,7 +62,7 @@ Each figure below is one run of `sealedsum bench` on an idle machine with 32 cor
 
 The large cost is the silent site, in both designs, and **that workload now misses its limit of 5 s**. To mark a silent site sooner, while other nodes can take its copies, would be safe, and has not been tried.
 
-Push is a little quicker here, and takes more memory. Fetch was kept for now. Push doubles the traffic between nodes however busy they are, where fetch falls back on one sum for many banks, and neither workload fills a link. Push has also not been through the fault tests, and `sealedsum plan` does not allow for it. The peaks of memory in the first runs are not explained.
+Push is a little quicker here, and takes more memory. Fetch was kept for now. Push doubles the traffic between nodes however busy they are, where fetch falls back on one sum for many banks, and neither workload fills a link. Push has also not been through the fault tests, and `sealedsum plan` does not allow for it. The peaks of memory in the first runs fit [bug 505](bugs/505-the-ballast-takes-memory.md).
 
 ## What is left
 

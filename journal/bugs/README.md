@@ -511,3 +511,4 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [498](498-a-first-round-after-a-second-outage.md) | After another power cut, the same `--first-round` is refused | no bug |
 | [500](500-a-loop-lacks-a-lost-base.md) | A loop waits for good if it lacks the base of a lost round | fixed |
 | [501](501-a-cut-with-no-replica-in-the-third-site.md) | A cut between two sites stops the receipts, if a shard has no replica in the third | fixed |
+| [505](505-the-ballast-takes-memory.md) | Now and then a node takes 640 MiB more from its start | fixed |

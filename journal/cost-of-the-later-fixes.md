@@ -1,0 +1,22 @@
+# What the later fixes cost on the main job
+
+These fixes lie between 541488a8 and 31ebe18d. Those on the main job's path are the close that is put off ([423](bugs/423-saturated-nodes-leave-banks-out.md)),
+the door that sees a full link ([422](bugs/422-a-full-link-into-the-cluster.md)), and the checks of [headers](bugs/473-a-corrupt-header-is-not-seen.md) and [hung writes](bugs/482-one-write-hangs.md).
+
+Each figure is one run of `sealedsum bench` on an idle machine with 32 cores. The builds ran in turn, three times, with no fault.
+
+| | 541488a8 | 31ebe18d |
+| --- | --- | --- |
+| **`one-machine.toml`, its first round** | | |
+| median receipt wait, s | 0.053, 0.049, 0.055 | 0.054, 0.054, 0.057 |
+| p99 receipt wait, s | 0.63, 1.09, 1.32 | 1.58, 0.63, 0.68 |
+| close to publication, s | 0.14, 0.13, 0.12 | 0.17, 0.13, 0.15 |
+| p99 added wait, s | 1.19, 1.06, 0.82 | 1.00, 0.81, 0.80 |
+| the nodes' processor time, s | 111, 96, 98 | 103, 99, 100 |
+| a node's peak memory, MB | 321, 984, 322 | 332, 989, 326 |
+| **`quick-rounds.toml`, the median of 20 rounds** | | |
+| p99 added wait, s | 0.83, 0.82, 0.84 | 0.84, 0.84, 0.83 |
+| the nodes' processor time in all, s | 42, 40, 39 | 42, 43, 41 |
+| a node's peak memory, MB | 189, 184, 187 | 856, 852, 184 |
+
+No difference is larger than that between two runs of one build. The peaks of memory were [bug 505](bugs/505-the-ballast-takes-memory.md).
