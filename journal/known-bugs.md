@@ -17,7 +17,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K2 | Two voters lose their disks, and the override gives up the open round | Partly fixed ([311](bugs/311-a-pause-leaves-three-votes.md)): `TestTwoDisksMayBeLostWhileTwoOtherNodesOfFiveAreDead`. Open on three or four nodes: no time |
 | [44](bugs/44-expelled-key.md) | A revocation and a new key abandon the open round | Fixed where no bank is known to hold the key: `a-serial-number-in-doubt.txtar`. Otherwise the round cannot go on without showing updates to the revoked bank |
 | [177](bugs/177-the-second-of-two-voters.md) | One of two voters loses its disk, which costs the open round | Fixed: `TestOneOfTwoVotersGoesOnWhenTheOtherHasLostItsDisk` |
-| [16](bugs/16-revocation-voids-partial-sums.md) | A sum has one signer left, and its pieces are gone | Open: no time |
+| [16](bugs/16-revocation-voids-partial-sums.md) | A sum has one signer left, and its pieces are gone | A limit: two disks are gone and the third is at fault, and the others cannot tell its sum from that of a liar with a stolen key |
 | K3 | Every copy of a sum is lost after its pieces were deleted | Fixed for deleted reports: [504](bugs/504-deleted-reports-lose-a-sum.md). Three rotten disks are beyond the fault model |
 | K4 | A piece is corrupted on both disks before its receipt | Fixed by [the wait for three disks](three-disks.md): the third gets the piece only from a sound copy, and until then the bank has no receipt and sends it again (`TestABankThatWaitsSendsLostPiecesAgain`). While only two nodes work, it is bug 310 |
 | K97 | Every copy of the snapshot is lost, and no bank has its state | Limit: nothing is left to make it from, unless a backup has it |
@@ -67,14 +67,14 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K26 | Low-bit downloads show nodes one bit of each average | Open: no time |
 | [145](bugs/145-noise-changes-between-batches.md) | An old privacy budget undercounts | Open: no time |
 | K27 | `standard` has no proof of IND-CPA-D security | Open: it needs a proof, and an outside review |
-| K28 | A large round stalls after disks have healed | Open: no time |
-| K29 | A drain, a lost node, a corrupt note and an old disk stall a round | Open: no time |
+| K28 | A large round stalls after disks have healed | Fixed: it is [425](bugs/425-healed-reads-wait-for-deleted-pieces.md) |
+| K29 | A drain, a lost node, a corrupt note and an old disk stall a round | A limit: [only one node that had heard the drained one was left](seeds-before-the-release.md#every-failure) |
 | K30 | A new node once ended without a word | Open: no time |
 | K31 | With quick rounds, no disk is ever called safe to remove | Open: no time |
 | K32 | The test of the guides failed once, and its output was lost | Open: no time |
 | [3](bugs/03-four-of-five.md) | After a power cut, four of five nodes wait for the fifth | Limit: a safe wait that the fault model states, since the four disks may be old |
 | [229](bugs/229-two-revocations-back-to-back.md) | Two voters are revoked by serial number, and the ledger stops | Fixed ([430](bugs/430-two-revocations-by-serial-number.md)): `TestAnySerialNumberMayBeAVoters` |
-| [213](bugs/213-a-database-that-is-cut-short.md) | A voter's database fails a read, and the node crashes or hangs | Open: no time |
+| [213](bugs/213-a-database-that-is-cut-short.md) | A voter's database fails a read, and the node crashes or hangs | Open: Go cannot survive a fault in one of etcd's goroutines, so it takes a service manager |
 | K99 | A corrupt page crashes a running voter | Open, for the reason of [213](bugs/213-a-database-that-is-cut-short.md): Go cannot survive a fault in one of etcd's goroutines |
 | K100 | A node exits if its clock is past its certificate's end | Fixed: [502](bugs/502-a-node-exits-for-a-passing-fault.md) |
 | K101 | A disk that hangs only for reads is never marked down | Fixed: [503](bugs/503-a-disk-hangs-for-one-file.md) |
@@ -90,8 +90,8 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K38 | A forged head stops the rounds even after the revocation | Limit: the fault model lets a compromised node stop the service |
 | K39 | A receipt that was never filed stops a round | Limit: as K38 |
 | [176](bugs/176-a-lost-manifest-stops-holders.md) | A lost last manifest stops a federation with key holders | A limit: it takes the loss of every copy, and a bank must not sign for a result that it has not checked |
-| [184](bugs/184-room-that-is-kept-stops-a-small-model.md) | One model fills the disks, and the others are refused | Open: no time |
-| [110](bugs/110-planned-disks-fill-in-slow-rounds.md) | A replica that never says what it holds lets pieces fill the disks | Open: [an attempt](bugs/420-a-cut-keeps-retired-pieces.md) is kept as a patch |
+| [184](bugs/184-room-that-is-kept-stops-a-small-model.md) | One model fills the disks, and the others are refused | Open while the replica stays down, on disks that are too small for both models. They go on by themselves once it is back |
+| [110](bugs/110-planned-disks-fill-in-slow-rounds.md) | A replica that never says what it holds lets pieces fill the disks | Fixed: [420](bugs/420-a-cut-keeps-retired-pieces.md) |
 | K40 | With no third replica, pieces stay for the whole round | A limit: a sum with two signers is void once either is revoked, so its pieces must stay. `plan` allows for them, and smaller disks go on once a third node is back (`TestARoundThatHasFilledTwoDisksGoesOnOnceTheThirdNodeIsBack`) |
 | [160](bugs/160-a-newcomer-cannot-start.md) | A bank that joins after a new key cannot get the base | Limit: people must decide to hand the base over. Open with FedAdam, which cannot take it |
 | [47b](bugs/47-chosen-base.md) | After a restore with key holders, banks are at different rounds | Limit: a sum over different bases could expose a bank, so the round waits |
@@ -103,8 +103,8 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [205](bugs/205-a-full-stop-and-a-lost-renewal.md) | Two nodes that have lost their renewals wait for each other | Open: no time |
 | [117](bugs/117-waiting-for-a-removed-node.md) | Old or empty disks wait for a drained node | Open: no time |
 | [45b](bugs/45-old-key-after-a-restore.md) | With an existing etcd, a restart beside a dead node stops uploads | No bug: a safe wait, which is among the promises that were given up. The alternative names an expelled bank's key |
-| [88](bugs/88-full-ledger.md) | With one of three nodes down, unretired rounds fill the ledger | Open: no time |
-| [121](bugs/121-previous-log-fills-the-disk.md) | Logs that were set aside fill a voter's disk | Open: no time |
+| [88](bugs/88-full-ledger.md) | With one of three nodes down, unretired rounds fill the ledger | Fixed: the oldest then retire on two disks |
+| [121](bugs/121-previous-log-fills-the-disk.md) | Logs that were set aside fill a voter's disk | A limit: such a log may be the only copy of confirmed writes, and no node can tell, so only an operator deletes it |
 | [190](bugs/190-one-site-ends-a-flare-job.md) | A silent site holds up Flower or FLARE for an hour | Fixed: `test_a_site_that_falls_silent_after_its_answer_holds_up_no_averages`, `test_a_wait_for_another_programs_save_says_so` |
 | [22](bugs/22-old-authority.md) | Only banks have the newest key after a restore | A limit if only banks know of the key, since they cannot tell which is newer. If the operator's kit saw it, the authority now refuses before the restore ([218](bugs/218-a-renewal-for-an-expelled-bank.md)) |
 | [99](bugs/99-banks-programs-after-a-restore.md) | A restore with moved nodes, old kits or as root strands programs | Fixed for banks' programs: `TestRestore` in `lab/guides`. By reading, the old founders (191) and root (196) concern only the commands of `sealedsumd` |

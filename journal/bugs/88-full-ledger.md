@@ -26,3 +26,10 @@ With 30,000 banks and no third replica, the rounds wait after about ten, unless 
 ## The attack
 
 By reading only: an operator's `round open` obeys the bound too. The bound is an estimate, and a lying node can still fill the ledger. No real ledger was filled.
+
+## The wait that the fix caused
+
+An independent reader of the known failures counted that cost as a bug, since rounds must go on with two replicas. Now the oldest round retires on two disks, if fewer than three nodes work and the receipts have reached the bound.
+That only takes its receipts out of the ledger. A node never took a retirement on the ledger's word, so the partial sums and the banks' ciphertext stay until three nodes hold the result.
+
+The test is `TestARoundRetiresOnTwoDisksOnlyIfNoThirdNodeWorksAndTheLedgerWouldFill`. It was not run on real nodes, where it takes about 250,000 receipts.

@@ -1,6 +1,8 @@
 package rules_test
 
 import (
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -35,5 +37,35 @@ func TestNoRoundOpensWhileUnretiredRoundsWouldFillTheLedger(t *testing.T) {
 	s.Rounds[1].Phase = round.Retired
 	if !opens() {
 		t.Error("a round has retired, and still no round opens")
+	}
+}
+
+func TestARoundRetiresOnTwoDisksOnlyIfNoThirdNodeWorksAndTheLedgerWouldFill(t *testing.T) {
+	for _, c := range []struct {
+		rounds          round.Number
+		isDown, retires bool
+	}{{100, true, true}, {100, false, false}, {3, true, false}} {
+		s := published(t).Copy()
+		r := s.Rounds[1]
+		s.Settings.RetainRounds, s.Settings.Manual, r.BanksIn = 1000, true, manyBanks
+		s.Nodes = slices.Clone(s.Nodes[:3])
+		r.ResultReplicas = slices.Repeat([]round.ReplicaSet{{s.Nodes[0].Name, s.Nodes[1].Name, s.Nodes[2].Name}}, r.Shards())
+		r.Groups = [][]round.ReplicaSet{r.ResultReplicas}
+		s.Nodes[2].Down = c.isDown
+		s.Reports[1] = map[round.NodeName]*rules.Report{}
+		for _, n := range s.Nodes[:2] {
+			s.Reports[1][n.Name] = &rules.Report{
+				Incarnation: n.Incarnation, HasManifest: true, Results: maps.Collect(slices.All(r.Results)), Consents: []int{0},
+			}
+		}
+		for ; s.Latest < c.rounds; s.Newest = s.Latest {
+			s.Latest++
+			s.Rounds[s.Latest] = new(*r)
+			s.Rounds[s.Latest].Number = s.Latest
+		}
+		change, _ := s.Next(rules.Clock{})
+		if retires := change != nil && slices.Contains(change.Retire, 1); retires != c.retires {
+			t.Errorf("%+v: the next step is %+v", c, change)
+		}
 	}
 }

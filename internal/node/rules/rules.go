@@ -201,17 +201,25 @@ func (s *State) replace() *Change {
 
 // retire lets a round's pieces and receipts go, once three replicas hold each
 // published result and each group's signatures, and three nodes hold the manifest.
+//
+// Two are enough if no third node works, and the receipts would fill the ledger otherwise. Nodes count the copies
+// themselves before they or the banks delete anything, so that takes nothing off any disk.
 func (s *State) retire() *Change {
+	isCrowded := s.isLedgerCrowded()
 	for _, r := range s.SortedRounds() {
-		if r.Phase != round.Published || s.manifestCopies(r) < round.Replicas {
+		if r.Phase != round.Published {
 			continue
 		}
-		whole := true
+		needed := round.Replicas
+		if isCrowded && s.HasNoThirdDisk(r) {
+			needed = round.VouchersNeeded
+		}
+		whole := s.manifestCopies(r) >= needed
 		for shard := 0; whole && shard < len(r.Results); shard++ {
 			result, agreeing := s.Agreement(r, shard)
-			whole = agreeing == round.Replicas && result == r.Results[shard]
+			whole = agreeing >= needed && result == r.Results[shard]
 		}
-		if whole && s.areConsentsKept(r) {
+		if whole && s.areConsentsKept(r, needed) {
 			c := s.edit()
 			retired := c.editRound(r)
 			retired.Phase, retired.KeySums = round.Retired, nil
@@ -232,8 +240,8 @@ func (s *State) manifestCopies(r *round.Round) int {
 	return copies
 }
 
-// areConsentsKept reports whether three replicas of every group hold its banks' signatures.
-func (s *State) areConsentsKept(r *round.Round) bool {
+// areConsentsKept reports whether so many replicas of every group hold its banks' signatures.
+func (s *State) areConsentsKept(r *round.Round, needed int) bool {
 	copies := make([]int, len(r.Groups))
 	for name := range s.Reports[r.Number] {
 		for _, group := range r.GroupsOf(name) {
@@ -242,7 +250,7 @@ func (s *State) areConsentsKept(r *round.Round) bool {
 			}
 		}
 	}
-	return !slices.ContainsFunc(copies, func(n int) bool { return n < round.Replicas })
+	return !slices.ContainsFunc(copies, func(n int) bool { return n < needed })
 }
 
 // expire drops the oldest round beyond retention. Its manifest stays.
