@@ -112,7 +112,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K41 | Punctual banks are left out under load | Fixed: [423](bugs/423-saturated-nodes-leave-banks-out.md) |
 | [277a](bugs/277-a-forged-deadline.md) | A node opens a round early, and punctual banks are refused | Partly fixed ([277](bugs/277-a-forged-deadline.md)): `TestARoundThatOpensBeforeItsCadenceClosesNoSooner`. Open if an honest node was away at an opening |
 | [305](bugs/305-a-repeated-recover-names-a-sound-node.md) | A repeated `recover` advises `--gone` for a sound node | Fixed: `a-power-cut-with-one-dead-node.txtar` |
-| [200](bugs/200-a-burst-starves-the-ledger.md) | A rush of banks gets fewer receipts than a queue | Open: no time |
+| [200](bugs/200-a-burst-starves-the-ledger.md) | A rush of banks gets fewer receipts than a queue | Partly fixed: two kinds of wasted work are gone, and 85% of the best goodput has not been shown |
 | K42 | A starved leader or a slow group delays receipts | No bug: a missed speed target |
 | K43 | A site that leaves or returns delays receipts | No bug: a missed speed target |
 | K44 | Receipts are slow on separate machines | No bug: a missed speed target |

@@ -53,6 +53,27 @@ A mend should grow these waits only while all nodes are slow, or limit the hands
 
 A bank whose node has stopped, in a cluster that is starved as well, may lose its place by up to 30 s. After a long outage a bank may pause for 8 s.
 
+## Goodput at ten times the load
+
+§Q11 promises 85% of the best goodput. An independent review measured 63% and 71% with starved nodes at 5a25a4ca. Profiles of five nodes with half a core between them show no one large waste:
+
+| work that brings no receipt, with 2,500 banks | how much | now |
+| --- | --- | --- |
+| Connections that are accepted and refused. Each bank called three nodes at once | 7% of the time; about 5,600 refusals | In a federation that was founded with 1,000 banks or more, a bank first hears from one node. About 3,100 refusals |
+| Trials of each other's speed, which find nothing | 9 to 66 MB, beside 160 MB of copies | A starved node holds none while it turns banks away. 9 MB in one run |
+| Pulses, heartbeats and health | 6% of the time | unchanged |
+
+The first change costs such a bank one more handshake's time before its upload.
+
+| receipts in 20 s | 250 banks | 500 | 2,500 |
+| --- | --- | --- | --- |
+| before | 152, 151 | 153 | 122, 92, 115, 111 |
+| with the first change | 114, 116 | | 104, 151 |
+| with both | | 111 | 116 |
+
+The first change does not act with 250 banks, so that column shows the noise of a machine with a load average of 70 to 130. **These runs show neither a gain nor the 85%.** They must be repeated on an idle machine.
+With slow disks, one run at 1, 2, 5 and 10 times the load gave 32, 40, 49 and 42 receipts, so the worst overload had 82% of the best.
+
 ## The attack
 
 Not attacked yet.

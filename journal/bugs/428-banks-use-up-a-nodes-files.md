@@ -1,9 +1,14 @@
 # Bug 428: Honest banks use up a node's file descriptors
 
-Status: partly fixed.
+Status: fixed.
 
 An independent tester of overload found it (stress 5).
 
 With 1,024 open files and 1,000 banks, nodes exited. Connections may now take only half of the limit, and the longest idle one makes way for a new one.
 
-In one run of the tester's script, on a very busy machine, no node exited, but the rounds did not end within its 200 s. The project has no test of its own yet.
+No node exited then, but a round took over 90 s. At a full port each new connection ended the handshake of an earlier one, and those banks came back within a second.
+So a handshake now has a second's grace, and idle connections go first. While three quarters of the places are in use, a newcomer is turned away before its handshake, and pauses for up to 8 s.
+
+The tester's script then passed, before that pause was added. Its worst round took 53 s, on four busy cores. The test is `TestAFullPortClosesAnIdleConnectionAndSparesAHandshake`.
+
+Each bank that waits for the result holds a connection. So the nodes together still need about three open files for each bank.

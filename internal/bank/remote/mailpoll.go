@@ -20,6 +20,8 @@ const (
 	askAnotherAfter = 500 * time.Millisecond
 	// fewBanks cannot overload a node with one handshake each.
 	fewBanks = 100
+	// manyBanks can, even if they are refused before the handshake. So each first hears from one node.
+	manyBanks = 1000
 	// After a node has turned the bank away, or all have failed, it asks others less often. A cluster that has no
 	// time even for a handshake is spared for longer still.
 	busyAskAfter, retryAskAfter, crowdedAskAfter = 2 * time.Second, 4 * time.Second, 15 * time.Second
@@ -101,7 +103,7 @@ func (p *mailPoll) run(ctx context.Context) (key round.KeyID, isAgreed bool) {
 	p.askAnother(ctx)
 	if p.isRetry && p.mustQueue {
 		p.setPause(retryAskAfter) // After an outage, thousands of banks come back at once.
-	} else {
+	} else if !p.mustQueue || p.dealtBanks < manyBanks {
 		// To hear first how many it takes would cost a round trip.
 		for range p.askedAtFirst() - 1 {
 			p.askAnother(ctx)
@@ -213,7 +215,11 @@ func (p *mailPoll) take(ctx context.Context, a mailAnswer) (isAgreed bool) {
 		if p.count(a) {
 			return true
 		}
-		if len(p.votes) > 1 || p.awaited < p.votes[a.mail.Key].lacking() {
+		more := p.votes[a.mail.Key].lacking() - p.awaited
+		if len(p.votes) > 1 {
+			more = 1
+		}
+		for range more {
 			p.askAnother(ctx)
 		}
 	}

@@ -18,6 +18,7 @@ func (m *machine) noteTurnedAway() {
 	for _, md := range m.models.all() {
 		if md.node.View.Joined() {
 			md.node.Control.NoteCrowd()
+			md.node.Speed.NoteCrowd()
 		}
 	}
 }

@@ -80,6 +80,8 @@ type Judge struct {
 	// recess is the length of the pause that ends at recessUntil.
 	recess      time.Duration
 	recessUntil time.Time
+	// turnedAwayAt is when this node last had no time for a bank's handshake.
+	turnedAwayAt time.Time
 }
 
 // history is what a Judge remembers of one node.

@@ -96,3 +96,21 @@ func TestAnIdleNodeTakesFewNaps(t *testing.T) {
 		}
 	})
 }
+
+func TestAStarvedNodeHoldsNoTrialsWhileItTurnsBanksAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for late, want := range map[time.Duration]bool{time.Millisecond: false, 2 * starvedLag: true} {
+			c := &cluster{state: &rules.State{}}
+			c.state.Nodes = []round.Node{{Name: name(0)}, {Name: name(1)}, {Name: name(2)}}
+			j := New(Config{Self: name(0), View: c})
+			for range napsKept {
+				time.Sleep(napEvery)
+				j.Naps.note(nap{endedAt: time.Now(), late: late})
+			}
+			j.NoteCrowd()
+			if got := j.isCrowded(name(1)); got != want {
+				t.Errorf("with naps that are %v late, trials are put off: %v", late, got)
+			}
+		}
+	})
+}

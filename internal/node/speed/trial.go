@@ -107,9 +107,17 @@ func (j *Judge) isCrowded(name round.NodeName) bool {
 	if j.Pace.MostAreLate() || j.Pace.AtBest(api.TrialBytes) > referenceTimeout+j.Pace.Distance(name) {
 		return true
 	}
+	_, lag, _, _ := j.Naps.read()
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	return time.Now().Before(j.recessUntil)
+	return time.Now().Before(j.recessUntil) || lag >= starvedLag && time.Since(j.turnedAwayAt) < firstRecess
+}
+
+// NoteCrowd is for a node that has just turned a bank away. If it is starved too, trials would take the banks' time.
+func (j *Judge) NoteCrowd() {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.turnedAwayAt = time.Now()
 }
 
 func (j *Judge) noteCrowded(is bool) {
