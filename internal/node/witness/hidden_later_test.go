@@ -10,6 +10,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/rules/rulestest"
 	"github.com/sealedsum/sealedsum/internal/node/view"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -156,29 +157,50 @@ func TestANodeWaitsForAnOrderThatWasGivenWhileTheRestoreWasHidden(t *testing.T) 
 	})
 }
 
-// Bug 135. Nobody lies. b has an order from a restore that was never resumed, and the restore was made again.
-// With the same first round, all that any node can see is as if the liar had replaced the order.
-func TestAnOrderFromARestoreThatWasMadeAgainStopsOtherNodesOnlyIfTheFirstRoundIsTheSame(t *testing.T) {
-	for again, why := range map[round.Number]string{101: "", 100: "b says that it has another order 1"} {
-		withCluster(t, 3, nil, func(x *cluster) {
-			b := x.start("b")
-			x.skipTo(100)
-			b.learnOfRestore(100)
-			x.Order(suspension("bank-7"))
-			x.hideOrders()
-			if again != 100 {
-				x.skipTo(again)
-			}
-			x.start("c")
-			state, _ := x.start("a").View.State()
-			x.file(must.Get(resumption()(state)).Orders)
-			a := x.start("a")
-			a.RunLoops(a.keepInTouch)
-			a.expectWait(why)
-			x.nodes.Delete(b.self)
-			a.expectWait("")
-		})
+// restoreTwice leaves b with an order from a restore at round 100 that was never resumed.
+// The restore is then made again, and a starts. Nobody lies.
+func (x *cluster) restoreTwice(again round.Number) (a, b *node) {
+	b = x.start("b")
+	x.skipTo(100)
+	b.learnOfRestore(100)
+	x.Order(suspension("bank-7"))
+	x.hideOrders()
+	if again != 100 {
+		x.skipTo(again)
 	}
+	x.start("c")
+	state, _ := x.start("a").View.State()
+	x.file(must.Get(resumption()(state)).Orders)
+	a = x.start("a")
+	a.RunLoops(a.keepInTouch)
+	return a, b
+}
+
+func TestAnOrderFromARestoreThatWasMadeAgainWithALaterFirstRoundStopsNoOtherNode(t *testing.T) {
+	withCluster(t, 3, nil, func(x *cluster) {
+		a, b := x.restoreTwice(101)
+		a.expectWait("")
+		x.nodes.Delete(b.self)
+		a.expectWait("")
+	})
+}
+
+// With the same first round, all that any node can see is as if a liar had replaced the order.
+// So a fix must tell the two restores apart.
+func TestAnOrderFromARestoreThatWasMadeAgainStopsNoOtherNode(t *testing.T) {
+	if knownbug.Stands(t, "bug 135", "a waited until b was stopped: .*b says that it has another order 1") {
+		return
+	}
+	withCluster(t, 3, nil, func(x *cluster) {
+		a, b := x.restoreTwice(100)
+		pass(never)
+		served, said := a.Orders.HasAll() && a.speaksOfOrders(), a.Orders.Lacked()
+		x.nodes.Delete(b.self)
+		a.expectWait("")
+		if !served {
+			x.Fatalf("a waited until b was stopped: %v", said)
+		}
+	})
 }
 
 // learnOfRestore does what orders.Kept does when the node's disk or voter tells it of a restore.
