@@ -12,6 +12,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/bank/holder"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/patience"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -94,13 +95,15 @@ func TestHoldersThatCannotSaveSharesDoNotUseUpABanksUploads(t *testing.T) {
 	}
 }
 
-// This is a limit: each share that is checked gives the bank another chance to cheat the screen.
-func TestWithAScreenUnsavedSharesUseUpABanksUploads(t *testing.T) {
+// A higher limit is no fix: each share that is checked gives the bank another chance to cheat the screen.
+func TestWithAScreenUnsavedSharesDoNotUseUpABanksUploads(t *testing.T) {
 	if testing.Short() {
 		t.Skip("long: run 'make test-long'")
 	}
-	err := afterEightUnsavedShares(t, newEscrow(t, 4))
-	if !strings.Contains(fmt.Sprint(err), "has had 8 uploads checked") {
-		t.Errorf("a ninth upload must be refused, with the reason: %v", err)
+	if knownbug.Stands(t, "bug 146", "once the holders are mended: .*has had 8 uploads checked") {
+		return
+	}
+	if err := afterEightUnsavedShares(t, newEscrow(t, 4)); err != nil {
+		t.Fatalf("rounds must go on once the holders are mended: %q", err)
 	}
 }
