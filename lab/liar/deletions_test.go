@@ -44,12 +44,20 @@ func TestOneForgedRecordDeletesNothingThatWasConfirmed(t *testing.T) {
 		t.Errorf("the honest nodes had %d files of receipted pieces, and have %d", pieces, now)
 	}
 
-	// Even with the true record back, the round cannot be read.
-	f.write(func(_ *rules.State, c *rules.Change) { c.Rounds = []*round.Round{before.Rounds[1]} })
+	// With the true records back, both rounds must be whole.
+	f.write(func(_ *rules.State, c *rules.Change) { c.Rounds = []*round.Round{before.Rounds[1], before.Rounds[2]} })
 	fetch := exec.CommandContext(v.ctx, filepath.Join(clustertest.Binaries(t), "sealedsum"), "fetch",
 		"--kit", v.BankKit(3), "--round", "1", "--retry-for", "10s", "--out", filepath.Join(t.TempDir(), "average"))
 	if output, err := fetch.CombinedOutput(); err != nil {
 		t.Errorf("round 1 is lost: %s", output)
+	}
+	// A count of files misses a hole in one. So round 2 must publish, though no bank can send its pieces again.
+	for bank := range 3 {
+		must.Do(os.RemoveAll(filepath.Join(v.BankKit(bank), "state", "outbox")))
+	}
+	clustertest.Submit(t, v.Cluster, 2, 3)
+	if banks := must.Get(v.bank(3).Fetch(v.ctx, 2, clustertest.Patience)).Manifest.Banks; len(banks) != 4 {
+		t.Errorf("round 2 has only %v", banks)
 	}
 }
 

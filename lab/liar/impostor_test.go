@@ -4,12 +4,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -236,6 +238,28 @@ func TestNodeCannotTalkItsWayOutOfItsRevocation(t *testing.T) {
 	if at := f.state().Revoked[stolen]; at.Latest != 0 || len(i.heard) == 0 {
 		t.Errorf("the revocation applies after round %d, and the impostor heard %v", at.Latest, i.heard)
 	}
+}
+
+// The impostor above names a false end of the chain, and may then be sent no order. This one names the true end.
+func TestNodeCannotSwallowItsRevocation(t *testing.T) {
+	v := newVictim(t, func(s *devcluster.Spec) { s.Nodes = 4 })
+	var swallowed atomic.Int64
+	liar := v.standIn(3, v.OperatorKit(), func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method+r.URL.Path != "POST/v1/orders" {
+			return false
+		}
+		swallowed.Add(1)
+		return json.NewEncoder(w).Encode(struct{}{}) == nil
+	})
+	k, stolen := must.Get(kit.Open(v.OperatorKit())), round.RevocationOfNode("node-4")
+	k.Federation.Nodes = []kit.Address{liar, k.Federation.Nodes[0]}
+	f := v.forger()
+	must.Get(operate.Revoke(v.ctx, remote.New(k, nil), stolen))
+	t.Logf("the node has swallowed %d orders", swallowed.Load()) // After a slow call, the operator may turn to others.
+	f.await("the revocation", func(s *rules.State) bool {
+		_, isRevoked := s.Revoked[stolen]
+		return isRevoked
+	})
 }
 
 // An operator signs how far the rounds have come as the ledger has it, and the forger controls that.
