@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -34,15 +35,13 @@ func TestAimedFaultsBreakNoPromise(t *testing.T) {
 }
 
 func TestPlantedRareBugsAreCaught(t *testing.T) {
-	for _, aim := range aims {
+	for i, aim := range aims {
 		t.Run(aim.bug, func(t *testing.T) {
 			plant(t, aim.bug)
 			for seed := range uint64(aimedSeeds) {
 				if o := play(t, aim.scenario(seed), nil); strings.Contains(o.Violation, aim.verdict) {
 					t.Logf("seed %d: %s", seed, o.Violation)
-					if again := play(t, aim.scenario(seed), nil); again.Trace != o.Trace {
-						t.Errorf("seed %d does not replay; it ends in %q", seed, again.Violation)
-					}
+					checkReplay(t, seed, o, fmt.Sprint("-aim=", i))
 					return
 				}
 			}

@@ -25,7 +25,7 @@ func (c client) findWitnesses(at *machine, why string) {
 	for _, m := range c.w.machines {
 		switch {
 		case !slices.Contains(named, m.name):
-		case m.handicap != "" && (sound < round.VouchersNeeded || mustFinish):
+		case m.isDisabled() && (sound < round.VouchersNeeded || mustFinish):
 			c.w.note("handicapped node brought back", c.name, m.name)
 			m.isBroughtBack = true
 		case m.lost:
@@ -51,10 +51,13 @@ func (w *world) hasRevokedInThisRound() (has bool) {
 	return has
 }
 
-// soundMachines counts those that have no handicap, and have all their notes.
+// isDisabled reports whether a handicap keeps the node from working. One with a slow disk still works.
+func (m *machine) isDisabled() bool { return m.handicap != "" && m.handicap != "slow disk" }
+
+// soundMachines counts those that work, and have all their notes.
 func (w *world) soundMachines() (n int) {
 	for _, m := range w.machines {
-		if !m.lost && m.handicap == "" && !m.isInDoubt() {
+		if !m.lost && !m.isDisabled() && !m.isInDoubt() {
 			n++
 		}
 	}

@@ -85,9 +85,9 @@ func plant(t *testing.T, bugs string) {
 }
 
 // checkReplay does what a failing seed says to do, and expects the same failure.
-func checkReplay(t *testing.T, seed uint64, o Outcome) {
-	out, err := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestReplay$",
-		fmt.Sprint("-first=", seed), "-replay="+traceOf(o)).CombinedOutput()
+func checkReplay(t *testing.T, seed uint64, o Outcome, flags ...string) {
+	flags = append(flags, "-test.run=^TestReplay$", fmt.Sprint("-first=", seed), "-replay="+traceOf(o))
+	out, err := exec.CommandContext(t.Context(), os.Args[0], flags...).CombinedOutput()
 	if err != nil || !strings.Contains(string(out), "violation "+o.Violation) {
 		t.Errorf("seed %d does not replay (%v); it ends:\n%s", seed, err, out[max(len(out)-1000, 0):])
 	}

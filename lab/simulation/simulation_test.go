@@ -28,6 +28,7 @@ var (
 	first     = flag.Uint64("first", 1, "the first seed")
 	seeds     = flag.Uint64("seeds", 60, "how many seeds to run")
 	trace     = flag.String("replay", "", "the trace that TestReplay should show") // go test keeps -trace for itself
+	aimed     = flag.Int("aim", -1, "TestReplay plays the scenario at this place in aims")
 	processes = flag.Int("processes", 0, "how many processes TestCampaign and TestSeedsReplay run at once")
 	replays   = flag.Uint64("replays", 16, "how many seeds TestSeedsReplay runs twice")
 	traces    = flag.Bool("traces", false, "TestSeeds prints each seed's trace")
@@ -114,6 +115,9 @@ func TestReplay(t *testing.T) {
 		t.Skip("give -first and -replay, as a failing seed says")
 	}
 	s := NewScenario(*first)
+	if *aimed >= 0 {
+		s = aims[*aimed].scenario(*first)
+	}
 	fmt.Printf("%+v %+v\n", s, s.Holders)
 	if got := traceOf(play(t, s, os.Stdout)); got != *trace {
 		t.Errorf("this run has trace %s, not %s; replay it with the code and the version of Go that it failed on",

@@ -180,7 +180,7 @@ func (o *oracle) checkRemoved(p *process, names []string) {
 		case (kind == "pieces" || kind == "partials" || kind == "results") && o.hasCopies(n):
 		case kind == "partials" && slices.ContainsFunc(slices.Collect(maps.Keys(p.files)), isBeside):
 			// A later sum has taken its place.
-		case strings.HasPrefix(name, snapshot.FolderName+"/") && o.mayDeleteSnapshot(p.party, name):
+		case strings.HasPrefix(name, snapshot.FolderName+"/") && o.mayDeleteSnapshot(p.party):
 		case kind == "drafts" && slices.Contains(slices.Collect(maps.Keys(p.files)), finishedFile(n, rest)):
 		default:
 			o.w.violate("deleted what is needed: %s deleted %s", p.name, name)

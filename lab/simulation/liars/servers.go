@@ -228,6 +228,7 @@ func (d disk) PutAll(names []string, data [][]byte) error {
 	err := d.wait()
 	for i := 0; err == nil && i < len(names); i++ {
 		d.files[names[i]] = slices.Clone(data[i])
+		d.p.notePin(names[i])
 	}
 	return err
 }

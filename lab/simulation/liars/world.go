@@ -99,6 +99,8 @@ type party struct {
 	downUntil time.Time
 	// claimed has the rounds for which a bank has sent shares.
 	claimed []round.Number
+	// pinned has the round of each snapshot that a node has held.
+	pinned []round.Number
 
 	connected  context.Context
 	disconnect context.CancelFunc
