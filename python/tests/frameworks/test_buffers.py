@@ -178,6 +178,16 @@ def test_a_buffer_beyond_the_bound_that_changes_is_refused_and_never_clipped(cli
                 shared.exchange(weight=1, wait=PATIENCE_S)
 
 
+def test_a_buffer_that_comes_within_the_bound_is_shared() -> None:
+    with sealedsum.local_cluster({"weight": np.zeros(3), "kept": np.zeros(())}, banks=1) as cluster:
+        model, (bank,) = with_buffer(torch.tensor(100.0)), cluster.banks()
+        shared = SharedBase(bank, model, shared="*", clip=True)
+        model.get_buffer("kept").fill_(1)
+        shared.exchange(weight=1, wait=PATIENCE_S)
+        for value in (model.get_buffer("kept"), bank.fetch(1).tensors["kept"]):
+            np.testing.assert_allclose(value, 1, rtol=0, atol=1e-4)
+
+
 def test_kits_for_pefts_adapter_file_serve_the_model() -> None:
     def make() -> Any:
         torch.manual_seed(0)
