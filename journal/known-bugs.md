@@ -14,7 +14,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [285c](bugs/285-slow-sums-leave-two-copies.md) | A large round's third copy is late, and no bank waits | Fixed ([308](bugs/308-a-late-third-copy-in-a-large-round.md)): `TestSlackHoldsThoughALinkOrADiskHasJustSlowed` |
 | [285d](bugs/285-slow-sums-leave-two-copies.md) | No bank waits if a replica is down, draining or slow | Partly fixed ([307](bugs/307-a-receipt-before-the-third-disk.md)): `TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing`. Limit: while only two nodes work, two disks must do, or one dead node of three would stop the rounds |
 | K1 | A published result is on only two disks | Partly fixed ([310](bugs/310-a-fetched-round-on-two-disks.md)): `TestTwoDisksThatAreLostAsFetchReturnsTakeNothing`. Limit: as 285d |
-| K2 | Two voters lose their disks, and the override gives up the open round | Partly fixed ([311](bugs/311-a-pause-leaves-three-votes.md)): `TestTwoDisksMayBeLostWhileTwoOtherNodesOfFiveAreDead`. Open on three or four nodes: no time |
+| K2 | Two voters lose their disks, and the override gives up the open round | Partly fixed ([311](bugs/311-a-pause-leaves-three-votes.md)): `TestTwoDisksMayBeLostWhileTwoOtherNodesOfFiveAreDead`. Open on three or four nodes: no time. `TestTwoLostDisksOfThreeCostNoRoundThatTheThirdHasWhole` is expected to fail |
 | [44](bugs/44-expelled-key.md) | A revocation and a new key abandon the open round | Fixed where no bank is known to hold the key: `a-serial-number-in-doubt.txtar`. Otherwise the round cannot go on without showing updates to the revoked bank |
 | [177](bugs/177-the-second-of-two-voters.md) | One of two voters loses its disk, which costs the open round | Fixed: `TestOneOfTwoVotersGoesOnWhenTheOtherHasLostItsDisk` |
 | [16](bugs/16-revocation-voids-partial-sums.md) | A sum has one signer left, and its pieces are gone | A limit: two disks are gone and the third is at fault, and the others cannot tell its sum from that of a liar with a stolen key |
@@ -37,8 +37,8 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K98 | A constant in a model file takes noise in every round | No bug: each round is within the tolerance, and only the training loops and differences promise exact constants ([the options](what-a-file-cannot-say.md)) |
 | [202](bugs/202-a-transposed-tie.md) | A private view overwrites the average in Flower or FLARE | Open if `untied=True` is false ([the options](what-a-file-cannot-say.md)). Expected to fail: `test_a_view_that_is_hidden_by_copies_and_a_wrong_untied_is_refused` |
 | [260](bugs/260-outdated-local-tensors.md) | An old state folder gives outdated local tensors | Fixed: `test_a_round_that_the_bank_missed_has_the_local_tensors_of_its_last_update_or_none` |
-| [225](bugs/225-a-newer-backup-after-a-resume.md) | A newer backup after a resume gives two histories | Fixed for `sealedsum restore`: `TestNoOtherOperatorGoesOnFromARoundThatWasGivenUp`. Open for `sealedsumd restore`, which has no plan |
-| [220](bugs/220-a-drained-name-comes-back.md) | A restore brings back a drained name, and banks refuse true rounds | A limit: no party to the restore knows of the drain, and banks must not take a revocation back |
+| [225](bugs/225-a-newer-backup-after-a-resume.md) | A newer backup after a resume gives two histories | Fixed for `sealedsum restore`: `TestNoOtherOperatorGoesOnFromARoundThatWasGivenUp`. Open for `sealedsumd restore`, which has no plan. `TestEveryBankTakesTheRoundsOfARestoredCluster` is expected to fail |
+| [220](bugs/220-a-drained-name-comes-back.md) | A restore brings back a drained name, and banks refuse true rounds | A limit: no party to the restore knows of the drain, and banks must not take a revocation back. `TestEveryBankTakesTheRoundsOfARestoredCluster` is expected to fail |
 | K10 | A bank trains on with an untrained head, or other frozen weights | Partly fixed ([377](bugs/377-a-bank-with-receipts-is-taken-for-new.md)): `test_a_bank_with_a_receipt_is_not_new_even_if_no_published_round_has_it`. Open for a new release of the frozen model: no time |
 | [253](bugs/253-a-backbone-that-is-not-marked-frozen.md) | An old checkpoint brings back an old pretrained model | Limit: the model is the one that was saved, and it is refused before anything is sent ([the options](what-a-file-cannot-say.md)) |
 | [228](bugs/228-small-moves-never-add-up.md) | A bank that misses a round loses tiny steps | Fixed |
@@ -80,7 +80,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K101 | A disk that hangs only for reads is never marked down | Fixed: [503](bugs/503-a-disk-hangs-for-one-file.md) |
 | K33 | A revocation beside a silent node makes the round wait | Limit: [a safe wait](departures.md#the-wait-that-stays) that the fault model states |
 | [272a](bugs/272-dead-nodes-still-count.md) | A damaged note and an absent node stop three nodes | Limit: a safe wait that the fault model states |
-| [146](bugs/146-uploads-used-up.md) | Eight failed uploads bar a bank from a screened round | Open: no time |
+| [146](bugs/146-uploads-used-up.md) | Eight failed uploads bar a bank from a screened round | Open: no time. `TestWithAScreenUnsavedSharesDoNotUseUpABanksUploads` is expected to fail |
 | [251](bugs/251-a-split-makes-voters-give-up-their-cluster.md) | A voter restarts in a split, and the ledger waits for all | No bug: a safe wait that the fault model states, and the price of [bug 192](bugs/192-two-processes-with-one-vote.md) |
 | K34 | A member that is cut off from Raft holds up a cold start | Open: no time |
 | K35 | Five seeds with drains beside lost nodes stalled | Open: thought to be fixed, and the seeds no longer replay |
@@ -99,9 +99,9 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [293](bugs/293-a-lost-model-is-added-again.md) | A lost model's name is added again | Fixed if the restoring kit saw the model: `what-only-another-kit-knows.txtar`. Otherwise only banks know of it |
 | [139](bugs/139-a-bank-names-a-lost-result.md) | A bank lies about its base after a restore, and stops the round | Open: a node cannot tell which history to refuse |
 | [185](bugs/185-stricter-terms-hide-the-base.md) | Stricter terms hide the base from a bank | Limit: only the bank may consent to a weaker latest round. Earlier ones no longer stand in its way ([330](bugs/330-stricter-terms-block-the-replay.md)) |
-| [135b](bugs/135-deleted-order-goes-unnoticed.md) | A disk from a repeated restore makes nodes wait | Open: no time |
+| [135b](bugs/135-deleted-order-goes-unnoticed.md) | A disk from a repeated restore makes nodes wait | Open: no time. `TestAnOrderFromARestoreThatWasMadeAgainStopsNoOtherNode` is expected to fail |
 | [205](bugs/205-a-full-stop-and-a-lost-renewal.md) | Two nodes that have lost their renewals wait for each other | Open: no time |
-| [117](bugs/117-waiting-for-a-removed-node.md) | Old or empty disks wait for a drained node | Open: no time |
+| [117](bugs/117-waiting-for-a-removed-node.md) | Old or empty disks wait for a drained node | Open: no time. `TestOldDisksDoNotWaitForADeadNodeThatWasDrained` is expected to fail |
 | [45b](bugs/45-old-key-after-a-restore.md) | With an existing etcd, a restart beside a dead node stops uploads | No bug: a safe wait, which is among the promises that were given up. The alternative names an expelled bank's key |
 | [88](bugs/88-full-ledger.md) | With one of three nodes down, unretired rounds fill the ledger | Fixed: the oldest then retire on two disks |
 | [121](bugs/121-previous-log-fills-the-disk.md) | Logs that were set aside fill a voter's disk | A limit: such a log may be the only copy of confirmed writes, and no node can tell, so only an operator deletes it |
@@ -153,24 +153,24 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [277b](bugs/277-a-forged-deadline.md) | A liar shows a trial's orders, if its kits are used again | Open: no time |
 | K56 | A node that missed a revocation obeys that operator's `recover` | Open: no time |
 | K57 | An old disk sets an existing etcd back | Open: no time |
-| K58 | The test of saturation was replaced with no second reader | Open: the forecast that it tested is gone ([307](bugs/307-a-receipt-before-the-third-disk.md)), and the tests that replace it await a second reader |
-| K59 | The simulated operator can hide a stall | Open: no time |
+| K58 | The test of saturation was replaced with no second reader | Fixed: a second reader finds `TestSlackHoldsWhileNodesBecomeSaturated` stricter than it was ([the reading](checked-tests/strength-put-back.md)) |
+| K59 | The simulated operator can hide a stall | Partly fixed: a slow disk excuses nothing in `TestSeeds`. The other excuses are waits that safety needs. The operator still acts at the first advice ([the reading](checked-tests/strength-put-back.md)) |
 | K60 | No seeds and no check of the promises ran on the final code | Open: no time |
-| K61 | Six tests assert their bugs | Open: no time |
-| K62 | The workload `harrowgate` has no limits | Fixed: it may leave out no bank. It has not been run with that limit |
-| K63 | Five planted bugs get only aimed seeds | Open: no time |
-| K64 | The rollback workload no longer meets bug 7 | Open: no time |
-| K65 | The voter's zone preference had no failing test first | Partly fixed ([313](bugs/313-sites-in-turn-stop-the-ledger.md)): `TestMoves`. That preference was replaced, with failing cases first. Its second reading is open |
-| K66 | The test of a repeated restore is less strict | Open: no time |
-| K67 | The rolling upgrade mixes builds two hours apart | Open: no time |
-| K68 | The checker of the promises excuses too much | Open: no time |
-| K69 | The simulation and the campaigns have excuses | Open: no time |
-| K70 | The check of deleted snapshots is loose | Open: no time |
-| K71 | The attack with a held order passes with no lie | Partly fixed: it now fails if no lie was told. It still ends after three lies |
-| K72 | Smaller losses of strictness | Open: no time |
-| K73 | Changed tests that have no second reader | Open: no time |
-| K74 | A liars' seed sometimes has another trace | Open: no time |
-| K75 | The cases of overload sometimes fail | Open: no time |
+| K61 | Six tests assert their bugs | Fixed: 139, 146, 160, 220 and 225 have tests that are expected to fail. That of 185 demands a refusal which the guarantees promise ([the reading](checked-tests/strength-put-back.md)) |
+| K62 | The workload `harrowgate` has no limits | Partly fixed: it may leave out no bank, and has not been run with that limit. The case of overload is still too small to test the limit on memory ([the reading](checked-tests/strength-put-back.md)) |
+| K63 | Five planted bugs get only aimed seeds | Partly fixed: `TestPlantedRareBugsAreCaught` replays in another process. Ordinary seeds were seen to reach four of the five, and CI does not try them ([the reading](checked-tests/strength-put-back.md)) |
+| K64 | The rollback workload no longer meets bug 7 | No bug: the old workload left the fault model, and bug 7 has an expected failure of its own ([the reading](checked-tests/strength-put-back.md)) |
+| K65 | The voter's zone preference had no failing test first | Fixed: a second reader saw `TestNoVoteIsOfferedToAnotherNodeOfASilentSite` fail without the change ([the reading](checked-tests/strength-put-back.md)) |
+| K66 | The test of a repeated restore is less strict | Fixed: `TestAnOrderFromARestoreThatWasMadeAgainStopsNoOtherNode` is back, and is expected to fail while 135b stands ([the reading](checked-tests/strength-put-back.md)) |
+| K67 | The rolling upgrade mixes builds two hours apart | No bug: the price of protocols that mended losses. `TestUpgradeFromProtocol14BetweenTwoRounds` starts from 5a25a4ca ([the reading](checked-tests/strength-put-back.md)) |
+| K68 | The checker of the promises excuses too much | Open for the exit beyond §F11 and for the page cache: no time. The other excuses are stated limits ([the reading](checked-tests/strength-put-back.md)) |
+| K69 | The simulation and the campaigns have excuses | Open for the fetch that any lie excuses: no time. The other excuses are sound ([the reading](checked-tests/strength-put-back.md)) |
+| K70 | The check of deleted snapshots is loose | Fixed: `TestLiarsWithDifferences` and `TestOneForgedRecordDeletesNothingThatWasConfirmed` ([the reading](checked-tests/strength-put-back.md)) |
+| K71 | The attack with a held order passes with no lie | Fixed: it fails if no lie was told. Three lies are enough, since the attack is no race ([the reading](checked-tests/strength-put-back.md)) |
+| K72 | Smaller losses of strictness | Partly fixed: `test_a_buffer_that_comes_within_the_bound_is_shared`. The election timer is open: no time. The rest were mended, or hide nothing ([the reading](checked-tests/strength-put-back.md)) |
+| K73 | Changed tests that have no second reader | Partly fixed: all but two have been read, and are as strict. Open: the generated liars take no backup ([the reading](checked-tests/strength-put-back.md)) |
+| K74 | A liars' seed sometimes has another trace | Open: it did not show again, under load or with other settings of the collector ([the reading](checked-tests/strength-put-back.md)) |
+| K75 | The cases of overload sometimes fail | Open: they need an idle machine, and there was none ([the reading](checked-tests/strength-put-back.md)) |
 | K76 | Tests that are skipped | Open: no time |
 | K77 | The mutation run is old | Open: no time |
 | K78 | One node's word ends the wait for the third disk | Fixed ([307](bugs/307-a-receipt-before-the-third-disk.md)): `TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing`. Each replica now signs for its own disk |

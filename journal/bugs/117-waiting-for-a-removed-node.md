@@ -31,6 +31,7 @@ Their `/readyz` names it, and an override with `--gone` ends that wait.
 
 That wait is needed, and is no bug. Unlike a revoked node, such a node can come back. It may have done so, been given the third node's vote while that was down, and have the only copy of the last writes.
 The three that are running say just the same in that case, so voters that went on without it would lose confirmed writes.
-`TestOldDisksMustHearANodeThatWasOnlyDrained` in `internal/node/voter/recovery` shows the wait, and that the same three reports fit a newer log on that node.
+`TestOldDisksMustHearANodeThatWasOnlyDrained` in `internal/node/voter/recovery` shows that the same three reports fit a newer log on that node.
+`TestOldDisksDoNotWaitForADeadNodeThatWasDrained` shows the wait, and is expected to fail until the voters have other evidence.
 
 A second check read that argument, and agrees. The two old disks may have forgotten that they gave the drained node a vote, and the third node was down and never heard of it.

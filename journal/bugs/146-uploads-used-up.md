@@ -35,6 +35,7 @@ A bank that lies can take four times the memory. `TestHoldersThatCannotSaveShare
 
 With a `norm_limit` it stays at eight, and a round that needs such a bank must be abandoned. We first raised it there too, and counted the sketches by themselves on disk, since we took the limit to guard only
 [what nodes can learn](../../SECURITY.md#key-holders). `TestAnUploadHasOneChallengeAndOneSetOfMasks` then failed, and was right: each checked share also shows the bank a new challenge, which is one more chance to cheat the screen.
+`TestWithAScreenUnsavedSharesDoNotUseUpABanksUploads` shows what is left, and is expected to fail.
 
 ## The attack
 

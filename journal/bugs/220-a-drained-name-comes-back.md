@@ -28,7 +28,7 @@ In the first case neither the backup, the authority nor that kit has any trace o
 ## The tests
 
 The script `a-name-that-was-drained-after-the-backup` in `TestResume` fails without the fix. It does what the refusal says, and a bank that heard of the drain then fetches three rounds.
-The tester's case now stops at the refusal. The script `a-drained-name-that-only-a-bank-knows-of` asserts that bank's refusal, and that the authority does not deal a name that it has struck off.
+The tester's case now stops at the refusal. The script `a-drained-name-that-only-a-bank-knows-of` is expected to fail with that bank's refusal. It also checks that the authority does not deal a name that it has struck off.
 
 ## What it cost
 

@@ -27,7 +27,7 @@ It would also turn `abandoned`, which banks act on, into an answer that can be w
 ## The tests
 
 The script `a-backup-with-rounds-that-were-given-up` in `TestResume` fails without the fix, and goes on both from a backup taken after the first resume and with the flag.
-In the tester's case the second resume is now refused. Its check that every bank can fetch round 3 still fails. The script `a-round-that-another-operator-gave-up` asserts that the bank answers `abandoned`, and takes the next round.
+In the tester's case the second resume is now refused. Its check that every bank can fetch round 3 still fails. The script `a-round-that-another-operator-gave-up` is expected to fail, since the bank answers `abandoned`. That bank must still take the next round.
 
 ## What it cost
 
