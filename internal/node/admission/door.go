@@ -48,6 +48,7 @@ type door struct {
 	starting            []start
 	places              float64
 	shrunkAt, lineSince time.Time
+	openedAt            time.Time // for the last bank
 	isPolled            bool
 	// interval is the usual time between two banks that had to wait, and passedAt is that of the last.
 	interval time.Duration
@@ -204,12 +205,26 @@ func (d *door) letIn() {
 			usual := cmp.Or(d.interval, took)
 			d.interval, d.passedAt = usual+(took-usual)/intervalsRemembered, time.Now()
 		}
+		d.openedAt = time.Now()
 		v.pass()
+	}
+	if l.strain <= 1 && l.link != nil && l.link.places == 0 {
+		d.letScoutIn(l.link)
 	}
 	if len(d.line) > 0 && !d.isPolled {
 		d.isPolled = true
 		time.AfterFunc(doorPoll, d.poll)
 	}
+}
+
+// letScoutIn lets in one bank that took no part in the trial of a full link. It may not be behind that link at all.
+func (d *door) letScoutIn(link *linkLimit) {
+	i := slices.IndexFunc(d.line, func(v *visitor) bool { return v.place > link.triedAt })
+	if i < 0 || d.openedAt.UnixMilli() > link.triedAt && time.Since(d.openedAt) < link.scoutAfter {
+		return
+	}
+	d.line[i].pass()
+	d.line, d.openedAt = slices.Delete(d.line, i, i+1), time.Now()
 }
 
 func (d *door) poll() {

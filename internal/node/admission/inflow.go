@@ -30,7 +30,8 @@ type inflow struct {
 	arriving         map[time.Time]int // how many runs began at each moment
 	quickAt, heardAt time.Time
 
-	link ingress
+	link    ingress
+	triedAt Place // as in linkLimit
 	// watched is the round for which flows are being measured, or nil.
 	watched   *Round
 	current   func() Round // describes it anew
@@ -108,6 +109,12 @@ func (f *inflow) mayBeFull() (mayBeFull, isFull bool) {
 	return f.watched != nil && time.Since(f.quickAt) >= quickMemory, f.link.isFull()
 }
 
+func (f *inflow) isInUse() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.arriving) > 0 || f.link.isFull()
+}
+
 // MustGiveWay reports whether a bank should wait before its next piece, because too many uploads share a full link.
 func (a *Controller) MustGiveWay(bank round.Bank) bool {
 	f := &a.inflow
@@ -121,6 +128,10 @@ type linkLimit struct {
 	places int
 	// shown has the uploads whose load has been measured.
 	shown map[round.Bank]float64
+	// triedAt is when the link was found full. That says nothing of the banks that have come since.
+	triedAt Place
+	// scoutAfter is for how long the door may stay shut to those.
+	scoutAfter time.Duration
 }
 
 // limit returns nil if the link sets none.
@@ -134,7 +145,10 @@ func (f *inflow) limit() *linkLimit {
 	if !isLimited {
 		return nil
 	}
-	return &linkLimit{(room + len(f.watched.Doors) - 1) / len(f.watched.Doors), f.link.latest().steady}
+	return &linkLimit{
+		places: (room + len(f.watched.Doors) - 1) / len(f.watched.Doors), shown: f.link.latest().steady,
+		triedAt: f.triedAt, scoutAfter: f.watched.Deadline / stragglerFraction,
+	}
 }
 
 // watchIngress has flows measured for as long as banks keep coming to the door.
@@ -172,6 +186,9 @@ func (a *Controller) measureFlow(before *counts) {
 		answers := peers.Survey(context.Background(), r.Doors, flowEvery, a.askInflow)
 		if latest, ok := before.advance(r, answers, time.Now()); ok {
 			f.mu.Lock()
+			if f.link.capacity == 0 {
+				f.triedAt = placeNow()
+			}
 			f.link.note(latest, r, f.isSlow())
 			f.mu.Unlock()
 		}
@@ -219,7 +236,7 @@ func (c *counts) advance(r Round, answers []*api.Inflow, now time.Time) (_ flow,
 		}
 	}
 	c.recent = append(c.recent[max(len(c.recent)-countsInFlow, 0):], latest)
-	first, f := c.recent[0], flow{steady: map[round.Bank]float64{}}
+	first, f := c.recent[0], flow{steady: map[round.Bank]float64{}, isWhole: len(c.recent) > countsInFlow}
 	for bank, bytes := range latest.bytes {
 		if bytes <= first.bytes[bank] {
 			continue

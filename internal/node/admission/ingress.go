@@ -21,6 +21,8 @@ const (
 	flowsKept = 120
 	// flowsInRate outlasts a dip, such as that between two uploads.
 	flowsInRate = 12
+	// refutedAbove is more than a node adds to a flow that catches up after a stall.
+	refutedAbove = 2
 	// fewUploads may always be under way.
 	fewUploads = 3
 )
@@ -33,6 +35,8 @@ type flow struct {
 	steady map[round.Bank]float64
 	// halfDone are those of them that have sent most of their update.
 	halfDone []round.Bank
+	// isWhole is false for the first flows of a series, which are too short to trust.
+	isWhole bool
 }
 
 // wasSlowedBy reports whether another flow has more uploads, which only take from those of this one.
@@ -72,16 +76,24 @@ type ingress struct {
 	capacity float64
 	// isGuess says that no trial has confirmed it yet, and guessedWrong that such a guess has failed.
 	isGuess, guessedWrong bool
+	// peak is the most that it has carried. A far lower limit is that of a link which only some banks share.
+	peak float64
 }
 
 // note takes in a flow. Only while pieces arrive slowly can it be the link that holds them up.
 func (in *ingress) note(f flow, r Round, isSlow bool) {
 	in.flows = append(in.flows[max(len(in.flows)+1-flowsKept, 0):], f)
+	if f.isWhole {
+		in.peak = max(in.peak, f.total)
+	}
 	switch {
+	case in.capacity > 0 && in.peak > refutedAbove*in.capacity:
+		in.capacity = 0
 	case !isSlow:
 	case in.capacity > sameRate*in.usualRate() && len(in.flows) > flowsInRate:
 		// Those that are left do not take up what others gave. So their own links are slow, or this one has changed.
-		*in = ingress{flows: []flow{f}, guessedWrong: in.guessedWrong || in.isGuess}
+		*in = ingress{flows: []flow{f}, guessedWrong: in.guessedWrong || in.isGuess, peak: in.peak}
+	case in.peak > refutedAbove*in.usualRate():
 	case slices.ContainsFunc(in.flows, func(other flow) bool { return other.wasSlowedBy(f) || f.wasSlowedBy(other) }):
 		in.capacity, in.isGuess = max(in.capacity, in.usualRate()), false
 	case in.capacity == 0 && !in.guessedWrong && r.LacksQuorum && f.isHopeless(r):

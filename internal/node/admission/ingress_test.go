@@ -17,8 +17,10 @@ import (
 // site is five quick nodes. Its speeds are in updates by the deadline: of the shared link, and of each bank's own.
 type site struct {
 	shared, own float64
-	round       Round
-	nodes       map[round.NodeName]*Controller
+	// Banks from this number on, unless it is 0, do not use the shared link.
+	firstApart int
+	round      Round
+	nodes      map[round.NodeName]*Controller
 
 	sending, receipts atomic.Int64
 }
@@ -49,6 +51,9 @@ func (s *site) upload(ctx context.Context, i int, startsAfter time.Duration) {
 		s.sending.Add(1)
 		for left := s.round.UploadBytes / modelPieces; left > 0 && clock.Sleep(ctx, tick); {
 			speed := min(s.own, s.shared/float64(s.sending.Load()))
+			if s.firstApart > 0 && i >= s.firstApart {
+				speed = s.own
+			}
 			bytes := min(left, int(speed*float64(s.round.UploadBytes)*tick.Seconds()/s.round.Deadline.Seconds()))
 			note(bytes)
 			left -= bytes
@@ -94,4 +99,26 @@ func TestFewUploadsShareAFullLinkAndSlowBanksGoSideBySide(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestStragglersThatShareALinkKeepNoOtherBankOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(2, 1000)
+		s.firstApart = 6
+		defer time.Sleep(time.Minute) // for the doors' timers
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		for i := range s.firstApart {
+			go s.upload(ctx, i, 0)
+			time.Sleep(3001 * time.Millisecond)
+		}
+		began := time.Now()
+		var quick sync.WaitGroup
+		for i := range 10 {
+			quick.Go(func() { s.upload(ctx, s.firstApart+i, 0) })
+		}
+		if quick.Wait(); time.Since(began) > 5*time.Second {
+			t.Errorf("banks that need a second took %v", time.Since(began))
+		}
+	})
 }

@@ -55,10 +55,12 @@ func (a *Controller) wantsProbe(bank round.Bank, r Round) bool {
 func (a *Controller) Probe(
 	ctx context.Context, bank round.Bank, r Round, receive func() (time.Duration, error),
 ) (ticket Ticket, again bool, err error) {
-	for began := time.Now(); a.mayBeTheClustersLink(); { // In a rush, the first pieces have yet to arrive.
-		if time.Since(began) >= timing.QueueWait/2 || !clock.Sleep(ctx, doorPoll) {
-			return Ticket{}, false, nil
-		}
+	// In a rush, the first pieces have yet to arrive.
+	for began := time.Now(); a.mayBeTheClustersLink() && time.Since(began) < timing.QueueWait/2 && ctx.Err() == nil; {
+		clock.Sleep(ctx, doorPoll)
+	}
+	if a.mayBeTheClustersLink() && a.inflow.isInUse() {
+		return Ticket{}, false, nil
 	}
 	endTurn, err := a.probes.take(ctx, 1, placeNow())
 	if err != nil {

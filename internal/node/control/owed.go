@@ -251,7 +251,9 @@ func (c *Controller) Account() *api.Account {
 	if n != state.Newest || deadline == 0 || now < deadline-timing.MaxStaleness { // This clock may be the slower.
 		return nil
 	}
-	return c.debts.account(n, deadline, now, func(bank round.Bank) bool {
+	a := c.debts.account(n, deadline, now, func(bank round.Bank) bool {
 		return !state.IsReceiptInView(n, bank) && state.Members[bank].CapIn(n) > 0
 	})
+	a.Since = max(now-time.Since(c.startedAt), 0)
+	return a
 }

@@ -80,19 +80,38 @@ func (c *Controller) inquire(ctx context.Context, s *rules.State, heard map[roun
 		accounts = append(accounts, &api.Account{SawDelay: true})
 	}
 	heard[c.self] = heardAccount{c.Account(), s.Newest, time.Now()}
-	for _, h := range heard {
+	remembers := map[round.NodeName]bool{}
+	for name, h := range heard {
 		if h.Account != nil && h.round == s.Newest && time.Since(h.at) < goneAfter {
-			accounts = append(accounts, h.Account)
+			accounts, remembers[name] = append(accounts, h.Account), h.Since < shortestPace
 		}
 	}
 	r := s.Current()
+	shards := r.Shards()
+	if mayPiecesBeForgotten(s.Nodes, r, remembers) {
+		shards = 0
+	}
 	_, age := c.NewestSeen()
-	c.putOff.Store(&putOff{r.Number, timeOwed(accounts, r.Shards(), r.Deadline, age), time.Now()})
+	c.putOff.Store(&putOff{r.Number, timeOwed(accounts, shards, r.Deadline, age), time.Now()})
 	return c.PutOffFor(s) > 0
+}
+
+// mayPiecesBeForgotten reports whether both of the nodes that took some piece may have lost their accounts.
+// With three sites, those two are never in the same one.
+func mayPiecesBeForgotten(nodes []round.Node, r *round.Round, remembers map[round.NodeName]bool) bool {
+	forgetful, zones, forgetfulZones := 0, map[string]bool{}, map[string]bool{}
+	for _, node := range nodes {
+		zones[node.Zone] = true
+		if !remembers[node.Name] && (!node.Down || slices.Contains(r.Former, node.Name)) {
+			forgetful, forgetfulZones[node.Zone] = forgetful+1, true
+		}
+	}
+	return len(forgetfulZones) >= round.AcksNeeded || forgetful >= round.AcksNeeded && len(zones) < round.Replicas
 }
 
 // timeOwed returns for how long after its deadline a round should stay open. That is never more than one more deadline.
 // Two nodes must have seen some delay, so one that lies puts off nothing in a sound cluster.
+// With 0 shards, no upload is judged by its pace.
 func timeOwed(accounts []*api.Account, shards int, deadline, age time.Duration) (owed time.Duration) {
 	witnesses, uploads := 0, map[round.Bank][]api.UploadAccount{}
 	for _, a := range accounts {

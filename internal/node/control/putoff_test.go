@@ -81,6 +81,14 @@ func TestTimeThatTheClusterTakesDoesNotCountAgainstABank(t *testing.T) {
 		x.away(cutOff, deadline-12*second, deadline-second, x.all...)
 		x.expectCloseAt(deadline - second + goneAfter)
 	})
+	withAccounts(t, "a restart, after which no node knows of the earlier pieces", func(x *timed, bank round.Bank) {
+		x.away(killed, 60*second, 68*second, x.all...)
+		x.passUntil(70 * second)
+		x.nodes[x.all[0]].HearRun(1, []record.Acked{{Header: record.Header{Bank: bank}}})
+		if x.passUntil(deadline + 20*second); x.State().Rounds[1].Phase != round.Open {
+			x.Error("the round has closed on the bank")
+		}
+	})
 	withAccounts(t, "a failing node", func(x *timed, bank round.Bank) {
 		x.passUntil(deadline - 20*second + second/2)
 		x.nodes[x.all[0]].Hear(1, bank)

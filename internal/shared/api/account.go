@@ -10,6 +10,8 @@ import (
 type Account struct {
 	// SawDelay says that the node has seen a fault in the round, or some bank wait.
 	SawDelay bool `json:"saw_delay,omitempty"`
+	// Since is the round's age when the node started, or 0. It knows of no earlier piece.
+	Since time.Duration `json:"since_ns,omitempty"`
 	// Owed is for how long after its deadline the round should wait for banks that wait, or have sent no piece.
 	Owed time.Duration `json:"owed_ns,omitempty"`
 	// Uploads are those without a receipt of which other nodes may know more.
