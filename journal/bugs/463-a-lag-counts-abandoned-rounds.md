@@ -6,7 +6,7 @@ An independent tester of the clients found it. An update that was one published 
 
 **Cause.** The lag was a difference of round numbers, in the client and in the training loops.
 
-**Fix.** If the numbers are further apart than the lag, the client counts the rounds along the signed manifests. The loops leave that to it.
+**Fix.** If the numbers are further apart than the lag, the client counts the rounds along the signed manifests. The loops leave that to it, or fetch those rounds if none is open.
 
 **Test.** `test_a_lag_counts_only_rounds_that_have_published`.
 

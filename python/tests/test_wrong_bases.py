@@ -9,7 +9,7 @@ from safetensors.numpy import save_file
 
 import sealedsum
 from sealedsum import Bank, LocalCluster
-from sealedsum._rounds import Rounds
+from sealedsum._rounds import LeftOut, Rounds
 from sealedsum._waiting import Deadline
 from support import PATIENCE_S, command, eventually, restore
 
@@ -135,8 +135,25 @@ def test_a_lag_counts_only_rounds_that_have_published(differences: bool) -> None
     options: dict[str, Any] = {"banks": 2, "max_weight": 1, "quorum": 1, "deadline": 1}
     with sealedsum.local_cluster(START, differences=differences, **options) as cluster:
         quick, late = cluster.banks()
+        if differences:  # The nodes may replace their copy of it.
+            late.give_base(START)
         command("round", "abandon", "--kit", cluster.operator_kit, "--round", 1, "--reason", "a test")
         quick.submit(START, round=2, after=0, weight=1, wait=PATIENCE_S)
         quick.fetch(2, wait=PATIENCE_S)
         outcome = Rounds(late).submit(START, 1, Deadline(PATIENCE_S), base=0, max_lag=1)
         assert isinstance(outcome, sealedsum.Receipt) and outcome.round == 3
+
+
+def test_a_loop_passes_over_abandoned_rounds_while_none_is_open() -> None:
+    with cluster_of(banks=2, quorum=1, deadline=1) as cluster:
+        (quick, late), operator = cluster.banks(), ("--kit", cluster.operator_kit)
+        command("round", "abandon", *operator, "--round", 1, "--reason", "a test")
+        eventually(lambda: quick.status().open_round == 2)
+        command("settings", *operator, "--manual", "--yes")
+        quick.submit(START, round=2, after=0, weight=1, wait=PATIENCE_S)
+        quick.fetch(2, wait=PATIENCE_S)
+        rounds, status = Rounds(late), quick.status()
+        assert status.open_round is None
+        assert isinstance(rounds.submit(START, 1, Deadline(PATIENCE_S), base=0), LeftOut)
+        with pytest.raises((sealedsum.NotPublished, sealedsum.Unavailable)):  # It waits for the next round.
+            rounds.submit(START, 1, Deadline(1), base=0, max_lag=1)
