@@ -134,13 +134,20 @@ func (f *facts) noteVoucher(report rules.Report) {
 }
 
 // hasCopies reports whether each shard of a round's result is on so many honest disks that one can be lost.
-func (o *oracle) hasCopies(n round.Number) bool {
+func (o *oracle) hasCopies(n round.Number) bool { return o.isOnHonestDisks(n, round.Replicas-1) }
+
+// hasAllCopies reports whether each shard is on three disks, of which one may be a lying node's.
+func (o *oracle) hasAllCopies(n round.Number) bool {
+	return o.isOnHonestDisks(n, round.Replicas) || o.w.Liar == identity.Node && o.hasCopies(n)
+}
+
+func (o *oracle) isOnHonestDisks(n round.Number, disks int) bool {
 	for shard, results := range o.results[n] {
 		if !slices.ContainsFunc(results, func(r round.Result) bool {
 			lacks := func(node *party) bool {
 				return node.lies || node.files[fmt.Sprintf("rounds/%d/results/%d/%s", n, shard, r.Sum)] == nil
 			}
-			return len(slices.DeleteFunc(o.w.having(identity.Node), lacks)) >= round.Replicas-1
+			return len(slices.DeleteFunc(o.w.having(identity.Node), lacks)) >= disks
 		}) {
 			return false
 		}
@@ -177,7 +184,8 @@ func (o *oracle) checkRemoved(p *process, names []string) {
 		case kind == "pieces" && o.vouched[n] && slices.ContainsFunc(slices.Collect(maps.Keys(p.files)), isSum):
 			// A sum of them stays.
 		case kind == "pieces" && o.isCovered(p, n, rest):
-		case (kind == "pieces" || kind == "partials" || kind == "results") && o.hasCopies(n):
+		case (kind == "pieces" || kind == "partials") && o.hasCopies(n):
+		case kind == "results" && o.hasAllCopies(n):
 		case kind == "partials" && slices.ContainsFunc(slices.Collect(maps.Keys(p.files)), isBeside):
 			// A later sum has taken its place.
 		case strings.HasPrefix(name, snapshot.FolderName+"/") && o.mayDeleteSnapshot(p.party):
