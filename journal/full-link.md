@@ -16,6 +16,7 @@ Only a change tells the two apart. While pieces arrive slowly, each node asks th
 | All pieces are slow | They let in two fifths more at a time, or as many as would end within 60% of the deadline even on a full link |
 | More uploads slowed the earlier ones, and brought no more bytes | The link is full. They aim at as many as end within an eighth of the deadline. If far more are under way, those *give way*: they go back to the front of the queue |
 | Nearly all uploads are too slow for the deadline, and there is no quorum | They guess that it is full, since the deadline is lost otherwise |
+| A bank comes that took no part in the trial | Each door lets one such *scout* in, and another if it has been shut for a quarter of the deadline. If the rate doubles, only some banks share that link |
 | The rate falls when uploads give way | It was not full after all, and they let more in again |
 
 A bank's link is not probed while the shared one may be full. Every bank would pass for a straggler.
@@ -33,6 +34,8 @@ The machine had a load average of 160 to 470 on 32 cores, so banks took seconds 
 | rates over 1.5 s, and a place is kept until its upload shows | 1 | Probes and handshakes took up to 40% of the link for seconds, and six banks passed for stragglers |
 | no probes while the link may be full | 1, 2, 3 | Up to 21 banks were in before the first byte came, and the trial added ten |
 | uploads give way | 16, 19, 13, 18, 17 | A trial of less than 30% shows nothing, so it could take two |
+| each trial adds two fifths | 21, 20, 20 | A link that only some stragglers shared shut the doors to all |
+| scouts | 15, 21, 20 | The first shared its four cores with two more clusters and other tests |
 
 We guessed wrongly that a careful door would be enough. An upload shows seconds after it is let in, so the door always errs, and must be able to take that back.
 

@@ -117,7 +117,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K43 | A site that leaves or returns delays receipts | No bug: a missed speed target |
 | K44 | Receipts are slow on separate machines | No bug: a missed speed target |
 | K45 | Saturated nodes are slow to publish | No bug: a missed speed target |
-| [115](bugs/115-a-link-that-freezes.md) | A frozen link makes a bank send its pieces again | Open: no time |
+| [115](bugs/115-a-link-that-freezes.md) | A frozen link makes a bank send its pieces again | Open, for a node that is short of memory: no time. `TestAPieceOutlastsAShortFreezeWhileMemoryIsShort` is expected to fail |
 | K46 | A short outage counts towards the deadline | Fixed: [424](bugs/424-a-short-outage-leaves-banks-out.md) |
 | K47 | Receipts stop until a dead node is marked down | No bug: a wait that ends by itself |
 | K48 | Some models that used to run are refused | No bug: each refusal prevents a wrong model |

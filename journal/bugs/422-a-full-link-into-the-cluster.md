@@ -17,3 +17,8 @@ The nodes compare what arrives, and let few uploads through a link that they fin
 ## The test
 
 `TestFewUploadsShareAFullLinkAndSlowBanksGoSideBySide`, in `admission`, has five doors and a model of the link.
+
+## The attack
+
+An independent tester put six stragglers behind one narrow link of their own. The nodes took it for the cluster's, and quick banks waited 15 to 39 s at the doors. In two runs one was left out.
+Doors now let a scout in. In one run of that script all six quick banks then took 1 s. The test is `TestStragglersThatShareALinkKeepNoOtherBankOut`.

@@ -18,3 +18,12 @@ The workload `harrowgate` now fails if it leaves out a bank that could have fini
 ## The tests
 
 `TestTimeThatTheClusterTakesDoesNotCountAgainstABank`, and the others in `control/putoff_test.go`.
+The tester's three scripts passed once each.
+
+## The attack
+
+- An independent tester restarted all nodes during a long upload. No node remembered the earlier pieces, so the bank looked too slow to wait for, and was left out.
+  No upload is now judged by its pace if both nodes that took some piece may have forgotten it. That script then passed, in one run.
+- Runs for [bug 422](422-a-full-link-into-the-cluster.md) closed at 47 and 52 s of 60, while banks still waited. They had moved to another node's queue after the deadline, and neither node knew both that they had asked in time and that they were still there. The accounts now say so.
+
+Both are cases of the test above.

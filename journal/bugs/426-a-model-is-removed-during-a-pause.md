@@ -6,4 +6,4 @@ An independent tester of the rounds found it, as did one of etcd (rounds 4, depe
 
 The node took the deleted records for a ledger that had gone back. It now reads the first model's orders before it believes that, and always ends once it has begun to hand over.
 
-The tester's script passed once on real nodes. The project has no test of its own yet.
+The tester's script passed once on real nodes. `TestOnlyARemovedModelMayLoseItsRecords` tests that decision, and pauses no node.
