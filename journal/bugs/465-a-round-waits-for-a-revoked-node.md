@@ -21,3 +21,8 @@ No signer waits for a node whose last certificate is revoked. Until it speaks un
 ## What it cost
 
 A node with a new certificate, which the signer has not yet heard, shares the [limit of a new node](../three-witnesses.md#what-it-does-not-cover).
+
+## The attack
+
+An independent tester of the fixes found that the wait returns once two nodes have had new disks. They never heard the revoked node, and the one node that did may be lying.
+That is the wait after a revocation which the fault model states, and the status names its remedy. With one new disk, or with added nodes, the round published.
