@@ -57,3 +57,7 @@ A disk that is lost in the second between the override and that write still cost
 ## What it cost
 
 One write after each override, and one optional field in the ledger's header.
+
+## The attack on this fix
+
+An independent tester of the fixes wiped either voter of a pair, three times in a row, and also recovered without `--gone`. Every receipt was kept.

@@ -21,3 +21,7 @@ Every read checks the header, which it had fetched anyway, and writes a corrupt 
 ## What it cost
 
 A checksum of 256 bytes for each read.
+
+## The attack
+
+An independent tester of the fixes corrupted headers, reread, and restarted all nodes. Nothing was lost, but no header was seen to be written again, so only the test shows that.

@@ -22,3 +22,7 @@ A drain ends the long wait too.
 ## What it cost
 
 The health has one more field. While a node is away under a long `replace_after`, its watchers probe every node. A bank that only waits in `fetch` can end the wait too.
+
+## The attack
+
+An independent tester of the fixes found no fault in it, or in the fixes of bugs 484 to 486.

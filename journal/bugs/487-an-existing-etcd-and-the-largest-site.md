@@ -1,6 +1,6 @@
 # Bug 487: With an existing etcd, the loss of most nodes stops the rounds
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -21,3 +21,8 @@ If it were cut off, the majority would mark it down. So it waits 20 s more, and 
 ## What it cost
 
 By reading: three nodes that can be called, but can call only each other, may now mark sound nodes down twice a minute. The others clear those marks.
+
+## The attack
+
+An independent tester of the fixes found that the stop returns if the survivors had been marked down before the others died. They then look just as if they were cut off, and a restart ends it.
+If they cleared their own marks to find out, a site that is cut off would take work twice a minute. `TestNodesThatAreMarkedDownOutliveTheRest` is expected to fail.

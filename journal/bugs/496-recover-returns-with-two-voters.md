@@ -21,3 +21,7 @@ An override founds a ledger of one voter, which then grows. The command waited o
 ## What it cost
 
 The command takes about a second longer for each voter.
+
+## The attack
+
+An independent tester of the fixes ran `recover` on three to seven nodes, also with one that drained or was revoked. It returned in 8 to 15 s, with all votes given.

@@ -504,7 +504,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [484](484-a-long-replace-after-stops-a-drain.md) | With a long `replace_after`, a dead node cannot be drained | fixed |
 | [485](485-a-long-replace-after-withholds-a-receipt.md) | With a long `replace_after`, a bank cannot get its receipt again | fixed |
 | [486](486-a-dead-node-behind-a-cut.md) | A node that dies behind a cut between two sites is never marked down | fixed |
-| [487](487-an-existing-etcd-and-the-largest-site.md) | With an existing etcd, the loss of most nodes stops the rounds | fixed |
+| [487](487-an-existing-etcd-and-the-largest-site.md) | With an existing etcd, the loss of most nodes stops the rounds | partly fixed |
 | [494](494-two-faults-of-the-go-client.md) | An interrupted Go call has no code, and reports of progress overlap | fixed |
 | [495](495-a-corrupt-format-number.md) | A backup whose format number is corrupt gets the wrong advice | fixed |
 | [496](496-recover-returns-with-two-voters.md) | `recover` returns while the ledger has only two voters | fixed |

@@ -11,6 +11,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/view"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -65,6 +66,26 @@ func TestWithAnExternalLedgerThreeNodesOutliveFour(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNodesThatAreMarkedDownOutliveTheRest(t *testing.T) {
+	if knownbug.Stands(t, "bug 487", "the survivors stay down") {
+		return
+	}
+	withCluster(t, 7, nil, func(x *cluster) {
+		for _, name := range []round.NodeName{"d", "e", "f", "g"} {
+			x.answerFor(name, nil)
+		}
+		for _, name := range []round.NodeName{"a", "b", "c"} {
+			n := x.start(name)
+			n.Voters = func() []string { return nil }
+			x.markDown(name, true)
+			n.RunLoops(n.trackNodes)
+		}
+		if pass(never); isDown("a")(x.State()) {
+			t.Error("the survivors stay down")
+		}
+	})
 }
 
 func TestEveryNodeIsWatchedFromTwoZones(t *testing.T) {
