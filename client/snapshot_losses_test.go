@@ -10,6 +10,7 @@ import (
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -127,15 +128,25 @@ func TestAKeeperDoesNotCallAGiftDoneThatItHasForgotten(t *testing.T) {
 
 func TestAQuickRoundDoesNotExpireTheOneThatTheFirstSnapshotNeeds(t *testing.T) {
 	spec := specOfDifferences(4, 0)
-	spec.Federation.RetainRounds = 1
+	spec.Federation.RetainRounds, spec.Federation.Quorum = 1, 4 // No round waits for its deadline.
 	inMemory(t, spec, func(world *world) {
 		w := &training{world: world, base: initialWeights()}
-		for bank := range 3 {
+		for bank := range 4 {
 			must.Do(w.bank(bank).GiveBase(w.Context(), client.Update{Round: 1, Source: initialWeights(), Parameters: len(w.base)}))
 		}
 		time.Sleep(30 * time.Second) // The keepers find that there is no snapshot.
-		w.round(1, 0, 1, 2)
-		want := w.sendAll(2, 0, 1, 2)
+		// Their next look takes long, so what they have found stands for both rounds.
+		w.intercept(func(e *exchange) {
+			if e.from.Role == identity.Node && strings.Contains(e.URL.Path, "/base") {
+				<-e.Context().Done()
+				return
+			}
+			e.deliver()
+		})
+		w.round(1, 0, 1, 2, 3)
+		want := w.sendAll(2, 0, 1, 2, 3)
+		time.Sleep(10 * time.Second)
+		w.intercept(nil)
 		time.Sleep(30 * time.Second)
 		must.Do(os.RemoveAll(w.stateOf(3, "")))
 		w.expectAll(2, want, 3)

@@ -16,7 +16,7 @@ With no snapshot, it lets only the rounds before the latest expire.
 
 ## The tests
 
-The tester's script passes. `TestAQuickRoundDoesNotExpireTheOneThatTheFirstSnapshotNeeds` plays the case in memory, but passes without the fix too, since it does not hit that moment.
+The tester's script passes. `TestAQuickRoundDoesNotExpireTheOneThatTheFirstSnapshotNeeds` plays the case in memory, with the keepers' next pass held up.
 
 ## What it cost
 

@@ -64,7 +64,7 @@ def test_small_moves_of_a_row_add_up() -> None:
     with cluster_of(base) as cluster:
         bank = cluster.banks()[0]
         step = (bank.error_bound / 100 * moving[:, None]).astype(np.float32)
-        for round in 1, 2, 3:
+        for round in 1, 2:
             base = play(bank, round, base | {"embedding": base["embedding"] + step})
     assert (base["embedding"] != first)[moving].any(axis=1).all()
 
