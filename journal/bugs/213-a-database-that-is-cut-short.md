@@ -1,6 +1,6 @@
 # Bug 213: A running voter crashes if its database is cut short
 
-Status: closed as a limit.
+Status: open.
 
 ## How it showed
 

@@ -220,7 +220,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [210](210-waiting-for-signatures-that-no-node-has.md) | A node waits for signatures that no node has | mended |
 | [211](211-a-copied-complex-parameter.md) | A shared complex parameter that a hook copies is never averaged | mended |
 | [212](212-a-draft-goes-beside-a-rotten-file.md) | A node deletes a sound draft beside a finished file that has rotted | mended |
-| [213](213-a-database-that-is-cut-short.md) | A running voter crashes if its database is cut short | closed as a limit |
+| [213](213-a-database-that-is-cut-short.md) | A running voter crashes if its database is cut short | open |
 | [214](214-a-new-replica-deletes-its-pieces.md) | A new replica deletes the pieces that it has just fetched | mended |
 | [215](215-a-late-flare-site-keeps-its-head.md) | With `restore_head=False`, a FLARE site that missed the first round kept its old head | mended |
 | [216](216-a-head-cut-down-to-integers.md) | A saved head was cut down to the untrained model's type | mended |
@@ -438,7 +438,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [428](428-banks-use-up-a-nodes-files.md) | Honest banks use up a node's file descriptors | fixed |
 | [429](429-revoking-the-present-authority.md) | Revoking the nodes' present authority ends the rounds | fixed |
 | [430](430-two-revocations-by-serial-number.md) | Two voters revoked by serial number stop the ledger | fixed |
-| [431](431-a-restarted-node-never-catches-up.md) | A restarted node cannot catch up beside quick rounds | partly fixed |
+| [431](431-a-restarted-node-never-catches-up.md) | A restarted node cannot catch up beside quick rounds | fixed |
 | [432](432-a-host-that-the-certificate-lacks.md) | A node at a host that its certificate lacks passes for healthy | fixed |
 | [433](433-a-fetch-waits-on-a-hung-read.md) | A fetch waits a minute on a read that hangs | fixed |
 | [434](434-a-record-too-large-for-etcd.md) | A round's record is too large for an existing etcd | fixed |
