@@ -18,6 +18,24 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
+// silence makes each call to a node last until it times out.
+func (x *cluster) silence(name round.NodeName) {
+	x.answers.Store(name, func() *api.Health { clock.Sleep(x.Context(), timing.ProbeTimeout); return nil })
+}
+
+func TestASilentNodeIsMarkedDownAfterALongReplaceAfter(t *testing.T) {
+	withCluster(t, 3, func(s *policy.Settings) { s.ReplaceAfter = time.Minute }, func(x *cluster) {
+		a := x.start("a")
+		x.silence("b")
+		a.RunLoops(a.trackNodes)
+		pass(time.Minute)
+		isEarly := isDown("b")(x.State())
+		if pass(longestHoldUp); isEarly || !isDown("b")(x.State()) {
+			t.Errorf("it was marked too early: %t; or not at all", isEarly)
+		}
+	})
+}
+
 func TestALongReplaceAfterHoldsOnlyWhileNobodyWaits(t *testing.T) {
 	for who, waits := range map[string]func(x *cluster){
 		"a bank at another node": func(x *cluster) { x.answerFor("c", &api.Health{BanksWait: true}) },
@@ -52,7 +70,7 @@ func TestWithAnExternalLedgerThreeNodesOutliveFour(t *testing.T) {
 			a := x.start("a")
 			a.Voters = func() []string { return nil }
 			for _, name := range []round.NodeName{"d", "e", "f", "g"} {
-				x.answerFor(name, nil)
+				x.silence(name)
 			}
 			a.RunLoops(a.trackNodes)
 			pass(2 * replaceAfter)
