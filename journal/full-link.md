@@ -35,7 +35,7 @@ The machine had a load average of 160 to 470 on 32 cores, so banks took seconds 
 | no probes while the link may be full | 1, 2, 3 | Up to 21 banks were in before the first byte came, and the trial added ten |
 | uploads give way | 16, 19, 13, 18, 17 | A trial of less than 30% shows nothing, so it could take two |
 | each trial adds two fifths | 21, 20, 20 | A link that only some stragglers shared shut the doors to all |
-| scouts | 15, 21, 20 | The first shared its four cores with two more clusters and other tests |
+| scouts | 15, 21, 20, 20, 20, 19 | The first shared its four cores with two more clusters and other tests |
 
 We guessed wrongly that a careful door would be enough. An upload shows seconds after it is let in, so the door always errs, and must be able to take that back.
 

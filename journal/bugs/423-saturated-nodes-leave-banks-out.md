@@ -26,4 +26,4 @@ The tester's three scripts passed once each.
   No upload is now judged by its pace if both nodes that took some piece may have forgotten it. That script then passed, in one run.
 - Runs for [bug 422](422-a-full-link-into-the-cluster.md) closed at 47 and 52 s of 60, while banks still waited. They had moved to another node's queue after the deadline, and neither node knew both that they had asked in time and that they were still there. The accounts now say so.
 
-Both are cases of the test above.
+Both are cases of the test above. The tester also read that a mark counted as a fault of a whole `replace_after`, which may be an hour. It now counts as at most 10 s.

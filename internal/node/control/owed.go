@@ -236,7 +236,7 @@ func (c *Controller) watchFaults(before, now *rules.State) {
 		switch was, known := before.Node(node.Name); {
 		case !known || was.Down || was.Incarnation == 0:
 		case node.Down:
-			c.noteFault(now.Settings.ReplaceAfter)
+			c.noteFault(min(now.Settings.ReplaceAfter, longestHoldUp))
 		case node.Incarnation != was.Incarnation:
 			c.noteFault(readEvery)
 		}

@@ -45,6 +45,8 @@ func (f *Failures) Problem() string {
 	return f.cause
 }
 
+const cannotCall = "it cannot call the nodes that have its shards"
+
 // noteFailedFetch blames this node if at least two of those that it asked are up, and none of them answers it.
 func (s *Service) noteFailedFetch(ctx context.Context, asked []round.NodeName) {
 	state, _ := s.View.State()
@@ -56,23 +58,29 @@ func (s *Service) noteFailedFetch(ctx context.Context, asked []round.NodeName) {
 		return
 	}
 	if !slices.ContainsFunc(up, func(name round.NodeName) bool { return s.prober.last(name).reached }) {
-		s.Failures.note("it cannot call the nodes that have its shards")
+		s.Failures.note(cannotCall)
 		s.unreached.Store(&up)
+		s.callFailed.Raise()
 	}
 }
 
-// retryCalls keeps trying the nodes that this one could not call, for as long as it is marked down. It has no shards
-// then, so nothing else would fail. It would be marked up again, and hold up the next round too.
+// retryCalls keeps trying the nodes that this one could not call. Between rounds, and once it is marked down, nothing
+// else would fail. It would pass for fit, and hold up the next round too.
 func (s *Service) retryCalls(ctx context.Context) {
 	for ctx.Err() == nil {
-		state, headChanged := s.View.Head()
-		if self, _ := state.Node(s.self); !self.Down {
-			clock.Await(ctx, headChanged, nil, timing.Idle)
+		names := s.unreached.Load()
+		if names == nil || s.Failures.Problem() != cannotCall {
+			clock.Await(ctx, nil, s.callFailed, timing.Idle)
 			continue
 		}
-		if names := s.unreached.Swap(nil); names != nil {
-			s.noteFailedFetch(ctx, *names)
+		state, _ := s.View.Head()
+		if self, _ := state.Node(s.self); !self.Down { // Those may have died, and need not be marked while no bank waits.
+			names = new([]round.NodeName)
+			for _, node := range state.Nodes {
+				*names = append(*names, node.Name)
+			}
 		}
+		s.noteFailedFetch(ctx, *names)
 		clock.Sleep(ctx, timing.ProbeEvery)
 	}
 }

@@ -17,6 +17,10 @@ func TestANodeThatCannotCallOutStaysUnfitUntilItCan(t *testing.T) {
 			x.c.noteFailedFetch(t.Context(), []round.NodeName{"a", "b"})
 			time.Sleep(time.Second)
 		}
+		time.Sleep(time.Minute)
+		if x.c.Failures.Problem() == "" {
+			t.Error("it passes for fit between rounds")
+		}
 		x.commit(func(s *rules.State) (*rules.Change, error) {
 			c, _ := s.Node("c")
 			return s.MarkAll([]round.Node{c}, true), nil
