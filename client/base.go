@@ -102,6 +102,10 @@ func (c *catchUp) persist(
 				return nil, refusal.New(refusal.Unavailable, "no node that answers has the initial weights, and %d do not "+
 					"answer; try again, or give the weights with 'sealedsum base'", c.silent)
 			}
+			if c.wasHanded {
+				return nil, refusal.New(refusal.Unavailable, "round %d has only a step, and %v; try again once an older "+
+					"bank has fetched it, or have that bank hand it over for 'sealedsum base'", n, err)
+			}
 			return nil, refusal.New(refusal.Unavailable, "round %d has only a step, and %v; try again "+
 				"once other banks have fetched a round, since they then give the nodes a snapshot", n, err)
 		}

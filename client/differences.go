@@ -100,9 +100,9 @@ func (c *catchUp) goOnFrom(ctx context.Context, n round.Number, to shapedKey, gi
 			return s, err
 		}
 	}
-	from := c.layoutIn(n)
-	if to.layout.AddedSince(from) == nil {
-		return s, nil
+	from, err := c.layoutOfResult(n)
+	if err != nil || to.layout.AddedSince(from) == nil {
+		return s, err
 	}
 	return c.replace(ctx, s, to, base.Carry(base.Carry(s, to.layout, from, nil), from, to.layout, given))
 }
@@ -112,7 +112,9 @@ func (b *Bank) replace(ctx context.Context, s *base.State, to shapedKey, weights
 	if isSame, err := s.HasWeights(weights); isSame || err != nil {
 		return s, err
 	}
-	if trainedFrom, isHeld := b.bases().Held(base.TrainedFrom); isHeld && trainedFrom == s.Round {
+	if wasSent, err := b.bases().WasSentFrom(s); err != nil {
+		return s, err
+	} else if wasSent {
 		return s, refusal.New(refusal.BadUpdate, "this bank has already sent a move from other weights that it gave "+
 			"after round %d: train from those again", s.Round)
 	}

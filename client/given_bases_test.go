@@ -243,3 +243,54 @@ func TestABankThatNamesAnotherHistoryStopsNoRound(t *testing.T) {
 		w.within(30*time.Second, "a round after the restore", func(s *rules.State) bool { return s.Latest >= 10 })
 	})
 }
+
+func TestAGivenBaseLeavesATensorThatALostRoundHadTrained(t *testing.T) {
+	inTraining(t, specOfDifferences(3, 0), func(w *training) {
+		giveFirstValues := func() {
+			for bank := range 3 {
+				must.Do(w.giveBaseTo(bank, adapted(w.base, 3)))
+			}
+		}
+		w.goingBack(func() {
+			w.orderShape(withAdapter)
+			w.round(1, 0, 1, 2)
+			w.base = adapted(w.base, 3)
+			giveFirstValues()
+			w.round(2, 0, 1, 2)
+		})
+		w.resumeAt(10)
+		w.orderShape(withAdapter)
+		must.Do(operate.Abandon(w.Context(), w.operator, 10, "it has the old shape"))
+		giveFirstValues()
+		for bank := range 3 {
+			must.Do(w.send(11, bank, w.base))
+		}
+		if got := must.Get(w.bank(0).Fetch(w.Context(), 11, wait)); !slices.Equal(got.Values, w.base) {
+			w.Error("the base has changed, although nobody trained")
+		}
+	})
+}
+
+func TestABaseCanBeCorrectedAfterARefusedSubmit(t *testing.T) {
+	inTraining(t, specOfDifferences(3, 0), func(w *training) {
+		w.orderShape(withAdapter)
+		w.round(1, 0, 1, 2)
+		must.Do(w.giveBaseTo(0, adapted(w.base, 2)))
+		_, err := w.bank(0).SubmitAfter(w.Context(), 2, 1, 11, adapted(w.base, 2))
+		w.expectRefusal("promise 7", "a weight above the cap", err, client.ErrBadUpdate, "")
+		must.Do(w.giveBaseTo(0, adapted(w.base, 3)))
+	})
+}
+
+func TestNoSnapshotIsKeptForARoundWithNoResult(t *testing.T) {
+	withNewcomers(t, 0.9, func(w *training, _ *nesterov) {
+		w.orderShape(withAdapter)
+		must.Do(operate.Abandon(w.Context(), w.operator, 2, "it has the old shape"))
+		w.sendFrom(adapted(w.base, 3), 3, 0, 3, 4)
+		w.manifest(3)
+		time.Sleep(10 * time.Second)
+		if !must.Get(w.operator.HeldBaseAt(w.Context(), "node-0")).IsLost {
+			w.Error("the node says that it has the model")
+		}
+	})
+}

@@ -103,7 +103,7 @@ func (v *moves) signedTag() round.Hash {
 	case !v.current.IsHanded:
 		return v.current.Tag
 	case v.current.HasMomentum:
-		return round.Hash{}
+		return record.AsHanded(round.Hash{})
 	}
 	return record.AsHanded(v.current.Tag)
 }

@@ -78,6 +78,17 @@ func (b *Bank) lostKeysOf(n round.Number) (lost []shapedKey, _ error) {
 	return lost, err
 }
 
+// layoutOfResult is layoutIn for a round that a restore may have lost, with its shape.
+func (b *Bank) layoutOfResult(n round.Number) (model.Layout, error) {
+	lost, err := b.lostKeysOf(n)
+	for _, key := range lost {
+		if s := b.ownState(n, key.Key); s != nil {
+			return key.layout, s.Close()
+		}
+	}
+	return b.layoutIn(n), err
+}
+
 // carryOver seals a state anew, for another key or shape.
 func (b *Bank) carryOver(
 	ctx context.Context, s *base.State, from model.Layout, to shapedKey, fresh Source,

@@ -18,6 +18,7 @@ A zero needs its flag only once, since no value that has moved lands on zero aga
 Zeros get 32 flags in each ciphertext, and any slots that the last one would leave empty.
 
 **One slot each.** A raised flag reads as down about once in 10,000 times for four banks at 16 bits, and at most once in eight. The old guess then applies for that one round, within the tolerance.
+That was a wrong guess for disputes, since a missed one changed frozen tensors. They have eight.
 
 **Old rounds must give the bits that they gave**, since a bank that catches up works them out again. So the flags are part of the plan, and a plan without them has no flag raised. That needs no second path in the code.
 

@@ -10,7 +10,7 @@ An independent tester of models of differences found it (differences 6). Two new
 
 **Tests.** `TestNewcomersTakeTheOuterMomentumFromTheOthers`, `TestAWrongHandedBaseOutvotesNobody` and their neighbours.
 
-**Cost.** With momentum, the first `submit` under a new key also gives the snapshot, which the fetch did before. A round that adds tensors has no result if newcomers are half of it.
+**Cost.** With momentum, the first `submit` under a new key also gives the snapshot, which the fetch did before. A round that adds tensors has no result if newcomers are most of it.
 
 **The attack.** An independent tester found five bugs in a first attempt, which was undone. The entry above has each, and what became of it.
 

@@ -11,3 +11,5 @@ An independent tester of the clients found it. An update that was one published 
 **Test.** `test_a_lag_counts_only_rounds_that_have_published`.
 
 **Cost.** Such a `submit` reads one manifest for each round of its lag. A loop that is too late learns so from a refusal.
+
+**The attack.** The numbers that a restore skips still count towards the limit of 256 on any lag, which rests on how many notes a bank keeps. So no late update crosses a restore that skips more.

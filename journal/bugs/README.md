@@ -512,3 +512,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [500](500-a-loop-lacks-a-lost-base.md) | A loop waits for good if it lacks the base of a lost round | fixed |
 | [501](501-a-cut-with-no-replica-in-the-third-site.md) | A cut between two sites stops the receipts, if a shard has no replica in the third | fixed |
 | [505](505-the-ballast-takes-memory.md) | Now and then a node takes 640 MiB more from its start | fixed |
+| [506](506-a-lost-shapes-tensor-is-overwritten.md) | After a restore, `base` overwrites a tensor that a lost shape added | fixed |
+| [507](507-a-snapshot-of-a-round-with-no-result.md) | A backup is called whole with the snapshot of a round that has no result | fixed |
+| [508](508-a-missed-dispute.md) | At 8 bits, frozen copies take half of a trained copy's step | fixed |
+| [509](509-a-second-tied-pair.md) | Of two tied pairs that began equal, one is parted | open |

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 )
@@ -26,5 +27,16 @@ func TestWeightsDisputeTheGuessesThatTheyContradict(t *testing.T) {
 		if !slices.Equal(result, weights) {
 			t.Errorf("%v were taken for %v with noise", weights, result)
 		}
+	}
+}
+
+func TestTwoPairsThatBeganEqualBothStayTied(t *testing.T) {
+	if knownbug.Stands(t, "bug 509", "noise will part") {
+		return
+	}
+	g := NewGuesses(model.Layout{{Name: "a"}, {Name: "b", TiedTo: "a"}, {Name: "c", TiedTo: "a"}, {Name: "d", TiedTo: "a"}})
+	g.Note([]float32{1, 1, 2, 2}, 0)
+	if disputed := g.Disputed(); disputed != nil {
+		t.Errorf("noise will part %q", disputed)
 	}
 }

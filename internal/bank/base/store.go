@@ -134,6 +134,22 @@ func (st Store) readHold(use Use) (_ round.Number, isHeld bool, _ error) {
 	return round.Number(n), err == nil, nil
 }
 
+const sentName = "sent-from"
+
+// NoteSentFrom must succeed before the bank signs for a move that rests on some states.
+func (st Store) NoteSentFrom(start, current *State) error {
+	return durable.WriteFile(st.path(sentName), fmt.Appendln(nil, start.Tag, current.Tag), 0o600)
+}
+
+// WasSentFrom reports whether a state is one of those that were last noted so.
+func (st Store) WasSentFrom(s *State) (bool, error) {
+	text, err := os.ReadFile(st.path(sentName))
+	if os.IsNotExist(err) {
+		return false, nil
+	}
+	return strings.Contains(string(text), s.Tag.String()), err
+}
+
 // Prune deletes the states but those that are held, those of some rounds, and those of the two newest. The newest is
 // pinned only by the next round, and if it then proves wrong, it is made again from the one before.
 func (st Store) Prune(keep ...round.Number) { st.prune(2, keep) }

@@ -318,3 +318,21 @@ func TestAZeroNeedNotWaitForItsTurn(t *testing.T) {
 		t.Errorf("only %d of %d trained zeros have moved", len(moved), count/2)
 	}
 }
+
+func TestNoDisputeIsMissedAtEightBits(t *testing.T) {
+	var l model.Layout
+	for i := range 1000 {
+		l = append(l, model.Tensor{Name: fmt.Sprint(1000+i, ".var"), Shape: []int{64}})
+	}
+	m := newMovers(plan.Request{Bits: 8, Bound: 5e-4}, l, 1, 1, 1, 1)
+	m.play(t, func(bank int, p plan.Plan) []float32 {
+		m.rows = NewRows(l)
+		if bank == 0 {
+			m.rows.Dispute(m.rows.Sensitive(0, p.Parameters)...)
+		}
+		return make([]float32, p.Parameters)
+	})
+	if got := len(m.rows.Disputed()); got != len(l) {
+		t.Errorf("the sum has %d of %d disputes", got, len(l))
+	}
+}

@@ -20,7 +20,7 @@ const mostBytesOfSlot = 9
 func (k *Keeper) setAside(p *snapshot.Pin) (*api.WantedChunk, error) {
 	s, _ := k.Rounds.View.State()
 	r := s.Rounds[p.Round]
-	if r == nil || p.Round <= s.Latest || !k.mustKeep(s) {
+	if r == nil || !k.mustKeep(s) {
 		return nil, refusal.New(refusal.NotHeld, "%s awaits no snapshot for round %d; give it once that has published",
 			k.Self, p.Round)
 	}

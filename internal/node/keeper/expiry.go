@@ -20,14 +20,18 @@ type course struct {
 
 // leadsOn reports whether the retained rounds lead to the model from the snapshot that a round has pinned.
 func (k *Keeper) leadsOn(s *rules.State, pinnedBy round.Number) bool {
+	retained := func(n round.Number) *round.Round { return s.Rounds[n] }
+	return k.courseIn(s).Check(&snapshot.Pin{Round: pinnedBy}, s.Latest, retained) == nil
+}
+
+func (k *Keeper) courseIn(s *rules.State) *course {
 	c := k.course.Load()
 	if c == nil || !s.Extends(c.after) {
 		c = &course{Course: snapshot.CourseOf(k.Federation.Model, k.Federation.InitialDigest, nil)}
 	}
 	c = &course{c.With(s.Orders[c.after.Count:]), s.Position()}
 	k.course.Store(c)
-	retained := func(n round.Number) *round.Round { return s.Rounds[n] }
-	return c.Check(&snapshot.Pin{Round: pinnedBy}, s.Latest, retained) == nil
+	return c
 }
 
 // neededFrom returns the first round that must not expire, or 0 if none may. It goes by the oldest of the keepers'

@@ -165,9 +165,11 @@ func (a *kept) gain(chunk int) {
 
 // Offer begins to take a snapshot, if it is pinned and no older than what the node has or is being given.
 func (k *Keeper) Offer(ctx context.Context, p *snapshot.Pin) (*api.WantedChunk, error) {
-	if p.IsEarly {
+	s, _ := k.Rounds.View.State()
+	if p.IsEarly && p.Round > s.Latest {
 		return k.setAside(p)
 	}
+	p.IsEarly = false
 	offered, err := k.check(ctx, p)
 	if err != nil {
 		return nil, err
@@ -185,13 +187,17 @@ func (k *Keeper) Offer(ctx context.Context, p *snapshot.Pin) (*api.WantedChunk, 
 func (a *kept) isNewerThan(b *kept) bool { return a != nil && a.pin.Round > b.pin.Round }
 
 func (k *Keeper) check(ctx context.Context, p *snapshot.Pin) (*kept, error) {
-	if s, _ := k.Rounds.View.State(); !s.Settings.Key.Residue.Differences {
+	s, _ := k.Rounds.View.State()
+	if !s.Settings.Key.Residue.Differences {
 		return nil, refusal.New(refusal.BadRequest, "this model is sent as whole weights, so give the nodes no base")
 	}
 	x, err := p.Check(k.Verifier, func(n round.Number) (*record.Manifest, error) {
 		m, err := k.Rounds.Manifest(ctx, n, 0)
 		if err != nil {
 			return nil, err
+		}
+		if _, isPinned := m.Manifest.Pinned(); !isPinned && k.courseIn(s).Added(m.Manifest.Previous, n) != nil {
+			return nil, refusal.New(refusal.BadRequest, "round %d has no result; give the base of a later one", n)
 		}
 		return m.Manifest, nil
 	})

@@ -106,15 +106,16 @@ func (r *Rows) MostBlocks(count int) int {
 	return r.mostParts(count, func(t rowsOfTensor) int { return t.block })
 }
 
-// MostRows is the most rows that any run of count values touches, plus the most [Rows.Sensitive] tensors.
-func (r *Rows) MostRows(count int) int {
+// MostRows is the most rows that any run of count values touches, if each [Rows.Sensitive] tensor adds so many.
+func (r *Rows) MostRows(count, forSensitive int) int {
 	wholeIfSensitive := func(t rowsOfTensor) int {
 		if t.isSensitive {
 			return t.end - t.first
 		}
 		return 0
 	}
-	return r.mostParts(count, func(t rowsOfTensor) int { return t.row }) + r.mostParts(count, wholeIfSensitive)
+	rows := r.mostParts(count, func(t rowsOfTensor) int { return t.row })
+	return rows + forSensitive*r.mostParts(count, wholeIfSensitive)
 }
 
 // mostParts cuts each tensor into parts of some size, or passes over it if that is 0.

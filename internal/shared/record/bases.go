@@ -9,6 +9,7 @@ import (
 )
 
 // AsHanded returns what a bank signs for a base that another has handed it, and that it cannot verify.
+// A tag of zero then names no base.
 func AsHanded(tag round.Hash) round.Hash {
 	copy(tag[:], "handed")
 	return tag
@@ -37,7 +38,7 @@ func (m *Manifest) Bases() (bases []SignedBase) {
 		}
 	}
 	for _, e := range m.Banks {
-		if e.Base == (round.Hash{}) {
+		if e.Base == (round.Hash{}) || e.Base == AsHanded(round.Hash{}) {
 			continue
 		}
 		tag := cmp.Or(whole[e.Base], e.Base)
@@ -70,9 +71,12 @@ func (m *Manifest) leading() (first SignedBase, lead int) {
 }
 
 // Pinned returns the tag that more than half of the banks signed, unless most of those that verified theirs did not.
+// Half will do, if at least two of them verified theirs, and the other half were all handed theirs.
 func (m *Manifest) Pinned() (round.Hash, bool) {
 	first, lead := m.leading()
-	if lead < 0 || 2*len(first.Banks) <= len(m.Banks) {
+	winsTie := 2*len(first.Banks) == len(m.Banks) && lead == first.verified && lead > 1 &&
+		!slices.ContainsFunc(m.Banks, func(e Entry) bool { return e.Base == round.Hash{} })
+	if lead < 0 || 2*len(first.Banks) <= len(m.Banks) && !winsTie {
 		return round.Hash{}, false
 	}
 	return first.Tag, true

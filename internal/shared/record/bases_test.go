@@ -55,3 +55,27 @@ func TestABankSignsItsBaseAndAReceiptKeepsIt(t *testing.T) {
 		t.Errorf("read %+v, %v", read, err)
 	}
 }
+
+func TestHandedBasesConfirmAndDoNotOutvote(t *testing.T) {
+	a, b, none := round.Hash{31: 1}, round.Hash{31: 2}, round.Hash{}
+	for i, c := range []struct {
+		signed []round.Hash
+		want   round.Hash
+	}{
+		{[]round.Hash{a, AsHanded(a), AsHanded(a)}, a},
+		{[]round.Hash{a, AsHanded(b), AsHanded(b)}, none},
+		{[]round.Hash{a, a, AsHanded(b), AsHanded(none)}, a},
+		{[]round.Hash{a, a, b, AsHanded(none)}, none},
+		{[]round.Hash{a, AsHanded(none)}, none},
+		{[]round.Hash{b, a, AsHanded(a)}, a},
+		{[]round.Hash{AsHanded(a), AsHanded(b), AsHanded(b)}, AsHanded(b)},
+	} {
+		var m Manifest
+		for _, tag := range c.signed {
+			m.Banks = append(m.Banks, Entry{Base: tag})
+		}
+		if got, _ := m.Pinned(); got != c.want {
+			t.Errorf("case %d pins %s, not %s", i, got, c.want)
+		}
+	}
+}

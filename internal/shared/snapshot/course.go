@@ -81,9 +81,14 @@ func (c *Course) Check(p *Pin, latest round.Number, atHand func(round.Number) *r
 	return fmt.Errorf("the snapshot of the base is pinned by round %d, which does not lead to round %d", p.Round, latest)
 }
 
+// Added names the tensors that round n has, and the round before it lacks.
+func (c *Course) Added(previous, n round.Number) []string {
+	return c.layoutIn(n).AddedSince(c.layoutIn(previous))
+}
+
 // checkFollows returns nil if the base of a round can be worked out from the result of the one before.
 func (c *Course) checkFollows(r *round.Round) error {
-	if added := c.layoutIn(r.Number).AddedSince(c.layoutIn(r.Previous)); added != nil {
+	if added := c.Added(r.Previous, r.Number); added != nil {
 		return fmt.Errorf("the shape of round %d adds %s, whose first values are not in the snapshot of the base",
 			r.Number, model.Some(added))
 	}
