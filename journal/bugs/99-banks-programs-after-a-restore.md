@@ -1,6 +1,6 @@
 # Bug 99: After a restore onto other addresses, a bank's program never finds the cluster
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -31,4 +31,5 @@ model where the guide says so. Nothing was found. The mend is in the guide alone
 ## The second fix
 
 When a node is silent, a bank's program now looks whether its kit's list of nodes has changed, and takes in the new addresses. That costs one `stat` for each call that gets no answer.
-`TestRestore` no longer restarts the banks. Key holders must still be restarted.
+That is not enough. Without its restart of the banks, `TestRestore` failed three times in five under the race detector: a call that was under way stayed with the old nodes until its patience ended.
+So the guide and that test still restart them.

@@ -59,8 +59,8 @@ func TestRestore(t *testing.T) {
 	})
 	first := f.find(`go on from (\d+)`, f.run(g.command("sealedsum key confirm")))
 	f.givesUpBelow.Store(must.Get(strconv.ParseUint(first, 10, 64)))
-	// The banks call all through the restore, while the cluster still has the old key.
-	g.says("Then restart the key holders. A bank's program finds the new addresses by itself")
+	g.says("Then restart the key holders, and any bank's program that keeps its kit open")
+	f.startBanks() // They call all through the restore, while the cluster still has the old key.
 	said := f.run(g.command("sealedsum restore --kit olga /backups/federation --confirmation"),
 		"/backups/federation", "backup")
 	if strings.Contains(said, "needs a new one") {
