@@ -74,3 +74,4 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed tests: aimed scenarios, proofs of a deadline and spare vouchers](aims-proofs-and-spare-vouchers.md)
 - [Changed tests: three disks, votes, two words and restarts](three-disks-and-after.md)
 - [Weakened tests, read again](strength-put-back.md)
+- [Changed tests: bases, deadlines, moved results and backups](bases-deadlines-and-moved-results.md)
