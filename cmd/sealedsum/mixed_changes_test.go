@@ -325,6 +325,7 @@ func (m *mix) backUpOrRestore() {
 	}
 	m.round = max(m.round, m.sums.round) + 99
 	m.sums.goOnAt(m.round + 1)
+	m.loop.resumedAt = m.round + 1
 	m.latest, m.backup, m.sums.last, m.sums.hasPublished = m.backup.latest, nil, nil, false
 }
 

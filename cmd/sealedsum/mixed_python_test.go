@@ -30,6 +30,8 @@ type pythonLoop struct {
 	// sentTo is the round of the bank's last receipt, and update the last that the loop made.
 	sentTo uint64
 	update exactModel
+	// resumedAt is the first round after the last restore.
+	resumedAt uint64
 }
 
 type arguments map[string]any
@@ -117,7 +119,8 @@ func (e exactModel) valuesOf(wanted model.Tensor) []float64 {
 // submitFromPython asks for clipping, which must change nothing, since every value is within the round's bound.
 func (m *mix) submitFromPython(now expectation, weight uint64) {
 	m.writeUpdate("update", now, m.loop.bank)
-	if m.loop.isTraining {
+	// The other banks name no base. Just after a restore, key holders let no trained update join theirs.
+	if m.loop.isTraining && !(m.hasHolders && m.latest.round < m.loop.resumedAt) {
 		m.python("finish", arguments{"file": "update", "weight": weight}, &m.loop.sentTo)
 		m.loop.update = exactModel{m.latest.round, now.layout, m.valuesOf(now.layout, now.bound, m.loop.bank), 1e-5}
 	} else {
