@@ -30,6 +30,7 @@ model where the guide says so. Nothing was found. The mend is in the guide alone
 
 ## The second fix
 
-When a node is silent, a bank's program now looks whether its kit's list of nodes has changed, and takes in the new addresses. That costs one `stat` for each call that gets no answer.
-That is not enough. Without its restart of the banks, `TestRestore` failed three times in five under the race detector: a call that was under way stayed with the old nodes until its patience ended.
-So the guide and that test still restart them.
+Before each retry, a bank's program now looks whether its kit's list of nodes has changed, and takes in the new addresses. That costs one `stat`. `TestABankFindsTheNodesThatItsKitHasGained` tests it.
+
+The first form looked only in the common path of a call. Without its restart of the banks, `TestRestore` then failed three times in five under the race detector, since the question for a round's key takes another path.
+An upload that is under way may still stay with the old replicas until its patience ends. So the guide and that test still restart the banks, as they do the key holders.

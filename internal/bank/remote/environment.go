@@ -111,7 +111,7 @@ func New(k *kit.Kit, wrap api.Wrap) *Cluster {
 	return c
 }
 
-// FollowKit has the cluster look at the kit's folder whenever a node is silent. So a program that keeps running finds
+// FollowKit has the cluster look at the kit's folder before each retry. So a program that keeps running finds
 // a cluster that was restored onto other addresses. Call it before the first call.
 func (c *Cluster) FollowKit(dir string) {
 	c.followed = &followedKit{dir: dir, nodes: c.Federation().Nodes}
