@@ -373,6 +373,21 @@ func TestBanksWithDifferentHistoriesSendAnAgreedModelAsDifferences(t *testing.T)
 	}
 }
 
+func TestNoTrainedMoveJoinsAnAgreedModel(t *testing.T) {
+	inTraining(t, specOfDifferences(3, 4), func(w *training) {
+		w.goingBack(func() { w.sendAll(1, 0, 1, 2) })
+		w.resumeAt(10)
+		for bank := range 2 {
+			must.Get(w.bank(bank).Submit(w.Context(), w.openRound(), 5, w.base))
+		}
+		w.sendAll(10, 2)
+		time.Sleep(30 * time.Second)
+		if w.state().Latest == 10 {
+			t.Error("promise 13: two banks can read the third one's move")
+		}
+	})
+}
+
 // Bug 460.
 func TestBanksGoOnFromALostRoundWhoseShapeWasLostToo(t *testing.T) {
 	inTraining(t, specOfDifferences(4, 0), func(w *training) {

@@ -26,6 +26,8 @@ type moves struct {
 	measure        *base.Moves
 	rows           *ckks.Rows
 	room           sync.Pool
+	// isAgreed says that the weights are the model on which banks have agreed after a restore.
+	isAgreed bool
 }
 
 // movesOf checks weights against the base that they were trained from. The caller closes the result.
@@ -42,7 +44,7 @@ func (b *Bank) movesOf(
 		from = history.Origin{Base: restored}
 	}
 	for repairs := 0; ; repairs++ {
-		v := &moves{floats: weights, rows: ckks.NewRows(to.layout)}
+		v := &moves{floats: weights, rows: ckks.NewRows(to.layout), isAgreed: isAgreed}
 		err := (&catchUp{Bank: b}).openStates(ctx, v, n, to, from, begin)
 		if err == nil && isAgreed && key.Plan().OuterRate > 0 {
 			err = v.checkUnmoved()
@@ -65,7 +67,7 @@ func (b *Bank) movesOf(
 
 // baseOfAgreedModel is for weights that name no base. Only one round takes those: with key holders, the first after
 // a restore, to which banks with different histories all send one model. Its move is from the restored round.
-// The key holders let no move from a lost round into the same sum.
+// It names a history of its own, so that the key holders let no other update into the same sum.
 func (b *Bank) baseOfAgreedModel(
 	ctx context.Context, n round.Number, key *ckks.Key, begin api.Begin,
 ) (round.Number, error) {

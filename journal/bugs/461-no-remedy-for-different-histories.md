@@ -6,7 +6,7 @@ An independent tester of the operator's tools found it. With key holders, after 
 
 **Cause.** A move needs a named base.
 
-**Fix.** In that one round, weights with no base are measured from the restored round, and signed so. An outer optimizer would take the lost steps again, so there only the restored result is taken.
+**Fix.** In that one round, weights with no base are measured from the restored round, and name a history of their own, so that no trained update can join them. An outer optimizer would take the lost steps again, so there only the restored result is taken.
 
 **Test.** `TestBanksWithDifferentHistoriesSendAnAgreedModelAsDifferences`.
 
