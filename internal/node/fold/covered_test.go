@@ -86,6 +86,8 @@ func TestSumsOutliveTheirDeletedReportsAndARestart(t *testing.T) {
 				t.Fatal("the piece stays")
 			}
 			n.restart()
+		}
+		for _, n := range []*testNode{x.a, x.b} {
 			must.Get(n.step(t.Context(), withoutReports, withoutReports.Rounds[1]))
 		}
 		x.expectSums(1, x.a, x.b)

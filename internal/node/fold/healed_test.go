@@ -23,9 +23,10 @@ func TestAReplicaWhoseReadsHaveHealedWaitsForNoPieceThatIsInItsSum(t *testing.T)
 		x.work(x.a, x.b)
 		x.a.disk.Intercept(nil)
 		x.b.disk.Intercept(nil)
+		must.Get(x.a.Files.File(1, 0, sum.Hash)) // Another node asks for it first, which shows it to be sound.
 		time.Sleep(timing.SlowRetry)
 		x.close()
-		x.work(x.b, x.a) // The read that shows a's sum to be sound is for b.
+		x.work(x.a, x.b)
 		x.expectSums(2, x.a, x.b)
 	})
 }
