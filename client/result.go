@@ -4,6 +4,7 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/receive"
@@ -12,6 +13,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // Close frees what [Aggregate.Source] reads from. It is needed only with [Options.Streamed].
@@ -49,7 +51,7 @@ func (b *Bank) download(ctx context.Context, p *remote.Publication, key *ckks.Ke
 	a.Bytes, err = b.receive(ctx, p, key, receive.Places{Sink: vector, Totals: a.Totals, Settle: &a.settle})
 	if err == nil && !plan.Summed {
 		a.Source = vector
-		err = b.layoutIn(m.Round).RemoveImpossibleNoise(vector, plan.ErrorBound, plan.HalfError)
+		err = b.withOwnTies(m.Round).RemoveImpossibleNoise(vector, plan.ErrorBound, plan.HalfError)
 	}
 	if err != nil {
 		_ = a.Close()
@@ -111,4 +113,16 @@ func (r countingReceiver) NeedsHighBits() bool {
 		r.counter.total = r.wholeBytes // no shard is under way
 	}
 	return needsMore
+}
+
+// withOwnTies returns a round's layout, without the ties that the bank's last update has shown to be none.
+// Copies of a layer begin equal too, and could otherwise never be trained apart by small steps.
+func (b *Bank) withOwnTies(n round.Number) model.Layout {
+	layout := b.layoutIn(n)
+	ties, sentTo := b.state.Ties()
+	sameTie := func(x, y model.Tensor) bool { return x.Name == y.Name && x.TiedTo == y.TiedTo }
+	if ties == nil || !slices.EqualFunc(b.layoutIn(sentTo), layout, sameTie) {
+		return layout
+	}
+	return layout.WithTies(ties)
 }

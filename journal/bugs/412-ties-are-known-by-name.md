@@ -28,3 +28,9 @@ A tied bias that is all zeros in the file cannot be told from two fresh ones, an
 ## What it cost
 
 A model with copies of a layer now gets a plan with `half_error`, which is about one bit a value. A model that was founded earlier gets the new ties with `model reshape`.
+
+## The attack
+
+An independent tester moved two copies of a layer apart by 2e-4 in each round, under a tolerance of 1e-3. Every fetch made them equal again, so they never parted.
+A submit of whole weights now notes which ties its update keeps bit for bit, and the bank's fetches restore only those. That costs one more reading of the tensors that are still tied.
+A bank with no such note goes by the noise alone, so its result can differ from the others' within the tolerance.

@@ -33,6 +33,7 @@ import (
 //	local/ROUND.age                  the metadata and the local tensors of the last file that it sent, encrypted
 //	local/ROUND-NONCE.sent           the same for a signed update, until the bank learns whether it counts
 //	local/ROUND.json                 a note that no later round up to this one has an update of the bank's
+//	ties/ROUND.json                  which tied tensors were still equal in its last update of whole weights
 //	averages/MODEL/                  the last average, encrypted; see package receive
 //	downloads/                       ciphertext of a download that has not finished; the same
 //	base/ROUND-KEY.base              in a model of differences, the common weights, encrypted; see package base
