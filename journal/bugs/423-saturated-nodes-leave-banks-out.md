@@ -18,7 +18,7 @@ The workload `harrowgate` now fails if it leaves out a bank that could have fini
 ## The tests
 
 `TestTimeThatTheClusterTakesDoesNotCountAgainstABank`, and the others in `control/putoff_test.go`.
-The tester's three scripts passed once each.
+The tester's three scripts passed twice each.
 
 ## The attack
 

@@ -9,6 +9,6 @@ With 1,024 open files and 1,000 banks, nodes exited. Connections may now take on
 No node exited then, but a round took over 90 s. At a full port each new connection ended the handshake of an earlier one, and those banks came back within a second.
 So a handshake now has a second's grace, and idle connections go first. While three quarters of the places are in use, a newcomer is turned away before its handshake, and pauses for up to 8 s.
 
-The tester's script then passed, before that pause was added. Its worst round took 53 s, on four busy cores. The test is `TestAFullPortClosesAnIdleConnectionAndSparesAHandshake`.
+The tester's script then passed twice. In the first run, before that pause was added, the worst round took 53 s on four busy cores. The test is `TestAFullPortClosesAnIdleConnectionAndSparesAHandshake`.
 
 Each bank that waits for the result holds a connection. So the nodes together still need about three open files for each bank.
