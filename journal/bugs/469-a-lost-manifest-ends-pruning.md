@@ -25,3 +25,9 @@ The tester's script, and `lost-files.txtar` in `TestRecovery`.
 ## What it cost
 
 One optional field in the index, and no new format. After a change of `--encrypt-to` the old object cannot be used, so the manifest counts as lost. The last backup that passed its audit stays.
+
+## The attack
+
+An independent tester of the fixes lost the manifest of a retained round. A job with a new state folder then saved nothing until that round expired.
+Without that manifest, nodes cannot show that the newest expired round has expired, and the backup asked for each round's state before its manifest. It now asks only for the manifest.
+The tester's script passes, and CI has `a-retained-manifest-is-lost.txtar`. Such a job still lacks that one round's result, says so, and deletes nothing.
