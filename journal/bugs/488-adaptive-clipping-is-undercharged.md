@@ -13,3 +13,5 @@ Status: fixed.
 **The test** is `test_adaptive_clipping_shows_no_more_of_a_row_than_is_paid_for`.
 
 **What it cost.** The clipping norm is noisier. An account that was kept with such clipping is too low.
+
+**The attack** took each batch in parts. Opacus then counts only the last, whose size one row can change by far more. Such a step is now refused before it changes a weight.

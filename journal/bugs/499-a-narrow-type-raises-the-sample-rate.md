@@ -13,3 +13,5 @@ Status: fixed.
 **The test** is `test_a_default_type_of_16_bits_draws_no_more_rows_than_are_paid_for`.
 
 **What it cost.** Under such a type, each of PyTorch's calls during the loading of a batch passes through Python.
+
+**The attack** showed that a parameter in bfloat16 rounds the noise away if its summed gradient is large. Trained parameters of 16 bits are now refused before anything is paid: `test_parameters_that_would_round_the_noise_away_are_refused`.

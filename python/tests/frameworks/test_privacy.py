@@ -211,7 +211,7 @@ def test_adaptive_clipping_shows_no_more_of_a_row_than_is_paid_for(
     budget = Budget.create(bank, epsilon=99, delta=DELTA)
     monkeypatch.setattr(torch.special, "ndtri", torch.zeros_like)
 
-    def count_after(rows: torch.Tensor) -> float:
+    def count_after(*parts: torch.Tensor) -> float:
         model = torch.nn.Linear(1, 1, bias=False)
         _, optimizer, loader = PrivacyEngine().make_private(
             module=model,
@@ -227,14 +227,19 @@ def test_adaptive_clipping_shows_no_more_of_a_row_than_is_paid_for(
             unclipped_num_std=1,
         )
         budget.batches(loader, optimizer, steps=1)
-        model(rows).mean().backward()
-        optimizer.step()
+        for part in parts:
+            optimizer.signal_skip_step(part is not parts[-1])
+            optimizer.zero_grad()
+            model(part).mean().backward()
+            optimizer.step()
         return -10 * math.log(optimizer.max_grad_norm)
 
     clipped = torch.full((8, 1), 5.0)
     for row, half in (0.1, 0.5), (5.0, -0.5):
         more = count_after(torch.cat([clipped, torch.tensor([[row]])])) - count_after(clipped)
         assert more == pytest.approx(half, abs=1e-4)
+    with pytest.raises(sealedsum.BadRequest, match="take each batch whole"):
+        count_after(clipped[:4], clipped[4:])
     without_noise = count_after(clipped)
     monkeypatch.setattr(torch.special, "ndtri", torch.ones_like)
     assert count_after(clipped) - without_noise == pytest.approx(1 + math.sqrt(3), abs=1e-4)
@@ -256,3 +261,11 @@ def test_a_default_type_of_16_bits_draws_no_more_rows_than_are_paid_for(bank: se
     finally:
         torch.set_default_dtype(torch.float32)
     assert len(batch) < 300
+
+
+def test_parameters_that_would_round_the_noise_away_are_refused(bank: sealedsum.Bank) -> None:
+    budget, (model, optimizer, loader) = Budget.create(bank, epsilon=9, delta=DELTA), make_private()
+    model.to(torch.bfloat16)
+    with pytest.raises(sealedsum.BadRequest, match="float32"):
+        budget.batches(loader, optimizer)
+    assert budget.spent == 0
