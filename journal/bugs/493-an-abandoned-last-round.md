@@ -13,3 +13,6 @@ Status: fixed.
 **The test** is `test_a_bank_that_had_not_sent_to_an_abandoned_last_round_ends_too`.
 
 **What it cost.** If the last round is abandoned before any bank has sent to it, its steps are now in no average.
+
+**The attack** found that a job of one round never sent if the round before it began had been abandoned, and that `until_round` was ignored. Both are mended, in the same test.
+A round that was abandoned before a program began does not count, so a bank that restarts just then still waits, as in [bug 390](390-a-trainer-never-ends.md).

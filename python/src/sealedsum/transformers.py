@@ -224,7 +224,7 @@ class SealedSumCallback(TrainerCallback):
         has_loss = self._losses and _carried.ROOM in self.bank.layout
         loss = {"loss": np.average(self._losses, weights=self._steps_of_losses)} if has_loss else {}
         last = self._shared.round
-        self._shared.end_with(self._began + self._rounds)
+        self._shared.end_with(math.ceil(min(self._began + self._rounds, self._last_round)))
         try:
             result = self._shared._round_of(
                 self._update_weight, loss | dict(self._metrics()), self._last_round, self._reports
@@ -262,6 +262,7 @@ class _Resumable(SharedBase):
         super().__init__(bank, model, **options)
         self.continues = self._together(lambda: self._continues)
         """Whether training goes on from the checkpoint's own weights."""
+        self._first_open = self._together(self._next_to_be_open)
 
     def _origin(self, uses: _live.Uses, round: int | None) -> Origin:
         if self._saved is None:
@@ -294,8 +295,15 @@ class _Resumable(SharedBase):
         return self._continues
 
     def end_with(self, round: int) -> None:
+        """A round that was abandoned before this program began has used up no bank's steps."""
         if self._ranks is None or self._ranks.leads:
-            self._member.rounds.last = round
+            self._member.rounds.last = round if round >= self._first_open else None
+
+    def _next_to_be_open(self) -> int:
+        def ask() -> int:
+            return self.bank.status().open_round or self.bank._require_opened(0) + 1
+
+        return self._despite_lockouts(lambda: Deadline(math.inf).persist(self.bank.name, ask))
 
     def is_overwritten(self) -> bool:
         return self._together(lambda: self._live.is_overwritten)

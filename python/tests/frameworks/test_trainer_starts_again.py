@@ -249,8 +249,10 @@ def test_a_bank_that_had_not_sent_to_an_abandoned_last_round_ends_too(tmp_path: 
             command("round", "abandon", "--kit", cluster.operator_kit, "--round=1", "--reason=a test")
 
     with sealedsum.local_cluster(base_of(make()), banks=1) as cluster:
-        train(bank := cluster.banks()[0], make(), tmp_path, Watcher(each=abandon), steps=3)
+        train(bank := cluster.banks()[0], make(), tmp_path / "first", Watcher(each=abandon), until_round=1)
         assert bank._last_receipt() == 0
+        train(bank, make(), tmp_path / "next", Watcher(), steps=3)
+        assert bank._last_receipt() == 2
 
 
 def test_the_weight_of_a_stream_is_that_of_all_ranks() -> None:
