@@ -24,3 +24,7 @@ The tester's script passes. `TestASlowerDuplicateLeavesTheLocalTensorsThatGotThe
 ## What it cost
 
 The local part is synced before the claim, and no longer after the receipt. Each signed upload that fails leaves a copy of it, until a later receipt or fetch.
+
+## The attack
+
+The slower of two programs got an error about its draft, which the quicker had deleted, and not `duplicate`. That is mended, in the first test.

@@ -91,7 +91,8 @@ func (l *LocalDraft) finishAt(path string) error {
 			return err
 		}
 	}
-	if err := durable.Rename(l.path, path); err != nil {
+	// A draft is gone if another process has got a receipt meanwhile. What that keeps must stay.
+	if err := durable.Rename(l.path, path); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	l.path = path

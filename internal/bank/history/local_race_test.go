@@ -16,6 +16,7 @@ func TestASlowerDuplicateLeavesTheLocalTensorsThatGotTheReceipt(t *testing.T) {
 	err := d.KeepLocal(1, "secret", func(slow *LocalDraft) error {
 		must.Get(slow.Write([]byte("slow")))
 		must.Do(d.KeepLocal(1, "secret", func(w *LocalDraft) error { _, err := w.Write([]byte("quick")); return err }))
+		must.Do(slow.KeepFor(round.Nonce{1}))
 		return refusal.New(refusal.Duplicate, "a test")
 	})
 	if kept := keptIn(d); !refusal.Is(err, refusal.Duplicate) || kept != "quick" {
