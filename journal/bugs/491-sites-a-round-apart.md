@@ -13,3 +13,5 @@ Status: fixed.
 **The test** is `test_a_job_that_begins_in_an_open_round_loses_no_task`, with `test_flare_gives_one_more_task_to_a_site_that_is_a_round_behind`.
 
 **What it cost.** Such a job takes part in one more round of the federation than it has rounds of its own.
+
+**The attack.** With `max_lag` and a slow bank, the others got an extra task in every round, and in Flower it ignored the run's timeout. It now comes only after a job's first round, with that timeout. The test is `test_only_a_jobs_first_round_has_an_extra_task_and_that_has_the_runs_timeout`.

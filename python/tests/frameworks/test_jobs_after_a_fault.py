@@ -8,6 +8,7 @@ from unittest.mock import Mock
 
 import numpy as np
 import pytest
+from flwr.app import ArrayRecord
 from flwr.clientapp import ClientApp
 from nvflare.app_common.abstract.fl_model import FLModel
 from safetensors.numpy import save_file
@@ -58,6 +59,16 @@ def test_a_job_that_begins_in_an_open_round_loses_no_task(monkeypatch: pytest.Mo
         strategy = SealedSumFedAvg(fraction_evaluate=0)
         grid_of(cluster, step, lambda: SealedSumMod(BASE, wait=PATIENCE_S)).run(strategy, rounds=2)
     assert sorted(receipt.round for receipt in strategy.receipts) == [1, 2, 2, 3, 3]
+
+
+def test_only_a_jobs_first_round_has_an_extra_task_and_that_has_the_runs_timeout(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr("sealedsum.flower.behind", list)
+    with sealedsum.local_cluster(BASE, banks=2) as cluster:
+        grid = Mock(wraps=grid_of(cluster, step, lambda: SealedSumMod(BASE, wait=PATIENCE_S)))
+        SealedSumFedAvg(fraction_evaluate=0).start(grid, ArrayRecord(), num_rounds=2, timeout=45)
+    assert [call.kwargs["timeout"] for call in grid.send_and_receive.call_args_list if call.args] == [45]
 
 
 def test_flare_gives_one_more_task_to_a_site_that_is_a_round_behind() -> None:
