@@ -29,3 +29,9 @@ so that two nodes could each delete on the other's word.
 On tight disks an old result may stay on two of them. A result that moves crosses the network once more, and leaves no fourth copy behind.
 A compromised node that forges a move to itself, and says that it holds the result, can leave it on two honest disks.
 While a node of a returning site stays down and is not drained, its share of the retired rounds stays in the other two sites.
+
+## The attack
+
+An independent tester cut a site off in one direction. Retired results then moved back and forth, and were copied and deleted 575 times in 140 s. There were always three copies.
+A node that has deleted a round's results once now does so again only when its placement has stayed the same for two minutes (`TestAResultThatMovesBackAndForthStaysUntilThatHasEnded`).
+With that, the tester's script counted 104 deletions, and none after the first 40 s. The marks still flap, since that site's nodes clear each other's.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
@@ -31,19 +32,37 @@ func (s *Store) hasRoomToTakeOver(f File) bool {
 	return s.fits(int64(r.Span(f.Index).Count*r.Params.SumBytes()), s.disk.Free()-kept)
 }
 
+// settledAfter is how long a round's placement must stay as it is, before a node deletes its results a second time.
+// Results that move back and forth would otherwise be copied and deleted without end.
+const settledAfter = 2 * time.Minute
+
+// move is one revision of a round's record, in which this node is a former replica.
+type move struct {
+	revision int64
+	seenAt   time.Time
+	// isDone means that nothing is left to delete. isRepeat means that something was deleted at an earlier revision.
+	isDone, hasDeleted, isRepeat bool
+}
+
 // shedResults deletes the results that have moved to other nodes, until ctx ends.
 func (s *Store) shedResults(ctx context.Context) {
-	shedAt := map[round.Number]int64{} // the revision of a round's record, by which nothing is left to delete
+	moves := map[round.Number]*move{}
 	for pause := timing.SlowRetry; ctx.Err() == nil; {
 		state, headChanged := s.view.Head()
-		maps.DeleteFunc(shedAt, func(n round.Number, _ int64) bool { return state.Rounds[n] == nil })
+		maps.DeleteFunc(moves, func(n round.Number, _ *move) bool { return state.Rounds[n] == nil })
 		// A draining node keeps all, in case the others find rot when they read their files again.
 		me, _ := state.Node(s.self)
 		for _, r := range state.SortedRounds() {
-			revision, wasShed := shedAt[r.Number]
-			hasMoved := r.Phase == round.Retired && slices.Contains(r.Former, s.self) && (!wasShed || revision != r.Revision)
-			if hasMoved && !me.Draining && s.shed(ctx, state, r) {
-				shedAt[r.Number] = r.Revision
+			if r.Phase != round.Retired || !slices.Contains(r.Former, s.self) || me.Draining {
+				continue
+			}
+			m := moves[r.Number]
+			if m == nil || m.revision != r.Revision {
+				m = &move{revision: r.Revision, seenAt: time.Now(), isRepeat: m != nil && (m.isRepeat || m.hasDeleted)}
+				moves[r.Number] = m
+			}
+			if !m.isDone && (!m.isRepeat || time.Since(m.seenAt) >= settledAfter) {
+				m.isDone = s.shed(ctx, state, r, m)
 			}
 		}
 		clock.Sleep(ctx, timing.SlowRetry)
@@ -58,7 +77,7 @@ func (s *Store) shedResults(ctx context.Context) {
 // shed deletes each shard of a round's result that is no longer this node's, if three others say that they hold it,
 // and one of them has sent it back. Their word rests on their last reads, and all may have rotted since.
 // It reports whether none is left.
-func (s *Store) shed(ctx context.Context, state *rules.State, r *round.Round) (isDone bool) {
+func (s *Store) shed(ctx context.Context, state *rules.State, r *round.Round, m *move) (isDone bool) {
 	folder := roundFolder(r.Number) + "/" + result
 	names, err := s.disk.List(folder)
 	var shards []int
@@ -93,6 +112,7 @@ func (s *Store) shed(ctx context.Context, state *rules.State, r *round.Round) (i
 		for _, f := range s.resultFilesOf(r, index) {
 			s.inventory.update(f, (*entry).markFailed) // so that no read which began earlier shows it to be sound
 		}
+		m.hasDeleted = true
 		s.damageFound.Raise() // It may have moved back.
 	}
 	return isDone

@@ -1,10 +1,13 @@
 package blobs
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs/blobstest"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -65,4 +68,38 @@ func TestARetiredRoundsPiecesGoThoughAReplicaIsBeyondACut(t *testing.T) {
 			}
 		})
 	}
+}
+
+// changingView is a view whose state a test replaces while a loop runs.
+type changingView struct {
+	View
+	state atomic.Pointer[rules.State]
+}
+
+func (v *changingView) Head() (*rules.State, <-chan struct{}) { return v.state.Load(), nil }
+
+func TestAResultThatMovesBackAndForthStaysUntilThatHasEnded(t *testing.T) {
+	onMemoryDisk(t, round.Retired, func(t *testing.T, x *fixture, _ *blobstest.Disk) {
+		x.listReplicas()
+		r, view := x.ledger.Rounds[1], &changingView{View: x.view}
+		r.ResultReplicas[0][0], r.Former = "successor", []round.NodeName{"self"}
+		x.view, x.remote[theResult] = view, content
+		view.state.Store(x.ledger)
+		go x.shedResults(t.Context())
+		synctest.Wait()
+		must.Do(x.Put(theResult, content))
+		for revision := range int64(30) {
+			state, moved := *x.ledger, *r
+			state.Rounds, moved.Revision = map[round.Number]*round.Round{1: &moved}, revision+1
+			view.state.Store(&state)
+			time.Sleep(20 * time.Second)
+		}
+		if !x.hasOnDisk(theResult.name()) {
+			t.Fatal("it was deleted again")
+		}
+		time.Sleep(3 * settledAfter)
+		if x.hasOnDisk(theResult.name()) {
+			t.Error("it stays for good")
+		}
+	})
 }
