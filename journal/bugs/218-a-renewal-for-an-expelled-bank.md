@@ -49,3 +49,5 @@ The plan now lists each later key that the kit has seen. The authority refuses i
 
 It still writes a file for a bank that it has forgotten to be struck off. Offline, an old copy looks just like one that never struck anybody off.
 `TestAnOldAuthoritySealsNoKeyToABankThatWasStruckOff` is expected to fail.
+
+An independent tester of the fixes tried an old authority in a restore. That fix held.

@@ -29,3 +29,5 @@ Until the resume, such a member could still read, or give orders. With `sealedsu
 - Whatever revokes an operator again lists the orders that it has given since the restore, and fails once. That covers the time before the resume after `sealedsumd restore`.
 
 `what-only-another-kit-knows.txtar` in `TestRecovery` tests both. Until that kit is used, the member is back in. No party to the restore has any trace of the revocation, and banks keep none of a bank's.
+
+An independent tester of the fixes tried another kit's revocation with a dry run and with `publish`. It held.

@@ -58,3 +58,5 @@ One more check read the notes in `signed`, and ran their test. It found no way t
 [Bug 345](345-a-readers-serial-costs-a-round.md) left a serial number that the cluster has never seen, such as a mistyped one. Nodes must still count it as a bank's.
 They now note the serial numbers with which banks call, in a record that they wrote anyway. If only other numbers would cost a round with receipts, `revoke` and `publish` refuse, until that round has closed or the operator says yes.
 `a-serial-number-in-doubt.txtar` and `dry-runs.txtar` test that. An unattended job needs `--yes` for such a number, which includes that of a retired authority.
+
+An independent tester of the fixes tried this with an added model, a node down, and a revocation after a new key. It held.

@@ -22,3 +22,7 @@ The tester's two scripts, and `TestAnOperatorSeesANewNodeThatWaitsForNodesThatAr
 ## What it cost
 
 One endpoint, and one call a second to each node from a node that has never had a ledger.
+
+## The attack
+
+An independent tester of the fixes restored onto one founder and two spares. Just after that founder's restart the command saw too few nodes, and 5 s later it worked. `recover` was not attacked.

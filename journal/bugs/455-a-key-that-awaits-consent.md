@@ -27,3 +27,7 @@ The tester's script, `a-key-that-awaits-consent.txtar` in `TestRecovery`, and `T
 Two more files in the authority's folder for each such key. A renewal that was made after that key must be published by hand.
 If another operator had published the key, banks that have moved to it refuse the older one until it is published again. The commands say both.
 A recovery has no plan, so it still waits until an operator publishes the newest key or has another made.
+
+## The attack
+
+An independent tester of the fixes tried a renewal, a lost routine key, an added model, and a key that the other operator had published. The fix held.

@@ -17,3 +17,7 @@ It keeps the higher one.
 ## The tests
 
 The last step of `TestTheAuthorityGivesARoundToOneRestoreOnly`.
+
+## The attack
+
+An independent tester of the fixes gave a lower number and then another restore. The fix held.

@@ -22,3 +22,7 @@ The tester's script, and `terms-that-came-back.txtar` in `TestRecovery`.
 ## What it cost
 
 At most one more order in a restore.
+
+## The attack
+
+An independent tester of the fixes tried seven sequences of terms, quorums and withdrawals, and the quorum held. A proposal that was withdrawn after the backup comes back, and the restore lists that withdrawal for the operator.
