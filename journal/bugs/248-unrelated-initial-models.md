@@ -1,6 +1,6 @@
 # Bug 248: Unrelated initial models are averaged
 
-Status: mended.
+Status: partly fixed. [What is left](../what-a-file-cannot-say.md) is a plain `submit` with no `start`.
 
 **How it showed.** Banks that had each made their own random model trained on from the blend. `SharedBase` might warn, and Flower and FLARE said nothing.
 

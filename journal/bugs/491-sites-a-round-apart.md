@@ -1,6 +1,6 @@
 # Bug 491: A job's second task is thrown away
 
-Status: fixed.
+Status: partly fixed.
 
 **Found by** a second independent tester of the clients (`flower_next_job_loses_a_round`).
 
@@ -15,3 +15,6 @@ Status: fixed.
 **What it cost.** Such a job takes part in one more round of the federation than it has rounds of its own.
 
 **The attack.** With `max_lag` and a slow bank, the others got an extra task in every round, and in Flower it ignored the run's timeout. It now comes only after a job's first round, with that timeout. The test is `test_only_a_jobs_first_round_has_an_extra_task_and_that_has_the_runs_timeout`.
+
+**What is left.** Sites can still come a round apart later in a job, through late updates or a short deadline. That attack's job of three rounds then reached five, and one receipt was shown twice.
+`test_a_task_whose_training_is_in_no_round_has_no_receipt` is expected to fail.

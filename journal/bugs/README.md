@@ -255,7 +255,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [245](245-late-for-round-1.md) | An update that misses round 1 is dropped despite max_lag | mended |
 | [246](246-new-keys-lose-the-last-update.md) | New private keys make the last update unreadable | mended |
 | [247](247-a-moved-tensor-resets-the-head.md) | A new shape that moves a tensor between base and head resets the head | mended |
-| [248](248-unrelated-initial-models.md) | Unrelated initial models are averaged | mended |
+| [248](248-unrelated-initial-models.md) | Unrelated initial models are averaged | partly fixed |
 | [249](249-a-damaged-note-is-overwritten.md) | A node overwrites its damaged notes, and says that it is well | mended |
 | [250](250-a-learner-holds-up-a-cold-start.md) | A learner that has missed its promotion holds up the ledger for good | mended |
 | [251](251-a-split-makes-voters-give-up-their-cluster.md) | Voters that were only split give up their cluster, and then need one that is dead | mended |
@@ -462,7 +462,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [488](488-adaptive-clipping-is-undercharged.md) | Adaptive clipping shows more than the budget pays for | fixed |
 | [489](489-an-outage-fails-the-first-task.md) | An outage fails the first task that uses an added model | fixed |
 | [490](490-a-new-random-head-bars-a-bank.md) | After one failed task, a new random head bars its bank | fixed |
-| [491](491-sites-a-round-apart.md) | A job's second task is thrown away | fixed |
+| [491](491-sites-a-round-apart.md) | A job's second task is thrown away | partly fixed |
 | [492](492-metrics-never-return.md) | After one missed step, Flower's metrics never return | fixed |
 | [493](493-an-abandoned-last-round.md) | An abandoned last round leaves a Trainer waiting for ever | fixed |
 | [450](450-a-dead-flare-site-ends-the-job.md) | One dead FLARE site ends the job | partly fixed |
