@@ -10,7 +10,6 @@ New cases, new signatures, a named base or `--no-base`, and planted bugs that on
 | `judge_burst` in `lab/promises` | The close may come 10 s after the last receipt, up to two deadlines | **Weaker.** That is the price of keeping a round open for banks that had to wait. It does not ask whether the last bank did wait |
 | `TestOneOfTwoVotersGoesOnWhenTheOtherHasLostItsDisk` | It replaces two expected failures | As strict for a log with the leader's new write, and it has three cases that must wait. **The old first case still waits**: a disk that is lost just after the promotion. [Bug 177](../bugs/177-the-second-of-two-voters.md#what-is-left) says so |
 | `TestNoRoundWaitsForANodeThatWasRevokedBySerialNumber`, `TestAnOperatorSeesANewNodeThatWaitsForNodesThatAreGone` | They must pass, within the usual limit | Stricter. The short limits only ended a wait that was expected |
-| `TestRestore` in `lab/guides` | The banks' programs are not restarted | Stricter |
 | `TestFullDisk` there | A node logs that its ledger failed, where it exited | As strict. That only shows that the fault has struck |
 | `TestTiedWeightsComeBackEqualUnlessTrainingHasPartedThem` | The untied tensor is further from the others | Rightly different, since values now decide a tie, and not names. It must still not move |
 | `TestAQuickRoundDoesNotExpireTheOneThatTheFirstSnapshotNeeds` | Four banks, and the keepers' calls hang | Stricter: the stale finding now lasts for both rounds |
@@ -25,3 +24,8 @@ New cases, new signatures, a named base or `--no-base`, and planted bugs that on
 | `test_a_job_for_all_sites_goes_on_without_a_dead_one` | It looks at the running workflow, and not at the exported job | As strict. Neither kills a site, and what is left of bug 450 is expected to fail |
 | The tests of bugs 323, 328, 331, 412 and 415 | They must pass | Stricter: each also checks its result |
 | `second_differences.py` | It has the flags of single rows | As strict. The older vectors are still compared |
+| `TestEveryAverageIsRightThroughMixedChanges` | With key holders, the Python bank names no base until a round has published after a restore | The same seeds, limits and averages, and a **weaker** reach: no training loop submits in that round. Holders now refuse that mixture of histories, which is the price of a fix |
+| `TestSumsOutliveTheirDeletedReportsAndARestart` | Both nodes restart before either takes a step | As strict |
+| `TestAReplicaWhoseReadsHaveHealedWaitsForNoPieceThatIsInItsSum` | The test makes the read that another node made | As strict, and no longer left to the nodes' order |
+| `test_a_bank_that_had_not_sent_to_an_abandoned_last_round_ends_too` | The job ends by `until_round`, and a second one follows | Stricter on the next job. A job that ends by its count of steps no longer meets the abandoned round here |
+| `TestASlowerDuplicateLeavesTheLocalTensorsThatGotTheReceipt` | The duplicate also signs | Stricter |
