@@ -106,6 +106,22 @@ func TestNodesThatAreMarkedDownOutliveTheRest(t *testing.T) {
 	})
 }
 
+func TestNodesThatNobodyCanCallDoNotClearEachOthersMarks(t *testing.T) {
+	if knownbug.Stands(t, "bug 511", "has cleared the mark") {
+		return
+	}
+	withCluster(t, 5, nil, func(x *cluster) {
+		a := x.start("a")
+		x.markDown("a", true)
+		mate := a.neighbours(x.State())[0].Name
+		x.markDown(mate, true)
+		a.RunLoops(a.trackNodes)
+		if pass(never); !isDown(mate)(x.State()) {
+			t.Error("a node that is down has cleared the mark of another")
+		}
+	})
+}
+
 func TestEveryNodeIsWatchedFromTwoZones(t *testing.T) {
 	state := new(rules.State)
 	for i := 1; i <= 30; i++ {
