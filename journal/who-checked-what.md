@@ -11,5 +11,12 @@ The testers are models. A promise *held* only as far as that tester's runs show,
 | the fixes of receipts and votes, with two disks destroyed in each of 44 rounds | 72c50160 | §S1, §S5, §C1 to §C7, §C9, §Q1 to §Q3, §Q6, §R1 to §R6, §R9, §R10, §F1 to §F4 | §A5, §A12, §F7, §F9, §F19, §Q4, §Q5, §S4 |
 | the fixes of backups and restores | 7e119964 | not listed | §A9, §A10, §A19, §F12, §Q7, §R5, §S4, §N115, §N116, §N122, §N125 |
 | the fixes of bases, disks and limits | before they were merged | not listed | those of [an attempt that was undone](handed-bases.patch) |
+| the core, with records of 295 rounds and 99 faults, on up to 54 nodes and with cuts inside an existing etcd | 541488a8 | §S1, §S3 to §S5, §S14, §C1 to §C7, §C9, §R1 to §R6, §R9, §R10, §Q1 to §Q3, §Q6, §Q12, §F1 to §F3, §F8, §F11, §F12, §F23, §M1, §D1 to §D3, §B1, §V3, §N2 | §F4, §F10, §F17, §F19, §F22, §Q4, §Q5, §Q10 |
+| Flower, the Go client and the privacy budget | 541488a8 | §C1, §C3, §C6, §C8, §R1, §R3, §Q4, §Q5, §Q8, §K4, §K5, §H4, §H5, §B3, §B6, §B8, §B17, §N46, §N53 to §N56, §N58, §N61, §N65, §N72 | §B5, §B10, §N63, §N81, §N82 |
+| killed recoveries, S3 with 2,191 objects, and upgrades | 541488a8 | §A8 to §A10, §A19, §D1, §F17, §H4, §K2, §K4, §K8, §V1, §N72, §N105, §N107, §N109, §N110, §N112, §N113, §N115, §N116, §N121, §N122, §N125 | §A2, §F5, §F10, §F12, §F25, §S2, §N36, §N108 |
+| the fixes of the deadline, the door, the marks and two voters | 6ffc6e68 | §S1, §S4, §C1 to §C6, §C9, §R1 to §R6, §R9, §R10, §F1, §F2, §F4, §F11, §F12, §F14, §F25 | §A5, §F3, §Q2, §Q10 |
+| the later fixes of differences | cce6c0b8 | not listed | those of bugs 506 to 509 |
+| the fixes of deletions, restores and files | fc4be5cf | not listed | §Q4, §Q5, and those of bugs 412 and 510 |
+| the fixes of privacy, the Trainer and Flower | e4e11cca | not listed | §B10, and those of bugs 491 and 493 |
 
 Nobody has yet tried the built-in ledger's quota, a real cap on memory, or a model whose own sums do not fit in memory.

@@ -7,4 +7,4 @@ Submits then ended as `unavailable` after 62 to 98 s, or took up to 142 s, in th
 
 The other sites mark those nodes down. But they reach each other and the voters, so they clear each other's marks within a second (`watchNeighbours`), and receipts wait for their copies again.
 
-No fix has been tried, and there is no test yet. One way would be that a node which is marked down clears no mark while a node in service watches that neighbour too.
+`TestNodesThatNobodyCanCallDoNotClearEachOthersMarks` is expected to fail. No fix has been tried. One way would be that a node which is marked down clears no mark while a node in service watches that neighbour too.

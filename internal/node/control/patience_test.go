@@ -107,7 +107,7 @@ func TestNodesThatAreMarkedDownOutliveTheRest(t *testing.T) {
 }
 
 func TestNodesThatNobodyCanCallDoNotClearEachOthersMarks(t *testing.T) {
-	if knownbug.Stands(t, "bug 511", "has cleared the mark") {
+	if knownbug.Stands(t, "bug 510", "has cleared the mark") {
 		return
 	}
 	withCluster(t, 5, nil, func(x *cluster) {
