@@ -1,6 +1,6 @@
 # Bug 177: With two voters after an override, one lost disk costs the open round
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -48,6 +48,7 @@ So if a database has the write, either voter has every committed entry, and `--d
 ## What is left
 
 A disk that is lost in the second between the override and that write still costs the open round. `recover` has not returned by then.
+`TestTheFirstVoterGoesOnIfTheSecondLosesItsDiskAtOnce` is expected to fail.
 
 ## The tests
 

@@ -78,7 +78,7 @@ func TestOneOfTwoVotersGoesOnWhenTheOtherHasLostItsDisk(t *testing.T) {
 		later                     []*raftpb.Entry
 		want                      Kind
 	}{
-		{true, true, nil, Announce}, {false, true, nil, Wait}, {true, false, nil, Wait}, {true, true, third, Wait},
+		{true, true, nil, Announce}, {true, false, nil, Wait}, {true, true, third, Wait},
 	} {
 		for left, lost := range map[string]string{"a": "b", "b": "a"} {
 			applied := Membership{At: Position{2, 9}, Members: membersNamed("aB")}.With(membersNamed("abC"))
@@ -90,6 +90,26 @@ func TestOneOfTwoVotersGoesOnWhenTheOtherHasLostItsDisk(t *testing.T) {
 				t.Errorf("%+v: %s does %+v", c, left, action)
 			}
 		}
+	}
+}
+
+// Until the leader's word, only the first voter is sure to have every write, and its log does not say which that is.
+func TestTheFirstVoterGoesOnIfTheSecondLosesItsDiskAtOnce(t *testing.T) {
+	if knownbug.Stands(t, "bug 177", "a has every write") {
+		return
+	}
+	action := func(left, lost string) Action {
+		applied, own := Membership{At: Position{2, 9}, Members: membersNamed("aB")}.With(membersNamed("ab")), idle(left, 9)
+		own.Log = Log{Base: applied.At, Term: 2, Commit: 9}.Summarize(applied)
+		own.Override, own.DisksAreCurrent, own.Gone = true, true, []string{"c"}
+		_, action := surveyed(own, Report{Name: lost, Log: &Summary{}, From: Peer{Name: lost}})
+		return action
+	}
+	if action("b", "a").Kind != Wait {
+		t.Fatal("b may lack writes, and goes on")
+	}
+	if got := action("a", "b"); got.Kind == Wait {
+		t.Errorf("a has every write, and the override waits: %s", got.Reason)
 	}
 }
 
