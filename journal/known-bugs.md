@@ -107,7 +107,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [121](bugs/121-previous-log-fills-the-disk.md) | Logs that were set aside fill a voter's disk | A limit: such a log may be the only copy of confirmed writes, and no node can tell, so only an operator deletes it |
 | [190](bugs/190-one-site-ends-a-flare-job.md) | A silent site holds up Flower or FLARE for an hour | Fixed: `test_a_site_that_falls_silent_after_its_answer_holds_up_no_averages`, `test_a_wait_for_another_programs_save_says_so` |
 | [22](bugs/22-old-authority.md) | Only banks have the newest key after a restore | A limit if only banks know of the key, since they cannot tell which is newer. If the operator's kit saw it, the authority now refuses before the restore ([218](bugs/218-a-renewal-for-an-expelled-bank.md)) |
-| [99](bugs/99-banks-programs-after-a-restore.md) | A restore with moved nodes, old kits or as root strands programs | Partly fixed: a bank's new call finds the addresses, and one under way may not. By reading, the old founders (191) and root (196) concern only the commands of `sealedsumd` |
+| [99](bugs/99-banks-programs-after-a-restore.md) | A restore with moved nodes, old kits or as root strands programs | The guide has banks restart their programs. A fix that would spare them that was undone. By reading, the old founders (191) and root (196) concern only the commands of `sealedsumd` |
 | [210](bugs/210-waiting-for-signatures-that-no-node-has.md) | A round without signatures holds up drains and backups | Not changed: these waits follow the loss of every copy of a file, and keep a drain from taking what may be the last |
 | K41 | Punctual banks are left out under load | Fixed: [423](bugs/423-saturated-nodes-leave-banks-out.md) |
 | [277a](bugs/277-a-forged-deadline.md) | A node opens a round early, and punctual banks are refused | Partly fixed ([277](bugs/277-a-forged-deadline.md)): `TestARoundThatOpensBeforeItsCadenceClosesNoSooner`. Open if an honest node was away at an opening |

@@ -1,6 +1,6 @@
 # Bug 99: After a restore onto other addresses, a bank's program never finds the cluster
 
-Status: partly fixed.
+Status: mended in the guide only.
 
 ## How it showed
 
@@ -28,9 +28,9 @@ One more step for each bank. A program that is not restarted still answers `unav
 An independent check read the guide beside `TestRestore`, and ran that once. The test takes its commands from the guide, and restarts the banks' programs and resumes the added
 model where the guide says so. Nothing was found. The mend is in the guide alone: a program that runs still does not notice that its kit has new addresses.
 
-## The second fix
+## A second fix, which was undone
 
-Before each retry, a bank's program now looks whether its kit's list of nodes has changed, and takes in the new addresses. That costs one `stat`. `TestABankFindsTheNodesThatItsKitHasGained` tests it.
+In commit 2bda45d4, a bank's program looked at its kit's list of nodes whenever one was silent. That was not enough.
+Without its restart of the banks, `TestRestore` failed three times in five under the race detector: a call that was under way stayed with the old nodes until its patience ended.
 
-The first form looked only in the common path of a call. Without its restart of the banks, `TestRestore` then failed three times in five under the race detector, since the question for a round's key takes another path.
-An upload that is under way may still stay with the old replicas until its patience ends. So the guide and that test still restart the banks, as they do the key holders.
+Commit 264da8ed looked before every retry. `TestOneNodeCannotHoldABankToTheOldKey` then failed, since its bank, which is to reach only the liar, could find the honest nodes in its kit. So the guide still has the restart.

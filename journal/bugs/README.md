@@ -105,7 +105,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [96](96-agreed-clock-runs-behind.md) | Right clocks date a round too early | mended |
 | [97](97-lost-piece-not-noticed.md) | A bank does not notice that a published round has lost its piece | mended |
 | [98](98-clipped-to-the-old-key.md) | after a rotation to a larger bound, Python clipped legal values to the old one | mended |
-| [99](99-banks-programs-after-a-restore.md) | After a restore onto other addresses, a bank's program never finds the cluster | partly fixed |
+| [99](99-banks-programs-after-a-restore.md) | After a restore onto other addresses, a bank's program never finds the cluster | mended in the guide only |
 | [100](100-consent-to-unseen-cards.md) | The guide had banks consent to new holder keys that they could not yet see | mended |
 | [101](101-read-only-kit-loses-its-renewal.md) | A node with a read-only kit loses its renewal with its disk | mended |
 | [102](102-holders-list-of-nodes.md) | One node's word overwrote a key holder's list of nodes | mended |

@@ -28,19 +28,9 @@ type backoff struct {
 	refused error
 	// expired is set once a node has shown an expired certificate, which waiting will not mend.
 	expired error
-	// findNodes is called after each failure.
-	findNodes func()
 }
 
-func (c *Cluster) backoff() *backoff {
-	return &backoff{env: c.env, patience: c.Patience, findNodes: c.learnFromKit}
-}
-
-func (c *Cluster) learnFromKit() {
-	if c.followed != nil {
-		c.nodes.learn(c.followed.newAddresses())
-	}
-}
+func (c *Cluster) backoff() *backoff { return &backoff{env: c.env, patience: c.Patience} }
 
 // noteExpiry remembers a failure that is due to a node's certificate.
 func (b *backoff) noteExpiry(name round.NodeName, failure error) {
@@ -65,7 +55,6 @@ func (b *backoff) discount(queued time.Duration) { b.since = b.since.Add(queued)
 // wait pauses before the next attempt. If there is to be none, it returns the
 // refusal that explains why.
 func (b *backoff) wait(ctx context.Context, failure error) error {
-	b.findNodes()
 	if b.cause == nil {
 		b.since = b.env.Now()
 	}

@@ -8,8 +8,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -99,7 +97,7 @@ func (*network) IntN(n int) int                                  { return rand.I
 func New(k *kit.Kit, wrap api.Wrap) *Cluster {
 	var addresses []api.Address
 	for _, n := range k.Federation.Nodes {
-		addresses = append(addresses, addressIn(k.Federation, n))
+		addresses = append(addresses, api.Address{Name: round.NodeName(n.Name), URL: n.URL, Zone: k.Federation.Zones[n.Name]})
 	}
 	env := &network{Credentials: k.Credentials, federation: k.Federation}
 	env.dialer = transport.Dialer{Wrap: wrap, Proxy: transport.ProxyFromEnvironment}
@@ -109,46 +107,6 @@ func New(k *kit.Kit, wrap api.Wrap) *Cluster {
 		c.Detail = record.Full
 	}
 	return c
-}
-
-// FollowKit has the cluster look at the kit's folder before each retry. So a program that keeps running finds
-// a cluster that was restored onto other addresses. Call it before the first call.
-func (c *Cluster) FollowKit(dir string) {
-	c.followed = &followedKit{dir: dir, nodes: c.Federation().Nodes}
-}
-
-// followedKit is a kit's list of nodes, as it was last read.
-type followedKit struct {
-	dir string
-
-	mu       sync.Mutex
-	modified time.Time
-	nodes    []kit.Address
-}
-
-// newAddresses returns those that the kit has gained. If it cannot be read, the next silent node is the next try.
-func (k *followedKit) newAddresses() (gained []api.Address) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	info, err := os.Stat(filepath.Join(k.dir, kit.FederationFile))
-	if err != nil || info.ModTime().Equal(k.modified) {
-		return nil
-	}
-	federation, err := kit.ReadFederation(k.dir)
-	if err != nil {
-		return nil
-	}
-	for _, n := range federation.Nodes {
-		if !slices.Contains(k.nodes, n) {
-			gained = append(gained, addressIn(federation, n))
-		}
-	}
-	k.modified, k.nodes = info.ModTime(), federation.Nodes
-	return gained
-}
-
-func addressIn(federation kit.Federation, n kit.Address) api.Address {
-	return api.Address{Name: round.NodeName(n.Name), URL: n.URL, Zone: federation.Zones[n.Name]}
 }
 
 // The methods below give access to calls that Node lacks, so they work only on a
