@@ -21,3 +21,8 @@ A standby may never read what it stores. So before a node signs for its copies o
 ## The attack
 
 An independent tester gave one node wrong bytes at every read. Only a read that failed led to a read back, so such a node signed for nothing and yet stayed fit. A damaged file is now read back and checked too (`TestReceiptsGoOnThoughADiskGarblesEveryRead`).
+
+## Its return
+
+The tester's script showed it again after the fix of [bug 419](419-an-outage-fills-the-disks.md). The unfit node deleted its results once they had moved, and with them the file by which it knew that it could not read.
+Such a node now keeps them. `TestAResultThatHasMovedIsDeletedOnlyWithTheEvidence` has that case.

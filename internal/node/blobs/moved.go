@@ -78,6 +78,9 @@ func (s *Store) shedResults(ctx context.Context) {
 // and one of them has sent it back. Their word rests on their last reads, and all may have rotted since.
 // It reports whether none is left.
 func (s *Store) shed(ctx context.Context, state *rules.State, r *round.Round, m *move) (isDone bool) {
+	if s.disk.unreadable.Load() != nil {
+		return false // Without the file that it cannot read, the disk would pass for sound.
+	}
 	folder := roundFolder(r.Number) + "/" + result
 	names, err := s.disk.List(folder)
 	var shards []int

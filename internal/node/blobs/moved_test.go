@@ -20,6 +20,9 @@ func TestAResultThatHasMovedIsDeletedOnlyWithTheEvidence(t *testing.T) {
 		"only two say that they hold it": func(x *fixture, _ *round.Round) {
 			x.saysItHolds = func(name round.NodeName) bool { return name != "successor" }
 		},
+		"the disk is unreadable": func(x *fixture, _ *round.Round) {
+			x.Store.disk.unreadable.Store(&unreadable{file: theResult, err: errChecksum})
+		},
 		"none can send it":          func(x *fixture, _ *round.Round) { x.remote[theResult] = []byte("rot") },
 		"the node is draining":      func(x *fixture, _ *round.Round) { x.ledger.Nodes[3].Draining = true },
 		"the round has not retired": func(_ *fixture, r *round.Round) { r.Phase = round.Published },
