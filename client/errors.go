@@ -68,6 +68,8 @@ type Error struct {
 	Receipt *Receipt
 	// SentTo is not 0 if Code is [ErrTerms] because that round may already have the same values.
 	SentTo uint64
+	// Manifest is the round's, verified, if Code is [ErrBadUpdate] because its banks asked different questions.
+	Manifest *Manifest
 
 	causes []error
 }
@@ -99,5 +101,16 @@ func publicError(err, interruption error) error {
 	if receipt, ok := remote.ReceiptIn(err); ok {
 		public.Receipt = receiptOf(receipt)
 	}
+	if mixed, ok := errors.AsType[mixedQuestions](err); ok {
+		public.Manifest = mixed.manifest
+	}
 	return public
 }
+
+// mixedQuestions is the refusal of a round that has published, and whose totals no bank may have.
+type mixedQuestions struct {
+	error
+	manifest *Manifest
+}
+
+func (m mixedQuestions) Unwrap() error { return m.error }

@@ -37,6 +37,9 @@ func (b *Bank) download(ctx context.Context, p *remote.Publication, key *ckks.Ke
 	a := &Aggregate{Manifest: manifestOf(m, p.Encoded)}
 	switch {
 	case plan.Summed:
+		if err := m.CheckOneQuestion(); err != nil {
+			return nil, mixedQuestions{err, a.Manifest}
+		}
 		a.Totals = model.NewVector[int64](plan.Parameters)
 	case b.isStreamed:
 		vector, err = scratch.New(string(b.state), plan.Parameters)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -17,8 +18,11 @@ import (
 
 // startTag returns what an update of whole weights signs as its base in round n: the tag of [Options.Start] if it
 // was trained from the initial weights. If it is late, the others in its round sign none, and so could not tell a
-// blend. The bank therefore compares its start with the first round's by itself.
+// blend. The bank therefore compares its start with the first round's by itself. A sum signs its question.
 func (b *Bank) startTag(ctx context.Context, key *ckks.Key, n round.Number, from history.Origin) (round.Hash, error) {
+	if b.start != "" && key.Plan().Summed { // With the round, no node sees that a question is asked again.
+		return record.AsQuestion(round.Hash(keyedHash(key, fmt.Sprintf("question %d %s", n, b.start)))), nil
+	}
 	if b.start == "" || from.Base != 0 {
 		return round.Hash{}, nil
 	}
@@ -54,22 +58,66 @@ func (b *Bank) checkStartedAs(ctx context.Context, first *record.Manifest) error
 // A start's tag has a keyed hash of each of its three parts. These are where the first two end.
 const outlineEnd, typesEnd = 11, 16
 
-func (b *Bank) startUnder(key *ckks.Key) round.Hash {
+// The tag of a bank that had one of two starts begins with eitherStart. A brief of each follows.
+const eitherStart = "or of:"
+
+// brief is the beginning of each part of a start's tag.
+type brief struct {
+	outline [5]byte
+	types   [3]byte
+	values  [5]byte
+}
+
+func keyedHash(key *ckks.Key, text string) []byte {
 	secret := key.BaseSecret()
-	hash := func(part string) []byte {
-		mac := hmac.New(sha256.New, secret[:])
-		mac.Write([]byte("start " + part))
-		return mac.Sum(nil)
+	mac := hmac.New(sha256.New, secret[:])
+	mac.Write([]byte(text))
+	return mac.Sum(nil)
+}
+
+func (b *Bank) startUnder(key *ckks.Key) round.Hash {
+	first, second, areTwo := strings.Cut(b.start, " or ")
+	if !areTwo {
+		return tagOfStart(key, b.start)
 	}
-	outline, rest, _ := strings.Cut(b.start, "/")
-	types, _, _ := strings.Cut(rest, "/")
-	tag := slices.Concat(hash(outline)[:outlineEnd], hash(types)[outlineEnd:typesEnd], hash(b.start)[typesEnd:])
+	tag := []byte(eitherStart)
+	for _, one := range slices.Concat(briefsOf(tagOfStart(key, first)), briefsOf(tagOfStart(key, second))) {
+		tag = slices.Concat(tag, one.outline[:], one.types[:], one.values[:])
+	}
 	return round.Hash(tag)
+}
+
+func tagOfStart(key *ckks.Key, start string) round.Hash {
+	hash := func(part string) []byte { return keyedHash(key, "start "+part) }
+	outline, rest, _ := strings.Cut(start, "/")
+	types, _, _ := strings.Cut(rest, "/")
+	return round.Hash(slices.Concat(hash(outline)[:outlineEnd], hash(types)[outlineEnd:typesEnd], hash(start)[typesEnd:]))
+}
+
+// briefsOf returns the one or two starts that a tag names.
+func briefsOf(tag round.Hash) (briefs []brief) {
+	both, areTwo := bytes.CutPrefix(tag[:], []byte(eitherStart))
+	if !areTwo {
+		return []brief{{[5]byte(tag[:]), [3]byte(tag[outlineEnd:]), [5]byte(tag[typesEnd:])}}
+	}
+	for one := range slices.Chunk(both, len(both)/2) {
+		briefs = append(briefs, brief{[5]byte(one), [3]byte(one[5:]), [5]byte(one[8:])})
+	}
+	return briefs
 }
 
 // areAlike compares exactly if both banks hold their weights in the same types, and otherwise by their outlines.
 func areAlike(a, b round.Hash) bool {
-	return a == b || bytes.Equal(a[:outlineEnd], b[:outlineEnd]) && !bytes.Equal(a[:typesEnd], b[:typesEnd])
+	some, others := briefsOf(a), briefsOf(b)
+	if len(some) == 1 && len(others) == 1 {
+		return a == b || a != record.AsQuestion(a) &&
+			bytes.Equal(a[:outlineEnd], b[:outlineEnd]) && !bytes.Equal(a[:typesEnd], b[:typesEnd])
+	}
+	return slices.ContainsFunc(some, func(x brief) bool {
+		return slices.ContainsFunc(others, func(y brief) bool {
+			return x == y || x.outline == y.outline && x.types != y.types
+		})
+	})
 }
 
 // groupByBase returns [Manifest.Bases].

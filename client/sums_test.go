@@ -136,3 +136,23 @@ func TestHoldersOpenNoSumInWhichAnOutsiderTakesABanksPlace(t *testing.T) {
 		}
 	})
 }
+
+func TestNodesGiveNoBankTheTotalsOfDifferentQuestions(t *testing.T) {
+	inMemory(t, summedSpec(3, 0), func(w *world) {
+		for i, question := range []string{"", "moments", "histogram"} { // The curious bank signs none.
+			dir := dealer.BankDir(w.dir, bankName(i))
+			bank := must.Get(client.Open(dir, client.Options{Start: question}))
+			bank = client.ConnectThrough(bank, w.networkOf(must.Get(kit.Open(dir))))
+			must.Get(bank.SubmitIntegers(w.Context(), 1, slices.Repeat([]int64{7}, 100)))
+		}
+		_, err := w.bank(0).Fetch(w.Context(), 1, wait)
+		w.expectRefusal(promiseOfSums, "a fetch", err, client.ErrBadUpdate, "did not all ask the same")
+
+		w.intercept(func(e *exchange) { // An altered client asks for the aggregate all the same.
+			e.URL.Path = strings.Replace(e.URL.Path, "/manifest", "/shards/0/aggregate", 1)
+			e.deliver()
+		})
+		_, err = w.bank(1).Fetch(w.Context(), 1, 0)
+		w.expectRefusal(promiseOfSums, "a download", err, client.ErrBadUpdate, "did not all ask the same")
+	})
+}

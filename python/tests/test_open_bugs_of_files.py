@@ -1,7 +1,5 @@
 """What a bank's file, or its call, does not show. journal/what-a-file-cannot-say.md has each."""
 
-from concurrent.futures import ThreadPoolExecutor
-
 import numpy as np
 import pytest
 
@@ -33,16 +31,3 @@ def test_trained_statistics_of_a_whole_layer_are_averaged() -> None:
     }
     average = average_of(*(rest | {"bn.running_mean": np.full(2, mean)} for mean in (0.0, 1.0, 3.0)))
     np.testing.assert_allclose(average["bn.running_mean"], 2, atol=1e-4)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K22")
-def test_the_answers_to_different_questions_cannot_be_decrypted() -> None:
-    def ask(bank: sealedsum.Bank) -> None:
-        with pytest.raises(sealedsum.MixedQuestions):
-            sealedsum.Statistics(bank, round=1, wait=PATIENCE_S).sum([7], name=bank.name)
-
-    with sealedsum.local_cluster(sealedsum.Statistics.layout(), banks=2) as cluster:
-        with ThreadPoolExecutor(2) as pool:
-            list(pool.map(ask, cluster.banks()))
-        with pytest.raises(sealedsum.SealedSumError):
-            cluster.banks()[0].fetch(1)

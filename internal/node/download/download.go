@@ -201,6 +201,16 @@ func (d *Service) AwaitManifest(
 	return d.Blobs.ManifestForBanks(ctx, state, number)
 }
 
+// CheckForBanks refuses a published round whose aggregate must go to no bank.
+func (d *Service) CheckForBanks(ctx context.Context, number round.Number) error {
+	state, _ := d.View.State()
+	m, err := d.Blobs.ManifestForBanks(ctx, state, number)
+	if err != nil {
+		return err
+	}
+	return m.CheckOneQuestion()
+}
+
 // Shard returns one part of one shard of a published round. Nothing else that
 // is made of ciphertext ever leaves the cluster.
 func (d *Service) Shard(ctx context.Context, number round.Number, index int, part api.Part) ([]byte, error) {

@@ -133,11 +133,11 @@ func aggregate(part api.Part) func(*Server, *call) error {
 			if part == api.Aggregate && bytes > 0 && !s.isShared(c) {
 				buf = c.buffer()
 			}
-			return c.sendRest(s.Node.Download.ShardInto(c.Context(), buf, c.round, c.shard, part))
+			return c.sendRest(s.shardFor(c, buf, c.shard, part))
 		}
 		var files [][]byte
 		for _, shard := range c.shards {
-			file, err := s.Node.Download.Shard(c.Context(), c.round, shard, part)
+			file, err := s.shardFor(c, nil, shard, part)
 			if err != nil {
 				return err
 			}
@@ -146,6 +146,15 @@ func aggregate(part api.Part) func(*Server, *call) error {
 		c.send(http.StatusOK, "application/octet-stream", files...)
 		return nil
 	}
+}
+
+// shardFor returns a part of a shard, if the caller may have it. Only a bank could decrypt it.
+func (s *Server) shardFor(c *call, buf []byte, shard int, part api.Part) ([]byte, error) {
+	file, err := s.Node.Download.ShardInto(c.Context(), buf, c.round, shard, part)
+	if err == nil && c.bankIfAny() != "" {
+		err = s.Node.Download.CheckForBanks(c.Context(), c.round)
+	}
+	return file, err
 }
 
 // buffer is the memory of the call's last lease.

@@ -12,7 +12,7 @@ from contextlib import suppress
 from sealedsum import _checkpoint
 from sealedsum._bank import Bank
 from sealedsum._records import Manifest
-from sealedsum.errors import Abandoned, AlreadySent, CheckpointError, Expired
+from sealedsum.errors import Abandoned, AlreadySent, CheckpointError, Expired, MixedQuestions
 
 REMEDY = (
     "If all banks have new rows, or accept that one of them may be singled out, have them all start "
@@ -62,6 +62,9 @@ class Cohort:
         if banks is None:
             try:
                 manifest = self._bank.fetch(first, wait=wait).manifest
+            except MixedQuestions as mixed:
+                assert mixed.manifest
+                manifest = mixed.manifest
             except (Abandoned, Expired) as error:
                 raise AlreadySent(
                     f'round {first} of "{self._bank.model}" may have a sum of these rows, and nobody can '
@@ -73,7 +76,7 @@ class Cohort:
     def _await_end_of(self, round: int, wait: float) -> None:
         """Returns once two nodes vouch for a round, or an operator has signed it away."""
         if round:
-            with suppress(Abandoned):
+            with suppress(Abandoned, MixedQuestions):
                 self._bank.fetch(round, wait=wait)
 
     def _read(self) -> tuple[int, list[str] | None]:

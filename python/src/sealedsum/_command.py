@@ -23,6 +23,7 @@ from typing import Any
 from sealedsum import errors
 from sealedsum._ranges import File
 from sealedsum._stream import Buffers
+from sealedsum._records import Manifest
 from sealedsum._waiting import log
 
 EXECUTABLE = str(Path(__file__).parent / "bin" / "sealedsum")
@@ -159,6 +160,10 @@ class Command:
             tail = "\n".join(self._log[-20:])
             raise errors.Unavailable(f"sealedsum ended with status {self._process.wait()}; try again\n{tail}")
         answer = json.loads(self._stdout)
+        if "error" in answer and "manifest" in answer:
+            mixed = errors.MixedQuestions(answer["error"]["message"])
+            mixed.manifest = Manifest.from_json(answer["manifest"])
+            raise mixed
         if "error" in answer:
             raise errors.from_json(answer["error"])
         if self._unfilled.rest:

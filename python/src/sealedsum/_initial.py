@@ -25,6 +25,8 @@ from sealedsum.errors import BadRequest, BadUpdate
 FLOATS = ("F64", "F32", "F16", "BF16")
 START = FIRST + "/digest"
 """The name under which the last update keeps the `start_of` the weights that it was trained from."""
+OTHER_START = FIRST + "/other-digest"
+"""The same for weights that the program came back with, which may be training or new initial weights."""
 MOST_NAMED = 8
 FEWEST_TO_JUDGE = 256
 INDEX = "[!.]*.safetensors.index*.json"

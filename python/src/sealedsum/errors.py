@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from sealedsum._records import Receipt
+from sealedsum._records import Manifest, Receipt
 
 
 class SealedSumError(Exception):
@@ -144,7 +144,10 @@ class BudgetSpent(SealedSumError):
 
 
 class MixedQuestions(SealedSumError):
-    """The banks in one round of statistics asked for different things, so its totals mean nothing."""
+    """The banks in one round of statistics asked for different things, so no bank gets its totals."""
+
+    manifest: Manifest | None = None
+    """Which banks are in that round."""
 
 
 BY_CODE = {kind.code: kind for kind in SealedSumError.__subclasses__() if kind.code}

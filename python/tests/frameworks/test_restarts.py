@@ -157,10 +157,7 @@ def test_a_later_stage_gets_its_own_head_back_although_an_earlier_one_shares_tha
             first.exchange(weight=1)
 
 
-OPEN = pytest.mark.xfail(strict=True, raises=sealedsum.BadUpdate, reason="the rest of bug 447")
-
-
-@pytest.mark.parametrize("false_start", [None, "another seed", pytest.param("similar", marks=OPEN)])
+@pytest.mark.parametrize("false_start", [None, "another seed", "similar"])
 def test_with_round_0_a_half_trained_model_keeps_its_start_and_another_seed_replaces_it(
     false_start: str | None,
 ) -> None:
@@ -175,3 +172,15 @@ def test_with_round_0_a_half_trained_model_keeps_its_start_and_another_seed_repl
         with pytest.raises(sealedsum.NotPublished):
             SharedBase(bank, second, round=0).exchange(weight=1, wait=0)
         assert len(SharedBase(other, make_model()).exchange(weight=1).manifest.bases) == 1
+
+
+def test_with_round_0_a_bank_that_never_had_the_others_start_is_still_refused() -> None:
+    with sealedsum.local_cluster(values(make_model(), "base"), banks=2) as cluster:
+        (bank, other), model = cluster.banks(), make_model()
+        for _ in range(2):
+            train(model)
+            (shared := SharedBase(bank, model, round=0)).catch_up()
+        with pytest.raises(sealedsum.NotPublished):
+            shared.exchange(weight=1, wait=0)
+        with pytest.raises(sealedsum.BadUpdate, match="2 different starts"):
+            SharedBase(other, make_model()).exchange(weight=1)
