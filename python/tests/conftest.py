@@ -18,6 +18,12 @@ def flare_ports(monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 @pytest.fixture
+def readable_mixes(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Lets banks have the totals of different questions, as a compromised node would."""
+    monkeypatch.setattr("sealedsum._sums._to_sign", lambda _: None)
+
+
+@pytest.fixture
 def cluster() -> Iterator[sealedsum.LocalCluster]:
     """Two banks, both needed for a round."""
     with sealedsum.local_cluster(make_base(0), banks=2) as cluster:

@@ -109,6 +109,7 @@ def test_metrics_are_averaged_unless_too_few_banks_have_them(federation: sealeds
     assert np.isnan(averages["rare"])
 
 
+@pytest.mark.usefixtures("readable_mixes")
 def test_a_bank_that_asks_another_question_is_noticed_and_not_exposed(
     federation: sealedsum.LocalCluster,
 ) -> None:

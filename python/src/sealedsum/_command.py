@@ -22,8 +22,8 @@ from typing import Any
 
 from sealedsum import errors
 from sealedsum._ranges import File
-from sealedsum._stream import Buffers
 from sealedsum._records import Manifest
+from sealedsum._stream import Buffers
 from sealedsum._waiting import log
 
 EXECUTABLE = str(Path(__file__).parent / "bin" / "sealedsum")

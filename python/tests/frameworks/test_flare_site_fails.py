@@ -126,7 +126,7 @@ def test_a_site_that_fails_before_it_has_metrics_keeps_nobody_waiting(
 
 def test_a_job_for_all_sites_goes_on_without_a_dead_one(monkeypatch: pytest.MonkeyPatch) -> None:
     """Bug 450. FLARE ends a job once fewer sites than its min_clients are alive."""
-    workflow, meta = LiveSitesFedAvg(num_clients=3), {"min_clients": 3}
+    workflow, meta = LiveSitesFedAvg(num_clients=3, aggregator=ReceiptAggregator()), {"min_clients": 3}
     workflow.fl_ctx = FLContext()
     workflow.fl_ctx.set_prop(FLContextKey.JOB_META, meta)
     workflow.engine = SimpleNamespace(get_clients=lambda: [SimpleNamespace(name=name) for name in "abc"])

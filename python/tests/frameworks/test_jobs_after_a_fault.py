@@ -2,6 +2,7 @@
 
 import threading
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 from unittest.mock import Mock
@@ -11,14 +12,15 @@ import pytest
 from flwr.app import ArrayRecord
 from flwr.clientapp import ClientApp
 from nvflare.app_common.abstract.fl_model import FLModel
+from nvflare.app_common.workflows.fedavg import FedAvg
 from safetensors.numpy import save_file
 
 import sealedsum
 import sites
 from sealedsum import _metrics, _site
-from sealedsum.flare import RECEIPT, ReceiptAggregator
+from sealedsum.flare import RECEIPT, LiveSitesFedAvg, ReceiptAggregator
 from sealedsum.flower import SealedSumFedAvg, SealedSumMod
-from support import PATIENCE_S, command
+from support import PATIENCE_S, command, eventually
 from test_flower_server_is_not_trusted import Grid
 
 BASE = {"base": np.zeros(4, np.float32)}
@@ -71,11 +73,43 @@ def test_only_a_jobs_first_round_has_an_extra_task_and_that_has_the_runs_timeout
     assert [call.kwargs["timeout"] for call in grid.send_and_receive.call_args_list if call.args] == [45]
 
 
-def test_flare_gives_one_more_task_to_a_site_that_is_a_round_behind() -> None:
-    def answer(site: str, round: int) -> FLModel:
-        receipt = {"round": round, "bank": f"bank of {site}", "weight": 1, "digest": ""}
-        return FLModel(params={RECEIPT: receipt}, meta={"client_name": site})
+def test_a_site_whose_late_update_is_in_the_next_round_does_not_train_for_it_again() -> None:
+    """Bug 491. The second bank's second task ends only once its round has published."""
+    tasks: list[int] = []
 
+    def script(bank: int, model: sites.Model) -> Any:
+        tasks.append(bank)
+        if bank == 1 and tasks.count(1) == 2:
+            cluster.banks()[0].fetch(2, wait=PATIENCE_S)
+        elif bank == 0 and tasks.count(0) < 3:  # Only round 2 is to close before both have sent.
+            deadline = "100ms" if tasks.count(0) == 1 else "1h"
+            eventually(lambda: cluster.banks()[0].status().open_round == tasks.count(0))
+            command("settings", "--kit", cluster.operator_kit, "--deadline", deadline)
+        return step(bank, model)
+
+    with sealedsum.local_cluster(BASE, banks=2, quorum=1, deadline=3600) as cluster:
+        strategy = SealedSumFedAvg(fraction_evaluate=0)
+        grid_of(cluster, script, lambda: SealedSumMod(BASE, max_lag=1, wait=PATIENCE_S)).run(strategy, 4)
+    assert len({(receipt.bank, receipt.round) for receipt in strategy.receipts}) == len(tasks) == 7
+
+
+def answer(site: str, round: int) -> FLModel:
+    receipt = {"round": round, "bank": f"bank of {site}", "weight": 1, "digest": ""}
+    return FLModel(params={RECEIPT: receipt}, meta={"client_name": site})
+
+
+def test_flare_gives_no_task_to_a_site_that_is_a_round_ahead(monkeypatch: pytest.MonkeyPatch) -> None:
+    workflow = LiveSitesFedAvg(num_clients=2, aggregator=(server := ReceiptAggregator()))
+    monkeypatch.setattr(FedAvg, "sample_clients", lambda _: ["ahead", "behind"])
+    monkeypatch.setattr(workflow, "get_client_disconnect_time", lambda _: None)
+    server.info = print
+    for site, round in ("ahead", 3), ("behind", 2):
+        server.accept_model(answer(site, round))
+    server.aggregate_model()
+    assert workflow.sample_clients(2) == ["behind"]
+
+
+def test_flare_gives_one_more_task_to_a_site_that_is_a_round_behind() -> None:
     server = ReceiptAggregator()
     server.info = print
     for site, round in ("ahead", 2), ("behind", 1):
@@ -96,7 +130,8 @@ def test_metrics_return_after_a_step_that_a_bank_missed(tmp_path: Path) -> None:
     def script(bank: int, model: sites.Model) -> Any:
         both_have_begun.wait(PATIENCE_S)
         if bank == 0:
-            slow.fetch(1, wait=PATIENCE_S)
+            with suppress(sealedsum.MixedQuestions):
+                slow.fetch(1, wait=PATIENCE_S)
         return step(bank, model)
 
     save_file(sealedsum.Statistics.layout(), tmp_path / "cells")

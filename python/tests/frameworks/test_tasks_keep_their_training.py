@@ -84,7 +84,6 @@ def test_a_view_that_is_hidden_by_copies_and_a_wrong_untied_is_refused() -> None
         )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of bug 491")
 def test_a_task_whose_training_is_in_no_round_has_no_receipt() -> None:
     with sealedsum.local_cluster({"base": WEIGHT}, banks=2) as cluster:
         first, second = (task(cluster, {"base": WEIGHT}) for _ in range(2))
