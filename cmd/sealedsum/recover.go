@@ -39,9 +39,12 @@ func newRecoverCommand() *cobra.Command {
 	// model's round under way. Give one when the command asks for it. See journal/bugs/06-override-loses-writes.md.
 	cmd.Flags().BoolVar(&word.DisksAreCurrent, "disks-are-current", false,
 		"no node that is left has a disk that was put back from a copy, or that was named as gone before")
+	// --missed-nothing keeps them when two voters of three are lost, and is off likewise. See journal/third-log.md.
+	cmd.Flags().BoolVar(&word.MissedNothing, "missed-nothing", false,
+		"the disks are current, and the nodes that are left were at work, and in reach of the others, until those failed")
 	cmd.Flags().Uint64Var((*uint64)(&word.FirstRound), "first-round", 0,
 		"give up every unpublished round, and go on with this one; the command suggests a number")
-	cmd.MarkFlagsMutuallyExclusive("disks-are-current", "first-round")
+	cmd.MarkFlagsMutuallyExclusive("disks-are-current", "missed-nothing", "first-round")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		c, err := flags.cluster(cmd.Context())
 		if err != nil {
@@ -146,6 +149,9 @@ func (o *outage) effects(word api.Recovery) (effects []string) {
 	case word.FirstRound != 0:
 		return append(effects, "LOST: in every model, each round that the ledger does not have as published, with its "+
 			"receipts.", fmt.Sprintf("The next round is %d, and opens only with a file from the authority.", word.FirstRound))
+	case o.RestsOnPresence:
+		return append(effects, "Nothing is lost, on your word that the lost voters never went on without the others. "+
+			"If they did, a round can publish twice.")
 	case o.RestsOnDisks:
 		return append(effects, "Nothing is lost, on your word that no disk that is left is an old copy.")
 	}

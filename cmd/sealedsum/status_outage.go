@@ -46,6 +46,9 @@ func readOutage(ctx context.Context, stateDir string, first *remote.Cluster) (*o
 	if err != nil {
 		return nil, err
 	}
+	if len(nodes.Where(func(s *api.Standing) bool { return s.Newest >= known.highest() })) == 0 {
+		o.RestsOnPresence = false // This kit has seen a round that they missed.
+	}
 	for _, name := range o.Silent {
 		if first.Notices().Revoked.Has(round.RevocationOfNode(round.NodeName(name))) {
 			o.ToTell, o.Obstacle = nil, fmt.Sprintf("the nodes wait for %s, so they have not heard that it is revoked: "+

@@ -80,7 +80,7 @@ func (o *Outage) compareLogs(ctx context.Context, heard Survey) (err error) {
 
 func isSame(a *api.Recovery, b api.Recovery) bool {
 	return a != nil && slices.Equal(a.Gone, b.Gone) && a.FirstRound == b.FirstRound &&
-		a.DisksAreCurrent == b.DisksAreCurrent
+		a.DisksAreCurrent == b.DisksAreCurrent && a.MissedNothing == b.MissedNothing
 }
 
 // TakeAsRepeat reports whether this very recovery has brought the ledger back. ToTell then has the nodes that took it.
@@ -125,8 +125,12 @@ func (o *Outage) Check(r api.Recovery, first round.Number) error {
 	case len(unnamed) > 0:
 		return bad("the ledger waits for %s: start what is missing or, if it is lost for good, give --gone %s",
 			strings.Join(unnamed, ", "), strings.Join(slices.Concat(r.Gone, unnamed), ","))
-	case r.FirstRound != 0:
+	case r.FirstRound != 0, r.MissedNothing && (o.RestsOnPresence || !o.NeedsFirstRound):
 		return nil
+	case o.RestsOnPresence:
+		return bad("%s has every receipt unless the lost voters went on without it, or its disk is an old copy, which no "+
+			"node can tell: if you know that it was at work, and in their reach, until they failed, add --missed-nothing, "+
+			"which keeps every receipt. Otherwise add --first-round %d, which gives up the rounds under way", o.Newest, first)
 	case o.NeedsFirstRound:
 		return bad("the nodes that are left may lack the ledger's last writes: bring back another disk or, to give up "+
 			"every round that they do not have as published, add --first-round %d", first)

@@ -2,6 +2,7 @@ package aggregator
 
 import (
 	"cmp"
+	"context"
 	"crypto/ed25519"
 	"log/slog"
 	"slices"
@@ -30,6 +31,8 @@ type MachineConfig struct {
 	Ledger *ledger.Ledger
 	// Voters, if set, names the ledger's voters.
 	Voters func() []string
+	// AwaitLogs is as in copies.Service.
+	AwaitLogs func(ctx context.Context, revision int64) bool
 	// Leader is as in control.Config.
 	Leader func() round.NodeName
 	// IsNew and KitNodes are as in orders.GateConfig.

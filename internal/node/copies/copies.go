@@ -29,6 +29,8 @@ type Service struct {
 	Fold   *fold.Service
 	Peers  Peers
 	Signer round.Signer
+	// AwaitLogs, if set, reports whether enough of the ledger's logs have reached a revision.
+	AwaitLogs func(ctx context.Context, revision int64) bool
 
 	readAt atomic.Pointer[time.Time] // when canRead last read a file
 }

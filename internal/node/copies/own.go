@@ -36,6 +36,9 @@ func (s *Service) Held(ctx context.Context, n round.Number, q api.CopiesQuestion
 	if len(files) > 0 && !s.canRead(ctx, files[uint(q.Challenge)%uint(len(files))]) {
 		held.Shards = nil
 	}
+	if len(held.Shards) > 0 && !s.isInEnoughLogs(ctx, state, n, q.Bank) {
+		held.Shards = nil
+	}
 	signature, err := s.Signer.Sign(api.PurposeCopies, held.Message(n, q))
 	held.Signature = signature
 	return held, err
@@ -56,6 +59,20 @@ func (s *Service) awaitOwn(ctx context.Context, n round.Number, q api.CopiesQues
 		}
 		clock.Await(ctx, changed, nil, answerWithin) // The receipt is on its way to this view.
 	}
+}
+
+// isInEnoughLogs is about the receipt's record. Pieces that outlive two disks are of no use without it.
+func (s *Service) isInEnoughLogs(ctx context.Context, state *rules.State, n round.Number, bank round.Bank) bool {
+	if s.AwaitLogs == nil {
+		return true
+	}
+	revision := state.HeadRevision // The round has retired.
+	if receipt, _ := state.ReceiptOf(n, bank); receipt != nil {
+		revision = receipt.Revision
+	}
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	return s.AwaitLogs(ctx, revision)
 }
 
 // placeOf finds an update among its group's receipts. The index is negative if the view lacks it.

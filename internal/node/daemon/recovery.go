@@ -104,9 +104,10 @@ func (r *rescue) addVoter(s *api.Standing, hasHadLedger bool) (err error) {
 	if s.AwaitsVote = r.voter.AwaitsVote() || s.IsVoter && report.Membership.NewPair() != ""; s.AwaitsVote {
 		s.Why = cmp.Or(s.Why, "it has yet to get its vote")
 	}
-	if len(report.Gone) > 0 || report.SkipsRounds || report.DisksAreCurrent {
+	if len(report.Gone) > 0 || report.SkipsRounds || report.DisksAreCurrent || report.MissedNothing {
 		word := &api.Recovery{
 			Gone: report.Gone, FirstRound: round.Number(report.FirstRound), DisksAreCurrent: report.DisksAreCurrent,
+			MissedNothing: report.MissedNothing,
 		}
 		if !hasHadLedger && time.Since(r.startedAt) < recoveryTime && (report.Override || report.IsRunning) {
 			s.Recovery = word
@@ -159,12 +160,15 @@ func (r *rescue) Recover(ctx context.Context, operator string, word api.Recovery
 	case !s.IsWaiting && word.FirstRound == 0:
 		return refusal.New(refusal.BadRequest, "%s has a ledger that works; see 'sealedsum status'", r.config.Name)
 	}
-	o := voter.Overriding{Gone: word.Gone, FirstRound: uint64(word.FirstRound), DisksAreCurrent: word.DisksAreCurrent}
+	o := voter.Overriding{
+		Gone: word.Gone, FirstRound: uint64(word.FirstRound),
+		DisksAreCurrent: word.DisksAreCurrent, MissedNothing: word.MissedNothing,
+	}
 	if err := noteOverride(r.config.DataDir, o); err != nil {
 		return refusal.New(refusal.BadRequest, "%s cannot note the recovery: %v", r.config.Name, err)
 	}
 	r.log.Warn("told to override", "operator", operator, "gone", o.Gone, "first_round", o.FirstRound,
-		"disks_are_current", o.DisksAreCurrent)
+		"disks_are_current", o.DisksAreCurrent, "missed_nothing", o.MissedNothing)
 	if s.HasLedger || s.LostWrites { // A node that finds a leader drops the override, so all must have stopped first.
 		r.notBefore = time.Now().Add(timing.Shutdown + timing.ProbeTimeout)
 	}

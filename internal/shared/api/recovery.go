@@ -67,6 +67,8 @@ type RecoveryOutlook struct {
 	// NeedsFirstRound says that writes may be lost, and RestsOnDisks that they are only if a disk is an old copy.
 	NeedsFirstRound bool `json:"needs_first_round"`
 	RestsOnDisks    bool `json:"rests_on_disks"`
+	// RestsOnPresence says that no first round is needed after all, if the nodes that are left have missed nothing.
+	RestsOnPresence bool `json:"rests_on_presence,omitempty"`
 }
 
 // Recovery is the operator's word, as in 'sealedsumd override'.
@@ -76,6 +78,7 @@ type Recovery struct {
 	Gone            []string     `json:"gone,omitempty"`
 	FirstRound      round.Number `json:"first_round,omitempty"`
 	DisksAreCurrent bool         `json:"disks_are_current,omitempty"`
+	MissedNothing   bool         `json:"missed_nothing,omitempty"`
 }
 
 // Standing asks a node how it stands.

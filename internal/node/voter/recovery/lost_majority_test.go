@@ -1,19 +1,64 @@
 package recovery
 
 import (
+	"strings"
 	"testing"
-
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 )
 
-// The log of a has every receipt, and the only override that ends the wait gives up the open round.
-// These reports would be the same if a had been behind, so a fix needs other evidence that it was not.
+func emptied(name string) Report {
+	return Report{Name: name, Log: new(Summary), From: Peer{Name: name}}
+}
+
+func toldThatItMissedNothing(r Report, gone ...string) Report {
+	r.Override, r.MissedNothing, r.Gone = true, true, gone
+	return r
+}
+
+// These reports would be the same if b and c had gone on without a, so it takes the operator's word that they did not.
 func TestTwoLostDisksOfThreeCostNoRoundThatTheThirdHasWhole(t *testing.T) {
-	if knownbug.Stands(t, "bug 6", "the open round must be given up: .*b, c have lost their logs.*--first-round") {
-		return
+	a := idle("a", 9)
+	for name, reports := range map[string][]Report{
+		"two are empty": {toldThatItMissedNothing(a), emptied("b"), emptied("c")},
+		"one is gone":   {toldThatItMissedNothing(a, "c"), emptied("b")},
+		"two are gone":  {toldThatItMissedNothing(a, "b", "c")},
+	} {
+		if _, action := surveyed(reports[0], reports[1:]...); action.Kind != Announce {
+			t.Errorf("%s: the open round must be given up: %q", name, action.Reason)
+		}
+		_, action := surveyed(toldThatDisksAreCurrent(a, reports[0].Gone...), reports[1:]...)
+		if action.Kind != Wait || !strings.Contains(action.Reason, "--missed-nothing") {
+			t.Errorf("%s: without that word: %+v", name, action)
+		}
 	}
-	a := Report{Name: "a", Log: &Summary{Last: Position{2, 9}, Term: 2, Members: membersNamed("abc")}}
-	if c := compare(a, []Report{{Name: "b", Log: new(Summary)}, {Name: "c", Log: new(Summary)}}); c.inDoubt {
-		t.Fatalf("the open round must be given up: %q", c.obstacle)
+}
+
+func TestTheWordThatNothingWasMissedIsNotTakenAgainstEvidence(t *testing.T) {
+	a := toldThatItMissedNothing(idle("a", 9))
+	damaged, ofFive, afterASkip, afterAnOverride, spare := a, toldThatItMissedNothing(idle("a", 9)), a, a, emptied("d")
+	damaged.Damaged, ofFive.Log.Members = true, membersNamed("abcde")
+	afterASkip.Announcements, afterAnOverride.Announcements = Announcements{"b": FirstTerm(5000)}, Announcements{"b": 2}
+	spare.Membership = Membership{At: Position{2, 10}, Members: membersNamed("abc")}
+	for name, reports := range map[string][]Report{
+		"a spare saw a later entry":     {a, emptied("b"), emptied("c"), spare},
+		"the third log is damaged":      {damaged, emptied("b"), emptied("c")},
+		"three disks are lost":          {ofFive, emptied("b"), emptied("c"), emptied("d"), idle("e", 8)},
+		"an override gave up the round": {afterASkip, emptied("b"), emptied("c")},
+		"an overrider has an old disk":  {afterAnOverride, idle("b", 8), emptied("c")},
+	} {
+		_, action := surveyed(reports[0], reports[1:]...)
+		if !needsFirstRound(action) || strings.Contains(action.Reason, "--missed-nothing") {
+			t.Errorf("%s: %+v", name, action)
+		}
+	}
+}
+
+// The first voter of an override loses its disk before the second has its vote.
+func TestTheSecondVoterGoesOnIfTheFirstLosesItsDiskAtOnce(t *testing.T) {
+	noted, learner := idle("b", 9), idle("b", 9)
+	noted.Announcements, learner.Log.Members = Announcements{"a": 2}, membersNamed("aB")
+	for name, b := range map[string]Report{"it has only noted the override": noted, "it is a learner": learner} {
+		if _, action := surveyed(toldThatItMissedNothing(emptied("a"), "c"), b); action.Kind != FetchLog {
+			t.Errorf("%s, and its log is not taken: %q", name, action.Reason)
+		}
 	}
 }

@@ -10,6 +10,8 @@ type Outlook struct {
 	Newest string
 	// NeedsFirstRound says that writes may be lost, and RestsOnDisks that they are only if a disk is an old copy.
 	NeedsFirstRound, RestsOnDisks bool
+	// RestsOnPresence says that no first round is needed after all, if the nodes that are left have missed nothing.
+	RestsOnPresence bool
 }
 
 // Foresee compares the nodes' reports as the first of them will, once all have been told to override.
@@ -35,5 +37,5 @@ func Foresee(reports []Report) Outlook {
 		}
 	}
 	slices.Sort(silent)
-	return Outlook{slices.Compact(silent), c.newest.Name, c.inDoubt, c.restsOnDisks && c.obstacle != ""}
+	return Outlook{slices.Compact(silent), c.newest.Name, c.inDoubt, c.restsOnDisks && c.obstacle != "", c.restsOnPresence}
 }

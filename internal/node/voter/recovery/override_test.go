@@ -95,21 +95,15 @@ func TestOneOfTwoVotersGoesOnWhenTheOtherHasLostItsDisk(t *testing.T) {
 
 // Until the leader's word, only the first voter is sure to have every write, and its log does not say which that is.
 func TestTheFirstVoterGoesOnIfTheSecondLosesItsDiskAtOnce(t *testing.T) {
-	if knownbug.Stands(t, "bug 177", "a has every write") {
-		return
-	}
-	action := func(left, lost string) Action {
+	for left, lost := range map[string]string{"a": "b", "b": "a"} {
 		applied, own := Membership{At: Position{2, 9}, Members: membersNamed("aB")}.With(membersNamed("ab")), idle(left, 9)
 		own.Log = Log{Base: applied.At, Term: 2, Commit: 9}.Summarize(applied)
-		own.Override, own.DisksAreCurrent, own.Gone = true, true, []string{"c"}
-		_, action := surveyed(own, Report{Name: lost, Log: &Summary{}, From: Peer{Name: lost}})
-		return action
-	}
-	if action("b", "a").Kind != Wait {
-		t.Fatal("b may lack writes, and goes on")
-	}
-	if got := action("a", "b"); got.Kind == Wait {
-		t.Errorf("a has every write, and the override waits: %s", got.Reason)
+		if _, action := surveyed(toldThatDisksAreCurrent(own, "c"), emptied(lost)); action.Kind != Wait {
+			t.Errorf("%s may lack writes, and goes on", left)
+		}
+		if _, action := surveyed(toldThatItMissedNothing(own, "c"), emptied(lost)); action.Kind != Announce {
+			t.Errorf("%s has every receipt, and the override waits: %s", left, action.Reason)
+		}
 	}
 }
 
