@@ -40,3 +40,8 @@ An independent check ran the case of the old disk, which had been stated and not
 
 A second check read the rule for the old disk with one to five voters, with votes that were moving, with gone nodes that had no vote, and with the flag on only some of the nodes. It found no override that loses a write
 through one old disk without an operator's word. It ran the overrides of `lab/fault` again, and tried no new attack on running nodes.
+
+## Two lost voters of three
+
+This fix gave up the open round even if the third voter had all of it, against promise 11. That is K2 in the list of known bugs. [A receipt now waits for a third log](../third-log.md), and `--missed-nothing` keeps the round.
+`TestTwoLostDisksOfThreeCostNoRoundThatTheThirdHasWhole` was expected to fail. It now gives that word, and passes. Three scripts `two-disks-*` in `TestRecovery` destroy real disks as `submit` returns.

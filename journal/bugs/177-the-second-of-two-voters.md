@@ -1,6 +1,6 @@
 # Bug 177: With two voters after an override, one lost disk costs the open round
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -45,10 +45,10 @@ and since bug 183, `--disks-are-current` says that no disk was named as gone bef
 Once a leader has applied the promotion of a second voter, it writes both ids to the key `sealedsum/pair`. Whatever it committed alone comes before that write.
 So if a database has the write, either voter has every committed entry, and `--disks-are-current` is enough when one is lost. That flag no longer needs `--gone`.
 
-## What is left
+## Before that write
 
-A disk that is lost in the second between the override and that write still costs the open round. `recover` has not returned by then.
-`TestTheFirstVoterGoesOnIfTheSecondLosesItsDiskAtOnce` is expected to fail.
+A disk that was lost between the override and that write still cost the open round. [`--missed-nothing`](../third-log.md) now keeps it, whichever of the two is lost.
+`TestTheFirstVoterGoesOnIfTheSecondLosesItsDiskAtOnce` and `TestTheSecondVoterGoesOnIfTheFirstLosesItsDiskAtOnce` test that, on the state machine only.
 
 ## The tests
 

@@ -183,7 +183,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [174](174-room-for-another-models-sums.md) | One model's results use up the room for another's sums | mended |
 | [175](175-a-failed-read-of-the-head.md) | One failed read let an older program overwrite the newer head | mended |
 | [176](176-a-lost-manifest-stops-holders.md) | With key holders, a lost manifest stops every later round | mended |
-| [177](177-the-second-of-two-voters.md) | With two voters after an override, one lost disk costs the open round | partly fixed |
+| [177](177-the-second-of-two-voters.md) | With two voters after an override, one lost disk costs the open round | fixed |
 | [178](178-nearly-full-nodes-keep-their-shards.md) | With several models, nearly full nodes keep their shards, and the rounds stop | mended |
 | [179](179-a-round-that-closed-beside-other-orders.md) | A round that closed beside a node with other orders never published | mended |
 | [180](180-a-stalled-model-stops-the-others.md) | A model that fills the disks and lacks its quorum stops the others | mended |

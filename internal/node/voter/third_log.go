@@ -50,14 +50,14 @@ func (t *ThirdLog) Await(ctx context.Context, revision int64) bool {
 }
 
 func (t *ThirdLog) has(ctx context.Context, revision int64) bool {
-	status := t.Voter.Status()
-	if status.Role != RoleNone {
+	if t.Voter.Status().Role != RoleNone {
 		s := t.Voter.running()
 		return s != nil && s.serving.Load() && s.etcd.KV().Rev() >= revision
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*timing.RoundTrip)
 	defer cancel()
-	return t.Voter.conn.HaveApplied(ctx, revision, min(len(status.Voters), recovery.LogsPerReceipt))
+	// If there are only two voters, this node is about to be the third.
+	return t.Voter.conn.HaveApplied(ctx, revision, recovery.LogsPerReceipt)
 }
 
 // noteMiss returns for how long the node has waited in vain.

@@ -1,0 +1,39 @@
+# A third log for every receipt
+
+**The problem.** Promise 11 says that an update survives any two disks from its receipt on. On three or four nodes its pieces did, and its receipt did not. The ledger has three voters there. When two lost their disks, the only override gave up the open round ([bug 6](bugs/06-override-loses-writes.md)), even if the third had all of it.
+
+There were two causes. Two voters commit without the third, so its log could lack a receipt. And nothing let the ledger go on from a log that might be behind.
+
+## Why it takes an operator
+
+Take voters a, b and c, and cut a off.
+
+- In one run, b and c lose their disks at that moment. a has every receipt, and should go on.
+- In another, b and c mark a down, publish the round with more banks, and then lose their disks. If a goes on, the round publishes twice.
+
+The fault model demands that b and c go on in the second run. Afterwards the three disks are the same in both runs, so no rule on the nodes is right in both. Only the banks, or somebody who watched the machines, can tell them apart.
+
+## The options
+
+| option | verdict |
+| --- | --- |
+| Commit with all three voters | One dead node would stop the rounds |
+| Go on once every bank has said what it holds | It needs nobody's trust. But any bank may have fetched the round, so one absent bank would stop it for good. Not built |
+| Let `--disks-are-current` do | That word is true in both runs above |
+| **A receipt waits for a third log, and the operator says that the node was at work** | Built, as `--missed-nothing` |
+
+## The wait
+
+Three replicas already sign for an update before its bank takes the receipt. With fewer than four voters, a replica that is a member of the ledger now signs only once its own member has applied the receipt. That is nearly always so already, since its view comes from that member. A replica without a vote asks the three voters, because a model of one shard leaves out one node of four.
+
+A silent voter is marked down, and the spare takes its vote, which ends the wait. The first version let the spare go by two voters while the vote was moving. The script `two-disks-are-lost-while-a-voter-is-away` lost the receipt that way.
+
+A voter can also pass its probes and not follow the ledger, as when only the ledger's ports are cut. Nothing marks it down. After 20 s the replica counts that log as one that does not work, logs a warning, and signs. A receipt is then in two logs, as it is while a node is dead.
+
+## The word
+
+`--missed-nothing` does in place of a first round if at most two voters are lost, and a member with a sound log is left. It is refused if any node has seen a later entry, if the operator's kit has seen a later round, or if an override that gives up rounds was announced. If it is false all the same, the first bank or node that shows a lost receipt or result stops the rounds, as in [bug 7](bugs/07-evidence-of-a-loss.md).
+
+## What it costs
+
+Nothing with five voters. On three nodes, a look at a counter for each receipt. On four, three small calls from the node without a vote, and a receipt waits while a silent voter's vote moves. No stored format changes, and two messages have one more optional field.
