@@ -16,7 +16,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K1 | A published result is on only two disks | Partly fixed ([310](bugs/310-a-fetched-round-on-two-disks.md)): `TestTwoDisksThatAreLostAsFetchReturnsTakeNothing`. Limit: as 285d |
 | K2 | Two voters lose their disks, and the override gives up the open round | Fixed ([311](bugs/311-a-pause-leaves-three-votes.md)): `TestTwoDisksMayBeLostWhileTwoOtherNodesOfFiveAreDead`. On three or four nodes it takes [an operator's word](third-log.md): `TestTwoLostDisksOfThreeCostNoRoundThatTheThirdHasWhole` |
 | [44](bugs/44-expelled-key.md) | A revocation and a new key abandon the open round | Fixed where no bank is known to hold the key: `a-serial-number-in-doubt.txtar`. Otherwise the round cannot go on without showing updates to the revoked bank |
-| [177](bugs/177-the-second-of-two-voters.md) | One of two voters loses its disk, which costs the open round | Partly fixed: `TestOneOfTwoVotersGoesOnWhenTheOtherHasLostItsDisk`. Open while `recover` is still running |
+| [177](bugs/177-the-second-of-two-voters.md) | One of two voters loses its disk, which costs the open round | Fixed: `TestOneOfTwoVotersGoesOnWhenTheOtherHasLostItsDisk`, `TestTheFirstVoterGoesOnIfTheSecondLosesItsDiskAtOnce` |
 | [16](bugs/16-revocation-voids-partial-sums.md) | A sum has one signer left, and its pieces are gone | A limit: two disks are gone and the third is at fault, and the others cannot tell its sum from that of a liar with a stolen key |
 | K3 | Every copy of a sum is lost after its pieces were deleted | Fixed for deleted reports: [504](bugs/504-deleted-reports-lose-a-sum.md). Three rotten disks are beyond the fault model |
 | K4 | A piece is corrupted on both disks before its receipt | Fixed by [the wait for three disks](three-disks.md): the third gets the piece only from a sound copy, and until then the bank has no receipt and sends it again (`TestABankThatWaitsSendsLostPiecesAgain`). While only two nodes work, it is bug 310 |
