@@ -516,5 +516,5 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [507](507-a-snapshot-of-a-round-with-no-result.md) | A backup is called whole with the snapshot of a round that has no result | fixed |
 | [508](508-a-missed-dispute.md) | At 8 bits, frozen copies take half of a trained copy's step | fixed |
 | [509](509-a-second-tied-pair.md) | Of two tied pairs that began equal, one is parted | open |
-| [510](510-a-site-never-stays-down.md) | A site that nobody can call never stays down | open |
+| [510](510-a-site-never-stays-down.md) | A site that nobody can call never stays down | fixed |
 | [511](511-a-liar-prolongs-a-put-off-close.md) | One lying node can prolong a close that was put off | open |

@@ -1,8 +1,10 @@
 package control
 
 import (
+	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -106,18 +108,37 @@ func TestNodesThatAreMarkedDownOutliveTheRest(t *testing.T) {
 	})
 }
 
-func TestNodesThatNobodyCanCallDoNotClearEachOthersMarks(t *testing.T) {
-	if knownbug.Stands(t, "bug 510", "has cleared the mark") {
-		return
+// callerOf makes a node's probes. They get each node's own findings, unless isDropped.
+type callerOf struct {
+	x         *cluster
+	isDropped func(to round.NodeName) bool
+}
+
+func (c callerOf) Health(_ context.Context, of round.Node) (*api.Health, error) {
+	if c.isDropped(of.Name) {
+		return nil, errBroken
 	}
+	n, _ := c.x.nodes.Load(of.Name)
+	return &api.Health{FindsFit: n.(*node).FindsFit()}, nil
+}
+
+func TestNodesThatNobodyCanCallDoNotClearEachOthersMarks(t *testing.T) {
 	withCluster(t, 5, nil, func(x *cluster) {
-		a := x.start("a")
-		x.markDown("a", true)
-		mate := a.neighbours(x.State())[0].Name
-		x.markDown(mate, true)
-		a.RunLoops(a.trackNodes)
-		if pass(never); !isDown(mate)(x.State()) {
-			t.Error("a node that is down has cleared the mark of another")
+		var isHealed atomic.Bool
+		var nodes []*node
+		for _, name := range []round.NodeName{"a", "b", "c", "d", "e"} {
+			n := x.start(name)
+			n.Peers = callerOf{x, func(to round.NodeName) bool { return to <= "b" && name > "b" && !isHealed.Load() }}
+			nodes = append(nodes, n)
+		}
+		for _, n := range nodes {
+			n.RunLoops(n.trackNodes)
+		}
+		pass(3 * replaceAfter)
+		x.ExpectAfter(never, "a mark is missing", func(s *rules.State) bool { return countDown(s) != 2 })
+		isHealed.Store(true)
+		if pass(2 * quietProbeEvery); countDown(x.State()) != 0 {
+			t.Error("a mark outlasts the cut")
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -112,6 +113,18 @@ func TestASoundClusterPutsNothingOff(t *testing.T) {
 	})
 	withAccounts(t, "one node's word", func(x *timed, bank round.Bank) {
 		x.passUntil(10 * second)
+		x.queue(bank, 1)
+		x.expectCloseAt(deadline)
+	})
+}
+
+func TestOneNodesWordPutsNothingOffAfterAnotherHasSeenADelay(t *testing.T) {
+	if knownbug.Stands(t, "bug 511", "the round has not closed") {
+		return
+	}
+	withAccounts(t, "a queue that only one node tells of", func(x *timed, bank round.Bank) {
+		x.passUntil(10 * second)
+		x.nodes[x.all[1]].noteFault(second)
 		x.queue(bank, 1)
 		x.expectCloseAt(deadline)
 	})
