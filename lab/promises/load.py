@@ -56,6 +56,7 @@ class Load:
         self.shapes = {0: PARAMETERS}  # the sizes, by the first round that the operator was told has each
         self.clumsy = False  # whether banks damage their own state
         self.spoiled = set()
+        self.retrained = {}
         self.status = {"open_round": 0, "latest_published": 0, "newest_round": 0, "start": 0}
         self.newest = self.latest = self.read_up_to = 0
         self.published = []  # the rounds that somebody has fetched
@@ -215,6 +216,7 @@ class Load:
             kit = self.narrow_kit(random, bank, name)
             (self.state(name) / "nodes.json").unlink(missing_ok=True)
         weight = 2 * random.Random(f"{self.seed} {number} {bank}").randrange(350_000, 500_000) + twin
+        weight -= 2 * self.retrained.get((name, number), 0)  # the values follow from the weight
         weight = 1 if self.model == COUNTS else weight
         shapes = dict(self.shapes)
         size = shapes[max(first for first in shapes if first <= number)]
@@ -241,12 +243,14 @@ class Load:
 
     def insist(self, bank, number, twin=False, after=None):
         """Call again while the answer is "perhaps", or while a new shape is on its way."""
-        stale = 0
+        stale, name = 0, bank + "-twin" * twin
         while True:
             code = self.submit(bank, number, twin, after=after)
             if code == "stale" and stale < 3:
                 stale, after = stale + 1, None
-                self.fetch(self.cluster.kit(bank), bank + "-twin" * twin)
+                self.fetch(self.cluster.kit(bank), name)
+                # Values that were called stale stay so, and the bank must train again.
+                self.retrained[name, number] = self.retrained.get((name, number), 0) + 1
             elif code not in {*PERHAPS, "bad_update"} or self.stopping.wait(0.1) or number < self.newest - 3:
                 return code
 
