@@ -10,7 +10,9 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/node/daemon"
 	"github.com/sealedsum/sealedsum/internal/node/voter"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // A second container on the same volume has ports of its own, as this copy of the kit has.
@@ -42,4 +44,22 @@ func TestASecondProcessIsKeptOffARunningNodesDataFolder(t *testing.T) {
 	// The lock ends with its process.
 	must.Do(c.Kill(node.Name))
 	must.Do(c.Start(clustertest.Context(t), node.Name))
+}
+
+// Bug 224. A process on another machine deletes the sign of a node that seems dead. Here it then ends at once.
+func TestANodeStartsAfreshWhenAnotherProcessHasTakenItsDataFolder(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Up(t, clustertest.Small())
+	ctx := clustertest.Context(t)
+	signs := func() []string { return must.Get(filepath.Glob(filepath.Join(c.Nodes()[0].DataDir, "in-use-*"))) }
+	if len(signs()) != 1 {
+		t.Fatalf("a running node has the signs %q", signs())
+	}
+	must.Do(os.Remove(signs()[0]))
+	for len(signs()) == 0 {
+		if !clock.Sleep(ctx, timing.QuickRetry) {
+			t.Fatal("the node runs on without its sign")
+		}
+	}
+	must.Do(c.WaitReady(ctx))
 }

@@ -15,7 +15,6 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/voter/etcdfiles"
 	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
@@ -58,9 +57,6 @@ func (c *cluster) sendSnapshot(from, to *node, snapshot *etcdfiles.Copy) {
 // before the seal, but lacks a confirmed write. The voter must keep running: a start takes a new copy.
 func TestAMisledVoterDoesNotPassForOneThatIsOnlyBehind(t *testing.T) {
 	t.Parallel()
-	if knownbug.Stands(t, "bug 1", `LOST: n\d has the seal, and answers from a forged ledger`) {
-		return
-	}
 	c := startCluster(t, 3)
 	leader := c.leader()
 	misled, thief := c.without(leader)[0], c.without(leader)[1]

@@ -44,8 +44,7 @@ type Backend struct {
 
 // NewServer prepares etcd on a copy that Install has just written. It calls changed,
 // which must not block, after every write to the database, on finding damage, and when it is supplanted.
-// process is the number by which this process takes its vote.
-func NewServer(cfg config.ServerConfig, c *Copy, process uint64, changed func()) (*Backend, error) {
+func NewServer(cfg config.ServerConfig, c *Copy, tenancy Tenancy, changed func()) (*Backend, error) {
 	cfg.DataDir = c.dataDir()
 	srv, err := etcdserver.NewServer(cfg)
 	if err != nil {
@@ -54,7 +53,8 @@ func NewServer(cfg config.ServerConfig, c *Copy, process uint64, changed func())
 	b := &Backend{Backend: srv.Backend(), Server: srv, changed: changed, start: c.Header.At, header: c.Header}
 	b.membership.Store(new(c.Header.Membership))
 	b.seals.Store(new(c.Header.Seals))
-	b.seat = seat{uint64(srv.MemberID()), process, c.Log.Last()}
+	b.seat = seat{uint64(srv.MemberID()), tenancy.Process, c.Log.Last()}
+	b.guardLog(tenancy)
 	b.noteTakings(c.Header)
 	b.useStamps()
 	if err := errors.Join(srv.KV().Restore(b), b.Damage()); err != nil {

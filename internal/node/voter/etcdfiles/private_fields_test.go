@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/apply"
+	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/raft/v3"
 )
 
@@ -19,6 +20,7 @@ func TestEtcdHasThePrivateFieldsThatTheVoterUses(t *testing.T) {
 	}{
 		{"r.transport", "stamps.go", reflect.TypeFor[rafthttp.Transporter]()},
 		{"r.raftStorage", "stamps.go", reflect.TypeFor[*raft.MemoryStorage]()},
+		{"r.storage", "tenancy.go", reflect.TypeFor[storage.Storage]()},
 		{"uberApply", "takings.go", reflect.TypeFor[apply.UberApplier]()},
 	} {
 		got := reflect.TypeFor[etcdserver.EtcdServer]()
