@@ -36,6 +36,8 @@ type Backend struct {
 	membership  atomic.Pointer[recovery.Membership] // the header's, for those who must not wait for that lock
 	seals       atomic.Pointer[[]string]            // likewise
 	takings     atomic.Pointer[map[uint64]Taking]   // likewise
+	sealed      atomic.Pointer[SealedState]         // likewise
+	checker     *stampChecker
 	seat        seat
 	supplanted  atomic.Bool
 	damage      atomic.Pointer[error]
@@ -53,6 +55,7 @@ func NewServer(cfg config.ServerConfig, c *Copy, tenancy Tenancy, changed func()
 	b := &Backend{Backend: srv.Backend(), Server: srv, changed: changed, start: c.Header.At, header: c.Header}
 	b.membership.Store(new(c.Header.Membership))
 	b.seals.Store(new(c.Header.Seals))
+	b.sealed.Store(c.Header.Sealed)
 	b.seat = seat{uint64(srv.MemberID()), tenancy.Process, c.Log.Last()}
 	b.guardLog(tenancy)
 	b.noteTakings(c.Header)

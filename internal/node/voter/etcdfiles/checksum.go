@@ -30,6 +30,7 @@ type Header struct {
 	Alarms              [][]byte          `json:",omitempty"`
 	Version             string            `json:",omitempty"` // the etcd version that the cluster runs at
 	Seals               []string          `json:",omitempty"` // see SealKey
+	Sealed              *SealedState      `json:",omitempty"`
 	Takings             map[uint64]Taking `json:",omitempty"` // the last for each member
 	Compacted           int64
 	Records             digest

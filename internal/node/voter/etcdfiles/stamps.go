@@ -56,7 +56,8 @@ func (b *Backend) useStamps() {
 	field := b.raftField("transport")
 	transport := field.Interface().(*rafthttp.Transport)
 	transport.RemoveAllPeers() // Each has kept the old receiver.
-	transport.Raft = &stampChecker{Raft: b.Server, db: b, seals: b.Seals, lacks: map[uint64]bool{}}
+	b.checker = &stampChecker{Raft: b.Server, db: b, seals: b.Seals, lacks: map[uint64]bool{}}
+	transport.Raft = b.checker
 	for _, m := range b.Server.Cluster().Members() {
 		if m.ID != b.Server.MemberID() {
 			transport.AddPeer(m.ID, m.PeerURLs)
@@ -99,6 +100,10 @@ func (s stamper) stamp() (stamp []byte, takings map[uint64]Taking) {
 	for _, seal := range slices.Concat(s.db.Seals(), withSealsOf(nil, entries, last)) {
 		stamp = append(stamp, stampOf(seal)...)
 	}
+	if state := s.db.sealed.Load(); state != nil {
+		isKnown, hash := state.stamps()
+		stamp = slices.Concat(stamp, isKnown, hash)
+	}
 	takings = map[uint64]Taking{}
 	maps.Copy(takings, s.db.Takings())
 	for _, e := range entries {
@@ -118,6 +123,8 @@ type stampChecker struct {
 	// lacks says of each member whether its last stamp lacked the seal. That stands for the appends
 	// that etcd sends in a short form, with no stamp. A stream never begins with one of those.
 	lacks map[uint64]bool
+	// leaders is the last stamp that a leader has got through.
+	leaders []byte
 }
 
 // Process leaves a removed member to etcd, which tells it so.
@@ -138,10 +145,42 @@ func (c *stampChecker) lacksSeal(m *raftpb.Message) bool {
 	defer c.mu.Unlock()
 	if m.Snapshot != nil {
 		seals := c.seals()
-		c.lacks[m.GetFrom()] = len(seals) > 0 && !hasStamp(m.Snapshot.Data, stampOf(seals[len(seals)-1]))
+		c.lacks[m.GetFrom()] = len(seals) > 0 && !hasStamp(m.Snapshot.Data, stampOf(seals[len(seals)-1])) ||
+			c.hadOtherRecords(m)
+		if !c.lacks[m.GetFrom()] && !asksForVote(m) {
+			c.leaders = m.Snapshot.Data
+		}
 		m.Snapshot, m.Vote = nil, nil
 	}
 	return c.lacks[m.GetFrom()]
+}
+
+// hadOtherRecords reports whether the sender's records or this member's were forged before the last seal.
+//
+// This member gives up its own only to the leader that wrote the seal, or that had applied it first (see
+// noteSealedState). That leader could as well send it a snapshot. Any other may be the one that was misled.
+func (c *stampChecker) hadOtherRecords(m *raftpb.Message) bool {
+	if c.db == nil {
+		return false
+	}
+	own := c.db.sealed.Load()
+	if !own.differsFrom(m.Snapshot.Data) {
+		return false
+	}
+	if m.GetTerm() == own.At.Term && !asksForVote(m) {
+		c.db.setDamage(errForged)
+	}
+	return true
+}
+
+func asksForVote(m *raftpb.Message) bool {
+	return m.GetType() == raftpb.MsgPreVote || m.GetType() == raftpb.MsgVote
+}
+
+func (c *stampChecker) leadersStamp() []byte {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.leaders
 }
 
 func hasStamp(stamps, wanted []byte) bool {

@@ -94,7 +94,12 @@ func (n takingNoter) Apply(r *apply.InternalRaftRequestWrapper, isNew membership
 		maps.DeleteFunc(takings, func(id uint64, _ Taking) bool { return members.Index(id) < 0 })
 		n.db.takings.Store(&takings)
 	}
-	return n.UberApplier.Apply(r, isNew)
+	seals := n.db.seals.Load()
+	result := n.UberApplier.Apply(r, isNew)
+	if n.db.seals.Load() != seals && len(n.db.Seals()) > 0 {
+		n.db.noteSealedState()
+	}
+	return result
 }
 
 // seat is one process's hold on a member's vote.
