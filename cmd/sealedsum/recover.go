@@ -105,6 +105,9 @@ func recoverLedger(cmd *cobra.Command, flags *kitFlags, c *remote.Cluster, word 
 	if err := o.Recover(ctx, word, flags.patience, func(why string) { cmd.PrintErrln("Waiting for", why) }); err != nil {
 		return err
 	}
+	if err := noteRecovery(flags.stateFolder(), operate.TakeSurvey(ctx, c, o.former), word.FirstRound); err != nil {
+		cmd.PrintErrln("Warning: your kit has not noted this recovery, and so cannot recognize disks from before it:", err)
+	}
 	result := map[string]any{"ok": true, "gone": word.Gone, "told": o.ToTell.Names()}
 	next := "The ledger goes on, with every receipt."
 	if len(o.Nodes.Heard()) < round.VouchersNeeded {
@@ -127,6 +130,11 @@ func recoverLedger(cmd *cobra.Command, flags *kitFlags, c *remote.Cluster, word 
 }
 
 func (o *outage) check(word api.Recovery) error {
+	if o.missed.Term != 0 && word.FirstRound == 0 && len(o.ToTell) > 0 && !o.LedgerWorks {
+		return refusal.New(refusal.BadRequest, "the nodes that answer have only disks from before a recovery that this "+
+			"kit has made: start a node that took part in it or, to give up all that has happened since, "+
+			"give --first-round %d", o.firstRound)
+	}
 	if err := o.Check(word, o.firstRound); err != nil {
 		return err
 	}

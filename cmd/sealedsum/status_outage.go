@@ -26,6 +26,8 @@ type outage struct {
 	former []round.Address
 	// newest is the highest round that is known to have been used, and firstRound is above any that can have been.
 	newest, firstRound round.Number
+	// missed is set if the nodes have no log from after the last recovery that the kit has made.
+	missed recovered
 }
 
 func readOutage(ctx context.Context, stateDir string, first *remote.Cluster) (*outage, error) {
@@ -37,7 +39,12 @@ func readOutage(ctx context.Context, stateDir string, first *remote.Cluster) (*o
 	if err := checkAdmitted(nodes); err != nil {
 		return nil, err
 	}
-	o, models := &outage{former: known.Nodes, newest: known.highest()}, []string{""}
+	missed, err := missedRecovery(stateDir, nodes)
+	if err != nil {
+		return nil, err
+	}
+	o := &outage{former: known.Nodes, newest: max(known.highest(), missed.FirstRound), missed: missed}
+	models := []string{""}
 	for _, row := range nodes.Heard() {
 		o.newest, models = max(o.newest, row.Standing.Newest), append(models, row.Standing.Models...)
 	}
