@@ -14,6 +14,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/voter"
 	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -142,7 +143,7 @@ func (r *rescue) Foresee(encoded []json.RawMessage) (*api.RecoveryOutlook, error
 }
 
 // Recover is Override for a node that runs. Whether and when it acts is for the voter to decide, at its next start.
-func (r *rescue) Recover(ctx context.Context, operator string, word api.Recovery) error {
+func (r *rescue) Recover(ctx context.Context, operator *x509.Certificate, word api.Recovery) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if reflect.DeepEqual(r.taken, &word) { // An earlier run of the command has told it.
@@ -161,13 +162,14 @@ func (r *rescue) Recover(ctx context.Context, operator string, word api.Recovery
 		return refusal.New(refusal.BadRequest, "%s has a ledger that works; see 'sealedsum status'", r.config.Name)
 	}
 	o := voter.Overriding{
-		Gone: word.Gone, FirstRound: uint64(word.FirstRound),
+		Gone: word.Gone, FirstRound: uint64(word.FirstRound), Operator: operator.Raw,
 		DisksAreCurrent: word.DisksAreCurrent, MissedNothing: word.MissedNothing,
 	}
 	if err := noteOverride(r.config.DataDir, o); err != nil {
 		return refusal.New(refusal.BadRequest, "%s cannot note the recovery: %v", r.config.Name, err)
 	}
-	r.log.Warn("told to override", "operator", operator, "gone", o.Gone, "first_round", o.FirstRound,
+	by, _ := identity.Of(operator) // It has been admitted.
+	r.log.Warn("told to override", "operator", by.Name, "gone", o.Gone, "first_round", o.FirstRound,
 		"disks_are_current", o.DisksAreCurrent, "missed_nothing", o.MissedNothing)
 	if s.HasLedger || s.LostWrites { // A node that finds a leader drops the override, so all must have stopped first.
 		r.notBefore = time.Now().Add(timing.Shutdown + timing.ProbeTimeout)

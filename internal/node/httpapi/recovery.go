@@ -24,7 +24,7 @@ type Rescue interface {
 	Standing(context.Context) (*api.Standing, error)
 	NoteNewcomer(round.Address)
 	Foresee(reports []json.RawMessage) (*api.RecoveryOutlook, error)
-	Recover(ctx context.Context, operator string, r api.Recovery) error
+	Recover(ctx context.Context, operator *x509.Certificate, r api.Recovery) error
 	TakeFiles(api.BackupFiles) error
 	Restore(operator identity.Identity, r api.Restore) error
 	Genesis() (policy.Genesis, error)
@@ -68,7 +68,7 @@ func (s *Server) recoverLedger(c *call) error {
 	if err := cmp.Or(c.readJSON(&r), s.Rescue.Admit(c.Context(), c.TLS.PeerCertificates[0])); err != nil {
 		return err
 	}
-	return c.sendJSON(struct{}{}, s.Rescue.Recover(c.Context(), c.caller.Name, r))
+	return c.sendJSON(struct{}{}, s.Rescue.Recover(c.Context(), c.TLS.PeerCertificates[0], r))
 }
 
 func (s *Server) takeBackup(c *call) error {

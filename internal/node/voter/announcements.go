@@ -38,8 +38,8 @@ func (v *Voter) takeAnnouncement(req *http.Request, r *recovery.Report) error {
 	switch {
 	case err != nil:
 		return err
-	case !r.MayHoldWrites():
-		return errors.New("it has a leader, or no log")
+	case r.Log == nil:
+		return errors.New("it has a leader")
 	case name == v.cfg.Self.Name || v.cfg.Revocations != nil && nameOf(req.TLS.PeerCertificates[0]) != name:
 		return errors.New("a node announces only its own override")
 	}
@@ -58,6 +58,14 @@ func (v *Voter) takeAnnouncement(req *http.Request, r *recovery.Report) error {
 
 func (v *Voter) noteAnnouncement(name string, term uint64) error {
 	return v.changeAnnouncements(func(as recovery.Announcements) recovery.Announcements { return as.With(name, term) })
+}
+
+// dropAnnouncements is for a node that has found a leader. One with no log may never vote, and so drop them.
+func (v *Voter) dropAnnouncements() {
+	if r := v.idleReport(); len(r.Announcements) > 0 && r.Log != nil && !r.MayHoldWrites() {
+		// If this fails, it is tried again at the leader's next answer.
+		_ = v.changeAnnouncements(func(recovery.Announcements) recovery.Announcements { return nil })
+	}
 }
 
 // changeAnnouncements has the change on the disk before any report shows it.

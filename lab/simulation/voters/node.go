@@ -243,12 +243,15 @@ func (p *process) followMembership() {
 	p.after(p.w.upTo(time.Second), p.followMembership)
 	other := pick(p.w, p.w.machines...)
 	p.call(other, func(q *process, reply func(func())) {
-		m := q.report().Membership
+		m, hasLeader := q.report().Membership, q.report().Leader != ""
 		reply(func() {
 			if !p.mayFollow(other, m.At) {
 				return
 			}
 			p.learn(m)
+			if own := p.report(); hasLeader && own.Log != nil && !own.MayHoldWrites() {
+				p.disk.announcements = nil
+			}
 			// A node that was no member had nothing to lose but its memory of the membership.
 			if p.w.forgetful == p.node && q.votes() && q.server.leads() && p.idle != nil && p.disk.db.applied.At.Index == 0 &&
 				!m.Members.Has(p.Name) && slices.Equal(p.disk.membership.Members, m.Members) {
@@ -316,7 +319,7 @@ func (p *process) survey(nodes []*node, a recovery.Action) {
 	p.after(timeout, end)
 	for _, n := range nodes {
 		p.call(n, func(q *process, reply func(func())) {
-			if a.Kind == recovery.Announce && q.report().MayHoldWrites() && q.listensTo(p.node) {
+			if a.Kind == recovery.Announce && q.report().Log != nil && q.listensTo(p.node) {
 				q.disk.announcements = q.disk.announcements.With(p.Name, a.Term)
 			}
 			r, ok := q.report(), q.server != nil || q.idle != nil

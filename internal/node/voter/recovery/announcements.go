@@ -10,7 +10,8 @@ import (
 // is thus not taken for one that has missed nothing. The map is never changed in place.
 //
 // A node also notes its own announcement, unless that gives up rounds, and deletes the note before the new ledger
-// runs. So while it has the note, its override has come to nothing. An old or empty disk lacks it.
+// runs. So while it has the note, its override has come to nothing. An empty disk lacks it, and so does an old
+// one, unless that was copied just then. So an override rests on such a note only if the disks are current.
 type Announcements map[string]uint64
 
 // With adds an announcement.
@@ -30,7 +31,7 @@ func (as Announcements) OnVoting(self string, last Position) Announcements {
 	return nil
 }
 
-// MayHoldWrites reports whether a node has a log, or a damaged one. Only then can it have missed an override.
+// MayHoldWrites reports whether a node has a log, or a damaged one.
 func (r Report) MayHoldWrites() bool { return r.Log != nil && (r.Log.Last.Index > 0 || r.Damaged) }
 
 // announcers names the nodes that have announced an override, unless the newest log is from a later term, and so
@@ -39,7 +40,7 @@ func announcers(heard map[string]Report, newest Position) (all, unaccounted []st
 	var open Announcements
 	for _, r := range heard {
 		for name, term := range r.Announcements {
-			if newest.Term <= term && r.MayHoldWrites() {
+			if newest.Term <= term && r.Log != nil {
 				open = open.With(name, term)
 			}
 		}
