@@ -22,7 +22,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K4 | A piece is corrupted on both disks before its receipt | Fixed by [the wait for three disks](three-disks.md): the third gets the piece only from a sound copy, and until then the bank has no receipt and sends it again (`TestABankThatWaitsSendsLostPiecesAgain`). While only two nodes work, it is bug 310 |
 | K97 | Every copy of the snapshot is lost, and no bank has its state | Limit: nothing is left to make it from, unless a backup has it |
 | K5 | Four of ten key holders lose their disks, or one gives a false sum | The first is a limit: six shares must reveal nothing. The second is open: no time |
-| [224](bugs/224-two-processes-on-one-data-folder.md) | Two processes share a data folder whose locks do not work | Open: no time |
+| [224](bugs/224-two-processes-on-one-data-folder.md) | Two processes share a data folder whose locks do not work | Fixed: `TestVotersConfirmNothingOnceOtherProcessesHaveOpenedTheirFolders`, `TestADataFolderIsRefusedWhileItsSignIsTouched` |
 | [143](bugs/143-older-program-overwrites-the-head.md) | A private head is overwritten by a second machine, or by a worse one | Fixed: `test_where_each_machine_has_its_own_locks_a_paused_program_overwrites_no_head`. Saving a head that training made worse is no bug |
 | K6 | A migration from 3bbdef7 gives up the open round | Open: a backup has no updates, and their signatures name hashes that change. `TestAMigrationKeepsTheOpenRoundsReceipts` is expected to fail. Later orders are no longer lost ([478](bugs/478-a-migration-drops-orders.md)) |
 | K7 | One node shows an abandoned round as published | Partly fixed ([437](bugs/437-an-abandoned-round-is-shown.md)): `TestOneNodeCannotShowARoundThatDidNotPublish`. Open in two narrow cases if it also sets the ledger back |
@@ -134,13 +134,13 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K55 | The index of bugs disagrees with their files | Fixed for 161, 229, 254, 255 and 277. Not every limit has a test |
 | [282](bugs/282-a-bank-of-only-an-added-model.md) | A bank of only an added model is refused | Open: it needs a new kind of member, which was not built. Expected to fail: `TestABankOfOnlyAnAddedModelCanLearnOfIt` |
 | [7a](bugs/07-evidence-of-a-loss.md) | Most voters get old disks, and the ledger goes back | Open: no time |
-| [7b](bugs/07-evidence-of-a-loss.md) | The same with two snapshots from before the cluster grew | Open: no time |
-| [183](bugs/183-a-voter-that-missed-an-override.md) | Voters that were named as gone return | Open: no time |
-| [183b](bugs/183-a-voter-that-missed-an-override.md) | A disk is copied during an override | Open: no time |
+| [7b](bugs/07-evidence-of-a-loss.md) | The same with two snapshots from before the cluster grew | Fixed if a new node is running: `TestFoundersWithDisksFromBeforeTheClusterGrewHearTheNewVoters`. Otherwise it is 7a |
+| [183](bugs/183-a-voter-that-missed-an-override.md) | Voters that were named as gone return | Fixed for the kit that made the recovery: `voters-that-were-gone-turn-up.txtar`. Otherwise [a limit](old-disks-at-most-voters.md): `TestAMajorityThatWasNamedAsGoneDoesNotGoOnFromBeforeTheOverride` is expected to fail |
+| [183b](bugs/183-a-voter-that-missed-an-override.md) | A disk is copied during an override | Fixed: `TestANodesOwnNoteCountsOnlyIfItsDiskIsCurrent`, `TestANodeWithoutALogIsToldOfTheOverrideThatReliesOnIt` |
 | [13](bugs/13-invented-or-deleted-receipt.md) | A liar and a node out of reach drop a receipt | Open. On three nodes, the only fix lets one dead node stop the rounds. [A fix for four](three-witnesses.md#four-nodes) worked, and was not finished |
 | [14](bugs/14-receipt-after-the-close.md) | The same two confirm a late receipt | As 13 |
 | [275](bugs/275-a-revoked-witness-binds-nobody.md) | A liar and two nodes that are revoked together drop a receipt | Open: no time |
-| [1a](bugs/01-revoked-node-replaces-the-ledger.md) | A revoked node gives a voter a forged database | Open: no time |
+| [1a](bugs/01-revoked-node-replaces-the-ledger.md) | A revoked node gives a voter a forged database | Fixed: `TestAMisledVoterDoesNotPassForOneThatIsOnlyBehind` |
 | [1b](bugs/01-revoked-node-replaces-the-ledger.md) | A voter with no seal yet takes a forged ledger | Open. [Three fixes](bugs/01-revoked-node-replaces-the-ledger.md) failed |
 | [1c](bugs/01-revoked-node-replaces-the-ledger.md) | Nodes that missed a revocation follow the revoked node | Open: no time |
 | [15a](bugs/15-result-lost-though-banks-could-mend-it.md) | A forger spoils a record, and every manifest is lost | Open: no time |
@@ -151,7 +151,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [272b](bugs/272-dead-nodes-still-count.md) | Two of five nodes wait until the dead are revoked | Limit: a safe wait that the fault model states |
 | [198](bugs/198-another-federations-ledger.md) | A trial's disk passes for a true one | Open: no time |
 | [277b](bugs/277-a-forged-deadline.md) | A liar shows a trial's orders, if its kits are used again | Open: no time |
-| K56 | A node that missed a revocation obeys that operator's `recover` | Open: no time |
+| K56 | A node that missed a revocation obeys that operator's `recover` | The loss is fixed ([522](bugs/522-a-revoked-operators-recovery.md)): `TestARevokedOperatorsRecoveryDoesNotReplaceTheLedger`. The node obeys until it reaches one that knows |
 | K57 | An old disk sets an existing etcd back | Open: no time |
 | K58 | The test of saturation was replaced with no second reader | Fixed: a second reader finds `TestSlackHoldsWhileNodesBecomeSaturated` stricter than it was ([the reading](checked-tests/strength-put-back.md)) |
 | K59 | The simulated operator can hide a stall | Partly fixed: a slow disk excuses nothing in `TestSeeds`. The other excuses are waits that safety needs. The operator still acts at the first advice ([the reading](checked-tests/strength-put-back.md)) |

@@ -72,9 +72,9 @@ Or the others may have lost their disks, and have been sent a forgery that conti
 One idea has not been built, for a node that had lost its vote before it was revoked. Every node would keep a chain of hashes over the log, and the last index that it took from each node, directly or not.
 A voter could then ask that a ledger continues its own log, and took nothing from the revoked node after that lost its vote. This changes every copy, snapshot and append, and would leave the case above.
 
-**A misled node may be taken for one that is only behind.** The thief gives it a forged database with the term and index of a true entry from before the seal, and commits nothing after that.
+**A misled node was taken for one that is only behind.** This is [now mended](#comparing-records-at-a-seal). The thief gives it a forged database with the term and index of a true entry from before the seal, and commits nothing after that.
 If the node still has its vote, the true leader later sends it the entries that follow, with the seals. Its answers and its copies then pass for true ones. No seal can tell, since the node has them all.
-`TestAMisledVoterDoesNotPassForOneThatIsOnlyBehind` shows this on real processes, and is expected to fail. The misled member has the seal, and answers without a confirmed write.
+`TestAMisledVoterDoesNotPassForOneThatIsOnlyBehind` showed this on real processes. The misled member had the seal, and answered without a confirmed write.
 It must keep running: a voter that starts beside a quorum takes a new copy, which mends it.
 
 Two small fixes were built, and run on real processes. Neither was kept.
@@ -84,9 +84,9 @@ Two small fixes were built, and run on real processes. Neither was kept.
 | etcd's own comparison of the members' hashes, once a second. | The member still gave the wrong answer, and writes went on with no alarm, in 3 runs of 3. etcd passes over a member that lacks the leader's revision. By reading, its hash is a CRC-32, which a thief can match, and its alarm stops all the members. |
 | A follower that applies a seal stops, and takes a new copy as at a start. | The test above passed in 3 runs of 3. But two honest voters of three then stopped for good when the third was dead: `TestAVoterThatHasMissedASealStillVotesAndCatchesUp` failed in 3 of 3. |
 
-A larger fix has not been tried: members compare a cryptographic hash of their records at one revision, before one that has missed a seal answers, leads or gives copies.
+A larger fix was left for later: members compare a cryptographic hash of their records at one revision, before one that has missed a seal answers, leads or gives copies.
 It needs a hash that compaction does not change, and two members that agree, or one liar's word would make a sound member give up its database.
-A last review of these cases found no smaller fix, and built nothing. So neither this one nor the chain of hashes above has been tried, and neither has been shown to be impossible.
+A last review of these cases found no smaller fix, and built nothing. The chain of hashes above has not been tried, nor shown to be impossible.
 
 Two earlier fixes were built and rejected too. In one, a node was no witness while its own orders lacked a revocation that it had been shown. An order that was never carried out would have kept it from being one until it restarted.
 In the other, nodes passed on the witnesses by which they had taken a log, and refused any ledger that rested on one that had been revoked by then. That also refused sound ledgers, as it went by clocks.
@@ -189,3 +189,17 @@ A seventh check attacked the stamps, for harm to an honest cluster, and found no
 - On real processes, five nodes with an added model went through two revocations, an old disk from before a seal, an empty disk, two new nodes, a full stop, an override and the deaths of leaders.
   A node that had a seal was also paused while three old disks overrode without it, and then joined them. Two runs under load, with revoked nodes, restores and overrides, broke no promise in 359 rounds.
 - By reading, etcd needs its own type of transport only in two hooks for its tests, which a node never calls.
+
+## Comparing records at a seal
+
+A member now hashes all its live records, with their revisions, as it applies a seal (`etcdfiles/sealed_state.go`). Compaction does not change that hash. The database's header keeps it, and each stamp has a short hash of it and the seal.
+
+- A member whose hash differs from that of its leader, which had applied the seal first or wrote it, takes its database for damaged. It notes that before it answers from the seal's entry, and then takes a new copy.
+- If it differs from any other's, it drops that one's messages, and both keep their records. Either may be the misled one.
+
+We had thought that this needs two members that agree, or a liar could make a sound member give up its database. But a leader can do that anyway, by sending a snapshot.
+
+`TestAMisledVoterDoesNotPassForOneThatIsOnlyBehind` failed before, and passed five times in a row with only its mark removed. So did `TestAVoterThatHasMissedASealStillVotesAndCatchesUp`, which the second small fix had broken.
+
+Each seal costs one reading of the records, during which the member applies nothing else. Stamps are 16 bytes longer, and the header has one more optional field. Older programs pass over both, and get no protection.
+A misled member that applies the seal before its leader does can answer until the next heartbeat.

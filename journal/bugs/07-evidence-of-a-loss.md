@@ -71,3 +71,11 @@ ended by an override, or by abandoning each round up to that one. The second way
 
 A fourth check read how a waiting bank shows its receipt, and ran nothing new. It found no wait that ends early, and no stop of a sound cluster. The bank shows it once for each outage, so a call that is lost is not repeated.
 And if one process waits for two rounds at once, it shows only the receipt of the round that is answered first. Both are within what stays open.
+
+## Disks from before the cluster grew
+
+Three founders with such disks did not know of the two new voters, and started their old ledger though those were running and calling them.
+Each call on a peer port now gives the caller's address (`voter/callers.go`). Fewer than five voters that start the ledger again first leave 2.5 s from their own start for such calls, and compare the callers' logs too.
+They then take the true log, and lose nothing. `TestFoundersWithDisksFromBeforeTheClusterGrewHearTheNewVoters` lost a published round without that.
+
+It makes a full restart of three or four nodes up to 2.5 s longer. It does nothing if the new nodes are silent too. [What else was tried](../old-disks-at-most-voters.md) has that case.

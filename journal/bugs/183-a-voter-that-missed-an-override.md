@@ -57,8 +57,18 @@ No rule for the nodes can mend this. Those voters have the same disks, and get t
 Only the operator knows better. So `--disks-are-current` now also says that no disk was named as gone before, and the runbook has such a disk moved away.
 If the operator gives `--first-round` instead, it must be above the rounds of the lost ledger too, as always. The new ledger then outranks the lost one, should a disk of that turn up.
 
-A copy of the overriding node's disk that was taken between its announcement and its acting has its note, and passes for a node that never acted.
-A node that has no log takes no note. So half of the voters can also go back beside nodes that answered the override with no log, and stopped before they had joined it.
+### Three later fixes
+
+| what was left | the fix | its test, which failed before |
+| --- | --- | --- |
+| The gone voters turned up, and `recover --disks-are-current` went on with them | The operator's kit notes the term of each recovery that it makes. If all the logs end before that, it demands a first round above that recovery's | `voters-that-were-gone-turn-up.txtar` |
+| A copy of the overriding node's disk, taken between its announcement and its acting, passed for a node that never acted | Its own note is proof only for the process that wrote it. After a restart, an override that rests on it needs `--disks-are-current`, also among five voters | `TestANodesOwnNoteCountsOnlyIfItsDiskIsCurrent` |
+| A node with no log took no note | It is asked to, and must if the override relies on its answer. It drops its notes when it finds a leader, since it may never vote | `TestANodeWithoutALogIsToldOfTheOverrideThatReliesOnIt`, `TestAVoterWithoutALogIsToldOfAnOverride` |
+
+`recover` does not revoke the gone nodes, as had been proposed. A revocation would be on the same disks as the override, and be lost with them. It would also bar the lost node's kit from coming back on an empty disk.
+
+The gone voters still go on if no operator is asked, which is when all the other voters answer with empty disks and are a minority. They also do on the false word of another kit, or of `sealedsumd override`.
+No party that they hear has then seen the override, so [the argument for bug 7](../old-disks-at-most-voters.md) applies.
 
 ## The tests
 

@@ -518,3 +518,4 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [509](509-a-second-tied-pair.md) | Of two tied pairs that began equal, one is parted | open |
 | [510](510-a-site-never-stays-down.md) | A site that nobody can call never stays down | fixed |
 | [511](511-a-liar-prolongs-a-put-off-close.md) | One lying node can prolong a close that was put off | open |
+| [522](522-a-revoked-operators-recovery.md) | A revoked operator's recovery replaces the true ledger | partly mended |
