@@ -13,8 +13,6 @@ func ofFive(name string) Report {
 	return r
 }
 
-func emptied(name string) Report { return Report{Name: name, Log: &Summary{}, From: Peer{Name: name}} }
-
 // noting returns a node's report after an announcement, which may have passed it by.
 func noting(r Report, by string, announce Action) Report {
 	if slices.Contains(announce.Peers, r.From) || r.Name == by && announce.WithOwnNote {
