@@ -34,7 +34,7 @@ wheel: | $(VENV)/pyvenv.cfg
 lint-python: python-package
 	$(VENV)/bin/ruff check
 	$(VENV)/bin/ruff format --check
-	cd python && $(VENV)/bin/mypy src tests --exclude '/(torch|transformers|_ranks|_live|privacy|flower|_flower_legacy|flare)\.py$$|/frameworks/'
+	cd python && $(VENV)/bin/mypy src tests --exclude '/(torch|transformers|_ranks|_live|_gradients|privacy|flower|_flower_legacy|flare)\.py$$|/frameworks/'
 
 # Nearly every test has a cluster of its own, and spends much of its time waiting for it. So three run at once.
 test-python: python-package

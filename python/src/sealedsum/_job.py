@@ -23,20 +23,26 @@ class Job:
         self._bank, self._rounds, self._began_at = bank, rounds, time.monotonic()
         self._path = bank.checkpoint.with_suffix(".job.json")
 
-    def begin(self, latest: int) -> int:
-        """Returns the round that the job began from, which is the latest unless it was cut short before."""
+    def begin(self, latest: int, *, is_newcomer: bool) -> tuple[int, bool]:
+        """Returns the round that the job began from, and whether the other banks must confirm its end.
+
+        That round is the latest, unless the job was cut short before. A newcomer takes the other banks to
+        have run this program from the first round.
+        """
         with suppress(FileNotFoundError, ValueError, KeyError):
             note = json.loads(self._path.read_text())
-            if note["rounds"] == self._rounds and note["after"] <= latest <= note["after"] + self._rounds:
-                return int(note["after"])
-        self._write(latest)
-        return latest
+            after, rounds = int(note["after"]), note["rounds"]
+            if rounds == self._rounds and after <= latest <= after + rounds:
+                return after, bool(note.get("is_guess")) or 0 < rounds == latest - after
+        missed = latest % self._rounds if is_newcomer and self._rounds and latest > 0 else 0
+        self._write(latest - missed, is_guess=missed > 0)
+        return latest - missed, missed > 0
 
     def begin_if_others_do(self, latest: int) -> bool:
-        """Returns whether other banks go on after the round that completed a job which was cut short here.
+        """Returns whether other banks go on after the round that seems to have completed this bank's job.
 
-        Nothing at this bank tells a restart of that job from the start of the next. So it trains for a round
-        before it asks, and then gives the others as long again.
+        Nothing at this bank tells a late start in that job from the start of the next. So it trains for a
+        round before it asks, and then gives the others as long again.
         """
         bank, patience = self._bank, Deadline(time.monotonic() - self._began_at + LATER_START_S)
         log.warning(
@@ -54,5 +60,6 @@ class Job:
     def end(self) -> None:
         self._path.unlink(missing_ok=True)
 
-    def _write(self, after: int) -> None:
-        _checkpoint.replace(self._path, json.dumps({"rounds": self._rounds, "after": after}).encode())
+    def _write(self, after: int, *, is_guess: bool = False) -> None:
+        note = {"rounds": self._rounds, "after": after, "is_guess": is_guess}
+        _checkpoint.replace(self._path, json.dumps(note).encode())

@@ -33,7 +33,7 @@ __all__ = ["SealedSumCallback"]
 
 ROUND, SOURCE, START = "sealedsum/round", "sealedsum/model", "sealedsum/start"
 """The Trainer's log history, which is in each of its checkpoints, says which base the model was given."""
-BEGAN, EVERY = "sealedsum/began_after", "sealedsum/every"
+BEGAN, EVERY, IN_DOUBT = "sealedsum/began_after", "sealedsum/every", "sealedsum/end_in_doubt"
 
 _begun: "WeakValueDictionary[Path, SealedSumCallback]" = WeakValueDictionary()
 
@@ -105,16 +105,17 @@ class SealedSumCallback(TrainerCallback):
         self._start = self._shared._together(lambda: self._shared._member.start)
         self._rounds = state.max_steps // self._every
         self._job = Job(self.bank, self._rounds)
+        is_in_doubt = bool(saved and saved[-1].get(IN_DOUBT))
         if saved and saved[-1].get(EVERY) == self._every:
             self._began = int(saved[-1][BEGAN])
         elif saved:  # The rounds so far may have had another length.
             self._began = int(saved[-1][ROUND]) - state.global_step // self._every
         else:
             latest = self._shared.round - state.global_step // self._every
-            self._began = self._shared._together(lambda: self._job.begin(latest))
-        self._may_be_a_new_job = (
-            not saved and self._until_round is None and 0 < self._rounds == self._shared.round - self._began
-        )
+            self._began, is_in_doubt = self._shared._together(
+                lambda: self._job.begin(latest, is_newcomer=self._shared.is_newcomer())
+            )
+        self._may_be_a_new_job = is_in_doubt and self._until_round is None
         # The rest of such a round's steps would make an update with hardly any training, at full weight.
         self._has_missed_round = bool(
             last and state.global_step % self._every and self._shared.round > last[ROUND]
@@ -212,7 +213,7 @@ class SealedSumCallback(TrainerCallback):
             self._shared.note_save(state.global_step)
 
     def _end_round(self, state: TrainerState) -> None:
-        if self._may_be_a_new_job:
+        if self._may_be_a_new_job and self._shared.round >= self._last_round:
             self._may_be_a_new_job = False
             if self._shared._together(lambda: self._job.begin_if_others_do(self._shared.round)):
                 self._began = self._shared.round
@@ -247,6 +248,7 @@ class SealedSumCallback(TrainerCallback):
             # The federation did not end there, or a restore has skipped numbers. The steps must decide.
             self._began = self._shared.round - state.global_step // self._every
         line: dict[str, Any] = {ROUND: self._shared.round, SOURCE: self._source, "step": state.global_step}
+        line |= {IN_DOUBT: 1} if self._may_be_a_new_job else {}
         line |= {BEGAN: self._began, EVERY: self._every} | (
             {} if self._shared.round else {START: self._start}
         )
@@ -304,6 +306,11 @@ class _Resumable(SharedBase):
             return self.bank.status().open_round or self.bank._require_opened(0) + 1
 
         return self._despite_lockouts(lambda: Deadline(math.inf).persist(self.bank.name, ask))
+
+    def is_newcomer(self) -> bool:
+        return not self.bank._last_receipt() and not (
+            self._manifest and self.bank.name in self._manifest.banks
+        )
 
     def is_overwritten(self) -> bool:
         return self._together(lambda: self._live.is_overwritten)

@@ -148,3 +148,18 @@ def test_a_bank_that_restores_the_average_by_itself_sends_no_step_twice() -> Non
             given = task(bank, initial, 1)
             assert given.submit(given.model, 1)
         assert np.allclose(own.fetch(2, wait=PATIENCE_S).tensors["mask"], MASK + 1, rtol=0, atol=2e-3)
+
+
+def test_clipping_to_the_norm_limit_scales_only_what_training_has_moved() -> None:
+    model = torch.nn.Module()
+    model.trained, model.frozen = (torch.nn.Parameter(torch.ones(4), trains) for trains in (True, False))
+    model.register_buffer("table", torch.linspace(0.01, 0.02, 4000))
+    first = shared_tensors(model, "*")
+    with sealedsum.local_cluster(first, banks=1, holders=4, norm_limit=5) as cluster:
+        shared = SharedBase(cluster.banks()[0], model, shared="*", clip=True)
+        model.state_dict()["trained"][:2] = 7
+        assert shared.exchange(weight=1, wait=PATIENCE_S).receipt
+    now = model.state_dict()
+    assert all(torch.equal(now[name], first[name]) for name in ("frozen", "table"))
+    assert now["trained"][2:].tolist() == pytest.approx([1, 1], abs=1e-4)
+    assert float(torch.cat([*now.values()]).norm()) == pytest.approx(5, abs=0.01)

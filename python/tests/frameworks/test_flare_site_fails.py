@@ -10,14 +10,17 @@ from unittest.mock import MagicMock
 import numpy as np
 import pytest
 from nvflare.apis.dxo import DXO, DataKind, MetaKey, from_shareable
+from nvflare.apis.event_type import EventType
 from nvflare.apis.fl_constant import FLContextKey, ReturnCode
 from nvflare.apis.fl_context import FLContext
 from nvflare.apis.job_def import job_from_meta
+from nvflare.apis.job_launcher_spec import JobReturnCode
 from nvflare.apis.shareable import Shareable, make_reply
 from nvflare.app_common.workflows.fedavg import FedAvg
 from nvflare.fuel.common.exit_codes import ProcessExitCode
 from nvflare.private.defs import JobFailureMsgKey
 from nvflare.private.fed.server.fed_server import FederatedServer
+from nvflare.private.fed.utils.fed_utils import get_return_code
 from nvflare.recipe import SimEnv
 
 import sealedsum
@@ -31,7 +34,7 @@ from sealedsum.flare import (
     SealedSumRecipe,
     SubmitBase,
 )
-from support import PATIENCE_S, command
+from support import PATIENCE_S, command, eventually
 
 pytestmark = pytest.mark.usefixtures("flare_ports")
 
@@ -137,10 +140,26 @@ def test_a_job_for_all_sites_goes_on_without_a_dead_one(monkeypatch: pytest.Monk
     assert workflow.sample_clients(3) == ["a", "c"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of bug 450")
-def test_flare_keeps_a_job_whose_process_has_died_at_one_site() -> None:
-    server, report = MagicMock(), MagicMock()
-    report.payload = {JobFailureMsgKey.JOB_ID: "job", JobFailureMsgKey.CODE: ProcessExitCode.EXCEPTION}
+@pytest.mark.parametrize("code", [JobReturnCode.ABORTED, ProcessExitCode.EXCEPTION])
+def test_flare_keeps_a_job_whose_process_has_died_at_one_site(
+    code: int, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Bug 450."""
+    monkeypatch.setattr("sealedsum._flare_exit.KNOWN_AFTER_S", 0)
+    server, report, context, process = (MagicMock() for _ in range(4))
+    context.get_prop.return_value, process.poll.return_value = None, code
+    context.get_workspace().get_run_dir.return_value = tmp_path
+
+    def start() -> LoadBase:
+        (load := LoadBase("kit", "initial")).handle_event(EventType.START_RUN, context)
+        eventually(lambda: any(map(Path.read_text, tmp_path.iterdir())))
+        return load
+
+    start().handle_event(EventType.END_RUN, context)
+    assert get_return_code(process, "", tmp_path, MagicMock()) == code
+    start()
+    reported = get_return_code(process, "", tmp_path, MagicMock())
+    report.payload = {JobFailureMsgKey.JOB_ID: "job", JobFailureMsgKey.CODE: reported}
     FederatedServer.process_job_failure(server, report)
     server.engine.job_runner.fail_run.assert_not_called()
 

@@ -122,8 +122,9 @@ def test_a_seed_that_other_banks_know_decides_neither_the_noise_nor_the_batches(
     budget, batches, noises = Budget.create(bank, epsilon=9, delta=DELTA), [], []
     for _ in range(2):
         model, optimizer, loader = make_private()
-        batches.append(next(budget.batches(loader, optimizer))[0].tolist())
-        step(model, optimizer, torch.zeros(1, 4), torch.zeros(1, 1))
+        x, y = next(budget.batches(loader, optimizer))
+        batches.append(x.tolist())
+        step(model, optimizer, torch.zeros_like(x), torch.zeros_like(y))
         noises.append(model.state_dict()["weight"].tolist())
     assert batches[0] != batches[1] and noises[0] != noises[1]
 
@@ -208,7 +209,7 @@ def test_adaptive_clipping_shows_no_more_of_a_row_than_is_paid_for(
     bank: sealedsum.Bank, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """A row moves the count of unclipped rows by a half, and the two parts of its noise add up to 2."""
-    budget = Budget.create(bank, epsilon=99, delta=DELTA)
+    budget = Budget.create(bank, epsilon=999, delta=DELTA)
     monkeypatch.setattr(torch.special, "ndtri", torch.zeros_like)
 
     def count_after(*parts: torch.Tensor) -> float:
@@ -226,7 +227,8 @@ def test_adaptive_clipping_shows_no_more_of_a_row_than_is_paid_for(
             min_clipbound=0.1,
             unclipped_num_std=1,
         )
-        budget.batches(loader, optimizer, steps=1)
+        while len(next(budget.batches(loader, optimizer, steps=1))[0]) < sum(map(len, parts)):
+            pass  # The test's own rows must fit a batch that was drawn.
         for part in parts:
             optimizer.signal_skip_step(part is not parts[-1])
             optimizer.zero_grad()
@@ -269,3 +271,84 @@ def test_parameters_that_would_round_the_noise_away_are_refused(bank: sealedsum.
     with pytest.raises(sealedsum.BadRequest, match="float32"):
         budget.batches(loader, optimizer)
     assert budget.spent == 0
+
+
+def test_an_old_copy_of_the_budget_refunds_nothing(bank: sealedsum.Bank) -> None:
+    """Bug 145."""
+    budget, (_, optimizer, loader) = Budget.create(bank, epsilon=9, delta=DELTA), make_private()
+    old = budget.path.read_bytes()
+    for _ in range(2):
+        Budget(bank).batches(loader, optimizer)
+        budget.path.write_bytes(old)
+    assert budget.spent == pytest.approx(epsilon_of(2 * STEPS))
+
+
+def private_layer(outputs: int, **mode: Any) -> tuple[Any, ...]:
+    """Returns a layer, and all that `make_private` returns beside its wrapper."""
+    model, rows = torch.nn.Linear(4, outputs), TensorDataset(torch.randn(200, 4), torch.arange(200) % 2)
+    return model, *PrivacyEngine().make_private(
+        module=model,
+        optimizer=torch.optim.SGD(model.parameters(), lr=0.1),
+        data_loader=DataLoader(rows, batch_size=100),
+        noise_multiplier=9,
+        max_grad_norm=0.001,
+        **mode,
+    )[1:]
+
+
+@pytest.mark.parametrize("mode", ["hooks", "ghost"])
+def test_paid_steps_are_taken_on_no_other_batches(bank: sealedsum.Bank, mode: str) -> None:
+    """Bug 145."""
+    model, optimizer, *losses, loader = private_layer(2, grad_sample_mode=mode)
+    loss = losses[0] if losses else torch.nn.CrossEntropyLoss()
+
+    def step_in_parts(x: torch.Tensor, y: torch.Tensor) -> None:
+        for part in 1, 0:
+            optimizer.signal_skip_step(bool(part))
+            optimizer.zero_grad()
+            loss(model(x[part::2]), y[part::2]).backward()
+            optimizer.step()
+
+    batches = Budget.create(bank, epsilon=9, delta=DELTA).batches(loader, optimizer, steps=9)
+    step_in_parts(*(used := next(batches)))
+    before = model.weight.clone()
+    with pytest.raises(sealedsum.BadRequest, match="no batch that was paid for"):
+        step_in_parts(*used)
+    x, y = next(batches)
+    with pytest.raises(sealedsum.BadRequest, match="the 200 rows"):
+        step_in_parts(*loader.dataset.tensors)
+    assert torch.equal(model.weight, before)
+    step_in_parts(x[1:], y[1:])
+
+
+def test_ghost_clipping_clips_each_row_of_a_column_of_losses(bank: sealedsum.Bank) -> None:
+    plain = torch.nn.BCEWithLogitsLoss()
+    model, optimizer, loss, loader = private_layer(1, grad_sample_mode="ghost", criterion=plain)
+    batches = Budget.create(bank, epsilon=9, delta=DELTA).batches(loader, optimizer)
+    x, _ = next(batches)
+    loss(model(x), torch.ones(len(x), 1)).backward()
+    optimizer.step()
+    assert 0 < model.bias.summed_grad.abs() <= len(x) * optimizer.max_grad_norm
+    x, _ = next(batches)
+    optimizer.zero_grad()
+    plain(model(x), torch.ones(len(x), 1)).backward()
+    with pytest.raises(sealedsum.BadRequest, match="only the loss that make_private returned"):
+        optimizer.step()
+
+
+def test_a_loss_that_divides_by_the_batchs_class_weights_is_refused(bank: sealedsum.Bank) -> None:
+    model, optimizer, loader = private_layer(2)
+    batches = Budget.create(bank, epsilon=9, delta=DELTA).batches(loader, optimizer, steps=3)
+
+    def step_with(**options: Any) -> None:
+        x, y = next(batches)
+        optimizer.zero_grad()
+        torch.nn.functional.cross_entropy(model(x), y, **options).mean().backward()  # type: ignore[no-untyped-call]
+        optimizer.step()
+
+    before, weights = model.weight.clone(), torch.tensor([1.0, 500])
+    with pytest.raises(sealedsum.BadRequest, match="class weights"):
+        step_with(weight=weights)
+    assert torch.equal(model.weight, before)
+    step_with(weight=weights, reduction="none")
+    step_with()

@@ -3,17 +3,20 @@
 import shutil
 from collections import OrderedDict
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 
 import numpy as np
 import pytest
 import torch
+from safetensors.numpy import save_file
 from torch import nn
 
 import sealedsum
 from sealedsum import Bank
 from sealedsum.torch import Exchange, SharedBase, shared_tensors
-from support import assert_close, command, eventually
+from support import PATIENCE_S, assert_close, command, eventually
 
 
 def make_model(outputs: int = 1) -> nn.Module:
@@ -184,3 +187,31 @@ def test_with_round_0_a_bank_that_never_had_the_others_start_is_still_refused() 
             shared.exchange(weight=1, wait=0)
         with pytest.raises(sealedsum.BadUpdate, match="2 different starts"):
             SharedBase(other, make_model()).exchange(weight=1)
+
+
+@pytest.mark.parametrize("seed", [0, 1])
+def test_a_new_shape_before_any_result_keeps_the_start_common(seed: int, tmp_path: Path) -> None:
+    """The bank that had sent trains on from its update, unless the new program has other weights."""
+
+    def reshaped() -> nn.Module:
+        torch.manual_seed(seed)
+        return nn.Sequential(OrderedDict(base=nn.Linear(8, 16), more=nn.Linear(16, 16)))
+
+    with sealedsum.local_cluster(values(make_model(), "base"), banks=2) as cluster:
+        (bank, other), old, new = (
+            cluster.banks(),
+            nn.ModuleDict({"base": make_model().get_submodule("base")}),
+            reshaped(),
+        )
+        with pytest.raises(sealedsum.NotPublished):
+            SharedBase(bank, old).exchange(weight=train(old), wait=0)
+        save_file(values(new, "*"), tmp_path / "new")
+        command("model", "reshape", "--kit", cluster.operator_kit, "default", tmp_path / "new")
+        command("round", "abandon", "--kit", cluster.operator_kit, "--round=1", "--reason=a test")
+        eventually(lambda: bank.status().open_round == 2)
+        (shared := SharedBase(bank, new, shared="*")).catch_up()
+        assert_close(values(new, "base"), values(reshaped() if seed else old, "base"))
+        with ThreadPoolExecutor() as pool:
+            sent = pool.submit(shared.exchange, weight=train(new), wait=PATIENCE_S)
+            SharedBase(other, reshaped(), shared="*").exchange(weight=1, wait=PATIENCE_S)
+        assert len(sent.result().manifest.bases) == 1

@@ -1,5 +1,6 @@
 """A task of Flower or FLARE fails, before it sends anything, if it would undo a script's training."""
 
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -76,12 +77,36 @@ def test_a_new_job_waits_for_the_round_that_the_last_one_sent_to(monkeypatch: py
         )
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the rest of bug 202")
-def test_a_view_that_is_hidden_by_copies_and_a_wrong_untied_is_refused() -> None:
-    with sealedsum.local_cluster({"base": WEIGHT}, banks=2) as cluster, pytest.raises(sealedsum.BadUpdate):
-        task(cluster, {"base": WEIGHT, "head": WEIGHT.T.copy()}).submit(
-            {"base": WEIGHT + 1, "head": WEIGHT.T + 1}, 1
-        )
+VIEWS: dict[str, Callable[[Any], Any]] = {
+    "whole": lambda base: base,
+    "transposed": lambda base: base.T,
+    "column": lambda base: base[:, 1],
+    "every other row": lambda base: base[::2],
+}
+
+
+@pytest.mark.parametrize("view", VIEWS.values(), ids=list(VIEWS))
+def test_a_view_that_is_hidden_by_copies_and_a_wrong_untied_is_refused(view: Callable[[Any], Any]) -> None:
+    """Bug 202. The first round has no average to overwrite."""
+    first = np.random.default_rng(0).normal(0, 0.1, (6, 4)).astype(np.float32)
+    initial = {"base": first, "head": view(first).copy()}
+
+    def tied(given: dict[str, Any]) -> dict[str, Any]:
+        base = given["base"].copy()
+        view(base)[...] = given["head"]
+        return {"base": base + 1, "head": view(base + 1)}
+
+    with sealedsum.local_cluster({"base": first}, banks=2) as cluster:
+        bank, other = cluster.banks()
+        assert task(cluster, initial).submit(tied(initial), 1)
+        other.submit({"base": first + 2}, round=1, weight=1)
+        other.fetch(1, wait=PATIENCE_S)
+        second = task(cluster, initial)
+        with pytest.raises(sealedsum.BadUpdate, match='private "head" and shared "base"'):
+            second.submit(tied(second.model), 1)
+        assert bank._last_receipt() == 1
+        assert second.submit({name: array + 1 for name, array in second.model.items()}, 1)
+        Untrained(initial, untied="head").check_apart(second._member, second.model, tied(second.model))
 
 
 def test_a_task_whose_training_is_in_no_round_has_no_receipt() -> None:

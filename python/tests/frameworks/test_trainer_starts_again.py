@@ -17,7 +17,7 @@ import sealedsum
 from sealedsum import Bank, CheckpointError
 from sealedsum.torch import shared_tensors
 from sealedsum.transformers import SealedSumCallback, _examples
-from support import PATIENCE_S, command
+from support import PATIENCE_S, command, eventually
 from test_trainer import HEAD, ROWS, base_of, make, trainer_for
 
 State = dict[str, torch.Tensor]
@@ -261,10 +261,22 @@ def test_the_weight_of_a_stream_is_that_of_all_ranks() -> None:
     assert _examples(SimpleNamespace(dataset=part)) == len(ROWS) == 2 * len(part)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of bug 390")
-def test_a_bank_that_joins_a_job_late_ends_at_its_last_round(tmp_path: Path) -> None:
+@pytest.mark.parametrize("others_go_on", [False, True])
+def test_a_bank_that_joins_a_job_late_ends_at_its_last_round(
+    others_go_on: bool, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Bug 390. If the others go on, the first round was of another job."""
+
+    def go_on(step: int) -> None:
+        if step == 5 and others_go_on:
+            early.submit(early.fetch(2).tensors, round=3, weight=8, wait=PATIENCE_S)
+        elif step == 1:
+            eventually(lambda: late.status().open_round == 2)
+            command("settings", "--kit", cluster.operator_kit, f"--deadline={'1h' if others_go_on else '1s'}")
+
+    monkeypatch.setattr("sealedsum._job.LATER_START_S", PATIENCE_S if others_go_on else 0)
     with sealedsum.local_cluster(base_of(make()), banks=2, quorum=1, deadline=0.1) as cluster:
         early, late = cluster.banks()
         train(early, make(), tmp_path / "early", Watcher(3))
-        train(late, make(), tmp_path / "late", Watcher())
-        assert late.status().latest_published == 2
+        train(late, make(), tmp_path / "late", Watcher(each=go_on))
+        assert late.status().latest_published == late._last_receipt() == 2 + others_go_on

@@ -1,0 +1,168 @@
+"""Watches how the gradients of a private step come about, since Opacus takes them as they are.
+
+A budget holds only if each row was drawn for that step, has its gradient clipped, and sways no other row's.
+"""
+
+import copy
+import gc
+import math
+import weakref
+from bisect import bisect_left, insort
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from functools import cache, partial, wraps
+from typing import Any
+
+import torch
+from opacus import optimizers
+from opacus.data_loader import DPDataLoader
+from opacus.optimizers import DPOptimizer
+from opacus.utils.fast_gradient_clipping_utils import DPLossFastGradientClipping
+
+from sealedsum.errors import BadRequest
+
+MEAN = 1
+"""PyTorch's number for that reduction."""
+OWN_LOSS = "in ghost mode, only the loss that make_private returned clips the gradients: use that one"
+
+
+class Gradients:
+    """Is told of each batch that is drawn for an optimizer, and of each part of one that it sums."""
+
+    def __init__(self, optimizer: DPOptimizer) -> None:
+        self._optimizer, self._rows, self._is_unclipped = optimizer, 0, False
+        self._unused: list[int] = []  # the sizes of the batches that no step has taken, in order
+        self._is_ghost = isinstance(optimizer, optimizers.DPOptimizerFastGradientClipping)
+        self._clippers = _clippers_of(optimizer) if self._is_ghost else []
+        self._losses = _Losses(optimizer.params)
+        for model in self._clippers:
+            model.get_clipping_coef, model.clipped_rows = partial(_factors_of, model), None
+        name = "accumulate" if self._is_ghost else "clip_and_accumulate"
+        setattr(optimizer, name, partial(self._add_part, getattr(optimizer, name)))
+
+    def noting(self, loader: DPDataLoader) -> DPDataLoader:
+        """Returns the same loader, whose batches may each be used for one step."""
+        noting = copy.copy(loader)
+        vars(noting).update(batch_sampler=_NotedDraws(loader.batch_sampler, self._unused), _iterator=None)
+        return noting
+
+    def clipped_to(self) -> float:
+        """Returns the norm that a row's gradient is clipped to."""
+        if isinstance(self._optimizer, optimizers.DPPerLayerOptimizer):
+            return math.hypot(*self._optimizer.max_grad_norms)
+        return max(float(clipper.max_grad_norm) for clipper in self._clippers or [self._optimizer])
+
+    def _add_part(self, add: Any) -> None:
+        if self._is_ghost:
+            counts = [model.clipped_rows for model in self._clippers if model.clipped_rows is not None]
+            for model in self._clippers:
+                model.clipped_rows = None
+        else:
+            counts = [len(rows) for rows in self._optimizer.grad_samples]
+        add()
+        self._rows += max(counts, default=0)
+        self._is_unclipped |= not counts
+
+    def take_batch(self) -> None:
+        """Uses up a batch that has room for the step's rows. A program may leave some of them out."""
+        if self._is_unclipped:
+            raise BadRequest(OWN_LOSS)
+        if self._losses.have_weighted_mean:
+            raise BadRequest(
+                "with class weights, the loss divides by their sum over the batch, so one row rescales all "
+                'the others, and no budget holds: give it reduction="none", and take the .mean() of that'
+            )
+        if (fitting := bisect_left(self._unused, self._rows)) == len(self._unused):
+            raise BadRequest(
+                f"the {self._rows} rows of this step are no batch that was paid for: take one step for each "
+                "batch of Budget.batches, on that batch's rows alone"
+            )
+        del self._unused[fitting]
+        self._rows = 0
+
+    def drop(self) -> None:
+        """Forgets a step that was refused. Opacus could carry its gradients into the next."""
+        self._rows, self._is_unclipped, self._losses.have_weighted_mean = 0, False, False
+        for parameter in self._optimizer.params:
+            parameter.summed_grad = None
+
+
+@dataclass
+class _NotedDraws:
+    sampler: Any
+    sizes: list[int]
+
+    def __len__(self) -> int:
+        return len(self.sampler)
+
+    def __iter__(self) -> Iterator[Any]:
+        for rows in self.sampler:
+            insort(self.sizes, len(rows))
+            yield rows
+
+
+class _Losses:
+    """Learns of each backward pass that reaches some parameters through a mean with class weights."""
+
+    def __init__(self, parameters: list[Any]) -> None:
+        self.parameters, self.have_weighted_mean = set(map(id, parameters)), False
+        _watch_backward_passes().add(self)
+
+
+@cache
+def _watch_backward_passes() -> "weakref.WeakSet[_Losses]":
+    """PyTorch has no hook that is given the loss, so this wraps the function that every pass begins in."""
+    watchers, backward = weakref.WeakSet[_Losses](), torch.autograd.backward
+
+    @wraps(backward)
+    def watched(tensors: Any, *args: Any, **kwargs: Any) -> None:
+        nodes = _graph_of(tensors if isinstance(tensors, list | tuple) else [tensors]) if watchers else set()
+        if any(map(_is_weighted_mean, nodes)):
+            reached = {id(node.variable) for node in nodes if hasattr(node, "variable")}
+            for watcher in list(watchers):
+                watcher.have_weighted_mean |= bool(reached & watcher.parameters)
+        backward(tensors, *args, **kwargs)
+
+    torch.autograd.backward = watched
+    return watchers
+
+
+def _graph_of(losses: Iterable[Any]) -> set[Any]:
+    nodes: set[Any] = set()
+    new = {getattr(loss, "grad_fn", None) for loss in losses}
+    while new := new - nodes - {None}:
+        nodes |= new
+        new = {earlier for node in new if node for earlier, _ in node.next_functions}
+    return nodes
+
+
+def _is_weighted_mean(node: Any) -> bool:
+    is_of_classes = type(node).__name__.startswith("NllLoss")
+    return is_of_classes and node._saved_reduction == MEAN and node._saved_weight is not None
+
+
+class _Factors(torch.Tensor):
+    """Each row's factor. Opacus multiplies by the losses, and with a column of those would clip nothing."""
+
+    def __mul__(self, losses: Any) -> torch.Tensor:
+        factors = self.as_subclass(torch.Tensor)
+        if not getattr(losses, "requires_grad", False):
+            return factors.mul(losses)
+        if losses.numel() != len(factors):
+            raise BadRequest('ghost clipping needs a loss for each row: have it obey reduction="none"')
+        return factors.mul(losses.reshape(len(factors)))
+
+
+def _factors_of(model: Any) -> torch.Tensor:
+    factors: torch.Tensor = type(model).get_clipping_coef(model)
+    model.clipped_rows = len(factors)
+    return factors.as_subclass(_Factors)
+
+
+def _clippers_of(optimizer: DPOptimizer) -> list[Any]:
+    """In ghost mode the model clips, and only the loss knows both it and the optimizer."""
+    losses = (one for one in gc.get_objects() if issubclass(type(one), DPLossFastGradientClipping))
+    models = [loss.module for loss in losses if loss.optimizer is optimizer]
+    if not models:
+        raise BadRequest(f"{OWN_LOSS}, and do not call gc.freeze")
+    return models

@@ -1,0 +1,62 @@
+"""Finds a tie that copies in `initial` hide, by what a training script does with the two tensors.
+
+They began with the same values. The script was given them apart, one averaged and one not, and has returned
+them alike again, bit for bit. Tensors that merely take the same steps stay as far apart as they were given.
+"""
+
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+SAMPLE = 64
+FEWEST_FINE, FEWEST_COARSE = 3, 32
+"""So many different values show a tie. Values that fit 16 bits are more often equal by chance."""
+MOST_ALIKE = 16
+"""A value that a tensor has more often than this shows that it is of no use to look for others."""
+
+Places = NDArray[np.intp]
+
+
+class Course(NamedTuple):
+    """One tensor in `initial`, as a task gave it to the script, and as that returned it."""
+
+    first: NDArray[Any]
+    given: NDArray[Any]
+    trained: NDArray[Any]
+
+
+def is_part_of(part: Course, whole: Course, noise: float) -> bool:
+    """Whether training has moved one tensor as if it were all of another, or a slice of that."""
+    if not FEWEST_FINE <= part.first.size <= whole.first.size:
+        return False
+    for own, other in _alike_at_first(part.first, whole.first):
+        trained, given = part.trained.flat[own], (part.given.flat[own], whole.given.flat[other])
+        if np.array_equal(trained, whole.trained.flat[other]):
+            have_met = (
+                (np.abs(given[0] - given[1]) > 2 * noise) & (trained != given[0]) & (trained != given[1])
+            )
+            values = np.unique(trained[have_met]).astype(np.float32)
+            are_fine = (values.view(np.uint32) % (1 << 13)).any()
+            if values.size >= (FEWEST_FINE if are_fine else FEWEST_COARSE):
+                return True
+    return False
+
+
+def _alike_at_first(part: NDArray[Any], whole: NDArray[Any]) -> Iterator[tuple[Places, Places]]:
+    """Yields some places in part, with those in whole that may be the same memory."""
+    own = np.linspace(0, part.size - 1, min(part.size, SAMPLE)).astype(np.intp)
+    values = part.flat[own]
+    if part.size == whole.size:
+        transposed = np.ravel_multi_index(np.unravel_index(own, part.shape), part.shape, order="F")
+        yield from ((own, other) for other in (own, transposed) if np.array_equal(values, whole.flat[other]))
+    pairs = []
+    for place, value in zip(own, values, strict=True):
+        found = np.flatnonzero(whole == value)
+        if not 0 < found.size <= MOST_ALIKE:
+            return
+        if found.size == 1:
+            pairs.append((place, found[0]))
+    own, other = np.array(pairs, np.intp).reshape(-1, 2).T
+    yield own, other

@@ -1,0 +1,40 @@
+"""Fits a training loop's update to the screen. The client would scale all of it, constants too."""
+
+import math
+from collections.abc import Iterable
+
+import numpy as np
+
+from sealedsum._values import Base, Block, mapped, squares
+from sealedsum._waiting import log
+from sealedsum.errors import BadUpdate
+
+JUST_WITHIN = 1 - 1e-4
+"""No rounding takes this share of the limit beyond it."""
+
+
+def within(limit: float, bound: float, update: Base, base: Base, trained: Iterable[str], bank: str) -> Base:
+    """Scales down the values that training has moved, if the update's L2 norm is above the limit."""
+    names, largest = list(trained), np.float32(bound)
+
+    def scaled(factor: float) -> Base:
+        def scale(now: Block, before: Block) -> Block:
+            return np.where(now == before, now, now.clip(-largest, largest) * np.float32(factor))
+
+        return update | {name: mapped(scale, update[name], base[name]) for name in names}
+
+    whole, room = squares(scaled(1))[0], (limit * JUST_WITHIN) ** 2
+    if whole <= room:
+        return update
+    if (rest := squares(scaled(0))[0]) >= room:
+        raise BadUpdate(
+            f"the values that no gradient has trained have an L2 norm of {math.sqrt(rest):.6g}, and the "
+            f"limit is {limit:g}: ask for a larger norm limit, or keep more tensors private"
+        )
+    log.warning(
+        "%s: the update's L2 norm was %.6g, and has been clipped to the limit of %g",
+        bank,
+        math.sqrt(whole),
+        limit,
+    )
+    return scaled(math.sqrt((room - rest) / (whole - rest)))
