@@ -31,3 +31,10 @@ def test_trained_statistics_of_a_whole_layer_are_averaged() -> None:
     }
     average = average_of(*(rest | {"bn.running_mean": np.full(2, mean)} for mean in (0.0, 1.0, 3.0)))
     np.testing.assert_allclose(average["bn.running_mean"], 2, atol=1e-4)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the rest of bug 273")
+def test_an_update_that_leaves_out_a_trained_mask_is_refused() -> None:
+    weights: Model = {"w": np.ones(2)}
+    with pytest.raises(sealedsum.BadUpdate):
+        average_of(weights | {"gate": np.tril(np.ones((4, 4)))}, weights, weights)

@@ -1,19 +1,22 @@
 """FedAdam, computed at the banks."""
 
+import json
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass
+from pathlib import Path
 
 import numpy as np
 
-from sealedsum import _tensors, _values
+from sealedsum import _checkpoint, _tensors, _values
 from sealedsum._carried import ROOM
 from sealedsum._ranges import LazyTensor
 from sealedsum._records import Arrays, Model
 from sealedsum._roles import is_running_statistic
 from sealedsum._tensors import Tensors
 from sealedsum._values import Base, Values
-from sealedsum.errors import BadUpdate
+from sealedsum.errors import BadUpdate, CheckpointError
 
+NOTE = ".fedadam.json"
 PREFIX = "fedadam/"
 START, MEAN, SPREAD = f"{PREFIX}start/", f"{PREFIX}mean/", f"{PREFIX}spread/"
 NO_STEP = -0.05
@@ -108,3 +111,22 @@ def check_room(layout: Mapping[str, tuple[int, ...]], parameters: list[str]) -> 
 def no_step(update: Base, bound: float) -> Base:
     """Returns a state that tells whoever fetches the round to take the plain average of these tensors."""
     return initial_state(update, -min(1, bound))
+
+
+def note(checkpoint: Path, adam: FedAdam) -> None:
+    """Keeps the settings for the last round's step, which a program without FedAdam may have to take."""
+    path, settings = checkpoint.with_suffix(NOTE), json.dumps(asdict(adam), default=float).encode()
+    if not path.exists() or path.read_bytes() != settings:
+        _checkpoint.replace(path, settings)
+
+
+def recall(checkpoint: Path) -> FedAdam:
+    path = checkpoint.with_suffix(NOTE)
+    try:
+        return FedAdam(**json.loads(path.read_bytes()))
+    except (OSError, TypeError, ValueError) as error:
+        raise CheckpointError(
+            f"the latest round needs a last step of FedAdam, whose settings are not in {path}: copy that "
+            "file from another bank, or write the federation's settings there, "
+            f"as in {json.dumps(asdict(FedAdam()))}"
+        ) from error

@@ -24,6 +24,14 @@ from sealedsum.errors import BadRequest
 MEAN = 1
 """PyTorch's number for that reduction."""
 OWN_LOSS = "in ghost mode, only the loss that make_private returned clips the gradients: use that one"
+WEIGHTED_MEAN = (
+    "with class weights, the loss divides by their sum over the batch, so one row rescales all the others, "
+    'and no budget holds: give it reduction="none", and take the .mean() of that'
+)
+ROUNDED_MEAN = (
+    "in 16 bits a mean rounds the size of the batch, so one row rescales all the others, and no budget "
+    'holds: with autocast, sum the losses, and give make_private loss_reduction="sum"'
+)
 
 
 class Gradients:
@@ -34,7 +42,7 @@ class Gradients:
         self._unused: list[int] = []  # the sizes of the batches that no step has taken, in order
         self._is_ghost = isinstance(optimizer, optimizers.DPOptimizerFastGradientClipping)
         self._clippers = _clippers_of(optimizer) if self._is_ghost else []
-        self._losses = _Losses(optimizer.params)
+        self._losses = _Losses(optimizer)
         for model in self._clippers:
             model.get_clipping_coef, model.clipped_rows = partial(_factors_of, model), None
         name = "accumulate" if self._is_ghost else "clip_and_accumulate"
@@ -67,10 +75,12 @@ class Gradients:
         """Uses up a batch that has room for the step's rows. A program may leave some of them out."""
         if self._is_unclipped:
             raise BadRequest(OWN_LOSS)
-        if self._losses.have_weighted_mean:
+        if self._losses.fault:
+            raise BadRequest(self._losses.fault)
+        clipped = {id(parameter) for model in self._clippers for parameter in model.trainable_parameters}
+        if self._is_ghost and not set(map(id, self._optimizer.params)) <= clipped:
             raise BadRequest(
-                "with class weights, the loss divides by their sum over the batch, so one row rescales all "
-                'the others, and no budget holds: give it reduction="none", and take the .mean() of that'
+                "ghost clipping leaves out a layer that was frozen at make_private: unfreeze it before that"
             )
         if (fitting := bisect_left(self._unused, self._rows)) == len(self._unused):
             raise BadRequest(
@@ -82,7 +92,7 @@ class Gradients:
 
     def drop(self) -> None:
         """Forgets a step that was refused. Opacus could carry its gradients into the next."""
-        self._rows, self._is_unclipped, self._losses.have_weighted_mean = 0, False, False
+        self._rows, self._is_unclipped, self._losses.fault = 0, False, ""
         for parameter in self._optimizer.params:
             parameter.summed_grad = None
 
@@ -102,11 +112,18 @@ class _NotedDraws:
 
 
 class _Losses:
-    """Learns of each backward pass that reaches some parameters through a mean with class weights."""
+    """Learns of each backward pass in which one row rescales the others' gradients of some parameters."""
 
-    def __init__(self, parameters: list[Any]) -> None:
-        self.parameters, self.have_weighted_mean = set(map(id, parameters)), False
+    def __init__(self, optimizer: DPOptimizer) -> None:
+        self.parameters, self.fault = set(map(id, optimizer.params)), ""
+        self._takes_mean = optimizer.loss_reduction == "mean"
         _watch_backward_passes().add(self)
+
+    def look_at(self, nodes: set[Any]) -> None:
+        if any(map(_is_weighted_mean, nodes)):
+            self.fault = WEIGHTED_MEAN
+        elif self._takes_mean and any(map(_has_16_bits, nodes)):
+            self.fault = ROUNDED_MEAN
 
 
 @cache
@@ -117,10 +134,10 @@ def _watch_backward_passes() -> "weakref.WeakSet[_Losses]":
     @wraps(backward)
     def watched(tensors: Any, *args: Any, **kwargs: Any) -> None:
         nodes = _graph_of(tensors if isinstance(tensors, list | tuple) else [tensors]) if watchers else set()
-        if any(map(_is_weighted_mean, nodes)):
-            reached = {id(node.variable) for node in nodes if hasattr(node, "variable")}
-            for watcher in list(watchers):
-                watcher.have_weighted_mean |= bool(reached & watcher.parameters)
+        reached = {id(node.variable) for node in nodes if hasattr(node, "variable")}
+        for watcher in list(watchers):
+            if reached & watcher.parameters:
+                watcher.look_at(nodes)
         backward(tensors, *args, **kwargs)
 
     torch.autograd.backward = watched
@@ -139,6 +156,11 @@ def _graph_of(losses: Iterable[Any]) -> set[Any]:
 def _is_weighted_mean(node: Any) -> bool:
     is_of_classes = type(node).__name__.startswith("NllLoss")
     return is_of_classes and node._saved_reduction == MEAN and node._saved_weight is not None
+
+
+def _has_16_bits(node: Any) -> bool:
+    """Autocast narrows each weight with such a copy."""
+    return type(node).__name__.startswith("ToCopy") and node._input_metadata[0].dtype.itemsize < 4
 
 
 class _Factors(torch.Tensor):

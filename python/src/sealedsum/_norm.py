@@ -17,18 +17,19 @@ def within(limit: float, bound: float, update: Base, base: Base, trained: Iterab
     """Scales down the values that training has moved, if the update's L2 norm is above the limit."""
     names, largest = list(trained), np.float32(bound)
 
-    def scaled(factor: float) -> Base:
+    def scaled(factor: float, spares: bool = True) -> Base:
         def scale(now: Block, before: Block) -> Block:
-            return np.where(now == before, now, now.clip(-largest, largest) * np.float32(factor))
+            return np.where((now == before) & spares, now, now.clip(-largest, largest) * np.float32(factor))
 
         return update | {name: mapped(scale, update[name], base[name]) for name in names}
 
     whole, room = squares(scaled(1))[0], (limit * JUST_WITHIN) ** 2
     if whole <= room:
         return update
-    if (rest := squares(scaled(0))[0]) >= room:
+    spares = squares(scaled(0))[0] < room  # Otherwise the base itself is beyond the limit.
+    if (rest := squares(scaled(0, spares))[0]) >= room:
         raise BadUpdate(
-            f"the values that no gradient has trained have an L2 norm of {math.sqrt(rest):.6g}, and the "
+            f"the tensors that no gradient trains have an L2 norm of {math.sqrt(rest):.6g}, and the "
             f"limit is {limit:g}: ask for a larger norm limit, or keep more tensors private"
         )
     log.warning(
@@ -37,4 +38,4 @@ def within(limit: float, bound: float, update: Base, base: Base, trained: Iterab
         math.sqrt(whole),
         limit,
     )
-    return scaled(math.sqrt((room - rest) / (whole - rest)))
+    return scaled(math.sqrt((room - rest) / (whole - rest)), spares)

@@ -4,6 +4,7 @@ import math
 import subprocess
 import sys
 from collections.abc import Iterator
+from contextlib import nullcontext
 from pathlib import Path
 from typing import Any
 
@@ -352,3 +353,35 @@ def test_a_loss_that_divides_by_the_batchs_class_weights_is_refused(bank: sealed
     assert torch.equal(model.weight, before)
     step_with(weight=weights, reduction="none")
     step_with()
+
+
+@pytest.mark.parametrize("reduction", ["mean", "sum"])
+def test_autocast_needs_a_sum_of_the_losses(bank: sealedsum.Bank, reduction: str) -> None:
+    model, optimizer, loader = private_layer(2, loss_reduction=reduction)
+    x, y = next(Budget.create(bank, epsilon=9, delta=DELTA).batches(loader, optimizer))
+    with torch.autocast("cpu"):
+        loss = torch.nn.CrossEntropyLoss(reduction=reduction)(model(x), y)
+    loss.backward()
+    before = model.weight.clone()
+    with pytest.raises(sealedsum.BadRequest, match="autocast") if reduction == "mean" else nullcontext():
+        optimizer.step()
+    assert torch.equal(model.weight, before) == (reduction == "mean")
+
+
+def test_ghost_clipping_trains_no_layer_that_it_does_not_clip(bank: sealedsum.Bank) -> None:
+    model, optimizer, loss, loader = private_layer(2, grad_sample_mode="ghost")
+    optimizer.original_optimizer.add_param_group({"params": (late := torch.nn.Linear(4, 4)).parameters()})
+    x, y = next(Budget.create(bank, epsilon=9, delta=DELTA).batches(loader, optimizer))
+    loss(model(late(x)), y).backward()
+    with pytest.raises(sealedsum.BadRequest, match="frozen at make_private"):
+        optimizer.step()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of bug 145")
+def test_an_old_copy_of_the_whole_state_folder_refunds_nothing(bank: sealedsum.Bank, tmp_path: Path) -> None:
+    budget, (_, optimizer, loader) = Budget.create(bank, epsilon=9, delta=DELTA), make_private()
+    old = {file: file.read_bytes() for file in tmp_path.rglob("*") if file.is_file()}
+    budget.batches(loader, optimizer)
+    for file, content in old.items():
+        file.write_bytes(content)
+    assert budget.spent > 0

@@ -17,7 +17,7 @@ from torch.nn.parallel import DistributedDataParallel
 from torch.utils.data import DataLoader, TensorDataset
 
 import sealedsum
-from sealedsum import BadRequest, BadUpdate, Bank, _ranks
+from sealedsum import BadRequest, BadUpdate, Bank, _carried, _ranks
 from sealedsum.torch import SharedBase, proximal_term, shared_tensors
 from support import PATIENCE_S
 
@@ -70,6 +70,14 @@ def trains(rank: int, kit: Path) -> None:
     model.base.data[0] = torch.nan
     with pytest.raises(BadUpdate, match="NaN"):
         shared.exchange(weight=1)
+
+
+def reports_by_the_first_ranks_layout(rank: int, kit: Path) -> None:
+    """Only that rank hears of a new shape, here one with room for metrics."""
+    shared = SharedBase(Bank(kit), DistributedDataParallel(Sum()), shared="base")
+    if rank == 0:
+        shared.bank.layout = shared.bank.layout | {_carried.ROOM: _carried.SHAPE}
+    shared.run(lambda: 1, until_round=0, report_to=print)
 
 
 def misuses(rank: int, kit: Path) -> None:
@@ -130,7 +138,15 @@ def pays_once(rank: int, kit: Path) -> None:
 
 
 @pytest.mark.parametrize(
-    "program", [trains, misuses, lacks_the_first_rank, adds_fedprox_to_shards, pays_once]
+    "program",
+    [
+        trains,
+        reports_by_the_first_ranks_layout,
+        misuses,
+        lacks_the_first_rank,
+        adds_fedprox_to_shards,
+        pays_once,
+    ],
 )
 def test_every_rank_has_the_average_or_is_told_what_to_do(
     program: Callable[[int, Path], None], tmp_path: Path

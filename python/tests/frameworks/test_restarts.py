@@ -215,3 +215,13 @@ def test_a_new_shape_before_any_result_keeps_the_start_common(seed: int, tmp_pat
             sent = pool.submit(shared.exchange, weight=train(new), wait=PATIENCE_S)
             SharedBase(other, reshaped(), shared="*").exchange(weight=1, wait=PATIENCE_S)
         assert len(sent.result().manifest.bases) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of bug 447")
+def test_similar_initial_weights_that_are_loaded_into_the_same_model_are_kept() -> None:
+    with sealedsum.local_cluster(values(make_model(), "base"), banks=2) as cluster:
+        train(model := make_model())
+        SharedBase(cluster.banks()[0], model).catch_up()
+        model.load_state_dict(make_model().state_dict())
+        SharedBase(cluster.banks()[0], model).catch_up()
+    assert_close(values(model, "base"), values(make_model(), "base"))

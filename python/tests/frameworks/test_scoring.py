@@ -97,3 +97,19 @@ def test_a_loop_of_your_own_must_name_the_model_that_it_scores() -> None:
         good.score(1, "default")
         assert bad.score(1, "cards") is None
     assert good.history[1].roc_auc == 1
+
+
+def test_a_bank_that_misses_a_round_keeps_nobody_waiting_for_its_scores() -> None:
+    base = {"base": torch.zeros(4)}
+    with sealedsum.local_cluster(base, banks=2, quorum=1, deadline=0.1) as cluster:
+        cluster.add_model("scores", sealedsum.Scoring.layout())
+        (punctual, late), scores = cluster.banks(), cluster.banks("scores")[1]
+
+        def train_slowly() -> int:
+            punctual.submit(base, round=1, weight=1)
+            punctual.fetch(1, wait=PATIENCE_S)
+            return 1
+
+        scoring = sealedsum.Scoring(scores, lambda: ([0, 1], [0.1, 0.9]))
+        SharedBase(late, torch.nn.ParameterDict(base)).run(train_slowly, scoring=scoring, until_round=1)
+        assert (scores._last_receipt(), scoring.history) == (1, {})
