@@ -28,18 +28,18 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K7 | One node shows an abandoned round as published | Partly fixed ([437](bugs/437-an-abandoned-round-is-shown.md)): `TestOneNodeCannotShowARoundThatDidNotPublish`. Open in two narrow cases if it also sets the ledger back |
 | K8 | One node names an old round as the latest | Partly fixed ([438](bugs/438-an-old-round-as-the-latest.md)): `TestOneNodeCannotPassOffAnOlderRoundAsTheLatest`. Limit: the status is one node's word, so that it works when only one answers |
 | [237](bugs/237-stale-without-after.md) | An update that names no base may be stale | Fixed: `named-base.txtar` |
-| [248](bugs/248-unrelated-initial-models.md) | Unrelated initial models are averaged | Open for plain `submit` ([the options](what-a-file-cannot-say.md)). Expected to fail: `test_unrelated_models_are_refused_though_no_bank_names_its_start` |
-| [286](bugs/286-a-trained-tensor-named-like-a-statistic.md) | Trained statistics are never averaged by the command | Open ([the options](what-a-file-cannot-say.md)). Expected to fail: `test_trained_statistics_of_a_whole_layer_are_averaged` |
-| [273](bugs/273-a-trained-mask-is-never-averaged.md) | A trained tensor that looks constant is never averaged | Partly fixed ([376](bugs/376-a-trained-mask-in-a-loop.md)): `test_a_trained_tensor_that_was_taken_for_a_mask_is_refused`. Open outside the training loops: no time |
+| [248](bugs/248-unrelated-initial-models.md) | Unrelated initial models are averaged | Open for plain `submit`, after a failed attempt ([why](what-a-file-cannot-say.md#why-four-of-them-stay)). Expected to fail: `test_unrelated_models_are_refused_though_no_bank_names_its_start` |
+| [286](bugs/286-a-trained-tensor-named-like-a-statistic.md) | Trained statistics are never averaged by the command | Open, with no fix possible ([why](what-a-file-cannot-say.md#why-four-of-them-stay)). Expected to fail: `test_trained_statistics_of_a_whole_layer_are_averaged` |
+| [273](bugs/273-a-trained-mask-is-never-averaged.md) | A trained tensor that looks constant is never averaged | Partly fixed ([376](bugs/376-a-trained-mask-in-a-loop.md)): `test_a_trained_tensor_that_was_taken_for_a_mask_is_refused`. Open for an update that leaves it out ([why](what-a-file-cannot-say.md#why-four-of-them-stay)). Expected to fail: `test_an_update_that_leaves_out_a_trained_mask_is_refused` |
 | [300](bugs/300-ties-in-a-model-of-differences.md) | Two tensors that begin equal stay tied | Fixed |
 | K9 | Small moves are dropped with `half_error` | Fixed for rows. A single zero may wait for its turn: [325](bugs/325-small-moves-are-dropped.md) |
 | [301](bugs/301-a-log-variance-stays-at-zero.md) | A tensor with `var` in its name never leaves zero | Fixed for differences, and open for whole weights: [326](bugs/326-a-tensor-named-like-a-variance.md) |
 | K98 | A constant in a model file takes noise in every round | No bug: each round is within the tolerance, and only the training loops and differences promise exact constants ([the options](what-a-file-cannot-say.md)) |
-| [202](bugs/202-a-transposed-tie.md) | A private view overwrites the average in Flower or FLARE | Open if `untied=True` is false ([the options](what-a-file-cannot-say.md)). Expected to fail: `test_a_view_that_is_hidden_by_copies_and_a_wrong_untied_is_refused` |
+| [202](bugs/202-a-transposed-tie.md) | A private view overwrites the average in Flower or FLARE | Partly fixed: `test_a_view_that_is_hidden_by_copies_and_a_wrong_untied_is_refused`. Expected to fail: `test_a_hidden_slice_of_zeros_is_refused` |
 | [260](bugs/260-outdated-local-tensors.md) | An old state folder gives outdated local tensors | Fixed: `test_a_round_that_the_bank_missed_has_the_local_tensors_of_its_last_update_or_none` |
 | [225](bugs/225-a-newer-backup-after-a-resume.md) | A newer backup after a resume gives two histories | Fixed for `sealedsum restore`: `TestNoOtherOperatorGoesOnFromARoundThatWasGivenUp`. Open for `sealedsumd restore`, which has no plan. `TestEveryBankTakesTheRoundsOfARestoredCluster` is expected to fail |
 | [220](bugs/220-a-drained-name-comes-back.md) | A restore brings back a drained name, and banks refuse true rounds | A limit: no party to the restore knows of the drain, and banks must not take a revocation back. `TestEveryBankTakesTheRoundsOfARestoredCluster` is expected to fail |
-| K10 | A bank trains on with an untrained head, or other frozen weights | Partly fixed ([377](bugs/377-a-bank-with-receipts-is-taken-for-new.md)): `test_a_bank_with_a_receipt_is_not_new_even_if_no_published_round_has_it`. Open for a new release of the frozen model: no time |
+| K10 | A bank trains on with an untrained head, or other frozen weights | Partly fixed ([377](bugs/377-a-bank-with-receipts-is-taken-for-new.md)): `test_a_bank_with_a_receipt_is_not_new_even_if_no_published_round_has_it`. A new release of the frozen model is no bug ([why](what-a-file-cannot-say.md#why-four-of-them-stay)) |
 | [253](bugs/253-a-backbone-that-is-not-marked-frozen.md) | An old checkpoint brings back an old pretrained model | Limit: the model is the one that was saved, and it is refused before anything is sent ([the options](what-a-file-cannot-say.md)) |
 | [228](bugs/228-small-moves-never-add-up.md) | A bank that misses a round loses tiny steps | Fixed |
 | [199](bugs/199-long-whole-numbers.md) | Whole numbers above 2^53 are rounded beside floats | Fixed ([379](bugs/379-a-missing-category-is-counted.md)): `test_long_whole_numbers_stay_exact_beside_floats` |
@@ -58,14 +58,14 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K18 | One node spoils a backup | Partly fixed ([441](bugs/441-a-forged-head-hides-rounds-from-a-backup.md)): `TestAForgedHeadHidesNoRoundFromABackup`. Open if it forges a record or a restore |
 | K19 | One node makes a revocation skip a model | Fixed ([440](bugs/440-a-revocation-skips-a-model.md)): `TestOneNodeCannotMakeARevocationSkipAModel` |
 | K20 | With a lag and a lost state folder, one base enters two sums | Open: no time |
-| K22 | Different `Statistics` calls in one round expose a bank | Open, with no fix built ([the options](what-a-file-cannot-say.md)). Expected to fail: `test_the_answers_to_different_questions_cannot_be_decrypted` |
+| K22 | Different `Statistics` calls in one round expose a bank | [Fixed](what-a-file-cannot-say.md#what-was-built-in-the-end) with honest nodes: `TestNodesGiveNoBankTheTotalsOfDifferentQuestions`. A sum with no `among=` is a stated limit |
 | K21 | A slip after a restore with key holders exposes a bank | Fixed for an update that names its base ([47](bugs/47-chosen-base.md)): `TestNoTrainedUpdateJoinsBanksWithDifferentHistories` |
 | K23 | A flood of handshakes puts a witness out of reach | Open: no time |
 | K24 | The screen shows holders a norm and projections | Limit: that is what the screen checks. That two holders can frame a bank is open: no time |
 | K25 | Nodes keep a bank on replaced key holders | Open: no time |
 | [101](bugs/101-read-only-kit-loses-its-renewal.md) | A lost machine fetches its renewed certificate | Open: no time |
 | K26 | Low-bit downloads show nodes one bit of each average | Open: no time |
-| [145](bugs/145-noise-changes-between-batches.md) | An old privacy budget undercounts | Open: no time |
+| [145](bugs/145-noise-changes-between-batches.md) | An old privacy budget undercounts | Partly fixed: `test_an_old_copy_of_the_budget_refunds_nothing`, `test_paid_steps_are_taken_on_no_other_batches`. Expected to fail: `test_an_old_copy_of_the_whole_state_folder_refunds_nothing` |
 | K27 | `standard` has no proof of IND-CPA-D security | Open: it needs a proof, and an outside review |
 | K28 | A large round stalls after disks have healed | Fixed: it is [425](bugs/425-healed-reads-wait-for-deleted-pieces.md) |
 | K29 | A drain, a lost node, a corrupt note and an old disk stall a round | A limit: [only one node that had heard the drained one was left](seeds-before-the-release.md#every-failure) |

@@ -16,8 +16,6 @@ and Opacus's own accountant said 2.047. There was no error (§B10).
 The function that adds the noise now knows the last payment. It raises `BadRequest` for a step with less noise, or for one step too many, before any weight changes.
 A schedule of noise still works if `batches` is called again after each change.
 
-It does not notice a program that takes its paid steps on other batches than those that it was given.
-
 ## The tests
 
 `test_no_step_is_taken_with_less_noise_than_was_paid_for` and `test_no_more_steps_are_taken_than_were_paid_for` in `python/tests/frameworks/test_privacy.py`. Both failed without the fix.
@@ -33,3 +31,12 @@ and then took all the steps that it had paid for. Steps that are left now carry 
 `test_steps_that_were_paid_for_in_two_calls_can_all_be_taken` failed without that. By reading, the guide and the example take one step for each batch. It did not try distributed optimizers.
 
 A second independent check read the carry-over and ran its test. A step carries over only for the same optimizer, noise and sample rate, and only after the new payment is saved. It found nothing.
+
+## Other batches, and an old file
+
+Each step now uses up one batch that the budget's sampler has drawn, and must have no more rows than that, over all its parts. So a second step on one batch is refused, and so is a loop over another loader
+(`test_paid_steps_are_taken_on_no_other_batches`). A program may leave rows out, so one that draws each batch and then trains on as few other rows is not noticed. A loader's persistent workers start anew at each call of `batches`.
+
+The account is also written to `privacy.spent`, outside the folder of checkpoints, and the longer of the two counts (`test_an_old_copy_of_the_budget_refunds_nothing`).
+An old copy of the whole state folder still forgets. Steps whose update never left the bank have no trace elsewhere, so that run and one without them look the same. The cluster's manifests could show some of the others, which was not built.
+`test_an_old_copy_of_the_whole_state_folder_refunds_nothing` is expected to fail.

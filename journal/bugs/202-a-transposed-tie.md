@@ -77,3 +77,14 @@ Any other mapping with a private tensor that could be trained is refused before 
 
 `test_a_view_is_refused_before_any_training` and `test_a_head_that_equals_the_base_is_no_view`, in `python/tests/frameworks/test_untrained_model.py`, run through both of Flower's APIs and FLARE.
 A caller who passes `untied=True` wrongly, or who replaces the entries of a `state_dict()` with copies, is believed. [The decision](../untrained-model.md) has the other options.
+
+## Tensors that move as one
+
+That word is now checked against training, in `_lockstep.py`. A task is refused, before it saves or sends anything, if a private and a shared tensor began with the same values, were given to the script further apart than the noise, and came back alike, bit for bit, at all of up to 64 places.
+The earlier search looked for any match. This one takes the places from the initial values, so it also finds slices with a step, and needs no estimate of chance. The first round needs no check, since it has no average to overwrite.
+`test_a_view_that_is_hidden_by_copies_and_a_wrong_untied_is_refused` has four kinds of view, and an honest copy that takes the same steps.
+
+**What it cost.** A script that itself copies its trained base into a private tensor, as for a target network, returns the same numbers. If its `initial` is a dictionary, it must name that tensor in `untied=`.
+
+**What is left.** An evaluation before the second task still reports on the overwritten model. The check misses tensors that overlap only in part, views of under 3 different values (32 in 16 bits),
+and slices of a tensor whose initial values repeat, such as zeros or a large one in 16 bits. `test_a_hidden_slice_of_zeros_is_refused` is expected to fail.

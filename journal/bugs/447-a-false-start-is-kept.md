@@ -13,3 +13,11 @@ Status: partly fixed.
 **What it cost.** One pass over the weights at such a restart.
 
 **The test** is `test_with_round_0_a_half_trained_model_keeps_its_start_and_another_seed_replaces_it`.
+
+## Two starts
+
+With `round=0`, nothing at the bank tells similar new weights from training, but the other banks' starts do. So it now signs both the recorded start and its present weights, in one tag, and is alike with banks that signed either.
+That tag has 5 bytes of each hash of the values, so two different starts pass for one about once in 2^39. The test's case `similar` now passes, and `test_with_round_0_a_bank_that_never_had_the_others_start_is_still_refused` has the other side.
+
+**What is left.** FedAdam steps from the recorded weights, so there the bank signs only those, and all banks refuse the round. And a model that the same process has used before goes back to the recorded weights, with a warning.
+Keeping its values would count an interrupted round's training twice. `test_similar_initial_weights_that_are_loaded_into_the_same_model_are_kept` is expected to fail. A hook on `load_state_dict` could tell some such cases apart, and was not built.

@@ -11,6 +11,11 @@ Status: partly fixed.
 **The fix.** The recipe's workflow lowers the minimum to one site once the job has started, and gives later tasks only to live sites. Lowering it in the job itself would let that start without sites that connect a little later.
 In a provisioned FLARE with a whole site killed, the job then completed its four rounds, after 695 s.
 
-**What is left** lies in FLARE's own server, where no job's code runs. It fails a job whose process dies at a live site, and it takes its `heart_beat_timeout`, 10 minutes by default, to find a whole site dead.
+**A process that dies.** A site reads how a job's process has ended from a file in the job's folder, if there is one. While the job runs, `LoadBase` keeps FLARE's code for an unknown end there, for which the server fails no job.
+The server then misses the job in the site's heartbeats, and goes on after its grace of a minute. In FLARE's provisioned trial, with one of three sites' processes killed, the job completed its three rounds in 143 s.
+The file is no documented interface of FLARE, so the test runs FLARE's own code on it.
 
-**The tests** are `test_a_job_for_all_sites_goes_on_without_a_dead_one`, and `test_flare_keeps_a_job_whose_process_has_died_at_one_site`, which is expected to fail.
+**What is left.** The server misses only a job that it has seen in a heartbeat, so the file is written after 25 s, and a process that dies sooner still fails the job.
+FLARE takes its `heart_beat_timeout`, 10 minutes by default, to find a whole site dead.
+
+**The tests** are `test_a_job_for_all_sites_goes_on_without_a_dead_one` and `test_flare_keeps_a_job_whose_process_has_died_at_one_site`.

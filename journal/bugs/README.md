@@ -462,7 +462,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [488](488-adaptive-clipping-is-undercharged.md) | Adaptive clipping shows more than the budget pays for | fixed |
 | [489](489-an-outage-fails-the-first-task.md) | An outage fails the first task that uses an added model | fixed |
 | [490](490-a-new-random-head-bars-a-bank.md) | After one failed task, a new random head bars its bank | fixed |
-| [491](491-sites-a-round-apart.md) | A job's second task is thrown away | partly fixed |
+| [491](491-sites-a-round-apart.md) | A job's second task is thrown away | fixed |
 | [492](492-metrics-never-return.md) | After one missed step, Flower's metrics never return | fixed |
 | [493](493-an-abandoned-last-round.md) | An abandoned last round leaves a Trainer waiting for ever | fixed |
 | [450](450-a-dead-flare-site-ends-the-job.md) | One dead FLARE site ends the job | partly fixed |
@@ -519,3 +519,13 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [510](510-a-site-never-stays-down.md) | A site that nobody can call never stays down | fixed |
 | [511](511-a-liar-prolongs-a-put-off-close.md) | One lying node can prolong a close that was put off | open |
 | [522](522-a-revoked-operators-recovery.md) | A revoked operator's recovery replaces the true ledger | partly mended |
+| [515](515-ghost-clipping-clips-nothing.md) | Ghost clipping clips nothing if the losses are a column | fixed |
+| [516](516-class-weights-void-the-budget.md) | Class weights in the loss void the privacy budget | fixed |
+| [517](517-a-new-shape-before-any-result.md) | A new shape before the first result makes every bank refuse a common start | fixed |
+| [518](518-the-screens-clip-scales-constants.md) | With the screen, `clip=True` shrinks constants and frozen layers | fixed |
+| [530](530-scoring-splits-the-banks.md) | With `Scoring`, one late round splits the banks into two camps | fixed |
+| [531](531-ghost-clipping-misses-a-layer.md) | In ghost mode, a layer that is unfrozen later is not clipped | fixed |
+| [532](532-other-ranks-keep-the-old-layout.md) | After a reshape, the other ranks refuse `report_to` | fixed |
+| [533](533-a-rejected-update-is-kept.md) | A bank trains on from an update that the screen has rejected | fixed |
+| [534](534-the-last-step-of-fedadam.md) | A new shape that ends FedAdam takes the model back by a round | fixed |
+| [535](535-autocast-rounds-the-mean.md) | Under autocast, one row can move a private step by many times the clipping norm | fixed |

@@ -9,6 +9,7 @@ import torch
 
 import sealedsum
 from sealedsum import LocalCluster
+from sealedsum._lockstep import Course, is_part_of
 from sealedsum._site import Options, Task
 from sealedsum._untrained import Untrained
 from support import PATIENCE_S
@@ -114,3 +115,9 @@ def test_a_task_whose_training_is_in_no_round_has_no_receipt() -> None:
         first, second = (task(cluster, {"base": WEIGHT}) for _ in range(2))
         first.submit({"base": WEIGHT + 1}, 1)
         assert second.submit({"base": WEIGHT + 2}, 1) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of bug 202")
+def test_a_hidden_slice_of_zeros_is_refused() -> None:
+    head = Course(0 * WEIGHT[0], WEIGHT[0], WEIGHT[0] + 0.1)
+    assert is_part_of(head, Course(0 * WEIGHT, WEIGHT + 1, WEIGHT + 0.1), noise=1e-5)

@@ -280,3 +280,11 @@ def test_a_bank_that_joins_a_job_late_ends_at_its_last_round(
         train(early, make(), tmp_path / "early", Watcher(3))
         train(late, make(), tmp_path / "late", Watcher(each=go_on))
         assert late.status().latest_published == late._last_receipt() == 2 + others_go_on
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of bug 390")
+def test_a_bank_that_arrives_after_the_last_round_sends_to_no_other(tmp_path: Path) -> None:
+    with sealedsum.local_cluster(base_of(make()), banks=2, quorum=1, deadline=0.1) as cluster:
+        for bank in cluster.banks():
+            train(bank, make(), tmp_path / bank.name, Watcher(), steps=3)
+        assert bank.status().latest_published == 1

@@ -1,0 +1,15 @@
+# Bug 518: With the screen, `clip=True` shrinks constants and frozen layers
+
+Status: fixed.
+
+**Found by** an independent tester of the training connectors.
+
+**How it showed.** One bank's trained layer passed the norm limit once. A constant buffer and a frozen layer were then 0.845 times their values at every bank, for good.
+
+**The cause.** The loop left that clipping to the client, which scales the whole update.
+
+**The fix.** The loop fits the update to its round's limit itself, and scales only the values that training has moved. If the base is beyond the limit, it scales the trained tensors whole. If the others alone are beyond it, it refuses.
+
+**The test** is `test_clipping_to_the_norm_limit_scales_only_what_training_has_moved`.
+
+**What it cost.** With `clip=True`, two more calls to the cluster in each round.

@@ -1,0 +1,15 @@
+# Bug 530: With `Scoring`, one late round splits the banks into two camps
+
+Status: fixed.
+
+**Found by** an independent tester of the training connectors.
+
+**How it showed.** With four banks and a quorum of two, two were late once. The pairs then took turns until the run ended, and no later round had scores.
+
+**The cause.** A late bank sent no scores, so the others waited for them, and became late in their turn.
+
+**The fix.** A bank that has missed a round answers that round's sum with a question of its own, which has no numbers. The others get `MixedQuestions` at once, and train on.
+
+**The test** is `test_a_bank_that_misses_a_round_keeps_nobody_waiting_for_its_scores`.
+
+**What it cost.** One upload. The others still wait for a bank that is down.
