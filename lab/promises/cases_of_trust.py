@@ -472,7 +472,7 @@ def a_model_takes_nothing_from_another_and_weakens_nothing(f):
             else None
         )
 
-    with through_liar(f, BANKS[0], lambda _, body: body, swap) as (kit, asked):
+    with through_liar(f, BANKS[0], lambda _, body: body, swap, liars=2) as (kit, asked):
         shutil.copytree(f.kit(BANKS[0]) / "state", kit / "state", ignore=shutil.ignore_patterns("nodes.json"))
         args = "--kit", kit, "--round", 1, "--retry-for", "2s", "--out", f.folder / "swapped"
         code = f.call("fetch", "fetch", *args, model="loans")["code"]

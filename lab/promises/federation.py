@@ -253,12 +253,16 @@ class Federation(Cluster):
 
 
 @contextlib.contextmanager
-def through_liar(f, bank, change, replace=None):
-    """Yield a copy of a bank's kit that names one node, which changes its answers, and the calls."""
-    node, kit, asked = f.nodes[0], Path(tempfile.mkdtemp(dir=f.folder)) / "kit", []
+def through_liar(f, bank, change, replace=None, liars=1):
+    """Yield a copy of a bank's kit that names only nodes which change their answers, and the calls.
+
+    Where a bank wants a second node's word, one liar alone is refused whatever it says.
+    """
+    kit, asked, addresses = Path(tempfile.mkdtemp(dir=f.folder)) / "kit", [], {}
 
     class Liar(http.server.BaseHTTPRequestHandler):
         def do_GET(self):
+            node = self.server.node
             with contextlib.closing(f.connect(node, bank, 10)) as connection:
                 connection.request("GET", self.path, headers={"Sealedsum-Protocol": f.protocol})
                 answer = connection.getresponse()
@@ -266,6 +270,7 @@ def through_liar(f, bank, change, replace=None):
             asked.append(self.path)
             status, body = (replace and replace(self.path)) or (answer.status, body)
             for other in f.nodes:  # so that the bank hears of no other address
+                address = addresses.get(other, addresses[node])
                 body = body.replace(f"{f.hosts(other)[1]}:{PORT}".encode(), address.encode())
             body = change(self.path, body) if answer.status == 200 else body
             self.send_response(status)
@@ -284,17 +289,19 @@ def through_liar(f, bank, change, replace=None):
         tls.load_cert_chain(f.kit(name) / "cert.pem", f.kit(name) / "key.pem")
         return tls
 
-    with http.server.ThreadingHTTPServer((f.hosts(node)[1], 0), Liar) as server:
-        server.handle_error = lambda *_: None
-        server.socket = certificate(node).wrap_socket(server.socket, server_side=True)
-        address = "{}:{}".format(*server.server_address)
+    with contextlib.ExitStack() as stack:
+        for node in f.nodes[:liars]:
+            server = stack.enter_context(http.server.ThreadingHTTPServer((f.hosts(node)[1], 0), Liar))
+            server.node, server.handle_error = node, lambda *_: None
+            server.socket = certificate(node).wrap_socket(server.socket, server_side=True)
+            addresses[node] = "{}:{}".format(*server.server_address)
+            threading.Thread(target=server.serve_forever, args=[0.02], daemon=True).start()
+            stack.callback(server.shutdown)
         shutil.copytree(f.kit(bank), kit, ignore=shutil.ignore_patterns("state"))
         federation = json.loads((kit / "federation.json").read_text())
-        federation["nodes"] = [{"name": node, "url": f"https://{address}"}]
+        federation["nodes"] = [{"name": node, "url": f"https://{at}"} for node, at in addresses.items()]
         (kit / "federation.json").write_text(json.dumps(federation))
-        threading.Thread(target=server.serve_forever, args=[0.02], daemon=True).start()
         yield kit, asked
-        server.shutdown()
 
 
 def files_of(folder):

@@ -487,7 +487,7 @@ def a_node_that_changes_its_answers_gets_no_false_average_written(f):
     for change in [*lies, replay("manifest"), replay("shards"), replay("rounds")]:
         seed = rng.random()
         out.unlink(missing_ok=True)
-        with through_liar(f, BANKS[0], change) as (kit, _):
+        with through_liar(f, BANKS[0], change, liars=2) as (kit, _):
             answer = f.call(
                 "fetch", "fetch", "--kit", kit, "--round", 2, "--retry-for", "500ms", "--out", out
             )
@@ -504,7 +504,7 @@ def a_bank_that_was_away_catches_up_in_a_dozen_calls(f):
     f.fetch(BANKS[-1], 1)
     for _ in range(40):
         latest = f.play()["round"]
-    with through_liar(f, BANKS[-1], lambda _, body: body) as (kit, asked):
+    with through_liar(f, BANKS[-1], lambda _, body: body, liars=2) as (kit, asked):
         shutil.copytree(
             f.kit(BANKS[-1]) / "state", kit / "state", ignore=shutil.ignore_patterns("nodes.json")
         )
