@@ -74,6 +74,19 @@ The first change costs such a bank one more handshake's time before its upload.
 The first change does not act with 250 banks, so that column shows the noise of a machine with a load average of 70 to 130. **These runs show neither a gain nor the 85%.** They must be repeated on an idle machine.
 With slow disks, one run at 1, 2, 5 and 10 times the load gave 32, 40, 49 and 42 receipts, so the worst overload had 82% of the best.
 
+A machine of 32 cores with no other work then ran both commits alternately. All eight loads ran at once, each on four cores of its own.
+
+| commit | starved nodes, at 1, 2, 5 and 10 times the load | worst overload against the best | slow disks | worst overload against the best |
+| --- | --- | --- | --- | --- |
+| 5a25a4ca | 140, 139, 212, 228 | 61% | 45, 26, 57, 30 | 46% |
+| | 244, 255, 263, 220 | 84% | 41, 60, 58, 51 | 85% |
+| | 244, 294, 281, 235 | 80% | 37, 43, 57, 55 | 75% |
+| bf4d0eb0 | 131, 137, 108, 155 | 70% | 39, 44, 42, 34 | 77% |
+| | 195, 221, 151, 149 | 67% | 26, 44, 34, 32 | 73% |
+| | 195, 173, 174, 195 | 89% | 44, 46, 44, 43 | 93% |
+
+**So §Q11 held in one run of three.** Overloaded nodes also give about a fifth fewer receipts than at 5a25a4ca, when a receipt did not wait for the third disk.
+
 ## The attack
 
 Not attacked yet.
