@@ -23,7 +23,12 @@ import (
 var asJSON = slices.Contains(os.Args, "--json") || slices.Contains(os.Args, "--json=true")
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	endings := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
+		endings = append(endings, syscall.SIGHUP)
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) // A terminal that closes may send two.
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), endings...)
 	// The first signal lets the command clean up. A second one ends it at once.
 	context.AfterFunc(ctx, stop)
 
