@@ -529,3 +529,5 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [533](533-a-rejected-update-is-kept.md) | A bank trains on from an update that the screen has rejected | fixed |
 | [534](534-the-last-step-of-fedadam.md) | A new shape that ends FedAdam takes the model back by a round | fixed |
 | [535](535-autocast-rounds-the-mean.md) | Under autocast, one row can move a private step by many times the clipping norm | fixed |
+| [536](536-a-wrong-clock-and-the-turns.md) | With one wrong clock, two nodes get their turn together, and one is called fit | fixed |
+| [537](537-a-hangup-leaves-folders.md) | `bench` leaves its folders if its terminal closes | fixed |

@@ -75,15 +75,11 @@ func (m *machine) ready(w http.ResponseWriter, _ *http.Request) {
 		return
 	}
 	state, _ := m.ledger.State()
-	health := m.health()
-	problem, expired := health.Problem, m.kit.Credentials.CheckExpiry()
+	health := m.healthForAdministrators()
 	unheard := cmp.Or(m.restores.CheckHeard(), m.lackedOrder())
 	switch {
-	case expired != nil:
-		// The connections that it has may last, but nobody can open another.
-		http.Error(w, "not ready: "+expired.Error(), http.StatusServiceUnavailable)
-	case problem != "":
-		http.Error(w, "not ready: "+problem, http.StatusServiceUnavailable)
+	case health.Problem != "":
+		http.Error(w, "not ready: "+health.Problem, http.StatusServiceUnavailable)
 	case m.voter != nil && m.voter.AwaitsVote():
 		// Whoever restarts nodes in turn would otherwise take the ledger's quorum.
 		http.Error(w, "not ready: waiting for its vote in the ledger", http.StatusServiceUnavailable)
@@ -103,6 +99,16 @@ func (m *machine) ready(w http.ResponseWriter, _ *http.Request) {
 
 // health is that of the whole machine.
 func (m *machine) health() *api.Health { return m.healthOf(m.first()) }
+
+// healthForAdministrators also counts an expired certificate as a problem. The
+// connections that the node has may last, but nobody can open another.
+func (m *machine) healthForAdministrators() *api.Health {
+	h := m.health()
+	if err := m.kit.Credentials.CheckExpiry(); err != nil {
+		h.Problem = err.Error()
+	}
+	return h
+}
 
 // healthOf adds to a model's health what its aggregator cannot know: the voter and the process.
 // The first model answers at the paths without a name, so its health covers the others.

@@ -46,6 +46,11 @@ func TestANodeWhoseCertificateHasExpiredIsNotReady(t *testing.T) {
 	if answer := readiness(); !strings.Contains(answer, "not ready: the certificate of") {
 		t.Errorf("with an expired certificate: %s", answer)
 	}
+	metrics := must.Get(http.Get(node.AdminURL() + "/metrics"))
+	defer metrics.Body.Close()
+	if !strings.Contains(string(must.Get(io.ReadAll(metrics.Body))), "\nsealedsum_fit 0\n") {
+		t.Error("the metrics call it fit")
+	}
 	subject.NotAfter = time.Time{}
 	must.Do(authority.Issue(node.Dir, subject))
 	for readiness() != "ready\n" {

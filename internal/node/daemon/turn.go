@@ -29,13 +29,28 @@ func (m *machine) turn(w http.ResponseWriter, r *http.Request) {
 	defer cancel()
 	status, err := m.first().node.Status.Status(ctx)
 	if err == nil {
-		err = checkTurn(m.config.Name, status.Nodes, time.Now(), length)
+		err = checkTurn(m.config.Name, status.Nodes, middleClock(status.Nodes), length)
 	}
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
 	fmt.Fprintln(w, "it may restart now")
+}
+
+// middleClock is the time that all nodes go by, so that one wrong clock gives nobody another's turn.
+func middleClock(nodes []api.NodeStatus) time.Time {
+	var clocks []time.Time
+	for _, node := range nodes {
+		if node.Health != nil {
+			clocks = append(clocks, node.Health.Now)
+		}
+	}
+	if len(clocks) == 0 {
+		return time.Now()
+	}
+	slices.SortFunc(clocks, time.Time.Compare)
+	return cmp.Or(clocks[len(clocks)/2], time.Now())
 }
 
 func checkTurn(self string, nodes []api.NodeStatus, now time.Time, length time.Duration) error {

@@ -36,3 +36,13 @@ func TestNodesRestartInTurnAndOnlyWhileAllAreWell(t *testing.T) {
 		}
 	}
 }
+
+func TestOneWrongClockMovesNobodysTurn(t *testing.T) {
+	now := time.Unix(1000, 0)
+	for _, off := range []time.Duration{DefaultTurn, -DefaultTurn} {
+		right, wrong := &api.Health{Now: now}, &api.Health{Now: now.Add(off)}
+		if got := middleClock([]api.NodeStatus{{Health: right}, {Health: wrong}, {Health: right}}); !got.Equal(now) {
+			t.Errorf("a clock that is off by %v moves the turns by %v", off, got.Sub(now))
+		}
+	}
+}
