@@ -100,12 +100,17 @@ The case without a marker failed once under load, and the trial's orders were pu
 
 Two new cases of the test force the second and the third, and both failed before.
 
+## The sixth fix
+
+- **A kit founds only once.** A node leaves the empty file `founded` in its kit, and `init` then refuses that kit. This also stops an `init` in place of a restore. `init-after-the-loss-of-every-disk.txtar` tests it. The tests that found twice now delete that file first.
+- **A node with an empty disk passed on a trial's revocations**, if the stray node greeted it before it had read the head. Each revocation now travels with the founding of the node that had it in its chain. A node drops those of another founding as soon as it knows its own. `TestATrialsRevocationsDoNotSpreadThroughAnEmptyDisk` failed before. Older programs pass over the new field.
+
 ## What is still open
 
-By reading, these are not covered, since nothing on the disks tells the two apart:
+Both cases take a second founding with a read-only kit, or with another copy of the kit.
 
-- A cluster that the first release had restored, or overridden with a first round, has no founding. Nor has one that is restored from that release's backup.
-- A node with an empty disk has none until it has read the head. If the stray node greets it just then, it can pass the trial's revocations on until it restarts.
+- A cluster that commit 51b61273 restored, or that is restored from its backup, has no founding. A disk of the lost cluster may then name any founding, and must be able to bring its orders. Nothing tells it from a trial's disk. This is from reading the code.
+- A node that is compromised in both clusters can [file the trial's orders](277-a-forged-deadline.md#the-kits-of-a-trial).
 
 ## Another federation's orders
 

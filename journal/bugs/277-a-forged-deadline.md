@@ -38,8 +38,15 @@ The signature first named only the federation and the round. A second reading su
 
 The nodes' other signatures need nothing. A `stop` can only stop, and must hold in a ledger that has gone back. Those of sums and receipts name the banks' own random updates.
 
-Orders, claims and manifests name no founding, and operators and banks cannot know one. So a forger that took part in a trial can still show those.
-Two foundings are the loss of every disk, which lies outside the fault model, and the manual has new kits dealt after a trial.
+## The kits of a trial
+
+This is 277b in the list of known bugs. Orders, claims and manifests name no founding, so a forger that took part in a trial can show those in a cluster with the same kits.
+
+[`init` now refuses a kit that has run a cluster](198-another-federations-ledger.md#the-sixth-fix). One honest founding voter that refuses is enough, since a ledger opens only once all of them have started. A read-only kit, or a copy from before the trial, knows nothing of it.
+`TestATrialsOrderDoesNotPassInAClusterFoundedWithCopiesOfItsKits` is expected to fail.
+
+**Not built:** naming the founding in each order. Today's number is the highest that any founder has drawn, so a forger that is a founder in both clusters can give both the same. And operators take the tip of most orders from one node, which could name none.
+A sound fix needs a number to which every founder adds, and that operators and banks pin.
 
 ## An early opening
 

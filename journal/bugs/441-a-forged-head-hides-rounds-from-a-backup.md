@@ -15,3 +15,11 @@ Status: partly fixed.
 **The test** is `TestAForgedHeadHidesNoRoundFromABackup`. `TestAForgedRestoreHidesNoRoundFromABackup` shows the forged restore, and is expected to fail.
 
 **The cost** is two small calls for each model.
+
+## Forged records
+
+A forger could also change a round's vouchers or weight, or the head's links or founding, or delete a retained round's record. The backup succeeded with that, in each of the five cases of `TestAForgedRecordSpoilsNoBackup`.
+
+- A backup now writes each record, and the head's links, from the signed manifests.
+- A node names the founding that its own disk has.
+- A node checks the very ledger that it gives to a backup, since a forger could act between two calls. It refuses one that lacks a retained round's record, and puts that back.

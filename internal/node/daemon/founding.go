@@ -26,6 +26,18 @@ import (
 // foundingMarker names an empty folder in the data folder.
 const foundingMarker = "founding-%x"
 
+// foundedNote is an empty file in a node's kit, which says that the kit has run a cluster.
+const foundedNote = "founded"
+
+// checkNeverFounded refuses a second founding. All that members signed in the first would pass in it too.
+func checkNeverFounded(kitDir string) error {
+	if _, err := os.Stat(filepath.Join(kitDir, foundedNote)); err != nil {
+		return nil
+	}
+	return errors.New("this kit has run a cluster before: if that lives, just run the node; if it is lost, " +
+		"run the node and 'sealedsum restore'; and if it was a trial or has no backup, deal new kits")
+}
+
 // recallFounding comes after the orders are recalled, and before the voter starts.
 // A folder that has no marker yet may still have a voter's notes, or its log.
 func (m *machine) recallFounding() error {
@@ -80,6 +92,9 @@ func (m *machine) noteFounding(ctx context.Context) error {
 	state, err := m.ledger.Sync(ctx)
 	if err != nil {
 		return err
+	}
+	if note := filepath.Join(m.kit.Dir, foundedNote); !durable.MayExist(note) {
+		_ = durable.WriteFile(note, nil, 0o600) // A kit may be read-only.
 	}
 	founding := m.ledger.OwnFounding.Load()
 	if founding == 0 && state.RestoredAt == 0 {

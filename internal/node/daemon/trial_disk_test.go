@@ -63,6 +63,7 @@ func TestADiskFromATrialDoesNotBringTheTrialsOrders(t *testing.T) {
 			must.Do(os.Rename(stray.DataDir, trialsDisk))
 			for _, node := range c.Nodes() {
 				must.Do(os.RemoveAll(node.DataDir))
+				must.Do(os.RemoveAll(filepath.Join(node.Dir, "founded"))) // as in another copy of the kit
 				sealedsumd("init", "--kit", node.Dir)
 			}
 			must.Do(c.Start(ctx))

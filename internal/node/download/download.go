@@ -128,6 +128,16 @@ func (d *Service) Placement(ctx context.Context, number round.Number, bank round
 	return d.View.RoundInfo(state, state.Rounds[number], bank), nil
 }
 
+// CheckRecords refuses a ledger from which a forger has deleted a retained round, and tries to put that back.
+func (d *Service) CheckRecords(ctx context.Context, state *rules.State) error {
+	number := state.LackedRecord()
+	if number == 0 {
+		return nil
+	}
+	d.putBack(ctx, state, number)
+	return errNoRecord(number)
+}
+
 // putBack writes a round's record again if a forger has deleted it, and some node has the manifest.
 // The reader is refused either way, and asks again.
 func (d *Service) putBack(ctx context.Context, state *rules.State, number round.Number) {

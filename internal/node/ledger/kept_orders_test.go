@@ -13,6 +13,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -417,4 +418,25 @@ func TestOrdersFromAnotherFoundingAreNotPutBack(t *testing.T) {
 			}
 		})
 	}
+}
+
+// No order names its founding. So only 'init' keeps a trial's orders out, and a copy of a kit gets past that.
+func TestATrialsOrderDoesNotPassInAClusterFoundedWithCopiesOfItsKits(t *testing.T) {
+	if knownbug.Stands(t, "bug 277", "the trial's order is in force") {
+		return
+	}
+	var order *policy.SignedOrder
+	withOpenRound(t, func(_ *testing.T, _ *ledgertest.Memory, trial node) {
+		trial.commit(func(s *rules.State) (*rules.Change, error) { return s.NoteFounding(9), nil })
+		order = must.Get(trial.sync().Tip().Sign(kits.Operator("ops"), time.Now(), suspend("bank-0")))
+	})
+	withOpenRound(t, func(t *testing.T, _ *ledgertest.Memory, n node) {
+		n.commit(func(s *rules.State) (*rules.Change, error) { return s.NoteFounding(7), nil })
+		n.commit(func(s *rules.State) (*rules.Change, error) {
+			return &rules.Change{Head: new(s.Head), Orders: []*policy.SignedOrder{order}, FirstOrder: 1}, nil
+		})
+		if len(n.sync().Orders) > 0 {
+			t.Error("the trial's order is in force")
+		}
+	})
 }

@@ -114,3 +114,29 @@ func TestAShownRevocationThatProvesVoidNeitherBarsABankNorHidesAnother(t *testin
 		}
 	}
 }
+
+// Bug 198. A node with an empty disk cannot tell a trial's disk from a true one until it has read the ledger.
+func TestATrialsRevocationsDoNotSpreadThroughAnEmptyDisk(t *testing.T) {
+	kits := roundtest.New()
+	first, _ := policy.Genesis{}.Policy(kits.Node("a")) // It has no roster, which this order does not need.
+	nodeOf := func(founding uint64) *Revocations {
+		view := ledger.New(nil, first, "a", slog.New(slog.DiscardHandler))
+		view.OwnFounding.Store(founding)
+		return NewRevocations(view, "a")
+	}
+	revokeB := policy.Instruction{Revoke: new(round.RevocationOfNode("b"))}
+	order := must.Get(policy.Tip{Position: first.Position()}.Sign(kits.Operator("olga"), time.Now(), revokeB))
+	for founding, isTrue := range map[uint64]bool{7: true, 9: false} {
+		source, empty, sound := nodeOf(founding), nodeOf(0), nodeOf(7)
+		source.view.Recall(must.Get(first.With(order)))
+		if empty.Learn(source.Encode()); !empty.HasNode("b") {
+			t.Error("a node that knows no founding disregards a revocation")
+		}
+		sound.Learn(empty.Encode())
+		empty.view.OwnFounding.Store(7)
+		if sound.HasNode("b") != isTrue || empty.HasNode("b") != isTrue {
+			t.Errorf("an order of founding %d counts at a sound node: %t, and at one that was empty: %t",
+				founding, sound.HasNode("b"), empty.HasNode("b"))
+		}
+	}
+}

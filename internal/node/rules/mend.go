@@ -46,6 +46,19 @@ func (s *State) LacksRecord(n round.Number) bool {
 	return later < s.LeastRetained()
 }
 
+// LackedRecord returns a round of which LacksRecord is true, or 0. The newest such is the latest, or comes just before
+// one that has a record.
+func (s *State) LackedRecord() round.Number {
+	candidates := []round.Number{s.Latest}
+	for _, r := range s.SortedRounds() {
+		candidates = append(candidates, s.Gaps.LastOutside(r.Number-1))
+	}
+	if i := slices.IndexFunc(candidates, func(n round.Number) bool { return n > 0 && s.LacksRecord(n) }); i >= 0 {
+		return candidates[i]
+	}
+	return 0
+}
+
 // PutBackRecord makes a record from a manifest, if a forger has deleted it. The caller has checked the vouchers.
 // The placement is lost, so there is a new one, and any other node may be a former replica that has the result.
 func (s *State) PutBackRecord(m *record.Manifest) *Change {
@@ -67,11 +80,7 @@ func (s *State) PutBackRecord(m *record.Manifest) *Change {
 func (s *State) rewrite(r *round.Round, m *record.Manifest) *Change {
 	c := s.edit()
 	mended := c.editRound(r)
-	mended.Previous, mended.PreviousManifest, mended.Shortcuts = m.Previous, m.PreviousManifest, m.Shortcuts
-	mended.Key, mended.LowBits, mended.Quorum, mended.LargestPortion = m.Key, m.LowBits, m.Quorum, m.LargestPortion
-	mended.OpenedAt, mended.ClosedAt, mended.Orders = m.OpenedAt, m.ClosedAt, m.Orders.Count
-	mended.Results, mended.Vouchers, mended.Manifest = m.Shards, record.EncodeVouchers(m.Vouchers, m.Shards), m.Hash()
-	mended.BanksIn, mended.TotalWeight, mended.List, mended.Details = m.BankCount, m.TotalWeight, m.List, m.Details
+	m.CopyTo(mended)
 	// Without its receipts or its salt, the round can be mended only as a retired one is.
 	if r.Phase != round.Retired && (r.Phase != round.Published || s.ManifestOf(mended).Hash() != m.Hash()) {
 		mended.Phase, mended.KeySums = round.Retired, nil

@@ -104,6 +104,11 @@ func (c *Conn) Snapshot(ctx context.Context) (*policy.Snapshot, error) {
 	return getLarge[policy.Snapshot](ctx, c, "/v1/ledger")
 }
 
+// CheckedSnapshot is Snapshot, with the checks of CheckedTip. The node also refuses a ledger that lacks a record.
+func (c *Conn) CheckedSnapshot(ctx context.Context) (*policy.Snapshot, error) {
+	return getLarge[policy.Snapshot](ctx, c, "/v1/ledger?checked=1")
+}
+
 // Reread tells a node to read all its files of one model again.
 func (c *Conn) Reread(ctx context.Context) error {
 	return c.Call(ctx, http.MethodPost, "/v1/reread", nil, nil)

@@ -24,3 +24,11 @@ func (gaps Gaps) Of(n round.Number) (Gap, bool) {
 	}
 	return Gap{}, false
 }
+
+// LastOutside returns the highest round up to n that was not abandoned or skipped, or 0.
+func (gaps Gaps) LastOutside(n round.Number) round.Number {
+	for gap, ok := gaps.Of(n); ok && n > 0; gap, ok = gaps.Of(n) {
+		n = gap.First - 1
+	}
+	return n
+}

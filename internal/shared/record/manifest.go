@@ -148,3 +148,12 @@ func (m *Manifest) Check() error {
 	}
 	return nil
 }
+
+// CopyTo makes a round's record say what the manifest does. Nobody signs a record, so any node can have changed it.
+func (m *Manifest) CopyTo(r *round.Round) {
+	r.Previous, r.PreviousManifest, r.Shortcuts = m.Previous, m.PreviousManifest, m.Shortcuts
+	r.Key, r.LowBits, r.Quorum, r.LargestPortion = m.Key, m.LowBits, m.Quorum, m.LargestPortion
+	r.OpenedAt, r.ClosedAt, r.Orders = m.OpenedAt, m.ClosedAt, m.Orders.Count
+	r.Results, r.Vouchers, r.Manifest = m.Shards, EncodeVouchers(m.Vouchers, m.Shards), m.Hash()
+	r.BanksIn, r.TotalWeight, r.List, r.Details = m.BankCount, m.TotalWeight, m.List, m.Details
+}

@@ -34,8 +34,7 @@ func (m *Metrics) Watch(node *aggregator.Node, health func() *api.Health, creden
 			s.cluster(state)
 			s.voters(state, h.LedgerVoters)
 			s.round(state, node)
-			s.gauge("ledger_tampered", "1 if the ledger holds something that no honest node would have written.",
-				oneIf(node.Status.Tampering(state) != ""))
+			s.distrust(state, node)
 		}
 	}))
 }
@@ -51,8 +50,10 @@ func (m *Metrics) WatchModel(name string, node *aggregator.Node) {
 		}
 		node := found.(*aggregator.Node)
 		state, _ := node.View.State()
+		s.lacking(node.Fold.Lacks(state))
 		if _, stale := node.View.OutOfTouch(); !stale {
 			s.round(state, node)
+			s.distrust(state, node)
 		}
 	}))
 }
@@ -100,7 +101,7 @@ func (s sink) node(h *api.Health) {
 		"0 only when it has verified all that it must hold, in every model.", float64(h.Unfinished))
 	s.gauge("on_two_disks_seconds",
 		"The age of the oldest receipt that is short of its third disk.", h.OnTwoDisks.Seconds())
-	s.gauge("lacking_pieces", "Receipted pieces that it can get from nowhere; a lower bound.", float64(len(h.Lacking)))
+	s.lacking(h.Lacking)
 	for state, notes := range map[string][]string{"in_doubt": h.NotesInDoubt, "recovered": h.NotesRecovered} {
 		s.labelled("damaged_notes", "Its own small files that it has found damaged. A recovered one counts for an hour.",
 			"state", state, float64(len(notes)))
@@ -146,6 +147,15 @@ func (s sink) cluster(state *rules.State) {
 	for label, count := range nodes {
 		s.labelled("nodes", "Nodes, as the ledger has them.", "state", label, count)
 	}
+}
+
+func (s sink) lacking(lacks []api.Lack) {
+	s.gauge("lacking_pieces", "Receipted pieces that it can get from nowhere; a lower bound.", float64(len(lacks)))
+}
+
+func (s sink) distrust(state *rules.State, node *aggregator.Node) {
+	s.gauge("ledger_tampered", "1 if the ledger holds something that no honest node would have written.",
+		oneIf(node.Status.Tampering(state) != ""))
 	complaints := 0
 	for n := range state.Rounds {
 		complaints += len(state.ComplaintsAbout(n))
