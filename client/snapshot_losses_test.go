@@ -152,3 +152,24 @@ func TestAQuickRoundDoesNotExpireTheOneThatTheFirstSnapshotNeeds(t *testing.T) {
 		w.expectAll(2, want, 3)
 	})
 }
+
+func TestAKeeperThatCannotReadItsPinCanBeDrained(t *testing.T) {
+	spec := specOfDifferences(4, 0)
+	spec.Nodes = specOf(4, 0, 0).Nodes
+	inTraining(t, spec, func(w *training) {
+		w.round(1, 0, 1, 2)
+		keeper := must.Get(w.operator.BaseKeepers(w.Context()))[0]
+		w.unreadable(w.pinAt(keeper))
+		time.Sleep(time.Minute)
+		must.Get(operate.Order(w.Context(), w.operator, policy.Instruction{Drain: keeper}))
+		time.Sleep(time.Minute) // It hands its snapshot over.
+		for name := range w.operator.Nodes() {
+			must.Do(w.operator.Conn(name).Reread(w.Context()))
+		}
+		if waiting := w.drain(keeper); waiting != "" {
+			w.Fatalf("the drain does not end: %s", waiting)
+		}
+		w.stop(string(keeper))
+		w.joins(3)
+	})
+}

@@ -207,6 +207,7 @@ func (k *Keeper) handOver(ctx context.Context, s *rules.State) {
 	defer k.lock()()
 	if k.held == own {
 		k.held, k.incoming, k.copying = nil, nil, nil
+		k.isPinInDoubt = false // It now has none, whatever its disk says.
 		k.alone.Store(nil)
 		k.removeOthers()
 	}

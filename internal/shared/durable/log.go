@@ -145,7 +145,7 @@ func (l *Log[T, A]) Add(additions ...A) error {
 	if left < 0 || len(data) != len(additions)*slotBytes {
 		return fmt.Errorf("%s has no room for %d more bytes", l.note.label(), len(data))
 	}
-	if err := Overwrite(l.note.shelf.Files, l.note.name, l.next, data); err != nil {
+	if err := l.note.overwrite(l.next, data); err != nil {
 		return err
 	}
 	l.next, l.free = l.next+len(data), left

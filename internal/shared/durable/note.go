@@ -79,8 +79,12 @@ func (n Note[T]) Read() (value T, isSound bool) {
 }
 
 func (n Note[T]) read(decode func([]byte) bool) (isSound bool) {
+	m, release := n.mirror()
+	defer release()
 	data, err := n.shelf.Get(n.name, nil)
+	m.data = nil
 	if errors.Is(err, fs.ErrNotExist) || err == nil && decode(data) {
+		m.data = slices.Clone(data)
 		return true
 	}
 	if err == nil {
@@ -100,6 +104,17 @@ func (n Note[T]) Write(value T) error {
 }
 
 func (n Note[T]) put(data []byte) error {
+	m, release := n.mirror()
+	defer release()
+	m.data = nil // A write that fails may still have taken effect.
+	err := n.replace(data)
+	if err == nil {
+		m.data = slices.Clone(data)
+	}
+	return err
+}
+
+func (n Note[T]) replace(data []byte) error {
 	found := n.shelf.Damage.of(n.label())
 	if found.isInDoubt {
 		return fmt.Errorf("%s: %w", n.label(), ErrInDoubt)
@@ -143,6 +158,8 @@ type Damage struct {
 	log   *slog.Logger
 	mu    sync.Mutex
 	found map[string]finding
+	// mirrors has those of the notes on which a promise rests, by their labels.
+	mirrors map[string]*mirror
 }
 
 type finding struct {
@@ -151,7 +168,9 @@ type finding struct {
 }
 
 // NewDamage returns one that has none.
-func NewDamage(log *slog.Logger) *Damage { return &Damage{log: log, found: map[string]finding{}} }
+func NewDamage(log *slog.Logger) *Damage {
+	return &Damage{log: log, found: map[string]finding{}, mirrors: map[string]*mirror{}}
+}
 
 func (d *Damage) add(label string, onDamage OnDamage, why error) {
 	if d.of(label).needsCopy {
