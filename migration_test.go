@@ -80,7 +80,7 @@ func fromDataFolders(t *testing.T, dir string) {
 		must.Do(os.RemoveAll(filepath.Join(dir, "backup")))
 		for _, node := range must.Get(fs.Glob(os.DirFS(dir), "nodes/*")) {
 			before := contents(filepath.Join(dir, node))
-			run(t, dir, "sealedsumd", "migrate", "--kit", node, "--out", "backup")
+			run(t, dir, "sealedsumd", "migrate", "--kit", node, "--out", "backup", "--give-up-receipts")
 			if !maps.Equal(contents(filepath.Join(dir, node)), before) {
 				t.Errorf("%s has changed", node)
 			}
@@ -217,7 +217,7 @@ func TestAFederationThatWasRestoredIsMigrated(t *testing.T) {
 func TestDataFoldersMakeUpForEachOther(t *testing.T) {
 	dir, out := unpackFormer(t, plain), t.TempDir()
 	add := func(node string) salvage.Progress {
-		return must.Get(salvage.Add(filepath.Join(dir, "nodes", node, "data"), out))
+		return must.Get(salvage.Add(filepath.Join(dir, "nodes", node, "data"), out, true))
 	}
 	for _, file := range must.Get(filepath.Glob(filepath.Join(dir, "nodes/node-1/data/store/rounds/2/results/0/*"))) {
 		must.Do(os.WriteFile(file, []byte("rot"), 0o600))
@@ -389,13 +389,16 @@ func TestAMigrationMissesNoOrder(t *testing.T) {
 	wantRefusal(t, err, "has order 9 of model default")
 }
 
-func TestAMigrationKeepsTheOpenRoundsReceipts(t *testing.T) {
-	if knownbug.Stands(t, "journal/migration.md", "the migration gives up 1 receipts") {
-		return
-	}
+func TestAMigrationGivesUpNoReceiptUnasked(t *testing.T) {
 	dir := t.TempDir()
 	run(t, ".", "tar", "--no-same-owner", "-xpJf", filepath.Join(formerDir, plain+archiveSuffix), "-C", dir)
-	if lost := must.Get(salvage.Add(filepath.Join(dir, "nodes/node-2/data"), t.TempDir())).Receipts; lost > 0 {
-		t.Fatalf("the migration gives up %d receipts", lost)
+	out := t.TempDir()
+	var err error
+	for _, data := range must.Get(filepath.Glob(filepath.Join(dir, "nodes/*/data"))) {
+		_, err = salvage.Add(data, out, false)
+	}
+	wantRefusal(t, err, "cannot hold the 1 receipts")
+	if _, err := os.Stat(filepath.Join(out, "index.json")); err == nil {
+		t.Error("there is a backup without the receipt")
 	}
 }

@@ -23,7 +23,15 @@ func isDenial(err error) bool { return refusal.Is(err, refusal.Abandoned, refusa
 // fetched before. Those have been checked against each other, so the nearest on each side will do.
 // One side is not enough, because only a shortcut may have joined the two, and a node can forge that.
 func (b *Bank) checkChain(ctx context.Context, m *record.Manifest) error {
-	return b.checkChainWith(ctx, m, b.cluster.Notices())
+	notices := b.cluster.Notices()
+	if notices.IsLost(m.Round) { // A later restore may have brought it back, and no manifest may name that one yet.
+		restores, err := b.restoresBefore(ctx, round.MaxFirstRound)
+		if err != nil {
+			return err
+		}
+		notices = notices.With(restores...)
+	}
+	return b.checkChainWith(ctx, m, notices)
 }
 
 func (b *Bank) checkChainWith(ctx context.Context, m *record.Manifest, notices policy.Notices) error {

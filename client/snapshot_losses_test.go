@@ -153,23 +153,21 @@ func TestAQuickRoundDoesNotExpireTheOneThatTheFirstSnapshotNeeds(t *testing.T) {
 	})
 }
 
-func TestAKeeperThatCannotReadItsPinCanBeDrained(t *testing.T) {
+func TestAKeeperThatCouldNotReadItsPinHoldsUpNoLaterDrain(t *testing.T) {
 	spec := specOfDifferences(4, 0)
-	spec.Nodes = specOf(4, 0, 0).Nodes
+	spec.Nodes = specOf(5, 0, 0).Nodes
 	inTraining(t, spec, func(w *training) {
 		w.round(1, 0, 1, 2)
-		keeper := must.Get(w.operator.BaseKeepers(w.Context()))[0]
-		w.unreadable(w.pinAt(keeper))
-		time.Sleep(time.Minute)
-		must.Get(operate.Order(w.Context(), w.operator, policy.Instruction{Drain: keeper}))
-		time.Sleep(time.Minute) // It hands its snapshot over.
-		for name := range w.operator.Nodes() {
-			must.Do(w.operator.Conn(name).Reread(w.Context()))
-		}
-		if waiting := w.drain(keeper); waiting != "" {
+		keepers := must.Get(w.operator.BaseKeepers(w.Context()))
+		w.stop(string(keepers[0]))
+		time.Sleep(2 * time.Minute)
+		standIn := must.Get(w.operator.BaseKeepers(w.Context()))[2]
+		w.unreadable(w.pinAt(standIn))
+		time.Sleep(10 * time.Second)
+		w.start(string(keepers[0]))
+		time.Sleep(time.Minute) // The stand-in hands the snapshot back.
+		if waiting := w.drain(standIn); waiting != "" {
 			w.Fatalf("the drain does not end: %s", waiting)
 		}
-		w.stop(string(keeper))
-		w.joins(3)
 	})
 }

@@ -54,7 +54,7 @@ The first form needed a backup from the old program, and refused key holders and
 
 - **Those models' rounds.** An order could name the hash from which its key derives. That is a change to the running programs, and would let an operator give two models one key.
 - **Banks' consents** where the genesis changes. Each bank could sign its old entries again from its receipts, but that takes a second trip to every bank. Until then an audit calls those rounds unproven.
-- **The open round.** Its receipts are given up, as in any restore. The command counts them.
+- **The open round.** No backup holds its receipts. The command used to count them and succeed. It now refuses without `--give-up-receipts`.
 - Encrypted kits and `--state-dir` were converted once by hand, and have no test. The standard profile, the screen and a restore onto other nodes have not been tried.
 
 The fixtures were recorded by the functions of `releases_record_test.go` and `releases_history_test.go`, copied into a checkout of 3bbdef7 and fitted to its client.

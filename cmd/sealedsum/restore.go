@@ -361,6 +361,9 @@ func (r *restoration) bringUpToDate(
 		// The key was planned for these. The second pass tries again any that is refused here.
 		before := ordersUpToKey(r.lost, confirmed.Key)
 		done := repeater{first: c, warrant: confirmed.Warrant, key: r.ledger.BaseKey()}.repeat(ctx, before)
+		if r.isOlderThanBackup(ctx, c, confirmed) { // The nodes take its key once they have the newer letters.
+			r.publishLetters(ctx, c, confirmed.Permit)
+		}
 		if _, err := publishBundle(ctx, r.cmd, c, confirmed.Rotation); err != nil {
 			for _, o := range r.lost {
 				if !slices.Contains(before, o) {
@@ -376,6 +379,12 @@ func (r *restoration) bringUpToDate(
 		return done, fmt.Errorf("you must %s", strings.Join(done.Awaited, "; and "))
 	}
 	return done, nil
+}
+
+// isOlderThanBackup reports whether a renewal was published, before the backup, while the lost key's file waited.
+func (r *restoration) isOlderThanBackup(ctx context.Context, c *remote.Cluster, confirmed *confirmationFile) bool {
+	cover, err := confirmed.Rotation.OpenAll(c.Credentials(), c.Genesis)
+	return err == nil && checkNotOlderThanBackup(ctx, c, r.backup[0].Orders, confirmed.FirstRound, cover.Edition) != nil
 }
 
 func (r *restoration) publishLetters(ctx context.Context, c *remote.Cluster, permit dealer.Permit) {

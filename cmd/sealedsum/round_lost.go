@@ -18,7 +18,7 @@ import (
 )
 
 // lostRounds is an operator's note of the rounds that resumes have given up in one model.
-// Banks refuse those for good, even if a later restore brings them back.
+// Banks have been told that those are lost, and may have acted on it.
 type lostRounds struct {
 	path    string
 	resumes policy.Notices
@@ -46,8 +46,8 @@ func (l lostRounds) lastResumedWith() (first round.Number) {
 }
 
 func addDespiteFlag(cmd *cobra.Command) {
-	// --despite-lost-rounds goes on from a backup whose latest round was given up. It is off because banks may refuse
-	// that base. Give it if no other backup is left. See journal/bugs/225-a-newer-backup-after-a-resume.md.
+	// --despite-lost-rounds goes on from a backup whose latest round was given up. It is off because banks were told
+	// that it is lost. Give it if no other backup is left. See journal/bugs/225-a-newer-backup-after-a-resume.md.
 	cmd.Flags().Bool("despite-lost-rounds", false,
 		"go on even from a round that an earlier resume gave up, and that banks may refuse")
 }
@@ -63,9 +63,8 @@ func (l lostRounds) checkLatest(cmd *cobra.Command, latest round.Number) error {
 		return nil
 	}
 	return refusal.New(refusal.BadRequest, "an earlier resume gave up round %d, which is this cluster's latest, and "+
-		"banks that heard of that refuse the round for good; restore a backup from after that resume, or the one that "+
-		"it went on from. Or add --despite-lost-rounds: those banks can then submit, but cannot fetch that round as "+
-		"their base", latest)
+		"banks have been told that it is lost; restore a backup from after that resume, or the one that "+
+		"it went on from. Or add --despite-lost-rounds: banks then take that round back, and lose those since", latest)
 }
 
 // note adds the resumes that are in the cluster's chain of orders.

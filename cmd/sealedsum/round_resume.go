@@ -46,7 +46,7 @@ func newRoundResumeCommand() *cobra.Command {
 			first = cmp.Or(first, confirmed.FirstRound)
 		}
 		if err := goAhead(cmd, fmt.Sprintf("Rounds go on from %d. Banks will refuse every earlier round that the cluster "+
-			"does not have as published, even if a later restore brings it back.", first)); err != nil {
+			"does not have as published.", first)); err != nil {
 			return err
 		}
 		var outcome *api.Outcome
@@ -124,7 +124,11 @@ func resume(
 	if err != nil {
 		return nil, err
 	}
-	outcome, err := operate.Resume(ctx, c, confirmed.Confirmation)
+	var inBackup round.Number
+	if confirmed.Warrant != nil {
+		inBackup = confirmed.Warrant.Plan.Latest[c.Model()]
+	}
+	outcome, err := operate.ResumeFrom(ctx, c, confirmed.Confirmation, inBackup)
 	if err != nil {
 		return nil, err
 	}

@@ -16,7 +16,6 @@ func TestEveryBankTakesTheRoundsOfARestoredCluster(t *testing.T) {
 	t.Parallel()
 	for bug, refusal := range map[string]string{
 		"220": `node-1.*revoked|revoked.*node-1`,
-		"225": `"code": ?"abandoned",\s*"message":.*round 2 was lost when the cluster was restored`,
 	} {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()

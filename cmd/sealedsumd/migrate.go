@@ -19,8 +19,11 @@ func newMigrateCommand(kitDir *string) *cobra.Command {
 	}
 	out := cmd.Flags().String("out", "", "the `folder` of the backup")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
+	// --give-up-receipts migrates in the middle of a round. It is off because banks were told that those updates are
+	// saved. Give it if the old programs cannot finish the round. See journal/migration.md.
+	givesUp := cmd.Flags().Bool("give-up-receipts", false, "go on although the open rounds' receipts are lost")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		p, err := daemon.Salvage(*kitDir, *out)
+		p, err := daemon.Salvage(*kitDir, *out, *givesUp)
 		switch {
 		case err != nil:
 		case p.Lacking != nil:

@@ -12,4 +12,4 @@ Status: fixed.
 
 **What is left.** A node that starts with an unreadable pin may have the only new snapshot, so the others still wait until it is marked down or revoked. The tester also saw `/readyz` flap on such a node, which was not looked into.
 
-**The test** is `TestAKeeperThatCannotReadItsPinCanBeDrained`.
+**The test** is `TestAKeeperThatCouldNotReadItsPinHoldsUpNoLaterDrain`.

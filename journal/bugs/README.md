@@ -521,6 +521,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [512](512-a-doubt-outlives-the-snapshot.md) | A keeper that could not read its pin holds up every drain | fixed |
 | [513](513-a-reread-skips-notes.md) | `status --reread` does not read a node's notes or orders | fixed |
 | [514](514-an-added-model-raises-no-alert.md) | An added model's lost pieces, refused rounds and forged records raise no alert | fixed |
+| [519](519-a-renewal-overtakes-a-key.md) | A restore cannot publish a key that a renewal had overtaken | fixed |
 | [522](522-a-revoked-operators-recovery.md) | A revoked operator's recovery replaces the true ledger | partly mended |
 | [515](515-ghost-clipping-clips-nothing.md) | Ghost clipping clips nothing if the losses are a column | fixed |
 | [516](516-class-weights-void-the-budget.md) | Class weights in the loss void the privacy budget | fixed |

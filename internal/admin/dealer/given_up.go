@@ -53,8 +53,8 @@ func (d *Dealer) notePermitted(operator string, w *policy.Warrant) error {
 		case n == 0:
 			standing = append(standing, earlier)
 		case earlier.Operator != operator && !w.Plan.DespiteLostRounds:
-			return fmt.Errorf("a restore by %s gave up round %d, which is this backup's latest, and banks that heard of "+
-				"that refuse it for good: have the operator plan with a backup from after that restore, or the one that "+
+			return fmt.Errorf("a restore by %s gave up round %d, which is this backup's latest, and banks have been "+
+				"told that it is lost: have the operator plan with a backup from after that restore, or the one that "+
 				"it went on from. If it never resumed, or no other is left, plan with --despite-lost-rounds",
 				earlier.Operator, n)
 		}

@@ -164,6 +164,13 @@ func Abandon(ctx context.Context, c *remote.Cluster, n round.Number, reason stri
 // The order declares rounds lost up to the moment that is signed with it, and a node that lies can keep its copy
 // and file it much later. So the last of those rounds is the operator's own word, and never a node's.
 func Resume(ctx context.Context, c *remote.Cluster, confirmation *policy.Confirmation) (*api.Outcome, error) {
+	return ResumeFrom(ctx, c, confirmation, 0)
+}
+
+// ResumeFrom is Resume for an operator who knows the backup's latest round. It gives up no round up to that.
+func ResumeFrom(
+	ctx context.Context, c *remote.Cluster, confirmation *policy.Confirmation, latest round.Number,
+) (*api.Outcome, error) {
 	first, what := confirmation.FirstRound, policy.Instruction{Resume: true, Confirmation: confirmation}
 	outcome := &api.Outcome{NextRound: first}
 	return outcome, c.OnTwoNodes(ctx, func(conn *api.Conn) error {
@@ -177,6 +184,10 @@ func Resume(ctx context.Context, c *remote.Cluster, confirmation *policy.Confirm
 		tip, err := conn.Tip(ctx)
 		if err != nil || tip.Moment.Newest >= first {
 			return err // No round opens until the order has been carried out.
+		}
+		if tip.Moment.Latest < latest {
+			return refusal.New(refusal.VerificationFailed, "the backup has round %d, and a node says that the ledger ends "+
+				"with round %d; a node is lying, so restore again without it", latest, tip.Moment.Latest)
 		}
 		// Nodes give up every older order that follows this one's place, so one node's word on that will not do.
 		if err := c.ConfirmEnd(ctx, tip.Position); err != nil {

@@ -12,7 +12,7 @@ import (
 )
 
 // Salvage adds a stopped node's data folder of format 1 to the backup in out. Its kit may be of any format.
-func Salvage(kitDir, out string) (p salvage.Progress, err error) {
+func Salvage(kitDir, out string, givesUpReceipts bool) (p salvage.Progress, err error) {
 	config, err := kit.ReadNodeConfig(kitDir)
 	if err != nil {
 		return p, err
@@ -29,5 +29,5 @@ func Salvage(kitDir, out string) (p salvage.Progress, err error) {
 	} else if err == nil {
 		defer port.Close()
 	}
-	return salvage.Add(config.DataDir, out)
+	return salvage.Add(config.DataDir, out, givesUpReceipts)
 }

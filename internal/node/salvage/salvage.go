@@ -34,7 +34,8 @@ type Progress struct {
 }
 
 // Add adds a stopped node's data folder, which it does not change, to the backup in out.
-func Add(dataDir, out string) (Progress, error) {
+// Unless givesUpReceipts, it leaves no backup that would lose a receipt.
+func Add(dataDir, out string, givesUpReceipts bool) (Progress, error) {
 	gathered := filepath.Join(out, gatheredDir)
 	if !durable.MayExist(filepath.Join(dataDir, "format-1")) {
 		return Progress{}, fmt.Errorf("%s is not in data format 1", dataDir)
@@ -53,7 +54,13 @@ func Add(dataDir, out string) (Progress, error) {
 	if err != nil {
 		return Progress{}, err
 	}
-	return assemble(l, gathered, out)
+	p, err := assemble(l, gathered, out)
+	if err == nil && p.Lacking == nil && p.Receipts > 0 && !givesUpReceipts {
+		err = cmp.Or(os.Remove(filepath.Join(out, indexFile)), fmt.Errorf("a backup cannot hold the %d receipts of "+
+			"rounds that have not published. Add any node that is left, since it may have more. Otherwise start the old "+
+			"programs until those rounds have published, or add --give-up-receipts", p.Receipts))
+	}
+	return p, err
 }
 
 // ledger is the newest database among the nodes'.
