@@ -21,7 +21,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/notes"
 	"github.com/sealedsum/sealedsum/internal/node/salvage"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )

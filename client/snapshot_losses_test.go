@@ -162,7 +162,8 @@ func TestAKeeperThatCouldNotReadItsPinHoldsUpNoLaterDrain(t *testing.T) {
 		w.stop(string(keepers[0]))
 		time.Sleep(2 * time.Minute)
 		standIn := must.Get(w.operator.BaseKeepers(w.Context()))[2]
-		w.unreadable(w.pinAt(standIn))
+		must.Do(os.Remove(w.pinAt(standIn)))
+		must.Do(os.Mkdir(w.pinAt(standIn), 0o700)) // So it cannot be written again either.
 		time.Sleep(10 * time.Second)
 		w.start(string(keepers[0]))
 		time.Sleep(time.Minute) // The stand-in hands the snapshot back.
