@@ -35,6 +35,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [ledger-failover](ledger-failover.md) | replacing a dead leader in under a second, without shortening Raft's timeout |
 | [ledger-rot](ledger-rot.md) | a flipped bit in the ledger is noticed before it is used or copied |
 | [ledger-voters](ledger-voters.md), [ledger-under-load](ledger-under-load.md) | restarting a voter without trusting its disk |
+| [staged-restores](staged-restores.md) | what a compromised node can still do in a restore |
 | [third-log](third-log.md) | how a receipt outlives two of three voters, and why that takes an operator |
 | [three-disks](three-disks.md) | why a receipt and a round wait for three disks, and what that costs |
 | [one-restart-path](one-restart-path.md) | how every training program starts again |

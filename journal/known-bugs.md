@@ -24,7 +24,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K5 | Four of ten key holders lose their disks, or one gives a false sum | The first is a limit: six shares must reveal nothing. The second is open: no time |
 | [224](bugs/224-two-processes-on-one-data-folder.md) | Two processes share a data folder whose locks do not work | Fixed: `TestVotersConfirmNothingOnceOtherProcessesHaveOpenedTheirFolders`, `TestADataFolderIsRefusedWhileItsSignIsTouched` |
 | [143](bugs/143-older-program-overwrites-the-head.md) | A private head is overwritten by a second machine, or by a worse one | Fixed: `test_where_each_machine_has_its_own_locks_a_paused_program_overwrites_no_head`. Saving a head that training made worse is no bug |
-| K6 | A migration from 3bbdef7 gives up the open round | Open: a backup has no updates, and their signatures name hashes that change. `TestAMigrationKeepsTheOpenRoundsReceipts` is expected to fail. Later orders are no longer lost ([478](bugs/478-a-migration-drops-orders.md)) |
+| K6 | A migration from 3bbdef7 gives up the open round | It now refuses unless told to: `TestAMigrationGivesUpNoReceiptUnasked`. The receipts cannot be carried over, since their signatures name hashes that change. Later orders are no longer lost ([478](bugs/478-a-migration-drops-orders.md)) |
 | K7 | One node shows an abandoned round as published | Partly fixed ([437](bugs/437-an-abandoned-round-is-shown.md)): `TestOneNodeCannotShowARoundThatDidNotPublish`. Open in two narrow cases if it also sets the ledger back |
 | K8 | One node names an old round as the latest | Partly fixed ([438](bugs/438-an-old-round-as-the-latest.md)): `TestOneNodeCannotPassOffAnOlderRoundAsTheLatest`. Limit: the status is one node's word, so that it works when only one answers |
 | [237](bugs/237-stale-without-after.md) | An update that names no base may be stale | Fixed: `named-base.txtar` |
@@ -37,7 +37,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K98 | A constant in a model file takes noise in every round | No bug: each round is within the tolerance, and only the training loops and differences promise exact constants ([the options](what-a-file-cannot-say.md)) |
 | [202](bugs/202-a-transposed-tie.md) | A private view overwrites the average in Flower or FLARE | Partly fixed: `test_a_view_that_is_hidden_by_copies_and_a_wrong_untied_is_refused`. Expected to fail: `test_a_hidden_slice_of_zeros_is_refused` |
 | [260](bugs/260-outdated-local-tensors.md) | An old state folder gives outdated local tensors | Fixed: `test_a_round_that_the_bank_missed_has_the_local_tensors_of_its_last_update_or_none` |
-| [225](bugs/225-a-newer-backup-after-a-resume.md) | A newer backup after a resume gives two histories | Fixed for `sealedsum restore`: `TestNoOtherOperatorGoesOnFromARoundThatWasGivenUp`. Open for `sealedsumd restore`, which has no plan. `TestEveryBankTakesTheRoundsOfARestoredCluster` is expected to fail |
+| [225](bugs/225-a-newer-backup-after-a-resume.md) | A newer backup after a resume gives two histories | Fixed: banks take the round back, in the script `a-round-that-another-operator-gave-up` |
 | [220](bugs/220-a-drained-name-comes-back.md) | A restore brings back a drained name, and banks refuse true rounds | A limit: no party to the restore knows of the drain, and banks must not take a revocation back. `TestEveryBankTakesTheRoundsOfARestoredCluster` is expected to fail |
 | K10 | A bank trains on with an untrained head, or other frozen weights | Partly fixed ([377](bugs/377-a-bank-with-receipts-is-taken-for-new.md)): `test_a_bank_with_a_receipt_is_not_new_even_if_no_published_round_has_it`. A new release of the frozen model is no bug ([why](what-a-file-cannot-say.md#why-four-of-them-stay)) |
 | [253](bugs/253-a-backbone-that-is-not-marked-frozen.md) | An old checkpoint brings back an old pretrained model | Limit: the model is the one that was saved, and it is refused before anything is sent ([the options](what-a-file-cannot-say.md)) |
@@ -51,11 +51,11 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K14 | Two nodes forge any result | Limit: two signatures make a result |
 | K15 | A node backdates a round, and signs with an expired key | Open: no time |
 | K16 | One node puts an order off | Partly fixed ([439](bugs/439-an-order-is-put-off.md)): `TestOneNodeCannotPutAnOrderOff`. Open if it forges a restore, or the head for the revocation of anybody but a bank |
-| K17 | A node and an operator stage a restore | Open: no time |
+| K17 | A node and an operator stage a restore | [Partly fixed](staged-restores.md): `TestALiarCannotHaveARoundOfTheBackupDeclaredLost`. Open without a plan: `TestALiarCannotHaveARoundDeclaredLostInARecovery` is expected to fail |
 | [252](bugs/252-a-bank-that-came-and-went-after-the-backup.md) | A restore lets in a bank that was enrolled and expelled since the backup | Fixed ([350](bugs/350-an-expelled-bank-returns.md)): `lost-orders.txtar` |
 | [234](bugs/234-a-restore-lets-an-expelled-bank-back-in.md) | A restore lets a revoked member back in | Partly fixed: `what-only-another-kit-knows.txtar`. A limit while no kit in use knows of the revocation |
 | [218](bugs/218-a-renewal-for-an-expelled-bank.md) | A restored authority seals the new key to an expelled bank | Partly fixed, for a restore. An offline copy cannot know that it is old: `TestAnOldAuthoritySealsNoKeyToABankThatWasStruckOff` is expected to fail |
-| K18 | One node spoils a backup | Partly fixed ([441](bugs/441-a-forged-head-hides-rounds-from-a-backup.md)): `TestAForgedHeadHidesNoRoundFromABackup`. Open if it forges a record or a restore |
+| K18 | One node spoils a backup | Partly fixed ([441](bugs/441-a-forged-head-hides-rounds-from-a-backup.md)): `TestAForgedHeadHidesNoRoundFromABackup`, `TestAForgedRecordSpoilsNoBackup`. Open if it forges a restore |
 | K19 | One node makes a revocation skip a model | Fixed ([440](bugs/440-a-revocation-skips-a-model.md)): `TestOneNodeCannotMakeARevocationSkipAModel` |
 | K20 | With a lag and a lost state folder, one base enters two sums | Open: no time |
 | K22 | Different `Statistics` calls in one round expose a bank | [Fixed](what-a-file-cannot-say.md#what-was-built-in-the-end) with honest nodes: `TestNodesGiveNoBankTheTotalsOfDifferentQuestions`. A sum with no `among=` is a stated limit |
@@ -149,8 +149,8 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [20](bugs/20-old-disk-of-a-holder.md) | A key holder with an old disk pledges twice | Open: no time |
 | [45](bugs/45-old-key-after-a-restore.md) | With an existing etcd, old disks name an expelled bank's key | Open: no time |
 | [272b](bugs/272-dead-nodes-still-count.md) | Two of five nodes wait until the dead are revoked | Limit: a safe wait that the fault model states |
-| [198](bugs/198-another-federations-ledger.md) | A trial's disk passes for a true one | Open: no time |
-| [277b](bugs/277-a-forged-deadline.md) | A liar shows a trial's orders, if its kits are used again | Open: no time |
+| [198](bugs/198-another-federations-ledger.md) | A trial's disk passes for a true one | Fixed: a kit founds only once, and `TestATrialsRevocationsDoNotSpreadThroughAnEmptyDisk`. A limit, with no test, for copied kits and a backup of 51b61273 |
+| [277b](bugs/277-a-forged-deadline.md) | A liar shows a trial's orders, if its kits are used again | Partly fixed: `init` refuses a kit that has run. Open for copies: `TestATrialsOrderDoesNotPassInAClusterFoundedWithCopiesOfItsKits` is expected to fail |
 | K56 | A node that missed a revocation obeys that operator's `recover` | The loss is fixed ([522](bugs/522-a-revoked-operators-recovery.md)): `TestARevokedOperatorsRecoveryDoesNotReplaceTheLedger`. The node obeys until it reaches one that knows |
 | K57 | An old disk sets an existing etcd back | Open: no time |
 | K58 | The test of saturation was replaced with no second reader | Fixed: a second reader finds `TestSlackHoldsWhileNodesBecomeSaturated` stricter than it was ([the reading](checked-tests/strength-put-back.md)) |

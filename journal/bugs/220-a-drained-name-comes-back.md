@@ -48,3 +48,8 @@ By reading, an operator who has already revoked all but one of them is still tol
 
 A third independent check read that change (dc1ac47a), and found no fault in it. It refuses the same resumes as before, and all four scripts of `TestResume` passed. The new advice is on the safe side: with five nodes, two revocations back to back did not stop the ledger in one trial.
 With four they did, in three trials of three and with no restore, so [the cause is in `revoke` itself](../testers-leads.md#two-revocations-back-to-back).
+
+## Why no fix is possible
+
+The backup, the authority and the operator's kit are the same as in a run with no drain, so the restore must go ahead. And the bank sees the same as when `node-1` was stolen and a restore brought it back, so it must refuse.
+A newer certificate does not tell the two apart, since an authority that has not heard of a theft renews the stolen one too. Banks could show the cluster their revocations, but they keep only hashes of those, which prove nothing.

@@ -1,6 +1,6 @@
 # Bug 225: Banks refuse the rounds that a second restore brings back
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -17,17 +17,17 @@ A resume is an operator's signed word that the rounds after the backup's latest 
 The operator restores a backup that agrees with the earlier resume. As there may be none left, `--despite-lost-rounds` goes on all the same. A note that cannot be read or written gives only a warning.
 The guide now says that a resume is final.
 
-## What is left
+## What that left
 
 Those banks still refuse those rounds after `--despite-lost-rounds`, or after a resume with a kit that has no such note, such as another operator's.
 
-We have not tried to have banks take a round back. A bank leaves lost rounds out when it checks that all its rounds lie on one chain, so that would change the check against forks.
+We did not try at first to have banks take a round back. A bank leaves lost rounds out when it checks that all its rounds lie on one chain, so that would change the check against forks.
 It would also turn `abandoned`, which banks act on, into an answer that can be withdrawn.
 
 ## The tests
 
 The script `a-backup-with-rounds-that-were-given-up` in `TestResume` fails without the fix, and goes on both from a backup taken after the first resume and with the flag.
-In the tester's case the second resume is now refused. Its check that every bank can fetch round 3 still fails. The script `a-round-that-another-operator-gave-up` is expected to fail, since the bank answers `abandoned`. That bank must still take the next round.
+In the tester's case the second resume is now refused. Its check that every bank can fetch round 3 still fails. The script `a-round-that-another-operator-gave-up` failed until the last fix below, since the bank answered `abandoned`.
 
 ## What it cost
 
@@ -48,4 +48,12 @@ The Python tests that restore, override or renew still pass. So do the campaign'
 
 The authority now notes each restore that it permits, and refuses another operator's plan from a round that one of them gave up. An earlier plan does not count if one of its nodes still has the same empty disk.
 `TestNoOtherOperatorGoesOnFromARoundThatWasGivenUp` tests that. It costs one small file, `permitted`.
-`sealedsumd restore` and `recover` have no plan, so the authority does not learn what they give up. After those, or `--despite-lost-rounds`, banks still refuse the round.
+`sealedsumd restore` and `recover` have no plan, so the authority does not learn what they give up.
+
+## Banks take the round back
+
+A bank now passes over a resume once a later one has gone on from a round that it gave up (`Notices.IsLost`). So all banks agree with the cluster again, however it was restored. A bank that is asked for a round which it holds for lost first reads the orders, since no manifest names the later resume until a round has published.
+
+The check against forks loses nothing: the later resume gives up every round of the cluster in between, so a bank still has one chain. The price is that `abandoned` can be withdrawn, by a second restore only. The refusals above stay for that reason.
+
+The script now passes, and `TestWhichRoundsSeveralRestoresLeaveLost` has five series of three restores. Neither has key holders or a model of differences.

@@ -232,7 +232,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [222](222-a-node-without-a-vote-believes-a-thief.md) | A node without a vote follows a revoked node, though it knows of one that has the revocation | mended |
 | [223](223-noise-in-a-mask.md) | One round's noise removed an attention mask | mended |
 | [224](224-two-processes-on-one-data-folder.md) | Second processes on the nodes' data folders replace the ledger | mended |
-| [225](225-a-newer-backup-after-a-resume.md) | Banks refuse the rounds that a second restore brings back | partly fixed |
+| [225](225-a-newer-backup-after-a-resume.md) | Banks refuse the rounds that a second restore brings back | fixed |
 | [226](226-two-lost-disks-in-the-workloads.md) | Workloads that lose two disks can fail by their timing | mended |
 | [227](227-one-ledger-with-two-origins.md) | A founder that is initialized again gives one ledger two origins, and the next full stop needs an operator | mended |
 | [228](228-small-moves-never-add-up.md) | Small moves never add up in a tensor that most banks keep exact | mended |
