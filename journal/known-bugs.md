@@ -89,13 +89,13 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [193](bugs/193-a-superseded-node-says-it-is-ready.md) | Two processes of one node void each other's acks | Open: no time |
 | K38 | A forged head stops the rounds even after the revocation | Limit: the fault model lets a compromised node stop the service |
 | K39 | A receipt that was never filed stops a round | Limit: as K38 |
-| [176](bugs/176-a-lost-manifest-stops-holders.md) | A lost last manifest stops a federation with key holders | A limit: it takes the loss of every copy, and a bank must not sign for a result that it has not checked |
+| [176](bugs/176-a-lost-manifest-stops-holders.md) | A lost last manifest stops a federation with key holders | A limit: it takes the loss of every copy, and a bank must not sign for a result that it has not checked. `TestRoundsWithKeyHoldersGoOnFromAManifestThatNobodyHas` is expected to fail |
 | [184](bugs/184-room-that-is-kept-stops-a-small-model.md) | One model fills the disks, and the others are refused | Open while the replica stays down, on disks that are too small for both models. They go on by themselves once it is back |
 | [110](bugs/110-planned-disks-fill-in-slow-rounds.md) | A replica that never says what it holds lets pieces fill the disks | Fixed: [420](bugs/420-a-cut-keeps-retired-pieces.md) |
 | K40 | With no third replica, pieces stay for the whole round | A limit: a sum with two signers is void once either is revoked, so its pieces must stay. `plan` allows for them, and smaller disks go on once a third node is back (`TestARoundThatHasFilledTwoDisksGoesOnOnceTheThirdNodeIsBack`) |
 | [160](bugs/160-a-newcomer-cannot-start.md) | A bank that joins after a new key cannot get the base | Limit: people must decide to hand the base over. Open with FedAdam, which cannot take it |
 | [47b](bugs/47-chosen-base.md) | After a restore with key holders, banks are at different rounds | Limit: a sum over different bases could expose a bank, so the round waits |
-| [235](bugs/235-a-resume-beside-a-running-cluster.md) | A real restore that was meant as a rehearsal stops the true cluster | A limit: the true cluster cannot tell that bank's result from one that it has lost, so it must stop. `restore --rehearse` is safe |
+| [235](bugs/235-a-resume-beside-a-running-cluster.md) | A real restore that was meant as a rehearsal stops the true cluster | A limit: the true cluster cannot tell that bank's result from one that it has lost, so it must stop. `restore --rehearse` is safe. `TestARoundOfARehearsalDoesNotStopTheTrueCluster` is expected to fail |
 | [293](bugs/293-a-lost-model-is-added-again.md) | A lost model's name is added again | Fixed if the restoring kit saw the model: `what-only-another-kit-knows.txtar`. Otherwise only banks know of it |
 | [139](bugs/139-a-bank-names-a-lost-result.md) | A bank lies about its base after a restore, and stops the round | Open: a node cannot tell which history to refuse |
 | [185](bugs/185-stricter-terms-hide-the-base.md) | Stricter terms hide the base from a bank | Limit: only the bank may consent to a weaker latest round. Earlier ones no longer stand in its way ([330](bugs/330-stricter-terms-block-the-replay.md)) |
@@ -106,9 +106,9 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [88](bugs/88-full-ledger.md) | With one of three nodes down, unretired rounds fill the ledger | Fixed: the oldest then retire on two disks |
 | [121](bugs/121-previous-log-fills-the-disk.md) | Logs that were set aside fill a voter's disk | A limit: such a log may be the only copy of confirmed writes, and no node can tell, so only an operator deletes it |
 | [190](bugs/190-one-site-ends-a-flare-job.md) | A silent site holds up Flower or FLARE for an hour | Fixed: `test_a_site_that_falls_silent_after_its_answer_holds_up_no_averages`, `test_a_wait_for_another_programs_save_says_so` |
-| [22](bugs/22-old-authority.md) | Only banks have the newest key after a restore | A limit if only banks know of the key, since they cannot tell which is newer. If the operator's kit saw it, the authority now refuses before the restore ([218](bugs/218-a-renewal-for-an-expelled-bank.md)) |
-| [99](bugs/99-banks-programs-after-a-restore.md) | A restore with moved nodes, old kits or as root strands programs | The guide has banks restart their programs. A fix that would spare them that was undone. By reading, the old founders (191) and root (196) concern only the commands of `sealedsumd` |
-| [210](bugs/210-waiting-for-signatures-that-no-node-has.md) | A round without signatures holds up drains and backups | Not changed: these waits follow the loss of every copy of a file, and keep a drain from taking what may be the last |
+| [22](bugs/22-old-authority.md) | Only banks have the newest key after a restore | A limit if only banks know of the key, since they cannot tell which is newer. If the operator's kit saw it, the authority now refuses before the restore ([218](bugs/218-a-renewal-for-an-expelled-bank.md)). `TestEveryBankTakesTheRoundsOfARestoredCluster` is expected to fail |
+| [99](bugs/99-banks-programs-after-a-restore.md) | A restore with moved nodes, old kits or as root strands programs | The guide has banks restart their programs. A fix that would spare them that was undone. By reading, the old founders (191) and root (196) concern only the commands of `sealedsumd`. `TestARunningBankFindsTheNodesThatItsKitHasGained` is expected to fail |
+| [210](bugs/210-waiting-for-signatures-that-no-node-has.md) | A round without signatures holds up drains and backups | Not changed: these waits follow the loss of every copy of a file, and keep a drain from taking what may be the last. `TestADeadNodeIsDrainedWhileARoundLacksSignatures` is expected to fail |
 | K41 | Punctual banks are left out under load | Fixed: [423](bugs/423-saturated-nodes-leave-banks-out.md) |
 | [277a](bugs/277-a-forged-deadline.md) | A node opens a round early, and punctual banks are refused | Partly fixed ([277](bugs/277-a-forged-deadline.md)): `TestARoundThatOpensBeforeItsCadenceClosesNoSooner`. Open if an honest node was away at an opening |
 | [305](bugs/305-a-repeated-recover-names-a-sound-node.md) | A repeated `recover` advises `--gone` for a sound node | Fixed: `a-power-cut-with-one-dead-node.txtar` |
@@ -130,7 +130,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K102 | The list of nodes ignores an order that was put back | Fixed ([479](bugs/479-a-drain-that-was-called-off.md)): `TestTheListOfNodesFollowsAnOrderThatIsPutBack` |
 | K52 | A restore leaves out a silent node without saying so | Fixed: the plan names it. `lost-orders.txtar` |
 | K53 | A slow refusal after a restore, a slow proxy, and an upload that starts again | Fixed ([475](bugs/475-a-refusal-is-called-silence.md)): `TestACallThatGivesUpBeginsWithTheNodesReason`. The proxy costs only time. An upload that was not all encrypted starts again, which ends as §Q5 says |
-| K54 | Wrong advice in two cases, and values that stay `stale` | Partly fixed ([495](bugs/495-a-corrupt-format-number.md)): `TestACorruptFormatNumberPointsToTheEarlierIndexes`. The advice for a note of an override, and the `stale` values, are open: no time |
+| K54 | Wrong advice in two cases, and values that stay `stale` | Partly fixed ([495](bugs/495-a-corrupt-format-number.md)): `TestACorruptFormatNumberPointsToTheEarlierIndexes`. The advice for a note of an override now names the disk, with no test. The `stale` values are open: no time |
 | K55 | The index of bugs disagrees with their files | Fixed for 161, 229, 254, 255 and 277. Not every limit has a test |
 | [282](bugs/282-a-bank-of-only-an-added-model.md) | A bank of only an added model is refused | Open: it needs a new kind of member, which was not built. Expected to fail: `TestABankOfOnlyAnAddedModelCanLearnOfIt` |
 | [7a](bugs/07-evidence-of-a-loss.md) | Most voters get old disks, and the ledger goes back | Open: no time |
@@ -189,6 +189,6 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K91 | A `publish` to two models did not end | Open: no time |
 | K92 | The voters' simulation acknowledges fewer writes | Open: no time |
 | K93 | Distant receipts, short key ids and old TLS sessions | Open: no time |
-| K94 | Small leads of the tools and clients | Partly fixed ([494](bugs/494-two-faults-of-the-go-client.md)): `TestAnInterruptedCallHasACodeWhereverItWas`. The leads of the operator's tools are open: no time |
+| K94 | Small leads of the tools and clients | Partly fixed ([494](bugs/494-two-faults-of-the-go-client.md)): `TestAnInterruptedCallHasACodeWhereverItWas`. The advice for a surviving `ledger/` and for a retired authority's file is corrected. A bank that is dealt before a key is published was not looked into |
 | K95 | Faults that were never run | Open: no time |
 | K96 | What was never checked from outside | Open: no time |

@@ -15,6 +15,7 @@ func TestResume(t *testing.T) {
 func TestEveryBankTakesTheRoundsOfARestoredCluster(t *testing.T) {
 	t.Parallel()
 	for bug, refusal := range map[string]string{
+		"22":  `the authority must copy`,
 		"220": `node-1.*revoked|revoked.*node-1`,
 	} {
 		t.Run(bug, func(t *testing.T) {
