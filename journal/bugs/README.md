@@ -535,3 +535,6 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [535](535-autocast-rounds-the-mean.md) | Under autocast, one row can move a private step by many times the clipping norm | fixed |
 | [536](536-a-wrong-clock-and-the-turns.md) | With one wrong clock, two nodes get their turn together, and one is called fit | fixed |
 | [537](537-a-hangup-leaves-folders.md) | `bench` leaves its folders if its terminal closes | fixed |
+| [541](541-accumulated-batches.md) | Gradient accumulation is charged a fifth of its cost | fixed |
+| [542](542-a-ranks-own-head.md) | A restart overwrites each rank's own private tensor with the first rank's | fixed |
+| [543](543-removed-scores-stop-training.md) | Removing the model of the scores ends the training | fixed |

@@ -95,6 +95,12 @@ class Ranks:
     def tell(self, message: Any) -> None:
         self._send(False, message)
 
+    def gather(self, own: Any) -> list[Any]:
+        """Returns what each rank has given. All must call it at the same point of a meeting."""
+        gathered = [None] * len(self._ranks)
+        dist.all_gather_object(gathered, own, self._group)
+        return gathered
+
     def _send(self, is_last: bool, message: Any) -> None:
         _messages[self._ranks] += 1
         self._store.set(self._counter, str(_messages[self._ranks]))

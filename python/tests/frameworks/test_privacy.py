@@ -385,3 +385,12 @@ def test_an_old_copy_of_the_whole_state_folder_refunds_nothing(bank: sealedsum.B
     for file, content in old.items():
         file.write_bytes(content)
     assert budget.spent > 0
+
+
+def test_several_batches_are_not_accumulated_into_one_step(bank: sealedsum.Bank) -> None:
+    budget, (model, optimizer, loader) = Budget.create(bank, epsilon=9, delta=DELTA), make_private()
+    batches = budget.batches(loader, optimizer)
+    optimizer.signal_skip_step()
+    step(model, optimizer, *next(batches))
+    with pytest.raises(sealedsum.BadRequest, match="no batch that was paid for"):
+        step(model, optimizer, *next(batches))

@@ -111,6 +111,15 @@ def adds_fedprox_to_shards(rank: int, kit: Path) -> None:
     assert (loss.item(), model.base.grad.full_tensor().tolist()) == (8 + 4, [1 + 1] * 4)
 
 
+def trains_a_head_of_its_own(rank: int, kit: Path) -> None:
+    model = Sum()
+    fully_shard(model, ignored_params={model.head})
+    (shared := SharedBase(Bank(kit), model, shared="base")).save()
+    model.head.data += rank
+    with pytest.raises(BadUpdate, match="differs between the ranks"):
+        shared.save()
+
+
 def pays_once(rank: int, kit: Path) -> None:
     """Bug 404. Opacus takes seconds to import, which the other programs' ranks are spared."""
     from opacus import PrivacyEngine
@@ -145,6 +154,7 @@ def pays_once(rank: int, kit: Path) -> None:
         misuses,
         lacks_the_first_rank,
         adds_fedprox_to_shards,
+        trains_a_head_of_its_own,
         pays_once,
     ],
 )

@@ -10,7 +10,7 @@ from sklearn.metrics import average_precision_score, roc_auc_score
 import sealedsum
 from example_apps import load
 from sealedsum.torch import SharedBase, shared_tensors
-from support import PATIENCE_S, command
+from support import PATIENCE_S, command, eventually
 
 ROUNDS = 3
 
@@ -113,3 +113,12 @@ def test_a_bank_that_misses_a_round_keeps_nobody_waiting_for_its_scores() -> Non
         scoring = sealedsum.Scoring(scores, lambda: ([0, 1], [0.1, 0.9]))
         SharedBase(late, torch.nn.ParameterDict(base)).run(train_slowly, scoring=scoring, until_round=1)
         assert (scores._last_receipt(), scoring.history) == (1, {})
+
+
+def test_training_goes_on_if_the_model_of_the_scores_is_removed() -> None:
+    with sealedsum.local_cluster({"base": torch.zeros(4)}, banks=1) as cluster:
+        cluster.add_model("scores", sealedsum.Scoring.layout())
+        scoring = sealedsum.Scoring(cluster.banks("scores")[0], lambda: ([0, 1], [0.1, 0.9]))
+        scoring.prepare()
+        command("model", "remove", "--kit", cluster.operator_kit, "scores", "--yes")
+        eventually(lambda: scoring.score(1, "default") is None)

@@ -1,0 +1,15 @@
+# Bug 542: A restart overwrites each rank's own private tensor with the first rank's
+
+Status: fixed.
+
+**Found by** an independent tester of the training connectors.
+
+**How it showed.** Under FSDP2 with `ignored_params`, two ranks had trained a table to 0.25 and 0.5. After a restart both had 0.25.
+
+**The cause.** Every tensor that is not sharded was taken to be the same on all ranks.
+
+**The fix.** In a sharded model, the ranks compare hashes of their other trained parameters before each save or update, and refuse by name if those differ. Parameters that `DistributedDataParallel` is told to ignore are not compared.
+
+**The test** is `trains_a_head_of_its_own`.
+
+**What it cost.** One more collective call. Such a model must shard the table.
