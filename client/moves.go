@@ -210,7 +210,9 @@ func (v *moves) checkMoves(key shapedKey) error {
 			return err
 		})
 	})
-	v.rows.Dispute(guesses.Disputed()...)
+	for _, equal := range guesses.Disputed() {
+		v.rows.Dispute(equal...)
+	}
 	return cmp.Or(err, badUpdate(v.measure.Check(key.Plan().Bound)))
 }
 

@@ -60,8 +60,8 @@ func (g *Guesses) digestOf(values []float32, place int) (sum uint64) {
 }
 
 // Disputed names the tensors of which the weights have shown the guess to be wrong.
-// Of those that began equal, only the largest group that still is stays tied.
-func (g *Guesses) Disputed() (names []string) {
+// Of those that began equal, that is all but the largest group that still is. Equal tensors are named together.
+func (g *Guesses) Disputed() (groups [][]string) {
 	sizes, largest := map[tie]int{}, map[string]tie{}
 	for _, s := range g.spans {
 		own := g.tensors[s.name].tie()
@@ -72,13 +72,18 @@ func (g *Guesses) Disputed() (names []string) {
 			largest[own.leader] = own
 		}
 	}
+	places := map[tie]int{}
 	for _, s := range g.spans {
 		t := g.tensors[s.name]
-		if t.hasNegative.Load() || t.leader != "" && t.tie() != largest[t.leader] {
-			names = append(names, s.name)
+		if !t.hasNegative.Load() && t.tie() == largest[t.leader] {
+			continue
 		}
+		if _, isKnown := places[t.tie()]; !isKnown || t.leader == "" {
+			places[t.tie()], groups = len(groups), append(groups, nil)
+		}
+		groups[places[t.tie()]] = append(groups[places[t.tie()]], s.name)
 	}
-	return names
+	return groups
 }
 
 // tie is the same for tensors that began equal, and still are.

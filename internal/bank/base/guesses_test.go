@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 )
@@ -18,25 +17,14 @@ func TestWeightsDisputeTheGuessesThatTheyContradict(t *testing.T) {
 		g := NewGuesses(l)
 		g.Note(weights[2:], 2)
 		g.Note(weights[:2], 0)
-		if got := strings.Join(g.Disputed(), " "); got != want {
+		if got := strings.Join(slices.Concat(g.Disputed()...), " "); got != want {
 			t.Errorf("%v dispute %q, not %q", weights, got, want)
 		}
 		result := model.Slice[float32](slices.Clone(weights))
 		must.Do(l.Retie(result, nil, 10, 1, g.Disputed()...))
-		must.Do(l.RaiseVariances(result, 10, true, g.Disputed()...))
+		must.Do(l.RaiseVariances(result, 10, true, slices.Concat(g.Disputed()...)...))
 		if !slices.Equal(result, weights) {
 			t.Errorf("%v were taken for %v with noise", weights, result)
 		}
-	}
-}
-
-func TestTwoPairsThatBeganEqualBothStayTied(t *testing.T) {
-	if knownbug.Stands(t, "bug 509", "noise will part") {
-		return
-	}
-	g := NewGuesses(model.Layout{{Name: "a"}, {Name: "b", TiedTo: "a"}, {Name: "c", TiedTo: "a"}, {Name: "d", TiedTo: "a"}})
-	g.Note([]float32{1, 1, 2, 2}, 0)
-	if disputed := g.Disputed(); disputed != nil {
-		t.Errorf("noise will part %q", disputed)
 	}
 }

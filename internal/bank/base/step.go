@@ -3,6 +3,7 @@ package base
 // This file is the arithmetic by which a base moves. It must give the same bits on every processor.
 
 import (
+	"slices"
 	"sort"
 
 	"github.com/sealedsum/sealedsum/internal/bank/narrow"
@@ -92,10 +93,11 @@ func stopAtZero(steps, variances []float32) {
 }
 
 // Finish comes after every cell's step. It makes tied tensors equal again, since each has had noise of its own.
-// It changes no tensor that a bank has disputed.
-func (s *Stepper) Finish(disputed ...string) error {
+// A tensor that a bank has disputed is not raised, and stays tied only to the others of its group.
+func (s *Stepper) Finish(disputed ...[]string) error {
 	p := s.plan
-	if err := s.layout.RaiseVariances(s.to, p.ErrorBound, p.HalfError, disputed...); err != nil || !p.HalfError {
+	err := s.layout.RaiseVariances(s.to, p.ErrorBound, p.HalfError, slices.Concat(disputed...)...)
+	if err != nil || !p.HalfError {
 		return err
 	}
 	gain := 1.0

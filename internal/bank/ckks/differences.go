@@ -10,7 +10,6 @@ import (
 	"sync"
 
 	"github.com/sealedsum/sealedsum/internal/bank/narrow"
-	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 )
 
@@ -18,31 +17,6 @@ var (
 	errDifferences  = errors.New("this key is for differences from a base, and not for whole weights")
 	errWholeWeights = errors.New("this key is not for differences from a base")
 )
-
-// Rows says where a model's rows and blocks are. For one update or one sum, it also has the disputed tensors:
-// those that are taken for a variance or a tied copy, and that a bank's weights show to be none.
-type Rows struct {
-	*model.Rows
-	disputed sync.Map
-}
-
-// NewRows returns the rows of a layout.
-func NewRows(l model.Layout) *Rows { return &Rows{Rows: model.NewRows(l)} }
-
-// Dispute comes before an update is encrypted.
-func (r *Rows) Dispute(tensors ...string) {
-	for _, name := range tensors {
-		r.disputed.Store(name, true)
-	}
-}
-
-// Disputed returns what any bank has disputed, once a sum has been decrypted.
-func (r *Rows) Disputed() (tensors []string) {
-	for name := range r.disputed.Range {
-		tensors = append(tensors, name.(string))
-	}
-	return tensors
-}
 
 // MoveError is the largest move of one ciphertext, which is beyond the step bound or is not a number.
 type MoveError struct {
@@ -153,7 +127,7 @@ func (d *Decryptor) DecryptSteps(steps []float32, index int, rows *Rows, shrunk 
 	}
 	values := w.values[:len(steps)]
 	flags := flagged{p, rows, d.round.number, index * p.ValuesPerCiphertext, base}
-	flags.obey(w.values[p.ValuesPerCiphertext:], values, d.noise)
+	flags.obey(w.values[p.ValuesPerCiphertext:], values, d.noise, d.unit)
 	if bound := float32(p.Bound); !areWithin(values, bound) {
 		for i, v := range values {
 			values[i] = max(-bound, min(v, bound))

@@ -286,7 +286,7 @@ func TestOneBankCanDisputeATensor(t *testing.T) {
 		}
 		return make([]float32, p.Parameters)
 	})
-	if got := m.rows.Disputed(); !slices.Equal(got, []string{"b.var"}) {
+	if got := slices.Concat(m.rows.Disputed()...); !slices.Equal(got, []string{"b.var"}) {
 		t.Errorf("the sum disputes %q", got)
 	}
 }
@@ -328,11 +328,14 @@ func TestNoDisputeIsMissedAtEightBits(t *testing.T) {
 	m.play(t, func(bank int, p plan.Plan) []float32 {
 		m.rows = NewRows(l)
 		if bank == 0 {
-			m.rows.Dispute(m.rows.Sensitive(0, p.Parameters)...)
+			for pair := range slices.Chunk(m.rows.Sensitive(0, p.Parameters), 2) {
+				m.rows.Dispute(pair...)
+			}
 		}
 		return make([]float32, p.Parameters)
 	})
-	if got := len(m.rows.Disputed()); got != len(l) {
-		t.Errorf("the sum has %d of %d disputes", got, len(l))
+	got := m.rows.Disputed()
+	if len(got) != len(l)/2 || slices.ContainsFunc(got, func(group []string) bool { return len(group) != 2 }) {
+		t.Errorf("the sum has %d disputes in %d groups, not %d in pairs", len(slices.Concat(got...)), len(got), len(l))
 	}
 }

@@ -54,8 +54,8 @@ func (l Layout) RemoveImpossibleNoise(averages Vector[float32], errorBound float
 			}
 		}
 	}
-	for name, starts := range l.ties() {
-		leader, _ := l.find(name)
+	for tie, starts := range l.ties() {
+		leader, _ := l.find(tie.leader)
 		if err := equalizeTied(averages, starts, leader.Parameters(), errorBound); err != nil {
 			return err
 		}
@@ -78,14 +78,14 @@ func (l Layout) RaiseVariances(averages Vector[float32], errorBound float64, has
 
 // Retie is the part that is about ties, for weights that have taken a step of gain times an average move.
 // A pair that is still tied gets one momentum too, so that no noise gathers there. The momentum may be nil.
-// It passes over the disputed tensors, which some bank does not have tied.
-func (l Layout) Retie(weights, momentum Vector[float32], errorBound, gain float64, disputed ...string) error {
+// A disputed tensor stays tied only to those that are named together with it.
+func (l Layout) Retie(weights, momentum Vector[float32], errorBound, gain float64, disputed ...[]string) error {
 	equalize := makeEqual(0x1p-23) // The error bound is that of a move, and leaves out the rounding of its weight.
-	for name, starts := range l.ties(disputed...) {
+	for tie, starts := range l.ties(disputed...) {
 		if len(starts) < 2 {
 			continue
 		}
-		leader, _ := l.find(name)
+		leader, _ := l.find(tie.leader)
 		isTied, err := adjust(weights, starts, leader.Parameters(), gain*errorBound, equalize)
 		if isTied && momentum != nil {
 			_, err = adjust(momentum, starts, leader.Parameters(), errorBound, equalize)
@@ -125,19 +125,29 @@ func adjust(v Vector[float32], starts []int, length int, most float64, change ch
 	return true, nil
 }
 
-// ties returns the positions of each group of tied tensors, by the name of its first.
-// A tensor is in one group at most, so it moves only once.
-func (l Layout) ties(disputed ...string) map[string][]int {
-	starts, groups := l.starts(), map[string][]int{}
-	for first, t := range l.Placed() {
-		if leader, _ := l.find(t.TiedTo); t.TiedTo != "" && leader.canLead(t) && !slices.Contains(disputed, t.Name) {
-			groups[leader.Name] = append(groups[leader.Name], first)
+// tie names the first of some tensors that began equal, and which disputed group they are in, counted from 1.
+type tie struct {
+	leader string
+	group  int
+}
+
+// ties returns the positions of each group of tied tensors. A tensor is in one group at most, so it moves only once.
+func (l Layout) ties(disputed ...[]string) map[tie][]int {
+	starts, groups, groupOf, isLeader := l.starts(), map[tie][]int{}, map[string]int{}, map[string]bool{}
+	for i, names := range disputed {
+		for _, name := range names {
+			groupOf[name] = i + 1
 		}
 	}
-	for name, others := range groups {
-		if !slices.Contains(disputed, name) {
-			groups[name] = append(others, starts[name])
+	for first, t := range l.Placed() {
+		if leader, _ := l.find(t.TiedTo); t.TiedTo != "" && leader.canLead(t) {
+			own := tie{leader.Name, groupOf[t.Name]}
+			groups[own], isLeader[leader.Name] = append(groups[own], first), true
 		}
+	}
+	for name := range isLeader {
+		own := tie{name, groupOf[name]}
+		groups[own] = append(groups[own], starts[name])
 	}
 	return groups
 }

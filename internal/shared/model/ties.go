@@ -17,8 +17,8 @@ func (l Layout) TiesIn(v Source[float32]) (map[string]string, error) {
 	for first, t := range l.Placed() {
 		names[first] = t.Name
 	}
-	for name, starts := range groups {
-		leader, _ := l.find(name)
+	for tie, starts := range groups {
+		leader, _ := l.find(tie.leader)
 		parts, err := equalParts(v, starts, leader.Parameters())
 		if err != nil {
 			return nil, err
