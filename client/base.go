@@ -264,8 +264,8 @@ func (c *catchUp) stepUnlessSpoiled(
 			}
 			return ofSum
 		}
-		bytes, err := c.receive(ctx, p, key, receive.Places{Decrypt: decrypt})
-		c.downloaded += bytes
+		got, err := c.receive(ctx, p, key, receive.Places{Decrypt: decrypt})
+		c.downloaded += got.bytes
 		if isWrong.Load() {
 			return ckks.ErrWrongSum
 		}

@@ -174,19 +174,20 @@ func TestARoundOfOnlyNewcomersHasOneResult(t *testing.T) {
 	withNewcomers(t, 0, func(w *training, outer *nesterov) {
 		w.sendFrom(w.base, 2, 3, 4)
 		w.sendFrom(initialWeights(), 2, 5)
-		w.expectAll(2, outer.step(w.base, widened(trained(w.base, 0, 2))), 3, 4, 5, 0, 1)
+		w.expectAll(2, outer.step(w.base, widened(trained(w.base, 0, 2))), 0, 3, 4, 5, 1)
 	})
 }
 
 func TestARoundOfOnlyNewcomersCannotUndoTraining(t *testing.T) {
-	if knownbug.Stands(t, "the rest of bug 324", `promise 6: value \d+ of round 2`) {
-		return
-	}
 	withNewcomers(t, 0, func(w *training, outer *nesterov) {
 		w.sendFrom(initialWeights(), 2, 3, 4, 5)
 		w.manifest(2)
-		_ = w.fetch(3, 2) // It may refuse, or give the nodes its base.
+		w.expectRefusal(oneBase, "an unconfirmed file", w.fetch(3, 2), client.ErrUnavailable, "an older bank")
 		w.expectAll(2, outer.step(w.base, widened(trained(w.base, 0, 2))), 0)
+		w.joins(1)
+		w.expectRefusal(oneBase, "a wrong file", w.fetch(3, 2), client.ErrUnavailable, "hand it over")
+		must.Do(w.giveBaseTo(3, w.base))
+		w.expectAll(3, outer.step(w.base, w.sendAll(3, 0, 1, 3)), 3, 0, 1, 4)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
 )
 
 // Bug 509. The third pair is parted by one bank, and by less than the noise.
@@ -36,6 +37,42 @@ func TestTwoPairsThatBeganEqualBothStayTied(t *testing.T) {
 			if isTied := slices.Equal(got[2*pair], got[2*pair+1]); isTied != want {
 				w.Errorf("pair %d is tied: %t", pair, isTied)
 			}
+		}
+	})
+}
+
+// Bug 326. Only the lightest bank has a negative value, and a bank that sent nothing must get the same bits.
+func TestWholeWeightsThatAnyBankHasNegativeAreNotRaised(t *testing.T) {
+	for _, profile := range []plan.Profile{plan.Compact, plan.Standard} {
+		t.Run(string(profile), func(t *testing.T) { playNegativeVariance(t, profile) })
+	}
+}
+
+func playNegativeVariance(t *testing.T, profile plan.Profile) {
+	const each = 3000
+	spec := specOf(3, 4, 0)
+	spec.Federation.Profile = profile
+	spec.Federation.Model = model.Layout{{Name: "raw_variance", Shape: []int{each}}, {Name: "var", Shape: []int{each}}}
+	inMemory(t, spec, func(in *world) {
+		w := &training{world: in}
+		for n := uint64(1); n <= 3; n++ { // Later rounds come as low bits.
+			for bank := range 3 {
+				weights := make([]float32, 2*each)
+				if bank == 0 && n != 2 {
+					weights[7] = -1e-15
+				}
+				must.Do(w.send(n, bank, weights))
+			}
+			got := must.Get(w.bank(0).Fetch(w.Context(), n, wait)).Values
+			if isRaised := slices.Min(got[:each]) >= 0; isRaised != (n == 2) || slices.Min(got[each:]) < 0 {
+				w.Errorf("%s, round %d: the least are %g and %g", profile, n, slices.Min(got[:each]), slices.Min(got[each:]))
+			}
+			for bank := 1; bank < 4; bank++ {
+				if !slices.Equal(must.Get(w.bank(bank).Fetch(w.Context(), n, wait)).Values, got) {
+					w.Errorf("promise 4: bank %d has other values in round %d", bank, n)
+				}
+			}
+			w.after = n
 		}
 	})
 }

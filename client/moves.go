@@ -166,18 +166,7 @@ func (b *Bank) checkMayBeLate(ctx context.Context, key *ckks.Key, from history.O
 		return refusal.New(refusal.Stale, "the update was trained from round %d, and round %d has published; "+
 			"fetch the latest round, and train from that", from.Base, latest)
 	}
-	for latest > from.Base {
-		m, err := b.cluster.Manifest(ctx, latest, record.Short, 0)
-		if err != nil {
-			return err
-		}
-		if _, isIn := m.Entry(b.cluster.Bank()); isIn {
-			return refusal.New(refusal.Stale, "the update was trained from round %d, and round %d already has a move of "+
-				"this bank's; fetch the latest round, and train from that", from.Base, latest)
-		}
-		latest = m.Previous
-	}
-	return nil
+	return b.checkIsInNoRoundSince(ctx, from.Base, latest)
 }
 
 func (v *moves) withRoom(count int, use func([]float32) error) error {

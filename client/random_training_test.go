@@ -214,7 +214,18 @@ func (w *randomTraining) startApart() {
 
 // restore loses two rounds, and their banks go on from the second.
 func (w *randomTraining) restore() {
-	backup, banks := w.TempDir(), w.someBanks()
+	banks := w.someBanks()
+	w.goingBackToNow(func() {
+		w.playRound(banks...)
+		w.playRound(banks...)
+	})
+	w.resumeAt(round.Number(w.after + 10))
+	w.playRound(banks...)
+}
+
+// goingBackToNow gives the nodes their present disks again, once something has happened.
+func (w *training) goingBackToNow(lost func()) {
+	backup := w.TempDir()
 	time.Sleep(5 * time.Second)
 	for i := range w.genesis.Nodes {
 		node := nodeName(i)
@@ -222,13 +233,8 @@ func (w *randomTraining) restore() {
 		must.Do(os.CopyFS(filepath.Join(backup, node), os.DirFS(w.diskOf(node))))
 		w.start(node)
 	}
-	w.goingBackTo(func() {
-		w.playRound(banks...)
-		w.playRound(banks...)
-	}, func(node string) {
+	w.goingBackTo(lost, func(node string) {
 		must.Do(os.RemoveAll(w.diskOf(node)))
 		must.Do(os.Rename(filepath.Join(backup, node), w.diskOf(node)))
 	})
-	w.resumeAt(round.Number(w.after + 10))
-	w.playRound(banks...)
 }

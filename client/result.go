@@ -51,10 +51,11 @@ func (b *Bank) download(ctx context.Context, p *remote.Publication, key *ckks.Ke
 		return nil, err
 	}
 	a.vector = vector
-	a.Bytes, err = b.receive(ctx, p, key, receive.Places{Sink: vector, Totals: a.Totals, Settle: &a.settle})
+	got, err := b.receive(ctx, p, key, receive.Places{Sink: vector, Totals: a.Totals, Settle: &a.settle})
+	a.Bytes = got.bytes
 	if err == nil && !plan.Summed {
 		a.Source = vector
-		err = b.withOwnTies(m.Round).RemoveImpossibleNoise(vector, plan.ErrorBound, plan.HalfError)
+		err = b.withOwnTies(m.Round).RemoveImpossibleNoise(vector, plan.ErrorBound, plan.HalfError, got.flags...)
 	}
 	if err != nil {
 		_ = a.Close()
@@ -63,9 +64,14 @@ func (b *Bank) download(ctx context.Context, p *remote.Publication, key *ckks.Ke
 	return a, nil
 }
 
-// receive decrypts a round into some places, and returns the size of the download.
-// If it fails, nobody may see what is in them.
-func (b *Bank) receive(ctx context.Context, p *remote.Publication, key *ckks.Key, to receive.Places) (int64, error) {
+// received has the size of a download, and the flags that any bank has raised beside its whole weights.
+type received struct {
+	bytes int64
+	flags []int
+}
+
+// receive decrypts a round into some places. If it fails, nobody may see what is in them.
+func (b *Bank) receive(ctx context.Context, p *remote.Publication, key *ckks.Key, to receive.Places) (received, error) {
 	m := p.Manifest
 	to.Shelf = receive.ShelfFolder(string(b.state))
 	if !b.choices.get().WholeDownloads {
@@ -77,9 +83,12 @@ func (b *Bank) receive(ctx context.Context, p *remote.Publication, key *ckks.Key
 	stopMending()
 	undecryptable := receiver.Finish(err == nil)
 	if err != nil {
-		return 0, b.complain(ctx, m.Round, record.Forged, err)
+		return received{}, b.complain(ctx, m.Round, record.Forged, err)
 	}
-	return receiver.counter.total, b.complain(ctx, m.Round, record.Undecryptable, undecryptable)
+	if undecryptable != nil {
+		return received{bytes: receiver.counter.total}, b.complain(ctx, m.Round, record.Undecryptable, undecryptable)
+	}
+	return received{receiver.counter.total, receiver.RaisedFlags()}, nil
 }
 
 // countingReceiver reports the progress of a download, which grows if the low bits are not enough.

@@ -116,7 +116,7 @@ func (b *Bank) giveSnapshot(ctx context.Context, m *record.Manifest) {
 	if !isPinned { // Newcomers wait for it, and few banks have signed it, so any bank that has it gives it.
 		place, turn = 0, 0
 	}
-	s := b.bases().WithTag(attested.Is)
+	s := b.attestedState(m)
 	defer s.Close()
 	if place < 0 || turn >= banksThatAsk || s == nil {
 		return

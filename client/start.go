@@ -28,7 +28,12 @@ func (b *Bank) startTag(ctx context.Context, key *ckks.Key, n round.Number, from
 	}
 	for earlier := round.Number(1); earlier < n && uint64(earlier) <= from.Lag; earlier++ {
 		first, err := b.cluster.Manifest(ctx, earlier, record.Short, 0)
-		if refusal.Is(err, refusal.Abandoned) {
+		if refusal.Is(err, refusal.Abandoned) { // A restore may have skipped very many.
+			next, err := b.cluster.FirstNotGivenUp(ctx, earlier+1)
+			if err != nil {
+				return round.Hash{}, err
+			}
+			earlier = next - 1
 			continue
 		}
 		if refusal.Is(err, refusal.NotPublished) {

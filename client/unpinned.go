@@ -63,7 +63,7 @@ func (c *catchUp) attestedStartOf(
 		return nil, refusal.New(refusal.WrongKey, "this bank was handed round %d, and too few banks in round %d had "+
 			"verified that; have another bank hand it round %[2]d too, for 'sealedsum base'", m.Previous, m.Round)
 	}
-	s, err := c.bases().WithTag(attested.Is), error(nil)
+	s, err := c.attestedState(m), error(nil)
 	if s == nil {
 		s, err = c.downloadState(ctx, key.Key, func(k *remote.KeptBase) bool { return attested.Is(k.Pin.Tag()) })
 	}
@@ -87,6 +87,18 @@ func (c *catchUp) attestedStartOf(
 		return nil, err
 	}
 	return s, nil
+}
+
+// attestedState returns the bank's own copy of the base that a round attests, or nil. If only newcomers signed that,
+// a handed copy will not do. Their file then counts only once an older bank has given the nodes the same.
+func (b *Bank) attestedState(m *record.Manifest) *base.State {
+	attested, _ := m.Attested()
+	s := b.bases().WithTag(attested.Is)
+	if s != nil && s.IsHanded && attested.Tag == record.AsHanded(attested.Tag) {
+		_ = s.Close()
+		return nil
+	}
+	return s
 }
 
 func refuseDifferentStarts(m *record.Manifest) error {

@@ -90,7 +90,7 @@ func readIndex(file *os.File) (x *snapshot.Index, tag round.Hash, err error) {
 	return x, tag, err
 }
 
-// WithTag returns a state that has such a tag, or nil.
+// WithTag returns a state that has such a tag, or nil. A handed one comes after any other of its round.
 func (st Store) WithTag(isWanted func(round.Hash) bool) *State {
 	for _, name := range st.List() {
 		s := st.Open(name)

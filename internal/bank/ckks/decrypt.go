@@ -3,6 +3,7 @@ package ckks
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/tuneinsight/lattigo/v6/ring"
 
@@ -34,6 +35,8 @@ type Decryptor struct {
 	slack   float64   // compact: how far from zero a check slot may be
 	secret  ring.Poly // compact: the gain times the sum of the uploads' keys, transformed
 	markers []float64 // standard: the weighted average, for each ciphertext
+
+	flags atomic.Pointer[[]int] // whole weights: those that are raised
 
 	// Only differences use these.
 	narrowKey   *narrow.Factors // the sum of the uploads' keys
@@ -96,7 +99,10 @@ func (d *Decryptor) Decrypt(dst []float32, index int, shrunk []byte) error {
 	if d.round.key.plan.Summed {
 		return errSummed
 	}
-	return d.decrypt(index, len(dst), shrunk, func(averages []float64) { d.round.key.clamp(dst, averages) })
+	return d.decrypt(index, len(dst), shrunk, func(averages []float64) {
+		d.round.key.clamp(dst, averages)
+		d.readFlags(d.round.key.spareOf(averages, len(dst)))
+	})
 }
 
 // clamp brings averages within the bound. The true ones are, so that only reduces the

@@ -34,11 +34,12 @@ func (d *Decryptor) Restore(shrunk []byte, values []float32, index int, low []by
 	keyPart, bodyBits := d.keyPart(w, index), k.plan.Residue.BodyBits
 	perValue := math.Ldexp(1/d.turn, bodyBits+plan.GuardBits)
 	wide.Widen(w.values, values)
-	clear(w.values[len(values):]) // The padding and the check slots are zero.
+	clear(w.values[len(values):]) // The padding and the check slots are zero, and any flags are small.
 	wide.Complete(w.body, keyPart, w.values, perValue, lowBits, bodyBits)
 	k.params.PackShrunkBody(shrunk, w.body)
 	err := d.decodeCompact(w, keyPart)
 	k.clamp(values, w.values)
+	d.readFlags(k.spareOf(w.values, len(values)))
 	return err
 }
 

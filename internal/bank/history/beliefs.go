@@ -56,7 +56,7 @@ func (d Dir) OriginOf(n round.Number, values round.Hash, from Origin) (Origin, e
 func (d Dir) BelievedLatest(n round.Number, from Origin) (round.Number, error) {
 	fetched, err := d.highestRound(resultsDir)
 	latest := min(from.Base, max(n, 1)-1)
-	latest = min(latest+round.Number(min(from.Lag, keptRounds)), max(n, 1)-1) // older notes are gone
+	latest += min(round.Number(from.Lag), max(n, 1)-1-latest)
 	countsAfter := map[string]round.Number{abandonedDir: fetched}
 	if from.Base != NoBase {
 		// The caller cannot have trained from a round that it never fetched, whatever it says.

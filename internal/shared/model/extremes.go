@@ -15,10 +15,10 @@ type Extremes struct {
 	// worst is the first value that is not finite, or else the first of the largest magnitude.
 	worst     float32
 	worstAt   int
-	variances []runningVariance
+	variances []variance
 }
 
-type runningVariance struct {
+type variance struct {
 	name       string
 	first, end int
 	least      float32
@@ -28,8 +28,8 @@ type runningVariance struct {
 func (l Layout) NewExtremes() *Extremes {
 	e := &Extremes{layout: l}
 	for first, t := range l.Placed() {
-		if isRunningVariance(t.Name) {
-			e.variances = append(e.variances, runningVariance{name: t.Name, first: first, end: first + t.Parameters()})
+		if mayBeVariance(t.Name) {
+			e.variances = append(e.variances, variance{name: t.Name, first: first, end: first + t.Parameters()})
 		}
 	}
 	return e
@@ -111,11 +111,22 @@ func (e *Extremes) Check(bound float64) error {
 		t.Name, e.worst, index, bound, advice)
 }
 
+// NegativeVariances returns those of the tensors that a fetch could raise which have a negative value.
+// It numbers all such tensors in their order, from 0.
+func (e *Extremes) NegativeVariances() (numbers []int) {
+	for i, v := range e.variances {
+		if v.least < 0 {
+			numbers = append(numbers, i)
+		}
+	}
+	return numbers
+}
+
 // CheckRunningVariances refuses one that is further below 0 than noise could have put it. If every bank checks
 // that, raising their average to 0 leaves it within errorBound.
 func (e *Extremes) CheckRunningVariances(errorBound float64) error {
 	for _, v := range e.variances {
-		if float64(v.least) < -errorBound {
+		if float64(v.least) < -errorBound && isRunningVariance(v.name) {
 			return fmt.Errorf("tensor %q has %v and is named like a running variance, which this model's plan is too "+
 				"coarse to let be negative. Have 'sealedsum model reshape' plan it again, or %s",
 				v.name, v.least, keepLocal)

@@ -40,18 +40,24 @@ func isJoinedVariance(name string) bool {
 		!joinedLogarithmName.MatchString(name)
 }
 
+func mayBeVariance(name string) bool {
+	return isRunningVariance(name) || isPlainVariance(name) || isJoinedVariance(name)
+}
+
 // RemoveImpossibleNoise makes variances no less than 0, and tied weights equal. It moves no value by more than
 // errorBound: a tensor that is further off is no variance, or no longer tied, and stays as it is.
 // Unless the plan has room for that move, it raises only what [Extremes.CheckRunningVariances] has checked.
-func (l Layout) RemoveImpossibleNoise(averages Vector[float32], errorBound float64, hasRoom bool) error {
-	if err := l.RaiseVariances(averages, errorBound, hasRoom); err != nil || !hasRoom {
-		return err
+// It passes over what any bank has among its [Extremes.NegativeVariances].
+func (l Layout) RemoveImpossibleNoise(averages Vector[float32], errorBound float64, hasRoom bool, signed ...int) error {
+	if !hasRoom {
+		return l.RaiseVariances(averages, errorBound, false)
 	}
-	for first, t := range l.Placed() {
-		if isJoinedVariance(t.Name) {
-			if _, err := adjust(averages, []int{first}, t.Parameters(), errorBound, raiseToZero); err != nil {
-				return err
-			}
+	for i, v := range l.NewExtremes().variances {
+		if slices.Contains(signed, i) {
+			continue
+		}
+		if _, err := adjust(averages, []int{v.first}, v.end-v.first, errorBound, raiseToZero); err != nil {
+			return err
 		}
 	}
 	for tie, starts := range l.ties() {
@@ -63,7 +69,7 @@ func (l Layout) RemoveImpossibleNoise(averages Vector[float32], errorBound float
 	return nil
 }
 
-// RaiseVariances is the part of [Layout.RemoveImpossibleNoise] that is about variances.
+// RaiseVariances is the part of [Layout.RemoveImpossibleNoise] that is about variances, for a model of differences.
 // It passes over the disputed tensors, in which some bank has a negative value.
 func (l Layout) RaiseVariances(averages Vector[float32], errorBound float64, hasRoom bool, disputed ...string) error {
 	for first, t := range l.Placed() {

@@ -70,23 +70,27 @@ func (m *Manifest) leading() (first SignedBase, lead int) {
 	return first, lead
 }
 
-// Pinned returns the tag that more than half of the banks signed, unless most of those that verified theirs did not.
-// Half will do, if at least two of them verified theirs, and the other half were all handed theirs.
+// isOfMost reports whether more than half of the banks signed a base.
+func (m *Manifest) isOfMost(b SignedBase) bool { return 2*len(b.Banks) > len(m.Banks) }
+
+// Pinned returns the tag that more than half of the banks signed, if one of them verified it, and unless most of those
+// that verified theirs did not. Half will do, if at least two of them verified theirs, and the other half were all
+// handed theirs.
 func (m *Manifest) Pinned() (round.Hash, bool) {
 	first, lead := m.leading()
 	winsTie := 2*len(first.Banks) == len(m.Banks) && lead == first.verified && lead > 1 &&
 		!slices.ContainsFunc(m.Banks, func(e Entry) bool { return e.Base == round.Hash{} })
-	if lead < 0 || 2*len(first.Banks) <= len(m.Banks) && !winsTie {
+	if lead < 0 || first.verified == 0 || !m.isOfMost(first) && !winsTie {
 		return round.Hash{}, false
 	}
 	return first.Tag, true
 }
 
-// Attested returns the pinned base, or else the one that most of the banks which verified theirs signed. Those may be
-// a minority of the round, so that one binds no bank that can work out the result of the round before.
+// Attested returns the pinned base, or else the one that most of the banks which verified theirs signed. If none did,
+// it is the one that most were handed. Neither binds a bank that can work out the result of the round before.
 func (m *Manifest) Attested() (SignedBase, bool) {
 	first, lead := m.leading()
-	if _, isPinned := m.Pinned(); !isPinned && lead <= 0 {
+	if lead < 0 || lead == 0 && !m.isOfMost(first) {
 		return SignedBase{}, false
 	}
 	return first, true

@@ -68,7 +68,7 @@ func TestHandedBasesConfirmAndDoNotOutvote(t *testing.T) {
 		{[]round.Hash{a, a, b, AsHanded(none)}, none},
 		{[]round.Hash{a, AsHanded(none)}, none},
 		{[]round.Hash{b, a, AsHanded(a)}, a},
-		{[]round.Hash{AsHanded(a), AsHanded(b), AsHanded(b)}, AsHanded(b)},
+		{[]round.Hash{AsHanded(a), AsHanded(b), AsHanded(b)}, none},
 	} {
 		var m Manifest
 		for _, tag := range c.signed {
