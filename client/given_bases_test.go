@@ -174,7 +174,8 @@ func TestARoundOfOnlyNewcomersHasOneResult(t *testing.T) {
 	withNewcomers(t, 0, func(w *training, outer *nesterov) {
 		w.sendFrom(w.base, 2, 3, 4)
 		w.sendFrom(initialWeights(), 2, 5)
-		w.expectAll(2, outer.step(w.base, widened(trained(w.base, 0, 2))), 0, 3, 4, 5, 1)
+		w.expectAll(2, outer.step(w.base, widened(trained(w.base, 0, 2))), 0, 3, 4, 1)
+		w.expectRefusal(oneBase, "a wrong file", w.fetch(5, 2), client.ErrWrongKey, "are not those")
 	})
 }
 

@@ -621,7 +621,7 @@ func TestALagDoesNotLetAnUpdateFollowOneThatGotNoReceipt(t *testing.T) {
 }
 
 // A node says that round 3 is open while round 2 is, plays the cluster, and keeps the claim. When the bank's program
-// starts again, it sends much the same update to round 2. With a lag, the first claim would still be good after that.
+// starts again, it sends much the same update to round 2. Despite the lag, the first claim must be no good after that.
 func TestALagDoesNotLetAnUpdateGoBeforeOneThatANodeHasKept(t *testing.T) {
 	const promise = "promise 12, that no update enters two sums"
 	inMemory(t, specOf(3, 4, 0), func(w *world) {
@@ -647,19 +647,15 @@ func TestALagDoesNotLetAnUpdateGoBeforeOneThatANodeHasKept(t *testing.T) {
 		bank := w.bank(0)
 		_, err := bank.SubmitLate(w.Context(), 3, base, lag, 1, constant(bank, 0))
 		w.expectRefusal(promise, "the lie", err, client.ErrBadRequest, "so says this node")
-		if err := kept.CheckFollows(3, 2); err != nil {
-			t.Fatalf("the node's claim is of no use to it: %v", err)
+		if kept.Weight == 0 || kept.CheckFollows(3, 2) == nil {
+			w.Fatalf("%s: the node has no claim, or one that may follow round 2: %+v", promise, kept)
 		}
 		w.intercept(nil)
 
 		bank = w.bank(0)
-		_, err = bank.SubmitLate(w.Context(), 2, base, lag, 1, constant(bank, 0))
-		w.expectRefusal(promise, "an update from the same base", err, client.ErrStale, "signed an update for round 3")
-
-		// It sits out only the round that the kept claim may follow.
-		w.play(2, 1, 2, 3)
-		_, err = bank.SubmitLate(w.Context(), 2, base, lag, 1, constant(bank, 0))
-		w.expectRefusal("promise 7", "a late update", err, client.ErrRoundClosed, "")
+		must.Get(bank.SubmitLate(w.Context(), 2, base, lag, 1, constant(bank, 0.5)))
+		w.submit(2, 1, 2)
+		w.within(wait, "round 3 opens", func(s *rules.State) bool { return s.Newest == 3 })
 		must.Get(bank.Fetch(w.Context(), 2, 0))
 		must.Get(bank.SubmitLate(w.Context(), 3, 2, lag, 1, constant(bank, 0)))
 	})
@@ -730,6 +726,6 @@ func TestALagDoesNotLetTwoCallsAtOnceSignForTwoSums(t *testing.T) {
 		w.submit(2, 1, 2)
 		w.within(wait, "round 3 opens", func(s *rules.State) bool { return s.Newest == 3 })
 		close(goOn)
-		w.expectRefusal(promise, "the call that was held up", <-failure, client.ErrStale, "an update for round 2")
+		w.expectRefusal(promise, "the call that was held up", <-failure, client.ErrStale, "round 2 already has")
 	})
 }

@@ -73,7 +73,7 @@ type received struct {
 // receive decrypts a round into some places. If it fails, nobody may see what is in them.
 func (b *Bank) receive(ctx context.Context, p *remote.Publication, key *ckks.Key, to receive.Places) (received, error) {
 	m := p.Manifest
-	to.Shelf = receive.ShelfFolder(string(b.state))
+	to.Shelf, to.LateSums = receive.ShelfFolder(string(b.state)), b.cluster.LateSums(ctx, m.Round)
 	if !b.choices.get().WholeDownloads {
 		to.LastAverage = b.lastAverage
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/bank/holder"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/patience"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -95,13 +94,10 @@ func TestHoldersThatCannotSaveSharesDoNotUseUpABanksUploads(t *testing.T) {
 	}
 }
 
-// A higher limit is no fix: each share that is checked gives the bank another chance to cheat the screen.
+// Bug 146. Each challenge is one more chance to cheat the screen, so these tries must draw none.
 func TestWithAScreenUnsavedSharesDoNotUseUpABanksUploads(t *testing.T) {
 	if testing.Short() {
 		t.Skip("long: run 'make test-long'")
-	}
-	if knownbug.Stands(t, "bug 146", "once the holders are mended: .*has had 8 uploads checked") {
-		return
 	}
 	if err := afterEightUnsavedShares(t, newEscrow(t, 4)); err != nil {
 		t.Fatalf("rounds must go on once the holders are mended: %q", err)

@@ -29,6 +29,8 @@ type Origin struct {
 	WasFetched bool
 	// IsUnsaid says of NoBase that the caller has not vouched for it, and may only have left the base out.
 	IsUnsaid bool `json:"-"`
+	// IsProven says that signed manifests must also show the bank to be in no round that the update follows.
+	IsProven bool `json:"-"`
 }
 
 // OriginOf returns the origin of an update for round n. It notes one that names a base, and otherwise returns
@@ -56,6 +58,9 @@ func (d Dir) OriginOf(n round.Number, values round.Hash, from Origin) (Origin, e
 func (d Dir) BelievedLatest(n round.Number, from Origin) (round.Number, error) {
 	fetched, err := d.highestRound(resultsDir)
 	latest := min(from.Base, max(n, 1)-1)
+	if !from.IsProven {
+		from.Lag = min(from.Lag, keptRounds) // older notes are gone
+	}
 	latest += min(round.Number(from.Lag), max(n, 1)-1-latest)
 	countsAfter := map[string]round.Number{abandonedDir: fetched}
 	if from.Base != NoBase {

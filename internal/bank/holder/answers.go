@@ -55,13 +55,16 @@ func (h *Holder) countInGoodStanding(uploads []*upload) int {
 }
 
 // check takes in a new upload. The share is durable before the answer leaves.
-func (h *Holder) check(r *roundShares, share holders.Share) (holders.Answer, error) {
-	u, err := r.keep(share)
+func (h *Holder) check(r *roundShares, call *holders.Check) (holders.Answer, error) {
+	u, err := r.keep(call.Share)
 	if err != nil {
-		return holders.Answer{}, h.noteRejection(share.Header.Header, err)
+		return holders.Answer{}, h.noteRejection(call.Share.Header.Header, err)
 	}
 	a := holders.Answer{Behind: r.behind(), Queue: float64(h.queue.Load()) / float64(cap(h.cores))}
-	if r.charter.Plan.IsScreened() {
+	if r.charter.Plan.IsScreened() && !call.OnlySave {
+		if err := h.disk.countChallenge(u.header.Header); err != nil {
+			return holders.Answer{}, err
+		}
 		a.Challenge = r.Challenge(u.id)
 	}
 	return a, nil
@@ -72,6 +75,11 @@ func (h *Holder) part(r *roundShares, asked holders.Upload) (a holders.Answer, e
 	u := r.find(asked.Bank, round.Nonce(asked.ID[:]))
 	if u == nil {
 		return a, errNoShare
+	}
+	if r.charter.Plan.IsScreened() {
+		if err := h.disk.countChallenge(u.header.Header); err != nil {
+			return a, err
+		}
 	}
 	h.queue.Add(1)
 	defer h.queue.Add(-1)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
@@ -73,5 +74,25 @@ func TestAHolderGoesOnFromOrdersThatItsKitCanNoLongerVerify(t *testing.T) {
 	})
 	if h.Orders() != 2 {
 		t.Errorf("it has read %d of 2 orders", h.Orders())
+	}
+}
+
+func TestAHolderDeletesTheSharesOfAModelThatARestoreHasLost(t *testing.T) {
+	t.Parallel()
+	p, genesis := newPanelWithLimit(t, 0), round.Hash{1}
+	sign := func(newest round.Number, what policy.Instruction) []*policy.SignedOrder {
+		tip := policy.Tip{Position: round.Position{Hash: genesis}, Moment: round.Moment{Newest: newest}}
+		return []*policy.SignedOrder{must.Get(tip.Sign(p.kits.Operator("olga"), time.Now(), what))}
+	}
+	h, lost := p.holders[0], p.envelopes[0].Header.Scope
+	lost.Model = "cards"
+	must.Do(h.disk.MkdirAll(h.disk.roundPath(lost, "")))
+	h.RecallOrders(genesis)
+	h.orders.orders = sign(1, policy.Instruction{AddModel: &policy.NewModel{Name: lost.Model}})
+	h.ReadOrders(t.Context(), func(context.Context, int) ([]*policy.SignedOrder, error) {
+		return sign(99, policy.Instruction{Resume: true}), nil
+	})
+	if kept := must.Get(h.disk.rounds()); !slices.Equal(kept, []holders.Scope{p.envelopes[0].Header.Scope}) {
+		t.Errorf("it keeps the shares of %v", kept)
 	}
 }

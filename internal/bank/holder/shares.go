@@ -17,7 +17,7 @@ import (
 const (
 	// maxUploads bounds the memory for a bank's shares in one round. Nodes take so many in one that is two days late.
 	maxUploads = 32
-	// With a screen, maxAttempts bounds those uploads, and the sketches that are judged for the bank.
+	// With a screen, maxAttempts bounds those that get a challenge, and the sketches that are judged for the bank.
 	// Each is one more chance for a cheat, and one more answer for a lying node.
 	maxAttempts = 8
 )
@@ -84,10 +84,6 @@ func (r *roundShares) add(s holders.Share) (*upload, error) {
 	}
 	u := &upload{id: s.Header.ID(), header: s.Header, share: share}
 	u.part = sync.OnceValues(func() ([]byte, error) { return r.Part(u.id, share) })
-	limit := maxUploads
-	if r.charter.Plan.IsScreened() {
-		limit = maxAttempts
-	}
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -98,8 +94,8 @@ func (r *roundShares) add(s holders.Share) (*upload, error) {
 	}
 	if known := bank.find(round.Nonce(u.id[:])); known != nil && known.id == u.id {
 		return known, nil
-	} else if known != nil || len(bank.uploads) >= limit {
-		return nil, tooManyAttempts(s.Header.Header, limit)
+	} else if known != nil || len(bank.uploads) >= maxUploads {
+		return nil, tooManyAttempts(s.Header.Header, maxUploads)
 	}
 	bank.uploads = append(bank.uploads, u)
 	return u, nil

@@ -7,6 +7,8 @@
 package receive
 
 import (
+	"errors"
+	"iter"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -32,6 +34,8 @@ type Places struct {
 	Totals []int64
 	// Decrypt, if set, takes the place of [ckks.Decryptor.Decrypt].
 	Decrypt func(d *ckks.Decryptor, values []float32, index int, shrunk []byte) error
+	// LateSums, if set, is asked if too few of the manifest's key sums agree.
+	LateSums iter.Seq[[]round.KeySum]
 	// LastAverage is the folder that has the bank's last average. With none, it always downloads the whole aggregate.
 	LastAverage string
 	// Shelf is the folder for downloaded ciphertext. With none, that waits in memory.
@@ -97,14 +101,11 @@ func New(key *ckks.Key, m *record.Manifest, to Places) *Receiver {
 		r.cores <- new(scratch)
 	}
 	// Adding up the keys of thousands of banks takes a while, so the download does not wait for that either.
-	r.decryptor = sync.OnceValues(func() (*ckks.Decryptor, error) {
-		decryptor, err := sharing.NewDecryptor(key, key.Round(uint64(m.Round)), m)
-		if err != nil {
-			return nil, refusal.New(refusal.VerificationFailed,
-				"%v; do not use round %d, and tell the other banks", err, m.Round)
-		}
-		return decryptor, nil
-	})
+	var decryptor *ckks.Decryptor
+	var err error
+	isMade := make(chan struct{})
+	go func() { defer close(isMade); decryptor, err = newDecryptor(key, m, to.LateSums) }()
+	r.decryptor = func() (*ckks.Decryptor, error) { <-isMade; return decryptor, err }
 	r.start(func(*ckks.Decryptor, *scratch) error { return nil })
 	if to.LastAverage != "" && m.LowBits > 0 && !key.Plan().Summed {
 		r.memory = openMemory(to.LastAverage, key, m)
@@ -113,6 +114,18 @@ func New(key *ckks.Key, m *record.Manifest, to Places) *Receiver {
 		}
 	}
 	return r
+}
+
+func newDecryptor(key *ckks.Key, m *record.Manifest, lateSums iter.Seq[[]round.KeySum]) (*ckks.Decryptor, error) {
+	use := key.Round(uint64(m.Round))
+	decryptor, err := sharing.NewDecryptor(key, use, m)
+	if errors.Is(err, sharing.ErrFalseSum) && lateSums != nil {
+		decryptor, err = sharing.NewDecryptor(key, use, sharing.WithLateSums(key, m, lateSums))
+	}
+	if err != nil {
+		return nil, refusal.New(refusal.VerificationFailed, "%v; do not use round %d, and tell the other banks", err, m.Round)
+	}
+	return decryptor, nil
 }
 
 // FirstPart says what to download first.

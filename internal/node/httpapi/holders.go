@@ -43,6 +43,18 @@ func (s *Server) sharesAgain(c *call) error {
 	return c.sendJSON(struct{}{}, s.Node.Relay.TakeAgain(c.Context(), c.round, c.bank(), envelope))
 }
 
+func (s *Server) lateSums(c *call) error {
+	if err := s.holdDownload(c, s.manifestBytes()); err != nil {
+		return err
+	}
+	m, err := s.Node.Download.Manifest(c.Context(), c.round, 0)
+	if err != nil {
+		return err
+	}
+	sums, err := s.Node.Relay.LateSums(c.Context(), m.Manifest)
+	return c.sendJSON(api.KeySums{Sums: sums}, err)
+}
+
 func (s *Server) sketchPiece(c *call) error {
 	var request api.SketchRequest
 	if err := c.readJSON(&request); err != nil {

@@ -60,14 +60,25 @@ func (p panel) collectKeySums(ctx context.Context, state *rules.State, theRound 
 	if err := state.CheckRound(theRound); err != nil {
 		return err
 	}
-	entries, request := state.Entries(theRound), holders.Unmask{}
+	sums, err := p.unmask(ctx, state.Entries(theRound))
+	if err != nil {
+		return err
+	}
+	_, err = p.View.Update(ctx, func(s *rules.State) (*rules.Change, error) {
+		return s.RecordKeySums(theRound.Number, sums)
+	})
+	return err
+}
+
+func (p panel) unmask(ctx context.Context, entries []record.Entry) ([]round.KeySum, error) {
+	var request holders.Unmask
 	for _, e := range entries {
 		request.Banks = append(request.Banks, holders.Listed{Bank: e.Bank, Nonce: e.Nonce})
 	}
 	slices.SortFunc(request.Banks, func(a, b holders.Listed) int { return cmp.Compare(a.Bank, b.Bank) })
 	pledged, err := p.askToUnmask(ctx, request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	request.Pledges = map[int][]byte{}
 	for seat, answer := range pledged.answers {
@@ -76,13 +87,33 @@ func (p panel) collectKeySums(ctx context.Context, state *rules.State, theRound 
 	p.showLateHolders(ctx, request)
 	released, err := p.askToUnmask(ctx, request)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	sums := p.soundSums(released, record.BankList(entries))
-	_, err = p.View.Update(ctx, func(s *rules.State) (*rules.Change, error) {
-		return s.RecordKeySums(theRound.Number, sums)
+	return p.soundSums(released, record.BankList(entries)), nil
+}
+
+// LateSums returns the sums that holders give now for a published round, whose manifest may have too few true ones.
+// They keep their shares until they unmask a later round, so one that was away can still catch up with the latest.
+func (r *Relay) LateSums(ctx context.Context, m *record.Manifest) ([]round.KeySum, error) {
+	state, _ := r.View.State()
+	theRound := state.Rounds[m.Round]
+	if theRound == nil || theRound.Key.Holders == nil {
+		return nil, refusal.New(refusal.BadRequest, "round %d has no key holders to ask", m.Round)
+	}
+	asking := r.catchUps.DoChan(fmt.Sprint("late sums ", m.Round), func() (any, error) { // All banks ask at once.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timing.QueueWait)
+		defer cancel()
+		if m.Round == state.Latest {
+			_, _ = r.panelOf(theRound).unmask(ctx, m.Banks) // Each holder keeps its sum, also if that came too late.
+		}
+		return r.SumsAgain(context.WithoutCancel(ctx), theRound, m.Banks), nil
 	})
-	return err
+	select {
+	case answer := <-asking:
+		return answer.Val.([]round.KeySum), nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 // SumsAgain returns, by seat, the sound sums that the holders have kept of a round with these banks.

@@ -108,6 +108,16 @@ func (c *Conn) SendShares(ctx context.Context, n round.Number, envelope json.Raw
 	return c.Call(ctx, http.MethodPost, fmt.Sprintf("/v1/rounds/%d/shares", n), envelope, nil)
 }
 
+// KeySums are the key holders' sums of one round. The caller must check each.
+type KeySums struct {
+	Sums []round.KeySum `json:"sums,omitempty"`
+}
+
+// LateSums has a node ask the key holders again for their sums of a published round.
+func (c *Conn) LateSums(ctx context.Context, n round.Number) (*KeySums, error) {
+	return callFor[KeySums](ctx, c, http.MethodPost, fmt.Sprintf("/v1/rounds/%d/key-sums", n), nil)
+}
+
 // Manifest asks for round n's manifest, and waits a little for it to publish.
 func (c *Conn) Manifest(ctx context.Context, n round.Number, detail record.Detail, wait time.Duration) ([]byte, error) {
 	return c.AwaitManifest(ctx, n, detail, wait, nil)

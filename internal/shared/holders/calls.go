@@ -46,6 +46,8 @@ const LodgedSets = 4
 type Check struct {
 	Charter *Charter `json:"charter"`
 	Share   Share    `json:"share"`
+	// OnlySave leaves out the challenge, of which a bank has only a few in a round.
+	OnlySave bool `json:"only_save,omitempty"`
 }
 
 // Upload names an upload that a holder has checked. As a request, it asks for the holder's Part.
