@@ -44,6 +44,9 @@ func (b *Bank) GiveBase(ctx context.Context, u Update) error {
 	}
 	_, err := call(ctx, b, func(ctx context.Context) (any, error) {
 		s, err := b.giveBase(ctx, round.Number(u.Round), round.Number(u.Base), u)
+		if err == nil && !u.KeepsGiven {
+			err = b.bases().NoteChosen(s)
+		}
 		_ = s.Close()
 		return nil, err
 	})
@@ -64,14 +67,36 @@ func (b *Bank) giveBase(ctx context.Context, n, after round.Number, u Update) (*
 	if err := to.layout.CheckVector(u.Parameters, false); err != nil {
 		return nil, badUpdate(err)
 	}
+	c := &giving{&catchUp{Bank: b}, u.KeepsGiven}
 	if after == 0 {
-		return b.beginFrom(ctx, n, to, u.Source)
+		return c.beginFrom(ctx, n, to, u.Source)
 	}
-	return (&catchUp{Bank: b}).goOnFrom(ctx, after, to, interruptible{u.Source, ctx, b.lifetime})
+	return c.goOnFrom(ctx, after, to, interruptible{u.Source, ctx, b.lifetime})
+}
+
+// giving is one call of GiveBase.
+type giving struct {
+	*catchUp
+	keepsGiven bool
+}
+
+// checkMayReplace allows for a model that has the chosen weights in a type of 16 bits.
+func (c *giving) checkMayReplace(s *base.State, weights Source) error {
+	if s == nil || !c.keepsGiven {
+		return nil
+	}
+	if wasChosen, err := c.bases().WasChosen(s); !wasChosen || err != nil {
+		return err
+	}
+	if isSame, err := s.RoundsTo(weights); isSame || err != nil {
+		return err
+	}
+	return refusal.New(refusal.BadRequest, "this program starts from other values than those that 'sealedsum base' gave "+
+		"after round %d, and nothing was sent: load that file into the model, and start again", s.Round)
 }
 
 // goOnFrom makes the state after round n, with whatever the bank can have only from the given weights.
-func (c *catchUp) goOnFrom(ctx context.Context, n round.Number, to shapedKey, given Source) (*base.State, error) {
+func (c *giving) goOnFrom(ctx context.Context, n round.Number, to shapedKey, given Source) (*base.State, error) {
 	if s := c.handedState(n, to.Key); s != nil {
 		return c.replace(ctx, s, to, given)
 	}
@@ -108,41 +133,49 @@ func (c *catchUp) goOnFrom(ctx context.Context, n round.Number, to shapedKey, gi
 }
 
 // replace gives a state other weights, unless it has those already, or the bank may have sent a move from it.
-func (b *Bank) replace(ctx context.Context, s *base.State, to shapedKey, weights Source) (*base.State, error) {
+func (c *giving) replace(ctx context.Context, s *base.State, to shapedKey, weights Source) (*base.State, error) {
 	if isSame, err := s.HasWeights(weights); isSame || err != nil {
 		return s, err
 	}
-	if wasSent, err := b.bases().WasSentFrom(s); err != nil {
+	if wasSent, err := c.bases().WasSentFrom(s); err != nil {
 		return s, err
 	} else if wasSent {
 		return s, refusal.New(refusal.BadUpdate, "this bank has already sent a move from other weights that it gave "+
 			"after round %d: train from those again", s.Round)
 	}
+	if err := c.checkMayReplace(s, weights); err != nil {
+		return s, err
+	}
 	defer s.Close()
-	return b.commitState(ctx, s.Header, to.Key, func(d *base.Draft) error {
+	return c.commitState(ctx, s.Header, to.Key, func(d *base.Draft) error {
 		defer s.Close() // Windows replaces no file that is open.
 		d.IsHanded = s.IsHanded
 		return d.Fill(weights, s.Momentum())
 	})
 }
 
-func (b *Bank) beginFrom(ctx context.Context, n round.Number, to shapedKey, weights Source) (*base.State, error) {
+func (c *giving) beginFrom(ctx context.Context, n round.Number, to shapedKey, weights Source) (*base.State, error) {
 	digest, err := to.layout.InitialDigest(weights)
 	if errors.Is(err, model.ErrNaN) {
 		return nil, badUpdate(err)
 	} else if err != nil {
 		return nil, err
 	}
-	if pinned := b.InitialDigestIn(uint64(n)); pinned != "" && pinned != round.Hash(digest).String() {
+	pinned := c.InitialDigestIn(uint64(n))
+	if pinned != "" && pinned != round.Hash(digest).String() {
 		return nil, refusal.New(refusal.BadUpdate, "the initial weights have the digest %x, and the model must start "+
 			"from %s: give the federation's file", digest, pinned)
 	}
-	if _, hasSubmitted := b.bases().Held(base.TrainedFrom); !hasSubmitted {
-		return b.writeState(ctx, 0, to.Key, weights, nil)
-	}
-	s := b.ownState(0, to.Key)
-	if s == nil {
-		return b.writeState(ctx, 0, to.Key, weights, nil)
+	s := c.ownState(0, to.Key)
+	if _, hasSubmitted := c.bases().Held(base.TrainedFrom); !hasSubmitted || s == nil {
+		if pinned == "" { // Otherwise both are the federation's.
+			err = c.checkMayReplace(s, weights)
+		}
+		_ = s.Close()
+		if err != nil {
+			return nil, err
+		}
+		return c.writeState(ctx, 0, to.Key, weights, nil)
 	}
 	earlier, err := to.layout.InitialDigest(s)
 	if err == nil && earlier != digest {

@@ -36,6 +36,9 @@ type Update struct {
 	ClipsMoves bool
 	// IsUnsaid says that Base is NoBase only because the user named none. After round 1, that gets [ErrBadUpdate].
 	IsUnsaid bool
+	// KeepsGiven has [Bank.GiveBase] return [ErrBadRequest] rather than replace other values that a call without it
+	// gave. It is for a program that gives whatever values it has, at each of its starts.
+	KeepsGiven bool
 	// Source has Parameters values.
 	Source     Source
 	Parameters int

@@ -59,6 +59,8 @@ type Manifest struct {
 	// Banks that were handed their base only break ties.
 	// With more than one group, the banks did not all train from the same.
 	Bases [][]string `json:"bases,omitempty"`
+	// HasCommonBase says that enough of them signed the first. If not, a step of differences is from Previous's result.
+	HasCommonBase bool `json:"-"`
 	// Encoded is the manifest, with its vouchers, in the format of docs/protocol.md.
 	Encoded []byte `json:"-"`
 }
@@ -76,6 +78,7 @@ func manifestOf(m *record.Manifest, encoded []byte) *Manifest {
 		Key: m.Key.ID.String(), OpenedAt: m.OpenedAt, ClosedAt: m.ClosedAt,
 		Quorum: m.Quorum, TotalWeight: m.TotalWeight, Encoded: encoded, Bases: groupByBase(m),
 	}
+	_, public.HasCommonBase = m.Pinned()
 	for _, e := range m.Banks {
 		public.Banks = append(public.Banks, Contribution{string(e.Bank), e.Weight})
 	}

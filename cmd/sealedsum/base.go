@@ -58,6 +58,7 @@ func newBaseCommand() *cobra.Command {
 	flags.add(cmd)
 	cmd.Flags().Uint64Var(&u.Round, "round", 0, "the round that the bank will submit to (default: the one after --after)")
 	cmd.Flags().Uint64Var(&u.Base, "after", 0, "the `round` whose result the file has, or 0 for the initial weights")
+	cmd.Flags().BoolVar(&u.KeepsGiven, "keep-given", false, "refuse to replace values that were given without this flag")
 	return cmd
 }
 
@@ -194,6 +195,10 @@ func warnOfOtherBases(cmd *cobra.Command, bank *client.Bank, m *client.Manifest)
 	effect := "so the average is a blend of unrelated models"
 	if areDifferences, _ := bank.DifferencesIn(m.Round); areDifferences {
 		effect = "and each takes the common base when it fetches this round"
+		if !m.HasCommonBase {
+			effect = fmt.Sprintf("and too few agree. So all go on from the result of round %d, without any training that "+
+				"only their own bases had, as from rounds that a restore has lost", m.Previous)
+		}
 	}
 	cmd.PrintErrf("warning: in round %d, %s signed another base than %s, %s\n",
 		m.Round, model.Some(slices.Concat(m.Bases[1:]...)), model.Some(m.Bases[0]), effect)

@@ -1,5 +1,7 @@
 """In a model of differences, a move is measured from the very base that it was trained from."""
 
+import subprocess
+import sys
 from pathlib import Path
 from typing import Any
 
@@ -56,6 +58,24 @@ def test_a_move_from_a_lost_round_is_refused_if_the_bank_lacks_that_base(tmp_pat
         forgetful = Bank(cluster.kits[0], state_dir=tmp_path / "state")
         with pytest.raises(sealedsum.Stale, match="fetch round 1 with --restored"):
             forgetful.submit({"w": START["w"] + 0.3}, round=100, after=2, weight=1, wait=PATIENCE_S)
+
+
+def test_banks_are_told_when_a_round_goes_on_from_the_backup(tmp_path: Path) -> None:
+    with cluster_of(banks=2) as cluster:
+        banks = cluster.banks()
+        for round in 1, 2:
+            for bank in banks:
+                update = {"w": START["w"] + 0.1 * round}
+                bank.submit(update, round=round, after=round - 1, weight=1, wait=PATIENCE_S)
+            banks[round - 1].fetch(round, wait=PATIENCE_S)
+            if round == 1:
+                command("backup", "--kit", cluster.operator_kit, "--out", tmp_path / "backup")
+        restore(cluster, tmp_path / "backup")
+        for after, bank in enumerate(banks, 1):
+            bank.submit({"w": START["w"] + 0.3}, round=100, after=after, weight=1, wait=PATIENCE_S)
+        fetch = ["fetch", f"--kit={cluster.kits[1]}", "--round=100", f"--wait={PATIENCE_S}s", "--out=result"]
+        done = subprocess.run([sys.executable, "-m", "sealedsum", *fetch], capture_output=True, cwd=tmp_path)
+    assert b"all go on from the result of round 1" in done.stderr
 
 
 def test_small_moves_of_a_row_add_up() -> None:

@@ -150,6 +150,22 @@ func (st Store) WasSentFrom(s *State) (bool, error) {
 	return strings.Contains(string(text), s.Tag.String()), err
 }
 
+const chosenName = "chosen"
+
+// NoteChosen says that somebody has picked the weights of a state, which a program's own must not replace.
+func (st Store) NoteChosen(s *State) error {
+	return durable.WriteFile(st.path(chosenName), []byte(filepath.Base(s.path)), 0o600)
+}
+
+// WasChosen reports whether a state has the place of the one that was last noted so.
+func (st Store) WasChosen(s *State) (bool, error) {
+	text, err := os.ReadFile(st.path(chosenName))
+	if os.IsNotExist(err) {
+		return false, nil
+	}
+	return string(text) == filepath.Base(s.path), err
+}
+
 // Prune deletes the states but those that are held, those of some rounds, and those of the two newest. The newest is
 // pinned only by the next round, and if it then proves wrong, it is made again from the one before.
 func (st Store) Prune(keep ...round.Number) { st.prune(2, keep) }

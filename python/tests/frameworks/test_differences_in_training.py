@@ -124,3 +124,28 @@ def test_a_new_shape_starts_its_tensor_from_the_program(tmp_path: Path) -> None:
         eventually(lambda: bank.status().open_round == 2)
         SharedBase(bank, model := make(), shared="*").run(train, until_round=2)
     assert [model.large[0].item(), model.head.item()] == pytest.approx([100.5, 1.25], abs=2e-3)
+
+
+def test_a_loop_does_not_replace_the_first_values_that_its_bank_gave(tmp_path: Path) -> None:
+    def wider(first: float) -> Any:
+        return nn.ParameterDict({"old": torch.ones(4), "new": torch.full((4,), first)})
+
+    def run(model: Any) -> None:
+        def train() -> int:
+            model.new.data += 0.125
+            return 1
+
+        SharedBase(bank, model, shared="*").run(train, until_round=2)
+
+    file, start = tmp_path / "wider", {"old": torch.ones(4)}
+    safetensors.torch.save_file(wider(3.0).state_dict(), file)
+    with sealedsum.local_cluster(start, banks=1, differences=True, max_weight=1) as cluster:
+        bank = cluster.banks()[0]
+        command("model", "reshape", "--kit", cluster.operator_kit, "default", file)
+        bank.submit(start, round=1, after=0, weight=1)
+        eventually(lambda: bank.status().open_round == 2)
+        command("base", "--kit", cluster.kits[0], "--after", 1, file)
+        with pytest.raises(sealedsum.BadRequest, match="load that file"):
+            run(wider(7.0))
+        run(model := wider(3.0))
+    np.testing.assert_allclose(model.new.data, 3.125, rtol=0, atol=1e-3)

@@ -72,13 +72,24 @@ def test_a_newcomer_is_told_how_to_get_a_base_that_it_may_not_read(kits: list[Pa
         SharedBase(newcomer.bank, newcomer.model, shared="base").catch_up()
 
 
-@pytest.mark.xfail(strict=True, raises=sealedsum.WrongKey, reason="the rest of bug 160")
 def test_a_newcomer_can_be_handed_the_base_of_fedadam(tmp_path: Path) -> None:
-    adam = sealedsum.FedAdam()
+    adam, handed = sealedsum.FedAdam(lr=0.1), tmp_path / "base.safetensors"
     with replaced_bank(tmp_path, None, adam) as kits:
-        newcomer = Trainer(kits[-1], 0)
-        newcomer.model["base"].data = torch.tensor(sealedsum.Bank(kits[0]).fetch(1).tensors["base"])
-        assert SharedBase(newcomer.bank, newcomer.model, shared="base", round=1, optimizer=adam).round == 1
+        *old, newcomer = (Trainer(kit, step) for kit, step in zip(kits, [0.25, 0.25, 1], strict=True))
+        command("fetch", "--kit", kits[0], "--round", 1, "--out", handed)
+        pool = ThreadPoolExecutor()  # If the test fails, it must not wait for the loops.
+        loops = [pool.submit(bank.run, 3, adam) for bank in old]
+        shared = SharedBase(
+            newcomer.bank, newcomer.model, shared="base", round=1, handed=handed, optimizer=adam
+        )
+        assert shared.exchange(weight=newcomer.train(), wait=PATIENCE_S).receipt is not None
+        for loop in loops:
+            loop.result(PATIENCE_S)
+    want = adam.layout({"base": torch.zeros(4)})
+    for _ in range(2):
+        base, state = adam.step(want | {"base": want["base"] + 0.5})
+        want = base | state
+    torch.testing.assert_close(newcomer.model["base"].data, torch.tensor(want["base"]), rtol=0, atol=1e-4)
 
 
 def test_a_newcomer_starts_from_a_base_that_another_bank_hands_it(kits: list[Path], tmp_path: Path) -> None:
