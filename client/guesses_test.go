@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
@@ -73,6 +74,24 @@ func playNegativeVariance(t *testing.T, profile plan.Profile) {
 				}
 			}
 			w.after = n
+		}
+	})
+}
+
+func TestAModelThatFillsItsCiphertextsCanDisputeAVariance(t *testing.T) {
+	if knownbug.Stands(t, "the rest of bug 326", "it was raised") {
+		return
+	}
+	const count = 4092
+	spec := specOf(3, 3, 0)
+	spec.Federation.Model = model.Layout{{Name: "raw_variance", Shape: []int{count}}}
+	inMemory(t, spec, func(in *world) {
+		w := &training{world: in}
+		for bank := range 3 {
+			must.Do(w.send(1, bank, slices.Repeat([]float32{-1e-15}, count)))
+		}
+		if slices.Min(must.Get(w.bank(0).Fetch(w.Context(), 1, wait)).Values) >= 0 {
+			w.Error("it was raised")
 		}
 	})
 }

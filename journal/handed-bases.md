@@ -21,7 +21,7 @@ First values of a new tensor cannot be worked out. So a round that adds tensors 
 
 | find | now |
 | --- | --- |
-| A round of only newcomers gave each its own result | Their marked tags pin one base. |
+| A round of only newcomers gave each its own result | They wait until an older bank has confirmed their file. |
 | One bank's wrong first values replaced those of four | That round has no result. |
 | The check of a handed file refused only once | A bank with such a file never passes the check by. |
 | A second `base` overwrote one that a move had been sent from | It goes by the base that was last trained from, and not by a guess at the round. |
@@ -35,6 +35,6 @@ First values of a new tensor cannot be worked out. So a round that adds tensors 
 | After a restore, two newcomers took two older banks back to the backup | Two or more verified banks win a tie. A minority still cannot choose a lost round, which nobody could check. |
 | A wrong `base` could not be corrected after a refused `submit` | The bank notes the state's tag when it signs, and goes by that. |
 | An early snapshot was refused if the round had just published | It is then taken like any other. |
-| A loop replaces the first values that `base` gave | That stays, since the loop trains from its own. The guide says so. |
+| A loop replaces the first values that `base` gave | It refuses ([bug 524](bugs/524-a-loop-replaces-a-given-base.md)). |
 
 From reading, and not fixed: if the key changes while banks give their file after a round with no result, their tags can differ. They may then have to give it once more.

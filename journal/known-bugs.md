@@ -21,7 +21,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K3 | Every copy of a sum is lost after its pieces were deleted | Fixed for deleted reports: [504](bugs/504-deleted-reports-lose-a-sum.md). Three rotten disks are beyond the fault model |
 | K4 | A piece is corrupted on both disks before its receipt | Fixed by [the wait for three disks](three-disks.md): the third gets the piece only from a sound copy, and until then the bank has no receipt and sends it again (`TestABankThatWaitsSendsLostPiecesAgain`). While only two nodes work, it is bug 310 |
 | K97 | Every copy of the snapshot is lost, and no bank has its state | Limit: nothing is left to make it from, unless a backup has it |
-| K5 | Four of ten key holders lose their disks, or one gives a false sum | The first is a limit: six shares must reveal nothing. The second is open: no time |
+| K5 | Four of ten key holders lose their disks, or one gives a false sum | The first is a limit: six shares must reveal nothing. The second is fixed, once enough holders are back: [526](bugs/526-a-false-sum-loses-a-round.md) |
 | [224](bugs/224-two-processes-on-one-data-folder.md) | Two processes share a data folder whose locks do not work | Fixed: `TestVotersConfirmNothingOnceOtherProcessesHaveOpenedTheirFolders`, `TestADataFolderIsRefusedWhileItsSignIsTouched` |
 | [143](bugs/143-older-program-overwrites-the-head.md) | A private head is overwritten by a second machine, or by a worse one | Fixed: `test_where_each_machine_has_its_own_locks_a_paused_program_overwrites_no_head`. Saving a head that training made worse is no bug |
 | K6 | A migration from 3bbdef7 gives up the open round | It now refuses unless told to: `TestAMigrationGivesUpNoReceiptUnasked`. The receipts cannot be carried over, since their signatures name hashes that change. Later orders are no longer lost ([478](bugs/478-a-migration-drops-orders.md)) |
@@ -33,7 +33,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [273](bugs/273-a-trained-mask-is-never-averaged.md) | A trained tensor that looks constant is never averaged | Partly fixed ([376](bugs/376-a-trained-mask-in-a-loop.md)): `test_a_trained_tensor_that_was_taken_for_a_mask_is_refused`. Open for an update that leaves it out ([why](what-a-file-cannot-say.md#why-four-of-them-stay)). Expected to fail: `test_an_update_that_leaves_out_a_trained_mask_is_refused` |
 | [300](bugs/300-ties-in-a-model-of-differences.md) | Two tensors that begin equal stay tied | Fixed |
 | K9 | Small moves are dropped with `half_error` | Fixed for rows. A single zero may wait for its turn: [325](bugs/325-small-moves-are-dropped.md) |
-| [301](bugs/301-a-log-variance-stays-at-zero.md) | A tensor with `var` in its name never leaves zero | Fixed for differences, and open for whole weights: [326](bugs/326-a-tensor-named-like-a-variance.md) |
+| [301](bugs/301-a-log-variance-stays-at-zero.md) | A tensor with `var` in its name never leaves zero | Fixed, unless a model of whole weights fills its last ciphertext: [326](bugs/326-a-tensor-named-like-a-variance.md) |
 | K98 | A constant in a model file takes noise in every round | No bug: each round is within the tolerance, and only the training loops and differences promise exact constants ([the options](what-a-file-cannot-say.md)) |
 | [202](bugs/202-a-transposed-tie.md) | A private view overwrites the average in Flower or FLARE | Partly fixed: `test_a_view_that_is_hidden_by_copies_and_a_wrong_untied_is_refused`. Expected to fail: `test_a_hidden_slice_of_zeros_is_refused` |
 | [260](bugs/260-outdated-local-tensors.md) | An old state folder gives outdated local tensors | Fixed: `test_a_round_that_the_bank_missed_has_the_local_tensors_of_its_last_update_or_none` |
@@ -57,14 +57,14 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [218](bugs/218-a-renewal-for-an-expelled-bank.md) | A restored authority seals the new key to an expelled bank | Partly fixed, for a restore. An offline copy cannot know that it is old: `TestAnOldAuthoritySealsNoKeyToABankThatWasStruckOff` is expected to fail |
 | K18 | One node spoils a backup | Partly fixed ([441](bugs/441-a-forged-head-hides-rounds-from-a-backup.md)): `TestAForgedHeadHidesNoRoundFromABackup`, `TestAForgedRecordSpoilsNoBackup`. Open if it forges a restore |
 | K19 | One node makes a revocation skip a model | Fixed ([440](bugs/440-a-revocation-skips-a-model.md)): `TestOneNodeCannotMakeARevocationSkipAModel` |
-| K20 | With a lag and a lost state folder, one base enters two sums | Open: no time |
+| K20 | With a lag and a lost state folder, one base enters two sums | Fixed: [527](bugs/527-a-lag-and-a-lost-state.md) |
 | K22 | Different `Statistics` calls in one round expose a bank | [Fixed](what-a-file-cannot-say.md#what-was-built-in-the-end) with honest nodes: `TestNodesGiveNoBankTheTotalsOfDifferentQuestions`. A sum with no `among=` is a stated limit |
 | K21 | A slip after a restore with key holders exposes a bank | Fixed for an update that names its base ([47](bugs/47-chosen-base.md)): `TestNoTrainedUpdateJoinsBanksWithDifferentHistories` |
 | K23 | A flood of handshakes puts a witness out of reach | Open: no time |
 | K24 | The screen shows holders a norm and projections | Limit: that is what the screen checks. That two holders can frame a bank is open: no time |
 | K25 | Nodes keep a bank on replaced key holders | Open: no time |
 | [101](bugs/101-read-only-kit-loses-its-renewal.md) | A lost machine fetches its renewed certificate | Open: no time |
-| K26 | Low-bit downloads show nodes one bit of each average | Open: no time |
+| K26 | Low-bit downloads show nodes one bit of each average | Open. A download that is always right, and whose size does not depend on the average, must be the whole one. `whole_downloads` does that, at 10.0 MB in place of 5.0 MB, and is not the default |
 | [145](bugs/145-noise-changes-between-batches.md) | An old privacy budget undercounts | Partly fixed: `test_an_old_copy_of_the_budget_refunds_nothing`, `test_paid_steps_are_taken_on_no_other_batches`. Expected to fail: `test_an_old_copy_of_the_whole_state_folder_refunds_nothing` |
 | K27 | `standard` has no proof of IND-CPA-D security | Open: it needs a proof, and an outside review |
 | K28 | A large round stalls after disks have healed | Fixed: it is [425](bugs/425-healed-reads-wait-for-deleted-pieces.md) |
@@ -80,7 +80,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K101 | A disk that hangs only for reads is never marked down | Fixed: [503](bugs/503-a-disk-hangs-for-one-file.md) |
 | K33 | A revocation beside a silent node makes the round wait | Limit: [a safe wait](departures.md#the-wait-that-stays) that the fault model states |
 | [272a](bugs/272-dead-nodes-still-count.md) | A damaged note and an absent node stop three nodes | Limit: a safe wait that the fault model states |
-| [146](bugs/146-uploads-used-up.md) | Eight failed uploads bar a bank from a screened round | Open: no time. `TestWithAScreenUnsavedSharesDoNotUseUpABanksUploads` is expected to fail |
+| [146](bugs/146-uploads-used-up.md) | Eight failed uploads bar a bank from a screened round | Fixed |
 | [251](bugs/251-a-split-makes-voters-give-up-their-cluster.md) | A voter restarts in a split, and the ledger waits for all | No bug: a safe wait that the fault model states, and the price of [bug 192](bugs/192-two-processes-with-one-vote.md) |
 | K34 | A member that is cut off from Raft holds up a cold start | Open: no time |
 | K35 | Five seeds with drains beside lost nodes stalled | Open: thought to be fixed, and the seeds no longer replay |
@@ -93,11 +93,11 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [184](bugs/184-room-that-is-kept-stops-a-small-model.md) | One model fills the disks, and the others are refused | Open while the replica stays down, on disks that are too small for both models. They go on by themselves once it is back |
 | [110](bugs/110-planned-disks-fill-in-slow-rounds.md) | A replica that never says what it holds lets pieces fill the disks | Fixed: [420](bugs/420-a-cut-keeps-retired-pieces.md) |
 | K40 | With no third replica, pieces stay for the whole round | A limit: a sum with two signers is void once either is revoked, so its pieces must stay. `plan` allows for them, and smaller disks go on once a third node is back (`TestARoundThatHasFilledTwoDisksGoesOnOnceTheThirdNodeIsBack`) |
-| [160](bugs/160-a-newcomer-cannot-start.md) | A bank that joins after a new key cannot get the base | Limit: people must decide to hand the base over. Open with FedAdam, which cannot take it |
+| [160](bugs/160-a-newcomer-cannot-start.md) | A bank that joins after a new key cannot get the base | Limit: people must decide to hand the base over. That now works with FedAdam too |
 | [47b](bugs/47-chosen-base.md) | After a restore with key holders, banks are at different rounds | Limit: a sum over different bases could expose a bank, so the round waits |
 | [235](bugs/235-a-resume-beside-a-running-cluster.md) | A real restore that was meant as a rehearsal stops the true cluster | A limit: the true cluster cannot tell that bank's result from one that it has lost, so it must stop. `restore --rehearse` is safe. `TestARoundOfARehearsalDoesNotStopTheTrueCluster` is expected to fail |
 | [293](bugs/293-a-lost-model-is-added-again.md) | A lost model's name is added again | Fixed if the restoring kit saw the model: `what-only-another-kit-knows.txtar`. Otherwise only banks know of it |
-| [139](bugs/139-a-bank-names-a-lost-result.md) | A bank lies about its base after a restore, and stops the round | Open: a node cannot tell which history to refuse |
+| [139](bugs/139-a-bank-names-a-lost-result.md) | A bank lies about its base after a restore, and stops the round | Limit: [no fix keeps the other promises](bugs/139-a-bank-names-a-lost-result.md#why-no-fix-keeps-the-other-promises) |
 | [185](bugs/185-stricter-terms-hide-the-base.md) | Stricter terms hide the base from a bank | Limit: only the bank may consent to a weaker latest round. Earlier ones no longer stand in its way ([330](bugs/330-stricter-terms-block-the-replay.md)) |
 | [135b](bugs/135-deleted-order-goes-unnoticed.md) | A disk from a repeated restore makes nodes wait | Open: no time. `TestAnOrderFromARestoreThatWasMadeAgainStopsNoOtherNode` is expected to fail |
 | [205](bugs/205-a-full-stop-and-a-lost-renewal.md) | Two nodes that have lost their renewals wait for each other | Open: no time |
@@ -146,7 +146,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [15a](bugs/15-result-lost-though-banks-could-mend-it.md) | A forger spoils a record, and every manifest is lost | Open: no time |
 | [15b](bugs/15-result-lost-though-banks-could-mend-it.md) | One node calls a retained round expired | Fixed ([15](bugs/15-result-lost-though-banks-could-mend-it.md)): `TestOneNodeCannotDenyAPublishedRound` |
 | [135](bugs/135-deleted-order-goes-unnoticed.md) | A liar keeps deleting an order | Open: no time |
-| [20](bugs/20-old-disk-of-a-holder.md) | A key holder with an old disk pledges twice | Open: no time |
+| [20](bugs/20-old-disk-of-a-holder.md) | A key holder with an old disk pledges twice | Limit: [two runs look the same](bugs/20-old-disk-of-a-holder.md#what-is-left-and-why) to all seven holders |
 | [45](bugs/45-old-key-after-a-restore.md) | With an existing etcd, old disks name an expelled bank's key | Open: no time |
 | [272b](bugs/272-dead-nodes-still-count.md) | Two of five nodes wait until the dead are revoked | Limit: a safe wait that the fault model states |
 | [198](bugs/198-another-federations-ledger.md) | A trial's disk passes for a true one | Fixed: a kit founds only once, and `TestATrialsRevocationsDoNotSpreadThroughAnEmptyDisk`. A limit, with no test, for copied kits and a backup of 51b61273 |

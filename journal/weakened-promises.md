@@ -20,6 +20,15 @@ An independent reader compared the documents of 5a25a4ca with those of 51b61273,
 | W12 | The status names only the bank of a lost piece | The runbook was mistaken: it names the shard too |
 | W13 | Two limits on one bank were gone | Made true ([bug 476](bugs/476-a-bank-holds-a-quarter.md)), and the sentences are back |
 
+## Exceptions for differences
+
+| promise | the exception | verdict |
+| --- | --- | --- |
+| §D7: a move is never clipped | A loop clips the sum of two rounds' training, after a round that was given up | The price of [bug 54](bugs/54-fork-around-an-abandoned-round.md): training from the base again would expose an update. Refusing that sum stopped every loop for good ([328](bugs/328-two-rounds-pass-the-step-bound.md)). One round's training is still refused |
+| §N17: only weights from 1,024 on may not move | A tight tolerance lowers that limit | The price of [bug 336](bugs/336-a-tight-tolerance-and-large-weights.md): no float32 is within the tolerance there |
+| §N22: an update must name its base | With key holders, the first round after a restore takes an agreed model with none | The price of [bug 47](bugs/47-chosen-base.md): holders refuse banks with different histories, and this is their way out ([461](bugs/461-no-remedy-for-different-histories.md)) |
+| §N29: `base` is needed in only three cases | It is also needed after a round with no result | The price of bugs [324](bugs/324-a-handed-base-outvotes-the-others.md) and [327](bugs/327-first-values-that-differ.md): a minority must not choose the first values. Such a round used to end the model |
+
 ## Contradictions
 
 | id | about | verdict |
@@ -27,7 +36,7 @@ An independent reader compared the documents of 5a25a4ca with those of 51b61273,
 | T1 to T3 | the third copy | Gone with the forecast |
 | T4 | copies in different sites | The changelog had left out the exceptions |
 | T5 | a bank with another base | Both hold. `fetch` names it at every bank, from the manifest. Only an operator's status does |
-| T6 | clipping of moves | Both hold. A move is clipped only if the bank asks for that |
+| T6 | clipping of moves | A move is clipped if the bank asks for that, and in [one other case](#exceptions-for-differences) |
 | T7 | old rounds of a model of differences | Open. A bank with no state cannot fetch a retained round from before the snapshot |
 | T8 | room for a large fetch | The figure now stands once |
 | T9 | a bank's memory | The changelog is about the commands and averaged models. The guides have the exceptions |

@@ -42,3 +42,9 @@ By reading: a bank names only a round after the previous one, and only if a sign
 This holds for an added model, an override and a second restore, as long as each has a higher first round than all before it, as the guide asks.
 
 By running: `TestRestore` in `lab/guides` passes. It has key holders and two models, and its banks have fetched rounds that the restore loses.
+
+## Why no fix keeps the other promises
+
+Take a round after a restore whose first upload is from bank A, with history `a`. In one run all the other banks have `a` too, and send only once A has its receipt, as a program does that submits for one bank after another.
+In a second, A lies, and they have `b`. Until A's receipt the nodes see the same in both, so they must give it. In the second run the round must then have A (promise 2) and a quorum, and so two histories, which the holders must not unmask (bug 47).
+So it cannot publish, and only an operator may give up a receipt.

@@ -1,6 +1,6 @@
 # Bug 146: After an outage of key holders, every bank is forbidden and the round never closes
 
-Status: mended, unless the model has a `norm_limit`. There eight uploads are a limit.
+Status: fixed.
 
 ## How it showed
 
@@ -33,9 +33,10 @@ A bank that lies can store 30 uploads in a round that is a day late, where it co
 The key holders had a limit of eight too. Without a screen that bounds only their memory, so they now take 32 shares of a bank, as nodes do in a round that is two days late.
 A bank that lies can take four times the memory. `TestHoldersThatCannotSaveSharesDoNotUseUpABanksUploads` covers that.
 
-With a `norm_limit` it stays at eight, and a round that needs such a bank must be abandoned. We first raised it there too, and counted the sketches by themselves on disk, since we took the limit to guard only
+With a `norm_limit` we first raised it too, and counted the sketches by themselves on disk, since we took the limit to guard only
 [what nodes can learn](../../SECURITY.md#key-holders). `TestAnUploadHasOneChallengeAndOneSetOfMasks` then failed, and was right: each checked share also shows the bank a new challenge, which is one more chance to cheat the screen.
-`TestWithAScreenUnsavedSharesDoNotUseUpABanksUploads` shows what is left, and is expected to fail.
+So a holder now takes 32 shares there too, and counts the eight challenges on its disk. From a bank's fifth upload on, a node draws the challenge only once a threshold have saved their shares.
+`TestWithAScreenUnsavedSharesDoNotUseUpABanksUploads` failed before that. It costs a holder one more sync for each screened upload. Eight uploads that fail after their challenge still bar the bank, as the screen requires.
 
 ## The attack
 

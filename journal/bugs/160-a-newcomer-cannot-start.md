@@ -1,6 +1,6 @@
 # Bug 160: A bank that replaces an expelled one cannot start by itself, if the quorum needs it
 
-Status: open with FedAdam, and otherwise a limit.
+Status: a limit, with a way out.
 
 ## How it showed
 
@@ -13,7 +13,7 @@ The latest base is under the old key. A newcomer gets only the newest key, on pu
 ## The fix
 
 There is none: the rounds stop until people act. The error and [the guide](../../docs/credentials.md#a-bank-that-joins-later) now give a way out that needs no old key. Another bank hands the newcomer the base, and the newcomer trains from it for one round.
-That has been tested only with `SharedBase` and plain averaging. With FedAdam, `SharedBase` wants to fetch that round itself, and so cannot take this way.
+With FedAdam, `SharedBase` wanted to fetch that round itself, for Adam's state. It now takes the file as `handed=`, and works the step and the state out from that.
 
 Two other ways were turned down. Giving every newcomer the old key shows it all the earlier rounds. Having it submit a placeholder puts a known update in the sum, so the quorum hides one bank fewer.
 So was having a bank seal that one base to the newcomer by itself. The newcomer cannot check it against the round without the old key, so that bank would choose what it trains from.
@@ -22,7 +22,7 @@ And a new key is how a federation keeps earlier results from a newcomer, so peop
 ## The tests
 
 Both are in `python/tests/frameworks/test_newcomer.py`. `test_a_newcomer_is_told_how_to_get_a_base_that_it_may_not_read` shows the limit. `test_a_newcomer_starts_from_a_base_that_another_bank_hands_it` takes the way out, with key holders and without.
-`test_a_newcomer_can_be_handed_the_base_of_fedadam` is expected to fail.
+`test_a_newcomer_can_be_handed_the_base_of_fedadam` compares the next round with Adam's formulas.
 
 ## What it cost
 

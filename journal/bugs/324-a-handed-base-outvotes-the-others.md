@@ -1,6 +1,6 @@
 # Bug 324: Newcomers erase every bank's outer momentum
 
-Status: partly fixed.
+Status: fixed.
 
 An independent tester of models of differences found it (differences 6). Two newcomers and one older bank made a round, and all five banks were 0.104 off.
 
@@ -14,4 +14,8 @@ An independent tester of models of differences found it (differences 6). Two new
 
 **The attack.** An independent tester found five bugs in a first attempt, which was undone. The entry above has each, and what became of it.
 
-**What is left.** Without momentum, a round of only newcomers pins the file that most were handed, even if it is wrong. `TestARoundOfOnlyNewcomersCannotUndoTraining` is expected to fail.
+**A round of only newcomers** still pinned the file that most were handed, if there was no momentum. Now it pins nothing, so older banks work its base out. A newcomer gets the result only once one of them has given the nodes the same base.
+`TestARoundOfOnlyNewcomersCannotUndoTraining` failed before that.
+
+So newcomers now wait for an older bank's fetch. If every bank is replaced at once, the model must be added again from the file. Such a round that also adds tensors has no result.
+Letting only the older banks ignore the pin would have given two results for one round.

@@ -1,6 +1,6 @@
 # Bug 326: a trained tensor with `var` in its name never leaves zero
 
-Status: partly fixed.
+Status: fixed, unless a model fills its last ciphertext.
 
 An independent tester of leads that came from reading found it (leads 14). `raw_variance` stayed at 0 where it should have reached -0.003.
 
@@ -10,4 +10,22 @@ An independent tester of leads that came from reading found it (leads 14). `raw_
 
 **Test.** `test_what_a_name_suggests_holds_only_while_the_weights_bear_it_out` and `TestOneBankCanDisputeATensor`.
 
-**What is left.** Whole weights have no flags. There a step below zero is lost if it is within the error bound, which is under 5e-6 by default. `test_whole_weights_that_are_named_like_a_variance_leave_zero` is expected to fail.
+## Whole weights
+
+There a step below zero was lost if it was within the error bound. Only the last of these options was built.
+
+| option | what goes wrong |
+| --- | --- |
+| Raise nothing | True variances turn negative, as in [bug 236](236-negative-variances-from-files.md). |
+| Each bank goes by its own last update | Readers of one round get different values, and a bank with no negative value still pulls the tensor back. |
+| A bank signs its dispute in the manifest | That shows the nodes a bit of one bank's update. |
+| **A flag in a spare slot of the last ciphertext** | There may be none. |
+
+[The flag](../../docs/ciphertexts.md#spare-slots) is small, so that it passes the screen. Earlier rounds have zeros there, and give the bits that they gave.
+`TestWholeWeightsThatAnyBankHasNegativeAreNotRaised` failed without it.
+
+**Cost.** Banks learn how many raised a flag. If very many do, it can pass what the low bits cover, and all download the whole aggregate. That was not measured.
+
+**What is left.** With `n` such tensors, `n` of every 4,092 model sizes leave too few slots. A further ciphertext would need a new plan. `TestAModelThatFillsItsCiphertextsCanDisputeAVariance` is expected to fail.
+A bank is also not heard by itself if its share of the weight is under about twice the error bound over the bound, which is a millionth by default, or over a hundredth of any norm limit.
+An outer optimizer still gives the plain average to a tensor that is named like a variance, as the manual says.

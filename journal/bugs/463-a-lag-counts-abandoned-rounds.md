@@ -12,4 +12,4 @@ An independent tester of the clients found it. An update that was one published 
 
 **Cost.** Such a `submit` reads one manifest for each round of its lag. A loop that is too late learns so from a refusal.
 
-**The attack.** The numbers that a restore skips still count towards the limit of 256 on any lag, which rests on how many notes a bank keeps. So no late update crosses a restore that skips more.
+**The attack.** The numbers that a restore skips still count towards the limit of 256 on any lag, which rests on how many notes a bank keeps. That became [bug 525](525-no-lag-across-a-restore.md).

@@ -152,7 +152,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [143](143-older-program-overwrites-the-head.md) | An older copy of a program overwrote the newer head | mended |
 | [144](144-wrong-statistics.md) | Statistics gave wrong numbers for some kinds of input | mended |
 | [145](145-noise-changes-between-batches.md) | The privacy budget undercounted when the noise changed between batches | mended |
-| [146](146-uploads-used-up.md) | After an outage of key holders, every bank is forbidden and the round never closes | mended, but for a limit with a screen |
+| [146](146-uploads-used-up.md) | After an outage of key holders, every bank is forbidden and the round never closes | fixed |
 | [147](147-fedadam-turned-on-loses-training.md) | Turning FedAdam on threw away all training | mended |
 | [148](148-advice-of-a-node-that-stops.md) | A node that stops for its ledger says that it is ready, and advises giving up rounds | mended |
 | [149](149-restore-from-a-backup-with-no-round.md) | After a restore from a backup with no round, training could never start | mended |
@@ -166,7 +166,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [157](157-stale-genesis.md) | A disk from just after `sealedsumd restore` never catches up | mended |
 | [158](158-fetch-gives-up-before-the-resume.md) | A fetch gives up at once between a restore and the resume | mended |
 | [159](159-old-certificate-on-busy-connections.md) | After new private keys and `revoke --serial`, a running member keeps calling with its old certificate | mended |
-| [160](160-a-newcomer-cannot-start.md) | A bank that replaces an expelled one cannot start by itself, if the quorum needs it | open with FedAdam |
+| [160](160-a-newcomer-cannot-start.md) | A bank that replaces an expelled one cannot start by itself, if the quorum needs it | a limit, with a way out |
 | [161](161-three-faults-of-the-operators-tools.md) | Three faults of the operator's tools: a refused key, an unlisted renewal and a backup's false alarm | partly mended |
 | [162](162-no-second-other.md) | With two nodes left, one that loses its disk waits for ever | mended |
 | [163](163-an-order-outlived-by-a-round.md) | A new key or shape is never ordered while rounds are short | mended |
@@ -331,9 +331,9 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [321](321-lost-rounds-count-twice.md) | after a restore, lost rounds count twice | fixed |
 | [322](322-a-second-base-is-ignored.md) | a second `base` is ignored | fixed |
 | [323](323-a-loop-checks-the-wrong-base.md) | after a restore, a loop checks and clips its move against the wrong base | fixed |
-| [324](324-a-handed-base-outvotes-the-others.md) | newcomers erase the outer momentum | partly fixed |
+| [324](324-a-handed-base-outvotes-the-others.md) | newcomers erase the outer momentum | fixed |
 | [325](325-small-moves-are-dropped.md) | small moves are dropped in every round | partly fixed |
-| [326](326-a-tensor-named-like-a-variance.md) | a trained tensor with `var` in its name never leaves zero | partly fixed |
+| [326](326-a-tensor-named-like-a-variance.md) | a trained tensor with `var` in its name never leaves zero | fixed, unless a model fills its last ciphertext |
 | [327](327-first-values-that-differ.md) | a new shape whose first values differ ends the model | fixed |
 | [328](328-two-rounds-pass-the-step-bound.md) | two rounds' training passes the step bound at every start | fixed |
 | [329](329-newcomers-never-get-the-base.md) | newcomers who are half of each round never get the base | fixed |
@@ -515,7 +515,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [506](506-a-lost-shapes-tensor-is-overwritten.md) | After a restore, `base` overwrites a tensor that a lost shape added | fixed |
 | [507](507-a-snapshot-of-a-round-with-no-result.md) | A backup is called whole with the snapshot of a round that has no result | fixed |
 | [508](508-a-missed-dispute.md) | At 8 bits, frozen copies take half of a trained copy's step | fixed |
-| [509](509-a-second-tied-pair.md) | Of two tied pairs that began equal, one is parted | open |
+| [509](509-a-second-tied-pair.md) | Of two tied pairs that began equal, one is parted | fixed |
 | [510](510-a-site-never-stays-down.md) | A site that nobody can call never stays down | fixed |
 | [511](511-a-liar-prolongs-a-put-off-close.md) | One lying node can prolong a close that was put off | open |
 | [512](512-a-doubt-outlives-the-snapshot.md) | A keeper that could not read its pin holds up every drain | fixed |
@@ -538,3 +538,9 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [541](541-accumulated-batches.md) | Gradient accumulation is charged a fifth of its cost | fixed |
 | [542](542-a-ranks-own-head.md) | A restart overwrites each rank's own private tensor with the first rank's | fixed |
 | [543](543-removed-scores-stop-training.md) | Removing the model of the scores ends the training | fixed |
+| [524](524-a-loop-replaces-a-given-base.md) | A training loop replaces the first values that `base` gave | fixed |
+| [525](525-no-lag-across-a-restore.md) | No late update crosses a restore | fixed |
+| [526](526-a-false-sum-loses-a-round.md) | One key holder's false sum loses a round | fixed |
+| [527](527-a-lag-and-a-lost-state.md) | With a lag and a lost state folder, one base enters two sums | fixed |
+| [528](528-a-lost-model-bars-retire.md) | After a restore has lost a model, no key holder can retire its old key | fixed |
+| [529](529-the-wrong-common-base-is-named.md) | After a restore, `fetch` names the wrong common base | fixed |

@@ -94,7 +94,7 @@ func TestHoldersThatCannotSaveSharesDoNotUseUpABanksUploads(t *testing.T) {
 	}
 }
 
-// Bug 146. Each challenge is one more chance to cheat the screen, so these tries must draw none.
+// Bug 146. Each challenge is one more chance to cheat the screen, so these tries must leave some.
 func TestWithAScreenUnsavedSharesDoNotUseUpABanksUploads(t *testing.T) {
 	if testing.Short() {
 		t.Skip("long: run 'make test-long'")

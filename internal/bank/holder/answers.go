@@ -61,7 +61,8 @@ func (h *Holder) check(r *roundShares, call *holders.Check) (holders.Answer, err
 		return holders.Answer{}, h.noteRejection(call.Share.Header.Header, err)
 	}
 	a := holders.Answer{Behind: r.behind(), Queue: float64(h.queue.Load()) / float64(cap(h.cores))}
-	if r.charter.Plan.IsScreened() && !call.OnlySave {
+	a.HasSpared = call.Spare && r.countUploads(u.header.Bank) > maxAttempts/2
+	if r.charter.Plan.IsScreened() && !a.HasSpared {
 		if err := h.disk.countChallenge(u.header.Header); err != nil {
 			return holders.Answer{}, err
 		}

@@ -327,6 +327,13 @@ func reject(h holders.Header, why error) error {
 	return refusal.New(refusal.RejectedUpdate, "the update of %s for round %d is rejected: %v", h.Bank, h.Round, why)
 }
 
+// countUploads is for a bank that has one.
+func (r *roundShares) countUploads(bank round.Bank) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.banks[bank].uploads)
+}
+
 func tooManyAttempts(h holders.Header, limit int) error {
 	return refusal.New(refusal.Forbidden,
 		"%s has had %d uploads checked in round %d; wait for the next round", h.Bank, limit, h.Round)

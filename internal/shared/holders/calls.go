@@ -46,8 +46,8 @@ const LodgedSets = 4
 type Check struct {
 	Charter *Charter `json:"charter"`
 	Share   Share    `json:"share"`
-	// OnlySave leaves out the challenge, of which a bank has only a few in a round.
-	OnlySave bool `json:"only_save,omitempty"`
+	// Spare has the holder keep the challenge back, once the bank has used half of its few in a round.
+	Spare bool `json:"spare,omitempty"`
 }
 
 // Upload names an upload that a holder has checked. As a request, it asks for the holder's Part.
@@ -116,6 +116,9 @@ type Listed struct {
 
 // Answer is a holder's reply to a Call.
 type Answer struct {
+	// HasSpared says that a Check without Spare would give a challenge.
+	HasSpared bool `json:"has_spared,omitempty"`
+
 	ID      uint64         `json:"id"`
 	Refusal *refusal.Error `json:"refusal,omitempty"`
 

@@ -1,0 +1,13 @@
+# Bug 526: One key holder's false sum loses a round
+
+Status: fixed.
+
+It was known from the design (K5). With one holder of four away and another lying, a round published that nobody could ever fetch.
+
+**Cause.** Nodes cannot check a sealed sum, and banks used only those in the manifest.
+
+**Fix.** If too few agree, a bank has the nodes ask the holders again. One that was away catches up, pledges for the same banks, and gives its sum. Any threshold that agree give the same key. Taking fewer would let three liars choose the average.
+
+**Test.** `TestARoundWithAFalseSumCanBeFetchedOnceAnotherHolderReturns`.
+
+**Cost.** One more call in the protocol, made only after a lie. Late sums are in no backup, and holders keep them for 64 rounds. A holder can give its first only until a later round publishes, since the shares are then deleted. Banks that train cannot get so far without this round. No test shows that limit.
