@@ -45,7 +45,9 @@ func (b *Bank) lagInNumbers(
 // provenLatest returns the last round that a late update of whole weights may follow, which is at most believed.
 // It goes by signed manifests, since the bank's own notes may be lost or old. Of two updates from one base, the one for
 // the later round thus follows the other's only if that has published without the bank.
-func (b *Bank) provenLatest(ctx context.Context, n, base, believed round.Number, begin api.Begin) (round.Number, error) {
+func (b *Bank) provenLatest(
+	ctx context.Context, n, base, believed round.Number, begin api.Begin,
+) (round.Number, error) {
 	if believed <= base {
 		return believed, nil
 	}
