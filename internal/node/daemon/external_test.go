@@ -28,7 +28,7 @@ func specWithAnExistingEtcd(t *testing.T) (devcluster.Spec, *embed.Etcd) {
 	config.ListenPeerUrls = []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
 	config.ClientTLSInfo.CertFile, config.ClientTLSInfo.KeyFile = cert, key
 	etcd := must.Get(embed.StartEtcd(config))
-	t.Cleanup(etcd.Close)
+	t.Cleanup(func() { closeEtcd(etcd) })
 	<-etcd.Server.ReadyNotify()
 	spec := clustertest.Small()
 	spec.External = kit.ExternalLedger{
@@ -36,6 +36,15 @@ func specWithAnExistingEtcd(t *testing.T) (devcluster.Spec, *embed.Etcd) {
 		CertFile:  cert, KeyFile: key, CAFile: filepath.Join(dir, identity.NodeCAFile),
 	}
 	return spec, etcd
+}
+
+// closeEtcd may be called twice, unlike Close.
+func closeEtcd(etcd *embed.Etcd) {
+	select {
+	case <-etcd.Server.StopNotify():
+	default:
+		etcd.Close()
+	}
 }
 
 // A stock etcd keeps all its history, and takes no write once that fills its quota.
