@@ -250,6 +250,8 @@ type outage struct {
 	recordLoss func()
 	// survivable is set if the cluster must need no operator, and losesPieces if two disks went within the slack.
 	survivable, losesPieces bool
+	// missedNothing is set if the adviser was at work until the others stopped. No round may then be given up.
+	missedNothing bool
 }
 
 func (n *nemesis) strikeOutage(ctx context.Context, action workload.Action) bool {
@@ -314,7 +316,7 @@ func (o *outage) loseTwoDisks(ctx context.Context, voters []string) bool {
 	if !o.fill(ctx) || !clock.Sleep(ctx, slack) || !o.awaitCopies(ctx) {
 		return false
 	}
-	o.adviser, o.survivable = voters[2], len(voters) >= 5
+	o.adviser, o.survivable, o.missedNothing = voters[2], len(voters) >= 5, true
 	power := o.kill(fault.PowerLoss, o.nodes...)
 	comeBack := o.kill(workload.Kill, o.adviser)
 	o.must(errors.Join(o.spoilDisks(voters[:2])(), power()))
@@ -447,7 +449,12 @@ func (o *outage) attend(ctx context.Context) bool {
 			since = o.Now()
 		} else if o.Now()-since > adviceTakes {
 			o.logf("%s says: %s", o.adviser, advice)
-			o.override(true)
+			if o.missedNothing {
+				o.tell([]string{o.adviser}, "override", "--missed-nothing")
+				o.survivable = true
+			} else {
+				o.override(true)
+			}
 		}
 	}
 	return o.stalled(began, fmt.Sprintf("the ledger to run again, while %s says: %s", o.adviser, advice))

@@ -300,6 +300,7 @@ func TestTwoNodesThatMissedARevocationAnswerNothingFromTheThiefsLedger(t *testin
 	}
 	time.Sleep(overrideActsWithin / 2) // A longer wait is only stricter.
 	w.failIfItAnswersWithoutOrders(behind[0])
+	overrideWith(w, knowing, "--missed-nothing") // It may know that both the other disks have gone back.
 	w.must(w.cluster.Start(w.ctx, append(behind, knowing)...))
 	w.check(1)
 }

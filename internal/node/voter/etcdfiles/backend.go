@@ -122,7 +122,7 @@ func (b *Backend) Log(p recovery.Position) (recovery.Log, error) {
 	return readWAL(b.Server.Cfg.WALDir(), p)
 }
 
-// LastLogged is the last entry that a member which has stopped had written to its log. It comes from
+// LastLogged is the last entry that the member has written to its log. It comes from
 // Raft's memory and not from the disk.
 func (b *Backend) LastLogged() recovery.Position {
 	storage := b.raftStorage()

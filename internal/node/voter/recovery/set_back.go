@@ -1,0 +1,21 @@
+package recovery
+
+import "slices"
+
+// setBackMajority returns the forgetful voters with those whose logs are shorter than another node has seen them,
+// if together they are a majority. They may then have committed anything after the newest log ends.
+func setBackMajority(voters Members, forgetful []string, all []Report) []string {
+	lost := slices.Clone(forgetful)
+	for _, r := range all {
+		hasSeenMore := func(other Report) bool { return other.Held[r.Name].After(r.Log.Last) }
+		if r.Log != nil && !r.Damaged && voters.Has(r.Name) && !slices.Contains(lost, r.Name) &&
+			slices.ContainsFunc(all, hasSeenMore) {
+			lost = append(lost, r.Name)
+		}
+	}
+	if 2*len(lost) <= len(voters) || len(lost) == len(forgetful) {
+		return nil
+	}
+	slices.Sort(lost)
+	return lost
+}
