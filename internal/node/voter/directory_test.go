@@ -32,3 +32,14 @@ func TestANodeWithNoVoteUsesAVoterOfItsOwnZone(t *testing.T) {
 		}
 	}
 }
+
+// The disk is from before a restore onto other ports, and the node's kit from after it.
+func TestANodeIsCalledAtTheAddressThatItLastGave(t *testing.T) {
+	old, moved := Peer{Name: "b", PeerURL: "https://b:1"}, Peer{Name: "b", PeerURL: "https://b:2"}
+	d := &directory{seeds: []Peer{moved}, saved: savedPeers{Nodes: []Peer{old}}}
+	d.introduce(old)
+	d.introduce(moved)
+	if got := d.others([]Peer{old}); !slices.Equal(got, []Peer{moved}) {
+		t.Errorf("it calls %v", got)
+	}
+}
