@@ -82,7 +82,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [272a](bugs/272-dead-nodes-still-count.md) | A damaged note and an absent node stop three nodes | Limit: a safe wait that the fault model states |
 | [146](bugs/146-uploads-used-up.md) | Eight failed uploads bar a bank from a screened round | Fixed |
 | [251](bugs/251-a-split-makes-voters-give-up-their-cluster.md) | A voter restarts in a split, and the ledger waits for all | No bug: a safe wait that the fault model states, and the price of [bug 192](bugs/192-two-processes-with-one-vote.md) |
-| K34 | A member that is cut off from Raft holds up a cold start | Open: no time |
+| K34 | A member that is cut off from Raft holds up a cold start | Fixed ([540](bugs/540-a-member-asks-only-replaced-voters.md)): `TestAMemberLeavesForVotersThatItsOwnLogDoesNotName` |
 | K35 | Five seeds with drains beside lost nodes stalled | Open: thought to be fixed, and the seeds no longer replay |
 | K36 | The ledger barely advances if an fsync takes a second | Open: no time |
 | K37 | A node exits when it cannot write its ledger | Fixed: [502](bugs/502-a-node-exits-for-a-passing-fault.md) |
@@ -100,8 +100,8 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [139](bugs/139-a-bank-names-a-lost-result.md) | A bank lies about its base after a restore, and stops the round | Limit: [no fix keeps the other promises](bugs/139-a-bank-names-a-lost-result.md#why-no-fix-keeps-the-other-promises) |
 | [185](bugs/185-stricter-terms-hide-the-base.md) | Stricter terms hide the base from a bank | Limit: only the bank may consent to a weaker latest round. Earlier ones no longer stand in its way ([330](bugs/330-stricter-terms-block-the-replay.md)) |
 | [135b](bugs/135-deleted-order-goes-unnoticed.md) | A disk from a repeated restore makes nodes wait | Open: no time. `TestAnOrderFromARestoreThatWasMadeAgainStopsNoOtherNode` is expected to fail |
-| [205](bugs/205-a-full-stop-and-a-lost-renewal.md) | Two nodes that have lost their renewals wait for each other | Open: no time |
-| [117](bugs/117-waiting-for-a-removed-node.md) | Old or empty disks wait for a drained node | Open: no time. `TestOldDisksDoNotWaitForADeadNodeThatWasDrained` is expected to fail |
+| [205](bugs/205-a-full-stop-and-a-lost-renewal.md) | Two nodes that have lost their renewals wait for each other | Fixed with [502](bugs/502-a-node-exits-for-a-passing-fault.md), since such a node now keeps asking: `TestNodesThatLostTheirRenewalsComeBackAfterAFullStop` |
+| [117](bugs/117-waiting-for-a-removed-node.md) | Old or empty disks wait for a drained node | A safe wait: the same reports fit a run in which that node has the last writes (`TestOldDisksMustHearANodeThatWasOnlyDrained`). `TestOldDisksDoNotWaitForADeadNodeThatWasDrained` is expected to fail |
 | [45b](bugs/45-old-key-after-a-restore.md) | With an existing etcd, a restart beside a dead node stops uploads | No bug: a safe wait, which is among the promises that were given up. The alternative names an expelled bank's key |
 | [88](bugs/88-full-ledger.md) | With one of three nodes down, unretired rounds fill the ledger | Fixed: the oldest then retire on two disks |
 | [121](bugs/121-previous-log-fills-the-disk.md) | Logs that were set aside fill a voter's disk | A limit: such a log may be the only copy of confirmed writes, and no node can tell, so only an operator deletes it |
@@ -133,7 +133,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K54 | Wrong advice in two cases, and values that stay `stale` | Partly fixed ([495](bugs/495-a-corrupt-format-number.md)): `TestACorruptFormatNumberPointsToTheEarlierIndexes`. The advice for a note of an override now names the disk, with no test. The `stale` values are open: no time |
 | K55 | The index of bugs disagrees with their files | Fixed for 161, 229, 254, 255 and 277. Not every limit has a test |
 | [282](bugs/282-a-bank-of-only-an-added-model.md) | A bank of only an added model is refused | Open: it needs a new kind of member, which was not built. Expected to fail: `TestABankOfOnlyAnAddedModelCanLearnOfIt` |
-| [7a](bugs/07-evidence-of-a-loss.md) | Most voters get old disks, and the ledger goes back | Open: no time |
+| [7a](bugs/07-evidence-of-a-loss.md) | Most voters get old disks, and the ledger goes back | Partly fixed: the voters wait if one that was down knows the disks to be old (`TestTwoOldDisksOfThreeThatTheThirdKnowsToBeOldStopTheLedger`). [The rest](old-disks-at-most-voters.md) is open: `TestTwoSilentlyOldDisksOfThreeAndAThirdThatIsBehind` is expected to fail |
 | [7b](bugs/07-evidence-of-a-loss.md) | The same with two snapshots from before the cluster grew | Fixed if a new node is running: `TestFoundersWithDisksFromBeforeTheClusterGrewHearTheNewVoters`. Otherwise it is 7a |
 | [183](bugs/183-a-voter-that-missed-an-override.md) | Voters that were named as gone return | Fixed for the kit that made the recovery: `voters-that-were-gone-turn-up.txtar`. Otherwise [a limit](old-disks-at-most-voters.md): `TestAMajorityThatWasNamedAsGoneDoesNotGoOnFromBeforeTheOverride` is expected to fail |
 | [183b](bugs/183-a-voter-that-missed-an-override.md) | A disk is copied during an override | Fixed: `TestANodesOwnNoteCountsOnlyIfItsDiskIsCurrent`, `TestANodeWithoutALogIsToldOfTheOverrideThatReliesOnIt` |
@@ -142,7 +142,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [275](bugs/275-a-revoked-witness-binds-nobody.md) | A liar and two nodes that are revoked together drop a receipt | Open: no time |
 | [1a](bugs/01-revoked-node-replaces-the-ledger.md) | A revoked node gives a voter a forged database | Fixed: `TestAMisledVoterDoesNotPassForOneThatIsOnlyBehind` |
 | [1b](bugs/01-revoked-node-replaces-the-ledger.md) | A voter with no seal yet takes a forged ledger | Open. [Three fixes](bugs/01-revoked-node-replaces-the-ledger.md) failed |
-| [1c](bugs/01-revoked-node-replaces-the-ledger.md) | Nodes that missed a revocation follow the revoked node | Open: no time |
+| [1c](bugs/01-revoked-node-replaces-the-ledger.md) | Nodes that missed a revocation follow the revoked node | [A limit](old-disks-at-most-voters.md#revocations-that-banks-hold). `TestOldDisksThatKnowOfNoNodeWithARevocationAnswerNothingFromTheThiefsLedger` is expected to fail |
 | [15a](bugs/15-result-lost-though-banks-could-mend-it.md) | A forger spoils a record, and every manifest is lost | Open: no time |
 | [15b](bugs/15-result-lost-though-banks-could-mend-it.md) | One node calls a retained round expired | Fixed ([15](bugs/15-result-lost-though-banks-could-mend-it.md)): `TestOneNodeCannotDenyAPublishedRound` |
 | [135](bugs/135-deleted-order-goes-unnoticed.md) | A liar keeps deleting an order | Open: no time |
@@ -152,7 +152,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [198](bugs/198-another-federations-ledger.md) | A trial's disk passes for a true one | Fixed: a kit founds only once, and `TestATrialsRevocationsDoNotSpreadThroughAnEmptyDisk`. A limit, with no test, for copied kits and a backup of 51b61273 |
 | [277b](bugs/277-a-forged-deadline.md) | A liar shows a trial's orders, if its kits are used again | Partly fixed: `init` refuses a kit that has run. Open for copies: `TestATrialsOrderDoesNotPassInAClusterFoundedWithCopiesOfItsKits` is expected to fail |
 | K56 | A node that missed a revocation obeys that operator's `recover` | The loss is fixed ([522](bugs/522-a-revoked-operators-recovery.md)): `TestARevokedOperatorsRecoveryDoesNotReplaceTheLedger`. The node obeys until it reaches one that knows |
-| K57 | An old disk sets an existing etcd back | Open: no time |
+| K57 | An old disk sets an existing etcd back | Open ([523](bugs/523-an-existing-etcd-goes-back.md)): the nodes stop the rounds, and no client of an etcd can prevent the loss. `TestAReceiptOutlivesAnExistingEtcdThatGoesBack` is expected to fail |
 | K58 | The test of saturation was replaced with no second reader | Fixed: a second reader finds `TestSlackHoldsWhileNodesBecomeSaturated` stricter than it was ([the reading](checked-tests/strength-put-back.md)) |
 | K59 | The simulated operator can hide a stall | Partly fixed: a slow disk excuses nothing in `TestSeeds`. The other excuses are waits that safety needs. The operator still acts at the first advice ([the reading](checked-tests/strength-put-back.md)) |
 | K60 | No seeds and no check of the promises ran on the final code | Open: no time |
@@ -181,9 +181,9 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K83 | A node loses its vote in a pause, and another dies | Fixed ([313](bugs/313-sites-in-turn-stop-the-ledger.md)): `TestTheLedgerOutlivesASiteThatGoesSilentAsAnotherReturns` |
 | K84 | One of two voters restarts, and waits for the dead node | No bug: a safe wait. One of two voters is half of them, and the fault model then waits for all |
 | K85 | Changed addresses stop the ledger, or pass for healthy | Partly fixed ([432](bugs/432-a-host-that-the-certificate-lacks.md)) |
-| K86 | An old disk does not join a cluster on other ports | Open: no time |
+| K86 | An old disk does not join a cluster on other ports | Fixed ([538](bugs/538-an-old-disk-calls-old-addresses.md)): `TestANodeIsCalledAtTheAddressThatItLastGave` |
 | K87 | A witness with a new disk misses a receipt | Open: no time |
-| K88 | Two origins at a founding, or two processes with one vote | Open: no time |
+| K88 | Two origins at a founding, or two processes with one vote | A trial's origin is fixed, and two origins are ruled out by reading ([539](bugs/539-a-trials-first-log.md)): `TestANewLedgerDoesNotInheritTheOriginOfATrialsFirstLog`. The two processes are bug 193 |
 | K89 | A bank with no download budget makes the ledger look slow | Open: no time |
 | K90 | A node that refuses a model keeps its shards | Fixed: [481](bugs/481-one-model-makes-a-node-unfit.md) |
 | K91 | A `publish` to two models did not end | Open: no time |

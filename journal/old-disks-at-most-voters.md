@@ -5,6 +5,26 @@
 If most voters get old disks, and the rest had missed the last writes, the ledger goes back ([bug 7](bugs/07-evidence-of-a-loss.md)). The earlier argument that no fix exists assumed that the cluster must go on.
 But the brief lets it wait. So the question is for what it could wait.
 
+## What was built
+
+| the case | the evidence that had gone unused | what happens now |
+| --- | --- | --- |
+| The copies are from before the cluster grew, and a new node runs | Its calls | The founders [hear it](bugs/07-evidence-of-a-loss.md#disks-from-before-the-cluster-grew), and lose nothing |
+| The third voter is only slow | Its log | A receipt [waits for that log](third-log.md) |
+| The third voter went down after the copies were made, as with last night's snapshots | It had seen the other logs get further | The voters wait, and name the old disks |
+
+For the last, each voter asks the others how far their logs are, once a second while the ledger changes, and notes that (`voter/held.go`). A log that ends before such a note has certainly gone back.
+If those and the empty ones are a majority, the voters wait as for empty disks. `recover --missed-nothing` then keeps every receipt, and `--first-round` gives up the rounds in doubt.
+The tests are `TestTwoOldDisksOfThreeThatTheThirdKnowsToBeOldStopTheLedger` and `TestVotersWaitIfMostOfTheirLogsAreKnownToHaveGoneBack`.
+
+It costs an operator's word where most disks went back at a full stop and the rest had in fact missed nothing. That used to go on by itself. Inside the fault model nothing changes.
+So three tests now give `--missed-nothing`, and demand all that they did before: `TestOldMembershipDoesNotComeBack`, `TestTwoNodesThatMissedARevocationAnswerNothingFromTheThiefsLedger`, and the campaign's `old-disks` on three nodes.
+
+Two wider rules were not taken.
+
+- To wait whenever most logs lack a committed entry needs no notes. But that is also so with one old disk and one voter that is behind, which is inside the fault model.
+- The voters do not wait if one of them has run throughout, though it may have been cut off. It sees the same as when the others died at the moment of the cut, and `rollback.toml` demands that rounds then go on with no operator.
+
 ## What no rule can do
 
 Take three voters, and two runs.
@@ -25,3 +45,8 @@ None of them brings the receipt back, since no disk has it. They could only turn
 
 The same two runs exist if the cluster grew after the copies and the new nodes are silent, if a node was revoked after them ([bug 1](bugs/01-revoked-node-replaces-the-ledger.md)),
 and if every disk that saw an override is lost ([bug 183](bugs/183-a-voter-that-missed-an-override.md)).
+
+## Revocations that banks hold
+
+It was proposed that banks and operators show the nodes the revocations that they know of. That was not built, since it cannot close the case.
+A bank that has not called since the revocation has nothing to show. It and the nodes with old disks are then all as they would be if nobody had been revoked, and it gets the revoked node's answer.

@@ -22,7 +22,7 @@ That excuse ends as soon as the node greets this one.
 
 It has these limits.
 
-- Two nodes that have both lost their renewals must ask within a minute of each other. Our systemd unit tries every few seconds. Kubernetes may pause for five minutes, so there restart both pods together.
+- Two nodes that have both lost their renewals must ask within a minute of each other. Since [bug 502](502-a-node-exits-for-a-passing-fault.md) they do, because neither exits any more.
 - Some node must have saved the letters before the stop, which it does as soon as it sees them published. Otherwise `join accept` with the published file is still the way out.
 - A revoked node gets its letter if none of the nodes that are asked has the revocation in its orders. That takes all their disks to be from before it, or the revocation to be known only to nodes that are excused.
   Those that are asked would then not refuse a valid certificate of that node either.

@@ -527,6 +527,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [516](516-class-weights-void-the-budget.md) | Class weights in the loss void the privacy budget | fixed |
 | [517](517-a-new-shape-before-any-result.md) | A new shape before the first result makes every bank refuse a common start | fixed |
 | [518](518-the-screens-clip-scales-constants.md) | With the screen, `clip=True` shrinks constants and frozen layers | fixed |
+| [523](523-an-existing-etcd-goes-back.md) | An existing etcd that goes back takes receipts and rounds with it | open |
 | [530](530-scoring-splits-the-banks.md) | With `Scoring`, one late round splits the banks into two camps | fixed |
 | [531](531-ghost-clipping-misses-a-layer.md) | In ghost mode, a layer that is unfrozen later is not clipped | fixed |
 | [532](532-other-ranks-keep-the-old-layout.md) | After a reshape, the other ranks refuse `report_to` | fixed |
@@ -544,3 +545,6 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [527](527-a-lag-and-a-lost-state.md) | With a lag and a lost state folder, one base enters two sums | fixed |
 | [528](528-a-lost-model-bars-retire.md) | After a restore has lost a model, no key holder can retire its old key | fixed |
 | [529](529-the-wrong-common-base-is-named.md) | After a restore, `fetch` names the wrong common base | fixed |
+| [538](538-an-old-disk-calls-old-addresses.md) | A disk from before a restore onto other ports never joins | mended |
+| [539](539-a-trials-first-log.md) | A new ledger inherits the origin of a trial's first log | mended |
+| [540](540-a-member-asks-only-replaced-voters.md) | A member that knows only replaced voters holds up a cold start | mended |
