@@ -42,6 +42,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [known-bugs](known-bugs.md) | a verdict on each failure that was known |
 | [cost-of-the-later-fixes](cost-of-the-later-fixes.md) | timed runs before and after the put-off close and the door for a full link |
 | [weakened-promises](weakened-promises.md) | a verdict on each promise that had become weaker, or that another contradicted |
+| [old-disks-at-most-voters](old-disks-at-most-voters.md) | which old disks the voters can notice, and why not all |
 | [keeping-votes](keeping-votes.md) | why a node that is away keeps its vote |
 | [who-checked-what](who-checked-what.md) | which promises independent testers have checked |
 | [two-words](two-words.md) | what a bank or an operator takes only from two nodes |
