@@ -18,12 +18,12 @@ If those and the empty ones are a majority, the voters wait as for empty disks. 
 The tests are `TestTwoOldDisksOfThreeThatTheThirdKnowsToBeOldStopTheLedger` and `TestVotersWaitIfMostOfTheirLogsAreKnownToHaveGoneBack`.
 
 It costs an operator's word where most disks went back at a full stop and the rest had in fact missed nothing. That used to go on by itself. Inside the fault model nothing changes.
-So three tests now give `--missed-nothing`, and demand all that they did before: `TestOldMembershipDoesNotComeBack`, `TestTwoNodesThatMissedARevocationAnswerNothingFromTheThiefsLedger`, and the campaign's `old-disks` on three nodes.
+So four tests now give `--missed-nothing`, and demand all that they did before: `TestOldMembershipDoesNotComeBack`, `TestFoundingHappensOnce`, `TestTwoNodesThatMissedARevocationAnswerNothingFromTheThiefsLedger`, and the campaign's `old-disks` on three nodes.
 
 Two wider rules were not taken.
 
 - To wait whenever most logs lack a committed entry needs no notes. But that is also so with one old disk and one voter that is behind, which is inside the fault model.
-- The voters do not wait if one of them has run throughout, though it may have been cut off. It sees the same as when the others died at the moment of the cut, and `rollback.toml` demands that rounds then go on with no operator.
+- The voters do not wait if one of them has run throughout and knows of no entry that it lacks, though it may have been cut off. It sees the same as when the others died at the moment of the cut, and `rollback.toml` demands that rounds then go on with no operator.
 
 ## What no rule can do
 

@@ -19,3 +19,15 @@ func setBackMajority(voters Members, forgetful []string, all []Report) []string 
 	slices.Sort(lost)
 	return lost
 }
+
+// isAnyHeldAfter reports whether a node has seen another with a committed entry beyond the end of a log.
+func isAnyHeldAfter(last Position, all []Report) bool {
+	for _, r := range all {
+		for _, held := range r.Held {
+			if held.After(last) {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -11,17 +11,20 @@ func TestVotersWaitIfMostOfTheirLogsAreKnownToHaveGoneBack(t *testing.T) {
 	c.Held = map[string]Position{"a": {2, 8}, "b": {2, 8}}
 	ranOn, told := c, c
 	ranOn.MemberID = c.Log.Members.Named("c").ID
+	slow := ranOn
+	slow.Held = map[string]Position{"a": {2, 12}, "b": {2, 8}}
 	told.Override, told.MissedNothing = true, true
 	for name, tc := range map[string]struct {
 		reports []Report
 		want    Kind
 	}{
-		"both are old":                  {[]Report{c, idle("a", 5), idle("b", 7)}, Wait},
-		"one is old and one empty":      {[]Report{c, idle("a", 5), emptied("b")}, Wait},
-		"one is old and one behind":     {[]Report{c, idle("a", 5), idle("b", 8)}, Survey},
-		"the third has never stopped":   {[]Report{ranOn, idle("a", 5), idle("b", 7)}, Survey},
-		"an operator vouches for c":     {[]Report{told, idle("a", 5), idle("b", 7)}, Announce},
-		"the disks are said to be good": {[]Report{toldThatDisksAreCurrent(c), idle("a", 5), idle("b", 7)}, Wait},
+		"both are old":                   {[]Report{c, idle("a", 5), idle("b", 7)}, Wait},
+		"one is old and one empty":       {[]Report{c, idle("a", 5), emptied("b")}, Wait},
+		"one is old and one behind":      {[]Report{c, idle("a", 5), idle("b", 8)}, Survey},
+		"the third has never stopped":    {[]Report{ranOn, idle("a", 5), idle("b", 7)}, Survey},
+		"but it knows that it is behind": {[]Report{slow, idle("a", 5), idle("b", 7)}, Wait},
+		"an operator vouches for c":      {[]Report{told, idle("a", 5), idle("b", 7)}, Announce},
+		"the disks are said to be good":  {[]Report{toldThatDisksAreCurrent(c), idle("a", 5), idle("b", 7)}, Wait},
 	} {
 		_, action := surveyed(tc.reports[0], tc.reports[1:]...)
 		if action.Kind != tc.want || tc.want == Wait && !strings.Contains(action.Reason, "a, b have lost entries") {
