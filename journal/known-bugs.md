@@ -175,7 +175,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K77 | The mutation run is old | Open: no time |
 | K78 | One node's word ends the wait for the third disk | Fixed ([307](bugs/307-a-receipt-before-the-third-disk.md)): `TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing`. Each replica now signs for its own disk |
 | K79 | A standby queues for a sum that is gone by then | Fixed ([307](bugs/307-a-receipt-before-the-third-disk.md)): `TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing`. The bank now waits for that disk, so this can cost only time |
-| K80 | Two rolled-back nodes hung beside a slow link | Open: no time |
+| K80 | Two rolled-back nodes hung beside a slow link | [Reproduced](old-disks-at-most-voters.md#beside-a-very-slow-link): they wait for the only log, or it is 7a |
 | K81 | Suspected causes of slow receipts | Open: no time |
 | K82 | Fixes that nobody has attacked | Open: no time |
 | K83 | A node loses its vote in a pause, and another dies | Fixed ([313](bugs/313-sites-in-turn-stop-the-ledger.md)): `TestTheLedgerOutlivesASiteThatGoesSilentAsAnotherReturns` |

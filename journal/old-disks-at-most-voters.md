@@ -10,7 +10,7 @@ But the brief lets it wait. So the question is for what it could wait.
 | the case | the evidence that had gone unused | what happens now |
 | --- | --- | --- |
 | The copies are from before the cluster grew, and a new node runs | Its calls | The founders [hear it](bugs/07-evidence-of-a-loss.md#disks-from-before-the-cluster-grew), and lose nothing |
-| The third voter is only slow | Its log | A receipt [waits for that log](third-log.md) |
+| The third voter is only slow | Its log | A receipt [waits for that log](third-log.md). A publication does not |
 | The third voter went down after the copies were made, as with last night's snapshots | It had seen the other logs get further | The voters wait, and name the old disks |
 
 For the last, each voter asks the others how far their logs are, once a second while the ledger changes, and notes that (`voter/held.go`). A log that ends before such a note has certainly gone back.
@@ -24,6 +24,15 @@ Two wider rules were not taken.
 
 - To wait whenever most logs lack a committed entry needs no notes. But that is also so with one old disk and one voter that is behind, which is inside the fault model.
 - The voters do not wait if one of them has run throughout and knows of no entry that it lacks, though it may have been cut off. It sees the same as when the others died at the moment of the cut, and `rollback.toml` demands that rounds then go on with no operator.
+
+## Beside a very slow link
+
+[Two runs had hung](bugs/226-two-lost-disks-in-the-workloads.md) when two of three nodes were rolled back at a publication, while the third's link carried 0.03 MB/s. We repeated that on a loaded machine.
+
+- With the link left slow, the round could not be read within a minute in any of 15 runs. In the six whose reasons were read, the two were waiting for the third's answer or its log.
+- With the link mended after 20 s, three runs of seven gave the same manifest within 14 s. In the other four the ledger ran again, and the round could not be read within 40 s. In two of those the third node had exited, as it does when its ledger goes back.
+
+So the hangs are a safe wait, or very likely bug 7 itself. No run gave another manifest. These runs came before the rule that a voter which has run on objects if it knows that it is behind.
 
 ## What no rule can do
 
