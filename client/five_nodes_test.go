@@ -74,10 +74,13 @@ func (w *world) withhold(nodes []string, meanwhile func(ctx context.Context)) {
 }
 
 // Bug 13. The liar shows the receipt to as few nodes as it can, and deletes it. One of them then goes down.
-func TestOfFiveNodesALiarAndOneThatIsDownCostNoReceipt(t *testing.T) {
+func TestOfFiveNodesALiarAndOneThatIsDownCostNoReceipt(t *testing.T) { expectNoReceiptLost(t, 5) }
+func TestOfFourNodesALiarAndOneThatIsDownCostNoReceipt(t *testing.T) { expectNoReceiptLost(t, 4) }
+
+func expectNoReceiptLost(t *testing.T, size int) {
 	for _, honestWitnesses := range []int{1, 2} {
 		t.Run(fmt.Sprint(honestWitnesses, " honest nodes see it"), func(t *testing.T) {
-			inMemory(t, specOf(5, 4, 0), func(w *world) {
+			inMemory(t, specOf(size, 4, 0), func(w *world) {
 				nodes, bank := w.byRole(), w.bank(0)
 				liar, down := nodes[0], nodes[1]
 				w.liarOfFive(liar)
@@ -125,8 +128,11 @@ func TestOfFiveNodesALiarAndOneThatIsDownCostNoReceipt(t *testing.T) {
 }
 
 // Bug 135.
-func TestOfFiveNodesALiarAndOneOtherConfirmNoOrder(t *testing.T) {
-	inMemory(t, specOf(5, 4, 0), func(w *world) {
+func TestOfFiveNodesALiarAndOneOtherConfirmNoOrder(t *testing.T) { expectNoOrderOnTwoWords(t, 5) }
+func TestOfFourNodesALiarAndOneOtherConfirmNoOrder(t *testing.T) { expectNoOrderOnTwoWords(t, 4) }
+
+func expectNoOrderOnTwoWords(t *testing.T, size int) {
+	inMemory(t, specOf(size, 4, 0), func(w *world) {
 		nodes := w.byRole()
 		w.liarOfFive(nodes[0])
 		w.withhold(nodes[2:], func(ctx context.Context) {
@@ -143,8 +149,11 @@ func TestOfFiveNodesALiarAndOneOtherConfirmNoOrder(t *testing.T) {
 }
 
 // Bug 135. The bank reaches only the liar, and a node that is cut off with it and may have missed a new key.
-func TestOfFiveNodesALiarAndOneOtherNameNoKey(t *testing.T) {
-	inMemory(t, specOf(5, 4, 0), func(w *world) {
+func TestOfFiveNodesALiarAndOneOtherNameNoKey(t *testing.T) { expectNoKeyOnTwoWords(t, 5) }
+func TestOfFourNodesALiarAndOneOtherNameNoKey(t *testing.T) { expectNoKeyOnTwoWords(t, 4) }
+
+func expectNoKeyOnTwoWords(t *testing.T, size int) {
+	inMemory(t, specOf(size, 4, 0), func(w *world) {
 		w.liarOfFive(nodeName(0))
 		lie, isKeptFromOthers := w.tamper, atomic.Bool{}
 		w.intercept(func(e *exchange) {

@@ -132,7 +132,7 @@ func waitAfterRevoking(name round.NodeName, status *api.Status, revoked []round.
 			silent = append(silent, string(n.Name))
 		}
 	}
-	if !isRunning || silent == nil || len(status.Nodes) < round.NodesForMostWitnesses {
+	if !isRunning || silent == nil || len(status.Nodes) < round.NodesForDepartures {
 		return nil
 	}
 	return []string{fmt.Sprintf("THE ROUND WILL WAIT for %s to answer, or to be revoked too. Unless %s is "+

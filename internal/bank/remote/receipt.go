@@ -69,7 +69,7 @@ type confirmAnswer struct {
 }
 
 // ConfirmReceipt returns different nodes' signatures of the same receipt, since the first may have filed nothing.
-// They are two, or three in a cluster of five nodes or more, and are asked for at the same time.
+// They are two, or three in a cluster of four nodes or more, and are asked for at the same time.
 // A node gives one only once it has noted it on its disk, and then lets no round be signed without it.
 // Once two nodes say that the round is over without it, as after an override, the bank does not wait for the rest.
 // It then waits until the update is on three disks.

@@ -19,7 +19,7 @@ import (
 
 // A node cannot tell whether its disk is an old one. So after each start it collects what the others have witnessed,
 // which includes all that it may have witnessed with them, and passes that on as their word. It does the same
-// when a node leaves (departure.go). A cluster of fewer than five has no second honest witness to learn from.
+// when a node leaves (departure.go). A cluster of three has no second honest witness to learn from.
 
 const (
 	depositionsFile = "depositions"
@@ -175,19 +175,26 @@ func (w *Service) collectOnce(ctx context.Context) (isIdle bool) {
 	return len(heard) == len(nodes)
 }
 
-// mayBeLarge also counts the nodes that only the ledger lists. This one may meet them once it is too late to ask.
-func (w *Service) mayBeLarge(t turnover) bool {
+// widestRoll also counts the nodes that only the ledger lists. This one may meet them once it is too late to ask.
+func (w *Service) widestRoll() decide.Roll {
 	roll := w.roll(nil, nil)
 	for _, node := range w.toAsk() {
 		roll[node.Name] = decide.Peer{}
 	}
-	return roll.WasLarge(t.left)
+	return roll
+}
+
+func (w *Service) mayBeLarge(t turnover) bool { return w.widestRoll().WasLarge(t.left) }
+
+func (w *Service) mayHaveHadThreeWitnesses(t turnover) bool {
+	roll := w.widestRoll()
+	return roll.Witnesses() == round.MostWitnesses || roll.WasLarge(t.left)
 }
 
 // dueToDepose returns the nodes to ask, and the drains and revocations that their answers will follow.
 func (w *Service) dueToDepose(areAllDue bool) (nodes []round.Node, causes []string) {
 	first, t, saved := w.View.FirstState(), w.turnover(), *w.depositions.saved.Load()
-	if !w.mayBeLarge(t) {
+	if !w.mayHaveHadThreeWitnesses(t) {
 		return nil, nil
 	}
 	nodes, causes = w.toAsk(), t.causes

@@ -68,7 +68,9 @@ func TestOnlyOrdersLowerTheNumberOfWitnesses(t *testing.T) {
 			a.expectWitnesses(3, "with a forged list, a forged restore and three nodes silent")
 		})
 		x.Order(policy.Instruction{Revoke: new(round.RevocationOfNode("e"))})
-		a.expectWitnesses(2, "with one of five revoked")
+		a.expectWitnesses(3, "with one of five revoked")
+		x.revoke(d)
+		a.expectWitnesses(2, "with two of five revoked")
 	})
 }
 

@@ -65,7 +65,7 @@ func (w *Service) callRolls(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if w.mayBeLarge(w.turnover()) { // Among fewer than five, it does not matter who is lost.
+		if w.mayHaveHadThreeWitnesses(w.turnover()) { // Among three, it does not matter who is lost.
 			w.survey(ctx, w.toAsk(), api.Lists{}, w.Orders.End())
 		}
 	}

@@ -26,7 +26,7 @@ func (w *Service) poll(ctx context.Context, nodes []round.Node, question *api.In
 		}
 	}()
 	answers := make([]*api.Testimony, len(nodes))
-	isAboutClose := question.About.Round != 0 && !question.WantsClearance
+	mayEndEarly := question.About.Round != 0 && !question.WantsClearance && w.Witnesses() == round.MostWitnesses
 	var enough <-chan time.Time
 	for {
 		select {
@@ -39,7 +39,7 @@ func (w *Service) poll(ctx context.Context, nodes []round.Node, question *api.In
 			if answer.Err == nil {
 				answers[answer.Index] = answer.Value
 			}
-			if isAboutClose && enough == nil && w.lacksOnlyTheSilent(nodes, answers) {
+			if mayEndEarly && enough == nil && w.lacksOnlyTheSilent(nodes, answers) {
 				enough = time.After(time.Since(began))
 			}
 		}

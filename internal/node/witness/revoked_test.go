@@ -280,9 +280,10 @@ func (x *cluster) healthBut(silent *node) (survey []api.NodeStatus) {
 	return survey
 }
 
-func TestFiveNodesLessOneNeedThreeWitnessesUntilTheRestAreHeardOrTheRoundIsGivenUp(t *testing.T) {
-	withFive(t, func(x *cluster, a, b, c, _ *node) {
+func TestFiveNodesLessTwoNeedThreeWitnessesUntilTheRestAreHeardOrTheRoundIsGivenUp(t *testing.T) {
+	withFive(t, func(x *cluster, a, b, c, d *node) {
 		x.revoke(c)
+		x.revoke(d)
 		before := a.WitnessesOfReceipt()
 		a.RunLoops(a.collectDepositions)()
 		heard := a.WitnessesOfReceipt()

@@ -153,9 +153,11 @@ func (w *Service) roll(asked []round.Node, answers []*api.Testimony) decide.Roll
 		if name == w.self || state.Revoked.Has(round.RevocationOfNode(name)) {
 			continue
 		}
-		roll[name] = decide.Peer{IsLost: in.known[name].IsLost}
+		met := in.known[name]
+		isInTransit := met.IsUnmet || state.Revoked.Bars(met.By) || state.DrainOrder(name) != 0
+		roll[name] = decide.Peer{IsLost: met.IsLost, IsInTransit: isInTransit}
 		if !in.answering[name] {
-			silentSince[name] = in.known[name].Orders
+			silentSince[name] = met.Orders
 		}
 	}
 	in.mu.Unlock()
@@ -165,12 +167,14 @@ func (w *Service) roll(asked []round.Node, answers []*api.Testimony) decide.Roll
 			resume = 0 // It has forgotten whom it has heard since then.
 		}
 		for name, orders := range silentSince {
-			roll[name] = decide.Peer{IsGone: awaitsResume || orders < resume, IsLost: roll[name].IsLost}
+			peer := roll[name]
+			peer.IsGone = awaitsResume || orders < resume
+			roll[name] = peer
 		}
 	}
 	for i, answer := range answers {
-		if _, counts := roll[asked[i].Name]; counts && answer != nil {
-			roll[asked[i].Name] = decide.Peer{HasAnswered: true, IsInDoubt: answer.IsInDoubt}
+		if peer, counts := roll[asked[i].Name]; counts && answer != nil {
+			roll[asked[i].Name] = peer.Answering(answer.IsInDoubt)
 		}
 	}
 	return roll

@@ -14,8 +14,8 @@ import (
 func (w *Service) AwaitedNodes(survey []api.NodeStatus) []round.NodeName {
 	roll := w.roll(nil, nil)
 	for _, node := range survey {
-		if _, counts := roll[node.Name]; counts && node.Health != nil && node.Health.Problem == "" {
-			roll[node.Name] = decide.Peer{HasAnswered: true, IsInDoubt: len(node.Health.NotesInDoubt) > 0}
+		if peer, counts := roll[node.Name]; counts && node.Health != nil && node.Health.Problem == "" {
+			roll[node.Name] = peer.Answering(len(node.Health.NotesInDoubt) > 0)
 		}
 	}
 	if roll.MaySign() && !w.areTooManyDraining(roll) && (!w.isInDoubt() || roll.HasRelearnt()) {

@@ -24,11 +24,13 @@ const (
 	// VouchersNeeded is the number of different nodes that must say the same before it is believed,
 	// since one may lie. That goes for a result, a partial sum and a round's key alike.
 	VouchersNeeded = 2
-	// MostWitnesses is the number that must confirm a receipt or an order in a cluster of five nodes or more,
+	// MostWitnesses is the number that must confirm a receipt or an order in a cluster of four nodes or more,
 	// since one may lie and another be out of reach when the round is signed.
 	MostWitnesses = 3
-	// NodesForMostWitnesses is the smallest cluster that still has so many nodes when two, or a site, are lost.
-	NodesForMostWitnesses = 5
+	// NodesForMostWitnesses is the smallest cluster that still has so many nodes when one is lost.
+	NodesForMostWitnesses = 4
+	// NodesForDepartures is the smallest cluster that still asks for so many when a node has left.
+	NodesForDepartures = NodesForMostWitnesses + 1
 	// MaxNameBytes bounds the name of a bank or a node.
 	MaxNameBytes = 48
 )

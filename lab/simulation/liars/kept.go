@@ -78,10 +78,10 @@ func (f *facts) awayAt(t time.Time) (n int) {
 }
 
 // wereTooManyAway reports whether more honest nodes were down at once than the fault model allows beside a liar, while
-// any of some rounds was receipted or vouched for. That is one of five nodes or more, and none of fewer.
+// any of some rounds was receipted or vouched for. That is one of four nodes or more, and none of fewer.
 func (o *oracle) wereTooManyAway(rounds ...uint64) bool {
 	borne := 0
-	if o.w.Nodes >= 5 {
+	if o.w.Nodes >= 4 {
 		borne = 1
 	}
 	var all span

@@ -22,8 +22,8 @@ type Departure struct {
 // Departures are those of one round. journal/departures.md argues their rules.
 type Departures map[round.NodeName]Departure
 
-// WasLarge reports whether the cluster had three witnesses before some nodes left. A smaller one
-// does not bear a liar with a node out of reach anyway.
+// WasLarge reports whether the cluster had five nodes or more before some left. A smaller one is left with three,
+// which do not bear a liar with a node out of reach anyway.
 func (r Roll) WasLarge(d Departures) bool {
 	nodes := 1 + len(r)
 	for name := range d {
@@ -31,7 +31,7 @@ func (r Roll) WasLarge(d Departures) bool {
 			nodes++
 		}
 	}
-	return nodes >= round.NodesForMostWitnesses
+	return nodes >= round.NodesForDepartures
 }
 
 // untold counts those that may have taken some testimony with them, and those of them that are worth a wait.

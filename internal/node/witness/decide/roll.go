@@ -14,10 +14,17 @@ type Peer struct {
 	HasAnswered, IsInDoubt bool
 	// IsGone is set if it has been silent ever since a restore or an override, which may have left it behind.
 	IsGone bool
+	// IsInTransit is set if it is draining, or has been looked for and has never run under a valid certificate.
+	IsInTransit bool
 	// IsLost is set if it has been silent since a question that two others answered.
 	IsLost bool
 	// HasTestified is set if it has said what it has witnessed, since the last of the round's [Departures].
 	HasTestified bool
+}
+
+// Answering returns what is known of the node once it has answered.
+func (p Peer) Answering(isInDoubt bool) Peer {
+	return Peer{HasAnswered: true, IsInDoubt: isInDoubt, IsInTransit: p.IsInTransit}
 }
 
 // Roll has every other node that the kit names or that has ever spoken, unless an order has revoked it.
@@ -35,9 +42,11 @@ func (r Roll) count(is func(Peer) bool) (n int) {
 
 // Witnesses is how many nodes must confirm a receipt or an order. Of three, one may lie and one be out of reach,
 // and the last still tells whoever is about to sign. After a restore, three would need a fourth to bear a fault.
+// So would three that are replacing a node, or whose fourth has never run.
 func (r Roll) Witnesses() int {
 	nodes, present := 1+len(r), 1+r.count(func(p Peer) bool { return !p.IsGone })
-	if nodes >= round.NodesForMostWitnesses && present > round.MostWitnesses {
+	staying := 1 + r.count(func(p Peer) bool { return !p.IsGone && !p.IsInTransit })
+	if staying >= round.NodesForMostWitnesses || nodes >= round.NodesForDepartures && present > round.MostWitnesses {
 		return round.MostWitnesses
 	}
 	return round.VouchersNeeded

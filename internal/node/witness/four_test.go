@@ -1,0 +1,78 @@
+package witness
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// withFour has four nodes that have met. Node d is the liar.
+func withFour(t *testing.T, test func(x *cluster, a, b, c *node)) {
+	withCluster(t, 4, nil, func(x *cluster) {
+		a, b, c, _ := x.startWithKit("a"), x.startWithKit("b"), x.startWithKit("c"), x.startWithKit("d")
+		test(x, a, b, c)
+	})
+}
+
+// Bug 13.
+func TestOfFourALiarAndOneFaultCostNoReceipt(t *testing.T) {
+	for name, fault := range map[string]func(x *cluster, a, b *node){
+		"the signer is cut off with the liar": func(x *cluster, a, b *node) {
+			x.nodes.Delete(a.self)
+			x.nodes.Delete(b.self)
+		},
+		"one witness gets a new disk, and the other then dies": func(x *cluster, a, b *node) {
+			b = x.startWithKit(b.self)
+			b.RunLoops(b.collectDepositions)()
+			x.nodes.Delete(a.self)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withFour(t, func(x *cluster, a, b, c *node) {
+				x.Receive(0)
+				must.Do(errors.Join(b.confirm("bank-0"), c.confirm("bank-0")))
+				x.DeleteReceipts()
+				fault(x, b, c)
+				x.Receive(1)
+				x.Step()
+				a.RunLoops(a.report)
+				a.StoreResults(nil, 0, 1)
+				x.ExpectAfter(never, noDroppedReceipt+", a voucher", a.vouches)
+			})
+		})
+	}
+}
+
+func TestOfFourThreeSignWithoutTheFourth(t *testing.T) {
+	withFour(t, func(x *cluster, a, b, _ *node) {
+		x.Receive(0)
+		x.Step()
+		x.without([]*node{b}, a.vouchAndStop)
+	})
+}
+
+func TestThreeNodesBearAFaultWhileAFourthDrains(t *testing.T) {
+	withFour(t, func(x *cluster, a, b, c *node) {
+		a.expectWitnesses(3, "with four nodes")
+		x.Order(policy.Instruction{Drain: c.self})
+		a.expectWitnesses(2, "with one of four draining")
+		x.Receive(0)
+		x.Step()
+		x.without([]*node{b, c}, a.vouchAndStop)
+	})
+}
+
+func TestAFourthNodeCountsOnlyOnceItHasRun(t *testing.T) {
+	withCluster(t, 4, nil, func(x *cluster) {
+		a, _, _ := x.startWithKit("a"), x.startWithKit("b"), x.startWithKit("c")
+		a.expectWitnesses(3, "until two others have answered, and the fourth has not")
+		a.survey(x.Context(), a.toAsk(), api.Lists{}, round.Position{})
+		a.expectWitnesses(2, "with a fourth that has never run")
+		x.startWithKit("d")
+		a.expectWitnesses(3, "once that has started")
+	})
+}
