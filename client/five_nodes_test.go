@@ -194,3 +194,38 @@ func TestALostSiteStopsNeitherReceiptsNorRounds(t *testing.T) {
 		})
 	}
 }
+
+// The first honest witness confirms, gets a new disk and hears all the others. Only then does the liar show the
+// receipt to the second.
+func TestAWitnessThatLosesItsDiskBeforeTheNextConfirmsIsAskedAgain(t *testing.T) {
+	inMemory(t, specOf(5, 4, 0), func(w *world) {
+		nodes := w.byRole()
+		first, second := nodes[3], nodes[4]
+		var confirmations atomic.Int64
+		var isBack atomic.Bool
+		w.intercept(func(e *exchange) {
+			to, isConfirm := e.URL.Hostname(), strings.HasSuffix(e.URL.Path, "/confirm")
+			if !isConfirm || to == first || to == second && isBack.Load() {
+				e.deliver()
+			}
+			if isConfirm && to == first && e.status == http.StatusOK {
+				confirmations.Add(1)
+			}
+		})
+		submitted := make(chan error, 1)
+		go func() { submitted <- w.offer(0, 1, 1) }()
+		for confirmations.Load() == 0 {
+			time.Sleep(timing.QuickRetry)
+		}
+		w.stop(first)
+		must.Do(os.RemoveAll(w.diskOf(first)))
+		w.start(first)
+		time.Sleep(timing.ProbeTimeout)
+		before := confirmations.Load()
+		isBack.Store(true)
+		must.Do(<-submitted)
+		if confirmations.Load() == before {
+			w.Error("promise 2: the bank counts a witness that has lost its disk since it confirmed the receipt")
+		}
+	})
+}

@@ -53,6 +53,9 @@ type confirmation struct {
 
 	agreed     witnesses
 	signatures map[round.NodeName]identity.Signature
+	// These two are for restarted.go.
+	said          map[round.NodeName]witnessed
+	confirmations int
 	// closedAt has the nodes that say that the round is over without the receipt.
 	closedAt map[round.NodeName]bool
 
@@ -66,6 +69,7 @@ type confirmAnswer struct {
 	from    round.NodeName
 	receipt *api.Receipt
 	err     error
+	askedAt int // after so many confirmations
 }
 
 // ConfirmReceipt returns different nodes' signatures of the same receipt, since the first may have filed nothing.
@@ -94,10 +98,11 @@ func (c *Cluster) ConfirmAndMend(
 		Cluster: c, receipt: receipt, first: round.NodeName(first.Name), retry: c.backoff(),
 		agreed: witnesses{}, signatures: map[round.NodeName]identity.Signature{}, closedAt: map[round.NodeName]bool{},
 		awaited: map[round.NodeName]bool{}, answers: make(chan confirmAnswer, confirmsAtOnce),
+		said: map[round.NodeName]witnessed{},
 	}
 	// A receipt that does not say how many are needed leaves its node to be asked like any other.
 	if receipt.Witnesses != 0 && c.Notices().Revoked.CheckAt(first.Identity, round.AtAnyMoment) == nil {
-		x.agreed[x.first], x.signatures[x.first] = receipt.Witnesses, receipt.Signature
+		x.agree(x.first, receipt, 0)
 	}
 	if err := x.gather(ctx); err != nil {
 		return nil, err
@@ -174,11 +179,15 @@ func (x *confirmation) listUntried() {
 
 func (x *confirmation) askNext(ctx context.Context) {
 	name := x.untried[0]
-	x.untried, x.awaited[name] = x.untried[1:], true
-	conn := x.nodes.conn(name)
+	x.untried = x.untried[1:]
+	conn, askedAt := x.nodes.conn(name), x.confirmations
+	if conn == nil || x.awaited[name] { // A receipt may bear the name of any node.
+		return
+	}
+	x.awaited[name] = true
 	go func() {
 		receipt, err := conn.Confirm(ctx, x.receipt.Round)
-		x.answers <- confirmAnswer{name, receipt, err}
+		x.answers <- confirmAnswer{name, receipt, err, askedAt}
 	}()
 }
 
@@ -191,7 +200,7 @@ func (x *confirmation) take(ctx context.Context, a confirmAnswer) {
 		x.failure = err
 		return
 	}
-	x.agreed[a.from], x.signatures[a.from] = a.receipt.Witnesses, a.receipt.Signature
+	x.agree(a.from, a.receipt, a.askedAt)
 }
 
 // check makes every refusal one that may pass, since one node's word ends nothing.

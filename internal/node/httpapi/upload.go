@@ -277,5 +277,8 @@ func (s *Server) readClaim(c *call, claim *record.Claim) error {
 
 func (s *Server) signReceipt(n round.Number, entry record.Entry) (*api.Receipt, error) {
 	signature, err := s.Credentials.Sign(api.PurposeReceipt, entry.ReceiptMessage(n))
-	return &api.Receipt{Round: n, Entry: entry, Signature: signature, Witnesses: s.Node.Witness.WitnessesOfReceipt()}, err
+	return &api.Receipt{
+		Round: n, Entry: entry, Signature: signature,
+		Witnesses: s.Node.Witness.WitnessesOfReceipt(), Starts: s.Node.Witness.Starts(),
+	}, err
 }

@@ -42,6 +42,7 @@ type inquiries struct {
 	words       atomic.Uint64
 	lastWord    map[round.NodeName]uint64
 	told        map[round.NodeName]toldOrder // see orders.go
+	starts      map[round.NodeName]lastStarts
 	heard       decide.Heard
 	hasHeard    clock.Signal
 	savingHeard chan struct{} // is full while that note is being written
@@ -76,7 +77,7 @@ func (w *Service) ownWord() api.Word {
 	w.memory.mu.Lock()
 	defer w.memory.mu.Unlock()
 	lists := maps.Clone(w.memory.Rounds[seen.Round].Lists)
-	return api.Word{URL: w.View.Self.PeerURL, Commitment: api.Commitment{
+	return api.Word{URL: w.View.Self.PeerURL, StartedAt: w.startedAt, Commitment: api.Commitment{
 		Lists: api.Lists{Round: seen.Round, Groups: len(lists), Hashes: lists}, Statement: seen.Statement,
 	}}
 }
@@ -95,6 +96,7 @@ func (w *Service) hear(from round.NodeName, word api.Word) {
 		in.hasHeard.Raise()
 	}
 	in.heard.Add(from, word.Commitment)
+	in.starts[from] = in.starts[from].after(api.StartOf(from, word.StartedAt))
 	if !in.answering[from] {
 		w.depositions.due.Raise()
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/node/orders"
@@ -54,6 +55,7 @@ type Config struct {
 type Service struct {
 	Config
 	self        round.NodeName
+	startedAt   int64
 	notes       notes
 	vouching    vouching
 	memory      memory
@@ -70,6 +72,7 @@ type Service struct {
 // New returns a service, which does nothing until Run is called.
 func New(c Config) *Service {
 	w := &Service{Config: c, self: c.View.Self.Name, notes: notesOn(c.Blobs.Notes()), recalled: make(chan struct{})}
+	w.startedAt, w.inquiries.starts = time.Now().UnixNano(), map[round.NodeName]lastStarts{}
 	w.vouching.seen.Store(new(commitment))
 	w.inquiries.known, w.inquiries.heard = map[round.NodeName]acquaintance{}, decide.Heard{}
 	w.inquiries.answering, w.inquiries.told = map[round.NodeName]bool{}, map[round.NodeName]toldOrder{}

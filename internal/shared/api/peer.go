@@ -97,6 +97,8 @@ type Word struct {
 	// URL is where other nodes reach it.
 	URL        string     `json:"url"`
 	Commitment Commitment `json:"commitment"`
+	// StartedAt is when its process began, in nanoseconds. It only tells processes apart, so the clock may be wrong.
+	StartedAt int64 `json:"started_at,omitempty,string"`
 }
 
 // Inquiry asks a node for the receipts that it has seen in some groups. That of round 0 only greets it.

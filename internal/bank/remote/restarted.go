@@ -1,0 +1,39 @@
+package remote
+
+import (
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// A witness may confirm a receipt, lose its disk, and ask another what it has missed before that one has the receipt.
+// The other has then heard the new process. So a confirmation counts beside another's only if that names the same
+// process, or if it was asked for after the other had come.
+
+// witnessed is what one process of a node has said. Its times count the confirmations that had come before.
+type witnessed struct {
+	starts                   api.Starts
+	firstAnswered, lastAsked int
+}
+
+// agree takes a node's confirmation, and drops those that may have been forgotten since.
+func (x *confirmation) agree(from round.NodeName, receipt *api.Receipt, askedAt int) {
+	x.agreed[from], x.signatures[from] = receipt.Witnesses, receipt.Signature
+	said, isKnown := x.said[from]
+	if !isKnown || said.starts.Own() != receipt.Starts.Own() {
+		said = witnessed{starts: receipt.Starts, firstAnswered: x.confirmations}
+	}
+	said.lastAsked = askedAt
+	x.said[from] = said
+	x.confirmations++
+	names := x.agreed.names()
+	for _, name := range names {
+		for _, other := range names {
+			its, theirs := x.said[name], x.said[other]
+			if its.lastAsked <= theirs.firstAnswered && theirs.starts.Lacks(its.starts) {
+				delete(x.agreed, name)
+				x.untried = append([]round.NodeName{name}, x.untried...)
+				break
+			}
+		}
+	}
+}
