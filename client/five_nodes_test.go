@@ -229,3 +229,51 @@ func TestAWitnessThatLosesItsDiskBeforeTheNextConfirmsIsAskedAgain(t *testing.T)
 		}
 	})
 }
+
+// Bug 275. No node hears either witness once the first is revoked, as if the liar had filed both orders together.
+func TestTwoWitnessesThatAreRevokedTogetherCostNoReceipt(t *testing.T) {
+	inMemory(t, specOf(9, 4, 0), func(w *world) {
+		nodes := w.byRole()
+		liar, witnesses := nodes[0], nodes[1:3]
+		w.liarOfFive(liar)
+		lie, began, withheld := w.tamper, make(chan struct{}), make(chan struct{})
+		atCommit := sync.OnceFunc(func() { close(began); <-withheld })
+		w.intercept(func(e *exchange) {
+			if strings.HasSuffix(e.URL.Path, "/commit") {
+				atCommit()
+			}
+			lie(e)
+			var answer map[string]json.RawMessage
+			if strings.Contains(string(e.body), "wants_handover") && json.Unmarshal(e.answer, &answer) == nil {
+				delete(answer, "handover")
+				e.answer = must.Get(json.Marshal(answer))
+			}
+		})
+		submitted := make(chan error, 1)
+		go func() { submitted <- w.offer(0, 1, 1) }()
+		<-began
+		w.withhold(nodes[3:], func(context.Context) {
+			close(withheld)
+			must.Do(<-submitted)
+			w.stop(liar)
+			must.Get(w.ledger.Update(w.Context(), func(s *rules.State) (*rules.Change, error) {
+				return &rules.Change{Head: new(s.Head), Retire: []round.Number{1}}, nil
+			}))
+			must.Do(os.Remove(filepath.Join(w.diskOf(liar), "witnessed")))
+			w.start(liar)
+		})
+		time.Sleep(wait)
+		for _, name := range witnesses {
+			must.Get(operate.Revoke(w.Context(), w.operator, round.RevocationOfNode(round.NodeName(name))))
+			w.stop(name)
+		}
+		time.Sleep(wait)
+		w.submit(1, 1, 2, 3)
+		if time.Sleep(wait); w.state().Latest == 1 {
+			w.Fatal("promise 2: the round publishes without an update that was saved")
+		}
+		must.Do(operate.Abandon(w.Context(), w.operator, 1, "it lacks a receipt"))
+		w.submit(2, 1, 2, 3)
+		w.within(wait, "round 2", func(s *rules.State) bool { return s.Latest == 2 })
+	})
+}

@@ -217,16 +217,27 @@ func (w *Service) HandOver(ctx context.Context) {
 			}
 		}
 		// A silent node that has never been in a handover was not stopped by its ledger, and may be dead.
+		revoked := w.View.FirstState().Revoked
 		h.mu.Lock()
 		nodes = slices.DeleteFunc(nodes, func(node round.Node) bool {
-			ours := h.with[node.Name].Ours
-			return ours == round.Hash{} || ours == hash
+			last := h.with[node.Name]
+			return last.Ours == round.Hash{} || last.Ours == hash || revoked.Bars(last.By)
 		})
 		h.mu.Unlock()
 		if len(nodes) == 0 || !clock.Sleep(ctx, timing.Retry) {
 			return
 		}
 	}
+}
+
+// HandOverEarly is for the first model's service, when an operator is about to revoke this node. The others will
+// no longer ask it, and the next revocation may be that of a receipt's other honest witness.
+func (w *Service) HandOverEarly(ctx context.Context) {
+	if !w.hasRecalled() || !w.mayBeLarge(w.turnover()) {
+		return
+	}
+	own, _ := w.handovers.own()
+	w.poll(ctx, w.toAsk(), &api.Inquiry{Word: w.ownWord(), Handover: own})
 }
 
 // saveHeard keeps a liar that stops nodes from making them forget what they have just heard. The disk may hang.

@@ -109,6 +109,11 @@ func (c *Conn) CheckedSnapshot(ctx context.Context) (*policy.Snapshot, error) {
 	return getLarge[policy.Snapshot](ctx, c, "/v1/ledger?checked=1")
 }
 
+// HandOver has a node tell the others what it has witnessed, if a revocation would bar it.
+func (c *Conn) HandOver(ctx context.Context, r round.Revocation) error {
+	return c.Call(ctx, http.MethodPost, "/v1/handover", r, nil)
+}
+
 // Reread tells a node to read all its files of one model again.
 func (c *Conn) Reread(ctx context.Context) error {
 	return c.Call(ctx, http.MethodPost, "/v1/reread", nil, nil)
