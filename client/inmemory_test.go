@@ -57,6 +57,9 @@ import (
 // disks. The ledger and the network are in memory, and the clock jumps whenever everybody waits.
 // So a test takes a fraction of a second, and one that waits in vain fails at once.
 type world struct {
+	// restoredAt is for the nodes that start. Without it they believe the head, so a test can write a restore there.
+	restoredAt func() (round.Number, error)
+
 	*testing.T
 	dir      string
 	genesis  policy.Genesis
@@ -214,7 +217,7 @@ func (w *world) start(name string) {
 	peers := memoryPeers{k.Credentials, w.networkOf(k)}
 	disk := &breakableDisk{Store: must.Get(store.Open(w.diskOf(name), 0))}
 	machine := aggregator.NewMachine(aggregator.MachineConfig{
-		Self: config.Record(), AckKey: ackKey, Ledger: view, Peers: peers, Log: discard,
+		Self: config.Record(), AckKey: ackKey, Ledger: view, Peers: peers, Log: discard, RestoredAt: w.restoredAt,
 	})
 	n := &memoryNode{breakableDisk: disk, kv: kv, Node: machine.NewNode(aggregator.Config{
 		Signer: k.Credentials, Ledger: view, Disk: disk, Peers: peers, Workers: 2, CacheBytes: 1 << 20,

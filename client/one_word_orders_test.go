@@ -8,12 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/backup"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -121,19 +121,50 @@ func TestNoOrderIsSignedForAForgedHead(t *testing.T) {
 	}
 }
 
-func TestAForgedRestoreCannotPutAnOrderOff(t *testing.T) {
-	t.Parallel()
-	if knownbug.Stands(t, "bug 439", "promise 12: the order applies only after round 1000") {
-		return
+// knowOfNoRestore has the nodes go by their disks and voters, as real ones do.
+func (w *world) knowOfNoRestore() {
+	w.restoredAt = func() (round.Number, error) { return 0, nil }
+	for _, node := range w.state().Nodes {
+		w.stop(string(node.Name))
+		w.start(string(node.Name))
 	}
-	t.Run("a quorum", func(t *testing.T) {
-		inMemory(t, specOf(3, 4, 0), func(w *world) {
-			w.deleteRecords(func(h *round.Head) { h.Newest, h.RestoredAt = 1000, 1001 }, 1)
-			if w.raiseQuorum() == nil && w.state().Orders[0].Peek().At.Newest == 1000 {
-				w.Fatal("promise 12: the order applies only after round 1000")
-			}
-		})
+}
+
+func forgeRestore(h *round.Head) { h.Newest, h.RestoredAt = 1000, 1001 }
+
+func TestAForgedRestoreCannotPutAnOrderOff(t *testing.T) {
+	inMemory(t, specOf(3, 4, 0), func(w *world) {
+		w.knowOfNoRestore()
+		w.deleteRecords(forgeRestore, 1)
+		if err := w.raiseQuorum(); err == nil || !strings.Contains(err.Error(), "knows of no such restore") {
+			w.Errorf("promise 12: the operator is told: %v", err)
+		}
+		if orders := w.state().Orders; len(orders) != 0 {
+			w.Errorf("promise 12: the operator has signed %v", orders[0].Peek())
+		}
 	})
+}
+
+func TestAForgedHeadNeitherPreventsNorPutsOffARevocation(t *testing.T) {
+	t.Parallel()
+	for name, forge := range map[string]func(*round.Head){
+		"a far opening": func(h *round.Head) { h.Newest = 1000 },
+		"a publication": func(h *round.Head) { h.Newest, h.Latest = 4, 3 },
+		"a restore":     forgeRestore,
+	} {
+		t.Run(name, func(t *testing.T) {
+			inMemory(t, specOf(4, 4, 0), func(w *world) {
+				w.knowOfNoRestore()
+				w.play(1, 0, 1, 2, 3)
+				w.deleteRecords(forge, 2)
+				r := round.RevocationOfNode(round.NodeName(nodeName(3)))
+				must.Get(operate.Revoke(w.Context(), w.operator, r))
+				if at := w.state().Revoked[r]; at != (round.Moment{Newest: 2, Latest: 1}) {
+					w.Errorf("promise 12: the revocation counts from %+v", at)
+				}
+			})
+		})
+	}
 }
 
 // backUpSetBack makes a backup once a forger has taken round 2 out of the ledger, and has named a newest round.
@@ -162,15 +193,11 @@ func TestAForgedHeadHidesNoRoundFromABackup(t *testing.T) {
 }
 
 func TestAForgedRestoreHidesNoRoundFromABackup(t *testing.T) {
-	t.Parallel()
-	if knownbug.Stands(t, "bug 441", "a backup succeeds without round 2") {
-		return
-	}
-	t.Run("to round 1", func(t *testing.T) {
-		inMemory(t, specOf(3, 4, 0), func(w *world) {
-			if w.backUpSetBack(99, 100) == nil {
-				w.Fatal("a backup succeeds without round 2")
-			}
-		})
+	inMemory(t, specOf(3, 4, 0), func(w *world) {
+		w.knowOfNoRestore()
+		if w.backUpSetBack(99, 100) == nil {
+			w.Fatal("a backup succeeds without round 2")
+		}
+		w.expectRefusal("promise 4", "a fetch of round 2", w.fetch(1, 2), client.ErrUnavailable, "no such restore")
 	})
 }

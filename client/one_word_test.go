@@ -14,7 +14,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
@@ -98,20 +97,18 @@ func TestARoundThatWasFetchedIsNotCalledAbandoned(t *testing.T) {
 	})
 }
 
+// No bank names its base.
 func TestARoundThatWasFetchedIsNotCalledAbandonedAfterTheNext(t *testing.T) {
-	t.Parallel()
-	if knownbug.Stands(t, "bug 437", "promise 4: a round that one bank has fetched is called abandoned") {
-		return
-	}
-	t.Run("no bank names its base", func(t *testing.T) {
-		inMemory(t, specOf(3, 4, 0), func(w *world) {
-			w.abandonOnceFetched()
-			w.submit(2, 1, 2, 3)
-			time.Sleep(time.Minute)
-			if errors.Is(w.fetch(1, 1), client.ErrAbandoned) {
-				w.Fatal("promise 4: a round that one bank has fetched is called abandoned")
-			}
-		})
+	inMemory(t, specOf(3, 4, 0), func(w *world) {
+		w.abandonOnceFetched()
+		w.submit(2, 1, 2, 3)
+		time.Sleep(time.Minute)
+		if errors.Is(w.fetch(1, 1), client.ErrAbandoned) {
+			w.Error("promise 4: a round that one bank has fetched is called abandoned")
+		}
+		if w.state().Latest == 2 {
+			w.Error("promise 4: a round has published that passes over it")
+		}
 	})
 }
 

@@ -24,13 +24,16 @@ func tipFor(ctx context.Context, c *remote.Cluster, conn *api.Conn, what policy.
 	if isDated(what) {
 		return c.AgreedTip(ctx, (*api.Conn).CheckedTip)
 	}
+	if what.Revoke != nil {
+		return conn.ProvenTip(ctx)
+	}
 	return conn.Tip(ctx)
 }
 
 // revoke does not wait long for two nodes to agree, since they may be unable to until the revocation is carried out.
 // It then revokes on one node's word, and once more on that of two. The earlier of the two moments counts.
 func revoke(ctx context.Context, c *remote.Cluster, r round.Revocation) (*api.Outcome, error) {
-	what, ask := Revocation(ctx, c, r), (*api.Conn).Tip
+	what, ask := Revocation(ctx, c, r), (*api.Conn).ProvenTip
 	if r.Role == string(identity.Bank) { // A node that has forged the head must not escape by that.
 		ask = (*api.Conn).CheckedTip
 	}

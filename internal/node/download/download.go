@@ -18,22 +18,28 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
+// Witness keeps a forged ledger from having readers told two things of one round. witness.Service is one.
+type Witness interface {
+	SawPublished() round.Number
+	MayCallPublished(n round.Number) error
+	MayCallAbandoned(ctx context.Context, state *rules.State, n round.Number) error
+}
+
 // Service answers readers.
 type Service struct {
 	View  *view.View
 	Blobs *blobs.Store
 	// Lacking returns the shards of a bank's update that this node can get from nowhere.
 	Lacking func(round.Number, round.Bank) []int
-	// SawPublished returns the last round that this node knows to have published, whatever the ledger says now.
-	SawPublished func() round.Number
-	Log          *slog.Logger
+	Witness Witness
+	Log     *slog.Logger
 
 	sent sentShards
 }
 
 // Latest describes the latest published round to a bank, or with "" to an operator. The answer is linearizable.
 func (d *Service) Latest(ctx context.Context, bank round.Bank) (*api.RoundInfo, error) {
-	published := d.SawPublished()
+	published := d.Witness.SawPublished()
 	state, err := d.View.FreshRounds(ctx)
 	if err != nil {
 		return nil, err
@@ -43,7 +49,7 @@ func (d *Service) Latest(ctx context.Context, bank round.Bank) (*api.RoundInfo, 
 	}
 	d.putBack(ctx, state, state.Latest)
 	r, err := retained(state, state.Latest)
-	if err != nil {
+	if err := cmp.Or(d.checkFate(ctx, state, state.Latest), err); err != nil {
 		return nil, err
 	}
 	return d.View.RoundInfo(state, r, bank), nil
@@ -51,10 +57,13 @@ func (d *Service) Latest(ctx context.Context, bank round.Bank) (*api.RoundInfo, 
 
 // Round describes a round that has opened and has not expired.
 func (d *Service) Round(ctx context.Context, number round.Number, bank round.Bank) (*api.RoundInfo, error) {
-	published := d.SawPublished()
+	published := d.Witness.SawPublished()
 	state, err := d.stateFor(ctx, number)
 	if err == nil {
 		err = state.CheckMayDeny(number, published)
+	}
+	if err == nil {
+		err = d.checkFate(ctx, state, number)
 	}
 	if err != nil {
 		return nil, err
@@ -81,6 +90,17 @@ func (d *Service) Round(ctx context.Context, number round.Number, bank round.Ban
 		info.WantsReceipt = d.Blobs.WantsReceipt(number)
 	}
 	return info, nil
+}
+
+// checkFate comes before every answer that calls a round published or abandoned.
+func (d *Service) checkFate(ctx context.Context, state *rules.State, number round.Number) error {
+	switch err := state.Readable(number); {
+	case err == nil:
+		return d.Witness.MayCallPublished(number)
+	case refusal.Is(err, refusal.Abandoned):
+		return d.Witness.MayCallAbandoned(ctx, state, number)
+	}
+	return nil
 }
 
 // recordOf passes over a record that calls a round published against the head, or against an operator's order.
@@ -124,6 +144,9 @@ func (d *Service) Placement(ctx context.Context, number round.Number, bank round
 	state, err := d.View.Current()
 	if _, outOfTouch := d.View.OutOfTouch(); err != nil || outOfTouch || recordOf(state, number) == nil {
 		return d.Round(ctx, number, bank)
+	}
+	if err := d.checkFate(ctx, state, number); err != nil {
+		return nil, err
 	}
 	return d.View.RoundInfo(state, state.Rounds[number], bank), nil
 }
@@ -188,7 +211,7 @@ func (d *Service) Manifest(ctx context.Context, number round.Number, wait time.D
 func (d *Service) AwaitManifest(
 	ctx context.Context, number round.Number, wait time.Duration, waiting func(*rules.State) time.Duration,
 ) (*blobs.Manifest, error) {
-	published, mark, until := d.SawPublished(), d.View.Ledger.Now(), time.Now().Add(wait)
+	published, mark, until := d.Witness.SawPublished(), d.View.Ledger.Now(), time.Now().Add(wait)
 	state, err := d.View.Current()
 	if err != nil {
 		return nil, err
@@ -203,10 +226,11 @@ func (d *Service) AwaitManifest(
 			return nil, err
 		}
 	}
-	if err := cmp.Or(state.CheckMayDeny(number, published), state.Readable(number)); err != nil {
-		refused, r := refusal.From(err), state.Rounds[number]
+	err = cmp.Or(state.CheckMayDeny(number, published), d.checkFate(ctx, state, number), state.Readable(number))
+	if err != nil {
+		refused, r := *refusal.From(err), state.Rounds[number]
 		refused.Closed = r != nil && r.Phase == round.Closed
-		return nil, refused
+		return nil, &refused
 	}
 	return d.Blobs.ManifestForBanks(ctx, state, number)
 }

@@ -70,7 +70,7 @@ func withNode(t *testing.T, test func(t *testing.T, x fixture)) {
 		})
 		must.Do(files.Put(theShard.Result(result.Sum), sum))
 		must.Do(files.Put(theShard.Result(result.Aggregate), aggregate))
-		x := fixture{&Service{View: v, Blobs: files, SawPublished: func() round.Number { return 0 }}, t, peers}
+		x := fixture{&Service{View: v, Blobs: files, Witness: credulous{}}, t, peers}
 		x.commit(func(s *rules.State) (*rules.Change, error) { return s.Next(rules.Clock{}) })
 		test(t, x)
 	})
@@ -142,3 +142,10 @@ func TestAForgedRecordCannotNameAnotherFile(t *testing.T) {
 		wantRefusal(t, "a shard that the manifest does not list", err, refusal.Unavailable)
 	})
 }
+
+// credulous takes the ledger's word.
+type credulous struct{}
+
+func (credulous) SawPublished() round.Number                                         { return 0 }
+func (credulous) MayCallPublished(round.Number) error                                { return nil }
+func (credulous) MayCallAbandoned(context.Context, *rules.State, round.Number) error { return nil }

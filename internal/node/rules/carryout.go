@@ -12,7 +12,7 @@ import (
 
 // CarryOut is the rule for an operator's order: it adds the order to the chain,
 // and does to the rounds and the nodes what it asks. It does nothing if things
-// are already as the order asks. Only the removal or revocation of a node looks at h.
+// are already as the order asks. Only a removal or a revocation looks at h.
 func (s *State) CarryOut(signed *policy.SignedOrder, now time.Time, h Handover) (*Change, error) {
 	o, by, err := signed.Open(s.Verifier, s.Revoked)
 	if err != nil {
@@ -21,7 +21,9 @@ func (s *State) CarryOut(signed *policy.SignedOrder, now time.Time, h Handover) 
 	if s.Has(o.Sequence(), signed) {
 		return nil, nil
 	}
-	if s.Tip() != (policy.Tip{Position: o.After, Moment: o.At}) {
+	signedFor := policy.Tip{Position: o.After, Moment: o.At}
+	isForProven := h.Proven != nil && *h.Proven == signedFor && o.After == s.Position()
+	if s.Tip() != signedFor && !isForProven {
 		return nil, refusal.New(refusal.Unavailable,
 			"another order was given, or a round opened or published, since this order was signed; sign it again")
 	}

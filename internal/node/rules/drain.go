@@ -63,6 +63,8 @@ type Handover struct {
 	Voters   []round.NodeName
 	// SilentVoters did not answer just now. Only a revocation needs them.
 	SilentVoters []round.NodeName
+	// Proven, if set, is the ProvenTip, for which a revocation may be signed too.
+	Proven *policy.Tip
 	// OtherModels, if not empty, says why an added model still needs the node.
 	OtherModels string
 }

@@ -1,6 +1,9 @@
 package rules
 
 import (
+	"cmp"
+
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -27,10 +30,48 @@ func (s *State) CheckMayDeny(n, published round.Number) error {
 }
 
 // CheckHead is CheckKeeps, and also refuses a head that is further on than signatures account for. An order that was
-// signed for such a head would apply only from a far round. That a restore awaits its resumption is the head's word.
-func (s *State) CheckHead(published round.Number) error {
-	if err := s.CheckKeeps(published); err != nil || s.awaitsResumption() {
-		return err
+// signed for such a head would apply only from a far round.
+func (s *State) CheckHead(published, restoredAt round.Number) error {
+	return cmp.Or(s.CheckKeeps(published), s.checkNotAhead(published, restoredAt))
+}
+
+// CheckRestore refuses a head that awaits the resumption of another restore than the one which this node knows of.
+func (s *State) CheckRestore(restoredAt round.Number) error {
+	if s.awaitsResumption() && s.Newest >= restoredAt {
+		return refusal.New(refusal.Unavailable, "the ledger says that a restore has given up round %d, and this node "+
+			"knows of no such restore, so a node may have forged it; read 'sealedsum status'", s.Newest)
+	}
+	return nil
+}
+
+// RestoreOf is for the first model's state. It returns the first round of a restore, or 0 if a model is newer.
+func (s *State) RestoreOf(model string, restoredAt round.Number) round.Number {
+	if model != "" && !s.mayHaveLostRoundsOf(model, restoredAt) {
+		return 0
+	}
+	return restoredAt
+}
+
+// ProvenTip is Tip, but goes no further than signatures account for. It is for a revocation, which cannot wait
+// until the head is sound, since the forger could then prevent its own.
+func (s *State) ProvenTip(published, restoredAt round.Number) policy.Tip {
+	tip := s.Tip()
+	if s.checkNotAhead(published, restoredAt) == nil {
+		return tip
+	}
+	for n := range s.Rounds {
+		if _, err := s.BareManifest(n); err == nil {
+			published = max(published, n)
+		}
+	}
+	tip.Moment.Latest = min(s.Latest, published)
+	tip.Moment.Newest = s.FirstNotGivenUp(max(published+1, s.ResumedAt, restoredAt), s.Newest)
+	return tip
+}
+
+func (s *State) checkNotAhead(published, restoredAt round.Number) error {
+	if s.awaitsResumption() {
+		return s.CheckRestore(restoredAt)
 	}
 	if s.Latest > published && s.Latest >= s.ResumedAt {
 		if _, err := s.BareManifest(s.Latest); err != nil {

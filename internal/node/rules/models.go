@@ -1,6 +1,10 @@
 package rules
 
-import "reflect"
+import (
+	"reflect"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
 
 // CopyNodes gives an added model the first model's list of nodes, with their
 // incarnations and marks. The first such change creates the model's head.
@@ -11,7 +15,7 @@ func (s *State) CopyNodes(first *State) *Change {
 	}
 	c := s.edit()
 	c.Head.Nodes, c.Head.NodesAsOf, c.Head.FirstOrders = first.Nodes, first.HeadRevision, first.FederationOrders()
-	if s.HeadRevision == 0 && first.mayHaveLostRoundsOf(s.Model) {
+	if s.HeadRevision == 0 && first.mayHaveLostRoundsOf(s.Model, first.RestoredAt) {
 		c.Head.Newest, c.Head.RestoredAt = first.RestoredAt-1, first.RestoredAt
 	}
 	return c
@@ -20,13 +24,13 @@ func (s *State) CopyNodes(first *State) *Change {
 // mayHaveLostRoundsOf reports whether a model was added before an operator confirmed the last restore or
 // override. If the ledger has no trace of such a model, the order was put back or given again, and the model
 // may have had rounds. It must skip their numbers as the other models do.
-func (s *State) mayHaveLostRoundsOf(model string) bool {
+func (s *State) mayHaveLostRoundsOf(model string, restoredAt round.Number) bool {
 	for _, signed := range s.Orders {
 		switch o := signed.Peek(); {
-		case o.Resume && o.At.Newest+1 >= s.RestoredAt:
+		case o.Resume && o.At.Newest+1 >= restoredAt:
 			return false
 		case o.AddModel != nil && o.AddModel.Name == model:
-			return s.RestoredAt != 0
+			return restoredAt != 0
 		}
 	}
 	return false

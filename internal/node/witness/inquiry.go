@@ -147,6 +147,7 @@ func (w *Service) Testify(from round.NodeName, q *api.Inquiry) (*api.Testimony, 
 	t.Chain = state.PositionAt(min(q.Orders.Count, uint64(len(state.Orders))))
 	t.SinceRestore = w.View.Ledger.SinceRestore.Load()
 	_, t.IsOutOfTouch = w.View.OutOfTouch()
+	t.HasPublished = q.GivenUp != 0 && w.hearGivenUp(from, q.Commitment.By, q.GivenUp)
 	if q.WantsHandover {
 		t.Handover = w.handoverFor(from)
 	}

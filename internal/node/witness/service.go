@@ -63,6 +63,7 @@ type Service struct {
 	forwarded   forwarded
 	clearances  clearances
 	depositions depositions
+	fates       fates
 	handovers   *handovers
 	recalled    chan struct{} // is closed once the notes have been read
 	// lost is the last round of which the node's store had more, at its start, than the ledger.
@@ -83,6 +84,7 @@ func New(c Config) *Service {
 	w.depositions.due, w.depositions.sinceStart = clock.NewSignal(), map[round.NodeName]bool{}
 	w.depositions.leftFew = map[round.NodeName]round.Revocation{}
 	w.depositions.saved.Store(new(map[round.NodeName]deposition))
+	w.fates.givenUpBy = map[round.NodeName]givenUp{}
 	w.clearances.changed = make(chan struct{})
 	w.handovers = &handovers{first: w, writing: make(chan struct{}, 1), with: map[round.NodeName]exchange{}}
 	w.handovers.note = durable.NewNote[map[round.NodeName]exchange](c.Blobs.Notes(), handoversFile, durable.Relearn)

@@ -221,6 +221,9 @@ func (v *vouching) examine(state *rules.State, mem *memory) error {
 	if err := checkNoneSkipped(state, r); err != nil {
 		return err
 	}
+	if published := v.wanted.Published; r.Previous < published && published < r.Number && published >= state.ResumedAt {
+		return fmt.Errorf("round %d passes over round %d, which this node saw published", r.Number, published)
+	}
 	if r.Number > v.wanted.Round {
 		v.voucher = record.Voucher{}
 	}

@@ -62,6 +62,11 @@ func (c *Conn) CheckedTip(ctx context.Context) (*policy.Tip, error) {
 	return callFor[policy.Tip](ctx, c, http.MethodGet, "/v1/orders/tip?checked=1", nil)
 }
 
+// ProvenTip is Tip, but leaves out the rounds for which CheckedTip would refuse a ledger.
+func (c *Conn) ProvenTip(ctx context.Context) (*policy.Tip, error) {
+	return callFor[policy.Tip](ctx, c, http.MethodGet, "/v1/orders/tip?proven=1", nil)
+}
+
 // Tip asks where the chain of orders ends, and how far the rounds have come.
 func (c *Conn) Tip(ctx context.Context) (*policy.Tip, error) {
 	return callFor[policy.Tip](ctx, c, http.MethodGet, "/v1/orders/tip", nil)

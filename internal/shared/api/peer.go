@@ -111,6 +111,8 @@ type Inquiry struct {
 	IsNewOrder bool `json:"is_new_order,omitempty"`
 	// HasNodeLeft goes with that, if an order has taken a node away in the round under way.
 	HasNodeLeft bool `json:"has_node_left,omitempty"`
+	// GivenUp is a round that the node is about to call abandoned to a reader.
+	GivenUp round.Number `json:"given_up,omitempty"`
 	// WantsClearance has the node wait a little until it is free to sign for the round.
 	WantsClearance bool `json:"wants_clearance,omitempty"`
 	// Vouched is set by a node that has just signed. It asks for nothing.
@@ -169,6 +171,8 @@ type Testimony struct {
 	Settled []round.NodeName `json:"settled,omitempty"`
 	// IsOver says that the node has done with the round, and may have forgotten its receipts.
 	IsOver bool `json:"is_over,omitempty"`
+	// HasPublished says that the node knows GivenUp to have published, or has told a reader so.
+	HasPublished bool `json:"has_published,omitempty"`
 	// Conflict names a node that has told this one of a later close than the asker's, or of another for its round.
 	Conflict round.NodeName `json:"conflict,omitempty"`
 	// IsInDoubt says that the node's notes were damaged, so it may have seen more.
