@@ -45,13 +45,17 @@ type roundTimer struct {
 
 // follow moves on to a later round, and reports whether r was of one. It also notes the deadline of the same round.
 // Any node can open a round, so one that comes before its cadence is timed from when it was due.
+// A node that cannot tell takes the latest time at which that may be, until two others know better.
 func (t *roundTimer) follow(r reading, deadline, cadence time.Duration) (isLater bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if isLater = r.Round > t.last.Round; isLater {
 		if r.Round == t.last.Round+1 && !t.last.At.IsZero() && r.Age == 0 {
-			r.Unseen, r.Age = max(r.At.Sub(t.last.At), 0)+ageSlack, -t.timeUntil(r.At, cadence)
+			r.Unseen, r.Age = min(max(r.At.Sub(t.last.At), 0), timing.MaxStaleness)+ageSlack, -t.timeUntil(r.At, cadence)
+		} else if cadence > 0 && deadline > 0 {
+			r.Age = -cadence
 		}
+		t.isUnsure = t.isUnsure || r.Age < -ageSlack
 		t.before, t.last, t.deadline, t.agreed, t.lead = t.last, r, deadline, 0, 0
 	} else if t.last.Round == 0 {
 		t.last.At = r.At
@@ -61,11 +65,8 @@ func (t *roundTimer) follow(r reading, deadline, cadence time.Duration) (isLater
 	return isLater
 }
 
-// timeUntil returns how long the round will take at the least to reach an age.
+// timeUntil returns how long the round may yet take to reach an age.
 func (t *roundTimer) timeUntil(now time.Time, age time.Duration) time.Duration {
-	if t.last.Unseen == 0 || t.isUnsure {
-		return 0
-	}
 	return max(age-(t.last.Unseen+t.last.Age+now.Sub(t.last.At)), 0)
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -62,9 +61,6 @@ func TestARoundThatNoOperatorHasOpenedWaitsForOne(t *testing.T) {
 }
 
 func TestANodeThatMissedTheLastOpeningClosesNoRoundEarly(t *testing.T) {
-	if knownbug.Stands(t, "bug 277", "the round has closed before its time") {
-		return
-	}
 	withCluster(t, 3, func(s *policy.Settings) { s.Cadence = 10 * time.Minute }, func(x *cluster) {
 		a := x.start("a")
 		x.answerFor("b", nil)
@@ -72,5 +68,26 @@ func TestANodeThatMissedTheLastOpeningClosesNoRoundEarly(t *testing.T) {
 		pass(2 * time.Minute)
 		x.openEarly()
 		x.expectCloseNear(9 * time.Minute)
+	})
+}
+
+func TestANodeThatMissedBothOpeningsClosesNoRoundEarly(t *testing.T) {
+	withCluster(t, 3, func(s *policy.Settings) { s.Cadence = 10 * time.Minute }, func(x *cluster) {
+		x.openEarly()
+		a := x.start("a")
+		x.answerFor("b", nil)
+		a.RunLoops(a.timeRounds, a.takeSteps)
+		x.expectCloseNear(11 * time.Minute)
+	})
+}
+
+func TestANodeThatMissedBothOpeningsPutsNoCloseOffIfTwoOthersAnswer(t *testing.T) {
+	withCluster(t, 3, func(s *policy.Settings) { s.Cadence = 10 * time.Minute }, func(x *cluster) {
+		x.openEarly()
+		a := x.start("a")
+		a.RunLoops(a.timeRounds, a.takeSteps)
+		if pass(time.Minute + 3*ageSlack); x.State().Rounds[2].Phase == round.Open {
+			t.Error("promise 10: the round does not close")
+		}
 	})
 }

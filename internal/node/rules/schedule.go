@@ -63,8 +63,9 @@ func (s *State) IsOpenUnbidden() bool {
 }
 
 // CadenceOfNewest returns how long after the round before it the newest was due to open, or 0 if an operator decides.
+// The first round, and the first after a restore, follow none.
 func (s *State) CadenceOfNewest() time.Duration {
-	if s.Settings.Manual || s.IsOrderedOpen(s.Newest) {
+	if s.Settings.Manual || s.IsOrderedOpen(s.Newest) || s.Newest <= max(s.ResumedAt, 1) {
 		return 0
 	}
 	return min(s.Settings.Cadence, s.CadenceOf(s.Newest))
