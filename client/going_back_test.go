@@ -227,7 +227,7 @@ func TestAStopEndsWhenItsNodeIsRevoked(t *testing.T) {
 		liar := w.nodeKit(nodeName(3)).Credentials
 		w.submit(1, 0, 1, 2)
 		w.expect(1, 0, 1, 2)
-		stop := func(s *rules.State) (*rules.Change, error) { return s.StopFor(1<<60, liar) }
+		stop := func(s *rules.State) (*rules.Change, error) { return s.StopFor(1<<60, liar, nil) }
 		must.Get(w.ledger.Update(w.Context(), stop))
 		if err := w.state().Stopped(); err == nil || !strings.Contains(err.Error(), nodeName(3)) {
 			w.Fatalf("the stop does not name its node: %v", err)
@@ -257,6 +257,9 @@ func TestANodeNamesTheSignerOfAReceiptThatItStopsFor(t *testing.T) {
 		proof := record.Proof{Entry: invented, Receipt: signature}
 		must.Do(remote.New(bankKit, w.networkOf(bankKit)).Show(w.Context(), 1, proof))
 		w.within(wait, "the rounds stop", func(s *rules.State) bool { return s.Stopped() != nil })
+		if why := must.Get(w.operator.Status(w.Context())).Why; !strings.Contains(why, "a receipt by "+nodeName(3)) {
+			w.Errorf("the status does not name the node that made the receipt up: %s", why)
+		}
 		if text := string(must.Get(os.ReadFile(log.Name()))); !strings.Contains(text, "signed_by="+nodeName(3)) {
 			w.Errorf("no log names the node that made the receipt up:\n%s", text)
 		}

@@ -20,6 +20,10 @@ func (s *State) stopMessage(n round.Number) []byte {
 	return binary.BigEndian.AppendUint64(s.Genesis[:], uint64(n))
 }
 
+func (s *State) causeMessage(n round.Number, c *round.StopCause) []byte {
+	return fmt.Appendf(s.stopMessage(n), "%q %q", c.ShownBy, c.SignedBy)
+}
+
 // mayPublish reports whether round n has neither published nor been given up.
 func (s *State) mayPublish(n round.Number) bool {
 	if n <= s.Latest {
@@ -39,12 +43,20 @@ func (s *State) Stopped() error {
 	if err != nil || s.Revoked.Bars(by.Identity) {
 		return nil
 	}
+	if c := s.Stop.Cause; c != nil {
+		also, err := s.Verifier.Verify(identity.Node, purposeStop, s.causeMessage(s.Stop.Round, c), c.Signature)
+		if err == nil && also.Identity == by.Identity {
+			return fmt.Errorf("%s says that %.64s has shown it a receipt by %.64s, which the ledger lacks: "+
+				"either the ledger has lost writes of round %d, or a node that is named here lies",
+				by.Name, c.ShownBy, c.SignedBy, s.Stop.Round)
+		}
+	}
 	return fmt.Errorf("the ledger has lost writes of round %d, as %s knows from its own store or from a bank",
 		s.Stop.Round, by.Name)
 }
 
-// StopFor is the rule for a node that knows the ledger to have lost writes of round n.
-func (s *State) StopFor(n round.Number, node round.Signer) (*Change, error) {
+// StopFor is the rule for a node that knows the ledger to have lost writes of round n. The cause may be nil.
+func (s *State) StopFor(n round.Number, node round.Signer, cause *round.StopCause) (*Change, error) {
 	if !s.mayPublish(n) || s.Stopped() != nil && s.Stop.Round >= n {
 		return nil, nil
 	}
@@ -54,7 +66,11 @@ func (s *State) StopFor(n round.Number, node round.Signer) (*Change, error) {
 	}
 	c := s.edit()
 	c.Head.Stop = &round.Stop{Round: n, Signature: signature}
-	return c, nil
+	if cause != nil {
+		c.Head.Stop.Cause = new(*cause)
+		c.Head.Stop.Cause.Signature, err = node.Sign(purposeStop, s.causeMessage(n, cause))
+	}
+	return c, err
 }
 
 // LacksCloseOf reports whether two nodes have vouched for a close that the ledger does not have, and whose round

@@ -17,6 +17,9 @@ import (
 // tell if enough of their ledger folders are old, but the store may be newer than those.
 func (w *Service) noteIfBehind(s *rules.State) {
 	recalled := w.vouching.durable
+	if s.CheckKeeps(recalled.Published) != nil {
+		w.vouching.deniedAtStart = recalled.Published
+	}
 	w.memory.mu.Lock()
 	for n, seen := range w.memory.Rounds { // A round can publish before a slow node has committed to it.
 		if seen.Closed && len(seen.Receipts) > 0 {
@@ -61,13 +64,13 @@ func (mem *memory) lastWithLostReceipt(s *rules.State) (last round.Number) {
 // StopIfBehind returns once the other nodes are bound by what this one's store has shown. They
 // may be enough to publish without it.
 func (w *Service) StopIfBehind(ctx context.Context) {
-	for w.lost != 0 && w.stopFor(ctx, w.lost) != nil && clock.Sleep(ctx, timing.Retry) {
+	for w.lost != 0 && w.stopFor(ctx, w.lost, nil) != nil && clock.Sleep(ctx, timing.Retry) {
 	}
 }
 
-func (w *Service) stopFor(ctx context.Context, n round.Number) error {
+func (w *Service) stopFor(ctx context.Context, n round.Number, cause *round.StopCause) error {
 	change, err := w.View.Attempt(ctx, "stop the rounds", func(s *rules.State) (*rules.Change, error) {
-		return s.StopFor(n, w.Signer)
+		return s.StopFor(n, w.Signer, cause)
 	})
 	if change != nil {
 		w.Log.Error("stopped the rounds on every node, because the ledger has lost writes", "round", n)
@@ -93,12 +96,15 @@ func (w *Service) Examine(ctx context.Context, from round.Bank, n round.Number, 
 	if err == nil && s.LacksCloseOf(m, w.View.AgreedNow()) {
 		lost = m.Round
 	}
-	if lacks, err := w.lacksReceipt(ctx, s, n, proof); err != nil {
+	cause, err := w.lackedReceipt(ctx, s, n, proof)
+	if err != nil {
 		return err
-	} else if lacks {
-		lost = max(lost, n)
 	}
-	return w.stopFor(ctx, lost)
+	if cause != nil && n > lost {
+		cause.ShownBy = from
+		return w.stopFor(ctx, n, cause)
+	}
+	return w.stopFor(ctx, lost, nil)
 }
 
 // takeManifest uses a bank's copy of a manifest if two nodes have vouched for it, and this node can find no other.
@@ -125,29 +131,28 @@ func isConfirmed(s *rules.State, n round.Number, proof *record.Proof) bool {
 	return s.AreByTwoNodes(n, api.PurposeReceipt, proof.Entry.ReceiptMessage(n), proof.Confirmations)
 }
 
-// lacksReceipt believes a receipt only for the open round or the next. One node signs it, and
+// lackedReceipt believes a receipt only for the open round or the next. One node signs it, and
 // could otherwise have this one stop the rounds up to any number, even after its revocation.
-func (w *Service) lacksReceipt(
+func (w *Service) lackedReceipt(
 	ctx context.Context, s *rules.State, n round.Number, proof *record.Proof,
-) (bool, error) {
+) (*round.StopCause, error) {
 	if !isNotClosed(s, n) || n > s.Newest+1 {
-		return false, nil
+		return nil, nil
 	}
 	by, err := s.Verifier.Verify(identity.Node, api.PurposeReceipt, proof.Entry.ReceiptMessage(n), proof.Receipt)
 	if err != nil || s.CheckMayVouch(by, w.View.AgreedNow()) != nil {
-		return false, nil
+		return nil, nil
 	}
 	if r := s.Rounds[n]; r != nil {
 		// If the round retires meanwhile, its receipts go. But then it has published, and there is nothing to stop.
 		receipt, err := w.View.Ledger.Receipt(ctx, s.GroupOf(r, proof.Entry.Bank), proof.Entry.Bank)
 		if err != nil || receipt != nil && receipt.Entry == proof.Entry {
-			return false, err
+			return nil, err
 		}
 	}
-	// The stop will name this node. If the receipt was made up, only this line names the one to revoke.
 	w.Log.Error("a bank has shown a receipt that the ledger lacks", "round", n, "bank", proof.Entry.Bank,
 		"signed_by", by.Name)
-	return true, nil
+	return &round.StopCause{SignedBy: round.NodeName(by.Name)}, nil
 }
 
 // checkReached fails until the ledger has reached the round that the node had seen closed, or has given it up.

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/witness/decide"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -33,6 +35,8 @@ type commitment struct {
 	Statement round.Hash   `json:"statement"`
 	// Published is the last round that it saw published, and had committed to or found two vouchers for.
 	Published round.Number `json:"published,omitempty"`
+	// PublishedAtMs is when it noted that, by its own clock.
+	PublishedAtMs int64 `json:"published_at_ms,omitempty"`
 	// Orders is the furthest that it has seen the chain of orders go.
 	Orders round.Position `json:"orders"`
 	// Resumed is the first round of the last restore among them. Only a later restore may replace them.
@@ -45,6 +49,8 @@ type vouching struct {
 	// wanted is the newest commitment, and durable the one on the disk. The node
 	// signs nothing until they have the same statement.
 	wanted, durable commitment
+	// deniedAtStart is the last published round, if the ledger had gone back behind it when the node started.
+	deniedAtStart round.Number
 	// checked is the record of the closed round that passed every check.
 	checked *round.Round
 	basis   round.Hash // of that round
@@ -183,10 +189,13 @@ func (v *vouching) examine(state *rules.State, mem *memory) error {
 		return err
 	}
 	v.wanted.Orders = state.Position()
+	published := round.Number(v.provenPublished.Load())
 	if state.Latest == v.wanted.Round {
-		v.wanted.Published = max(v.wanted.Published, state.Latest)
+		published = max(published, state.Latest)
 	}
-	v.wanted.Published = max(v.wanted.Published, round.Number(v.provenPublished.Load()))
+	if published > v.wanted.Published {
+		v.wanted.Published, v.wanted.PublishedAtMs = published, time.Now().UnixMilli()
+	}
 	r := state.Current()
 	if state.Unreadable != nil {
 		v.checked = nil
@@ -221,8 +230,8 @@ func (v *vouching) examine(state *rules.State, mem *memory) error {
 	if err := checkNoneSkipped(state, r); err != nil {
 		return err
 	}
-	if published := v.wanted.Published; r.Previous < published && published < r.Number && published >= state.ResumedAt {
-		return fmt.Errorf("round %d passes over round %d, which this node saw published", r.Number, published)
+	if err := v.checkKeepsPublished(state, r); err != nil {
+		return err
 	}
 	if r.Number > v.wanted.Round {
 		v.voucher = record.Voucher{}
@@ -239,6 +248,23 @@ func checkNoneSkipped(state *rules.State, r *round.Round) error {
 		return fmt.Errorf("round %d passes over round %d, which no operator has given up", r.Number, n)
 	}
 	return nil
+}
+
+// checkKeepsPublished refuses a round that passes over one which this node saw published. An operator may give that
+// up once the ledger has lost it, but a forger must not do so with an order that it has kept back.
+func (v *vouching) checkKeepsPublished(state *rules.State, r *round.Round) error {
+	n := v.wanted.Published
+	if r.Previous >= n || r.Number <= n || n < state.ResumedAt {
+		return nil
+	}
+	acceptsLoss := func(signed *policy.SignedOrder) bool {
+		o := signed.Peek()
+		return o.Abandon != nil && o.Abandon.Round >= n && o.Time.UnixMilli() > v.wanted.PublishedAtMs
+	}
+	if n == v.deniedAtStart && slices.ContainsFunc(state.Orders, acceptsLoss) {
+		return nil
+	}
+	return fmt.Errorf("round %d passes over round %d, which this node saw published", r.Number, n)
 }
 
 // provePublished is for a node that was slow or away, and whose view passed over the close of the latest

@@ -42,6 +42,15 @@ type Head struct {
 type Stop struct {
 	Round     Number             `json:"round"`
 	Signature identity.Signature `json:"signature"`
+	// Cause is set if it rests on a receipt that a bank has shown.
+	Cause *StopCause `json:"cause,omitempty"`
+}
+
+// StopCause has a signature of its own, since stops were once signed without it.
+type StopCause struct {
+	ShownBy   Bank               `json:"shown_by"`
+	SignedBy  NodeName           `json:"signed_by"`
+	Signature identity.Signature `json:"signature"`
 }
 
 // CheckShape refuses a head that no honest node would have written.
