@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -100,20 +101,22 @@ func TestARoundThatWasFetchedIsNotCalledAbandoned(t *testing.T) {
 // No bank names its base.
 func TestARoundThatWasFetchedIsNotCalledAbandonedAfterTheNext(t *testing.T) {
 	for _, restarts := range []int{0, 3} {
-		inMemory(t, specOf(3, 4, 0), func(w *world) {
-			w.abandonOnceFetched()
-			for i := range restarts {
-				w.stop(nodeName(i))
-				w.start(nodeName(i))
-			}
-			w.submit(2, 1, 2, 3)
-			time.Sleep(time.Minute)
-			if errors.Is(w.fetch(1, 1), client.ErrAbandoned) {
-				w.Error("promise 4: a round that one bank has fetched is called abandoned")
-			}
-			if w.state().Latest == 2 {
-				w.Error("promise 4: a round has published that passes over it")
-			}
+		t.Run(fmt.Sprint(restarts, " nodes restart"), func(t *testing.T) {
+			inMemory(t, specOf(3, 4, 0), func(w *world) {
+				w.abandonOnceFetched()
+				for i := range restarts {
+					w.stop(nodeName(i))
+					w.start(nodeName(i))
+				}
+				w.submit(2, 1, 2, 3)
+				time.Sleep(time.Minute)
+				if errors.Is(w.fetch(1, 1), client.ErrAbandoned) {
+					w.Error("promise 4: a round that one bank has fetched is called abandoned")
+				}
+				if w.state().Latest == 2 {
+					w.Error("promise 4: a round has published that passes over it")
+				}
+			})
 		})
 	}
 }
