@@ -21,6 +21,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/view"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
@@ -109,16 +110,21 @@ func (x *Cluster) Forge(change func(*round.Round)) {
 // Receive gives some banks their receipts in the newest round.
 func (x *Cluster) Receive(banks ...int) {
 	for _, i := range banks {
-		x.Commit(func(s *rules.State) (*rules.Change, error) {
-			r, bank := s.Current(), round.Bank(fmt.Sprint("bank-", i))
-			claim := record.Claim{Key: r.Key.ID, Weight: 1, Pieces: make([]record.PieceClaim, r.Shards())}
-			err := claim.Sign(Kits.Bank(bank), s.Genesis, r.Number, s.Terms)
-			return &rules.Change{Receipt: &record.Receipt{
-				Round: r.Number, Group: s.GroupOf(r, bank).Group, Pieces: make([]round.Hash, r.Shards()),
-				Entry: record.Entry{Bank: bank, Weight: 1, Digest: claim.Digest()}, Consent: claim.Consent,
-			}}, err
-		})
+		x.ReceiveFrom(Kits.Bank(round.Bank(fmt.Sprint("bank-", i))))
 	}
+}
+
+// ReceiveFrom is Receive for one bank's key.
+func (x *Cluster) ReceiveFrom(key *identity.Credentials) {
+	x.Commit(func(s *rules.State) (*rules.Change, error) {
+		r, bank := s.Current(), round.Bank(key.Self().Name)
+		claim := record.Claim{Key: r.Key.ID, Weight: 1, Pieces: make([]record.PieceClaim, r.Shards())}
+		err := claim.Sign(key, s.Genesis, r.Number, s.Terms)
+		return &rules.Change{Receipt: &record.Receipt{
+			Round: r.Number, Group: s.GroupOf(r, bank).Group, Pieces: make([]round.Hash, r.Shards()),
+			Entry: record.Entry{Bank: bank, Weight: 1, Digest: claim.Digest()}, Consent: claim.Consent,
+		}}, err
+	})
 }
 
 // Pass lets some time go by, and everybody finish what is due by then.

@@ -190,6 +190,9 @@ func (w *Service) checkBeforeFinalSum(ctx context.Context, state *rules.State, r
 		checkBeliefs(state, r.Number, w.vouching.seen.Load().Published)); err != nil {
 		return err
 	}
+	if err := w.vouching.seen.Load().checkNotBackdated(state, r); err != nil {
+		return err
+	}
 	return w.saveMemory(ctx)
 }
 

@@ -33,6 +33,8 @@ type commitment struct {
 	// between two sums of one round would be some banks' updates.
 	Round     round.Number `json:"round"`
 	Statement round.Hash   `json:"statement"`
+	// ClosedAtMs is when it first saw Round closed and not published, by its own clock. No later round had opened.
+	ClosedAtMs int64 `json:"closed_at_ms,omitempty"`
 	// Published is the last round that it saw published, and had committed to or found two vouchers for.
 	Published round.Number `json:"published,omitempty"`
 	// PublishedAtMs is when it noted that, by its own clock.
@@ -90,7 +92,7 @@ func (w *Service) extendCommitment(ctx context.Context, state *rules.State) erro
 	w.memory.observe(state, state.Rounds[state.Latest])
 	w.memory.observe(state, state.Current())
 	w.recheckWithNewOrders(state)
-	objection := v.examine(state, &w.memory)
+	objection := v.examine(state, time.Now().Add(-w.View.Ledger.Staleness()), &w.memory)
 	v.seen.Store(new(v.wanted))
 	v.isCleared, v.isAsking = false, false
 	var draftErr error
@@ -180,7 +182,7 @@ func (w *Service) lookForManifest(ctx context.Context, state *rules.State, n rou
 }
 
 // examine returns what is wrong with the ledger, if anything.
-func (v *vouching) examine(state *rules.State, mem *memory) error {
+func (v *vouching) examine(state *rules.State, viewedAt time.Time, mem *memory) error {
 	if state.ResumedAt > v.wanted.Resumed {
 		v.wanted.Orders, v.wanted.Resumed = state.Position(), state.ResumedAt
 	}
@@ -233,8 +235,12 @@ func (v *vouching) examine(state *rules.State, mem *memory) error {
 	if err := v.checkKeepsPublished(state, r); err != nil {
 		return err
 	}
+	if err := v.wanted.checkNotBackdated(state, r); err != nil {
+		return err
+	}
 	if r.Number > v.wanted.Round {
 		v.voucher = record.Voucher{}
+		v.wanted.ClosedAtMs = viewedAt.UnixMilli()
 	}
 	v.wanted.Round, v.wanted.Statement, v.checked, v.basis = r.Number, statement, r, state.Basis(r)
 	v.lists = decide.ListsOf(state, r)

@@ -1,0 +1,36 @@
+package witness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+func TestABackdatedRoundRevivesNoExpiredKeyOfABank(t *testing.T) {
+	for lifetime, hasExpired := range map[time.Duration]bool{time.Hour: true, 48 * time.Hour: false} {
+		withCluster(t, 3, nil, func(x *cluster) {
+			began := time.Now()
+			key := kits.Issue(identity.Subject{Role: identity.Bank, Name: "bank-0", NotAfter: began.Add(lifetime)})
+			pass(3 * time.Hour)
+			a := x.start("a")
+			x.Receive(1)
+			x.Step()
+			a.vouchAndStop()
+			x.Abandon()
+			x.Step()
+			x.Forge(func(r *round.Round) { r.OpenedAt = began })
+			x.ReceiveFrom(key)
+			x.Step()
+			a = a.restart()
+			a.RunLoops(a.report)
+			if pass(time.Minute); hasExpired {
+				a.expectObjection("round 2 is dated before")
+			} else {
+				must.Do(a.Objection())
+			}
+		})
+	}
+}
