@@ -103,7 +103,8 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [mutation-tests](mutation-tests.md) | breaking each check in turn, and checks that checked nothing |
 | [mixed-changes](mixed-changes.md) | random changes against real nodes, with every average and statistic held to exact arithmetic |
 | [liars](liars.md) | one party lies at random against the real client, and linear algebra says who is exposed |
-| [three-witnesses](three-witnesses.md) | why a liar and one node down cost nothing on five nodes: who witnesses, and whom a signer may pass over |
+| [three-witnesses](three-witnesses.md) | why a liar and one node down cost nothing on four nodes or more: who witnesses, and whom a signer may pass over |
+| [what-one-liar-can-still-do](what-one-liar-can-still-do.md) | the known bugs with a compromised node in which two runs look the same |
 | [gathered-testimony](gathered-testimony.md) | why a large cluster's signers may take the word of two gatherers |
 | [departures](departures.md) | how a round keeps the testimony of a node that is revoked or drained |
 | [quick-rounds](quick-rounds.md) | what a small round waits for, and what was taken out |

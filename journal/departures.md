@@ -24,7 +24,7 @@ A departure concerns a round if its order comes after the previous round's close
 ## A node that starts
 
 A node with an empty or old disk has lost its testimony just as if it had left, and it cannot tell that a disk is old. So every start collects depositions too, and the node passes them on as their givers' word.
-It then has whatever it had witnessed together with another honest node. That fails only if the other confirms the receipt after this one has lost its disk, started again and asked.
+It then has whatever it had witnessed together with another honest node. If the other confirms the receipt only after that, [the bank asks this one again](bugs/520-a-witness-forgets-before-the-next-confirms.md).
 
 ## Options
 
@@ -72,7 +72,7 @@ For a running node, `sealedsum revoke` tells of the wait before it asks for cons
 
 ## What is left
 
-Two honest nodes that are both revoked, with no word from either in between, count as two out of reach. To the others that looks just like a lost site.
+A node [hands over before it is revoked](bugs/275-a-revoked-witness-binds-nobody.md#two-that-are-revoked-together). Two that are silent then count as two out of reach. To the others that looks just like a lost site.
 A revoked node's voucher and a liar's still count as two with a bank that has not heard of the revocation.
 
 ## Wrong guesses

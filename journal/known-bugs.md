@@ -25,7 +25,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [224](bugs/224-two-processes-on-one-data-folder.md) | Two processes share a data folder whose locks do not work | Fixed: `TestVotersConfirmNothingOnceOtherProcessesHaveOpenedTheirFolders`, `TestADataFolderIsRefusedWhileItsSignIsTouched` |
 | [143](bugs/143-older-program-overwrites-the-head.md) | A private head is overwritten by a second machine, or by a worse one | Fixed: `test_where_each_machine_has_its_own_locks_a_paused_program_overwrites_no_head`. Saving a head that training made worse is no bug |
 | K6 | A migration from 3bbdef7 gives up the open round | It now refuses unless told to: `TestAMigrationGivesUpNoReceiptUnasked`. The receipts cannot be carried over, since their signatures name hashes that change. Later orders are no longer lost ([478](bugs/478-a-migration-drops-orders.md)) |
-| K7 | One node shows an abandoned round as published | Partly fixed ([437](bugs/437-an-abandoned-round-is-shown.md)): `TestOneNodeCannotShowARoundThatDidNotPublish`. Open in two narrow cases if it also sets the ledger back |
+| K7 | One node shows an abandoned round as published | Fixed ([437](bugs/437-an-abandoned-round-is-shown.md)): `TestARoundThatWasFetchedIsNotCalledAbandonedAfterTheNext`. Open if the operator abandons the round after a forged loss, which looks like a true one |
 | K8 | One node names an old round as the latest | Partly fixed ([438](bugs/438-an-old-round-as-the-latest.md)): `TestOneNodeCannotPassOffAnOlderRoundAsTheLatest`. Limit: the status is one node's word, so that it works when only one answers |
 | [237](bugs/237-stale-without-after.md) | An update that names no base may be stale | Fixed: `named-base.txtar` |
 | [248](bugs/248-unrelated-initial-models.md) | Unrelated initial models are averaged | Open for plain `submit`, after a failed attempt ([why](what-a-file-cannot-say.md#why-four-of-them-stay)). Expected to fail: `test_unrelated_models_are_refused_though_no_bank_names_its_start` |
@@ -43,14 +43,14 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [253](bugs/253-a-backbone-that-is-not-marked-frozen.md) | An old checkpoint brings back an old pretrained model | Limit: the model is the one that was saved, and it is refused before anything is sent ([the options](what-a-file-cannot-say.md)) |
 | [228](bugs/228-small-moves-never-add-up.md) | A bank that misses a round loses tiny steps | Fixed |
 | [199](bugs/199-long-whole-numbers.md) | Whole numbers above 2^53 are rounded beside floats | Fixed ([379](bugs/379-a-missing-category-is-counted.md)): `test_long_whole_numbers_stay_exact_beside_floats` |
-| K11 | The status blames an honest node | Open: no time |
+| K11 | The status blames an honest node | Fixed for an invented receipt ([7](bugs/07-evidence-of-a-loss.md#the-signer-of-an-invented-receipt)): `TestANodeNamesTheSignerOfAReceiptThatItStopsFor`. Open for the false alarm of [230](bugs/230-new-orders-on-an-old-chain.md) |
 | [55](bugs/55-absence-shows-a-step.md) | A bank that misses a round shows its step | Limit: it follows from exact averages with a quorum below all |
 | K12 | A bank and a node read every upload | Limit: the design has one shared key. Key holders prevent it |
 | [47](bugs/47-chosen-base.md) | Whoever chooses the base sees a step | Limit of all secure aggregation |
 | K13 | One bank spoils every round that it is in | Limit: nodes cannot check what is encrypted |
 | K14 | Two nodes forge any result | Limit: two signatures make a result |
-| K15 | A node backdates a round, and signs with an expired key | Open: no time |
-| K16 | One node puts an order off | Partly fixed ([439](bugs/439-an-order-is-put-off.md)): `TestOneNodeCannotPutAnOrderOff`. Open if it forges a restore, or the head for the revocation of anybody but a bank |
+| K15 | A node backdates a round, and signs with an expired key | Partly fixed ([521](bugs/521-a-backdated-round.md)): `TestABackdatedRoundRevivesNoExpiredKeyOfABank`. Open for an operator's key |
+| K16 | One node puts an order off | Fixed ([439](bugs/439-an-order-is-put-off.md)): `TestOneNodeCannotPutAnOrderOff`, `TestAForgedRestoreCannotPutAnOrderOff`, `TestAForgedHeadNeitherPreventsNorPutsOffARevocation` |
 | K17 | A node and an operator stage a restore | [Partly fixed](staged-restores.md): `TestALiarCannotHaveARoundOfTheBackupDeclaredLost`. Open without a plan: `TestALiarCannotHaveARoundDeclaredLostInARecovery` is expected to fail |
 | [252](bugs/252-a-bank-that-came-and-went-after-the-backup.md) | A restore lets in a bank that was enrolled and expelled since the backup | Fixed ([350](bugs/350-an-expelled-bank-returns.md)): `lost-orders.txtar` |
 | [234](bugs/234-a-restore-lets-an-expelled-bank-back-in.md) | A restore lets a revoked member back in | Partly fixed: `what-only-another-kit-knows.txtar`. A limit while no kit in use knows of the revocation |
@@ -60,10 +60,10 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K20 | With a lag and a lost state folder, one base enters two sums | Fixed: [527](bugs/527-a-lag-and-a-lost-state.md) |
 | K22 | Different `Statistics` calls in one round expose a bank | [Fixed](what-a-file-cannot-say.md#what-was-built-in-the-end) with honest nodes: `TestNodesGiveNoBankTheTotalsOfDifferentQuestions`. A sum with no `among=` is a stated limit |
 | K21 | A slip after a restore with key holders exposes a bank | Fixed for an update that names its base ([47](bugs/47-chosen-base.md)): `TestNoTrainedUpdateJoinsBanksWithDifferentHistories` |
-| K23 | A flood of handshakes puts a witness out of reach | Open: no time |
+| K23 | A flood of handshakes puts a witness out of reach | Open: [meters were tried](bugs/13-invented-or-deleted-receipt.md#floods), and failed. [Two runs look the same](what-one-liar-can-still-do.md) |
 | K24 | The screen shows holders a norm and projections | Limit: that is what the screen checks. That two holders can frame a bank is open: no time |
-| K25 | Nodes keep a bank on replaced key holders | Open: no time |
-| [101](bugs/101-read-only-kit-loses-its-renewal.md) | A lost machine fetches its renewed certificate | Open: no time |
+| K25 | Nodes keep a bank on replaced key holders | Fixed where the replaced holders could read an upload ([114](bugs/114-kept-from-the-holders.md)): `TestNodesCannotKeepABankOnTheKeyHoldersThatItHasReplaced` |
+| [101](bugs/101-read-only-kit-loses-its-renewal.md) | A lost machine fetches its renewed certificate | Open. [Two runs look the same](what-one-liar-can-still-do.md) |
 | K26 | Low-bit downloads show nodes one bit of each average | Open. A download that is always right, and whose size does not depend on the average, must be the whole one. `whole_downloads` does that, at 10.0 MB in place of 5.0 MB, and is not the default |
 | [145](bugs/145-noise-changes-between-batches.md) | An old privacy budget undercounts | Partly fixed: `test_an_old_copy_of_the_budget_refunds_nothing`, `test_paid_steps_are_taken_on_no_other_batches`. Expected to fail: `test_an_old_copy_of_the_whole_state_folder_refunds_nothing` |
 | K27 | `standard` has no proof of IND-CPA-D security | Open: it needs a proof, and an outside review |
@@ -99,7 +99,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [293](bugs/293-a-lost-model-is-added-again.md) | A lost model's name is added again | Fixed if the restoring kit saw the model: `what-only-another-kit-knows.txtar`. Otherwise only banks know of it |
 | [139](bugs/139-a-bank-names-a-lost-result.md) | A bank lies about its base after a restore, and stops the round | Limit: [no fix keeps the other promises](bugs/139-a-bank-names-a-lost-result.md#why-no-fix-keeps-the-other-promises) |
 | [185](bugs/185-stricter-terms-hide-the-base.md) | Stricter terms hide the base from a bank | Limit: only the bank may consent to a weaker latest round. Earlier ones no longer stand in its way ([330](bugs/330-stricter-terms-block-the-replay.md)) |
-| [135b](bugs/135-deleted-order-goes-unnoticed.md) | A disk from a repeated restore makes nodes wait | Open: no time. `TestAnOrderFromARestoreThatWasMadeAgainStopsNoOtherNode` is expected to fail |
+| [135b](bugs/135-deleted-order-goes-unnoticed.md) | A disk from a repeated restore makes nodes wait | Open. [Two runs look the same](what-one-liar-can-still-do.md). `TestAnOrderFromARestoreThatWasMadeAgainStopsNoOtherNode` is expected to fail |
 | [205](bugs/205-a-full-stop-and-a-lost-renewal.md) | Two nodes that have lost their renewals wait for each other | Fixed with [502](bugs/502-a-node-exits-for-a-passing-fault.md), since such a node now keeps asking: `TestNodesThatLostTheirRenewalsComeBackAfterAFullStop` |
 | [117](bugs/117-waiting-for-a-removed-node.md) | Old or empty disks wait for a drained node | A safe wait: the same reports fit a run in which that node has the last writes (`TestOldDisksMustHearANodeThatWasOnlyDrained`). `TestOldDisksDoNotWaitForADeadNodeThatWasDrained` is expected to fail |
 | [45b](bugs/45-old-key-after-a-restore.md) | With an existing etcd, a restart beside a dead node stops uploads | No bug: a safe wait, which is among the promises that were given up. The alternative names an expelled bank's key |
@@ -110,7 +110,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [99](bugs/99-banks-programs-after-a-restore.md) | A restore with moved nodes, old kits or as root strands programs | The guide has banks restart their programs. A fix that would spare them that was undone. By reading, the old founders (191) and root (196) concern only the commands of `sealedsumd`. `TestARunningBankFindsTheNodesThatItsKitHasGained` is expected to fail |
 | [210](bugs/210-waiting-for-signatures-that-no-node-has.md) | A round without signatures holds up drains and backups | Not changed: these waits follow the loss of every copy of a file, and keep a drain from taking what may be the last. `TestADeadNodeIsDrainedWhileARoundLacksSignatures` is expected to fail |
 | K41 | Punctual banks are left out under load | Fixed: [423](bugs/423-saturated-nodes-leave-banks-out.md) |
-| [277a](bugs/277-a-forged-deadline.md) | A node opens a round early, and punctual banks are refused | Partly fixed ([277](bugs/277-a-forged-deadline.md)): `TestARoundThatOpensBeforeItsCadenceClosesNoSooner`. Open if an honest node was away at an opening |
+| [277a](bugs/277-a-forged-deadline.md) | A node opens a round early, and punctual banks are refused | Fixed ([277](bugs/277-a-forged-deadline.md)): `TestARoundThatOpensBeforeItsCadenceClosesNoSooner`, `TestANodeThatMissedBothOpeningsClosesNoRoundEarly` |
 | [305](bugs/305-a-repeated-recover-names-a-sound-node.md) | A repeated `recover` advises `--gone` for a sound node | Fixed: `a-power-cut-with-one-dead-node.txtar` |
 | [200](bugs/200-a-burst-starves-the-ledger.md) | A rush of banks gets fewer receipts than a queue | Partly fixed: two kinds of wasted work are gone, and 85% of the best goodput has not been shown |
 | K42 | A starved leader or a slow group delays receipts | No bug: a missed speed target |
@@ -137,17 +137,17 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [7b](bugs/07-evidence-of-a-loss.md) | The same with two snapshots from before the cluster grew | Fixed if a new node is running: `TestFoundersWithDisksFromBeforeTheClusterGrewHearTheNewVoters`. Otherwise it is 7a |
 | [183](bugs/183-a-voter-that-missed-an-override.md) | Voters that were named as gone return | Fixed for the kit that made the recovery: `voters-that-were-gone-turn-up.txtar`. Otherwise [a limit](old-disks-at-most-voters.md): `TestAMajorityThatWasNamedAsGoneDoesNotGoOnFromBeforeTheOverride` is expected to fail |
 | [183b](bugs/183-a-voter-that-missed-an-override.md) | A disk is copied during an override | Fixed: `TestANodesOwnNoteCountsOnlyIfItsDiskIsCurrent`, `TestANodeWithoutALogIsToldOfTheOverrideThatReliesOnIt` |
-| [13](bugs/13-invented-or-deleted-receipt.md) | A liar and a node out of reach drop a receipt | Open. On three nodes, the only fix lets one dead node stop the rounds. [A fix for four](three-witnesses.md#four-nodes) worked, and was not finished |
+| [13](bugs/13-invented-or-deleted-receipt.md) | A liar and a node out of reach drop a receipt | [Fixed for four nodes](three-witnesses.md#four-nodes): `TestOfFourNodesALiarAndOneThatIsDownCostNoReceipt`. Open on three, or with two out of reach. [Two runs look the same](what-one-liar-can-still-do.md) |
 | [14](bugs/14-receipt-after-the-close.md) | The same two confirm a late receipt | As 13 |
-| [275](bugs/275-a-revoked-witness-binds-nobody.md) | A liar and two nodes that are revoked together drop a receipt | Open: no time |
+| [275](bugs/275-a-revoked-witness-binds-nobody.md) | A liar and two nodes that are revoked together drop a receipt | Fixed: `TestTwoWitnessesThatAreRevokedTogetherCostNoReceipt` |
 | [1a](bugs/01-revoked-node-replaces-the-ledger.md) | A revoked node gives a voter a forged database | Fixed: `TestAMisledVoterDoesNotPassForOneThatIsOnlyBehind` |
 | [1b](bugs/01-revoked-node-replaces-the-ledger.md) | A voter with no seal yet takes a forged ledger | Open. [Three fixes](bugs/01-revoked-node-replaces-the-ledger.md) failed |
 | [1c](bugs/01-revoked-node-replaces-the-ledger.md) | Nodes that missed a revocation follow the revoked node | [A limit](old-disks-at-most-voters.md#revocations-that-banks-hold). `TestOldDisksThatKnowOfNoNodeWithARevocationAnswerNothingFromTheThiefsLedger` is expected to fail |
-| [15a](bugs/15-result-lost-though-banks-could-mend-it.md) | A forger spoils a record, and every manifest is lost | Open: no time |
+| [15a](bugs/15-result-lost-though-banks-could-mend-it.md) | A forger spoils a record, and every manifest is lost | Open. [Two runs look the same](what-one-liar-can-still-do.md) |
 | [15b](bugs/15-result-lost-though-banks-could-mend-it.md) | One node calls a retained round expired | Fixed ([15](bugs/15-result-lost-though-banks-could-mend-it.md)): `TestOneNodeCannotDenyAPublishedRound` |
-| [135](bugs/135-deleted-order-goes-unnoticed.md) | A liar keeps deleting an order | Open: no time |
+| [135](bugs/135-deleted-order-goes-unnoticed.md) | A liar keeps deleting an order | Fixed for four nodes, as 13. Open on three, or with two out of reach. [Two runs look the same](what-one-liar-can-still-do.md) |
 | [20](bugs/20-old-disk-of-a-holder.md) | A key holder with an old disk pledges twice | Limit: [two runs look the same](bugs/20-old-disk-of-a-holder.md#what-is-left-and-why) to all seven holders |
-| [45](bugs/45-old-key-after-a-restore.md) | With an existing etcd, old disks name an expelled bank's key | Open: no time |
+| [45](bugs/45-old-key-after-a-restore.md) | With an existing etcd, old disks name an expelled bank's key | Open. [Two runs look the same](what-one-liar-can-still-do.md) |
 | [272b](bugs/272-dead-nodes-still-count.md) | Two of five nodes wait until the dead are revoked | Limit: a safe wait that the fault model states |
 | [198](bugs/198-another-federations-ledger.md) | A trial's disk passes for a true one | Fixed: a kit founds only once, and `TestATrialsRevocationsDoNotSpreadThroughAnEmptyDisk`. A limit, with no test, for copied kits and a backup of 51b61273 |
 | [277b](bugs/277-a-forged-deadline.md) | A liar shows a trial's orders, if its kits are used again | Partly fixed: `init` refuses a kit that has run. Open for copies: `TestATrialsOrderDoesNotPassInAClusterFoundedWithCopiesOfItsKits` is expected to fail |
@@ -182,7 +182,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K84 | One of two voters restarts, and waits for the dead node | No bug: a safe wait. One of two voters is half of them, and the fault model then waits for all |
 | K85 | Changed addresses stop the ledger, or pass for healthy | Partly fixed ([432](bugs/432-a-host-that-the-certificate-lacks.md)) |
 | K86 | An old disk does not join a cluster on other ports | Fixed ([538](bugs/538-an-old-disk-calls-old-addresses.md)): `TestANodeIsCalledAtTheAddressThatItLastGave` |
-| K87 | A witness with a new disk misses a receipt | Open: no time |
+| K87 | A witness with a new disk misses a receipt | Fixed ([520](bugs/520-a-witness-forgets-before-the-next-confirms.md)): `TestAWitnessThatLosesItsDiskBeforeTheNextConfirmsIsAskedAgain` |
 | K88 | Two origins at a founding, or two processes with one vote | A trial's origin is fixed, and two origins are ruled out by reading ([539](bugs/539-a-trials-first-log.md)): `TestANewLedgerDoesNotInheritTheOriginOfATrialsFirstLog`. The two processes are bug 193 |
 | K89 | A bank with no download budget makes the ledger look slow | Open: no time |
 | K90 | A node that refuses a model keeps its shards | Fixed: [481](bugs/481-one-model-makes-a-node-unfit.md) |

@@ -44,7 +44,7 @@ The first has since been dropped, and in a large cluster [only three nodes ask](
 
 **Zones** play no part. Five nodes in three sites are 2, 2 and 1, so a lost site can leave only two zones, and three witnesses in different zones would stop the receipts.
 
-**Four nodes** are like three: two witnesses. Five with one revoked are four.
+**Four nodes** [need three witnesses too](#four-nodes).
 
 **After a restore or an override** the old nodes may be gone with no order that names them. A node that has been silent ever since does not count, and with fewer than four left two witnesses are enough again.
 The node knows of the restore from the signed `round resume`, or before that from its own disk and voter, and not from the head.
@@ -52,9 +52,9 @@ The node knows of the restore from the signed `round resume`, or before that fro
 ## What it does not cover
 
 - A liar and two honest nodes out of reach, such as a whole site. The signer sees just what it would see if a site were lost and nobody lied, and must then sign (`limit-a-liar-and-two-down.txt`).
-- A liar and one node down among three or four (`limit-three-nodes.txt`).
+- A liar and one node down among three (`limit-three-nodes.txt`).
 - A node with a new or empty disk counts as the one that is out of reach until it has [collected what the others have witnessed](departures.md#a-node-that-starts).
-- A node that is cut off with the liar from the very moment of a restore takes the others for gone. One that has been since before the cluster grew to five [does not know of them](attack-on-the-witnesses.md#what-is-still-open).
+- A node that is cut off with the liar from the very moment of a restore takes the others for gone. One that has been since before the cluster grew from three [does not know of them](attack-on-the-witnesses.md#what-is-still-open).
 
 ## Options
 
@@ -64,22 +64,27 @@ The node knows of the restore from the signed `round resume`, or before that fro
 | Three witnesses in different zones | It would also bear a liar and a lost site among twelve. But see above for five, and the zones in the ledger are L's word |
 | Three witnesses, but two if a node finds that it can reach no two others | It keeps two survivors of five going. But a node that is cut off with the liar finds just the same |
 | The second witness asks the third | The bank's code would stay as it was. It adds a round trip |
-| Three witnesses of four nodes | [Tried](#four-nodes), and not finished |
+| Two witnesses of four nodes | That was the first version. It left bugs 13, 14 and 135 open there |
 
 ## Four nodes
 
-`Roll.Witnesses` was changed to ask for three whenever four nodes are present. With that, the three tests in `client/five_nodes_test.go` of a liar and one other node passed on four nodes.
-Of the quick tests of `witness`, only three failed, and each just states that four nodes need two witnesses. So nothing speaks against the argument.
+The argument needs only four nodes: three confirm, and a signer hears two others. A first attempt changed just the number, and was put aside for three stops. They are now settled.
 
-It is not in the product, for lack of time to settle what it stops. By reading, three things remain, and no seeds were run:
+| the stop | now |
+| --- | --- |
+| The kit names a fourth node that has never run, and one of the three dies | That node does not count once it has missed a question which two others answered. It counts as soon as it speaks. Nor does a node count whose certificate is revoked |
+| Three nodes replace one, and the draining node confirms nothing, so no fault is borne | A draining node does not count towards four. Those nodes have the guarantees of three, as they will when the drain ends |
+| Two nodes of four are a majority of the three voters, and used to go on | They wait, until a third is back, or one of the others is drained or revoked. This is the price |
 
-- Two nodes of four are a majority of its three voters, and §F19 says that rounds then go on. They would wait.
-- The roll counts a node that the kit names and that has never run. Three nodes with such a fourth would stop when one dies.
-- A node that drains stops witnessing if three are needed. So a cluster of three would bear no fault while it replaces a node that runs.
+The last cannot be had both ways. Let A and L work, with B and C dead: to go on, A must sign on L's word alone. Now let L lie, let B and C have confirmed a receipt with it, and let A be cut off with L.
+A gets the same messages, and it is the only node out of reach.
+
+Four nodes also collect depositions at each start. [The rules for departures](departures.md) still begin at five, since four less one are three.
+The tests are in `witness/four_test.go`, and the three `TestOfFourNodes...` in `client`. The liars' simulation no longer excuses a lost receipt on four nodes with one down.
 
 ## What it costs
 
-- A cluster of five or more needs three nodes that can write, and that a bank can reach. With five voters it needed three already. With three voters or an existing etcd, two used to do.
+- A cluster of four or more needs three nodes that can write, and that a bank can reach. With five voters it needed three already. With three voters or an existing etcd, two used to do.
 - One more call and one more signature for each receipt, at the same time as the other. The first node's word comes with the commit.
 - A third call for the key. It is made once the first answer has said so, which adds a round trip. To make it at once would add half to the handshakes of a crowd.
 - `confirm` is a call of its own. It used to be a `begin` whose refusal was taken for success, and which always read the ledger afresh. Now a node whose view has the receipt reads nothing.

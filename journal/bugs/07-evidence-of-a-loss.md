@@ -79,3 +79,8 @@ Each call on a peer port now gives the caller's address (`voter/callers.go`). Fe
 They then take the true log, and lose nothing. `TestFoundersWithDisksFromBeforeTheClusterGrewHearTheNewVoters` lost a published round without that.
 
 It makes a full restart of three or four nodes up to 2.5 s longer. It does nothing if the new nodes are silent too. [What else was tried](../old-disks-at-most-voters.md) has that case.
+
+## The signer of an invented receipt
+
+A stop for a receipt that a bank had shown named only the honest node that wrote it. It now has a signed cause, and the status names the bank and the receipt's signer, and says that either the ledger has lost writes or a node lies.
+`TestANodeNamesTheSignerOfAReceiptThatItStopsFor` checks the status too. A forger can take the cause out, and only the log has it then.

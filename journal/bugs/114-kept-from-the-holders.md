@@ -15,7 +15,9 @@ Only nodes say from which round a new key counts. That takes two of them, which 
 
 Once a bank has accepted a key with holders, and has that key, it uploads under no earlier key without holders, in any model. The refusal is `terms`.
 
-Nodes can still keep a bank on an earlier key that has holders too. Promise 13 holds under that key for as long as at most three of its holders are corrupt, and `sealedsum-holder retire` ends its use.
+The same now holds if the accepted key replaces so many holders that those could read an upload: four, with 7 of 10 (`TestNodesCannotKeepABankOnTheKeyHoldersThatItHasReplaced`). It has the same cost.
+
+With fewer replaced, rounds keep the old key until the new one is published, and nodes can deny that it was. Promise 13 holds under that key for as long as at most three of its holders are corrupt, and `sealedsum-holder retire` ends its use.
 
 ## The test
 

@@ -1,9 +1,9 @@
 # Bug 13: One node invents a receipt or deletes one, and the round publishes
 
-Status: mended for five nodes or more; a limit of the fault model for fewer.
+Status: mended for four nodes or more; a limit of the fault model for fewer.
 
-With five nodes or more, a liar and one node down no longer cost a receipt: see [three witnesses](../three-witnesses.md).
-The rest of this file is from before that. What it says is left now takes three or four nodes, or two honest ones out of reach.
+With four nodes or more, a liar and one node down no longer cost a receipt: see [three witnesses](../three-witnesses.md).
+The rest of this file is from before that. What it says is left now takes three nodes, or two honest ones out of reach.
 
 ## How it showed
 

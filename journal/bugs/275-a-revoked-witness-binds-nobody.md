@@ -18,3 +18,17 @@ A round could then get an honest voucher for a list that lacked a receipt which 
 **The fix** is in [Nodes that leave in mid-round](../departures.md), with what it costs and where it ends.
 A signer also took the cluster's size from the ledger's list, so a liar could invent nodes and have any cluster use gatherers.
 It now counts those that its kit names or that have spoken to it (`TestInventedNodesMakeNoSmallClusterUseGatherers`).
+
+## Two that are revoked together
+
+The rules relied on the second witness's deposition, given after the first had left. A liar that files both orders at once leaves no time for that.
+`TestTwoWitnessesThatAreRevokedTogetherCostNoReceipt` withholds those depositions in a whole federation, and without the fix the round published without a saved update.
+
+Before it signs a revocation, the operator's program now asks that node to hand all the others what it has witnessed (`POST /v1/handover`). They already went by a departed node's last handover.
+For a serial number it asks every node, and only the one that has it acts.
+
+**Not chosen:** to put the second revocation off until its node has given a deposition. Nodes would enforce that, and the liar files orders without them. A compromised node must also go at once.
+
+**The cost.** A silent node's revocation takes up to 2 s longer, and one by serial number up to 6 s while any node is silent. A compromised node learns of its revocation that much sooner.
+
+**What is left.** A node that the operator cannot reach in those 2 s counts as out of reach. So does one that confirms a receipt while the liar holds both signed orders back. The commands have not succeeded by then.

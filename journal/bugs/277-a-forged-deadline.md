@@ -1,6 +1,6 @@
 # Bug 277: One node can close a round early, once it has its quorum
 
-Status: partly fixed. A forger can still open a round early, but it then closes no sooner, unless the nodes have lost their timing. The kits of a trial are a limit.
+Status: partly fixed. A forger can still open a round early, but it then closes no sooner. The kits of a trial are a limit.
 
 **How it showed.** §Q2 says that one lying node cannot close a round early, and SECURITY.md said that it can. Five nodes had a round with a deadline of an hour, and receipts from four banks of eight, which was the quorum.
 With one node's kit, the check wrote a deadline of 1 s into the round's record. The round published, the fifth bank got `round_closed`, and no node set `sealedsum_ledger_tampered`.
@@ -55,9 +55,11 @@ This is 277a in the list of known bugs. A forger opened a round before its caden
 The round still opens, but honest nodes time it from when it was due, and a close needs the signature of one of them.
 
 - With `manual`, the clock stands until an operator has signed `round open` for that round. The alert is raised meanwhile.
-- With a cadence, a node starts the new round's age below zero, by as much as the round before lacked. It does so only if it saw that one open too, and it allows for how late it may have seen that. So a node that has joined since puts no honest close off, which is why this was once rejected.
+- With a cadence, a node starts the new round's age below zero, by as much as the round before lacked.
 
-**What is left.** A node that was away when either round opened, or whose head the forger has moved back by more than one round, times the round from when it saw it. With the forger's, its signature closes the round early. `TestANodeThatMissedTheLastOpeningClosesNoRoundEarly` shows the first, and is expected to fail.
+A node that was away at either opening used to time the round from when it saw it, and so gave the forger its second signature. It now takes the latest moment at which the round can have been due, which is at most one cadence ahead.
+It asks the others at once, and two that are further on correct it. `TestANodeThatMissedTheLastOpeningClosesNoRoundEarly` was expected to fail, and passes.
+If only one other node answers, a round that lacks a bank closes up to one cadence late. That one may be the forger.
 
 **Not chosen:** two signatures for an opening too. The head names the newest round, and orders, clocks and banks all go by that. It needs a phase "not open yet" in all of them, and stored rounds have no proof.
 

@@ -11,11 +11,18 @@ Status: partly fixed.
 **The fix.** A reader takes "published", "not published" and "abandoned" [from two nodes](../two-words.md). An honest node passes over a record that calls a round published against the head or a signed order.
 Nor does it call a round abandoned that it saw published, if the liar sets the ledger back and files an order that it had kept. It answers `unavailable`.
 
-**What is left.** That last defence is a node's memory of its last published round. So a forger can still fork in two ways.
-It lets the round publish, and sets the ledger back in the moment between an honest node's answer to a bank and that node's noting it. Or all banks of the next round name no base, so that it publishes, and the memory moves on.
-`TestARoundThatWasFetchedIsNotCalledAbandonedAfterTheNext` shows the second, and is expected to fail.
+**A second fix.** That defence was one node's memory of its last published round. It failed before the node had noted the round, at a node that was never shown it, and once the next round had published.
 
-**The tests** are `TestOneNodeCannotShowARoundThatDidNotPublish` and `TestARoundThatWasFetchedIsNotCalledAbandoned`.
+- A node now remembers which rounds it has called published. Before it first calls one abandoned, it asks all the others (`witness/fate.go`). One that has called it published says so, and the rest never will.
+- A node signs for no round that passes over one which it saw published.
+
+The first version of the second rule had no exception. But when the ledger has truly gone back, an operator may abandon the lost round, and the node that knew better must sign again (§N15).
+So a node gives way if it found the ledger behind at its start, and the order was signed after it had noted the publication. That compares two clocks. If the operator's is ahead, a kept order can pass.
+
+**What is left.** A forger sets the ledger back and makes the nodes restart, and the operator then abandons the round. Every node and the operator see just what they would after a true loss, in which §N15 wants the rounds to go on.
+What a node has told readers is kept only in memory, so one that crashes before it has noted the publication counts as out of reach.
+
+**The tests** are `TestOneNodeCannotShowARoundThatDidNotPublish`, `TestARoundThatWasFetchedIsNotCalledAbandoned`, `TestARoundThatWasFetchedIsNotCalledAbandonedAfterTheNext` and `TestNoTwoNodesTellReadersDifferentFatesOfARound`.
 The impostor in `lab/liar` was the only node that its bank could reach. It now has an accomplice that says the same, so that its forgeries still meet the checks that they are meant for.
 
-**The cost** is one more call in each fetch.
+**The cost** is one more call in each fetch. A node's first `abandoned` for a round waits up to 2 s for a silent node, and needs two others to answer if there are four or more.

@@ -1,6 +1,6 @@
 # Bug 439: One node puts an order off
 
-Status: partly fixed.
+Status: fixed.
 
 **Who found it.** The second and sixth attacks, by models. It is K16 in the list of known bugs.
 
@@ -12,11 +12,12 @@ Status: partly fixed.
 So they give it only if the latest round has its vouchers, and an operator has given up every round between that and the newest.
 A revocation must not wait for that. If two nodes do not soon agree, it is given on one node's word and then again on that of two, and the earlier moment counts.
 
-**What is left.** A forger can write that the cluster was restored, with a far first round. Orders are rightly given in that state, so nodes pass it on.
-The revocation of a node, an operator or a serial number is signed for a forged head too, or the forger could prevent its own. In both cases the order is put off, though a revoked caller is refused at once.
-The command then prints the round that was really signed.
+**A second fix** closed two ways round that.
+
+- A forger wrote that the cluster was restored, with a far first round. A node now believes that only if its disk or its voter knows of the restore, and the model is older than that.
+- The revocation of a node, an operator or a serial number was signed for a forged head, or the forger could have prevented its own. Nodes now give a tip that ends where the signatures do, and take a revocation for that.
 
 **The tests** are `TestOneNodeCannotPutAnOrderOff` and `TestNoOrderIsSignedForAForgedHead`. The first replaces `TestOneNodeCanPutAStricterQuorumOffButTheLogShowsIt`, which asserted the bug.
-`TestAForgedRestoreCannotPutAnOrderOff` shows what is left, and is expected to fail.
+`TestAForgedRestoreCannotPutAnOrderOff` and `TestAForgedHeadNeitherPreventsNorPutsOffARevocation` are for the second fix.
 
 **The cost.** Those orders make one or three more calls, and wait while the head is forged.

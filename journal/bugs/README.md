@@ -19,8 +19,8 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [10](10-one-node-spoils-the-backup.md) | One node empties or ruins the existing backup | mended |
 | [11](11-forged-record-deletes-files.md) | One forged record makes honest nodes delete results and pieces | mended |
 | [12](12-forged-summary.md) | With groups, one forged summary drops receipts or gets two sums signed | mended |
-| [13](13-invented-or-deleted-receipt.md) | One node invents a receipt or deletes one, and the round publishes | mended for five nodes or more |
-| [14](14-receipt-after-the-close.md) | Honest nodes give receipts in a round that they have published | mended for five nodes or more |
+| [13](13-invented-or-deleted-receipt.md) | One node invents a receipt or deletes one, and the round publishes | mended for four nodes or more |
+| [14](14-receipt-after-the-close.md) | Honest nodes give receipts in a round that they have published | mended for four nodes or more |
 | [15](15-result-lost-though-banks-could-mend-it.md) | A published result is lost with two disks, although the banks could mend it | partly mended |
 | [16](16-revocation-voids-partial-sums.md) | Revocation or expiry voids updates that are on three disks | mended |
 | [17](17-interrupted-restore.md) | An interrupted restore cannot be repeated, and its advice loses rounds | mended |
@@ -141,7 +141,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [132](132-lost-before-it-retired-stops-backups.md) | A round that is lost before it retires stops all backups | mended |
 | [133](133-backup-believes-expired.md) | One node has a backup leave out a result, with no warning | mended |
 | [134](134-a-stolen-keys-word-outlives-it.md) | What a thief has said with a node's key outlives that key's revocation | mended |
-| [135](135-deleted-order-goes-unnoticed.md) | An order that is deleted from the ledger can go unnoticed | mended for five nodes or more, but for one case after an override |
+| [135](135-deleted-order-goes-unnoticed.md) | An order that is deleted from the ledger can go unnoticed | mended for four nodes or more, but for one case after an override |
 | [136](136-a-call-that-spans-a-restore.md) | A bank's call that spans a restore can get `verification_failed` | mended |
 | [137](137-nodes-behind-narrow-links.md) | Behind narrow links, nodes keep taking each other for stopped, and no upload finishes | mended |
 | [138](138-revocation-put-back-leaves-acks-valid.md) | A node's revocation that is put back leaves its acks valid | mended |
@@ -447,7 +447,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [497](497-a-node-that-cannot-call-out.md) | A node that cannot call out is marked up again after every round | fixed |
 | [437](437-an-abandoned-round-is-shown.md) | One node shows an abandoned round as published | partly fixed |
 | [438](438-an-old-round-as-the-latest.md) | One node names an old round as the latest | partly fixed |
-| [439](439-an-order-is-put-off.md) | One node puts an order off | partly fixed |
+| [439](439-an-order-is-put-off.md) | One node puts an order off | fixed |
 | [440](440-a-revocation-skips-a-model.md) | One node makes `revoke --bank` skip an added model | fixed |
 | [441](441-a-forged-head-hides-rounds-from-a-backup.md) | A forged ledger hides rounds from a backup | partly fixed |
 | [442](442-a-restore-shares-a-private-tensor.md) | After a restore, banks upload a tensor that had been made private | fixed |
@@ -522,6 +522,8 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [513](513-a-reread-skips-notes.md) | `status --reread` does not read a node's notes or orders | fixed |
 | [514](514-an-added-model-raises-no-alert.md) | An added model's lost pieces, refused rounds and forged records raise no alert | fixed |
 | [519](519-a-renewal-overtakes-a-key.md) | A restore cannot publish a key that a renewal had overtaken | fixed |
+| [520](520-a-witness-forgets-before-the-next-confirms.md) | A witness loses its disk before the next one confirms | fixed |
+| [521](521-a-backdated-round.md) | A backdated round or order revives an expired key | partly fixed |
 | [522](522-a-revoked-operators-recovery.md) | A revoked operator's recovery replaces the true ledger | partly mended |
 | [515](515-ghost-clipping-clips-nothing.md) | Ghost clipping clips nothing if the losses are a column | fixed |
 | [516](516-class-weights-void-the-budget.md) | Class weights in the loss void the privacy budget | fixed |
