@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/backup"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
@@ -198,6 +197,5 @@ func TestAForgedRestoreHidesNoRoundFromABackup(t *testing.T) {
 		if w.backUpSetBack(99, 100) == nil {
 			w.Fatal("a backup succeeds without round 2")
 		}
-		w.expectRefusal("promise 4", "a fetch of round 2", w.fetch(1, 2), client.ErrUnavailable, "no such restore")
 	})
 }

@@ -10,6 +10,7 @@ Nothing here was run, apart from the tests that the bugs' files name.
 | [45](bugs/45-old-key-after-a-restore.md) | The cluster was never restored, and a bank that has been offline uploads | It was restored, and the bank reaches the liar and two nodes whose disks are from before that, or empty | The authority's confirmation would reach a bank only through those nodes, since the authority is offline |
 | [15](bugs/15-result-lost-though-banks-could-mend-it.md), before any fetch | No honest node signed the round, so nobody may accept it | One did, the liar has deleted the vouchers, and the two honest disks with the manifest are lost | One of three disks may be the liar's. A fourth is more than three nodes have, or five without a site |
 | [101](bugs/101-read-only-kit-loses-its-renewal.md) | A node with a read-only kit has lost its disk, and must catch up | A finder has that kit | Both hold the same bytes. Only a revocation tells them apart |
+| [230](bugs/230-new-orders-on-an-old-chain.md), a false alarm | A liar has forged the signs of a restore, and a node must take its revocation | Nobody lies, and the node has orders from before a true restore | Not a proof: a node's voter could tell a forged restore from a true one. A liar could still use a true one. That was not built |
 | [a flood](bugs/13-invented-or-deleted-receipt.md#floods) | A node is dead | Its link or its processor is full | Meters were built, and helped against one address only. With four nodes or more, it now takes a flood of two |
 
 Two stops are the other way round. The node waits in an honest run, because to go on would be wrong in the other.

@@ -35,8 +35,8 @@ func (s *State) CheckHead(published, restoredAt round.Number) error {
 	return cmp.Or(s.CheckKeeps(published), s.checkNotAhead(published, restoredAt))
 }
 
-// CheckRestore refuses a head that awaits the resumption of another restore than the one which this node knows of.
-func (s *State) CheckRestore(restoredAt round.Number) error {
+// checkRestore refuses a head that awaits the resumption of another restore than the one which this node knows of.
+func (s *State) checkRestore(restoredAt round.Number) error {
 	if s.awaitsResumption() && s.Newest >= restoredAt {
 		return refusal.New(refusal.Unavailable, "the ledger says that a restore has given up round %d, and this node "+
 			"knows of no such restore, so a node may have forged it; read 'sealedsum status'", s.Newest)
@@ -71,7 +71,7 @@ func (s *State) ProvenTip(published, restoredAt round.Number) policy.Tip {
 
 func (s *State) checkNotAhead(published, restoredAt round.Number) error {
 	if s.awaitsResumption() {
-		return s.CheckRestore(restoredAt)
+		return s.checkRestore(restoredAt)
 	}
 	if s.Latest > published && s.Latest >= s.ResumedAt {
 		if _, err := s.BareManifest(s.Latest); err != nil {

@@ -91,7 +91,7 @@ func (w *Service) hearGivenUp(from round.NodeName, by identity.Identity, n round
 // MayCallAbandoned must return nil before a reader is told that round n, which a state gives up, will never publish.
 func (w *Service) MayCallAbandoned(ctx context.Context, state *rules.State, n round.Number) error {
 	if _, isOrdered := state.Gaps.Of(n); !isOrdered {
-		return state.CheckRestore(w.knownRestore(state))
+		return nil // Only the head speaks of a restore, and no reader believes that.
 	}
 	f := &w.fates
 	f.mu.Lock()
