@@ -79,6 +79,9 @@ The argument needs only four nodes: three confirm, and a signer hears two others
 The last cannot be had both ways. Let A and L work, with B and C dead: to go on, A must sign on L's word alone. Now let L lie, let B and C have confirmed a receipt with it, and let A be cut off with L.
 A gets the same messages, and it is the only node out of reach.
 
+The first version also wanted three witnesses for the revocation that takes five nodes to four. Two survivors of five could then not revoke the dead, as `TestTwoOfFiveNodesSayWhomTheyAwaitAndGoOnOnceThoseAreRevoked` showed.
+So among four, two nodes that hear no third still confirm a node's revocation. A node that is cut off with the liar does too, and that order then reaches the others only when the cut ends.
+
 Four nodes also collect depositions at each start. [The rules for departures](departures.md) still begin at five, since four less one are three.
 The tests are in `witness/four_test.go`, and the three `TestOfFourNodes...` in `client`. The liars' simulation no longer excuses a lost receipt on four nodes with one down.
 

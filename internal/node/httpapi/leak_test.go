@@ -42,7 +42,7 @@ import (
 var queries = map[string][]string{
 	"detail": slices.Sorted(maps.Keys(api.Details)),
 	"stale":  {"1"}, "after": {"0"}, "round": {"1"}, "wait_ms": {"1"}, "pulse": {"1"}, "wait": {"false"},
-	"queue": {api.QueueWait, api.QueueIfNone}, "checked": {"1"}, "check": {"1"},
+	"queue": {api.QueueWait, api.QueueIfNone}, "checked": {"1"}, "proven": {"1"}, "check": {"1"},
 }
 
 func TestEveryQueryIsSearchedForLeaks(t *testing.T) {

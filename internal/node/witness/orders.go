@@ -114,12 +114,16 @@ type toldOrder struct {
 
 // SpreadOrder tells all the nodes of an order that this one has just carried out, if the cluster has three witnesses.
 // A forger could otherwise keep it from two that run, and have them name a replaced key until they next ask.
-func (w *Service) SpreadOrder(ctx context.Context) {
+// It reports whether the cluster has four nodes, and this one has heard no third.
+func (w *Service) SpreadOrder(ctx context.Context) (areTwoOfFour bool) {
 	hasNodeLeft := len(w.turnover().left) > 0
-	if hasNodeLeft || w.Witnesses() > round.VouchersNeeded {
-		news := &api.Inquiry{Word: w.ownWord(), Orders: w.Orders.End(), IsNewOrder: true, HasNodeLeft: hasNodeLeft}
-		w.ask(ctx, w.toAsk(), news)
+	if !hasNodeLeft && w.Witnesses() == round.VouchersNeeded {
+		return false
 	}
+	nodes := w.toAsk()
+	news := &api.Inquiry{Word: w.ownWord(), Orders: w.Orders.End(), IsNewOrder: true, HasNodeLeft: hasNodeLeft}
+	roll := w.roll(nodes, w.ask(ctx, nodes, news))
+	return 1+len(roll) == round.NodesForMostWitnesses && !roll.MaySign()
 }
 
 func (w *Service) noteTheirOrders(state *rules.State, from round.NodeName, q *api.Inquiry) {
