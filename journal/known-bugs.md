@@ -55,7 +55,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [252](bugs/252-a-bank-that-came-and-went-after-the-backup.md) | A restore lets in a bank that was enrolled and expelled since the backup | Fixed ([350](bugs/350-an-expelled-bank-returns.md)): `lost-orders.txtar` |
 | [234](bugs/234-a-restore-lets-an-expelled-bank-back-in.md) | A restore lets a revoked member back in | Partly fixed: `what-only-another-kit-knows.txtar`. A limit while no kit in use knows of the revocation |
 | [218](bugs/218-a-renewal-for-an-expelled-bank.md) | A restored authority seals the new key to an expelled bank | Partly fixed, for a restore. An offline copy cannot know that it is old: `TestAnOldAuthoritySealsNoKeyToABankThatWasStruckOff` is expected to fail |
-| K18 | One node spoils a backup | Partly fixed ([441](bugs/441-a-forged-head-hides-rounds-from-a-backup.md)): `TestAForgedHeadHidesNoRoundFromABackup`, `TestAForgedRecordSpoilsNoBackup`. Open if it forges a restore |
+| K18 | One node spoils a backup | Fixed ([441](bugs/441-a-forged-head-hides-rounds-from-a-backup.md)): `TestAForgedHeadHidesNoRoundFromABackup`, `TestAForgedRecordSpoilsNoBackup`, `TestAForgedRestoreHidesNoRoundFromABackup` |
 | K19 | One node makes a revocation skip a model | Fixed ([440](bugs/440-a-revocation-skips-a-model.md)): `TestOneNodeCannotMakeARevocationSkipAModel` |
 | K20 | With a lag and a lost state folder, one base enters two sums | Fixed: [527](bugs/527-a-lag-and-a-lost-state.md) |
 | K22 | Different `Statistics` calls in one round expose a bank | [Fixed](what-a-file-cannot-say.md#what-was-built-in-the-end) with honest nodes: `TestNodesGiveNoBankTheTotalsOfDifferentQuestions`. A sum with no `among=` is a stated limit |

@@ -1,6 +1,6 @@
 # Bug 441: A forged ledger hides rounds from a backup
 
-Status: partly fixed.
+Status: fixed.
 
 **Who found it.** The sixth attack, by a model, from reading. It is K18 in the list of known bugs.
 
@@ -10,9 +10,9 @@ Status: partly fixed.
 
 **The fix.** It first takes [a tip that two nodes have checked](../two-words.md) against their own memory, and accepts no ledger with fewer rounds. If the head is forged, it fails and says so.
 
-**What is left.** Nobody signs the rest of the ledger. By reading, a forger can still spoil a record so that the backup cannot be restored, or write that the cluster was restored to an earlier round.
+A node also refuses a head with a restore that [its disk and its voter know nothing of](439-an-order-is-put-off.md).
 
-**The test** is `TestAForgedHeadHidesNoRoundFromABackup`. `TestAForgedRestoreHidesNoRoundFromABackup` shows the forged restore, and is expected to fail.
+**The tests** are `TestAForgedHeadHidesNoRoundFromABackup` and `TestAForgedRestoreHidesNoRoundFromABackup`.
 
 **The cost** is two small calls for each model.
 

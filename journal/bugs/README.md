@@ -449,7 +449,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [438](438-an-old-round-as-the-latest.md) | One node names an old round as the latest | partly fixed |
 | [439](439-an-order-is-put-off.md) | One node puts an order off | fixed |
 | [440](440-a-revocation-skips-a-model.md) | One node makes `revoke --bank` skip an added model | fixed |
-| [441](441-a-forged-head-hides-rounds-from-a-backup.md) | A forged ledger hides rounds from a backup | partly fixed |
+| [441](441-a-forged-head-hides-rounds-from-a-backup.md) | A forged ledger hides rounds from a backup | fixed |
 | [442](442-a-restore-shares-a-private-tensor.md) | After a restore, banks upload a tensor that had been made private | fixed |
 | [443](443-loops-hide-a-ledger-that-went-back.md) | Training loops never show that the ledger has gone back | fixed |
 | [444](444-downloads-of-several-models.md) | With several models, nothing bounds the memory of downloads | fixed |
