@@ -79,7 +79,8 @@ type memoryNode struct {
 	ctx context.Context
 	api http.Handler
 	*breakableDisk
-	kv *laggingStore
+	kv     *laggingStore
+	keeper *keeper.Keeper
 }
 
 // laggingStore is the ledger as one node sees it. A test can have its changes arrive late.
@@ -107,6 +108,15 @@ func (s *laggingStore) Watch(ctx context.Context, prefix string, after int64, ap
 type breakableDisk struct {
 	*store.Store
 	isBroken atomic.Bool
+	// unreadable, if set, is part of the names of the files whose reads fail.
+	unreadable atomic.Pointer[string]
+}
+
+func (d *breakableDisk) Get(name string, buf []byte) ([]byte, error) {
+	if part := d.unreadable.Load(); part != nil && strings.Contains(name, *part) {
+		return nil, errors.New("the disk cannot read")
+	}
+	return d.Store.Get(name, buf)
 }
 
 func (d *breakableDisk) Put(name string, data []byte) error {
@@ -223,12 +233,12 @@ func (w *world) start(name string) {
 		Signer: k.Credentials, Ledger: view, Disk: disk, Peers: peers, Workers: 2, CacheBytes: 1 << 20,
 		Log: cmp.Or(w.log, discard),
 	})}
-	snapshots := &keeper.Keeper{
-		Self: round.NodeName(name), Disk: disk, Verifier: k.Credentials, Rounds: n.Download, Log: discard,
+	n.keeper = &keeper.Keeper{
+		Self: round.NodeName(name), Disk: n.Blobs.WatchedDisk(), Verifier: k.Credentials, Rounds: n.Download, Log: discard,
 		Dial: func(to round.Node) (*api.Conn, error) { return peers.to(to), nil }, Federation: &k.Federation,
 	}
 	n.api = httpapi.New(httpapi.Config{
-		Keeper: snapshots,
+		Keeper: n.keeper,
 		Node:   n.Node, Credentials: k.Credentials, Health: n.Status.Health, Metrics: metrics.New(), Log: discard,
 		Postbox: postbox.New(view, k.Credentials, k.Federation.Genesis),
 		Watcher: &overview.Watcher{Config: overview.Config{Node: n.Node, Health: n.Status.Health}},
@@ -237,7 +247,7 @@ func (w *world) start(name string) {
 			Signer: httpapi.TicketSigner{Credentials: k.Credentials}, Log: discard,
 		}),
 	})
-	n.ctx = w.run(name, n.Run, snapshots.Run, func(ctx context.Context) { view.Run(ctx) })
+	n.ctx = w.run(name, n.Run, n.keeper.Run, func(ctx context.Context) { view.Run(ctx) })
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.nodes[name] = n

@@ -19,6 +19,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
@@ -190,5 +191,23 @@ func TestABankRefusesARoundThatItKnowsToBeLostInARestore(t *testing.T) {
 		must.Do(os.WriteFile(path, must.Get(durable.EncodeRecord(policy.Notice{At: round.Moment{Newest: 1}})), 0o600))
 		w.expectRefusal("promise 4, that a restore leads to no second sum", "a result from the old cluster",
 			w.fetch(0, 1), client.ErrAbandoned, "was lost when the cluster was restored")
+	})
+}
+
+func TestABankThatJoinsWhileAKeyWaitsCanSubmit(t *testing.T) {
+	if knownbug.Stands(t, "bug 545", "the newcomer has no receipt: wrong_key") {
+		return
+	}
+	spec := specOf(3, 3, 0)
+	spec.Federation.TotalWeight = 60
+	inMemory(t, spec, func(in *world) {
+		w := &training{world: in}
+		must.Get(must.Get(dealer.Open(dealer.AuthorityDir(w.dir))).Rotate(w.TempDir()+"/key.mail", w.newKeyHeldBy()))
+		w.enrol(3)
+		w.play(1, 0, 1, 2)
+		newcomer := w.bank(3)
+		if _, err := newcomer.Submit(w.Context(), w.openRound(), 5, constant(newcomer, 1)); err != nil {
+			w.Errorf("the newcomer has no receipt: %v", err)
+		}
 	})
 }

@@ -41,6 +41,7 @@ var trainingEvents = map[string]func(*randomTraining){
 	"a node's lost disk":       (*randomTraining).loseDisk,
 	"an abandoned round":       (*randomTraining).abandon,
 	"newcomers":                (*randomTraining).addNewcomers,
+	"a late move":              (*randomTraining).sendLate,
 	"stricter terms":           (*randomTraining).tighten,
 	"a new shape":              (*randomTraining).changeShape,
 	"first values that differ": (*randomTraining).startApart,
@@ -163,6 +164,27 @@ func (w *randomTraining) addNewcomers() {
 		must.Do(w.giveBaseTo(bank, w.base))
 	}
 	w.playRound(newcomers...)
+}
+
+// sendLate has a bank miss a round, unless that needs it, or key holders allow no lag.
+func (w *randomTraining) sendLate() {
+	banks, after, base := w.random.Perm(w.banks), w.after, w.base
+	late := banks[len(banks)-1]
+	must.Do(w.fetch(late, after))
+	w.playRound(banks...)
+	if w.quorum == w.banks || w.firstKey().Holders() != nil {
+		return
+	}
+	n, weights, others := w.openRound(), trained(base, late, after), banks[:w.quorum-1]
+	must.Get(w.bank(late).SubmitLate(w.Context(), n, after, 1, 5, weights))
+	average, total := w.sendAll(n, others...), 5.0
+	for _, bank := range others {
+		total += float64(5 + bank)
+	}
+	for i, v := range widened(weights) {
+		average[i] += (float64(w.base[i]) + v - float64(base[i]) - average[i]) * 5 / total
+	}
+	w.finish(n, average, slices.Concat(others, []int{late}))
 }
 
 func (w *randomTraining) tighten() {

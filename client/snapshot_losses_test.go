@@ -172,3 +172,23 @@ func TestAKeeperThatCouldNotReadItsPinHoldsUpNoLaterDrain(t *testing.T) {
 		}
 	})
 }
+
+func TestADiskThatCannotReadTheSnapshotIsUnfit(t *testing.T) {
+	inTraining(t, specOfDifferences(3, 0), func(w *training) {
+		w.round(1, 0, 1, 2)
+		time.Sleep(10 * time.Second)
+		node := w.node("node-0")
+		tag := must.Get(w.operator.HeldBaseAt(w.Context(), "node-0")).Tag
+		node.unreadable.Store(new(tag.String()))
+		_, _ = node.keeper.Chunk(tag, 0) // as its scrub would
+		time.Sleep(time.Minute)
+		if node.Blobs.FailedReads() == 0 || node.Blobs.ReadError() == nil {
+			w.Errorf("it counts %d failed reads, and reports %v", node.Blobs.FailedReads(), node.Blobs.ReadError())
+		}
+		node.unreadable.Store(nil)
+		time.Sleep(time.Minute)
+		if err := node.Blobs.ReadError(); err != nil || !must.Get(w.operator.HeldBaseAt(w.Context(), "node-0")).IsSound() {
+			w.Errorf("it has not healed with its disk: %v", err)
+		}
+	})
+}

@@ -550,3 +550,5 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [538](538-an-old-disk-calls-old-addresses.md) | A disk from before a restore onto other ports never joins | mended |
 | [539](539-a-trials-first-log.md) | A new ledger inherits the origin of a trial's first log | mended |
 | [540](540-a-member-asks-only-replaced-voters.md) | A member that knows only replaced voters holds up a cold start | mended |
+| [544](544-an-unreadable-snapshot.md) | A disk that cannot read the snapshot is never reported | fixed |
+| [545](545-joining-while-a-key-waits.md) | A bank that joins while a new key waits cannot submit | a limit |

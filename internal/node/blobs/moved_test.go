@@ -21,7 +21,7 @@ func TestAResultThatHasMovedIsDeletedOnlyWithTheEvidence(t *testing.T) {
 			x.saysItHolds = func(name round.NodeName) bool { return name != "successor" }
 		},
 		"the disk is unreadable": func(x *fixture, _ *round.Round) {
-			x.Store.disk.unreadable.Store(&unreadable{file: theResult, err: errChecksum})
+			x.Store.disk.unreadable.Store(&unreadable{err: errChecksum})
 		},
 		"none can send it":          func(x *fixture, _ *round.Round) { x.remote[theResult] = []byte("rot") },
 		"the node is draining":      func(x *fixture, _ *round.Round) { x.ledger.Nodes[3].Draining = true },

@@ -15,10 +15,9 @@ import (
 
 // unreadable describes a file that could not be read back.
 type unreadable struct {
-	disk *disk // of the file's model
-	file File
-	err  error
-	at   time.Time
+	try func() error
+	err error
+	at  time.Time
 }
 
 // readBack reads some files that have just been written, if there is reason to doubt that it can.
@@ -27,14 +26,45 @@ func (s *Store) readBack(files []File) error {
 		if !s.inventory.get(f).readFailed && s.ReadError() == nil {
 			continue
 		}
-		if err := s.disk.tryRead(f); err != nil {
-			if s.disk.unreadable.Swap(&unreadable{s.disk, f, err, time.Now()}) == nil {
-				s.log.Error("cannot read what it has written", "error", err)
-			}
+		if err := s.mustRead(func() error { return s.disk.tryRead(f) }); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// mustRead takes the disk for unreadable if a read fails.
+func (s *Store) mustRead(try func() error) error {
+	err := try()
+	if err != nil && s.disk.unreadable.Swap(&unreadable{try, err, time.Now()}) == nil {
+		s.log.Error("cannot read what it has written", "error", err)
+	}
+	return err
+}
+
+// WatchedDisk is for files that another part of the node keeps and mends. Its reads count towards the disk's health,
+// and it reads back whatever it writes.
+func (s *Store) WatchedDisk() Disk { return watchedDisk{s.disk, s} }
+
+type watchedDisk struct {
+	Disk
+	store *Store
+}
+
+func (d watchedDisk) Put(name string, data []byte) error {
+	if err := d.Disk.Put(name, data); err != nil {
+		return err
+	}
+	hash := round.HashOf(data)
+	return d.store.mustRead(func() error {
+		stored, err := d.Get(name, nil)
+		if isAbsent(err) {
+			return nil
+		} else if err == nil && round.HashOf(stored) != hash {
+			return errChecksum
+		}
+		return err
+	})
 }
 
 // tryRead fails only for what the disk is to blame for.
@@ -66,7 +96,7 @@ func (s *Store) FailedReads() int64 { return s.disk.failedReads.Load() }
 // probeReads also forgets wrong bytes after a while. They may be on the disk for good, in a file that nobody needs now.
 func (h *DiskHealth) probeReads() {
 	if u := h.unreadable.Load(); u != nil {
-		if err := u.disk.tryRead(u.file); err == nil || err == errChecksum && time.Since(u.at) > timing.Idle {
+		if err := u.try(); err == nil || err == errChecksum && time.Since(u.at) > timing.Idle {
 			h.unreadable.CompareAndSwap(u, nil)
 		}
 	}

@@ -65,7 +65,7 @@ func (w *world) runNode(p *process, s *store, files map[string][]byte) error {
 		Log:        log,
 	})
 	snapshots := &keeper.Keeper{
-		Self: round.NodeName(p.name), Disk: disk{w, p, files}, Verifier: k.Credentials, Rounds: n.Download,
+		Self: round.NodeName(p.name), Disk: n.Blobs.WatchedDisk(), Verifier: k.Credentials, Rounds: n.Download,
 		Dial: peers.Dial, Log: log, Federation: &k.Federation,
 	}
 	n.api = httpapi.New(httpapi.Config{
