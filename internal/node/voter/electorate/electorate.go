@@ -139,14 +139,19 @@ func (s State) NextMove() Move {
 	next := s.placeVotes()
 	// A leader that must go hands over first, and its successor removes it.
 	leaving := next.Kind == Remove && next.Member.Name == s.Leader
-	if successor, ok := s.successor(); ok &&
-		(leaving || next.Kind == Stay && (s.slowerThan(successor) || s.isSlow(s.Leader) && !s.isSlow(successor.Name))) {
+	if successor, ok := s.successor(); ok && (leaving || next.Kind == Stay && s.leadsBetter(successor)) {
 		return Move{HandOver, successor}
 	}
 	if leaving {
 		return Move{}
 	}
 	return next
+}
+
+// leadsBetter compares a voter with the leader. One that is draining may have been revoked, and still sees itself live.
+func (s State) leadsBetter(successor recovery.Member) bool {
+	return s.slowerThan(successor) || s.isSlow(s.Leader) && !s.isSlow(successor.Name) ||
+		!s.mayStay(s.Leader) && s.mayStay(successor.Name) && s.canLose(s.Members.Named(s.Leader))
 }
 
 // successor is the live voter best placed to lead: one that is staying, with the fastest disk.
@@ -242,7 +247,8 @@ func (s State) placeVotes() Move {
 		return Move{Add, recovery.Member{Peer: emptiest(spares, keep)}}
 	}
 	for _, m := range leaving {
-		if s.canLose(m) {
+		_, listed := s.Node(m.Name)
+		if (!listed || len(s.Members) > wanted) && s.canLose(m) {
 			return Move{Remove, m}
 		}
 	}

@@ -68,6 +68,8 @@ func TestMoves(t *testing.T) {
 		{name: "a silent vote is the first that is too many", members: "abcde", zones: "xxxx", down: "d", silent: "d",
 			want: "-d -e"},
 		{name: "growing takes no silent vote", members: "abc", zones: "xxxxx", down: "c", silent: "c", want: "+d ^d +e ^e"},
+		{name: "a working voter waits for a spare that works", members: "abc", zones: "xxxx", down: "d", draining: "c"},
+		{name: "but does not lead meanwhile", members: "abc", zones: "xxxx", down: "d", draining: "a", want: ">b"},
 		{name: "never one voter", members: "ab", zones: "xx", draining: "b"},
 		{name: "seen by the leader is not down", members: "abc", zones: "xxxx", down: "abc"},
 		{name: "the quorum stays live", members: "abc", zones: "xxx", silent: "b", draining: "c"},
