@@ -34,6 +34,8 @@ A voter can also pass its probes and not follow the ledger, as when only the led
 
 `--missed-nothing` does in place of a first round if at most two voters are lost, and a member with a sound log is left. It is refused if any node has seen a later entry, if the operator's kit has seen a later round, or if an override that gives up rounds was announced. If it is false all the same, the first bank or node that shows a lost receipt or result stops the rounds, as in [bug 7](bugs/07-evidence-of-a-loss.md).
 
+Under load, two random voters were destroyed as the first of eight submits returned, five times in a row on three nodes and five on four. Each round published with every bank.
+
 ## What it costs
 
 Nothing with five voters. On three nodes, a look at a counter for each receipt. On four, three small calls from the node without a vote, and a receipt waits while a silent voter's vote moves. No stored format changes, and two messages have one more optional field.

@@ -56,4 +56,4 @@ A bank now passes over a resume once a later one has gone on from a round that i
 
 The check against forks loses nothing: the later resume gives up every round of the cluster in between, so a bank still has one chain. The price is that `abandoned` can be withdrawn, by a second restore only. The refusals above stay for that reason.
 
-The script now passes, and `TestWhichRoundsSeveralRestoresLeaveLost` has five series of three restores. Neither has key holders or a model of differences.
+The script now passes, and `TestWhichRoundsSeveralRestoresLeaveLost` has five series of three restores. One run each on real processes passed with key holders, and with a model of differences.

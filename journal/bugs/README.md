@@ -552,4 +552,5 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [540](540-a-member-asks-only-replaced-voters.md) | A member that knows only replaced voters holds up a cold start | mended |
 | [544](544-an-unreadable-snapshot.md) | A disk that cannot read the snapshot is never reported | fixed |
 | [545](545-joining-while-a-key-waits.md) | A bank that joins while a new key waits cannot submit | a limit |
+| [546](546-a-stale-mark-excuses-the-third-disk.md) | A receipt comes on two disks while four nodes work | fixed |
 | [547](547-a-drain-gives-a-vote-to-nobody.md) | A drain takes a working voter's vote and gives it to nobody | mended |

@@ -63,7 +63,16 @@ func (s *Store) CheckRoomForSums(n round.Number, bytes int) error {
 }
 
 // HasRoomFor reports whether the disk could take another update of a round, and its sums.
+// A node whose shards have all moved must have room for those of any other.
 func (s *Store) HasRoomFor(r *round.Round) bool {
+	if !r.Involves(s.self) {
+		var most int64
+		for _, node := range s.state().Nodes {
+			bytes, _ := r.BytesAt(node.Name)
+			most = max(most, int64(bytes)+RoomForSums(r, node.Name))
+		}
+		return s.fits(most, s.disk.Free())
+	}
 	bytes, _ := r.BytesAt(s.self)
 	free, sums := s.disk.Free(), s.RoomForSumsToCome(r)
 	return s.fits(int64(bytes), free-sums) && (s.keeps(r.Number, piece, partial, result) || s.fits(sums, free))

@@ -17,8 +17,8 @@ func (c *Controller) reportCramped(ctx context.Context) {
 	for {
 		state, headChanged := c.View.Head()
 		r := state.Current()
-		// If no node could take its shards, receipts do not wait for this one. They must again once it has room.
-		isExcused := r != nil && slices.Contains(r.Cramped, c.self) && r.Involves(c.self)
+		// Once only two others work, receipts do not wait for this node. So the mark must go as soon as it has room.
+		isExcused := r != nil && slices.Contains(r.Cramped, c.self)
 		if isExcused && recheck == nil {
 			recheck = time.After(timing.SlowRetry)
 		}

@@ -489,3 +489,37 @@ func TestARoundThatHasFilledTwoDisksGoesOnOnceTheThirdNodeIsBack(t *testing.T) {
 	must.Do(<-submitted)
 	x.wantAverage(1, x.banks)
 }
+
+// A node that stayed marked would not count as a third disk once another had died.
+func TestANodeWhoseShardsHaveMovedCountsAgainOnceItHasRoom(t *testing.T) {
+	if ranWithOwnMounts(t) {
+		return
+	}
+	const banks, parameters, roomy = 4, 300_000, 50e6
+	x := onSmallDisks(t, banks, banks, roomy, roomy, roomy, 3e6)
+	ctx, large := clustertest.Context(t), x.addModel("large", parameters)
+	operator := must.Get(clustertest.Operator(t, x.Cluster).ForModel(ctx, "large"))
+	defer operator.CloseIdle()
+	for x.forLackOfRoom(ctx, func() error {
+		_, err := large[0].Submit(ctx, 1, 1, make([]float32, parameters))
+		return err
+	}) != nil {
+		t.Log("the bank's patience has ended at the small disk")
+	}
+	hasShards := func() bool {
+		return strings.Contains(fmt.Sprint(must.Get(operator.Round(ctx, 1)).PieceReplicas), "node-4")
+	}
+	isMarked := func() bool { return strings.Contains(fmt.Sprint(must.Get(operator.Status(ctx)).Warnings), "no room") }
+	for hasShards() && clock.Sleep(ctx, timing.Retry) {
+	}
+	if time.Sleep(3 * timing.SlowRetry); !isMarked() {
+		t.Fatal("node-4 has no room, and is not marked")
+	}
+	store := filepath.Join(x.Nodes()[3].DataDir, "store")
+	must.Do(syscall.Mount("tmpfs", store, "tmpfs", syscall.MS_REMOUNT, fmt.Sprint("size=", int64(roomy+smallReserveMB*1e6))))
+	for isMarked() {
+		if !clock.Sleep(ctx, timing.Retry) {
+			t.Fatal("node-4 has room, and is still marked")
+		}
+	}
+}

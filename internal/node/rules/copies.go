@@ -8,8 +8,10 @@ import (
 )
 
 // HasNoThirdDisk reports whether fewer than three nodes work for a round, which may be nil.
-// One that is slow or draining still does.
-func (s *State) HasNoThirdDisk(r *round.Round) bool { return s.workingFor(r, "") < round.Replicas }
+// One that is slow, draining or on one side of a cut still does.
+func (s *State) HasNoThirdDisk(r *round.Round) bool {
+	return s.countNodes(func(node round.Node) bool { return canKeep(r, node) }) < round.Replicas
+}
 
 // IsSameRun reports whether a node has not restarted since it said something. If it has, its disk may be another.
 func (s *State) IsSameRun(name round.NodeName, incarnation uint64) bool {

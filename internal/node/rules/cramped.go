@@ -34,18 +34,27 @@ func (s *State) MarkRoomy(n round.Number, node round.NodeName) *Change {
 	return c
 }
 
-// WorksFor reports whether a node is up, and has room for a round. The round may be nil.
+// WorksFor reports whether a node is up, has room for a round, and does not sit it out. The round may be nil.
 func WorksFor(r *round.Round, node round.Node) bool {
+	return canKeep(r, node) && (r == nil || !slices.Contains(r.CutOff, node.Name))
+}
+
+// canKeep is also true of a node that sits the round out. Its disk works, and the cut may have healed.
+func canKeep(r *round.Round, node round.Node) bool {
 	return !node.Down && (r == nil || !slices.Contains(r.Cramped, node.Name))
 }
 
-func (s *State) workingFor(r *round.Round, except round.NodeName) (working int) {
+func (s *State) countNodes(counts func(round.Node) bool) (n int) {
 	for _, node := range s.Nodes {
-		if WorksFor(r, node) && node.Name != except {
-			working++
+		if counts(node) {
+			n++
 		}
 	}
-	return working
+	return n
+}
+
+func (s *State) workingFor(r *round.Round, except round.NodeName) int {
+	return s.countNodes(func(node round.Node) bool { return WorksFor(r, node) && node.Name != except })
 }
 
 // CannotDoWithout reports whether a round has yet to publish, and too few other nodes work for it.
@@ -53,16 +62,20 @@ func (s *State) CannotDoWithout(r *round.Round, node round.NodeName) bool {
 	return !r.IsPublished() && s.workingFor(r, node) < round.VouchersNeeded
 }
 
-// headFor returns the head by which a round's replicas are replaced. A node that is cramped counts as down in it,
-// unless that leaves too few: it may have room again, and is then better than a dead one.
+// headFor returns the head by which a round's replicas are replaced. A node that is cramped or cut off counts as down
+// in it, unless that leaves too few: it may have recovered, and is then better than a dead one.
 func (s *State) headFor(r *round.Round) *round.Head {
-	if len(r.Cramped) == 0 || s.HasNoThirdDisk(r) {
+	if len(r.Cramped)+len(r.CutOff) == 0 || s.HasNoThirdDisk(r) {
 		return &s.Head
+	}
+	works := WorksFor
+	if s.workingFor(r, "") < round.Replicas {
+		works = canKeep
 	}
 	h := s.Head
 	h.Nodes = slices.Clone(h.Nodes)
 	for i, node := range h.Nodes {
-		h.Nodes[i].Down = !WorksFor(r, node)
+		h.Nodes[i].Down = !works(r, node)
 	}
 	return &h
 }

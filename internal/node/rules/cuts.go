@@ -17,7 +17,7 @@ func (s *State) AvoidCut(a, b string) *Change {
 	inZone, elsewhere := map[string][]round.NodeName{}, 0
 	for _, node := range s.Nodes {
 		switch {
-		case !node.Usable() || slices.Contains(r.Cramped, node.Name):
+		case !node.Usable() || !WorksFor(r, node):
 		case node.Zone == a || node.Zone == b:
 			inZone[node.Zone] = append(inZone[node.Zone], node.Name)
 		default:
@@ -40,6 +40,6 @@ func (s *State) AvoidCut(a, b string) *Change {
 		return nil
 	}
 	c := s.edit()
-	c.editRound(r).Cramped = slices.Concat(r.Cramped, inZone[leaves])
+	c.editRound(r).CutOff = slices.Concat(r.CutOff, inZone[leaves])
 	return c
 }

@@ -21,11 +21,28 @@ func TestOneSideOfACutSitsOutARoundThatNoThirdZoneBridges(t *testing.T) {
 		for _, change := range []*Change{s.AvoidCut("a", "b"), s.AvoidCut("b", "a")} {
 			var got []round.NodeName
 			if change != nil {
-				got = change.Rounds[0].Cramped
+				got = change.Rounds[0].CutOff
 			}
 			if fmt.Sprint(got) != want {
 				t.Errorf("with a shard on %v, %v sit out, and not %s", replicas, got, want)
 			}
 		}
+	}
+}
+
+func TestANodeThatSatOutACutIsTheThirdDiskOnceAnotherDies(t *testing.T) {
+	r := &round.Round{Number: 1, Phase: round.Open, Groups: [][]round.ReplicaSet{{{"a1", "a2", "b1"}}}}
+	s := &State{Rounds: map[round.Number]*round.Round{1: r}}
+	s.Newest = 1
+	for _, name := range []round.NodeName{"a1", "a2", "b1", "b2", "c1"} {
+		s.Nodes = append(s.Nodes, round.Node{Name: name, Zone: string(name[0])})
+	}
+	r = s.AvoidCut("a", "b").Rounds[0]
+	if !s.headFor(r).Nodes[2].Down {
+		t.Error("b1 keeps its shards")
+	}
+	s.Nodes[0].Down = true
+	if s.HasNoThirdDisk(r) || s.headFor(r).Nodes[2].Down {
+		t.Error("promise 11: two disks are enough, though four nodes work")
 	}
 }
