@@ -8,7 +8,7 @@ New cases, new signatures, a named base or `--no-base`, and planted bugs that on
 | The simulation's `checkDeletion` | A former replica may delete a retired round's result | Looser by just the new rule: three other drives must have it, or have lost it to a fault |
 | The liars' `checkRemoved` | Any node could delete a result that two honest disks had | **Weaker, and mended** by the reader. It takes three, or two beside a lying node. The liars' usual seeds pass |
 | `judge_burst` in `lab/promises` | The close may come 10 s after the last receipt, up to two deadlines | **Weaker.** That is the price of keeping a round open for banks that had to wait. It does not ask whether the last bank did wait |
-| `TestOneOfTwoVotersGoesOnWhenTheOtherHasLostItsDisk` | It replaces two expected failures | As strict for a log with the leader's new write, and it has three cases that must wait. **The old first case still waits**: a disk that is lost just after the promotion. [Bug 177](../bugs/177-the-second-of-two-voters.md#what-is-left) says so |
+| `TestOneOfTwoVotersGoesOnWhenTheOtherHasLostItsDisk` | It replaces two expected failures | As strict for a log with the leader's new write, and it has three cases that must wait. **The old first case still waits**: a disk that is lost just after the promotion. [Bug 177](../bugs/177-the-second-of-two-voters.md) says so |
 | `TestNoRoundWaitsForANodeThatWasRevokedBySerialNumber`, `TestAnOperatorSeesANewNodeThatWaitsForNodesThatAreGone` | They must pass, within the usual limit | Stricter. The short limits only ended a wait that was expected |
 | `TestFullDisk` there | A node logs that its ledger failed, where it exited | As strict. That only shows that the fault has struck |
 | `TestTiedWeightsComeBackEqualUnlessTrainingHasPartedThem` | The untied tensor is further from the others | Rightly different, since values now decide a tie, and not names. It must still not move |

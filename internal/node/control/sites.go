@@ -133,6 +133,26 @@ func (c *Controller) isCutFrom(zone string) bool {
 	return false
 }
 
+// withNodesBesideACut adds the nodes of each zone that this node reaches, and another zone does not. Their watchers
+// across that cut mark nobody, and those in their own zone may not reach the voters.
+func (c *Controller) withNodesBesideACut(s *rules.State, watched []round.Node) []round.Node {
+	c.sites.mu.Lock()
+	defer c.sites.mu.Unlock()
+	isBesideACut := map[string]bool{}
+	for _, answer := range c.sites.answers {
+		for _, zone := range cmp.Or(answer, &api.Health{}).SilentZones {
+			isBesideACut[zone] = c.sites.answers[zone] != nil
+		}
+	}
+	for _, node := range s.Nodes {
+		isSame := func(n round.Node) bool { return n.Name == node.Name }
+		if isBesideACut[node.Zone] && !node.Down && !slices.ContainsFunc(watched, isSame) {
+			watched = append(watched, node)
+		}
+	}
+	return watched
+}
+
 // withItsSite returns a node and those that are to be marked together with it. If a zone went down node by node, its
 // shards would move to its other silent nodes. If it came up node by node, the first would get the work of all.
 func (c *Controller) withItsSite(ctx context.Context, node round.Node, down bool) []round.Node {

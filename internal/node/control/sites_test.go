@@ -12,19 +12,25 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
+// startInThreeZones deals the nodes to the zones x, y and z, and starts node a, which is in the first.
+func (x *cluster) startInThreeZones() *node {
+	a := x.prepare("a", blobstest.New())
+	a.View.Self.Zone = "x"
+	a.join()
+	x.Commit(func(s *rules.State) (*rules.Change, error) {
+		change := s.MarkAll(s.Nodes, true)
+		for i := range change.Head.Nodes {
+			change.Head.Nodes[i].Zone, change.Head.Nodes[i].Down = string(rune('x'+i%3)), false
+		}
+		return change, nil
+	})
+	return a
+}
+
 // withSilentSite has nine nodes in three zones. Node a gets no answer from the zone of its first neighbour.
 func withSilentSite(t *testing.T, othersAgree bool, test func(x *cluster, a *node, silent []round.NodeName)) {
 	withCluster(t, 9, nil, func(x *cluster) {
-		a := x.prepare("a", blobstest.New())
-		a.View.Self.Zone = "x"
-		a.join()
-		x.Commit(func(s *rules.State) (*rules.Change, error) {
-			change := s.MarkAll(s.Nodes, true)
-			for i := range change.Head.Nodes {
-				change.Head.Nodes[i].Zone, change.Head.Nodes[i].Down = string(rune('x'+i%3)), false
-			}
-			return change, nil
-		})
+		a := x.startInThreeZones()
 		zone := slices.DeleteFunc(a.neighbours(x.State()), func(n round.Node) bool { return n.Zone == "x" })[0].Zone
 		var silent []round.NodeName
 		for _, n := range x.State().Nodes {
@@ -50,6 +56,22 @@ func TestACutBetweenTwoOfThreeSitesMarksNobody(t *testing.T) {
 	withSilentSite(t, false, func(x *cluster, _ *node, _ []round.NodeName) {
 		x.ExpectAfter(never, "a mark that the third site would clear", func(s *rules.State) bool { return countDown(s) > 0 })
 	})
+}
+
+func TestTheThirdSiteMarksAnyNodeThatDiesBesideACut(t *testing.T) {
+	for _, dead := range []round.NodeName{"b", "c", "e", "f", "h", "i"} {
+		withCluster(t, 9, nil, func(x *cluster) {
+			a := x.startInThreeZones()
+			for _, n := range x.State().Nodes {
+				x.answerFor(n.Name, &api.Health{SilentZones: map[string][]string{"y": {"z"}, "z": {"y"}}[n.Zone]})
+			}
+			x.answerFor(dead, nil)
+			a.RunLoops(a.trackNodes)
+			if pass(2 * replaceAfter); !isDown(dead)(x.State()) || countDown(x.State()) != 1 {
+				t.Errorf("%s is dead, and %d nodes are marked down", dead, countDown(x.State()))
+			}
+		})
+	}
 }
 
 func TestASiteThatAnswersAgainIsShunnedUntilItIsFit(t *testing.T) {

@@ -40,8 +40,7 @@ func (c *Controller) neighbours(s *rules.State) []round.Node {
 }
 
 // watched is neighbours, with the nodes between them that are marked down. If the neighbours share one other zone, it
-// goes on to the first node outside that. Each node is so watched from two zones, and no one cut between zones can
-// hide its death.
+// goes on to the first node outside that. Each node is so watched from two zones.
 func (c *Controller) watched(s *rules.State) []round.Node {
 	me, _ := s.Node(c.self)
 	others := ringAfter(s, c.self)
