@@ -277,3 +277,29 @@ func TestTwoWitnessesThatAreRevokedTogetherCostNoReceipt(t *testing.T) {
 		w.within(wait, "round 2", func(s *rules.State) bool { return s.Latest == 2 })
 	})
 }
+
+// The liar plays dead to the nodes, and an honest one then stops. The bank reaches the liar and one of the other two.
+func TestOfFourNodesALiarThatPlaysDeadIsNoSecondWitness(t *testing.T) {
+	inMemory(t, specOf(4, 4, 0), func(w *world) {
+		nodes := w.byRole()
+		liar, unreached, down := nodes[0], nodes[2], nodes[3]
+		time.Sleep(time.Second)
+		w.liarOfFive(liar)
+		lie, isReached := w.tamper, atomic.Bool{}
+		w.intercept(func(e *exchange) {
+			to, path := e.URL.Hostname(), e.URL.Path
+			isForReceipt := strings.HasSuffix(path, "/confirm") || strings.HasSuffix(path, "/commit")
+			playsDead := strings.HasSuffix(path, "/testimony") && (to == liar || e.from.Name == liar)
+			if !playsDead && (!isForReceipt || to != unreached || isReached.Load()) {
+				lie(e)
+			}
+		})
+		time.Sleep(2 * timing.Idle)
+		w.stop(down)
+		time.Sleep(2 * timing.Idle)
+		w.expectRefusal("promise 2", "a receipt with one honest witness", w.offer(0, 1, 1), client.ErrUnavailable, "")
+		isReached.Store(true)
+		w.stop(liar)
+		must.Do(w.offer(1, 1, 1))
+	})
+}

@@ -74,16 +74,21 @@ The argument needs only four nodes: three confirm, and a signer hears two others
 | --- | --- |
 | The kit names a fourth node that has never run, and one of the three dies | That node does not count once it has missed a question which two others answered. It counts as soon as it speaks. Nor does a node count whose certificate is revoked |
 | Three nodes replace one, and the draining node confirms nothing, so no fault is borne | A draining node does not count towards four. Those nodes have the guarantees of three, as they will when the drain ends |
-| Two nodes of four are a majority of the three voters, and used to go on | They wait, until a third is back, or one of the others is drained or revoked. This is the price |
+| Two nodes of four are a majority of the three voters, and used to go on | They go on if the others were lost one after the other. If those fell silent together, they wait until one is back, drained or revoked. This is the price |
 
-The last cannot be had both ways. Let A and L work, with B and C dead: to go on, A must sign on L's word alone. Now let L lie, let B and C have confirmed a receipt with it, and let A be cut off with L.
+The last cannot be had both ways. Let A and L work, with B and C dead since the same moment: to go on, A must sign on L's word alone. Now let L lie, let B and C have confirmed a receipt with it, and let A be cut off with L.
 A gets the same messages, and it is the only node out of reach.
+
+The first version waited whenever two were silent, though `workloads/faults/for-good.toml` kills two of four in turn. Now a node goes on with a *partner* if one other is lost, and a second has fallen silent since.
+A node is lost once it has missed a question that two others answered. If the partner is the liar, two honest nodes are out of reach. The first counts as that until it has been heard again.
+
+The lost node may be the liar, playing dead. So the signer must hear its partner, and its receipts name the partner as the only second witness that will do. It tells the partner of every order.
 
 The first version also wanted three witnesses for the revocation that takes five nodes to four. Two survivors of five could then not revoke the dead, as `TestTwoOfFiveNodesSayWhomTheyAwaitAndGoOnOnceThoseAreRevoked` showed.
 So among four, two nodes that hear no third still confirm a node's revocation. A node that is cut off with the liar does too, and that order then reaches the others only when the cut ends.
 
 Four nodes also collect depositions at each start. [The rules for departures](departures.md) still begin at five, since four less one are three.
-The tests are in `witness/four_test.go`, and the three `TestOfFourNodes...` in `client`. The liars' simulation no longer excuses a lost receipt on four nodes with one down.
+The tests are in `witness/four_test.go`, and the four `TestOfFourNodes...` in `client`. The liars' simulation no longer excuses a lost receipt on four nodes with one down.
 
 ## What it costs
 

@@ -39,7 +39,7 @@ func (d Dir) Receipt(n round.Number) (*Receipt, error) {
 // KeepReceipt stores a receipt, and refuses a different one for the same round.
 func (d Dir) KeepReceipt(r *api.Receipt, sentAt time.Time, confirmations ...identity.Signature) error {
 	kept := &Receipt{*r, sentAt, confirmations}
-	kept.Starts = "" // They mattered only until the receipt was confirmed.
+	kept.Starts, kept.Partner = "", "" // They mattered only until the receipt was confirmed.
 	first, err := notes.WriteOnce(d.recordPath(receiptsDir, r.Round), kept)
 	if err != nil {
 		return fmt.Errorf("the update is saved, but its receipt could not be kept; submit again to recover it: %w", err)

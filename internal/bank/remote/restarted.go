@@ -13,6 +13,9 @@ import (
 type witnessed struct {
 	starts                   api.Starts
 	firstAnswered, lastAsked int
+	// These are as in its last receipt.
+	witnesses int
+	partner   round.NodeName
 }
 
 // agree takes a node's confirmation, and drops those that may have been forgotten since.
@@ -22,7 +25,7 @@ func (x *confirmation) agree(from round.NodeName, receipt *api.Receipt, askedAt 
 	if !isKnown || said.starts.Own() != receipt.Starts.Own() {
 		said = witnessed{starts: receipt.Starts, firstAnswered: x.confirmations}
 	}
-	said.lastAsked = askedAt
+	said.lastAsked, said.witnesses, said.partner = askedAt, receipt.Witnesses, receipt.Partner
 	x.said[from] = said
 	x.confirmations++
 	names := x.agreed.names()
@@ -34,6 +37,13 @@ func (x *confirmation) agree(from round.NodeName, receipt *api.Receipt, askedAt 
 				x.untried = append([]round.NodeName{name}, x.untried...)
 				break
 			}
+		}
+	}
+	for name := range x.agreed {
+		said := x.said[name]
+		x.agreed[name] = said.witnesses
+		if _, hasAgreed := x.agreed[said.partner]; said.partner != "" && !hasAgreed {
+			x.agreed[name] = round.MostWitnesses
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"io"
 	"strconv"
 	"time"
@@ -277,8 +278,10 @@ func (s *Server) readClaim(c *call, claim *record.Claim) error {
 
 func (s *Server) signReceipt(n round.Number, entry record.Entry) (*api.Receipt, error) {
 	signature, err := s.Credentials.Sign(api.PurposeReceipt, entry.ReceiptMessage(n))
+	partner, witnesses := s.Node.Witness.Partner(), s.Node.Witness.WitnessesOfReceipt()
+	partner = cmp.Or(partner, s.Node.Witness.Partner()) // A node may have fallen silent in between.
 	return &api.Receipt{
 		Round: n, Entry: entry, Signature: signature,
-		Witnesses: s.Node.Witness.WitnessesOfReceipt(), Starts: s.Node.Witness.Starts(),
+		Witnesses: witnesses, Partner: partner, Starts: s.Node.Witness.Starts(),
 	}, err
 }

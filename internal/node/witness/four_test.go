@@ -8,6 +8,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // withFour has four nodes that have met. Node d is the liar.
@@ -74,5 +75,30 @@ func TestAFourthNodeCountsOnlyOnceItHasRun(t *testing.T) {
 		a.expectWitnesses(2, "with a fourth that has never run")
 		x.startWithKit("d")
 		a.expectWitnesses(3, "once that has started")
+	})
+}
+
+func TestTwoOfFourGoOnIfTheOthersWereLostOneAfterTheOther(t *testing.T) {
+	withFour(t, func(x *cluster, a, b, c *node) {
+		lose := func(name round.NodeName) {
+			x.nodes.Delete(name)
+			a.survey(x.Context(), a.toAsk(), api.Lists{}, round.Position{})
+		}
+		lose("d")
+		a.expectWitnesses(3, "with one of four lost")
+		lose(c.self)
+		if a.expectWitnesses(2, "with a second lost"); a.Partner() != b.self {
+			t.Errorf("the second witness must be %q, want b", a.Partner())
+		}
+		x.Receive(0)
+		x.Step()
+		x.without([]*node{b}, func() { // The liar has only played dead, and a is cut off with it.
+			a.RunLoops(a.report)
+			a.StoreResults(nil, 0, 1)
+			x.ExpectAfter(never, noDroppedReceipt+", a voucher", a.vouches)
+		})
+		if pass(timing.Retry); !a.vouches(x.State()) {
+			t.Error("promise 10: the two that are left do not go on")
+		}
 	})
 }

@@ -117,7 +117,7 @@ type toldOrder struct {
 // It reports whether the cluster has four nodes, and this one has heard no third.
 func (w *Service) SpreadOrder(ctx context.Context) (areTwoOfFour bool) {
 	hasNodeLeft := len(w.turnover().left) > 0
-	if !hasNodeLeft && w.Witnesses() == round.VouchersNeeded {
+	if !hasNodeLeft && w.Witnesses() == round.VouchersNeeded && w.Partner() == "" {
 		return false
 	}
 	nodes := w.toAsk()

@@ -155,8 +155,9 @@ func (w *Service) roll(asked []round.Node, answers []*api.Testimony) decide.Roll
 		}
 		met := in.known[name]
 		isInTransit := met.IsUnmet || state.Revoked.Bars(met.By) || state.DrainOrder(name) != 0
-		roll[name] = decide.Peer{IsLost: met.IsLost, IsInTransit: isInTransit}
-		if !in.answering[name] {
+		isAnswering, wasAsked := in.answering[name]
+		roll[name] = decide.Peer{IsLost: met.IsLost, IsInTransit: isInTransit, IsSilent: wasAsked && !isAnswering}
+		if !isAnswering {
 			silentSince[name] = met.Orders
 		}
 	}
@@ -233,3 +234,7 @@ func (w *Service) restoredAt() (first round.Number) {
 // Witnesses is how many nodes must confirm a receipt or an order, or name a key. The caller takes the largest
 // number that one of those gives, so a liar cannot lower it.
 func (w *Service) Witnesses() int { return w.roll(nil, nil).Witnesses() }
+
+// Partner, if there is one, is the only node whose confirmation of a receipt is enough together with this one's.
+// The liar may be silent to this node, and still answer the bank.
+func (w *Service) Partner() round.NodeName { return w.roll(nil, nil).Partner() }

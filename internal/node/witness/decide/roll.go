@@ -16,6 +16,8 @@ type Peer struct {
 	IsGone bool
 	// IsInTransit is set if it is draining, or has been looked for and has never run under a valid certificate.
 	IsInTransit bool
+	// IsSilent is set if it has missed a question, and has not spoken since.
+	IsSilent bool
 	// IsLost is set if it has been silent since a question that two others answered.
 	IsLost bool
 	// HasTestified is set if it has said what it has witnessed, since the last of the round's [Departures].
@@ -45,11 +47,37 @@ func (r Roll) count(is func(Peer) bool) (n int) {
 // So would three that are replacing a node, or whose fourth has never run.
 func (r Roll) Witnesses() int {
 	nodes, present := 1+len(r), 1+r.count(func(p Peer) bool { return !p.IsGone })
-	staying := 1 + r.count(func(p Peer) bool { return !p.IsGone && !p.IsInTransit })
-	if staying >= round.NodesForMostWitnesses || nodes >= round.NodesForDepartures && present > round.MostWitnesses {
+	if r.Partner() != "" {
+		return round.VouchersNeeded
+	}
+	if r.staying() >= round.NodesForMostWitnesses || nodes >= round.NodesForDepartures && present > round.MostWitnesses {
 		return round.MostWitnesses
 	}
 	return round.VouchersNeeded
+}
+
+// Partner names the only other node that is left of four, if one was lost before the second fell silent. Those two
+// go on together. The partner can be the liar only if two honest nodes are out of reach, each for a reason of its own.
+func (r Roll) Partner() (partner round.NodeName) {
+	var lost, silent int
+	for name, p := range r {
+		switch {
+		case p.IsLost:
+			lost++
+		case p.IsSilent:
+			silent++
+		default:
+			partner = name
+		}
+	}
+	if 1+len(r) != round.NodesForMostWitnesses || lost == 0 || lost+silent != len(r)-1 || r.staying() <= len(r) {
+		return ""
+	}
+	return partner
+}
+
+func (r Roll) staying() int {
+	return 1 + r.count(func(p Peer) bool { return !p.IsGone && !p.IsInTransit })
 }
 
 // hasHeardEnough reports whether those that have answered include an honest one.
@@ -62,7 +90,12 @@ func (r Roll) ShowsLoss() bool { return r.hasHeardEnough() }
 
 // MaySign reports whether the node may pass over those that are silent. If it is the one that is cut off, it
 // may hear only the liar. A small cluster must take that risk, or one dead node would stop it.
-func (r Roll) MaySign() bool { return r.Witnesses() == round.VouchersNeeded || r.hasHeardEnough() }
+func (r Roll) MaySign() bool {
+	if partner, hasOne := r[r.Partner()]; hasOne {
+		return partner.HasAnswered && !partner.IsInDoubt
+	}
+	return r.Witnesses() == round.VouchersNeeded || r.hasHeardEnough()
+}
 
 // MayStopWaiting reports whether all have answered but nodes that were lost already.
 // If a liar is among those, there is only one honest node to pass over, or two were out of reach.
