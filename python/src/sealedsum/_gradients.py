@@ -159,8 +159,9 @@ def _is_weighted_mean(node: Any) -> bool:
 
 
 def _has_16_bits(node: Any) -> bool:
-    """Autocast narrows each weight with such a copy."""
-    return type(node).__name__.startswith("ToCopy") and node._input_metadata[0].dtype.itemsize < 4
+    """Autocast narrows each weight with such a copy. An old PyTorch may not show the types."""
+    gradients = getattr(node, "_input_metadata", ()) if type(node).__name__.startswith("ToCopy") else ()
+    return any(one.dtype.itemsize < 4 for one in gradients)
 
 
 class _Factors(torch.Tensor):
