@@ -86,7 +86,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K35 | Five seeds with drains beside lost nodes stalled | Open: thought to be fixed, and the seeds no longer replay |
 | K36 | The ledger barely advances if an fsync takes a second | Open: no time |
 | K37 | A node exits when it cannot write its ledger | Fixed: [502](bugs/502-a-node-exits-for-a-passing-fault.md) |
-| [193](bugs/193-a-superseded-node-says-it-is-ready.md) | Two processes of one node void each other's acks | Open: no time |
+| [193](bugs/193-a-superseded-node-says-it-is-ready.md) | Two processes of one node void each other's acks | Open: no time. `TestAStrayProcessStopsTakingTheNodesName` is expected to fail |
 | K38 | A forged head stops the rounds even after the revocation | Limit: the fault model lets a compromised node stop the service |
 | K39 | A receipt that was never filed stops a round | Limit: as K38 |
 | [176](bugs/176-a-lost-manifest-stops-holders.md) | A lost last manifest stops a federation with key holders | A limit: it takes the loss of every copy, and a bank must not sign for a result that it has not checked. `TestRoundsWithKeyHoldersGoOnFromAManifestThatNobodyHas` is expected to fail |

@@ -48,6 +48,8 @@ To refuse every file system without locks would have stopped nodes that run toda
 `TestVotersConfirmNothingOnceOtherProcessesHaveOpenedTheirFolders` freezes three voters, starts three more on their folders, and wakes the first. Without the check they confirmed a write that was in no folder.
 `TestADataFolderIsRefusedWhileItsSignIsTouched` and `TestANodeStartsAfreshWhenAnotherProcessHasTakenItsDataFolder` are for the sign.
 
+We also ran a second `sealedsumd` whose `flock` failed. Beside a running node it was refused. Beside a frozen one it started, and the first halted as it woke, and was then refused in turn.
+
 A node now starts five seconds later after a power cut, or if it was killed and has moved to another machine. Each write to the log takes one more `open` and `close`.
 
 No network file system was at hand, so none was tested. Both parts need each machine to see the other's changes when it opens a file. A local file system that two machines have mounted at once does not give that, and corrupts itself.

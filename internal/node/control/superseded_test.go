@@ -8,6 +8,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/blobs/blobstest"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 )
 
 // Bug 193.
@@ -48,4 +49,27 @@ func TestASupersededNodeSaysSoAndJoinsAgainUnlessAnotherHasItsAddress(t *testing
 			})
 		})
 	}
+}
+
+// Nobody answers at the node's address, and the other process takes the name back each time, so it must be running.
+func TestAStrayProcessStopsTakingTheNodesName(t *testing.T) {
+	if knownbug.Stands(t, "bug 193", "it has voided the other's acks ten times") {
+		return
+	}
+	withCluster(t, 3, nil, func(x *cluster) {
+		stray := x.prepare("a", blobstest.New())
+		stray.join()
+		x.answerFor("a", nil)
+		go stray.watchNeighbours(x.Context())
+		other := stray.View.Self
+		other.AckKey, _, _ = ed25519.GenerateKey(nil)
+		for range 10 {
+			x.Commit(func(s *rules.State) (*rules.Change, error) { return s.Join(other), nil })
+			pass(2 * unansweredRejoin)
+			if stray.View.IsSuperseded() {
+				return
+			}
+		}
+		t.Error("it has voided the other's acks ten times")
+	})
 }
