@@ -189,6 +189,6 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K91 | A `publish` to two models did not end | Open: no time |
 | K92 | The voters' simulation acknowledges fewer writes | Open: no time |
 | K93 | Distant receipts, short key ids and old TLS sessions | Open: no time |
-| K94 | Small leads of the tools and clients | Partly fixed ([494](bugs/494-two-faults-of-the-go-client.md)): `TestAnInterruptedCallHasACodeWhereverItWas`. The advice for a surviving `ledger/` and for a retired authority's file is corrected. Open: a bank that is dealt before a key is published waits for that. The authority cannot tell, and an older key would open rounds from before the bank joined. `TestABankThatIsDealtWhileAKeyWaitsHasTheKeyInUse` is expected to fail |
+| K94 | Small leads of the tools and clients | Partly fixed ([494](bugs/494-two-faults-of-the-go-client.md)): `TestAnInterruptedCallHasACodeWhereverItWas`. The advice for a surviving `ledger/` and for a retired authority's file is corrected. Open: a bank that is dealt before a key is published waits for that. The authority cannot tell, and an older key would open rounds from before the bank joined. `TestABankThatJoinsWhileAKeyWaitsCanSubmit` is expected to fail |
 | K95 | Faults that were never run | Open: no time |
 | K96 | What was never checked from outside | Open: no time |

@@ -39,3 +39,8 @@ Under load, two random voters were destroyed as the first of eight submits retur
 ## What it costs
 
 Nothing with five voters. On three nodes, a look at a counter for each receipt. On four, three small calls from the node without a vote, and a receipt waits while a silent voter's vote moves. No stored format changes, and two messages have one more optional field.
+
+## The attack
+
+An independent tester found that the word was refused after `model remove`, if the kit had seen that model get further than any other. The kit now compares only the models that the nodes still have, and says when it is the reason. `two-disks-of-three-are-lost` failed before.
+A node names only its highest round of any model, so the kit notices no missed round below that.

@@ -28,6 +28,8 @@ type outage struct {
 	newest, firstRound round.Number
 	// missed is set if the nodes have no log from after the last recovery that the kit has made.
 	missed recovered
+	// missedRound, unless it is 0, is one that the kit has seen open, and no node that is left has.
+	missedRound round.Number
 }
 
 func readOutage(ctx context.Context, stateDir string, first *remote.Cluster) (*outage, error) {
@@ -53,8 +55,11 @@ func readOutage(ctx context.Context, stateDir string, first *remote.Cluster) (*o
 	if err != nil {
 		return nil, err
 	}
-	if len(nodes.Where(func(s *api.Standing) bool { return s.Newest >= known.highest() })) == 0 {
-		o.RestsOnPresence = false // This kit has seen a round that they missed.
+	for _, model := range models { // The kit also remembers models that have been removed.
+		isReached := func(s *api.Standing) bool { return s.Newest >= known.Newest[model] }
+		if o.RestsOnPresence && len(nodes.Where(isReached)) == 0 {
+			o.RestsOnPresence, o.missedRound = false, known.Newest[model]
+		}
 	}
 	for _, name := range o.Silent {
 		if first.Notices().Revoked.Has(round.RevocationOfNode(round.NodeName(name))) {

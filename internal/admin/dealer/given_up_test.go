@@ -79,20 +79,3 @@ func TestAnOldAuthoritySealsNoKeyToABankThatWasStruckOff(t *testing.T) {
 		t.Fatal("the old copy seals a new key to", bank)
 	}
 }
-
-func TestABankThatIsDealtWhileAKeyWaitsHasTheKeyInUse(t *testing.T) {
-	if knownbug.Stands(t, "K94 in journal/known-bugs.md", "the new bank lacks the key in use") {
-		return
-	}
-	out, inUse, err := dealExample(t)
-	must.Do(err)
-	must.Get(must.Get(Open(AuthorityDir(out))).Rotate(out+"/key.mail", must.Get(ckks.GenerateKey(inUse.Plan()))))
-	spec := must.Get(ReadClusterFile("../../../deploy/cluster.toml"))
-	late := spec.Banks[0]
-	late.Name = "late"
-	spec.Banks = append(spec.Banks, late)
-	must.Get(Add(spec, out, late.Name))
-	if len(must.Get(os.ReadDir(BankDir(out, late.Name)+"/keys"))) < 2 {
-		t.Fatal("the new bank lacks the key in use")
-	}
-}
