@@ -126,19 +126,13 @@ func (keys keyring) forUpload(n round.Number) *ckks.Key {
 }
 
 // checkKeepsHolders refuses round n if its key has no holders, and the bank has accepted a later one that has.
-// It does the same if the later key dismisses enough holders to read an upload.
 // Only nodes can say whether the rounds have moved to that one, and holders are there for when they all lie.
 func (keys keyring) checkKeepsHolders(n round.Number) error {
 	used := keys.forUpload(n)
 	for _, later := range keys[keys.index(used.ID())+1:] {
-		switch {
-		case later.Holders() == nil || !later.wasOffered || later.objection != nil:
-		case used.Holders() == nil:
+		if used.Holders() == nil && later.Holders() != nil && later.wasOffered && later.objection == nil {
 			return refusal.New(refusal.Terms, "round %d is under a key without holders, and this bank has accepted key %x, "+
 				"which has them; have an operator publish that key, and then abandon this round", n, later.ID())
-		case used.Holders().IsDismissedBy(later.Holders()):
-			return refusal.New(refusal.Terms, "round %d is under key holders that this bank has replaced, when it accepted "+
-				"key %x; have an operator publish that key, and then abandon this round", n, later.ID())
 		}
 	}
 	return nil

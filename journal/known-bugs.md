@@ -62,7 +62,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K21 | A slip after a restore with key holders exposes a bank | Fixed for an update that names its base ([47](bugs/47-chosen-base.md)): `TestNoTrainedUpdateJoinsBanksWithDifferentHistories` |
 | K23 | A flood of handshakes puts a witness out of reach | Open: [meters were tried](bugs/13-invented-or-deleted-receipt.md#floods), and failed. [Two runs look the same](what-one-liar-can-still-do.md) |
 | K24 | The screen shows holders a norm and projections | Limit: that is what the screen checks. That two holders can frame a bank is open: no time |
-| K25 | Nodes keep a bank on replaced key holders | Fixed where the replaced holders could read an upload ([114](bugs/114-kept-from-the-holders.md)): `TestNodesCannotKeepABankOnTheKeyHoldersThatItHasReplaced` |
+| K25 | Nodes keep a bank on replaced key holders | Open: [a fix lost receipts, and was undone](bugs/114-kept-from-the-holders.md#a-fix-that-was-undone). `TestNodesCannotKeepABankOnTheKeyHoldersThatItHasReplaced` is expected to fail |
 | [101](bugs/101-read-only-kit-loses-its-renewal.md) | A lost machine fetches its renewed certificate | Open. [Two runs look the same](what-one-liar-can-still-do.md) |
 | K26 | Low-bit downloads show nodes one bit of each average | Open. A download that is always right, and whose size does not depend on the average, must be the whole one. `whole_downloads` does that, at 10.0 MB in place of 5.0 MB, and is not the default |
 | [145](bugs/145-noise-changes-between-batches.md) | An old privacy budget undercounts | Partly fixed: `test_an_old_copy_of_the_budget_refunds_nothing`, `test_paid_steps_are_taken_on_no_other_batches`. Expected to fail: `test_an_old_copy_of_the_whole_state_folder_refunds_nothing` |

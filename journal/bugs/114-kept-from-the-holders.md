@@ -15,9 +15,7 @@ Only nodes say from which round a new key counts. That takes two of them, which 
 
 Once a bank has accepted a key with holders, and has that key, it uploads under no earlier key without holders, in any model. The refusal is `terms`.
 
-The same now holds if the accepted key replaces so many holders that those could read an upload: four, with 7 of 10 (`TestNodesCannotKeepABankOnTheKeyHoldersThatItHasReplaced`). It has the same cost.
-
-With fewer replaced, rounds keep the old key until the new one is published, and nodes can deny that it was. Promise 13 holds under that key for as long as at most three of its holders are corrupt, and `sealedsum-holder retire` ends its use.
+Nodes can still keep a bank on an earlier key that has holders too. Promise 13 holds under that key for as long as at most three of its holders are corrupt, and `sealedsum-holder retire` ends its use.
 
 ## The test
 
@@ -32,3 +30,13 @@ A bank that has accepted such a key in vain takes it out of `accepted_keys` in i
 
 An independent check read the fix, and found no fault. Each upload reads the keys and the consent again, so a program that is running needs no restart. A key that comes by `join accept` counts like one that comes through the cluster,
 and a repeated `submit` still gets its receipt. The cost above is real: in this one change of key, honest banks can miss a round.
+
+## A fix that was undone
+
+A bank also refused an earlier key once it had accepted one that replaces enough holders to read an upload ([the patch](../replaced-holders.patch)).
+`TestNodesCannotKeepABankOnTheKeyHoldersThatItHasReplaced` passed with that, and is expected to fail without it.
+
+But `holders-new-keys.txtar` then failed. When all the holders take new keys, as the manual describes, the open round of every model has to be abandoned with its receipts, and nobody has lied.
+That loss is worse than the bug, which takes two compromised nodes and four holders.
+
+No rule at the bank can do better with what it has. Only nodes tell it that a key was published, so nodes that deny it look just like an operator who has not published yet.

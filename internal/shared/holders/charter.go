@@ -72,15 +72,6 @@ func (p *Panel) Equal(other *Panel) bool {
 	return p.Threshold == other.Threshold && slices.EqualFunc(p.Seats, other.Seats, sameCard)
 }
 
-// IsDismissedBy reports whether a later panel leaves out so many of these holders that they could read an upload,
-// together with a node. Two sets that reach the threshold have that many in common.
-func (p *Panel) IsDismissedBy(later *Panel) bool {
-	dismissed := slices.DeleteFunc(slices.Clone(p.Seats), func(seat Seat) bool {
-		return slices.ContainsFunc(later.Seats, func(kept Seat) bool { return kept.Fingerprint() == seat.Fingerprint() })
-	})
-	return len(dismissed) >= max(2*p.Threshold-len(p.Seats), 1)
-}
-
 func (p Panel) public() *round.Holders {
 	h := &round.Holders{Threshold: p.Threshold}
 	for _, seat := range p.Seats {
