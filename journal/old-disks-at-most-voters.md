@@ -20,6 +20,9 @@ The tests are `TestTwoOldDisksOfThreeThatTheThirdKnowsToBeOldStopTheLedger` and 
 It costs an operator's word where most disks went back at a full stop and the rest had in fact missed nothing. That used to go on by itself. Inside the fault model nothing changes.
 So four tests now give `--missed-nothing`, and demand all that they did before: `TestOldMembershipDoesNotComeBack`, `TestFoundingHappensOnce`, `TestTwoNodesThatMissedARevocationAnswerNothingFromTheThiefsLedger`, and the campaign's `old-disks` on three nodes.
 
+An independent attack found a gap. Two old disks of five and one gone voter were not counted together, so `recover --gone` went on with no further word, and a round published twice.
+Silent voters now count towards that majority (`TestLogsThatHaveGoneBackCountWithTheVotersThatAreGone`).
+
 Two wider rules were not taken.
 
 - To wait whenever most logs lack a committed entry needs no notes. But that is also so with one old disk and one voter that is behind, which is inside the fault model.

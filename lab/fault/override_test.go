@@ -138,11 +138,11 @@ func TestAnOverrideBesideASilentlyOldDiskLosesNothing(t *testing.T) {
 	left := []string{"node-1", "node-2"}
 	overrideOnAll(w, left, "--gone=node-3")
 	w.must(w.cluster.Launch(left...))
-	w.untilItSays("node-1", "--disks-are-current")
+	w.untilItSays("node-1", "--first-round") // It offers --disks-are-current too, unless node-2 knows better.
 	if s, err := w.operator.Status(w.briefly(overrideActsWithin)); err == nil {
 		t.Fatalf("LOST: round %d is open again", s.OpenRound)
 	}
-	w.untilItSays("node-1", "--disks-are-current")
+	w.untilItSays("node-1", "--first-round")
 
 	w.must(w.cluster.Kill())
 	overrideOnAll(w, left, "--gone=node-3", "--first-round=100")

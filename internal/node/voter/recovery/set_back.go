@@ -3,8 +3,8 @@ package recovery
 import "slices"
 
 // setBackMajority returns the forgetful voters with those whose logs are shorter than another node has seen them,
-// if together they are a majority. They may then have committed anything after the newest log ends.
-func setBackMajority(voters Members, forgetful []string, all []Report) []string {
+// if they are a majority with the silent ones. They may then have committed anything after the newest log ends.
+func setBackMajority(voters Members, forgetful, silent []string, all []Report) []string {
 	lost := slices.Clone(forgetful)
 	for _, r := range all {
 		hasSeenMore := func(other Report) bool { return other.Held[r.Name].After(r.Log.Last) }
@@ -13,7 +13,7 @@ func setBackMajority(voters Members, forgetful []string, all []Report) []string 
 			lost = append(lost, r.Name)
 		}
 	}
-	if 2*len(lost) <= len(voters) || len(lost) == len(forgetful) {
+	if 2*(len(lost)+len(silent)) <= len(voters) || len(lost) == len(forgetful) {
 		return nil
 	}
 	slices.Sort(lost)

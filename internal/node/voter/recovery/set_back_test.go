@@ -32,3 +32,17 @@ func TestVotersWaitIfMostOfTheirLogsAreKnownToHaveGoneBack(t *testing.T) {
 		}
 	}
 }
+
+// The two old disks of five are no majority, but may have committed with the voter that is gone.
+func TestLogsThatHaveGoneBackCountWithTheVotersThatAreGone(t *testing.T) {
+	a, b, c := ofFive("a"), ofFive("b"), toldThatDisksAreCurrent(ofFive("c"), "e")
+	a.Log.Last.Index, b.Log.Last.Index = 5, 5
+	c.Held = map[string]Position{"a": {2, 8}, "b": {2, 8}}
+	if _, action := surveyed(c, a, b, ofFive("d")); !needsFirstRound(action) {
+		t.Errorf("two old disks and a gone voter: %+v", action)
+	}
+	c.DisksAreCurrent = false
+	if _, action := surveyed(c, a, ofFive("b"), ofFive("d")); action.Kind != Announce {
+		t.Errorf("one old disk and a gone voter: %+v", action)
+	}
+}
