@@ -8,10 +8,11 @@ import gc
 import math
 import weakref
 from bisect import bisect_left, insort
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import cache, partial, wraps
-from typing import Any
+from typing import Any, cast
 
 import torch
 from opacus import optimizers
@@ -23,6 +24,7 @@ from sealedsum.errors import BadRequest
 
 MEAN = 1
 """PyTorch's number for that reduction."""
+REDUCTIONS = "Mean", "Sum", "Norm", "LinalgVectorNorm", "Var", "Std", "Max", "Min", "Dot"
 OWN_LOSS = "in ghost mode, only the loss that make_private returned clips the gradients: use that one"
 WEIGHTED_MEAN = (
     "with class weights, the loss divides by their sum over the batch, so one row rescales all the others, "
@@ -117,11 +119,18 @@ class _Losses:
     def __init__(self, optimizer: DPOptimizer) -> None:
         self.parameters, self.fault = set(map(id, optimizer.params)), ""
         self._takes_mean = optimizer.loss_reduction == "mean"
+        self._is_ghost = isinstance(optimizer, optimizers.DPOptimizerFastGradientClipping)
         _watch_backward_passes().add(self)
 
     def look_at(self, nodes: set[Any]) -> None:
         if any(map(_is_weighted_mean, nodes)):
             self.fault = WEIGHTED_MEAN
+        elif any(map(_is_compiled_loss, nodes)):
+            self.fault = "the budget cannot see how a compiled loss weighs its rows: compile only the model"
+        elif self._is_ghost and any(map(_has_16_bits, nodes)):
+            self.fault = (
+                "ghost clipping sums the rows in the model's type, and 16 bits round that: use float32"
+            )
         elif self._takes_mean and any(map(_has_16_bits, nodes)):
             self.fault = ROUNDED_MEAN
 
@@ -158,14 +167,58 @@ def _is_weighted_mean(node: Any) -> bool:
     return is_of_classes and node._saved_reduction == MEAN and node._saved_weight is not None
 
 
+def _results_of(node: Any) -> Any:
+    """Returns the shapes and types of what an operation gave. An old PyTorch may not show them."""
+    return getattr(node, "_input_metadata", ())
+
+
 def _has_16_bits(node: Any) -> bool:
-    """Autocast narrows each weight with such a copy. An old PyTorch may not show the types."""
-    gradients = getattr(node, "_input_metadata", ()) if type(node).__name__.startswith("ToCopy") else ()
-    return any(one.dtype.itemsize < 4 for one in gradients)
+    """Autocast narrows each weight with such a copy."""
+    return type(node).__name__.startswith("ToCopy") and any(r.dtype.itemsize < 4 for r in _results_of(node))
+
+
+def _gives_a_scalar(node: Any) -> bool:
+    return any(not result.shape for result in _results_of(node))
+
+
+def _is_compiled_loss(node: Any) -> bool:
+    """Whether an operation takes a scalar from compiled code, whose own operations cannot be seen."""
+    compiled = ((one, i) for one, i in node.next_functions if type(one).__name__.startswith("Compiled"))
+    is_one = type(node).__name__.startswith("Compiled") and len(_results_of(node)) == 1
+    return (is_one and _gives_a_scalar(node)) or any(
+        not result.shape for one, i in compiled for result in _results_of(one)[i : i + 1]
+    )
+
+
+def _check_paths(losses: torch.Tensor, model: Any) -> None:
+    """Refuses losses with a gradient that ghost clipping would not measure, or would give to other rows."""
+    edges = [(node, earlier) for node in _graph_of([losses]) for earlier, _ in node.next_functions if earlier]
+    reductions = (
+        node for node, _ in edges if type(node).__name__.startswith(REDUCTIONS) or "Loss" in node.name()
+    )
+    if losses.numel() > 1 and any(map(_gives_a_scalar, reductions)):
+        raise BadRequest(
+            "ghost clipping does not clip a term that is one number for the whole batch: add a term for each "
+            "row, or use the optimizer's weight_decay, or the default grad_sample_mode"
+        )
+    uses = Counter(id(earlier.variable) for _, earlier in edges if hasattr(earlier, "variable"))
+    for layer in model._module.modules() if model.use_ghost_clipping else ():
+        if type(layer) in model.NORM_SAMPLERS and any(uses[id(one)] > 1 for one in layer.parameters()):
+            raise BadRequest(
+                f"a weight of {layer} is also used outside that layer, where ghost clipping does not clip "
+                "it: untie it, or use the default grad_sample_mode"
+            )
 
 
 class _Factors(torch.Tensor):
     """Each row's factor. Opacus multiplies by the losses, and with a column of those would clip nothing."""
+
+    model: Any = None
+
+    def to(self, *args: Any, **kwargs: Any) -> torch.Tensor:
+        moved: Any = super().to(*args, **kwargs)
+        moved.model = self.model
+        return cast(torch.Tensor, moved)
 
     def __mul__(self, losses: Any) -> torch.Tensor:
         factors = self.as_subclass(torch.Tensor)
@@ -173,13 +226,17 @@ class _Factors(torch.Tensor):
             return factors.mul(losses)
         if losses.numel() != len(factors):
             raise BadRequest('ghost clipping needs a loss for each row: have it obey reduction="none"')
+        if self.model is not None:
+            _check_paths(losses, self.model)
         return factors.mul(losses.reshape(len(factors)))
 
 
 def _factors_of(model: Any) -> torch.Tensor:
     factors: torch.Tensor = type(model).get_clipping_coef(model)
     model.clipped_rows = len(factors)
-    return factors.as_subclass(_Factors)
+    checking = factors.as_subclass(_Factors)
+    checking.model = model
+    return checking
 
 
 def _clippers_of(optimizer: DPOptimizer) -> list[Any]:

@@ -394,3 +394,29 @@ def test_several_batches_are_not_accumulated_into_one_step(bank: sealedsum.Bank)
     step(model, optimizer, *next(batches))
     with pytest.raises(sealedsum.BadRequest, match="no batch that was paid for"):
         step(model, optimizer, *next(batches))
+
+
+@pytest.mark.parametrize("fault", ["whole batch", "outside that layer", "16 bits", ""])
+def test_ghost_clipping_takes_no_gradient_that_it_does_not_bound(bank: sealedsum.Bank, fault: str) -> None:
+    model, optimizer, loss, loader = private_layer(2, grad_sample_mode="ghost")
+    x, y = next(Budget.create(bank, epsilon=9, delta=DELTA).batches(loader, optimizer))
+    with torch.autocast("cpu", enabled=fault == "16 bits"):
+        out = model(x) + (x @ model.weight.T if fault == "outside that layer" else 0)
+        losses = loss(out, y) + (out.square().mean() if fault == "whole batch" else out.square().mean(1))
+    before = model.weight.clone()
+    with pytest.raises(sealedsum.BadRequest, match=fault) if fault else nullcontext():
+        losses.backward()
+        optimizer.step()
+    assert torch.equal(model.weight, before) == bool(fault)
+
+
+def test_a_compiled_loss_is_refused(bank: sealedsum.Bank) -> None:
+    model, optimizer, loader = private_layer(2)
+    x, y = next(Budget.create(bank, epsilon=9, delta=DELTA).batches(loader, optimizer))
+    loss = torch.nn.CrossEntropyLoss()
+    torch.compile(loss, backend="aot_eager")(model(x), y).backward()
+    with pytest.raises(sealedsum.BadRequest, match="compiled loss"):
+        optimizer.step()
+    optimizer.zero_grad()
+    loss(torch.compile(torch.nn.Tanh(), backend="aot_eager")(model(x)), y).backward()
+    optimizer.step()
