@@ -15,6 +15,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
@@ -119,6 +120,23 @@ func TestARoundThatWasFetchedIsNotCalledAbandonedAfterTheNext(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A forger can bring about all that the nodes and the operator see here.
+func TestARoundThatWasFetchedIsNotCalledAbandonedAfterItsLoss(t *testing.T) {
+	t.Parallel()
+	if knownbug.Stands(t, "bug 437", "promise 4: a round that one bank has fetched is called abandoned") {
+		return
+	}
+	t.Run("the operator gives it up", func(t *testing.T) {
+		inMemory(t, specOf(3, 6, 0), func(w *world) {
+			w.goingBack(func() { w.play(1, 0, 1, 2) }, nodeName(0), nodeName(1))
+			w.expectStop()
+			if time.Sleep(time.Minute); errors.Is(w.fetch(3, 1), client.ErrAbandoned) {
+				w.Fatal("promise 4: a round that one bank has fetched is called abandoned")
+			}
+		})
+	})
 }
 
 func TestOneNodeCannotPassOffAnOlderRoundAsTheLatest(t *testing.T) {

@@ -20,3 +20,4 @@ A liar can forge the same signs, and must not be able to keep its own revocation
 ## The test
 
 `TestANodeThatIsTooLateToPutItsOrdersBackAddsNoneToThem` was expected to fail, and passes. It now also asserts the refusal, and that a node's revocation is taken.
+`TestARevocationAtANodeWithOldOrdersRaisesNoFalseAlarm` shows what is left, and is expected to fail.

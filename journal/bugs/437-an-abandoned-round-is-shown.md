@@ -20,6 +20,7 @@ The first version of the second rule had no exception. But when the ledger has t
 So a node gives way if it found the ledger behind at its start, and the order was signed after it had noted the publication. That compares two clocks. If the operator's is ahead, a kept order can pass.
 
 **What is left.** A forger sets the ledger back and makes the nodes restart, and the operator then abandons the round. Every node and the operator see just what they would after a true loss, in which §N15 wants the rounds to go on.
+`TestARoundThatWasFetchedIsNotCalledAbandonedAfterItsLoss` is expected to fail.
 What a node has told readers is kept only in memory, so one that crashes before it has noted the publication counts as out of reach.
 
 **The tests** are `TestOneNodeCannotShowARoundThatDidNotPublish`, `TestARoundThatWasFetchedIsNotCalledAbandoned`, `TestARoundThatWasFetchedIsNotCalledAbandonedAfterTheNext` and `TestNoTwoNodesTellReadersDifferentFatesOfARound`.

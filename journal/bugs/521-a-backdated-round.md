@@ -17,6 +17,6 @@ To such a node, the receipt looks like one that was given in time while it was a
 An operator's order is the same in every case. A node that returns, or a bank, must accept an order that was given in time while it was away, and all must agree on the chain.
 To tell the two apart, orders would need the signatures of nodes that saw them filed, which stored orders lack. That was not built.
 
-**The test** is `TestABackdatedRoundRevivesNoExpiredKeyOfABank`.
+**The test** is `TestABackdatedRoundRevivesNoExpiredKeyOfABank`. `TestABackdatedOrderRevivesNoExpiredKeyOfAnOperator` is expected to fail.
 
 **The cost** is one more number in a note that is written at each close anyway.

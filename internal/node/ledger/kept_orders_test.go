@@ -352,6 +352,24 @@ func TestANodeThatIsTooLateToPutItsOrdersBackAddsNoneToThem(t *testing.T) {
 	})
 }
 
+func TestARevocationAtANodeWithOldOrdersRaisesNoFalseAlarm(t *testing.T) {
+	if knownbug.Stands(t, "bug 230", "an honest node is taken for a liar") {
+		return
+	}
+	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
+		lostCluster := start(t, store.Leap(0))
+		lostCluster.commit(order(suspend("bank-0")))
+		healthy.commit(skipTo100)
+		late := startNamed(t, store, lostCluster.sync().Policy)
+		healthy.commit(order(suspend("bank-1")))
+		late.sync()
+		late.commit(order(policy.Instruction{Revoke: new(round.RevocationOfNode("d"))}))
+		if sign := healthy.sync().Tampering; sign != "" {
+			t.Fatalf("an honest node is taken for a liar: %s", sign)
+		}
+	})
+}
+
 // The node has no vote, and runs on through the override that loses its revocation.
 func TestARevocationThatIsPutBackVoidsTheNodesAcks(t *testing.T) {
 	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -33,4 +35,19 @@ func TestABackdatedRoundRevivesNoExpiredKeyOfABank(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestABackdatedOrderRevivesNoExpiredKeyOfAnOperator(t *testing.T) {
+	if knownbug.Stands(t, "bug 521", "a node takes an order that an expired key has signed") {
+		return
+	}
+	withCluster(t, 3, nil, func(x *cluster) {
+		began := time.Now()
+		key := kits.Issue(identity.Subject{Role: identity.Operator, Name: "ops", NotAfter: began.Add(time.Hour)})
+		pass(3 * time.Hour)
+		x.file([]*policy.SignedOrder{must.Get(x.State().Tip().Sign(key, began, suspension("bank-7")))})
+		if x.start("a").Orders.End().Count > 0 {
+			t.Error("a node takes an order that an expired key has signed")
+		}
+	})
 }
