@@ -95,3 +95,22 @@ func TestAModelThatFillsItsCiphertextsCanDisputeAVariance(t *testing.T) {
 		}
 	})
 }
+
+func TestAllReadersAgreeOnAPairOfWholeWeightsThatHasJustParted(t *testing.T) {
+	if knownbug.Stands(t, "the rest of bug 412", "promise 4: a bank that sent nothing has other values") {
+		return
+	}
+	spec := specOf(3, 4, 0)
+	spec.Federation.Model = model.Layout{{Name: "a", Shape: []int{500}}, {Name: "b", Shape: []int{500}, TiedTo: "a"}}
+	inMemory(t, spec, func(in *world) {
+		w, weights := &training{world: in}, make([]float32, 1000)
+		weights[0] = 1e-9
+		for bank := range 3 {
+			must.Do(w.send(1, bank, weights))
+		}
+		valuesAt := func(bank int) []float32 { return must.Get(w.bank(bank).Fetch(w.Context(), 1, wait)).Values }
+		if !slices.Equal(valuesAt(0), valuesAt(3)) {
+			w.Error("promise 4: a bank that sent nothing has other values")
+		}
+	})
+}

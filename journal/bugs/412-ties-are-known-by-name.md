@@ -1,6 +1,6 @@
 # Bug 412: Ties and variances are known only by some names
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -34,3 +34,4 @@ A model with copies of a layer now gets a plan with `half_error`, which is about
 An independent tester moved two copies of a layer apart by 2e-4 in each round, under a tolerance of 1e-3. Every fetch made them equal again, so they never parted.
 A submit of whole weights now notes which ties its update keeps bit for bit, and the bank's fetches restore only those. That costs one more reading of the tensors that are still tied.
 A bank with no such note goes by the noise alone, so its result can differ from the others' within the tolerance.
+`TestAllReadersAgreeOnAPairOfWholeWeightsThatHasJustParted` is expected to fail. Flags like those of [bug 326](326-a-tensor-named-like-a-variance.md#whole-weights) could replace the note. That has not been tried.

@@ -419,7 +419,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [409](409-a-report-in-the-pipe.md) | `fetch --out /dev/stdout` spoils the model in the pipe | fixed |
 | [410](410-a-killed-fetch-by-index.md) | A killed fetch cannot be repeated if `--like` names the index | fixed |
 | [411](411-a-variant-is-refused.md) | A sharded folder with a variant is refused | fixed |
-| [412](412-ties-are-known-by-name.md) | Ties and variances are known only by some names | fixed |
+| [412](412-ties-are-known-by-name.md) | Ties and variances are known only by some names | partly fixed |
 | [413](413-an-expired-fetch-bars-the-same-counts.md) | An expired fetch bars the same counts from a later round | fixed |
 | [414](414-local-tensors-are-copied.md) | `submit` copies all local tensors, as float32 | fixed |
 | [415](415-many-tensors-cannot-be-ordered.md) | A model with a few thousand tensors cannot be added | fixed |
