@@ -272,6 +272,6 @@ func (c *catchUp) stepUnlessSpoiled(
 		if err := cmp.Or(err, *cmp.Or(ofDisk.Load(), new(error))); err != nil {
 			return err
 		}
-		return stepper.Finish(rows.Disputed()...)
+		return stepper.Finish(rows.Signed(), rows.Disputed()...)
 	})
 }

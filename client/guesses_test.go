@@ -114,3 +114,44 @@ func TestAllReadersAgreeOnAPairOfWholeWeightsThatHasJustParted(t *testing.T) {
 		}
 	})
 }
+
+func TestVariancesThatArePartedStayVariances(t *testing.T) {
+	const each = 500
+	layout := model.Layout{{Name: "a.var", Shape: []int{each}}}
+	for _, name := range []string{"b.var", "c.var"} {
+		layout = append(layout, model.Tensor{Name: name, Shape: []int{each}, TiedTo: "a.var"})
+	}
+	first := make(model.Slice[float32], 3*each)
+	for i := range first {
+		first[i] = 0.1 + float32(i%each)/7777
+	}
+	spec := specOfDifferences(3, 0)
+	spec.Federation.Model, spec.Federation.InitialDigest = layout, must.Get(layout.InitialDigest(first))
+	inMemory(t, spec, func(in *world) {
+		w, weights := &training{world: in}, make([]float32, 3*each)
+		weights[0], weights[2*each] = 0.3, -1e-9
+		for bank := range 3 {
+			must.Do(w.giveBaseTo(bank, first))
+			must.Do(w.send(1, bank, weights))
+		}
+		got := must.Get(w.bank(0).Fetch(w.Context(), 1, wait)).Values
+		if least, signed := slices.Min(got[:2*each]), slices.Min(got[2*each:]); least < 0 || signed >= 0 {
+			w.Errorf("the variances have %g, and the tensor that was sent negative has %g", least, signed)
+		}
+	})
+}
+
+func TestARoundingDoesNotDisputeARunningVariance(t *testing.T) {
+	spec := specOf(3, 3, 0)
+	spec.Federation.Model = model.Layout{{Name: "norm.running_var", Shape: []int{500}}}
+	inMemory(t, spec, func(in *world) {
+		w, weights := &training{world: in}, make([]float32, 500)
+		weights[0] = -1e-12
+		for bank := range 3 {
+			must.Do(w.send(1, bank, weights))
+		}
+		if least := slices.Min(must.Get(w.bank(0).Fetch(w.Context(), 1, wait)).Values); least < 0 {
+			w.Errorf("it has %g", least)
+		}
+	})
+}

@@ -200,7 +200,11 @@ func (v *moves) checkMoves(key shapedKey) error {
 		})
 	})
 	for _, equal := range guesses.Disputed() {
-		v.rows.Dispute(equal...)
+		if guesses.HasVariance(equal) {
+			v.rows.Untie(equal...)
+		} else {
+			v.rows.Dispute(equal...)
+		}
 	}
 	return cmp.Or(err, badUpdate(v.measure.Check(key.Plan().Bound)))
 }

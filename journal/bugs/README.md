@@ -554,5 +554,6 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [545](545-joining-while-a-key-waits.md) | A bank that joins while a new key waits cannot submit | a limit |
 | [546](546-a-stale-mark-excuses-the-third-disk.md) | A receipt comes on two disks while four nodes work | fixed |
 | [547](547-a-drain-gives-a-vote-to-nobody.md) | A drain takes a working voter's vote and gives it to nobody | mended |
+| [548](548-parted-variances.md) | Variances that began equal turn negative once they are parted | fixed |
 | [549](549-ghost-clipping-misses-a-path.md) | Ghost clipping misses a penalty, or a weight that is used outside its layer | fixed |
 | [550](550-a-compiled-loss.md) | `torch.compile` hides class weights from the budget | fixed |

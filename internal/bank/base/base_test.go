@@ -75,7 +75,7 @@ func advance(st Store, from *State, pause func()) *State {
 		}))
 	}
 	pause()
-	must.Do(stepper.Finish())
+	must.Do(stepper.Finish(nil))
 	pause()
 	next := must.Get(d.Commit())
 	pause()

@@ -86,6 +86,13 @@ func (g *Guesses) Disputed() (groups [][]string) {
 	return groups
 }
 
+// HasVariance reports whether the weights bear out that one of some tensors is a variance.
+func (g *Guesses) HasVariance(names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool {
+		return g.tensors[name].mayBeVariance && !g.tensors[name].hasNegative.Load()
+	})
+}
+
 // tie is the same for tensors that began equal, and still are.
 type tie struct {
 	leader string

@@ -3,7 +3,6 @@ package base
 // This file is the arithmetic by which a base moves. It must give the same bits on every processor.
 
 import (
-	"slices"
 	"sort"
 
 	"github.com/sealedsum/sealedsum/internal/bank/narrow"
@@ -93,10 +92,10 @@ func stopAtZero(steps, variances []float32) {
 }
 
 // Finish comes after every cell's step. It makes tied tensors equal again, since each has had noise of its own.
-// A tensor that a bank has disputed is not raised, and stays tied only to the others of its group.
-func (s *Stepper) Finish(disputed ...[]string) error {
+// It raises no signed tensor, and a disputed one stays tied only to the others of its group.
+func (s *Stepper) Finish(signed []string, disputed ...[]string) error {
 	p := s.plan
-	err := s.layout.RaiseVariances(s.to, p.ErrorBound, p.HalfError, slices.Concat(disputed...)...)
+	err := s.layout.RaiseVariances(s.to, p.ErrorBound, p.HalfError, signed...)
 	if err != nil || !p.HalfError {
 		return err
 	}

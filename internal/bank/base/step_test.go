@@ -34,7 +34,7 @@ func afterSteps(t *testing.T, l model.Layout, p plan.Plan, rounds int, start, mo
 		s = commit(func(d *Draft) error {
 			stepper := NewStepper(s, d, l, p)
 			must.Do(stepper.Step(0, func([]float32) ([]float32, error) { return slices.Clone(moves), nil }))
-			return stepper.Finish()
+			return stepper.Finish(nil)
 		})
 	}
 	got := make([]float32, len(start))

@@ -45,6 +45,28 @@ func (r *Rows) Dispute(tensors ...string) {
 	}
 }
 
+// tieFlags is how many of a tensor's flags dispute only its tie.
+const tieFlags = plan.DisputeFlags / 2
+
+// Untie is Dispute for tensors that are still to be taken for variances.
+func (r *Rows) Untie(tensors ...string) {
+	r.Dispute(tensors...)
+	numbers := r.sent[tensors[0]] // They all share these.
+	for i := tieFlags; i < len(numbers); i++ {
+		numbers[i] = plan.NarrowPrime / 2 // which is sent as 0
+	}
+}
+
+// Signed returns the tensors that are not to be taken for variances, once a sum has been decrypted.
+func (r *Rows) Signed() (tensors []string) {
+	for name, d := range r.read {
+		if len(d.slots) < plan.DisputeFlags || !areWithin(d.slots[tieFlags:], d.noise) {
+			tensors = append(tensors, name)
+		}
+	}
+	return tensors
+}
+
 func (r *Rows) noteDispute(name string, d *dispute) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

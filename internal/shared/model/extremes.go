@@ -112,10 +112,10 @@ func (e *Extremes) Check(bound float64) error {
 }
 
 // NegativeVariances returns those of the tensors that a fetch could raise which have a negative value.
-// It numbers all such tensors in their order, from 0.
-func (e *Extremes) NegativeVariances() (numbers []int) {
+// It numbers all such tensors in their order, from 0. In a running variance, it passes over what may be noise.
+func (e *Extremes) NegativeVariances(errorBound float64) (numbers []int) {
 	for i, v := range e.variances {
-		if v.least < 0 {
+		if float64(v.least) < -errorBound || v.least < 0 && !isRunningVariance(v.name) {
 			numbers = append(numbers, i)
 		}
 	}

@@ -115,3 +115,11 @@ def test_a_newcomer_starts_from_a_base_that_another_bank_hands_it(kits: list[Pat
     torch.testing.assert_close(newcomer.model["base"].data, torch.full((4,), 1.5), rtol=0, atol=1e-4)
     with pytest.raises(sealedsum.WrongKey):
         newcomer.bank.fetch(1)
+
+
+def test_a_handed_variance_is_not_negative(tmp_path: Path) -> None:
+    model, handed = torch.nn.ParameterDict({"energy": torch.zeros(4)}), tmp_path / "handed"
+    safetensors.torch.save_file({"energy": torch.full((4,), -1e-9)}, handed)
+    with sealedsum.local_cluster(model.state_dict(), banks=1) as cluster:
+        SharedBase(cluster.banks()[0], model, non_negative="energy", round=1, handed=handed)
+    assert model["energy"].min() >= 0
