@@ -32,3 +32,5 @@ Nothing.
 
 An independent check followed the guide's three steps on real processes, each of the newcomer's programs in a process of its own, while three other banks' loops waited. Three rounds published, and the newcomer ended with the last one's base.
 That was with a shared secret. Both tests give the expected outcome. FedAdam was not tried.
+
+A later tester found that `handed=` left noise in variances and constants. `test_a_handed_base_has_its_noise_removed` covers the fix.

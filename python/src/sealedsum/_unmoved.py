@@ -59,6 +59,10 @@ class Unmoved:
         """Whether these are a tensor's first values, which no training has changed."""
         return same(self._first.get(name), array)
 
+    def near(self, averages: Base, error: float) -> Base:
+        """Returns the first values of the tensors whose averages may be just those with noise."""
+        return {n: first for n, first in self._first.items() if _distance(averages[n], first) <= error}
+
     def settle(self, aggregate: Aggregate, bank: str, error: float) -> tuple[Base, Base]:
         """Returns the values of the tensors that are still unmoved, and the steps to send again.
 

@@ -117,9 +117,11 @@ def test_a_newcomer_starts_from_a_base_that_another_bank_hands_it(kits: list[Pat
         newcomer.bank.fetch(1)
 
 
-def test_a_handed_variance_is_not_negative(tmp_path: Path) -> None:
-    model, handed = torch.nn.ParameterDict({"energy": torch.zeros(4)}), tmp_path / "handed"
-    safetensors.torch.save_file({"energy": torch.full((4,), -1e-9)}, handed)
+def test_a_handed_base_has_its_noise_removed(tmp_path: Path) -> None:
+    model = torch.nn.ParameterDict({"energy": torch.ones(4), "table": torch.zeros(4)})
+    handed = tmp_path / "handed"
+    safetensors.torch.save_file({name: torch.full((4,), -1e-9) for name in model}, handed)
     with sealedsum.local_cluster(model.state_dict(), banks=1) as cluster:
         SharedBase(cluster.banks()[0], model, non_negative="energy", round=1, handed=handed)
-    assert model["energy"].min() >= 0
+    assert 0 <= model["energy"].min() < 1e-6
+    assert not model["table"].any()
