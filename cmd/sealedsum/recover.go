@@ -102,6 +102,7 @@ func recoverLedger(cmd *cobra.Command, flags *kitFlags, c *remote.Cluster, word 
 			return err
 		}
 	}
+	_ = expectRecovery(flags.stateFolder(), word.FirstRound) // If the kit cannot be written to, that is said below.
 	if err := o.Recover(ctx, word, flags.patience, func(why string) { cmd.PrintErrln("Waiting for", why) }); err != nil {
 		return err
 	}

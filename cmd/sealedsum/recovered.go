@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,9 +11,11 @@ import (
 	"path/filepath"
 
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // Nothing can be written to the disks of the nodes that a recovery names as gone. If they turn up after the others
@@ -61,8 +64,34 @@ func noteRecovery(stateDir string, nodes operate.Survey, first round.Number) err
 		return nil
 	}
 	before, _ := readRecovered(path) // A damaged note is replaced.
-	data, _ := durable.EncodeRecord(recovered{max(before.Term, lowest), max(before.FirstRound, first)})
+	if err := (recovered{max(before.Term, lowest), max(before.FirstRound, first)}).write(path); err != nil {
+		return err
+	}
+	return os.RemoveAll(expectedFile(stateDir))
+}
+
+func (r recovered) write(path string) error {
+	data, _ := durable.EncodeRecord(r) // numbers always encode
 	return cmp.Or(durable.MkdirAll(filepath.Dir(path), 0o700), durable.WriteFile(path, data, 0o600))
+}
+
+func expectedFile(stateDir string) string {
+	return filepath.Join(stateDir, filepath.Dir(seenFile), "recovering")
+}
+
+// expectRecovery comes before the nodes are told, since they go on even if the command is cut short.
+func expectRecovery(stateDir string, first round.Number) error {
+	return recovered{FirstRound: first}.write(expectedFile(stateDir))
+}
+
+// noteExpectedRecovery is for any later command that finds the ledger working. If it fails, the next tries again.
+func noteExpectedRecovery(ctx context.Context, stateDir string, first *remote.Cluster) {
+	if path := expectedFile(stateDir); durable.MayExist(path) {
+		ctx, cancel := context.WithTimeout(ctx, 2*timing.ProbeTimeout)
+		defer cancel()
+		expected, _ := readRecovered(path) // The term is worth noting even without the first round.
+		_ = noteRecovery(stateDir, operate.TakeSurvey(ctx, first, nil), expected.FirstRound)
+	}
 }
 
 // missedRecovery returns the kit's note if every log that the nodes have ends before it, and otherwise zero.

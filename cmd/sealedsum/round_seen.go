@@ -137,6 +137,7 @@ func noteSeen(whole context.Context, stateDir string, c *remote.Cluster, perMode
 	if err != nil {
 		return err
 	}
+	defer noteExpectedRecovery(whole, stateDir, first)
 	now := seen{
 		Newest: map[string]round.Number{"": ledger.Head.Newest}, At: map[string]time.Time{"": time.Now()},
 		Nodes: round.JoinAddresses(round.AddressesOf(ledger.Head.Nodes), operate.AddressesIn(first.Federation().Nodes)),

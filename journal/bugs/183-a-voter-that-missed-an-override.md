@@ -65,6 +65,9 @@ If the operator gives `--first-round` instead, it must be above the rounds of th
 | A copy of the overriding node's disk, taken between its announcement and its acting, passed for a node that never acted | Its own note is proof only for the process that wrote it. After a restart, an override that rests on it needs `--disks-are-current`, also among five voters | `TestANodesOwnNoteCountsOnlyIfItsDiskIsCurrent` |
 | A node with no log took no note | It is asked to, and must if the override relies on its answer. It drops its notes when it finds a leader, since it may never vote | `TestANodeWithoutALogIsToldOfTheOverrideThatReliesOnIt`, `TestAVoterWithoutALogIsToldOfAnOverride` |
 
+An independent attack found that a `recover` which timed out left no note, though the nodes went on with it. The kit now marks a recovery before it tells the nodes,
+and its next command that finds the ledger working makes the note (`a-recovery-that-was-not-awaited.txtar`). A kit that never sees that ledger still has none, since the recovery may have come to nothing.
+
 `recover` does not revoke the gone nodes, as had been proposed. A revocation would be on the same disks as the override, and be lost with them. It would also bar the lost node's kit from coming back on an empty disk.
 
 The gone voters still go on if no operator is asked, which is when all the other voters answer with empty disks and are a minority. They also do on the false word of another kit, or of `sealedsumd override`.
