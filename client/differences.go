@@ -80,15 +80,15 @@ type giving struct {
 	keepsGiven bool
 }
 
-// checkMayReplace allows for a model that has the chosen weights in a type of 16 bits.
-func (c *giving) checkMayReplace(s *base.State, weights Source) error {
+// checkMayReplace allows for a model that has the chosen weights in a type of 16 bits, or statistics of its own.
+func (c *giving) checkMayReplace(s *base.State, l model.Layout, weights Source) error {
 	if s == nil || !c.keepsGiven {
 		return nil
 	}
 	if wasChosen, err := c.bases().WasChosen(s); !wasChosen || err != nil {
 		return err
 	}
-	if isSame, err := s.RoundsTo(weights); isSame || err != nil {
+	if isSame, err := s.RoundsTo(base.WithStatistics(weights, s, l)); isSame || err != nil {
 		return err
 	}
 	return refusal.New(refusal.BadRequest, "this program starts from other values than those that 'sealedsum base' gave "+
@@ -143,7 +143,7 @@ func (c *giving) replace(ctx context.Context, s *base.State, to shapedKey, weigh
 		return s, refusal.New(refusal.BadUpdate, "this bank has already sent a move from other weights that it gave "+
 			"after round %d: train from those again", s.Round)
 	}
-	if err := c.checkMayReplace(s, weights); err != nil {
+	if err := c.checkMayReplace(s, to.layout, weights); err != nil {
 		return s, err
 	}
 	defer s.Close()
@@ -169,7 +169,7 @@ func (c *giving) beginFrom(ctx context.Context, n round.Number, to shapedKey, we
 	s := c.ownState(0, to.Key)
 	if _, hasSubmitted := c.bases().Held(base.TrainedFrom); !hasSubmitted || s == nil {
 		if pinned == "" { // Otherwise both are the federation's.
-			err = c.checkMayReplace(s, weights)
+			err = c.checkMayReplace(s, to.layout, weights)
 		}
 		_ = s.Close()
 		if err != nil {

@@ -296,3 +296,16 @@ func TestNoSnapshotIsKeptForARoundWithNoResult(t *testing.T) {
 		}
 	})
 }
+
+func TestALoopsPlaceholdersForStatisticsAreNotOtherFirstValues(t *testing.T) {
+	inTraining(t, specOfDifferences(3, 0), func(w *training) {
+		w.orderShape(append(slices.Clone(pretrained), model.Tensor{Name: "x.running_mean", Shape: []int{600}}))
+		w.round(1, 0, 1, 2)
+		must.Do(w.giveBaseTo(0, adapted(w.base, 3)))
+		own := model.Slice[float32](adapted(w.base, 0))
+		u := client.Update{Round: 2, Base: 1, Source: own, Parameters: len(own), KeepsGiven: true}
+		if err := w.bank(0).GiveBase(w.Context(), u); err != nil {
+			w.Error(err)
+		}
+	})
+}

@@ -11,3 +11,5 @@ An independent tester of the fixes to differences found it, and at first it was 
 **Test.** `test_a_loop_does_not_replace_the_first_values_that_its_bank_gave`.
 
 **Cost.** The refusal comes after one round's training.
+
+**The attack.** An independent tester's loop was refused for its placeholders of running statistics. Those are no longer compared (`TestALoopsPlaceholdersForStatisticsAreNotOtherFirstValues`).

@@ -32,6 +32,17 @@ func Carry(old model.Source[float32], from, to model.Layout, fresh model.Source[
 	return c
 }
 
+// WithStatistics returns some weights, with the running statistics of others.
+func WithStatistics(weights, others model.Source[float32], l model.Layout) *Carried {
+	c := Carry(weights, l, l, others)
+	for i, t := range l.Shared() {
+		if t.IsStatistic() {
+			c.places[i] = -1
+		}
+	}
+	return c
+}
+
 // ReadValues implements [model.Source].
 func (c *Carried) ReadValues(dst []float32, first int) (err error) {
 	overlapping(c.spans, first, len(dst), func(i, from, to int) {

@@ -19,6 +19,9 @@ func (t Tensor) IsBuffer() bool {
 	return t.Buffer || isStatistic(t.Name) || varianceName.MatchString(t.Name) || t.Name == metricsRoom
 }
 
+// IsStatistic reports whether the tensor is named like a running statistic.
+func (t Tensor) IsStatistic() bool { return isStatistic(t.Name) }
+
 // IsVariance reports whether the tensor is a buffer that must never turn negative.
 func (t Tensor) IsVariance() bool {
 	isLogarithm := strings.Contains(strings.ToLower(t.Name), "log")
