@@ -553,13 +553,18 @@ def advised(h):
         yield e["went_on"] or e["named"], f"the cluster waits for {e['late']}, and says: {e['message']}"
 
 
+def last_fetched(h, submit):
+    before = [f for f in h.reads if f["who"] == submit["who"] and f["end"] < submit["start"]]
+    return max((f["manifest"]["round"] for f in before), default=0)
+
+
 def unattended(h):
     """F3 F8 S2 S3"""
     for e in h.by_op["different-histories"]:
-        bases = {s["after"] for s in h.submits if s["round"] == e["round"] and s["start"] < e["start"]} - {
-            None
-        }
-        differ = len(bases) > 1 and any(h.lost(base, e["start"]) for base in bases)
+        sent = [s for s in h.submits if s["round"] == e["round"] and s["start"] < e["start"]]
+        bases = {last_fetched(h, s) if s["after"] is None else s["after"] for s in sent}
+        is_named = any(s["after"] is not None for s in sent)
+        differ = is_named and len(bases) > 1 and any(h.lost(base, e["start"]) for base in bases)
         yield differ, f"key holders refused round {e['round']}, whose banks trained from {sorted(bases)}"
     for episode, end in itertools.pairwise([*h.by_op["episode"], {"start": float("inf")}]):
         faults, calls, for_the_lost = (
