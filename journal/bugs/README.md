@@ -557,3 +557,5 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [548](548-parted-variances.md) | Variances that began equal turn negative once they are parted | fixed |
 | [549](549-ghost-clipping-misses-a-path.md) | Ghost clipping misses a penalty, or a weight that is used outside its layer | fixed |
 | [550](550-a-compiled-loss.md) | `torch.compile` hides class weights from the budget | fixed |
+| [551](551-a-recovery-that-has-worked-is-refused.md) | A repeated `recover` ends as `bad_request` just as the ledger comes back | fixed |
+| [552](552-a-late-chunk-stays.md) | A late chunk of a replaced snapshot stays on the disk | fixed |

@@ -158,8 +158,8 @@ func (r *rescue) Recover(ctx context.Context, operator *x509.Certificate, word a
 		return err
 	case s.IsExternal:
 		return refusal.New(refusal.BadRequest, "the ledger is an existing etcd; mend that instead")
-	case !s.IsWaiting && word.FirstRound == 0:
-		return refusal.New(refusal.BadRequest, "%s has a ledger that works; see 'sealedsum status'", r.config.Name)
+	case !s.IsWaiting && word.FirstRound == 0: // The ledger has come back since the command asked.
+		return refusal.New(refusal.Unavailable, "%s has a ledger that works; see 'sealedsum status'", r.config.Name)
 	}
 	o := voter.Overriding{
 		Gone: word.Gone, FirstRound: uint64(word.FirstRound), Operator: operator.Raw,

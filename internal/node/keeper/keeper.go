@@ -248,11 +248,12 @@ func (k *Keeper) Put(tag round.Hash, chunk int, data []byte) (*api.WantedChunk, 
 		return nil, refusal.New(refusal.BadUpdate, "chunk %d is not the one that the snapshot names; send it again", chunk)
 	}
 	var err error
-	if isLacking { // Givers do not wait for each other's writes. One that comes too late leaves a file for removeOthers.
+	if isLacking { // Givers do not wait for each other's writes.
 		err = k.folder().PutChunk(tag, chunk, data)
 	}
 	defer k.lock()()
 	if !slices.Contains(k.all(), in) {
+		k.removeOthers()
 		return nil, errNotHeld()
 	}
 	if err != nil {
