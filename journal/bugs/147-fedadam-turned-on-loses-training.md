@@ -24,7 +24,7 @@ Adam's settings, and that average has all the training of the round.
 In `python/tests/frameworks/test_loop_loses_nothing.py`:
 
 - `test_turning_fedadam_on_keeps_the_training` fails without the fix.
-- `test_turning_fedadam_off_goes_on_from_the_last_average` records the other direction, and passed before too.
+- `test_turning_fedadam_off_goes_on_from_its_last_step` has the other direction.
 
 ## What it cost
 

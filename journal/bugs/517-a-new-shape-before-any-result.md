@@ -8,8 +8,10 @@ Status: fixed.
 
 **The cause.** That bank trained on from its last update, and signed the hash of the old shape's tensors.
 
-**The fix.** It signs its present start. If the new program's weights are unrelated to that update, it drops the update.
+**The fix.** It signs its present start. It keeps the update only if the hash shows that this start has all the old initial weights.
 
 **The test** is `test_a_new_shape_before_any_result_keeps_the_start_common`.
 
 **What it cost.** Nothing that was measured.
+
+**The attack** found that a first fix, which judged that by the values, blended a small layer of another start in silence. A new shape that removes or resizes a tensor now costs the bank its unpublished training.

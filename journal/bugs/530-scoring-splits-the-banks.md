@@ -1,6 +1,6 @@
 # Bug 530: With `Scoring`, one late round splits the banks into two camps
 
-Status: fixed.
+Status: partly fixed.
 
 **Found by** an independent tester of the training connectors.
 
@@ -13,3 +13,5 @@ Status: fixed.
 **The test** is `test_a_bank_that_misses_a_round_keeps_nobody_waiting_for_its_scores`.
 
 **What it cost.** One upload. The others still wait for a bank that is down.
+
+**The attack** found that with `max_lag`, a late bank waits for the next round before it answers, so the others wait once for all of `wait`. No fix was tried.

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from sealedsum._values import Base, Block, mapped, squares
+from sealedsum._values import Base, Block, mapped, same, squares
 from sealedsum._waiting import log
 from sealedsum.errors import BadUpdate
 
@@ -14,14 +14,15 @@ JUST_WITHIN = 1 - 1e-4
 
 
 def within(limit: float, bound: float, update: Base, base: Base, trained: Iterable[str], bank: str) -> Base:
-    """Scales down the values that training has moved, if the update's L2 norm is above the limit."""
+    """Scales down the tensors that training has moved, if the update's L2 norm is above the limit."""
     names, largest = list(trained), np.float32(bound)
+    moved = [name for name in names if not same(update[name], base[name])]
 
     def scaled(factor: float, spares: bool = True) -> Base:
-        def scale(now: Block, before: Block) -> Block:
-            return np.where((now == before) & spares, now, now.clip(-largest, largest) * np.float32(factor))
+        def scale(block: Block) -> Block:
+            return np.asarray(block.clip(-largest, largest) * factor, np.float32)
 
-        return update | {name: mapped(scale, update[name], base[name]) for name in names}
+        return update | {name: mapped(scale, update[name]) for name in (moved if spares else names)}
 
     whole, room = squares(scaled(1))[0], (limit * JUST_WITHIN) ** 2
     if whole <= room:

@@ -161,5 +161,5 @@ def test_clipping_to_the_norm_limit_scales_only_what_training_has_moved() -> Non
         assert shared.exchange(weight=1, wait=PATIENCE_S).receipt
     now = model.state_dict()
     assert all(torch.equal(now[name], first[name]) for name in ("frozen", "table"))
-    assert now["trained"][2:].tolist() == pytest.approx([1, 1], abs=1e-4)
+    assert float(now["trained"][0] / now["trained"][2]) == pytest.approx(7, abs=1e-3)
     assert float(torch.cat([*now.values()]).norm()) == pytest.approx(5, abs=0.01)

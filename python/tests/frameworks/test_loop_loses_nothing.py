@@ -84,11 +84,12 @@ def test_turning_fedadam_on_keeps_the_training(alone: LocalCluster, tmp_path: Pa
     assert run(bank, 3, optimizer=adam).state_dict()["base"].numpy() == near(2 + adam.lr)
 
 
-def test_turning_fedadam_off_goes_on_from_the_last_average(tmp_path: Path) -> None:
+def test_turning_fedadam_off_goes_on_from_its_last_step(tmp_path: Path) -> None:
     adam = FedAdam()
     with sealedsum.local_cluster(adam.layout(ZEROS), banks=1) as cluster:
         bank = reshape_after_round_2(cluster, adam, None, tmp_path / "shape")
-        assert task(bank, 2).model["base"] == near(adam.lr + 1)
+        # After two changes of 1, Adam's mean is 0.19, and its mean square 0.0199.
+        assert task(bank, 2).model["base"] == near(adam.lr * (1 + 0.19 / 0.0199**0.5))
 
 
 def head_in(path: Path) -> float:
