@@ -75,3 +75,5 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed tests: three disks, votes, two words and restarts](three-disks-and-after.md)
 - [Weakened tests, read again](strength-put-back.md)
 - [Changed tests: bases, deadlines, moved results and backups](bases-deadlines-and-moved-results.md)
+- [Testers' scripts that a fix made wrong](testers-scripts.md)
+- [Changed tests: four witnesses and old disks; and proofs that a loss has no fix](four-witnesses-and-proofs.md)
