@@ -103,9 +103,9 @@ def test_round_1_keeps_its_initial_weights(how: str, tmp_path: Path) -> None:
     given: list[Any] = []
 
     class Watched(Bank):
-        def give_base(self, tensors: Any, **options: Any) -> None:
+        def _give_base(self, tensors: Any, *rounds: Any, **options: Any) -> None:
             given.append(tensors)
-            super().give_base(tensors, **options)
+            super()._give_base(tensors, *rounds, **options)
 
     with sealedsum.local_cluster(base_of(make()), banks=1, differences=True, max_weight=8) as cluster:
         train(bank := Watched(cluster.kits[0]), model := make(), tmp_path, Watcher(2), 3)
