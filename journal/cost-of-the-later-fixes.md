@@ -20,3 +20,15 @@ Each figure is one run of `sealedsum bench` on an idle machine with 32 cores. Th
 | a node's peak memory, MB | 189, 184, 187 | 856, 852, 184 |
 
 No difference is larger than that between two runs of one build. The peaks of memory were [bug 505](bugs/505-the-ballast-takes-memory.md).
+
+## The third log and the third witness
+
+The same method, with 10 quick rounds.
+
+| | 99f93d02 | df347bdd |
+| --- | --- | --- |
+| `one-machine.toml`: median receipt wait, s | 0.052, 0.057, 0.053 | 0.054, 0.055, 0.057 |
+| p99 receipt wait, s | 0.65, 0.80, 0.85 | 0.67, 1.64, 0.81 |
+| p99 added wait, s | 1.22, 0.88, 0.74 | 1.04, 0.76, 0.80 |
+| the nodes' processor time, s | 113, 105, 98 | 106, 100, 101 |
+| `quick-rounds.toml`: p99 added wait, s | 0.93, 0.86, 0.92 | 0.91, 0.89, 0.98 |
