@@ -23,8 +23,8 @@ type witnesses map[round.NodeName]int
 // lacking is how many more must agree. Two are enough only if both say so, since one of them may lie.
 func (w witnesses) lacking() int {
 	content := 0
-	for _, needed := range w {
-		if needed <= round.VouchersNeeded {
+	for name := range w {
+		if w.isContent(name) {
 			content++
 		}
 	}
@@ -32,6 +32,13 @@ func (w witnesses) lacking() int {
 		return max(round.VouchersNeeded-content, 0)
 	}
 	return max(round.MostWitnesses-len(w), 0)
+}
+
+// isContent reports whether a node has agreed, and asks for only one more. Any other is worth asking again:
+// it may since have noticed that the third is lost.
+func (w witnesses) isContent(name round.NodeName) bool {
+	needed, hasAgreed := w[name]
+	return hasAgreed && needed <= round.VouchersNeeded
 }
 
 func (w witnesses) names() []round.NodeName { return slices.Sorted(maps.Keys(w)) }
@@ -171,7 +178,7 @@ func (x *confirmation) listUntried() {
 	x.untried = slices.Collect(x.nodes.healthyFirst(others))
 	// With a node down, the second to say that the round is over may have to be one that gave the receipt.
 	for _, name := range x.agreed.names() {
-		if len(x.closedAt) == 1 && !x.awaited[name] && x.nodes.conn(name) != nil {
+		if (len(x.closedAt) == 1 || !x.agreed.isContent(name)) && !x.awaited[name] && x.nodes.conn(name) != nil {
 			x.untried = append(x.untried, name)
 		}
 	}
