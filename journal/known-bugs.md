@@ -14,7 +14,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [285c](bugs/285-slow-sums-leave-two-copies.md) | A large round's third copy is late, and no bank waits | Fixed ([308](bugs/308-a-late-third-copy-in-a-large-round.md)): `TestSlackHoldsThoughALinkOrADiskHasJustSlowed` |
 | [285d](bugs/285-slow-sums-leave-two-copies.md) | No bank waits if a replica is down, draining or slow | Partly fixed ([307](bugs/307-a-receipt-before-the-third-disk.md)): `TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing`. Limit: while only two nodes work, two disks must do, or one dead node of three would stop the rounds |
 | K1 | A published result is on only two disks | Partly fixed ([310](bugs/310-a-fetched-round-on-two-disks.md)): `TestTwoDisksThatAreLostAsFetchReturnsTakeNothing`. Limit: as 285d |
-| K2 | Two voters lose their disks, and the override gives up the open round | Fixed ([311](bugs/311-a-pause-leaves-three-votes.md)): `TestTwoDisksMayBeLostWhileTwoOtherNodesOfFiveAreDead`. On three or four nodes it takes [an operator's word](third-log.md): `TestTwoLostDisksOfThreeCostNoRoundThatTheThirdHasWhole`. [Three narrow cases](bugs/553-what-the-third-log-leaves.md) are open |
+| K2 | Two voters lose their disks, and the override gives up the open round | Fixed ([311](bugs/311-a-pause-leaves-three-votes.md)): `TestTwoDisksMayBeLostWhileTwoOtherNodesOfFiveAreDead`. On three or four nodes it takes [an operator's word](third-log.md): `TestTwoLostDisksOfThreeCostNoRoundThatTheThirdHasWhole`. [One narrow case](bugs/553-what-the-third-log-leaves.md) is open: `TestASpareThatSawOneMoreEntryCostsNoRound` |
 | [44](bugs/44-expelled-key.md) | A revocation and a new key abandon the open round | Fixed where no bank is known to hold the key: `a-serial-number-in-doubt.txtar`. Otherwise the round cannot go on without showing updates to the revoked bank |
 | [177](bugs/177-the-second-of-two-voters.md) | One of two voters loses its disk, which costs the open round | Fixed: `TestOneOfTwoVotersGoesOnWhenTheOtherHasLostItsDisk`, `TestTheFirstVoterGoesOnIfTheSecondLosesItsDiskAtOnce` |
 | [16](bugs/16-revocation-voids-partial-sums.md) | A sum has one signer left, and its pieces are gone | A limit: two disks are gone and the third is at fault, and the others cannot tell its sum from that of a liar with a stolen key |

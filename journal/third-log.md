@@ -28,7 +28,7 @@ Three replicas already sign for an update before its bank takes the receipt. Wit
 
 A silent voter is marked down, and the spare takes its vote, which ends the wait. The first version let the spare go by two voters while the vote was moving. The script `two-disks-are-lost-while-a-voter-is-away` lost the receipt that way.
 
-A voter can also pass its probes and not follow the ledger, as when the ledger's ports, or two of three sites, are cut. Nothing marks it down. After 20 s the replica counts that log as one that does not work, logs a warning, and signs. A receipt is then in two logs, as it is while a node is dead.
+A voter can also pass its probes and not follow the ledger, as when the ledger's ports, or two of three sites, are cut. Nothing marks it down. After 20 s the replica counts that log as one that does not work, logs a warning, and signs until the log is back. A receipt is then in two logs, as it is while a node is dead.
 
 ## The word
 
@@ -43,5 +43,4 @@ Nothing with five voters. On three nodes, a look at a counter for each receipt. 
 ## The attack
 
 An independent tester found that the word was refused after `model remove`, if the kit had seen that model get further than any other. The kit now compares only the models that the nodes still have, and says when it is the reason. `two-disks-of-three-are-lost` failed before.
-A node names only its highest round of any model, so the kit notices no missed round below that.
-[Three more finds](bugs/553-what-the-third-log-leaves.md) are open.
+Of [three more finds](bugs/553-what-the-third-log-leaves.md), one is open.

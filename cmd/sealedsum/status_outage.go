@@ -55,10 +55,12 @@ func readOutage(ctx context.Context, stateDir string, first *remote.Cluster) (*o
 	if err != nil {
 		return nil, err
 	}
-	for _, model := range models { // The kit also remembers models that have been removed.
-		isReached := func(s *api.Standing) bool { return s.Newest >= known.Newest[model] }
-		if o.RestsOnPresence && len(nodes.Where(isReached)) == 0 {
-			o.RestsOnPresence, o.missedRound = false, known.Newest[model]
+	for model, seen := range known.Newest {
+		// The kit also remembers models that have been removed.
+		isKnown := func(s *api.Standing) bool { _, has := s.NewestOf[model]; return has }
+		isReached := func(s *api.Standing) bool { return s.NewestOf[model] >= seen }
+		if o.RestsOnPresence && len(nodes.Where(isKnown)) > 0 && len(nodes.Where(isReached)) == 0 {
+			o.RestsOnPresence, o.missedRound = false, seen
 		}
 	}
 	for _, name := range o.Silent {

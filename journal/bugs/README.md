@@ -559,5 +559,5 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [550](550-a-compiled-loss.md) | `torch.compile` hides class weights from the budget | fixed |
 | [551](551-a-recovery-that-has-worked-is-refused.md) | A repeated `recover` ends as `bad_request` just as the ledger comes back | fixed |
 | [552](552-a-late-chunk-stays.md) | A late chunk of a replaced snapshot stays on the disk | fixed |
-| [553](553-what-the-third-log-leaves.md) | Three faults of the wait for a third log | open |
+| [553](553-what-the-third-log-leaves.md) | Three faults of the wait for a third log | partly fixed |
 | [554](554-a-witness-is-not-asked-again.md) | A receipt or an order waits for ever for a third witness that has died | fixed |

@@ -65,7 +65,7 @@ func (r *rescue) Standing(ctx context.Context) (*api.Standing, error) {
 	}
 	for _, md := range r.models.all() {
 		its, _ := md.ledger.State()
-		s.Newest = max(s.Newest, its.Newest, its.RestoredAt, cmp.Or(its.Stop, new(round.Stop)).Round)
+		s.NoteRound(its.Model, max(its.Newest, its.RestoredAt, cmp.Or(its.Stop, new(round.Stop)).Round))
 		if err := md.node.View.Behind(); err != nil && its.HeadRevision != 0 {
 			s.LostWrites, s.Why = true, err.Error()
 		}
@@ -97,8 +97,11 @@ func (r *rescue) Genesis() (policy.Genesis, error) { return r.kit.Genesis() }
 func (r *rescue) addVoter(s *api.Standing, hasHadLedger bool) (err error) {
 	status, report := r.voter.Status(), r.voter.Report()
 	s.IsVoter, s.IsWaiting = slices.Contains(status.Voters, r.config.Name), s.IsWaiting || !s.HasLedger
-	onDisk, unread := r.voter.NewestRound() // With no quorum since the start, the views are empty.
-	s.Newest = max(s.Newest, round.Number(max(onDisk, r.voter.Epoch())))
+	onDisk, unread := r.voter.NewestRounds() // With no quorum since the start, the views are empty.
+	for model, n := range onDisk {
+		s.NoteRound(model, round.Number(n))
+	}
+	s.Newest = max(s.Newest, round.Number(r.voter.Epoch()))
 	if !s.HasLedger && !s.LostWrites && r.membership.CalledRevoked() == nil {
 		s.Why = cmp.Or(status.Reason, "the ledger has no quorum")
 	}

@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// keyPrefix starts every key. An added model's keys have "models/NAME/" after it.
-	keyPrefix = "sealedsum/v1/"
+	// keyPrefix starts every key. An added model's keys start with modelsPrefix, its name and a slash.
+	keyPrefix    = "sealedsum/v1/"
+	modelsPrefix = keyPrefix + "models/"
 	// modelPollEvery is rare, so that an idle model costs little, and still keeps its view
 	// from going stale. Every request that needs an up-to-date view makes its own read.
 	modelPollEvery = timing.MaxStaleness * 2 / 5
@@ -22,7 +23,7 @@ const (
 // ForModel returns the ledger of an added model, given its policy before any order.
 // It has its own keys in the same etcd, so no transaction of one model waits for another's.
 func (l *Ledger) ForModel(first policy.Policy, log *slog.Logger) *Ledger {
-	other := New(modelKV{l.kv, keyPrefix + "models/" + first.Model + "/"}, first, l.node, log)
+	other := New(modelKV{l.kv, modelsPrefix + first.Model + "/"}, first, l.node, log)
 	other.pollEvery, other.OwnFounding = modelPollEvery, l.OwnFounding
 	return other
 }

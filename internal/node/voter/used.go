@@ -2,37 +2,43 @@ package voter
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/sealedsum/sealedsum/internal/node/voter/etcdfiles"
 	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
 )
 
-// usedRounds remembers the newest round of one log, since finding it reads the whole database.
+// usedRounds remembers the newest rounds of one log, since finding them reads the whole database.
 type usedRounds struct {
 	mu     sync.Mutex
 	end    recovery.Position
-	newest uint64
+	newest map[string]uint64
 }
 
-// NewestRound returns the highest round that the log on disk may have used. It is 0 while etcd runs.
-func (v *Voter) NewestRound() (uint64, error) {
+// NewestRounds returns the highest round of each model that the log on disk may have used. It has none while etcd runs.
+func (v *Voter) NewestRounds() (map[string]uint64, error) {
 	v.mu.Lock()
 	c := v.copy
 	v.mu.Unlock()
-	return v.newestRoundIn(c)
+	return v.newestRoundsIn(c)
 }
 
-func (v *Voter) newestRoundIn(c *etcdfiles.Copy) (newest uint64, err error) {
+func (v *Voter) newestRoundsIn(c *etcdfiles.Copy) (map[string]uint64, error) {
 	if c == nil || c.Log.Last().Index == 0 || v.cfg.NewestRoundIn == nil {
-		return 0, nil
+		return nil, nil
 	}
 	v.used.mu.Lock()
 	defer v.used.mu.Unlock()
 	if v.used.end == c.Log.Last() {
 		return v.used.newest, nil
 	}
-	err = c.EachValue(func(key string, value []byte) { newest = max(newest, v.cfg.NewestRoundIn(key, value)) })
+	newest := map[string]uint64{}
+	err := c.EachValue(func(key string, value []byte) {
+		model, n := v.cfg.NewestRoundIn(key, value)
+		newest[model] = max(newest[model], n)
+	})
 	if err == nil {
 		v.used.end, v.used.newest = c.Log.Last(), newest
 	}
@@ -46,7 +52,8 @@ func (v *Voter) checkFirstRound(c *etcdfiles.Copy) error {
 	if first == 0 {
 		return nil
 	}
-	newest, err := v.newestRoundIn(c)
+	byModel, err := v.newestRoundsIn(c)
+	newest := slices.Max(slices.AppendSeq([]uint64{0}, maps.Values(byModel)))
 	if err == nil && first <= newest {
 		err = fmt.Errorf("round %d has been used, so round %d cannot be the first", newest, first)
 		v.log.Error("dropping the override", "error", err)

@@ -32,6 +32,8 @@ type Standing struct {
 	Log *LogEnd `json:"log,omitempty"`
 	// Newest is the highest round of any model that it knows to have opened, or to have been a first round.
 	Newest round.Number `json:"newest_round,omitempty"`
+	// NewestOf has that for each model that it knows of. The first model's name is empty.
+	NewestOf map[string]round.Number `json:"newest_rounds,omitempty"`
 	// Restore is the id of its ledger's last restore.
 	Restore round.RestoreID `json:"restore,omitempty"`
 	// Recovery is one that it has only just begun. To tell it again would put it back to the beginning.
@@ -49,6 +51,14 @@ type Standing struct {
 	Newcomers []round.Address `json:"newcomers,omitempty"`
 	// Report is for [Conn.Foresee].
 	Report json.RawMessage `json:"report,omitempty"`
+}
+
+// NoteRound adds a round that the node knows a model to have used.
+func (s *Standing) NoteRound(model string, n round.Number) {
+	if s.NewestOf == nil {
+		s.NewestOf = map[string]round.Number{}
+	}
+	s.Newest, s.NewestOf[model] = max(s.Newest, n), max(s.NewestOf[model], n)
 }
 
 // LogEnd describes a node's copy of the ledger. One with no entry has an Index of 0.
