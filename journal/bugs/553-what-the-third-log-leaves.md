@@ -1,6 +1,6 @@
 # Bug 553: Three faults of the wait for a third log
 
-Status: two are fixed, and the first is open.
+Status: partly fixed. The first is open, and so is one wait of the second.
 
 An independent tester found these on real processes, in an attack on [the third log](../third-log.md).
 
@@ -17,7 +17,7 @@ Two fixes were weighed, and neither was built:
 
 On four nodes they took 20 to 22 s, against 0.2 to 0.4 s before. Three nodes show it if the cut is between the leader and a voter. A cut marks nobody down, so the replica waits its whole patience. It forgot that after 20 s with no receipt, and waited anew.
 
-A replica now watches the revision that it missed until the log has it. So a cut costs one wait, which stays, since a log that is only slow looks the same. A log that is back is waited for at once. `TestALogThatIsCutOffCostsOneWaitUntilItIsBack` is the test. The watch costs four looks a second while a log is behind.
+A replica now watches the revision that it missed until the log has it. So a cut costs one wait, which stays, since a log that is only slow looks the same. A log that is back is waited for at once. The three receipts of the tester's script now took 23.2, 0.2 and 2.4 s on a busy machine, so it still fails on the first. `TestALogThatIsCutOffCostsOneWaitUntilItIsBack` is the test. The watch costs four looks a second while a log is behind.
 
 ## A false word passes although the kit knows better
 
