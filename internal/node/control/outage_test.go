@@ -59,21 +59,26 @@ var absences = map[string]absence{"killed": killed, "paused": paused, "without a
 func withTimed(t *testing.T, what string, nodes int, lies map[round.NodeName]time.Duration, test func(x *timed)) {
 	t.Run(fmt.Sprintf("%s, %d nodes", what, nodes), func(t *testing.T) {
 		withCluster(t, nodes, func(s *policy.Settings) { s.Deadline = deadline }, func(c *cluster) {
-			x := &timed{
-				cluster: c, opened: time.Now(), lies: lies,
-				nodes: map[round.NodeName]*node{}, stops: map[round.NodeName]func(){},
-			}
-			for _, n := range x.State().Nodes {
-				x.all = append(x.all, n.Name)
-				x.answerFor(n.Name, nil)
-			}
-			for _, name := range x.all {
-				x.run(x.prepare(name, blobstest.New()))
-			}
+			x := startTimed(c, lies)
 			x.Receive(0)
 			test(x)
 		})
 	})
+}
+
+func startTimed(c *cluster, lies map[round.NodeName]time.Duration) *timed {
+	x := &timed{
+		cluster: c, opened: time.Now(), lies: lies,
+		nodes: map[round.NodeName]*node{}, stops: map[round.NodeName]func(){},
+	}
+	for _, n := range x.State().Nodes {
+		x.all = append(x.all, n.Name)
+		x.answerFor(n.Name, nil)
+	}
+	for _, name := range x.all {
+		x.run(x.prepare(name, blobstest.New()))
+	}
+	return x
 }
 
 func (x *timed) run(n *node) {

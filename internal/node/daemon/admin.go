@@ -80,7 +80,7 @@ func (m *machine) ready(w http.ResponseWriter, _ *http.Request) {
 	switch {
 	case health.Problem != "":
 		http.Error(w, "not ready: "+health.Problem, http.StatusServiceUnavailable)
-	case m.voter != nil && m.voter.AwaitsVote():
+	case health.AwaitsVote:
 		// Whoever restarts nodes in turn would otherwise take the ledger's quorum.
 		http.Error(w, "not ready: waiting for its vote in the ledger", http.StatusServiceUnavailable)
 	case len(health.NotesInDoubt) > 0:
@@ -124,6 +124,7 @@ func (m *machine) healthOf(md *model) *api.Health {
 		status := m.voter.Status()
 		h.LedgerRole, h.LedgerTerm, h.LedgerBytes = status.Role, status.Term, status.DBBytes
 		h.LedgerVoters, h.Repairs = status.Voters, h.Repairs+status.Repairs
+		h.AwaitsVote = m.voter.AwaitsVote()
 		if m.voter.LacksCopies() {
 			h.Unfinished++
 		}

@@ -57,8 +57,8 @@ func checkTurn(self string, nodes []api.NodeStatus, now time.Time, length time.D
 	names := []string{self}
 	for _, node := range nodes {
 		h := cmp.Or(node.Health, &api.Health{Problem: "no answer"})
-		awaitsVote := h.LedgerRole == voter.RoleWaiting || h.LedgerRole == voter.RoleLearner
-		if node.Down || h.Problem != "" || awaitsVote {
+		awaitsVote := h.AwaitsVote || h.LedgerRole == voter.RoleWaiting || h.LedgerRole == voter.RoleLearner
+		if node.Down || h.Problem != "" || awaitsVote || len(h.NotesInDoubt) > 0 {
 			return fmt.Errorf("waiting until %s is well", node.Name)
 		}
 		names = append(names, string(node.Name))

@@ -15,6 +15,8 @@ func TestNodesRestartInTurnAndOnlyWhileAllAreWell(t *testing.T) {
 		nil:                             "..........",
 		{Problem: "its disk is full"}:   "..........",
 		{LedgerRole: voter.RoleLearner}: "..........",
+		{LedgerRole: voter.RoleNone, AwaitsVote: true}: "..........",
+		{NotesInDoubt: []string{"witnessed"}}:          "..........",
 	} {
 		var nodes []api.NodeStatus
 		for name, health := range map[round.NodeName]*api.Health{"a": {}, "b": {}, "c": last} {
