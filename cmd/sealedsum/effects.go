@@ -89,6 +89,8 @@ func ofRevoking(r round.Revocation) consequence {
 		case identity.Node:
 			name := round.NodeName(r.Name)
 			return append(ofLosing(name)(now), waitAfterRevoking(name, now.status, now.ledger.Revoked)...)
+		case identity.Holder:
+			return append(effects, ofLosingHolder(r, now.ledger)...)
 		case identity.Bank:
 			left := slices.DeleteFunc(slices.Clone(now.ledger.Members), func(m policy.Member) bool {
 				return m.Cap == 0 || string(m.Bank) == r.Name
@@ -101,6 +103,28 @@ func ofRevoking(r round.Revocation) consequence {
 		}
 		return effects
 	}
+}
+
+func ofLosingHolder(r round.Revocation, ledger *policy.Snapshot) []string {
+	if !hasSeat(r, ledger) {
+		return nil
+	}
+	panel := ledger.BaseHolders()
+	left := slices.DeleteFunc(slices.Clone(panel.Seats), func(seat round.Seat) bool {
+		return seat.Name == r.Name || slices.Contains(ledger.Revoked, round.Revocation{Role: r.Role, Name: seat.Name})
+	})
+	effects := []string{fmt.Sprintf("%d key holders are left, and a round needs %d.", len(left), panel.Threshold)}
+	if len(left) < panel.Threshold {
+		effects = append(effects, "THE ROUNDS WILL STOP, until a key with other holders is published. "+
+			"LOST: the receipts of every model's open round, which must then be abandoned.")
+	}
+	return effects
+}
+
+func hasSeat(r round.Revocation, ledger *policy.Snapshot) bool {
+	panel := ledger.BaseHolders()
+	return r.Role == string(identity.Holder) && panel != nil &&
+		slices.ContainsFunc(panel.Seats, func(seat round.Seat) bool { return seat.Name == r.Name })
 }
 
 func ofLosing(name round.NodeName) consequence {

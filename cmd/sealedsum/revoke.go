@@ -95,10 +95,15 @@ func checkSerialsCost(cmd *cobra.Command, c *remote.Cluster, r round.Revocation)
 	return checkLossIsNeeded(cmd, c, ledger.BaseKey(), r.Canonical())
 }
 
-// doubtName returns a warning if an operator's or a key holder's name may be misspelt. No roster lists those.
+// doubtName returns a warning if an operator's or a key holder's name may be misspelt. The roster lacks those.
 func doubtName(ctx context.Context, c *remote.Cluster, r round.Revocation) string {
 	if !identity.Role(r.Role).SeesAll() && r.Role != string(identity.Holder) {
 		return ""
+	}
+	if r.Role == string(identity.Holder) {
+		if ledger, err := operate.Snapshot(ctx, c); err == nil && hasSeat(r, ledger) {
+			return ""
+		}
 	}
 	known, _ := operate.Certificates(ctx, c) // Without the list, the name is in doubt too.
 	if slices.ContainsFunc(known, func(k api.Certificate) bool { return k.Role == r.Role && k.Name == r.Name }) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/place"
+	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -61,6 +62,8 @@ const (
 	shortEntryBytes = 20
 	// fixedDiskBytes is the store's reserve and room for a copy of the ledger.
 	fixedDiskBytes = 1.5e9
+	// snapshotsOnDisk is the one that a node has, and twice the next, since it takes one only with as much to spare.
+	snapshotsOnDisk = 3
 	// NodeMemoryBytes is the same for any model, because sums that do not fit stay on the disk.
 	NodeMemoryBytes = 4e9
 	roundsPerYear   = 365 * 144
@@ -75,8 +78,21 @@ type Load struct {
 	Machine Machine
 	// RetainRounds is the default if it is 0.
 	RetainRounds int
+	// SnapshotBytes is the size of the base of a model of differences, which any node may have to keep whole.
+	SnapshotBytes float64
 	// All banks upload within UploadWindow, and download within DownloadWindow.
 	UploadWindow, DownloadWindow time.Duration
+}
+
+// SnapshotBytes is what the nodes keep of a model beside its rounds: a float32 for each weight and its momentum.
+func SnapshotBytes(p plan.Plan) float64 {
+	switch {
+	case !p.Differences:
+		return 0
+	case p.OuterMomentum > 0:
+		return 8 * float64(p.Parameters)
+	}
+	return 4 * float64(p.Parameters)
 }
 
 // Cluster is a cluster that carries a Load. Sizes and rates are those of the
@@ -162,7 +178,9 @@ func (l Load) on(nodes int) Cluster {
 		float64(l.Banks)*float64(l.Banks)*shortEntryBytes/float64(nodes-nodes/round.Replicas)) / l.DownloadWindow.Seconds()
 	c := Cluster{
 		Nodes: max(nodes, voters), Groups: len(groups), Shards: len(results), Machine: m, isLarge: isLarge,
-		DiskBytes: l.StoreBytes(banks, taken, kept, l.keptWithoutASite(nodes), isLarge) + fixedDiskBytes, MemoryBytes: NodeMemoryBytes,
+		DiskBytes: l.StoreBytes(banks, taken, kept, l.keptWithoutASite(nodes), isLarge) + fixedDiskBytes +
+			snapshotsOnDisk*l.SnapshotBytes,
+		MemoryBytes:  NodeMemoryBytes,
 		ArchiveBytes: roundsPerYear * round.Replicas * float64(l.Banks) * entryBytes / float64(nodes),
 		InRate:       in, OutRate: max(in/round.ActiveReplicas, served),
 	}

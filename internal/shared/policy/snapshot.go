@@ -35,6 +35,14 @@ func (s *Snapshot) BaseKey() round.KeyID {
 	return s.Settings.Key.ID
 }
 
+// BaseHolders are that key's holders, or nil if it has none.
+func (s *Snapshot) BaseHolders() *round.Holders {
+	if s.Shape != nil {
+		return s.Shape.Holders
+	}
+	return s.Settings.Key.Holders
+}
+
 // Strangers returns those of some revocations that name a bank which is not enrolled.
 func (s *Snapshot) Strangers(out []round.Revocation) []round.Revocation {
 	return slices.DeleteFunc(slices.Clone(out), func(r round.Revocation) bool {
