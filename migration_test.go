@@ -21,6 +21,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/notes"
 	"github.com/sealedsum/sealedsum/internal/node/salvage"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -399,5 +400,28 @@ func TestAMigrationGivesUpNoReceiptUnasked(t *testing.T) {
 	wantRefusal(t, err, "cannot hold the 1 receipts")
 	if _, err := os.Stat(filepath.Join(out, "index.json")); err == nil {
 		t.Error("there is a backup without the receipt")
+	}
+}
+
+func TestAMigrationKeepsTheReceiptsOfTheOpenRound(t *testing.T) {
+	if knownbug.Stands(t, "K6", "the receipts must be given up: .*cannot hold the 1 receipts") {
+		return
+	}
+	dir, out := unpackFormer(t, plain), t.TempDir()
+	var err error
+	for _, data := range must.Get(filepath.Glob(filepath.Join(dir, "nodes/*/data"))) {
+		_, err = salvage.Add(data, out, false)
+	}
+	if err != nil {
+		t.Error("the receipts must be given up:", err)
+	}
+}
+
+func TestAMigrationKeepsEveryAddedModel(t *testing.T) {
+	if knownbug.Stands(t, "K6", "a model cannot be carried over: .*order 7 added or reshaped a model") {
+		return
+	}
+	if _, err := signAgain(unpackFormer(t, "limited-models"), "nodes/node-1"); err != nil {
+		t.Error("a model cannot be carried over:", err)
 	}
 }

@@ -12,35 +12,67 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/sharing"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 )
+
+// publishWithAFalseSum publishes round 1 while the first of four holders lies, and the last is away.
+func (w *world) publishWithAFalseSum() {
+	block, _ := pem.Decode(must.Get(os.ReadFile(must.Get(filepath.Glob(w.holderData(0, "keys", "*.pem")))[0])))
+	liar := must.Get(must.Get(sharing.NewKeys(block.Bytes)).Sit(must.Get(sharing.CharterOf(w.firstKey())), "", 1))
+	falseSum := make(ckks.UploadKey, w.firstKey().Plan().Residue.Degree)
+	w.intercept(func(e *exchange) {
+		var a holders.Answer
+		if e.URL.Path == "/v1/holder/answers" && json.Unmarshal(e.body, &a) == nil &&
+			a.Sum != nil && a.Sum.Seat == liar.Index {
+			if s := w.state(); s.Rounds[1].LacksKeySums() {
+				a.Sum = must.Get(liar.SealSum(s.Entries(s.Rounds[1]), falseSum))
+			} else {
+				a.Sum = nil
+			}
+			e.body = must.Get(json.Marshal(a))
+		}
+		e.deliver()
+	})
+	w.stop(holderName(3))
+	w.submit(1, 0, 1, 2)
+	w.manifest(1)
+	w.expectRefusal(noForgery, "too few true sums", w.fetch(0, 1), client.ErrVerificationFailed, "a holder is lying")
+}
 
 // One holder gives a false sum while another is away, so the round publishes with too few true ones.
 func TestARoundWithAFalseSumCanBeFetchedOnceAnotherHolderReturns(t *testing.T) {
 	inMemory(t, specOf(3, 3, 4), func(w *world) {
-		block, _ := pem.Decode(must.Get(os.ReadFile(must.Get(filepath.Glob(w.holderData(0, "keys", "*.pem")))[0])))
-		liar := must.Get(must.Get(sharing.NewKeys(block.Bytes)).Sit(must.Get(sharing.CharterOf(w.firstKey())), "", 1))
-		falseSum := make(ckks.UploadKey, w.firstKey().Plan().Residue.Degree)
-		w.intercept(func(e *exchange) {
-			var a holders.Answer
-			if e.URL.Path == "/v1/holder/answers" && json.Unmarshal(e.body, &a) == nil &&
-				a.Sum != nil && a.Sum.Seat == liar.Index {
-				if s := w.state(); s.Rounds[1].LacksKeySums() {
-					a.Sum = must.Get(liar.SealSum(s.Entries(s.Rounds[1]), falseSum))
-				} else {
-					a.Sum = nil
-				}
-				e.body = must.Get(json.Marshal(a))
-			}
-			e.deliver()
-		})
-		w.stop(holderName(3))
-		w.submit(1, 0, 1, 2)
-		w.manifest(1)
-		w.expectRefusal(noForgery, "too few true sums", w.fetch(0, 1), client.ErrVerificationFailed, "a holder is lying")
+		w.publishWithAFalseSum()
 		time.Sleep(time.Minute)
 		w.startHolder(holderName(3))
 		time.Sleep(10 * time.Second)
 		w.expect(1, 0, 1, 2)
+	})
+}
+
+func TestARoundWithAFalseSumCanBeFetchedThoughALaterOneHasPublished(t *testing.T) {
+	if knownbug.Stands(t, "the rest of bug 526", "LOST: round 1 has published, and cannot be fetched: verification_failed") {
+		return
+	}
+	inMemory(t, specOf(3, 3, 4), func(w *world) {
+		w.publishWithAFalseSum()
+		w.intercept(func(e *exchange) { // The liar now only keeps quiet about round 1.
+			var a holders.Answer
+			if e.URL.Path == "/v1/holder/answers" && json.Unmarshal(e.body, &a) == nil && a.Sum != nil &&
+				a.Sum.Seat == 0 && w.state().Latest == 2 {
+				a.Sum = nil
+				e.body = must.Get(json.Marshal(a))
+			}
+			e.deliver()
+		})
+		w.submit(2, 0, 1, 2)
+		w.manifest(2)
+		time.Sleep(time.Minute)
+		w.startHolder(holderName(3))
+		time.Sleep(time.Minute)
+		if err := w.fetch(0, 1); err != nil {
+			w.Fatal("LOST: round 1 has published, and cannot be fetched:", err)
+		}
 	})
 }

@@ -1,24 +1,26 @@
 package fault_test
 
 import (
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 )
 
-// A node is down while an operator is revoked, and comes back while the others are. That operator has it give up
-// the open round. Its ledger then outranks the true one, which has two receipts in that round.
-func TestARevokedOperatorsRecoveryDoesNotReplaceTheLedger(t *testing.T) {
-	w := newWorld(t, 3)
-	stolen := filepath.Join(t.TempDir(), "mallory")
+// missARevocationOfAnOperator has a node be down while an operator is revoked, and come back while the others are.
+// It also returns the arguments with which that operator would have it give up the open round.
+func (w *world) missARevocationOfAnOperator() (misled string, knowing, recovery []string) {
+	stolen := filepath.Join(w.TempDir(), "mallory")
 	w.must(must.Get(dealer.Open(w.cluster.AuthorityDir())).OperatorKit(stolen, dealer.Operator{Name: "mallory"}))
 	w.wholeRound(1)
-	misled := w.settled().WithLedgerRole("voter")[0]
-	knowing := w.namesWithout(misled)
+	misled = w.settled().WithLedgerRole("voter")[0]
+	knowing = w.namesWithout(misled)
 	w.must(w.cluster.Kill(misled))
 	w.operate("revoke", "--operator", "mallory")
 	w.submit(2, 0, 1)
@@ -27,7 +29,16 @@ func TestARevokedOperatorsRecoveryDoesNotReplaceTheLedger(t *testing.T) {
 	}
 	w.must(w.cluster.Kill(knowing...))
 	w.must(w.cluster.Launch(misled))
-	w.command("sealedsum", "recover", "--kit", stolen, "--gone", strings.Join(knowing, ","), "--first-round=100", "--yes")
+	return misled, knowing, []string{
+		"recover", "--kit", stolen, "--gone", strings.Join(knowing, ","), "--first-round=100", "--yes",
+	}
+}
+
+// After that recovery, the misled node's ledger outranks the true one, which has two receipts in that round.
+func TestARevokedOperatorsRecoveryDoesNotReplaceTheLedger(t *testing.T) {
+	w := newWorld(t, 3)
+	misled, knowing, recovery := w.missARevocationOfAnOperator()
+	w.command("sealedsum", recovery...)
 
 	w.must(w.cluster.Launch(knowing...))
 	w.poll("the misled node has set its ledger aside", func() bool {
@@ -41,4 +52,17 @@ func TestARevokedOperatorsRecoveryDoesNotReplaceTheLedger(t *testing.T) {
 	w.submit(2, 2, 3)
 	w.check(2)
 	w.wholeRound(3)
+}
+
+// The node hears the same as if that operator had never been revoked, and the others were really gone.
+func TestANodeThatMissedARevocationDoesNotObeyThatOperator(t *testing.T) {
+	if knownbug.Stands(t, "the rest of bug 522", "the node has obeyed a revoked operator") {
+		return
+	}
+	w := newWorld(t, 3)
+	_, _, recovery := w.missARevocationOfAnOperator()
+	command := exec.CommandContext(w.ctx, filepath.Join(clustertest.Binaries(w), "sealedsum"), recovery...)
+	if output, err := command.CombinedOutput(); err == nil {
+		t.Fatalf("the node has obeyed a revoked operator: %s", output)
+	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/spool"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -200,5 +201,20 @@ func TestOfTwoResultsThatRaceForOneRoundOnlyOneIsKept(t *testing.T) {
 	isRefused := func(err error) bool { return refusal.Is(err, refusal.VerificationFailed) }
 	if others := slices.DeleteFunc(errs, isRefused); len(others) != 1 || others[0] != nil {
 		t.Errorf("promise 4, that a round has one result: beside the refusals there are %v", others)
+	}
+}
+
+func TestReceiptsForDistantRoundsPushOutNoTrueOne(t *testing.T) {
+	if knownbug.Stands(t, "K93", "the time of the true receipt is gone") {
+		return
+	}
+	d, sent := Dir(t.TempDir()), time.Unix(100, 0)
+	must.Do(d.KeepReceipt(&api.Receipt{Round: 2}, sent))
+	for n := range round.Number(keptRounds - 1) {
+		must.Do(os.WriteFile(d.recordPath(receiptsDir, 1_000_000+n), []byte("{}"), 0o600))
+	}
+	must.Do(d.KeepReceipt(&api.Receipt{Round: 2_000_000}, sent))
+	if !must.Get(d.UnpublishedAt(3)).Equal(sent) {
+		t.Error("promise 12, that an expired node cannot date a round back: the time of the true receipt is gone")
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
@@ -402,5 +403,23 @@ func BenchmarkPart(b *testing.B) {
 	share := make(ckks.UploadKey, 4096)
 	for must.Get(f.seats[0].masks()); b.Loop(); {
 		must.Get(f.seats[0].Part(round.Hash{}, share))
+	}
+}
+
+// Five parts fit a polynomial of degree three if two are moved by one that is zero at the other three.
+func TestTwoHoldersCannotFrameABank(t *testing.T) {
+	if knownbug.Stands(t, "K24", "an honest upload is rejected: it is garbage") {
+		return
+	}
+	f := newFederation(plan.LeastScreened)
+	u := f.encrypt("a", light, light, f.withNorm(1, 100))
+	parts := must.Get(f.parts(u))
+	for seat, move := range map[int]uint64{5: 2 * 3 * 4, 6: 1 * 2 * 3} {
+		share := must.Get(f.seats[seat].UnsealShare(u.Header.Header, u.Sealed[seat]))
+		share[0] = (share[0] + move) % q
+		parts[seat] = must.Get(f.seats[seat].Part(u.Header.ID(), share))
+	}
+	if err := f.judge(u, parts); err != nil && err != ErrTooFewParts {
+		t.Error("an honest upload is rejected:", err)
 	}
 }

@@ -164,6 +164,22 @@ def test_flare_keeps_a_job_whose_process_has_died_at_one_site(
     server.engine.job_runner.fail_run.assert_not_called()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of bug 450")
+def test_flare_keeps_a_job_whose_process_dies_at_its_start(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("sealedsum._flare_exit.KNOWN_AFTER_S", 3600)  # However slow the machine is.
+    server, report, context, process = (MagicMock() for _ in range(4))
+    context.get_prop.return_value, process.poll.return_value = None, ProcessExitCode.EXCEPTION
+    context.get_workspace().get_run_dir.return_value = tmp_path
+    (load := LoadBase("kit", "initial")).handle_event(EventType.START_RUN, context)
+    reported = get_return_code(process, "", tmp_path, MagicMock())
+    load.handle_event(EventType.END_RUN, context)
+    report.payload = {JobFailureMsgKey.JOB_ID: "job", JobFailureMsgKey.CODE: reported}
+    FederatedServer.process_job_failure(server, report)
+    server.engine.job_runner.fail_run.assert_not_called()
+
+
 @pytest.mark.parametrize("averages", [{"loss": 1.0}, {}])
 def test_a_site_that_falls_silent_after_its_answer_holds_up_no_averages(averages: dict[str, float]) -> None:
     """Bug 190."""
