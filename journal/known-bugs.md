@@ -12,146 +12,146 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [285a](bugs/285-slow-sums-leave-two-copies.md) | Under a sudden load, two lost disks take an update | Fixed ([309](bugs/309-a-sudden-load-after-a-receipt.md)): `TestSlackHoldsWhileNodesBecomeSaturated` |
 | [285b](bugs/285-slow-sums-leave-two-copies.md) | Banks stop waiting for sums that are a minute late | Fixed ([307](bugs/307-a-receipt-before-the-third-disk.md)): `TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing` |
 | [285c](bugs/285-slow-sums-leave-two-copies.md) | A large round's third copy is late, and no bank waits | Fixed ([308](bugs/308-a-late-third-copy-in-a-large-round.md)): `TestSlackHoldsThoughALinkOrADiskHasJustSlowed` |
-| [285d](bugs/285-slow-sums-leave-two-copies.md) | No bank waits if a replica is down, draining or slow | Partly fixed ([307](bugs/307-a-receipt-before-the-third-disk.md)): `TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing`. Limit: while only two nodes work, two disks must do, or one dead node of three would stop the rounds |
-| K1 | A published result is on only two disks | Partly fixed ([310](bugs/310-a-fetched-round-on-two-disks.md)): `TestTwoDisksThatAreLostAsFetchReturnsTakeNothing`. Limit: as 285d |
+| [285d](bugs/285-slow-sums-leave-two-copies.md) | No bank waits if a replica is down, draining or slow | Partly fixed ([307](bugs/307-a-receipt-before-the-third-disk.md)): `TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing`. Open while only two nodes work. To wait for a third would fix it, and was not tried, since one dead node of three would then stop the rounds. Expected to fail: `TestAReceiptFromTheOnlyTwoNodesThatWorkOutlivesTheirDisks` |
+| K1 | A published result is on only two disks | Partly fixed ([310](bugs/310-a-fetched-round-on-two-disks.md)): `TestTwoDisksThatAreLostAsFetchReturnsTakeNothing`. Open while only two nodes work, and not tried, as 285d. Expected to fail: `TestAReceiptFromTheOnlyTwoNodesThatWorkOutlivesTheirDisks` |
 | K2 | Two voters lose their disks, and the override gives up the open round | Fixed ([311](bugs/311-a-pause-leaves-three-votes.md)): `TestTwoDisksMayBeLostWhileTwoOtherNodesOfFiveAreDead`. On three or four nodes it takes [an operator's word](third-log.md): `TestTwoLostDisksOfThreeCostNoRoundThatTheThirdHasWhole`. [One narrow case](bugs/553-what-the-third-log-leaves.md) is open: `TestASpareThatSawOneMoreEntryCostsNoRound` |
-| [44](bugs/44-expelled-key.md) | A revocation and a new key abandon the open round | Fixed where no bank is known to hold the key: `a-serial-number-in-doubt.txtar`. Otherwise the round cannot go on without showing updates to the revoked bank |
+| [44](bugs/44-expelled-key.md) | A revocation and a new key abandon the open round | Fixed where no bank is known to hold the key: `a-serial-number-in-doubt.txtar`. The rest is no bug: the round cannot go on without showing updates to the revoked bank, promise 2 lets it not publish, and its banks are told |
 | [177](bugs/177-the-second-of-two-voters.md) | One of two voters loses its disk, which costs the open round | Fixed: `TestOneOfTwoVotersGoesOnWhenTheOtherHasLostItsDisk`, `TestTheFirstVoterGoesOnIfTheSecondLosesItsDiskAtOnce` |
-| [16](bugs/16-revocation-voids-partial-sums.md) | A sum has one signer left, and its pieces are gone | A limit: two disks are gone and the third is at fault, and the others cannot tell its sum from that of a liar with a stolen key |
-| K3 | Every copy of a sum is lost after its pieces were deleted | Fixed for deleted reports: [504](bugs/504-deleted-reports-lose-a-sum.md). Three rotten disks are beyond the fault model |
-| K4 | A piece is corrupted on both disks before its receipt | Fixed by [the wait for three disks](three-disks.md): the third gets the piece only from a sound copy, and until then the bank has no receipt and sends it again (`TestABankThatWaitsSendsLostPiecesAgain`). While only two nodes work, it is bug 310 |
-| K97 | Every copy of the snapshot is lost, and no bank has its state | Limit: nothing is left to make it from, unless a backup has it |
-| K5 | Four of ten key holders lose their disks, or one gives a false sum | The first is a limit: six shares must reveal nothing. The second is fixed, once enough holders are back: [526](bugs/526-a-false-sum-loses-a-round.md) |
+| [16](bugs/16-revocation-voids-partial-sums.md) | A sum has one signer left, and its pieces are gone | No bug: two disks are gone and the third is corrupt, so no code has the bytes. The round waits for the banks to send them again: `TestASumWithOneSignerLeftAndNoPiecesWaitsForItsBanks` |
+| K3 | Every copy of a sum is lost after its pieces were deleted | Fixed for deleted reports ([504](bugs/504-deleted-reports-lose-a-sum.md)): `TestSumsOutliveTheirDeletedReportsAndARestart`. Three corrupt disks are no bug, since no copy is left |
+| K4 | A piece is corrupted on both disks before its receipt | Fixed by [the wait for three disks](three-disks.md): the third gets the piece only from a sound copy, and until then the bank has no receipt and sends it again (`TestABankThatWaitsSendsLostPiecesAgain`). While only two nodes work, it is 285d |
+| K97 | Every copy of the snapshot is lost, and no bank has its state | No bug: nothing is left to make it from, unless a backup has it |
+| K5 | Four of ten key holders lose their disks, or one gives a false sum | Partly fixed ([526](bugs/526-a-false-sum-loses-a-round.md)): `TestARoundWithAFalseSumCanBeFetchedOnceAnotherHolderReturns`. Four lost disks are no bug, since six shares must reveal nothing. Open if a later round publishes before enough holders are back: no time. Expected to fail: `TestARoundWithAFalseSumCanBeFetchedThoughALaterOneHasPublished` |
 | [224](bugs/224-two-processes-on-one-data-folder.md) | Two processes share a data folder whose locks do not work | Fixed: `TestVotersConfirmNothingOnceOtherProcessesHaveOpenedTheirFolders`, `TestADataFolderIsRefusedWhileItsSignIsTouched` |
 | [143](bugs/143-older-program-overwrites-the-head.md) | A private head is overwritten by a second machine, or by a worse one | Fixed: `test_where_each_machine_has_its_own_locks_a_paused_program_overwrites_no_head`. Saving a head that training made worse is no bug |
-| K6 | A migration from 3bbdef7 gives up the open round | It now refuses unless told to: `TestAMigrationGivesUpNoReceiptUnasked`. The receipts cannot be carried over, since their signatures name hashes that change. Later orders are no longer lost ([478](bugs/478-a-migration-drops-orders.md)) |
+| K6 | A migration from 3bbdef7 gives up the open round | Partly fixed: it refuses unless told to (`TestAMigrationGivesUpNoReceiptUnasked`), and loses no later order ([478](bugs/478-a-migration-drops-orders.md)). Open for the receipts, whose signatures name hashes that change, and for some added models: no time. Expected to fail: `TestAMigrationKeepsTheReceiptsOfTheOpenRound`, `TestAMigrationKeepsEveryAddedModel` |
 | K7 | One node shows an abandoned round as published | Fixed ([437](bugs/437-an-abandoned-round-is-shown.md)): `TestARoundThatWasFetchedIsNotCalledAbandonedAfterTheNext`. Open if the operator abandons the round after a forged loss, which looks like a true one |
-| K8 | One node names an old round as the latest | Partly fixed ([438](bugs/438-an-old-round-as-the-latest.md)): `TestOneNodeCannotPassOffAnOlderRoundAsTheLatest`. Limit: the status is one node's word, so that it works when only one answers |
+| K8 | One node names an old round as the latest | Partly fixed ([438](bugs/438-an-old-round-as-the-latest.md)): `TestOneNodeCannotPassOffAnOlderRoundAsTheLatest`. Open for the status, which is one node's word so that it works when only one answers. To ask a second was not tried. Expected to fail: `TestOneNodeCannotSetBackTheLatestRoundInABanksStatus` |
 | [237](bugs/237-stale-without-after.md) | An update that names no base may be stale | Fixed: `named-base.txtar` |
 | [248](bugs/248-unrelated-initial-models.md) | Unrelated initial models are averaged | Open for plain `submit`, after a failed attempt ([why](what-a-file-cannot-say.md#why-four-of-them-stay)). Expected to fail: `test_unrelated_models_are_refused_though_no_bank_names_its_start` |
-| [286](bugs/286-a-trained-tensor-named-like-a-statistic.md) | Trained statistics are never averaged by the command | Open, with no fix possible ([why](what-a-file-cannot-say.md#why-four-of-them-stay)). Expected to fail: `test_trained_statistics_of_a_whole_layer_are_averaged` |
-| [273](bugs/273-a-trained-mask-is-never-averaged.md) | A trained tensor that looks constant is never averaged | Partly fixed ([376](bugs/376-a-trained-mask-in-a-loop.md)): `test_a_trained_tensor_that_was_taken_for_a_mask_is_refused`. Open for an update that leaves it out ([why](what-a-file-cannot-say.md#why-four-of-them-stay)). Expected to fail: `test_an_update_that_leaves_out_a_trained_mask_is_refused` |
-| [300](bugs/300-ties-in-a-model-of-differences.md) | Two tensors that begin equal stay tied | Fixed |
+| [286](bugs/286-a-trained-tensor-named-like-a-statistic.md) | Trained statistics are never averaged by the command | Open. To demand a flag would fix it, and was not tried, since calls without one are promised to work ([why](what-a-file-cannot-say.md#why-four-of-them-stay)). Expected to fail: `test_trained_statistics_of_a_whole_layer_are_averaged` |
+| [273](bugs/273-a-trained-mask-is-never-averaged.md) | A trained tensor that looks constant is never averaged | Partly fixed ([376](bugs/376-a-trained-mask-in-a-loop.md)): `test_a_trained_tensor_that_was_taken_for_a_mask_is_refused`. Open for an update that leaves it out. To demand a flag was not tried, as for 286 ([why](what-a-file-cannot-say.md#why-four-of-them-stay)). Expected to fail: `test_an_update_that_leaves_out_a_trained_mask_is_refused` |
+| [300](bugs/300-ties-in-a-model-of-differences.md) | Two tensors that begin equal stay tied | Fixed: `TestAPairThatIsTrainedApartIsNotTiedByTheOuterOptimizer`, `test_what_a_name_suggests_holds_only_while_the_weights_bear_it_out` |
 | K9 | Small moves are dropped with `half_error` | Fixed for rows. A single zero may wait for its turn: [325](bugs/325-small-moves-are-dropped.md) |
-| [301](bugs/301-a-log-variance-stays-at-zero.md) | A tensor with `var` in its name never leaves zero | Fixed, unless a model of whole weights fills its last ciphertext: [326](bugs/326-a-tensor-named-like-a-variance.md) |
+| [301](bugs/301-a-log-variance-stays-at-zero.md) | A tensor with `var` in its name never leaves zero | Partly fixed ([326](bugs/326-a-tensor-named-like-a-variance.md)): `TestWholeWeightsThatAnyBankHasNegativeAreNotRaised`. Open if a model of whole weights fills its last ciphertext: no time. Expected to fail: `TestAModelThatFillsItsCiphertextsCanDisputeAVariance` |
 | K98 | A constant in a model file takes noise in every round | No bug: each round is within the tolerance, and only the training loops and differences promise exact constants ([the options](what-a-file-cannot-say.md)) |
-| [202](bugs/202-a-transposed-tie.md) | A private view overwrites the average in Flower or FLARE | Partly fixed: `test_a_view_that_is_hidden_by_copies_and_a_wrong_untied_is_refused`. Expected to fail: `test_a_hidden_slice_of_zeros_is_refused` |
+| [202](bugs/202-a-transposed-tie.md) | A private view overwrites the average in Flower or FLARE | Partly fixed: `test_a_view_that_is_hidden_by_copies_and_a_wrong_untied_is_refused`. Open for ties that [the attempt](bugs/202-a-transposed-tie.md#tensors-that-move-as-one) misses. Expected to fail: `test_a_hidden_slice_of_zeros_is_refused` |
 | [260](bugs/260-outdated-local-tensors.md) | An old state folder gives outdated local tensors | Fixed: `test_a_round_that_the_bank_missed_has_the_local_tensors_of_its_last_update_or_none` |
 | [225](bugs/225-a-newer-backup-after-a-resume.md) | A newer backup after a resume gives two histories | Fixed: banks take the round back, in the script `a-round-that-another-operator-gave-up` |
 | [220](bugs/220-a-drained-name-comes-back.md) | A restore brings back a drained name, and banks refuse true rounds | A limit: no party to the restore knows of the drain, and banks must not take a revocation back. `TestEveryBankTakesTheRoundsOfARestoredCluster` is expected to fail |
-| K10 | A bank trains on with an untrained head, or other frozen weights | Partly fixed ([377](bugs/377-a-bank-with-receipts-is-taken-for-new.md)): `test_a_bank_with_a_receipt_is_not_new_even_if_no_published_round_has_it`. A new release of the frozen model is no bug ([why](what-a-file-cannot-say.md#why-four-of-them-stay)) |
-| [253](bugs/253-a-backbone-that-is-not-marked-frozen.md) | An old checkpoint brings back an old pretrained model | Limit: the model is the one that was saved, and it is refused before anything is sent ([the options](what-a-file-cannot-say.md)) |
-| [228](bugs/228-small-moves-never-add-up.md) | A bank that misses a round loses tiny steps | Fixed |
+| K10 | A bank trains on with an untrained head, or other frozen weights | Fixed ([377](bugs/377-a-bank-with-receipts-is-taken-for-new.md)): `test_a_bank_with_a_receipt_is_not_new_even_if_no_published_round_has_it`. A new release of the frozen model is no bug ([why](what-a-file-cannot-say.md#why-four-of-them-stay)) |
+| [253](bugs/253-a-backbone-that-is-not-marked-frozen.md) | An old checkpoint brings back an old pretrained model | No bug: the model is the one that was saved, and it is refused before anything is sent ([the options](what-a-file-cannot-say.md)) |
+| [228](bugs/228-small-moves-never-add-up.md) | A bank that misses a round loses tiny steps | Fixed: `test_small_moves_outlast_a_restart_and_a_round_that_their_bank_misses` |
 | [199](bugs/199-long-whole-numbers.md) | Whole numbers above 2^53 are rounded beside floats | Fixed ([379](bugs/379-a-missing-category-is-counted.md)): `test_long_whole_numbers_stay_exact_beside_floats` |
-| K11 | The status blames an honest node | Fixed for an invented receipt ([7](bugs/07-evidence-of-a-loss.md#the-signer-of-an-invented-receipt)): `TestANodeNamesTheSignerOfAReceiptThatItStopsFor`. Open for the false alarm of [230](bugs/230-new-orders-on-an-old-chain.md) |
-| [55](bugs/55-absence-shows-a-step.md) | A bank that misses a round shows its step | Limit: it follows from exact averages with a quorum below all |
-| K12 | A bank and a node read every upload | Limit: the design has one shared key. Key holders prevent it |
-| [47](bugs/47-chosen-base.md) | Whoever chooses the base sees a step | Limit of all secure aggregation |
-| K13 | One bank spoils every round that it is in | Limit: nodes cannot check what is encrypted |
-| K14 | Two nodes forge any result | Limit: two signatures make a result |
+| K11 | The status blames an honest node | Fixed for an invented receipt ([7](bugs/07-evidence-of-a-loss.md#the-signer-of-an-invented-receipt)): `TestANodeNamesTheSignerOfAReceiptThatItStopsFor`. Open for the false alarm of [230](bugs/230-new-orders-on-an-old-chain.md): no time. Expected to fail: `TestARevocationAtANodeWithOldOrdersRaisesNoFalseAlarm` |
+| [55](bugs/55-absence-shows-a-step.md) | A bank that misses a round shows its step | No bug in the code: it follows from the consortium's design, an exact average with a quorum below all. Expected to fail: `test_one_operator_cannot_show_a_banks_step_by_suspending_it_for_a_round` |
+| K12 | A bank and a node read every upload | No bug: the consortium's design has one shared key. Key holders prevent it |
+| [47](bugs/47-chosen-base.md) | Whoever chooses the base sees a step | No bug in the code: it is so in all secure aggregation. Expected to fail: `TestKeyHoldersHideAStepWhateverModelAllBanksTrainFrom` |
+| K13 | One bank spoils every round that it is in | No bug: nodes cannot check what is encrypted |
+| K14 | Two nodes forge any result | No bug: two signatures make a result, and promise 12 is about one node |
 | K15 | A node backdates a round, and signs with an expired key | Partly fixed ([521](bugs/521-a-backdated-round.md)): `TestABackdatedRoundRevivesNoExpiredKeyOfABank`. Open for an operator's key |
 | K16 | One node puts an order off | Fixed ([439](bugs/439-an-order-is-put-off.md)): `TestOneNodeCannotPutAnOrderOff`, `TestAForgedRestoreCannotPutAnOrderOff`, `TestAForgedHeadNeitherPreventsNorPutsOffARevocation` |
-| K17 | A node and an operator stage a restore | [Partly fixed](staged-restores.md): `TestALiarCannotHaveARoundOfTheBackupDeclaredLost`. Open without a plan: `TestALiarCannotHaveARoundDeclaredLostInARecovery` is expected to fail |
+| K17 | A node and an operator stage a restore | [Partly fixed](staged-restores.md): `TestALiarCannotHaveARoundOfTheBackupDeclaredLost`. Open without a plan: no time. `TestALiarCannotHaveARoundDeclaredLostInARecovery` is expected to fail |
 | [252](bugs/252-a-bank-that-came-and-went-after-the-backup.md) | A restore lets in a bank that was enrolled and expelled since the backup | Fixed ([350](bugs/350-an-expelled-bank-returns.md)): `lost-orders.txtar` |
-| [234](bugs/234-a-restore-lets-an-expelled-bank-back-in.md) | A restore lets a revoked member back in | Partly fixed: `what-only-another-kit-knows.txtar`. A limit while no kit in use knows of the revocation |
+| [234](bugs/234-a-restore-lets-an-expelled-bank-back-in.md) | A restore lets a revoked member back in | Partly fixed: `what-only-another-kit-knows.txtar`. Open while no kit in use knows of the revocation. To have banks keep the revocations was not tried. Expected to fail: `TestARestoreKeepsOutABankThatOnlyALostKitRevoked` |
 | [218](bugs/218-a-renewal-for-an-expelled-bank.md) | A restored authority seals the new key to an expelled bank | Partly fixed, for a restore. An offline copy cannot know that it is old: `TestAnOldAuthoritySealsNoKeyToABankThatWasStruckOff` is expected to fail |
 | K18 | One node spoils a backup | Fixed ([441](bugs/441-a-forged-head-hides-rounds-from-a-backup.md)): `TestAForgedHeadHidesNoRoundFromABackup`, `TestAForgedRecordSpoilsNoBackup`, `TestAForgedRestoreHidesNoRoundFromABackup` |
 | K19 | One node makes a revocation skip a model | Fixed ([440](bugs/440-a-revocation-skips-a-model.md)): `TestOneNodeCannotMakeARevocationSkipAModel` |
-| K20 | With a lag and a lost state folder, one base enters two sums | Fixed: [527](bugs/527-a-lag-and-a-lost-state.md) |
-| K22 | Different `Statistics` calls in one round expose a bank | [Fixed](what-a-file-cannot-say.md#what-was-built-in-the-end) with honest nodes: `TestNodesGiveNoBankTheTotalsOfDifferentQuestions`. A sum with no `among=` is a stated limit |
-| K21 | A slip after a restore with key holders exposes a bank | Fixed for an update that names its base ([47](bugs/47-chosen-base.md)): `TestNoTrainedUpdateJoinsBanksWithDifferentHistories` |
+| K20 | With a lag and a lost state folder, one base enters two sums | Fixed ([527](bugs/527-a-lag-and-a-lost-state.md)): `TestABankWithoutItsStateSendsNoSecondUpdateFromOneBase` |
+| K22 | Different `Statistics` calls in one round expose a bank | [Fixed](what-a-file-cannot-say.md#what-was-built-in-the-end) with honest nodes: `TestNodesGiveNoBankTheTotalsOfDifferentQuestions`. A sum with no `among=` is no bug, since nothing then says what was asked |
+| K21 | A slip after a restore with key holders exposes a bank | Fixed ([47](bugs/47-chosen-base.md)): `TestNoTrainedUpdateJoinsBanksWithDifferentHistories`. A trained update with `--no-base` is no bug, since the bank then states what is false |
 | K23 | A flood of handshakes puts a witness out of reach | Open: [meters were tried](bugs/13-invented-or-deleted-receipt.md#floods), and failed. [Two runs look the same](what-one-liar-can-still-do.md) |
-| K24 | The screen shows holders a norm and projections | Limit: that is what the screen checks. That two holders can frame a bank is open: no time |
+| K24 | The screen shows holders a norm and projections | The norm and the projections are no bug, since they are what the screen checks. Open for two holders that frame a bank: no time. Expected to fail: `TestTwoHoldersCannotFrameABank` |
 | K25 | Nodes keep a bank on replaced key holders | Open: [a fix lost receipts, and was undone](bugs/114-kept-from-the-holders.md#a-fix-that-was-undone). `TestNodesCannotKeepABankOnTheKeyHoldersThatItHasReplaced` is expected to fail |
 | [101](bugs/101-read-only-kit-loses-its-renewal.md) | A lost machine fetches its renewed certificate | Open. [Two runs look the same](what-one-liar-can-still-do.md) |
-| K26 | Low-bit downloads show nodes one bit of each average | Open. A download that is always right, and whose size does not depend on the average, must be the whole one. `whole_downloads` does that, at 10.0 MB in place of 5.0 MB, and is not the default |
-| [145](bugs/145-noise-changes-between-batches.md) | An old privacy budget undercounts | Partly fixed: `test_an_old_copy_of_the_budget_refunds_nothing`, `test_paid_steps_are_taken_on_no_other_batches`. Expected to fail: `test_an_old_copy_of_the_whole_state_folder_refunds_nothing` |
-| K27 | `standard` has no proof of IND-CPA-D security | Open: it needs a proof, and an outside review |
-| K28 | A large round stalls after disks have healed | Fixed: it is [425](bugs/425-healed-reads-wait-for-deleted-pieces.md) |
-| K29 | A drain, a lost node, a corrupt note and an old disk stall a round | A limit: [only one node that had heard the drained one was left](seeds-before-the-release.md#every-failure) |
-| K30 | A new node once ended without a word | Open: no time |
-| K31 | With quick rounds, no disk is ever called safe to remove | Open: no time |
-| K32 | The test of the guides failed once, and its output was lost | Open: no time |
-| [3](bugs/03-four-of-five.md) | After a power cut, four of five nodes wait for the fifth | Limit: a safe wait that the fault model states, since the four disks may be old |
+| K26 | Low-bit downloads show nodes one bit of each average | Open. A download that is always right, and whose size does not depend on the average, must be the whole one. `whole_downloads` does that, at 10.0 MB in place of 5.0 MB, and to make it the default was not tried. Expected to fail: `TestTheSizeOfADownloadSaysNothingOfTheAverage` |
+| [145](bugs/145-noise-changes-between-batches.md) | An old privacy budget undercounts | Partly fixed: `test_an_old_copy_of_the_budget_refunds_nothing`, `test_paid_steps_are_taken_on_no_other_batches`. Open for a copy of the whole state folder, which leaves the bank no trace of what it has spent: no time. Expected to fail: `test_an_old_copy_of_the_whole_state_folder_refunds_nothing` |
+| K27 | `standard` has no proof of IND-CPA-D security | Open: no time. It needs a proof and an outside review, so no test can show it |
+| K28 | A large round stalls after disks have healed | Fixed ([425](bugs/425-healed-reads-wait-for-deleted-pieces.md)): `TestAReplicaWhoseReadsHaveHealedWaitsForNoPieceThatIsInItsSum` |
+| K29 | A drain, a lost node, a corrupt note and an old disk stall a round | Open: no time. The wait is safe, since [only one node that had heard the drained one was left](seeds-before-the-release.md#every-failure), but the fault model does not state it. Expected to fail: `TestARoundGoesOnThoughOnlyOneNodeRemembersADrainedOne` |
+| K30 | A new node once ended without a word | Open: no time. No test can show it, since it was seen once, and left no log |
+| K31 | With quick rounds, no disk is ever called safe to remove | Open: no time. No test can show it, since it was seen once, and its cause is unknown |
+| K32 | The test of the guides failed once, and its output was lost | Open: no time. No test can show it, since nobody knows which step failed |
+| [3](bugs/03-four-of-five.md) | After a power cut, four of five nodes wait for the fifth | No bug: a safe wait that the fault model states, since the four disks may be old |
 | [229](bugs/229-two-revocations-back-to-back.md) | Two voters are revoked by serial number, and the ledger stops | Fixed ([430](bugs/430-two-revocations-by-serial-number.md)): `TestAnySerialNumberMayBeAVoters` |
-| [213](bugs/213-a-database-that-is-cut-short.md) | A voter's database fails a read, and the node crashes or hangs | Open: Go cannot survive a fault in one of etcd's goroutines, so it takes a service manager |
-| K99 | A corrupt page crashes a running voter | Open, for the reason of [213](bugs/213-a-database-that-is-cut-short.md): Go cannot survive a fault in one of etcd's goroutines |
-| K100 | A node exits if its clock is past its certificate's end | Fixed: [502](bugs/502-a-node-exits-for-a-passing-fault.md) |
-| K101 | A disk that hangs only for reads is never marked down | Fixed: [503](bugs/503-a-disk-hangs-for-one-file.md) |
-| K33 | A revocation beside a silent node makes the round wait | Limit: [a safe wait](departures.md#the-wait-that-stays) that the fault model states |
-| [272a](bugs/272-dead-nodes-still-count.md) | A damaged note and an absent node stop three nodes | Limit: a safe wait that the fault model states |
-| [146](bugs/146-uploads-used-up.md) | Eight failed uploads bar a bank from a screened round | Fixed |
+| [213](bugs/213-a-database-that-is-cut-short.md) | A voter's database fails a read, and the node crashes or hangs | Open. Go cannot survive a fault in one of etcd's goroutines, and a fork of etcd was not tried. Expected to fail: `TestAVoterOutlivesADatabaseThatIsCutShort` |
+| K99 | A corrupt page crashes a running voter | Open, and not tried, as [213](bugs/213-a-database-that-is-cut-short.md). It has no test of its own. Expected to fail: `TestAVoterOutlivesADatabaseThatIsCutShort` |
+| K100 | A node exits if its clock is past its certificate's end | Fixed ([502](bugs/502-a-node-exits-for-a-passing-fault.md)): `TestANodeThatStartsBeyondItsCertificatesEndComesUpOnceThatIsMended` |
+| K101 | A disk that hangs only for reads is never marked down | Fixed ([503](bugs/503-a-disk-hangs-for-one-file.md)): `TestADiskThatHangsForOneFileIsUnfitUntilThatEnds` |
+| K33 | A revocation beside a silent node makes the round wait | No bug: [a safe wait](departures.md#the-wait-that-stays) that the fault model states |
+| [272a](bugs/272-dead-nodes-still-count.md) | A damaged note and an absent node stop three nodes | No bug: a safe wait that the fault model states |
+| [146](bugs/146-uploads-used-up.md) | Eight failed uploads bar a bank from a screened round | Fixed: `TestWithAScreenUnsavedSharesDoNotUseUpABanksUploads` |
 | [251](bugs/251-a-split-makes-voters-give-up-their-cluster.md) | A voter restarts in a split, and the ledger waits for all | No bug: a safe wait that the fault model states, and the price of [bug 192](bugs/192-two-processes-with-one-vote.md) |
 | K34 | A member that is cut off from Raft holds up a cold start | Fixed ([540](bugs/540-a-member-asks-only-replaced-voters.md)): `TestAMemberLeavesForVotersThatItsOwnLogDoesNotName` |
-| K35 | Five seeds with drains beside lost nodes stalled | Open: thought to be fixed, and the seeds no longer replay |
-| K36 | The ledger barely advances if an fsync takes a second | Open: no time |
-| K37 | A node exits when it cannot write its ledger | Fixed: [502](bugs/502-a-node-exits-for-a-passing-fault.md) |
+| K35 | Five seeds with drains beside lost nodes stalled | Open: no time to confirm the fixes that are thought to have ended it. No test can show it, since the seeds no longer replay |
+| K36 | The ledger barely advances if an fsync takes a second | Open: no time, and it has no test |
+| K37 | A node exits when it cannot write its ledger | Fixed ([502](bugs/502-a-node-exits-for-a-passing-fault.md)): `TestANodeThatCouldNotWriteItsLedgerForAWhileComesBackByItself` |
 | [193](bugs/193-a-superseded-node-says-it-is-ready.md) | Two processes of one node void each other's acks | Open: no time. `TestAStrayProcessStopsTakingTheNodesName` is expected to fail |
-| K38 | A forged head stops the rounds even after the revocation | Limit: the fault model lets a compromised node stop the service |
-| K39 | A receipt that was never filed stops a round | Limit: as K38 |
-| [176](bugs/176-a-lost-manifest-stops-holders.md) | A lost last manifest stops a federation with key holders | A limit: it takes the loss of every copy, and a bank must not sign for a result that it has not checked. `TestRoundsWithKeyHoldersGoOnFromAManifestThatNobodyHas` is expected to fail |
-| [184](bugs/184-room-that-is-kept-stops-a-small-model.md) | One model fills the disks, and the others are refused | Open while the replica stays down, on disks that are too small for both models. They go on by themselves once it is back |
-| [110](bugs/110-planned-disks-fill-in-slow-rounds.md) | A replica that never says what it holds lets pieces fill the disks | Fixed: [420](bugs/420-a-cut-keeps-retired-pieces.md) |
-| K40 | With no third replica, pieces stay for the whole round | A limit: a sum with two signers is void once either is revoked, so its pieces must stay. `plan` allows for them, and smaller disks go on once a third node is back (`TestARoundThatHasFilledTwoDisksGoesOnOnceTheThirdNodeIsBack`) |
-| [160](bugs/160-a-newcomer-cannot-start.md) | A bank that joins after a new key cannot get the base | Limit: people must decide to hand the base over. That now works with FedAdam too |
-| [47b](bugs/47-chosen-base.md) | After a restore with key holders, banks are at different rounds | Limit: a sum over different bases could expose a bank, so the round waits |
-| [235](bugs/235-a-resume-beside-a-running-cluster.md) | A real restore that was meant as a rehearsal stops the true cluster | A limit: the true cluster cannot tell that bank's result from one that it has lost, so it must stop. `restore --rehearse` is safe. `TestARoundOfARehearsalDoesNotStopTheTrueCluster` is expected to fail |
-| [293](bugs/293-a-lost-model-is-added-again.md) | A lost model's name is added again | Fixed if the restoring kit saw the model: `what-only-another-kit-knows.txtar`. Otherwise only banks know of it |
-| [139](bugs/139-a-bank-names-a-lost-result.md) | A bank lies about its base after a restore, and stops the round | Limit: [no fix keeps the other promises](bugs/139-a-bank-names-a-lost-result.md#why-no-fix-keeps-the-other-promises) |
-| [185](bugs/185-stricter-terms-hide-the-base.md) | Stricter terms hide the base from a bank | Limit: only the bank may consent to a weaker latest round. Earlier ones no longer stand in its way ([330](bugs/330-stricter-terms-block-the-replay.md)) |
+| K38 | A forged head stops the rounds even after the revocation | No bug: the fault model lets a compromised node stop the service |
+| K39 | A receipt that was never filed stops a round | No bug, for the reason of K38 |
+| [176](bugs/176-a-lost-manifest-stops-holders.md) | A lost last manifest stops a federation with key holders | Open, and not tried: it takes the loss of every copy, and a bank must not sign for a result that it has not checked. `TestRoundsWithKeyHoldersGoOnFromAManifestThatNobodyHas` is expected to fail |
+| [184](bugs/184-room-that-is-kept-stops-a-small-model.md) | One model fills the disks, and the others are refused | Open while the replica stays down, on disks that are too small for both models. One attempt changed nothing. They go on by themselves once it is back. Expected to fail: `TestAModelThatFillsTheDisksLeavesThatRoomWhileANodeStaysDead` |
+| [110](bugs/110-planned-disks-fill-in-slow-rounds.md) | A replica that never says what it holds lets pieces fill the disks | Fixed ([420](bugs/420-a-cut-keeps-retired-pieces.md)): `TestARetiredRoundsPiecesGoThoughAReplicaIsBeyondACut` |
+| K40 | With no third replica, pieces stay for the whole round | No bug: a sum with two signers is void once either is revoked, so its pieces must stay. `plan` allows for them, and smaller disks go on once a third node is back (`TestARoundThatHasFilledTwoDisksGoesOnOnceTheThirdNodeIsBack`) |
+| [160](bugs/160-a-newcomer-cannot-start.md) | A bank that joins after a new key cannot get the base | Fixed for FedAdam: `test_a_newcomer_can_be_handed_the_base_of_fedadam`. The rest is no bug, since a new key is meant to keep earlier rounds from a newcomer, and people must decide to hand the base over |
+| [47b](bugs/47-chosen-base.md) | After a restore with key holders, banks are at different rounds | No bug: a sum over different bases could expose a bank, so the round waits |
+| [235](bugs/235-a-resume-beside-a-running-cluster.md) | A real restore that was meant as a rehearsal stops the true cluster | Open, and not tried: the true cluster cannot tell that bank's result from one that it has lost, so it must stop. `restore --rehearse` is safe. `TestARoundOfARehearsalDoesNotStopTheTrueCluster` is expected to fail |
+| [293](bugs/293-a-lost-model-is-added-again.md) | A lost model's name is added again | Partly fixed: `what-only-another-kit-knows.txtar`. Open if only banks know of the model: no time. Expected to fail: `TestAModelThatOnlyALostKitSawIsNotAddedAgain` |
+| [139](bugs/139-a-bank-names-a-lost-result.md) | A bank lies about its base after a restore, and stops the round | Open. The first receipt could wait until a quorum has named one history. That was not tried, since it [stalls a program that submits in turn](bugs/139-a-bank-names-a-lost-result.md#why-no-fix-keeps-the-other-promises). Expected to fail: `TestABankThatNamesAnotherHistoryStopsNoRound` |
+| [185](bugs/185-stricter-terms-hide-the-base.md) | Stricter terms hide the base from a bank | No bug: only the bank may consent to a weaker latest round. Earlier ones no longer stand in its way ([330](bugs/330-stricter-terms-block-the-replay.md)) |
 | [135b](bugs/135-deleted-order-goes-unnoticed.md) | A disk from a repeated restore makes nodes wait | Open. [Two runs look the same](what-one-liar-can-still-do.md). `TestAnOrderFromARestoreThatWasMadeAgainStopsNoOtherNode` is expected to fail |
 | [205](bugs/205-a-full-stop-and-a-lost-renewal.md) | Two nodes that have lost their renewals wait for each other | Fixed with [502](bugs/502-a-node-exits-for-a-passing-fault.md), since such a node now keeps asking: `TestNodesThatLostTheirRenewalsComeBackAfterAFullStop` |
-| [117](bugs/117-waiting-for-a-removed-node.md) | Old or empty disks wait for a drained node | A safe wait: the same reports fit a run in which that node has the last writes (`TestOldDisksMustHearANodeThatWasOnlyDrained`). `TestOldDisksDoNotWaitForADeadNodeThatWasDrained` is expected to fail |
+| [117](bugs/117-waiting-for-a-removed-node.md) | Old or empty disks wait for a drained node | Open, and not tried. The wait is safe: the same reports fit a run in which that node has the last writes (`TestOldDisksMustHearANodeThatWasOnlyDrained`). `TestOldDisksDoNotWaitForADeadNodeThatWasDrained` is expected to fail |
 | [45b](bugs/45-old-key-after-a-restore.md) | With an existing etcd, a restart beside a dead node stops uploads | No bug: a safe wait, which is among the promises that were given up. The alternative names an expelled bank's key |
-| [88](bugs/88-full-ledger.md) | With one of three nodes down, unretired rounds fill the ledger | Fixed: the oldest then retire on two disks |
-| [121](bugs/121-previous-log-fills-the-disk.md) | Logs that were set aside fill a voter's disk | A limit: such a log may be the only copy of confirmed writes, and no node can tell, so only an operator deletes it |
+| [88](bugs/88-full-ledger.md) | With one of three nodes down, unretired rounds fill the ledger | Fixed, since the oldest then retire on two disks: `TestARoundRetiresOnTwoDisksOnlyIfNoThirdNodeWorksAndTheLedgerWouldFill` |
+| [121](bugs/121-previous-log-fills-the-disk.md) | Logs that were set aside fill a voter's disk | No bug: such a log may be the only copy of confirmed writes, and no node can tell, so only an operator deletes it |
 | [190](bugs/190-one-site-ends-a-flare-job.md) | A silent site holds up Flower or FLARE for an hour | Fixed: `test_a_site_that_falls_silent_after_its_answer_holds_up_no_averages`, `test_a_wait_for_another_programs_save_says_so` |
-| [22](bugs/22-old-authority.md) | Only banks have the newest key after a restore | A limit if only banks know of the key, since they cannot tell which is newer. If the operator's kit saw it, the authority now refuses before the restore ([218](bugs/218-a-renewal-for-an-expelled-bank.md)). `TestEveryBankTakesTheRoundsOfARestoredCluster` is expected to fail |
-| [99](bugs/99-banks-programs-after-a-restore.md) | A restore with moved nodes, old kits or as root strands programs | The guide has banks restart their programs. A fix that would spare them that was undone. By reading, the old founders (191) and root (196) concern only the commands of `sealedsumd`. `TestARunningBankFindsTheNodesThatItsKitHasGained` is expected to fail |
-| [210](bugs/210-waiting-for-signatures-that-no-node-has.md) | A round without signatures holds up drains and backups | Not changed: these waits follow the loss of every copy of a file, and keep a drain from taking what may be the last. `TestADeadNodeIsDrainedWhileARoundLacksSignatures` is expected to fail |
-| K41 | Punctual banks are left out under load | Fixed: [423](bugs/423-saturated-nodes-leave-banks-out.md) |
+| [22](bugs/22-old-authority.md) | Only banks have the newest key after a restore | Open if only banks know of the key, and not tried, since they cannot tell which is newer. If the operator's kit saw it, the authority now refuses before the restore ([218](bugs/218-a-renewal-for-an-expelled-bank.md)). `TestEveryBankTakesTheRoundsOfARestoredCluster` is expected to fail |
+| [99](bugs/99-banks-programs-after-a-restore.md) | A restore with moved nodes, old kits or as root strands programs | Open. Two fixes failed and were undone, so the guide has banks restart their programs. By reading, the old founders (191) and root (196) concern only the commands of `sealedsumd`. `TestARunningBankFindsTheNodesThatItsKitHasGained` is expected to fail |
+| [210](bugs/210-waiting-for-signatures-that-no-node-has.md) | A round without signatures holds up drains and backups | Open. A fix lost signatures, and was undone. These waits follow the loss of every copy of a file, and keep a drain from taking what may be the last. `TestADeadNodeIsDrainedWhileARoundLacksSignatures` is expected to fail |
+| K41 | Punctual banks are left out under load | Fixed ([423](bugs/423-saturated-nodes-leave-banks-out.md)): `TestTimeThatTheClusterTakesDoesNotCountAgainstABank` |
 | [277a](bugs/277-a-forged-deadline.md) | A node opens a round early, and punctual banks are refused | Fixed ([277](bugs/277-a-forged-deadline.md)): `TestARoundThatOpensBeforeItsCadenceClosesNoSooner`, `TestANodeThatMissedBothOpeningsClosesNoRoundEarly` |
 | [305](bugs/305-a-repeated-recover-names-a-sound-node.md) | A repeated `recover` advises `--gone` for a sound node | Fixed: `a-power-cut-with-one-dead-node.txtar` |
-| [200](bugs/200-a-burst-starves-the-ledger.md) | A rush of banks gets fewer receipts than a queue | Partly fixed: two kinds of wasted work are gone, and 85% of the best goodput has not been shown |
+| [200](bugs/200-a-burst-starves-the-ledger.md) | A rush of banks gets fewer receipts than a queue | Fixed for two kinds of wasted work: `TestABankSparesNodesThatHaveBeenTooSlowForAMinute`. That 85% of the best goodput has not been shown is no bug, but a missed speed target |
 | K42 | A starved leader or a slow group delays receipts | No bug: a missed speed target |
 | K43 | A site that leaves or returns delays receipts | No bug: a missed speed target |
 | K44 | Receipts are slow on separate machines | No bug: a missed speed target |
 | K45 | Saturated nodes are slow to publish | No bug: a missed speed target |
 | [115](bugs/115-a-link-that-freezes.md) | A frozen link makes a bank send its pieces again | Open, for a node that is short of memory: no time. `TestAPieceOutlastsAShortFreezeWhileMemoryIsShort` is expected to fail |
-| K46 | A short outage counts towards the deadline | Fixed: [424](bugs/424-a-short-outage-leaves-banks-out.md) |
+| K46 | A short outage counts towards the deadline | Fixed ([424](bugs/424-a-short-outage-leaves-banks-out.md)): `TestTimeThatTheClusterTakesDoesNotCountAgainstABank` |
 | K47 | Receipts stop until a dead node is marked down | No bug: a wait that ends by itself |
 | K48 | Some models that used to run are refused | No bug: each refusal prevents a wrong model |
-| [303](bugs/303-a-checkpoint-lacks-trained-tensors.md) | A checkpoint that lacks a trained tensor costs the steps since the last round | Limit: those steps were never saved |
+| [303](bugs/303-a-checkpoint-lacks-trained-tensors.md) | A checkpoint that lacks a trained tensor costs the steps since the last round | No bug: those steps were never saved |
 | [173](bugs/173-five-smaller-faults.md) | A backup succeeds with holes | Fixed ([338](bugs/338-a-backup-lacks-the-model.md)): `TestBackupSavesWhatIsLeftWhenOneResultIsLost` |
 | K49 | A disk is called safe to remove though corruption was missed | Fixed ([473](bugs/473-a-corrupt-header-is-not-seen.md)): `TestARecordThatWasReadBackOutlivesARestart`. Without `--reread`, the command calls no disk safe |
-| [77](bugs/77-two-replicas-in-a-zone.md) | Two replicas share a zone | Open: no time |
+| [77](bugs/77-two-replicas-in-a-zone.md) | Two replicas share a zone | Open for very uneven zones: no time. Expected to fail: `TestReplicasAreInThreeZonesThoughOneZoneIsSmall` |
 | K50 | A deleted note looks like one that was never written | No bug beyond an old disk. A node cannot tell that either, so [every start collects](departures.md#a-node-that-starts) what the others have witnessed |
 | K51 | A mistyped first round can be confirmed twice | Fixed: the authority keeps the higher number. `TestTheAuthorityGivesARoundToOneRestoreOnly` |
 | K102 | The list of nodes ignores an order that was put back | Fixed ([479](bugs/479-a-drain-that-was-called-off.md)): `TestTheListOfNodesFollowsAnOrderThatIsPutBack` |
 | K52 | A restore leaves out a silent node without saying so | Fixed: the plan names it. `lost-orders.txtar` |
 | K53 | A slow refusal after a restore, a slow proxy, and an upload that starts again | Fixed ([475](bugs/475-a-refusal-is-called-silence.md)): `TestACallThatGivesUpBeginsWithTheNodesReason`. The proxy costs only time. An upload that was not all encrypted starts again, which ends as §Q5 says |
-| K54 | Wrong advice in two cases, and values that stay `stale` | Partly fixed ([495](bugs/495-a-corrupt-format-number.md)): `TestACorruptFormatNumberPointsToTheEarlierIndexes`. The advice for a note of an override now names the disk, with no test. The `stale` values are open: no time |
+| K54 | Wrong advice in two cases, and values that stay `stale` | Partly fixed ([495](bugs/495-a-corrupt-format-number.md)): `TestACorruptFormatNumberPointsToTheEarlierIndexes`. The advice for a note of an override now names the disk, with no test. Open for the `stale` values: no time. Expected to fail: `TestValuesThatWereOnlyRefusedAsStaleCanBeSentWithNoBase` |
 | K55 | The index of bugs disagrees with their files | Fixed for 161, 229, 254, 255 and 277. Not every limit has a test |
-| [282](bugs/282-a-bank-of-only-an-added-model.md) | A bank of only an added model is refused | Open: it needs a new kind of member, which was not built. Expected to fail: `TestABankOfOnlyAnAddedModelCanLearnOfIt` |
-| [7a](bugs/07-evidence-of-a-loss.md) | Most voters get old disks, and the ledger goes back | Partly fixed: the voters wait if one that was down knows the disks to be old (`TestTwoOldDisksOfThreeThatTheThirdKnowsToBeOldStopTheLedger`). [The rest](old-disks-at-most-voters.md) is open: `TestTwoSilentlyOldDisksOfThreeAndAThirdThatIsBehind` is expected to fail |
-| [7b](bugs/07-evidence-of-a-loss.md) | The same with two snapshots from before the cluster grew | Fixed if a new node is running: `TestFoundersWithDisksFromBeforeTheClusterGrewHearTheNewVoters`. Otherwise it is 7a |
-| [183](bugs/183-a-voter-that-missed-an-override.md) | Voters that were named as gone return | Fixed for the kit that made the recovery: `voters-that-were-gone-turn-up.txtar`. Otherwise [a limit](old-disks-at-most-voters.md): `TestAMajorityThatWasNamedAsGoneDoesNotGoOnFromBeforeTheOverride` is expected to fail |
+| [282](bugs/282-a-bank-of-only-an-added-model.md) | A bank of only an added model is refused | Open: it needs a new kind of member, which was not tried. Expected to fail: `TestABankOfOnlyAnAddedModelCanLearnOfIt` |
+| [7a](bugs/07-evidence-of-a-loss.md) | Most voters get old disks, and the ledger goes back | Partly fixed: the voters wait if one that was down knows the disks to be old (`TestTwoOldDisksOfThreeThatTheThirdKnowsToBeOldStopTheLedger`). Open for [the rest](old-disks-at-most-voters.md). To wait for an operator after every full stop would end the wrong answer, though not the loss, and was not tried. `TestTwoSilentlyOldDisksOfThreeAndAThirdThatIsBehind` is expected to fail |
+| [7b](bugs/07-evidence-of-a-loss.md) | The same with two snapshots from before the cluster grew | Fixed if a new node is running: `TestFoundersWithDisksFromBeforeTheClusterGrewHearTheNewVoters`. The rest is 7a |
+| [183](bugs/183-a-voter-that-missed-an-override.md) | Voters that were named as gone return | Partly fixed, for the kit that made the recovery: `voters-that-were-gone-turn-up.txtar`. Open for [the rest](old-disks-at-most-voters.md), and not tried, as 7a. `TestAMajorityThatWasNamedAsGoneDoesNotGoOnFromBeforeTheOverride` is expected to fail |
 | [183b](bugs/183-a-voter-that-missed-an-override.md) | A disk is copied during an override | Fixed: `TestANodesOwnNoteCountsOnlyIfItsDiskIsCurrent`, `TestANodeWithoutALogIsToldOfTheOverrideThatReliesOnIt` |
 | [13](bugs/13-invented-or-deleted-receipt.md) | A liar and a node out of reach drop a receipt | [Fixed for four nodes](three-witnesses.md#four-nodes): `TestOfFourNodesALiarAndOneThatIsDownCostNoReceipt`. Open on three, or with two out of reach. [Two runs look the same](what-one-liar-can-still-do.md) |
 | [14](bugs/14-receipt-after-the-close.md) | The same two confirm a late receipt | As 13 |
 | [275](bugs/275-a-revoked-witness-binds-nobody.md) | A liar and two nodes that are revoked together drop a receipt | Fixed: `TestTwoWitnessesThatAreRevokedTogetherCostNoReceipt` |
 | [1a](bugs/01-revoked-node-replaces-the-ledger.md) | A revoked node gives a voter a forged database | Fixed: `TestAMisledVoterDoesNotPassForOneThatIsOnlyBehind` |
-| [1b](bugs/01-revoked-node-replaces-the-ledger.md) | A voter with no seal yet takes a forged ledger | Open. [Three fixes](bugs/01-revoked-node-replaces-the-ledger.md) failed |
-| [1c](bugs/01-revoked-node-replaces-the-ledger.md) | Nodes that missed a revocation follow the revoked node | [A limit](old-disks-at-most-voters.md#revocations-that-banks-hold). `TestOldDisksThatKnowOfNoNodeWithARevocationAnswerNothingFromTheThiefsLedger` is expected to fail |
+| [1b](bugs/01-revoked-node-replaces-the-ledger.md) | A voter with no seal yet takes a forged ledger | Open. [Three fixes](bugs/01-revoked-node-replaces-the-ledger.md) failed. Expected to fail: `TestALogWithNoSealYetDoesNotGiveWayToAForgedOne` |
+| [1c](bugs/01-revoked-node-replaces-the-ledger.md) | Nodes that missed a revocation follow the revoked node | Open. [To have banks show their revocations](old-disks-at-most-voters.md#revocations-that-banks-hold) would narrow it, and was not tried. `TestOldDisksThatKnowOfNoNodeWithARevocationAnswerNothingFromTheThiefsLedger` is expected to fail |
 | [15a](bugs/15-result-lost-though-banks-could-mend-it.md) | A forger spoils a record, and every manifest is lost | Open. [Two runs look the same](what-one-liar-can-still-do.md) |
 | [15b](bugs/15-result-lost-though-banks-could-mend-it.md) | One node calls a retained round expired | Fixed ([15](bugs/15-result-lost-though-banks-could-mend-it.md)): `TestOneNodeCannotDenyAPublishedRound` |
 | [135](bugs/135-deleted-order-goes-unnoticed.md) | A liar keeps deleting an order | Fixed for four nodes, as 13. Open on three, or with two out of reach. [Two runs look the same](what-one-liar-can-still-do.md) |
-| [20](bugs/20-old-disk-of-a-holder.md) | A key holder with an old disk pledges twice | Limit: [two runs look the same](bugs/20-old-disk-of-a-holder.md#what-is-left-and-why) to all seven holders |
+| [20](bugs/20-old-disk-of-a-holder.md) | A key holder with an old disk pledges twice | Open. [A wait for more holders](bugs/20-old-disk-of-a-holder.md#what-is-left-and-why) would stop one old disk, and was not tried, since rounds would then stop with three holders away. Expected to fail: `TestAHolderWithAnOldDiskDoesNotVoteASecondTime` |
 | [45](bugs/45-old-key-after-a-restore.md) | With an existing etcd, old disks name an expelled bank's key | Open. [Two runs look the same](what-one-liar-can-still-do.md) |
-| [272b](bugs/272-dead-nodes-still-count.md) | Two of five nodes wait until the dead are revoked | Limit: a safe wait that the fault model states |
+| [272b](bugs/272-dead-nodes-still-count.md) | Two of five nodes wait until the dead are revoked | No bug: a safe wait that the fault model states |
 | [198](bugs/198-another-federations-ledger.md) | A trial's disk passes for a true one | Fixed: a kit founds only once, and `TestATrialsRevocationsDoNotSpreadThroughAnEmptyDisk`. A limit, with no test, for copied kits and a backup of 51b61273 |
-| [277b](bugs/277-a-forged-deadline.md) | A liar shows a trial's orders, if its kits are used again | Partly fixed: `init` refuses a kit that has run. Open for copies: `TestATrialsOrderDoesNotPassInAClusterFoundedWithCopiesOfItsKits` is expected to fail |
-| K56 | A node that missed a revocation obeys that operator's `recover` | The loss is fixed ([522](bugs/522-a-revoked-operators-recovery.md)): `TestARevokedOperatorsRecoveryDoesNotReplaceTheLedger`. The node obeys until it reaches one that knows |
+| [277b](bugs/277-a-forged-deadline.md) | A liar shows a trial's orders, if its kits are used again | Partly fixed: `init` refuses a kit that has run. Open for copies: no time. `TestATrialsOrderDoesNotPassInAClusterFoundedWithCopiesOfItsKits` is expected to fail |
+| K56 | A node that missed a revocation obeys that operator's `recover` | Partly fixed, so that nothing is lost ([522](bugs/522-a-revoked-operators-recovery.md)): `TestARevokedOperatorsRecoveryDoesNotReplaceTheLedger`. Open until the node reaches one that knows. A second signature was not tried. Expected to fail: `TestANodeThatMissedARevocationDoesNotObeyThatOperator` |
 | K57 | An old disk sets an existing etcd back | Open ([523](bugs/523-an-existing-etcd-goes-back.md)): the nodes stop the rounds, and no client of an etcd can prevent the loss. `TestAReceiptOutlivesAnExistingEtcdThatGoesBack` is expected to fail |
 | K58 | The test of saturation was replaced with no second reader | Fixed: a second reader finds `TestSlackHoldsWhileNodesBecomeSaturated` stricter than it was ([the reading](checked-tests/strength-put-back.md)) |
 | K59 | The simulated operator can hide a stall | Partly fixed: a slow disk excuses nothing in `TestSeeds`. The other excuses are waits that safety needs. The operator still acts at the first advice ([the reading](checked-tests/strength-put-back.md)) |
@@ -176,19 +176,19 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K78 | One node's word ends the wait for the third disk | Fixed ([307](bugs/307-a-receipt-before-the-third-disk.md)): `TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing`. Each replica now signs for its own disk |
 | K79 | A standby queues for a sum that is gone by then | Fixed ([307](bugs/307-a-receipt-before-the-third-disk.md)): `TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing`. The bank now waits for that disk, so this can cost only time |
 | K80 | Two rolled-back nodes hung beside a slow link | [Reproduced](old-disks-at-most-voters.md#beside-a-very-slow-link): they wait for the only log, or it is 7a |
-| K81 | Suspected causes of slow receipts | Open: no time |
-| K82 | Fixes that nobody has attacked | Open: no time |
+| K81 | Suspected causes of slow receipts | No bug: these are guesses at the causes of K43, a missed speed target, and of K41, which is fixed |
+| K82 | Fixes that nobody has attacked | Open: no time for all. [Testers have since attacked](who-checked-what.md) the door, the third disk and most later fixes. It names no failure, so no test can show it |
 | K83 | A node loses its vote in a pause, and another dies | Fixed ([313](bugs/313-sites-in-turn-stop-the-ledger.md)): `TestTheLedgerOutlivesASiteThatGoesSilentAsAnotherReturns` |
 | K84 | One of two voters restarts, and waits for the dead node | No bug: a safe wait. One of two voters is half of them, and the fault model then waits for all |
-| K85 | Changed addresses stop the ledger, or pass for healthy | Partly fixed ([432](bugs/432-a-host-that-the-certificate-lacks.md)) |
+| K85 | Changed addresses stop the ledger, or pass for healthy | Partly fixed ([432](bugs/432-a-host-that-the-certificate-lacks.md)): `TestEachOfTheLedgersHostsMustBeInTheCertificate`. Open for the ledger that stopped: no time. No test can show it, since it was seen once |
 | K86 | An old disk does not join a cluster on other ports | Fixed ([538](bugs/538-an-old-disk-calls-old-addresses.md)): `TestANodeIsCalledAtTheAddressThatItLastGave` |
 | K87 | A witness with a new disk misses a receipt | Fixed ([520](bugs/520-a-witness-forgets-before-the-next-confirms.md)): `TestAWitnessThatLosesItsDiskBeforeTheNextConfirmsIsAskedAgain` |
-| K88 | Two origins at a founding, or two processes with one vote | A trial's origin is fixed, and two origins are ruled out by reading ([539](bugs/539-a-trials-first-log.md)): `TestANewLedgerDoesNotInheritTheOriginOfATrialsFirstLog`. The two processes are bug 193 |
-| K89 | A bank with no download budget makes the ledger look slow | Open: no time |
-| K90 | A node that refuses a model keeps its shards | Fixed: [481](bugs/481-one-model-makes-a-node-unfit.md) |
-| K91 | A `publish` to two models did not end | Open: no time |
-| K92 | The voters' simulation acknowledges fewer writes | Open: no time |
-| K93 | Distant receipts, short key ids and old TLS sessions | Open: no time |
-| K94 | Small leads of the tools and clients | Partly fixed ([494](bugs/494-two-faults-of-the-go-client.md)): `TestAnInterruptedCallHasACodeWhereverItWas`. The advice for a surviving `ledger/` and for a retired authority's file is corrected. Open: a bank that is dealt before a key is published waits for that. The authority cannot tell, and an older key would open rounds from before the bank joined. `TestABankThatJoinsWhileAKeyWaitsCanSubmit` is expected to fail |
-| K95 | Faults that were never run | Open: no time |
-| K96 | What was never checked from outside | Open: no time |
+| K88 | Two origins at a founding, or two processes with one vote | Fixed for a trial's origin, and two origins are ruled out by reading ([539](bugs/539-a-trials-first-log.md)): `TestANewLedgerDoesNotInheritTheOriginOfATrialsFirstLog`. The two processes are bug 193 |
+| K89 | A bank with no download budget makes the ledger look slow | Open: no time. It is known only from reading, and has no test |
+| K90 | A node that refuses a model keeps its shards | Fixed ([481](bugs/481-one-model-makes-a-node-unfit.md)): `TestANodeGivesUpItsShardsIfItStaysAtAModelsQuota` |
+| K91 | A `publish` to two models did not end | Open: no time. No test can show it, since it was seen once, and its cause is unknown |
+| K92 | The voters' simulation acknowledges fewer writes | Open: no time. No test can show it, since it is a count in a simulation, and no promise is known to be broken |
+| K93 | Distant receipts, short key ids and old TLS sessions | Open: no time. Expected to fail: `TestReceiptsForDistantRoundsPushOutNoTrueOne`. The other two are known only from reading, and have no test |
+| K94 | Small leads of the tools and clients | Partly fixed ([494](bugs/494-two-faults-of-the-go-client.md)): `TestAnInterruptedCallHasACodeWhereverItWas`. The advice for a surviving `ledger/` and for a retired authority's file is corrected. Open: a bank that is dealt before a key is published waits for that. No fix was tried: the authority cannot tell, and an older key would open rounds from before the bank joined. `TestABankThatJoinsWhileAKeyWaitsCanSubmit` is expected to fail |
+| K95 | Faults that were never run | Open: no time for all. [Testers have since run](who-checked-what.md) power cuts at banks and under differences, and cuts inside an existing etcd. It names no failure, so no test can show it |
+| K96 | What was never checked from outside | Open: no time for all. [Testers have since checked](who-checked-what.md) backups in S3 and a provisioned FLARE. It names no failure, so no test can show it |
