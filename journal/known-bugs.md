@@ -14,7 +14,7 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [285c](bugs/285-slow-sums-leave-two-copies.md) | A large round's third copy is late, and no bank waits | Fixed ([308](bugs/308-a-late-third-copy-in-a-large-round.md)): `TestSlackHoldsThoughALinkOrADiskHasJustSlowed` |
 | [285d](bugs/285-slow-sums-leave-two-copies.md) | No bank waits if a replica is down, draining or slow | Partly fixed ([307](bugs/307-a-receipt-before-the-third-disk.md)): `TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing`. Open while only two nodes work. To wait for a third would fix it, and was not tried, since one dead node of three would then stop the rounds. Expected to fail: `TestAReceiptFromTheOnlyTwoNodesThatWorkOutlivesTheirDisks` |
 | K1 | A published result is on only two disks | Partly fixed ([310](bugs/310-a-fetched-round-on-two-disks.md)): `TestTwoDisksThatAreLostAsFetchReturnsTakeNothing`. Open while only two nodes work, and not tried, as 285d. Expected to fail: `TestAReceiptFromTheOnlyTwoNodesThatWorkOutlivesTheirDisks` |
-| K2 | Two voters lose their disks, and the override gives up the open round | Fixed ([311](bugs/311-a-pause-leaves-three-votes.md)): `TestTwoDisksMayBeLostWhileTwoOtherNodesOfFiveAreDead`. On three or four nodes it takes [an operator's word](third-log.md): `TestTwoLostDisksOfThreeCostNoRoundThatTheThirdHasWhole`. [One narrow case](bugs/553-what-the-third-log-leaves.md) is open: `TestASpareThatSawOneMoreEntryCostsNoRound` |
+| K2 | Two voters lose their disks, and the override gives up the open round | Fixed ([311](bugs/311-a-pause-leaves-three-votes.md)): `TestTwoDisksMayBeLostWhileTwoOtherNodesOfFiveAreDead`. On three or four nodes it takes [an operator's word](third-log.md): `TestTwoLostDisksOfThreeCostNoRoundThatTheThirdHasWhole`. Open for [one narrow case](bugs/553-what-the-third-log-leaves.md): no time. Expected to fail: `TestTheFourthNodeHasALogOfAllThatItHasNoted` |
 | [44](bugs/44-expelled-key.md) | A revocation and a new key abandon the open round | Fixed where no bank is known to hold the key: `a-serial-number-in-doubt.txtar`. The rest is no bug: the round cannot go on without showing updates to the revoked bank, promise 2 lets it not publish, and its banks are told |
 | [177](bugs/177-the-second-of-two-voters.md) | One of two voters loses its disk, which costs the open round | Fixed: `TestOneOfTwoVotersGoesOnWhenTheOtherHasLostItsDisk`, `TestTheFirstVoterGoesOnIfTheSecondLosesItsDiskAtOnce` |
 | [16](bugs/16-revocation-voids-partial-sums.md) | A sum has one signer left, and its pieces are gone | No bug: two disks are gone and the third is corrupt, so no code has the bytes. The round waits for the banks to send them again: `TestASumWithOneSignerLeftAndNoPiecesWaitsForItsBanks` |
@@ -150,29 +150,29 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | [45](bugs/45-old-key-after-a-restore.md) | With an existing etcd, old disks name an expelled bank's key | Open. [Two runs look the same](what-one-liar-can-still-do.md) |
 | [272b](bugs/272-dead-nodes-still-count.md) | Two of five nodes wait until the dead are revoked | No bug: a safe wait that the fault model states |
 | [198](bugs/198-another-federations-ledger.md) | A trial's disk passes for a true one | Fixed: a kit founds only once, and `TestATrialsRevocationsDoNotSpreadThroughAnEmptyDisk`. A limit, with no test, for copied kits and a backup of 51b61273 |
-| [277b](bugs/277-a-forged-deadline.md) | A liar shows a trial's orders, if its kits are used again | Partly fixed: `init` refuses a kit that has run. Open for copies: no time. `TestATrialsOrderDoesNotPassInAClusterFoundedWithCopiesOfItsKits` is expected to fail |
+| [277b](bugs/277-a-forged-deadline.md) | A liar shows a trial's orders, if its kits are used again | Partly fixed, since `init` refuses a kit that has run: `init-after-the-loss-of-every-disk.txtar`. Open for copies: no time. `TestATrialsOrderDoesNotPassInAClusterFoundedWithCopiesOfItsKits` is expected to fail |
 | K56 | A node that missed a revocation obeys that operator's `recover` | Partly fixed, so that nothing is lost ([522](bugs/522-a-revoked-operators-recovery.md)): `TestARevokedOperatorsRecoveryDoesNotReplaceTheLedger`. Open until the node reaches one that knows. A second signature was not tried. Expected to fail: `TestANodeThatMissedARevocationDoesNotObeyThatOperator` |
 | K57 | An old disk sets an existing etcd back | Open ([523](bugs/523-an-existing-etcd-goes-back.md)): the nodes stop the rounds, and no client of an etcd can prevent the loss. `TestAReceiptOutlivesAnExistingEtcdThatGoesBack` is expected to fail |
 | K58 | The test of saturation was replaced with no second reader | Fixed: a second reader finds `TestSlackHoldsWhileNodesBecomeSaturated` stricter than it was ([the reading](checked-tests/strength-put-back.md)) |
-| K59 | The simulated operator can hide a stall | Partly fixed: a slow disk excuses nothing in `TestSeeds`. The other excuses are waits that safety needs. The operator still acts at the first advice ([the reading](checked-tests/strength-put-back.md)) |
+| K59 | The simulated operator can hide a stall | Partly fixed: a slow disk excuses nothing in `TestSeeds`. The other excuses are waits that safety needs. Open for an operator that acts at the first advice: no time. It is a gap in the tests, so no test can show it ([the reading](checked-tests/strength-put-back.md)) |
 | K60 | No seeds and no check of the promises ran on the final code | Open: no time |
-| K61 | Six tests assert their bugs | Fixed: 139, 146, 160, 220 and 225 have tests that are expected to fail. That of 185 demands a refusal which the guarantees promise ([the reading](checked-tests/strength-put-back.md)) |
-| K62 | The workload `harrowgate` has no limits | Partly fixed: it may leave out no bank, and has not been run with that limit. The case of overload is still too small to test the limit on memory ([the reading](checked-tests/strength-put-back.md)) |
-| K63 | Five planted bugs get only aimed seeds | Partly fixed: `TestPlantedRareBugsAreCaught` replays in another process. Ordinary seeds were seen to reach four of the five, and CI does not try them ([the reading](checked-tests/strength-put-back.md)) |
+| K61 | Six tests assert their bugs | Fixed. 146 and 160 are fixed themselves (`TestWithAScreenUnsavedSharesDoNotUseUpABanksUploads`, `test_a_newcomer_can_be_handed_the_base_of_fedadam`), and the rows of 139, 220 and 225 name their tests. That of 185 demands a refusal which the guarantees promise ([the reading](checked-tests/strength-put-back.md)) |
+| K62 | The workload `harrowgate` has no limits | Open: no time. The workload may now leave out no bank, but has not been run with that limit, and the case of overload is still too small to test the limit on memory. It is a gap in the tests, so no test can show it ([the reading](checked-tests/strength-put-back.md)) |
+| K63 | Five planted bugs get only aimed seeds | Partly fixed: `TestPlantedRareBugsAreCaught` replays in another process. Open for ordinary seeds, which were tried once and reached four of the five, and which CI does not play. It is a gap in the tests, so no test can show it ([the reading](checked-tests/strength-put-back.md)) |
 | K64 | The rollback workload no longer meets bug 7 | No bug: the old workload left the fault model, and bug 7 has an expected failure of its own ([the reading](checked-tests/strength-put-back.md)) |
 | K65 | The voter's zone preference had no failing test first | Fixed: a second reader saw `TestNoVoteIsOfferedToAnotherNodeOfASilentSite` fail without the change ([the reading](checked-tests/strength-put-back.md)) |
 | K66 | The test of a repeated restore is less strict | Fixed: `TestAnOrderFromARestoreThatWasMadeAgainStopsNoOtherNode` is back, and is expected to fail while 135b stands ([the reading](checked-tests/strength-put-back.md)) |
 | K67 | The rolling upgrade mixes builds two hours apart | No bug: the price of protocols that mended losses. `TestUpgradeFromProtocol14BetweenTwoRounds` starts from 5a25a4ca ([the reading](checked-tests/strength-put-back.md)) |
-| K68 | The checker of the promises excuses too much | Open for the exit beyond §F11 and for the page cache: no time. The other excuses are stated limits ([the reading](checked-tests/strength-put-back.md)) |
-| K69 | The simulation and the campaigns have excuses | Open for the fetch that any lie excuses: no time. The other excuses are sound ([the reading](checked-tests/strength-put-back.md)) |
+| K68 | The checker of the promises excuses too much | Open for the exit beyond §F11 and for the page cache: no time. It is a gap in the tests, so no test can show it. The other excuses are stated limits ([the reading](checked-tests/strength-put-back.md)) |
+| K69 | The simulation and the campaigns have excuses | Open for the fetch that any lie excuses: no time. It is a gap in the tests, so no test can show it. The other excuses are sound ([the reading](checked-tests/strength-put-back.md)) |
 | K70 | The check of deleted snapshots is loose | Fixed: `TestLiarsWithDifferences` and `TestOneForgedRecordDeletesNothingThatWasConfirmed` ([the reading](checked-tests/strength-put-back.md)) |
-| K71 | The attack with a held order passes with no lie | Fixed: it fails if no lie was told. Three lies are enough, since the attack is no race ([the reading](checked-tests/strength-put-back.md)) |
-| K72 | Smaller losses of strictness | Partly fixed: `test_a_buffer_that_comes_within_the_bound_is_shared`. The election timer is open: no time. The rest were mended, or hide nothing ([the reading](checked-tests/strength-put-back.md)) |
-| K73 | Changed tests that have no second reader | Partly fixed: all but two have been read, and are as strict. Open: the generated liars take no backup ([the reading](checked-tests/strength-put-back.md)) |
-| K74 | A liars' seed sometimes has another trace | Open: it did not show again, under load or with other settings of the collector ([the reading](checked-tests/strength-put-back.md)) |
-| K75 | The cases of overload sometimes fail | Open: they need an idle machine, and there was none ([the reading](checked-tests/strength-put-back.md)) |
-| K76 | Tests that are skipped | Open: no time |
-| K77 | The mutation run is old | Open: no time |
+| K71 | The attack with a held order passes with no lie | Fixed: `TestOneNodeCannotHaveANewKeyUndoAReshapeThatItHoldsBack` fails if no lie was told. Three lies are enough, since the attack is no race ([the reading](checked-tests/strength-put-back.md)) |
+| K72 | Smaller losses of strictness | Partly fixed: `test_a_buffer_that_comes_within_the_bound_is_shared`. The election timer is open: no time. It is a gap in the tests, so no test can show it. The rest were mended, or hide nothing ([the reading](checked-tests/strength-put-back.md)) |
+| K73 | Changed tests that have no second reader | Open: no time. All but two have been read, and are as strict, but the generated liars take no backup. It is a gap in the tests, so no test can show it ([the reading](checked-tests/strength-put-back.md)) |
+| K74 | A liars' seed sometimes has another trace | Open. An attempt to repeat it failed, under load and with other settings of the collector, so no test can show it ([the reading](checked-tests/strength-put-back.md)) |
+| K75 | The cases of overload sometimes fail | Open: no time on an idle machine, which they need. It is a gap in the tests, so no test can show it ([the reading](checked-tests/strength-put-back.md)) |
+| K76 | Tests that are skipped | Open: no time. It is a gap in the tests, so no test can show it |
+| K77 | The mutation run is old | Open: no time. It is a gap in the tests, so no test can show it |
 | K78 | One node's word ends the wait for the third disk | Fixed ([307](bugs/307-a-receipt-before-the-third-disk.md)): `TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing`. Each replica now signs for its own disk |
 | K79 | A standby queues for a sum that is gone by then | Fixed ([307](bugs/307-a-receipt-before-the-third-disk.md)): `TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing`. The bank now waits for that disk, so this can cost only time |
 | K80 | Two rolled-back nodes hung beside a slow link | [Reproduced](old-disks-at-most-voters.md#beside-a-very-slow-link): they wait for the only log, or it is 7a |

@@ -6,7 +6,7 @@ An independent tester found these on real processes, in an attack on [the third 
 
 ## The word is refused if the spare saw one entry more
 
-On four nodes, with a slow disk at the third voter, `--missed-nothing` was refused in 2 runs of 11, and only `--first-round` was left. Only receipts wait for the third log, and the node without a vote notes every commit. `TestASpareThatSawOneMoreEntryCostsNoRound` is expected to fail.
+On four nodes, with a slow disk at the third voter, `--missed-nothing` was refused in 2 runs of 11, and only `--first-round` was left. Only receipts wait for the third log, and the node without a vote notes every commit. `TestTheFourthNodeHasALogOfAllThatItHasNoted` is expected to fail. It shows the cause. An earlier one wanted the word taken against that note, which would be unsafe.
 
 Two fixes were weighed, and neither was built:
 

@@ -3,8 +3,6 @@ package recovery
 import (
 	"strings"
 	"testing"
-
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 )
 
 func emptied(name string) Report {
@@ -39,9 +37,9 @@ func TestTheWordThatNothingWasMissedIsNotTakenAgainstEvidence(t *testing.T) {
 	damaged, ofFive, afterASkip, afterAnOverride, spare := a, toldThatItMissedNothing(idle("a", 9)), a, a, emptied("d")
 	damaged.Damaged, ofFive.Log.Members = true, membersNamed("abcde")
 	afterASkip.Announcements, afterAnOverride.Announcements = Announcements{"b": FirstTerm(5000)}, Announcements{"b": 2}
-	spare.Membership = Membership{At: Position{2, 900}, Members: membersNamed("abc")}
+	spare.Membership = Membership{At: Position{2, 10}, Members: membersNamed("abc")}
 	for name, reports := range map[string][]Report{
-		"a spare saw many more":         {a, emptied("b"), emptied("c"), spare},
+		"a spare saw a later entry":     {a, emptied("b"), emptied("c"), spare},
 		"the third log is damaged":      {damaged, emptied("b"), emptied("c")},
 		"three disks are lost":          {ofFive, emptied("b"), emptied("c"), emptied("d"), idle("e", 8)},
 		"an override gave up the round": {afterASkip, emptied("b"), emptied("c")},
@@ -62,17 +60,5 @@ func TestTheSecondVoterGoesOnIfTheFirstLosesItsDiskAtOnce(t *testing.T) {
 		if _, action := surveyed(toldThatItMissedNothing(emptied("a"), "c"), b); action.Kind != FetchLog {
 			t.Errorf("%s, and its log is not taken: %q", name, action.Reason)
 		}
-	}
-}
-
-func TestASpareThatSawOneMoreEntryCostsNoRound(t *testing.T) {
-	if knownbug.Stands(t, "bug 553", "the open round must be given up: d saw entry 10") {
-		return
-	}
-	spare := emptied("d")
-	spare.Membership = Membership{At: Position{2, 10}, Members: membersNamed("abc")}
-	_, action := surveyed(toldThatItMissedNothing(idle("a", 9)), emptied("b"), emptied("c"), spare)
-	if action.Kind != Announce {
-		t.Error("the open round must be given up:", action.Reason)
 	}
 }
