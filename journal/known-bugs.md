@@ -4,15 +4,15 @@ A model read the documents, the journal and the tests of that commit, and listed
 A number is that of a bug, and a letter names one case of it. What had no number begins with K.
 The order is the list's: losses, wrong answers, security, stalls, other promises, what was called outside the fault model, weakened tests, and leads.
 
-"No time" means that no fix has been finished since that commit, and for most none was begun. Many of those are known only from reading, and have no test that is expected to fail.
-[The known issues](../docs/known-issues.md) state the open losses, wrong answers and security holes.
+A row is fixed, with its test, or no bug, with the reason, or open. An open one says what was tried, names its expected failure, and is in [the known issues](../docs/known-issues.md).
+"No time" means that no fix was begun or finished. "Not tried" means that one is known, and was turned down for what it would cost, which is no proof that the bug must stay ([a second reading](checked-tests/four-witnesses-and-proofs.md#the-proofs)).
 
 | id | what it is | verdict |
 | --- | --- | --- |
 | [285a](bugs/285-slow-sums-leave-two-copies.md) | Under a sudden load, two lost disks take an update | Fixed ([309](bugs/309-a-sudden-load-after-a-receipt.md)): `TestSlackHoldsWhileNodesBecomeSaturated` |
 | [285b](bugs/285-slow-sums-leave-two-copies.md) | Banks stop waiting for sums that are a minute late | Fixed ([307](bugs/307-a-receipt-before-the-third-disk.md)): `TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing` |
 | [285c](bugs/285-slow-sums-leave-two-copies.md) | A large round's third copy is late, and no bank waits | Fixed ([308](bugs/308-a-late-third-copy-in-a-large-round.md)): `TestSlackHoldsThoughALinkOrADiskHasJustSlowed` |
-| [285d](bugs/285-slow-sums-leave-two-copies.md) | No bank waits if a replica is down, draining or slow | Partly fixed ([307](bugs/307-a-receipt-before-the-third-disk.md)): `TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing`. Open while only two nodes work. To wait for a third would fix it, and was not tried, since one dead node of three would then stop the rounds. Expected to fail: `TestAReceiptFromTheOnlyTwoNodesThatWorkOutlivesTheirDisks` |
+| [285d](bugs/285-slow-sums-leave-two-copies.md) | No bank waits if a replica is down, draining or slow | Partly fixed ([307](bugs/307-a-receipt-before-the-third-disk.md)): `TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing`. Open while only two nodes work ([310](bugs/310-a-fetched-round-on-two-disks.md)). To wait for a third would fix it, and was not tried, since one dead node of three would then stop the rounds. Expected to fail: `TestAReceiptFromTheOnlyTwoNodesThatWorkOutlivesTheirDisks` |
 | K1 | A published result is on only two disks | Partly fixed ([310](bugs/310-a-fetched-round-on-two-disks.md)): `TestTwoDisksThatAreLostAsFetchReturnsTakeNothing`. Open while only two nodes work, and not tried, as 285d. Expected to fail: `TestAReceiptFromTheOnlyTwoNodesThatWorkOutlivesTheirDisks` |
 | K2 | Two voters lose their disks, and the override gives up the open round | Fixed ([311](bugs/311-a-pause-leaves-three-votes.md)): `TestTwoDisksMayBeLostWhileTwoOtherNodesOfFiveAreDead`. On three or four nodes it takes [an operator's word](third-log.md): `TestTwoLostDisksOfThreeCostNoRoundThatTheThirdHasWhole`. Open for [one narrow case](bugs/553-what-the-third-log-leaves.md): no time. Expected to fail: `TestTheFourthNodeHasALogOfAllThatItHasNoted` |
 | [44](bugs/44-expelled-key.md) | A revocation and a new key abandon the open round | Fixed where no bank is known to hold the key: `a-serial-number-in-doubt.txtar`. The rest is no bug: the round cannot go on without showing updates to the revoked bank, promise 2 lets it not publish, and its banks are told |
@@ -189,6 +189,6 @@ The order is the list's: losses, wrong answers, security, stalls, other promises
 | K91 | A `publish` to two models did not end | Open: no time. No test can show it, since it was seen once, and its cause is unknown |
 | K92 | The voters' simulation acknowledges fewer writes | Open: no time. No test can show it, since it is a count in a simulation, and no promise is known to be broken |
 | K93 | Distant receipts, short key ids and old TLS sessions | Open: no time. Expected to fail: `TestReceiptsForDistantRoundsPushOutNoTrueOne`. The other two are known only from reading, and have no test |
-| K94 | Small leads of the tools and clients | Partly fixed ([494](bugs/494-two-faults-of-the-go-client.md)): `TestAnInterruptedCallHasACodeWhereverItWas`. The advice for a surviving `ledger/` and for a retired authority's file is corrected. Open: a bank that is dealt before a key is published waits for that. No fix was tried: the authority cannot tell, and an older key would open rounds from before the bank joined. `TestABankThatJoinsWhileAKeyWaitsCanSubmit` is expected to fail |
+| K94 | Small leads of the tools and clients | Partly fixed ([494](bugs/494-two-faults-of-the-go-client.md)): `TestAnInterruptedCallHasACodeWhereverItWas`. The advice for a surviving `ledger/` and for a retired authority's file is corrected. Open: a bank that is dealt before a key is published waits for that ([545](bugs/545-joining-while-a-key-waits.md)). No fix was tried: the authority cannot tell, and an older key would open rounds from before the bank joined. `TestABankThatJoinsWhileAKeyWaitsCanSubmit` is expected to fail |
 | K95 | Faults that were never run | Open: no time for all. [Testers have since run](who-checked-what.md) power cuts at banks and under differences, and cuts inside an existing etcd. It names no failure, so no test can show it |
 | K96 | What was never checked from outside | Open: no time for all. [Testers have since checked](who-checked-what.md) backups in S3 and a provisioned FLARE. It names no failure, so no test can show it |
