@@ -82,9 +82,13 @@ func TestTwoOfFourGoOnIfTheOthersWereLostOneAfterTheOther(t *testing.T) {
 	withFour(t, func(x *cluster, a, b, c *node) {
 		lose := func(name round.NodeName) {
 			x.nodes.Delete(name)
-			a.survey(x.Context(), a.toAsk(), api.Lists{}, round.Position{})
+			a.askAll()
 		}
 		lose("d")
+		stop := c.RunLoops(c.callRolls)
+		c.askAll()
+		pass(2 * timing.SlowRetry) // It has found d lost too, and says so.
+		stop()
 		a.expectWitnesses(3, "with one of four lost")
 		lose(c.self)
 		if a.expectWitnesses(2, "with a second lost"); a.Partner() != b.self {
@@ -101,4 +105,37 @@ func TestTwoOfFourGoOnIfTheOthersWereLostOneAfterTheOther(t *testing.T) {
 			t.Error("promise 10: the two that are left do not go on")
 		}
 	})
+}
+
+func (n *node) askAll() { n.survey(n.x.Context(), n.toAsk(), api.Lists{}, round.Position{}) }
+
+// Bug 13. To a, the others are lost one after the other. But they work, and only a is out of reach.
+func TestOfFourANodeWhoseLinksFailInTurnSignsNothingWithTheLiar(t *testing.T) {
+	for name, loseB := range map[string]func(x *cluster, a, b, c *node){
+		"c has never lost b": func(x *cluster, a, b, _ *node) { x.without([]*node{b}, a.askAll) },
+		"b has come back to c": func(x *cluster, a, b, c *node) {
+			x.without([]*node{b}, func() { c.askAll(); a.askAll() })
+			late := &api.Inquiry{Word: c.ownWord()}
+			x.without([]*node{b}, func() { c.RunLoops(c.callRolls); pass(2 * timing.SlowRetry) })
+			must.Get(c.Testify(b.self, &api.Inquiry{Word: b.ownWord()}))
+			pass(2 * timing.SlowRetry)
+			must.Get(a.Testify(c.self, late))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withFour(t, func(x *cluster, a, b, c *node) {
+				loseB(x, a, b, c)
+				x.Receive(0)
+				must.Do(errors.Join(b.confirm("bank-0"), c.confirm("bank-0")))
+				x.DeleteReceipts()
+				x.nodes.Delete(b.self)
+				x.nodes.Delete(c.self)
+				x.Receive(1)
+				x.Step()
+				a.RunLoops(a.report)
+				a.StoreResults(nil, 0, 1)
+				x.ExpectAfter(never, noDroppedReceipt+", a voucher", a.vouches)
+			})
+		})
+	}
 }

@@ -39,11 +39,14 @@ type inquiries struct {
 	// answering says of each node whether it has spoken since it last missed a question, if it has done either.
 	answering map[round.NodeName]bool
 	// words counts all that has been heard, and lastWord has that count from when each node last spoke.
-	words       atomic.Uint64
-	lastWord    map[round.NodeName]uint64
-	told        map[round.NodeName]toldOrder // see orders.go
-	starts      map[round.NodeName]lastStarts
-	heard       decide.Heard
+	words    atomic.Uint64
+	lastWord map[round.NodeName]uint64
+	told     map[round.NodeName]toldOrder // see orders.go
+	starts   map[round.NodeName]lastStarts
+	heard    decide.Heard
+	// spread is the node that this one has last said that it has lost.
+	spread      round.NodeName
+	losses      map[round.NodeName]saidLoss // see losses.go
 	hasHeard    clock.Signal
 	savingHeard chan struct{} // is full while that note is being written
 	recent      []*Inquiry
@@ -73,13 +76,16 @@ type Inquiry struct {
 
 // ownWord is what this node says of itself, in a question and in an answer.
 func (w *Service) ownWord() api.Word {
-	seen := w.vouching.seen.Load()
+	seen, loss := w.vouching.seen.Load(), w.ownLoss()
 	w.memory.mu.Lock()
 	defer w.memory.mu.Unlock()
 	lists := maps.Clone(w.memory.Rounds[seen.Round].Lists)
-	return api.Word{URL: w.View.Self.PeerURL, StartedAt: w.startedAt, Commitment: api.Commitment{
-		Lists: api.Lists{Round: seen.Round, Groups: len(lists), Hashes: lists}, Statement: seen.Statement,
-	}}
+	return api.Word{
+		URL: w.View.Self.PeerURL, StartedAt: w.startedAt, Lost: loss.of, WordsHeard: loss.wordsHeard,
+		Commitment: api.Commitment{
+			Lists: api.Lists{Round: seen.Round, Groups: len(lists), Hashes: lists}, Statement: seen.Statement,
+		},
+	}
 }
 
 func (w *Service) hear(from round.NodeName, word api.Word) {
@@ -87,6 +93,7 @@ func (w *Service) hear(from round.NodeName, word api.Word) {
 	if state.Revoked.Bars(word.Commitment.By) {
 		return
 	}
+	defer w.spreadLoss()
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if state.Revoked.Bars(in.heard[from].By) {
@@ -96,6 +103,7 @@ func (w *Service) hear(from round.NodeName, word api.Word) {
 		in.hasHeard.Raise()
 	}
 	in.heard.Add(from, word.Commitment)
+	in.losses[from] = in.losses[from].after(word)
 	in.starts[from] = in.starts[from].after(api.StartOf(from, word.StartedAt))
 	if !in.answering[from] {
 		w.depositions.due.Raise()

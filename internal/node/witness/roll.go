@@ -148,6 +148,7 @@ func (w *Service) roll(asked []round.Node, answers []*api.Testimony) decide.Roll
 	w.inheritAcquaintances()
 	state, in, roll := w.View.FirstState(), &w.inquiries, decide.Roll{}
 	silentSince := map[round.NodeName]int{} // so many orders
+	losses := w.saidLosses()
 	in.mu.Lock()
 	for _, name := range slices.AppendSeq(w.Orders.KitNames(), maps.Keys(in.known)) {
 		if name == w.self || state.Revoked.Has(round.RevocationOfNode(name)) {
@@ -156,7 +157,9 @@ func (w *Service) roll(asked []round.Node, answers []*api.Testimony) decide.Roll
 		met := in.known[name]
 		isInTransit := met.IsUnmet || state.Revoked.Bars(met.By) || state.DrainOrder(name) != 0
 		isAnswering, wasAsked := in.answering[name]
-		roll[name] = decide.Peer{IsLost: met.IsLost, IsInTransit: isInTransit, IsSilent: wasAsked && !isAnswering}
+		roll[name] = decide.Peer{
+			IsLost: met.IsLost, HasLost: losses[name].of, IsInTransit: isInTransit, IsSilent: wasAsked && !isAnswering,
+		}
 		if !isAnswering {
 			silentSince[name] = met.Orders
 		}
@@ -191,6 +194,7 @@ func (w *Service) noteLoss(asked []round.Node, answers []*api.Testimony, wordsBe
 	if slices.ContainsFunc(answers, showsOrder) || w.handovers.first.lacksToldOrder() {
 		return
 	}
+	defer w.spreadLoss()
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for _, node := range asked {

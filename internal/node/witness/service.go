@@ -79,6 +79,7 @@ func New(c Config) *Service {
 	w.inquiries.answering, w.inquiries.told = map[round.NodeName]bool{}, map[round.NodeName]toldOrder{}
 	w.inquiries.hasHeard, w.inquiries.savingHeard = clock.NewSignal(), make(chan struct{}, 1)
 	w.inquiries.missed, w.inquiries.hasMissed = map[round.NodeName]bool{}, clock.NewSignal()
+	w.inquiries.losses = map[round.NodeName]saidLoss{}
 	w.inquiries.lastWord, w.inquiries.rollDue = map[round.NodeName]uint64{}, clock.NewSignal()
 	w.forwarded.reports, w.forwarded.arrived = map[round.NodeName]*rules.Report{}, clock.NewSignal()
 	w.depositions.due, w.depositions.sinceStart = clock.NewSignal(), map[round.NodeName]bool{}

@@ -99,6 +99,10 @@ type Word struct {
 	Commitment Commitment `json:"commitment"`
 	// StartedAt is when its process began, in nanoseconds. It only tells processes apart, so the clock may be wrong.
 	StartedAt int64 `json:"started_at,omitempty,string"`
+	// Lost is the node that it has lost, if there is just one.
+	Lost round.NodeName `json:"lost,omitempty"`
+	// WordsHeard counts what its process has heard from others, and so puts its own words in order.
+	WordsHeard uint64 `json:"words_heard,omitempty"`
 }
 
 // Inquiry asks a node for the receipts that it has seen in some groups. That of round 0 only greets it.

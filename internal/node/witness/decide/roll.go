@@ -20,6 +20,8 @@ type Peer struct {
 	IsSilent bool
 	// IsLost is set if it has been silent since a question that two others answered.
 	IsLost bool
+	// HasLost is the node that it had lost itself, by its last word.
+	HasLost round.NodeName
 	// HasTestified is set if it has said what it has witnessed, since the last of the round's [Departures].
 	HasTestified bool
 }
@@ -57,20 +59,20 @@ func (r Roll) Witnesses() int {
 }
 
 // Partner names the only other node that is left of four, if one was lost before the second fell silent. Those two
-// go on together. The partner can be the liar only if two honest nodes are out of reach, each for a reason of its own.
+// go on together. The second must have said that it had lost the first too, or only this node's links may have failed.
+// So the partner can be the liar only if two honest nodes are out of reach.
 func (r Roll) Partner() (partner round.NodeName) {
-	var lost, silent int
+	var away int
+	var isLossShared bool
 	for name, p := range r {
-		switch {
-		case p.IsLost:
-			lost++
-		case p.IsSilent:
-			silent++
-		default:
+		if !p.IsLost && !p.IsSilent {
 			partner = name
+			continue
 		}
+		away++
+		isLossShared = isLossShared || p.HasLost != name && r[p.HasLost].IsLost
 	}
-	if 1+len(r) != round.NodesForMostWitnesses || lost == 0 || lost+silent != len(r)-1 || r.staying() <= len(r) {
+	if 1+len(r) != round.NodesForMostWitnesses || !isLossShared || away != len(r)-1 || r.staying() <= len(r) {
 		return ""
 	}
 	return partner
