@@ -18,6 +18,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -145,6 +146,31 @@ func expectNoOrderOnTwoWords(t *testing.T, size int) {
 			}
 		})
 		must.Get(operate.SetCap(w.Context(), w.operator, round.Bank(bankName(3)), 0))
+	})
+}
+
+// Bug 135. The second node hears only the liar, as it would if the other three were dead.
+func TestOfFiveNodesALiarAndOneOtherConfirmNoRevocationOfASoundNode(t *testing.T) {
+	if knownbug.Stands(t, "bug 135", "the operator is told that a revocation holds") {
+		return
+	}
+	inMemory(t, specOf(5, 4, 0), func(w *world) {
+		nodes := w.byRole()
+		liar, cutOff := nodes[0], nodes[1]
+		time.Sleep(time.Second)
+		w.liarOfFive(liar)
+		lie := w.tamper
+		w.intercept(func(e *exchange) {
+			ends := []string{e.from.Name, e.URL.Hostname()}
+			if !strings.HasSuffix(e.URL.Path, "/testimony") || !slices.Contains(ends, cutOff) || slices.Contains(ends, liar) {
+				lie(e)
+			}
+		})
+		w.withhold(nodes[2:], func(ctx context.Context) {
+			if _, err := operate.Revoke(ctx, w.operator, round.RevocationOfNode(round.NodeName(nodes[4]))); err == nil {
+				w.Error("the operator is told that a revocation holds, which only one honest node has")
+			}
+		})
 	})
 }
 

@@ -49,7 +49,7 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | [47](bugs/47-chosen-base.md) | Whoever chooses the base sees a step | No bug in the code: it is so in all secure aggregation. Expected to fail: `TestKeyHoldersHideAStepWhateverModelAllBanksTrainFrom` |
 | K13 | One bank spoils every round that it is in | No bug: nodes cannot check what is encrypted |
 | K14 | Two nodes forge any result | No bug: two signatures make a result, and promise 12 is about one node |
-| K15 | A node backdates a round, and signs with an expired key | Partly fixed ([521](bugs/521-a-backdated-round.md)): `TestABackdatedRoundRevivesNoExpiredKeyOfABank`. Open for an operator's key |
+| K15 | A node backdates a round, and signs with an expired key | Partly fixed ([521](bugs/521-a-backdated-round.md)): `TestABackdatedRoundRevivesNoExpiredKeyOfABank`. Open for an operator's key, and for a signer that has seen no close. Both have a fix that was not tried: no time |
 | K16 | One node puts an order off | Fixed ([439](bugs/439-an-order-is-put-off.md)): `TestOneNodeCannotPutAnOrderOff`, `TestAForgedRestoreCannotPutAnOrderOff`, `TestAForgedHeadNeitherPreventsNorPutsOffARevocation` |
 | K17 | A node and an operator stage a restore | [Partly fixed](staged-restores.md): `TestALiarCannotHaveARoundOfTheBackupDeclaredLost`. Open without a plan: no time. `TestALiarCannotHaveARoundDeclaredLostInARecovery` is expected to fail |
 | [252](bugs/252-a-bank-that-came-and-went-after-the-backup.md) | A restore lets in a bank that was enrolled and expelled since the backup | Fixed ([350](bugs/350-an-expelled-bank-returns.md)): `lost-orders.txtar` |
@@ -60,9 +60,9 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | K20 | With a lag and a lost state folder, one base enters two sums | Fixed ([527](bugs/527-a-lag-and-a-lost-state.md)): `TestABankWithoutItsStateSendsNoSecondUpdateFromOneBase` |
 | K22 | Different `Statistics` calls in one round expose a bank | [Fixed](what-a-file-cannot-say.md#what-was-built-in-the-end) with honest nodes: `TestNodesGiveNoBankTheTotalsOfDifferentQuestions`. A sum with no `among=` is no bug, since nothing then says what was asked |
 | K21 | A slip after a restore with key holders exposes a bank | Fixed ([47](bugs/47-chosen-base.md)): `TestNoTrainedUpdateJoinsBanksWithDifferentHistories`. A trained update with `--no-base` is no bug, since the bank then states what is false |
-| K23 | A flood of handshakes puts a witness out of reach | Open: [meters were tried](bugs/13-invented-or-deleted-receipt.md#floods), and failed. [Two runs look the same](what-one-liar-can-still-do.md) |
+| K23 | A flood of handshakes puts a witness out of reach | Open: [meters were tried](bugs/13-invented-or-deleted-receipt.md#floods), and failed. [A wait would fix it](what-one-liar-can-still-do.md#the-waits-that-were-not-chosen), and let one dead node stop three |
 | K24 | The screen shows holders a norm and projections | The norm and the projections are no bug, since they are what the screen checks. Open for two holders that frame a bank: no time. Expected to fail: `TestTwoHoldersCannotFrameABank` |
-| K25 | Nodes keep a bank on replaced key holders | Open: [a fix lost receipts, and was undone](bugs/114-kept-from-the-holders.md#a-fix-that-was-undone). `TestNodesCannotKeepABankOnTheKeyHoldersThatItHasReplaced` is expected to fail |
+| K25 | Nodes keep a bank on replaced key holders | Open: [a fix lost receipts, and was undone](bugs/114-kept-from-the-holders.md#a-fix-that-was-undone). `TestNodesCannotKeepABankOnTheKeyHoldersThatItHasReplaced` is expected to fail. A consent that names a last round was not tried: no time |
 | [101](bugs/101-read-only-kit-loses-its-renewal.md) | A lost machine fetches its renewed certificate | Open. [Two runs look the same](what-one-liar-can-still-do.md) |
 | K26 | Low-bit downloads show nodes one bit of each average | Open. A download that is always right, and whose size does not depend on the average, must be the whole one. `whole_downloads` does that, at 10.0 MB in place of 5.0 MB, and to make it the default was not tried. Expected to fail: `TestTheSizeOfADownloadSaysNothingOfTheAverage` |
 | [145](bugs/145-noise-changes-between-batches.md) | An old privacy budget undercounts | Partly fixed: `test_an_old_copy_of_the_budget_refunds_nothing`, `test_paid_steps_are_taken_on_no_other_batches`. Open for a copy of the whole state folder, which leaves the bank no trace of what it has spent: no time. Expected to fail: `test_an_old_copy_of_the_whole_state_folder_refunds_nothing` |
@@ -137,15 +137,15 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | [7b](bugs/07-evidence-of-a-loss.md) | The same with two snapshots from before the cluster grew | Fixed if a new node is running: `TestFoundersWithDisksFromBeforeTheClusterGrewHearTheNewVoters`. The rest is 7a |
 | [183](bugs/183-a-voter-that-missed-an-override.md) | Voters that were named as gone return | Partly fixed, for the kit that made the recovery: `voters-that-were-gone-turn-up.txtar`. Open for [the rest](old-disks-at-most-voters.md), and not tried, as 7a. `TestAMajorityThatWasNamedAsGoneDoesNotGoOnFromBeforeTheOverride` is expected to fail |
 | [183b](bugs/183-a-voter-that-missed-an-override.md) | A disk is copied during an override | Fixed: `TestANodesOwnNoteCountsOnlyIfItsDiskIsCurrent`, `TestANodeWithoutALogIsToldOfTheOverrideThatReliesOnIt` |
-| [13](bugs/13-invented-or-deleted-receipt.md) | A liar and a node out of reach drop a receipt | [Fixed for four nodes](three-witnesses.md#four-nodes): `TestOfFourNodesALiarAndOneThatIsDownCostNoReceipt`. Open on three, or with two out of reach. [Two runs look the same](what-one-liar-can-still-do.md) |
+| [13](bugs/13-invented-or-deleted-receipt.md) | A liar and a node out of reach drop a receipt | [Fixed for four nodes](three-witnesses.md#four-nodes): `TestOfFourNodesALiarAndOneThatIsDownCostNoReceipt`, `TestOfFourANodeWhoseLinksFailInTurnSignsNothingWithTheLiar`. Open on three, or with two out of reach. [A wait would fix that](what-one-liar-can-still-do.md#the-waits-that-were-not-chosen), against fault model 5 |
 | [14](bugs/14-receipt-after-the-close.md) | The same two confirm a late receipt | As 13 |
 | [275](bugs/275-a-revoked-witness-binds-nobody.md) | A liar and two nodes that are revoked together drop a receipt | Fixed: `TestTwoWitnessesThatAreRevokedTogetherCostNoReceipt` |
 | [1a](bugs/01-revoked-node-replaces-the-ledger.md) | A revoked node gives a voter a forged database | Fixed: `TestAMisledVoterDoesNotPassForOneThatIsOnlyBehind` |
 | [1b](bugs/01-revoked-node-replaces-the-ledger.md) | A voter with no seal yet takes a forged ledger | Open. [Three fixes](bugs/01-revoked-node-replaces-the-ledger.md) failed. Expected to fail: `TestALogWithNoSealYetDoesNotGiveWayToAForgedOne` |
 | [1c](bugs/01-revoked-node-replaces-the-ledger.md) | Nodes that missed a revocation follow the revoked node | Open. [To have banks show their revocations](old-disks-at-most-voters.md#revocations-that-banks-hold) would narrow it, and was not tried. `TestOldDisksThatKnowOfNoNodeWithARevocationAnswerNothingFromTheThiefsLedger` is expected to fail |
-| [15a](bugs/15-result-lost-though-banks-could-mend-it.md) | A forger spoils a record, and every manifest is lost | Open. [Two runs look the same](what-one-liar-can-still-do.md) |
+| [15a](bugs/15-result-lost-though-banks-could-mend-it.md) | A forger spoils a record, and every manifest is lost | Open. On three nodes [two runs look the same](what-one-liar-can-still-do.md). On five, a wait for a fourth disk was not tried: no time |
 | [15b](bugs/15-result-lost-though-banks-could-mend-it.md) | One node calls a retained round expired | Fixed ([15](bugs/15-result-lost-though-banks-could-mend-it.md)): `TestOneNodeCannotDenyAPublishedRound` |
-| [135](bugs/135-deleted-order-goes-unnoticed.md) | A liar keeps deleting an order | Fixed for four nodes, as 13. Open on three, or with two out of reach. [Two runs look the same](what-one-liar-can-still-do.md) |
+| [135](bugs/135-deleted-order-goes-unnoticed.md) | A liar keeps deleting an order | Fixed for four nodes, and open on three, as 13. Also open for a sound node's revocation that leaves four or fewer: `TestOfFiveNodesALiarAndOneOtherConfirmNoRevocationOfASoundNode` is expected to fail |
 | [20](bugs/20-old-disk-of-a-holder.md) | A key holder with an old disk pledges twice | Open. [A wait for more holders](bugs/20-old-disk-of-a-holder.md#what-is-left-and-why) would stop one old disk, and was not tried, since rounds would then stop with three holders away. Expected to fail: `TestAHolderWithAnOldDiskDoesNotVoteASecondTime` |
 | [45](bugs/45-old-key-after-a-restore.md) | With an existing etcd, old disks name an expelled bank's key | Open. [Two runs look the same](what-one-liar-can-still-do.md) |
 | [272b](bugs/272-dead-nodes-still-count.md) | Two of five nodes wait until the dead are revoked | No bug: a safe wait that the fault model states |

@@ -80,12 +80,21 @@ The last cannot be had both ways. Let A and L work, with B and C dead since the 
 A gets the same messages, and it is the only node out of reach.
 
 The first version waited whenever two were silent, though `workloads/faults/for-good.toml` kills two of four in turn. Now a node goes on with a *partner* if one other is lost, and a second has fallen silent since.
-A node is lost once it has missed a question that two others answered. If the partner is the liar, two honest nodes are out of reach. The first counts as that until it has been heard again.
+A node is lost once it has missed a question that two others answered.
+
+That alone left bug 13 open, as [a second reader](checked-tests/four-witnesses-and-proofs.md#the-proofs) found. If A's links to B and then to C fail, A takes L for its partner, while B, C and L confirm a receipt.
+So C must have said that it had lost B too. Each node names in its word the one that it has lost, and among four it greets the others whenever that changes. A count in the word keeps a late message from undoing a return.
+If the partner is the liar, B was then out of reach of both honest nodes, and A was cut off from C before it learnt that B was back. `TestOfFourANodeWhoseLinksFailInTurnSignsNothingWithTheLiar` failed in both its cases before.
+
+The words are not kept on the disk, where they could be out of date. So a survivor of two that restarts has no partner until a third node is back, or one of the dead is drained or revoked.
+To close the last seconds too, C would have to refuse B as a witness until A had answered. Three working nodes would then wait for a dead A, so that was not built.
 
 The lost node may be the liar, playing dead. So the signer must hear its partner, and its receipts name the partner as the only second witness that will do. It tells the partner of every order.
 
 The first version also wanted three witnesses for the revocation that takes five nodes to four. Two survivors of five could then not revoke the dead, as `TestTwoOfFiveNodesSayWhomTheyAwaitAndGoOnOnceThoseAreRevoked` showed.
 So among four, two nodes that hear no third still confirm a node's revocation. A node that is cut off with the liar does too, and that order then reaches the others only when the cut ends.
+So does one whose order leaves three nodes. That is a part of bug 135, and it is open: `TestOfFiveNodesALiarAndOneOtherConfirmNoRevocationOfASoundNode` is expected to fail.
+The liar gains only that a node which is not its own stays in the cluster. To want a third witness would end it, and two survivors could then never revoke the dead.
 
 Four nodes also collect depositions at each start. [The rules for departures](departures.md) still begin at five, since four less one are three.
 The tests are in `witness/four_test.go`, and the four `TestOfFourNodes...` in `client`. The liars' simulation no longer excuses a lost receipt on four nodes with one down.

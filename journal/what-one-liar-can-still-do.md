@@ -3,6 +3,8 @@
 These known bugs need a compromised node and further faults. For each we looked for two runs in which the party that must decide has the same disk and gets the same messages, and must decide differently.
 Nothing here was run, apart from the tests that the bugs' files name.
 
+None of this proves that there is no fix. The cluster may always wait, and a wait in both runs is safe. The first table shows only what that wait would cost, and [the last](#the-waits-that-were-not-chosen) names it.
+
 | bug | the run that must go on | the run that looks the same | why the fix that was left does not help |
 | --- | --- | --- | --- |
 | [13](bugs/13-invented-or-deleted-receipt.md) and [14](bugs/14-receipt-after-the-close.md), on three nodes | A is dead, and B signs with L | L and A have confirmed a receipt, and A is cut off | B could only wait, and one dead node would stop three |
@@ -19,3 +21,11 @@ Two stops are the other way round. The node waits in an honest run, because to g
 | --- | --- | --- |
 | [465](bugs/465-a-round-waits-for-a-revoked-node.md#the-attack) | X was revoked by serial number, and only one node remembers its certificate | That node lies. X has a new certificate, is cut off, and is a receipt's last honest witness |
 | [135](bugs/135-deleted-order-goes-unnoticed.md#an-order-to-resume-that-was-kept-back), after two restores | A disk from the first restore has other orders | There was one restore, and the liar has replaced an order |
+
+## The waits that were not chosen
+
+| bug | the wait that would fix it | what it would break |
+| --- | --- | --- |
+| 13, 14 and 135 on three nodes | All three witness, or a signer passes over no silent node | One dead node of three would stop the rounds, against fault model 5. A fourth node fixes these without that |
+| a flood | The same, since a flooded node is a silent one | The same. With four nodes or more, a flood of two would have to stop the rounds, and so would a lost site |
+| 15 on five nodes | A publication waits for a fourth disk | Two dead nodes of five would stop the rounds. To wait only while a fourth node works would help if the liar is not the one that says which do. That was not tried |

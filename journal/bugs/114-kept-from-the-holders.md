@@ -1,6 +1,6 @@
 # Bug 114: Nodes keep a bank from the key holders that it has accepted
 
-Status: mended.
+Status: mended for a federation that takes on holders. Open for one that replaces them.
 
 ## How it showed
 
@@ -39,4 +39,6 @@ A bank also refused an earlier key once it had accepted one that replaces enough
 But `holders-new-keys.txtar` then failed. When all the holders take new keys, as the manual describes, the open round of every model has to be abandoned with its receipts, and nobody has lied.
 That loss is worse than the bug, which takes two compromised nodes and four holders.
 
-No rule at the bank can do better with what it has. Only nodes tell it that a key was published, so nodes that deny it look just like an operator who has not published yet.
+Only nodes tell a bank that a key was published, so nodes that deny it look just like an operator who has not published yet. That is no proof that there is no fix.
+A bank's consent could name the last round in which it uploads under the old holders. The open round would finish, and liars could only stop the later ones. So would an operator who publishes late.
+It needs a new field in the consent, and a round for each model, and was not tried for lack of time.

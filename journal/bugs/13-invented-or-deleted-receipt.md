@@ -3,6 +3,7 @@
 Status: mended for four nodes or more; a limit of the fault model for fewer.
 
 With four nodes or more, a liar and one node down no longer cost a receipt: see [three witnesses](../three-witnesses.md).
+On four, a second reader found that a node whose links failed in turn still signed with the liar. [That is fixed](../three-witnesses.md#four-nodes).
 The rest of this file is from before that. What it says is left now takes three nodes, or two honest ones out of reach.
 
 ## How it showed

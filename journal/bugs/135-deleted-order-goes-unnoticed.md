@@ -1,6 +1,6 @@
 # Bug 135: An order that is deleted from the ledger can go unnoticed
 
-Status: mended for four nodes or more, apart from [one narrow case](#the-place-of-the-order-to-resume); a limit of the fault model for fewer.
+Status: mended for four nodes or more, apart from [one narrow case](#the-place-of-the-order-to-resume) and [some revocations of nodes](../three-witnesses.md#four-nodes); a limit of the fault model for fewer.
 
 With four nodes or more an order takes [three witnesses](../three-witnesses.md), which tell all the other nodes of it.
 "What is left" is from before that, and from before the fix that follows it.

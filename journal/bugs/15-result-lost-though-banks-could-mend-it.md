@@ -61,6 +61,7 @@ Two earlier fixes had been dropped. In both, a restore counted only once an oper
 
 **A round is lost if every honest disk with its manifest or draft is lost, and a forger spoils its record before any bank has fetched it.** The liar cannot bring that about alone.
 The record then had the only copy of the vouchers, the results' hashes and the salt that an honest party could read. `TestBanksMendALostRoundWhoseVouchersAreDeletedToo` shows it, and is expected to fail.
+On five nodes, [a wait for a fourth disk](../what-one-liar-can-still-do.md#the-waits-that-were-not-chosen) would prevent it, and was not tried.
 
 A forger can also take the vouchers out of the record, or delete the record, before an honest node has stored the manifest. Before any fetch, that has no fix. Take a run in which one node is dead, the liar is the second voucher, and it never signs. Take another in which it signs,
 and writes the record without its signature. The honest node has the same disk and the same one signature in both, and to serve the round on that would let one node publish, against promise 12.

@@ -12,10 +12,10 @@ Status: partly fixed.
 A clock can only make a node refuse, and only a certificate that has expired by that clock.
 
 **What is left.** A bank's key still serves until a round has closed an hour after its expiry, and with a signer that has seen no close since, as after a new disk.
-To such a node, the receipt looks like one that was given in time while it was away.
+To such a node, the receipt looks like one that was given in time while it was away. It could ask the others when they last saw a close, or wait. That was not built.
 
 An operator's order is the same in every case. A node that returns, or a bank, must accept an order that was given in time while it was away, and all must agree on the chain.
-To tell the two apart, orders would need the signatures of nodes that saw them filed, which stored orders lack. That was not built.
+To tell the two apart, orders would need the signatures of nodes that saw them filed, which stored orders lack. So a fix is known, and needs a new format. It was not tried for lack of time.
 
 **The test** is `TestABackdatedRoundRevivesNoExpiredKeyOfABank`. `TestABackdatedOrderRevivesNoExpiredKeyOfAnOperator` is expected to fail.
 

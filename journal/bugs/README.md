@@ -120,7 +120,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [111](111-failed-read-overwrites-revocations.md) | A failed read makes an operator's command overwrite the kit's file of revocations | mended |
 | [112](112-sketched-without-end.md) | Nodes have one update sketched until it can be read | mended |
 | [113](113-kept-shares-with-old-terms.md) | Kept shares are sent under terms that the bank has given up | mended |
-| [114](114-kept-from-the-holders.md) | Nodes keep a bank from the key holders that it has accepted | mended |
+| [114](114-kept-from-the-holders.md) | Nodes keep a bank from the key holders that it has accepted | mended, but not for holders that are replaced |
 | [115](115-a-link-that-freezes.md) | A bank whose slow link freezes for seconds sends its pieces again, and can miss the round | mended, up to about 25 s |
 | [116](116-deleted-ledger-is-replayed.md) | A node replayed a ledger that had been deleted from an existing etcd | mended |
 | [117](117-waiting-for-a-removed-node.md) | Voters with old disks wait for a removed node | mended |
@@ -141,7 +141,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [132](132-lost-before-it-retired-stops-backups.md) | A round that is lost before it retires stops all backups | mended |
 | [133](133-backup-believes-expired.md) | One node has a backup leave out a result, with no warning | mended |
 | [134](134-a-stolen-keys-word-outlives-it.md) | What a thief has said with a node's key outlives that key's revocation | mended |
-| [135](135-deleted-order-goes-unnoticed.md) | An order that is deleted from the ledger can go unnoticed | mended for four nodes or more, but for one case after an override |
+| [135](135-deleted-order-goes-unnoticed.md) | An order that is deleted from the ledger can go unnoticed | mended for four nodes or more, but for one case after an override, and some revocations of nodes |
 | [136](136-a-call-that-spans-a-restore.md) | A bank's call that spans a restore can get `verification_failed` | mended |
 | [137](137-nodes-behind-narrow-links.md) | Behind narrow links, nodes keep taking each other for stopped, and no upload finishes | mended |
 | [138](138-revocation-put-back-leaves-acks-valid.md) | A node's revocation that is put back leaves its acks valid | mended |
