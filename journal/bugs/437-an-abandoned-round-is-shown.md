@@ -21,6 +21,8 @@ So a node gives way if it found the ledger behind at its start, and the order wa
 
 **What is left.** A forger sets the ledger back and makes the nodes restart, and the operator then abandons the round. Every node and the operator see just what they would after a true loss, in which §N15 wants the rounds to go on.
 `TestARoundThatWasFetchedIsNotCalledAbandonedAfterItsLoss` is expected to fail.
+That is no proof: the node could sign later rounds, and still never call that one abandoned. We tried it, as one more condition in `hearGivenUp`. The test then passed, and so did the others in `client` in which the ledger goes back.
+It was not kept. The node forgets it at its next restart, which the forger can cause. Kept on the disk, it would make the round `unavailable` for good after every true loss, and a bank that waits for that round would never go on. Both are by reading.
 What a node has told readers is kept only in memory, so one that crashes before it has noted the publication counts as out of reach.
 
 **The tests** are `TestOneNodeCannotShowARoundThatDidNotPublish`, `TestARoundThatWasFetchedIsNotCalledAbandoned`, `TestARoundThatWasFetchedIsNotCalledAbandonedAfterTheNext` and `TestNoTwoNodesTellReadersDifferentFatesOfARound`.
