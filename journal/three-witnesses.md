@@ -74,7 +74,7 @@ The argument needs only four nodes: three confirm, and a signer hears two others
 | --- | --- |
 | The kit names a fourth node that has never run, and one of the three dies | That node does not count once it has missed a question which two others answered. It counts as soon as it speaks. Nor does a node count whose certificate is revoked |
 | Three nodes replace one, and the draining node confirms nothing, so no fault is borne | A draining node does not count towards four. Those nodes have the guarantees of three, as they will when the drain ends |
-| Two nodes of four are a majority of the three voters, and used to go on | They go on if the others were lost one after the other. If those fell silent together, they wait until one is back, drained or revoked. This is the price |
+| Two nodes of four are a majority of the three voters, and used to go on | They go on if the others were lost one after the other. If those fell silent together, they wait until one is back or revoked. This is the price, and four nodes in three sites pay it when the site of two is lost |
 
 The last cannot be had both ways. Let A and L work, with B and C dead since the same moment: to go on, A must sign on L's word alone. Now let L lie, let B and C have confirmed a receipt with it, and let A be cut off with L.
 A gets the same messages, and it is the only node out of reach.
@@ -86,7 +86,7 @@ That alone left bug 13 open, as [a second reader](checked-tests/four-witnesses-a
 So C must have said that it had lost B too. Each node names in its word the one that it has lost, and among four it greets the others whenever that changes. A count in the word keeps a late message from undoing a return.
 If the partner is the liar, B was then out of reach of both honest nodes, and A was cut off from C before it learnt that B was back. `TestOfFourANodeWhoseLinksFailInTurnSignsNothingWithTheLiar` failed in both its cases before.
 
-The words are not kept on the disk, where they could be out of date. So a survivor of two that restarts has no partner until a third node is back, or one of the dead is drained or revoked.
+The words are not kept on the disk, where they could be out of date. So a survivor of two that restarts has no partner until a third node is back, or one of the dead is revoked.
 To close the last seconds too, C would have to refuse B as a witness until A had answered. Three working nodes would then wait for a dead A, so that was not built.
 
 The lost node may be the liar, playing dead. So the signer must hear its partner, and its receipts name the partner as the only second witness that will do. It tells the partner of every order.

@@ -19,7 +19,7 @@ An independent reader compared the documents of 5a25a4ca with those of 51b61273,
 | W11 | The answers after a timeout were not listed | The sentence is back |
 | W12 | The status names only the bank of a lost piece | The runbook was mistaken: it names the shard too |
 | W13 | Two limits on one bank were gone | Made true ([bug 476](bugs/476-a-bank-holds-a-quarter.md)), and the sentences are back |
-| §F3, since then | Two nodes of four no longer go on if the others fell silent together (fault model 5) | The price of [three witnesses on four nodes](three-witnesses.md#four-nodes), which fixed bugs 13, 14 and 135 there. A node cannot tell that from being cut off with a liar |
+| §F3 and §F22, since then | Two nodes of four no longer go on if the others fell silent together, as a site does, or within seconds (fault model 5) | The price of [three witnesses on four nodes](three-witnesses.md#four-nodes), which fixed bugs 13, 14 and 135 there. A node cannot tell that from being cut off with a liar |
 
 ## Exceptions for differences
 

@@ -31,3 +31,8 @@ All 2,500 seeds then passed, and the operator gave 29 such orders.
 
 Seed 310000189, at a1d9b847, then showed a third kind. Of three nodes one had a damaged note, and another was paused for ever. A node in doubt must hear two others (§F18), so only one worked.
 The operator now also ends a handicap, if the status names that node and fewer than two are sound.
+
+## Two of four
+
+An independent tester of the core, a model, silenced the site with two of four nodes. The rounds waited, which is [the price of three witnesses](../three-witnesses.md#four-nodes), but the documents had no exception for it.
+They also offered a drain as a remedy, and that is refused while fewer than three nodes work. Only the documents were changed: they now name the site, and the revocation, as the status already did.
