@@ -228,10 +228,11 @@ func TestAWitnessThatLosesItsDiskBeforeTheNextConfirmsIsAskedAgain(t *testing.T)
 		nodes := w.byRole()
 		first, second := nodes[3], nodes[4]
 		var confirmations atomic.Int64
-		var isBack atomic.Bool
+		var isBack, mayConfirmAgain atomic.Bool
 		w.intercept(func(e *exchange) {
 			to, isConfirm := e.URL.Hostname(), strings.HasSuffix(e.URL.Path, "/confirm")
-			if !isConfirm || to == first || to == second && isBack.Load() {
+			firstAnswers := confirmations.Load() == 0 || mayConfirmAgain.Load()
+			if !isConfirm || to == first && firstAnswers || to == second && isBack.Load() {
 				e.deliver()
 			}
 			if isConfirm && to == first && e.status == http.StatusOK {
@@ -249,6 +250,8 @@ func TestAWitnessThatLosesItsDiskBeforeTheNextConfirmsIsAskedAgain(t *testing.T)
 		time.Sleep(timing.ProbeTimeout)
 		before := confirmations.Load()
 		isBack.Store(true)
+		time.Sleep(5 * timing.ProbeTimeout) // The second confirms meanwhile.
+		mayConfirmAgain.Store(true)
 		must.Do(<-submitted)
 		if confirmations.Load() == before {
 			w.Error("promise 2: the bank counts a witness that has lost its disk since it confirmed the receipt")
