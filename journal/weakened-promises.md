@@ -7,19 +7,49 @@ An independent reader compared the documents of 5a25a4ca with those of 51b61273,
 | id | what had changed | verdict |
 | --- | --- | --- |
 | W1 | Two lost disks had exceptions | Made true, and stronger: [three disks before a receipt](three-disks.md) |
-| W2 | A fault costs no right answer only inside the fault model | Open. [Each limit](known-bugs.md) has its own verdict |
+| W2 | A fault costs no right answer only inside the fault model | Open. [Each case](known-bugs.md) has its own verdict, and the guarantees no longer say that no code could be right there |
 | W3 | Five nodes need three that work | The price of [three witnesses](three-witnesses.md), which keep a liar from dropping a receipt |
 | W4 | Restarted voters must each reach every other | The price of [bug 192](bugs/192-two-processes-with-one-vote.md) |
 | W5 | After a revocation, the round may wait for each other node | The price of [bug 275](bugs/275-a-revoked-witness-binds-nobody.md). It is now among the promises that were given up |
 | W6 | Pieces are deleted once three nodes have signed their sum | Open. It bought room, and not safety. It matters only if all three disks fail |
 | W7 | Differences have a default tolerance of 1e-3 | No bug. That kind of model is new, and the others keep 1e-5 |
 | W8 | A node with a damaged note waits for others | The price of [bug 249](bugs/249-a-damaged-note-is-overwritten.md) |
-| W9 | An old disk, or two nodes revoked together, count as out of reach | Open: bugs [13](bugs/13-invented-or-deleted-receipt.md) and 275 |
+| W9 | An old disk, or two nodes revoked together, count as out of reach | Partly made true: two that answer when they are revoked no longer count ([bug 275](bugs/275-a-revoked-witness-binds-nobody.md)). The rest is [bug 13](bugs/13-invented-or-deleted-receipt.md), and open |
 | W10 | A lying node can open a round early | Partly made true: [bug 277](bugs/277-a-forged-deadline.md) |
 | W11 | The answers after a timeout were not listed | The sentence is back |
 | W12 | The status names only the bank of a lost piece | The runbook was mistaken: it names the shard too |
 | W13 | Two limits on one bank were gone | Made true ([bug 476](bugs/476-a-bank-holds-a-quarter.md)), and the sentences are back |
 | §F3 and §F22, since then | Two nodes of four no longer go on if the others fell silent together, as a site does, or within seconds (fault model 5) | The price of [three witnesses on four nodes](three-witnesses.md#four-nodes), which fixed bugs 13, 14 and 135 there. A node cannot tell that from being cut off with a liar |
+
+## Since 5a25a4ca
+
+A model that wrote none of them compared [the list of promises](../lab/promises/promises.md) and [the guarantees](../docs/guarantees.md) with those of 5a25a4ca, row by row. No row is gone.
+Besides §F3 above and [the exceptions below](#exceptions-for-differences), these say less.
+
+| promise | what it no longer says | verdict |
+| --- | --- | --- |
+| §N57 | An update with no known base is sent, with a warning | The price of [bug 237](bugs/237-stale-without-after.md), in which a stale update was averaged in. `--no-base` sends it |
+| §N123 | A restore is final | The price of [bug 225](bugs/225-a-newer-backup-after-a-resume.md), in which some banks refused a round that others fetched. All now take it back |
+| §F3, §F10 | With two of five voters away, the ledger outlives a restart | The price of [bug 311](bugs/311-a-pause-leaves-three-votes.md), a loss. The stop is open, as [bug 464](bugs/464-a-restart-while-two-voters-are-away.md) |
+| §S10, §A7, §N149, §N150 | Two nodes of four are enough for a receipt, an order or a key | The price of [three witnesses on four nodes](three-witnesses.md#four-nodes). Each promises more safety, and needs one more node |
+| The guarantees' ledger | After a full stop, the ledger goes on by itself though most disks are old | The price of [bug 7](old-disks-at-most-voters.md#what-was-built), where it went back. It waits only if another voter knows those disks to be old |
+| Promise 11 | A receipt does not wait for a silent replica | The price of [bug 307](bugs/307-a-receipt-before-the-third-disk.md), a loss. It waits until that node is marked down |
+| The guarantees' ledger | A node exits only if it cannot write its ledger, or ran on through a recovery | No price, and no change in the code: the page had left out [bug 213](bugs/213-a-database-that-is-cut-short.md). §F11 still forbids that crash |
+
+§A5, §F7 and §F8 are now also among the promises that were given up. Those are W5 and W8.
+
+## Where the documents promised less than the consortium asked
+
+| id | about | verdict |
+| --- | --- | --- |
+| L1 | No bank was promised a place in a round | Made true, for up to one more deadline: [bug 423](bugs/423-saturated-nodes-leave-banks-out.md) |
+| L2 | Two disks could take an update | Made true while three nodes work: [bug 307](bugs/307-a-receipt-before-the-third-disk.md). An operator's order can still void receipts |
+| L3 | Old disks at most voters, or in an existing etcd | Open: bugs [7](bugs/07-evidence-of-a-loss.md) and [523](bugs/523-an-existing-etcd-goes-back.md) |
+| L4 | A restore gives up rounds that banks have fetched | No bug: the backup lacks them, and banks are told |
+| L5 | A compromised node can drop a receipt | Open: [bug 13](bugs/13-invented-or-deleted-receipt.md) |
+| L6 | Rounds wait after a full stop, a revocation or a damaged note | The price of bug 4, and of W5 and W8 |
+| L7 | With differences, the tolerance is that of the move | No bug: the move is what is averaged. The false ties are fixed ([bug 300](bugs/300-ties-in-a-model-of-differences.md)) |
+| L8 | A bank's own markers miss the miscount of a very light bank | No bug: the nodes' fingerprints catch it before the round publishes |
 
 ## Exceptions for differences
 
@@ -41,16 +71,16 @@ An independent reader compared the documents of 5a25a4ca with those of 51b61273,
 | T7 | old rounds of a model of differences | Open. A bank with no state cannot fetch a retained round from before the snapshot |
 | T8 | room for a large fetch | The figure now stands once |
 | T9 | a bank's memory | The changelog is about the commands and averaged models. The guides have the exceptions |
-| T10, T11 | the ninth upload, and `forbidden` | That is [bug 146](bugs/146-uploads-used-up.md). The protocol's table had left the case out |
+| T10, T11 | the ninth upload, and `forbidden` | Made true for an outage of the holders: [bug 146](bugs/146-uploads-used-up.md). The protocol's table had left the case out |
 | T12 | two revocations by serial number | Made true: [bug 430](bugs/430-two-revocations-by-serial-number.md) |
 | T13 | a repeated `recover` | Made true: bug 305 |
-| T14 to T16 | a large round that stalls, room for each model, a lost model's name | These are K28, 184 and 293 among [the known bugs](known-bugs.md) |
+| T14 to T16 | a large round that stalls, room for each model, a lost model's name | The first is made true (K28). The others are open in part, as 184 and 293 among [the known bugs](known-bugs.md) |
 | T17 | `revoke --bank` in every model | Made true |
 | T18 | voters after a full stop | §F6 was given up for [bug 4](bugs/04-a-lost-majority.md). The snapshots from before a growth are [bug 7](bugs/07-evidence-of-a-loss.md), and open |
 | T19 | a disk from another founding | Open: [bug 198](bugs/198-another-federations-ledger.md) |
 | T20 | updates in the state folder | §B4 was mistaken. They are always encrypted |
 | T21 | how many nodes confirm an order | §A7 and §Q7 were out of date |
-| T22 | one more round under an old key | Open: [bug 439](bugs/439-an-order-is-put-off.md) |
+| T22 | one more round under an old key | Made true: [bug 439](bugs/439-an-order-is-put-off.md) |
 | T23 | the run with a billion parameters | The README named the wrong round |
 | T24 | `bound` and `tolerance` | The operations guide was out of date |
 | T25 | orders that ask | Made true: [bug 474](bugs/474-two-orders-do-not-ask.md) |

@@ -18,5 +18,11 @@ The testers are models. A promise *held* only as far as that tester's runs show,
 | the later fixes of differences | cce6c0b8 | not listed | those of bugs 506 to 509 |
 | the fixes of deletions, restores and files | fc4be5cf | not listed | §Q4, §Q5, and those of bugs 412 and 510 |
 | the fixes of privacy, the Trainer and Flower | e4e11cca | not listed | §B10, and those of bugs 491 and 493 |
+| the core, with records of 154 rounds and 57 faults, power cuts, and 31 more losses of two disks | 99f93d02 | §S1 to §S3, §S5, §S14, §C1 to §C7, §C9, §R1 to §R6, §R9, §R10, §Q1 to §Q6, §Q12, §F1 to §F3, §F5, §F8, §F10 to §F12, §A2, §M1, §D1 to §D3, §B1, §V3, §N2 | §S4, §F4, §F9, §F19 |
+| Flower with a real SuperLink, several ranks, key holders and the privacy budget | 99f93d02 | §C6, §D1, §H2 to §H5, §H7, §K4, §K5, §K7, §V1, §N65, §N72, §N77, §N82, §N159 | §B5, §B10, §B14, §B18, §N63, §N71, §N74, §N79, §N83, §N84, §N163 |
+| about 20 random series of an operator's commands, wrong clocks and full disks | 99f93d02 | §A8, §F3, §F25, §D1, §K2, §K4, §K8, §K9, §V1, §X12, §N96, §N105, §N106, §N112, §N136, §N143, §N147, §N162 | §A1, §A2, §A6, §A9, §A10, §A12, §A19, §B6, §D6, §D11, §F4, §F9, §F19, §M1, §Q8, §V3, §N26, §N121, §N122, §N128, §N138, §N140, §N142, §N151, §N159, §N161 |
+| the fixes of the ledger and its recovery | 9ff24c28 | §S3, §F1, §F5, §F10, §N128 | §F23, and those of bugs 7 and 553 |
+| the fixes at the banks | 9ff24c28 | §B6, §B8, §X14, §N60, §N74 | §B10, §B14, §N83, §N84 |
+| the fixes of witnesses, orders and the cadence | 9ff24c28 | §A9, §F2, §F4, §Q2, §Q7 | §F1, §N35 |
 
 Nobody has yet tried the built-in ledger's quota, a real cap on memory, or a model whose own sums do not fit in memory.

@@ -1,6 +1,6 @@
 # Bug 161: Three faults of the operator's tools: a refused key, an unlisted renewal and a backup's false alarm
 
-Status: partly mended.
+Status: mended.
 
 ## How it showed
 

@@ -31,3 +31,5 @@ Until the resume, such a member could still read, or give orders. With `sealedsu
 `what-only-another-kit-knows.txtar` in `TestRecovery` tests both. Until that kit is used, the member is back in. No party to the restore has any trace of the revocation, and banks keep none of a bank's.
 
 An independent tester of the fixes tried another kit's revocation with a dry run and with `publish`. It held.
+
+`TestARestoreKeepsOutABankThatOnlyALostKitRevoked` is expected to fail, for a revocation that no kit in use knows of.

@@ -1,6 +1,6 @@
 # Bug 293: A model that a restore has lost can be added again under its name
 
-Status: fixed.
+Status: partly fixed.
 
 **How it showed.** In [a drill](../operator-drills.md), the model `loans` was added after the backup, and published round 1. After the restore, `model add loans` was accepted, against the manual, and round 1 opened a second time. Banks told the nodes of the old round 2, so the model stopped with "the ledger has lost writes". The first model went on.
 
@@ -19,4 +19,6 @@ Nothing was published twice. But banks that had not seen the old model could hav
 ## A kit that never saw the model
 
 The restore's plan now names the lost models, and the authority's confirmation carries them into the order to resume. `model add` looks there, with any kit. `what-only-another-kit-knows.txtar` tests that.
-It costs an optional field in the confirmation, so programs from before protocol 16 could not check such an order. If neither kit saw the model, or there was no plan, only banks know of it, and the limit stands.
+It costs an optional field in the confirmation, so programs from before protocol 16 could not check such an order. If neither kit saw the model, or there was no plan, only banks know of it, and the bug stands.
+
+`TestAModelThatOnlyALostKitSawIsNotAddedAgain` is expected to fail, for that case.

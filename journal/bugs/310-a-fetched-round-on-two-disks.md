@@ -1,6 +1,6 @@
 # Bug 310: A round that a bank has fetched is lost with two disks
 
-Status: fixed.
+Status: fixed while three nodes work.
 
 The guarantees gave it as a limit, and an independent tester showed it ("leads 7"). The standby was paused for 2 s while a round published and was fetched. The two other replicas then lost their disks, and the last bank its state. No other bank could fetch that round.
 
@@ -17,3 +17,7 @@ It costs one more copy and one more report at every close. A replica that is sil
 ## The test
 
 `TestTwoDisksThatAreLostAsFetchReturnsTakeNothing`.
+
+## What is left
+
+While only two nodes work, a receipt and a result are on two disks. To wait for a third was not tried, since one dead node of three would then stop the rounds. `TestAReceiptFromTheOnlyTwoNodesThatWorkOutlivesTheirDisks` is expected to fail.

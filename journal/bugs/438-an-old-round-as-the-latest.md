@@ -15,3 +15,5 @@ Status: fixed for `fetch` and `audit`. The status is still one node's word.
 **The tests** are `TestOneNodeCannotPassOffAnOlderRoundAsTheLatest` and `TestNodesDoNotRepeatAHeadThatWasSetBack`.
 
 **The cost** is one more call in a fetch of the latest round.
+
+`TestOneNodeCannotSetBackTheLatestRoundInABanksStatus` is expected to fail, for the status.

@@ -19,3 +19,5 @@ The file is no documented interface of FLARE, so the test runs FLARE's own code 
 FLARE takes its `heart_beat_timeout`, 10 minutes by default, to find a whole site dead.
 
 **The tests** are `test_a_job_for_all_sites_goes_on_without_a_dead_one` and `test_flare_keeps_a_job_whose_process_has_died_at_one_site`.
+
+`test_flare_keeps_a_job_whose_process_dies_at_its_start` is expected to fail.

@@ -31,3 +31,5 @@ The dates decide whether the revocation came first, so the misled node's clock m
 ## What it cost
 
 Reports and greetings carry one more certificate after a recovery.
+
+`TestANodeThatMissedARevocationDoesNotObeyThatOperator` is expected to fail, for [what is left](#what-is-left).

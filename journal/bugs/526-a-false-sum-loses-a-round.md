@@ -1,6 +1,6 @@
 # Bug 526: One key holder's false sum loses a round
 
-Status: fixed.
+Status: partly fixed.
 
 It was known from the design (K5). With one holder of four away and another lying, a round published that nobody could ever fetch.
 
@@ -10,4 +10,4 @@ It was known from the design (K5). With one holder of four away and another lyin
 
 **Test.** `TestARoundWithAFalseSumCanBeFetchedOnceAnotherHolderReturns`.
 
-**Cost.** One more call in the protocol, made only after a lie. Late sums are in no backup, and holders keep them for 64 rounds. A holder can give its first only until a later round publishes, since the shares are then deleted. Banks that train cannot get so far without this round. No test shows that limit.
+**Cost.** One more call in the protocol, made only after a lie. Late sums are in no backup, and holders keep them for 64 rounds. A holder can give its first only until a later round publishes, since the shares are then deleted. Banks that train cannot get so far without this round. `TestARoundWithAFalseSumCanBeFetchedThoughALaterOneHasPublished` is expected to fail, for those that can.

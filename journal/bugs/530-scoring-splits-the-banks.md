@@ -15,3 +15,5 @@ Status: partly fixed.
 **What it cost.** One upload. The others still wait for a bank that is down.
 
 **The attack** found that with `max_lag`, a late bank waits for the next round before it answers, so the others wait once for all of `wait`. No fix was tried.
+
+`test_a_bank_whose_late_update_enters_the_next_round_keeps_nobody_waiting_for_its_scores` is expected to fail, for that.

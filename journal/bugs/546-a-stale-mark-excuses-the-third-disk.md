@@ -1,6 +1,6 @@
 # Bug 546: A receipt comes on two disks while four nodes work
 
-Status: fixed.
+Status: partly fixed.
 
 **Who found it.** An independent tester of the core, on real processes.
 
@@ -15,3 +15,5 @@ Status: fixed.
 **The tests** are `TestANodeThatSatOutACutIsTheThirdDiskOnceAnotherDies` and `TestANodeWhoseShardsHaveMovedCountsAgainOnceItHasRoom`. The tester's two scripts for the loss gave the right average, once each.
 
 **The cost** is one optional field in a round's record.
+
+One case of `TestAShardMovesToTheOnlyTwoNodesThatHaveRoom` is expected to fail, for three marked nodes of five.

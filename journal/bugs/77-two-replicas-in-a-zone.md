@@ -1,6 +1,6 @@
 # Bug 77: With groups and one node down, two replicas of a shard share a zone
 
-Status: mended.
+Status: partly fixed.
 
 ## How it showed
 
@@ -25,3 +25,5 @@ The remaining groups each carry more. With very uneven zones, or many nodes of o
 ## The attack
 
 By reading only. Nothing was found beyond the limit under "The cost".
+
+`TestReplicasAreInThreeZonesThoughOneZoneIsSmall` is expected to fail, for very uneven zones.

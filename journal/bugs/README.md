@@ -83,7 +83,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [74](74-revoked-pair-stops-holders.md) | A revoked node and a revoked bank stop all key holders | mended |
 | [75](75-padded-certificate.md) | One bank pads its certificate to 1.5 MB | mended |
 | [76](76-round-waits-for-revoked-banks.md) | With groups, a round waits for revoked banks | mended |
-| [77](77-two-replicas-in-a-zone.md) | With groups and one node down, two replicas of a shard share a zone | mended |
+| [77](77-two-replicas-in-a-zone.md) | With groups and one node down, two replicas of a shard share a zone | partly fixed |
 | [78](78-slow-link.md) | A slow link, or many replaced nodes, shuts a bank out | mended |
 | [79](79-full-disk.md) | A bank's full disk costs it the round, even after it is freed | mended |
 | [80](80-half-installed-keys.md) | A crash while new private keys arrive leaves a kit that does not open | mended |
@@ -167,7 +167,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [158](158-fetch-gives-up-before-the-resume.md) | A fetch gives up at once between a restore and the resume | mended |
 | [159](159-old-certificate-on-busy-connections.md) | After new private keys and `revoke --serial`, a running member keeps calling with its old certificate | mended |
 | [160](160-a-newcomer-cannot-start.md) | A bank that replaces an expelled one cannot start by itself, if the quorum needs it | a limit, with a way out |
-| [161](161-three-faults-of-the-operators-tools.md) | Three faults of the operator's tools: a refused key, an unlisted renewal and a backup's false alarm | partly mended |
+| [161](161-three-faults-of-the-operators-tools.md) | Three faults of the operator's tools: a refused key, an unlisted renewal and a backup's false alarm | mended |
 | [162](162-no-second-other.md) | With two nodes left, one that loses its disk waits for ever | mended |
 | [163](163-an-order-outlived-by-a-round.md) | A new key or shape is never ordered while rounds are short | mended |
 | [164](164-a-failed-read-of-the-kit.md) | A node exits if its disk fails a read of its kit | mended |
@@ -300,7 +300,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [290](290-infinity-in-float16.md) | An infinite value became a half in float16 | mended |
 | [291](291-a-waiting-bank-skips-the-queue.md) | A waiting bank leaves the queue by way of another group's node | mended |
 | [292](292-a-standby-waits-without-a-piece.md) | A large round's standby puts off the last sum though it lacks a piece | mended |
-| [293](293-a-lost-model-is-added-again.md) | A model that a restore has lost can be added again under its name | fixed |
+| [293](293-a-lost-model-is-added-again.md) | A model that a restore has lost can be added again under its name | partly fixed |
 | [294](294-a-newly-shared-tensor-is-rounded.md) | A fetch into a 16-bit model rounds a float32 tensor that has become shared | mended |
 | [295](295-a-repeated-recover-begins-again.md) | A repeated `recover` makes the nodes begin again | mended |
 | [296](296-an-audit-passes-a-wrong-spare-signature.md) | An audit passes a manifest with a wrong spare signature | mended |
@@ -317,7 +317,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [307](307-a-receipt-before-the-third-disk.md) | On steady slow links, a receipt comes long before the third disk | fixed |
 | [308](308-a-late-third-copy-in-a-large-round.md) | In a large round, a late third copy is passed over and no bank waits | fixed |
 | [309](309-a-sudden-load-after-a-receipt.md) | A sudden load just after a receipt leaves the update on two disks | fixed |
-| [310](310-a-fetched-round-on-two-disks.md) | A round that a bank has fetched is lost with two disks | fixed |
+| [310](310-a-fetched-round-on-two-disks.md) | A round that a bank has fetched is lost with two disks | fixed while three nodes work |
 | [311](311-a-pause-leaves-three-votes.md) | After a site's pause five nodes have three votes, and two lost disks cost the open round | fixed |
 | [312](312-a-duplicate-forgets-its-key.md) | After a receipt that came as `duplicate`, a bank can go back to an expelled bank's key | fixed |
 | [313](313-sites-in-turn-stop-the-ledger.md) | A site or node goes silent just after another has returned, and the ledger stops | fixed |
@@ -543,7 +543,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [543](543-removed-scores-stop-training.md) | Removing the model of the scores ends the training | fixed |
 | [524](524-a-loop-replaces-a-given-base.md) | A training loop replaces the first values that `base` gave | fixed |
 | [525](525-no-lag-across-a-restore.md) | No late update crosses a restore | fixed |
-| [526](526-a-false-sum-loses-a-round.md) | One key holder's false sum loses a round | fixed |
+| [526](526-a-false-sum-loses-a-round.md) | One key holder's false sum loses a round | partly fixed |
 | [527](527-a-lag-and-a-lost-state.md) | With a lag and a lost state folder, one base enters two sums | fixed |
 | [528](528-a-lost-model-bars-retire.md) | After a restore has lost a model, no key holder can retire its old key | fixed |
 | [529](529-the-wrong-common-base-is-named.md) | After a restore, `fetch` names the wrong common base | fixed |
@@ -552,7 +552,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [540](540-a-member-asks-only-replaced-voters.md) | A member that knows only replaced voters holds up a cold start | mended |
 | [544](544-an-unreadable-snapshot.md) | A disk that cannot read the snapshot is never reported | fixed |
 | [545](545-joining-while-a-key-waits.md) | A bank that joins while a new key waits cannot submit | a limit |
-| [546](546-a-stale-mark-excuses-the-third-disk.md) | A receipt comes on two disks while four nodes work | fixed |
+| [546](546-a-stale-mark-excuses-the-third-disk.md) | A receipt comes on two disks while four nodes work | partly fixed |
 | [547](547-a-drain-gives-a-vote-to-nobody.md) | A drain takes a working voter's vote and gives it to nobody | mended |
 | [548](548-parted-variances.md) | Variances that began equal turn negative once they are parted | fixed |
 | [549](549-ghost-clipping-misses-a-path.md) | Ghost clipping misses a penalty, or a weight that is used outside its layer | fixed |

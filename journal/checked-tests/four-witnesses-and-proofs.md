@@ -20,6 +20,9 @@ Tests that only gained cases or assertions, lost their mark as expected failures
 | `TestTheWordThatNothingWasMissedIsNotTakenAgainstEvidence` | A refusal when a spare saw just one more entry. It now sees 891 more | In part. The old case is bug 553's expected failure, but one entry can be a receipt |
 | `test_clipping_to_the_norm_limit_scales_only_what_training_has_moved` | That the unmoved values of a trained tensor stay | Yes, whole tensors are now clipped, and it asserts their ratio |
 
+Since this reading, the two scripts [want success or the one refusal](testers-scripts.md), and the migration's receipts have an expected failure, `TestAMigrationKeepsTheReceiptsOfTheOpenRound`.
+`TestTheWordThatNothingWasMissedIsNotTakenAgainstEvidence` is again as it was in commit 28f2d5b0.
+
 ## The other tests
 
 | test | verdict |
@@ -42,6 +45,7 @@ Tests that only gained cases or assertions, lost their mark as expected failures
 | Three tests with `readable_mixes`, and `test_metrics_return_after_a_step_that_a_bank_missed` | As strict. The three switch the new defence off to reach the old one. In the fourth, that fetch is only a wait |
 | The tests of a known seed and of adaptive clipping | As strict. The second's budget rose from 99 to 999, which pays for drawing batches again |
 | `test_turning_fedadam_off_goes_on_from_its_last_step`, `test_a_run_that_died_in_a_round_leaves_nothing_to_clear_up` | As strict, for a new behaviour. Each wants one exact outcome |
+| `test_round_1_keeps_its_initial_weights`, in commit 2ac94b93, read later by another model | As strict. It watches `_give_base`, which the public call and the loop both use, so it sees all that it saw. It still fails if no base is given, and asserts the same values |
 | The script `healed_reads_stall` | As strict in its verdict, since the quorum needs all ten updates. Its control need not have been relaxed too |
 | The script `newer_archive_drops_a_saved_round`, and the testers' library | As strict. The audit and the restore still run, though any error of the backup is accepted |
 
