@@ -1,6 +1,6 @@
 # Which promises independent testers have checked
 
-The testers are models. A promise *held* only as far as that tester's runs show, and many were single runs. [The list](../lab/promises/promises.md) has 329, and most are in no row here.
+The testers are models. A promise *held* only as far as that tester's runs show, and many were single runs. [The list](../lab/promises/promises.md) has over 300, and most are in no row here.
 
 | tester of | commit | held | broken |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Bug 117: Voters with old disks wait for a removed node
 
-Status: mended.
+Status: partly fixed.
 
 ## How it showed
 

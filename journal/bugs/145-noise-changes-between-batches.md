@@ -1,6 +1,6 @@
 # Bug 145: The privacy budget undercounted when the noise changed between batches
 
-Status: mended.
+Status: partly fixed.
 
 ## How it showed
 

@@ -49,7 +49,7 @@ so it counts as the newer. `TestARenewalThatStartsBeforeTheLastOneIsListedAsWait
 Until the clock has caught up, a member that gets new private keys may be listed with its old certificate. An independent check saw the test fail without the mend, and the tester's case of the renewal still pass. It only read the rest, and set back no real clock.
 
 It stays if the member's certificate was never published, because it came with the kit or with new private keys. A certificate has no edition. So the nodes cannot tell that case from a member that has
-had a newer certificate by hand since the letter was made, and to list that member as waiting would be wrong with a right clock. `TestARenewalThatStartsBeforeTheDealtCertificateIsListedAsWaiting` is expected to fail.
+had a newer certificate by hand since the letter was made, and to list that member as waiting would be wrong with a right clock. `TestARenewalThatStartsBeforeTheDealtCertificateIsListedAsWaiting` was expected to fail.
 
 ## The rest, mended
 

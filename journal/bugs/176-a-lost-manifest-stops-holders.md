@@ -1,6 +1,6 @@
 # Bug 176: With key holders, a lost manifest stops every later round
 
-Status: mended.
+Status: partly fixed.
 
 ## How it showed
 

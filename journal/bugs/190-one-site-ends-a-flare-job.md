@@ -34,7 +34,7 @@ An independent check ran the tester's cases with `statistics=`. The jobs went on
 
 **The wait for a failed site's metrics remains.** It ends after `wait` and, by reading, comes again in each round for as long as the site fails. Before the fix such a job ended at once.
 The check made no attempt at a mend. A site that stopped waiting sooner would also give up on a slow one, and only the server knows the difference.
-`test_a_site_that_fails_before_it_has_metrics_keeps_nobody_waiting` is expected to fail.
+`test_a_site_that_fails_before_it_has_metrics_keeps_nobody_waiting` was expected to fail then.
 
 ## The server asks
 

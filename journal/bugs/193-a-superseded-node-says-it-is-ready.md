@@ -1,6 +1,6 @@
 # Bug 193: A node that another process has superseded goes on as ready, and no bank gets a receipt
 
-Status: mended.
+Status: partly fixed.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 202: In Flower and FLARE, a private view of a shared tensor overwrote every average
 
-Status: mended, by [asking the model](#asking-the-model). The sections before that one describe checks of values, which have been removed.
+Status: partly fixed, by [asking the model](#asking-the-model). The sections before that one describe checks of values, which have been removed.
 
 ## How it showed
 

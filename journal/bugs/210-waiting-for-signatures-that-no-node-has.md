@@ -1,6 +1,6 @@
 # Bug 210: A node waits for signatures that no node has
 
-Status: mended. A first fix was undone, since it let a drain lose signatures.
+Status: partly fixed. A first fix was undone, since it let a drain lose signatures.
 
 ## How it showed
 

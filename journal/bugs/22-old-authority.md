@@ -1,6 +1,6 @@
 # Bug 22: An authority that was restored from a backup loses a key, and stops every round
 
-Status: mended.
+Status: partly fixed.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 230: A node with a disk from before a restore adds new orders to its old chain
 
-Status: mended.
+Status: partly fixed.
 
 ## How it showed
 

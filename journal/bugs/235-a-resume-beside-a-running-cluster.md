@@ -1,6 +1,6 @@
 # Bug 235: A resume goes ahead beside a running cluster, or with a round that was used
 
-Status: mended.
+Status: partly fixed.
 
 ## How it showed
 

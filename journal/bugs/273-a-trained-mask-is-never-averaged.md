@@ -1,6 +1,6 @@
 # Bug 273: A trained tensor that looks like a constant is never averaged
 
-Status: mended.
+Status: partly fixed.
 
 **How it showed.** A trained tensor with `mask` in its name started as zeros and ones. The command proposed to keep it at each bank, and every later update was taken without a word.
 

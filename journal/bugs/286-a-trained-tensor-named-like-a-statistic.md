@@ -1,6 +1,6 @@
 # Bug 286: The command never averages a trained tensor that is named like a running statistic
 
-Status: mended.
+Status: partly fixed.
 
 **How it showed.** Two banks had 1 and 5 in a trained `gate.running_mean`, with weights of 3 and 1. Each got its own value back, and the right one is 2. Only a note at the founding said so.
 

@@ -28,7 +28,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [19](19-aggregate-not-made-again.md) | A lost aggregate is not made again from its sum | mended |
 | [20](20-old-disk-of-a-holder.md) | A key holder with an old or rotten disk never catches up | partly mended |
 | [21](21-old-holder-key-deleted.md) | The guide to new holder keys destroys an added model's open round | mended |
-| [22](22-old-authority.md) | An authority that was restored from a backup loses a key, and stops every round | mended |
+| [22](22-old-authority.md) | An authority that was restored from a backup loses a key, and stops every round | partly fixed |
 | [23](23-new-passphrase.md) | A new passphrase makes the newest keys unreadable, and `kit encrypt` leaves some in the clear | mended |
 | [24](24-authority-commands.md) | The authority's commands are not durable, and corrupt its folder when run twice at once | mended |
 | [25](25-diverged-head.md) | diverged training overwrote the only copy of a bank's head | mended |
@@ -123,7 +123,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [114](114-kept-from-the-holders.md) | Nodes keep a bank from the key holders that it has accepted | mended, but not for holders that are replaced |
 | [115](115-a-link-that-freezes.md) | A bank whose slow link freezes for seconds sends its pieces again, and can miss the round | mended, up to about 25 s |
 | [116](116-deleted-ledger-is-replayed.md) | A node replayed a ledger that had been deleted from an existing etcd | mended |
-| [117](117-waiting-for-a-removed-node.md) | Voters with old disks wait for a removed node | mended |
+| [117](117-waiting-for-a-removed-node.md) | Voters with old disks wait for a removed node | partly fixed |
 | [118](118-metrics-mixed-with-a-question.md) | a bank's metrics could be mixed with the others' question, and then read | mended |
 | [119](119-far-round-stops-statistics.md) | a server that named a far round stopped a bank's statistics | mended |
 | [120](120-a-rush-holds-a-straggler-back.md) | At overloaded nodes, a rush of small updates holds back a straggler that began first | mended |
@@ -151,7 +151,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [142](142-key-of-a-late-bank.md) | `publish` takes a key that a revoked bank was dealt after the rotation | mended |
 | [143](143-older-program-overwrites-the-head.md) | An older copy of a program overwrote the newer head | mended |
 | [144](144-wrong-statistics.md) | Statistics gave wrong numbers for some kinds of input | mended |
-| [145](145-noise-changes-between-batches.md) | The privacy budget undercounted when the noise changed between batches | mended |
+| [145](145-noise-changes-between-batches.md) | The privacy budget undercounted when the noise changed between batches | partly fixed |
 | [146](146-uploads-used-up.md) | After an outage of key holders, every bank is forbidden and the round never closes | fixed |
 | [147](147-fedadam-turned-on-loses-training.md) | Turning FedAdam on threw away all training | mended |
 | [148](148-advice-of-a-node-that-stops.md) | A node that stops for its ledger says that it is ready, and advises giving up rounds | mended |
@@ -182,7 +182,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [173](173-five-smaller-faults.md) | Five smaller faults from the testers' leads | mended |
 | [174](174-room-for-another-models-sums.md) | One model's results use up the room for another's sums | mended |
 | [175](175-a-failed-read-of-the-head.md) | One failed read let an older program overwrite the newer head | mended |
-| [176](176-a-lost-manifest-stops-holders.md) | With key holders, a lost manifest stops every later round | mended |
+| [176](176-a-lost-manifest-stops-holders.md) | With key holders, a lost manifest stops every later round | partly fixed |
 | [177](177-the-second-of-two-voters.md) | With two voters after an override, one lost disk costs the open round | fixed |
 | [178](178-nearly-full-nodes-keep-their-shards.md) | With several models, nearly full nodes keep their shards, and the rounds stop | mended |
 | [179](179-a-round-that-closed-beside-other-orders.md) | A round that closed beside a node with other orders never published | mended |
@@ -199,7 +199,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [190](190-one-site-ends-a-flare-job.md) | In FLARE, one site's failed task ended the whole job | mended |
 | [191](191-a-kept-node-has-the-old-founders.md) | A node that is kept for a restore goes on with the old founders | mended |
 | [192](192-two-processes-with-one-vote.md) | Two processes of one voter share its vote, and a round publishes twice | mended |
-| [193](193-a-superseded-node-says-it-is-ready.md) | A node that another process has superseded goes on as ready, and no bank gets a receipt | mended |
+| [193](193-a-superseded-node-says-it-is-ready.md) | A node that another process has superseded goes on as ready, and no bank gets a receipt | partly fixed |
 | [194](194-a-leading-zero.md) | The commands read a number with a leading zero as octal | mended |
 | [195](195-the-ledger-keeps-an-old-certificate.md) | The ledger keeps an old certificate if the kit becomes read-only or writable while the node runs | mended on Linux |
 | [196](196-commands-run-as-root.md) | An override or a restore that is run as root keeps the node from starting | mended |
@@ -209,7 +209,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [477](477-long-decimals-are-rounded.md) | `Statistics` rounds long decimals | fixed |
 | [200](200-a-burst-starves-the-ledger.md) | A burst at nodes that are short of processor time starves the ledger, and no bank gets a receipt | mended |
 | [201](201-read-only-kits-and-other-formats.md) | Three small faults of read-only kits, and of kits of another format | mended |
-| [202](202-a-transposed-tie.md) | In Flower and FLARE, a private view of a shared tensor overwrote every average | mended |
+| [202](202-a-transposed-tie.md) | In Flower and FLARE, a private view of a shared tensor overwrote every average | partly fixed |
 | [203](203-a-result-without-the-head.md) | A FLARE script that sent only its base lost its head in every round | mended |
 | [204](204-new-keys-cut-a-node-off.md) | New private keys cut a node with a read-only kit off the ledger for up to a minute | mended |
 | [205](205-a-full-stop-and-a-lost-renewal.md) | With read-only kits, a full stop and one lost disk stop the cluster for good | mended |
@@ -217,7 +217,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [207](207-an-early-app-keeps-a-shared-tensor.md) | An app of the new shape that started early took an added tensor for private | mended |
 | [208](208-a-complex-parameter.md) | A complex parameter that was marked as shared was never averaged | mended |
 | [209](209-a-late-site-holds-up-a-flare-job.md) | In FLARE, a site that missed the first sum of metrics held up every later round | mended |
-| [210](210-waiting-for-signatures-that-no-node-has.md) | A node waits for signatures that no node has | mended |
+| [210](210-waiting-for-signatures-that-no-node-has.md) | A node waits for signatures that no node has | partly fixed |
 | [211](211-a-copied-complex-parameter.md) | A shared complex parameter that a hook copies is never averaged | mended |
 | [212](212-a-draft-goes-beside-a-rotten-file.md) | A node deletes a sound draft beside a finished file that has rotted | mended |
 | [213](213-a-database-that-is-cut-short.md) | A running voter crashes if its database is cut short | open |
@@ -237,12 +237,12 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [227](227-one-ledger-with-two-origins.md) | A founder that is initialized again gives one ledger two origins, and the next full stop needs an operator | mended |
 | [228](228-small-moves-never-add-up.md) | Small moves never add up in a tensor that most banks keep exact | mended |
 | [229](229-two-revocations-back-to-back.md) | Two revocations back to back stop a ledger of three voters | fixed |
-| [230](230-new-orders-on-an-old-chain.md) | A node with a disk from before a restore adds new orders to its old chain | mended |
+| [230](230-new-orders-on-an-old-chain.md) | A node with a disk from before a restore adds new orders to its old chain | partly fixed |
 | [231](231-ages-added-to-amounts.md) | `Statistics` added one bank's ages to another's amounts | mended |
 | [232](232-metrics-that-vanished.md) | Metrics vanished on their way to the framework's server | mended |
 | [233](233-layers-swapped-names.md) | A `NumPyClient`'s layers swapped names if `initial` came from a file | mended |
 | [234](234-a-restore-lets-an-expelled-bank-back-in.md) | A restore lets an expelled bank back in | partly fixed |
-| [235](235-a-resume-beside-a-running-cluster.md) | A resume goes ahead beside a running cluster, or with a round that was used | mended |
+| [235](235-a-resume-beside-a-running-cluster.md) | A resume goes ahead beside a running cluster, or with a round that was used | partly fixed |
 | [236](236-negative-variances-from-files.md) | Noise made running variances negative, and a real ResNet gave only NaN | mended |
 | [237](237-stale-without-after.md) | A stale update got a receipt when `--after` was left out | fixed |
 | [238](238-tolerance-coarsened-in-silence.md) | A large bound coarsened the tolerance in silence | mended |
@@ -280,7 +280,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [270](270-one-slow-node-shuts-other-doors.md) | One slow node holds banks up at the other nodes | mended |
 | [271](271-a-straggler-is-slowed-by-full-links.md) | Behind full links between nodes, a straggler takes up to three times its own time | mended |
 | [272](272-dead-nodes-still-count.md) | A cluster that has lost nodes for good stops at its next fault | the status is mended; the wait is a limit |
-| [273](273-a-trained-mask-is-never-averaged.md) | A trained tensor that looks like a constant is never averaged | mended |
+| [273](273-a-trained-mask-is-never-averaged.md) | A trained tensor that looks like a constant is never averaged | partly fixed |
 | [274](274-a-duplicate-that-nobody-checked.md) | One node can tell a bank that it has a receipt, before it has uploaded | mended |
 | [275](275-a-revoked-witness-binds-nobody.md) | An honest node that is revoked in mid-round takes its testimony with it | mended |
 | [276](276-a-sum-that-lacks-pieces-keeps-the-memory.md) | A sum that lacks pieces keeps the memory that other shards wait for | mended |
@@ -293,7 +293,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [283](283-a-joining-node-is-taken-for-the-old-cluster.md) | A node that is joining is taken for the old cluster | mended |
 | [284](284-initial-weights-at-the-nodes.md) | The nodes could read a model's initial weights | mended |
 | [285](285-slow-sums-leave-two-copies.md) | Slow sums leave an update on two disks for over 10 s | fixed |
-| [286](286-a-trained-tensor-named-like-a-statistic.md) | The command never averages a trained tensor that is named like a running statistic | mended |
+| [286](286-a-trained-tensor-named-like-a-statistic.md) | The command never averages a trained tensor that is named like a running statistic | partly fixed |
 | [287](287-a-fetch-leaves-a-mix-of-rounds.md) | A fetch into the model that is cut short leaves a mix of two rounds | mended |
 | [288](288-clipping-moves-a-pretrained-weight.md) | Clipping moves a weight that was beyond the bound before training | mended |
 | [289](289-snapshots-with-too-few-copies.md) | A drain, scattered rot or one disk could lose the snapshot of the base | mended |
