@@ -136,11 +136,6 @@ func (o *outage) check(word api.Recovery) error {
 			"kit has made: start a node that took part in it or, to give up all that has happened since, "+
 			"give --first-round %d", o.firstRound)
 	}
-	if o.missedRound != 0 && word.MissedNothing {
-		return refusal.New(refusal.BadRequest, "your kit has seen round %d open, and the nodes that are left have missed "+
-			"that: bring back another disk or, to give up the rounds under way, give --first-round %d",
-			o.missedRound, o.firstRound)
-	}
 	if err := o.Check(word, o.firstRound); err != nil {
 		return err
 	}

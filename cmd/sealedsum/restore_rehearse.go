@@ -48,9 +48,7 @@ func (r *restoration) rehearse(ctx context.Context, genesisDir string) error {
 		return err
 	}
 	w := policy.NewWarrant(r.plan(founders), 0, time.Now())
-	confirmation, err := policy.Confirm(authority,
-		policy.Confirmation{FirstRound: w.FirstRound, Restore: w.Restore}, w.Plan.Key)
-	if err = cmp.Or(err, w.Sign(authority)); err != nil {
+	if err := w.Sign(authority); err != nil {
 		return err
 	}
 	first, err = r.refound(ctx, first, w, nil)
@@ -63,7 +61,16 @@ func (r *restoration) rehearse(ctx context.Context, genesisDir string) error {
 	}
 	orders := repeater{first, w, w.Plan.Key, w.Plan.LaterKeys != nil}.repeat(ctx, r.lost)
 	err = inEveryModel(ctx, first, func(c *remote.Cluster) error {
-		_, err := operate.Resume(ctx, c, confirmation)
+		// A key that was published during the backup is in only some models, and only the real authority has its file.
+		its, err := operate.Snapshot(ctx, c)
+		if err != nil {
+			return err
+		}
+		confirmation, err := policy.Confirm(authority,
+			policy.Confirmation{FirstRound: w.FirstRound, Restore: w.Restore}, its.BaseKey())
+		if err == nil {
+			_, err = operate.Resume(ctx, c, confirmation)
+		}
 		return err
 	})
 	if orders.refused != nil {

@@ -146,8 +146,9 @@ func noteSeen(whole context.Context, stateDir string, c *remote.Cluster, perMode
 	if err == nil && len(before.with(seen{Revoked: ledger.Revoked}).Revoked) > len(before.Revoked) {
 		now.Revoked, err = signedRevocations(ctx, first)
 	}
-	if back := backIn(ledger, before.Revoked); len(back) > 0 && ledger.Head.RestoredAt != 0 {
-		fmt.Fprintf(os.Stderr, "Warning: your kit has seen %v revoked, and a restore has lost that. "+
+	back := backIn(ledger, before.Revoked) // With no founding, those may be a trial's.
+	if len(back) > 0 && (ledger.Head.RestoredAt != 0 || ledger.Head.Founding != 0) {
+		fmt.Fprintf(os.Stderr, "Warning: your kit has seen %v revoked, and a restore or a recovery has lost that. "+
 			"Run 'sealedsum revoke' again.\n", back)
 	}
 	founding := ledger.Head.Founding

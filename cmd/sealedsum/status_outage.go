@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -28,8 +31,6 @@ type outage struct {
 	newest, firstRound round.Number
 	// missed is set if the nodes have no log from after the last recovery that the kit has made.
 	missed recovered
-	// missedRound, unless it is 0, is one that the kit has seen open, and no node that is left has.
-	missedRound round.Number
 }
 
 func readOutage(ctx context.Context, stateDir string, first *remote.Cluster) (*outage, error) {
@@ -55,12 +56,10 @@ func readOutage(ctx context.Context, stateDir string, first *remote.Cluster) (*o
 	if err != nil {
 		return nil, err
 	}
-	for model, seen := range known.Newest {
-		// The kit also remembers models that have been removed.
-		isKnown := func(s *api.Standing) bool { _, has := s.NewestOf[model]; return has }
-		isReached := func(s *api.Standing) bool { return s.NewestOf[model] >= seen }
-		if o.RestsOnPresence && len(nodes.Where(isKnown)) > 0 && len(nodes.Where(isReached)) == 0 {
-			o.RestsOnPresence, o.missedRound = false, seen
+	if o.Newest != "" { // The nodes have compared their logs.
+		o.Missed, err = findMissed(stateDir, nodes.Heard(), o.Newest)
+		if err != nil {
+			return nil, err
 		}
 	}
 	for _, name := range o.Silent {
@@ -71,6 +70,37 @@ func readOutage(ctx context.Context, stateDir string, first *remote.Cluster) (*o
 		}
 	}
 	return o, nil
+}
+
+// findMissed describes a round or an order that the kit has seen and none of some nodes has, or returns "".
+// The founding is that of the node with the newest log, since the kit may have seen a trial get further.
+func findMissed(stateDir string, nodes operate.Survey, withNewestLog string) (string, error) {
+	var have api.Standing
+	models := []string{""} // The kit also remembers models that have been removed.
+	for _, row := range nodes {
+		if string(row.Name) == withNewestLog {
+			have.Founding = row.Standing.Founding
+		}
+		for model, newest := range row.Standing.NewestOf {
+			have.NoteReach(model, newest, row.Standing.OrdersOf[model])
+		}
+		models = append(models, row.Standing.Models...)
+	}
+	known, err := readSeen(stateDir, have.Founding)
+	for _, model := range slices.Sorted(maps.Keys(have.NewestOf)) {
+		name := cmp.Or(model, policy.FirstModel)
+		if known.Newest[model] > have.NewestOf[model] {
+			return fmt.Sprintf("round %d open, in model %s", known.Newest[model], name), err
+		}
+		// Nodes with a later round have all that the kit saw before it, unless a restore has given that up.
+		if have.Founding != 0 && known.Newest[model] == have.NewestOf[model] && slices.Contains(models, model) {
+			kept, _ := readSeenOrders(seenOrdersFile(stateDir, have.Founding, model)) // A damaged copy holds nothing up.
+			if kept.End.Count > have.OrdersOf[model] {
+				return fmt.Sprintf("order %d, in model %s", kept.End.Count, name), err
+			}
+		}
+	}
+	return "", err
 }
 
 // checkAdmitted passes on the refusal of a kit that no node takes.

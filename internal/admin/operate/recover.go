@@ -22,6 +22,8 @@ type Outage struct {
 	Obstacle string
 	// LedgerWorks is true if only ToTell are kept out of it.
 	LedgerWorks bool
+	// Missed, unless it is empty, is something that the operator's kit has seen, and no node that is left has.
+	Missed string
 }
 
 // Diagnose has the nodes compare their logs.
@@ -125,6 +127,9 @@ func (o *Outage) Check(r api.Recovery, first round.Number) error {
 	case len(unnamed) > 0:
 		return bad("the ledger waits for %s: start what is missing or, if it is lost for good, give --gone %s",
 			strings.Join(unnamed, ", "), strings.Join(slices.Concat(r.Gone, unnamed), ","))
+	case r.FirstRound == 0 && o.Missed != "":
+		return bad("your kit has seen %s, and the nodes that are left have missed that: bring back another disk or, "+
+			"to give up all that they lack, give --first-round %d", o.Missed, first)
 	case r.FirstRound != 0, r.MissedNothing && (o.RestsOnPresence || !o.NeedsFirstRound):
 		return nil
 	case o.RestsOnPresence:

@@ -62,10 +62,12 @@ func (r *rescue) Standing(ctx context.Context) (*api.Standing, error) {
 	s := &api.Standing{
 		Node: r.config.Record(), Start: r.start, HasLedger: unreachable == nil, Why: r.health().Problem,
 		IsExternal: r.voter == nil, Restore: state.Restore, Models: state.ModelNames(), Newcomers: r.newcomers.addresses(),
+		Founding: r.ledger.OwnFounding.Load(),
 	}
 	for _, md := range r.models.all() {
 		its, _ := md.ledger.State()
-		s.NoteRound(its.Model, max(its.Newest, its.RestoredAt, cmp.Or(its.Stop, new(round.Stop)).Round))
+		newest := max(its.Newest, its.RestoredAt, cmp.Or(its.Stop, new(round.Stop)).Round)
+		s.NoteReach(its.Model, newest, uint64(len(its.Orders)))
 		if err := md.node.View.Behind(); err != nil && its.HeadRevision != 0 {
 			s.LostWrites, s.Why = true, err.Error()
 		}
@@ -97,9 +99,9 @@ func (r *rescue) Genesis() (policy.Genesis, error) { return r.kit.Genesis() }
 func (r *rescue) addVoter(s *api.Standing, hasHadLedger bool) (err error) {
 	status, report := r.voter.Status(), r.voter.Report()
 	s.IsVoter, s.IsWaiting = slices.Contains(status.Voters, r.config.Name), s.IsWaiting || !s.HasLedger
-	onDisk, unread := r.voter.NewestRounds() // With no quorum since the start, the views are empty.
-	for model, n := range onDisk {
-		s.NoteRound(model, round.Number(n))
+	onDisk, unread := r.voter.Reaches() // With no quorum since the start, the views are empty.
+	for model, reach := range onDisk {
+		s.NoteReach(model, round.Number(reach.Round), reach.Orders)
 	}
 	s.Newest = max(s.Newest, round.Number(r.voter.Epoch()))
 	if !s.HasLedger && !s.LostWrites && r.membership.CalledRevoked() == nil {

@@ -8,16 +8,19 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// NewestRoundIn returns the highest round that a stored record shows as used, and its model.
-// The round is 0 unless the record is a head.
-func NewestRoundIn(key string, stored []byte) (model string, newest round.Number) {
-	var head round.Head
-	isHead := strings.HasPrefix(key, keyPrefix) && strings.HasSuffix(key, strings.TrimPrefix(headKey, keyPrefix))
-	if !isHead || json.NewDecoder(bytes.NewReader(stored)).Decode(&head) != nil { // A checksum follows the value.
-		return "", 0
-	}
+// ReachIn returns a stored record's model, and how far the record shows that model to have come.
+// Only a head shows a round, and only an order shows orders.
+func ReachIn(key string, stored []byte) (model string, newest round.Number, orders uint64) {
 	if rest, isAdded := strings.CutPrefix(key, modelsPrefix); isAdded {
-		model, _, _ = strings.Cut(rest, "/")
+		model, rest, _ = strings.Cut(rest, "/")
+		key = keyPrefix + rest
 	}
-	return model, max(head.Newest, head.RestoredAt)
+	if kind, sequence, _ := splitKey(key); kind == "order" {
+		return model, 0, sequence
+	}
+	var head round.Head
+	if key != headKey || json.NewDecoder(bytes.NewReader(stored)).Decode(&head) != nil { // A checksum follows the value.
+		return "", 0, 0
+	}
+	return model, max(head.Newest, head.RestoredAt), 0
 }

@@ -2,31 +2,32 @@ package voter
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 
 	"github.com/sealedsum/sealedsum/internal/node/voter/etcdfiles"
 	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
 )
 
-// usedRounds remembers the newest rounds of one log, since finding them reads the whole database.
+// Reach is the highest round of a model that was used, and the number of its orders.
+type Reach struct{ Round, Orders uint64 }
+
+// usedRounds remembers the reaches of one log, since finding them reads the whole database.
 type usedRounds struct {
 	mu     sync.Mutex
 	end    recovery.Position
-	newest map[string]uint64
+	newest map[string]Reach
 }
 
-// NewestRounds returns the highest round of each model that the log on disk may have used. It has none while etcd runs.
-func (v *Voter) NewestRounds() (map[string]uint64, error) {
+// Reaches returns how far each model may have come in the log on disk. It has none while etcd runs.
+func (v *Voter) Reaches() (map[string]Reach, error) {
 	v.mu.Lock()
 	c := v.copy
 	v.mu.Unlock()
-	return v.newestRoundsIn(c)
+	return v.reachesIn(c)
 }
 
-func (v *Voter) newestRoundsIn(c *etcdfiles.Copy) (map[string]uint64, error) {
-	if c == nil || c.Log.Last().Index == 0 || v.cfg.NewestRoundIn == nil {
+func (v *Voter) reachesIn(c *etcdfiles.Copy) (map[string]Reach, error) {
+	if c == nil || c.Log.Last().Index == 0 || v.cfg.ReachIn == nil {
 		return nil, nil
 	}
 	v.used.mu.Lock()
@@ -34,10 +35,10 @@ func (v *Voter) newestRoundsIn(c *etcdfiles.Copy) (map[string]uint64, error) {
 	if v.used.end == c.Log.Last() {
 		return v.used.newest, nil
 	}
-	newest := map[string]uint64{}
+	newest := map[string]Reach{}
 	err := c.EachValue(func(key string, value []byte) {
-		model, n := v.cfg.NewestRoundIn(key, value)
-		newest[model] = max(newest[model], n)
+		model, its := v.cfg.ReachIn(key, value)
+		newest[model] = Reach{max(newest[model].Round, its.Round), max(newest[model].Orders, its.Orders)}
 	})
 	if err == nil {
 		v.used.end, v.used.newest = c.Log.Last(), newest
@@ -52,8 +53,11 @@ func (v *Voter) checkFirstRound(c *etcdfiles.Copy) error {
 	if first == 0 {
 		return nil
 	}
-	byModel, err := v.newestRoundsIn(c)
-	newest := slices.Max(slices.AppendSeq([]uint64{0}, maps.Values(byModel)))
+	byModel, err := v.reachesIn(c)
+	var newest uint64
+	for _, reach := range byModel {
+		newest = max(newest, reach.Round)
+	}
 	if err == nil && first <= newest {
 		err = fmt.Errorf("round %d has been used, so round %d cannot be the first", newest, first)
 		v.log.Error("dropping the override", "error", err)

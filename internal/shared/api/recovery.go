@@ -34,6 +34,9 @@ type Standing struct {
 	Newest round.Number `json:"newest_round,omitempty"`
 	// NewestOf has that for each model that it knows of. The first model's name is empty.
 	NewestOf map[string]round.Number `json:"newest_rounds,omitempty"`
+	// OrdersOf is how many orders it has of each of those, and Founding is as in [round.Head], if it knows that.
+	OrdersOf map[string]uint64 `json:"orders,omitempty"`
+	Founding uint64            `json:"founding,omitempty,string"`
 	// Restore is the id of its ledger's last restore.
 	Restore round.RestoreID `json:"restore,omitempty"`
 	// Recovery is one that it has only just begun. To tell it again would put it back to the beginning.
@@ -53,11 +56,12 @@ type Standing struct {
 	Report json.RawMessage `json:"report,omitempty"`
 }
 
-// NoteRound adds a round that the node knows a model to have used.
-func (s *Standing) NoteRound(model string, n round.Number) {
+// NoteReach adds a round that the node knows a model to have used, and a number of orders that it has.
+func (s *Standing) NoteReach(model string, n round.Number, orders uint64) {
 	if s.NewestOf == nil {
-		s.NewestOf = map[string]round.Number{}
+		s.NewestOf, s.OrdersOf = map[string]round.Number{}, map[string]uint64{}
 	}
+	s.OrdersOf[model] = max(s.OrdersOf[model], orders)
 	s.Newest, s.NewestOf[model] = max(s.Newest, n), max(s.NewestOf[model], n)
 }
 
