@@ -8,6 +8,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 )
 
 // syncFault is what the kernel does to a node's every fsync from now on.
@@ -125,4 +127,24 @@ func TestMeasureWritesOnSlowDisks(t *testing.T) {
 	took := time.Since(began).Round(time.Second)
 	c.write(c.nodes[0])
 	t.Logf("1000 writes took %v, and were carried out %d times", took, c.written["key1"]-c.written["key0"]-1)
+}
+
+// A write needs two fsyncs, so it could be done in under half of the time that it is given here.
+func TestTheLedgerTakesWritesWhileEveryFsyncTakesSeconds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long: run 'make test-long'")
+	}
+	t.Parallel()
+	if knownbug.Stands(t, "K36", "the ledger takes no write") {
+		return
+	}
+	c := startCluster(t, 3)
+	for _, n := range c.nodes {
+		n.inflict(syncFault{Delay: 4 * time.Second})
+	}
+	for _, key := range []string{"a", "b", "c", "d", "e"} {
+		if _, err := c.nodes[0].call(call{Create: key, Timeout: 20 * time.Second}); err != nil {
+			t.Fatal("the ledger takes no write:", err)
+		}
+	}
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 )
 
 func TestALogThatIsCutOffCostsOneWaitUntilItIsBack(t *testing.T) {
@@ -35,6 +37,23 @@ func TestALogThatIsCutOffCostsOneWaitUntilItIsBack(t *testing.T) {
 		applied.Store(0) // A node without a vote sees nothing of a log that it cannot reach.
 		if took := waitFor(3); took < logPatience {
 			t.Errorf("the log was back, and in a second cut a receipt has waited only %v", took)
+		}
+	})
+}
+
+// It would pass if the wait had no end, but then a cut that marks nobody down would stop the receipts.
+func TestNoReceiptIsSignedThatTheLogOfAWorkingVoterLacks(t *testing.T) {
+	if knownbug.Stands(t, "the rest of K2", "the receipt is signed, and in only two logs") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		third := &thirdLog{
+			life: t.Context(), log: slog.New(slog.DiscardHandler), has: func(context.Context, int64) bool { return false },
+		}
+		for range 100 {
+			if third.await(t.Context(), 1) {
+				t.Fatal("the receipt is signed, and in only two logs")
+			}
 		}
 	})
 }
