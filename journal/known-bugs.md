@@ -14,7 +14,7 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | [285c](bugs/285-slow-sums-leave-two-copies.md) | A large round's third copy is late, and no bank waits | Fixed ([308](bugs/308-a-late-third-copy-in-a-large-round.md)): `TestSlackHoldsThoughALinkOrADiskHasJustSlowed` |
 | [285d](bugs/285-slow-sums-leave-two-copies.md) | No bank waits if a replica is down, draining or slow | Partly fixed ([307](bugs/307-a-receipt-before-the-third-disk.md)): `TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing`. Open while only two nodes work ([310](bugs/310-a-fetched-round-on-two-disks.md)). To wait for a third would fix it, and was not tried, since one dead node of three would then stop the rounds. Expected to fail: `TestAReceiptFromTheOnlyTwoNodesThatWorkOutlivesTheirDisks` |
 | K1 | A published result is on only two disks | Partly fixed ([310](bugs/310-a-fetched-round-on-two-disks.md)): `TestTwoDisksThatAreLostAsFetchReturnsTakeNothing`. Open while only two nodes work, and not tried, as 285d. Expected to fail: `TestAReceiptFromTheOnlyTwoNodesThatWorkOutlivesTheirDisks` |
-| K2 | Two voters lose their disks, and the override gives up the open round | Fixed ([311](bugs/311-a-pause-leaves-three-votes.md)): `TestTwoDisksMayBeLostWhileTwoOtherNodesOfFiveAreDead`. On three or four nodes it takes [an operator's word](third-log.md): `TestTwoLostDisksOfThreeCostNoRoundThatTheThirdHasWhole`. Open for [one narrow case](bugs/553-what-the-third-log-leaves.md): no time. Expected to fail: `TestTheFourthNodeHasALogOfAllThatItHasNoted` |
+| K2 | Two voters lose their disks, and the override gives up the open round | Fixed ([311](bugs/311-a-pause-leaves-three-votes.md)): `TestTwoDisksMayBeLostWhileTwoOtherNodesOfFiveAreDead`. On three or four nodes it takes [an operator's word](third-log.md): `TestTwoLostDisksOfThreeCostNoRoundThatTheThirdHasWhole`. Open for [one narrow case](bugs/553-what-the-third-log-leaves.md): no time. Expected to fail: `TestTheFourthNodeHasALogOfAllThatItHasNoted`. Also open if the third voter passes its probes and [does not follow the ledger for 20 s](third-log.md#the-wait). To wait for ever was not tried. Expected to fail: `TestNoReceiptIsSignedThatTheLogOfAWorkingVoterLacks` |
 | [44](bugs/44-expelled-key.md) | A revocation and a new key abandon the open round | Fixed where no bank is known to hold the key: `a-serial-number-in-doubt.txtar`. The rest is no bug: the round cannot go on without showing updates to the revoked bank, promise 2 lets it not publish, and its banks are told |
 | [177](bugs/177-the-second-of-two-voters.md) | One of two voters loses its disk, which costs the open round | Fixed: `TestOneOfTwoVotersGoesOnWhenTheOtherHasLostItsDisk`, `TestTheFirstVoterGoesOnIfTheSecondLosesItsDiskAtOnce` |
 | [16](bugs/16-revocation-voids-partial-sums.md) | A sum has one signer left, and its pieces are gone | No bug: two disks are gone and the third is corrupt, so no code has the bytes. The round waits for the banks to send them again: `TestASumWithOneSignerLeftAndNoPiecesWaitsForItsBanks` |
@@ -84,7 +84,7 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | [251](bugs/251-a-split-makes-voters-give-up-their-cluster.md) | A voter restarts in a split, and the ledger waits for all | No bug: a safe wait that the fault model states, and the price of [bug 192](bugs/192-two-processes-with-one-vote.md) |
 | K34 | A member that is cut off from Raft holds up a cold start | Fixed ([540](bugs/540-a-member-asks-only-replaced-voters.md)): `TestAMemberLeavesForVotersThatItsOwnLogDoesNotName` |
 | K35 | Five seeds with drains beside lost nodes stalled | Open: no time to confirm the fixes that are thought to have ended it. No test can show it, since the seeds no longer replay |
-| K36 | The ledger barely advances if an fsync takes a second | Open: no time, and it has no test |
+| K36 | The ledger barely advances if an fsync takes a second | Open: no time. With every fsync held for 1 s, one write failed and the next took 13 s, and then each 2 s. At 2 s and at 4 s, none succeeded in 40 s. Expected to fail: `TestTheLedgerTakesWritesWhileEveryFsyncTakesSeconds` |
 | K37 | A node exits when it cannot write its ledger | Fixed ([502](bugs/502-a-node-exits-for-a-passing-fault.md)): `TestANodeThatCouldNotWriteItsLedgerForAWhileComesBackByItself` |
 | [193](bugs/193-a-superseded-node-says-it-is-ready.md) | Two processes of one node void each other's acks | Open: no time. `TestAStrayProcessStopsTakingTheNodesName` is expected to fail |
 | K38 | A forged head stops the rounds even after the revocation | No bug: the fault model lets a compromised node stop the service |
@@ -131,7 +131,7 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | K52 | A restore leaves out a silent node without saying so | Fixed: the plan names it. `lost-orders.txtar` |
 | K53 | A slow refusal after a restore, a slow proxy, and an upload that starts again | Fixed ([475](bugs/475-a-refusal-is-called-silence.md)): `TestACallThatGivesUpBeginsWithTheNodesReason`. The proxy costs only time. An upload that was not all encrypted starts again, which ends as §Q5 says |
 | K54 | Wrong advice in two cases, and values that stay `stale` | Partly fixed ([495](bugs/495-a-corrupt-format-number.md)): `TestACorruptFormatNumberPointsToTheEarlierIndexes`. The advice for a note of an override now names the disk, with no test. Open for the `stale` values: no time. Expected to fail: `TestValuesThatWereOnlyRefusedAsStaleCanBeSentWithNoBase` |
-| K55 | The index of bugs disagrees with their files | Fixed for 161, 229, 254, 255 and 277. Not every limit has a test |
+| K55 | The index of bugs disagrees with their files | Fixed, by a comparison of the index with each file, and of both with the expected failures. It was a fault of the documents, and has no test |
 | [282](bugs/282-a-bank-of-only-an-added-model.md) | A bank of only an added model is refused | Open: it needs a new kind of member, which was not tried. Expected to fail: `TestABankOfOnlyAnAddedModelCanLearnOfIt` |
 | [7a](bugs/07-evidence-of-a-loss.md) | Most voters get old disks, and the ledger goes back | Partly fixed: the voters wait if one that was down knows the disks to be old (`TestTwoOldDisksOfThreeThatTheThirdKnowsToBeOldStopTheLedger`). Open for [the rest](old-disks-at-most-voters.md). To wait for an operator after every full stop would end the wrong answer, though not the loss, and was not tried. `TestTwoSilentlyOldDisksOfThreeAndAThirdThatIsBehind` is expected to fail |
 | [7b](bugs/07-evidence-of-a-loss.md) | The same with two snapshots from before the cluster grew | Fixed if a new node is running: `TestFoundersWithDisksFromBeforeTheClusterGrewHearTheNewVoters`. The rest is 7a |
@@ -184,7 +184,7 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | K86 | An old disk does not join a cluster on other ports | Fixed ([538](bugs/538-an-old-disk-calls-old-addresses.md)): `TestANodeIsCalledAtTheAddressThatItLastGave` |
 | K87 | A witness with a new disk misses a receipt | Fixed ([520](bugs/520-a-witness-forgets-before-the-next-confirms.md)): `TestAWitnessThatLosesItsDiskBeforeTheNextConfirmsIsAskedAgain` |
 | K88 | Two origins at a founding, or two processes with one vote | Fixed for a trial's origin, and two origins are ruled out by reading ([539](bugs/539-a-trials-first-log.md)): `TestANewLedgerDoesNotInheritTheOriginOfATrialsFirstLog`. The two processes are bug 193 |
-| K89 | A bank with no download budget makes the ledger look slow | Open: no time. It is known only from reading, and has no test |
+| K89 | A bank with no download budget makes the ledger look slow | Open: no time. By reading, the wait for the budget is still timed as a read. It has no test |
 | K90 | A node that refuses a model keeps its shards | Fixed ([481](bugs/481-one-model-makes-a-node-unfit.md)): `TestANodeGivesUpItsShardsIfItStaysAtAModelsQuota` |
 | K91 | A `publish` to two models did not end | Open: no time. No test can show it, since it was seen once, and its cause is unknown |
 | K92 | The voters' simulation acknowledges fewer writes | Open: no time. No test can show it, since it is a count in a simulation, and no promise is known to be broken |

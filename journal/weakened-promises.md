@@ -35,6 +35,7 @@ Besides §F3 above and [the exceptions below](#exceptions-for-differences), thes
 | The guarantees' ledger | After a full stop, the ledger goes on by itself though most disks are old | The price of [bug 7](old-disks-at-most-voters.md#what-was-built), where it went back. It waits only if another voter knows those disks to be old |
 | Promise 11 | A receipt does not wait for a silent replica | The price of [bug 307](bugs/307-a-receipt-before-the-third-disk.md), a loss. It waits until that node is marked down |
 | The guarantees' ledger | A node exits only if it cannot write its ledger, or ran on through a recovery | No price, and no change in the code: the page had left out [bug 213](bugs/213-a-database-that-is-cut-short.md). §F11 still forbids that crash |
+| The same | On slow disks the ledger barely advances | The page was mistaken: with an fsync of 2 s it stops. That is K36, and open |
 
 §A5, §F7 and §F8 are now also among the promises that were given up. Those are W5 and W8.
 
