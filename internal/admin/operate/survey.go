@@ -149,7 +149,7 @@ func (s Survey) each(call func(NodeRow) error) error {
 	for i, row := range s {
 		calls.Go(func() {
 			if err := call(row); err != nil {
-				failures[i] = fmt.Errorf("%s: %w", row.Name, err)
+				failures[i] = fmt.Errorf("%s: %w", row.Name, refusal.From(err)) // It may have restarted since the survey.
 			}
 		})
 	}
