@@ -561,3 +561,6 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [552](552-a-late-chunk-stays.md) | A late chunk of a replaced snapshot stays on the disk | fixed |
 | [553](553-what-the-third-log-leaves.md) | Three faults of the wait for a third log | partly fixed |
 | [554](554-a-witness-is-not-asked-again.md) | A receipt or an order waits for ever for a third witness that has died | fixed |
+| [559](559-a-restart-ends-recover-for-good.md) | A repeated `recover` ends as `bad_request` if a node is restarting | fixed |
+| [560](560-a-moved-result-forgets-a-failed-write.md) | A result whose write failed counts as durable after it has moved away and back | fixed |
+| [561](561-a-round-waits-for-a-fetch-from-a-hung-disk.md) | A round waits ten minutes for a fetch from a hung disk | fixed |

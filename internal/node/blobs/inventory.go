@@ -195,3 +195,20 @@ func (v *inventory) forget(match func(File) bool) (beingWritten map[round.Number
 	}
 	return beingWritten
 }
+
+// forgetReads is forget for files that may stay on the disk, and be needed again. So a failed write stays on record.
+func (v *inventory) forgetReads(match func(File) bool) (isBeingWritten bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for f, e := range v.entries {
+		switch {
+		case !match(f):
+		case e.writers > 0:
+			isBeingWritten = true
+		default:
+			v.entries[f] = entry{writeFailed: e.writeFailed}
+			delete(v.lostFiles, f)
+		}
+	}
+	return isBeingWritten
+}

@@ -106,3 +106,19 @@ func TestAResultThatMovesBackAndForthStaysUntilThatHasEnded(t *testing.T) {
 		}
 	})
 }
+
+func TestAResultWhoseWriteFailedStaysInDoubtIfItsDeletionIsPutOff(t *testing.T) {
+	onMemoryDisk(t, round.Retired, func(t *testing.T, x *fixture, _ *blobstest.Disk) {
+		x.listReplicas()
+		r := x.ledger.Rounds[1]
+		r.ResultReplicas[0][0], r.Former = "successor", []round.NodeName{"self"}
+		x.remote[theResult] = content
+		_ = x.put([]File{theResult}, func() error { return errChecksum }) // It can be read, and is not synced.
+		x.inventory.beginWrite(firstShard.Result(round.Hash{1}))
+		x.shed(t.Context(), x.ledger, r, new(move))
+		must.Get(x.Load(theResult, nil))
+		if x.Holds(theResult) {
+			t.Error("a read has made it count as durable")
+		}
+	})
+}
