@@ -170,7 +170,8 @@ func (o *oracle) checkDeletion(m *machine, name string, old *content, calledAt t
 		return other != name && (durable == nil || !slices.Equal(durable.data, c.data))
 	})
 	for _, it := range old.items {
-		if o.isNeeded(it) && !left.holds(it.hash) && !o.isSuperseded(it, left, calledAt) && !o.hasMoved(it, m) {
+		wasKept := left.holds(it.hash) || m.drive.struckAt[it.hash].After(calledAt) && left.heldUntilRot(it, calledAt)
+		if o.isNeeded(it) && !wasKept && !o.isSuperseded(it, left, calledAt) && !o.hasMoved(it, m) {
 			o.w.violate("deleted what is needed: %s removed %s, with a %s of round %d", m.name, name, it.kind, it.round)
 		}
 	}
@@ -185,7 +186,10 @@ func (o *oracle) hasMoved(it *item, from *machine) bool {
 	}
 	copies := 0
 	for _, m := range o.w.machines {
-		if _, struck := m.drive.destroyed[it.hash]; m != from && (struck || m.drive.keeps(it.hash)) {
+		_, struck := m.drive.destroyed[it.hash]
+		askedAt, hasAsked := from.askedAt[it.round]
+		struck = struck || hasAsked && m.drive.struckAt[it.hash].After(askedAt) // It may have joined again since.
+		if m != from && (struck || m.drive.keeps(it.hash)) {
 			copies++
 		}
 	}

@@ -69,6 +69,8 @@ type drive struct {
 	// it joins again, the cluster cannot know better than to count on those.
 	// With each is the ledger's revision when a sound copy was last struck.
 	destroyed map[round.Hash]int64
+	// struckAt is when a fault last took each item. A join does not clear it.
+	struckAt map[round.Hash]time.Time
 	// checked has the items that the running process has read and found sound before it joined.
 	// It will not read them again in order to join, so it cannot know if they have rotted since.
 	checked map[round.Hash]bool
@@ -79,7 +81,10 @@ type drive struct {
 }
 
 func newDrive() *drive {
-	return &drive{visible: files{}, durable: files{}, backup: files{}, destroyed: map[round.Hash]int64{}}
+	return &drive{
+		visible: files{}, durable: files{}, backup: files{},
+		destroyed: map[round.Hash]int64{}, struckAt: map[round.Hash]time.Time{},
+	}
 }
 
 // joined ends the excuse for what faults have destroyed, as far as the node could find that out.

@@ -157,7 +157,7 @@ func (w *world) destroy(v *drive, left files) bool {
 
 func (w *world) leaveDrive(v *drive, left files) {
 	for _, it := range v.durable.without(left) {
-		v.destroyed[it.hash] = w.oracle.state.Revision
+		v.destroyed[it.hash], v.struckAt[it.hash] = w.oracle.state.Revision, time.Now()
 	}
 	v.durable = maps.Clone(left)
 }

@@ -165,6 +165,10 @@ func (p peers) Health(ctx context.Context, of round.Node) (*api.Health, error) {
 
 func (p peers) HeldResults(ctx context.Context, of round.Node, number round.Number) ([]round.Hash, error) {
 	defer p.enter()()
+	if p.askedAt == nil {
+		p.askedAt = map[round.Number]time.Time{}
+	}
+	p.askedAt[number] = time.Now()
 	return callPeer(ctx, p, opCall, of,
 		fmt.Sprint("results ", number), func(_ context.Context, n *aggregator.Node) ([]round.Hash, error) {
 			return n.Blobs.HeldResults(number), nil
