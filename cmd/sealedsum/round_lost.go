@@ -49,7 +49,7 @@ func addDespiteFlag(cmd *cobra.Command) {
 	// --despite-lost-rounds goes on from a backup whose latest round was given up. It is off because banks were told
 	// that it is lost. Give it if no other backup is left. See journal/bugs/225-a-newer-backup-after-a-resume.md.
 	cmd.Flags().Bool("despite-lost-rounds", false,
-		"go on even from a round that an earlier resume gave up, and that banks may refuse")
+		"go on even from a round that an earlier resume gave up, and lose the rounds since")
 }
 
 func isDespiteLostRounds(cmd *cobra.Command) bool {

@@ -1,7 +1,7 @@
 package dealer
 
-// Banks refuse for good the rounds that a restore has given up. An operator's kit knows only of its own restores, and
-// the authority of all.
+// Banks are told that the rounds which a restore gives up are lost, and act on that. An operator's kit knows only of
+// its own restores, and the authority of all.
 
 import (
 	"fmt"

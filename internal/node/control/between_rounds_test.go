@@ -4,11 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 )
 
+const cadence = 10 * time.Minute
+
 func TestNodesThatMissedAnOpeningDoNotPutTheNextOff(t *testing.T) {
-	const cadence = 10 * time.Minute
 	twoNewDisks := func(x *timed) {
 		x.away(wiped, 3*time.Minute, 4*time.Minute, "a")
 		x.away(wiped, 5*time.Minute, 6*time.Minute, "b")
@@ -40,4 +42,21 @@ func TestNodesThatMissedAnOpeningDoNotPutTheNextOff(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A node takes a round's age only from two others, since one may lie.
+func TestANewDiskBesideADeadNodeDoesNotPutTheNextOpeningOff(t *testing.T) {
+	if knownbug.Stands(t, "the rest of bug 555", "the next round has not opened") {
+		return
+	}
+	withCluster(t, 3, func(s *policy.Settings) { s.Cadence = cadence }, func(c *cluster) {
+		x := startTimed(c, nil)
+		pass(10 * second)
+		x.Abandon()
+		paused(x, "b")
+		x.away(wiped, 3*time.Minute, 4*time.Minute, "a")
+		if pass(cadence + 3*ageSlack - time.Since(x.opened)); x.State().Newest != 2 {
+			x.Error("the next round has not opened at its cadence")
+		}
+	})
 }

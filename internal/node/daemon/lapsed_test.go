@@ -16,6 +16,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/mail"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -69,6 +70,31 @@ func catchUpFromAnEmptyDisk(t *testing.T, makeReadOnly func(devcluster.Node)) de
 		time.Sleep(time.Second)
 	}
 	return node
+}
+
+// Whoever finds a lost machine holds the same bytes as its node would, so a fix needs an operator's word for the node.
+func TestTheKeyOfALostMachineFetchesNoRenewal(t *testing.T) {
+	t.Parallel()
+	if knownbug.Stands(t, "the rest of bug 101", "the finder has a valid certificate") {
+		return
+	}
+	ctx, c := clustertest.Context(t), clustertest.Up(t, clustertest.Small())
+	lost, server := c.Nodes()[0], c.Nodes()[1]
+	must.Do(c.Kill(lost.Name))
+	expire(c, lost.Dir)
+	publishRenewal(t, c)
+	finder := api.Dial(server.URL, must.Get(identity.Load(lost.Dir)).LapsedClientTLS(server.Name), nil)
+	defer finder.CloseIdle()
+	for ; ; time.Sleep(100 * time.Millisecond) {
+		switch err := finder.Call(ctx, http.MethodGet, "/v1/peer/renewal", nil, new(mail.Signed)); {
+		case err == nil:
+			t.Fatal("the finder has a valid certificate")
+		case refusal.Is(err, refusal.Forbidden):
+			return
+		case ctx.Err() != nil:
+			t.Fatal(err)
+		}
+	}
 }
 
 func TestAnExpiredCertificateGetsNothingButItsOwnRenewal(t *testing.T) {

@@ -438,6 +438,26 @@ func TestOrdersFromAnotherFoundingAreNotPutBack(t *testing.T) {
 	}
 }
 
+// A ledger that was restored from a backup of commit 51b61273 names no founding, so any disk may be the lost cluster's.
+func TestATrialsOrdersAreNotPutBackIntoALedgerWithNoFounding(t *testing.T) {
+	if knownbug.Stands(t, "the rest of bug 198", "the trial's order is in force") {
+		return
+	}
+	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
+		first := kits.Policy(genesis())
+		tip := policy.Tip{Position: first.Position(), Moment: round.Moment{Newest: 1}}
+		trial := ledger.New(store, first, "", slog.New(slog.DiscardHandler))
+		trial.Recall(must.Get(first.With(must.Get(tip.Sign(kits.Operator("ops"), time.Now(), suspend("bank-0"))))))
+		trial.Founding = 9
+		go trial.Run(t.Context())
+		go trial.KeepOrdersWhole(t.Context())
+		time.Sleep(time.Minute)
+		if len(healthy.sync().Orders) > 0 {
+			t.Error("the trial's order is in force")
+		}
+	})
+}
+
 // No order names its founding. So only 'init' keeps a trial's orders out, and a copy of a kit gets past that.
 func TestATrialsOrderDoesNotPassInAClusterFoundedWithCopiesOfItsKits(t *testing.T) {
 	if knownbug.Stands(t, "bug 277", "the trial's order is in force") {
