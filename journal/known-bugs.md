@@ -37,8 +37,8 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | K98 | A constant in a model file takes noise in every round | No bug: each round is within the tolerance, and only the training loops and differences promise exact constants ([the options](what-a-file-cannot-say.md)) |
 | [202](bugs/202-a-transposed-tie.md) | A private view overwrites the average in Flower or FLARE | Partly fixed: `test_a_view_that_is_hidden_by_copies_and_a_wrong_untied_is_refused`. Open for ties that [the attempt](bugs/202-a-transposed-tie.md#tensors-that-move-as-one) misses. Expected to fail: `test_a_hidden_slice_of_zeros_is_refused` |
 | [260](bugs/260-outdated-local-tensors.md) | An old state folder gives outdated local tensors | Fixed: `test_a_round_that_the_bank_missed_has_the_local_tensors_of_its_last_update_or_none` |
-| [225](bugs/225-a-newer-backup-after-a-resume.md) | A newer backup after a resume gives two histories | Fixed: banks take the round back, in the script `a-round-that-another-operator-gave-up` |
-| [220](bugs/220-a-drained-name-comes-back.md) | A restore brings back a drained name, and banks refuse true rounds | A limit: no party to the restore knows of the drain, and banks must not take a revocation back. `TestEveryBankTakesTheRoundsOfARestoredCluster` is expected to fail |
+| [225](bugs/225-a-newer-backup-after-a-resume.md) | A newer backup after a resume gives two histories | Fixed: banks take the round back (`a-round-that-another-operator-gave-up.txtar`). The price is [a weaker promise](weakened-promises.md), since a restore is no longer final |
+| [220](bugs/220-a-drained-name-comes-back.md) | A restore brings back a drained name, and banks refuse true rounds | Partly fixed, where the resuming kit or the authority knows of the drain: `a-name-that-was-drained-after-the-backup.txtar`. Open otherwise: that banks keep the signed revocations, and show them, was not tried. Expected to fail: `TestEveryBankTakesTheRoundsOfARestoredCluster` |
 | K10 | A bank trains on with an untrained head, or other frozen weights | Fixed ([377](bugs/377-a-bank-with-receipts-is-taken-for-new.md)): `test_a_bank_with_a_receipt_is_not_new_even_if_no_published_round_has_it`. A new release of the frozen model is no bug ([why](what-a-file-cannot-say.md#why-four-of-them-stay)) |
 | [253](bugs/253-a-backbone-that-is-not-marked-frozen.md) | An old checkpoint brings back an old pretrained model | No bug: the model is the one that was saved, and it is refused before anything is sent ([the options](what-a-file-cannot-say.md)) |
 | [228](bugs/228-small-moves-never-add-up.md) | A bank that misses a round loses tiny steps | Fixed: `test_small_moves_outlast_a_restart_and_a_round_that_their_bank_misses` |
@@ -54,7 +54,7 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | K17 | A node and an operator stage a restore | [Partly fixed](staged-restores.md): `TestALiarCannotHaveARoundOfTheBackupDeclaredLost`. Open without a plan: no time. `TestALiarCannotHaveARoundDeclaredLostInARecovery` is expected to fail |
 | [252](bugs/252-a-bank-that-came-and-went-after-the-backup.md) | A restore lets in a bank that was enrolled and expelled since the backup | Fixed ([350](bugs/350-an-expelled-bank-returns.md)): `lost-orders.txtar` |
 | [234](bugs/234-a-restore-lets-an-expelled-bank-back-in.md) | A restore lets a revoked member back in | Partly fixed: `what-only-another-kit-knows.txtar`. Open while no kit in use knows of the revocation. To have banks keep the revocations was not tried. Expected to fail: `TestARestoreKeepsOutABankThatOnlyALostKitRevoked` |
-| [218](bugs/218-a-renewal-for-an-expelled-bank.md) | A restored authority seals the new key to an expelled bank | Partly fixed, for a restore. An offline copy cannot know that it is old: `TestAnOldAuthoritySealsNoKeyToABankThatWasStruckOff` is expected to fail |
+| [218](bugs/218-a-renewal-for-an-expelled-bank.md) | A restored authority seals the new key to an expelled bank | Partly fixed, for a restore: `TestAnOldAuthorityConfirmsNoKeyThatTheOperatorHasSeenReplaced`. Open for a rotation or a renewal: fresh orders before each were not tried. Expected to fail: `TestAnOldAuthoritySealsNoKeyToABankThatWasStruckOff` |
 | K18 | One node spoils a backup | Fixed ([441](bugs/441-a-forged-head-hides-rounds-from-a-backup.md)): `TestAForgedHeadHidesNoRoundFromABackup`, `TestAForgedRecordSpoilsNoBackup`, `TestAForgedRestoreHidesNoRoundFromABackup` |
 | K19 | One node makes a revocation skip a model | Fixed ([440](bugs/440-a-revocation-skips-a-model.md)): `TestOneNodeCannotMakeARevocationSkipAModel` |
 | K20 | With a lag and a lost state folder, one base enters two sums | Fixed ([527](bugs/527-a-lag-and-a-lost-state.md)): `TestABankWithoutItsStateSendsNoSecondUpdateFromOneBase` |
@@ -63,7 +63,7 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | K23 | A flood of handshakes puts a witness out of reach | Open: [meters were tried](bugs/13-invented-or-deleted-receipt.md#floods), and failed. [A wait would fix it](what-one-liar-can-still-do.md#the-waits-that-were-not-chosen), and let one dead node stop three |
 | K24 | The screen shows holders a norm and projections | The norm and the projections are no bug, since they are what the screen checks. Open for two holders that frame a bank: no time. Expected to fail: `TestTwoHoldersCannotFrameABank` |
 | K25 | Nodes keep a bank on replaced key holders | Open: [a fix lost receipts, and was undone](bugs/114-kept-from-the-holders.md#a-fix-that-was-undone). `TestNodesCannotKeepABankOnTheKeyHoldersThatItHasReplaced` is expected to fail. A consent that names a last round was not tried: no time |
-| [101](bugs/101-read-only-kit-loses-its-renewal.md) | A lost machine fetches its renewed certificate | Open. [Two runs look the same](what-one-liar-can-still-do.md) |
+| [101](bugs/101-read-only-kit-loses-its-renewal.md) | A lost machine fetches its renewed certificate | Open: to wait for an operator's word was not tried, since a node with an empty disk would no longer catch up. Expected to fail: `TestTheKeyOfALostMachineFetchesNoRenewal` |
 | K26 | Low-bit downloads show nodes one bit of each average | Open. A download that is always right, and whose size does not depend on the average, must be the whole one. `whole_downloads` does that, at 10.0 MB in place of 5.0 MB, and to make it the default was not tried. Expected to fail: `TestTheSizeOfADownloadSaysNothingOfTheAverage` |
 | [145](bugs/145-noise-changes-between-batches.md) | An old privacy budget undercounts | Partly fixed: `test_an_old_copy_of_the_budget_refunds_nothing`, `test_paid_steps_are_taken_on_no_other_batches`. Open for a copy of the whole state folder, which leaves the bank no trace of what it has spent: no time. Expected to fail: `test_an_old_copy_of_the_whole_state_folder_refunds_nothing` |
 | K27 | `standard` has no proof of IND-CPA-D security | Open: no time. It needs a proof and an outside review, so no test can show it |
@@ -147,12 +147,12 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | [15b](bugs/15-result-lost-though-banks-could-mend-it.md) | One node calls a retained round expired | Fixed ([15](bugs/15-result-lost-though-banks-could-mend-it.md)): `TestOneNodeCannotDenyAPublishedRound` |
 | [135](bugs/135-deleted-order-goes-unnoticed.md) | A liar keeps deleting an order | Fixed for four nodes, and open on three, as 13. Also open for a sound node's revocation that leaves four or fewer: `TestOfFiveNodesALiarAndOneOtherConfirmNoRevocationOfASoundNode` is expected to fail |
 | [20](bugs/20-old-disk-of-a-holder.md) | A key holder with an old disk pledges twice | Open. [A wait for more holders](bugs/20-old-disk-of-a-holder.md#what-is-left-and-why) would stop one old disk, and was not tried, since rounds would then stop with three holders away. Expected to fail: `TestAHolderWithAnOldDiskDoesNotVoteASecondTime` |
-| [45](bugs/45-old-key-after-a-restore.md) | With an existing etcd, old disks name an expelled bank's key | Open. [Two runs look the same](what-one-liar-can-still-do.md) |
+| [45](bugs/45-old-key-after-a-restore.md) | With an existing etcd, old disks name an expelled bank's key | Open: a recent word of the authority before each upload was not tried, since the authority is offline. Expected to fail: `TestWithAnExistingEtcdTwoDisksFromBeforeARestoreNameNoOldKey` |
 | [272b](bugs/272-dead-nodes-still-count.md) | Two of five nodes wait until the dead are revoked | No bug: a safe wait that the fault model states |
-| [198](bugs/198-another-federations-ledger.md) | A trial's disk passes for a true one | Fixed: a kit founds only once, and `TestATrialsRevocationsDoNotSpreadThroughAnEmptyDisk`. A limit, with no test, for copied kits and a backup of 51b61273 |
+| [198](bugs/198-another-federations-ledger.md) | A trial's disk passes for a true one | Partly fixed: a kit founds only once, and `TestATrialsRevocationsDoNotSpreadThroughAnEmptyDisk`. Open for copied kits and a backup of 51b61273: a wait for an operator was not tried. Expected to fail: `TestATrialsOrdersAreNotPutBackIntoALedgerWithNoFounding` |
 | [277b](bugs/277-a-forged-deadline.md) | A liar shows a trial's orders, if its kits are used again | Partly fixed, since `init` refuses a kit that has run: `init-after-the-loss-of-every-disk.txtar`. Open for copies: no time. `TestATrialsOrderDoesNotPassInAClusterFoundedWithCopiesOfItsKits` is expected to fail |
 | K56 | A node that missed a revocation obeys that operator's `recover` | Partly fixed, so that nothing is lost ([522](bugs/522-a-revoked-operators-recovery.md)): `TestARevokedOperatorsRecoveryDoesNotReplaceTheLedger`. Open until the node reaches one that knows. A second signature was not tried. Expected to fail: `TestANodeThatMissedARevocationDoesNotObeyThatOperator` |
-| K57 | An old disk sets an existing etcd back | Open ([523](bugs/523-an-existing-etcd-goes-back.md)): the nodes stop the rounds, and no client of an etcd can prevent the loss. `TestAReceiptOutlivesAnExistingEtcdThatGoesBack` is expected to fail |
+| K57 | An old disk sets an existing etcd back | Open ([523](bugs/523-an-existing-etcd-goes-back.md)): the nodes stop the rounds. To keep the records on the nodes too was not tried, since that is the built-in ledger. Expected to fail: `TestAReceiptOutlivesAnExistingEtcdThatGoesBack` |
 | K58 | The test of saturation was replaced with no second reader | Fixed: a second reader finds `TestSlackHoldsWhileNodesBecomeSaturated` stricter than it was ([the reading](checked-tests/strength-put-back.md)) |
 | K59 | The simulated operator can hide a stall | Partly fixed: a slow disk excuses nothing in `TestSeeds`. The other excuses are waits that safety needs. Open for an operator that acts at the first advice: no time. It is a gap in the tests, so no test can show it ([the reading](checked-tests/strength-put-back.md)) |
 | K60 | No seeds and no check of the promises ran on the final code | Open: no time |

@@ -1,6 +1,6 @@
 # Bug 101: A node with a read-only kit loses its renewal with its disk
 
-Status: mended.
+Status: partly fixed. The node catches up, but so could whoever finds its key.
 
 ## How it showed
 
@@ -47,3 +47,5 @@ An independent check found no way to get anything but the one letter, and change
 
 Expiry does not end a key that the authority goes on renewing. If a node's machine is lost or thrown away, and nobody drains or revokes that node, whoever finds its key can now fetch its renewal,
 though no running node shows it. Before, that took the authority's file or a node's help. So revoke such a node, as SECURITY.md says.
+
+To give the renewal only on an operator's word would end that. It was not tried, since a node with an empty disk would then no longer catch up by itself, which is the fault that this fix ended. `TestTheKeyOfALostMachineFetchesNoRenewal` is expected to fail.

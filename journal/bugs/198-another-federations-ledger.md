@@ -1,6 +1,6 @@
 # Bug 198: Nodes take another federation's ledger for their own, and expire its rounds
 
-Status: mended, but for [two narrow cases](#what-is-still-open).
+Status: partly fixed. [Two narrow cases](#what-is-still-open) are open.
 
 ## How it showed
 
@@ -109,7 +109,8 @@ Two new cases of the test force the second and the third, and both failed before
 
 Both cases take a second founding with a read-only kit, or with another copy of the kit.
 
-- A cluster that commit 51b61273 restored, or that is restored from its backup, has no founding. A disk of the lost cluster may then name any founding, and must be able to bring its orders. Nothing tells it from a trial's disk. This is from reading the code.
+- A cluster that commit 51b61273 restored, or that is restored from its backup, has no founding. A disk of the lost cluster may then name any founding, and must be able to bring its orders. Nothing tells it from a trial's disk.
+  Such a cluster could wait for an operator before it takes those orders. That was not tried, since it needs a new command. `TestATrialsOrdersAreNotPutBackIntoALedgerWithNoFounding` is expected to fail; the case was not run on real processes.
 - A node that is compromised in both clusters can [file the trial's orders](277-a-forged-deadline.md#the-kits-of-a-trial).
 
 ## Another federation's orders

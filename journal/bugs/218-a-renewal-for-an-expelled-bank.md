@@ -55,4 +55,4 @@ An independent tester of the fixes tried an old authority in a restore. That fix
 ## Why the rest stays
 
 Copy the authority's folder at some moment. In one run a bank is then struck off in the original, which is lost. In another the original is destroyed at once, as when the authority moves to its offline machine. `key rotate` gets the same folder and the same arguments in both, and must seal the key to that bank in the second.
-So marking a folder as a copy would not help. A fix needs another input: fresh orders from the cluster before every rotation and renewal, or letters that are useless until `publish` has taken them. Neither was built, since each changes every procedure of the authority.
+So marking a folder as a copy would not help. A fix needs another input: fresh orders from the cluster before every rotation and renewal, or letters that are useless until `publish` has taken them. Neither was tried, since each changes every procedure of the authority. So the rest is open, and not shown to have no fix.

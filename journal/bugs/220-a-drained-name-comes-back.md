@@ -1,6 +1,6 @@
 # Bug 220: A restore brings back a name that was drained after the backup
 
-Status: closed. What is left is a bank's rightful refusal.
+Status: partly fixed. The rest is open, and its fix was not tried.
 
 ## How it showed
 
@@ -49,7 +49,10 @@ By reading, an operator who has already revoked all but one of them is still tol
 A third independent check read that change (dc1ac47a), and found no fault in it. It refuses the same resumes as before, and all four scripts of `TestResume` passed. The new advice is on the safe side: with five nodes, two revocations back to back did not stop the ledger in one trial.
 With four they did, in three trials of three and with no restore, so [the cause is in `revoke` itself](../testers-leads.md#two-revocations-back-to-back).
 
-## Why no fix is possible
+## Why the rest stays
 
 The backup, the authority and the operator's kit are the same as in a run with no drain, so the restore must go ahead. And the bank sees the same as when `node-1` was stolen and a restore brought it back, so it must refuse.
-A newer certificate does not tell the two apart, since an authority that has not heard of a theft renews the stolen one too. Banks could show the cluster their revocations, but they keep only hashes of those, which prove nothing.
+A newer certificate does not tell the two apart, since an authority that has not heard of a theft renews the stolen one too. Banks keep only hashes of the revocations, which prove nothing to the cluster.
+
+That is no proof that the bug must stay. Banks could keep the signed orders, and show one to a cluster that lacks it, which would then revoke the name. It was not tried: it changes the banks' stored state, needs a new call, and lets an order from outside the chain take effect.
+It would also come too late for a round that the node has signed already.

@@ -1,6 +1,6 @@
 # Bug 225: Banks refuse the rounds that a second restore brings back
 
-Status: fixed.
+Status: fixed, at the price of a promise.
 
 ## How it showed
 
@@ -55,5 +55,8 @@ The authority now notes each restore that it permits, and refuses another operat
 A bank now passes over a resume once a later one has gone on from a round that it gave up (`Notices.IsLost`). So all banks agree with the cluster again, however it was restored. A bank that is asked for a round which it holds for lost first reads the orders, since no manifest names the later resume until a round has published.
 
 The check against forks loses nothing: the later resume gives up every round of the cluster in between, so a bank still has one chain. The price is that `abandoned` can be withdrawn, by a second restore only. The refusals above stay for that reason.
+
+So the promise that a restore is final (§N123) is weaker than it was. After a second restore from a round that the first gave up, banks must either refuse a round that others fetch, which is this bug, or take it back.
+To keep both promises, that restore would have to be refused always. The only backup that is left could then be useless, and `sealedsumd restore` and `recover` would need a plan too. That was not tried.
 
 The script now passes, and `TestWhichRoundsSeveralRestoresLeaveLost` has five series of three restores. One run each on real processes passed with key holders, and with a model of differences.

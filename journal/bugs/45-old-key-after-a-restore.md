@@ -39,7 +39,7 @@ It costs availability. With three nodes, one that starts waits for both the othe
 (`TestWithAnExistingEtcdTwoEmptyDisksOfThreeNameNoKeyUntilOneIsVouchedFor`). A node's health has one more field.
 
 A disk from before the restore cannot know that it is old, so its node's answer counts. It and a lying node can thus mislead a third node whose disk is also old or empty.
-No node can prevent that: the three hold just what a cluster that was never restored would hold. It is the limit of [bug 7](07-evidence-of-a-loss.md), and the guide's first step, that the old cluster be gone for good, rules it out.
+No node can prevent that: the three hold just what a cluster that was never restored would hold. A bank could, if it uploaded only on a recent signed word of the authority. That was not tried, since the authority is offline, and every round would then depend on it. It is the limit of [bug 7](07-evidence-of-a-loss.md), and the guide's first step, that the old cluster be gone for good, rules it out.
 `TestWithAnExistingEtcdTwoDisksFromBeforeARestoreNameNoOldKey` shows it, and is expected to fail.
 
 ## The tests

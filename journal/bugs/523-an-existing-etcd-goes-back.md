@@ -13,7 +13,7 @@ Raft trusts a member's disk. Only the built-in voters catch up before they vote,
 
 ## The fix
 
-None was built.
+None was tried. The third option would keep the records, so the loss is not shown to have no fix.
 
 | option | why not |
 | --- | --- |

@@ -107,7 +107,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [98](98-clipped-to-the-old-key.md) | after a rotation to a larger bound, Python clipped legal values to the old one | mended |
 | [99](99-banks-programs-after-a-restore.md) | After a restore onto other addresses, a bank's program never finds the cluster | mended in the guide only |
 | [100](100-consent-to-unseen-cards.md) | The guide had banks consent to new holder keys that they could not yet see | mended |
-| [101](101-read-only-kit-loses-its-renewal.md) | A node with a read-only kit loses its renewal with its disk | mended |
+| [101](101-read-only-kit-loses-its-renewal.md) | A node with a read-only kit loses its renewal with its disk | partly fixed |
 | [102](102-holders-list-of-nodes.md) | One node's word overwrote a key holder's list of nodes | mended |
 | [103](103-failed-read-at-a-holder.md) | A failed read made a key holder overwrite other holders' shares | mended |
 | [104](104-two-overrides-at-once.md) | Two nodes that are told to override both do so | mended |
@@ -204,7 +204,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [195](195-the-ledger-keeps-an-old-certificate.md) | The ledger keeps an old certificate if the kit becomes read-only or writable while the node runs | mended on Linux |
 | [196](196-commands-run-as-root.md) | An override or a restore that is run as root keeps the node from starting | mended |
 | [197](197-a-state-of-copies.md) | `SharedBase` loaded nothing into a model whose `state_dict()` gives copies | mended |
-| [198](198-another-federations-ledger.md) | Nodes take another federation's ledger for their own, and expire its rounds | mended |
+| [198](198-another-federations-ledger.md) | Nodes take another federation's ledger for their own, and expire its rounds | partly fixed |
 | [199](199-long-whole-numbers.md) | `Statistics` rounded whole numbers above 2^53 | mended |
 | [477](477-long-decimals-are-rounded.md) | `Statistics` rounds long decimals | fixed |
 | [200](200-a-burst-starves-the-ledger.md) | A burst at nodes that are short of processor time starves the ledger, and no bank gets a receipt | mended |
@@ -227,7 +227,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [217](217-rot-just-as-a-round-publishes.md) | Rot on two disks takes the sum of a round that has just published | mended |
 | [218](218-a-renewal-for-an-expelled-bank.md) | A restored authority's renewal gives an expelled bank the newest key | partly fixed |
 | [219](219-a-tensor-that-comes-late.md) | `SharedBase` neither saved nor averaged a tensor that the model gained later | mended |
-| [220](220-a-drained-name-comes-back.md) | A restore brings back a name that was drained after the backup | closed |
+| [220](220-a-drained-name-comes-back.md) | A restore brings back a name that was drained after the backup | partly fixed |
 | [221](221-another-models-scores.md) | Two models' loops got each other's scores | mended |
 | [222](222-a-node-without-a-vote-believes-a-thief.md) | A node without a vote follows a revoked node, though it knows of one that has the revocation | mended |
 | [223](223-noise-in-a-mask.md) | One round's noise removed an attention mask | mended |
@@ -561,6 +561,14 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [552](552-a-late-chunk-stays.md) | A late chunk of a replaced snapshot stays on the disk | fixed |
 | [553](553-what-the-third-log-leaves.md) | Three faults of the wait for a third log | partly fixed |
 | [554](554-a-witness-is-not-asked-again.md) | A receipt or an order waits for ever for a third witness that has died | fixed |
+| [555](555-a-new-node-puts-the-next-opening-off.md) | Nodes that missed an opening put the next one off | partly fixed |
+| [556](556-a-turn-while-a-vote-is-due.md) | `await-turn` returns while another node awaits its vote | fixed |
+| [557](557-no-room-for-the-snapshot.md) | `plan` allows no disk for the snapshot | fixed |
+| [558](558-revoking-a-holder-does-not-warn.md) | `revoke --holder` does not say that the rounds will stop | fixed |
 | [559](559-a-restart-ends-recover-for-good.md) | A repeated `recover` ends as `bad_request` if a node is restarting | fixed |
 | [560](560-a-moved-result-forgets-a-failed-write.md) | A result whose write failed counts as durable after it has moved away and back | fixed |
 | [561](561-a-round-waits-for-a-fetch-from-a-hung-disk.md) | A round waits ten minutes for a fetch from a hung disk | fixed |
+| [562](562-current-disks-against-the-kit.md) | `recover --disks-are-current` is taken although the kit has seen later rounds | fixed |
+| [563](563-a-recovery-drops-an-order.md) | `recover --missed-nothing` drops a revocation that the same kit gave | fixed |
+| [564](564-a-key-during-a-backup.md) | The rehearsal fails a good backup if a key was published while it ran | fixed |
+| [565](565-an-added-model-waits-unseen.md) | The first model's status hides that an added model lacks witnesses | fixed |
