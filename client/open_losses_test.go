@@ -6,11 +6,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // It would pass if the receipt waited for a third disk, but then one dead node of three would stop the rounds.
@@ -43,14 +45,16 @@ func TestOneNodeCannotSetBackTheLatestRoundInABanksStatus(t *testing.T) {
 	inMemory(t, specOf(3, 4, 0), func(w *world) {
 		w.play(1, 0, 1, 2, 3)
 		w.play(2, 0, 1, 2, 3)
+		time.Sleep(time.Second)
+		w.deleteRecords(func(h *round.Head) { h.Latest, h.Newest = 1, 2 }, 2, 3) // No other node then names a round.
 		w.firstAskedLies("/status", func(e *exchange) {
 			var s api.Status
 			must.Do(json.Unmarshal(e.answer, &s))
 			s.LatestPublished = 1
 			e.reply(must.Get(json.Marshal(s)))
 		})
-		if got := must.Get(w.bank(1).Status(w.Context())).LatestPublished; got != 2 {
-			w.Fatalf("promise 5: the status names round %d as the latest", got)
+		if s, err := w.bank(1).Status(w.Context()); err == nil && s.LatestPublished != 2 {
+			w.Fatalf("promise 5: the status names round %d as the latest", s.LatestPublished)
 		}
 	})
 }

@@ -16,4 +16,9 @@ Status: fixed for `fetch` and `audit`. The status is still one node's word.
 
 **The cost** is one more call in a fetch of the latest round.
 
-`TestOneNodeCannotSetBackTheLatestRoundInABanksStatus` is expected to fail, for the status.
+**Two attempts at the status** had it ask two nodes for the latest round, as `fetch` does. Neither was kept.
+
+- If no two agree in time, it keeps the first node's word. That stops a plain lie. But a liar that also sets the ledger's head back silences the honest nodes, and its word stands.
+- If no two agree, it fails. That stops both. But there is then no status while the head is forged or only one node answers, which is when an operator needs it (§N107). The round could be left out of such a status, but programs take 0 to mean that none has published.
+
+`TestOneNodeCannotSetBackTheLatestRoundInABanksStatus` has that liar, and is expected to fail.
