@@ -36,13 +36,16 @@ func (s *State) MarkRoomy(n round.Number, node round.NodeName) *Change {
 
 // WorksFor reports whether a node is up, has room for a round, and does not sit it out. The round may be nil.
 func WorksFor(r *round.Round, node round.Node) bool {
-	return canKeep(r, node) && (r == nil || !slices.Contains(r.CutOff, node.Name))
+	return canKeep(r, node) && (!heedsMarks(r) || !slices.Contains(r.CutOff, node.Name))
 }
 
 // canKeep is also true of a node that sits the round out. Its disk works, and the cut may have healed.
 func canKeep(r *round.Round, node round.Node) bool {
-	return !node.Down && (r == nil || !slices.Contains(r.Cramped, node.Name))
+	return !node.Down && (!heedsMarks(r) || !slices.Contains(r.Cramped, node.Name))
 }
+
+// heedsMarks is false once a round has retired. Nobody takes its marks back then, and it needs room only for results.
+func heedsMarks(r *round.Round) bool { return r != nil && r.Phase != round.Retired }
 
 func (s *State) countNodes(counts func(round.Node) bool) (n int) {
 	for _, node := range s.Nodes {

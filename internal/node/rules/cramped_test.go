@@ -25,3 +25,35 @@ func TestAShardMovesToTheOnlyTwoNodesThatHaveRoom(t *testing.T) {
 		})
 	}
 }
+
+// draining has four nodes, of which a is draining, and one round.
+func draining(r *round.Round) *State {
+	s := &State{Rounds: map[round.Number]*round.Round{1: r}}
+	s.Newest, s.Latest = 1, 1
+	s.Nodes = []round.Node{{Name: "a", Draining: true}, {Name: "b"}, {Name: "c"}, {Name: "d"}}
+	return s
+}
+
+func TestARetiredRoundMovesToANodeThatHadSatItOut(t *testing.T) {
+	marked, replicas := []round.NodeName{"d"}, []round.ReplicaSet{{"a", "b", "c"}}
+	for name, r := range map[string]*round.Round{"it had no room": {Cramped: marked}, "it was cut off": {CutOff: marked}} {
+		r.Number, r.Phase, r.ResultReplicas, r.Groups = 1, round.Retired, replicas, [][]round.ReplicaSet{replicas}
+		if c := draining(r).replace(); c == nil || c.Rounds[0].Involves("a") {
+			t.Errorf("%s: the round stays on the draining node", name)
+		}
+	}
+}
+
+func TestADeadNodesDrainWaitsForANodeThatHadNoRoom(t *testing.T) {
+	for _, phase := range []round.Phase{round.Published, round.Retired} {
+		r := &round.Round{
+			Number: 1, Phase: phase, ResultReplicas: []round.ReplicaSet{{"d", "b", "c"}}, Cramped: []round.NodeName{"d"},
+		}
+		s, whole := draining(r), round.Holding{Finished: map[round.Number]int64{1: 0}}
+		s.Nodes[0].Down = true
+		h := Handover{Holdings: map[round.NodeName]round.Holding{"b": whole, "c": whole}}
+		if s.lacking(h, r, s.UsableNodes()) == "" {
+			t.Errorf("promise 11: a drain ends with a round that is %v on two disks", phase)
+		}
+	}
+}

@@ -121,7 +121,8 @@ func (s *State) lacking(h Handover, r *round.Round, usable []round.NodeName) str
 		return slices.Contains(usable, name) && finished && revision >= r.Revision
 	}
 	for _, replicas := range slices.Concat(r.ResultReplicas, slices.Concat(r.Groups...)) {
-		if name, isAwaited := s.awaitedOf(r, replicas, hasItsPart); isAwaited {
+		// Three others work, so a node that has had no room for the round is no excuse for two copies.
+		if name, isAwaited := s.awaitedOf(nil, replicas, hasItsPart); isAwaited {
 			return fmt.Sprintf("%s does not have all its files of round %d", name, r.Number)
 		}
 	}

@@ -1,0 +1,15 @@
+# Bug 566: A retired round's marks stop a drain, or end it on two copies
+
+Status: fixed.
+
+**Who found it.** An independent tester of the core, a model, on real processes. It is a gap in the fix of [bug 546](546-a-stale-mark-excuses-the-third-disk.md).
+
+**How it showed.** One node of four, or two of five, had no room for round 1, and had plenty afterwards. A working node's drain then never ended. A dead node's drain ended before its successor had the results, and two lost disks took the published round.
+
+**The cause.** A node takes back its mark only in the round under way. In a retired round it still counted as down, so it got no shards, and was no third disk.
+
+**The fix.** The marks for lack of room and for a cut do not count once a round has retired. A drain always wants three copies, since it ends only while three other nodes work.
+
+**The tests** are `TestARetiredRoundMovesToANodeThatHadSatItOut` and `TestADeadNodesDrainWaitsForANodeThatHadNoRoom`, which both failed before. The tester's two scripts passed on four and on five nodes, once each.
+
+**The cost.** A retired round's results can be given to a node that still has no room. The old replica then keeps its files, and a drain waits and names that node. The fix has had no independent attack.
