@@ -572,3 +572,4 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [563](563-a-recovery-drops-an-order.md) | `recover --missed-nothing` drops a revocation that the same kit gave | fixed |
 | [564](564-a-key-during-a-backup.md) | The rehearsal fails a good backup if a key was published while it ran | fixed |
 | [565](565-an-added-model-waits-unseen.md) | The first model's status hides that an added model lacks witnesses | fixed |
+| [566](566-a-retired-round-keeps-its-marks.md) | A retired round's marks stop a drain, or end it on two copies | fixed |
