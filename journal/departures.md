@@ -66,7 +66,7 @@ For a running node, `sealedsum revoke` tells of the wait before it asks for cons
 
 ## What it costs
 
-- A roll call is one small call to every other node, for each model, at most once a second, and only with five nodes or more.
+- A roll call is one small call to every other node, for each model, at most once a second, and only with four nodes or more.
 - A draining node is none of the three that a receipt needs.
 - Each drain or revocation makes every node call every other once. We did not time that.
 

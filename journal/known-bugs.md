@@ -25,7 +25,7 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | [224](bugs/224-two-processes-on-one-data-folder.md) | Two processes share a data folder whose locks do not work | Fixed: `TestVotersConfirmNothingOnceOtherProcessesHaveOpenedTheirFolders`, `TestADataFolderIsRefusedWhileItsSignIsTouched` |
 | [143](bugs/143-older-program-overwrites-the-head.md) | A private head is overwritten by a second machine, or by a worse one | Fixed: `test_where_each_machine_has_its_own_locks_a_paused_program_overwrites_no_head`. Saving a head that training made worse is no bug |
 | K6 | A migration from 3bbdef7 gives up the open round | Partly fixed: it refuses unless told to (`TestAMigrationGivesUpNoReceiptUnasked`), and loses no later order ([478](bugs/478-a-migration-drops-orders.md)). Open for the receipts, whose signatures name hashes that change, and for some added models: no time. Expected to fail: `TestAMigrationKeepsTheReceiptsOfTheOpenRound`, `TestAMigrationKeepsEveryAddedModel` |
-| K7 | One node shows an abandoned round as published | Fixed ([437](bugs/437-an-abandoned-round-is-shown.md)): `TestARoundThatWasFetchedIsNotCalledAbandonedAfterTheNext`. Open if the operator abandons the round after a forged loss. A fix was tried, and would keep banks waiting for good after a true one |
+| K7 | One node shows an abandoned round as published | Partly fixed ([437](bugs/437-an-abandoned-round-is-shown.md)): `TestARoundThatWasFetchedIsNotCalledAbandonedAfterTheNext`. Open if the operator abandons the round after a forged loss. A fix was tried, and would keep banks waiting for good after a true one. Expected to fail: `TestARoundThatWasFetchedIsNotCalledAbandonedAfterItsLoss` |
 | K8 | One node names an old round as the latest | Partly fixed ([438](bugs/438-an-old-round-as-the-latest.md)): `TestOneNodeCannotPassOffAnOlderRoundAsTheLatest`. Open for the status, which is one node's word so that it works when only one answers. Two attempts to ask a second node failed. Expected to fail: `TestOneNodeCannotSetBackTheLatestRoundInABanksStatus` |
 | [237](bugs/237-stale-without-after.md) | An update that names no base may be stale | Fixed: `named-base.txtar` |
 | [248](bugs/248-unrelated-initial-models.md) | Unrelated initial models are averaged | Open for plain `submit`, after a failed attempt ([why](what-a-file-cannot-say.md#why-four-of-them-stay)). Expected to fail: `test_unrelated_models_are_refused_though_no_bank_names_its_start` |
@@ -49,7 +49,7 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | [47](bugs/47-chosen-base.md) | Whoever chooses the base sees a step | No bug in the code: it is so in all secure aggregation. Expected to fail: `TestKeyHoldersHideAStepWhateverModelAllBanksTrainFrom` |
 | K13 | One bank spoils every round that it is in | No bug: nodes cannot check what is encrypted |
 | K14 | Two nodes forge any result | No bug: two signatures make a result, and promise 12 is about one node |
-| K15 | A node backdates a round, and signs with an expired key | Partly fixed ([521](bugs/521-a-backdated-round.md)): `TestABackdatedRoundRevivesNoExpiredKeyOfABank`. Open for an operator's key, and for a signer that has seen no close. Both have a fix that was not tried: no time |
+| K15 | A node backdates a round, and signs with an expired key | Partly fixed ([521](bugs/521-a-backdated-round.md)): `TestABackdatedRoundRevivesNoExpiredKeyOfABank`. Open for an operator's key, and for a signer that has seen no close. Both have a fix that was not tried: no time. Expected to fail: `TestABackdatedOrderRevivesNoExpiredKeyOfAnOperator` |
 | K16 | One node puts an order off | Fixed ([439](bugs/439-an-order-is-put-off.md)): `TestOneNodeCannotPutAnOrderOff`, `TestAForgedRestoreCannotPutAnOrderOff`, `TestAForgedHeadNeitherPreventsNorPutsOffARevocation` |
 | K17 | A node and an operator stage a restore | [Partly fixed](staged-restores.md): `TestALiarCannotHaveARoundOfTheBackupDeclaredLost`. Open without a plan: no time. `TestALiarCannotHaveARoundDeclaredLostInARecovery` is expected to fail |
 | [252](bugs/252-a-bank-that-came-and-went-after-the-backup.md) | A restore lets in a bank that was enrolled and expelled since the backup | Fixed ([350](bugs/350-an-expelled-bank-returns.md)): `lost-orders.txtar` |
@@ -60,7 +60,7 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | K20 | With a lag and a lost state folder, one base enters two sums | Fixed ([527](bugs/527-a-lag-and-a-lost-state.md)): `TestABankWithoutItsStateSendsNoSecondUpdateFromOneBase` |
 | K22 | Different `Statistics` calls in one round expose a bank | [Fixed](what-a-file-cannot-say.md#what-was-built-in-the-end) with honest nodes: `TestNodesGiveNoBankTheTotalsOfDifferentQuestions`. A sum with no `among=` is no bug, since nothing then says what was asked |
 | K21 | A slip after a restore with key holders exposes a bank | Fixed ([47](bugs/47-chosen-base.md)): `TestNoTrainedUpdateJoinsBanksWithDifferentHistories`. A trained update with `--no-base` is no bug, since the bank then states what is false |
-| K23 | A flood of handshakes puts a witness out of reach | Open: [meters were tried](bugs/13-invented-or-deleted-receipt.md#floods), and failed. [A wait would fix it](what-one-liar-can-still-do.md#the-waits-that-were-not-chosen), and let one dead node stop three |
+| K23 | A flood of handshakes puts a witness out of reach | Open: [meters were tried](bugs/13-invented-or-deleted-receipt.md#floods), and failed. [A wait would fix it](what-one-liar-can-still-do.md#the-waits-that-were-not-chosen), and let one dead node stop three. Expected to fail, with a silent node in place of a flood: `TestNoRoundPublishesWithoutAReceiptWhoseWitnessIsOutOfReach` |
 | K24 | The screen shows holders a norm and projections | The norm and the projections are no bug, since they are what the screen checks. Open for two holders that frame a bank: no time. Expected to fail: `TestTwoHoldersCannotFrameABank` |
 | K25 | Nodes keep a bank on replaced key holders | Open: [a fix lost receipts, and was undone](bugs/114-kept-from-the-holders.md#a-fix-that-was-undone). `TestNodesCannotKeepABankOnTheKeyHoldersThatItHasReplaced` is expected to fail. A consent that names a last round was not tried: no time |
 | [101](bugs/101-read-only-kit-loses-its-renewal.md) | A lost machine fetches its renewed certificate | Open: to wait for an operator's word was not tried, since a node with an empty disk would no longer catch up. Expected to fail: `TestTheKeyOfALostMachineFetchesNoRenewal` |
@@ -99,7 +99,7 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | [293](bugs/293-a-lost-model-is-added-again.md) | A lost model's name is added again | Partly fixed: `what-only-another-kit-knows.txtar`. Open if only banks know of the model: no time. Expected to fail: `TestAModelThatOnlyALostKitSawIsNotAddedAgain` |
 | [139](bugs/139-a-bank-names-a-lost-result.md) | A bank lies about its base after a restore, and stops the round | Open. The first receipt could wait until a quorum has named one history. That was not tried, since it [stalls a program that submits in turn](bugs/139-a-bank-names-a-lost-result.md#why-no-fix-keeps-the-other-promises). Expected to fail: `TestABankThatNamesAnotherHistoryStopsNoRound` |
 | [185](bugs/185-stricter-terms-hide-the-base.md) | Stricter terms hide the base from a bank | No bug: only the bank may consent to a weaker latest round. Earlier ones no longer stand in its way ([330](bugs/330-stricter-terms-block-the-replay.md)) |
-| [135b](bugs/135-deleted-order-goes-unnoticed.md) | A disk from a repeated restore makes nodes wait | Open. [Two runs look the same](what-one-liar-can-still-do.md). `TestAnOrderFromARestoreThatWasMadeAgainStopsNoOtherNode` is expected to fail |
+| [135b](bugs/135-deleted-order-goes-unnoticed.md) | A disk from a repeated restore makes nodes wait | Open, and a safe wait. [Two runs look the same](what-one-liar-can-still-do.md). A signed name for each restore was not tried: no time. `TestAnOrderFromARestoreThatWasMadeAgainStopsNoOtherNode` is expected to fail |
 | [205](bugs/205-a-full-stop-and-a-lost-renewal.md) | Two nodes that have lost their renewals wait for each other | Fixed with [502](bugs/502-a-node-exits-for-a-passing-fault.md), since such a node now keeps asking: `TestNodesThatLostTheirRenewalsComeBackAfterAFullStop` |
 | [117](bugs/117-waiting-for-a-removed-node.md) | Old or empty disks wait for a drained node | Open, and not tried. The wait is safe: the same reports fit a run in which that node has the last writes (`TestOldDisksMustHearANodeThatWasOnlyDrained`). `TestOldDisksDoNotWaitForADeadNodeThatWasDrained` is expected to fail |
 | [45b](bugs/45-old-key-after-a-restore.md) | With an existing etcd, a restart beside a dead node stops uploads | No bug: a safe wait, which is among the promises that were given up. The alternative names an expelled bank's key |
@@ -137,15 +137,15 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | [7b](bugs/07-evidence-of-a-loss.md) | The same with two snapshots from before the cluster grew | Fixed if a new node is running: `TestFoundersWithDisksFromBeforeTheClusterGrewHearTheNewVoters`. The rest is 7a |
 | [183](bugs/183-a-voter-that-missed-an-override.md) | Voters that were named as gone return | Partly fixed, for the kit that made the recovery: `voters-that-were-gone-turn-up.txtar`. Open for [the rest](old-disks-at-most-voters.md), and not tried, as 7a. `TestAMajorityThatWasNamedAsGoneDoesNotGoOnFromBeforeTheOverride` is expected to fail |
 | [183b](bugs/183-a-voter-that-missed-an-override.md) | A disk is copied during an override | Fixed: `TestANodesOwnNoteCountsOnlyIfItsDiskIsCurrent`, `TestANodeWithoutALogIsToldOfTheOverrideThatReliesOnIt` |
-| [13](bugs/13-invented-or-deleted-receipt.md) | A liar and a node out of reach drop a receipt | [Fixed for four nodes](three-witnesses.md#four-nodes): `TestOfFourNodesALiarAndOneThatIsDownCostNoReceipt`, `TestOfFourANodeWhoseLinksFailInTurnSignsNothingWithTheLiar`. Open on three, or with two out of reach. [A wait would fix that](what-one-liar-can-still-do.md#the-waits-that-were-not-chosen), against fault model 5 |
-| [14](bugs/14-receipt-after-the-close.md) | The same two confirm a late receipt | As 13 |
+| [13](bugs/13-invented-or-deleted-receipt.md) | A liar and a node out of reach drop a receipt | [Fixed for four nodes](three-witnesses.md#four-nodes): `TestOfFourNodesALiarAndOneThatIsDownCostNoReceipt`, `TestOfFourANodeWhoseLinksFailInTurnSignsNothingWithTheLiar`. Open on three, or with two out of reach. [A wait would fix that](what-one-liar-can-still-do.md#the-waits-that-were-not-chosen), against fault model 5, and was not tried. Expected to fail: `TestNoRoundPublishesWithoutAReceiptWhoseWitnessIsOutOfReach` |
+| [14](bugs/14-receipt-after-the-close.md) | The same two confirm a late receipt | Fixed for four nodes by the same rule as 13: `TestOfFourNodesALiarThatPlaysDeadIsNoSecondWitness`. Open on three, where the wait was not tried. Expected to fail: `TestNoLateReceiptIsConfirmedWhileTheVoucherIsOutOfReach` |
 | [275](bugs/275-a-revoked-witness-binds-nobody.md) | A liar and two nodes that are revoked together drop a receipt | Fixed: `TestTwoWitnessesThatAreRevokedTogetherCostNoReceipt` |
 | [1a](bugs/01-revoked-node-replaces-the-ledger.md) | A revoked node gives a voter a forged database | Fixed: `TestAMisledVoterDoesNotPassForOneThatIsOnlyBehind` |
 | [1b](bugs/01-revoked-node-replaces-the-ledger.md) | A voter with no seal yet takes a forged ledger | Open. [Three fixes](bugs/01-revoked-node-replaces-the-ledger.md) failed. Expected to fail: `TestALogWithNoSealYetDoesNotGiveWayToAForgedOne` |
 | [1c](bugs/01-revoked-node-replaces-the-ledger.md) | Nodes that missed a revocation follow the revoked node | Open. [To have banks show their revocations](old-disks-at-most-voters.md#revocations-that-banks-hold) would narrow it, and was not tried. `TestOldDisksThatKnowOfNoNodeWithARevocationAnswerNothingFromTheThiefsLedger` is expected to fail |
-| [15a](bugs/15-result-lost-though-banks-could-mend-it.md) | A forger spoils a record, and every manifest is lost | Open. On three nodes [two runs look the same](what-one-liar-can-still-do.md). On five, a wait for a fourth disk was not tried: no time |
+| [15a](bugs/15-result-lost-though-banks-could-mend-it.md) | A forger spoils a record, and every manifest is lost | Open. On three nodes [two runs look the same](what-one-liar-can-still-do.md). On five, a wait for a fourth disk was not tried: no time. Expected to fail: `TestBanksMendALostRoundWhoseVouchersAreDeletedToo` |
 | [15b](bugs/15-result-lost-though-banks-could-mend-it.md) | One node calls a retained round expired | Fixed ([15](bugs/15-result-lost-though-banks-could-mend-it.md)): `TestOneNodeCannotDenyAPublishedRound` |
-| [135](bugs/135-deleted-order-goes-unnoticed.md) | A liar keeps deleting an order | Fixed for four nodes, and open on three, as 13. Also open for a sound node's revocation that leaves four or fewer: `TestOfFiveNodesALiarAndOneOtherConfirmNoRevocationOfASoundNode` is expected to fail |
+| [135](bugs/135-deleted-order-goes-unnoticed.md) | A liar keeps deleting an order | Fixed for four nodes: `TestOfFourNodesALiarAndOneOtherConfirmNoOrder`. Open on three, where the wait was not tried, as for 13. Also open for a sound node's revocation that leaves four or fewer: [a third witness was tried](three-witnesses.md#four-nodes), and kept two survivors from revoking the dead. Expected to fail: `TestANodeWithAnOldDiskWaitsForAnOrderWhoseWitnessIsOutOfReach`, `TestOfFiveNodesALiarAndOneOtherConfirmNoRevocationOfASoundNode` |
 | [20](bugs/20-old-disk-of-a-holder.md) | A key holder with an old disk pledges twice | Open. [A wait for more holders](bugs/20-old-disk-of-a-holder.md#what-is-left-and-why) would stop one old disk, and was not tried, since rounds would then stop with three holders away. Expected to fail: `TestAHolderWithAnOldDiskDoesNotVoteASecondTime` |
 | [45](bugs/45-old-key-after-a-restore.md) | With an existing etcd, old disks name an expelled bank's key | Open: a recent word of the authority before each upload was not tried, since the authority is offline. Expected to fail: `TestWithAnExistingEtcdTwoDisksFromBeforeARestoreNameNoOldKey` |
 | [272b](bugs/272-dead-nodes-still-count.md) | Two of five nodes wait until the dead are revoked | No bug: a safe wait that the fault model states |
