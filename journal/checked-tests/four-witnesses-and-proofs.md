@@ -21,7 +21,7 @@ Tests that only gained cases or assertions, lost their mark as expected failures
 | `test_clipping_to_the_norm_limit_scales_only_what_training_has_moved` | That the unmoved values of a trained tensor stay | Yes, whole tensors are now clipped, and it asserts their ratio |
 
 Since this reading, the two scripts [want success or the one refusal](testers-scripts.md), and the migration's receipts have an expected failure, `TestAMigrationKeepsTheReceiptsOfTheOpenRound`.
-`TestTheWordThatNothingWasMissedIsNotTakenAgainstEvidence` is again as it was in commit 28f2d5b0.
+`TestTheWordThatNothingWasMissedIsNotTakenAgainstEvidence` is again as it was in commit 28f2d5b0. The test of the variance now wants over 40% of its values below zero, and had 50% in six runs.
 
 ## The other tests
 

@@ -107,7 +107,8 @@ def test_whole_weights_that_are_named_like_a_variance_leave_zero() -> None:
     zeros = np.zeros(20_000, np.float32)
     with sealedsum.local_cluster({"raw_variance": zeros}, banks=1, max_weight=1) as cluster:
         bank = cluster.banks()[0]
-        assert play(bank, 1, {"raw_variance": zeros - 1e-15})["raw_variance"].min() < 0
+        result = play(bank, 1, {"raw_variance": zeros - 1e-15})["raw_variance"]
+    assert (result < 0).mean() > 0.4  # The noise has no bias, so about half are.
 
 
 def test_a_model_outlives_first_values_that_differ(tmp_path: Path) -> None:
