@@ -573,3 +573,5 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [564](564-a-key-during-a-backup.md) | The rehearsal fails a good backup if a key was published while it ran | fixed |
 | [565](565-an-added-model-waits-unseen.md) | The first model's status hides that an added model lacks witnesses | fixed |
 | [566](566-a-retired-round-keeps-its-marks.md) | A retired round's marks stop a drain, or end it on two copies | fixed |
+| [567](567-a-dead-spare-counts-as-a-lost-log.md) | A dead node without a vote counts as a lost log | fixed |
+| [568](568-a-draining-node-has-no-log.md) | If the third working node drains, receipts are in two logs | fixed |

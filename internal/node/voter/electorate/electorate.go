@@ -16,6 +16,8 @@ type Node struct {
 	Down     bool // it has been unresponsive for long enough that a spare may take its vote
 	Draining bool // an operator is taking it out of service
 	Slow     bool // its link or its disk is much slower than the others'
+	// MayStandIn is set if it drains by an operator's order, and is not revoked.
+	MayStandIn bool
 }
 
 // fewestVoters is how far a ledger of three shrinks when a voter's process has ended. That one could
@@ -191,7 +193,11 @@ func (s State) slowerThan(successor recovery.Member) bool {
 // replacement is promoted. One that is away keeps its vote until a spare has caught up, or an operator drains it:
 // fewer voters would put each write on fewer disks, and could stop at the next fault though this one had healed.
 func (s State) placeVotes() Move {
-	spares, wanted := s.spares()
+	_, wanted := s.spares()
+	if wanted == recovery.LogsPerReceipt {
+		s.Nodes = s.withStandIn()
+	}
+	spares, _ := s.spares()
 	var keep, away []recovery.Peer
 	var leaving, learners recovery.Members
 	for _, m := range s.Members {
@@ -265,6 +271,24 @@ func (s State) placeVotes() Move {
 		}
 	}
 	return Move{}
+}
+
+// withStandIn counts one draining node as staying, if a receipt would otherwise have no third log.
+func (s State) withStandIn() []Node {
+	nodes, working, standIn := slices.Clone(s.Nodes), 0, -1
+	for i, n := range nodes {
+		switch {
+		case n.Down && !(s.Members.Has(n.Name) && s.isLive(n.Name)) || s.PassedOver[n.Name]:
+		case !n.Draining:
+			working++
+		case n.MayStandIn && (standIn < 0 || s.Members.Has(n.Name)):
+			standIn = i
+		}
+	}
+	if working < recovery.LogsPerReceipt && standIn >= 0 {
+		nodes[standIn].Draining = false
+	}
+	return nodes
 }
 
 // spares lists the nodes that could take a vote, and how many votes there should be.

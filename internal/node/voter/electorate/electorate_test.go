@@ -42,7 +42,7 @@ func TestFounders(t *testing.T) {
 
 // Each case plays moves until there are none. Nodes are a, b, c... and a leads.
 func TestMoves(t *testing.T) {
-	for _, tc := range []struct{ name, members, zones, down, silent, ended, draining, slow, want string }{
+	for _, tc := range []struct{ name, members, zones, down, silent, ended, draining, revoked, slow, want string }{
 		{name: "nothing to do", members: "abc", zones: "xxxx"},
 		{name: "a dead voter goes first", members: "abc", zones: "xxxx", down: "c", silent: "c", ended: "c",
 			want: "-c +d ^d"},
@@ -70,6 +70,12 @@ func TestMoves(t *testing.T) {
 		{name: "growing takes no silent vote", members: "abc", zones: "xxxxx", down: "c", silent: "c", want: "+d ^d +e ^e"},
 		{name: "a working voter waits for a spare that works", members: "abc", zones: "xxxx", down: "d", draining: "c"},
 		{name: "but does not lead meanwhile", members: "abc", zones: "xxxx", down: "d", draining: "a", want: ">b"},
+		{name: "a draining node stands in for a dead voter", members: "abd", zones: "xxxx", down: "b", silent: "b", ended: "b",
+			draining: "c", want: "-b +c ^c"},
+		{name: "and for a silent one", members: "abd", zones: "xxxx", down: "b", silent: "b", draining: "c", want: "+c -b ^c"},
+		{name: "it gets its vote back after a restart", members: "ab", zones: "xxxx", down: "d", draining: "c", want: "+c ^c"},
+		{name: "one stands in for one", members: "abe", zones: "xxxxx", down: "c", draining: "de"},
+		{name: "a revoked node stands in for nobody", members: "ab", zones: "xxxx", down: "d", revoked: "c"},
 		{name: "never one voter", members: "ab", zones: "xx", draining: "b"},
 		{name: "seen by the leader is not down", members: "abc", zones: "xxxx", down: "abc"},
 		{name: "the quorum stays live", members: "abc", zones: "xxx", silent: "b", draining: "c"},
@@ -97,7 +103,8 @@ func TestMoves(t *testing.T) {
 			s.Ended[name] = strings.Contains(tc.ended, name)
 			s.Nodes = append(s.Nodes, Node{
 				recovery.Peer{Name: name, Zone: string(zone)}, strings.Contains(tc.down, name),
-				strings.Contains(tc.draining, name), strings.Contains(tc.slow, name),
+				strings.Contains(tc.draining+tc.revoked, name), strings.Contains(tc.slow, name),
+				strings.Contains(tc.draining, name),
 			})
 		}
 		for _, name := range strings.Split("abcdefg", "") {

@@ -32,6 +32,14 @@ func TestTwoLostDisksOfThreeCostNoRoundThatTheThirdHasWhole(t *testing.T) {
 	}
 }
 
+func TestADeadNodeWithoutAVoteIsNoThirdLostLog(t *testing.T) {
+	a := toldThatItMissedNothing(idle("a", 9), "d")
+	a.Candidates = membersNamed("abcd").Peers()
+	if _, action := surveyed(a, emptied("b"), emptied("c")); action.Kind != Announce {
+		t.Error("the open round must be given up:", action.Reason)
+	}
+}
+
 func TestTheWordThatNothingWasMissedIsNotTakenAgainstEvidence(t *testing.T) {
 	a := toldThatItMissedNothing(idle("a", 9))
 	damaged, ofFive, afterASkip, afterAnOverride, spare := a, toldThatItMissedNothing(idle("a", 9)), a, a, emptied("d")

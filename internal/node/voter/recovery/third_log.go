@@ -18,7 +18,8 @@ func hasThirdLog(log *Summary, heard map[string]Report, lost, unaccounted []stri
 			}
 		}
 	}
-	return len(lost) < LogsPerReceipt && slices.ContainsFunc(log.Members, func(m Member) bool {
+	lostLogs := slices.DeleteFunc(slices.Clone(lost), func(name string) bool { return !log.Members.Has(name) })
+	return len(lostLogs) < LogsPerReceipt && slices.ContainsFunc(log.Members, func(m Member) bool {
 		r := heard[m.Name]
 		return r.MayHoldWrites() && !r.Damaged && !slices.Contains(lost, m.Name)
 	})
