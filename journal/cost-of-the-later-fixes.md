@@ -32,3 +32,28 @@ The same method, with 10 quick rounds.
 | p99 added wait, s | 1.22, 0.88, 0.74 | 1.04, 0.76, 0.80 |
 | the nodes' processor time, s | 113, 105, 98 | 106, 100, 101 |
 | `quick-rounds.toml`: p99 added wait, s | 0.93, 0.86, 0.92 | 0.91, 0.89, 0.98 |
+
+## All the fixes together
+
+The same method, at 5a25a4ca and 4aedcef6. `one-machine.toml` was cut to two rounds, with its kill in the second. `quick-rounds.toml` was cut to 24, with the leader's site silent in round 20. The host was busy during the first run of each build.
+
+| | 5a25a4ca | 4aedcef6 |
+| --- | --- | --- |
+| **`one-machine.toml`, no fault** | | |
+| median receipt wait, s | 0.026, 0.032, 0.033 | 0.123, 0.075, 0.064 |
+| p99 receipt wait, s | 0.60, 0.55, 0.58 | 0.89, 1.71, 1.50 |
+| p99 added wait, s | 1.38, 0.90, 0.91 | 3.11, 0.83, 0.88 |
+| the nodes' processor time, s | 72, 74, 79 | 131, 115, 109 |
+| a node's peak memory, MB | 323, 318, 325 | 330, 327, 340 |
+| **with a node killed** | | |
+| p99 receipt wait, s | 1.9, 2.0, 2.5 | 12.0, 10.5, 10.7 |
+| p99 added wait, s | 3.7, 0.8, 0.9 | 15.3, 15.1, 14.9 |
+| banks in the round | 290, 290, 290 | 300, 300, 300 |
+| **`quick-rounds.toml`, the median round** | | |
+| median receipt wait, s | 0.47, 0.44, 0.43 | 0.60, 0.60, 0.59 |
+| close to publication, s | 0.13, 0.11, 0.12 | 0.31, 0.31, 0.30 |
+| p99 added wait, s | 0.72, 0.65, 0.70 | 0.86, 0.87, 0.85 |
+| **with the silent site** | | |
+| p99 added wait, s | 3.3, 3.5, 3.3 | 14.7, 14.3, 14.2 |
+
+So the nodes take about half as much processor time again with large updates, and a fault holds receipts for 10 to 15 s. After the kill the close was put off, which let in ten stragglers that were refused before. `quick-rounds.toml` misses its limit of 5 s in every run.
