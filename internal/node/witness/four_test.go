@@ -67,6 +67,19 @@ func TestThreeNodesBearAFaultWhileAFourthDrains(t *testing.T) {
 	})
 }
 
+func TestADrainingNodeOfFourAwaitsNobodyWhileTwoOthersWork(t *testing.T) {
+	withFour(t, func(x *cluster, a, b, c *node) {
+		x.Order(policy.Instruction{Drain: c.self})
+		c.RunLoops(c.collectDepositions, a.collectDepositions, b.collectDepositions)
+		pass(timing.Idle)
+		survey := []api.NodeStatus{{Health: &api.Health{}}, {Health: &api.Health{}}}
+		survey[0].Name, survey[1].Name = a.self, b.self
+		if awaited := c.AwaitedNodes(survey); len(awaited) > 0 {
+			t.Errorf("the status says that rounds wait for %v", awaited)
+		}
+	})
+}
+
 func TestAFourthNodeCountsOnlyOnceItHasRun(t *testing.T) {
 	withCluster(t, 4, nil, func(x *cluster) {
 		a, _, _ := x.startWithKit("a"), x.startWithKit("b"), x.startWithKit("c")

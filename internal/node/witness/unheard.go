@@ -43,6 +43,11 @@ func (w *Service) areTooManyDraining(roll decide.Roll) bool {
 		}
 	}
 	working = slices.DeleteFunc(working, func(name round.NodeName) bool { return first.DrainOrder(name) != 0 })
+	if first.DrainOrder(w.self) != 0 && len(working) > 0 {
+		// The others say how many must confirm, and do not count this node. So it changes places with one of them.
+		roll = maps.Clone(roll)
+		roll[slices.Min(working)] = decide.Peer{HasAnswered: true, IsInTransit: true}
+	}
 	return roll.Witnesses() == round.MostWitnesses && len(working) < round.MostWitnesses
 }
 
