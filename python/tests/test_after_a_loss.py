@@ -1,6 +1,7 @@
 """What a bank does once the cluster has lost something that the bank has seen."""
 
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -8,7 +9,7 @@ import pytest
 from safetensors.numpy import save_file
 
 import sealedsum
-from sealedsum._rounds import Rounds
+from sealedsum._rounds import LeftOut, Rounds
 from sealedsum._waiting import Deadline
 from support import PATIENCE_S, command, eventually, restore, stopped
 
@@ -51,3 +52,34 @@ def test_a_loop_shows_the_nodes_that_their_ledger_has_gone_back(tmp_path: Path) 
         with pytest.raises(sealedsum.NotPublished):
             Rounds(bank).submit(MODEL, 1, Deadline(0), base=1)
         eventually(lambda: any("lost writes" in (node / "log").read_text() for node in nodes))
+
+
+def close_round_without_first_banks_pieces(cluster: sealedsum.LocalCluster) -> sealedsum.Bank:
+    first, second = cluster.banks()
+    first.submit(MODEL, round=1, after=0, weight=1, wait=PATIENCE_S)
+    with stopped(cluster):
+        for folder in ("pieces", "partials"):
+            for path in cluster.dir.glob(f"nodes/*/data/store/rounds/*/{folder}"):
+                shutil.rmtree(path)
+    second.submit(MODEL, round=1, after=0, weight=1, wait=PATIENCE_S)
+    eventually(lambda: first.status().closed_round == 1)
+    return first
+
+
+def test_a_bank_that_waits_in_short_calls_sends_its_lost_pieces_again() -> None:
+    with sealedsum.local_cluster(MODEL, banks=2) as cluster:
+        bank = close_round_without_first_banks_pieces(cluster)
+
+        def has_published() -> bool:
+            with suppress(sealedsum.NotPublished):
+                return len(bank.fetch(1, wait=1).manifest.banks) == 2
+            return False
+
+        eventually(has_published)
+
+
+def test_a_loop_that_has_started_again_sends_its_lost_pieces_again() -> None:
+    with sealedsum.local_cluster(MODEL, banks=2) as cluster:
+        bank = close_round_without_first_banks_pieces(cluster)
+        assert isinstance(Rounds(bank).submit(MODEL, 1, Deadline(PATIENCE_S), base=0), LeftOut)
+        assert len(bank.fetch(1).manifest.banks) == 2
