@@ -175,7 +175,7 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | K77 | The mutation run is old | Open: no time. It is a gap in the tests, so no test can show it |
 | K78 | One node's word ends the wait for the third disk | Fixed ([307](bugs/307-a-receipt-before-the-third-disk.md)): `TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing`. Each replica now signs for its own disk |
 | K79 | A standby queues for a sum that is gone by then | Fixed ([307](bugs/307-a-receipt-before-the-third-disk.md)): `TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing`. The bank now waits for that disk, so this can cost only time |
-| K80 | Two rolled-back nodes hung beside a slow link | [Reproduced](old-disks-at-most-voters.md#beside-a-very-slow-link): they wait for the only log, or it is 7a |
+| K80 | Two rolled-back nodes hung beside a slow link | Open, as a case of 7a. [Reproduced](old-disks-at-most-voters.md#beside-a-very-slow-link): they wait safely for the only log, or the ledger goes back. A publication could wait for the third log, and there was no time to try that. Expected to fail: `TestTwoSilentlyOldDisksOfThreeAndAThirdThatIsBehind`. It is in [the known issues](../docs/known-issues.md) with [7](bugs/07-evidence-of-a-loss.md) |
 | K81 | Suspected causes of slow receipts | No bug: these are guesses at the causes of K43, a missed speed target, and of K41, which is fixed |
 | K82 | Fixes that nobody has attacked | Open: no time for all. [Testers have since attacked](who-checked-what.md) the door, the third disk and most later fixes. It names no failure, so no test can show it |
 | K83 | A node loses its vote in a pause, and another dies | Fixed ([313](bugs/313-sites-in-turn-stop-the-ledger.md)): `TestTheLedgerOutlivesASiteThatGoesSilentAsAnotherReturns` |
