@@ -100,7 +100,7 @@ func shardBytes(r *round.Round, shard int) int {
 }
 
 func (x *fetcher) fetchFrom(ctx context.Context, peer round.Node, ask request) ([]byte, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, x.timeLimit(), errTooSlow)
+	ctx, cancel := context.WithTimeoutCause(ctx, x.timeLimit(peer), errTooSlow)
 	defer cancel()
 	data, err := ask(ctx, peer)
 	if context.Cause(ctx) == errTooSlow {
@@ -115,10 +115,10 @@ func (x *fetcher) fetchFrom(ctx context.Context, peer round.Node, ask request) (
 var errTooSlow = errors.New("the file took too long")
 
 // timeLimit is longer once a fetch has run out of time. The fetches on a slow link share it, so they could all be
-// given up just before their end, again and again.
-func (x *fetcher) timeLimit() time.Duration {
+// given up just before their end, again and again. A node that is down is more likely to have stopped.
+func (x *fetcher) timeLimit(peer round.Node) time.Duration {
 	const patient = 20 * timing.Transfer
-	if at := x.tooSlowAt.Load(); at != nil && time.Since(*at) < patient {
+	if at := x.tooSlowAt.Load(); at != nil && time.Since(*at) < patient && !peer.Down {
 		return patient
 	}
 	return timing.Transfer

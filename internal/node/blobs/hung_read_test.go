@@ -1,7 +1,9 @@
 package blobs
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs/blobstest"
@@ -31,6 +33,20 @@ func TestANodeWhoseReadsHangDoesNotKeepAnotherWaitingForAFile(t *testing.T) {
 		}
 		if len(answers) == 0 || !refusal.Is(<-answers, refusal.Unavailable) {
 			t.Error("the second call should be refused as unavailable")
+		}
+	})
+}
+
+func TestANodeThatIsDownIsNotTakenForASlowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x := &fetcher{overtakenAt: map[round.NodeName]time.Time{}}
+		hang := func(ctx context.Context, _ round.Node) ([]byte, error) { <-ctx.Done(); return nil, ctx.Err() }
+		began := time.Now()
+		for range 2 {
+			_, _ = x.fetchFrom(t.Context(), round.Node{Down: true}, hang)
+		}
+		if waited := time.Since(began); waited > 2*timing.Transfer {
+			t.Errorf("two fetches took %s", waited)
 		}
 	})
 }
