@@ -184,11 +184,14 @@ func (o *oracle) hasMoved(it *item, from *machine) bool {
 	if it.kind != aResult || r.Phase != round.Retired || !slices.Contains(r.Former, from.record.Name) {
 		return false
 	}
-	copies := 0
+	var askedAt time.Time
+	if from.process != nil {
+		askedAt = from.process.askedAt[it.round]
+	}
+	copies, isFresh := 0, time.Since(askedAt) < callTimeout
 	for _, m := range o.w.machines {
 		_, struck := m.drive.destroyed[it.hash]
-		askedAt, hasAsked := from.askedAt[it.round]
-		struck = struck || hasAsked && m.drive.struckAt[it.hash].After(askedAt) // It may have joined again since.
+		struck = struck || isFresh && m.drive.struckAt[it.hash].After(askedAt) // It may have joined again since.
 		if m != from && (struck || m.drive.keeps(it.hash)) {
 			copies++
 		}

@@ -40,13 +40,14 @@ type machine struct {
 	leaving, removed bool
 	// drainedAt is the revision of the ledger that began its drain.
 	drainedAt int64
-	// askedAt is when it last asked another node which of a round's results that one holds.
-	askedAt map[round.Number]time.Time
 }
 
 // process is one run of a node, from its start to its death. It may compute
 // after its death, but none of that reaches a disk or the network.
 type process struct {
+	// askedAt is when it last asked another node which of a round's results that one holds.
+	askedAt map[round.Number]time.Time
+
 	*machine
 	w           *world
 	ctx         context.Context
