@@ -10,25 +10,41 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
-// dropModel ends a model that an operator's order has removed, if it runs, and deletes its files.
-// Every start calls it again, so a crash leaves nothing behind for good.
-func (m *machine) dropModel(name string) {
+// endModel ends a model that an operator's order has removed, if it runs.
+func (m *machine) endModel(name string) {
 	if md := m.models.remove(name); md != nil {
 		md.stop()
 		m.metrics.ForgetModel(name)
 	}
 	m.first().api.RemoveModel(name)
 	m.first().node.Status.RemoveModel(name)
+}
+
+// deleteModel deletes a removed model's files, and then its records. Every start calls it again, so a crash leaves
+// nothing behind for good.
+func (m *machine) deleteModel(ctx context.Context, name string) {
+	if !m.awaitSettledOrders(ctx) {
+		return
+	}
 	if err := errors.Join(m.files.Remove(blobs.ModelFolder(name)), m.kept.Forget(name)); err != nil {
 		m.log.Warn("cannot delete the files of a removed model", "model", name, "error", err)
 	}
-}
-
-// dropRecords deletes a removed model from the ledger. It first lets the other nodes hear of the order,
-// since one that had not would take the deletion for a forgery.
-func (m *machine) dropRecords(ctx context.Context, name string) {
+	// The other nodes must hear of the order first, since one that had not would take the deletion for a forgery.
 	for clock.Sleep(ctx, timing.Idle) && m.ledger.DropModel(ctx, name) != nil {
 	}
+}
+
+// awaitSettledOrders waits until the ledger has all of this node's orders, and needs no confirmation by the authority.
+// Otherwise they may be those of a revoked operator, whose recovery has misled this node.
+func (m *machine) awaitSettledOrders(ctx context.Context) bool {
+	for ; ctx.Err() == nil; clock.Sleep(ctx, timing.SlowRetry) {
+		state, changed := m.ledger.Head()
+		if state.RestoredAt <= state.ResumedAt && m.ledger.HasFiled(ctx, &state.Policy) {
+			return true
+		}
+		clock.Await(ctx, changed, nil, timing.Idle)
+	}
+	return false
 }
 
 // isEnding reports whether an added model has been removed, or is being stopped anyway. A node that was away may find

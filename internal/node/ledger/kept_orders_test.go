@@ -13,6 +13,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/node/rules/rulestest"
 	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
@@ -475,6 +476,25 @@ func TestATrialsOrderDoesNotPassInAClusterFoundedWithCopiesOfItsKits(t *testing.
 		})
 		if len(n.sync().Orders) > 0 {
 			t.Error("the trial's order is in force")
+		}
+	})
+}
+
+// A revoked operator's recovery has misled this node, and it has kept an order that was given there.
+func TestAMisledNodeGivesUpARevokedOperatorsOrders(t *testing.T) {
+	if knownbug.Stands(t, "bug 581", "the node keeps the revoked operator's order") {
+		return
+	}
+	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
+		first := kits.Policy(genesis())
+		tip := policy.Tip{Position: first.Position(), Moment: round.Moment{Newest: 99}}
+		misled := ledger.New(store, first, "", slog.New(slog.DiscardHandler))
+		misled.Recall(must.Get(first.With(must.Get(tip.Sign(kits.Operator("mallory"), time.Now(), suspend("bank-0"))))))
+		revocation := policy.Instruction{Revoke: &round.Revocation{Role: "operator", Name: "mallory"}}
+		healthy.commit(rulestest.Order(kits, "ops", revocation, rules.Handover{}))
+		go misled.Run(t.Context())
+		if must.Get(misled.Sync(t.Context())).Position() != healthy.sync().Position() {
+			t.Error("the node keeps the revoked operator's order")
 		}
 	})
 }
