@@ -8,9 +8,11 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // Founders returns the nodes that wait for a backup. It refuses unless all others are among those that are gone.
@@ -53,7 +55,7 @@ func Refound(
 	ctx context.Context, first *remote.Cluster, whole Backup, w *policy.Warrant, former []round.Address,
 	waiting func(string),
 ) (*remote.Cluster, error) {
-	founders, vacant, err := findFounders(ctx, first, w, former)
+	founders, vacant, err := findFounders(awaitFounders(ctx, first, w, former, waiting), w)
 	if err != nil {
 		return nil, err
 	}
@@ -88,10 +90,26 @@ func Refound(
 	return restored, err
 }
 
-func findFounders(
-	ctx context.Context, first *remote.Cluster, w *policy.Warrant, former []round.Address,
-) (founders, vacant Survey, err error) {
-	nodes := TakeSurvey(ctx, first, slices.Concat(round.AddressesOf(w.Plan.Nodes()), former))
+// awaitFounders waits for any that are silent, since an earlier run of the command may have had them start afresh.
+func awaitFounders(
+	ctx context.Context, first *remote.Cluster, w *policy.Warrant, former []round.Address, waiting func(string),
+) Survey {
+	for began, awaited := time.Now(), round.NodeName(""); ; {
+		nodes := TakeSurvey(ctx, first, slices.Concat(round.AddressesOf(w.Plan.Nodes()), former))
+		i := slices.IndexFunc(w.Plan.Founders, func(f policy.Founder) bool {
+			return !slices.Contains(nodes.Heard().Names(), string(f.Name))
+		})
+		if i < 0 || time.Since(began) >= first.Patience || !clock.Sleep(ctx, timing.Retry) {
+			return nodes
+		}
+		if name := w.Plan.Founders[i].Name; name != awaited {
+			awaited = name
+			waiting(string(name) + " to answer. If it is lost, stop this, and make a new plan without it")
+		}
+	}
+}
+
+func findFounders(nodes Survey, w *policy.Warrant) (founders, vacant Survey, err error) {
 	hasBegun := len(nodes.Where(func(s *api.Standing) bool { return s.Restore == w.Restore })) > 0
 	for _, f := range w.Plan.Founders {
 		i := slices.Index(nodes.Heard().Names(), string(f.Name))

@@ -36,7 +36,9 @@ func TestOnlyARemovedModelMayLoseItsRecords(t *testing.T) {
 
 // A revoked operator's recovery misleads a node, which takes an order there, and later rejoins the true ledger.
 func TestOnlyAnOrderThatTheTrueLedgerHasDeletesAModel(t *testing.T) {
-	suspend := func(bank round.Bank) policy.Instruction { return policy.Instruction{Cap: &policy.CapChange{Bank: bank}} }
+	suspend := func(bank round.Bank) policy.Instruction {
+		return policy.Instruction{Cap: &policy.CapChange{Bank: bank}}
+	}
 	for name, test := range map[string]struct {
 		node      func(x *nodetest.Cluster) *ledger.Ledger
 		mayDelete bool
