@@ -575,4 +575,6 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [566](566-a-retired-round-keeps-its-marks.md) | A retired round's marks stop a drain, or end it on two copies | fixed |
 | [567](567-a-dead-spare-counts-as-a-lost-log.md) | A dead node without a vote counts as a lost log | fixed |
 | [568](568-a-draining-node-has-no-log.md) | If the third working node drains, receipts are in two logs | fixed |
+| [579](579-the-third-log-is-dropped.md) | A restarted voter of three drops its log before it has the next | fixed |
+| [580](580-a-draining-node-wants-a-third-witness.md) | A draining node says that working rounds have too few witnesses | fixed |
 | [582](582-lost-pieces-are-not-sent-again.md) | Sites and restarted loops never send lost pieces again | fixed |

@@ -254,7 +254,7 @@ func TestNodesWithoutAVoteStartNoSecondLedger(t *testing.T) {
 }
 
 func TestOneNodesWordDoesNotTakeALogAway(t *testing.T) {
-	without := Membership{At: Position{9, 99}, Members: membersNamed("bc")}
+	without := Membership{At: Position{9, 99}, Members: membersNamed("bcd")}
 	member := func(name string) Report {
 		return Report{Name: name, MemberID: 1, Leader: "b", Membership: without, From: Peer{Name: name}}
 	}
@@ -272,12 +272,25 @@ func TestOneNodesWordDoesNotTakeALogAway(t *testing.T) {
 	} {
 		m, _ := surveyed(own, member("b"))
 		action := m.Next(Input{Own: own, Err: ErrNotMember})
-		if action.Kind != Survey || len(action.Peers) != 1 || action.Peers[0].Name != "c" {
+		if action.Kind != Survey || len(action.Peers) != 2 || action.Peers[0].Name != "c" {
 			t.Fatalf("promise 10: on the word of b alone, the node does %+v", action)
 		}
 		if action = m.Next(Input{Own: own, Reports: tc.second}); action.Kind != tc.want {
 			t.Errorf("%s: %+v", name, action)
 		}
+	}
+}
+
+func TestARemovedVoterKeepsItsLogWhileOnlyTwoOthersVote(t *testing.T) {
+	own := idle("a", 9)
+	own.Membership = Membership{At: Position{9, 99}, Members: membersNamed("bc")}
+	member := func(name string) Report {
+		return Report{Name: name, MemberID: 1, Leader: "b", Membership: own.Membership, From: Peer{Name: name}}
+	}
+	m, _ := surveyed(own, member("b"))
+	m.Next(Input{Own: own, Err: ErrNotMember})
+	if action := m.Next(Input{Own: own, Reports: []Report{member("c")}}); action.Kind != Wait {
+		t.Errorf("promise 11: with the only third log, the node does %+v", action)
 	}
 }
 
