@@ -55,6 +55,8 @@ An independent check looked above all for harm to a node that runs only once, an
 
 `TestAVoteThatWasTakenWithNoQuorumIsRecordedAfterwards` failed in 2 of 24 runs on a busy machine. Both times the new process had become the leader. A leader sends nothing to its own member, so nothing tells the old process until another leads or stands for election.
 The old one then acknowledges nothing either, but it competes for Raft's streams. The test now makes another voter lead before the old process wakes, and passed 60 times of 60.
+It was later reported to have hung once in about 25 runs. We had no log of that, and could not repeat it in over 450 runs on a busy machine, more than 130 of them with the race detector.
+It also passed 6 times of 6 when the old process's first call to its own address was made to fail. The cause is not known.
 
 By reading only:
 
