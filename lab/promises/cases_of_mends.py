@@ -294,6 +294,7 @@ def voters_with_disks_from_before_a_node_was_removed_do_not_wait_for_it(f):
     for node, copy in copies.items():
         f.put_back(node, copy)
     f.start(*f.nodes)
+    f.recover_from_the_sound_disk()  # with no --gone for the removed node
     expect(f.wait(lambda _: True), f"they wait: {[f.readiness(node)[1] for node in f.nodes]}")
     rounds_are_kept(f, [manifest, f.play()])
 

@@ -174,7 +174,7 @@ def how_a_bank_downloads_shows_one_bit_at_most(f):
     kinds = []
     with contextlib.ExitStack() as stack:
         banks = {
-            b: stack.enter_context(through_liar(f, b, lambda _, body: body))
+            b: stack.enter_context(through_liar(f, b, lambda _, body: body, liars=2))
             for b in (inside, outside, cautious)
         }
         for _ in range(6):

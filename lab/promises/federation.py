@@ -118,6 +118,16 @@ class Federation(Cluster):
             time.sleep(0.1)
         return None
 
+    def recover_from_the_sound_disk(self):
+        """The nodes must see that most disks have gone back, and go on at the word that the last one missed nothing."""
+        give_up = now() + 60
+        while not any("have lost entries" in self.readiness(node)[1] for node in self.nodes):
+            if now() > give_up:
+                raise Stall(f"no node names the old disks: {[self.readiness(node) for node in self.nodes]}")
+            time.sleep(0.2)
+        if (answer := self.order("recover", "recover", "--missed-nothing"))["code"] != "ok":
+            raise Stall(f"the recovery failed: {answer['message']}")
+
     def settle(self):
         if not self.wait(lambda status: status["disks"]["safe_to_remove_one"]):
             raise Stall(f"the cluster does not settle: {self.status()}")

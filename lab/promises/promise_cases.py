@@ -119,6 +119,7 @@ def published_rounds_outlive_two_bad_disks_while_the_third_is_sound(f):
     f.start("node-1", "node-2")
     f.wait(lambda status: True, 10)
     f.start("node-3")
+    f.recover_from_the_sound_disk()
     f.settle()
     same_round_again(f, manifest)
 
