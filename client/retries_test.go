@@ -281,3 +281,14 @@ func TestARepeatedCommitGetsItsReceiptEvenIfTheScreenNowFails(t *testing.T) {
 		}
 	})
 }
+
+func TestABankThatIsShutOutAfterItsCommitHearsThatItMayCount(t *testing.T) {
+	inMemory(t, specOf(3, 3, 0), func(w *world) {
+		w.answerWith("/commit", func(e *exchange) { e.refuse(refusal.New(refusal.Forbidden, "revoked")) })
+		w.expectRefusal("promise 1", "a commit", w.offer(0, 1, 1), client.ErrForbidden, "may still count")
+		w.refuseCalls("/", refusal.Forbidden)
+		if err := w.offer(1, 1, 1); err == nil || strings.Contains(err.Error(), "may still count") {
+			w.Errorf("a bank that has sent no claim gets %v", err)
+		}
+	})
+}

@@ -578,3 +578,4 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [579](579-the-third-log-is-dropped.md) | A restarted voter of three drops its log before it has the next | fixed |
 | [580](580-a-draining-node-wants-a-third-witness.md) | A draining node says that working rounds have too few witnesses | fixed |
 | [582](582-lost-pieces-are-not-sent-again.md) | Sites and restarted loops never send lost pieces again | fixed |
+| [583](583-forbidden-and-counted.md) | A bank that is revoked during `submit` is refused, and its update counts | fixed |

@@ -152,7 +152,8 @@ def receipts_count(h):
 def only_receipts_count(h):
     """C2"""
     maybe = {"ok", "duplicate", *PERHAPS}
-    tried = {(e["round"], e["bank"], e["weight"]) for e in h.submits if e["code"] in maybe and not e["bad"]}
+    open_ended = [e for e in h.submits if e["code"] in maybe or "may still count" in e.get("message", "")]
+    tried = {(e["round"], e["bank"], e["weight"]) for e in open_ended if not e["bad"]}
     for number, m in h.manifests.items():
         for b in m["banks"]:
             yield (number, b["bank"], b["weight"]) in tried, f"round {number} has {b}, which was never taken"
