@@ -119,7 +119,7 @@ class Federation(Cluster):
         return None
 
     def recover_from_the_sound_disk(self):
-        """The nodes must see that most disks have gone back, and go on at the word that the last one missed nothing."""
+        """The nodes must see that most disks have gone back, and go on at an operator's word."""
         give_up = now() + 60
         while not any("have lost entries" in self.readiness(node)[1] for node in self.nodes):
             if now() > give_up:
