@@ -51,6 +51,11 @@ A revoked node exits at once, and the first one's vote has not moved by then. Ag
 In the one trial that went further, [the override](../docs/runbook.md#sealedsumledgerunavailable) with `--gone node-1,node-2 --disks-are-current` brought the ledger back with both orders. The earlier round was unchanged, and the next published.
 It is [bug 229](bugs/229-two-revocations-back-to-back.md), and is not mended. Revoke voters one at a time, and wait until the first one's vote has moved.
 
+## An added model after a recovery
+
+A tester of the fixes saw an added model stay stopped after `recover --first-round`, and `round resume`. Its script gave that command `--first-round` too, with which it resumes only one model, as its help says.
+The runbook's command has only `--confirmation`, and resumes them all. Nothing was changed.
+
 ## Later leads
 
 The testers of facee1e6, and the checks of the mends that followed, left these. Nobody has followed up those in the lists, so none has a number or a test. Those that were only read may be wrong.

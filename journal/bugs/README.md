@@ -577,5 +577,8 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [568](568-a-draining-node-has-no-log.md) | If the third working node drains, receipts are in two logs | fixed |
 | [579](579-the-third-log-is-dropped.md) | A restarted voter of three drops its log before it has the next | fixed |
 | [580](580-a-draining-node-wants-a-third-witness.md) | A draining node says that working rounds have too few witnesses | fixed |
+| [581](581-a-revoked-operators-orders.md) | A revoked operator's orders outlast its recovery, and delete a model or stop the cluster | partly fixed |
 | [582](582-lost-pieces-are-not-sent-again.md) | Sites and restarted loops never send lost pieces again | fixed |
 | [583](583-forbidden-and-counted.md) | A bank that is revoked during `submit` is refused, and its update counts | fixed |
+| [584](584-a-repeated-restore-and-a-restart.md) | A repeated `restore` advises going on without a node that is only restarting | fixed |
+| [585](585-a-corrupt-index-stops-backups.md) | A corrupt index stops every later backup to that place | open |
