@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
@@ -306,14 +305,17 @@ func TestTinyTensorsThatNobodyMovesGetNoNoise(t *testing.T) {
 	}
 }
 
+// Bug 325.
 func TestAZeroNeedNotWaitForItsTurn(t *testing.T) {
-	if knownbug.Stands(t, "the rest of bug 325", "trained zeros have moved") {
-		return
-	}
 	const count = 48_000
-	m := newMovers(plan.Request{}, model.Flat(count), 1, 1)
+	m := newMovers(plan.Request{Differences: true}.ForZeros(true), model.Flat(count), 1, 1)
 	clear(m.base)
 	_, steps := m.play(t, func(int, plan.Plan) []float32 { return slices.Repeat([]float32{0, 5e-6}, count/2) })
+	for i := 0; i < count; i += 2 {
+		if steps[i] != 0 {
+			t.Fatalf("zero %d drifts by %g", i, steps[i])
+		}
+	}
 	if moved := slices.DeleteFunc(steps, func(step float32) bool { return step == 0 }); len(moved) < 0.49*count {
 		t.Errorf("only %d of %d trained zeros have moved", len(moved), count/2)
 	}
