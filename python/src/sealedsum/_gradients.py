@@ -8,7 +8,7 @@ import gc
 import math
 import weakref
 from bisect import bisect_left, insort
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import cache, partial, wraps
@@ -50,11 +50,19 @@ class Gradients:
         name = "accumulate" if self._is_ghost else "clip_and_accumulate"
         setattr(optimizer, name, partial(self._add_part, getattr(optimizer, name)))
 
-    def noting(self, loader: DPDataLoader) -> DPDataLoader:
-        """Returns the same loader, whose batches may each be used for one step."""
-        noting = copy.copy(loader)
-        vars(noting).update(batch_sampler=_NotedDraws(loader.batch_sampler, self._unused), _iterator=None)
-        return noting
+    def noting(self, loader: DPDataLoader) -> Iterator[Any]:
+        """Yields the loader's batches without end. Each may be used for one step, once it is handed out.
+
+        Workers draw batches ahead, and those must not pay for a second step on an earlier one.
+        """
+        noting, drawn = copy.copy(loader), deque[int]()
+        vars(noting).update(
+            batch_sampler=_NotedDraws(loader.batch_sampler, drawn), _iterator=None, in_order=True
+        )
+        while True:
+            for batch in noting:
+                insort(self._unused, drawn.popleft())
+                yield batch
 
     def clipped_to(self) -> float:
         """Returns the norm that a row's gradient is clipped to."""
@@ -102,14 +110,14 @@ class Gradients:
 @dataclass
 class _NotedDraws:
     sampler: Any
-    sizes: list[int]
+    sizes: deque[int]
 
     def __len__(self) -> int:
         return len(self.sampler)
 
     def __iter__(self) -> Iterator[Any]:
         for rows in self.sampler:
-            insort(self.sizes, len(rows))
+            self.sizes.append(len(rows))
             yield rows
 
 

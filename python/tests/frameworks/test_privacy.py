@@ -284,6 +284,29 @@ def test_an_old_copy_of_the_budget_refunds_nothing(bank: sealedsum.Bank) -> None
     assert budget.spent == pytest.approx(epsilon_of(2 * STEPS))
 
 
+def test_a_new_budget_does_not_erase_what_a_lost_one_had_spent(bank: sealedsum.Bank, tmp_path: Path) -> None:
+    """Bug 145. An account with nothing in it may be left of a `create` that was killed."""
+    _, optimizer, loader = make_private()
+    Budget.create(bank, epsilon=1, delta=DELTA).path.unlink()
+    (budget := Budget.create(bank, epsilon=9, delta=DELTA)).batches(loader, optimizer)
+    budget.path.unlink()
+    with pytest.raises(sealedsum.BadRequest, match="copy that file"):
+        Budget.create(bank, epsilon=99, delta=DELTA)
+    budget.path.write_bytes(next(tmp_path.rglob("privacy.spent")).read_bytes())
+    assert (Budget(bank).epsilon, Budget(bank).spent) == pytest.approx((9, epsilon_of(STEPS)))
+
+
+@pytest.mark.parametrize("persistent", [False, True])
+def test_batches_that_workers_draw_ahead_pay_for_no_step(bank: sealedsum.Bank, persistent: bool) -> None:
+    """Bug 145. The batches span three epochs."""
+    budget, (model, optimizer, loader) = Budget.create(bank, epsilon=99, delta=DELTA), make_private()
+    vars(loader).update(num_workers=1, prefetch_factor=4, persistent_workers=persistent)
+    for x, y in budget.batches(loader, optimizer, steps=2 * len(loader) + 1):
+        step(model, optimizer, x, y)
+        with pytest.raises(sealedsum.BadRequest, match="paid for"):
+            step(model, optimizer, x[:1], y[:1])
+
+
 def private_layer(outputs: int, **mode: Any) -> tuple[Any, ...]:
     """Returns a layer, and all that `make_private` returns beside its wrapper."""
     model, rows = torch.nn.Linear(4, outputs), TensorDataset(torch.randn(200, 4), torch.arange(200) % 2)
