@@ -56,7 +56,8 @@ func newBaseCommand() *cobra.Command {
 		},
 	}
 	flags.add(cmd)
-	cmd.Flags().Uint64Var(&u.Round, "round", 0, "the round that the bank will submit to (default: the one after --after)")
+	cmd.Flags().Uint64Var(&u.Round, "round", 0,
+		"the round that the bank will submit to (default: the next after --after that was not abandoned)")
 	cmd.Flags().Uint64Var(&u.Base, "after", 0, "the `round` whose result the file has, or 0 for the initial weights")
 	cmd.Flags().BoolVar(&u.KeepsGiven, "keep-given", false, "refuse to replace values that were given without this flag")
 	return cmd
@@ -68,7 +69,9 @@ func giveBankBase(ctx context.Context, flags *bankFlags, u client.Update, path s
 		return err
 	}
 	if u.Round == 0 {
-		u.Round = u.Base + 1
+		if u.Round, err = roundAfter(ctx, bank, u.Base); err != nil {
+			return err
+		}
 	}
 	// The file must be read by the round's own shape.
 	if _, err := bank.Refresh(ctx); err != nil {
@@ -85,6 +88,15 @@ func giveBankBase(ctx context.Context, flags *bankFlags, u client.Update, path s
 	}
 	u.Parameters = file.layout.Parameters()
 	return bank.GiveBase(ctx, u)
+}
+
+// roundAfter passes over rounds that were abandoned, as one is for a new key.
+func roundAfter(ctx context.Context, bank *client.Bank, n uint64) (uint64, error) {
+	status, err := bank.Status(ctx)
+	if err != nil || status.LatestPublished > n {
+		return n + 1, err
+	}
+	return max(n+1, status.OpenRound), nil
 }
 
 // withFirstBase calls use with the weights in a model's file, or with zeros if the path is "".

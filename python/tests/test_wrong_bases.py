@@ -108,7 +108,37 @@ def test_whole_weights_that_are_named_like_a_variance_leave_zero() -> None:
     with sealedsum.local_cluster({"raw_variance": zeros}, banks=1, max_weight=1) as cluster:
         bank = cluster.banks()[0]
         result = play(bank, 1, {"raw_variance": zeros - 1e-15})["raw_variance"]
-    assert (result < 0).mean() > 0.4  # The noise has no bias, so about half are.
+    # The noise is symmetric, and may be exactly zero. A value that was raised is missing below zero.
+    below, above = (result < 0).mean(), (result > 0).mean()
+    assert below > 0.4 and abs(below - above) < 0.05
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of bug 326")
+def test_a_variance_that_was_once_sent_negative_is_protected_again() -> None:
+    zeros = np.zeros(500, np.float32)
+    with sealedsum.local_cluster({"variance": zeros}, banks=1, max_weight=1) as cluster:
+        bank = cluster.banks()[0]
+        first = play(bank, 1, {"variance": np.append(zeros[1:], np.float32(-1e-12))})
+        assert play(bank, 2, first)["variance"].min() >= 0
+
+
+@pytest.mark.parametrize("caller", ["command", "python"])
+def test_a_base_is_given_for_the_round_after_one_that_was_abandoned(caller: str, tmp_path: Path) -> None:
+    wider = START | {"new": START["w"]}
+    save_file(wider, tmp_path / "wider")
+    with cluster_of() as cluster:
+        bank, operator = cluster.banks()[0], ("--kit", cluster.operator_kit)
+        play(bank, 1, START)
+        eventually(lambda: bank.status().open_round == 2)
+        command("model", "reshape", *operator, "default", tmp_path / "wider")
+        command("round", "abandon", *operator, "--round", 2, "--reason", "a test")
+        eventually(lambda: bank.status().open_round == 3)
+        if caller == "command":
+            command("base", "--kit", bank.kit, "--after", 1, tmp_path / "wider")
+        else:
+            bank.give_base(wider, after=1)
+        bank.submit(wider, round=3, after=1, weight=1)
+        assert (bank.fetch(3, wait=PATIENCE_S).tensors["new"] == 0.5).all()
 
 
 def test_a_model_outlives_first_values_that_differ(tmp_path: Path) -> None:
@@ -141,13 +171,18 @@ def test_one_operator_cannot_turn_the_outer_optimizer_off(tmp_path: Path) -> Non
 
 
 def test_a_weight_may_move_only_where_float32_can_keep_the_tolerance() -> None:
-    start = {"large": np.linspace(800, 900, 600, dtype=np.float32)} | START
-    with cluster_of(start, step_bound=0.001, tolerance=1e-6) as cluster:
-        bank = cluster.banks()[0]
-        with pytest.raises(sealedsum.BadUpdate, match="coarser tolerance"):
-            play(bank, 1, start | {"large": start["large"] + 2**-14})
-        result = play(bank, 1, start | {"w": start["w"] + 2**-14})
-    assert np.abs(result["w"] - (0.5 + 2**-14)).max() <= 1e-6
+    """Bug 336. The limit is 16 here. Just below it, each average lies midway between two float32 values."""
+    near = np.linspace(15.9, 15.99, 600, dtype=np.float32)
+    start, move = {"large": near * 55, "beyond": near + np.float32(0.2), "near": near}, 2**-14 + 2**-20
+    with cluster_of(start, banks=2, step_bound=0.001, tolerance=1e-6) as cluster:
+        bank, idle = cluster.banks()
+        for name in "large", "beyond":
+            with pytest.raises(sealedsum.BadUpdate, match="coarser tolerance"):
+                bank.submit(start | {name: start[name] + 2**-14}, round=1, after=0, weight=1)
+        idle.submit(start, round=1, after=0, weight=1)
+        result = play(bank, 1, start | {"near": near + np.float32(move)})
+    assert np.abs(result["near"] - (near.astype(np.float64) + move / 2)).max() <= 1e-6
+    assert all((result[name] == start[name]).all() for name in ("large", "beyond"))
 
 
 @pytest.mark.parametrize("differences", [False, True])

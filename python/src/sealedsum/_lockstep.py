@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-SAMPLE = 64
+SAMPLE, SAMPLE_OF_MOVED = 64, 1 << 16
 FEWEST_FINE, FEWEST_COARSE = 3, 32
 """So many different values show a tie. Values that fit 16 bits are more often equal by chance."""
 MOST_ALIKE = 16
@@ -31,29 +31,45 @@ def is_part_of(part: Course, whole: Course, noise: float) -> bool:
     """Whether training has moved one tensor as if it were all of another, or a slice of that."""
     if not FEWEST_FINE <= part.first.size <= whole.first.size:
         return False
-    for own, other in _alike_at_first(part.first, whole.first):
-        trained, given = part.trained.flat[own], (part.given.flat[own], whole.given.flat[other])
-        if np.array_equal(trained, whole.trained.flat[other]):
-            have_met = (
-                (np.abs(given[0] - given[1]) > 2 * noise) & (trained != given[0]) & (trained != given[1])
-            )
-            values = np.unique(trained[have_met]).astype(np.float32)
-            are_fine = (values.view(np.uint32) % (1 << 13)).any()
-            if values.size >= (FEWEST_FINE if are_fine else FEWEST_COARSE):
-                return True
-    return False
+    own = np.linspace(0, part.first.size - 1, min(part.first.size, SAMPLE)).astype(np.intp)
+    found = list(_alike_after(part, whole, own))
+    if any(_have_met(part, whole, places, noise) for places in found):
+        return True
+    if not found:
+        return False
+    # Training may move so few values, as in an embedding, that those places have none of them.
+    moved = _some(np.flatnonzero(part.trained != part.given), SAMPLE_OF_MOVED)
+    return any(_have_met(part, whole, places, noise) for places in _alike_after(part, whole, moved))
 
 
-def _alike_at_first(part: NDArray[Any], whole: NDArray[Any]) -> Iterator[tuple[Places, Places]]:
-    """Yields some places in part, with those in whole that may be the same memory."""
-    own = np.linspace(0, part.size - 1, min(part.size, SAMPLE)).astype(np.intp)
+def _some(places: Places, most: int) -> Places:
+    return places[:: -(-places.size // most) or 1]
+
+
+def _alike_after(part: Course, whole: Course, sample: Places) -> Iterator[tuple[Places, Places]]:
+    for own, other in _alike_at_first(part.first, whole.first, sample):
+        if np.array_equal(part.trained.flat[own], whole.trained.flat[other]):
+            yield own, other
+
+
+def _have_met(part: Course, whole: Course, places: tuple[Places, Places], noise: float) -> bool:
+    own, other = places
+    trained, given = part.trained.flat[own], (part.given.flat[own], whole.given.flat[other])
+    have_met = (np.abs(given[0] - given[1]) > 2 * noise) & (trained != given[0]) & (trained != given[1])
+    values = np.unique(trained[have_met]).astype(np.float32)
+    are_fine = (values.view(np.uint32) % (1 << 13)).any()
+    return values.size >= (FEWEST_FINE if are_fine else FEWEST_COARSE)
+
+
+def _alike_at_first(part: NDArray[Any], whole: NDArray[Any], own: Places) -> Iterator[tuple[Places, Places]]:
+    """Yields some of these places in part, with those in whole that may be the same memory."""
     values = part.flat[own]
     if part.size == whole.size:
         transposed = np.ravel_multi_index(np.unravel_index(own, part.shape), part.shape, order="F")
         yield from ((own, other) for other in (own, transposed) if np.array_equal(values, whole.flat[other]))
     pairs = []
-    for place, value in zip(own, values, strict=True):
-        found = np.flatnonzero(whole == value)
+    for place in _some(own, SAMPLE):
+        found = np.flatnonzero(whole == part.flat[place])
         if not 0 < found.size <= MOST_ALIKE:
             return
         if found.size == 1:

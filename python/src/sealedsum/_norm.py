@@ -5,6 +5,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
+from sealedsum._fedadam import START
 from sealedsum._values import Base, Block, mapped, same, squares
 from sealedsum._waiting import log
 from sealedsum.errors import BadUpdate
@@ -17,6 +18,8 @@ def within(limit: float, bound: float, update: Base, base: Base, trained: Iterab
     """Scales down the tensors that training has moved, if the update's L2 norm is above the limit."""
     names, largest = list(trained), np.float32(bound)
     moved = [name for name in names if not same(update[name], base[name])]
+    # FedAdam would take the gap between a scaled tensor and its start for training.
+    moved, names = ([*own, *(START + n for n in own if START + n in update)] for own in (moved, names))
 
     def scaled(factor: float, spares: bool = True) -> Base:
         def scale(block: Block) -> Block:

@@ -61,6 +61,16 @@ def _group_among(objects: Iterable[Any], model: torch.nn.Module) -> "dist.Proces
     return None
 
 
+def ignores_a_parameter(model: torch.nn.Module) -> bool:
+    """Whether DDP was told to leave out one that trains. Libraries often tell it that of buffers."""
+    return any(
+        parameter.requires_grad and name in ignored
+        for module in model.modules()
+        if (ignored := getattr(module, "_ddp_params_and_buffers_to_ignore", ()))
+        for name, parameter in module.named_parameters()
+    )
+
+
 class Ranks:
     def __init__(self, group: "dist.ProcessGroup", patience_s: int | None = None) -> None:
         self._group, self._ranks = group, tuple(dist.get_process_group_ranks(group))

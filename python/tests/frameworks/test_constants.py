@@ -163,3 +163,17 @@ def test_clipping_to_the_norm_limit_scales_only_what_training_has_moved() -> Non
     assert all(torch.equal(now[name], first[name]) for name in ("frozen", "table"))
     assert float(now["trained"][0] / now["trained"][2]) == pytest.approx(7, abs=1e-3)
     assert float(torch.cat([*now.values()]).norm()) == pytest.approx(5, abs=0.01)
+
+
+def test_clipping_to_the_norm_limit_does_not_turn_fedadam_against_the_training() -> None:
+    """The update has the weights twice, so its norm is 5.6."""
+    model, adam = torch.nn.ParameterDict({"w": torch.full((1000,), 0.12)}), sealedsum.FedAdam(lr=0.1)
+    with sealedsum.local_cluster(
+        adam.layout(model.state_dict()), banks=1, holders=4, norm_limit=5
+    ) as cluster:
+        shared = SharedBase(bank := cluster.banks()[0], model, shared="*", clip=True, optimizer=adam)
+        model["w"].data += 0.012
+        assert shared.exchange(weight=1, wait=PATIENCE_S).receipt
+        sent = bank.fetch(1).tensors
+    assert sent["w"] / sent["fedadam/start/w"] == pytest.approx(1.1, abs=1e-3)
+    assert np.linalg.norm([*sent.values()]) == pytest.approx(5, abs=0.01)

@@ -34,7 +34,7 @@ from sealedsum.flare import (
     SealedSumRecipe,
     SubmitBase,
 )
-from support import PATIENCE_S, command, eventually
+from support import PATIENCE_S, command
 
 pytestmark = pytest.mark.usefixtures("flare_ports")
 
@@ -144,15 +144,18 @@ def test_a_job_for_all_sites_goes_on_without_a_dead_one(monkeypatch: pytest.Monk
 def test_flare_keeps_a_job_whose_process_has_died_at_one_site(
     code: int, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """Bug 450."""
-    monkeypatch.setattr("sealedsum._flare_exit.KNOWN_AFTER_S", 0)
+    """Bug 450. The process dies after 25 s. The delay is the real one, and only its timer is not."""
+
+    def timer(delay_s: float, call: Any) -> Any:
+        return MagicMock(start=call if delay_s <= 25 else MagicMock())
+
+    monkeypatch.setattr("sealedsum._flare_exit.threading", SimpleNamespace(Timer=timer))
     server, report, context, process = (MagicMock() for _ in range(4))
     context.get_prop.return_value, process.poll.return_value = None, code
     context.get_workspace().get_run_dir.return_value = tmp_path
 
     def start() -> LoadBase:
         (load := LoadBase("kit", "initial")).handle_event(EventType.START_RUN, context)
-        eventually(lambda: any(map(Path.read_text, tmp_path.iterdir())))
         return load
 
     start().handle_event(EventType.END_RUN, context)

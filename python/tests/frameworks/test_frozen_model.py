@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -166,6 +167,15 @@ def test_a_checkpoint_without_marks_sends_nothing_that_was_trained_beside_an_old
     SharedBase(bank, model := newer(), shared="base")
     expected = newer().state_dict() | {"head": torch.full((2,), 2, dtype=dtype)}
     torch.testing.assert_close(model.state_dict(), expected, rtol=0, atol=0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of bug 253")
+def test_a_checkpoint_without_marks_puts_no_old_model_back(bank: Bank) -> None:
+    old = {name: tensor.numpy() for name, tensor in unmarked(1).state_dict().items() if name != "base"}
+    _checkpoint.write(bank.checkpoint, _checkpoint.Checkpoint(0, old))
+    with suppress(CheckpointError):
+        SharedBase(bank, model := unmarked(2), shared="base")
+        assert torch.equal(model[0].weight, unmarked(2)[0].weight)
 
 
 def test_a_layer_that_trains_late_is_not_refused(bank: Bank) -> None:

@@ -120,6 +120,15 @@ def trains_a_head_of_its_own(rank: int, kit: Path) -> None:
         shared.save()
 
 
+def trains_a_head_that_ddp_ignores(rank: int, kit: Path) -> None:
+    model = Sum()
+    DistributedDataParallel._set_params_and_buffers_to_ignore_for_model(model, ["head"])  # type: ignore[no-untyped-call]
+    (shared := SharedBase(Bank(kit), DistributedDataParallel(model), shared="base")).save()
+    model.head.data += rank
+    with pytest.raises(BadUpdate, match="differs between the ranks"):
+        shared.save()
+
+
 def pays_once(rank: int, kit: Path) -> None:
     """Bug 404. Opacus takes seconds to import, which the other programs' ranks are spared."""
     from opacus import PrivacyEngine
@@ -155,6 +164,7 @@ def pays_once(rank: int, kit: Path) -> None:
         lacks_the_first_rank,
         adds_fedprox_to_shards,
         trains_a_head_of_its_own,
+        trains_a_head_that_ddp_ignores,
         pays_once,
     ],
 )

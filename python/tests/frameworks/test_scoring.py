@@ -115,38 +115,38 @@ def test_a_bank_that_misses_a_round_keeps_nobody_waiting_for_its_scores() -> Non
         assert (scores._last_receipt(), scoring.history) == (1, {})
 
 
-class KeptWaiting(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=KeptWaiting, reason="the rest of bug 530")
 def test_a_bank_whose_late_update_enters_the_next_round_keeps_nobody_waiting_for_its_scores() -> None:
-    """The others wait for its scores of round 2, so it must answer before it waits for round 3."""
-    base = {"base": torch.zeros(4)}
+    """Bug 530. That round waits for the punctual bank, which waits for the scores of the one before."""
+    base, held_out = {"base": torch.zeros(4)}, lambda: ([0, 1], [0.1, 0.9])
     with sealedsum.local_cluster(base, banks=2, quorum=1, deadline=0.1) as cluster:
         cluster.add_model("scores", sealedsum.Scoring.layout())
-        punctual, scores = cluster.banks()[0], cluster.banks("scores")[1]
-
-        class Late(sealedsum.Bank):
-            def _fetch(self, *args: Any, **options: Any) -> Any:
-                if self._last_receipt() == 3 and not scores._last_receipt():
-                    raise KeptWaiting
-                return super()._fetch(*args, **options)
-
-        def play(round: int) -> None:
-            punctual.submit(base, round=round, after=round - 1, weight=1)
-            punctual.fetch(round, wait=PATIENCE_S)
+        operator = "--kit", cluster.operator_kit
+        command("settings", *operator, "--model=scores", "--quorum=2")
+        command("round", "abandon", *operator, "--model=scores", "--round=1", "--reason=x")
+        eventually(lambda: cluster.banks("scores")[0].status().open_round == 2)
+        command("settings", *operator, "--deadline=1h")
+        (punctual, late), model = cluster.banks(), torch.nn.ParameterDict(base)
+        waiting, scoring = (
+            sealedsum.Scoring(bank, held_out, wait=PATIENCE_S) for bank in cluster.banks("scores")
+        )
 
         def train_slowly() -> int:
-            play(2)
-            model["base"].data += 0.01
+            punctual.submit(base, round=1, after=0, start=shared._member.start, weight=1)
+            punctual.fetch(1, wait=PATIENCE_S)
+            model["base"].data += 1
             return 1
 
-        play(1)
-        scoring = sealedsum.Scoring(scores, lambda: ([0, 1], [0.1, 0.9]), wait=1)
-        model = torch.nn.ParameterDict({"base": torch.zeros(4)})
-        shared = SharedBase(Late(cluster.kits[1]), model, max_lag=1)
-        shared.run(train_slowly, scoring=scoring, until_round=3)
+        shared = SharedBase(late, model, max_lag=1)
+        waiting.prepare()
+        with ThreadPoolExecutor() as pool:
+            run = pool.submit(shared.run, train_slowly, scoring=scoring, until_round=2)
+            eventually(lambda: late._last_receipt() == 2)
+            assert waiting.score(1, "default") is None
+            waiting.prepare()
+            punctual.submit(base, round=2, after=1, weight=1)
+            assert waiting.score(2, "default")
+            run.result()
+    assert list(scoring.history) == [2]
 
 
 def test_training_goes_on_if_the_model_of_the_scores_is_removed() -> None:

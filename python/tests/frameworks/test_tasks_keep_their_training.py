@@ -117,6 +117,18 @@ def test_a_task_whose_training_is_in_no_round_has_no_receipt() -> None:
         assert second.submit({"base": WEIGHT + 2}, 1) is None
 
 
+@pytest.mark.parametrize("rows", [slice(None), slice(500)])
+def test_a_hidden_tie_is_found_though_training_moves_few_values(rows: slice) -> None:
+    """Bug 202. An honest head takes the same steps, from where it was."""
+    first = np.random.default_rng(0).normal(0, 0.1, (1000, 20)).astype(np.float32)
+    steps = np.zeros_like(first)
+    steps[100:102] = 0.01
+    own, average = first + steps, first + 3 * steps
+    head = Course(first[rows], own[rows], (own + steps)[rows])
+    assert is_part_of(head, Course(first, average, own + steps), noise=1e-5)
+    assert not is_part_of(head, Course(first, average, average + steps), noise=1e-5)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of bug 202")
 def test_a_hidden_slice_of_zeros_is_refused() -> None:
     head = Course(0 * WEIGHT[0], WEIGHT[0], WEIGHT[0] + 0.1)

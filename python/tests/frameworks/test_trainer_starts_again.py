@@ -15,6 +15,7 @@ from transformers import Trainer, TrainerCallback
 
 import sealedsum
 from sealedsum import Bank, CheckpointError
+from sealedsum._waiting import Deadline
 from sealedsum.torch import shared_tensors
 from sealedsum.transformers import SealedSumCallback, _examples
 from support import PATIENCE_S, command, eventually
@@ -265,21 +266,34 @@ def test_the_weight_of_a_stream_is_that_of_all_ranks() -> None:
 def test_a_bank_that_joins_a_job_late_ends_at_its_last_round(
     others_go_on: bool, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """Bug 390. If the others go on, the first round was of another job."""
+    """Bug 390. If the others go on, the first round was of another job.
+
+    Both cases have the real wait. Its clock runs only in the pauses, and the others go on after 50 s of it.
+    """
+    waited_s = 0
+
+    class Patience(Deadline):
+        def left(self) -> float:
+            return max(0, self.seconds - waited_s)
+
+        def pause(self) -> None:
+            nonlocal waited_s
+            waited_s += 10
+            if waited_s == 50 and others_go_on:
+                early.submit(early.fetch(2).tensors, round=3, weight=8, wait=PATIENCE_S)
 
     def go_on(step: int) -> None:
-        if step == 5 and others_go_on:
-            early.submit(early.fetch(2).tensors, round=3, weight=8, wait=PATIENCE_S)
-        elif step == 1:
+        if step == 1:
             eventually(lambda: late.status().open_round == 2)
             command("settings", "--kit", cluster.operator_kit, f"--deadline={'1h' if others_go_on else '1s'}")
 
-    monkeypatch.setattr("sealedsum._job.LATER_START_S", PATIENCE_S if others_go_on else 0)
+    monkeypatch.setattr("sealedsum._job.Deadline", Patience)
     with sealedsum.local_cluster(base_of(make()), banks=2, quorum=1, deadline=0.1) as cluster:
         early, late = cluster.banks()
         train(early, make(), tmp_path / "early", Watcher(3))
         train(late, make(), tmp_path / "late", Watcher(each=go_on))
         assert late.status().latest_published == late._last_receipt() == 2 + others_go_on
+    assert waited_s == 50 if others_go_on else waited_s >= 60
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of bug 390")
