@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/receive"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/bank/sharing"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
@@ -179,7 +181,12 @@ func (c *catchUp) resultOf(ctx context.Context, p *remote.Publication, key *ckks
 	c.makeRoomAfter(start.Round)
 	defer c.bases().Prune(m.Round, start.Round)
 	defer c.giveSnapshotMeanwhile(ctx, m)()
-	return c.step(ctx, p, key, start)
+	s, err := c.step(ctx, p, key, start)
+	if errors.Is(err, sharing.ErrFalseSum) {
+		err = fmt.Errorf("%w. If no holder can, have all banks give the last result that they have to "+
+			"'sealedsum base --after %d', and train on from that", err, m.Round)
+	}
+	return s, err
 }
 
 // makeRoomAfter lets a bank that has missed rounds catch up in the room that it needs for one.

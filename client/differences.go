@@ -7,6 +7,7 @@ import (
 	"errors"
 
 	"github.com/sealedsum/sealedsum/internal/bank/base"
+	"github.com/sealedsum/sealedsum/internal/bank/sharing"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -103,7 +104,7 @@ func (c *giving) goOnFrom(ctx context.Context, n round.Number, to shapedKey, giv
 	s, err := c.persist(ctx, n, func() (*base.State, error) {
 		s, err := c.stateAfter(ctx, n, to, given)
 		isHanded := refusal.Is(err, refusal.WrongKey) || c.wasHanded && errors.Is(err, errNoBase)
-		if !isHanded && !isNoResult(err) {
+		if !isHanded && !c.mayStandIn(err) {
 			return s, err
 		}
 		header := headerOf(n, to.Key)
@@ -119,7 +120,7 @@ func (c *giving) goOnFrom(ctx context.Context, n round.Number, to shapedKey, giv
 	if s.IsSpoiled { // If the round has no result, an earlier call has given all the weights.
 		again, err := c.replay(ctx, n)
 		_ = again.Close()
-		if isNoResult(err) {
+		if c.mayStandIn(err) {
 			return c.replace(ctx, s, to, given)
 		} else if err != nil && !isDeadEnd(err) {
 			return s, err
@@ -130,6 +131,12 @@ func (c *giving) goOnFrom(ctx context.Context, n round.Number, to shapedKey, giv
 		return s, err
 	}
 	return c.replace(ctx, s, to, base.Carry(base.Carry(s, to.layout, from, nil), from, to.layout, given))
+}
+
+// mayStandIn reports whether the given weights are to take the place of a round that failed so. A holder that returns
+// can still mend a false sum, so only a bank's own choice gives that round up, and no training loop does.
+func (c *giving) mayStandIn(err error) bool {
+	return isNoResult(err) || !c.keepsGiven && errors.Is(err, sharing.ErrFalseSum)
 }
 
 // replace gives a state other weights, unless it has those already, or the bank may have sent a move from it.

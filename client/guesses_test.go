@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
@@ -154,4 +155,29 @@ func TestARoundingDoesNotDisputeARunningVariance(t *testing.T) {
 			w.Errorf("it has %g", least)
 		}
 	})
+}
+
+func TestAVarianceTakesNoNegativeNoiseFromATensorThatItIsTiedTo(t *testing.T) {
+	const each = 500
+	layout := model.Layout{{Name: "a.var", Shape: []int{each}}, {Name: "sigma2", Shape: []int{each}, TiedTo: "a.var"}}
+	first, whole, differences := slices.Repeat(model.Slice[float32]{0.25}, 2*each), specOf(3, 3, 0), specOfDifferences(3, 0)
+	differences.Federation.InitialDigest = must.Get(layout.InitialDigest(first))
+	for name, spec := range map[string]dealer.Spec{"whole": whole, "differences": differences} {
+		spec.Federation.Model = layout
+		t.Run(name, func(t *testing.T) {
+			inMemory(t, spec, func(in *world) {
+				w := &training{world: in}
+				for bank := range 3 {
+					if spec.Federation.Differences {
+						must.Do(w.giveBaseTo(bank, first))
+					}
+					must.Do(w.send(1, bank, make([]float32, 2*each)))
+				}
+				got := must.Get(w.bank(0).Fetch(w.Context(), 1, wait)).Values
+				if isTied := slices.Equal(got[:each], got[each:]); slices.Min(got) < 0 || !isTied {
+					w.Errorf("the least value is %g, and the pair is tied: %t", slices.Min(got), isTied)
+				}
+			})
+		})
+	}
 }

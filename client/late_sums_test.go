@@ -17,7 +17,9 @@ import (
 )
 
 // publishWithAFalseSum publishes round 1 while the first of four holders lies, and the last is away.
-func (w *world) publishWithAFalseSum() {
+func (w *world) publishWithAFalseSum() { w.sendWithAFalseSum(func() { w.submit(1, 0, 1, 2) }) }
+
+func (w *world) sendWithAFalseSum(send func()) {
 	block, _ := pem.Decode(must.Get(os.ReadFile(must.Get(filepath.Glob(w.holderData(0, "keys", "*.pem")))[0])))
 	liar := must.Get(must.Get(sharing.NewKeys(block.Bytes)).Sit(must.Get(sharing.CharterOf(w.firstKey())), "", 1))
 	falseSum := make(ckks.UploadKey, w.firstKey().Plan().Residue.Degree)
@@ -27,7 +29,7 @@ func (w *world) publishWithAFalseSum() {
 			a.Sum != nil && a.Sum.Seat == liar.Index {
 			if s := w.state(); s.Rounds[1].LacksKeySums() {
 				a.Sum = must.Get(liar.SealSum(s.Entries(s.Rounds[1]), falseSum))
-			} else {
+			} else if next := s.Rounds[2]; next == nil || !next.LacksKeySums() {
 				a.Sum = nil
 			}
 			e.body = must.Get(json.Marshal(a))
@@ -35,7 +37,7 @@ func (w *world) publishWithAFalseSum() {
 		e.deliver()
 	})
 	w.stop(holderName(3))
-	w.submit(1, 0, 1, 2)
+	send()
 	w.manifest(1)
 	w.expectRefusal(noForgery, "too few true sums", w.fetch(0, 1), client.ErrVerificationFailed, "a holder is lying")
 }
@@ -74,5 +76,32 @@ func TestARoundWithAFalseSumCanBeFetchedThoughALaterOneHasPublished(t *testing.T
 		if err := w.fetch(0, 1); err != nil {
 			w.Fatal("LOST: round 1 has published, and cannot be fetched:", err)
 		}
+	})
+}
+
+func TestAModelOfDifferencesOutlivesAFalseSumThatNoHolderMends(t *testing.T) {
+	inTraining(t, specOfDifferences(4, 4), func(w *training) {
+		w.sendWithAFalseSum(func() { w.sendAll(1, 0, 1, 2) })
+		w.after = 1
+		for bank := range 3 {
+			must.Do(w.giveBaseTo(bank, w.base))
+		}
+		w.expectAll(2, w.sendAll(2, 0, 1, 2), 0, 1, 2, 3)
+	})
+}
+
+func TestARoundThatALateSumHasMendedNeedsThatHolderNoMore(t *testing.T) {
+	if knownbug.Stands(t, "the rest of bug 526", "round 1 cannot be fetched: verification_failed") {
+		return
+	}
+	inMemory(t, specOf(3, 3, 4), func(w *world) {
+		w.publishWithAFalseSum()
+		w.startHolder(holderName(3))
+		time.Sleep(time.Minute)
+		if err := w.fetch(1, 1); err != nil {
+			w.Fatal("the late sum has mended nothing:", err)
+		}
+		w.stop(holderName(3))
+		w.expect(1, 0, 1, 2)
 	})
 }

@@ -130,7 +130,9 @@ func (b *Bank) giveSnapshot(ctx context.Context, m *record.Manifest) {
 			continue
 		}
 		// No rounds lead to the state of a round that a restore has lost, and no bank takes unpinned initial weights.
-		isUseless := s.Round != m.Previous || held.Round == 0 && b.kit.Federation.InitialDigest == round.Hash{}
+		// Nor do they lead to weights that were given in place of a round with a false sum.
+		isUseless := s.Round != m.Previous || s.IsSpoiled ||
+			held.Round == 0 && b.kit.Federation.InitialDigest == round.Hash{}
 		isDue := held.IsDue || !isPinned || b.hasPinnedNothing(held.Round)
 		isWanted := isUseless || held.IsOverdue || isDue && turn < banksThatGive
 		if !isWanted || held.Round >= m.Round && held.IsSound() {

@@ -21,7 +21,7 @@ func TestWeightsDisputeTheGuessesThatTheyContradict(t *testing.T) {
 			t.Errorf("%v dispute %q, not %q", weights, got, want)
 		}
 		result := model.Slice[float32](slices.Clone(weights))
-		must.Do(l.Retie(result, nil, 10, 1, g.Disputed()...))
+		must.Do(l.Retie(result, nil, 10, 1, nil, g.Disputed()...))
 		must.Do(l.RaiseVariances(result, 10, true, slices.Concat(g.Disputed()...)...))
 		if !slices.Equal(result, weights) {
 			t.Errorf("%v were taken for %v with noise", weights, result)

@@ -107,5 +107,9 @@ func (s *Stepper) Finish(signed []string, disputed ...[]string) error {
 	if s.to.HasMomentum {
 		speeds = draftMomentum{s.to}
 	}
-	return s.layout.Retie(s.to, speeds, p.ErrorBound, gain, disputed...)
+	var variances []int
+	if p.TiedVariances {
+		variances = s.layout.Variances(signed...)
+	}
+	return s.layout.Retie(s.to, speeds, p.ErrorBound, gain, variances, disputed...)
 }

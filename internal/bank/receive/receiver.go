@@ -8,6 +8,7 @@ package receive
 
 import (
 	"errors"
+	"fmt"
 	"iter"
 	"path/filepath"
 	"runtime"
@@ -123,7 +124,8 @@ func newDecryptor(key *ckks.Key, m *record.Manifest, lateSums iter.Seq[[]round.K
 		decryptor, err = sharing.NewDecryptor(key, use, sharing.WithLateSums(key, m, lateSums))
 	}
 	if err != nil {
-		return nil, refusal.New(refusal.VerificationFailed, "%v; do not use round %d, and tell the other banks", err, m.Round)
+		refused := refusal.New(refusal.VerificationFailed, "%v; do not use round %d, and tell the other banks", err, m.Round)
+		return nil, fmt.Errorf("%w%.0w", refused, err) // Callers can tell the cause, whose text the refusal has.
 	}
 	return decryptor, nil
 }

@@ -52,17 +52,19 @@ func (l Layout) RemoveImpossibleNoise(averages Vector[float32], errorBound float
 	if !hasRoom {
 		return l.RaiseVariances(averages, errorBound, false)
 	}
+	var variances []int
 	for i, v := range l.NewExtremes().variances {
 		if slices.Contains(signed, i) {
 			continue
 		}
+		variances = append(variances, v.first)
 		if _, err := adjust(averages, []int{v.first}, v.end-v.first, errorBound, raiseToZero); err != nil {
 			return err
 		}
 	}
 	for tie, starts := range l.ties() {
 		leader, _ := l.find(tie.leader)
-		if err := equalizeTied(averages, starts, leader.Parameters(), errorBound); err != nil {
+		if err := equalizeTied(averages, starts, leader.Parameters(), errorBound, variances); err != nil {
 			return err
 		}
 	}
@@ -82,19 +84,47 @@ func (l Layout) RaiseVariances(averages Vector[float32], errorBound float64, has
 	return nil
 }
 
+// Variances returns the positions of those that a model of differences has, but for the signed ones.
+func (l Layout) Variances(signed ...string) (starts []int) {
+	for first, t := range l.Placed() {
+		if (isRunningVariance(t.Name) || isPlainVariance(t.Name)) && !slices.Contains(signed, t.Name) {
+			starts = append(starts, first)
+		}
+	}
+	return starts
+}
+
+// HasTiedVariance reports whether a variance is tied to any other tensor.
+func (l Layout) HasTiedVariance() bool {
+	variances := l.Variances()
+	for _, starts := range l.ties() {
+		if firstVariance(starts, variances) >= 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func firstVariance(starts, variances []int) int {
+	return slices.IndexFunc(starts, func(start int) bool { _, is := slices.BinarySearch(variances, start); return is })
+}
+
 // Retie is the part that is about ties, for weights that have taken a step of gain times an average move.
 // A pair that is still tied gets one momentum too, so that no noise gathers there. The momentum may be nil.
-// A disputed tensor stays tied only to those that are named together with it.
-func (l Layout) Retie(weights, momentum Vector[float32], errorBound, gain float64, disputed ...[]string) error {
-	equalize := makeEqual(0x1p-23) // The error bound is that of a move, and leaves out the rounding of its weight.
+// A disputed tensor stays tied only to those that are named together with it. No tie takes one of the variances,
+// which are given by their positions, below zero.
+func (l Layout) Retie(
+	weights, momentum Vector[float32], errorBound, gain float64, variances []int, disputed ...[]string,
+) error {
+	const rounding = 0x1p-23 // The error bound is that of a move, and leaves out the rounding of its weight.
 	for tie, starts := range l.ties(disputed...) {
 		if len(starts) < 2 {
 			continue
 		}
 		leader, _ := l.find(tie.leader)
-		isTied, err := adjust(weights, starts, leader.Parameters(), gain*errorBound, equalize)
+		isTied, err := adjust(weights, starts, leader.Parameters(), gain*errorBound, makeEqual(rounding, starts, variances))
 		if isTied && momentum != nil {
-			_, err = adjust(momentum, starts, leader.Parameters(), errorBound, equalize)
+			_, err = adjust(momentum, starts, leader.Parameters(), errorBound, makeEqual(rounding, starts, nil))
 		}
 		if err != nil {
 			return err
@@ -172,7 +202,9 @@ func raiseToZero(tensors [][]float32) (move float64) {
 
 // makeEqual sets all the tensors to the middle of their values. Such a fraction of a value as rounding does not count
 // as a move. It must be 0 or a power of two, so that the result is the same where products and sums are fused.
-func makeEqual(rounding float64) change {
+// If one of the starts is among the variances, which are in order, the others' noise does not make that negative.
+func makeEqual(rounding float64, starts, variances []int) change {
+	variance := firstVariance(starts, variances)
 	return func(tensors [][]float32) (move float64) {
 		for i := range tensors[0] {
 			low, high := math.Inf(1), math.Inf(-1)
@@ -180,6 +212,9 @@ func makeEqual(rounding float64) change {
 				low, high = min(low, float64(values[i])), max(high, float64(values[i]))
 			}
 			middle := float64(float32((low + high) / 2))
+			if variance >= 0 && tensors[variance][i] >= 0 {
+				middle = max(middle, 0)
+			}
 			move = max(move, max(high-middle, middle-low)-rounding*math.Abs(middle))
 			for _, values := range tensors {
 				values[i] = float32(middle)

@@ -69,15 +69,15 @@ func (l Layout) WithTies(ties map[string]string) Layout {
 
 // equalizeTied makes equal those of some tensors that are still tied. All began equal, but so do the copies of a
 // layer, which training parts. Each tensor moves only once, and by no more than errorBound.
-func equalizeTied(v Vector[float32], starts []int, length int, errorBound float64) error {
-	areAllTied, err := adjust(v, starts, length, errorBound, makeEqual(0))
+func equalizeTied(v Vector[float32], starts []int, length int, errorBound float64, variances []int) error {
+	areAllTied, err := adjust(v, starts, length, errorBound, makeEqual(0, starts, variances))
 	if areAllTied || err != nil {
 		return err
 	}
 	groups, err := groupByBeginning(v, starts, length, 2*errorBound)
 	for _, group := range groups {
 		if err == nil && len(group) > 1 && len(group) < len(starts) {
-			_, err = adjust(v, group, length, errorBound, makeEqual(0))
+			_, err = adjust(v, group, length, errorBound, makeEqual(0, group, variances))
 		}
 	}
 	return err

@@ -25,7 +25,7 @@ from sealedsum.errors import BadRequest
 MEAN = 1
 """PyTorch's number for that reduction."""
 REDUCTIONS = "Mean", "Sum", "Norm", "LinalgVectorNorm", "Var", "Std", "Max", "Min", "Dot"
-OWN_LOSS = "in ghost mode, only the loss that make_private returned clips the gradients: use that one"
+OWN_LOSS = "in ghost mode, only the loss that make_private returned clips the gradients: use only that one"
 WEIGHTED_MEAN = (
     "with class weights, the loss divides by their sum over the batch, so one row rescales all the others, "
     'and no budget holds: give it reduction="none", and take the .mean() of that'
@@ -46,7 +46,7 @@ class Gradients:
         self._clippers = _clippers_of(optimizer) if self._is_ghost else []
         self._losses = _Losses(optimizer)
         for model in self._clippers:
-            model.get_clipping_coef, model.clipped_rows = partial(_factors_of, model), None
+            model.get_clipping_coef, model.clipped_rows = partial(self._factors_of, model), None
         name = "accumulate" if self._is_ghost else "clip_and_accumulate"
         setattr(optimizer, name, partial(self._add_part, getattr(optimizer, name)))
 
@@ -70,11 +70,17 @@ class Gradients:
             return math.hypot(*self._optimizer.max_grad_norms)
         return max(float(clipper.max_grad_norm) for clipper in self._clippers or [self._optimizer])
 
+    def _factors_of(self, model: Any) -> torch.Tensor:
+        """Opacus has just cleared the gradients, and the next backward pass is the one that clips."""
+        self._losses.passes = 0
+        return _factors_of(model)
+
     def _add_part(self, add: Any) -> None:
         if self._is_ghost:
             counts = [model.clipped_rows for model in self._clippers if model.clipped_rows is not None]
             for model in self._clippers:
                 model.clipped_rows = None
+            self._is_unclipped |= self._losses.passes > 1
         else:
             counts = [len(rows) for rows in self._optimizer.grad_samples]
         add()
@@ -126,11 +132,13 @@ class _Losses:
 
     def __init__(self, optimizer: DPOptimizer) -> None:
         self.parameters, self.fault = set(map(id, optimizer.params)), ""
+        self.passes = 0
         self._takes_mean = optimizer.loss_reduction == "mean"
         self._is_ghost = isinstance(optimizer, optimizers.DPOptimizerFastGradientClipping)
         _watch_backward_passes().add(self)
 
     def look_at(self, nodes: set[Any]) -> None:
+        self.passes += torch._C._current_graph_task_id() < 0  # Checkpointing begins passes inside a pass.
         if any(map(_is_weighted_mean, nodes)):
             self.fault = WEIGHTED_MEAN
         elif any(map(_is_compiled_loss, nodes)):
@@ -171,8 +179,25 @@ def _graph_of(losses: Iterable[Any]) -> set[Any]:
 
 
 def _is_weighted_mean(node: Any) -> bool:
+    if type(node).__name__.startswith("Div") and _gives_a_scalar(node):
+        return _divides_by_its_weights(node)
     is_of_classes = type(node).__name__.startswith("NllLoss")
     return is_of_classes and node._saved_reduction == MEAN and node._saved_weight is not None
+
+
+def _divides_by_its_weights(division: Any) -> bool:
+    """Knows `(losses * weights).sum() / weights.sum()`, which `mse_loss` and `l1_loss` have too."""
+    total, divisor = division.next_functions[0][0], getattr(division, "_saved_other", None)
+    if not (isinstance(divisor, torch.Tensor) and type(total).__name__.startswith("Sum")):
+        return False
+    if not type(product := total.next_functions[0][0]).__name__.startswith("Mul"):
+        return False
+    factors = (getattr(product, name, None) for name in ("_saved_self", "_saved_other"))
+    return any(
+        one.numel() > 1 and one.dtype == divisor.dtype and bool(one.sum() == divisor and (one != 1).any())
+        for one in factors
+        if isinstance(one, torch.Tensor) and one.is_floating_point()
+    )
 
 
 def _results_of(node: Any) -> Any:
@@ -181,8 +206,9 @@ def _results_of(node: Any) -> Any:
 
 
 def _has_16_bits(node: Any) -> bool:
-    """Autocast narrows each weight with such a copy."""
-    return type(node).__name__.startswith("ToCopy") and any(r.dtype.itemsize < 4 for r in _results_of(node))
+    """Autocast narrows each weight with such a copy. Of compiled code only the results can be seen."""
+    may_narrow = type(node).__name__.startswith(("ToCopy", "Compiled"))
+    return may_narrow and any(result.dtype.itemsize < 4 for result in _results_of(node))
 
 
 def _gives_a_scalar(node: Any) -> bool:

@@ -17,6 +17,7 @@ class Job:
     """Banks that run one program from one round must end at one round, whatever each of them misses.
 
     A note in the state folder holds the first round until the job ends, for a restart with no checkpoint.
+    It then holds the last, from which the other banks may begin the next job before this one does.
     """
 
     def __init__(self, bank: Bank, rounds: int) -> None:
@@ -33,7 +34,11 @@ class Job:
             note = json.loads(self._path.read_text())
             after, rounds = int(note["after"]), note["rounds"]
             if rounds == self._rounds and after <= latest <= after + rounds:
-                return after, bool(note.get("is_guess")) or 0 < rounds == latest - after
+                if not note.get("has_ended"):
+                    return after, bool(note.get("is_guess")) or 0 < rounds == latest - after
+                if after < latest < after + rounds and self._bank._last_receipt() <= after:
+                    self._write(after, is_guess=True)
+                    return after, True
         missed = latest % self._rounds if is_newcomer and self._rounds and latest > 0 else 0
         self._write(latest - missed, is_guess=missed > 0)
         return latest - missed, missed > 0
@@ -57,9 +62,12 @@ class Job:
                 return False
             patience.pause()
 
-    def end(self) -> None:
-        self._path.unlink(missing_ok=True)
+    def end(self, began: int, latest: int) -> None:
+        if latest == began + self._rounds:
+            self._write(latest, has_ended=True)
+        else:
+            self._path.unlink(missing_ok=True)
 
-    def _write(self, after: int, *, is_guess: bool = False) -> None:
-        note = {"rounds": self._rounds, "after": after, "is_guess": is_guess}
+    def _write(self, after: int, *, is_guess: bool = False, has_ended: bool = False) -> None:
+        note = {"rounds": self._rounds, "after": after, "is_guess": is_guess, "has_ended": has_ended}
         _checkpoint.replace(self._path, json.dumps(note).encode())

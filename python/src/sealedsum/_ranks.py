@@ -4,15 +4,16 @@ import gc
 import sys
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
 import torch
 import torch.distributed as dist
 from torch.nn.parallel import DistributedDataParallel
 
+from sealedsum._backbone import hash_of
 from sealedsum._waiting import log
-from sealedsum.errors import BadRequest
+from sealedsum.errors import BadRequest, BadUpdate
 
 FIRST_MEETING_S, LATER_MEETING_S = 30, 600
 """How long the first rank waits for the others to make the same call."""
@@ -61,14 +62,40 @@ def _group_among(objects: Iterable[Any], model: torch.nn.Module) -> "dist.Proces
     return None
 
 
-def ignores_a_parameter(model: torch.nn.Module) -> bool:
-    """Whether DDP was told to leave out one that trains. Libraries often tell it that of buffers."""
-    return any(
-        parameter.requires_grad and name in ignored
-        for module in model.modules()
-        if (ignored := getattr(module, "_ddp_params_and_buffers_to_ignore", ()))
-        for name, parameter in module.named_parameters()
-    )
+class Ignored:
+    """The parameters that DDP or FSDP2 was told to ignore, and so does not keep alike on the ranks."""
+
+    def __init__(self, model: torch.nn.Module, state: Mapping[str, Any], *, is_sharded: bool) -> None:
+        by_ddp = {
+            id(parameter)
+            for module in model.modules()
+            if (ignored := getattr(module, "_ddp_params_and_buffers_to_ignore", ()))
+            for name, parameter in module.named_parameters()
+            if name in ignored or f".{name}" in ignored
+        }
+        self._first = {
+            name: hash_of(one)
+            for name, one in state.items()
+            if isinstance(one, torch.nn.Parameter) and (is_sharded or id(one) in by_ddp)
+        }
+
+    def __bool__(self) -> bool:
+        return bool(self._first)
+
+    def hashes(self, state: Mapping[str, Any]) -> dict[str, tuple[bytes, bool]]:
+        """Says too whether each trains. One may be frozen now, and have been fitted in `after_round`."""
+        now = {name: hash_of(state[name]) for name in self._first if name in state}
+        return {n: (one, state[n].requires_grad or one != self._first[n]) for n, one in now.items()}
+
+    @staticmethod
+    def check(ranks: list[dict[str, tuple[bytes, bool]]]) -> None:
+        for name in ranks[0]:
+            hashes, trains = zip(*(rank[name] for rank in ranks if name in rank), strict=True)
+            if any(trains) and len(set(hashes)) > 1:
+                raise BadUpdate(
+                    f'"{name}" is not sharded, and differs between the ranks, so only the first rank\'s '
+                    "would be kept: do not have fully_shard or DistributedDataParallel ignore it"
+                )
 
 
 class Ranks:

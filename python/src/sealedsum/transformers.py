@@ -187,7 +187,8 @@ class SealedSumCallback(TrainerCallback):
     def on_train_end(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
     ) -> None:
-        self._job.end()
+        if self._shared._ranks is None or self._shared._ranks.leads:
+            self._job.end(self._began, self._shared.round)
         if self._is_given_up:
             log.warning(
                 "the last round was abandoned, so the last steps of %s are only in its model", self.bank.name

@@ -443,3 +443,35 @@ def test_a_compiled_loss_is_refused(bank: sealedsum.Bank) -> None:
     optimizer.zero_grad()
     loss(torch.compile(torch.nn.Tanh(), backend="aot_eager")(model(x)), y).backward()
     optimizer.step()
+
+
+@pytest.mark.parametrize("loss", [torch.nn.functional.mse_loss, torch.nn.functional.l1_loss])
+def test_a_loss_that_divides_by_the_rows_weights_is_refused(bank: sealedsum.Bank, loss: Any) -> None:
+    model, optimizer, loader = private_layer(1)
+    x, y = next(Budget.create(bank, epsilon=9, delta=DELTA).batches(loader, optimizer))
+    loss(model(x)[:, 0], y.float(), weight=1.0 + 499 * y).backward()
+    with pytest.raises(sealedsum.BadRequest, match="class weights"):
+        optimizer.step()
+    optimizer.zero_grad()
+    (loss(model(x)[:, 0], y.float(), weight=1.0 + 499 * y, reduction="sum") / len(x)).backward()
+    optimizer.step()
+
+
+def test_ghost_clipping_takes_no_backward_pass_but_its_own(bank: sealedsum.Bank) -> None:
+    model, optimizer, loss, loader = private_layer(2, grad_sample_mode="ghost")
+    x, y = next(Budget.create(bank, epsilon=9, delta=DELTA).batches(loader, optimizer))
+    loss(model(x), y).backward()
+    model(x).square().mean().backward()
+    with pytest.raises(sealedsum.BadRequest, match="only the loss that make_private returned"):
+        optimizer.step()
+
+
+def test_a_compiled_model_does_not_hide_autocast(bank: sealedsum.Bank) -> None:
+    model, optimizer, loader = private_layer(2)
+    x, y = next(Budget.create(bank, epsilon=9, delta=DELTA).batches(loader, optimizer))
+    with torch.autocast("cpu"):
+        out = torch.compile(torch.nn.Sequential(model), backend="aot_eager")(x)
+        loss = torch.nn.CrossEntropyLoss()(out, y)
+    loss.backward()
+    with pytest.raises(sealedsum.BadRequest, match="autocast"):
+        optimizer.step()

@@ -116,8 +116,10 @@ def trains_a_head_of_its_own(rank: int, kit: Path) -> None:
     fully_shard(model, ignored_params={model.head})
     (shared := SharedBase(Bank(kit), model, shared="base")).save()
     model.head.data += rank
-    with pytest.raises(BadUpdate, match="differs between the ranks"):
-        shared.save()
+    for trains_now in True, False:
+        model.head.requires_grad_(trains_now)
+        with pytest.raises(BadUpdate, match="differs between the ranks"):
+            shared.save()
 
 
 def trains_a_head_that_ddp_ignores(rank: int, kit: Path) -> None:

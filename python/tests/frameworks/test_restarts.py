@@ -217,6 +217,38 @@ def test_a_new_shape_before_any_result_keeps_the_start_common(seed: int, tmp_pat
         assert len(sent.result().manifest.bases) == 1
 
 
+@pytest.mark.parametrize("case", ["initial", "round 0", "round 0 with FedAdam"])
+def test_an_update_from_before_any_result_overwrites_no_new_start(case: str, tmp_path: Path) -> None:
+    """With round=0 the new shape has one more layer. Only with FedAdam are the other weights the same."""
+    adam = sealedsum.FedAdam() if "FedAdam" in case else None
+    layout = adam.layout if adam else dict
+
+    def make(*, is_new: bool) -> nn.Module:
+        model = nn.ModuleDict({"base": make_model().get_submodule("base")})
+        for parameter in model.parameters():
+            parameter.data += 0.05 * (is_new and not adam)
+        model.update({"more": nn.Linear(16, 16)} if is_new and case != "initial" else {})
+        return model
+
+    old, new = make(is_new=False), make(is_new=True)
+    with sealedsum.local_cluster(layout(values(old, "*")), banks=2) as cluster:
+        bank, other = cluster.banks()
+        (shared := SharedBase(bank, old, optimizer=adam)).catch_up()
+        with pytest.raises(sealedsum.NotPublished):
+            shared.exchange(weight=train(old), wait=0)
+        save_file(layout(values(new, "*")), file := tmp_path / "new")
+        command("model", "reshape", "--kit", cluster.operator_kit, "default", file)
+        command("round", "abandon", "--kit", cluster.operator_kit, "--round=1", "--reason=a test")
+        eventually(lambda: bank.status().open_round == 2)
+        shared = SharedBase(bank, new, shared="*", optimizer=adam, round=None if case == "initial" else 0)
+        shared.catch_up(initial=file if case == "initial" else None)
+        assert_close(values(new, "base"), values(old if adam else make(is_new=True), "base"))
+        with pytest.raises(sealedsum.NotPublished):
+            shared.exchange(weight=1, wait=0)
+        result = SharedBase(other, make(is_new=True), shared="*", optimizer=adam).exchange(weight=1)
+    assert len(result.manifest.bases) == 1
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of bug 447")
 def test_similar_initial_weights_that_are_loaded_into_the_same_model_are_kept() -> None:
     with sealedsum.local_cluster(values(make_model(), "base"), banks=2) as cluster:
