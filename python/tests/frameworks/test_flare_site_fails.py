@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 from nvflare.apis.dxo import DXO, DataKind, MetaKey, from_shareable
 from nvflare.apis.event_type import EventType
-from nvflare.apis.fl_constant import FLContextKey, ReturnCode
+from nvflare.apis.fl_constant import FLContextKey, ReturnCode, RunProcessKey
 from nvflare.apis.fl_context import FLContext
 from nvflare.apis.job_def import job_from_meta
 from nvflare.apis.job_launcher_spec import JobReturnCode
@@ -192,3 +192,20 @@ def test_a_site_that_falls_silent_after_its_answer_holds_up_no_averages(averages
     ask.return_value = {"alive": Shareable({AVERAGES: averages}), "silent": make_reply(ReturnCode.TIMEOUT)}
     assert server._ask_for_averages() == averages
     assert sum(call.args[3] for call in ask.call_args_list) <= 180
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of bug 450")
+def test_flare_misses_a_job_at_a_site_that_was_restarted() -> None:
+    """Such a site has a new token. No task has a timeout, so this is the only way for the job to go on."""
+
+    def is_missed(token: str) -> bool:
+        server, heartbeat = MagicMock(), MagicMock()
+        heartbeat.get_header.return_value, server._job_reported_clients = [], {"job": {"old"}}
+        server.engine.run_processes = {"job": {RunProcessKey.PARTICIPANTS: {"old": MagicMock()}}}
+        server.engine.job_runner.get_client_outcome_jobs.return_value = set()
+        FederatedServer._sync_client_jobs(server, heartbeat, token)
+        return bool(server._notify_dead_job.called)
+
+    if not is_missed("old"):
+        pytest.fail("FLARE no longer looks for its jobs in this way")
+    assert is_missed("new")

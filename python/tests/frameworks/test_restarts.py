@@ -249,6 +249,20 @@ def test_an_update_from_before_any_result_overwrites_no_new_start(case: str, tmp
     assert len(result.manifest.bases) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of bug 517")
+def test_a_new_shape_that_shares_less_keeps_the_update_that_was_sent(tmp_path: Path) -> None:
+    with sealedsum.local_cluster(values(make_model(), "*"), banks=2) as cluster:
+        bank, old, new = cluster.banks()[0], make_model(), make_model()
+        with pytest.raises(sealedsum.NotPublished):
+            SharedBase(bank, old, shared="*").exchange(weight=train(old), wait=0)
+        save_file(values(new, "base"), tmp_path / "new")
+        command("model", "reshape", "--kit", cluster.operator_kit, "default", tmp_path / "new")
+        command("round", "abandon", "--kit", cluster.operator_kit, "--round=1", "--reason=a test")
+        eventually(lambda: bank.status().open_round == 2)
+        SharedBase(bank, new, shared="base", restore_head=False).catch_up()
+    assert_close(values(new, "base"), values(old, "base"))
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of bug 447")
 def test_similar_initial_weights_that_are_loaded_into_the_same_model_are_kept() -> None:
     with sealedsum.local_cluster(values(make_model(), "base"), banks=2) as cluster:
