@@ -32,7 +32,7 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | [286](bugs/286-a-trained-tensor-named-like-a-statistic.md) | Trained statistics are never averaged by the command | Open. To demand a flag would fix it, and was not tried, since calls without one are promised to work ([why](what-a-file-cannot-say.md#why-four-of-them-stay)). Expected to fail: `test_trained_statistics_of_a_whole_layer_are_averaged` |
 | [273](bugs/273-a-trained-mask-is-never-averaged.md) | A trained tensor that looks constant is never averaged | Partly fixed ([376](bugs/376-a-trained-mask-in-a-loop.md)): `test_a_trained_tensor_that_was_taken_for_a_mask_is_refused`. Open for an update that leaves it out. To demand a flag was not tried, as for 286 ([why](what-a-file-cannot-say.md#why-four-of-them-stay)). Expected to fail: `test_an_update_that_leaves_out_a_trained_mask_is_refused` |
 | [300](bugs/300-ties-in-a-model-of-differences.md) | Two tensors that begin equal stay tied | Fixed: `TestAPairThatIsTrainedApartIsNotTiedByTheOuterOptimizer`, `test_what_a_name_suggests_holds_only_while_the_weights_bear_it_out` |
-| K9 | Small moves are dropped with `half_error` | Fixed for rows. A single zero may wait for its turn: [325](bugs/325-small-moves-are-dropped.md) |
+| K9 | Small moves are dropped with `half_error` | Fixed ([325](bugs/325-small-moves-are-dropped.md)), at twice the bytes for a model with zeros: `TestSmallMovesCountBesideValuesThatNobodyMoves`, `TestAZeroNeedNotWaitForItsTurn` |
 | [301](bugs/301-a-log-variance-stays-at-zero.md) | A tensor with `var` in its name never leaves zero | Partly fixed ([326](bugs/326-a-tensor-named-like-a-variance.md)): `TestWholeWeightsThatAnyBankHasNegativeAreNotRaised`. Open if a model of whole weights fills its last ciphertext: no time. Expected to fail: `TestAModelThatFillsItsCiphertextsCanDisputeAVariance` |
 | K98 | A constant in a model file takes noise in every round | No bug: each round is within the tolerance, and only the training loops and differences promise exact constants ([the options](what-a-file-cannot-say.md)) |
 | [202](bugs/202-a-transposed-tie.md) | A private view overwrites the average in Flower or FLARE | Partly fixed: `test_a_view_that_is_hidden_by_copies_and_a_wrong_untied_is_refused`. Open for ties that [the attempt](bugs/202-a-transposed-tie.md#tensors-that-move-as-one) misses. Expected to fail: `test_a_hidden_slice_of_zeros_is_refused` |
@@ -40,7 +40,7 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | [225](bugs/225-a-newer-backup-after-a-resume.md) | A newer backup after a resume gives two histories | Fixed: banks take the round back (`a-round-that-another-operator-gave-up.txtar`). The price is [a weaker promise](weakened-promises.md), since a restore is no longer final |
 | [220](bugs/220-a-drained-name-comes-back.md) | A restore brings back a drained name, and banks refuse true rounds | Partly fixed, where the resuming kit or the authority knows of the drain: `a-name-that-was-drained-after-the-backup.txtar`. Open otherwise: that banks keep the signed revocations, and show them, was not tried. Expected to fail: `TestEveryBankTakesTheRoundsOfARestoredCluster` |
 | K10 | A bank trains on with an untrained head, or other frozen weights | Fixed ([377](bugs/377-a-bank-with-receipts-is-taken-for-new.md)): `test_a_bank_with_a_receipt_is_not_new_even_if_no_published_round_has_it`. A new release of the frozen model is no bug ([why](what-a-file-cannot-say.md#why-four-of-them-stay)) |
-| [253](bugs/253-a-backbone-that-is-not-marked-frozen.md) | An old checkpoint brings back an old pretrained model | No bug: the model is the one that was saved, and it is refused before anything is sent ([the options](what-a-file-cannot-say.md)) |
+| [253](bugs/253-a-backbone-that-is-not-marked-frozen.md) | An old checkpoint brings back an old pretrained model | Partly fixed: `test_a_checkpoint_without_marks_sends_nothing_that_was_trained_beside_an_old_model`. Open until the first training, since nothing in that file tells a head from an old model ([the options](what-a-file-cannot-say.md)). Refusing all such files was not tried. Expected to fail: `test_a_checkpoint_without_marks_puts_no_old_model_back` |
 | [228](bugs/228-small-moves-never-add-up.md) | A bank that misses a round loses tiny steps | Fixed: `test_small_moves_outlast_a_restart_and_a_round_that_their_bank_misses` |
 | [199](bugs/199-long-whole-numbers.md) | Whole numbers above 2^53 are rounded beside floats | Fixed ([379](bugs/379-a-missing-category-is-counted.md)): `test_long_whole_numbers_stay_exact_beside_floats` |
 | K11 | The status blames an honest node | Fixed for an invented receipt ([7](bugs/07-evidence-of-a-loss.md#the-signer-of-an-invented-receipt)): `TestANodeNamesTheSignerOfAReceiptThatItStopsFor`. Open for the false alarm of [230](bugs/230-new-orders-on-an-old-chain.md): no time. Expected to fail: `TestARevocationAtANodeWithOldOrdersRaisesNoFalseAlarm` |

@@ -40,3 +40,9 @@ Each step now uses up one batch that the budget's sampler has drawn, and must ha
 The account is also written to `privacy.spent`, outside the folder of checkpoints, and the longer of the two counts (`test_an_old_copy_of_the_budget_refunds_nothing`).
 An old copy of the whole state folder still forgets. Steps whose update never left the bank have no trace elsewhere, so that run and one without them look the same. The cluster's manifests could show some of the others, which was not built.
 `test_an_old_copy_of_the_whole_state_folder_refunds_nothing` is expected to fail.
+
+## A new budget, and a loader's workers
+
+An independent tester who attacked those fixes found two holes. `Budget.create` erased `privacy.spent` if `privacy.budget` was lost, and is now refused
+(`test_a_new_budget_does_not_erase_what_a_lost_one_had_spent`). And batches that a loader's workers had drawn ahead paid for up to four second steps.
+A batch now counts only once it is handed out (`test_batches_that_workers_draw_ahead_pay_for_no_step`). Both tests failed before. The cost is that the loader's `in_order=False` has no effect.

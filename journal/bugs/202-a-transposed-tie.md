@@ -88,3 +88,6 @@ The earlier search looked for any match. This one takes the places from the init
 
 **What is left.** An evaluation before the second task still reports on the overwritten model. The check misses tensors that overlap only in part, views of under 3 different values (32 in 16 bits),
 and slices of a tensor whose initial values repeat, such as zeros or a large one in 16 bits. `test_a_hidden_slice_of_zeros_is_refused` is expected to fail.
+
+An independent tester found that 64 evenly spaced places miss a tie in an embedding, of which training moved 2%. If those places are alike and show nothing, the check now also looks at the places that have moved:
+up to 65,536 of a whole tie, and 64 of a slice. `test_a_hidden_tie_is_found_though_training_moves_few_values` failed without that. A tie is still seen only once a value has moved in two rounds in a row.

@@ -1,6 +1,6 @@
 # Bug 253: A restart replaces a newer pretrained model that is not marked as frozen
 
-Status: mended.
+Status: partly fixed.
 
 **How it showed.** In Flower or FLARE, with a LoRA model's `state_dict()` as `initial`, a task was handed the old release of the pretrained model from the checkpoint, with no error.
 
@@ -17,3 +17,5 @@ One of 51b61273 must open whole, and nothing in it tells a trained head from an 
 is refused in the same way, before the update is sent. Until that training, the model is the one that was saved.
 
 **The tests** are in `python/tests/frameworks/test_frozen_model.py`.
+
+`test_a_checkpoint_without_marks_puts_no_old_model_back` is expected to fail, for the time until that training.

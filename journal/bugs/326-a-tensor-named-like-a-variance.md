@@ -27,7 +27,7 @@ There a step below zero was lost if it was within the error bound. Only the last
 **Cost.** Banks learn how many raised a flag. If very many do, it can pass what the low bits cover, and all download the whole aggregate. That was not measured.
 
 **The attack.** An independent tester sent -1e-12 in a running variance, once. The result had noise below zero, which the banks sent back, so it was never raised again.
-A running variance is now disputed only by a value beyond the noise (`TestARoundingDoesNotDisputeARunningVariance`). For other names that still happens, since such a value may be a true step.
+A running variance is now disputed only by a value beyond the noise (`TestARoundingDoesNotDisputeARunningVariance`). For other names that still happens, since such a value may be a true step. `test_a_variance_that_was_once_sent_negative_is_protected_again` is expected to fail.
 
 **What is left.** With `n` such tensors, `n` of every 4,092 model sizes leave too few slots. A further ciphertext would need a new plan. `TestAModelThatFillsItsCiphertextsCanDisputeAVariance` is expected to fail.
 A bank is also not heard by itself if its share of the weight is under about twice the error bound over the bound, which is a millionth by default, or over a hundredth of any norm limit.

@@ -21,3 +21,6 @@ FLARE takes its `heart_beat_timeout`, 10 minutes by default, to find a whole sit
 **The tests** are `test_a_job_for_all_sites_goes_on_without_a_dead_one` and `test_flare_keeps_a_job_whose_process_has_died_at_one_site`.
 
 `test_flare_keeps_a_job_whose_process_dies_at_its_start` is expected to fail.
+
+**A site that is started again** in the middle of its task held up all the others until an independent tester gave up, 307 s later, with a `heart_beat_timeout` of 60 s. It registers with a new token, so FLARE
+finds it neither dead nor in the job, and the task has no timeout. No fix was tried, for lack of time. `test_flare_misses_a_job_at_a_site_that_was_restarted` is expected to fail.

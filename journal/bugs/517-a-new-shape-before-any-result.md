@@ -1,6 +1,6 @@
 # Bug 517: A new shape before the first result makes every bank refuse a common start
 
-Status: fixed.
+Status: partly fixed.
 
 **Found by** an independent tester of the training connectors.
 
@@ -15,3 +15,4 @@ Status: fixed.
 **What it cost.** Nothing that was measured.
 
 **The attack** found that a first fix, which judged that by the values, blended a small layer of another start in silence. A new shape that removes or resizes a tensor now costs the bank its unpublished training.
+Two sums can then have nearly the same updates. A hash for each tensor would keep it, and was not tried. `test_a_new_shape_that_shares_less_keeps_the_update_that_was_sent` is expected to fail.

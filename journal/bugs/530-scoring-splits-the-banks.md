@@ -1,6 +1,6 @@
 # Bug 530: With `Scoring`, one late round splits the banks into two camps
 
-Status: partly fixed.
+Status: fixed.
 
 **Found by** an independent tester of the training connectors.
 
@@ -14,6 +14,6 @@ Status: partly fixed.
 
 **What it cost.** One upload. The others still wait for a bank that is down.
 
-**The attack** found that with `max_lag`, a late bank waits for the next round before it answers, so the others wait once for all of `wait`. No fix was tried.
-
-`test_a_bank_whose_late_update_enters_the_next_round_keeps_nobody_waiting_for_its_scores` is expected to fail, for that.
+**The attack** found that with `max_lag`, a late bank waited for the next round before it answered, so the others waited once for all of `wait`.
+It now answers as soon as it has its receipt for that round, and then scores that round with the others. That costs a call for the status in each round.
+`test_a_bank_whose_late_update_enters_the_next_round_keeps_nobody_waiting_for_its_scores` shows it.

@@ -8,8 +8,12 @@ Status: fixed.
 
 **The cause.** Every tensor that is not sharded was taken to be the same on all ranks.
 
-**The fix.** In a sharded model, the ranks compare hashes of their other trained parameters before each save or update, and refuse by name if those differ. Parameters that `DistributedDataParallel` is told to ignore are not compared.
+**The fix.** In a sharded model, the ranks compare hashes of their other trained parameters before each save or update, and refuse by name if those differ.
 
 **The test** is `trains_a_head_of_its_own`.
 
 **What it cost.** One more collective call. Such a model must shard the table.
+
+**The attack** found the same loss with a table that was frozen at each save and fitted in `after_round`, and with one that `DistributedDataParallel` was told to ignore.
+Now every ignored parameter is compared, if it trains or has changed at any rank. `trains_a_head_that_ddp_ignores` and the first test failed without that.
+Ignored parameters that are frozen are hashed at each save too, and with DDP all ranks must then call `save`. Buffers are not compared, since each rank has running statistics of its own.

@@ -260,7 +260,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [250](250-a-learner-holds-up-a-cold-start.md) | A learner that has missed its promotion holds up the ledger for good | mended |
 | [251](251-a-split-makes-voters-give-up-their-cluster.md) | Voters that were only split give up their cluster, and then need one that is dead | mended |
 | [252](252-a-bank-that-came-and-went-after-the-backup.md) | A restored cluster goes on under the key of a bank that came and went after the backup | mended |
-| [253](253-a-backbone-that-is-not-marked-frozen.md) | A restart replaces a newer pretrained model that is not marked as frozen | mended |
+| [253](253-a-backbone-that-is-not-marked-frozen.md) | A restart replaces a newer pretrained model that is not marked as frozen | partly fixed |
 | [254](254-values-just-below-zero.md) | The care for variances spoils values that are just below zero | mended |
 | [255](255-a-clipped-constant-is-loaded.md) | A bank loads the clipped stand-in of a constant | mended |
 | [256](256-a-common-start-is-refused.md) | Banks that started alike are told that they did not | mended |
@@ -332,7 +332,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [322](322-a-second-base-is-ignored.md) | a second `base` is ignored | fixed |
 | [323](323-a-loop-checks-the-wrong-base.md) | after a restore, a loop checks and clips its move against the wrong base | fixed |
 | [324](324-a-handed-base-outvotes-the-others.md) | newcomers erase the outer momentum | fixed |
-| [325](325-small-moves-are-dropped.md) | small moves are dropped in every round | partly fixed |
+| [325](325-small-moves-are-dropped.md) | small moves are dropped in every round | fixed |
 | [326](326-a-tensor-named-like-a-variance.md) | a trained tensor with `var` in its name never leaves zero | fixed, unless a model fills its last ciphertext |
 | [327](327-first-values-that-differ.md) | a new shape whose first values differ ends the model | fixed |
 | [328](328-two-rounds-pass-the-step-bound.md) | two rounds' training passes the step bound at every start | fixed |
@@ -527,10 +527,10 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [522](522-a-revoked-operators-recovery.md) | A revoked operator's recovery replaces the true ledger | partly mended |
 | [515](515-ghost-clipping-clips-nothing.md) | Ghost clipping clips nothing if the losses are a column | fixed |
 | [516](516-class-weights-void-the-budget.md) | Class weights in the loss void the privacy budget | fixed |
-| [517](517-a-new-shape-before-any-result.md) | A new shape before the first result makes every bank refuse a common start | fixed |
+| [517](517-a-new-shape-before-any-result.md) | A new shape before the first result makes every bank refuse a common start | partly fixed |
 | [518](518-the-screens-clip-scales-constants.md) | With the screen, `clip=True` shrinks constants and frozen layers | fixed |
 | [523](523-an-existing-etcd-goes-back.md) | An existing etcd that goes back takes receipts and rounds with it | open |
-| [530](530-scoring-splits-the-banks.md) | With `Scoring`, one late round splits the banks into two camps | partly fixed |
+| [530](530-scoring-splits-the-banks.md) | With `Scoring`, one late round splits the banks into two camps | fixed |
 | [531](531-ghost-clipping-misses-a-layer.md) | In ghost mode, a layer that is unfrozen later is not clipped | fixed |
 | [532](532-other-ranks-keep-the-old-layout.md) | After a reshape, the other ranks refuse `report_to` | fixed |
 | [533](533-a-rejected-update-is-kept.md) | A bank trains on from an update that the screen has rejected | fixed |
@@ -575,6 +575,15 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [566](566-a-retired-round-keeps-its-marks.md) | A retired round's marks stop a drain, or end it on two copies | fixed |
 | [567](567-a-dead-spare-counts-as-a-lost-log.md) | A dead node without a vote counts as a lost log | fixed |
 | [568](568-a-draining-node-has-no-log.md) | If the third working node drains, receipts are in two logs | fixed |
+| [569](569-a-mean-with-row-weights.md) | The weights of `mse_loss` and `l1_loss` void the privacy budget | fixed |
+| [570](570-a-second-pass-in-ghost-mode.md) | In ghost mode, a second backward pass is not clipped | fixed |
+| [571](571-a-compiled-model-hides-autocast.md) | A compiled model hides autocast from the privacy budget | fixed |
+| [572](572-a-start-that-was-overwritten.md) | With `round=0` and a new shape, two starts are blended | fixed |
+| [573](573-initial-does-not-replace-a-start.md) | `initial=` does not replace a start once the bank has called `exchange` | fixed |
+| [574](574-a-variance-tied-to-another-name.md) | A variance turns negative if it is tied to a tensor with another name | fixed |
+| [575](575-a-false-sum-ends-a-model.md) | A key holder's false sum ends a model of differences | fixed |
+| [577](577-clipping-turns-fedadam-round.md) | Under the screen, clipping turns FedAdam against the training | fixed |
+| [578](578-a-base-for-an-abandoned-round.md) | `base --after` fails if the next round was abandoned | fixed |
 | [579](579-the-third-log-is-dropped.md) | A restarted voter of three drops its log before it has the next | fixed |
 | [580](580-a-draining-node-wants-a-third-witness.md) | A draining node says that working rounds have too few witnesses | fixed |
 | [581](581-a-revoked-operators-orders.md) | A revoked operator's orders outlast its recovery, and delete a model or stop the cluster | partly fixed |
