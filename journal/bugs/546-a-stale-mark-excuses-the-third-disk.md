@@ -19,6 +19,7 @@ Status: partly fixed.
 One case of `TestAShardMovesToTheOnlyTwoNodesThatHaveRoom` is expected to fail, for three marked nodes of five.
 
 A later tester showed the same stop with two marked nodes of four, on real processes. [A patch](../two-with-room.patch) moves every shard to the two that have room, while all nodes take work.
-That test then passed, but in one run of the tester's case the upload still ended as `overloaded`. The second cause was not found, and the patch was left out.
+That test then passed, but in one run of the tester's case the upload still ended as `overloaded`. So the patch was left out.
+With all nodes in one zone the case passes, with or without it. In the tester's, the two with room share a zone, and by reading `AreEnoughCopies` then wants a marked node's ack.
 
 By reading, nothing takes back a mark in a round that has published and has yet to retire. [Bug 566](566-a-retired-round-keeps-its-marks.md) was the same in a retired one.

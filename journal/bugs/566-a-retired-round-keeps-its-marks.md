@@ -12,4 +12,8 @@ Status: fixed.
 
 **The tests** are `TestARetiredRoundMovesToANodeThatHadSatItOut` and `TestADeadNodesDrainWaitsForANodeThatHadNoRoom`, which both failed before. The tester's two scripts passed on four and on five nodes, once each.
 
-**The cost.** A retired round's results can be given to a node that still has no room. The old replica then keeps its files, and a drain waits and names that node. The fix has had no independent attack.
+**The attack.** Another tester showed that the first fix caused a loss. A dead node's results went to one that still had no room, though others had plenty, and so stayed on two disks.
+A marked node now counts as slow in a retired round, and gets results only if no other can. `TestARetiredRoundMovesToANodeThatHadNoRoomOnlyIfThereIsNoOther` failed before.
+Both forms of that tester's script then passed, and so did the first two on four nodes, once each.
+
+**The cost.** If every other spare is slow, results can still go to a node with no room. They then lack their third copy until it has some.

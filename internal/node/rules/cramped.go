@@ -67,6 +67,7 @@ func (s *State) CannotDoWithout(r *round.Round, node round.NodeName) bool {
 
 // headFor returns the head by which a round's replicas are replaced. A node that is cramped or cut off counts as down
 // in it, unless that leaves too few: it may have recovered, and is then better than a dead one.
+// Once the round has retired it counts as slow, and so gets results only if no other node can.
 func (s *State) headFor(r *round.Round) *round.Head {
 	if len(r.Cramped)+len(r.CutOff) == 0 || s.HasNoThirdDisk(r) {
 		return &s.Head
@@ -79,6 +80,9 @@ func (s *State) headFor(r *round.Round) *round.Head {
 	h.Nodes = slices.Clone(h.Nodes)
 	for i, node := range h.Nodes {
 		h.Nodes[i].Down = !works(r, node)
+		if !heedsMarks(r) && (slices.Contains(r.Cramped, node.Name) || slices.Contains(r.CutOff, node.Name)) {
+			h.Nodes[i].Slow = true
+		}
 	}
 	return &h
 }

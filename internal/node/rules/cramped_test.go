@@ -57,3 +57,15 @@ func TestADeadNodesDrainWaitsForANodeThatHadNoRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestARetiredRoundMovesToANodeThatHadNoRoomOnlyIfThereIsNoOther(t *testing.T) {
+	replicas := []round.ReplicaSet{{"a", "b", "c"}}
+	s := draining(&round.Round{
+		Number: 1, Phase: round.Retired, ResultReplicas: replicas, Groups: [][]round.ReplicaSet{replicas},
+		Cramped: []round.NodeName{"d"},
+	})
+	s.Nodes = append(s.Nodes, round.Node{Name: "e"})
+	if c := s.replace(); c == nil || c.Rounds[0].Involves("d") {
+		t.Error("promise 11: the results do not go to the node that has room")
+	}
+}
