@@ -151,7 +151,7 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | [272b](bugs/272-dead-nodes-still-count.md) | Two of five nodes wait until the dead are revoked | No bug: a safe wait that the fault model states |
 | [198](bugs/198-another-federations-ledger.md) | A trial's disk passes for a true one | Partly fixed: a kit founds only once, and `TestATrialsRevocationsDoNotSpreadThroughAnEmptyDisk`. Open for copied kits and a backup of 51b61273: a wait for an operator was not tried. Expected to fail: `TestATrialsOrdersAreNotPutBackIntoALedgerWithNoFounding` |
 | [277b](bugs/277-a-forged-deadline.md) | A liar shows a trial's orders, if its kits are used again | Partly fixed, since `init` refuses a kit that has run: `init-after-the-loss-of-every-disk.txtar`. Open for copies: no time. `TestATrialsOrderDoesNotPassInAClusterFoundedWithCopiesOfItsKits` is expected to fail |
-| K56 | A node that missed a revocation obeys that operator's `recover` | Partly fixed, so that nothing is lost ([522](bugs/522-a-revoked-operators-recovery.md)): `TestARevokedOperatorsRecoveryDoesNotReplaceTheLedger`. Open until the node reaches one that knows, and beyond that if it has taken that operator's orders ([581](bugs/581-a-revoked-operators-orders.md)). A second signature was not tried. Expected to fail: `TestANodeThatMissedARevocationDoesNotObeyThatOperator` |
+| K56 | A node that missed a revocation obeys that operator's `recover` | Partly fixed ([522](bugs/522-a-revoked-operators-recovery.md)): `TestARevokedOperatorsRecoveryDoesNotReplaceTheLedger`. Open until the node reaches one that knows, and beyond that if it has taken that operator's orders ([581](bugs/581-a-revoked-operators-orders.md)). A second signature was not tried. Expected to fail: `TestANodeThatMissedARevocationDoesNotObeyThatOperator` |
 | K57 | An old disk sets an existing etcd back | Open ([523](bugs/523-an-existing-etcd-goes-back.md)): the nodes stop the rounds. To keep the records on the nodes too was not tried, since that is the built-in ledger. Expected to fail: `TestAReceiptOutlivesAnExistingEtcdThatGoesBack` |
 | K58 | The test of saturation was replaced with no second reader | Fixed: a second reader finds `TestSlackHoldsWhileNodesBecomeSaturated` stricter than it was ([the reading](checked-tests/strength-put-back.md)) |
 | K59 | The simulated operator can hide a stall | Partly fixed: a slow disk excuses nothing in `TestSeeds`. The other excuses are waits that safety needs. Open for an operator that acts at the first advice: no time. It is a gap in the tests, so no test can show it ([the reading](checked-tests/strength-put-back.md)) |

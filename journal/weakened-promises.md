@@ -32,6 +32,7 @@ Besides §F3 above and [the exceptions below](#exceptions-for-differences), thes
 | §N123 | A restore is final | The price of [bug 225](bugs/225-a-newer-backup-after-a-resume.md), in which some banks refused a round that others fetched. All now take it back |
 | §F3, §F10 | With two of five voters away, the ledger outlives a restart | The price of [bug 311](bugs/311-a-pause-leaves-three-votes.md), a loss. The stop is open, as [bug 464](bugs/464-a-restart-while-two-voters-are-away.md) |
 | §S10, §A7, §N149, §N150 | Two nodes of four are enough for a receipt, an order or a key | The price of [three witnesses on four nodes](three-witnesses.md#four-nodes). Each promises more safety, and needs one more node |
+| Fault model 4 | A node that is back counts at once, and three witnesses bind every order on five nodes | The first concerns the partner on four nodes, where 5a25a4ca promised less still. The second was mistaken then too: a revocation that leaves four can have only two. That is [bug 135](three-witnesses.md#four-nodes), and open |
 | The guarantees' ledger | After a full stop, the ledger goes on by itself though most disks are old | The price of [bug 7](old-disks-at-most-voters.md#what-was-built), where it went back. It waits only if another voter knows those disks to be old |
 | Promise 11 | A receipt does not wait for a silent replica | The price of [bug 307](bugs/307-a-receipt-before-the-third-disk.md), a loss. It waits until that node is marked down |
 | The guarantees' ledger | A node exits only if it cannot write its ledger, or ran on through a recovery | No price, and no change in the code: the page had left out [bug 213](bugs/213-a-database-that-is-cut-short.md). §F11 still forbids that crash |
