@@ -11,3 +11,5 @@ An independent tester of the core found it on four nodes. One was draining, and 
 Five new cases of `TestMoves` cover it, and three failed before. The tester's script now passes in both forms. The simulation of voters has no draining node that may stand in.
 
 **The cost** is one copy of the ledger to the draining node.
+
+**The attack.** Another tester revoked the dead node. Only two nodes were then staying, so the leader wanted two votes, and took the stand-in's away. A stand-in now counts there too. Two more cases of `TestMoves` failed before.

@@ -193,11 +193,12 @@ func (s State) slowerThan(successor recovery.Member) bool {
 // replacement is promoted. One that is away keeps its vote until a spare has caught up, or an operator drains it:
 // fewer voters would put each write on fewer disks, and could stop at the next fault though this one had healed.
 func (s State) placeVotes() Move {
-	_, wanted := s.spares()
-	if wanted == recovery.LogsPerReceipt {
+	spares, wanted := s.spares()
+	if wanted <= recovery.LogsPerReceipt {
 		s.Nodes = s.withStandIn()
+		spares, wanted = s.spares()
+		wanted = min(wanted, recovery.LogsPerReceipt)
 	}
-	spares, _ := s.spares()
 	var keep, away []recovery.Peer
 	var leaving, learners recovery.Members
 	for _, m := range s.Members {
