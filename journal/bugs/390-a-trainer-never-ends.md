@@ -20,7 +20,7 @@ Status: partly fixed.
 `test_a_bank_that_joins_a_job_late_ends_at_its_last_round` has both cases. After an earlier job of another length, it could end early beside banks that are over twice as slow, and logs how to go on.
 
 **A bank that is late for a second job** took the latest round for that job's start, and sent to one round too many, as an independent tester found. The note now keeps the round at which the bank's last job ended.
-If fewer rounds than a job's have published since, and the bank has sent to none, it takes that for the start, and confirms the end like a newcomer. `test_a_bank_that_is_late_for_a_second_job_ends_at_its_last_round` failed without that.
+If it has sent to no round since, it counts jobs of its own length from there, and confirms the end like a newcomer. `test_a_bank_that_is_late_for_a_second_job_ends_at_its_last_round` failed without that.
 
 **What is left.** A newcomer that arrives after the last round, or a bank whose partners stop early, waits and says so every five minutes. Banks that are only slow look the same, and a bank that left would cost them their quorum.
 `test_a_bank_that_arrives_after_the_last_round_sends_to_no_other` is expected to fail.

@@ -16,4 +16,5 @@ Status: fixed.
 
 **The attack** found the same loss with a table that was frozen at each save and fitted in `after_round`, and with one that `DistributedDataParallel` was told to ignore.
 Now every ignored parameter is compared, if it trains or has changed at any rank. `trains_a_head_that_ddp_ignores` and the first test failed without that.
-Ignored parameters that are frozen are hashed at each save too, and with DDP all ranks must then call `save`. Buffers are not compared, since each rank has running statistics of its own.
+Ignored parameters that are frozen are hashed too. A second attack found that this made `save` hang if only one rank of DDP called it.
+So a program's own `save` waits for the other ranks only if an ignored parameter trained when `SharedBase` was made. The others are compared at each exchange, and after `after_round`. Buffers are not compared, since each rank has running statistics of its own.

@@ -13,3 +13,6 @@ Status: fixed.
 **The test** is `test_a_loss_that_divides_by_the_rows_weights_is_refused`.
 
 **What it cost.** A masked mean of that form is now refused too, as it should be. Other losses that mix rows are still the program's to avoid.
+
+**The attack** found that weights that are whole numbers passed, and that constant weights of tasks were refused. Weights of any type now count, but only if they differ between rows, and there are as many for each row of the step.
+`test_weights_of_tasks_are_not_taken_for_those_of_rows` failed without that. A batch with no more rows than there are tasks can still be refused.

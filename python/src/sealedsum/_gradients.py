@@ -84,7 +84,10 @@ class Gradients:
         else:
             counts = [len(rows) for rows in self._optimizer.grad_samples]
         add()
-        self._rows += max(counts, default=0)
+        self._rows += (rows := max(counts, default=0))
+        if rows > 1 and any(count % rows == 0 for count in self._losses.weights):  # Others are of tasks.
+            self._losses.fault = WEIGHTED_MEAN
+        self._losses.weights.clear()
         self._is_unclipped |= not counts
 
     def take_batch(self) -> None:
@@ -133,12 +136,14 @@ class _Losses:
     def __init__(self, optimizer: DPOptimizer) -> None:
         self.parameters, self.fault = set(map(id, optimizer.params)), ""
         self.passes = 0
+        self.weights: list[int] = []  # how many each weighted mean has had, since the last part of a batch
         self._takes_mean = optimizer.loss_reduction == "mean"
         self._is_ghost = isinstance(optimizer, optimizers.DPOptimizerFastGradientClipping)
         _watch_backward_passes().add(self)
 
     def look_at(self, nodes: set[Any]) -> None:
         self.passes += torch._C._current_graph_task_id() < 0  # Checkpointing begins passes inside a pass.
+        self.weights += [count for node in nodes for count in _weights_in(node)]
         if any(map(_is_weighted_mean, nodes)):
             self.fault = WEIGHTED_MEAN
         elif any(map(_is_compiled_loss, nodes)):
@@ -179,25 +184,26 @@ def _graph_of(losses: Iterable[Any]) -> set[Any]:
 
 
 def _is_weighted_mean(node: Any) -> bool:
-    if type(node).__name__.startswith("Div") and _gives_a_scalar(node):
-        return _divides_by_its_weights(node)
     is_of_classes = type(node).__name__.startswith("NllLoss")
     return is_of_classes and node._saved_reduction == MEAN and node._saved_weight is not None
 
 
-def _divides_by_its_weights(division: Any) -> bool:
-    """Knows `(losses * weights).sum() / weights.sum()`, which `mse_loss` and `l1_loss` have too."""
+def _weights_in(division: Any) -> list[int]:
+    """Counts the weights in `(losses * weights).sum() / weights.sum()`, as in `mse_loss`, if they vary."""
+    if not (type(division).__name__.startswith("Div") and _gives_a_scalar(division)):
+        return []
     total, divisor = division.next_functions[0][0], getattr(division, "_saved_other", None)
     if not (isinstance(divisor, torch.Tensor) and type(total).__name__.startswith("Sum")):
-        return False
+        return []
     if not type(product := total.next_functions[0][0]).__name__.startswith("Mul"):
-        return False
+        return []
     factors = (getattr(product, name, None) for name in ("_saved_self", "_saved_other"))
-    return any(
-        one.numel() > 1 and one.dtype == divisor.dtype and bool(one.sum() == divisor and (one != 1).any())
+    return [
+        one.numel()
         for one in factors
-        if isinstance(one, torch.Tensor) and one.is_floating_point()
-    )
+        if isinstance(one, torch.Tensor) and one.ndim and (one != one[:1]).any()
+        if one.sum().dtype == divisor.dtype and one.sum() == divisor
+    ]
 
 
 def _results_of(node: Any) -> Any:

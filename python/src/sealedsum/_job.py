@@ -28,18 +28,18 @@ class Job:
         """Returns the round that the job began from, and whether the other banks must confirm its end.
 
         That round is the latest, unless the job was cut short before. A newcomer takes the other banks to
-        have run this program from the first round.
+        have run this program from the first round, and another bank from the end of its own last job.
         """
+        away_since = 0 if is_newcomer else latest
         with suppress(FileNotFoundError, ValueError, KeyError):
             note = json.loads(self._path.read_text())
             after, rounds = int(note["after"]), note["rounds"]
-            if rounds == self._rounds and after <= latest <= after + rounds:
-                if not note.get("has_ended"):
+            if rounds == self._rounds and after <= latest:
+                if not note.get("has_ended") and latest <= after + rounds:
                     return after, bool(note.get("is_guess")) or 0 < rounds == latest - after
-                if after < latest < after + rounds and self._bank._last_receipt() <= after:
-                    self._write(after, is_guess=True)
-                    return after, True
-        missed = latest % self._rounds if is_newcomer and self._rounds and latest > 0 else 0
+                if note.get("has_ended") and self._bank._last_receipt() <= after:
+                    away_since = after
+        missed = (latest - away_since) % self._rounds if self._rounds and latest > 0 else 0
         self._write(latest - missed, is_guess=missed > 0)
         return latest - missed, missed > 0
 

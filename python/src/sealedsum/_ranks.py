@@ -78,6 +78,7 @@ class Ignored:
             for name, one in state.items()
             if isinstance(one, torch.nn.Parameter) and (is_sharded or id(one) in by_ddp)
         }
+        self.any_trains = any(state[name].requires_grad for name in self._first)
 
     def __bool__(self) -> bool:
         return bool(self._first)

@@ -237,7 +237,7 @@ class SealedSumCallback(TrainerCallback):
         self._note(state, result.metrics)
         if self._after_round is not None and self._shared.round > last:
             self._after_round(result)
-            self._shared.save()
+            self._shared._save_after_round()
 
     def _is_over(self, state: TrainerState) -> bool:
         """Whether the last round has ended, and the steps that are left would reach another."""

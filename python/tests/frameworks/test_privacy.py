@@ -446,15 +446,32 @@ def test_a_compiled_loss_is_refused(bank: sealedsum.Bank) -> None:
 
 
 @pytest.mark.parametrize("loss", [torch.nn.functional.mse_loss, torch.nn.functional.l1_loss])
-def test_a_loss_that_divides_by_the_rows_weights_is_refused(bank: sealedsum.Bank, loss: Any) -> None:
+@pytest.mark.parametrize("least", [1, 1.0])
+def test_a_loss_that_divides_by_the_rows_weights_is_refused(
+    bank: sealedsum.Bank, loss: Any, least: float
+) -> None:
     model, optimizer, loader = private_layer(1)
     x, y = next(Budget.create(bank, epsilon=9, delta=DELTA).batches(loader, optimizer))
-    loss(model(x)[:, 0], y.float(), weight=1.0 + 499 * y).backward()
+    loss(model(x)[:, 0], y.float(), weight=least + 499 * y).backward()
     with pytest.raises(sealedsum.BadRequest, match="class weights"):
         optimizer.step()
     optimizer.zero_grad()
     (loss(model(x)[:, 0], y.float(), weight=1.0 + 499 * y, reduction="sum") / len(x)).backward()
     optimizer.step()
+
+
+def test_weights_of_tasks_are_not_taken_for_those_of_rows(bank: sealedsum.Bank) -> None:
+    (model, optimizer, loader), weights = private_layer(2), torch.tensor([1.0, 3])
+    batches, before = (
+        Budget.create(bank, epsilon=9, delta=DELTA).batches(loader, optimizer),
+        model.weight.clone(),
+    )
+    for (x, _), is_of_each_row in zip(batches, [False, True], strict=True):
+        losses = model(x).square() if is_of_each_row else model(x).square().mean(0)
+        optimizer.zero_grad()
+        ((losses * weights.expand_as(losses)).sum() / weights.expand_as(losses).sum()).backward()
+        optimizer.step()
+    assert not torch.equal(model.weight, before)
 
 
 def test_ghost_clipping_takes_no_backward_pass_but_its_own(bank: sealedsum.Bank) -> None:

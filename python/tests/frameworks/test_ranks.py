@@ -130,6 +130,15 @@ def trains_a_head_that_ddp_ignores(rank: int, kit: Path) -> None:
     with pytest.raises(BadUpdate, match="differs between the ranks"):
         shared.save()
 
+    # If it is frozen, one rank can save by itself, and the ranks are compared in the next round.
+    model.head.requires_grad_(False)
+    shared = SharedBase(Bank(kit), DistributedDataParallel(model), shared="base", restore_head=False)
+    if rank == 0:
+        shared.save()
+    model.head.data += 1
+    with pytest.raises(BadUpdate, match="differs between the ranks"):
+        shared.exchange(weight=1)
+
 
 def pays_once(rank: int, kit: Path) -> None:
     """Bug 404. Opacus takes seconds to import, which the other programs' ranks are spared."""

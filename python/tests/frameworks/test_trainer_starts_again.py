@@ -296,18 +296,20 @@ def test_a_bank_that_joins_a_job_late_ends_at_its_last_round(
     assert waited_s == 50 if others_go_on else waited_s >= 60
 
 
+@pytest.mark.parametrize("last", [4, 6])
 def test_a_bank_that_is_late_for_a_second_job_ends_at_its_last_round(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    last: int, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """Bug 390. Each job has two rounds, and the bank begins the second after its first."""
+    """Bug 390. Each job has two rounds, and the bank begins the second or the third a round late."""
     monkeypatch.setattr("sealedsum._job.LATER_START_S", 0)
     with sealedsum.local_cluster(base_of(make()), banks=2, quorum=1, deadline=0.1) as cluster:
         late, other = cluster.banks()
         train(late, make(), tmp_path / "first", Watcher())
-        other.submit(other.fetch(2).tensors, round=3, after=2, weight=8, wait=PATIENCE_S)
-        other.fetch(3, wait=PATIENCE_S)
+        for n in range(3, last):
+            other.submit(other.fetch(n - 1).tensors, round=n, after=n - 1, weight=8, wait=PATIENCE_S)
+            other.fetch(n, wait=PATIENCE_S)
         train(late, make(), tmp_path / "second", Watcher())
-        assert late.status().latest_published == late._last_receipt() == 4
+        assert late.status().latest_published == late._last_receipt() == last
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of bug 390")
