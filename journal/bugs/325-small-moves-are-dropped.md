@@ -31,3 +31,6 @@ Banks also learn which zeros were moved.
 **Cheaper ways** were only reasoned through. A step can be as small as a bank likes, so the sum must say of each zero whether any bank moved it, and 32 flags cannot do that for 4,000.
 A bank could pay its dropped steps at the zero's turn. But it finds much the same step in each round, which would then count up to 128 times.
 Flags for only the base's zeros would cost little in most models. They need a plan that knows where those are, and a rule for a bank with another base, and were not tried.
+
+**The attack.** An independent tester reshaped a model beside programs of commit 3f7b5c18, which has the same unreleased protocol. Its banks called the order forged, and with one such node of three the round did not publish, and the status spoke of a liar.
+No wrong result was seen. By the code, [`tied_variances`](574-a-variance-tied-to-another-name.md) does the same. The protocol was not raised, so all programs must be upgraded before a new plan.

@@ -13,3 +13,5 @@ Status: fixed.
 **The test** is `TestAModelOfDifferencesOutlivesAFalseSumThatNoHolderMends`.
 
 **What it cost.** That round's training is [still lost](526-a-false-sum-loses-a-round.md), the outer momentum starts again, and each bank must run a command. Training loops can start once the next round has published.
+
+The tester's script, which submits with `--after` alone, still fails. With `base` at each bank before that, the next round published the right average.
