@@ -16,4 +16,6 @@ Status: fixed.
 A marked node now counts as slow in a retired round, and gets results only if no other can. `TestARetiredRoundMovesToANodeThatHadNoRoomOnlyIfThereIsNoOther` failed before.
 Both forms of that tester's script then passed, and so did the first two on four nodes, once each.
 
-**The cost.** If every other spare is slow, results can still go to a node with no room. They then lack their third copy until it has some.
+That still left results with a marked node after a third one had come back. So a marked node again counts as down while three others are up and not draining (`TestARetiredRoundLeavesANodeThatHadNoRoomOnceThreeOthersWork`).
+
+**The cost.** While fewer than three others can keep them, results can go to a node with no room, and lack their third copy.

@@ -67,10 +67,12 @@ func (s *State) CannotDoWithout(r *round.Round, node round.NodeName) bool {
 
 // headFor returns the head by which a round's replicas are replaced. A node that is cramped or cut off counts as down
 // in it, unless that leaves too few: it may have recovered, and is then better than a dead one.
-// Once the round has retired it counts as slow, and so gets results only if no other node can.
 func (s *State) headFor(r *round.Round) *round.Head {
 	if len(r.Cramped)+len(r.CutOff) == 0 || s.HasNoThirdDisk(r) {
 		return &s.Head
+	}
+	if !heedsMarks(r) {
+		return s.headForRetired(r)
 	}
 	works := WorksFor
 	if s.workingFor(r, "") < round.Replicas {
@@ -80,8 +82,19 @@ func (s *State) headFor(r *round.Round) *round.Head {
 	h.Nodes = slices.Clone(h.Nodes)
 	for i, node := range h.Nodes {
 		h.Nodes[i].Down = !works(r, node)
-		if !heedsMarks(r) && (slices.Contains(r.Cramped, node.Name) || slices.Contains(r.CutOff, node.Name)) {
-			h.Nodes[i].Slow = true
+	}
+	return &h
+}
+
+// headForRetired has a marked node keep results only while fewer than three others can, since its mark may be true.
+func (s *State) headForRetired(r *round.Round) *round.Head {
+	isMarked := func(n round.Node) bool { return slices.Contains(r.Cramped, n.Name) || slices.Contains(r.CutOff, n.Name) }
+	isSpared := s.countNodes(func(n round.Node) bool { return n.Usable() && !isMarked(n) }) >= round.Replicas
+	h := s.Head
+	h.Nodes = slices.Clone(h.Nodes)
+	for i, node := range h.Nodes {
+		if isMarked(node) {
+			h.Nodes[i].Down, h.Nodes[i].Slow = node.Down || isSpared, true
 		}
 	}
 	return &h

@@ -69,3 +69,15 @@ func TestARetiredRoundMovesToANodeThatHadNoRoomOnlyIfThereIsNoOther(t *testing.T
 		t.Error("promise 11: the results do not go to the node that has room")
 	}
 }
+
+func TestARetiredRoundLeavesANodeThatHadNoRoomOnceThreeOthersWork(t *testing.T) {
+	replicas := []round.ReplicaSet{{"d", "b", "c"}}
+	s := draining(&round.Round{
+		Number: 1, Phase: round.Retired, ResultReplicas: replicas, Groups: [][]round.ReplicaSet{replicas},
+		Cramped: []round.NodeName{"d"},
+	})
+	s.Nodes[0].Draining = false
+	if c := s.replace(); c == nil || c.Rounds[0].Involves("d") {
+		t.Error("promise 11: the results stay with a node that may have no room for them")
+	}
+}
