@@ -86,10 +86,11 @@ That alone left bug 13 open, as [a second reader](checked-tests/four-witnesses-a
 So C must have said that it had lost B too. Each node names in its word the one that it has lost, and among four it greets the others whenever that changes. A count in the word keeps a late message from undoing a return.
 If the partner is the liar, B was then out of reach of both honest nodes, and A was cut off from C before it learnt that B was back. `TestOfFourANodeWhoseLinksFailInTurnSignsNothingWithTheLiar` failed in both its cases before.
 
-The words are not kept on the disk, where they could be out of date. So a survivor of two that restarts has no partner until a third node is back, or one of the dead is revoked.
+The words are not kept on the disk, where they could be out of date. An old disk would otherwise give a node the liar for a partner. So a survivor of two that restarts has no partner until a third node is back, or one of the dead is revoked. A tester confirmed that stop, and saw that only the restarted node's status names it.
 To close the last seconds too, C would have to refuse B as a witness until A had answered. Three working nodes would then wait for a dead A, so that was not built.
 
-The lost node may be the liar, playing dead. So the signer must hear its partner, and its receipts name the partner as the only second witness that will do. It tells the partner of every order.
+The lost node may be the liar, playing dead. So the signer must hear its partner, and its receipts name the partner as the only second witness that will do.
+So do its answers about the key, since the second reader showed that a bank took one from it and the liar (`TestOfFourNodesOneWithAPartnerNamesNoKeyWithTheLiar`, which failed before). It tells the partner of every order.
 
 The first version also wanted three witnesses for the revocation that takes five nodes to four. Two survivors of five could then not revoke the dead, as `TestTwoOfFiveNodesSayWhomTheyAwaitAndGoOnOnceThoseAreRevoked` showed.
 So among four, two nodes that hear no third still confirm a node's revocation. A node that is cut off with the liar does too, and that order then reaches the others only when the cut ends.

@@ -70,6 +70,7 @@ type mailPoll struct {
 	sawQueue, sawCrowd, hasMoved bool
 
 	votes    map[round.KeyID]witnesses
+	mails    map[round.NodeName]*api.Mail // the last of each node
 	head     int64 // the highest that any node has given
 	retired  map[round.NodeName]round.Number
 	answered round.NodeName
@@ -86,6 +87,7 @@ func (c *Cluster) newMailPoll(q *mailQuery) *mailPoll {
 		Cluster: c, mailQuery: q, unasked: names, answers: make(chan mailAnswer, mailNodes),
 		endsAt: c.env.Now().Add(q.limit), late: time.NewTicker(askAnotherAfter), pause: askAnotherAfter,
 		votes: map[round.KeyID]witnesses{}, retired: map[round.NodeName]round.Number{},
+		mails: map[round.NodeName]*api.Mail{},
 	}
 }
 
@@ -249,8 +251,12 @@ func (p *mailPoll) count(a mailAnswer) bool {
 	if p.votes[a.mail.Key] == nil {
 		p.votes[a.mail.Key] = witnesses{}
 	}
-	p.votes[a.mail.Key][a.from] = a.mail.Witnesses
-	isAgreed := p.votes[a.mail.Key].lacking() == 0
+	votes := p.votes[a.mail.Key]
+	votes[a.from], p.mails[a.from] = a.mail.Witnesses, a.mail
+	for name := range votes {
+		votes.heed(name, p.mails[name].Witnesses, p.mails[name].Partner)
+	}
+	isAgreed := votes.lacking() == 0
 	if isAgreed { // Those that work, and to which the bank has connections, will also confirm its receipt.
 		p.nodes.prefer(func(name round.NodeName) bool { _, agrees := p.votes[a.mail.Key][name]; return agrees })
 	}

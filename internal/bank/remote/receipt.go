@@ -41,6 +41,14 @@ func (w witnesses) isContent(name round.NodeName) bool {
 	return hasAgreed && needed <= round.VouchersNeeded
 }
 
+// heed notes how many a node asks for. If it has named a partner, two are enough only once that has agreed.
+func (w witnesses) heed(name round.NodeName, needed int, partner round.NodeName) {
+	if _, hasAgreed := w[partner]; partner != "" && !hasAgreed {
+		needed = round.MostWitnesses
+	}
+	w[name] = needed
+}
+
 func (w witnesses) names() []round.NodeName { return slices.Sorted(maps.Keys(w)) }
 
 // String ends in a verb.

@@ -40,10 +40,6 @@ func (x *confirmation) agree(from round.NodeName, receipt *api.Receipt, askedAt 
 		}
 	}
 	for name := range x.agreed {
-		said := x.said[name]
-		x.agreed[name] = said.witnesses
-		if _, hasAgreed := x.agreed[said.partner]; said.partner != "" && !hasAgreed {
-			x.agreed[name] = round.MostWitnesses
-		}
+		x.agreed.heed(name, x.said[name].witnesses, x.said[name].partner)
 	}
 }

@@ -242,3 +242,9 @@ func (w *Service) Witnesses() int { return w.roll(nil, nil).Witnesses() }
 // Partner, if there is one, is the only node whose confirmation of a receipt is enough together with this one's.
 // The liar may be silent to this node, and still answer the bank.
 func (w *Service) Partner() round.NodeName { return w.roll(nil, nil).Partner() }
+
+// WitnessesAndPartner gives both as they were at one moment.
+func (w *Service) WitnessesAndPartner() (int, round.NodeName) {
+	roll := w.roll(nil, nil)
+	return roll.Witnesses(), roll.Partner()
+}

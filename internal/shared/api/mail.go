@@ -22,6 +22,8 @@ type Mail struct {
 	Key round.KeyID `json:"key"`
 	// Witnesses is how many nodes must name that key, by this node's word.
 	Witnesses int `json:"witnesses,omitempty"`
+	// Partner, if set, must be the other of two.
+	Partner round.NodeName `json:"partner,omitempty"`
 	// Head is the revision of the ledger's head, as the node has just read it.
 	Head int64 `json:"head,omitempty"`
 	// Retired is the latest round, if the node is sure that it needs the bank's update no more.
