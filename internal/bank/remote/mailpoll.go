@@ -71,7 +71,7 @@ type mailPoll struct {
 
 	votes    map[round.KeyID]witnesses
 	mails    map[round.NodeName]*api.Mail // the last of each node
-	head     int64 // the highest that any node has given
+	head     int64                        // the highest that any node has given
 	retired  map[round.NodeName]round.Number
 	answered round.NodeName
 	failure  error

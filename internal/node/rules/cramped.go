@@ -88,7 +88,9 @@ func (s *State) headFor(r *round.Round) *round.Head {
 
 // headForRetired has a marked node keep results only while fewer than three others can, since its mark may be true.
 func (s *State) headForRetired(r *round.Round) *round.Head {
-	isMarked := func(n round.Node) bool { return slices.Contains(r.Cramped, n.Name) || slices.Contains(r.CutOff, n.Name) }
+	isMarked := func(n round.Node) bool {
+		return slices.Contains(r.Cramped, n.Name) || slices.Contains(r.CutOff, n.Name)
+	}
 	isSpared := s.countNodes(func(n round.Node) bool { return n.Usable() && !isMarked(n) }) >= round.Replicas
 	h := s.Head
 	h.Nodes = slices.Clone(h.Nodes)
