@@ -73,28 +73,28 @@ func readOutage(ctx context.Context, stateDir string, first *remote.Cluster) (*o
 }
 
 // findMissed describes a round or an order that the kit has seen and none of some nodes has, or returns "".
-// The founding is that of the node with the newest log, since the kit may have seen a trial get further.
+// The founding and the models are those of the node with the newest log, since the kit may have seen a trial get
+// further, and both it and a node that was off remember models that have been removed.
 func findMissed(stateDir string, nodes operate.Survey, withNewestLog string) (string, error) {
-	var have api.Standing
-	models := []string{""} // The kit also remembers models that have been removed.
+	var have, newest api.Standing
 	for _, row := range nodes {
 		if string(row.Name) == withNewestLog {
-			have.Founding = row.Standing.Founding
+			newest = *row.Standing
 		}
-		for model, newest := range row.Standing.NewestOf {
-			have.NoteReach(model, newest, row.Standing.OrdersOf[model])
+		for model, n := range row.Standing.NewestOf {
+			have.NoteReach(model, n, row.Standing.OrdersOf[model])
 		}
-		models = append(models, row.Standing.Models...)
 	}
-	known, err := readSeen(stateDir, have.Founding)
-	for _, model := range slices.Sorted(maps.Keys(have.NewestOf)) {
+	known, err := readSeen(stateDir, newest.Founding)
+	for _, model := range slices.Sorted(maps.Keys(newest.NewestOf)) {
 		name := cmp.Or(model, policy.FirstModel)
 		if known.Newest[model] > have.NewestOf[model] {
 			return fmt.Sprintf("round %d open, in model %s", known.Newest[model], name), err
 		}
 		// Nodes with a later round have all that the kit saw before it, unless a restore has given that up.
-		if have.Founding != 0 && known.Newest[model] == have.NewestOf[model] && slices.Contains(models, model) {
-			kept, _ := readSeenOrders(seenOrdersFile(stateDir, have.Founding, model)) // A damaged copy holds nothing up.
+		isListed := model == "" || slices.Contains(newest.Models, model)
+		if newest.Founding != 0 && isListed && known.Newest[model] == have.NewestOf[model] {
+			kept, _ := readSeenOrders(seenOrdersFile(stateDir, newest.Founding, model)) // A damaged copy holds nothing up.
 			if kept.End.Count > have.OrdersOf[model] {
 				return fmt.Sprintf("order %d, in model %s", kept.End.Count, name), err
 			}

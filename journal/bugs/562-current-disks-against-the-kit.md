@@ -10,3 +10,6 @@ An independent tester of the operator's tools put an old disk back beside a node
 The script `an-old-disk-that-the-kit-knows-of` failed before. The tester's case is now refused, and its control goes on.
 
 **The cost.** One more optional field in a node's standing. A kit that has not seen the later round still cannot notice, and nor can `sealedsumd override`.
+
+**The attack.** An independent tester found that the fix refused a true word. A node had been off while a model played on and was removed, so it alone still named that model, at an old round. The command then offered only a first round, which gives up the open round.
+Only the models of the node with the newest log now count. `TestOnlyWhatTheNewestLogShouldHaveCountsAsMissed` failed before.
