@@ -10,3 +10,5 @@ An independent tester of the operator's tools revoked a bank while one node of t
 The script `a-false-word-after-an-order` failed before. The tester's case is now refused, and its control goes on.
 
 **The cost.** One more optional field in a node's standing. The orders are not compared in a cluster that names no founding.
+
+**A lead, from reading.** On three nodes only receipts wait for the third log. So an order that is confirmed just before two disks are lost may be missing although the word is true. The kit that gave it now notices that, and another cannot.

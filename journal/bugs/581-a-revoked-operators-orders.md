@@ -21,3 +21,5 @@ In the tester's case both models then kept their rounds and receipts, once the t
 
 **What is open.** The three stops. The misled node could drop the orders that it took from that operator since the recovery. There was no time: that is a new way for a node to give up signed orders, and it needs an attack of its own.
 It would not end the third case, in which each side has revoked the other's operator. `TestAMisledNodeGivesUpARevokedOperatorsOrders` is expected to fail.
+
+The revoked operator's other orders, such as `round abandon`, `publish` and `revoke --bank`, were not tried, and banks that read them there may keep them.
