@@ -112,7 +112,7 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | K41 | Punctual banks are left out under load | Fixed ([423](bugs/423-saturated-nodes-leave-banks-out.md)): `TestTimeThatTheClusterTakesDoesNotCountAgainstABank` |
 | [277a](bugs/277-a-forged-deadline.md) | A node opens a round early, and punctual banks are refused | Fixed ([277](bugs/277-a-forged-deadline.md)): `TestARoundThatOpensBeforeItsCadenceClosesNoSooner`, `TestANodeThatMissedBothOpeningsClosesNoRoundEarly` |
 | [305](bugs/305-a-repeated-recover-names-a-sound-node.md) | A repeated `recover` advises `--gone` for a sound node | Fixed: `a-power-cut-with-one-dead-node.txtar` |
-| [200](bugs/200-a-burst-starves-the-ledger.md) | A rush of banks gets fewer receipts than a queue | Fixed for two kinds of wasted work: `TestABankSparesNodesThatHaveBeenTooSlowForAMinute`. That 85% of the best goodput has not been shown is no bug, but a missed speed target |
+| [200](bugs/200-a-burst-starves-the-ledger.md) | A rush of banks gets fewer receipts than a queue | Partly fixed, for two kinds of wasted work: `TestABankSparesNodesThatHaveBeenTooSlowForAMinute`. Open for §Q11's 85%, which after that attempt held in one run of three. It has no test, since it does not fail every time |
 | K42 | A starved leader or a slow group delays receipts | No bug: a missed speed target |
 | K43 | A site that leaves or returns delays receipts | No bug: a missed speed target |
 | K44 | Receipts are slow on separate machines | No bug: a missed speed target |

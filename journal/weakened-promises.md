@@ -31,6 +31,7 @@ Besides §F3 above and [the exceptions below](#exceptions-for-differences), thes
 | §N57 | An update with no known base is sent, with a warning | The price of [bug 237](bugs/237-stale-without-after.md), in which a stale update was averaged in. `--no-base` sends it |
 | §N123 | A restore is final | The price of [bug 225](bugs/225-a-newer-backup-after-a-resume.md), in which some banks refused a round that others fetched. All now take it back |
 | §F3, §F10 | With two of five voters away, the ledger outlives a restart | The price of [bug 311](bugs/311-a-pause-leaves-three-votes.md), a loss. The stop is open, as [bug 464](bugs/464-a-restart-while-two-voters-are-away.md) |
+| §F7, on four nodes | With two dead, the rounds outlive a restart of a third | The price of the fix of bug 13 for [a partner](three-witnesses.md#four-nodes). What the dead had said is not kept on the disk, where it could be out of date |
 | §S10, §A7, §N149, §N150 | Two nodes of four are enough for a receipt, an order or a key | The price of [three witnesses on four nodes](three-witnesses.md#four-nodes). Each promises more safety, and needs one more node |
 | Fault model 4 | A node that is back counts at once, and three witnesses bind every order on five nodes | The first concerns the partner on four nodes, where 5a25a4ca promised less still. The second was mistaken then too: a revocation that leaves four can have only two. That is [bug 135](three-witnesses.md#four-nodes), and open |
 | The guarantees' ledger | After a full stop, the ledger goes on by itself though most disks are old | The price of [bug 7](old-disks-at-most-voters.md#what-was-built), where it went back. It waits only if another voter knows those disks to be old |

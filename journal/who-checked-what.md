@@ -27,5 +27,7 @@ The testers are models. A promise *held* only as far as that tester's runs show,
 | the core, with records of 475 rounds and 203 faults, 56 more losses of two disks, and an existing etcd at its quota | 3f7b5c18 | §S1, §S2, §S5, §C1 to §C7, §C9, §R1 to §R6, §R9, §R10, §Q1 to §Q6, §Q12, §F1 to §F4, §F8, §F10, §F11, §F17, §F19, §F23, §F25, §H4, §H5, §H8, §M1, §M4, §D1 to §D3, §B1, §N2, §N36, §N103 | §S3, §S4, §A2, §A3, §F5, §F7, §F9, §F12, §F22, §M5, §V3 |
 | holders' disks, late updates, a provisioned FLARE and the privacy budget | 3f7b5c18 | §C1, §C3, §C6, §C9, §A6, §B6, §B7, §D1, §D2, §H5, §H6, §K4, §Q8, §X14, §N60, §N65, §N79, §N84, §N148 | §B5, §B10, §B14, §B18, §D4, §H4, §R1, §R5, §S8, §N9, §N25, §N72, §N81 |
 | about 13 random series of an operator's commands on 3 to 6 nodes, with upgrades | 3f7b5c18 | §A2, §A3, §A5, §A6, §A9, §A11 to §A13, §A16, §A18, §A20, §K2 to §K5, §K8, §M1, §D1, §D2, §D4, §D8, §F12, §F25, §V1, §N91, §N92, §N94 to §N97, §N99, §N100, §N108 to §N110, §N112, §N117, §N118, §N122, §N123, §N127 | §A4, §A7, §A10, §C1, §C5, §F3, §K9, §R1, §R3, §R5, §S4, §V3, §N12, §N107, §N111, §N125, §N152 |
+| the last fixes of marks, votes and recoveries | d68d8f08 | not listed | §S3, §S4, §A2, §F5, §F7, §F9, §V3 |
+| the last fixes of training | before they were merged | not listed | §B5, §B10, §V1, §N83 |
 
 Nobody has yet tried the built-in ledger's quota, a real cap on memory, or a model whose own sums do not fit in memory.

@@ -1,6 +1,6 @@
 # Bug 200: A burst at nodes that are short of processor time starves the ledger, and no bank gets a receipt
 
-Status: mended.
+Status: partly fixed.
 
 ## How it showed
 

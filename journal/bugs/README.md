@@ -207,7 +207,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [198](198-another-federations-ledger.md) | Nodes take another federation's ledger for their own, and expire its rounds | partly fixed |
 | [199](199-long-whole-numbers.md) | `Statistics` rounded whole numbers above 2^53 | mended |
 | [477](477-long-decimals-are-rounded.md) | `Statistics` rounds long decimals | fixed |
-| [200](200-a-burst-starves-the-ledger.md) | A burst at nodes that are short of processor time starves the ledger, and no bank gets a receipt | mended |
+| [200](200-a-burst-starves-the-ledger.md) | A burst at nodes that are short of processor time starves the ledger, and no bank gets a receipt | partly fixed |
 | [201](201-read-only-kits-and-other-formats.md) | Three small faults of read-only kits, and of kits of another format | mended |
 | [202](202-a-transposed-tie.md) | In Flower and FLARE, a private view of a shared tensor overwrote every average | partly fixed |
 | [203](203-a-result-without-the-head.md) | A FLARE script that sent only its base lost its head in every round | mended |

@@ -29,5 +29,5 @@ Tests that only gained cases, or followed a changed signature or message, are no
 
 ## The partner on four nodes
 
-[The argument](../three-witnesses.md#four-nodes) was read again after its fix. It holds as the fault model now words it, in which a lost node counts as out of reach until each of the others has learnt that it is back.
-The revocation of a node is outside it, and is open as bug 135.
+[The argument](../three-witnesses.md#four-nodes) was read again after its fix. For receipts and signing it holds as the fault model now words it, in which a lost node counts as out of reach until each of the others has learnt that it is back.
+The revocation of a node is outside it, and is open as bug 135. This reading missed that a node with a partner named a key without that partner, which another reader then showed.
