@@ -6,6 +6,6 @@ The final check found it, in run 483204 of `make check-promises` at 3f7b5c18, in
 
 **The cause.** A commit that lands before a revocation stands. By the code, the bank's next call, to repeat the commit or have it confirmed, is then refused, and that refusal ended `submit` as if nothing had been sent.
 
-**The fix.** No node answers a revoked bank, so it cannot learn the outcome. If it has signed a claim in this call, the message now says that the round may still count the update. The code stays `forbidden`, since trying again is of no use. The check excuses only a refusal with those words.
+**The fix.** No node answers a revoked bank, so it cannot learn the outcome. If it has signed a claim in this call, the message now says that the round may still count the update. The code stays `forbidden`, since trying again is of no use. The check excuses only a refusal with those words, in a call that overlaps that bank's revocation. A program that reads only the code is still not told.
 
 The test is `TestABankThatIsShutOutAfterItsCommitHearsThatItMayCount`, which failed before. A seed does not fix a run's timing, so that run was not repeated. The fix costs nothing.

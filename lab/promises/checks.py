@@ -149,10 +149,17 @@ def receipts_count(h):
             yield h.entry(number, bank) == entry, f"round {number} lacks {receipt}"
 
 
+def was_revoked_in_the_call(h, e):
+    """A bank that is shut out after its commit cannot learn the outcome, and must be told so."""
+    return "may still count" in e.get("message", "") and any(
+        o["bank"] == e["bank"] and o["start"] < e["end"] and e["start"] < o["end"] for o in h.by_op["revoke"]
+    )
+
+
 def only_receipts_count(h):
     """C2"""
     maybe = {"ok", "duplicate", *PERHAPS}
-    open_ended = [e for e in h.submits if e["code"] in maybe or "may still count" in e.get("message", "")]
+    open_ended = [e for e in h.submits if e["code"] in maybe or was_revoked_in_the_call(h, e)]
     tried = {(e["round"], e["bank"], e["weight"]) for e in open_ended if not e["bad"]}
     for number, m in h.manifests.items():
         for b in m["banks"]:
