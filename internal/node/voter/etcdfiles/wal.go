@@ -3,6 +3,7 @@ package etcdfiles
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"syscall"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -83,6 +84,9 @@ func writeWAL(dir string, id uint64, l recovery.Log, members recovery.Members) e
 	w, err := wal.Create(zap.NewNop(), dir, metadata)
 	if err != nil {
 		return err
+	}
+	if w == nil { // etcd 3.7.5 drops the error of its last step.
+		return fmt.Errorf("syncing the folder of %s: %w", dir, syscall.EIO)
 	}
 	err = w.SaveSnapshot(&walpb.Snapshot{Term: &l.Base.Term, Index: &l.Base.Index, ConfState: members.ConfState()})
 	if err == nil {
