@@ -34,3 +34,4 @@ Flags for only the base's zeros would cost little in most models. They need a pl
 
 **The attack.** An independent tester reshaped a model beside programs of commit 3f7b5c18, which has the same unreleased protocol. Its banks called the order forged, and with one such node of three the round did not publish, and the status spoke of a liar.
 No wrong result was seen. By the code, [`tied_variances`](574-a-variance-tied-to-another-name.md) does the same. The protocol was not raised, so all programs must be upgraded before a new plan.
+The tester also read that the noise limit counts one and a half slots for each value, where such a plan has two. That was not followed up.

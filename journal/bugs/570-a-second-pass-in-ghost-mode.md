@@ -13,3 +13,5 @@ Status: fixed.
 **The test** is `test_ghost_clipping_takes_no_backward_pass_but_its_own`.
 
 **What it cost.** Nothing that was measured.
+
+**The attack** found that a later pass with `inputs=`, which adds nothing to these gradients, is refused too. Take such a pass first.

@@ -530,7 +530,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [517](517-a-new-shape-before-any-result.md) | A new shape before the first result makes every bank refuse a common start | partly fixed |
 | [518](518-the-screens-clip-scales-constants.md) | With the screen, `clip=True` shrinks constants and frozen layers | fixed |
 | [523](523-an-existing-etcd-goes-back.md) | An existing etcd that goes back takes receipts and rounds with it | open |
-| [530](530-scoring-splits-the-banks.md) | With `Scoring`, one late round splits the banks into two camps | fixed |
+| [530](530-scoring-splits-the-banks.md) | With `Scoring`, one late round splits the banks into two camps | partly fixed |
 | [531](531-ghost-clipping-misses-a-layer.md) | In ghost mode, a layer that is unfrozen later is not clipped | fixed |
 | [532](532-other-ranks-keep-the-old-layout.md) | After a reshape, the other ranks refuse `report_to` | fixed |
 | [533](533-a-rejected-update-is-kept.md) | A bank trains on from an update that the screen has rejected | fixed |
