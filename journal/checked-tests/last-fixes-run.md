@@ -1,6 +1,6 @@
 # Changed tests: the fixes after commit 3f7b5c18, run without their fixes
 
-Another second reader, a model, wrote none of these changes. It read every test that had changed by commit bf335010, and came to its verdicts before it saw [the first reading](last-fixes.md).
+Another second reader, a model, wrote none of these changes. It read every test that had changed by commit 11346fb0, and came to its verdicts before it saw [the first reading](last-fixes.md).
 Where a row says that a test fails, the reader saw that. Tests that only gained cases, or followed a changed signature, message or helper, are as strict and are not listed.
 
 ## Weaker tests
@@ -10,6 +10,7 @@ Where a row says that a test fails, the reader saw that. Tests that only gained 
 | The check `only_receipts_count` | That an update is in no sum if its bank was revoked during the call, and was told that it may still count | Yes, a commit just before a revocation stands. The excuse first took any refusal with those words, and since commit 265b081f demands the revocation. Not run |
 | The simulation's `hasMoved` | That a node keeps a result once it has heard of a lost copy by another call, within 4 s of its question. By its author's account, seed 83006870 is such a case | In part. No node can know of a loss after its last call, but this one could have |
 | `published-rounds-outlive-two-bad-disks...`, `voters-with-disks-from-before-a-node-was-removed...` | That the cluster comes back with no operator | Yes, since bug 7's fix. They demand the wait, name no node as gone, and still want every round. Not run |
+| Bug 530's test, since commit 11346fb0 | That the round with the late update gets scores. It now wants the late bank to end without them | No. The behaviour changed, and that assertion is now an expected failure. This form was not run |
 | `TestTwoOfFourGoOnIfTheOthersWereLostOneAfterTheOther` | That two go on if only the survivor had lost the first | Yes, that was bug 13. It fails if no partner is taken, and the new test beside it fails under the old rule |
 
 Both seeds of the simulation fail on the old oracle at 3f7b5c18, and pass on the new one. With a node changed to delete a result beside only two other copies, both oracles caught the same 5 of 120 seeds.
@@ -27,7 +28,6 @@ Both seeds of the simulation fail on the old oracle at 3f7b5c18, and pass on the
 | `a-restore-that-is-cut-short` | It fails without bug 584's fix. The old one was right and still passes. The new one allows 10 minutes in place of one, and repeats the command before the node is back |
 | Bug 336's test | Stricter. It fails if the limit is doubled |
 | Bug 390's and 450's tests | Stricter. They fail with a wait of 30 s and a delay of 26 s |
-| Bug 530's test | Stricter than its expected failure. It passed in 73 s, and without the fix had not ended after 200 s |
 | Bug 326's test, and the case of a download with `liars=2` | Stricter, and as strict. Not run |
 
 ## The partner on four nodes
