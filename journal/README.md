@@ -198,4 +198,5 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [shorter-manual](shorter-manual.md) | what was cut from the manual, what moved to the reference, and why it is still over its aim |
 | **The end** | |
 | [promise-checks](promise-checks.md) | each check of the promises on real processes: its commit, its counts, and the result for each promise |
+| [final-check](final-check.md) | the last runs of the testers' scripts, the promises and the seeds, and what did not run or pass |
 | [targets](targets.md) | every target, met or missed, and what is known to be weak |
