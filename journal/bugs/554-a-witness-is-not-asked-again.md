@@ -11,3 +11,5 @@ CI found it, in `TestWorkloads/faults-for-good`. One of four nodes was dead, and
 `TestAReceiptIsConfirmedIfItsThirdWitnessOfFourDies` and `TestAnOrderIsConfirmedIfItsThirdWitnessOfFourDies` both failed before. The workload is unchanged.
 
 **The cost** is up to two more calls for each retry, and none while enough nodes answer.
+
+**The attack** saw rounds go on after two deaths in turn, and did not aim at this race.

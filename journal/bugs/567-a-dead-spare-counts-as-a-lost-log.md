@@ -7,3 +7,5 @@ An independent tester of the core found it on four nodes, of which one had died 
 The word is taken only if fewer than three logs are lost. That count included silent nodes that were no members, and had no log. It now leaves them out. They must still be named as gone.
 
 `TestADeadNodeWithoutAVoteIsNoThirdLostLog` failed before, and the tester's script now passes with a dead voter and with a dead spare. The fix costs nothing.
+
+It has not been attacked.

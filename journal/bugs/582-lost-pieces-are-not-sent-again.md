@@ -11,3 +11,5 @@ An independent tester of the clients found both forms on real processes. Every c
 `test_a_bank_that_waits_in_short_calls_sends_its_lost_pieces_again` and `test_a_loop_that_has_started_again_sends_its_lost_pieces_again` both fail without it. The tester's scripts pass for a loop's pieces and shares, Flower's pieces and FLARE's shares. CI has no test of the shares' form. A program of one's own still needs a wait of over 60 s for shares.
 
 **The cost** is one question to the nodes when a wait times out on a closed round. Such a call can outlast its wait while it sends pieces.
+
+**The attack** found no fault. With a node paused, a wait of 1 s on a closed round took 3 to 4 s, against 1 to 2 s before.

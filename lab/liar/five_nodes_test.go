@@ -17,10 +17,12 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 	"github.com/sealedsum/sealedsum/internal/shared/transport"
 )
 
@@ -114,14 +116,20 @@ func TestANodeWithDamagedNotesSaysSoAndHealsOnceItHearsTheOthers(t *testing.T) {
 	}
 	must.Do(v.Launch("node-1"))
 	v.until(1, "node-1 has damaged notes (orders/")
-	if err := node.Ready(v.ctx); err == nil {
-		t.Error("it says that it is ready")
-	}
-	response := must.Get(http.Get("http://" + node.AdminListen + "/metrics"))
-	defer response.Body.Close()
 	const want = `sealedsum_damaged_notes{state="in_doubt"} 4`
-	if !bytes.Contains(must.Get(io.ReadAll(response.Body)), []byte(want)) {
-		t.Errorf("its metrics lack %s", want)
+	for { // It reads the other three just after the orders.
+		if err := node.Ready(v.ctx); err == nil {
+			t.Fatal("it says that it is ready")
+		}
+		response := must.Get(http.Get("http://" + node.AdminListen + "/metrics"))
+		metrics := must.Get(io.ReadAll(response.Body))
+		response.Body.Close()
+		if bytes.Contains(metrics, []byte(want)) {
+			break
+		}
+		if !clock.Sleep(v.ctx, timing.QuickRetry) {
+			t.Fatalf("its metrics lack %s", want)
+		}
 	}
 
 	must.Do(v.Start(v.ctx, "node-3"))
