@@ -40,3 +40,8 @@ Commit e3b7c6bd fixed it. The same three runs are now refused, and its test fail
 
 The guarantees claimed more in two other places, and now say less. Promise 1 and the limits wanted three witnesses where partners give two.
 Point 5 had two of four go on even after one of them restarts. That is now given up under §F7, and is a cost of bug 13's fix.
+
+## One more, from another reader
+
+`TestANodeWithDamagedNotesSaysSoAndHealsOnceItHearsTheOthers` failed once. It read the metric 15 ms after the status had named the first of four damaged notes, and now waits for all four.
+By reading, the test was wrong: a node neither joins nor signs before it has read them all. The new test is as strict. Neither version shows that the other three notes alone keep the node unready.
