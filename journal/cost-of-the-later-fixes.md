@@ -57,3 +57,14 @@ The same method, at 5a25a4ca and 4aedcef6. `one-machine.toml` was cut to two rou
 | p99 added wait, s | 3.3, 3.5, 3.3 | 14.7, 14.3, 14.2 |
 
 So the nodes take about half as much processor time again with large updates, and a fault holds receipts for 10 to 15 s. After the kill the close was put off, which let in ten stragglers that were refused before. `quick-rounds.toml` misses its limit of 5 s in every run.
+
+Three more runs each, at 5a25a4ca and the final code, 14c53524, gave much the same:
+
+| | 5a25a4ca | 14c53524 |
+| --- | --- | --- |
+| `one-machine.toml`, no fault: the nodes' processor time, s | 82, 72, 73 | 101, 106, 102 |
+| p99 receipt wait, s | 0.43, 1.09, 1.06 | 1.51, 1.40, 0.64 |
+| p99 added wait, s | 1.60, 0.83, 1.02 | 0.91, 0.87, 0.79 |
+| with a node killed: p99 added wait, s | 0.6, 0.9, 0.8 | 15.5, 14.6, 13.1 |
+| `quick-rounds.toml`, the median round: p99 added wait, s | 0.64, 0.65, 0.67 | 0.88, 0.88, 0.85 |
+| with the silent site | 3.3, 3.3, 3.3 | 14.4, 14.6, 14.2 |

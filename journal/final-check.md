@@ -2,7 +2,7 @@
 
 The aim was to run, on the final code, every script of the independent testers of 5a25a4ca, the whole of `make check-promises` with 3,000 faults, and 50,000 new simulated seeds.
 
-**It did not pass in full, and none of it ran on the final commit.** The last commit that it tried is 0b99370a. Nodes and clients changed after that, so the check covers nothing from 62c5e6cc on.
+**It did not pass in full.** The independent check ended at 0b99370a, and nodes and clients changed after that. The developers then [repeated a part of it](#on-the-final-code) on the final code.
 No run gave a wrong sum or lost a receipt. It found four bugs, and four seeds are still unresolved.
 
 A model that had written none of the product ran it, and then wrote the fixes of those four. It had 7 to 16 shared cores of a machine with 32. The load average was about 100 to 300 at first, and about 500 for the last two commits.
@@ -79,3 +79,14 @@ None of the four open seeds has a test that is expected to fail. A seed replays 
 ## Installing
 
 From a fresh clone, at 3f7b5c18 and at 75b7aea1, `make demo` passed. A wheel and an install from a local git URL each ran both rounds of the README, with the clone moved away. `make test` was not run there.
+
+## On the final code
+
+This was at 14c53524, after which only documents changed. The load average was up to 200.
+
+- **Scripts.** Each of the 145 passed at least once, the four that had failed under load among them. Sections A, B and D ran once. C and E ran twice, since five of their scripts lacked `--no-base` the first time.
+  `banks_use_up_a_nodes_files` passed on a quiet machine, and showed [a rest of bug 428](bugs/428-banks-use-up-a-nodes-files.md) on a busy one.
+- **Promises.** 56 runs of 120 s had 3,138 rounds and 3,734 faults, with one violation, in run 936225. The status counted five receipts where the checker allowed four.
+  The fifth bank was revoked during its `submit`, and told that its update may still count ([bug 583](bugs/583-forbidden-and-counted.md)). The check of §R10 does not allow for that answer, and was not changed.
+- **From a fresh clone,** `make demo` passed.
+- **Not run:** the 113 cases of `make check-promises`, any new seeds, `make check-models`, and the two ways of installing.

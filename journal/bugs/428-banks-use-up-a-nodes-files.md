@@ -1,6 +1,6 @@
 # Bug 428: Honest banks use up a node's file descriptors
 
-Status: fixed.
+Status: partly fixed.
 
 An independent tester of overload found it (stress 5).
 
@@ -12,3 +12,5 @@ So a handshake now has a second's grace, and idle connections go first. While th
 The tester's script then passed twice. In the first run, before that pause was added, the worst round took 53 s on four busy cores. The test is `TestAFullPortClosesAnIdleConnectionAndSparesAHandshake`.
 
 Each bank that waits for the result holds a connection. So the nodes together still need about three open files for each bank.
+
+**What is open.** In [the final check](../final-check.md#on-the-final-code), the script passed on a quiet machine. On a busy one no node exited, but the nodes reported a sound file as damaged 110 times, each for "too many open files". There was no time to look for the cause, or to write a test.

@@ -435,7 +435,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [425](425-healed-reads-wait-for-deleted-pieces.md) | A replica whose reads have healed waits for deleted pieces | fixed |
 | [426](426-a-model-is-removed-during-a-pause.md) | A node that is away during `model remove` exits | fixed |
 | [427](427-a-holder-never-catches-up.md) | A key holder on a modest link never catches up | fixed |
-| [428](428-banks-use-up-a-nodes-files.md) | Honest banks use up a node's file descriptors | fixed |
+| [428](428-banks-use-up-a-nodes-files.md) | Honest banks use up a node's file descriptors | partly fixed |
 | [429](429-revoking-the-present-authority.md) | Revoking the nodes' present authority ends the rounds | fixed |
 | [430](430-two-revocations-by-serial-number.md) | Two voters revoked by serial number stop the ledger | fixed |
 | [431](431-a-restarted-node-never-catches-up.md) | A restarted node cannot catch up beside quick rounds | fixed |
