@@ -124,7 +124,7 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | [303](bugs/303-a-checkpoint-lacks-trained-tensors.md) | A checkpoint that lacks a trained tensor costs the steps since the last round | No bug: those steps were never saved |
 | [173](bugs/173-five-smaller-faults.md) | A backup succeeds with holes | Fixed ([338](bugs/338-a-backup-lacks-the-model.md)): `TestBackupSavesWhatIsLeftWhenOneResultIsLost` |
 | K49 | A disk is called safe to remove though corruption was missed | Fixed ([473](bugs/473-a-corrupt-header-is-not-seen.md)): `TestARecordThatWasReadBackOutlivesARestart`. Without `--reread`, the command calls no disk safe |
-| [77](bugs/77-two-replicas-in-a-zone.md) | Two replicas share a zone | Open for very uneven zones: no time. Expected to fail: `TestReplicasAreInThreeZonesThoughOneZoneIsSmall` |
+| [77](bugs/77-two-replicas-in-a-zone.md) | Two replicas share a zone | Fixed: `TestNoZoneHasBothOfAPiecesFirstCopies`. Two copies in one zone are no bug, since an update outlives any two disks |
 | K50 | A deleted note looks like one that was never written | No bug beyond an old disk. A node cannot tell that either, so [every start collects](departures.md#a-node-that-starts) what the others have witnessed |
 | K51 | A mistyped first round can be confirmed twice | Fixed: the authority keeps the higher number. `TestTheAuthorityGivesARoundToOneRestoreOnly` |
 | K102 | The list of nodes ignores an order that was put back | Fixed ([479](bugs/479-a-drain-that-was-called-off.md)): `TestTheListOfNodesFollowsAnOrderThatIsPutBack` |

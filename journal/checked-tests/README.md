@@ -3,6 +3,7 @@
 A test that was wrong may be replaced only by one as strict, and somebody else must check that. These are the verdicts.
 
 - [Changed checks: the fault campaign](campaign.md)
+- [Changed tests: zones, the asking of nodes, and shares](zones-quorums-and-shares.md)
 - [Changed tests: certificates, late keys and the changelog](ci.md)
 - [Changed tests: the bank's command and the authority](client.md)
 - [Changed tests: the bank's command and the authority, again](client-again.md)
