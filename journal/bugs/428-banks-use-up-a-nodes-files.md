@@ -1,6 +1,6 @@
 # Bug 428: Honest banks use up a node's file descriptors
 
-Status: partly fixed.
+Status: fixed.
 
 An independent tester of overload found it (stress 5).
 
@@ -13,4 +13,25 @@ The tester's script then passed twice. In the first run, before that pause was a
 
 Each bank that waits for the result holds a connection. So the nodes together still need about three open files for each bank.
 
-**What is open.** In [the final check](../final-check.md#on-the-final-code), the script passed on a quiet machine. On a busy one no node exited, but the nodes reported a sound file as damaged 110 times, each for "too many open files". There was no time to look for the cause, or to write a test.
+## Sound files were called damaged
+
+In [the final check](../final-check.md#on-the-final-code), on a busy machine, nodes reported a sound file as damaged 110 times, each for "too many open files". `Load` took every error but a missing file for damage.
+
+A read now has four outcomes (`durable.OutcomeOf`): present, absent, damaged and unknown. Only bytes that were read and fail their check are damaged. An unknown outcome has two kinds:
+
+- The disk refused the read. The file is logged as unreadable, counts as a failed read, and is written again from another copy, as before.
+- The process ran out of open files or memory (`durable.IsShortage`). That changes nothing that is known of the file or the disk.
+
+The same mistake was in these places:
+
+| place | what a shortage did | now |
+| --- | --- | --- |
+| the check of a stored file | fetched and wrote it again | tries again in the next pass |
+| reading back a write | marked the disk unreadable, and so the node as down | fails that one write |
+| a note | put it in doubt, or wrote over it | waits until it can be read |
+| a manifest's draft | told another node that the manifest is not held, which counts towards calling it lost | answers `unavailable` |
+| a chunk of the base | marked it as lacking | answers `unavailable` |
+| a key holder's share | forgot the share until the next start | fails that call, and reads again at the next |
+
+The ledger's files, the pin of the base and the archives of backups already told the two apart.
+The tests are in `internal/node/blobs/shortage_test.go`, and `TestAShortageOfOpenFilesIsNoDamageToANote`.

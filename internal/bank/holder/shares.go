@@ -67,7 +67,7 @@ func (r *roundShares) load(log *slog.Logger) error {
 			u, err = r.add(holders.Share{Header: saved.Header, Sealed: saved.Sealed[r.Index]})
 		}
 		if err != nil {
-			log.Warn("a saved share is damaged, so this holder needs another's copy", "file", name, "error", err)
+			log.Warn("a saved share is damaged or unreadable, so this holder needs another's copy", "file", name, "error", err)
 			return
 		}
 		u.saved = true

@@ -8,6 +8,7 @@ import (
 	"fmt"
 
 	"github.com/sealedsum/sealedsum/internal/node/place"
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -121,7 +122,7 @@ func (s *Store) shrinkStored(sum File, totalWeight uint64, buf []byte) ([]byte, 
 	defer s.memory.buffers.Put(data)
 	aggregate, err := r.Params.ShrinkInto(buf, data, totalWeight)
 	if err != nil {
-		return nil, damage{errors.Join(errors.New("its sum cannot be shrunk"), err)}
+		return nil, durable.AsDamage(errors.Join(errors.New("its sum cannot be shrunk"), err))
 	}
 	return aggregate, nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 )
 
@@ -35,7 +36,7 @@ func (d *disk) Get(name string, buf []byte) ([]byte, error) {
 	defer d.reads.End()
 	defer d.reading.begin(name)()
 	data, err := d.Disk.Get(name, buf)
-	if err != nil && !isAbsent(err) {
+	if isUnknown(err) && !durable.IsShortage(err) {
 		d.failedReads.Add(1)
 	}
 	return data, err

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
@@ -33,10 +34,13 @@ func (s *Store) readBack(files []File) error {
 	return nil
 }
 
-// mustRead takes the disk for unreadable if a read fails.
+// mustRead takes the disk for unreadable if a read fails through its fault.
 func (s *Store) mustRead(try func() error) error {
 	err := try()
-	if err != nil && s.disk.unreadable.Swap(&unreadable{try, err, time.Now()}) == nil {
+	if err == nil || durable.IsShortage(err) {
+		return err
+	}
+	if s.disk.unreadable.Swap(&unreadable{try, err, time.Now()}) == nil {
 		s.log.Error("cannot read what it has written", "error", err)
 	}
 	return err

@@ -148,6 +148,9 @@ func (k *Keeper) Chunk(tag round.Hash, chunk int) ([]byte, error) {
 		held.gain(chunk)
 		return data, nil
 	}
+	if durable.IsShortage(err) {
+		return nil, refusal.New(refusal.Unavailable, "%s cannot read the base now (%v); ask another node", k.Self, err)
+	}
 	if k.held == held && !slices.Contains(held.lacking, chunk) {
 		if held.isSound() {
 			k.Log.Warn("the snapshot of the base must be mended", "error", err)

@@ -70,6 +70,23 @@ func NewNote[T any](shelf Shelf, name string, onDamage OnDamage) Note[T] {
 
 func (n Note[T]) label() string { return path.Join(n.shelf.Label, n.name) }
 
+// shortagePause is how long a read waits before it tries again.
+const shortagePause = 100 * time.Millisecond
+
+// get waits out a shortage of open files or memory. A note that is given up is written over, or must be learnt again.
+func (n Note[T]) get() ([]byte, error) {
+	for tries := 0; ; tries++ {
+		data, err := n.shelf.Get(n.name, nil)
+		if !IsShortage(err) {
+			return data, err
+		}
+		if tries == 0 {
+			n.shelf.Damage.log.Warn("waiting to read a note; raise the node's limits", "note", n.label(), "error", err)
+		}
+		time.Sleep(shortagePause)
+	}
+}
+
 // Read returns the zero value if there is no such note, and also reports false if it is damaged or unreadable.
 func (n Note[T]) Read() (value T, isSound bool) {
 	if !n.read(func(data []byte) bool { return DecodeRecord(data, &value) }) {
@@ -81,7 +98,7 @@ func (n Note[T]) Read() (value T, isSound bool) {
 func (n Note[T]) read(decode func([]byte) bool) (isSound bool) {
 	m, release := n.mirror()
 	defer release()
-	data, err := n.shelf.Get(n.name, nil)
+	data, err := n.get()
 	m.data = nil
 	if errors.Is(err, fs.ErrNotExist) || err == nil && decode(data) {
 		m.data = slices.Clone(data)
@@ -129,7 +146,7 @@ func (n Note[T]) replace(data []byte) error {
 
 // KeepDamaged makes the copy now, for a note that is not written through Write.
 func (n Note[T]) KeepDamaged() error {
-	if damaged, err := n.shelf.Get(n.name, nil); err == nil { // What cannot be read cannot be kept.
+	if damaged, err := n.get(); err == nil { // What cannot be read cannot be kept.
 		if err := n.shelf.Put(n.name+DamagedSuffix, damaged); err != nil {
 			return err
 		}

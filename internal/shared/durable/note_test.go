@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -84,4 +85,33 @@ func TestANoteThatCannotBeReadIsInDoubt(t *testing.T) {
 	if note.Read(); !note.IsInDoubt() {
 		t.Error("a failed read passes for an empty note")
 	}
+}
+
+// shortOfFiles fails so many reads, as a process with too many open files does.
+type shortOfFiles struct {
+	Dir
+	failures int
+}
+
+func (s *shortOfFiles) Get(name string, buf []byte) ([]byte, error) {
+	if s.failures > 0 {
+		s.failures--
+		return nil, &os.PathError{Op: "open", Path: name, Err: syscall.EMFILE}
+	}
+	return s.Dir.Get(name, buf)
+}
+
+func TestAShortageOfOpenFilesIsNoDamageToANote(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files, damage := &shortOfFiles{Dir: Dir(t.TempDir())}, NewDamage(slog.New(slog.DiscardHandler))
+		note := NewNote[[]int](Shelf{files, "store", damage}, "seen", Relearn)
+		must.Do(note.Write([]int{7}))
+		files.failures = 100
+		if value, isSound := note.Read(); len(value) != 1 || !isSound {
+			t.Errorf("it reads %v, %v", value, isSound)
+		}
+		files.failures = 100
+		damage.Reread()
+		expectReport(t, damage, "[] []")
+	})
 }

@@ -64,7 +64,7 @@ func (n Note[T]) reread() error {
 	if m.data == nil {
 		return nil
 	}
-	data, err := n.shelf.Get(n.name, nil)
+	data, err := n.get()
 	if errors.Is(err, fs.ErrNotExist) || err == nil && bytes.Equal(data, m.data) { // Its user may have deleted it.
 		return nil
 	}
