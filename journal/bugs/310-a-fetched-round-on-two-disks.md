@@ -1,6 +1,6 @@
 # Bug 310: A round that a bank has fetched is lost with two disks
 
-Status: fixed while three nodes work.
+Status: fixed on five nodes or more, and on fewer while three work.
 
 The guarantees gave it as a limit, and an independent tester showed it ("leads 7"). The standby was paused for 2 s while a round published and was fetched. The two other replicas then lost their disks, and the last bank its state. No other bank could fetch that round.
 
@@ -20,4 +20,6 @@ It costs one more copy and one more report at every close. A replica that is sil
 
 ## What is left
 
-While only two nodes work, a receipt and a result are on two disks. To wait for a third was not tried, since one dead node of three would then stop the rounds. `TestAReceiptFromTheOnlyTwoNodesThatWorkOutlivesTheirDisks` is expected to fail.
+Five nodes with a site down and a full disk also gave receipts from two disks. Package `custody` now allows two only while fewer than five nodes stay. The price is that three full disks of five stop the rounds until one is enlarged, since only a publication frees room. `TestFiveNodesPublishNothingFromTwoDisksUntilOneOfThemIsLeaving` covers it.
+
+While only two nodes of three or four work, a receipt and a result are on two disks. To wait for a third was not tried, since one dead node of three would then stop the rounds. `TestAReceiptFromTheOnlyTwoNodesThatWorkOutlivesTheirDisks` is expected to fail.

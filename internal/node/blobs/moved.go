@@ -103,7 +103,7 @@ func (s *Store) shed(ctx context.Context, state *rules.State, r *round.Round, m 
 	copies, isDone := s.countCopies(ctx, state, r), true
 	for _, index := range shards {
 		isOfShard := func(f File) bool { return f.kind == result && f.Shard == Shard{r.Number, index} }
-		if index >= len(copies) || copies[index] < round.Replicas || !s.isSentBack(ctx, r, index) {
+		if index >= len(copies) || !copies[index].MayReplace() || !s.isSentBack(ctx, r, index) {
 			isDone = false
 			continue
 		}

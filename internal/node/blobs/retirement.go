@@ -12,6 +12,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/custody"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
@@ -31,7 +32,7 @@ type retirement struct {
 	isProven bool
 	askedAt  time.Time
 	// copies is what countCopies gave.
-	copies []int
+	copies []custody.Disks
 }
 
 // HeldResults gives another node the hashes of the sums and aggregates of a round that are sound on this disk.
@@ -64,7 +65,7 @@ func (s *Store) IsOver(ctx context.Context, state *rules.State, n round.Number) 
 	}
 	return await(ctx, all.asking.DoChan(fmt.Sprint(n), func() (any, error) {
 		copies := s.countCopies(context.WithoutCancel(ctx), state, r)
-		isProven := len(copies) > 0 && slices.Min(copies) >= round.Replicas
+		isProven := len(copies) > 0 && !slices.ContainsFunc(copies, func(d custody.Disks) bool { return !d.MayReplace() })
 		all.mu.Lock()
 		defer all.mu.Unlock()
 		maps.DeleteFunc(all.rounds, func(other round.Number, _ retirement) bool { return state.Rounds[other] == nil })
@@ -105,21 +106,23 @@ func (s *Store) arePiecesSpare(state *rules.State, r *round.Round) bool {
 			needed = round.Replicas
 		}
 		isLacking := slices.ContainsFunc(Shard{r.Number, index}.resultFiles(result), func(f File) bool { return !s.Holds(f) })
-		if isLacking && (index >= len(copies) || copies[index] < needed) {
+		if isLacking && (index >= len(copies) || len(copies[index]) < needed) {
 			return false
 		}
 	}
 	return isVouchedFor
 }
 
-// countCopies returns, for each shard, how many nodes say that they hold the result that two have vouched for.
+// countCopies returns, for each shard, the nodes that say that they hold the result that two have vouched for.
 // It returns nil if it cannot find their vouchers.
-func (s *Store) countCopies(ctx context.Context, state *rules.State, r *round.Round) (copies []int) {
+func (s *Store) countCopies(ctx context.Context, state *rules.State, r *round.Round) (copies []custody.Disks) {
 	results, isVouchedFor := s.vouchedResults(ctx, state, r.Number)
 	if !isVouchedFor {
 		return nil
 	}
-	holders := map[round.Hash]int{}
+	for range results {
+		copies = append(copies, custody.Disks{})
+	}
 	nodes := slices.DeleteFunc(slices.Clone(state.Nodes), func(node round.Node) bool {
 		return len(r.ShardsOf(node.Name)) == 0 || state.Revoked.Has(round.RevocationOfNode(node.Name))
 	})
@@ -131,16 +134,11 @@ func (s *Store) countCopies(ctx context.Context, state *rules.State, r *round.Ro
 		}
 		return s.fetcher.peers.HeldResults(ctx, node, r.Number)
 	}) {
-		counted := map[round.Hash]bool{}
-		for _, hash := range answer.Value {
-			if answer.Err == nil && !counted[hash] {
-				counted[hash] = true
-				holders[hash]++
+		for index, result := range results {
+			if answer.Err == nil && slices.Contains(answer.Value, result.Sum) && slices.Contains(answer.Value, result.Aggregate) {
+				copies[index].Add(nodes[answer.Index].Name, false)
 			}
 		}
-	}
-	for _, result := range results {
-		copies = append(copies, min(holders[result.Sum], holders[result.Aggregate]))
 	}
 	return copies
 }

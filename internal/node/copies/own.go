@@ -9,6 +9,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/custody"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
@@ -24,7 +25,7 @@ func (s *Service) Held(ctx context.Context, n round.Number, q api.CopiesQuestion
 	s.View.Ledger.Activity().Note() // An idle node's view may be too old.
 	s.awaitOwn(ctx, n, q)
 	state, _ := s.View.State()
-	if state.HasNoThirdDisk(state.Rounds[n]) {
+	if state.Outlook(state.Rounds[n]) == custody.OnTwo {
 		// A node that was marked down may be back.
 		var err error
 		state, err = s.View.Fresh(ctx)
@@ -108,7 +109,7 @@ func (s *Service) canRead(ctx context.Context, f blobs.File) bool {
 // look also returns a file for each shard that it lists.
 func (s *Service) look(state *rules.State, n round.Number, q api.CopiesQuestion) (held *api.Held, files []blobs.File) {
 	held = &api.Held{
-		Node: s.View.Self.Name, Incarnation: s.View.Incarnation(), NoThird: state.HasNoThirdDisk(state.Rounds[n]),
+		Node: s.View.Self.Name, Incarnation: s.View.Incarnation(), NoThird: state.Outlook(state.Rounds[n]) == custody.OnTwo,
 		IsOver: isOver(state, n), IsLacking: len(s.Fold.Lacking(n, q.Bank)) > 0,
 	}
 	r := state.Rounds[n]

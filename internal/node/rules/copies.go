@@ -4,13 +4,15 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/sealedsum/sealedsum/internal/shared/custody"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// HasNoThirdDisk reports whether fewer than three nodes work for a round, which may be nil.
-// One that is slow, draining or on one side of a cut still does.
-func (s *State) HasNoThirdDisk(r *round.Round) bool {
-	return s.countNodes(func(node round.Node) bool { return canKeep(r, node) }) < round.Replicas
+// Outlook says on how many disks a round, which may be nil, can have something new.
+// A node that is slow, draining or on one side of a cut can still take a copy.
+func (s *State) Outlook(r *round.Round) custody.Outlook {
+	staying := s.countNodes(func(node round.Node) bool { return !node.Draining })
+	return custody.OutlookOf(staying, s.countNodes(func(node round.Node) bool { return canKeep(r, node) }))
 }
 
 // IsSameRun reports whether a node has not restarted since it said something. If it has, its disk may be another.
@@ -19,20 +21,19 @@ func (s *State) IsSameRun(name round.NodeName, incarnation uint64) bool {
 	return known && node.Incarnation == incarnation
 }
 
-// awaitedOf applies [round.OnEnoughDisks] to the replicas that hold something. If they are too few, it names another.
+// awaitedOf reports whether too few replicas hold something for it to be safe, and names another.
 func (s *State) awaitedOf(
 	r *round.Round, replicas round.ReplicaSet, holds func(round.NodeName) bool,
 ) (awaited round.NodeName, isAwaited bool) {
-	var copies []round.Copy
-	noThird := s.HasNoThirdDisk(r)
+	var holders []round.NodeName
 	for _, name := range replicas {
 		if holds(name) {
-			copies = append(copies, round.Copy{Node: name, NoThird: noThird})
+			holders = append(holders, name)
 		} else {
 			awaited = cmp.Or(awaited, name)
 		}
 	}
-	return awaited, !round.OnEnoughDisks(copies)
+	return awaited, !custody.Of(s.Outlook(r), holders...).AreSafe()
 }
 
 // UnsafeResult returns the first shard of a closed round whose result is not on enough disks,

@@ -3,6 +3,7 @@ package rules
 import (
 	"slices"
 
+	"github.com/sealedsum/sealedsum/internal/shared/custody"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -68,7 +69,7 @@ func (s *State) CannotDoWithout(r *round.Round, node round.NodeName) bool {
 // headFor returns the head by which a round's replicas are replaced. A node that is cramped or cut off counts as down
 // in it, unless that leaves too few: it may have recovered, and is then better than a dead one.
 func (s *State) headFor(r *round.Round) *round.Head {
-	if len(r.Cramped)+len(r.CutOff) == 0 || s.HasNoThirdDisk(r) {
+	if len(r.Cramped)+len(r.CutOff) == 0 || s.Outlook(r) != custody.OnThree {
 		return &s.Head
 	}
 	if !heedsMarks(r) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/sealedsum/sealedsum/internal/shared/custody"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -42,7 +43,7 @@ func TestANodeThatSatOutACutIsTheThirdDiskOnceAnotherDies(t *testing.T) {
 		t.Error("b1 keeps its shards")
 	}
 	s.Nodes[0].Down = true
-	if s.HasNoThirdDisk(r) || s.headFor(r).Nodes[2].Down {
+	if s.Outlook(r) != custody.OnThree || s.headFor(r).Nodes[2].Down {
 		t.Error("promise 11: two disks are enough, though four nodes work")
 	}
 }

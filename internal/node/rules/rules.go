@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/place"
+	"github.com/sealedsum/sealedsum/internal/shared/custody"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -202,7 +203,7 @@ func (s *State) replace() *Change {
 // retire lets a round's pieces and receipts go, once three replicas hold each
 // published result and each group's signatures, and three nodes hold the manifest.
 //
-// Two are enough if no third node works, and the receipts would fill the ledger otherwise. Nodes count the copies
+// Two are enough if they are safe, and the receipts would fill the ledger otherwise. Nodes count the copies
 // themselves before they or the banks delete anything, so that takes nothing off any disk.
 func (s *State) retire() *Change {
 	isCrowded := s.isLedgerCrowded()
@@ -211,7 +212,7 @@ func (s *State) retire() *Change {
 			continue
 		}
 		needed := round.Replicas
-		if isCrowded && s.HasNoThirdDisk(r) {
+		if isCrowded && s.Outlook(r) == custody.OnTwo {
 			needed = round.VouchersNeeded
 		}
 		whole := s.manifestCopies(r) >= needed

@@ -7,6 +7,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/custody"
 )
 
 // judgeDisks says whether it is safe to take a disk away. Every node must say that it has
@@ -45,8 +46,12 @@ func thirdDisks(state *rules.State, nodes []api.NodeStatus) (warnings []string) 
 		warnings = []string{fmt.Sprintf("These nodes have had no room for round %d of this model, and need larger disks: %s.",
 			r.Number, someOf(names))}
 	}
-	if len(state.Nodes) > 0 && state.HasNoThirdDisk(r) {
+	switch outlook := state.Outlook(r); {
+	case outlook == custody.OnTwo && len(state.Nodes) > 0:
 		return append(warnings, "Fewer than three nodes work, so new updates and results are on only two disks.")
+	case outlook == custody.Waits:
+		return append(warnings, "Fewer than three nodes work and have room, so receipts and results wait for a third disk: "+
+			"start a node that is down, enlarge a full disk, or add a node.")
 	}
 	var behind []string
 	for _, node := range nodes {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"github.com/sealedsum/sealedsum/internal/shared/custody"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -30,7 +31,7 @@ type Held struct {
 	Shards []int `json:"shards,omitempty"`
 	// Of is how many shards the update has, or 0 if the node does not know the round.
 	Of int `json:"of"`
-	// NoThird is as in [round.Copy].
+	// NoThird says that the outlook is [custody.OnTwo].
 	NoThird bool `json:"no_third,omitempty"`
 	// IsOver says that the round has expired or was abandoned, so that there is nothing to keep.
 	IsOver bool `json:"is_over,omitempty"`
@@ -73,17 +74,20 @@ func (c Copies) AreEnough() bool {
 // number of shards do not count together, so no one of them decides it.
 func (c Copies) SafeShards() (safe, shards int) {
 	type part struct{ shard, of int }
-	copies := map[part][]round.Copy{}
+	copies := map[part]custody.Disks{}
 	for _, h := range c.Held {
 		for _, shard := range h.Shards {
 			if p := (part{shard, h.Of}); shard >= 0 && shard < h.Of {
-				copies[p] = append(copies[p], round.Copy{Node: h.Node, NoThird: h.NoThird})
+				if copies[p] == nil {
+					copies[p] = custody.Disks{}
+				}
+				copies[p].Add(h.Node, h.NoThird)
 			}
 		}
 	}
 	safeOf := map[int]int{}
 	for p, its := range copies {
-		if round.OnEnoughDisks(its) {
+		if its.AreSafe() {
 			safeOf[p.of]++
 		}
 	}

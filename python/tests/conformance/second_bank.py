@@ -45,7 +45,7 @@ Tensors = Mapping[str, NDArray[Any]]
 
 NEVER = 2**64  # the first round of a key that has only been offered
 KIT_VERSION = 4
-PROTOCOL = "16"
+PROTOCOL = "18"
 PATIENCE_S = 300
 MAX_ANSWER_BYTES = 64 << 20
 ECDSA = ec.ECDSA(hashes.SHA256())
