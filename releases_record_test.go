@@ -28,14 +28,17 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
 
-var record = flag.Bool("record", false, "write this release's folder in "+releasesDir)
+var (
+	record = flag.Bool("record", false, "write this release's folder in "+releasesDir)
+	folder = flag.String("as", version.Release, "the name of that folder")
+)
 
 // TestRecordThisRelease is `make release-fixtures`.
 func TestRecordThisRelease(t *testing.T) {
 	if !*record {
 		return
 	}
-	out := must.Get(filepath.Abs(filepath.Join(releasesDir, version.Release)))
+	out := must.Get(filepath.Abs(filepath.Join(releasesDir, *folder)))
 	if err := os.Mkdir(out, 0o755); err != nil {
 		t.Fatalf("a release is recorded only once: %v", err)
 	}
@@ -51,9 +54,10 @@ func TestRecordThisRelease(t *testing.T) {
 		plain + "-screen": func(s *devcluster.Spec) {
 			s.Holders, s.Federation.NormLimit, s.Federation.Model = 4, 400, model.Flat(4000)
 		},
-		plain + "-compact":  func(*devcluster.Spec) {},
-		plain + "-holders":  func(s *devcluster.Spec) { s.Holders = 4 },
-		plain + "-standard": func(s *devcluster.Spec) { s.Federation.Profile = plan.Standard },
+		plain + "-four-nodes": func(s *devcluster.Spec) { s.Nodes = 4 },
+		plain + "-compact":    func(*devcluster.Spec) {},
+		plain + "-holders":    func(s *devcluster.Spec) { s.Holders = 4 },
+		plain + "-standard":   func(s *devcluster.Spec) { s.Federation.Profile = plan.Standard },
 	} {
 		t.Run(name, func(t *testing.T) {
 			spec := clustertest.Small()
@@ -70,7 +74,7 @@ func TestRecordThisRelease(t *testing.T) {
 			recordFederation(t, spec, play, filepath.Join(out, name+archiveSuffix))
 		})
 	}
-	run(t, releasesDir, "sh", "-c", "sha256sum "+version.Release+"/* >>SHA256SUMS")
+	run(t, releasesDir, "sh", "-c", "sha256sum "+*folder+"/* >>SHA256SUMS")
 }
 
 // playPlainRounds plays the rounds that releases_test.go describes.

@@ -17,7 +17,7 @@ import (
 // Since 5a25a4ca, each release also leaves a federation of five nodes that trains. Its added model "moves" is one of
 // differences. That has published three rounds, and the first bank has a receipt for round 4. Python's loops have
 // played two rounds of its added model "loops", and python/tests/frameworks/test_releases.py goes on with those.
-// It has a plain backup and an encrypted one.
+// It has a plain backup and an encrypted one. Since c092c165 it also has the models of release_network.py.
 const (
 	withTraining = "training"
 	movesSize    = 1000
@@ -57,6 +57,7 @@ func playTraining(t *testing.T, c *devcluster.Cluster) {
 	}
 	order("model", "add", "loops", writeModel(c, model.Layout{{Name: "base", Shape: []int{4}}}))
 	run(t, ".", ".venv/bin/python", "python/tests/frameworks/release_loops.py", c.Dir)
+	run(t, ".", ".venv/bin/python", "python/tests/frameworks/release_network.py", c.Dir)
 
 	key := must.Get(age.GenerateHybridIdentity())
 	must.Do(os.WriteFile(filepath.Join(c.Dir, "backup.key"), []byte(key.String()), 0o600))
