@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"time"
 
@@ -20,6 +19,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/textfile"
 )
 
 type backupFlags struct {
@@ -78,11 +78,7 @@ func parseAge(text string) (time.Duration, error) {
 	if strings.HasSuffix(text, "m") && !strings.Contains(text, "h") { // Whoever meant months would lose them all.
 		return 0, errors.New("m could mean minutes or months: write an age such as 180d or 12h")
 	}
-	age, _ := time.ParseDuration(text)
-	if number, inDays := strings.CutSuffix(text, "d"); inDays {
-		days, _ := strconv.ParseUint(number, 10, 16)
-		age = time.Duration(days) * 24 * time.Hour
-	}
+	age, _ := time.ParseDuration(textfile.WithoutDays(text))
 	if age <= 0 {
 		return 0, errors.New("write an age such as 30d or 12h")
 	}

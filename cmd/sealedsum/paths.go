@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sealedsum/sealedsum/internal/admin/archive"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
 )
 
 // remoteAddress matches a URL, and the forms of scp, rclone and restic, with a host's name or its number.
@@ -23,6 +24,9 @@ func checkLocalPaths(cmd *cobra.Command) error {
 		flag := cmd.Flag(name)
 		if flag == nil || cmd.Annotations[takesS3] == name && archive.IsS3(flag.Value.String()) {
 			continue
+		}
+		if err := kit.CheckPath("--"+name, flag.Value.String()); err != nil {
+			return usageError(cmd, err)
 		}
 		if remoteAddress.MatchString(flag.Value.String()) {
 			takes := "a path on this machine"

@@ -1,4 +1,4 @@
-// Package decimal makes commands read 010 as ten. Package pflag would take it for octal.
+// Package decimal makes commands read numbers as people write them: 010 as ten, and 2d as 48 hours.
 package decimal
 
 import (
@@ -6,6 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/sealedsum/sealedsum/internal/shared/textfile"
 )
 
 var (
@@ -13,11 +15,13 @@ var (
 	leadingZeros = regexp.MustCompile(`^([+-]?)0[0_]*([0-9])`)
 )
 
-// Flags changes every flag for a whole number, in a command and in all those below it. It returns the command.
+// Flags changes every flag for a whole number or a duration, in a command and in all those below it. It returns the command.
 func Flags(cmd *cobra.Command) *cobra.Command {
 	wrap := func(flag *pflag.Flag) {
 		if wholeType.MatchString(flag.Value.Type()) {
-			flag.Value = value{flag.Value}
+			flag.Value = value{flag.Value, withoutLeadingZeros}
+		} else if flag.Value.Type() == "duration" {
+			flag.Value = value{flag.Value, textfile.WithoutDays}
 		}
 	}
 	cmd.Flags().VisitAll(wrap)
@@ -28,8 +32,12 @@ func Flags(cmd *cobra.Command) *cobra.Command {
 	return cmd
 }
 
-type value struct{ pflag.Value }
+// Package pflag would take 010 for octal.
+func withoutLeadingZeros(text string) string { return leadingZeros.ReplaceAllString(text, "$1$2") }
 
-func (v value) Set(text string) error {
-	return v.Value.Set(leadingZeros.ReplaceAllString(text, "$1$2"))
+type value struct {
+	pflag.Value
+	rewrite func(string) string
 }
+
+func (v value) Set(text string) error { return v.Value.Set(v.rewrite(text)) }

@@ -6,19 +6,27 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/big"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 )
 
 var bankColumns = []string{"name", "cap", "min_weight", "fingerprint"}
 
-// No column's name has a separator in it, so the first one outside a comment is the file's.
-var firstSeparator = regexp.MustCompile(`(?m)^[^#,;\t\n]*([,;\t])`)
+var (
+	// No column's name has a separator in it, so the first one outside a comment is the file's.
+	firstSeparator = regexp.MustCompile(`(?m)^[^#,;\t\n]*([,;\t])`)
+	lineEnd        = regexp.MustCompile(`\r\n?`)
+	// Spreadsheets and pandas write whole numbers as 2.000000E+06 and 1000000.0 too.
+	number = regexp.MustCompile(`^\d+(\.\d+)?([eE]\+?\d\d?)?$`)
+	// These are what a thousands separator leaves: the 000 of 750,000, and 750.000.
+	thousands = regexp.MustCompile(`^(0|\d{1,3}\.\d)\d\d$`)
+)
 
 // parseBanks reads a list as a spreadsheet saves it. The first row that is not empty names the columns.
 func parseBanks(text []byte) (banks []bankTable, err error) {
+	text = lineEnd.ReplaceAll(text, []byte("\n"))
 	reader := csv.NewReader(bytes.NewReader(text))
 	reader.Comment, reader.FieldsPerRecord = '#', -1
 	if found := firstSeparator.FindSubmatch(text); found != nil {
@@ -54,19 +62,24 @@ func parseBanks(text []byte) (banks []bankTable, err error) {
 func parseColumns(row []string) (columns []string, err error) {
 	for _, cell := range row {
 		column := strings.ReplaceAll(strings.ToLower(cell), " ", "_")
-		if column != "" && (!slices.Contains(bankColumns, column) || slices.Contains(columns, column)) {
-			return nil, fmt.Errorf("it has a column %q: its first line may name only %s, each once",
-				column, strings.Join(bankColumns, ", "))
+		if slices.Contains(bankColumns, column) && slices.Contains(columns, column) {
+			return nil, fmt.Errorf("it has a column %q twice", column)
 		}
 		columns = append(columns, column)
+	}
+	if !slices.Contains(columns, "name") {
+		return nil, fmt.Errorf(`it has no column "name": its first line must name the columns, such as %s`,
+			strings.Join(bankColumns, ","))
 	}
 	return columns, nil
 }
 
+// parseBank passes over remarks. A number among them is refused: its column's name may be misspelt,
+// or it may be the rest of a number that has a thousands separator.
 func parseBank(columns, row []string) (bank bankTable, err error) {
-	// With a missing or an extra separator, as in 1,000, a number would land in another column.
-	if len(row) != len(columns) {
-		return bank, fmt.Errorf("wrong number of fields: %d, where the first line has %d", len(row), len(columns))
+	if len(row) > len(columns) {
+		return bank, fmt.Errorf("wrong number of fields: %d, where the first line has %d: %s",
+			len(row), len(columns), noSeparator)
 	}
 	for i, cell := range row {
 		switch column := columns[i]; {
@@ -79,8 +92,12 @@ func parseBank(columns, row []string) (bank bankTable, err error) {
 			bank.Cap, err = parseWeight(column, cell)
 		case column == "min_weight":
 			bank.Least, err = parseWeight(column, cell)
-		default:
+		case column == "" && i == 0: // pandas numbers the rows there
+		case column == "":
 			err = fmt.Errorf("%q is in a column that has no name", cell)
+		case number.MatchString(cell):
+			err = fmt.Errorf("the number %s is in the column %q, which is none of %s: correct or remove that column, and %s",
+				cell, column, strings.Join(bankColumns, ", "), noSeparator)
 		}
 		if err != nil {
 			return bank, err
@@ -89,10 +106,13 @@ func parseBank(columns, row []string) (bank bankTable, err error) {
 	return bank, nil
 }
 
+const noSeparator = "write numbers with no thousands separator"
+
 func parseWeight(column, cell string) (uint64, error) {
-	weight, err := strconv.ParseUint(strings.ReplaceAll(cell, "_", ""), 10, 64)
-	if err != nil {
-		return 0, fmt.Errorf("%s is %q, and must be a whole number, in digits only", column, cell)
+	if digits := strings.ReplaceAll(cell, "_", ""); number.MatchString(digits) && !thousands.MatchString(digits) {
+		if weight, ok := new(big.Rat).SetString(digits); ok && weight.IsInt() && weight.Num().IsUint64() {
+			return weight.Num().Uint64(), nil
+		}
 	}
-	return weight, nil
+	return 0, fmt.Errorf("%s is %q, and must be a whole number: %s", column, cell, noSeparator)
 }

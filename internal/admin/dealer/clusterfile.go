@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
@@ -217,6 +218,7 @@ func (c *clusterFile) path(name string) string {
 	if filepath.IsAbs(name) {
 		return name
 	}
+	c.errs = append(c.errs, kit.CheckPath("a file's name", name))
 	return filepath.Join(c.dir, name)
 }
 
@@ -230,9 +232,9 @@ func (c *clusterFile) read(name string) []byte {
 }
 
 func (c *clusterFile) duration(setting, text string) time.Duration {
-	d, err := time.ParseDuration(cmp.Or(text, "0"))
+	d, err := time.ParseDuration(textfile.WithoutDays(cmp.Or(text, "0")))
 	if err != nil || d < 0 {
-		c.refuse(`federation.%s is %q: write a duration such as "150s" or "10m"`, setting, text)
+		c.refuse(`federation.%s is %q: write a duration such as "150s", "10m" or "30d"`, setting, text)
 	}
 	return d
 }
@@ -307,11 +309,12 @@ func (c *clusterFile) node(t nodeTable) kit.NodeConfig {
 	d, port := c.Defaults, c.port(t)
 	bind, adminBind := cmp.Or(t.Bind, d.Bind, "0.0.0.0"), cmp.Or(t.AdminBind, d.AdminBind, "127.0.0.1")
 	config := NewNodeConfig(t.Name, t.Host, bind, port, c.External)
-	config.Zone = t.Zone
+	config.Zone = strings.TrimSpace(t.Zone)
 	config.URL = cmp.Or(t.URL, config.URL)
 	config.AdminListen = net.JoinHostPort(adminBind, strconv.Itoa(port+1))
 	config.DataDir = cmp.Or(t.DataDir, d.DataDir, config.DataDir)
 	config.BufferMB, config.ReserveMB = cmp.Or(t.BufferMB, d.BufferMB), cmp.Or(t.ReserveMB, d.ReserveMB)
+	config.TrimURLs()
 
 	if _, _, err := net.SplitHostPort(t.Host); t.Host == "" || err == nil || net.ParseIP(t.Host).IsUnspecified() {
 		c.refuse("node %q: set host to the name or address, without a port, at which other nodes reach it", t.Name)
@@ -352,14 +355,19 @@ func (c *clusterFile) checkTopology() {
 	zones := map[string]int{}
 	for i, a := range c.Nodes {
 		if !a.Spare {
-			zones[a.Zone]++
+			zones[round.ZoneKey(a.Zone)]++
 		}
 		if isLoopback(a.Host) != isLoopback(c.Nodes[0].Host) {
 			c.refuse("nodes %q and %q could not reach each other: do not mix loopback hosts with others",
 				c.Nodes[0].Name, a.Name)
 		}
 		for _, b := range c.Nodes[:i] {
-			if u, err := url.Parse(a.URL); err == nil && a.URL != "" && a.URL == b.URL && net.ParseIP(u.Hostname()) == nil {
+			if a.Zone != b.Zone && round.ZoneKey(a.Zone) == round.ZoneKey(b.Zone) {
+				c.refuse("the zones %q of node %q and %q of node %q differ only in case or spaces: write them alike",
+					b.Zone, b.Name, a.Zone, a.Name)
+			}
+			isShared := a.URL != "" && strings.TrimSuffix(a.URL, "/") == strings.TrimSuffix(b.URL, "/")
+			if u, err := url.Parse(a.URL); err == nil && isShared && net.ParseIP(u.Hostname()) == nil {
 				c.refuse("nodes %q and %q share a url, so a load balancer could not tell them apart: "+
 					"give each its own host name there", b.Name, a.Name)
 			}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/inbox"
@@ -117,6 +118,14 @@ func TestUnsafeSettingsNameTheFixAndWriteNothing(t *testing.T) {
 		"used twice":                  {"birch", "alder"},
 		"not a valid name":            {"birch", "../birch"},
 		"use three zones, or one":     {`zone = "c"`, `zone = "a"`},
+		"differ only in case":         {`zone = "c"`, `zone = "A"`},
+		`and " b" of node "node-3"`:   {`zone = "c"`, `zone = " b"`},
+		"only a shell would expand":   {"/var/lib/sealedsum", "~/sealedsum"},
+		`"$HOME/banks.csv", which`:    {"[federation]", "[federation]\nbanks = '$HOME/banks.csv'"},
+		"a duration with its unit":    {`"150s"`, "150"},
+		"as a whole number":           {"quorum = 4", `quorum = "4"`},
+		"U+201C":                      {`"150s"`, "“150s”"},
+		"U+00A0":                      {"quorum = 4", "quorum\u00a0= 4"},
 		"some nodes have no zone":     {`zone = "c"`, ""},
 		"at least 3 nodes":            {node(3, "c"), "", node(4, "a"), "", node(5, "b"), "", `zone = "b"`, `zone = "a"`},
 		"at least 4 apart":            {"node-2.example", "node-1.example"},
@@ -133,6 +142,15 @@ func TestUnsafeSettingsNameTheFixAndWriteNothing(t *testing.T) {
 		if left := must.Get(os.ReadDir(out)); len(left) > 0 {
 			t.Errorf("%q left %v", want, left)
 		}
+	}
+}
+
+func TestDaysAndAFinalSlashAreReadAsMeant(t *testing.T) {
+	text := strings.NewReplacer(`"10m"`, `"1d12h"`, `zone = "c"`, "zone = 'c'\nurl = 'https://c.example.org:443/'").
+		Replace(string(must.Get(os.ReadFile("../../../deploy/cluster.toml"))))
+	spec := must.Get(ReadClusterFile(save(t, []byte(text))))
+	if url := spec.Nodes[2].Config.URL; spec.Federation.Cadence != 36*time.Hour || url != "https://c.example.org:443" {
+		t.Errorf("the cadence is %v, and the url %s", spec.Federation.Cadence, url)
 	}
 }
 
@@ -181,9 +199,10 @@ func TestBanksComeFromASpreadsheetAndRequestsFromAFolder(t *testing.T) {
 	}
 	for want, csv := range map[string]string{
 		"does not have the fingerprint that elm gave": "name,cap,fingerprint\nelm,2000000,0000-0000-0000-0000-0000",
-		`has a column "weight"`:                       "name,weight\nelm,5",
-		"must be a whole number":                      "name,cap\nelm,2e6",
-		"wrong number of fields":                      "name,cap\nelm",
+		`the column "weight"`:                         "name,weight\nelm,5",
+		"must be a whole number":                      "name,cap\nelm,2e-6",
+		"wrong number of fields":                      "name,cap\nelm,2,000",
+		"has no weight cap":                           "name,cap\nelm",
 		"used twice":                                  "name,cap\nalder,2000000",
 	} {
 		if _, err := deal(csv); err == nil || !strings.Contains(err.Error(), want) {

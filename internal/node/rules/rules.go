@@ -314,6 +314,7 @@ func (s *State) Join(node round.Node) *Change {
 	if s.Revoked.Has(round.RevocationOfNode(node.Name)) {
 		return nil
 	}
+	node.Zone = round.SpellZone(node.Zone, s.Nodes)
 	c := s.edit()
 	i, known := s.IndexOf(node.Name)
 	if !known {

@@ -2,6 +2,7 @@ package kit
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 )
@@ -24,6 +25,9 @@ func ReadHolderConfig(dir string) (HolderConfig, error) {
 	c := HolderConfig{DataDir: "data"}
 	if err := ReadTOML(filepath.Join(dir, HolderFile), &c); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return c, err
+	}
+	if err := CheckPath("data_dir", c.DataDir); err != nil {
+		return c, fmt.Errorf("%s: %w", filepath.Join(dir, HolderFile), err)
 	}
 	if !filepath.IsAbs(c.DataDir) {
 		c.DataDir = filepath.Join(dir, c.DataDir)

@@ -81,6 +81,7 @@ func TestOpenNodeRefusesBadSettings(t *testing.T) {
 		{`":7400"`, `7400`, "node.toml:2:"},
 		{`":7400"`, `"7400"`, "host:port"},
 		{`"holder"`, `"other"`, "do not mix two kits"},
+		{`"data"`, `"~/data"`, "only a shell would expand"},
 		{`"data"`, `"."`, "a folder of its own"},
 		{`"https://etcd.example:2379"`, ``, "either ledger.seeds or"},
 	} {

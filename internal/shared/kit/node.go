@@ -1,7 +1,6 @@
 package kit
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"net"
@@ -9,11 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/pelletier/go-toml/v2"
-
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
-	"github.com/sealedsum/sealedsum/internal/shared/textfile"
 )
 
 // NodeConfig is a node's node.toml. A zero limit means the default.
@@ -138,31 +134,25 @@ func ReadNodeConfig(dir string) (NodeConfig, error) {
 	if err := ReadTOML(path, &config); err != nil {
 		return NodeConfig{}, err
 	}
+	config.TrimURLs()
 	if err := config.Check(); err != nil {
 		return NodeConfig{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return config, nil
 }
 
-// ReadTOML reads a settings file into v. An unknown setting is an error, since
-// a misspelt one would otherwise silently keep its default.
-func ReadTOML(path string, v any) error {
-	text, err := textfile.Read(path)
-	if err != nil {
-		return err
+// TrimURLs drops the final slash with which a browser shows an address.
+func (c *NodeConfig) TrimURLs() {
+	urls := []*string{&c.URL, &c.PeerURL, &c.Ledger.ClientURL, &c.Ledger.PeerURL}
+	for i := range c.Ledger.Seeds {
+		urls = append(urls, &c.Ledger.Seeds[i].ClientURL, &c.Ledger.Seeds[i].PeerURL)
 	}
-	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(v)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		line, _ := unknown.Errors[0].Position()
-		return fmt.Errorf("%s:%d: unknown setting %q: check its spelling in docs/cluster-file.md, or remove it",
-			path, line, strings.Join(unknown.Errors[0].Key(), "."))
-	} else if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := bad.Position()
-		return fmt.Errorf("%s:%d: %w", path, line, err)
-	} else if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+	for i := range c.Ledger.External.Endpoints {
+		urls = append(urls, &c.Ledger.External.Endpoints[i])
 	}
-	return nil
+	for _, address := range urls {
+		*address = strings.TrimSuffix(*address, "/")
+	}
 }
 
 func (c *NodeConfig) resolvePaths(dir string) {
@@ -190,6 +180,7 @@ func (c NodeConfig) Check() error {
 		checkListen("admin_listen", c.AdminListen),
 		checkURL("url", c.URL),
 		checkURL("peer_url", c.PeerURL),
+		CheckPath("data_dir", c.DataDir),
 		c.Ledger.check(),
 	}
 	if c.BufferMB < 0 || c.ReserveMB < 0 {
@@ -202,7 +193,10 @@ func (l LedgerConfig) check() error {
 	if (len(l.Seeds) > 0) == (len(l.External.Endpoints) > 0) {
 		return errors.New("set either ledger.seeds or ledger.external.endpoints, and not both")
 	}
-	var errs []error
+	errs := []error{
+		CheckPath("cert_file", l.External.CertFile), CheckPath("key_file", l.External.KeyFile),
+		CheckPath("ca_file", l.External.CAFile),
+	}
 	for _, endpoint := range l.External.Endpoints {
 		errs = append(errs, checkURL("ledger.external.endpoints", endpoint))
 	}
