@@ -129,6 +129,9 @@ type detail bool
 
 const withManifests, withoutManifests detail = true, false
 
+// isDamaged takes an error of read. Any other leaves open what the catalogue says.
+func isDamaged(err error) bool { return refusal.Is(err, refusal.VerificationFailed) }
+
 func (a *Archive) read(ctx context.Context, name string, d detail) (*catalogue, error) {
 	body, err := a.store.get(ctx, name)
 	if err != nil {
@@ -139,11 +142,15 @@ func (a *Archive) read(ctx context.Context, name string, d detail) (*catalogue, 
 	next := func(value any) error {
 		var record json.RawMessage
 		err := records.Decode(&record)
-		if err == nil && durable.DecodeRecord(record, value) {
+		_, isGarbled := errors.AsType[*json.SyntaxError](err)
+		switch {
+		case err == nil && durable.DecodeRecord(record, value):
 			return nil
+		case err == nil || isGarbled || err == io.EOF || err == io.ErrUnexpectedEOF:
+			return refusal.New(refusal.VerificationFailed,
+				"%s in %s is damaged: back up again, or choose an earlier backup with --at", name, a.place)
 		}
-		return refusal.New(refusal.VerificationFailed, "%s in %s cannot be read: %v. If that lasts, delete it, "+
-			"which gives up that one backup", name, a.place, cmp.Or(err, errors.New("it does not match its checksum")))
+		return err
 	}
 	c := new(catalogue)
 	if err := next(c); err != nil {

@@ -15,7 +15,7 @@ var ownObject = regexp.MustCompile(`^(files/\d{8,}/.+\.[0-9a-f]{16})([0-9a-f]{16
 
 // Prune deletes the backups that are more than keep older than the newest, by the store's clock, and then the objects
 // that only they needed. It keeps every manifest and, of each model, the last backup that passed its audit and the
-// last that has the model.
+// last that has the model. Nobody can tell what a damaged catalogue needs, so no object is deleted while one is kept.
 func (a *Archive) Prune(ctx context.Context, keep time.Duration) error {
 	a, err := open(ctx, a.place, a.store)
 	if err != nil {
@@ -23,15 +23,23 @@ func (a *Archive) Prune(ctx context.Context, keep time.Duration) error {
 	}
 	var expired, unneeded []string
 	needed, found := map[string]bool{}, backup.Marks{}
+	keepsDamaged := false
 	for i, o := range a.catalogues {
 		c, err := a.read(ctx, o.name, withoutManifests)
-		if err != nil {
+		isOld := a.catalogues[0].modified.Sub(o.modified) > keep
+		switch {
+		case isDamaged(err) && i > 0 && isOld && found.AreWhole():
+			expired = append(expired, o.name)
+			continue
+		case isDamaged(err) && i > 0:
+			keepsDamaged = true
+			continue
+		case err != nil:
 			return err
-		}
-		if i == 0 {
+		case i == 0:
 			found = c.Marks
 		}
-		if !addsTo(found, c.Marks) && a.catalogues[0].modified.Sub(o.modified) > keep {
+		if !addsTo(found, c.Marks) && isOld {
 			expired = append(expired, o.name)
 			continue
 		}
@@ -40,7 +48,7 @@ func (a *Archive) Prune(ctx context.Context, keep time.Duration) error {
 		}
 	}
 	// The catalogues go first, so that a crash leaves no backup that lacks a file.
-	if err := a.removeAll(ctx, expired); err != nil {
+	if err := a.removeAll(ctx, expired); err != nil || keepsDamaged {
 		return err
 	}
 	objects, err := a.store.list(ctx, "files")

@@ -50,7 +50,9 @@ func (a *Archive) lastBy(ctx context.Context, by time.Time) (*catalogue, error) 
 	var oldest time.Time
 	for _, o := range a.catalogues {
 		c, err := a.read(ctx, o.name, withoutManifests)
-		if err != nil {
+		if isDamaged(err) && !by.IsZero() && !backup.WasMadeBy(o.modified, by) && o != a.catalogues[len(a.catalogues)-1] {
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		if oldest = c.Made; by.IsZero() || backup.WasMadeBy(c.Made, by) {
@@ -105,10 +107,10 @@ func (a *Archive) stored(ctx context.Context, f file) ([]byte, error) {
 func (a *Archive) LastWhole(ctx context.Context) (time.Time, error) {
 	for _, o := range a.catalogues {
 		c, err := a.read(ctx, o.name, withoutManifests)
-		if err != nil {
+		if err != nil && !isDamaged(err) {
 			return time.Time{}, err
 		}
-		if c.Marks.AreWhole() {
+		if err == nil && c.Marks.AreWhole() {
 			return c.Made, nil
 		}
 	}

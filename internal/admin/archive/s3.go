@@ -14,6 +14,7 @@ import (
 	"os"
 	"path"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -32,6 +33,8 @@ func IsS3(place string) bool { return strings.HasPrefix(place, scheme) }
 type bucket struct {
 	client       *minio.Client
 	name, prefix string
+	// silence is how long a connection may carry nothing before its request is made again.
+	silence time.Duration
 }
 
 // newBucket goes by the usual AWS_* variables.
@@ -46,21 +49,23 @@ func newBucket(address string) (*bucket, error) {
 		return nil, refusal.New(refusal.BadRequest, "AWS_ENDPOINT_URL is %q: write https://HOST or https://HOST:PORT", text)
 	}
 	isSecure := endpoint.Scheme == "https"
+	b := &bucket{name: name, prefix: strings.TrimLeft(path.Clean("/"+prefix)+"/", "/"), silence: time.Minute}
 	transport, err := newTransport(isSecure)
 	if err != nil {
 		return nil, err
 	}
+	b.endSilentConnections(transport)
 	keys, err := findCredentials()
 	if err != nil {
 		return nil, refusal.New(refusal.BadRequest, "there are no credentials for %s: set AWS_ACCESS_KEY_ID and "+
 			"AWS_SECRET_ACCESS_KEY, or AWS_PROFILE, or AWS_EC2_METADATA_DISABLED=false for this machine's role (%v)",
 			address, err)
 	}
-	client, err := minio.New(endpoint.Host, &minio.Options{
+	b.client, err = minio.New(endpoint.Host, &minio.Options{
 		Creds: keys, Secure: isSecure, Transport: transport,
 		Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
 	})
-	return &bucket{client, name, strings.TrimLeft(path.Clean("/"+prefix)+"/", "/")}, err
+	return b, err
 }
 
 func newTransport(isSecure bool) (*http.Transport, error) {
@@ -129,22 +134,32 @@ func (b *bucket) explain(err error) error {
 	return refusal.New(refusal.Unavailable, "the bucket %s at %s has failed: try again (%v)", b.name, at, err)
 }
 
-func (b *bucket) list(ctx context.Context, top string) (objects []object, _ error) {
+func (b *bucket) list(ctx context.Context, top string) (objects []object, err error) {
+	for range triesOfABody {
+		objects, err = b.listOnce(ctx, top)
+		if !isBrokenBody(ctx, err) {
+			break
+		}
+	}
+	return objects, cmp.Or(ctx.Err(), b.explain(err)) // A listing that is cancelled just ends.
+}
+
+func (b *bucket) listOnce(ctx context.Context, top string) (objects []object, _ error) {
 	options := minio.ListObjectsOptions{Prefix: b.prefix + top + "/", Recursive: true}
 	for o := range b.client.ListObjectsIter(ctx, b.name, options) {
 		if o.Err != nil {
-			return nil, b.explain(o.Err)
+			return nil, o.Err
 		}
 		if strings.HasPrefix(o.Key, options.Prefix) {
 			objects = append(objects, object{strings.TrimPrefix(o.Key, b.prefix), o.LastModified})
 		}
 	}
-	return objects, ctx.Err() // A listing that is cancelled just ends.
+	return objects, nil
 }
 
 func (b *bucket) get(ctx context.Context, name string) (io.ReadCloser, error) {
-	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
-	return body, b.explain(err)
+	d := &download{ctx: ctx, bucket: b, name: name}
+	return d, b.explain(d.open())
 }
 
 func (b *bucket) upload(ctx context.Context, name string, data []byte, o minio.PutObjectOptions) error {
@@ -166,7 +181,21 @@ func (b *bucket) create(ctx context.Context, name string, data []byte) error {
 	if minio.ToErrorResponse(err).StatusCode == http.StatusNotImplemented { // Such a store suits one job at a time.
 		err = b.upload(ctx, name, data, minio.PutObjectOptions{})
 	}
-	return b.explain(err)
+	err = b.explain(err)
+	if !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	// The client repeats a request whose answer was lost, so the object may be this call's own.
+	body, err := b.get(ctx, name)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	stored, err := io.ReadAll(io.LimitReader(body, int64(len(data))+1))
+	if err == nil && !bytes.Equal(stored, data) {
+		return fs.ErrExist
+	}
+	return err
 }
 
 func (b *bucket) remove(ctx context.Context, name string) error {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -23,7 +24,9 @@ import (
 // Draft is the backup that is to follow the newest.
 type Draft struct {
 	*Archive
-	previous   *catalogue
+	previous *catalogue
+	// unlisted has the paths of the manifests that were sent for catalogues which are now damaged.
+	unlisted   []string
 	keys       []string
 	recipients []age.Recipient
 }
@@ -40,16 +43,57 @@ func (a *Archive) Begin(ctx context.Context, keys []string) (d *Draft, err error
 		}
 		d.recipients = append(d.recipients, parsed...)
 	}
-	if a.IsEmpty() {
-		return d, nil
-	}
-	d.previous, err = a.read(ctx, a.catalogues[0].name, withManifests)
-	if err == nil && d.keys == nil && d.previous.Recipients != nil {
+	isEncrypted, err := d.findPrevious(ctx)
+	if err == nil && d.keys == nil && isEncrypted {
 		// Whoever can write to the store could have put its own key in the catalogue, so those are not used.
 		return nil, refusal.New(refusal.BadRequest,
 			"the backups in %s are encrypted, and this one would not be: add --encrypt-to", a.place)
 	}
 	return d, err
+}
+
+// findPrevious takes the newest sound catalogue. The objects of damaged ones after it show how far those had come.
+func (d *Draft) findPrevious(ctx context.Context) (isEncrypted bool, _ error) {
+	var sound uint64
+	for _, o := range d.catalogues {
+		c, err := d.read(ctx, o.name, withManifests)
+		if err == nil {
+			d.previous, sound = c, o.number()
+			break
+		} else if !isDamaged(err) {
+			return false, err
+		}
+	}
+	isEncrypted = d.previous.Recipients != nil
+	if sound == d.newest() {
+		return isEncrypted, nil
+	}
+	// A run that read the newest catalogue before it was damaged may be pruning any object but a manifest.
+	d.previous.Files = slices.DeleteFunc(d.previous.Files, func(f file) bool { return !isManifest(f.Path) })
+	objects, err := d.store.list(ctx, "files")
+	for _, o := range objects {
+		if !ownObject.MatchString(o.name) || o.number() <= sound || o.number() > d.newest() {
+			continue
+		}
+		name, isSealed := strings.CutSuffix(strings.SplitN(o.name, "/", 3)[2], ".age")
+		isEncrypted = isEncrypted || isSealed
+		if isManifest(name) {
+			d.unlisted = append(d.unlisted, strings.TrimSuffix(name, filepath.Ext(name)))
+		}
+	}
+	return isEncrypted, err
+}
+
+// checkHasUnlisted refuses the backup of a cluster that lacks a round of a damaged one. It may lack a whole model.
+func (d *Draft) checkHasUnlisted(paths []string) error {
+	for _, name := range d.unlisted {
+		index := path.Join(name, "../../index.json")
+		if slices.Contains(paths, index) && !slices.Contains(paths, name) {
+			return refusal.New(refusal.BadRequest, "%s has %s, and this cluster does not: keep it, and choose another place",
+				d.place, name)
+		}
+	}
+	return nil
 }
 
 // Marks are those of the newest backup, or nil.
@@ -69,7 +113,10 @@ func (d *Draft) Has(ctx context.Context, path string) (bool, error) {
 // If it is interrupted, the earlier backups are as they were, and the next run uses what it has sent.
 func (d *Draft) Commit(ctx context.Context, dir string, paths []string, marks backup.Marks) error {
 	c := catalogue{Format: format, Made: time.Now().UTC(), Recipients: d.keys, Marks: marks}
-	var err error
+	err := d.checkHasUnlisted(paths)
+	if err != nil {
+		return err
+	}
 	c.Files, err = d.sendAll(ctx, dir, paths)
 	if err != nil {
 		return err
@@ -176,6 +223,8 @@ func (d *Draft) readBack(ctx context.Context, f file) (bool, error) {
 	stored, err := d.stored(ctx, f)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
+	} else if _, isStores := errors.AsType[*refusal.Error](err); isStores {
+		return false, err
 	} else if err != nil {
 		return false, fmt.Errorf("%s cannot be read back; if that lasts, delete it and back up again: %w", f.Object, err)
 	}

@@ -121,7 +121,7 @@ func (f folder) readIndex(path string) (*Index, error) {
 	}
 	isSound := bytes.Equal(data, withChecksum(data[min(len(data), checksumBytes):]))
 	if err := version.Backup.Check(path, header.Version); err != nil && !isSound && header.Checksum != "" {
-		return nil, fmt.Errorf("%w. Or it is damaged, since its checksum is wrong: %s", err, otherIndexes)
+		return nil, damagedIndex{fmt.Errorf("%w. Or it is damaged, since its checksum is wrong: %s", err, otherIndexes)}
 	} else if err != nil {
 		return nil, err
 	}
@@ -135,10 +135,20 @@ func (f folder) readIndex(path string) (*Index, error) {
 	return &index, nil
 }
 
-const otherIndexes = "use another copy, or an index from the folder earlier, or write a new one to another folder"
+const otherIndexes = "use another copy, or an index from the folder earlier, or back up again"
+
+// damagedIndex is an index that was read whole, and is not what was written.
+type damagedIndex struct{ error }
+
+func (d damagedIndex) Unwrap() error { return d.error }
 
 func damaged(path string, err error) error {
-	return refusal.New(refusal.VerificationFailed, "%s is damaged: %v; %s", path, err, otherIndexes)
+	return damagedIndex{refusal.New(refusal.VerificationFailed, "%s is damaged: %v; %s", path, err, otherIndexes)}
+}
+
+func isDamaged(err error) bool {
+	_, is := errors.AsType[damagedIndex](err)
+	return is
 }
 
 // withChecksum opens a JSON object with the checksum of the rest. Nobody signs a ledger, so nothing else shows its rot.

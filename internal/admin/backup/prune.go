@@ -75,6 +75,7 @@ func (e *Export) everyModel(k *kit.Kit, use func(*Export) error) error {
 
 // Prune deletes the earlier indexes in a backup's folder that are older than keep, and then whatever only they
 // needed. It keeps every manifest, the last index that passes its audit, and the last that has the model.
+// Nobody can tell what a damaged index needs, so no other file is deleted while one of those is kept.
 func Prune(dir string, k *kit.Kit, keep time.Duration) error {
 	unlock, err := folder(dir).lock()
 	if err != nil {
@@ -86,7 +87,7 @@ func Prune(dir string, k *kit.Kit, keep time.Duration) error {
 		return err
 	}
 	kept, err := e.prune(k, keep, nil)
-	if err != nil {
+	if err != nil || slices.Contains(kept, nil) {
 		return err
 	}
 	return e.eachModel(k, func(m *Export) error {
@@ -107,8 +108,8 @@ func Prune(dir string, k *kit.Kit, keep time.Duration) error {
 // prune prunes one model's folder, but for the indexes that are named. It returns the backups that stay.
 func (e *Export) prune(k *kit.Kit, keep time.Duration, named map[string]bool) ([]*Export, error) {
 	kept, err := e.pruneIndexes(k, keep, named)
-	if err != nil {
-		return nil, err
+	if err != nil || slices.Contains(kept, nil) {
+		return kept, err
 	}
 	names, err := e.folder.dataFiles()
 	for _, name := range names {
@@ -121,7 +122,7 @@ func (e *Export) prune(k *kit.Kit, keep time.Duration, named map[string]bool) ([
 	return kept, err
 }
 
-// pruneIndexes returns those that stay, once the others are durably gone.
+// pruneIndexes returns those that stay, once the others are durably gone. A damaged one is nil.
 func (e *Export) pruneIndexes(k *kit.Kit, keep time.Duration, named map[string]bool) ([]*Export, error) {
 	kept := []*Export{e}
 	earlier, err := e.folder.earlier()
@@ -132,12 +133,14 @@ func (e *Export) pruneIndexes(k *kit.Kit, keep time.Duration, named map[string]b
 	for _, info := range earlier {
 		file := filepath.Join(e.folder.earlierPath(), info.Name())
 		old, err := Open(file, k)
-		if err != nil {
+		if err != nil && !isDamaged(err) {
 			return nil, errors.Join(errors.New("no ciphertext is pruned until this index is mended or deleted"), err)
 		}
-		isLastAudited := !hasAudited && old.passesAudit()
-		isLastWithModel := !hasModel && old.hasModel()
-		hasAudited, hasModel = hasAudited || isLastAudited, hasModel || isLastWithModel
+		isLastAudited := !hasAudited && (old == nil || old.passesAudit())
+		isLastWithModel := !hasModel && (old == nil || old.hasModel())
+		if old != nil {
+			hasAudited, hasModel = hasAudited || isLastAudited, hasModel || isLastWithModel
+		}
 		if named[file] || isLastAudited || isLastWithModel || time.Since(info.ModTime()) < keep {
 			kept = append(kept, old)
 		} else if err := os.Remove(file); err != nil {
