@@ -6,23 +6,33 @@
 # make compare-flare    time FLARE's homomorphic aggregation against SealedSum
 # make compare-flower   time whole rounds of Flower, with SecAgg+ and with no encryption, against SealedSum
 #
-# The last three take options in ARGS. Everything is installed in .venv, inside the checkout.
+# The last three take options in ARGS. Everything is installed inside the checkout, in .venv. But test-python and
+# lint-python have an environment of their own, which never has a framework in it.
 
 PYTHON ?= python3
 VENV   := $(CURDIR)/.venv
-PIP    := $(VENV)/bin/python -m pip --quiet --disable-pip-version-check
+CORE   := $(TOOLS)/core
+pip     = $(1)/bin/python -m pip --quiet --disable-pip-version-check
+PIP    := $(call pip,$(VENV))
 
-.PHONY: wheel python-package python-frameworks lint-python test-python test-frameworks check-models
+.PHONY: wheel python-core python-package python-frameworks lint-python type-check test-python test-frameworks check-models
 .PHONY: example-transformers example-fraud example-trees example-privacy example-poison example-flower example-flare compare-flare compare-flower
 
-$(VENV)/pyvenv.cfg:
-	$(PYTHON) -m venv $(VENV)
+$(VENV)/pyvenv.cfg $(CORE)/pyvenv.cfg:
+	$(PYTHON) -m venv $(@D)
+
+$(CORE)/requirements-test.txt: python/requirements-test.txt | $(CORE)/pyvenv.cfg
+	.ci/fetch $(call pip,$(CORE)) install -r $<
+	cp $< $@
 
 $(VENV)/requirements-%.txt: python/requirements-%.txt | $(VENV)/pyvenv.cfg
 	.ci/fetch $(PIP) install -r $<
 	cp $< $@
 
 # The tests run against the installed wheel, as a bank would get it.
+python-core: $(CORE)/requirements-test.txt
+	GO=$(GO) .ci/fetch $(call pip,$(CORE)) install ./python
+
 python-package: $(VENV)/requirements-test.txt
 	GO=$(GO) .ci/fetch $(PIP) install ./python
 
@@ -31,19 +41,21 @@ python-frameworks: python-package $(VENV)/requirements-frameworks.txt
 wheel: | $(VENV)/pyvenv.cfg
 	GO=$(GO) $(PIP) wheel --no-deps --wheel-dir dist ./python
 
-lint-python: python-package
-	$(VENV)/bin/ruff check
-	$(VENV)/bin/ruff format --check
-	cd python && $(VENV)/bin/mypy src tests --exclude '/(torch|transformers|_ranks|_live|_gradients|privacy|flower|_flower_legacy|flare)\.py$$|/frameworks/'
+lint-python: python-core
+	$(CORE)/bin/ruff check
+	$(CORE)/bin/ruff format --check
+	cd python && $(CORE)/bin/mypy --cache-dir $(CORE)/mypy src tests \
+		--exclude '/(torch|transformers|_ranks|_live|_gradients|privacy|flower|_flower_legacy|flare)\.py$$|/frameworks/'
 
-# Nearly every test has a cluster of its own, and spends much of its time waiting for it. So three run at once.
-test-python: python-package
-	$(VENV)/bin/pytest -rfEs --numprocesses 3 python/tests --ignore python/tests/frameworks
-
-test-frameworks: python-frameworks
+type-check: python-frameworks
 	cd python && $(VENV)/bin/mypy src tests
 	.ci/type-check $(VENV)/bin/mypy
-	$(VENV)/bin/pytest -rfEs --numprocesses 4 --dist worksteal python/tests/frameworks
+
+test-python:
+	@$(TEST) python/tests
+
+test-frameworks:
+	@$(TEST) -beside type-check python/tests/frameworks
 
 check-models: build python-frameworks
 	.ci/fetch $(PIP) install -r lab/models/requirements.txt

@@ -15,12 +15,10 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 
 	"github.com/rogpeppe/go-internal/txtar"
-	"golang.org/x/sync/errgroup"
 )
 
 //go:embed testdata/runtime.txtar
@@ -35,7 +33,8 @@ const useRuntime = `package simulation
 	func init() { patched = &patchedRuntime{runtime.SeedBubble, runtime.SeededState, runtime.SkewClock} }`
 
 // TestMain builds these tests again on the patched runtime, and runs that build
-// in its own place, with the same flags.
+// in its own place, with the same flags. That uses one core, so under the race detector
+// the whole package takes most of an hour, unless .ci/test gives each test a process.
 func TestMain(m *testing.M) {
 	if patched != nil {
 		runtime.GOMAXPROCS(1)
@@ -45,7 +44,11 @@ func TestMain(m *testing.M) {
 	flag.Parse()
 	if testing.Short() {
 		fmt.Println("=== RUN   TestSimulation\n    long: run 'make test-long'\n--- SKIP: TestSimulation (0.00s)")
-		os.Args = append(os.Args, "-test.run=^TestLiars$")
+		choice := "-test.run"
+		if flag.Lookup("test.list").Value.String() != "" {
+			choice = "-test.list"
+		}
+		os.Args = append(os.Args, choice+"=^TestLiars$")
 	}
 	if err := runPatched(); err != nil {
 		fmt.Println(err)
@@ -72,44 +75,19 @@ func runPatched() error {
 	if err != nil {
 		return err
 	}
-	command := func(more ...string) *exec.Cmd {
-		cmd := exec.CommandContext(ctx, binary, slices.Concat(os.Args[1:], more)...)
-		cmd.Env = append(cmd.Environ(), "GODEBUG=tracebacklabels=1,"+os.Getenv("GODEBUG"))
-		return cmd
-	}
-	choice := flag.Lookup("test.run").Value.String() + flag.Lookup("test.list").Value.String()
-	if hasRaceDetector() && choice == "" && !testing.Short() && testing.CoverMode() == "" {
-		return runApart(binary, command)
-	}
-	cmd := command()
+	cmd := exec.CommandContext(ctx, binary, os.Args[1:]...)
+	cmd.Env = append(cmd.Environ(), "GODEBUG=tracebacklabels=1,"+os.Getenv("GODEBUG"))
 	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
 	return cmd.Run()
 }
 
-// runApart gives each test a process of its own. A process uses only one core, and the race
-// detector makes it over ten times slower, so in a single one the tests would take most of an hour.
-func runApart(binary string, command func(more ...string) *exec.Cmd) error {
-	names, err := exec.Command(binary, "-test.list=^Test").Output()
-	if err != nil {
-		return fmt.Errorf("listing the tests: %w", err)
+// The test runner runs this first, so that the other tests find their builds in Go's cache.
+func TestPrebuildWithAndWithoutPlantedBugs(t *testing.T) {
+	for _, sources := range []overlay{{}, withPlanted(t, plantedPatches)} {
+		if _, err := sources.build(t.Context(), t.TempDir()); err != nil {
+			t.Error(err)
+		}
 	}
-	var printing sync.Mutex
-	var tests errgroup.Group
-	tests.SetLimit(max(runtime.NumCPU()/4, 2))
-	for name := range strings.FieldsSeq(string(names)) {
-		tests.Go(func() error {
-			// The processes cannot share the log of opened files. Without it, go test caches no result.
-			out, err := command("-test.run=^"+name+"$", "-test.testlogfile=").CombinedOutput()
-			printing.Lock()
-			defer printing.Unlock()
-			os.Stdout.Write(out)
-			if err != nil {
-				return fmt.Errorf("%s: %w", name, err)
-			}
-			return nil
-		})
-	}
-	return tests.Wait()
 }
 
 func hasRaceDetector() bool {

@@ -66,8 +66,8 @@ func RanOnOwnCalendar(t *testing.T) bool {
 	if err := errors.Join(patchTime(goroot, overlay), os.WriteFile(calendar, make([]byte, 8), 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	// Without -trimpath, the temporary paths would defeat the build cache. -p leaves cores for the other tests.
-	flags := "GOFLAGS=-trimpath -buildvcs=false -p=4 -overlay=" + overlay
+	// Without -trimpath, the temporary paths would defeat the build cache.
+	flags := "GOFLAGS=-trimpath -buildvcs=false -overlay=" + overlay
 	args := append([]string{"test", "-v", "-count=1", "-vet=off", "-run=^" + t.Name() + "$"}, ownBuildFlags()...)
 	cmd := exec.CommandContext(t.Context(), filepath.Join(goroot, "bin", "go"), args...)
 	cmd.Env = append(cmd.Environ(), flags, "GOROOT="+goroot, "GOTOOLCHAIN=local", CalendarVariable+"="+calendar)
@@ -78,6 +78,20 @@ func RanOnOwnCalendar(t *testing.T) bool {
 		t.Errorf("on its own calendar, the test did not pass: %v", err)
 	}
 	return true
+}
+
+// PrebuildCalendar is the whole of a test named TestPrebuildCalendar, in each package that calls [RanOnOwnCalendar].
+// The test runner runs that one first, so the others find their build in Go's cache.
+func PrebuildCalendar(t *testing.T) {
+	if RanOnOwnCalendar(t) {
+		return
+	}
+	Binaries(t)
+	nextYear := time.Now().AddDate(1, 0, 0)
+	SkipTo(t, nextYear)
+	if time.Now().Before(nextYear) {
+		t.Error("the calendar did not move")
+	}
 }
 
 // patchTime links goroot to Go's own folder, and writes an overlay for it. A toolchain that go has

@@ -114,6 +114,9 @@ func Context(t testing.TB) context.Context {
 	return ctx
 }
 
+// ProgramsVariable names a folder in which the test runner has already built all the programs.
+const ProgramsVariable = "SEALEDSUM_TEST_PROGRAMS"
+
 // Binaries returns a folder with sealedsum and sealedsumd, built from this
 // checkout, with the race detector if the test has it.
 func Binaries(t testing.TB) string {
@@ -142,6 +145,9 @@ var (
 // build links into the checkout's bin folder, where the test processes of all
 // packages share the result: go build leaves a current binary alone.
 func build(module string, sources ...string) (string, error) {
+	if dir := os.Getenv(ProgramsVariable); dir != "" && os.Getenv(CalendarVariable) == "" {
+		return dir, nil
+	}
 	listed, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/sealedsum/sealedsum").Output()
 	if err != nil {
 		return "", fmt.Errorf("finding the module: %w", err)

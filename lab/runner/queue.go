@@ -1,0 +1,62 @@
+package main
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// Most tests wait for part of their time and work in bursts. So a job books the share of a core that it
+// uses on average, and may burst on a few cores, which it shares with other jobs. Shares are in hundredths.
+// journal/one-queue.md has the measurements.
+const (
+	wholeCore  = 100
+	leastWidth = 4 // cores that a job may use
+
+	// A busy machine makes a test look as if it waited. So one that does real work books at least usualShare.
+	usualShare, realWorkSeconds = 80, 2
+	leastShare                  = 25
+)
+
+// booking returns the share that a job books, and over how many cores that is spread.
+func (t timing) booking(cores int) (share, width int) {
+	share = max(int(wholeCore*t.processorSeconds/max(t.seconds, 0.1)), leastShare)
+	if t.processorSeconds >= realWorkSeconds {
+		share = max(share, usualShare)
+	}
+	width = max(int(math.Ceil(2*float64(share)/wholeCore)), leastWidth)
+	return min(share, cores*wholeCore), min(width, cores)
+}
+
+// schedule calls run for each job, longest first, as soon as its share is free, and gives it the cores that are
+// least booked. It returns when all have ended.
+func schedule(jobs []*job, cores []int, run func(j *job, cores []int)) {
+	type booking struct {
+		share int
+		cores []int
+	}
+	free, booked, ended := len(cores)*wholeCore, map[int]float64{}, make(chan booking)
+	book := func(b booking, sign int) {
+		free -= sign * b.share
+		for _, core := range b.cores {
+			booked[core] += float64(sign*b.share) / float64(len(b.cores))
+		}
+	}
+	longestFirst := func(a, b *job) int { return cmp.Compare(b.expected.seconds, a.expected.seconds) }
+	leastBookedFirst := func(a, b int) int { return cmp.Compare(booked[a], booked[b]) }
+	for _, j := range slices.SortedStableFunc(slices.Values(jobs), longestFirst) {
+		share, width := j.expected.booking(len(cores))
+		for free < share {
+			book(<-ended, -1)
+		}
+		b := booking{share, slices.SortedStableFunc(slices.Values(cores), leastBookedFirst)[:width]}
+		book(b, +1)
+		go func() {
+			run(j, b.cores)
+			ended <- b
+		}()
+	}
+	for free < len(cores)*wholeCore {
+		book(<-ended, -1)
+	}
+}
