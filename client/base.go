@@ -272,7 +272,7 @@ func (c *catchUp) stepUnlessSpoiled(
 			return ofSum
 		}
 		got, err := c.receive(ctx, p, key, receive.Places{Decrypt: decrypt})
-		c.downloaded += got.bytes
+		c.downloaded += got
 		if isWrong.Load() {
 			return ckks.ErrWrongSum
 		}

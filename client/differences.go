@@ -39,11 +39,16 @@ func (b *Bank) DifferencesIn(number uint64) (areSent, hasOuterOptimizer bool) {
 //
 // All banks must give the same values. One that does not is named in [Manifest.Bases], and then takes the others'.
 // A second call replaces what the first gave, or is refused if the bank has sent a move from that.
+//
+// In a model of whole weights that pins its initial weights, it compares those with the digest, and notes that.
 func (b *Bank) GiveBase(ctx context.Context, u Update) error {
 	if err := b.PrepareFor(ctx, u.Round); err != nil && !errors.Is(err, ErrRoundNotOpen) {
 		return err
 	}
 	_, err := call(ctx, b, func(ctx context.Context) (any, error) {
+		if n := round.Number(u.Round); !b.planIn(n).Differences {
+			return nil, b.showStart(n, round.Number(u.Base), u)
+		}
 		s, err := b.giveBase(ctx, round.Number(u.Round), round.Number(u.Base), u)
 		if err == nil && !u.KeepsGiven {
 			err = b.bases().NoteChosen(s)
@@ -59,8 +64,6 @@ func (b *Bank) giveBase(ctx context.Context, n, after round.Number, u Update) (*
 	switch {
 	case err != nil:
 		return nil, err
-	case !key.Plan().Differences:
-		return nil, refusal.New(refusal.BadRequest, "this model is sent as whole weights, and needs no base: just submit")
 	case after >= n || u.Source == nil:
 		return nil, refusal.New(refusal.BadRequest, "give the weights of a round before round %d, or the initial ones", n)
 	}
@@ -170,8 +173,7 @@ func (c *giving) beginFrom(ctx context.Context, n round.Number, to shapedKey, we
 	}
 	pinned := c.InitialDigestIn(uint64(n))
 	if pinned != "" && pinned != round.Hash(digest).String() {
-		return nil, refusal.New(refusal.BadUpdate, "the initial weights have the digest %x, and the model must start "+
-			"from %s: give the federation's file", digest, pinned)
+		return nil, errOtherStart(digest, pinned)
 	}
 	s := c.ownState(0, to.Key)
 	if _, hasSubmitted := c.bases().Held(base.TrainedFrom); !hasSubmitted || s == nil {

@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"github.com/sealedsum/sealedsum/internal/bank/history"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -22,6 +23,7 @@ const federationKey, modelKey, roundKey = "sealedsum.federation", "sealedsum.mod
 func (b *Bank) Stamp(metadata map[string]string, number uint64) map[string]string {
 	stamped := map[string]string{}
 	maps.Copy(stamped, metadata)
+	delete(stamped, model.StatementKey) // It spoke of another file.
 	stamped[federationKey], stamped[modelKey] = b.federation.String(), cmp.Or(b.cluster.Model(), policy.FirstModel)
 	stamped[roundKey] = fmt.Sprint(number)
 	return stamped

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
@@ -43,75 +43,62 @@ func TestTwoPairsThatBeganEqualBothStayTied(t *testing.T) {
 	})
 }
 
-// Bug 326. Only the lightest bank has a negative value, and a bank that sent nothing must get the same bits.
-func TestWholeWeightsThatAnyBankHasNegativeAreNotRaised(t *testing.T) {
+// Bug 326. The model fills its ciphertext. A step that a fetch would undo is refused, and any other counts.
+func TestNoStepBelowZeroIsUndoneInSilence(t *testing.T) {
+	const each = 1364
 	for _, profile := range []plan.Profile{plan.Compact, plan.Standard} {
-		t.Run(string(profile), func(t *testing.T) { playNegativeVariance(t, profile) })
-	}
-}
-
-func playNegativeVariance(t *testing.T, profile plan.Profile) {
-	const each = 3000
-	spec := specOf(3, 4, 0)
-	spec.Federation.Profile = profile
-	spec.Federation.Model = model.Layout{{Name: "raw_variance", Shape: []int{each}}, {Name: "var", Shape: []int{each}}}
-	inMemory(t, spec, func(in *world) {
-		w := &training{world: in}
-		for n := uint64(1); n <= 3; n++ { // Later rounds come as low bits.
-			for bank := range 3 {
-				weights := make([]float32, 2*each)
-				if bank == 0 && n != 2 {
-					weights[7] = -1e-15
-				}
-				must.Do(w.send(n, bank, weights))
-			}
-			got := must.Get(w.bank(0).Fetch(w.Context(), n, wait)).Values
-			if isRaised := slices.Min(got[:each]) >= 0; isRaised != (n == 2) || slices.Min(got[each:]) < 0 {
-				w.Errorf("%s, round %d: the least are %g and %g", profile, n, slices.Min(got[:each]), slices.Min(got[each:]))
-			}
-			for bank := 1; bank < 4; bank++ {
-				if !slices.Equal(must.Get(w.bank(bank).Fetch(w.Context(), n, wait)).Values, got) {
-					w.Errorf("promise 4: bank %d has other values in round %d", bank, n)
-				}
-			}
-			w.after = n
+		spec := specOf(3, 4, 0)
+		spec.Federation.Profile = profile
+		spec.Federation.Model = model.Layout{
+			{Name: "raw_variance", Shape: []int{each}, Sign: "any"}, {Name: "var", Shape: []int{each}},
+			{Name: "x", Shape: []int{each}, Sign: "non_negative", Stated: true},
 		}
-	})
+		t.Run(string(profile), func(t *testing.T) { inMemory(t, spec, func(w *world) { playSigns(w, each) }) })
+	}
 }
 
-func TestAModelThatFillsItsCiphertextsCanDisputeAVariance(t *testing.T) {
-	if knownbug.Stands(t, "the rest of bug 326", "it was raised") {
-		return
+func playSigns(in *world, each int) {
+	w := &training{world: in}
+	with := func(tensor int, value float32) []float32 {
+		weights := make([]float32, 3*each)
+		weights[tensor*each+7] = value
+		return weights
 	}
-	const count = 4092
-	spec := specOf(3, 3, 0)
-	spec.Federation.Model = model.Layout{{Name: "raw_variance", Shape: []int{count}}}
-	inMemory(t, spec, func(in *world) {
-		w := &training{world: in}
+	w.expectRefusal("a proposal", "a small step", w.send(1, 0, with(1, -1e-7)), client.ErrBadUpdate, `"var" was taken`)
+	w.expectRefusal("a statement", "a large step", w.send(1, 0, with(2, -1)), client.ErrBadUpdate, "never negative")
+	for n, value := range []float32{-1e-15, -1, 0} { // Later rounds come as low bits.
 		for bank := range 3 {
-			must.Do(w.send(1, bank, slices.Repeat([]float32{-1e-15}, count)))
+			must.Do(w.send(uint64(n+1), bank, with(1, value)))
 		}
-		if slices.Min(must.Get(w.bank(0).Fetch(w.Context(), 1, wait)).Values) >= 0 {
-			w.Error("it was raised")
+		w.after++
+		got := must.Get(w.bank(0).Fetch(w.Context(), w.after, wait)).Values
+		signed, proposed, stated := slices.Min(got[:each]), slices.Min(got[each:2*each]), slices.Min(got[2*each:])
+		if signed >= 0 || proposed < 0 != (value == -1) || stated < 0 {
+			w.Errorf("round %d: the least are %g, %g and %g", w.after, signed, proposed, stated)
 		}
-	})
+		for bank := 1; bank < 4; bank++ {
+			if !slices.Equal(must.Get(w.bank(bank).Fetch(w.Context(), w.after, wait)).Values, got) {
+				w.Errorf("promise 4: bank %d has other values in round %d", bank, w.after)
+			}
+		}
+	}
 }
 
+// Bug 412.
 func TestAllReadersAgreeOnAPairOfWholeWeightsThatHasJustParted(t *testing.T) {
-	if knownbug.Stands(t, "the rest of bug 412", "promise 4: a bank that sent nothing has other values") {
-		return
-	}
 	spec := specOf(3, 4, 0)
 	spec.Federation.Model = model.Layout{{Name: "a", Shape: []int{500}}, {Name: "b", Shape: []int{500}, TiedTo: "a"}}
 	inMemory(t, spec, func(in *world) {
 		w, weights := &training{world: in}, make([]float32, 1000)
 		weights[0] = 1e-9
+		w.expectRefusal("a tie", "a step that a fetch would undo", w.send(1, 0, weights), client.ErrBadUpdate, "tied")
+		weights[0] = 1e-3
 		for bank := range 3 {
 			must.Do(w.send(1, bank, weights))
 		}
 		valuesAt := func(bank int) []float32 { return must.Get(w.bank(bank).Fetch(w.Context(), 1, wait)).Values }
-		if !slices.Equal(valuesAt(0), valuesAt(3)) {
-			w.Error("promise 4: a bank that sent nothing has other values")
+		if got := valuesAt(0); !slices.Equal(got, valuesAt(3)) || got[0]-got[500] < 9e-4 {
+			w.Error("promise 4: a bank that sent nothing has other values, or the pair was tied again")
 		}
 	})
 }

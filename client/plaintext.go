@@ -5,9 +5,11 @@ package client
 // leaves a checksum for each ciphertext. If one differs, the spool is never sealed, and so no claim is signed.
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"hash/maphash"
+	"reflect"
 	"slices"
 	"sync"
 
@@ -95,6 +97,10 @@ type floats struct {
 	extremes *model.Extremes
 	layout   model.Layout
 	unread   error
+	// misfit is what was found of the ties and the statement under the layout comparedWith.
+	misfit       error
+	comparedWith model.Layout
+	statement    []byte
 
 	clipsMoves bool
 }
@@ -106,10 +112,13 @@ func newFloats(source model.Source[float32], length int) *floats {
 func floatsOf(values []float32) *floats { return newFloats(model.Slice[float32](values), len(values)) }
 
 func (v *floats) check(l model.Layout, bound float64, p plan.Plan) error {
-	if err := l.CheckVector(v.length, false); err != nil || p.Differences { // Moves are checked against their base.
+	if err := l.CheckVector(v.length, false); err != nil {
 		return badUpdate(err)
 	}
-	if v.extremes == nil || v.each != p.ValuesPerCiphertext || !v.layout.Equal(l) {
+	if p.Differences { // Moves are checked against their base, and have flags for ties that were only proposed.
+		return v.compare(l, 0)
+	}
+	if v.extremes == nil || v.each != p.ValuesPerCiphertext || !reflect.DeepEqual(v.layout, l) {
 		v.extremes, v.layout = l.NewExtremes(), l
 		v.unread = v.scan(p, func(values []float32, first int) error {
 			_, largest := narrow.Magnitudes(values)
@@ -120,10 +129,33 @@ func (v *floats) check(l model.Layout, bound float64, p plan.Plan) error {
 	if v.unread != nil {
 		return v.unread
 	}
-	if err := v.extremes.Check(bound); err != nil || p.HalfError {
+	if err := cmp.Or(v.extremes.Check(bound), v.extremes.CheckSigns(p.ErrorBound, p.HalfError)); err != nil {
 		return badUpdate(err)
 	}
-	return badUpdate(v.extremes.CheckRunningVariances(p.ErrorBound))
+	if !p.HalfError { // No fetch then makes tensors equal.
+		return v.compare(l, 0)
+	}
+	return v.compare(l, 2*p.ErrorBound)
+}
+
+// compare holds the update to the founder's ties and context.
+func (v *floats) compare(l model.Layout, noise float64) error {
+	if !reflect.DeepEqual(v.comparedWith, l) {
+		untied, unread := l.CheckTies(v.source, noise)
+		v.comparedWith, v.misfit = l, cmp.Or(unread, checkStatement(l, v.statement), badUpdate(untied))
+	}
+	return v.misfit
+}
+
+func checkStatement(l model.Layout, statement []byte) error {
+	if statement == nil {
+		return nil
+	}
+	s, err := model.ParseStatement(statement)
+	if err == nil {
+		err = l.Context().Check(s.Context(l))
+	}
+	return badUpdate(err)
 }
 
 func (v *floats) mayFitAnotherShape() bool {

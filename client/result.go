@@ -4,7 +4,6 @@ package client
 
 import (
 	"context"
-	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/receive"
@@ -13,7 +12,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
-	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // Close frees what [Aggregate.Source] reads from. It is needed only with [Options.Streamed].
@@ -35,6 +33,9 @@ func (b *Bank) download(ctx context.Context, p *remote.Publication, key *ckks.Ke
 	}
 	var vector model.Vector[float32]
 	a := &Aggregate{Manifest: manifestOf(m, p.Encoded)}
+	if err := checkOneStart(a.Manifest); err != nil && !plan.Summed && !b.takesBlend {
+		return nil, err
+	}
 	switch {
 	case plan.Summed:
 		if err := m.CheckOneQuestion(); err != nil {
@@ -51,11 +52,10 @@ func (b *Bank) download(ctx context.Context, p *remote.Publication, key *ckks.Ke
 		return nil, err
 	}
 	a.vector = vector
-	got, err := b.receive(ctx, p, key, receive.Places{Sink: vector, Totals: a.Totals, Settle: &a.settle})
-	a.Bytes = got.bytes
+	a.Bytes, err = b.receive(ctx, p, key, receive.Places{Sink: vector, Totals: a.Totals, Settle: &a.settle})
 	if err == nil && !plan.Summed {
 		a.Source = vector
-		err = b.withOwnTies(m.Round).RemoveImpossibleNoise(vector, plan.ErrorBound, plan.HalfError, got.flags...)
+		err = b.layoutIn(m.Round).RemoveImpossibleNoise(vector, plan.ErrorBound, plan.HalfError)
 	}
 	if err != nil {
 		_ = a.Close()
@@ -64,14 +64,9 @@ func (b *Bank) download(ctx context.Context, p *remote.Publication, key *ckks.Ke
 	return a, nil
 }
 
-// received has the size of a download, and the flags that any bank has raised beside its whole weights.
-type received struct {
-	bytes int64
-	flags []int
-}
-
-// receive decrypts a round into some places. If it fails, nobody may see what is in them.
-func (b *Bank) receive(ctx context.Context, p *remote.Publication, key *ckks.Key, to receive.Places) (received, error) {
+// receive decrypts a round into some places, and returns the size of the download.
+// If it fails, nobody may see what is in them.
+func (b *Bank) receive(ctx context.Context, p *remote.Publication, key *ckks.Key, to receive.Places) (int64, error) {
 	m := p.Manifest
 	to.Shelf, to.LateSums = receive.ShelfFolder(string(b.state)), b.cluster.LateSums(ctx, m.Round)
 	if !b.choices.get().WholeDownloads {
@@ -83,12 +78,12 @@ func (b *Bank) receive(ctx context.Context, p *remote.Publication, key *ckks.Key
 	stopMending()
 	undecryptable := receiver.Finish(err == nil)
 	if err != nil {
-		return received{}, b.complain(ctx, m.Round, record.Forged, err)
+		return 0, b.complain(ctx, m.Round, record.Forged, err)
 	}
 	if undecryptable != nil {
-		return received{bytes: receiver.counter.total}, b.complain(ctx, m.Round, record.Undecryptable, undecryptable)
+		return receiver.counter.total, b.complain(ctx, m.Round, record.Undecryptable, undecryptable)
 	}
-	return received{receiver.counter.total, receiver.RaisedFlags()}, nil
+	return receiver.counter.total, nil
 }
 
 // countingReceiver reports the progress of a download, which grows if the low bits are not enough.
@@ -125,16 +120,4 @@ func (r countingReceiver) NeedsHighBits() bool {
 		r.counter.total = r.wholeBytes // no shard is under way
 	}
 	return needsMore
-}
-
-// withOwnTies returns a round's layout, without the ties that the bank's last update has shown to be none.
-// Copies of a layer begin equal too, and could otherwise never be trained apart by small steps.
-func (b *Bank) withOwnTies(n round.Number) model.Layout {
-	layout := b.layoutIn(n)
-	ties, sentTo := b.state.Ties()
-	sameTie := func(x, y model.Tensor) bool { return x.Name == y.Name && x.TiedTo == y.TiedTo }
-	if ties == nil || !slices.EqualFunc(b.layoutIn(sentTo), layout, sameTie) {
-		return layout
-	}
-	return layout.WithTies(ties)
 }

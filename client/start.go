@@ -11,20 +11,25 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/history"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// startTag returns what an update of whole weights signs as its base in round n: the tag of [Options.Start] if it
-// was trained from the initial weights. If it is late, the others in its round sign none, and so could not tell a
-// blend. The bank therefore compares its start with the first round's by itself. A sum signs its question.
-func (b *Bank) startTag(ctx context.Context, key *ckks.Key, n round.Number, from history.Origin) (round.Hash, error) {
-	if b.start != "" && key.Plan().Summed { // With the round, no node sees that a question is asked again.
-		return record.AsQuestion(round.Hash(keyedHash(key, fmt.Sprintf("question %d %s", n, b.start)))), nil
-	}
-	if b.start == "" || from.Base != 0 {
+// startTag returns what an update of whole weights signs as its base in round n: the tag of its start, if it has one.
+// If it is late, the others in its round sign none, and so could not tell a blend. The bank therefore compares its
+// initial weights with the first round's by itself. A sum signs its question.
+func (b *Bank) startTag(
+	ctx context.Context, key *ckks.Key, n round.Number, from history.Origin, s start,
+) (round.Hash, error) {
+	switch {
+	case s.name == "":
 		return round.Hash{}, nil
+	case key.Plan().Summed: // With the round, no node sees that a question is asked again.
+		return record.AsQuestion(round.Hash(keyedHash(key, fmt.Sprintf("question %d %s", n, s.name)))), nil
+	case from.Base != 0 || b.pinnedIn(n) != "":
+		return s.under(key), nil
 	}
 	for earlier := round.Number(1); earlier < n && uint64(earlier) <= from.Lag; earlier++ {
 		first, err := b.cluster.Manifest(ctx, earlier, record.Short, 0)
@@ -42,17 +47,17 @@ func (b *Bank) startTag(ctx context.Context, key *ckks.Key, n round.Number, from
 		if err != nil {
 			return round.Hash{}, err
 		}
-		return b.startUnder(key), b.checkStartedAs(ctx, first)
+		return s.under(key), b.checkStartedAs(ctx, first, s)
 	}
-	return b.startUnder(key), nil
+	return s.under(key), nil
 }
 
-func (b *Bank) checkStartedAs(ctx context.Context, first *record.Manifest) error {
+func (b *Bank) checkStartedAs(ctx context.Context, first *record.Manifest, s start) error {
 	key, err := b.keyOfRound(ctx, first)
 	if err != nil {
 		return err
 	}
-	own, bases := b.startUnder(key), first.Bases()
+	own, bases := s.under(key), first.Bases()
 	if bases == nil || slices.ContainsFunc(bases, func(other record.SignedBase) bool { return !areAlike(own, other.Tag) }) {
 		return refusal.New(refusal.Stale, "the banks in round %d did not sign the initial weights that this update "+
 			"was trained from; fetch the latest round, and train from that", first.Round)
@@ -60,18 +65,11 @@ func (b *Bank) checkStartedAs(ctx context.Context, first *record.Manifest) error
 	return nil
 }
 
-// A start's tag has a keyed hash of each of its three parts. These are where the first two end.
-const outlineEnd, typesEnd = 11, 16
+// A start's tag has a keyed hash of each of its three parts. These are where they end.
+const outlineEnd, typesEnd, valuesEnd = 11, 16, 28
 
-// The tag of a bank that had one of two starts begins with eitherStart. A brief of each follows.
-const eitherStart = "or of:"
-
-// brief is the beginning of each part of a start's tag.
-type brief struct {
-	outline [5]byte
-	types   [3]byte
-	values  [5]byte
-}
+// foreign ends the tag of a start that is not the founder's. A bank that signs no tag has the founder's.
+const foreign = "away"
 
 func keyedHash(key *ckks.Key, text string) []byte {
 	secret := key.BaseSecret()
@@ -80,49 +78,33 @@ func keyedHash(key *ckks.Key, text string) []byte {
 	return mac.Sum(nil)
 }
 
-func (b *Bank) startUnder(key *ckks.Key) round.Hash {
-	first, second, areTwo := strings.Cut(b.start, " or ")
-	if !areTwo {
-		return tagOfStart(key, b.start)
-	}
-	tag := []byte(eitherStart)
-	for _, one := range slices.Concat(briefsOf(tagOfStart(key, first)), briefsOf(tagOfStart(key, second))) {
-		tag = slices.Concat(tag, one.outline[:], one.types[:], one.values[:])
+func (s start) under(key *ckks.Key) round.Hash {
+	hash := func(part string) []byte { return keyedHash(key, "start "+part) }
+	outline, rest, _ := strings.Cut(s.name, "/")
+	types, _, _ := strings.Cut(rest, "/")
+	tag := slices.Concat(hash(outline)[:outlineEnd], hash(types)[outlineEnd:typesEnd], hash(s.name)[typesEnd:])
+	if s.isForeign {
+		copy(tag[valuesEnd:], foreign)
 	}
 	return round.Hash(tag)
 }
 
-func tagOfStart(key *ckks.Key, start string) round.Hash {
-	hash := func(part string) []byte { return keyedHash(key, "start "+part) }
-	outline, rest, _ := strings.Cut(start, "/")
-	types, _, _ := strings.Cut(rest, "/")
-	return round.Hash(slices.Concat(hash(outline)[:outlineEnd], hash(types)[outlineEnd:typesEnd], hash(start)[typesEnd:]))
-}
-
-// briefsOf returns the one or two starts that a tag names.
-func briefsOf(tag round.Hash) (briefs []brief) {
-	both, areTwo := bytes.CutPrefix(tag[:], []byte(eitherStart))
-	if !areTwo {
-		return []brief{{[5]byte(tag[:]), [3]byte(tag[outlineEnd:]), [5]byte(tag[typesEnd:])}}
-	}
-	for one := range slices.Chunk(both, len(both)/2) {
-		briefs = append(briefs, brief{[5]byte(one), [3]byte(one[5:]), [5]byte(one[8:])})
-	}
-	return briefs
-}
-
 // areAlike compares exactly if both banks hold their weights in the same types, and otherwise by their outlines.
 func areAlike(a, b round.Hash) bool {
-	some, others := briefsOf(a), briefsOf(b)
-	if len(some) == 1 && len(others) == 1 {
-		return a == b || a != record.AsQuestion(a) &&
-			bytes.Equal(a[:outlineEnd], b[:outlineEnd]) && !bytes.Equal(a[:typesEnd], b[:typesEnd])
+	return bytes.Equal(a[:valuesEnd], b[:valuesEnd]) || a != record.AsQuestion(a) &&
+		bytes.Equal(a[:outlineEnd], b[:outlineEnd]) && !bytes.Equal(a[:typesEnd], b[:typesEnd])
+}
+
+// checkOneStart refuses an average of whole weights whose banks did not start alike.
+func checkOneStart(m *Manifest) error {
+	if len(m.Bases) < 2 {
+		return nil
 	}
-	return slices.ContainsFunc(some, func(x brief) bool {
-		return slices.ContainsFunc(others, func(y brief) bool {
-			return x == y || x.outline == y.outline && x.types != y.types
-		})
-	})
+	return refusal.New(refusal.BadUpdate,
+		"the banks in round %d did not start from the same initial weights, so its average is of no use: "+
+			"%s had another start than %s. Start again on a new model, from one file or one seed. "+
+			"To have this average all the same, write it to a file with 'sealedsum fetch --round %[1]d --one-start=false'",
+		m.Round, model.Some(slices.Concat(m.Bases[1:]...)), model.Some(m.Bases[0]))
 }
 
 // groupByBase returns [Manifest.Bases].
@@ -142,6 +124,17 @@ func groupByBase(m *record.Manifest) (groups [][]string) {
 	}
 	if len(groups) < len(bases) { // Otherwise they are in order, in which handed bases count for less.
 		slices.SortStableFunc(groups, func(a, b []string) int { return len(b) - len(a) })
+	}
+	if slices.ContainsFunc(bases, func(b record.SignedBase) bool { return string(b.Tag[valuesEnd:]) == foreign }) {
+		var silent []string
+		for _, e := range m.Banks {
+			if e.Base == (round.Hash{}) {
+				silent = append(silent, string(e.Bank))
+			}
+		}
+		if silent != nil {
+			groups = append(groups, silent)
+		}
 	}
 	return groups
 }

@@ -39,6 +39,8 @@ type Update struct {
 	// KeepsGiven has [Bank.GiveBase] return [ErrBadRequest] rather than replace other values that a call without it
 	// gave. It is for a program that gives whatever values it has, at each of its starts.
 	KeepsGiven bool
+	// Statement, if set, is compared with the round's layout, as by [Bank.CheckStatement].
+	Statement []byte
 	// Source has Parameters values.
 	Source     Source
 	Parameters int
@@ -52,7 +54,7 @@ func (b *Bank) SubmitFrom(ctx context.Context, u Update) (*Submission, error) {
 	}
 	from := history.Origin{Base: round.Number(u.Base), Lag: u.Lag, WasFetched: u.IsStamped, IsUnsaid: u.IsUnsaid}
 	values := newFloats(interruptible{u.Source, ctx, b.lifetime}, u.Parameters)
-	values.clipsMoves = u.ClipsMoves
+	values.clipsMoves, values.statement = u.ClipsMoves, u.Statement
 	return b.submitPlaintext(ctx, u.Round, from, u.Weight, values)
 }
 

@@ -18,6 +18,23 @@ type Tensor struct {
 	IsBuffer bool `json:"buffer,omitempty"`
 }
 
+// Meaning is what the founder of a model has recorded.
+type Meaning struct {
+	Tensors map[string]TensorMeaning
+	// Context has digests of the model's labels, settings and frozen weights, by their names.
+	Context map[string]string
+}
+
+// TensorMeaning is that of one tensor.
+type TensorMeaning struct {
+	// Role is "trained", "buffer", "non_negative", "constant" or "local".
+	Role string `json:"role"`
+	// TiedTo names an earlier tensor that has the same values.
+	TiedTo string `json:"tied_to,omitempty"`
+	// Stated is false if the role and the tie were only proposed, from a bare file.
+	Stated bool `json:"stated,omitempty"`
+}
+
 // Receipt says that a bank's update is saved, and will be in its round's average.
 type Receipt struct {
 	Round  uint64 `json:"round"`

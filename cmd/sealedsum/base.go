@@ -29,9 +29,10 @@ func newBaseCommand() *cobra.Command {
 	var u client.Update
 	cmd := &cobra.Command{
 		Use:   "base --kit KIT [--round R --after B] FILE.safetensors",
-		Short: "In a model of differences, give the weights that training starts from",
-		Long: "In a model of differences, give the weights that training starts from.\n\n" +
-			"A bank keeps them, and sends nothing. It takes only what the cluster cannot give it: the initial weights,\n" +
+		Short: "Give the weights that training starts from",
+		Long: "Give the weights that training starts from. Nothing is sent.\n\n" +
+			"In a model of whole weights that pins its initial weights, a bank shows once that it has them.\n" +
+			"In a model of differences, it keeps them. It takes only what the cluster cannot give it: the initial weights,\n" +
 			"the tensors that a new shape has added, or a result from before its first key.\n\n" +
 			"In a trial cluster the banks' key is at hand, so 'dev up' and 'model add' give the nodes an encrypted copy\n" +
 			"of the initial weights, and banks start by themselves. With the trial's operator's kit, this does the same.",

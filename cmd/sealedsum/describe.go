@@ -4,15 +4,19 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/sealedsum/sealedsum/client"
+	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/textfile"
 )
 
 func newDescribeCommand() *cobra.Command {
-	var dir string
+	var dir, compared string
 	var options client.Options
 	var refresh bool
 	var number uint64
@@ -35,13 +39,18 @@ func newDescribeCommand() *cobra.Command {
 				return err
 			}
 			number = cmp.Or(number, newestRound)
+			if err := compareStatement(cmd, bank, number, compared); err != nil {
+				return err
+			}
+			meaning := bank.MeaningIn(number)
 			layout, precision, digest := layoutOf(bank, number), bank.PrecisionIn(number), bank.InitialDigestIn(number)
 			bound, holders, normLimit := bank.BoundIn(number), bank.Holders(number), bank.NormLimit(number)
 			result := map[string]any{
 				"bank": bank.Name(), "name": cmp.Or(options.Model, policy.FirstModel), "bound": bound,
-				"model":       layout.Shared(),
+				"model":       withMeanings(layout.Shared(), meaning),
 				"error_bound": precision.ErrorBound, "noise": precision.Noise, "summed": bank.Summed(),
-				"holders": holders, "norm_limit": normLimit, "local": layout.Local(),
+				"holders": holders, "norm_limit": normLimit, "local": withMeanings(layout.Local(), meaning),
+				"context": append([]string{}, slices.Sorted(maps.Keys(meaning.Context))...),
 			}
 			areDifferences, hasOuter := bank.DifferencesIn(number)
 			result["differences"], result["outer"], result["buffers"] = areDifferences, hasOuter, buffersOf(bank, number)
@@ -71,7 +80,7 @@ func newDescribeCommand() *cobra.Command {
 					fmt.Fprintf(w, "The initial weights must have the digest %s.\n", digest)
 				}
 				for _, tensor := range layout.Shared() {
-					fmt.Fprintf(w, "  %s %v\n", tensor.Name, tensor.Shape)
+					fmt.Fprintf(w, "  %s %v%s\n", tensor.Name, tensor.Shape, inWords(meaning.Tensors[tensor.Name]))
 				}
 				for _, tensor := range layout.Local() {
 					fmt.Fprintf(w, "  %s %v stays at the bank\n", tensor.Name, tensor.Shape)
@@ -88,8 +97,50 @@ func newDescribeCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&refresh, "refresh", false,
 		"first ask the cluster for any new shape, and with --round for that round's key")
 	cmd.Flags().Uint64Var(&number, "round", 0, "describe this round (default: the newest shape)")
+	cmd.Flags().StringVar(&compared, "compare", "",
+		"refuse, as submit would, the labels, settings and frozen weights of the statement in this `file`, or - for input")
 	require(cmd, "kit")
 	return cmd
+}
+
+func compareStatement(cmd *cobra.Command, bank *client.Bank, round uint64, path string) (err error) {
+	var text []byte
+	switch path {
+	case "":
+		return nil
+	case "-":
+		text, err = io.ReadAll(cmd.InOrStdin())
+	default:
+		text, err = textfile.Read(path)
+	}
+	if err != nil {
+		return err
+	}
+	return bank.CheckStatement(round, text)
+}
+
+type describedTensor struct {
+	model.Tensor
+	Role string `json:"role"`
+}
+
+func withMeanings(tensors model.Layout, meaning client.Meaning) []describedTensor {
+	described := []describedTensor{}
+	for _, t := range tensors {
+		m := meaning.Tensors[t.Name]
+		t.TiedTo, t.Stated = m.TiedTo, m.Stated
+		described = append(described, describedTensor{t, m.Role})
+	}
+	return described
+}
+
+// inWords is "" for a tensor that is trained by itself.
+func inWords(m client.TensorMeaning) (words string) {
+	words = map[model.Role]string{model.Buffer: " is a buffer", model.NonNegative: " is never negative"}[model.Role(m.Role)]
+	if m.TiedTo != "" {
+		words += " (tied to " + m.TiedTo + ")"
+	}
+	return words
 }
 
 // buffersOf names the shared tensors that no outer optimizer moves.

@@ -156,8 +156,8 @@ func (f devUpFlags) takeModel(cmd *cobra.Command, spec *devcluster.Spec) error {
 	federation := &spec.Federation
 	if f.model == "" {
 		federation.Model, federation.HasZeros = model.Flat(f.parameters), true
-		if f.choice.Local != nil || f.choice.Share != nil {
-			return errors.New("--local and --share name tensors of the file that --model gives")
+		if f.choice.Local != nil || f.choice.Share != nil || cmd.Flags().Changed("statement") {
+			return errors.New("--statement, --local and --share name tensors of the file that --model gives")
 		}
 		return nil
 	}

@@ -21,6 +21,11 @@ func addChoiceFlags(cmd *cobra.Command) *model.Choice {
 			"a name, a module or a pattern with *; may be repeated")
 	cmd.Flags().StringArrayVar(&choice.Share, "share", nil,
 		"average these `tensors`, although they look like running statistics or masks; may be repeated")
+	cmd.Flags().Func("statement", "a JSON `file` that states the tensors' roles, ties or labels, or the model's settings",
+		func(path string) (err error) {
+			choice.Statement, err = dealer.ReadStatement(path)
+			return err
+		})
 	return choice
 }
 

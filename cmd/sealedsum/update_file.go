@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"io/fs"
@@ -26,8 +27,9 @@ type updateFile struct {
 	onDisk *modelfile.Model // nil unless it is stored in files
 	layout model.Layout
 	// unknown are its buffers that the layout does not name.
-	unknown []string
-	opened  []io.Closer
+	unknown   []string
+	statement []byte
+	opened    []io.Closer
 }
 
 // openUpdate takes the path "-" for standard input.
@@ -95,8 +97,20 @@ func (f *updateFile) readPipe(pipe *os.File) (err error) {
 	return err
 }
 
-func (f *updateFile) fit(ctx context.Context, bank *client.Bank, round uint64) (err error) {
-	_, err = f.header.Fit(layoutOf(bank, round))
+func (f *updateFile) fit(ctx context.Context, bank *client.Bank, round uint64) error {
+	stated, err := f.header.Statement()
+	if err != nil {
+		return f.refuse(err)
+	}
+	f.statement, _ = json.Marshal(stated)         // It was read from JSON.
+	delete(f.header.Metadata, model.StatementKey) // No fetch needs it.
+	compare := func(l model.Layout) (err error) {
+		if f.unknown, err = f.header.Fit(l); err != nil {
+			return err
+		}
+		return model.Context(bank.MeaningIn(round).Context).Check(stated.Context(l))
+	}
+	err = compare(layoutOf(bank, round))
 	if err == nil && f.stored != nil {
 		err = f.stored.CheckConstants(layoutOf(bank, round))
 	}
@@ -109,8 +123,7 @@ func (f *updateFile) fit(ctx context.Context, bank *client.Bank, round uint64) (
 		}
 	}
 	f.layout = layoutOf(bank, round)
-	f.unknown, err = f.header.Fit(f.layout)
-	return f.refuse(err)
+	return f.refuse(compare(f.layout))
 }
 
 func isDisks(err error) bool {

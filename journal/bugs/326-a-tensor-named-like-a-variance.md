@@ -1,6 +1,6 @@
 # Bug 326: a trained tensor with `var` in its name never leaves zero
 
-Status: fixed, unless a model fills its last ciphertext.
+Status: fixed. The flag in a spare slot, which the last section describes, has given way to [a role and a refusal](../stated-model.md#variances-and-ties).
 
 An independent tester of leads that came from reading found it (leads 14). `raw_variance` stayed at 0 where it should have reached -0.003.
 
@@ -21,7 +21,7 @@ There a step below zero was lost if it was within the error bound. Only the last
 | A bank signs its dispute in the manifest | That shows the nodes a bit of one bank's update. |
 | **A flag in a spare slot of the last ciphertext** | There may be none. |
 
-[The flag](../../docs/ciphertexts.md#spare-slots) is small, so that it passes the screen. Earlier rounds have zeros there, and give the bits that they gave.
+The flag is small, so that it passes the screen. Earlier rounds have zeros there, and give the bits that they gave.
 `TestWholeWeightsThatAnyBankHasNegativeAreNotRaised` failed without it.
 
 **Cost.** Banks learn how many raised a flag. If very many do, it can pass what the low bits cover, and all download the whole aggregate. That was not measured.

@@ -1,6 +1,6 @@
 # Bug 412: Ties and variances are known only by some names
 
-Status: partly fixed.
+Status: fixed. The note of ties, which the last section describes, has given way to [a role and a refusal](../stated-model.md#variances-and-ties).
 
 ## How it showed
 

@@ -358,16 +358,18 @@ def test_a_round_that_the_bank_missed_has_the_local_tensors_of_its_last_update_o
 
 
 def test_tied_tensors_come_back_equal_whatever_their_names() -> None:
-    """Bug 412. A copy that is trained apart does not part the others, and keeps the smallest step."""
+    """Bug 412. A copy that is trained apart does not part the others, and no step is undone in silence."""
     table = np.random.default_rng(1).normal(0, 0.02, (100, 16)).astype(np.float32)
     model = {name: table.copy() for name in ("a_copy", "slow", "words", "vocab_projector")}
     with sealedsum.local_cluster(model, banks=1) as cluster:
         bank = cluster.banks()[0]
-        bank.submit(model | {"a_copy": table + 1, "slow": table + 2e-6}, round=1, weight=1)
+        with pytest.raises(sealedsum.BadUpdate, match=r'"slow" .*taken to be tied'):
+            bank.submit(model | {"a_copy": table + 1, "slow": table + 2e-6}, round=1, weight=1)
+        bank.submit(model | {"a_copy": table + 1, "slow": table + 3e-5}, round=1, weight=1)
         average = bank.fetch(1, wait=PATIENCE_S).tensors
     np.testing.assert_array_equal(average["words"], average["vocab_projector"])
     np.testing.assert_allclose(average["a_copy"], table + 1, rtol=0, atol=1e-5)
-    assert (average["slow"] - average["words"]).mean() == pytest.approx(2e-6, rel=0.5)
+    assert (average["slow"] - average["words"]).mean() == pytest.approx(3e-5, rel=0.05)
 
 
 def test_a_model_with_thousands_of_tensors_can_be_added() -> None:

@@ -22,10 +22,27 @@ def test_unrelated_models_are_refused_though_no_bank_names_its_start() -> None:
         average_of(*models)
 
 
+def test_statistics_that_may_be_trained_stop_the_founding() -> None:
+    rest: Model = {
+        "bn.weight": np.ones(2),
+        "bn.running_var": np.ones(2),
+        "bn.num_batches_tracked": np.array(0),
+    }
+    with pytest.raises(sealedsum.BadRequest, match=r"bn.running_mean.*role"):
+        average_of(*(rest | {"bn.running_mean": np.full(2, mean)} for mean in (0.0, 1.0, 3.0)))
+
+
+def test_a_triangle_that_may_be_trained_stops_the_founding() -> None:
+    weights: Model = {"w": np.ones(2)}
+    with pytest.raises(sealedsum.BadRequest, match=r"gate.*role"):
+        average_of(weights | {"gate": np.tril(np.ones((4, 4)))}, weights, weights)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of bug 286")
 def test_trained_statistics_of_a_whole_layer_are_averaged() -> None:
     rest: Model = {
         "bn.weight": np.ones(2),
+        "bn.bias": np.zeros(2),
         "bn.running_var": np.ones(2),
         "bn.num_batches_tracked": np.array(0),
     }
@@ -37,4 +54,4 @@ def test_trained_statistics_of_a_whole_layer_are_averaged() -> None:
 def test_an_update_that_leaves_out_a_trained_mask_is_refused() -> None:
     weights: Model = {"w": np.ones(2)}
     with pytest.raises(sealedsum.BadUpdate):
-        average_of(weights | {"gate": np.tril(np.ones((4, 4)))}, weights, weights)
+        average_of(weights | {"gate_mask": np.tril(np.ones((4, 4)))}, weights, weights)

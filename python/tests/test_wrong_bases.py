@@ -113,7 +113,6 @@ def test_whole_weights_that_are_named_like_a_variance_leave_zero() -> None:
     assert below > 0.4 and abs(below - above) < 0.05
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of bug 326")
 def test_a_variance_that_was_once_sent_negative_is_protected_again() -> None:
     zeros = np.zeros(500, np.float32)
     with sealedsum.local_cluster({"variance": zeros}, banks=1, max_weight=1) as cluster:

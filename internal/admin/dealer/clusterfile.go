@@ -67,6 +67,7 @@ type federationTable struct {
 	Model       string       `toml:"model"`
 	Local       []string     `toml:"local"`
 	Share       []string     `toml:"share"`
+	Statement   string       `toml:"statement"`
 	Parameters  int          `toml:"parameters"`
 	Profile     plan.Profile `toml:"profile"`
 	Bound       float64      `toml:"bound"`
@@ -271,14 +272,20 @@ func (c *clusterFile) federation() Federation {
 	if (t.Model == "") == (t.Parameters == 0) {
 		c.refuse("set one of federation.model and federation.parameters")
 	} else if t.Model != "" {
-		f.Survey, err = SurveyFile(c.path(t.Model), model.Choice{Local: t.Local, Share: t.Share})
+		choice := model.Choice{Local: t.Local, Share: t.Share}
+		if t.Statement != "" {
+			choice.Statement, err = ReadStatement(c.path(t.Statement))
+		}
+		if err == nil {
+			f.Survey, err = SurveyFile(c.path(t.Model), choice)
+		}
 		if err != nil {
 			c.refuse("federation.model: %w", err)
 		} else {
 			f.Model, f.HasZeros = f.Survey.Layout, f.Survey.HasZeros
 		}
-	} else if t.Local != nil || t.Share != nil {
-		c.refuse("federation.local and federation.share name tensors of federation.model, so set that")
+	} else if t.Local != nil || t.Share != nil || t.Statement != "" {
+		c.refuse("federation.statement, federation.local and federation.share name tensors of federation.model, so set that")
 	}
 	if data := c.read(t.KeyFile); data != nil {
 		f.Key, err = ckks.ParseKey(data)

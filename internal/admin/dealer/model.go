@@ -1,13 +1,17 @@
 package dealer
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/modelfile"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/textfile"
 )
 
 // SurveyFile finds the layout and the largest value of a model in a safetensors file, a folder of them, or a pipe.
@@ -21,10 +25,43 @@ func SurveyFile(path string, choice model.Choice) (*model.Survey, error) {
 		read = surveyStored
 	}
 	survey, err := read(path, choice)
-	if err != nil {
+	if ambiguous, is := errors.AsType[*model.AmbiguousError](err); is {
+		return nil, refusal.New(refusal.BadRequest, "%s: %v%s", path, err, offerDraft(path, ambiguous.Draft()))
+	} else if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return survey, nil
+}
+
+// offerDraft writes a statement beside a model, or else among the temporary files, and says so. It replaces no file.
+func offerDraft(path string, draft []byte) string {
+	const suffix = ".statement.json"
+	path, _ = filepath.Abs(path)
+	var file *os.File
+	info, err := os.Stat(path)
+	if err == nil && (info.IsDir() || info.Mode().IsRegular()) {
+		file, err = os.OpenFile(path+suffix, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	}
+	if file == nil {
+		file, err = os.CreateTemp("", "model-*"+suffix)
+	}
+	if err == nil {
+		_, err = file.Write(draft)
+		err = errors.Join(err, file.Close())
+	}
+	if err != nil {
+		return fmt.Sprintf(". No draft of a statement could be written: %v", err)
+	}
+	return fmt.Sprintf(". Or write the roles into the draft %s, and give that with --statement (statement in a cluster file)", file.Name())
+}
+
+// ReadStatement reads a file that states what a model's tensors mean.
+func ReadStatement(path string) (model.Statement, error) {
+	text, err := textfile.Read(path)
+	if err != nil {
+		return model.Statement{}, err
+	}
+	return model.ParseStatement(text)
 }
 
 func surveyStored(path string, choice model.Choice) (*model.Survey, error) {

@@ -101,7 +101,7 @@ func (h *history) readKit(dir string) ([]byte, error) {
 		return nil, err
 	}
 	switch {
-	case file.Version == version.Kit.Current && file.Genesis == h.Genesis.Hash():
+	case file.Version >= version.Kit.Oldest && file.Version <= version.Kit.Current && file.Genesis == h.Genesis.Hash():
 		return nil, nil
 	case file.Version != oldKit:
 		return nil, fmt.Errorf("%s is in kit format %d, and only format %d can be converted", dir, file.Version, oldKit)

@@ -29,7 +29,7 @@ type guess struct {
 func NewGuesses(l model.Layout) *Guesses {
 	g := &Guesses{spansOf(l), map[string]*guess{}, maphash.MakeSeed()}
 	for _, t := range l.Shared() {
-		g.tensors[t.Name] = &guess{mayBeVariance: t.IsNamedLikeAVariance()}
+		g.tensors[t.Name] = &guess{mayBeVariance: t.HasSignFlags()}
 	}
 	for _, t := range l.Shared() {
 		if own, leader := g.tensors[t.Name], g.tensors[t.TiedTo]; t.TiedTo != "" && leader != nil {

@@ -3,7 +3,6 @@ package ckks
 import (
 	"errors"
 	"fmt"
-	"sync/atomic"
 
 	"github.com/tuneinsight/lattigo/v6/ring"
 
@@ -35,8 +34,6 @@ type Decryptor struct {
 	slack   float64   // compact: how far from zero a check slot may be
 	secret  ring.Poly // compact: the gain times the sum of the uploads' keys, transformed
 	markers []float64 // standard: the weighted average, for each ciphertext
-
-	flags atomic.Pointer[[]int] // whole weights: those that are raised
 
 	// Only differences use these.
 	narrowKey   *narrow.Factors // the sum of the uploads' keys
@@ -101,7 +98,6 @@ func (d *Decryptor) Decrypt(dst []float32, index int, shrunk []byte) error {
 	}
 	return d.decrypt(index, len(dst), shrunk, func(averages []float64) {
 		d.round.key.clamp(dst, averages)
-		d.readFlags(d.round.key.spareOf(averages, len(dst)))
 	})
 }
 

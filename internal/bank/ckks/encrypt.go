@@ -33,7 +33,6 @@ type Encryptor struct {
 	secret    ring.Poly       // compact: the upload's key, transformed
 	narrowKey *narrow.Factors // differences: the upload's key
 	markers   []float64       // standard: one for each ciphertext
-	flags     []int           // whole weights: those that are raised
 }
 
 // NewEncryptor starts a new encryption of a bank's update at the given weight.
@@ -129,7 +128,6 @@ func encrypt[T float32 | int64](e *Encryptor, dst []byte, index int, values []T)
 			index*k.plan.ValuesPerCiphertext+i, values[i], bound)
 	}
 	clear(w.values[len(values):]) // This is the padding and the check slots.
-	e.putFlags(k.spareOf(w.values, len(values)))
 	if err := e.useOnce(index); err != nil {
 		return err
 	}

@@ -39,7 +39,6 @@ func (d *Decryptor) Restore(shrunk []byte, values []float32, index int, low []by
 	k.params.PackShrunkBody(shrunk, w.body)
 	err := d.decodeCompact(w, keyPart)
 	k.clamp(values, w.values)
-	d.readFlags(k.spareOf(w.values, len(values)))
 	return err
 }
 

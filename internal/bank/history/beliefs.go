@@ -25,7 +25,7 @@ const withoutBase = "-no-base"
 type Origin struct {
 	Base round.Number
 	Lag  uint64
-	// WasFetched says that a fetch wrote Base into a file, though perhaps with another state folder.
+	// WasFetched says that Base is taken to have been fetched, though perhaps with another state folder.
 	WasFetched bool
 	// IsUnsaid says of NoBase that the caller has not vouched for it, and may only have left the base out.
 	IsUnsaid bool `json:"-"`
@@ -40,17 +40,34 @@ func (d Dir) OriginOf(n round.Number, values round.Hash, from Origin) (Origin, e
 		_, err := notes.WriteOnce(d.recordPath(basesDir, fmt.Sprintf("%d-%d-%d-%s", n, from.Base, from.Lag, values)), &from)
 		return from, err
 	}
+	earlier, err := d.originsOf(values)
+	for _, noted := range earlier {
+		if from.Base == NoBase || noted.Base >= from.Base {
+			from = noted
+		}
+	}
+	return from, err
+}
+
+// MayComeFrom reports whether values for round n may have been trained from a base that another job has fetched.
+// They were not, if an older base has been named for them.
+func (d Dir) MayComeFrom(base, n round.Number, values round.Hash) bool {
+	earlier, err := d.originsOf(values)
+	return base < n && err == nil && !slices.ContainsFunc(earlier, func(o Origin) bool { return o.Base < base })
+}
+
+func (d Dir) originsOf(values round.Hash) (origins []Origin, err error) {
 	files, err := d.files(basesDir, values.String()+".json")
 	for _, name := range slices.Sorted(maps.Keys(files)) {
 		noted, err := notes.Read[Origin](d.path(basesDir, name))
 		if err != nil {
-			return from, err
+			return nil, err
 		}
-		if noted != nil && (from.Base == NoBase || noted.Base >= from.Base) {
-			from = *noted
+		if noted != nil {
+			origins = append(origins, *noted)
 		}
 	}
-	return from, err
+	return origins, err
 }
 
 // BelievedLatest returns the last round before n that an update may follow. That is none that the bank
@@ -64,7 +81,6 @@ func (d Dir) BelievedLatest(n round.Number, from Origin) (round.Number, error) {
 	latest += min(round.Number(from.Lag), max(n, 1)-1-latest)
 	countsAfter := map[string]round.Number{abandonedDir: fetched}
 	if from.Base != NoBase {
-		// The caller cannot have trained from a round that it never fetched, whatever it says.
 		// A claim is as good as a receipt, since a node can file it and keep the receipt back.
 		trained := min(from.Base, fetched)
 		if from.WasFetched {

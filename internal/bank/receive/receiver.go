@@ -197,12 +197,6 @@ func (r *Receiver) NeedsHighBits() bool {
 	return len(r.missed) > 0
 }
 
-// RaisedFlags is that of [ckks.Decryptor], once Finish has succeeded.
-func (r *Receiver) RaisedFlags() []int {
-	decryptor, _ := r.decryptor() // it has decrypted every shard
-	return decryptor.RaisedFlags()
-}
-
 // Finish waits for the shards that were taken, and says if any could not be decrypted.
 // If the download was complete, it also keeps the average for the next round.
 func (r *Receiver) Finish(isComplete bool) error {

@@ -40,7 +40,7 @@ func NewRows(l Layout) *Rows {
 			}
 		}
 		block := (leastBlock + row - 1) / row * row
-		isSensitive := t.isSensitiveToNoise() || isCopied[t.Name]
+		isSensitive := t.hasFlags() || isCopied[t.Name]
 		r.tensors = append(r.tensors, rowsOfTensor{first, first + n, row, block, t.Name, isSensitive})
 		first += n
 	}

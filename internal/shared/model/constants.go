@@ -1,6 +1,6 @@
 package model
 
-// A survey can only guess that a tensor is a constant. The layout keeps a digest of its values, so a wrong guess
+// The layout keeps a digest of a constant's values. So if it is none after all, that
 // shows in the first update, and no training stays out of the average unnoticed.
 
 import (
@@ -64,7 +64,7 @@ func (h *Header) checkConstant(r io.Reader, e entry, l Layout) error {
 	if t.Constant == "" || !isAveraged(e.Dtype) {
 		return nil
 	}
-	if isStatistic(e.name) && kindOf(e, h.byName()) == statistics { // Older files of PyTorch lack the layer's counter.
+	if !t.Stated && isStatistic(e.name) && kindOf(e, h.byName()) == statistics { // Older files of PyTorch lack the layer's counter.
 		return nil
 	}
 	var d constantDigest

@@ -13,7 +13,7 @@ func TestATensorThatWasTakenForAConstantIsRefusedOnceItChanges(t *testing.T) {
 	weight := vector("weight", 1)
 	for _, first := range []tensor{
 		vector("mask", 1, 0, 1), vector("inv_freq", 0.9, 0.3, 1e-6), vector("hidden", 0, -1e9),
-		square("mixing", 1, 0, 0, 1, 1, 0, 1, 1, 1),
+		square("tril", 1, 0, 0, 1, 1, 0, 1, 1, 1),
 	} {
 		layoutFor := func(choice Choice) Layout { return must.Get(surveyOf(choice, first, weight)).Layout }
 		read := func(l Layout, one tensor) error {

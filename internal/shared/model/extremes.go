@@ -19,7 +19,7 @@ type Extremes struct {
 }
 
 type variance struct {
-	name       string
+	Tensor
 	first, end int
 	least      float32
 }
@@ -28,8 +28,8 @@ type variance struct {
 func (l Layout) NewExtremes() *Extremes {
 	e := &Extremes{layout: l}
 	for first, t := range l.Placed() {
-		if mayBeVariance(t.Name) {
-			e.variances = append(e.variances, variance{name: t.Name, first: first, end: first + t.Parameters()})
+		if t.isNonNegative() {
+			e.variances = append(e.variances, variance{Tensor: t, first: first, end: first + t.Parameters()})
 		}
 	}
 	return e
@@ -111,25 +111,23 @@ func (e *Extremes) Check(bound float64) error {
 		t.Name, e.worst, index, bound, advice)
 }
 
-// NegativeVariances returns those of the tensors that a fetch could raise which have a negative value.
-// It numbers all such tensors in their order, from 0. In a running variance, it passes over what may be noise.
-func (e *Extremes) NegativeVariances(errorBound float64) (numbers []int) {
-	for i, v := range e.variances {
-		if float64(v.least) < -errorBound || v.least < 0 && !isRunningVariance(v.name) {
-			numbers = append(numbers, i)
-		}
-	}
-	return numbers
-}
-
-// CheckRunningVariances refuses one that is further below 0 than noise could have put it. If every bank checks
-// that, raising their average to 0 leaves it within errorBound.
-func (e *Extremes) CheckRunningVariances(errorBound float64) error {
+// CheckSigns refuses an update that a fetch would spoil by raising noise to 0. A tensor that is known not to be negative
+// may be so only by as much as noise. One that was only proposed as such may be so only by more, since a fetch then
+// leaves it, or by a rounding that is far below the noise.
+func (e *Extremes) CheckSigns(errorBound float64, hasRoom bool) error {
 	for _, v := range e.variances {
-		if float64(v.least) < -errorBound && isRunningVariance(v.name) {
+		depth := -float64(v.least)
+		switch {
+		case depth > errorBound && v.Stated:
+			return fmt.Errorf("tensor %q has %v, and the founder has stated that it is never negative", v.Name, v.least)
+		case depth > errorBound && v.needsNoRoom() && !hasRoom:
 			return fmt.Errorf("tensor %q has %v and is named like a running variance, which this model's plan is too "+
 				"coarse to let be negative. Have 'sealedsum model reshape' plan it again, or %s",
-				v.name, v.least, keepLocal)
+				v.Name, v.least, keepLocal)
+		case depth > errorBound/1024 && depth <= errorBound && hasRoom && !v.needsNoRoom():
+			return fmt.Errorf("tensor %q was taken for a variance, and is negative by %v, which a fetch would take for "+
+				"noise and undo. If it is a variance, clamp it at 0. If not, have an operator state its role as "+
+				"trained in 'sealedsum model reshape --statement'", v.Name, -v.least)
 		}
 	}
 	return nil

@@ -278,7 +278,7 @@ func checkVariances(l Layout, values []float32, errorBound float64) error {
 	for i := range values {
 		e.Add(values[i:i+1], i)
 	}
-	return e.CheckRunningVariances(errorBound)
+	return e.CheckSigns(errorBound, false)
 }
 
 func removeNoise(l Layout, values Slice[float32], errorBound float64, hasRoom bool) {

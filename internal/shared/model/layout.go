@@ -26,12 +26,20 @@ type Tensor struct {
 	Dtype string `json:"dtype,omitempty"`
 	// Local says that the tensor stays at each bank. It is in no update, and may have any type.
 	Local bool `json:"local,omitempty"`
-	// TiedTo names an earlier tensor of which this one began as a copy, as an output layer is of an embedding.
+	// TiedTo names an earlier tensor whose values this one shares, as an output layer may with an embedding.
 	TiedTo string `json:"tied_to,omitempty"`
-	// Constant is a digest of the values of a tensor that is local only because it looked like a constant.
+	// Constant is a digest of the values of a tensor that is a constant.
 	Constant string `json:"constant,omitempty"`
 	// Buffer says that no gradient trains the tensor. See [Tensor.IsBuffer].
 	Buffer bool `json:"buffer,omitempty"`
+	// Sign says whether the tensor may be negative. It is left out if that is so and its name suggests nothing else.
+	Sign string `json:"sign,omitempty"`
+	// Stated says that the founder has given the tensor's role and any tie, so that they are no mere proposal.
+	Stated bool `json:"stated,omitempty"`
+	// Start is a sample of the values from which training starts.
+	Start *Sample `json:"start,omitempty"`
+	// Context is the whole model's, and only the first tensor has it. See [Layout.Context].
+	Context Context `json:"context,omitempty"`
 }
 
 // Layout lists a model's tensors, sorted by name. The flat vector is the values
@@ -98,6 +106,9 @@ func (l Layout) Check() error {
 		}
 		if t.Dtype != "" && t.Dtype != Int64 {
 			return fmt.Errorf("tensor %q has the unknown type %q", t.Name, t.Dtype)
+		}
+		if t.Sign != "" && t.Sign != anySign && t.Sign != nonNegative {
+			return fmt.Errorf("tensor %q has the unknown sign %q", t.Name, t.Sign)
 		}
 		if t.Local {
 			continue

@@ -5,58 +5,27 @@ package model
 
 import (
 	"math"
-	"regexp"
 	"slices"
 )
 
 // IsSensitiveToNoise reports whether the model shares a variance or a tied pair.
 func (l Layout) IsSensitiveToNoise() bool {
-	isSensitive := func(t Tensor) bool { return t.isSensitiveToNoise() || isJoinedVariance(t.Name) }
+	isSensitive := func(t Tensor) bool { return t.hasFlags() || t.isNonNegative() }
 	return !l.Summed() && slices.ContainsFunc(l.Shared(), isSensitive)
 }
 
-func (t Tensor) isSensitiveToNoise() bool { return t.TiedTo != "" || t.IsNamedLikeAVariance() }
-
-// IsNamedLikeAVariance is a guess, which a bank's weights may show to be wrong.
-func (t Tensor) IsNamedLikeAVariance() bool { return varianceName.MatchString(t.Name) }
-
-func isRunningVariance(name string) bool { return isStatistic(name) && varianceName.MatchString(name) }
-
-var logarithmName = regexp.MustCompile(`(?i)(^|[./_])log_[^./]*$`)
-
-// isPlainVariance leaves out a logarithm, which often starts at 0 and is trained downwards.
-func isPlainVariance(name string) bool {
-	return varianceName.MatchString(name) && !logarithmName.MatchString(name)
-}
-
-var (
-	joinedVarianceName  = regexp.MustCompile(`((?i:(^|[./_])(co)?var)|[a-z\d]Var)(iance)?s?([A-Z\d_:][^./]*)?$`)
-	joinedLogarithmName = regexp.MustCompile(`(?i)log[^./]*$`)
-)
-
-// isJoinedVariance knows names such as obsVar and var1. A model of differences has no flags to dispute those with.
-func isJoinedVariance(name string) bool {
-	return joinedVarianceName.MatchString(name) && !varianceName.MatchString(name) &&
-		!joinedLogarithmName.MatchString(name)
-}
-
-func mayBeVariance(name string) bool {
-	return isRunningVariance(name) || isPlainVariance(name) || isJoinedVariance(name)
-}
+func (t Tensor) hasFlags() bool { return t.TiedTo != "" || t.HasSignFlags() }
 
 // RemoveImpossibleNoise makes variances no less than 0, and tied weights equal. It moves no value by more than
 // errorBound: a tensor that is further off is no variance, or no longer tied, and stays as it is.
-// Unless the plan has room for that move, it raises only what [Extremes.CheckRunningVariances] has checked.
-// It passes over what any bank has among its [Extremes.NegativeVariances].
-func (l Layout) RemoveImpossibleNoise(averages Vector[float32], errorBound float64, hasRoom bool, signed ...int) error {
+// Unless the plan has room for that move, it raises only what [Extremes.CheckSigns] has shown to be no less than 0.
+// It goes by the layout and the averages alone, so every reader of a round gets the same.
+func (l Layout) RemoveImpossibleNoise(averages Vector[float32], errorBound float64, hasRoom bool) error {
 	if !hasRoom {
 		return l.RaiseVariances(averages, errorBound, false)
 	}
 	var variances []int
-	for i, v := range l.NewExtremes().variances {
-		if slices.Contains(signed, i) {
-			continue
-		}
+	for _, v := range l.NewExtremes().variances {
 		variances = append(variances, v.first)
 		if _, err := adjust(averages, []int{v.first}, v.end-v.first, errorBound, raiseToZero); err != nil {
 			return err
@@ -71,11 +40,16 @@ func (l Layout) RemoveImpossibleNoise(averages Vector[float32], errorBound float
 	return nil
 }
 
+// needsNoRoom reports whether banks keep the tensor from being negative, so that raising it adds no error.
+func (t Tensor) needsNoRoom() bool {
+	return t.isNonNegative() && (t.Stated || isRunningVariance(t.Name))
+}
+
 // RaiseVariances is the part of [Layout.RemoveImpossibleNoise] that is about variances, for a model of differences.
 // It passes over the disputed tensors, in which some bank has a negative value.
 func (l Layout) RaiseVariances(averages Vector[float32], errorBound float64, hasRoom bool, disputed ...string) error {
 	for first, t := range l.Placed() {
-		if (isRunningVariance(t.Name) || hasRoom && isPlainVariance(t.Name)) && !slices.Contains(disputed, t.Name) {
+		if (t.needsNoRoom() || hasRoom && t.isRaisedAfterAStep()) && !slices.Contains(disputed, t.Name) {
 			if _, err := adjust(averages, []int{first}, t.Parameters(), errorBound, raiseToZero); err != nil {
 				return err
 			}
@@ -87,7 +61,7 @@ func (l Layout) RaiseVariances(averages Vector[float32], errorBound float64, has
 // Variances returns the positions of those that a model of differences has, but for the signed ones.
 func (l Layout) Variances(signed ...string) (starts []int) {
 	for first, t := range l.Placed() {
-		if (isRunningVariance(t.Name) || isPlainVariance(t.Name)) && !slices.Contains(signed, t.Name) {
+		if t.isRaisedAfterAStep() && !slices.Contains(signed, t.Name) {
 			starts = append(starts, first)
 		}
 	}

@@ -43,6 +43,8 @@ func (e entry) values() int { return Tensor{Shape: e.Shape}.Parameters() }
 // Header is the start of a safetensors file.
 type Header struct {
 	Metadata map[string]string
+	// Settings are those of a [Statement], from the files beside this one.
+	Settings map[string]map[string]any
 	entries  []entry // in the order of their bytes
 	size     int64   // where those begin
 }

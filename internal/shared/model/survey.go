@@ -17,6 +17,8 @@ import (
 type Choice struct {
 	// Local tensors stay at the bank, even if Share names them too.
 	Local, Share []string
+	// Statement adds to any that the file has. A pattern overrules both.
+	Statement Statement
 	// Present is the layout that the model has had so far. Its tensors keep their roles, unless a pattern names them.
 	Present Layout
 	// HasBound says that nothing depends on [Survey.Largest] or [Survey.HasZeros]. A survey of an open model then
@@ -59,13 +61,18 @@ func (t *Template) Survey(choice Choice) (*Survey, error) {
 
 func (h *Header) survey(choice Choice, hasValues bool, bytesOf func(entry) io.Reader) (*Survey, error) {
 	entries := h.byName()
+	stated, err := h.Statement()
+	if err := cmp.Or(err, choice.Statement.checkNames(entries)); err != nil {
+		return nil, err
+	}
+	choice.Statement = stated.with(choice.Statement)
 	isLocal, err := choice.decide(entries)
 	if err != nil {
 		return nil, err
 	}
-	looks := newLooks(entries)
+	looks := choice.newLooks(entries)
 	if hasValues {
-		if err := h.lookAt(looks, bytesOf, choice.HasBound); err != nil {
+		if err := h.lookAt(looks, bytesOf, choice); err != nil {
 			return nil, err
 		}
 	}
@@ -86,27 +93,42 @@ func (h *Header) survey(choice Choice, hasValues bool, bytesOf func(entry) io.Re
 		return nil, errNotAveraged(entries[others[0]])
 	}
 	if names := s.local[doubtful]; names != nil {
-		return nil, fmt.Errorf("the file does not show whether these are running statistics or are trained, since "+
-			"they lack the rest of a normalization layer: %s. Name them with --share to average them, or with "+
-			"--local to keep them at each bank (share and local in a cluster file or in Python)", Some(names))
+		return nil, &AmbiguousError{names}
 	}
-	s.findTies(entries, looks)
+	buffers, err := h.listedBuffers()
+	if err != nil {
+		return nil, err
+	}
+	s.noteRoles(choice, looks, buffers)
 	s.noteConstants(choice, looks)
-	return s, cmp.Or(s.Layout.markBuffers(h.Metadata, choice.Present), s.Layout.Check())
+	if err := cmp.Or(s.Layout.Check(), s.noteTies(choice, entries, looks)); err != nil {
+		return nil, err
+	}
+	if choice.Statement.Start != independent {
+		s.Layout.noteStarts(looks, choice.Present)
+	}
+	if context := choice.Statement.founding(s.Layout, choice.Present); len(context) > 0 {
+		s.Layout[0].Context = context
+	}
+	return s, nil
 }
 
 // propose gives a role to each tensor that isLocal does not decide.
 func propose(entries map[string]entry, looks map[string]*look, isLocal map[string]bool) (*Survey, error) {
-	isSummed := true
+	isSummed, hasWeights := true, false
 	for name, e := range entries {
 		isSummed = isSummed && (e.Dtype == integerDtype || isLocal[name])
+		hasWeights = hasWeights || looks[name].isWeight
 	}
 	s := &Survey{local: map[string][]string{}}
 	for _, name := range slices.Sorted(maps.Keys(entries)) {
 		e, seen := entries[name], looks[name]
 		kind := kindOf(e, entries)
-		if kind == "" && seen.isMask(e) && !hasRoomForFedAdam(name, entries) {
-			kind = constants
+		if kind == "" && !hasRoomForFedAdam(name, entries) {
+			kind = seen.kind(e, hasWeights)
+		}
+		if kind == statistics && mayBeParameters(name, entries, looks) {
+			kind = doubtful
 		}
 		local, isDecided := isLocal[name]
 		if isDecided && (kind == doubtful || kind == frozen) {
@@ -132,42 +154,105 @@ func propose(entries map[string]entry, looks map[string]*look, isLocal map[strin
 	return s, nil
 }
 
-// noteConstants gives a digest to each tensor that stays at the bank only because it looks like a constant.
+// noteRoles says which shared tensors are buffers, and which are never negative. What nobody states anew stays as it was.
+func (s *Survey) noteRoles(choice Choice, looks map[string]*look, buffers []string) {
+	for i := range s.Layout {
+		t, role := &s.Layout[i], choice.Statement.Roles[s.Layout[i].Name]
+		if t.Local || t.Dtype == Int64 {
+			continue
+		}
+		before, wasThere := choice.Present.find(t.Name)
+		t.Stated = role == Trained || role == Buffer || role == NonNegative
+		t.Buffer = t.Stated && role != Trained || !t.Stated && slices.Contains(buffers, t.Name)
+		if wasThere && !before.Local && !t.Stated && (buffers == nil || t.Buffer == before.Buffer) {
+			t.Buffer, t.Sign, t.Stated = before.Buffer, before.Sign, before.Stated
+			continue
+		}
+		seen := looks[t.Name]
+		switch {
+		case role == NonNegative, role == Buffer && wasKnownVariance(*t) && !seen.hasNegative:
+			t.Sign = nonNegative
+		case !t.Stated && seen.mayBeVariance(*t):
+			t.Sign = nonNegative
+		case role == Buffer && mayBeVariance(t.Name) && !seen.hasNegative: // Only its name says that it is never negative.
+			t.Sign, t.Stated = nonNegative, false
+		case mayBeVariance(t.Name) || varianceName.MatchString(t.Name):
+			t.Sign = anySign
+		}
+	}
+}
+
+// noteConstants gives a digest to each tensor that is stated to be a constant, or is local only because it looks so.
 func (s *Survey) noteConstants(choice Choice, looks map[string]*look) {
 	guesses := slices.Concat(s.local[constants], s.local[frozen])
 	for i, t := range s.Layout {
 		before, wasThere := choice.Present.find(t.Name)
-		isNamed := slices.ContainsFunc(choice.Local, func(pattern string) bool { return matches(pattern, t.Name) })
-		isGuess := before.Constant != "" || !wasThere && slices.Contains(guesses, t.Name)
-		if !t.Local || isNamed || !isGuess {
+		role := choice.Statement.Roles[t.Name]
+		isNamed := role == Local || slices.ContainsFunc(choice.Local, func(p string) bool { return matches(p, t.Name) })
+		isConstant := role == Constant || before.Constant != "" || !wasThere && slices.Contains(guesses, t.Name)
+		if !t.Local || isNamed || !isConstant {
 			continue
 		}
-		s.Layout[i].Constant = before.Constant
+		s.Layout[i].Constant, s.Layout[i].Stated = before.Constant, role == Constant || before.Stated
 		if seen := looks[t.Name]; seen.count > 0 {
 			s.Layout[i].Constant = seen.constant.String()
 		}
 	}
 }
 
-// findTies goes by values alone. Transformers unties two tensors of a file if they differ at all.
-func (s *Survey) findTies(entries map[string]entry, looks map[string]*look) {
-	first := map[string]string{}
+// noteTies takes the founder's word. Without that, it ties tensors that have equal values, since Transformers unties
+// two tensors of a file if they differ at all.
+func (s *Survey) noteTies(choice Choice, entries map[string]entry, looks map[string]*look) error {
+	stated, first := choice.Statement.Ties, map[string]string{}
+	groups := groupsOf(stated)
 	for i, t := range s.Layout {
-		if id := looks[t.Name].identity(entries[t.Name]); id != "" && !t.Local {
-			s.Layout[i].TiedTo, first[id] = first[id], cmp.Or(first[id], t.Name)
+		id := groups[t.Name]
+		if stated == nil {
+			id = looks[t.Name].identity(entries[t.Name])
+		}
+		if before, _ := choice.Present.find(t.Name); stated == nil && before.Stated && t.Stated {
+			if leader, has := s.Layout.find(before.TiedTo); has && leader.canLead(t) {
+				s.Layout[i].TiedTo = before.TiedTo
+			}
+			continue
+		}
+		if id == "" || t.Local || t.Dtype == Int64 || stated == nil && (t.Stated || areCopies(first[id], t.Name)) {
+			continue
+		}
+		if leader, _ := s.Layout.find(first[id]); first[id] != "" && !leader.canLead(t) {
+			return fmt.Errorf("the statement ties %q to %q, which has another shape", t.Name, leader.Name)
+		}
+		s.Layout[i].TiedTo, first[id] = first[id], cmp.Or(first[id], t.Name)
+	}
+	return nil
+}
+
+// groupsOf gives one name to all the tensors that some ties join.
+func groupsOf(ties map[string]string) map[string]string {
+	groups := map[string]string{}
+	for one, other := range ties {
+		from, to := cmp.Or(groups[one], one), cmp.Or(groups[other], other)
+		groups[one], groups[other] = to, to
+		for name, group := range groups {
+			if group == from {
+				groups[name] = to
+			}
 		}
 	}
+	return groups
 }
 
 // newLooks hashes only the tensors that have another with which they could be tied.
-func newLooks(entries map[string]entry) map[string]*look {
+func (c Choice) newLooks(entries map[string]entry) map[string]*look {
 	looks, alike := map[string]*look{}, map[string]int{}
 	for _, e := range entries {
 		alike[fmt.Sprint(e.Shape)]++
 	}
 	for _, e := range entries {
-		looks[e.name] = newLook(e, kindOf(e, entries))
-		if alike[fmt.Sprint(e.Shape)] > 1 {
+		before, _ := c.Present.find(e.name)
+		isConstant := c.Statement.Roles[e.name] == Constant || before.Constant != "" || kindOf(e, entries) == frozen
+		looks[e.name] = newLook(e, isConstant)
+		if alike[fmt.Sprint(e.Shape)] > 1 && c.Statement.Ties == nil {
 			looks[e.name].digest = sha256.New()
 		}
 	}
@@ -175,11 +260,11 @@ func newLooks(entries map[string]entry) map[string]*look {
 }
 
 // lookAt reads all the tensors. If it may skip, it reads to their end only those that begin as another does.
-func (h *Header) lookAt(looks map[string]*look, bytesOf func(entry) io.Reader, maySkip bool) error {
-	if err := lookAtEach(h.entries, looks, bytesOf, maySkip); err != nil || !maySkip {
+func (h *Header) lookAt(looks map[string]*look, bytesOf func(entry) io.Reader, choice Choice) error {
+	if err := lookAtEach(h.entries, looks, bytesOf, choice.HasBound); err != nil || !choice.HasBound {
 		return err
 	}
-	alike, fresh := map[string]int{}, newLooks(h.byName())
+	alike, fresh := map[string]int{}, choice.newLooks(h.byName())
 	for _, e := range h.entries {
 		alike[looks[e.name].identity(e)]++
 	}
@@ -194,7 +279,6 @@ func (h *Header) lookAt(looks map[string]*look, bytesOf func(entry) io.Reader, m
 
 // lookAtEach reads some tensors in order. If it may skip, it leaves each as soon as it is no mask.
 func lookAtEach(entries []entry, looks map[string]*look, bytesOf func(entry) io.Reader, maySkip bool) error {
-	const glance = 1 << 14
 	values, buf := make([]float32, glance), make([]byte, 8*glance)
 	for _, e := range entries {
 		r, seen := bytesOf(e), looks[e.name]
@@ -227,6 +311,14 @@ func (c Choice) decide(entries map[string]entry) (isLocal map[string]bool, err e
 	for _, t := range c.Present {
 		isLocal[t.Name] = t.Local
 	}
+	for name, role := range c.Statement.Roles {
+		before, _ := c.Present.find(name)
+		if role == Local || role == Constant {
+			isLocal[name] = true
+		} else if isAveraged(entries[name].Dtype) && before.Role() != Local { // Only a pattern shares what was private.
+			isLocal[name] = false
+		}
+	}
 	for i, pattern := range slices.Concat(c.Share, c.Local) {
 		local, isUsed := i >= len(c.Share), false
 		for name, e := range entries {
@@ -248,7 +340,7 @@ func (c Choice) decide(entries map[string]entry) (isLocal map[string]bool, err e
 func (l Layout) SharesLocalOf(earlier Layout, patterns []string) (names []string) {
 	wasLocal := map[string]bool{}
 	for _, t := range earlier {
-		if t.Local {
+		if t.Role() == Local { // A constant had the founder's values, and so was no bank's secret.
 			wasLocal[plainName(t.Name)] = true
 		}
 	}

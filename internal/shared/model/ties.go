@@ -1,70 +1,68 @@
 package model
 
 import (
-	"hash/maphash"
+	"cmp"
+	"fmt"
 	"math"
 	"slices"
 )
 
-// TiesIn returns those of the layout's ties that a flat vector keeps exactly, as [Tensor.TiedTo] by name.
-// It returns nil only if the layout has none.
-func (l Layout) TiesIn(v Source[float32]) (map[string]string, error) {
-	groups := l.ties()
-	if len(groups) == 0 {
-		return nil, nil
-	}
-	names, kept := map[int]string{}, map[string]string{}
+// CheckTies refuses an update that a fetch would spoil by making tied tensors equal. Those that the founder has stated
+// must be equal. Those that were only proposed may also be further apart than noise, since a fetch then leaves them.
+func (l Layout) CheckTies(update Source[float32], noise float64) (misfit, unread error) {
+	at := map[int]Tensor{}
 	for first, t := range l.Placed() {
-		names[first] = t.Name
+		at[first] = t
 	}
-	for tie, starts := range groups {
-		leader, _ := l.find(tie.leader)
-		parts, err := equalParts(v, starts, leader.Parameters())
-		if err != nil {
-			return nil, err
+	for _, starts := range l.ties() {
+		length, isStated, groups := at[starts[0]].Parameters(), at[starts[0]].Stated, [][]int{starts}
+		if length == 0 || !isStated && noise == 0 {
+			continue
 		}
-		for _, part := range parts {
-			for _, start := range part[1:] {
-				kept[names[start]] = names[part[0]]
+		if !isStated {
+			if groups, unread = groupByBeginning(update, starts, length, noise); unread != nil {
+				return nil, unread
 			}
 		}
-	}
-	return kept, nil
-}
-
-// equalParts returns the sets of two or more equal tensors. It reads a tensor only while it is like another.
-func equalParts(v Source[float32], starts []int, length int) ([][]int, error) {
-	parts, seed, values := [][]int{starts}, maphash.MakeSeed(), make([]float32, min(length, BlockValues))
-	for first, count := range blocks(length, BlockValues) {
-		var finer [][]int
-		for _, part := range parts {
-			places := map[uint64]int{}
-			for _, start := range part {
-				if err := v.ReadValues(values[:count], start+first); err != nil {
+		for _, group := range groups {
+			for _, start := range group[1:] {
+				gap, err := gapBetween(update, start, group[0], length, noise)
+				if err != nil {
 					return nil, err
+				} else if gap > 0 && (isStated || gap <= noise) {
+					return errUntied(at[group[0]].Name, at[start].Name, isStated), nil
 				}
-				sum := maphash.Bytes(seed, Memory(values[:count]))
-				if _, isKnown := places[sum]; !isKnown {
-					places[sum], finer = len(finer), append(finer, nil)
-				}
-				finer[places[sum]] = append(finer[places[sum]], start)
 			}
 		}
-		parts = slices.DeleteFunc(finer, func(part []int) bool { return len(part) < 2 })
 	}
-	return parts, nil
+	return nil, nil
 }
 
-// WithTies returns the layout with what [Layout.TiesIn] gave in place of its own ties, unless that is nil.
-func (l Layout) WithTies(ties map[string]string) Layout {
-	if ties == nil {
-		return l
+func errUntied(one, other string, isStated bool) error {
+	if isStated {
+		return fmt.Errorf("tensors %q and %q are tied in the federation's model, and differ in this update: "+
+			"tie them, or have an operator give the untied model to 'sealedsum model reshape'", one, other)
 	}
-	l = slices.Clone(l)
-	for i := range l {
-		l[i].TiedTo = ties[l[i].Name]
+	return fmt.Errorf("tensors %q and %q were taken to be tied, since they began equal, and now differ by no "+
+		"more than noise, which a fetch would undo. If they are trained apart, have an operator state "+
+		`"ties": {} in 'sealedsum model reshape --statement'`, one, other)
+}
+
+// gapBetween returns the largest difference of two tensors, or any that is more than enough.
+func gapBetween(v Source[float32], one, other, length int, enough float64) (gap float64, err error) {
+	a, b := make([]float32, min(length, BlockValues)), make([]float32, min(length, BlockValues))
+	for first, count := range blocks(length, BlockValues) {
+		if err := cmp.Or(v.ReadValues(a[:count], one+first), v.ReadValues(b[:count], other+first)); err != nil {
+			return 0, err
+		}
+		for i := range count {
+			gap = max(gap, math.Abs(float64(a[i])-float64(b[i])))
+		}
+		if gap > enough {
+			break
+		}
 	}
-	return l
+	return gap, nil
 }
 
 // equalizeTied makes equal those of some tensors that are still tied. All began equal, but so do the copies of a
@@ -84,11 +82,11 @@ func equalizeTied(v Vector[float32], starts []int, length int, errorBound float6
 }
 
 // groupByBeginning reads only a little of each tensor, since a model may have hundreds of copies of one.
-func groupByBeginning(v Vector[float32], starts []int, length int, within float64) (groups [][]int, err error) {
+func groupByBeginning(v Source[float32], starts []int, length int, within float64) (groups [][]int, err error) {
 	var beginnings [][]float32
 	isNear := func(a, b float32) bool { return math.Abs(float64(a)-float64(b)) <= within }
 	for _, start := range starts {
-		own := make([]float32, min(length, 1<<14))
+		own := make([]float32, min(length, glance))
 		if err := v.ReadValues(own, start); err != nil {
 			return nil, err
 		}

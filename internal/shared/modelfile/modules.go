@@ -4,6 +4,7 @@ package modelfile
 // part of a model: it may have an older checkpoint, or an adapter that is private.
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,10 +14,11 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/textfile"
 )
 
-const modulesFile = "modules.json"
+const modulesFile, routerFile = "modules.json", "router_config.json"
 
 // addModules adds the weights in the subfolders that the folder's list of modules names, if it has one.
 func (t *Model) addModules() error {
@@ -36,6 +38,28 @@ func (t *Model) addModules() error {
 		}
 	}
 	return nil
+}
+
+func isRouter(dir string) bool { return durable.MayExist(filepath.Join(dir, routerFile)) }
+
+// openRouter opens a model whose first module is a router. All its weights are in subfolders, so the first of those
+// files stands for the main one.
+func openRouter(dir string) (*Model, error) {
+	t := &Model{folder: dir}
+	entries, err := os.ReadDir(dir)
+	if err == nil {
+		err = cmp.Or(t.addRoutes(".", entries), t.addModules())
+	}
+	if err == nil && len(t.files) == 0 {
+		err = errNoFile
+	}
+	if err != nil {
+		_ = t.Close()
+		return nil, err
+	}
+	t.mainName = t.files[0].name
+	t.isHalfReplaced = strings.HasSuffix(t.files[0].Name(), asideSuffix)
+	return t, nil
 }
 
 func (t *Model) addModule(path string) error {
@@ -62,7 +86,7 @@ func (t *Model) addModule(path string) error {
 // addRoutes adds the modules of a router, which lists them in its configuration.
 func (t *Model) addRoutes(path string, entries []fs.DirEntry) error {
 	var router struct{ Types map[string]string }
-	for _, name := range []string{"router_config.json", "config.json"} {
+	for _, name := range []string{routerFile, "config.json"} {
 		if err := readSettings(filepath.Join(t.folder, path, name), &router); err != nil {
 			return err
 		}

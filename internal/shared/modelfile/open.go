@@ -3,6 +3,7 @@ package modelfile
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -47,7 +48,7 @@ func Open(path string) (*Model, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = t.CheckStamps()
+	err = cmp.Or(t.CheckStamps(), t.addSettings(path))
 	if t.isHalfReplaced {
 		err = errors.New("a fetch was interrupted while it replaced these files: run that fetch again")
 	}
@@ -70,7 +71,9 @@ func OpenLike(path string) (*Model, error) {
 	t := new(Model)
 	if info.IsDir() {
 		name, err := mainFileOf(path)
-		if err != nil {
+		if errors.Is(err, errNoFile) && isRouter(path) {
+			return openRouter(path)
+		} else if err != nil {
 			return nil, err
 		}
 		t.folder, path = path, filepath.Join(path, name)
@@ -124,6 +127,8 @@ func modelFilesIn(dir string) (files, indexes []string, err error) {
 	return files, indexes, err
 }
 
+var errNoFile = errors.New("the folder has no safetensors file: save the model in that format, or name its subfolder")
+
 // mainFileOf does not guess. A folder that was saved to twice can have an old whole file beside new shards.
 func mainFileOf(dir string) (string, error) {
 	files, indexes, err := modelFilesIn(dir)
@@ -140,7 +145,7 @@ func mainFileOf(dir string) (string, error) {
 	case err != nil:
 		return "", err
 	case len(found) == 0:
-		return "", errors.New("the folder has no safetensors file: save the model in that format, or name its subfolder")
+		return "", errNoFile
 	case len(found) > 1:
 		return "", fmt.Errorf("the folder has %s, and no single index of them: name the file or the index that you mean",
 			model.Some(found))

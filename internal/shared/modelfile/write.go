@@ -126,14 +126,14 @@ func makeSubfolders(dir string, files []string) error {
 
 func install(dir, staging, mainName string, others []string) error {
 	staged, main := filepath.Join(staging, mainName), filepath.Join(dir, mainName)
-	if err := makeSubfolders(dir, others); err != nil {
+	if err := makeSubfolders(dir, append([]string{mainName}, others...)); err != nil {
 		return err
 	}
 	if len(others) > 0 || durable.MayExist(main+asideSuffix) {
 		if err := os.Rename(main, main+asideSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		if err := cmp.Or(os.Rename(staged, main+asideSuffix), durable.Sync(dir)); err != nil {
+		if err := cmp.Or(os.Rename(staged, main+asideSuffix), durable.Sync(filepath.Dir(main))); err != nil {
 			return err
 		}
 		staged = main + asideSuffix
@@ -148,5 +148,5 @@ func install(dir, staging, mainName string, others []string) error {
 			return err
 		}
 	}
-	return cmp.Or(os.Rename(staged, main), durable.Sync(dir))
+	return cmp.Or(os.Rename(staged, main), durable.Sync(filepath.Dir(main)))
 }

@@ -53,7 +53,7 @@ def test_no_bank_trains_on_the_average_of_unrelated_models_even_after_a_restart(
             list(pool.map(refuse, cluster.banks(), list(map(make, seeds))))
         assert len(trainings) == 3
         bank, model = cluster.banks()[0], make(0)
-        command("fetch", "--kit", bank.kit, "--round=1", "--out", tmp_path / "blend")  # as the error says
+        command("fetch", "--kit", bank.kit, "--round=1", "--one-start=false", "--out", tmp_path / "blend")
         SharedBase(bank, model, shared="*").catch_up(initial=tmp_path / "blend")
         assert_close(arrays(model), load_file(tmp_path / "blend"))
 

@@ -1,0 +1,189 @@
+package model
+
+// Equal names and shapes do not make tensors mean the same. Their context does: the order of their labels, the settings
+// of the model, and the frozen weights beneath them. A layout has only digests of it, since the nodes can read that.
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// Context has the digests of each part of a model's context, by a name that users know, with spaces between them.
+type Context map[string]string
+
+const (
+	labelsOf = "labels of "
+	frozenAs = "frozen "
+	classes  = "config.json: id2label"
+	// mostFrozen keeps a layout within an order's size.
+	mostFrozen = 2000
+)
+
+var (
+	// These settings say how a model is run, trained or saved, or what its tensors' names show anyway.
+	idleSetting = regexp.MustCompile(`^_|^(output|init|base_model|auto_map|return|task|forced|use_return)|` +
+		`version|dtype|drop|cache|checkpointing|token_ids?$|tokens$|architectures|implementation|initializer|` +
+		`quantization|name_or_path|revision|inference_mode|modules$|^target_|^layers_|runtime_config|megatron|` +
+		`chunk_size|^mask_|spec_augment|loss|tokenizer_class|finetuning_task|torchscript|bfloat16|^use_flash|` +
+		`^(max|min)_(length|new)|^num_(beam|return)|penalty|ngram|^top_[kp]$|^typical_p$|^temperature$|^do_sample$|` +
+		`early_stopping|^bad_words|^prefix$|^label2id$|^id2label$|^num_labels$|^problem_type$`)
+	// A first axis of these has nothing to do with classes, even if it is as long.
+	notOfClasses = regexp.MustCompile(`(?i)embed|lora_`)
+)
+
+func digestOf(value any) string {
+	text, _ := json.Marshal(value) // It was read from JSON.
+	digest := sha256.Sum256(text)
+	return fmt.Sprintf("%x", digest[:8])
+}
+
+// Context returns the digests of what the statement says of a layout's shared tensors.
+func (s Statement) Context(l Layout) Context {
+	c := Context{}
+	for name, axes := range s.Labels {
+		isLabelled := slices.ContainsFunc(axes, func(labels []any) bool { return labels != nil })
+		if t, has := l.find(name); has && !t.Local && isLabelled {
+			c[labelsOf+name] = digestOf(axes)
+		}
+	}
+	for name, digests := range s.Frozen {
+		if fields := strings.Fields(digests); len(fields) > 0 {
+			c[frozenAs+name] = strings.Join(fields, " ")
+		}
+	}
+	for file, settings := range s.Settings {
+		c.addSettings(file+": ", settings)
+	}
+	if names, _ := s.classes(); names != nil {
+		c[classes] = digestOf(names)
+	}
+	return c
+}
+
+func (c Context) addSettings(prefix string, settings map[string]any) {
+	for key, value := range settings {
+		inner, isTable := value.(map[string]any)
+		switch {
+		case value == nil || idleSetting.MatchString(key):
+		case isTable && !strings.HasSuffix(key, "_pattern"): // In a pattern, an entry that is missing counts too.
+			c.addSettings(prefix+key+".", inner)
+		default:
+			c[prefix+key] = digestOf(value)
+		}
+	}
+}
+
+// classes returns the classes of a Transformers model by their numbers, or nil if they only have numbers.
+func (s Statement) classes() (names map[string]string, count int) {
+	config := s.Settings["config.json"]
+	byNumber, _ := config["id2label"].(map[string]any)
+	byName, _ := config["label2id"].(map[string]any)
+	listed, inverted := map[string]string{}, map[string]string{}
+	for number, name := range byNumber {
+		listed[number] = fmt.Sprint(name)
+	}
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		inverted[fmt.Sprint(byName[name])] = name
+	}
+	for _, names := range []map[string]string{listed, inverted} {
+		for number, name := range names {
+			if name != "LABEL_"+number {
+				return names, len(names)
+			}
+		}
+	}
+	if config != nil && len(listed) == 0 {
+		return nil, 2 // Transformers saves no labels if there are two.
+	}
+	return nil, len(listed)
+}
+
+// founding returns the context of a new layout. What the statement is silent on stays as it was, if it can still hold.
+func (s Statement) founding(l, present Layout) Context {
+	c, added := s.Context(l), l.AddedSince(present)
+	_, count := s.classes()
+	isOfClasses := func(t Tensor) bool {
+		hasNone := strings.Contains(t.Name, "class") // A detector has one more, for no object.
+		return len(t.Shape) > 0 && (t.Shape[0] == count || hasNone && t.Shape[0] == count+1) &&
+			!notOfClasses.MatchString(t.Name)
+	}
+	if count == 0 || !slices.ContainsFunc(l.Shared(), isOfClasses) { // Each bank may have a head and classes of its own.
+		delete(c, classes)
+	} else if c[classes] == "" {
+		c[classes] = "numbered"
+	}
+	for i, name := range slices.Sorted(maps.Keys(s.Frozen)) {
+		if i%(len(s.Frozen)/(mostFrozen+1)+1) != 0 {
+			delete(c, frozenAs+name)
+		}
+	}
+	for name, digests := range present.Context() {
+		holds := len(s.Settings) == 0 && added == nil
+		if tensor, is := strings.CutPrefix(name, labelsOf); is {
+			t, has := l.find(tensor)
+			holds = has && !t.Local && !slices.Contains(added, tensor) && c[name] == ""
+		} else if strings.HasPrefix(name, frozenAs) {
+			holds = len(s.Frozen) == 0
+		}
+		if holds {
+			c[name] = digests
+		}
+	}
+	return c
+}
+
+// Context returns what the founder has recorded. It takes a whole layout, and not just the shared tensors.
+func (l Layout) Context() Context {
+	if len(l) == 0 {
+		return nil
+	}
+	return l[0].Context
+}
+
+// Check refuses a bank's context if it differs from the founder's, c. What only one of them states is not compared,
+// since libraries and files leave out different things. Labels are refused then, as they could be in any order.
+func (c Context) Check(own Context) error {
+	var frozen, labels, unrecorded, settings []string
+	for _, name := range slices.Sorted(maps.Keys(own)) {
+		tensor, isLabels := strings.CutPrefix(name, labelsOf)
+		switch {
+		case c[name] == "" && isLabels:
+			unrecorded = append(unrecorded, tensor)
+		case c[name] == "" || areSame(c[name], own[name]):
+		case isLabels:
+			labels = append(labels, tensor)
+		case strings.HasPrefix(name, frozenAs):
+			frozen = append(frozen, strings.TrimPrefix(name, frozenAs))
+		default:
+			settings = append(settings, name)
+		}
+	}
+	const orReshape = "If all banks are to change, an operator gives the new model to 'sealedsum model reshape'"
+	switch {
+	case settings != nil:
+		return fmt.Errorf("these settings differ from the founder's, so the tensors would mean something else than at "+
+			"other banks: %s. Train with the founder's settings. %s", Some(settings), orReshape)
+	case frozen != nil:
+		return fmt.Errorf("these frozen weights differ from the founder's, so the average would not fit them: %s. "+
+			"Load the founder's release, with the same seed if anything draws them. %s", Some(frozen), orReshape)
+	case labels != nil:
+		return fmt.Errorf("the labels of %s differ from the founder's, or are in another order, so unlike values would "+
+			"be averaged: put them in the founder's order. %s", Some(labels), orReshape)
+	case unrecorded != nil:
+		return fmt.Errorf("%s has labels, and the model was founded without them, so nothing shows that all banks have "+
+			"one order: send plain arrays in an agreed order, or have an operator state the labels in "+
+			"'sealedsum model reshape'", Some(unrecorded))
+	}
+	return nil
+}
+
+// areSame reports whether the values as either side holds them are what the other's are or could be rounded to.
+func areSame(some, others string) bool {
+	a, b := strings.Split(some, " "), strings.Split(others, " ")
+	return slices.Contains(a, b[0]) || slices.Contains(b, a[0])
+}

@@ -1,0 +1,141 @@
+package model
+
+// The average of networks that were trained from different random weights is of no use. An update does not show its
+// start exactly, but training adds its moves to the start, and so leaves that in it. The layout keeps a sample of the
+// founder's weights, which is enough to tell that an update has nothing of them. journal/stated-model.md has the rates.
+
+import (
+	"fmt"
+	"math"
+	"slices"
+)
+
+const (
+	// A sample is spread over a tensor's first values, so that one read gets it.
+	glance                      = 1 << 14
+	fewestSampled, mostSampled  = 32, 512
+	mostSamples, mostOfOneShape = 64, 4
+	// Initializers and training keep some matrix of a network well below this size.
+	largestOfNetwork = 0.24
+)
+
+// Sample is what a layout keeps of a tensor's first weights.
+type Sample struct {
+	// Signs has a bit for each sampled value, which is set if that was above their mean.
+	Signs []byte `json:"signs"`
+	// Size is their mean distance from that mean.
+	Size float32 `json:"size"`
+}
+
+// sampled returns the values of a sample, less their mean, and their mean size.
+func sampled(beginning []float32) (values []float64, size float64) {
+	count, mean := min(len(beginning), mostSampled)/8*8, 0.0
+	for i := range count {
+		values = append(values, float64(beginning[i*len(beginning)/count]))
+		mean += values[i] / float64(count)
+	}
+	for i := range values {
+		values[i] -= mean
+		size += math.Abs(values[i]) / float64(count)
+	}
+	return values, size
+}
+
+// sampleOf returns nil unless the values look as if they were drawn at random.
+func sampleOf(beginning []float32) *Sample {
+	values, size := sampled(beginning)
+	s, changes := &Sample{Signs: make([]byte, len(values)/8), Size: float32(size)}, 0
+	for i, v := range values {
+		if v > 0 {
+			s.Signs[i/8] |= 1 << (i % 8)
+		}
+		if i > 0 && v > 0 != (values[i-1] > 0) {
+			changes++
+		}
+	}
+	isMixed := 5*changes > len(values) && 5*changes < 4*len(values)
+	if len(values) < fewestSampled || !isMixed || !(s.Size > 0) || math.IsInf(float64(s.Size), 0) {
+		return nil
+	}
+	return s
+}
+
+func (t Tensor) isMatrix() bool { return len(t.Shape) > 1 && t.Role() == Trained && t.Dtype == "" }
+
+// noteStarts samples the tensors that are new, if the model is a network: its founder says that they are trained,
+// or it has several matrices, of which some has the small random values of weights.
+func (l Layout) noteStarts(looks map[string]*look, present Layout) {
+	matrices, isNetwork := 0, false
+	for _, t := range l {
+		if start := looks[t.Name].start; t.isMatrix() {
+			matrices++
+			isNetwork = isNetwork || start != nil && start.Size < largestOfNetwork
+		}
+	}
+	added, ofShape, count := map[string]bool{}, map[string]int{}, 0
+	for _, name := range l.AddedSince(present) {
+		added[name] = true
+	}
+	for _, most := range []int{1, mostOfOneShape} { // A head is seldom shaped like any other layer.
+		for i, t := range l {
+			shape, start := fmt.Sprint(t.Shape), looks[t.Name].start
+			isWanted := added[t.Name] && t.isMatrix() && (t.Stated || isNetwork && matrices > 1)
+			if isWanted && start != nil && t.Start == nil && ofShape[shape] < most && count < mostSamples {
+				l[i].Start, ofShape[shape], count = start, ofShape[shape]+1, count+1
+			}
+		}
+	}
+	for i, t := range l {
+		if before, _ := present.find(t.Name); !t.Local && !added[t.Name] {
+			l[i].Start = before.Start
+		}
+	}
+}
+
+// trace is how much of its start a tensor has: about 1 if it was trained from that, and 0 if it was not.
+type trace struct{ share, variance, growth float64 }
+
+func (s *Sample) traceIn(beginning []float32) (t trace) {
+	values, size := sampled(beginning)
+	if len(values) != 8*len(s.Signs) || !(s.Size > 0) { // One operator can write a layout.
+		return t
+	}
+	count := float64(len(values))
+	for i, v := range values {
+		v *= float64(2*int(s.Signs[i/8]>>(i%8)&1)-1) / float64(s.Size)
+		t.share, t.variance = t.share+v/count, t.variance+v*v/count/count
+	}
+	t.growth = size / float64(s.Size)
+	return t
+}
+
+// isMissing errs towards no. Large moves hide a start, and so give a large variance.
+func (t trace) isMissing() bool { return t.share < 0.3 && t.share+4*math.Sqrt(t.variance) < 0.8 }
+
+// DrawnAnew returns those of some tensors that were plainly not trained from the founder's values. One tensor alone
+// must be of about the size that it had, as a layer is that each bank has drawn for itself.
+func (l Layout) DrawnAnew(update Source[float32], among []string) (names []string, err error) {
+	var judged []string
+	var shares, weights float64
+	for first, t := range l.Placed() {
+		if t.Start == nil || !slices.Contains(among, t.Name) {
+			continue
+		}
+		beginning := make([]float32, min(t.Parameters(), glance))
+		if err := update.ReadValues(beginning, first); err != nil {
+			return nil, err
+		}
+		own := t.Start.traceIn(beginning)
+		if !(own.growth > 0.5) { // That is no draw, but values that have been set or scaled.
+			continue
+		}
+		if own.isMissing() && own.growth > 0.75 && own.growth < 1.5 {
+			names = append(names, t.Name)
+		}
+		judged, shares, weights = append(judged, t.Name), shares+own.share/own.variance, weights+1/own.variance
+	}
+	if len(judged) > 1 && (trace{share: shares / weights, variance: 1 / weights}).isMissing() {
+		return judged, nil
+	}
+	return names, nil
+}

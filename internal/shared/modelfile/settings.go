@@ -1,0 +1,79 @@
+package modelfile
+
+// The files beside a model's weights say what those mean.
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/model"
+)
+
+const tokenizerFile = "tokenizer.json"
+
+// savedNames are those under which libraries look for the weights that go with a folder's settings.
+var savedNames = []string{"model" + model.FileSuffix, "adapter_model" + model.FileSuffix}
+
+// addSettings reads them for a folder, and for a file that a library would load as its folder's.
+func (t *Model) addSettings(path string) error {
+	dir := t.folder
+	if !t.IsFolder() {
+		if dir = filepath.Dir(path); !slices.Contains(savedNames, t.mainName) {
+			return nil
+		}
+	}
+	names := []string{"config.json", "adapter_config.json"}
+	for _, module := range t.modules {
+		names = append(names, filepath.ToSlash(module)+"/config.json")
+	}
+	t.Settings = map[string]map[string]any{}
+	for _, name := range names {
+		var settings map[string]any
+		if err := readSettings(filepath.Join(dir, name), &settings); err != nil {
+			return err
+		} else if settings != nil {
+			t.Settings[name] = settings
+		}
+	}
+	tokens, err := vocabularyIn(dir)
+	if len(tokens) > 0 {
+		t.Settings[tokenizerFile] = map[string]any{"vocabulary": tokens}
+	}
+	return err
+}
+
+// vocabularyIn returns the tokens by their numbers, each of which names a row of the embedding.
+func vocabularyIn(dir string) ([]string, error) {
+	var file struct {
+		Model struct{ Vocab any }
+		Added []struct {
+			ID      int
+			Content string
+		} `json:"added_tokens"`
+	}
+	if err := readSettings(filepath.Join(dir, tokenizerFile), &file); err != nil {
+		return nil, err
+	}
+	var tokens []string
+	add := func(number, token any) { tokens = append(tokens, fmt.Sprint(number, " ", token)) }
+	switch vocabulary := file.Model.Vocab.(type) {
+	case map[string]any:
+		for token, number := range vocabulary {
+			if n, isNumber := number.(float64); isNumber {
+				add(int(n), token)
+			}
+		}
+	case []any: // A unigram model lists each token with its score.
+		for number, entry := range vocabulary {
+			if pair, _ := entry.([]any); len(pair) > 0 {
+				add(number, pair[0])
+			}
+		}
+	}
+	for _, token := range file.Added {
+		add(token.ID, token.Content)
+	}
+	slices.Sort(tokens)
+	return slices.Compact(tokens), nil
+}
