@@ -28,12 +28,12 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | K7 | One node shows an abandoned round as published | Partly fixed ([437](bugs/437-an-abandoned-round-is-shown.md)): `TestARoundThatWasFetchedIsNotCalledAbandonedAfterTheNext`. Open if the operator abandons the round after a forged loss. A fix was tried, and would keep banks waiting for good after a true one. Expected to fail: `TestARoundThatWasFetchedIsNotCalledAbandonedAfterItsLoss` |
 | K8 | One node names an old round as the latest | Partly fixed ([438](bugs/438-an-old-round-as-the-latest.md)): `TestOneNodeCannotPassOffAnOlderRoundAsTheLatest`. Open for the status, which is one node's word so that it works when only one answers. Two attempts to ask a second node failed. Expected to fail: `TestOneNodeCannotSetBackTheLatestRoundInABanksStatus` |
 | [237](bugs/237-stale-without-after.md) | An update that names no base may be stale | Fixed: `named-base.txtar` |
-| [248](bugs/248-unrelated-initial-models.md) | Unrelated initial models are averaged | Open for plain `submit`, after a failed attempt ([why](what-a-file-cannot-say.md#why-four-of-them-stay)). Expected to fail: `test_unrelated_models_are_refused_though_no_bank_names_its_start` |
+| [248](bugs/248-unrelated-initial-models.md) | Unrelated initial models are averaged | Fixed for a pinned start and for a network: `TestAPinnedStartMustBeShown`, `TestAnotherStartThanTheFoundersIsRefusedUnlessAllBanksNameIt`. Open for values that could be measurements ([why](stated-model.md#the-start)). Expected to fail: `test_unrelated_models_are_refused_though_no_bank_names_its_start` |
 | [286](bugs/286-a-trained-tensor-named-like-a-statistic.md) | Trained statistics are never averaged by the command | Open. To demand a flag would fix it, and was not tried, since calls without one are promised to work ([why](what-a-file-cannot-say.md#why-four-of-them-stay)). Expected to fail: `test_trained_statistics_of_a_whole_layer_are_averaged` |
 | [273](bugs/273-a-trained-mask-is-never-averaged.md) | A trained tensor that looks constant is never averaged | Partly fixed ([376](bugs/376-a-trained-mask-in-a-loop.md)): `test_a_trained_tensor_that_was_taken_for_a_mask_is_refused`. Open for an update that leaves it out. To demand a flag was not tried, as for 286 ([why](what-a-file-cannot-say.md#why-four-of-them-stay)). Expected to fail: `test_an_update_that_leaves_out_a_trained_mask_is_refused` |
 | [300](bugs/300-ties-in-a-model-of-differences.md) | Two tensors that begin equal stay tied | Fixed: `TestAPairThatIsTrainedApartIsNotTiedByTheOuterOptimizer`, `test_what_a_name_suggests_holds_only_while_the_weights_bear_it_out` |
 | K9 | Small moves are dropped with `half_error` | Fixed ([325](bugs/325-small-moves-are-dropped.md)), at twice the bytes for a model with zeros: `TestSmallMovesCountBesideValuesThatNobodyMoves`, `TestAZeroNeedNotWaitForItsTurn` |
-| [301](bugs/301-a-log-variance-stays-at-zero.md) | A tensor with `var` in its name never leaves zero | Partly fixed ([326](bugs/326-a-tensor-named-like-a-variance.md)): `TestWholeWeightsThatAnyBankHasNegativeAreNotRaised`. Open if a model of whole weights fills its last ciphertext: no time. Expected to fail: `TestAModelThatFillsItsCiphertextsCanDisputeAVariance` |
+| [301](bugs/301-a-log-variance-stays-at-zero.md) | A tensor with `var` in its name never leaves zero | Fixed ([326](bugs/326-a-tensor-named-like-a-variance.md)): `TestNoStepBelowZeroIsUndoneInSilence` |
 | K98 | A constant in a model file takes noise in every round | No bug: each round is within the tolerance, and only the training loops and differences promise exact constants ([the options](what-a-file-cannot-say.md)) |
 | [202](bugs/202-a-transposed-tie.md) | A private view overwrites the average in Flower or FLARE | Partly fixed: `test_a_view_that_is_hidden_by_copies_and_a_wrong_untied_is_refused`. Open for ties that [the attempt](bugs/202-a-transposed-tie.md#tensors-that-move-as-one) misses. Expected to fail: `test_a_hidden_slice_of_zeros_is_refused` |
 | [260](bugs/260-outdated-local-tensors.md) | An old state folder gives outdated local tensors | Fixed: `test_a_round_that_the_bank_missed_has_the_local_tensors_of_its_last_update_or_none` |

@@ -1,6 +1,7 @@
 # What a bank's file, or its call, does not say
 
 Several known failures have one form: two banks with different intentions make the same call with the same bytes. This is what was considered for each, and why it stays.
+[A later design](stated-model.md) lets the founder say what a file cannot, and ends most of these.
 Unless a row says that something was run or built, it was judged on paper.
 
 | bug | the two that look alike | option | why not |

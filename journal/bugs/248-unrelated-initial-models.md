@@ -1,6 +1,6 @@
 # Bug 248: Unrelated initial models are averaged
 
-Status: partly fixed. [What is left](../what-a-file-cannot-say.md) is a plain `submit` with no `start`.
+Status: partly fixed. A pin is now enforced, and a network is compared with a sample of the founder's weights. [What is left](../stated-model.md#the-start) is a plain `submit` with no `start`, where that sample shows nothing.
 
 **How it showed.** Banks that had each made their own random model trained on from the blend. `SharedBase` might warn, and Flower and FLARE said nothing.
 

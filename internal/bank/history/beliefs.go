@@ -81,11 +81,11 @@ func (d Dir) BelievedLatest(n round.Number, from Origin) (round.Number, error) {
 	latest += min(round.Number(from.Lag), max(n, 1)-1-latest)
 	countsAfter := map[string]round.Number{abandonedDir: fetched}
 	if from.Base != NoBase {
-		// A claim is as good as a receipt, since a node can file it and keep the receipt back.
-		trained := min(from.Base, fetched)
 		if from.WasFetched {
-			trained = from.Base
+			fetched = max(fetched, from.Base)
 		}
+		trained := min(from.Base, fetched)
+		// A claim is as good as a receipt, since a node can file it and keep the receipt back.
 		countsAfter[receiptsDir], countsAfter[claimsDir] = trained, trained
 	}
 	for folder, after := range countsAfter {
