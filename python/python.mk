@@ -15,6 +15,9 @@ CORE   := $(TOOLS)/core
 pip     = $(1)/bin/python -m pip --quiet --disable-pip-version-check
 PIP    := $(call pip,$(VENV))
 
+# CI sets UV, since uv installs the frameworks several times faster. It is not the default, as it ignores pip's settings.
+install = .ci/fetch $(if $(UV),$(UV) pip install --quiet --python $(1)/bin/python,$(call pip,$(1)) install)
+
 .PHONY: wheel python-core python-package python-frameworks lint-python type-check test-python test-frameworks check-models
 .PHONY: example-transformers example-fraud example-trees example-privacy example-poison example-flower example-flare compare-flare compare-flower
 
@@ -22,11 +25,11 @@ $(VENV)/pyvenv.cfg $(CORE)/pyvenv.cfg:
 	$(PYTHON) -m venv $(@D)
 
 $(CORE)/requirements-test.txt: python/requirements-test.txt | $(CORE)/pyvenv.cfg
-	.ci/fetch $(call pip,$(CORE)) install -r $<
+	$(call install,$(CORE)) -r $<
 	cp $< $@
 
 $(VENV)/requirements-%.txt: python/requirements-%.txt | $(VENV)/pyvenv.cfg
-	.ci/fetch $(PIP) install -r $<
+	$(call install,$(VENV)) -r $<
 	cp $< $@
 
 # The tests run against the installed wheel, as a bank would get it.
