@@ -136,6 +136,16 @@ func TestABankLinksNeitherTheRulesNorOperatorsCalls(t *testing.T) {
 	}
 }
 
+func TestOnlyOneProgramKnowsTheFormatsOf3bbdef7(t *testing.T) {
+	usual := goList(t, "-deps", "./client", "./cmd/sealedsum", "./cmd/sealedsumd", "./cmd/sealedsum-holder")
+	migration := goList(t, "-deps", "./cmd/sealedsum-migrate")
+	for _, name := range []string{module + "internal/admin/migrate", module + "internal/node/salvage"} {
+		if slices.Contains(usual, name) || !slices.Contains(migration, name) {
+			t.Errorf("%s must be in sealedsum-migrate, and in no other program", name)
+		}
+	}
+}
+
 // The lab is a module of its own, which the product's module does not require.
 func TestProgramsLinkNothingOfTheLab(t *testing.T) {
 	dependencies := strings.Join(goList(t, "-deps", "-test", "./..."), "\n")

@@ -74,6 +74,7 @@ nav:
           - commands/sealedsum.md
           - commands/sealedsumd.md
           - commands/sealedsum-holder.md
+          - commands/sealedsum-migrate.md
           - commands/sealedsum-lab.md
 
 # A broken link or anchor, or a page that is missing from the navigation, fails the build.

@@ -109,6 +109,9 @@ func (r *release) buildFor(p platform) error {
 	if err != nil {
 		return err
 	}
+	if _, err := r.buildProgram("sealedsum-migrate", p, env); err != nil {
+		return err
+	}
 	if p.os == "linux" {
 		if err := r.writeImage(service{name: "sealedsum"}, command, p); err != nil {
 			return err

@@ -19,7 +19,7 @@ DOCUMENTS = ["*.md", "docs/**/*.md", "journal/**/*.md", "examples/*/README.md", 
 IMAGES = (".png", ".svg")
 LINK = re.compile(r"(?<=\]\()[\w./-]+(?=[)#])")
 FENCE_OR_ITEM = re.compile(r"^```(?s:.*?)^```|^(?P<marker>- |\d+\. ).*\n(?:\n*  .*\n)*", re.MULTILINE)
-PROGRAMS = ["sealedsum", "sealedsumd", "sealedsum-holder", "sealedsum-lab"]
+PROGRAMS = ["sealedsum", "sealedsumd", "sealedsum-holder", "sealedsum-migrate", "sealedsum-lab"]
 
 
 def on_files(files: Files, config: MkDocsConfig) -> Files:

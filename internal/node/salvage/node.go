@@ -1,4 +1,4 @@
-package daemon
+package salvage
 
 import (
 	"errors"
@@ -7,17 +7,16 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"github.com/sealedsum/sealedsum/internal/node/salvage"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 )
 
-// Salvage adds a stopped node's data folder of format 1 to the backup in out. Its kit may be of any format.
-func Salvage(kitDir, out string, givesUpReceipts bool) (p salvage.Progress, err error) {
+// AddNode adds a stopped node's data folder of format 1 to the backup in out. Its kit may be of any format.
+func AddNode(kitDir, out string, givesUpReceipts bool) (p Progress, err error) {
 	config, err := kit.ReadNodeConfig(kitDir)
 	if err != nil {
 		return p, err
 	}
-	if isExternal(config) {
+	if len(config.Ledger.External.Endpoints) > 0 {
 		return p, errors.New("the ledger is in an existing etcd, so make the backup with the old programs")
 	}
 	if !filepath.IsAbs(config.DataDir) {
@@ -29,5 +28,5 @@ func Salvage(kitDir, out string, givesUpReceipts bool) (p salvage.Progress, err 
 	} else if err == nil {
 		defer port.Close()
 	}
-	return salvage.Add(config.DataDir, out, givesUpReceipts)
+	return Add(config.DataDir, out, givesUpReceipts)
 }

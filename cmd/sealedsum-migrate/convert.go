@@ -11,11 +11,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/migrate"
 )
 
-func newMigrateCommand() *cobra.Command {
-	return newGroup("migrate", "Convert what commit 3bbdef7 stored", newMigrateBackupCommand(), newMigrateKitCommand())
-}
-
-func newMigrateBackupCommand() *cobra.Command {
+func newBackupCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "backup OLD --kit KIT --out DIR", Args: cobra.ExactArgs(1),
 		Short: "Check a backup of format 1, and sign it again in today's format",
@@ -23,7 +19,7 @@ func newMigrateBackupCommand() *cobra.Command {
 			"Run it with the kits of two nodes, and then of each operator that it names. The two folders can travel\n" +
 			"from one to the next, so no private key has to. The last run writes the backup for 'sealedsum restore'.\n" +
 			"If the federation has ever been restored, begin with the authority's folder.",
-		Example: "  sealedsum migrate backup /backups/federation --kit node-1 --out /backups/converted",
+		Example: "  sealedsum-migrate backup /backups/federation --kit node-1 --out /backups/converted",
 	}
 	kitDir := cmd.Flags().String("kit", "", "a node's or an operator's kit, or the authority's folder")
 	without := cmd.Flags().StringSlice("without-model", nil, "leave out these added `models`, whose keys cannot be kept")
@@ -40,7 +36,7 @@ func newMigrateBackupCommand() *cobra.Command {
 				return
 			}
 			fmt.Fprintf(w, "%s is a backup of today's format. Give every member %s, and no other file of it, "+
-				"for 'sealedsum migrate kit'.\nThen restore it with a first round above %d. "+
+				"for 'sealedsum-migrate kit'.\nThen restore it with a first round above %d. "+
 				"Updates in a round that had not published are not carried over: "+
 				"banks train on, and send new ones.\n",
 				*out, filepath.Join(*out, migrate.HistoryFile), progress.Newest)
@@ -53,14 +49,14 @@ func newMigrateBackupCommand() *cobra.Command {
 	return cmd
 }
 
-func newMigrateKitCommand() *cobra.Command {
+func newKitCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "kit FILE --kit KIT", Args: cobra.ExactArgs(1),
 		Short: "Convert a kit of format 2, with a bank's state, or the authority's folder",
 		Long: "Convert a kit of format 2, with a bank's state, or the authority's folder. Stop its programs first.\n" +
-			"FILE is the " + migrate.HistoryFile + " that 'sealedsum migrate backup' wrote. Each file that changes is " +
+			"FILE is the " + migrate.HistoryFile + " that 'sealedsum-migrate backup' wrote. Each file that changes is " +
 			"kept in\nthe folder " + migrate.OriginalsDir + ". It is safe to run this again.",
-		Example: "  sealedsum migrate kit migration.json --kit alder",
+		Example: "  sealedsum-migrate kit migration.json --kit alder",
 	}
 	kitDir := cmd.Flags().String("kit", "", "the kit, or the authority's folder")
 	stateDir := cmd.Flags().String("state-dir", "", "a bank's state folder, if it is not in the kit")
