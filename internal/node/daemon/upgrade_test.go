@@ -54,8 +54,8 @@ func buildWithProtocol(t *testing.T, name string, protocol int) string {
 	return buildAs(t, name, root, "-overlay", overlay)
 }
 
-// beforeAnyRelease is a commit that speaks the first release's protocol.
-const beforeAnyRelease = "be12c78c"
+// beforeAnyRelease is the newest commit that users may run, while there is no numbered release.
+const beforeAnyRelease = "c092c165"
 
 func git(args ...string) *exec.Cmd {
 	return exec.Command("git", append([]string{"-C", root}, args...)...)
@@ -104,16 +104,15 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	if testing.Short() {
 		t.Skip("long: run 'make test-long'")
 	}
-	// Only older code can show that no format has changed by accident.
-	t.Run("from the last release", func(t *testing.T) {
-		t.Parallel()
-		previous := buildPrevious(t)
-		t.Run("five nodes", func(t *testing.T) { upgradeInTurn(t, previous, "--nodes=5") })
-		t.Run("key holders", func(t *testing.T) { upgradeInTurn(t, previous, "--nodes=3", "--holders=4") })
-	})
-	t.Run("from the protocol before", func(t *testing.T) {
-		upgradeInTurn(t, buildWithProtocol(t, "previous", version.Protocol-1), "--nodes=3")
-	})
+	before := buildWithProtocol(t, "previous", version.Protocol-1)
+	// Only older code can show that no format has changed by accident, and every numbered release must allow this.
+	previous := before
+	if os.Getenv("SEALEDSUM_PREVIOUS") != "" || lastRelease(t) != beforeAnyRelease {
+		previous = buildPrevious(t)
+	}
+	t.Run("five nodes", func(t *testing.T) { upgradeInTurn(t, previous, "--nodes=5") })
+	t.Run("key holders", func(t *testing.T) { upgradeInTurn(t, previous, "--nodes=3", "--holders=4") })
+	t.Run("from the protocol before", func(t *testing.T) { upgradeInTurn(t, before, "--nodes=3") })
 }
 
 // upgradeInTurn has the previous build deal the kits and found the cluster. Two banks keep the previous
@@ -161,8 +160,12 @@ func upgradeInTurn(t *testing.T, previous string, flags ...string) {
 }
 
 // Protocol 14 gave a receipt on two disks, so no mix of the two builds may give one.
-func TestUpgradeFromProtocol14BetweenTwoRounds(t *testing.T) {
-	const revision = "5a25a4ca"
+func TestUpgradeFromProtocol14BetweenTwoRounds(t *testing.T) { upgradeWithOneStop(t, "5a25a4ca", 14) }
+
+// Protocol 16 has no pending entries.
+func TestUpgradeFromProtocol16BetweenTwoRounds(t *testing.T) { upgradeWithOneStop(t, "c092c165", 16) }
+
+func upgradeWithOneStop(t *testing.T, revision string, protocol int) {
 	if testing.Short() {
 		t.Skip("long: run 'make test-long'")
 	} else if git("cat-file", "-e", revision).Run() != nil {
@@ -183,7 +186,7 @@ func TestUpgradeFromProtocol14BetweenTwoRounds(t *testing.T) {
 		return tr.playRound(n)
 	}
 	must.Do(play(previous, 1))
-	wantText(t, "a new bank at old nodes", fmt.Sprint(play(current, 2)), "accepts at most 15")
+	wantText(t, "a new bank at old nodes", fmt.Sprint(play(current, 2)), fmt.Sprint("accepts at most ", protocol+1))
 	var all []string
 	for _, server := range slices.Concat(c.Nodes(), c.Holders()) {
 		all = append(all, server.Name)
@@ -192,6 +195,7 @@ func TestUpgradeFromProtocol14BetweenTwoRounds(t *testing.T) {
 	must.Do(c.Start(clustertest.Context(t), all...))
 	wantText(t, "an old bank at new nodes", fmt.Sprint(play(previous, 2)), "upgrade this program")
 	must.Do(play(current, 2))
+	must.Do(play(current, 3))
 }
 
 // versionOf returns the version of the node in a folder, which prints "sealedsumd version VERSION (...)".
