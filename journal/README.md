@@ -11,6 +11,9 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [mends-before-51b61273](mends-before-51b61273.md) | what users noticed of the mends of bugs 1 to 227 |
 | [operators-slips](operators-slips.md) | a lower retention, an address as a folder, and a disk that is not mounted |
 | [backups-in-s3](backups-in-s3.md) | immutable objects and one catalogue, pruning with no lock, and a role that only reads |
+| [damaged-index](damaged-index.md) | backups that go on after a damaged index, and over a bad connection to S3 |
+| [typed-text](typed-text.md) | zones, numbers and paths that people type |
+| [fixtures-of-c092c165](fixtures-of-c092c165.md) | what that commit stored, the upgrade from it, and the migration's own program |
 | [backup-cycles](backup-cycles.md) | 60 random cycles of orders, backup, loss and restore |
 | [helm-chart](helm-chart.md) | one release for each administrator, and upgrades that take turns |
 | [operators-dependencies](operators-dependencies.md) | alerts for a standstill, failed handshakes, and what etcd, TLS and Prometheus expect |
