@@ -20,10 +20,10 @@ from opacus.data_loader import DPDataLoader
 from opacus.optimizers import DPOptimizer
 from opacus.utils.fast_gradient_clipping_utils import DPLossFastGradientClipping
 
+from sealedsum._reduction import MEAN, Check, Term, as_declared, terms_of
+from sealedsum._waiting import log
 from sealedsum.errors import BadRequest
 
-MEAN = 1
-"""PyTorch's number for that reduction."""
 REDUCTIONS = "Mean", "Sum", "Norm", "LinalgVectorNorm", "Var", "Std", "Max", "Min", "Dot"
 OWN_LOSS = "in ghost mode, only the loss that make_private returned clips the gradients: use only that one"
 WEIGHTED_MEAN = (
@@ -33,6 +33,10 @@ WEIGHTED_MEAN = (
 ROUNDED_MEAN = (
     "in 16 bits a mean rounds the size of the batch, so one row rescales all the others, and no budget "
     'holds: with autocast, sum the losses, and give make_private loss_reduction="sum"'
+)
+OTHER_REDUCTION = (
+    'make_private has loss_reduction="{0}", and this loss is not the {0} of its rows\' losses, so one row '
+    "rescales all the others, and no budget holds: change that setting, or each term of the loss"
 )
 
 
@@ -44,7 +48,8 @@ class Gradients:
         self._unused: list[int] = []  # the sizes of the batches that no step has taken, in order
         self._is_ghost = isinstance(optimizer, optimizers.DPOptimizerFastGradientClipping)
         self._clippers = _clippers_of(optimizer) if self._is_ghost else []
-        self._losses = _Losses(optimizer)
+        self._losses, self._invents_rows = _Losses(optimizer), False
+        self._reduction = Check(optimizer.loss_reduction == "mean", optimizer.expected_batch_size)
         for model in self._clippers:
             model.get_clipping_coef, model.clipped_rows = partial(self._factors_of, model), None
         name = "accumulate" if self._is_ghost else "clip_and_accumulate"
@@ -56,6 +61,7 @@ class Gradients:
         Workers draw batches ahead, and those must not pay for a second step on an earlier one.
         """
         noting, drawn = copy.copy(loader), deque[int]()
+        self._invents_rows = getattr(loader.collate_fn, "rand_on_empty", False)
         vars(noting).update(
             batch_sampler=_NotedDraws(loader.batch_sampler, drawn), _iterator=None, in_order=True
         )
@@ -87,7 +93,9 @@ class Gradients:
         self._rows += (rows := max(counts, default=0))
         if rows > 1 and any(count % rows == 0 for count in self._losses.weights):  # Others are of tasks.
             self._losses.fault = WEIGHTED_MEAN
-        self._losses.weights.clear()
+        if not self._reduction.passes(self._losses.terms, rows):
+            self._losses.fault = self._losses.fault or OTHER_REDUCTION.format(self._optimizer.loss_reduction)
+        self._losses.weights, self._losses.terms = [], set()
         self._is_unclipped |= not counts
 
     def take_batch(self) -> None:
@@ -101,6 +109,10 @@ class Gradients:
             raise BadRequest(
                 "ghost clipping leaves out a layer that was frozen at make_private: unfreeze it before that"
             )
+        if self._invents_rows and self._rows == 1 and 0 in self._unused[:1]:
+            self._rows = 0  # Against a made-up row, a real one could move the sum by two norms.
+            for parameter in self._optimizer.params:
+                parameter.summed_grad.zero_()
         if (fitting := bisect_left(self._unused, self._rows)) == len(self._unused):
             raise BadRequest(
                 f"the {self._rows} rows of this step are no batch that was paid for: take one step for each "
@@ -137,9 +149,22 @@ class _Losses:
         self.parameters, self.fault = set(map(id, optimizer.params)), ""
         self.passes = 0
         self.weights: list[int] = []  # how many each weighted mean has had, since the last part of a batch
+        self.terms: set[Term] = set()  # likewise
+        self._has_warned = False
         self._takes_mean = optimizer.loss_reduction == "mean"
         self._is_ghost = isinstance(optimizer, optimizers.DPOptimizerFastGradientClipping)
         _watch_backward_passes().add(self)
+
+    def reduced(self, loss: torch.Tensor) -> torch.Tensor:
+        """Returns the loss to take the gradients of. In ghost mode Opacus reduces the rows' losses itself."""
+        if self._is_ghost:
+            return loss
+        declared = as_declared(loss, self._takes_mean)
+        if declared is not loss and not self._has_warned:
+            self._has_warned = True
+            log.warning("the loss is rescaled, since its reduction is not make_private's loss_reduction")
+        self.terms |= terms_of(declared)
+        return declared
 
     def look_at(self, nodes: set[Any]) -> None:
         self.passes += torch._C._current_graph_task_id() < 0  # Checkpointing begins passes inside a pass.
@@ -162,13 +187,16 @@ def _watch_backward_passes() -> "weakref.WeakSet[_Losses]":
     watchers, backward = weakref.WeakSet[_Losses](), torch.autograd.backward
 
     @wraps(backward)
-    def watched(tensors: Any, *args: Any, **kwargs: Any) -> None:
-        nodes = _graph_of(tensors if isinstance(tensors, list | tuple) else [tensors]) if watchers else set()
+    def watched(tensors: Any, grad_tensors: Any = None, *args: Any, **kwargs: Any) -> None:
+        losses = list(tensors) if isinstance(tensors, list | tuple) else [tensors]
+        nodes = _graph_of(losses) if watchers else set()
         reached = {id(node.variable) for node in nodes if hasattr(node, "variable")}
         for watcher in list(watchers):
             if reached & watcher.parameters:
                 watcher.look_at(nodes)
-        backward(tensors, *args, **kwargs)
+                if grad_tensors is None:
+                    tensors = losses = list(map(watcher.reduced, losses))
+        backward(tensors, grad_tensors, *args, **kwargs)
 
     torch.autograd.backward = watched
     return watchers

@@ -49,7 +49,8 @@ class SealedSumCallback(TrainerCallback):
     Args:
         kit: the folder that the bank was dealt, or a `Bank`.
         every: the optimizer's steps in each round.
-        weight: the weight of each update; by default the number of training examples.
+        weight: the weight of each update; by default the number of training examples. Everybody sees it,
+            so with differential privacy it must be given.
         metrics: returns more numbers to send with each update. The loss is sent if the model has room.
         report_to: where the averages go, as in `SharedBase.run`; by default to TensorBoard and MLflow if the
             Trainer reports to them. They are always in `trainer.state.log_history`.
@@ -89,6 +90,12 @@ class SealedSumCallback(TrainerCallback):
     ) -> None:
         if args.deepspeed:
             raise BadRequest("DeepSpeed would overwrite each average with its own weights: use FSDP2 or DDP")
+        is_private = any(hasattr(one, "grad_sample") for one in kwargs["model"].parameters())
+        if self._weight is None and (is_private or self.bank.checkpoint.with_name("privacy.budget").exists()):
+            raise BadRequest(
+                "this bank trains with differential privacy, and the default weight would show everybody its "
+                "exact number of rows: pass weight=, such as an agreed round figure"
+            )
         self._update_weight = _examples(kwargs["train_dataloader"]) if self._weight is None else self._weight
         self._is_due, self._saves_on_signal = False, getattr(args, "enable_jit_checkpoint", False)
         self._is_given_up = False
