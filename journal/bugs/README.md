@@ -465,7 +465,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [491](491-sites-a-round-apart.md) | A job's second task is thrown away | fixed |
 | [492](492-metrics-never-return.md) | After one missed step, Flower's metrics never return | fixed |
 | [493](493-an-abandoned-last-round.md) | An abandoned last round leaves a Trainer waiting for ever | fixed |
-| [450](450-a-dead-flare-site-ends-the-job.md) | One dead FLARE site ends the job | partly fixed |
+| [450](450-a-dead-flare-site-ends-the-job.md) | One dead FLARE site ends the job | fixed |
 | [451](451-a-full-disk-in-python.md) | A full disk gives a bare `OSError` in Python | fixed |
 | [452](452-a-schedule-shrinks-the-noise.md) | A schedule of the clipping norm shrinks the noise | fixed |
 | [453](453-recover-cannot-see-new-nodes.md) | `recover` and `restore` cannot see new nodes | fixed |

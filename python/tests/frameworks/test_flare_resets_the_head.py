@@ -29,7 +29,7 @@ def head_given(kit: Path, job: str, after: int, simulator: Path | None = None) -
         context.set_prop(ReservedKey.SIMULATE_MODE, True)
         context.set_prop(ReservedKey.ENGINE, SimpleNamespace(get_workspace=lambda: workspace))
     given = from_shareable(load.process(DXO(DataKind.WEIGHTS, {ROUND: after}).to_shareable(), context)).data
-    trained = DXO(DataKind.WEIGHTS, given | {"head": given["head"] + 1})
+    trained = DXO(DataKind.WEIGHTS, given | {"head": given["head"] + 1}, {"NUM_STEPS_CURRENT_ROUND": 1})
     SubmitBase().process(trained.to_shareable(), context)
     return float(given["head"][0])
 

@@ -1,7 +1,11 @@
 """Bug 190: a FLARE job goes on when one site's task fails."""
 
+import logging
 import os
+import threading
 import traceback
+from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -11,13 +15,15 @@ import numpy as np
 import pytest
 from nvflare.apis.dxo import DXO, DataKind, MetaKey, from_shareable
 from nvflare.apis.event_type import EventType
-from nvflare.apis.fl_constant import FLContextKey, ReturnCode, RunProcessKey
+from nvflare.apis.fl_constant import FLContextKey, ReturnCode, WorkspaceConstants
 from nvflare.apis.fl_context import FLContext
+from nvflare.apis.impl.wf_comm_server import WFCommServer
 from nvflare.apis.job_def import job_from_meta
 from nvflare.apis.job_launcher_spec import JobReturnCode
 from nvflare.apis.shareable import Shareable, make_reply
 from nvflare.app_common.workflows.fedavg import FedAvg
 from nvflare.fuel.common.exit_codes import ProcessExitCode
+from nvflare.fuel.utils.log_utils import default_log_dict
 from nvflare.private.defs import JobFailureMsgKey
 from nvflare.private.fed.server.fed_server import FederatedServer
 from nvflare.private.fed.utils.fed_utils import get_return_code
@@ -33,6 +39,7 @@ from sealedsum.flare import (
     ReceiptAggregator,
     SealedSumRecipe,
     SubmitBase,
+    _keep_errors_at_the_site,
 )
 from support import PATIENCE_S, command
 
@@ -64,7 +71,7 @@ def test_a_site_whose_update_is_refused_keeps_nobody_waiting_for_its_metrics(
         load, context = LoadBase(str(cluster.kits[0]), f"{__name__}:initial_state"), FLContext()
         load.statistics = "statistics"
         load.process(DXO(DataKind.WEIGHTS, {ROUND: 0}).to_shareable(), context)
-        meta = {MetaKey.INITIAL_METRICS: {"loss": 0.5}}
+        meta = {MetaKey.INITIAL_METRICS: {"loss": 0.5}, MetaKey.NUM_STEPS_CURRENT_ROUND: 1}
         diverged = DXO(DataKind.WEIGHTS, {"base": np.full(4, np.nan, np.float32)}, meta)
         with pytest.raises(sealedsum.BadUpdate) as refusal:
             SubmitBase().process(diverged.to_shareable(), context)
@@ -77,16 +84,17 @@ def answer_a_task(kit: Path) -> DXO:
     """If the site waited for the other's metrics, it would be for longer than the test may take."""
     load, context = LoadBase(str(kit), f"{__name__}:initial_state", statistics="statistics"), FLContext()
     load.process(DXO(DataKind.WEIGHTS, {ROUND: 0}).to_shareable(), context)
-    trained = DXO(DataKind.WEIGHTS, initial_state(), {MetaKey.INITIAL_METRICS: {"loss": 0.5}})
+    meta = {MetaKey.INITIAL_METRICS: {"loss": 0.5}, MetaKey.NUM_STEPS_CURRENT_ROUND: 1}
+    trained = DXO(DataKind.WEIGHTS, {"base": np.ones(4, np.float32)}, meta)
     return from_shareable(SubmitBase().process(trained.to_shareable(), context))
 
 
 def test_a_site_that_missed_the_first_sum_does_not_wait_for_later_ones() -> None:
     """Bug 209. They need an operator, and the site has no part in them."""
     with sealedsum.local_cluster(initial_state(), banks=2, quorum=1, deadline=1) as cluster:
-        cluster.add_model("statistics", sealedsum.Statistics.layout())
+        cluster.add_model("statistics", sealedsum.Statistics.layout(), quorum=1)
         first, late = cluster.banks("statistics")
-        sealedsum.Statistics(first, round=1).sum([1])
+        sealedsum.Statistics(first, round=1, allow_missing=True).sum([1])
         late.fetch(1, wait=PATIENCE_S)
         assert AVERAGES not in answer_a_task(cluster.kits[1]).meta
 
@@ -100,7 +108,8 @@ while flare.is_running():
     given = flare.receive()
     if site == 3:
         raise RuntimeError("this site has no data today")
-    flare.send(flare.FLModel(params={"base": given.params["base"] + site}, metrics={"loss": site}))
+    trained, meta = {"base": given.params["base"] + site}, {"NUM_STEPS_CURRENT_ROUND": 1}
+    flare.send(flare.FLModel(params=trained, metrics={"loss": site}, meta=meta))
 """
 
 
@@ -140,47 +149,55 @@ def test_a_job_for_all_sites_goes_on_without_a_dead_one(monkeypatch: pytest.Monk
     assert workflow.sample_clients(3) == ["a", "c"]
 
 
+@pytest.fixture
+def provisioned(tmp_path: Path) -> Iterator[Any]:
+    """Starts a job at a site outside the simulator, and returns a function that fires an event there."""
+    context, factory = MagicMock(), logging.getLogRecordFactory()
+    context.get_prop.return_value, context.get_workspace().get_run_dir.return_value = None, tmp_path
+    fire = partial(LoadBase("kit", f"{__name__}:initial_state").handle_event, fl_ctx=context)
+    fire(EventType.ABOUT_TO_START_RUN)
+    yield fire
+    logging.setLogRecordFactory(factory)
+    _keep_errors_at_the_site.cache_clear()
+
+
 @pytest.mark.parametrize("code", [JobReturnCode.ABORTED, ProcessExitCode.EXCEPTION])
 def test_flare_keeps_a_job_whose_process_has_died_at_one_site(
-    code: int, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    code: int, tmp_path: Path, provisioned: Any
 ) -> None:
-    """Bug 450. The process dies after 25 s. The delay is the real one, and only its timer is not."""
-
-    def timer(delay_s: float, call: Any) -> Any:
-        return MagicMock(start=call if delay_s <= 25 else MagicMock())
-
-    monkeypatch.setattr("sealedsum._flare_exit.threading", SimpleNamespace(Timer=timer))
-    server, report, context, process = (MagicMock() for _ in range(4))
-    context.get_prop.return_value, process.poll.return_value = None, code
-    context.get_workspace().get_run_dir.return_value = tmp_path
-
-    def start() -> LoadBase:
-        (load := LoadBase("kit", "initial")).handle_event(EventType.START_RUN, context)
-        return load
-
-    start().handle_event(EventType.END_RUN, context)
+    """Bug 450. The process may die at once."""
+    server, report, process = (MagicMock() for _ in range(3))
+    process.poll.return_value = code
+    provisioned(EventType.END_RUN)
     assert get_return_code(process, "", tmp_path, MagicMock()) == code
-    start()
+    provisioned(EventType.ABOUT_TO_START_RUN)
     reported = get_return_code(process, "", tmp_path, MagicMock())
     report.payload = {JobFailureMsgKey.JOB_ID: "job", JobFailureMsgKey.CODE: reported}
     FederatedServer.process_job_failure(server, report)
     server.engine.job_runner.fail_run.assert_not_called()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of bug 450")
-def test_flare_keeps_a_job_whose_process_dies_at_its_start(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr("sealedsum._flare_exit.KNOWN_AFTER_S", 3600)  # However slow the machine is.
-    server, report, context, process = (MagicMock() for _ in range(4))
-    context.get_prop.return_value, process.poll.return_value = None, ProcessExitCode.EXCEPTION
-    context.get_workspace().get_run_dir.return_value = tmp_path
-    (load := LoadBase("kit", "initial")).handle_event(EventType.START_RUN, context)
-    reported = get_return_code(process, "", tmp_path, MagicMock())
-    load.handle_event(EventType.END_RUN, context)
-    report.payload = {JobFailureMsgKey.JOB_ID: "job", JobFailureMsgKey.CODE: reported}
-    FederatedServer.process_job_failure(server, report)
-    server.engine.job_runner.fail_run.assert_not_called()
+@pytest.mark.usefixtures("provisioned")
+def test_a_scripts_error_stays_out_of_the_log_that_a_site_streams(tmp_path: Path) -> None:
+    """The handlers have the levels of FLARE's own configuration."""
+    logger = logging.Logger("script")
+    for handler in default_log_dict["handlers"].values():
+        if "filename" in handler:
+            logger.addHandler(file := logging.FileHandler(tmp_path / handler["filename"]))
+            file.setLevel(handler["level"])
+    logger.critical("could not convert 'Ada Lovelace'")
+    assert "Lovelace" in (tmp_path / "log.txt").read_text()
+    assert not (tmp_path / WorkspaceConstants.ERROR_LOG_FILE_NAME).read_text()
+
+
+def test_a_result_without_a_weight_is_refused(caplog: pytest.LogCaptureFixture) -> None:
+    with sealedsum.local_cluster(initial_state(), banks=1) as cluster:
+        load, context = LoadBase(str(cluster.kits[0]), f"{__name__}:initial_state"), FLContext()
+        load.process(DXO(DataKind.WEIGHTS, {ROUND: 0}).to_shareable(), context)
+        with pytest.raises(sealedsum.BadUpdate):
+            SubmitBase().process(DXO(DataKind.WEIGHTS, {"base": np.ones(4, "f4")}).to_shareable(), context)
+        assert 'report one as meta["NUM_STEPS_CURRENT_ROUND"]' in caplog.text
+        assert cluster.banks()[0].status().open_round == 1
 
 
 @pytest.mark.parametrize("averages", [{"loss": 1.0}, {}])
@@ -194,18 +211,27 @@ def test_a_site_that_falls_silent_after_its_answer_holds_up_no_averages(averages
     assert sum(call.args[3] for call in ask.call_args_list) <= 180
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of bug 450")
-def test_flare_misses_a_job_at_a_site_that_was_restarted() -> None:
-    """Such a site has a new token. No task has a timeout, so this is the only way for the job to go on."""
+@pytest.mark.parametrize("answering, dead", [("ac", "b"), ("abc", ""), ("", "")])
+def test_flare_misses_a_job_at_a_site_that_was_restarted(
+    answering: str, dead: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Bug 450. Such a site's job answers no more. If none does, it is the server that is cut off."""
+    workflow, asked_twice = LiveSitesFedAvg(num_clients=3, aggregator=ReceiptAggregator()), threading.Event()
+    workflow.fl_ctx, workflow.engine, workflow.communicator = FLContext(), MagicMock(), WFCommServer()
+    workflow.engine.get_clients.return_value = [SimpleNamespace(name=name) for name in "abc"]
+    workflow.engine.new_context = FLContext
+    workflow.communicator._engine, workflow.communicator._dead_client_grace = MagicMock(), 0
+    workflow.communicator.fire_event = MagicMock()
 
-    def is_missed(token: str) -> bool:
-        server, heartbeat = MagicMock(), MagicMock()
-        heartbeat.get_header.return_value, server._job_reported_clients = [], {"job": {"old"}}
-        server.engine.run_processes = {"job": {RunProcessKey.PARTICIPANTS: {"old": MagicMock()}}}
-        server.engine.job_runner.get_client_outcome_jobs.return_value = set()
-        FederatedServer._sync_client_jobs(server, heartbeat, token)
-        return bool(server._notify_dead_job.called)
+    def ask(sites: list[str], *_: Any, **__: Any) -> dict[str, Shareable]:
+        if workflow.engine.send_aux_request.call_count > 1:
+            asked_twice.set()
+        return {site: make_reply(ReturnCode.OK if site in answering else ReturnCode.ERROR) for site in sites}
 
-    if not is_missed("old"):
-        pytest.fail("FLARE no longer looks for its jobs in this way")
-    assert is_missed("new")
+    workflow.engine.send_aux_request.side_effect = ask
+    monkeypatch.setattr("sealedsum.flare.ROLL_CALL_S", 0.01)
+    monkeypatch.setattr(FedAvg, "run", lambda _: asked_twice.wait(PATIENCE_S))
+    workflow.run()
+    workflow.communicator._check_dead_clients()
+    assert asked_twice.is_set()
+    assert set("abc") - set(workflow.sample_clients(3)) == set(dead)
