@@ -66,6 +66,8 @@ type Error struct {
 	RetryAfter time.Duration
 	// Receipt is the bank's receipt, verified, if Code is [ErrDuplicate].
 	Receipt *Receipt
+	// SameValues says, with [ErrDuplicate], that the bank's state folder shows the receipt to be for these very values.
+	SameValues bool
 	// SentTo is not 0 if Code is [ErrTerms] because that round may already have the same values.
 	SentTo uint64
 	// Manifest is the round's, verified, if Code is [ErrBadUpdate] because its banks asked different questions.
@@ -99,7 +101,7 @@ func publicError(err, interruption error) error {
 		public.causes = append(public.causes, interruption)
 	}
 	if receipt, ok := remote.ReceiptIn(err); ok {
-		public.Receipt = receiptOf(receipt)
+		public.Receipt, public.SameValues = receiptOf(receipt), refused.SameValues
 	}
 	if mixed, ok := errors.AsType[mixedQuestions](err); ok {
 		public.Manifest = mixed.manifest

@@ -13,6 +13,8 @@ type label struct {
 	follows *round.Number
 	// previous is the manifest that Previous names. It is not kept either.
 	previous *record.Manifest
+	// repeats is the earlier round whose sum has the same integers, or 0. Nor is it kept.
+	repeats round.Number
 }
 
 // passesOver reports whether the bank is about to sign that an earlier round n is not in the chain.

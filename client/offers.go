@@ -26,6 +26,7 @@ func (b *Bank) prepareOffer(
 	ctx context.Context, key *ckks.Key, l label, values round.Hash,
 ) (record func() error, err error) {
 	offer := history.Offer{Round: l.Round, Key: l.Key, Values: values, Holders: sharing.ForNodes(key).Holders}
+	offer.Repeats = l.repeats
 	offers, err := b.state.OtherOffers(offer)
 	if err != nil {
 		return nil, err

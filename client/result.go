@@ -42,6 +42,7 @@ func (b *Bank) download(ctx context.Context, p *remote.Publication, key *ckks.Ke
 			return nil, mixedQuestions{err, a.Manifest}
 		}
 		a.Totals = model.NewVector[int64](plan.Parameters)
+		a.Manifest.Missing, err = b.cluster.Missing(ctx, m)
 	case b.isStreamed:
 		vector, err = scratch.New(string(b.state), plan.Parameters)
 	default:

@@ -5,14 +5,80 @@ package client
 
 import (
 	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
+	"github.com/sealedsum/sealedsum/internal/bank/history"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // RosterDigest names a set of banks, for [Options.Among].
 func RosterDigest(banks []string) string { return round.Among(banks).String() }
+
+// AmongAny, as [Options.Among], lets integers that equal an earlier round's be summed with any quorum of banks.
+const AmongAny = "any"
+
+// chooseAmong says which banks an update is signed for. Integers that are in an earlier sum are signed for that
+// sum's banks: if one bank were in only one of two such sums, their difference would be its numbers.
+func (b *Bank) chooseAmong(ctx context.Context, key *ckks.Key, l *label, values round.Hash) error {
+	l.Among = b.among
+	if !key.Plan().Summed || b.isAmongAny || b.among != (round.Hash{}) {
+		return nil
+	}
+	m, err := b.lastSumWith(ctx, l.Round, values)
+	if m == nil {
+		return err
+	}
+	var banks []round.Bank
+	for _, e := range m.Banks {
+		banks = append(banks, e.Bank)
+	}
+	l.Among, l.repeats = round.Among(banks), m.Round
+	// The nodes would refuse too, but only once the values had been offered to this round.
+	info, err := b.cluster.Begin(ctx, l.Round, api.Begin{Key: l.Key, Weight: l.Weight})
+	if err == nil && info.Terms.Quorum != len(banks) {
+		return refusal.New(refusal.Terms, "these same numbers are in the sum of round %d, which has %d banks, and round "+
+			"%d has a quorum of %d. A second sum over other banks would single one out, so have an operator make those "+
+			`banks the roster and the quorum. If the numbers are new and merely equal, give --among any, or among="any" `+
+			"in Python", m.Round, len(banks), l.Round, info.Terms.Quorum)
+	}
+	return err
+}
+
+// lastSumWith returns the manifest of the last round but n that has some values of this bank's, or nil.
+func (b *Bank) lastSumWith(ctx context.Context, n round.Number, values round.Hash) (*record.Manifest, error) {
+	offers, err := b.state.OtherOffers(history.Offer{Round: n, Values: values})
+	for _, earlier := range slices.Backward(slices.Sorted(maps.Values(offers))) {
+		m, _ := b.state.Manifest(earlier) // One that cannot be read is as good as gone.
+		if m == nil {
+			m, err = b.cluster.Manifest(ctx, earlier, record.Short, 0)
+		}
+		if refusal.Is(err, refusal.Unavailable) {
+			return nil, err
+		}
+		if err == nil && slices.ContainsFunc(m.Banks, func(e record.Entry) bool { return e.Bank == b.cluster.Bank() }) {
+			return m, nil
+		}
+		err = nil // checkOffer decides about a round that shows no sum.
+	}
+	return nil, err
+}
+
+// compareDuplicate returns err. If that has a receipt, it also says whether the receipt is for the values of l.
+func (b *Bank) compareDuplicate(err error, l label) error {
+	if receipt, ok := remote.ReceiptIn(err); ok {
+		refused, _ := errors.AsType[*refusal.Error](err)
+		refused.SameValues = b.state.HasSigned(l.Label, receipt.Nonce)
+	}
+	return err
+}
 
 // boundFor returns the bound that the bank's values for round n must keep. In a summed model that is not
 // the round's, which one operator could move until it saw the bank drop out.

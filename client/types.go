@@ -72,6 +72,8 @@ type Manifest struct {
 	Quorum      int            `json:"quorum"`
 	TotalWeight uint64         `json:"total_weight"`
 	Banks       []Contribution `json:"banks"` // sorted by name
+	// Missing names, in a fetched round of a summed model, the banks of its roster that are not among Banks.
+	Missing []string `json:"missing,omitempty"`
 	// Bases groups the banks that signed which weights they trained from, the largest group first.
 	// Banks that were handed their base only break ties.
 	// With more than one group, the banks did not all train from the same.

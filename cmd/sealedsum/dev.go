@@ -60,7 +60,8 @@ func newDevUpCommand() *cobra.Command {
 	// journal/default-terms.md.
 	flags.IntVar(&federation.LargestPortion, "largest-portion", 0,
 		"the most of a round's weight that one bank may have, in percent (default: no limit)")
-	flags.IntVar(&federation.Quorum, "quorum", 0, "banks needed to publish a round (default: three quarters of them)")
+	flags.IntVar(&federation.Quorum, "quorum", 0,
+		"banks needed to publish a round (default: three quarters of them, or all in a summed model)")
 	flags.IntVar(&f.parameters, "parameters", 100_000, "the model is one float32 tensor, 'base', of this many values")
 	flags.StringVar(&f.model, "model", "",
 		"take the model's layout from this safetensors `file`; "+
@@ -166,6 +167,9 @@ func (f devUpFlags) takeModel(cmd *cobra.Command, spec *devcluster.Spec) error {
 		return err
 	}
 	federation.Model, federation.HasZeros = survey.Layout, survey.HasZeros
+	if survey.Layout.Summed() && !cmd.Flags().Changed("quorum") {
+		federation.Quorum = f.banks
+	}
 	fitted, note, err := fitBound(cmd, spec.Request(), survey)
 	if note != "" {
 		cmd.PrintErrln(note)

@@ -151,7 +151,7 @@ func (m *mix) writeCells(cells int) (file string) {
 }
 
 func (m *mix) addSummedModel() {
-	m.call("operator", "model add statistics %s", m.writeCells(200))
+	m.call("operator", "model add statistics %s --quorum %d", m.writeCells(200), mixedBanks-1)
 	m.sums = summedModel{round: 1, banks: mixedBanks, nextBanks: mixedBanks}
 	m.awaitSummedRound()
 	m.order("settings --model statistics --quorum %d", mixedBanks)

@@ -91,8 +91,9 @@ func printFailure(stdout, stderr io.Writer, asJSON bool, err error) {
 	}
 	object["error"], _ = json.Marshal(struct {
 		*refusal.Error
-		LacksBase bool `json:"lacks_base,omitempty"`
-	}{failure, failure.LacksBase})
+		LacksBase  bool `json:"lacks_base,omitempty"`
+		SameValues bool `json:"same_values,omitempty"`
+	}{failure, failure.LacksBase, failure.SameValues})
 	printJSON(stdout, object)
 }
 

@@ -3,13 +3,14 @@
 All banks get the same totals, so they choose the same splits, and end with the same trees.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from sealedsum import Statistics
+from sealedsum import MixedQuestions, Statistics
 
 BINS = 32
 """A feature's bins, between quantiles. One more has its missing values."""
@@ -36,9 +37,29 @@ class Node:
 
 
 def boost(
-    statistics: Statistics, x: NDArray[np.float32], y: NDArray[Any], *, trees: int, depth: int, rate: float
+    statistics: Statistics,
+    x: Any,
+    y: NDArray[Any],
+    *,
+    trees: int,
+    depth: int,
+    rate: float,
+    columns: Sequence[str] | None = None,
 ) -> dict[str, Any]:
-    """Returns a model in XGBoost's JSON format. It takes six rounds, and one for each level of each tree."""
+    """Returns a model in XGBoost's JSON format. It takes six rounds, and one for each level of each tree.
+
+    Name the columns, or give a DataFrame. Checking columns that have no names takes two rounds more.
+    """
+    names = [str(name) for name in (getattr(x, "columns", ()) if columns is None else columns)]
+    x, y = np.asarray(x, np.float32), np.asarray(y)
+    job = f"{names or x.shape[1]}, {int(trees), int(depth), float(rate), BINS, UNIT, L2, LEAST_HESSIAN}"
+    try:
+        positives, rows = statistics.sum([int(y.sum()), len(y)], name=f"labels for {job}")
+    except MixedQuestions as error:
+        raise MixedQuestions(f"the banks' columns or settings differ, and this bank has {job}") from error
+    if not names and statistics.sum(int(seems_reordered(statistics, x, y)), name="reordered"):
+        raise MixedQuestions("some bank's columns seem to be in another order: name them with columns=")
+
     cuts = statistics.quantiles(x, np.arange(1, BINS) / BINS).T
     # A rare value above a common one, such as a late payment, needs a cut just above the common one.
     repeated = np.diff(cuts, prepend=np.nan) == 0
@@ -46,7 +67,6 @@ def boost(
     bins = np.column_stack([np.searchsorted(c, column, "right") for c, column in zip(cuts, x.T, strict=True)])
     bins[np.isnan(x)] = BINS
 
-    positives, rows = statistics.sum([int(y.sum()), len(y)], name="labels")
     margins = np.full(len(y), np.log(positives / (rows - positives)))
     forest = []
     for _ in range(trees):
@@ -55,6 +75,24 @@ def boost(
         margins += rate * np.array([node.step for node in nodes])[leaves]
         forest.append(nodes)
     return for_xgboost(forest, x.shape[1], positives / rows, rate)
+
+
+def seems_reordered(statistics: Statistics, x: NDArray[Any], y: NDArray[Any]) -> bool:
+    """Whether some column's means, for each label, are far more like another column's at the other banks."""
+    by_label = np.hstack([np.where((y == label)[:, None] & np.isfinite(x), x, np.nan) for label in (0, 1)])
+    pooled, count = statistics.moments(by_label), np.isfinite(by_label).sum(0)
+    total = np.nansum(by_label, 0, np.float64)
+    with np.errstate(all="ignore"):
+        others = (pooled.mean * pooled.count - total) / (pooled.count - count)
+        fewest = np.minimum(count, pooled.count - count)
+        own, others, deviation, fewest = np.reshape(
+            [total / count, others, pooled.deviation, fewest], (4, 2, -1)
+        )
+        gaps = (own[:, :, None] - others[:, None]) / np.fmax(deviation[:, :, None], deviation[:, None])
+        misfit = np.nansum(fewest[:, :, None] * gaps**2, 0)  # of this bank's column i to the others' j
+    # A bank's own customers may make one column look like another. Only a whole cycle of those is a sign.
+    is_better = misfit.diagonal()[:, None] > 4 * misfit + 50
+    return bool(is_better.any() and np.linalg.matrix_power(is_better, len(misfit)).any())
 
 
 def grow(

@@ -16,6 +16,10 @@ import sealedsum
 from boosting import BINS, boost
 
 RATE = 0.3
+COLUMNS = (
+    *("utilization", "age", "30 days late", "debt ratio", "income"),
+    *("credit lines", "90 days late", "property loans", "60 days late", "dependants"),
+)
 
 
 def credit(seed: int) -> tuple[NDArray[np.float32], NDArray[np.float32]]:
@@ -44,7 +48,9 @@ def main() -> None:
 
     def at_a_bank(bank: sealedsum.Bank, rows: NDArray[Any]) -> dict[str, Any]:
         statistics = sealedsum.Statistics(bank, round=1, wait=600)
-        return boost(statistics, x[rows], y[rows], trees=args.trees, depth=args.depth, rate=RATE)
+        return boost(
+            statistics, x[rows], y[rows], trees=args.trees, depth=args.depth, rate=RATE, columns=COLUMNS
+        )
 
     cells = 2 * 2**args.depth * x.shape[1] * (BINS + 1) + 2
     layout = sealedsum.Statistics.layout(max(16_000, cells * 16 // 15 + 1))  # A sixteenth is for metrics.

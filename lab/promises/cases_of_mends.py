@@ -305,10 +305,10 @@ def a_far_round_that_never_opens_does_not_stop_a_banks_statistics(f):
     import sealedsum
 
     add_model(f, "statistics", sealedsum.Statistics.layout())
-    banks = [sealedsum.Bank(f.kit(bank), model="statistics", progress=False) for bank in BANKS[:QUORUM]]
+    banks = [sealedsum.Bank(f.kit(bank), model="statistics", progress=False) for bank in BANKS]
     try:
         sealedsum.Statistics(banks[0], round=10**9, wait=2).sum([1])
     except sealedsum.SealedSumError as refusal:
         expect(re.search("open", str(refusal)), f"it got: {refusal}")
     totals = at_each(banks, lambda bank: sealedsum.Statistics(bank, round=1, wait=60).sum([1]))
-    expect(all(list(total) == [QUORUM] for total in totals), f"the totals are {totals}")
+    expect(all(list(total) == [len(BANKS)] for total in totals), f"the totals are {totals}")

@@ -146,7 +146,7 @@ class Cluster:
         if self.groups > 1:
             self.order("setup", "settings", "--group-banks", len(BANKS) // self.groups)
         for model in self.models[1:]:
-            self.order("setup", "model", "add", model, self.shape(model, PARAMETERS))
+            self.order("setup", "model", "add", model, self.shape(model, PARAMETERS), "--quorum", QUORUM)
 
     def shape(self, model, size):
         zeros = np.zeros(size, np.int64 if model == COUNTS else np.float32)

@@ -146,12 +146,16 @@ def test_a_program_that_starts_again_reads_the_earlier_answers(federation: seale
         return statistics.manifest.round
 
     again = Statistics(federation.banks()[0], round=together(federation, ask))
-    assert again.sum(1000) == 6
+    with pytest.raises(sealedsum.Duplicate):
+        again.sum(1000)
+    assert again.sum(0) == 6
 
 
 def test_a_late_bank_gets_the_answer_and_sends_its_own_nowhere_else() -> None:
     with sealedsum.local_cluster(Statistics.layout(), banks=4, quorum=3, deadline=1, holders=4) as cluster:
-        *others, late = (Statistics(bank, round=1, wait=PATIENCE_S) for bank in cluster.banks())
+        *others, late = (
+            Statistics(bank, round=1, wait=PATIENCE_S, allow_missing=True) for bank in cluster.banks()
+        )
         with ThreadPoolExecutor(3) as pool:
             assert list(pool.map(lambda statistics: int(statistics.sum(5)), others)) == [15] * 3
         assert late.sum(5) == 15

@@ -19,6 +19,8 @@ type Offer struct {
 	Values round.Hash
 	// Holders are the key's holders, or nil. They may differ between the keys of one round.
 	Holders *round.Holders
+	// Repeats is an earlier round whose note must stay, since its banks bind this offer and any retry.
+	Repeats round.Number
 }
 
 func (o Offer) name() string { return fmt.Sprintf("%d-%s-%s.json", o.Round, o.Key, o.Values) }
@@ -58,7 +60,7 @@ func (d Dir) NoteOffer(o Offer, checked Offers) error {
 	}
 	// The new note stands for the earlier ones, since a restore that loses their rounds loses this one too.
 	for path, n := range checked {
-		if n < o.Round {
+		if n < o.Round && n != o.Repeats {
 			os.Remove(path)
 		}
 	}

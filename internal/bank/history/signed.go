@@ -32,6 +32,19 @@ func (d Dir) NoteSigned(l spool.Label, hasScreen bool) error {
 		"could give them away; sit this round out, and tell the other banks", maxSketches, l.Round)
 }
 
+// HasSigned reports whether a note shows that an encryption had the values of a label.
+func (d Dir) HasSigned(l spool.Label, nonce round.Nonce) bool {
+	for count := 0; ; count++ {
+		owner, err := notes.Read[round.Nonce](d.recordPath(signedDir, fmt.Sprintf("%d-%s-%d", l.Round, l.Values, count)))
+		if owner == nil && !errors.Is(err, notes.ErrDamaged) {
+			return false
+		}
+		if owner != nil && *owner == nonce {
+			return true
+		}
+	}
+}
+
 // MayHaveSigned is false only if the bank has neither a note nor a receipt of an encryption.
 // No round needs that one. It may never have left the bank, and its key may have leaked since.
 func (d Dir) MayHaveSigned(l spool.Label) bool {

@@ -3,6 +3,7 @@ package policy
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
@@ -47,13 +48,19 @@ func (p *Policy) CheckReceipt(r *round.Round, receipt *record.Receipt) error {
 
 // isAmong reports whether a round can publish only with all of some banks, and with no other.
 func (p *Policy) isAmong(r *round.Round, among round.Hash) bool {
-	var roster []round.Bank
+	roster := p.RosterIn(r.Number)
+	return len(roster) == r.Quorum && round.Among(roster) == among
+}
+
+// RosterIn returns the banks that may take part in round n, sorted by name.
+func (p *Policy) RosterIn(n round.Number) (roster []round.Bank) {
 	for bank, member := range p.Members {
-		if member.In(r.Number).Cap > 0 {
+		if member.In(n).Cap > 0 {
 			roster = append(roster, bank)
 		}
 	}
-	return len(roster) == r.Quorum && round.Among(roster) == among
+	slices.Sort(roster)
+	return roster
 }
 
 // CheckRound refuses a round's record unless it has the key and the terms that the

@@ -99,6 +99,8 @@ type Error struct {
 	SentTo uint64 `json:"sent_to,omitempty"`
 	// LacksBase says, with Stale, that a bank cannot measure a move from a lost round. No node can set it.
 	LacksBase bool `json:"-"`
+	// SameValues says, with Duplicate, that the receipt is for the very values of this call. No node can set it.
+	SameValues bool `json:"-"`
 	// Ticket keeps the place of a bank that is told Overloaded while it waits to begin an upload.
 	// ProbeBytes then asks it for a probe of that size, by which the node measures its link.
 	Ticket     string `json:"ticket,omitempty"`

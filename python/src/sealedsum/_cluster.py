@@ -50,6 +50,7 @@ class LocalCluster:
         name: str,
         tensors: Any,
         *,
+        quorum: int | None = None,
         local: Patterns = (),
         share: Patterns = (),
         differences: bool = False,
@@ -64,6 +65,7 @@ class LocalCluster:
         """
         options = flags(
             kit=self.operator_kit,
+            quorum=quorum,
             differences=differences or None,
             step_bound=step_bound,
             bits=bits,

@@ -19,6 +19,8 @@ class Duplicate(SealedSumError):
     code = "duplicate"
     receipt: Receipt
     """The receipt of the update that counts."""
+    same_values = False
+    """Whether the bank's state folder shows that update to have the very values of this call."""
 
 
 class RoundClosed(SealedSumError):
@@ -150,6 +152,10 @@ class MixedQuestions(SealedSumError):
     """Which banks are in that round."""
 
 
+class MissingBanks(SealedSumError):
+    """A sum of statistics lacks some banks' rows. `Statistics.missing` names those banks."""
+
+
 BY_CODE = {kind.code: kind for kind in SealedSumError.__subclasses__() if kind.code}
 
 
@@ -163,4 +169,5 @@ def from_json(fields: dict[str, Any]) -> SealedSumError:
         error.lacks_base = bool(fields.get("lacks_base"))
     if isinstance(error, Duplicate):
         error.receipt = Receipt.from_json(fields["receipt"])
+        error.same_values = bool(fields.get("same_values"))
     return error

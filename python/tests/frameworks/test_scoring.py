@@ -59,8 +59,6 @@ def test_training_goes_on_without_scores(
     learner = Learner(load("flare/task.py", monkeypatch), 1)
     with sealedsum.local_cluster(shared_tensors(learner.model, "base"), banks=2, quorum=1, deadline=0.2) as c:
         c.add_model("statistics", sealedsum.Scoring.layout())
-        command("settings", "--kit", c.operator_kit, "--model", "statistics", "--quorum", 2)
-        command("round", "abandon", "--kit", c.operator_kit, "--model=statistics", "--round=1", "--reason=x")
         assert learner.run(c.kits[0], wait=0.2) == {}
     assert caplog.text.count("has no scores") == ROUNDS
 
@@ -81,7 +79,7 @@ def test_a_loop_does_not_get_the_scores_of_another_model(caplog: pytest.LogCaptu
         first: dict[int, float] = {}
         second = run("cards", [0.9, 0.1], lambda _: first.update(run("default", [0.1, 0.9])))
     assert (first, second) == ({1: 1}, {})
-    assert "did not all ask the same" in caplog.text
+    assert "with other rows or another call" in caplog.text
 
 
 def test_a_loop_of_your_own_must_name_the_model_that_it_scores() -> None:

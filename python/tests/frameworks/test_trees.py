@@ -4,6 +4,8 @@ import json
 import re
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from pathlib import Path
 from typing import Any
 
@@ -35,3 +37,24 @@ def test_xgboost_sends_every_row_to_the_leaf_that_it_was_trained_in(monkeypatch:
     settings = {"objective": "binary:logistic", "max_depth": 2, "nthread": 1, "base_score": y.mean()}
     theirs = xgboost.train(settings, xgboost.DMatrix(x, y, nthread=1), 3)
     np.testing.assert_allclose(ours.inplace_predict(x), theirs.inplace_predict(x), atol=1e-4)
+
+
+@pytest.mark.parametrize("mistake", ["none", "rate", "names", "order"])
+def test_banks_whose_settings_or_columns_differ_are_refused(
+    mistake: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    boost = load("trees/boosting.py", monkeypatch).boost
+
+    def train(bank: sealedsum.Bank, errs: bool) -> object:
+        random = np.random.default_rng(int(bank.name[-1]))
+        x = random.normal(size=(3000, 3))
+        y = x[:, 0] + random.normal(size=3000) > 2
+        options = {"trees": 1, "depth": 1, "rate": 1.0 if errs and mistake == "rate" else 0.3}
+        named = {"columns": "bac" if errs else "abc"} if mistake == "names" else {}
+        x = np.roll(x, 1, axis=1) if errs and mistake == "order" else x
+        with nullcontext() if mistake == "none" else pytest.raises(sealedsum.MixedQuestions, match="columns"):
+            return boost(sealedsum.Statistics(bank, round=1), x, y, **options, **named)
+
+    with ThreadPoolExecutor(3) as pool, sealedsum.local_cluster(sealedsum.Statistics.layout(), banks=3) as c:
+        first, *others = pool.map(train, c.banks(), [False, False, True])
+    assert others == [first, first]

@@ -1,0 +1,31 @@
+package remote
+
+import (
+	"context"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Missing names the banks of a summed round's roster that are not in its manifest. The roster is one node's word.
+func (c *Cluster) Missing(ctx context.Context, m *record.Manifest) (names []string, _ error) {
+	ask := func(ctx context.Context, node Node) (*api.RoundInfo, error) {
+		info, err := node.Round(ctx, m.Round)
+		if err == nil && (info.Phase == round.Open || info.Phase == round.Closed) {
+			return nil, refusal.New(refusal.Unavailable, "a node has yet to hear that round %d has published", m.Round)
+		}
+		return info, err
+	}
+	info, err := c.roundInfo(ctx, m.Round, impatientOnce(ctx, c, answerWithin, ask))
+	if err != nil {
+		return nil, err
+	}
+	for _, bank := range info.Roster {
+		if _, isIn := m.Entry(bank); !isIn {
+			names = append(names, string(bank))
+		}
+	}
+	return names, nil
+}
