@@ -54,7 +54,7 @@ func TestAnotherStartThanTheFoundersIsRefusedUnlessAllBanksNameIt(t *testing.T) 
 				must.Do(w.sendFirst(2, lastStart, map[string][]float32{"ours": ours, "": drawnFrom(0)}[lastStart]))
 				_, err := w.bank(2).Fetch(w.Context(), 1, wait)
 				if lastStart == "" {
-					w.expectRefusal(oneStart, "the blend", err, client.ErrBadUpdate, "bank-0003 had another start")
+					w.expectRefusal(oneStart, "the blend", err, client.ErrBadUpdate, "bank-2 had another start")
 					_, err = w.bankWith(2, client.Options{TakesBlend: true}).Fetch(w.Context(), 1, wait)
 				}
 				must.Do(err)

@@ -1,0 +1,107 @@
+"""What the founder's files say is held against each bank's, with the command alone."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from safetensors.numpy import load_file, save_file
+
+from sealedsum._records import Model
+from support import eventually
+from test_files import WAIT, dev_up, kit, run
+
+FIRST = "--round=1", "--after=0", "--weight=1"
+OPERATOR = "--kit=c/operator"
+
+
+def network(seed: int, *layers: str) -> Model:
+    random = np.random.default_rng(seed)
+    return {f"{layer}.weight": random.normal(0, 0.1, (32, 32)).astype("f4") for layer in layers}
+
+
+def save(folder: str, tensors: Model | None = None, **files: Any) -> None:
+    Path(folder).mkdir(parents=True, exist_ok=True)
+    if tensors:
+        save_file(tensors, f"{folder}/model.safetensors")
+    for name, content in files.items():
+        Path(folder, name + ".json").write_text(json.dumps(content))
+
+
+def refusal_of(*args: object) -> str:
+    return run("submit", kit(1), *args, refusal="bad_update")[1]
+
+
+def reshape_and_abandon(round: int, *args: object) -> None:
+    eventually(lambda: run("status", OPERATOR)[0]["open_round"] == round)
+    run("model", "reshape", OPERATOR, "default", *args)
+    run("round", "abandon", OPERATOR, f"--round={round}", "--reason=a new shape")
+    eventually(lambda: run("status", OPERATOR)[0]["open_round"] == round + 1)
+
+
+def test_a_folder_that_means_something_else_is_refused_until_a_reshape() -> None:
+    head: Model = {"classifier.weight": np.ones((2, 4), "f4")}
+    same = {
+        "config": {"id2label": {"0": "sound", "1": "fraud"}},
+        "adapter_config": {"lora_alpha": 32},
+        "tokenizer": {"model": {"vocab": {"a": 0, "b": 1}}},
+    }
+    others = {
+        "config.json: id2label": {"config": {"id2label": {"0": "fraud", "1": "sound"}}},
+        "tokenizer.json: vocabulary": {"tokenizer": {"model": {"vocab": {"a": 1, "b": 0}}}},
+        "adapter_config.json: lora_alpha": {"adapter_config": {"lora_alpha": 8}},
+    }
+    save("first", head, **same)
+    with dev_up("c", "--banks=1", "--model=first"):
+        for name, files in others.items():
+            save("own", head, **same | files)
+            assert name in refusal_of(*FIRST, "own") and name in refusal_of(*FIRST, "own/model.safetensors")
+        reshape_and_abandon(1, "own")
+        second = "--round=2", "--after=0", "--weight=1"
+        assert "lora_alpha" in refusal_of(*second, "first")  # The bank has not heard of the reshape.
+        run("submit", kit(1), *second, "own")
+
+
+def test_an_ambiguous_file_is_founded_from_its_draft_and_a_wrong_role_can_be_corrected() -> None:
+    model: Model = {"bins.edges": np.array([0, 1, 2, 5], "f4"), "score.weight": np.ones(4, "f4")}
+    save_file(model, "first")
+    save_file(model | {"bins.edges": model["bins.edges"] + 1}, "trained")
+    said = run("dev", "up", "--dir=c", "--model=first", refusal="bad_request")[1]
+    draft = Path("first.statement.json")
+    assert str(draft) in said and list(json.loads(draft.read_text())["roles"]) == ["bins.edges"]
+    draft.write_text('{"roles": {"bins.edges": "constant"}}')
+    with dev_up("c", "--banks=1", "--model=first", "--statement", draft):
+        assert "--share bins.edges" in refusal_of(*FIRST, "trained")
+        reshape_and_abandon(1, "first", "--share=bins.edges")
+        run("submit", kit(1), "--round=2", "--after=0", "--weight=1", "trained")
+        run("fetch", kit(1), WAIT, "--round=2", "--out=out")
+    np.testing.assert_allclose(load_file("out")["bins.edges"], [1, 2, 3, 6], atol=1e-4)
+
+
+def test_a_layer_that_a_new_shape_adds_starts_from_the_operators_file() -> None:
+    save_file(network(0, "a", "b"), "first")
+    save_file(network(1, "a", "b"), "other")
+    save_file(network(0, "a", "b", "c"), "deeper")
+    save_file(network(0, "a", "b") | network(1, "c"), "own")
+    with dev_up("c", "--banks=1", "--model=first"):
+        assert "initial weights" in refusal_of(*FIRST, "other")
+        run("model", "reshape", OPERATOR, "default", "deeper")
+        run("submit", kit(1), *FIRST, "first")
+        eventually(lambda: run("status", OPERATOR)[0]["open_round"] == 2)
+        second = "--round=2", "--after=1", "--weight=1"
+        assert "added c.weight" in refusal_of(*second, "own")
+        run("submit", kit(1), *second, "deeper")
+
+
+def test_a_model_may_begin_with_a_router() -> None:
+    routes = {"query_0": 1.0, "document_0": 2.0}
+    save("first", modules=[{"path": ""}], router_config={"types": dict.fromkeys(routes, "Transformer")})
+    for route, value in routes.items():
+        save(f"first/{route}", {"w": np.full(4, value, "f4")}, config={"route": route})
+    with dev_up("c", "--banks=1", "--model=first"):
+        run("submit", kit(1), *FIRST, "first")
+        for like, out in ("first", "next"), ("next", "next"), ("first", "next"):
+            run("fetch", kit(1), WAIT, "--round=1", "--like", like, "--out", out)
+    assert Path("next/router_config.json").exists() and Path("next/query_0/config.json").exists()
+    for route, value in routes.items():
+        np.testing.assert_allclose(load_file(f"next/{route}/model.safetensors")["w"], value, atol=1e-4)
