@@ -115,8 +115,8 @@ func (v *floats) check(l model.Layout, bound float64, p plan.Plan) error {
 	if err := l.CheckVector(v.length, false); err != nil {
 		return badUpdate(err)
 	}
-	if p.Differences { // Moves are checked against their base, and have flags for ties that were only proposed.
-		return v.compare(l, 0)
+	if p.Differences { // Moves are checked against their base.
+		return v.compare(l, p)
 	}
 	if v.extremes == nil || v.each != p.ValuesPerCiphertext || !reflect.DeepEqual(v.layout, l) {
 		v.extremes, v.layout = l.NewExtremes(), l
@@ -132,30 +132,37 @@ func (v *floats) check(l model.Layout, bound float64, p plan.Plan) error {
 	if err := cmp.Or(v.extremes.Check(bound), v.extremes.CheckSigns(p.ErrorBound, p.HalfError)); err != nil {
 		return badUpdate(err)
 	}
-	if !p.HalfError { // No fetch then makes tensors equal.
-		return v.compare(l, 0)
-	}
-	return v.compare(l, 2*p.ErrorBound)
+	return v.compare(l, p)
 }
 
 // compare holds the update to the founder's ties and context.
-func (v *floats) compare(l model.Layout, noise float64) error {
+func (v *floats) compare(l model.Layout, p plan.Plan) error {
+	noise := 2 * p.ErrorBound
+	if p.Differences || !p.HalfError { // Moves have flags for ties that were only proposed, and a coarse plan makes none.
+		noise = 0
+	}
 	if !reflect.DeepEqual(v.comparedWith, l) {
 		untied, unread := l.CheckTies(v.source, noise)
-		v.comparedWith, v.misfit = l, cmp.Or(unread, checkStatement(l, v.statement), badUpdate(untied))
+		v.comparedWith, v.misfit = l, cmp.Or(unread, checkStatement(l, p, v.statement), badUpdate(untied))
 	}
 	return v.misfit
 }
 
-func checkStatement(l model.Layout, statement []byte) error {
+func checkStatement(l model.Layout, p plan.Plan, statement []byte) error {
 	if statement == nil {
 		return nil
 	}
 	s, err := model.ParseStatement(statement)
 	if err == nil {
-		err = l.Context().Check(s.Context(l))
+		err = l.Context().Check(s.Context(l), !p.Differences && !p.Summed)
 	}
 	return badUpdate(err)
+}
+
+// unrecorded is called once the statement has been checked.
+func (v *floats) unrecorded() [len(model.Comparable)]string {
+	s, _ := model.ParseStatement(v.statement)
+	return s.Unrecorded(v.layout)
 }
 
 func (v *floats) mayFitAnotherShape() bool {

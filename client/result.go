@@ -3,6 +3,7 @@ package client
 // This file is the way of a round's values, from the download to the caller.
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
@@ -33,7 +34,7 @@ func (b *Bank) download(ctx context.Context, p *remote.Publication, key *ckks.Ke
 	}
 	var vector model.Vector[float32]
 	a := &Aggregate{Manifest: manifestOf(m, p.Encoded)}
-	if err := checkOneStart(a.Manifest); err != nil && !plan.Summed && !b.takesBlend {
+	if err := cmp.Or(checkOneStart(a.Manifest), checkOneMeaning(m)); err != nil && !plan.Summed && !b.takesBlend {
 		return nil, err
 	}
 	switch {

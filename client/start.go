@@ -57,8 +57,8 @@ func (b *Bank) checkStartedAs(ctx context.Context, first *record.Manifest, s sta
 	if err != nil {
 		return err
 	}
-	own, bases := s.under(key), first.Bases()
-	if bases == nil || slices.ContainsFunc(bases, func(other record.SignedBase) bool { return !areAlike(own, other.Tag) }) {
+	own, bases := s.under(key), startsIn(first)
+	if len(bases) == 0 || slices.ContainsFunc(bases, func(other record.SignedBase) bool { return !areAlike(own, other.Tag) }) {
 		return refusal.New(refusal.Stale, "the banks in round %d did not sign the initial weights that this update "+
 			"was trained from; fetch the latest round, and train from that", first.Round)
 	}
@@ -91,7 +91,11 @@ func (s start) under(key *ckks.Key) round.Hash {
 
 // areAlike compares exactly if both banks hold their weights in the same types, and otherwise by their outlines.
 func areAlike(a, b round.Hash) bool {
-	return bytes.Equal(a[:valuesEnd], b[:valuesEnd]) || a != record.AsQuestion(a) &&
+	end := valuesEnd
+	if hasMeanings(a) || hasMeanings(b) {
+		end = meaningsStart
+	}
+	return bytes.Equal(a[:end], b[:end]) || a != record.AsQuestion(a) &&
 		bytes.Equal(a[:outlineEnd], b[:outlineEnd]) && !bytes.Equal(a[:typesEnd], b[:typesEnd])
 }
 
@@ -107,10 +111,14 @@ func checkOneStart(m *Manifest) error {
 		m.Round, model.Some(slices.Concat(m.Bases[1:]...)), model.Some(m.Bases[0]))
 }
 
+func startsIn(m *record.Manifest) []record.SignedBase {
+	return slices.DeleteFunc(m.Bases(), func(b record.SignedBase) bool { return !hasStart(b.Tag) })
+}
+
 // groupByBase returns [Manifest.Bases].
 func groupByBase(m *record.Manifest) (groups [][]string) {
 	var tags [][]round.Hash // of each group
-	bases := m.Bases()
+	bases := startsIn(m)
 	for _, base := range bases {
 		differs := func(other round.Hash) bool { return !areAlike(base.Tag, other) }
 		i := slices.IndexFunc(tags, func(others []round.Hash) bool { return !slices.ContainsFunc(others, differs) })
@@ -125,10 +133,10 @@ func groupByBase(m *record.Manifest) (groups [][]string) {
 	if len(groups) < len(bases) { // Otherwise they are in order, in which handed bases count for less.
 		slices.SortStableFunc(groups, func(a, b []string) int { return len(b) - len(a) })
 	}
-	if slices.ContainsFunc(bases, func(b record.SignedBase) bool { return string(b.Tag[valuesEnd:]) == foreign }) {
+	if slices.ContainsFunc(bases, func(b record.SignedBase) bool { return isForeign(b.Tag) }) {
 		var silent []string
 		for _, e := range m.Banks {
-			if e.Base == (round.Hash{}) {
+			if !hasStart(e.Base) {
 				silent = append(silent, string(e.Bank))
 			}
 		}

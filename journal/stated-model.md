@@ -62,6 +62,9 @@ Settings are compared one key at a time, and only where both sides have the key,
 A list of keys that count would miss each new architecture's. So there is a list of those that do not. A key that is missing from that list costs a refusal by name, and not a wrong model.
 Classes are recorded only if a shared tensor has a row for each, since banks with private heads have classes of their own.
 
+A founder with a bare file records no context, and neither does a stored layout. To refuse what the founder did not state would stop every folder and every Series there.
+So an update of whole weights signs 15 bits of a keyed hash for each of four things, in the tag that it already had for its start, and a fetch compares those. That comes a round late, and misses one mistake in 32,768.
+
 ## A base that another job has fetched
 
 A bank used to believe `--after R` only if its own state folder had fetched round R. It now believes the caller, unless an older base was named for the same values.

@@ -108,7 +108,8 @@ func (f *updateFile) fit(ctx context.Context, bank *client.Bank, round uint64) e
 		if f.unknown, err = f.header.Fit(l); err != nil {
 			return err
 		}
-		return model.Context(bank.MeaningIn(round).Context).Check(stated.Context(l))
+		areDifferences, _ := bank.DifferencesIn(round)
+		return model.Context(bank.MeaningIn(round).Context).Check(stated.Context(l), !areDifferences && !bank.Summed())
 	}
 	err = compare(layoutOf(bank, round))
 	if err == nil && f.stored != nil {

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+import pytest
 from safetensors.numpy import load_file, save_file
 
 from sealedsum._records import Model
@@ -13,6 +14,11 @@ from test_files import WAIT, dev_up, kit, run
 
 FIRST = "--round=1", "--after=0", "--weight=1"
 OPERATOR = "--kit=c/operator"
+
+
+@pytest.fixture(autouse=True)
+def in_a_folder_of_its_own(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
 
 
 def network(seed: int, *layers: str) -> Model:
@@ -105,3 +111,22 @@ def test_a_model_may_begin_with_a_router() -> None:
     assert Path("next/router_config.json").exists() and Path("next/query_0/config.json").exists()
     for route, value in routes.items():
         np.testing.assert_allclose(load_file(f"next/{route}/model.safetensors")["w"], value, atol=1e-4)
+
+
+@pytest.mark.parametrize("start", [[], ["--start=ours"]])
+def test_banks_are_compared_with_each_other_in_what_a_bare_file_does_not_say(start: list[str]) -> None:
+    head: Model = {"classifier.weight": np.ones((2, 4), "f4")}
+    save_file(head, "bare")
+    for folder, classes in ("same", ["sound", "fraud"]), ("turned", ["fraud", "sound"]):
+        save(folder, head, config={"id2label": dict(enumerate(classes))})
+    with dev_up("c", "--banks=3", "--quorum=3", "--model=bare"):
+        for bank, update in enumerate(["same", "same", "bare"], 1):
+            run("submit", kit(bank), *FIRST, *start, update)
+        run("fetch", kit(1), WAIT, "--round=1", "--out=out")
+        eventually(lambda: run("status", OPERATOR)[0]["open_round"] == 2)
+        for bank, update in enumerate(["same", "turned", "bare"], 1):
+            path = "bare" if update == "bare" else f"{update}/model.safetensors"
+            save_file({"classifier.weight": np.zeros((2, 4), "f4")}, path)
+            run("submit", kit(bank), "--round=2", "--after=1", "--weight=1", update)
+        said = run("fetch", kit(3), WAIT, "--round=2", "--out=out", refusal="bad_update")[1]
+    assert "bank-0001 and bank-0002 differ in config.json: id2label" in said

@@ -103,16 +103,46 @@ func (s Statement) classes() (names map[string]string, count int) {
 	return nil, len(listed)
 }
 
-// founding returns the context of a new layout. What the statement is silent on stays as it was, if it can still hold.
-func (s Statement) founding(l, present Layout) Context {
-	c, added := s.Context(l), l.AddedSince(present)
+// sharesClasses is false if each bank may have a head and classes of its own.
+func (s Statement) sharesClasses(l Layout) bool {
 	_, count := s.classes()
-	isOfClasses := func(t Tensor) bool {
+	return count > 0 && slices.ContainsFunc(l.Shared(), func(t Tensor) bool {
 		hasNone := strings.Contains(t.Name, "class") // A detector has one more, for no object.
 		return len(t.Shape) > 0 && (t.Shape[0] == count || hasNone && t.Shape[0] == count+1) &&
 			!notOfClasses.MatchString(t.Name)
+	})
+}
+
+// Comparable names the parts of a context in which banks are compared with each other, if the founder has not stated them.
+var Comparable = [...]string{"their labels", classes, "adapter_config.json: lora_alpha", "tokenizer.json: vocabulary"}
+
+// Unrecorded returns a digest of each [Comparable] part that the statement has and a layout lacks, or "".
+func (s Statement) Unrecorded(l Layout) (digests [len(Comparable)]string) {
+	own, labels := s.Context(l), Context{}
+	for name := range l.Context() {
+		delete(own, name)
 	}
-	if count == 0 || !slices.ContainsFunc(l.Shared(), isOfClasses) { // Each bank may have a head and classes of its own.
+	if !s.sharesClasses(l) {
+		delete(own, classes)
+	}
+	for name, digest := range own {
+		if strings.HasPrefix(name, labelsOf) {
+			labels[name] = digest
+		}
+	}
+	if len(labels) > 0 {
+		own[Comparable[0]] = digestOf(labels)
+	}
+	for i, name := range Comparable {
+		digests[i] = own[name]
+	}
+	return digests
+}
+
+// founding returns the context of a new layout. What the statement is silent on stays as it was, if it can still hold.
+func (s Statement) founding(l, present Layout) Context {
+	c, added := s.Context(l), l.AddedSince(present)
+	if !s.sharesClasses(l) {
 		delete(c, classes)
 	} else if c[classes] == "" {
 		c[classes] = "numbered"
@@ -146,13 +176,14 @@ func (l Layout) Context() Context {
 }
 
 // Check refuses a bank's context if it differs from the founder's, c. What only one of them states is not compared,
-// since libraries and files leave out different things. Labels are refused then, as they could be in any order.
-func (c Context) Check(own Context) error {
+// since libraries and files leave out different things. Labels could then be in any order, so they are refused
+// unless the banks are compared with each other.
+func (c Context) Check(own Context, areBanksCompared bool) error {
 	var frozen, labels, unrecorded, settings []string
 	for _, name := range slices.Sorted(maps.Keys(own)) {
 		tensor, isLabels := strings.CutPrefix(name, labelsOf)
 		switch {
-		case c[name] == "" && isLabels:
+		case c[name] == "" && isLabels && !areBanksCompared:
 			unrecorded = append(unrecorded, tensor)
 		case c[name] == "" || areSame(c[name], own[name]):
 		case isLabels:

@@ -145,7 +145,7 @@ func TestAnotherContextIsRefusedByName(t *testing.T) {
 		`{"settings": {"config.json": {"label2id": {"sound": 0, "fraud": 1}}}}`:     "config.json: id2label",
 	} {
 		for _, l := range []Layout{l, reshaped} {
-			err := l.Context().Check(stating(own).Context(l))
+			err := l.Context().Check(stating(own).Context(l), false)
 			if (err == nil) != (want == "") || !strings.Contains(fmt.Sprint(err), want) {
 				t.Errorf("%s: %v", own, err)
 			}
