@@ -11,7 +11,7 @@ It showed with one survivor and one new node, and with two nodes left of three. 
 
 ## The cause
 
-A leader counts a new voter only once it has applied the promotion. So while the last change of the voters is a promotion, recovery allows for one voter fewer (`fewestToCommit` in `voter/recovery`).
+A leader counts a new voter only once it has applied the promotion. So while the last change of the voters is a promotion, recovery allows for one voter fewer (`FewestToCommit` in `voter/recovery`).
 Of two voters, one lost log then seems enough to hide a write. That is so for the first voter. But the second can never have committed alone, and the summary of a log does not say which is which.
 
 ## The fix that was undone

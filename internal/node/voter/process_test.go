@@ -91,6 +91,12 @@ func runNode(config string) error {
 	http.Handle("/nodes", handle(func(nodes []Node) (bool, error) { v.SetNodes(nodes); return true, nil }))
 	http.Handle("/call", handle(func(c call) (outcome, error) { return c.run(v.Conn()) }))
 	http.Handle("/churn", handle(func(c churn) (bool, error) { return true, c.run(v.Conn()) }))
+	http.Handle("/logs", handle(func(revision int64) (bool, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		return v.logsHave(ctx, revision), nil
+	}))
+	http.Handle("/logged", handle(func(struct{}) (uint64, error) { return v.running().db.LastLogged().Index, nil }))
 	http.Handle("/taken", handle(func(struct{}) (bool, error) {
 		s := v.running()
 		return s != nil && s.db.Takings()[s.id()].Process == v.process, nil

@@ -2,10 +2,18 @@ package voter
 
 import (
 	"context"
+	"crypto/x509"
+	"encoding/json"
+	"fmt"
+	"io"
 	"log/slog"
+	"net/http"
+	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -13,7 +21,7 @@ import (
 
 const (
 	// logPatience is how long a log may stay behind before it counts as one that does not work. A silent voter is
-	// marked down sooner, and a spare takes its vote. This is for one that passes its probes and misses the ledger.
+	// marked down sooner. This is for one that passes its probes and misses the ledger.
 	logPatience = 20 * time.Second
 	// logPoll is the first pause between looks at a log that is behind.
 	logPoll = 2 * time.Millisecond
@@ -22,21 +30,71 @@ const (
 // AwaitLogs reports whether this node may sign for what the ledger wrote at a revision. It gives up when ctx ends.
 // That keeps a receipt from its bank until three logs have it, since three voters commit with two.
 //
-// Three replicas must sign for an update. One that is a member answers for its own log,
-// and any other for three voters' logs. journal/third-log.md has the reasons.
+// Three replicas must sign for an update. Each answers for its own log, or else for three others.
+// journal/third-log.md has the reasons.
 func (v *Voter) AwaitLogs(ctx context.Context, revision int64) bool {
-	return len(v.Status().Voters)/2+1 >= recovery.LogsPerReceipt || v.thirdLog.await(ctx, revision)
+	return len(v.Status().Voters) >= recovery.ManyVoters || v.thirdLog.await(ctx, revision)
 }
 
 func (v *Voter) logsHave(ctx context.Context, revision int64) bool {
-	if v.Status().Role != RoleNone {
-		s := v.running()
-		return s != nil && s.serving.Load() && s.etcd.KV().Rev() >= revision
-	}
-	ctx, cancel := context.WithTimeout(ctx, 2*timing.RoundTrip)
+	ctx, cancel := context.WithTimeout(ctx, timing.ProbeTimeout)
 	defer cancel()
-	// If there are only two voters, this node is about to be the third.
-	return v.conn.HaveApplied(ctx, revision, recovery.LogsPerReceipt)
+	if v.running().countLogs(ctx, revision) > 0 {
+		return true
+	}
+	known, _ := v.known.membership()
+	others := slices.DeleteFunc(known.Members.Peers(), func(p Peer) bool { return p.Name == v.cfg.Self.Name })
+	if len(others) < recovery.LogsPerReceipt {
+		return false
+	}
+	ctx, cancel = context.WithTimeout(ctx, 2*timing.RoundTrip)
+	defer cancel()
+	ask := func(ctx context.Context, p Peer) (logs int, err error) {
+		url := fmt.Sprint(p.PeerURL, logsPath, "?revision=", revision)
+		err = v.getFrom(ctx, p.Name, url, func(_ *x509.Certificate, body io.Reader) error {
+			return json.NewDecoder(io.LimitReader(body, 16)).Decode(&logs)
+		})
+		return logs, err
+	}
+	logs := 0
+	for answer := range peers.All(ctx, others, ask) {
+		if answer.Err == nil {
+			logs += answer.Value
+		}
+		if logs >= recovery.LogsPerReceipt {
+			return true
+		}
+	}
+	return false
+}
+
+func (v *Voter) serveLogs(w http.ResponseWriter, req *http.Request) error {
+	revision, err := strconv.ParseInt(req.URL.Query().Get("revision"), 10, 64)
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(w).Encode(v.running().countLogs(req.Context(), revision))
+}
+
+// countLogs returns how many disks this member knows to have a revision: none, its own, or the three that have
+// committed it. s may be nil.
+//
+// etcd applies a committed entry while it is still writing it, so the member waits for that write. On a slow disk it
+// is always writing some entry, which is why it fixes the one that it waits for.
+func (s *server) countLogs(ctx context.Context, revision int64) int {
+	if s == nil || !s.serving.Load() || s.etcd.KV().Rev() < revision {
+		return 0
+	}
+	applied := s.db.Applied()
+	if (recovery.Log{}).Summarize(s.db.Membership(applied)).FewestToCommit() >= recovery.LogsPerReceipt {
+		return recovery.LogsPerReceipt
+	}
+	for !s.db.HasLogged(applied) {
+		if !clock.Sleep(ctx, logPoll) {
+			return 0
+		}
+	}
+	return 1
 }
 
 // thirdLog waits for a log, unless that has lacked one and the same revision for all of logPatience.

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/raft/v3"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
@@ -129,6 +130,12 @@ func (b *Backend) LastLogged() recovery.Position {
 	index, _ := storage.LastIndex() // Neither can fail for the last entry in memory.
 	term, _ := storage.Term(index)
 	return recovery.Position{Term: term, Index: index}
+}
+
+// HasLogged reports whether the member has written a certain entry to its log.
+func (b *Backend) HasLogged(p recovery.Position) bool {
+	term, err := b.raftStorage().Term(p.Index)
+	return err == nil && term == p.Term || errors.Is(err, raft.ErrCompacted)
 }
 
 // ReadTx is how etcd reads its database.

@@ -104,14 +104,14 @@ func (s *Summary) isOfLedger(origin uint64) bool { return s.Origin == origin || 
 // end is where the log ends, and in which ledger.
 func (s *Summary) end() Membership { return Membership{At: s.Last, Origin: s.Origin} }
 
-// manyVoters is how many a large cluster wants.
-const manyVoters = 5
+// ManyVoters is how many a large cluster wants.
+const ManyVoters = 5
 
 // IsSmall reports whether the log has fewer voters than that.
-func (s *Summary) IsSmall() bool { return len(s.Members.Voters()) < manyVoters }
+func (s *Summary) IsSmall() bool { return len(s.Members.Voters()) < ManyVoters }
 
-// fewestToCommit is how few of the voters may have committed an entry that this log lacks.
-func (s *Summary) fewestToCommit() int {
+// FewestToCommit is how few of the voters may have committed an entry that this log lacks.
+func (s *Summary) FewestToCommit() int {
 	voters := len(s.Members.Voters())
 	if s.Unsettled {
 		voters--

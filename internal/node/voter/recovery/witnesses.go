@@ -56,7 +56,7 @@ func Unheard(heard map[string]bool, voters, nodes []string, isGone func(name str
 		isInformed, wasHeard := heard[name]
 		return wasHeard && !isInformed
 	}
-	if len(voters) < manyVoters && (inDoubt > len(voters)/2 || slices.ContainsFunc(voters, isUnsure)) {
+	if len(voters) < ManyVoters && (inDoubt > len(voters)/2 || slices.ContainsFunc(voters, isUnsure)) {
 		awaited = append(awaited, nodes...)
 	}
 	slices.Sort(awaited)
