@@ -1,6 +1,6 @@
 # Bug 230: A node with a disk from before a restore adds new orders to its old chain
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -15,9 +15,12 @@ Until `round resume` it follows its old chain, and carries out further orders at
 ## The fix
 
 A node that may have to give up its kept orders first checks that the ledger's chain is a beginning of its own. If not, it answers `unavailable`, and the operator's command goes to another node.
-A liar can forge the same signs, and must not be able to keep its own revocation out in that way. So the revocation of a node is always taken, and can still cause the false alarm.
+A liar can forge the same signs, and must not be able to keep its own revocation out in that way. So at first the revocation of a node was always taken, and could still cause the false alarm.
+
+A node now refuses that too, if it knows of the restore by what no write to the ledger can change: its voter's terms, its own note, or with an existing etcd the other nodes' word.
+A liar can use that only between a true restore and its resume, and only with a signed order that it has kept back. It could already hold up the resume in that way.
 
 ## The test
 
 `TestANodeThatIsTooLateToPutItsOrdersBackAddsNoneToThem` was expected to fail, and passes. It now also asserts the refusal, and that a node's revocation is taken.
-`TestARevocationAtANodeWithOldOrdersRaisesNoFalseAlarm` shows what is left, and is expected to fail.
+`TestARevocationAtANodeWithOldOrdersRaisesNoFalseAlarm` was expected to fail, and passes.

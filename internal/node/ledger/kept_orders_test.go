@@ -354,17 +354,19 @@ func TestANodeThatIsTooLateToPutItsOrdersBackAddsNoneToThem(t *testing.T) {
 }
 
 func TestARevocationAtANodeWithOldOrdersRaisesNoFalseAlarm(t *testing.T) {
-	if knownbug.Stands(t, "bug 230", "an honest node is taken for a liar") {
-		return
-	}
 	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
 		lostCluster := start(t, store.Leap(0))
 		lostCluster.commit(order(suspend("bank-0")))
 		healthy.commit(skipTo100)
 		late := startNamed(t, store, lostCluster.sync().Policy)
 		healthy.commit(order(suspend("bank-1")))
+		late.LastRestore = func() round.Number { return 100 }
 		late.sync()
-		late.commit(order(policy.Instruction{Revoke: new(round.RevocationOfNode("d"))}))
+		revoke := order(policy.Instruction{Revoke: new(round.RevocationOfNode("d"))})
+		if _, err := late.Update(t.Context(), revoke); !refusal.Is(err, refusal.Unavailable) {
+			t.Errorf("the operator is not sent to another node: %v", err)
+		}
+		healthy.commit(revoke)
 		if sign := healthy.sync().Tampering; sign != "" {
 			t.Fatalf("an honest node is taken for a liar: %s", sign)
 		}
