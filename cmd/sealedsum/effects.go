@@ -127,6 +127,12 @@ func hasSeat(r round.Revocation, ledger *policy.Snapshot) bool {
 		slices.ContainsFunc(panel.Seats, func(seat round.Seat) bool { return seat.Name == r.Name })
 }
 
+// enoughNodes is the smallest cluster that goes on through any two faults with every receipt on three disks.
+const enoughNodes = 5
+
+const costOfFewNodes = "With fewer than five, two nodes that fail together stop the rounds, " +
+	"and a receipt rests on two disks whenever only two nodes work."
+
 func ofLosing(name round.NodeName) consequence {
 	return func(now situation) []string {
 		if _, isListed := now.ledger.Head.Node(name); !isListed {
@@ -137,9 +143,8 @@ func ofLosing(name round.NodeName) consequence {
 		})
 		effects := []string{fmt.Sprintf("Its name can then never be used again, and %d working nodes are left.",
 			len(left))}
-		const voters = 5
-		if len(left) < voters {
-			effects = append(effects, "With fewer than five, the ledger bears the loss of only one disk.")
+		if len(left) < enoughNodes {
+			effects = append(effects, costOfFewNodes)
 		}
 		return effects
 	}

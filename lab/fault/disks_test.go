@@ -118,7 +118,7 @@ func TestSignaturesOutliveTheDrainOfAWholeGroup(t *testing.T) {
 	w.wholeRound(1)
 	w.untilRetired(1)
 	for _, node := range w.groups(1)[0][0] {
-		w.operate("node", "drain", string(node))
+		w.operate("node", "drain", "--yes", string(node))
 		w.destroy(string(node))
 	}
 	w.operate("audit", "--round=1")

@@ -36,7 +36,7 @@ def destroy(f: Federation, node: str) -> None:
 
 
 def drain(f: Federation, node: str) -> None:
-    answer = f.order("drain", "node", "drain", node)
+    answer = f.order("drain", "node", "drain", "--yes", node)
     expect(answer["code"] == "ok", f"the drain of {node} fails: {answer.get('message')}")
     destroy(f, node)
 

@@ -1305,7 +1305,7 @@ class Nemesis:
 
     def drain(self, node):
         # It is refused while fewer than three others work.
-        answer = self.cluster.order("drain", "node", "drain", node, again=["bad_request"], node=node)
+        answer = self.cluster.order("drain", "node", "drain", "--yes", node, again=["bad_request"], node=node)
         if answer["code"] != "ok":
             raise Stall(f"the drain of {node} failed: {answer.get('message')}")
         self.gone += [node] * (node not in self.gone)
