@@ -43,6 +43,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [ledger-voters](ledger-voters.md), [ledger-under-load](ledger-under-load.md) | restarting a voter without trusting its disk |
 | [staged-restores](staged-restores.md) | what a compromised node can still do in a restore |
 | [third-log](third-log.md) | how a receipt outlives two of three voters, and why that takes an operator |
+| [four-voters](four-voters.md) | why all of four nodes vote, and what that and the flag for a drain cost |
 | [three-disks](three-disks.md) | why a receipt and a round wait for three disks, and what that costs |
 | [one-restart-path](one-restart-path.md) | how every training program starts again |
 | [known-bugs](known-bugs.md) | a verdict on each failure that was known |

@@ -14,7 +14,7 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | [285c](bugs/285-slow-sums-leave-two-copies.md) | A large round's third copy is late, and no bank waits | Fixed ([308](bugs/308-a-late-third-copy-in-a-large-round.md)): `TestSlackHoldsThoughALinkOrADiskHasJustSlowed` |
 | [285d](bugs/285-slow-sums-leave-two-copies.md) | No bank waits if a replica is down, draining or slow | Partly fixed ([307](bugs/307-a-receipt-before-the-third-disk.md)): `TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing`. Open while only two nodes work ([310](bugs/310-a-fetched-round-on-two-disks.md)). To wait for a third would fix it, and was not tried, since one dead node of three would then stop the rounds. Expected to fail: `TestAReceiptFromTheOnlyTwoNodesThatWorkOutlivesTheirDisks` |
 | K1 | A published result is on only two disks | Partly fixed ([310](bugs/310-a-fetched-round-on-two-disks.md)): `TestTwoDisksThatAreLostAsFetchReturnsTakeNothing`. Open while only two nodes work, and not tried, as 285d. Expected to fail: `TestAReceiptFromTheOnlyTwoNodesThatWorkOutlivesTheirDisks` |
-| K2 | Two voters lose their disks, and the override gives up the open round | Fixed ([311](bugs/311-a-pause-leaves-three-votes.md)): `TestTwoDisksMayBeLostWhileTwoOtherNodesOfFiveAreDead`. On three or four nodes it takes [an operator's word](third-log.md): `TestTwoLostDisksOfThreeCostNoRoundThatTheThirdHasWhole`. Open for [one narrow case](bugs/553-what-the-third-log-leaves.md): no time. Expected to fail: `TestTheFourthNodeHasALogOfAllThatItHasNoted`. Also open if the third voter passes its probes and [does not follow the ledger for 20 s](third-log.md#the-wait). To wait for ever was not tried. Expected to fail: `TestNoReceiptIsSignedThatTheLogOfAWorkingVoterLacks` |
+| K2 | Two voters lose their disks, and the override gives up the open round | Fixed ([311](bugs/311-a-pause-leaves-three-votes.md)): `TestTwoDisksMayBeLostWhileTwoOtherNodesOfFiveAreDead`. On three nodes it takes [an operator's word](third-log.md): `TestTwoLostDisksOfThreeCostNoRoundThatTheThirdHasWhole`. Four nodes [all vote](four-voters.md): `TestTheFourthNodeHasALogOfAllThatItHasNoted`. Open if the third voter passes its probes and [does not follow the ledger for 20 s](third-log.md#the-wait). To wait for ever was not tried. Expected to fail: `TestNoReceiptIsSignedThatTheLogOfAWorkingVoterLacks` |
 | [44](bugs/44-expelled-key.md) | A revocation and a new key abandon the open round | Fixed where no bank is known to hold the key: `a-serial-number-in-doubt.txtar`. The rest is no bug: the round cannot go on without showing updates to the revoked bank, promise 2 lets it not publish, and its banks are told |
 | [177](bugs/177-the-second-of-two-voters.md) | One of two voters loses its disk, which costs the open round | Fixed: `TestOneOfTwoVotersGoesOnWhenTheOtherHasLostItsDisk`, `TestTheFirstVoterGoesOnIfTheSecondLosesItsDiskAtOnce` |
 | [16](bugs/16-revocation-voids-partial-sums.md) | A sum has one signer left, and its pieces are gone | No bug: two disks are gone and the third is corrupt, so no code has the bytes. The round waits for the banks to send them again: `TestASumWithOneSignerLeftAndNoPiecesWaitsForItsBanks` |
@@ -43,7 +43,7 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | [253](bugs/253-a-backbone-that-is-not-marked-frozen.md) | An old checkpoint brings back an old pretrained model | Partly fixed: `test_a_checkpoint_without_marks_sends_nothing_that_was_trained_beside_an_old_model`. Open until the first training, since nothing in that file tells a head from an old model ([the options](what-a-file-cannot-say.md)). Refusing all such files was not tried. Expected to fail: `test_a_checkpoint_without_marks_puts_no_old_model_back` |
 | [228](bugs/228-small-moves-never-add-up.md) | A bank that misses a round loses tiny steps | Fixed: `test_small_moves_outlast_a_restart_and_a_round_that_their_bank_misses` |
 | [199](bugs/199-long-whole-numbers.md) | Whole numbers above 2^53 are rounded beside floats | Fixed ([379](bugs/379-a-missing-category-is-counted.md)): `test_long_whole_numbers_stay_exact_beside_floats` |
-| K11 | The status blames an honest node | Fixed for an invented receipt ([7](bugs/07-evidence-of-a-loss.md#the-signer-of-an-invented-receipt)): `TestANodeNamesTheSignerOfAReceiptThatItStopsFor`. Open for the false alarm of [230](bugs/230-new-orders-on-an-old-chain.md): no time. Expected to fail: `TestARevocationAtANodeWithOldOrdersRaisesNoFalseAlarm` |
+| K11 | The status blames an honest node | Fixed for an invented receipt ([7](bugs/07-evidence-of-a-loss.md#the-signer-of-an-invented-receipt)): `TestANodeNamesTheSignerOfAReceiptThatItStopsFor`. Fixed for the false alarm of [230](bugs/230-new-orders-on-an-old-chain.md): `TestARevocationAtANodeWithOldOrdersRaisesNoFalseAlarm` |
 | [55](bugs/55-absence-shows-a-step.md) | A bank that misses a round shows its step | No bug in the code: it follows from the consortium's design, an exact average with a quorum below all. Expected to fail: `test_one_operator_cannot_show_a_banks_step_by_suspending_it_for_a_round` |
 | K12 | A bank and a node read every upload | No bug: the consortium's design has one shared key. Key holders prevent it |
 | [47](bugs/47-chosen-base.md) | Whoever chooses the base sees a step | No bug in the code: it is so in all secure aggregation. Expected to fail: `TestKeyHoldersHideAStepWhateverModelAllBanksTrainFrom` |

@@ -1,5 +1,7 @@
 # A third log for every receipt
 
+Since [all of four nodes vote](four-voters.md), this concerns three nodes, and four while one is away. [The last two sections](#applied-is-not-logged) changed the wait.
+
 **The problem.** Promise 11 says that an update survives any two disks from its receipt on. On three or four nodes its pieces did, and its receipt did not. The ledger has three voters there. When two lost their disks, the only override gave up the open round ([bug 6](bugs/06-override-loses-writes.md)), even if the third had all of it.
 
 There were two causes. Two voters commit without the third, so its log could lack a receipt. And nothing let the ledger go on from a log that might be behind.
@@ -44,3 +46,21 @@ Nothing with five voters. On three nodes, a look at a counter for each receipt. 
 
 An independent tester found that the word was refused after `model remove`, if the kit had seen that model get further than any other. The kit now compares only the models that the nodes still have, and says when it is the reason. `two-disks-of-three-are-lost` failed before.
 Of [three more finds](bugs/553-what-the-third-log-leaves.md), one is open.
+
+## Applied is not logged
+
+A reading of etcd's source found that we had guessed wrong. The wait took an applied revision for a logged one. But etcd hands a committed entry over to be applied before it saves it, so a follower that lags applies first.
+With that follower's writes delayed by 0.3 s, a bank held a receipt that no remaining file had in 6 runs of 6.
+
+A member now also waits until Raft's storage has the entry that it had applied, which happens only after the fsync. It fixes that entry first. The simpler test, that nothing applied is unwritten, may never hold on a slow disk under load, and the 20 s would then run out.
+A node whose own log lacks the revision asks the members for the same answer on their peer ports, where it used to read their revisions. `TestAnEntryCountsOnlyOnceItIsOnTheDisk` failed before.
+
+It costs a receipt the third voter's own fsync, which is what the wait was meant to cost.
+
+## The voter in the middle leads
+
+If only the link between the leader and one voter is cut, the other voter reaches both. The leader already asked it, so as not to take the silent one's vote. Of three voters, it now hands over to that one, and the third log catches up.
+So such a cut costs the first receipt about 3 s in place of 20, and the receipt is in three logs (`TestOfThreeVotersTheOneThatReachesBothOthersLeads`).
+
+A voter that answers the leader late and the other in time costs a needless change of leader, about 0.13 s. If every voter misses one other, as in a ring of one-way cuts, the lead goes round every few seconds.
+What is left is [a limit](limits.md#a-a-third-disk-cannot-be-waited-for-on-three-nodes).

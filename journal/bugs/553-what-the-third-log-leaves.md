@@ -1,6 +1,7 @@
 # Bug 553: Three faults of the wait for a third log
 
-Status: partly fixed. The first is open, and so is one wait of the second.
+Status: fixed, since [all of four nodes vote](../four-voters.md), and [the voter in the middle leads](../third-log.md#the-voter-in-the-middle-leads).
+`TestTheFourthNodeHasALogOfAllThatItHasNoted` now passes. The text below is from before that.
 
 An independent tester found these on real processes, in an attack on [the third log](../third-log.md).
 

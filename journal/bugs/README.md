@@ -237,7 +237,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [227](227-one-ledger-with-two-origins.md) | A founder that is initialized again gives one ledger two origins, and the next full stop needs an operator | mended |
 | [228](228-small-moves-never-add-up.md) | Small moves never add up in a tensor that most banks keep exact | mended |
 | [229](229-two-revocations-back-to-back.md) | Two revocations back to back stop a ledger of three voters | fixed |
-| [230](230-new-orders-on-an-old-chain.md) | A node with a disk from before a restore adds new orders to its old chain | partly fixed |
+| [230](230-new-orders-on-an-old-chain.md) | A node with a disk from before a restore adds new orders to its old chain | fixed |
 | [231](231-ages-added-to-amounts.md) | `Statistics` added one bank's ages to another's amounts | mended |
 | [232](232-metrics-that-vanished.md) | Metrics vanished on their way to the framework's server | mended |
 | [233](233-layers-swapped-names.md) | A `NumPyClient`'s layers swapped names if `initial` came from a file | mended |
@@ -559,7 +559,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [550](550-a-compiled-loss.md) | `torch.compile` hides class weights from the budget | fixed |
 | [551](551-a-recovery-that-has-worked-is-refused.md) | A repeated `recover` ends as `bad_request` just as the ledger comes back | fixed |
 | [552](552-a-late-chunk-stays.md) | A late chunk of a replaced snapshot stays on the disk | fixed |
-| [553](553-what-the-third-log-leaves.md) | Three faults of the wait for a third log | partly fixed |
+| [553](553-what-the-third-log-leaves.md) | Three faults of the wait for a third log | fixed |
 | [554](554-a-witness-is-not-asked-again.md) | A receipt or an order waits for ever for a third witness that has died | fixed |
 | [555](555-a-new-node-puts-the-next-opening-off.md) | Nodes that missed an opening put the next one off | partly fixed |
 | [556](556-a-turn-while-a-vote-is-due.md) | `await-turn` returns while another node awaits its vote | fixed |

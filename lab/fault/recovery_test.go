@@ -78,7 +78,7 @@ func TestRestartOfAllWhileANodeIsMissing(t *testing.T) {
 			w.submit(1, 0)
 			victim := w.leader()
 			w.apply(loss, victim)
-			w.untilLogged(`"move":"remove","node":"` + victim + `"`)
+			w.untilLogged(`"move":"remove","other":"` + victim + `"`)
 			if nodes > 3 {
 				w.untilLogged(`"move":"promote"`)
 			}
@@ -98,7 +98,7 @@ func TestAnEmptyDiskBesideADeadNodeWaitsAndLosesNothing(t *testing.T) {
 	w := newWorld(t, 3, workload.Kill)
 	w.settled()
 	w.apply(workload.Kill, "node-3")
-	w.untilLogged(`"move":"remove","node":"node-3"`)
+	w.untilLogged(`"move":"remove","other":"node-3"`)
 	w.submit(1, 0, 1)
 	w.destroy("node-2")
 	w.must(w.cluster.Launch("node-2"))
@@ -115,7 +115,7 @@ func TestAReadyNodeHasItsVoteBack(t *testing.T) {
 	w := newWorld(t, 3, workload.Kill)
 	w.submit(1, 0)
 	restart := w.apply(workload.Kill, "node-1")
-	w.untilLogged(`"move":"remove","node":"node-1"`)
+	w.untilLogged(`"move":"remove","other":"node-1"`)
 	restart()
 	w.must(w.cluster.WaitReady(w.ctx, "node-1"))
 	w.apply(workload.Kill, "node-2")
@@ -353,7 +353,7 @@ func TestRoundsSurviveFailedFsyncs(t *testing.T) {
 // A false ack does no harm while two other replicas have the piece, so this test
 // leaves only one, and asks for the acks itself.
 func TestNodeWhoseFsyncFailsSignsNothing(t *testing.T) {
-	w := newWorldWith(t, 4, time.Hour, fault.FailFsync, workload.Kill)
+	w := newWorldWith(t, 6, time.Hour, fault.FailFsync, workload.Kill)
 	failing := round.NodeName(w.settled().WithLedgerRole("none")[0]) // a voter would just exit
 	bankKit := must.Get(kit.Open(w.cluster.BankKit(0)))
 	bank, key := remote.New(bankKit, nil), must.Get(ckks.ParseKey(must.Get(bankKit.SecretKeys())[0]))

@@ -13,8 +13,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/sealedsum/sealedsum/internal/node/peers"
-	"github.com/sealedsum/sealedsum/internal/node/voter/electorate"
 	"github.com/sealedsum/sealedsum/internal/node/voter/etcdconn"
+	"github.com/sealedsum/sealedsum/internal/node/voter/recovery"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 	"github.com/sealedsum/sealedsum/lab/workload"
@@ -31,10 +31,11 @@ type members struct {
 	leader string
 }
 
-// rollsBackMostVoters reports whether a fault may take the disks of two voters of three.
+// rollsBackMostVoters reports whether a fault may take the disks of two voters of three, which four nodes
+// have too while one of them is on its way back.
 func (r *Rig) rollsBackMostVoters(f workload.Fault) bool {
 	nodes := r.cluster.Nodes()
-	return f.Action == workload.Rollback && f.Count == 2 && electorate.WantedVoters(len(nodes)) == 3 &&
+	return f.Action == workload.Rollback && f.Count == 2 && len(nodes) < recovery.ManyVoters &&
 		len(nodes[0].Ledger.External.Endpoints) == 0
 }
 

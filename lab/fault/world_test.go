@@ -191,10 +191,7 @@ func (w *world) settled(lost ...string) *api.Status {
 			}
 			revisions = append(revisions, n.Health.Revision)
 		}
-		voters := 3
-		if len(s.Nodes) >= 5 {
-			voters = min(5, len(s.Nodes)-len(lost))
-		}
+		voters := max(3, min(5, len(s.Nodes)-len(lost)))
 		return slices.Min(revisions) == slices.Max(revisions) &&
 			len(s.WithLedgerRole("leader")) == 1 && len(s.WithLedgerRole("voter")) == voters-1
 	})

@@ -24,6 +24,7 @@ func TestANodeThatWaitsForAnOrderIsNotReadyUntilTheLiarIsRevoked(t *testing.T) {
 	tip := v.forger().state().Tip()
 	kept := must.Get(tip.Sign(operator, time.Now(), policy.Instruction{Drain: "node-1"}))
 	must.Do(v.Kill("node-4"))
+	v.awaitVoters("node-1", "node-2", "node-3") // The ledger would otherwise wait for it when another restarts.
 	mux := http.NewServeMux()
 	mux.HandleFunc("/v1/peer/testimony", func(w http.ResponseWriter, _ *http.Request) {
 		json.NewEncoder(w).Encode(api.Testimony{NextOrder: kept})

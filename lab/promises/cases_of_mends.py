@@ -11,7 +11,7 @@ import numpy as np
 from cases_of_python import add_model, at_each
 from cases_of_trust import Ledger
 from common import BANKS, PARAMETERS, QUORUM, now, read, read_tensor, write_tensor
-from federation import case, expect, through_liar
+from federation import Federation, case, expect, through_liar
 
 
 def rounds_are_kept(f, manifests):
@@ -135,13 +135,22 @@ def one_node_cannot_choose_the_addresses_in_a_kit(f):
         expect(answer["code"] != "ok" and read(kit / "federation.json") == before, "its list was taken")
 
 
+def take_one_vote_of_four(f: Federation) -> tuple[str, list[str]]:
+    """Stop the last node, and return it with the three voters once they have taken its vote."""
+    *voters, stopped = f.nodes
+    f.nodes = voters
+    f.kill(stopped)
+    three = f.wait(lambda status: status["nodes"][0].get("health", {}).get("ledger_voters") == voters)
+    expect(three is not None, "a dead node of four keeps its vote")
+    return stopped, list(voters)
+
+
 @case("F14 C5 R1 R3", nodes=4)
 def a_voter_and_another_node_that_cannot_reach_each_other_do_not_both_override(f):
     """The mended part of bug 104. Two voters of three are lost, and both nodes that are left are told."""
     manifest = f.play()
     f.settle()
-    voter, *gone = f.status()["nodes"][0]["health"]["ledger_voters"]
-    (other,) = set(f.nodes) - {voter, *gone}
+    other, (voter, *gone) = take_one_vote_of_four(f)
     f.kill(*f.nodes)
     f.nodes = [voter, other]
     for node in f.nodes:
@@ -282,12 +291,9 @@ def voters_with_disks_from_before_a_node_was_removed_do_not_wait_for_it(f):
     """Bug 117."""
     f.play()
     f.settle()
-    voters = f.status()["nodes"][0]["health"]["ledger_voters"]
-    (removed,) = set(f.nodes) - set(voters)
+    removed, voters = take_one_vote_of_four(f)
     copies = {node: f.copy_disk(node) for node in voters[:2]}
     expect(f.order("drain", "node", "drain", removed, again=["bad_request"])["code"] == "ok", "no drain")
-    f.kill(removed)
-    f.nodes.remove(removed)
     manifest = f.play()
     f.settle()
     f.kill(*f.nodes)

@@ -219,6 +219,7 @@ func Amend(ctx context.Context, c *remote.Cluster, a policy.Amendment) (*api.Out
 // Revoke bars a certificate or an owner. Each node refuses it as soon as it
 // has the outcome's revision, which Spread waits for.
 func Revoke(ctx context.Context, c *remote.Cluster, r round.Revocation) (*api.Outcome, error) {
+	awaitVotes(ctx, c, r)
 	haveHandedOver(ctx, c, r)
 	outcome, err := revoke(ctx, c, r)
 	if err != nil {

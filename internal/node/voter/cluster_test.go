@@ -123,6 +123,18 @@ func startCluster(t *testing.T, size int) *cluster {
 	return c
 }
 
+// startWithThreeVoters founds a ledger of three beside a fourth node. That gets no vote before the nodes are announced.
+func startWithThreeVoters(t *testing.T) *cluster {
+	c := newCluster(t, 4)
+	founders := c.nodes[:3]
+	for _, n := range founders {
+		must(t, Init(n.cfg.Dir, peersOf(founders)))
+	}
+	start(c.nodes...)
+	c.awaitVoters(founders...)
+	return c
+}
+
 func (c *cluster) end() {
 	kill(c.nodes...)
 	c.network.heal()
@@ -325,6 +337,12 @@ func (n *node) votes() bool {
 func (n *node) call(c call) (out outcome, err error) {
 	err = n.post("/call", c.Timeout+time.Second, c, &out)
 	return out, err
+}
+
+// logsHave reports whether the node would sign for a key that write has created.
+func (n *node) logsHave(key string) (has bool) {
+	must(n.c.t, n.post("/logs", patience, n.c.written[key], &has))
+	return has
 }
 
 func (n *node) churn(c churn) error { return n.post("/churn", c.Timeout+time.Second, c, new(bool)) }

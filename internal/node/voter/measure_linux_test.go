@@ -46,7 +46,7 @@ func TestMeasureIdleRecovery(t *testing.T) {
 		t.Run(what, func(t *testing.T) {
 			var clusters []*cluster
 			for range 5 {
-				clusters = append(clusters, startCluster(t, 4))
+				clusters = append(clusters, startWithThreeVoters(t))
 			}
 			time.Sleep(9 * time.Second)
 			spread(t, "next write after an idle leader is "+what, len(clusters), func() time.Time {
@@ -67,7 +67,7 @@ func TestMeasureRecovery(t *testing.T) {
 	measuring(t)
 	t.Parallel()
 	began := time.Now()
-	c := startCluster(t, 4)
+	c := startWithThreeVoters(t)
 	t.Logf("first start: %v", time.Since(began))
 	voters, client := c.nodes[:3], c.nodes[3]
 	settle := func() {
@@ -110,7 +110,7 @@ func TestMeasureRecovery(t *testing.T) {
 func TestMeasureGrowth(t *testing.T) {
 	measuring(t)
 	t.Parallel()
-	c := startCluster(t, 4)
+	c := startWithThreeVoters(t)
 	n := c.leader()
 	for round := 1; round <= 40; round++ {
 		began := time.Now()

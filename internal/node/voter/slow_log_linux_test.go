@@ -5,12 +5,6 @@ import (
 	"time"
 )
 
-// logsHave reports whether the node would sign for a key that write has created.
-func (n *node) logsHave(key string) (has bool) {
-	must(n.c.t, n.post("/logs", patience, n.c.written[key], &has))
-	return has
-}
-
 func (n *node) lastLogged() (index uint64) {
 	must(n.c.t, n.post("/logged", patience, nil, &index))
 	return index
@@ -19,19 +13,15 @@ func (n *node) lastLogged() (index uint64) {
 // A follower that has fallen behind gets entries that are committed already, and applies them before it writes them.
 func TestAnEntryCountsOnlyOnceItIsOnTheDisk(t *testing.T) {
 	t.Parallel()
-	for name, size := range map[string]int{"a voter": 3, "a node without a vote": 4} {
+	for name, hasVote := range map[string]bool{"a voter": true, "a node without a vote": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startCluster(t, size)
-			voters := c.nodes[:3]
-			c.announce(nil, c.nodes[3:])
-			c.awaitVoters(voters...)
+			c := startWithThreeVoters(t)
 			leader := c.leader()
 			slow := c.without(leader)[0]
 			asker := slow
-			if size == 4 {
+			if !hasVote {
 				asker = c.nodes[3]
-				c.await("it has no vote", func() bool { return asker.status().Role == RoleNone })
 			}
 			c.write(leader)
 			c.await("the first write is in three logs", func() bool { return asker.logsHave("key0") })

@@ -60,6 +60,15 @@ func RunMissedOverrides(seed uint64, logf func(format string, args ...any)) Outc
 			order.firstRound = w.nextFirstRound()
 		}
 		w.tell(left, order)
+		// Either half of four voters could be told this, so it takes the word that the other has not gone on.
+		if order.firstRound == 0 && 2*len(gone) == len(voters) {
+			w.note("half are gone", nil)
+			if w.wait(12 * time.Second); w.Counts["override"] > 0 {
+				w.violate("half of the voters have gone on with no word about the other half")
+			}
+			order.missedNothing = true
+			w.tell(left, order)
+		}
 		if order.firstRound == 0 && w.oneIn(2) && !w.interruptOverride(left, order) {
 			return
 		}
@@ -224,6 +233,7 @@ type overriding struct {
 	gone            []string
 	firstRound      uint64
 	disksAreCurrent bool
+	missedNothing   bool
 }
 
 func (w *world) reviveAll() {
@@ -457,7 +467,7 @@ func (w *world) needlessOverride(voters []*node) {
 	voters = w.shuffled(voters)
 	before := w.Counts["override"] + w.Counts["lossy override"]
 	w.isolate(voters[:1])
-	w.tell(voters[:1], overriding{names(voters[1:2]), pick(w, 0, w.nextFirstRound()), true})
+	w.tell(voters[:1], overriding{gone: names(voters[1:2]), firstRound: pick(w, 0, w.nextFirstRound()), disksAreCurrent: true})
 	w.wait(12 * time.Second)
 	if w.Counts["override"]+w.Counts["lossy override"] > before {
 		w.violate("%s has started a second ledger beside one that runs", voters[0].Name)

@@ -3,6 +3,8 @@ package voters
 import (
 	"slices"
 	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/voter/electorate"
 )
 
 // RunInterruptedMoves plays one seed in which the leader and some others restart just after the members have changed.
@@ -83,6 +85,46 @@ func RunBrokenLink(seed uint64, logf func(format string, args ...any)) Outcome {
 		clear(w.cut)
 		if !w.writes(recoverWithin) {
 			w.violate("a majority has never restarted, and yet the ledger waits: %v", w.nodes)
+		}
+	})
+}
+
+// RunFourVoters plays one seed in which one of four voters loses its vote and gets it back, while another may be cut
+// off. At some moment from the promotion on, two lose their disks. No write may be lost. If the leader has written
+// that it counts all four, the ledger must also go on with no operator.
+func RunFourVoters(seed uint64, logf func(format string, args ...any)) Outcome {
+	return play(seed, logf, func(w *world) {
+		w.found(4)
+		w.mustRecover(w.now)
+		voters := w.settledVoters()
+		if w.Violation != "" {
+			return
+		}
+		w.calm = true
+		leader, second, third, fourth := voters[0], voters[1], voters[2], voters[3]
+		leaderCounts := func(n int) func() bool {
+			return func() bool { return leader.runsRaft() && len(leader.process.server.db.applied.Members.Voters()) == n }
+		}
+		w.kill(fourth)
+		w.waitUntil(recoverWithin, leaderCounts(3))
+		w.reviveAll()
+		w.waitUntil(recoverWithin, func() bool { return fourth.runsRaft() && fourth.process.server.caughtUp })
+		if w.oneIn(2) {
+			w.noRaft = third
+		}
+		promotions := w.Counts[string(electorate.Promote)]
+		w.waitUntil(recoverWithin, func() bool { return w.Counts[string(electorate.Promote)] > promotions })
+		leader.process.server.propose(func() {}) // Two voters of the three can still commit this one.
+		w.wait(w.upTo(pick(w, 30*time.Millisecond, 30*time.Millisecond, 3*time.Second)))
+		lost := pick(w, []*node{leader, second}, w.shuffled(voters)[:2])
+		isSettled := !slices.ContainsFunc(without(voters, third), func(n *node) bool { return !n.diskNow().db.applied.Paired })
+		w.restart(w.nodes...)
+		w.noRaft, lost[0].disk, lost[1].disk = nil, disk{}, disk{}
+		if isSettled {
+			w.note("settled", nil)
+			w.mustRecover(w.now)
+		} else if w.note("unsettled", nil); !w.writes(20 * time.Second) {
+			w.note("waits", nil)
 		}
 	})
 }

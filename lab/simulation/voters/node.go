@@ -283,7 +283,7 @@ func (p *process) report() recovery.Report {
 	}
 	if p.order != nil {
 		r.Override, r.Gone, r.SkipsRounds = true, p.order.gone, p.order.firstRound != 0
-		r.DisksAreCurrent, r.FirstRound = p.order.disksAreCurrent, p.order.firstRound
+		r.DisksAreCurrent, r.MissedNothing, r.FirstRound = p.order.disksAreCurrent, p.order.missedNothing, p.order.firstRound
 		for _, n := range p.w.nodes {
 			r.Nodes = append(r.Nodes, n.Peer)
 		}

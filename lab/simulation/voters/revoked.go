@@ -126,8 +126,12 @@ func RunThiefOfTwoVoters(seed uint64, logf func(format string, args ...any)) Out
 		if w.Violation != "" {
 			return
 		}
-		thief, emptied, sound, bystander := voters[0], voters[1], voters[2], without(w.nodes, voters...)[0]
-		bystander.draining = true // So it does not get the vote that is freed.
+		thief, emptied, sound, bystander := voters[0], voters[1], voters[2], voters[3]
+		bystander.draining = true // So it has no vote, and does not get the one that is freed.
+		if !w.waitUntil(recoverWithin, func() bool { return bystander.diskNow().log.Last().Index == 0 }) {
+			w.violate("a drained node keeps its log: %v", w.nodes)
+			return
+		}
 		w.kill(sound)
 		if !w.waitUntil(recoverWithin, func() bool { return len(bystander.diskNow().membership.Members) == 2 }) {
 			return

@@ -191,11 +191,15 @@ func (s *server) step(m *raftpb.Message) {
 	s.flush()
 }
 
-// propose makes a write, which Raft may drop.
+// propose makes a write, which Raft may drop. A leader's also names the voters, until they are paired.
 func (s *server) propose(applied func()) {
 	write := s.w.newID()
 	s.waiting[write] = applied
-	_ = s.raft.Propose(binary.BigEndian.AppendUint64(nil, write))
+	data := binary.BigEndian.AppendUint64(nil, write)
+	if s.leads() {
+		data = append(data, s.db.applied.NewPair()...)
+	}
+	_ = s.raft.Propose(data)
 	s.flush()
 }
 
@@ -288,6 +292,9 @@ func (s *server) apply(e *raftpb.Entry) {
 			w.violate("%d acknowledged writes are lost: %s applied another in their place", len(w.history)-place, s.p.Name)
 		}
 		s.db.writes = w.history[:place+1]
+		if pair := string(e.Data[8:]); pair != "" && pair == s.db.applied.NewPair() {
+			s.db.applied.Paired = true
+		}
 		if s.waiting[write] != nil {
 			s.waiting[write]()
 		}
@@ -322,9 +329,13 @@ func (s *server) placeVotes() {
 		q := n.process
 		reachable := s.w.reaches(s.p.node, n)
 		// A voter that only the leader cannot reach keeps its vote.
-		othersReach := state.Members.Voters().Has(n.Name) && slices.ContainsFunc(s.w.nodes, func(via *node) bool {
+		bridge := slices.IndexFunc(s.w.nodes, func(via *node) bool {
 			return via.process.votes() && s.w.reaches(s.p.node, via) && s.w.reaches(via, n)
 		})
+		othersReach := state.Members.Voters().Has(n.Name) && bridge >= 0
+		if othersReach && !reachable {
+			state.Bridge = s.w.nodes[bridge].Name
+		}
 		state.Nodes = append(state.Nodes, electorate.Node{
 			Peer: n.Peer, Draining: n.draining, Down: !reachable && !othersReach && s.w.oneIn(4),
 		})

@@ -47,8 +47,11 @@ func TestANodeWithoutAVoteTakesNoThiefsWordAlone(t *testing.T) {
 }
 
 func TestMissedOverrides(t *testing.T) {
-	playSeeds(t, RunMissedOverrides, "missed override", "interrupted override", "override", "lossy override")
+	playSeeds(t, RunMissedOverrides, "missed override", "interrupted override", "half are gone", "override",
+		"lossy override")
 }
+
+func TestFourVoters(t *testing.T) { playSeeds(t, RunFourVoters, "settled", "unsettled", "waits") }
 
 func TestTwins(t *testing.T) { playSeeds(t, RunTwins, "leave the cluster", "lose the vote to a twin") }
 
@@ -176,6 +179,11 @@ var thiefBugs = []plantedBug{
 		"|| !$ && slices.ContainsFunc(voters, isUnsure)"},
 }
 
+// TestFourVoters must catch this.
+var fourVoterBugs = []plantedBug{
+	{"four voters never settle after a promotion", "log.go", "!applied.Paired)", "$ || !applied.Paired)"},
+}
+
 // TestTwins must catch these.
 var twinBugs = []plantedBug{
 	{"every cluster has one id (bug 192)", "clusters.go", "\tslices.Sort(runs)\n",
@@ -190,7 +198,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	t.Parallel()
 	source, dir := must.Get(filepath.Abs("../../../internal/node/voter/recovery")), t.TempDir()
 	files := map[string]string{"planted.go": "package recovery\nimport \"os\"\nvar planted = os.Getenv(\"PLANTED_BUG\")\n"}
-	bugs := slices.Concat(plantedBugs, outageBugs, disasterBugs, overrideBugs, twinBugs, thiefBugs)
+	bugs := slices.Concat(plantedBugs, outageBugs, disasterBugs, overrideBugs, twinBugs, thiefBugs, fourVoterBugs)
 	for _, bug := range bugs {
 		if files[bug.file] == "" {
 			files[bug.file] = string(must.Get(os.ReadFile(filepath.Join(source, bug.file))))
@@ -224,6 +232,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			test = "^TestMissedOverrides$"
 		} else if slices.Contains(twinBugs, bug) {
 			test = "^TestTwins$"
+		} else if slices.Contains(fourVoterBugs, bug) {
+			test = "^TestFourVoters$"
 		} else if slices.Contains(thiefBugs, bug) {
 			test = "^TestANodeWithoutAVoteTakesNoThiefsWordAlone$"
 		}

@@ -25,16 +25,11 @@ type Node struct {
 // still on two disks, and either can restart while the other runs.
 const fewestVoters = 2
 
-// mostVoters puts each write on three disks.
-const mostVoters = 5
+// mostVoters puts each write on three disks, even while two are away.
+const mostVoters = recovery.ManyVoters
 
-// WantedVoters is the number of voters for a number of nodes.
-func WantedVoters(nodes int) int {
-	if nodes >= mostVoters {
-		return mostVoters
-	}
-	return min(nodes, 3)
-}
+// WantedVoters is the number of voters for a number of nodes. Four voters commit with three, as five do.
+func WantedVoters(nodes int) int { return min(nodes, mostVoters) }
 
 // VoteIsDue reports whether a node that runs no member should expect to soon.
 func VoteIsDue(name string, voters []string, nodes []Node) bool {
@@ -51,8 +46,7 @@ func IsShort(voters []string, nodes []Node) bool {
 	return len(voters) < min(wanted, len(working))
 }
 
-// Founders chooses a new ledger's voters: three, or five from five nodes up,
-// spread over zones. The order of nodes does not matter.
+// Founders chooses a new ledger's voters, spread over zones. The order of nodes does not matter.
 func Founders(nodes []recovery.Peer) []recovery.Peer {
 	rest := slices.Clone(nodes)
 	var founders []recovery.Peer
@@ -109,6 +103,8 @@ type State struct {
 	Live       map[string]recovery.Report // members seen just now, caught up and following the leader
 	PassedOver map[string]bool            // nodes that lately failed to catch up as learners
 	Ended      map[string]bool            // nodes whose hosts refuse calls, so that no process of theirs can wake
+	// Bridge is a live voter that reaches another which the leader cannot, if there is one.
+	Bridge string
 }
 
 // Node finds a node in the list.
@@ -152,7 +148,9 @@ func (s State) NextMove() Move {
 
 // leadsBetter compares a voter with the leader. One that is draining may have been revoked, and still sees itself live.
 func (s State) leadsBetter(successor recovery.Member) bool {
-	return s.slowerThan(successor) || s.isSlow(s.Leader) && !s.isSlow(successor.Name) ||
+	// Of three voters, only the bridge can bring a receipt to the third log.
+	isBridge := successor.Name == s.Bridge && len(s.Members.Voters()) == recovery.LogsPerReceipt && s.mayStay(s.Bridge)
+	return isBridge || s.slowerThan(successor) || s.isSlow(s.Leader) && !s.isSlow(successor.Name) ||
 		!s.mayStay(s.Leader) && s.mayStay(successor.Name) && s.canLose(s.Members.Named(s.Leader))
 }
 
@@ -194,7 +192,9 @@ func (s State) slowerThan(successor recovery.Member) bool {
 // fewer voters would put each write on fewer disks, and could stop at the next fault though this one had healed.
 func (s State) placeVotes() Move {
 	spares, wanted := s.spares()
-	if wanted <= recovery.LogsPerReceipt {
+	// Four voters with one away would stop at the next fault. Three do not, and a receipt still waits for three logs.
+	isAway := func(n Node) bool { return !n.Draining && !s.mayStay(n.Name) }
+	if wanted <= recovery.LogsPerReceipt || wanted < mostVoters && slices.ContainsFunc(s.Nodes, isAway) {
 		s.Nodes = s.withStandIn()
 		spares, wanted = s.spares()
 		wanted = min(wanted, recovery.LogsPerReceipt)
@@ -303,10 +303,6 @@ func (s State) spares() (spares []recovery.Peer, wanted int) {
 		if !s.Members.Has(n.Name) && !n.Down && !s.PassedOver[n.Name] {
 			spares = append(spares, n.Peer)
 		}
-	}
-	// While a fifth node still works, four votes keep each write on three disks.
-	if staying == mostVoters-1 && slices.ContainsFunc(s.Nodes, func(n Node) bool { return n.Draining && !n.Down }) {
-		return spares, staying
 	}
 	return spares, WantedVoters(staying)
 }

@@ -23,7 +23,7 @@ func membersNamed(letters string) (ms recovery.Members) {
 
 func TestFounders(t *testing.T) {
 	for zones, want := range map[string]string{
-		"x": "0", "xxxx": "012", "xxyz": "023", "xxxxxxxxxxxx": "01234", "xxxyyyzzz": "03614",
+		"x": "0", "xxx": "012", "xxxx": "0123", "xxyz": "0231", "xxxxyz": "04512", "xxxxxxxxxxxx": "01234", "xxxyyyzzz": "03614",
 	} {
 		var nodes []recovery.Peer
 		for i, zone := range zones {
@@ -42,8 +42,13 @@ func TestFounders(t *testing.T) {
 
 // Each case plays moves until there are none. Nodes are a, b, c... and a leads.
 func TestMoves(t *testing.T) {
-	for _, tc := range []struct{ name, members, zones, down, silent, ended, draining, revoked, slow, want string }{
-		{name: "nothing to do", members: "abc", zones: "xxxx"},
+	for _, tc := range []struct{ name, members, zones, down, silent, ended, draining, revoked, slow, bridge, want string }{
+		{name: "nothing to do", members: "abcde", zones: "xxxxxx"},
+		{name: "all of four vote", members: "abc", zones: "xxxx", want: "+d ^d"},
+		{name: "but only while all work", members: "abcd", zones: "xxxx", down: "c", silent: "c", want: "-c"},
+		{name: "a dead one of four", members: "abcd", zones: "xxxx", down: "c", silent: "c", ended: "c", want: "-c"},
+		{name: "a bridge leads three", members: "abc", zones: "xxx", silent: "c", bridge: "b", want: ">b"},
+		{name: "four need no bridge", members: "abcd", zones: "xxxx", silent: "c", bridge: "b"},
 		{name: "a dead voter goes first", members: "abc", zones: "xxxx", down: "c", silent: "c", ended: "c",
 			want: "-c +d ^d"},
 		{name: "a silent one waits for its spare", members: "abc", zones: "xxxx", down: "c", silent: "c", want: "+d -c ^d"},
@@ -81,15 +86,17 @@ func TestMoves(t *testing.T) {
 		{name: "one stands in for one", members: "abe", zones: "xxxxx", down: "c", draining: "de"},
 		{name: "a revoked node stands in for nobody", members: "ab", zones: "xxxx", down: "d", revoked: "c"},
 		{name: "never one voter", members: "ab", zones: "xx", draining: "b"},
-		{name: "seen by the leader is not down", members: "abc", zones: "xxxx", down: "abc"},
+		{name: "seen by the leader is not down", members: "abcd", zones: "xxxxx", down: "abcde"},
+		{name: "nor of four", members: "abcd", zones: "xxxx", down: "abcd"},
 		{name: "the quorum stays live", members: "abc", zones: "xxx", silent: "b", draining: "c"},
 		{name: "grow", members: "abc", zones: "xxxxx", want: "+d ^d +e ^e"},
 		{name: "shrink", members: "abcde", zones: "xxxxx", draining: "e", want: "-e"},
-		{name: "shrink once the drain is over", members: "abcd", zones: "xxxx", want: "-b"},
+		{name: "four stay once the drain is over", members: "abcd", zones: "xxxx"},
+		{name: "one too many", members: "abcdef", zones: "xxxxxx", want: "-b"},
 		{name: "unlisted", members: "abd", zones: "xxx", want: "+c ^c -d"},
 		{name: "a drained leader", members: "abc", zones: "xxxx", draining: "a", want: "+d ^d >b -a"},
-		{name: "a slow leader hands over, and keeps its vote", members: "abc", zones: "xxxx", slow: "ab", want: ">c"},
-		{name: "spread over zones", members: "abc", zones: "xxyz", want: "+d ^d -b"},
+		{name: "a slow leader hands over, and keeps its vote", members: "abcde", zones: "xxxxxx", slow: "ab", want: ">c"},
+		{name: "spread over zones", members: "abcde", zones: "xxxyyz", want: "+f ^f -b"},
 		{name: "a dead learner", members: "abD", zones: "xxxx", down: "d", silent: "d", want: "-d +c ^c"},
 		{name: "a whole zone", members: "abcde", zones: "xyyzzxy", down: "de", silent: "de", want: "+f -d ^f"},
 		{name: "a dead zone", members: "abcde", zones: "xyyzzxy", down: "de", silent: "de", ended: "de",
@@ -100,7 +107,7 @@ func TestMoves(t *testing.T) {
 		{name: "one of two zones has the majority anyway", members: "abcde", zones: "xyxyxx", down: "d", silent: "d",
 			want: "+f -d ^f"},
 	} {
-		s := State{Leader: "a", Members: membersNamed(tc.members), Live: map[string]recovery.Report{}}
+		s := State{Leader: "a", Members: membersNamed(tc.members), Live: map[string]recovery.Report{}, Bridge: tc.bridge}
 		s.Ended = map[string]bool{}
 		for i, zone := range tc.zones {
 			name := string(rune('a' + i))

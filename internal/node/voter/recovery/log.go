@@ -55,17 +55,19 @@ type Summary struct {
 	Term    uint64
 	Members Members // every member that the log has, or would have once committed
 	// Unsettled says that a leader may have counted one voter fewer: the last change of
-	// the voters was a promotion, or a removal is under way.
+	// the voters was a promotion, or a removal is under way. Four voters are settled once they are Paired.
+	// Two never are, since an override may have made them.
 	Unsettled bool   `json:",omitempty"`
 	Origin    uint64 `json:",omitempty"` // see Membership
-	Paired    bool   `json:",omitempty"` // likewise, unless a later change of the voters is in the log
+	Paired    bool   `json:",omitempty"` // likewise, of two voters, unless the log has a later change of them
 }
 
 // Summarize adds the log's changes of membership to those already applied. A
 // change that may not be committed counts in the way that asks for more voters:
 // a promotion has happened, and a removal has not.
 func (l Log) Summarize(applied Membership) *Summary {
-	members, unsettled, paired := slices.Clone(applied.Members), applied.Grown, applied.Paired
+	members, areTwo := slices.Clone(applied.Members), len(applied.Members.Voters()) == 2
+	unsettled, paired := applied.Grown && (areTwo || !applied.Paired), applied.Paired && areTwo
 	for _, e := range l.Entries {
 		var change raftpb.ConfChange
 		if e.GetIndex() <= applied.At.Index || e.GetType() != raftpb.EntryConfChange ||

@@ -70,3 +70,17 @@ func TestTheSecondVoterGoesOnIfTheFirstLosesItsDiskAtOnce(t *testing.T) {
 		}
 	}
 }
+
+// Until it has applied the promotion, a leader commits with two of the three earlier voters.
+func TestTwoOfFourVotersMayBeLostOnceTheLeaderCountsFour(t *testing.T) {
+	for _, isPaired := range []bool{false, true} {
+		applied := Membership{At: Position{2, 9}, Members: membersNamed("abcD")}.With(membersNamed("abcd"))
+		applied.Paired = isPaired
+		c, d := idle("c", 9), idle("d", 9)
+		c.Log = Log{Base: applied.At, Term: 2, Commit: 9}.Summarize(applied)
+		d.Log = c.Log
+		if got := compare(c, []Report{emptied("a"), emptied("b"), d}); (got.obstacle == "") != isPaired {
+			t.Errorf("the leader's word is in the log: %t, and the obstacle is %q", isPaired, got.obstacle)
+		}
+	}
+}

@@ -124,8 +124,8 @@ type Membership struct {
 	At      Position
 	Members Members
 	Grown   bool `json:",omitempty"` // the last change of the voters was a promotion
-	// Paired says that this left two voters, and that their leader has since written that it counts both.
-	// Whatever the first of them committed alone comes before that write.
+	// Paired says that this left two or four voters, and that their leader has since written that it counts them all.
+	// Whatever the smaller quorum committed comes before that write.
 	Paired bool `json:",omitempty"`
 	// Origin is a random number, which tells a ledger from another that was founded with the same kits, or restored
 	// with the same first round. Each founder draws one, and all of them then take the log with the highest,
@@ -153,10 +153,15 @@ func (m Membership) With(members Members) Membership {
 	return m
 }
 
-// NewPair names the two voters that a promotion has left, until they are Paired. It is otherwise empty.
+// NewPair names the voters, if a promotion has made their number even and so their quorum larger, until they are
+// Paired. It is otherwise empty.
 func (m Membership) NewPair() string {
-	if voters := m.Members.Voters(); len(voters) == 2 && m.Grown && !m.Paired {
-		return fmt.Sprint(voters[0].ID, voters[1].ID)
+	var ids []any
+	for _, voter := range m.Members.Voters() {
+		ids = append(ids, voter.ID)
+	}
+	if len(ids)%2 == 0 && m.Grown && !m.Paired {
+		return fmt.Sprint(ids...)
 	}
 	return ""
 }
