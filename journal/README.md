@@ -26,6 +26,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [own-calendar](own-calendar.md) | tests in which a certificate expires, without a race against the clock |
 | **The design** | |
 | [fault-model](fault-model.md) | which faults the promises cover, and why five nodes are the default |
+| [limits](limits.md) | the four kinds of loss that no code removes, each with its argument |
 | [safe-sums](safe-sums.md) | statistics that are for the rows given, and have every bank |
 | [loss-reduction](loss-reduction.md) | how the privacy budget tells a mean from a sum |
 | [exactly-once](exactly-once.md) | why the sum is only a cache |

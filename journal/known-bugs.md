@@ -12,9 +12,9 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | [285a](bugs/285-slow-sums-leave-two-copies.md) | Under a sudden load, two lost disks take an update | Fixed ([309](bugs/309-a-sudden-load-after-a-receipt.md)): `TestSlackHoldsWhileNodesBecomeSaturated` |
 | [285b](bugs/285-slow-sums-leave-two-copies.md) | Banks stop waiting for sums that are a minute late | Fixed ([307](bugs/307-a-receipt-before-the-third-disk.md)): `TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing` |
 | [285c](bugs/285-slow-sums-leave-two-copies.md) | A large round's third copy is late, and no bank waits | Fixed ([308](bugs/308-a-late-third-copy-in-a-large-round.md)): `TestSlackHoldsThoughALinkOrADiskHasJustSlowed` |
-| [285d](bugs/285-slow-sums-leave-two-copies.md) | No bank waits if a replica is down, draining or slow | Partly fixed ([307](bugs/307-a-receipt-before-the-third-disk.md)): `TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing`. Open while only two nodes work ([310](bugs/310-a-fetched-round-on-two-disks.md)). To wait for a third would fix it, and was not tried, since one dead node of three would then stop the rounds. Expected to fail: `TestAReceiptFromTheOnlyTwoNodesThatWorkOutlivesTheirDisks` |
-| K1 | A published result is on only two disks | Partly fixed ([310](bugs/310-a-fetched-round-on-two-disks.md)): `TestTwoDisksThatAreLostAsFetchReturnsTakeNothing`. Open while only two nodes work, and not tried, as 285d. Expected to fail: `TestAReceiptFromTheOnlyTwoNodesThatWorkOutlivesTheirDisks` |
-| K2 | Two voters lose their disks, and the override gives up the open round | Fixed ([311](bugs/311-a-pause-leaves-three-votes.md)): `TestTwoDisksMayBeLostWhileTwoOtherNodesOfFiveAreDead`. On three nodes it takes [an operator's word](third-log.md): `TestTwoLostDisksOfThreeCostNoRoundThatTheThirdHasWhole`. Four nodes [all vote](four-voters.md): `TestTheFourthNodeHasALogOfAllThatItHasNoted`. Open if the third voter passes its probes and [does not follow the ledger for 20 s](third-log.md#the-wait). To wait for ever was not tried. Expected to fail: `TestNoReceiptIsSignedThatTheLogOfAWorkingVoterLacks` |
+| [285d](bugs/285-slow-sums-leave-two-copies.md) | No bank waits if a replica is down, draining or slow | Partly fixed ([307](bugs/307-a-receipt-before-the-third-disk.md)): `TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing`. Open while only two nodes work ([310](bugs/310-a-fetched-round-on-two-disks.md)). To wait for a third would fix it, and was not tried, since one dead node of three would then stop the rounds. Expected to fail: `TestAReceiptFromTheOnlyTwoNodesThatWorkOutlivesTheirDisks`. It has since become [a limit](limits.md#a-a-third-disk-cannot-be-waited-for-on-three-nodes) |
+| K1 | A published result is on only two disks | Partly fixed ([310](bugs/310-a-fetched-round-on-two-disks.md)): `TestTwoDisksThatAreLostAsFetchReturnsTakeNothing`. Open while only two nodes work, and not tried, as 285d. Expected to fail: `TestAReceiptFromTheOnlyTwoNodesThatWorkOutlivesTheirDisks`. It has since become [a limit](limits.md#a-a-third-disk-cannot-be-waited-for-on-three-nodes) |
+| K2 | Two voters lose their disks, and the override gives up the open round | Fixed ([311](bugs/311-a-pause-leaves-three-votes.md)): `TestTwoDisksMayBeLostWhileTwoOtherNodesOfFiveAreDead`. On three nodes it takes [an operator's word](third-log.md): `TestTwoLostDisksOfThreeCostNoRoundThatTheThirdHasWhole`. Four nodes [all vote](four-voters.md): `TestTheFourthNodeHasALogOfAllThatItHasNoted`. Open if the third voter passes its probes and [does not follow the ledger for 20 s](third-log.md#the-wait). To wait for ever was not tried. Expected to fail: `TestNoReceiptIsSignedThatTheLogOfAWorkingVoterLacks`. It has since become [a limit](limits.md#a-a-third-disk-cannot-be-waited-for-on-three-nodes) |
 | [44](bugs/44-expelled-key.md) | A revocation and a new key abandon the open round | Fixed where no bank is known to hold the key: `a-serial-number-in-doubt.txtar`. The rest is no bug: the round cannot go on without showing updates to the revoked bank, promise 2 lets it not publish, and its banks are told |
 | [177](bugs/177-the-second-of-two-voters.md) | One of two voters loses its disk, which costs the open round | Fixed: `TestOneOfTwoVotersGoesOnWhenTheOtherHasLostItsDisk`, `TestTheFirstVoterGoesOnIfTheSecondLosesItsDiskAtOnce` |
 | [16](bugs/16-revocation-voids-partial-sums.md) | A sum has one signer left, and its pieces are gone | No bug: two disks are gone and the third is corrupt, so no code has the bytes. The round waits for the banks to send them again: `TestASumWithOneSignerLeftAndNoPiecesWaitsForItsBanks` |
@@ -24,7 +24,7 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | K5 | Four of ten key holders lose their disks, or one gives a false sum | Partly fixed ([526](bugs/526-a-false-sum-loses-a-round.md)): `TestARoundWithAFalseSumCanBeFetchedOnceAnotherHolderReturns`. Four lost disks are no bug, since six shares must reveal nothing. Open if a later round publishes before enough holders are back: no time. Expected to fail: `TestARoundWithAFalseSumCanBeFetchedThoughALaterOneHasPublished` |
 | [224](bugs/224-two-processes-on-one-data-folder.md) | Two processes share a data folder whose locks do not work | Fixed: `TestVotersConfirmNothingOnceOtherProcessesHaveOpenedTheirFolders`, `TestADataFolderIsRefusedWhileItsSignIsTouched` |
 | [143](bugs/143-older-program-overwrites-the-head.md) | A private head is overwritten by a second machine, or by a worse one | Fixed: `test_where_each_machine_has_its_own_locks_a_paused_program_overwrites_no_head`. Saving a head that training made worse is no bug |
-| K6 | A migration from 3bbdef7 gives up the open round | Partly fixed: it refuses unless told to (`TestAMigrationGivesUpNoReceiptUnasked`), and loses no later order ([478](bugs/478-a-migration-drops-orders.md)). Open for the receipts, whose signatures name hashes that change, and for some added models: no time. Expected to fail: `TestAMigrationKeepsTheReceiptsOfTheOpenRound`, `TestAMigrationKeepsEveryAddedModel` |
+| K6 | A migration from 3bbdef7 gives up the open round | Partly fixed: it refuses unless told to (`TestAMigrationGivesUpNoReceiptUnasked`), and loses no later order ([478](bugs/478-a-migration-drops-orders.md)). Open for the receipts, whose signatures name hashes that change, and for some added models: no time. Expected to fail: `TestAMigrationKeepsTheReceiptsOfTheOpenRound`, `TestAMigrationKeepsEveryAddedModel`. It has since become [a limit](limits.md#the-migration) |
 | K7 | One node shows an abandoned round as published | Partly fixed ([437](bugs/437-an-abandoned-round-is-shown.md)): `TestARoundThatWasFetchedIsNotCalledAbandonedAfterTheNext`. Open if the operator abandons the round after a forged loss. A fix was tried, and would keep banks waiting for good after a true one. Expected to fail: `TestARoundThatWasFetchedIsNotCalledAbandonedAfterItsLoss` |
 | K8 | One node names an old round as the latest | Partly fixed ([438](bugs/438-an-old-round-as-the-latest.md)): `TestOneNodeCannotPassOffAnOlderRoundAsTheLatest`. Open for the status, which is one node's word so that it works when only one answers. Two attempts to ask a second node failed. Expected to fail: `TestOneNodeCannotSetBackTheLatestRoundInABanksStatus` |
 | [237](bugs/237-stale-without-after.md) | An update that names no base may be stale | Fixed: `named-base.txtar` |
@@ -133,26 +133,26 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | K54 | Wrong advice in two cases, and values that stay `stale` | Partly fixed ([495](bugs/495-a-corrupt-format-number.md)): `TestACorruptFormatNumberPointsToTheEarlierIndexes`. The advice for a note of an override now names the disk, with no test. Open for the `stale` values: no time. Expected to fail: `TestValuesThatWereOnlyRefusedAsStaleCanBeSentWithNoBase` |
 | K55 | The index of bugs disagrees with their files | Fixed, by a comparison of the index with each file, and of both with the expected failures. It was a fault of the documents, and has no test |
 | [282](bugs/282-a-bank-of-only-an-added-model.md) | A bank of only an added model is refused | Open: it needs a new kind of member, which was not tried. Expected to fail: `TestABankOfOnlyAnAddedModelCanLearnOfIt` |
-| [7a](bugs/07-evidence-of-a-loss.md) | Most voters get old disks, and the ledger goes back | Partly fixed: the voters wait if one that was down knows the disks to be old (`TestTwoOldDisksOfThreeThatTheThirdKnowsToBeOldStopTheLedger`). Open for [the rest](old-disks-at-most-voters.md). To wait for an operator after every full stop would end the wrong answer, though not the loss, and was not tried. `TestTwoSilentlyOldDisksOfThreeAndAThirdThatIsBehind` is expected to fail |
+| [7a](bugs/07-evidence-of-a-loss.md) | Most voters get old disks, and the ledger goes back | Partly fixed: the voters wait if one that was down knows the disks to be old (`TestTwoOldDisksOfThreeThatTheThirdKnowsToBeOldStopTheLedger`). Open for [the rest](old-disks-at-most-voters.md). To wait for an operator after every full stop would end the wrong answer, though not the loss, and was not tried. `TestTwoSilentlyOldDisksOfThreeAndAThirdThatIsBehind` is expected to fail. It has since become [a limit](limits.md#b-most-voters-forget-together) |
 | [7b](bugs/07-evidence-of-a-loss.md) | The same with two snapshots from before the cluster grew | Fixed if a new node is running: `TestFoundersWithDisksFromBeforeTheClusterGrewHearTheNewVoters`. The rest is 7a |
-| [183](bugs/183-a-voter-that-missed-an-override.md) | Voters that were named as gone return | Partly fixed, for the kit that made the recovery: `voters-that-were-gone-turn-up.txtar`. Open for [the rest](old-disks-at-most-voters.md), and not tried, as 7a. `TestAMajorityThatWasNamedAsGoneDoesNotGoOnFromBeforeTheOverride` is expected to fail |
+| [183](bugs/183-a-voter-that-missed-an-override.md) | Voters that were named as gone return | Partly fixed, for the kit that made the recovery: `voters-that-were-gone-turn-up.txtar`. Open for [the rest](old-disks-at-most-voters.md), and not tried, as 7a. `TestAMajorityThatWasNamedAsGoneDoesNotGoOnFromBeforeTheOverride` is expected to fail. It has since become [a limit](limits.md#b-most-voters-forget-together) |
 | [183b](bugs/183-a-voter-that-missed-an-override.md) | A disk is copied during an override | Fixed: `TestANodesOwnNoteCountsOnlyIfItsDiskIsCurrent`, `TestANodeWithoutALogIsToldOfTheOverrideThatReliesOnIt` |
-| [13](bugs/13-invented-or-deleted-receipt.md) | A liar and a node out of reach drop a receipt | [Fixed for four nodes](three-witnesses.md#four-nodes): `TestOfFourNodesALiarAndOneThatIsDownCostNoReceipt`, `TestOfFourANodeWhoseLinksFailInTurnSignsNothingWithTheLiar`. Open on three, or with two out of reach. [A wait would fix that](what-one-liar-can-still-do.md#the-waits-that-were-not-chosen), against fault model 5, and was not tried. Expected to fail: `TestNoRoundPublishesWithoutAReceiptWhoseWitnessIsOutOfReach` |
-| [14](bugs/14-receipt-after-the-close.md) | The same two confirm a late receipt | Fixed for four nodes by the same rule as 13: `TestOfFourNodesALiarThatPlaysDeadIsNoSecondWitness`. Open on three, where the wait was not tried. Expected to fail: `TestNoLateReceiptIsConfirmedWhileTheVoucherIsOutOfReach` |
+| [13](bugs/13-invented-or-deleted-receipt.md) | A liar and a node out of reach drop a receipt | [Fixed for four nodes](three-witnesses.md#four-nodes): `TestOfFourNodesALiarAndOneThatIsDownCostNoReceipt`, `TestOfFourANodeWhoseLinksFailInTurnSignsNothingWithTheLiar`. Open on three, or with two out of reach. [A wait would fix that](what-one-liar-can-still-do.md#the-waits-that-were-not-chosen), against fault model 5, and was not tried. Expected to fail: `TestNoRoundPublishesWithoutAReceiptWhoseWitnessIsOutOfReach`. It has since become [a limit](limits.md#c-a-compromised-node-with-the-other-witnesses-out-of-reach) |
+| [14](bugs/14-receipt-after-the-close.md) | The same two confirm a late receipt | Fixed for four nodes by the same rule as 13: `TestOfFourNodesALiarThatPlaysDeadIsNoSecondWitness`. Open on three, where the wait was not tried. Expected to fail: `TestNoLateReceiptIsConfirmedWhileTheVoucherIsOutOfReach`. It has since become [a limit](limits.md#c-a-compromised-node-with-the-other-witnesses-out-of-reach) |
 | [275](bugs/275-a-revoked-witness-binds-nobody.md) | A liar and two nodes that are revoked together drop a receipt | Fixed: `TestTwoWitnessesThatAreRevokedTogetherCostNoReceipt` |
 | [1a](bugs/01-revoked-node-replaces-the-ledger.md) | A revoked node gives a voter a forged database | Fixed: `TestAMisledVoterDoesNotPassForOneThatIsOnlyBehind` |
-| [1b](bugs/01-revoked-node-replaces-the-ledger.md) | A voter with no seal yet takes a forged ledger | Open. [Three fixes](bugs/01-revoked-node-replaces-the-ledger.md) failed. Expected to fail: `TestALogWithNoSealYetDoesNotGiveWayToAForgedOne` |
-| [1c](bugs/01-revoked-node-replaces-the-ledger.md) | Nodes that missed a revocation follow the revoked node | Open. [To have banks show their revocations](old-disks-at-most-voters.md#revocations-that-banks-hold) would narrow it, and was not tried. `TestOldDisksThatKnowOfNoNodeWithARevocationAnswerNothingFromTheThiefsLedger` is expected to fail |
-| [15a](bugs/15-result-lost-though-banks-could-mend-it.md) | A forger spoils a record, and every manifest is lost | Open. On three nodes [two runs look the same](what-one-liar-can-still-do.md). On five, a wait for a fourth disk was not tried: no time. Expected to fail: `TestBanksMendALostRoundWhoseVouchersAreDeletedToo` |
+| [1b](bugs/01-revoked-node-replaces-the-ledger.md) | A voter with no seal yet takes a forged ledger | Open. [Three fixes](bugs/01-revoked-node-replaces-the-ledger.md) failed. Expected to fail: `TestALogWithNoSealYetDoesNotGiveWayToAForgedOne`. It has since become [a limit](limits.md#b-most-voters-forget-together) |
+| [1c](bugs/01-revoked-node-replaces-the-ledger.md) | Nodes that missed a revocation follow the revoked node | Open. [To have banks show their revocations](old-disks-at-most-voters.md#revocations-that-banks-hold) would narrow it, and was not tried. `TestOldDisksThatKnowOfNoNodeWithARevocationAnswerNothingFromTheThiefsLedger` is expected to fail. It has since become [a limit](limits.md#b-most-voters-forget-together) |
+| [15a](bugs/15-result-lost-though-banks-could-mend-it.md) | A forger spoils a record, and every manifest is lost | Open. On three nodes [two runs look the same](what-one-liar-can-still-do.md). On five, a wait for a fourth disk was not tried: no time. Expected to fail: `TestBanksMendALostRoundWhoseVouchersAreDeletedToo`. It has since become [a limit](limits.md#d-every-honest-copy-is-gone) |
 | [15b](bugs/15-result-lost-though-banks-could-mend-it.md) | One node calls a retained round expired | Fixed ([15](bugs/15-result-lost-though-banks-could-mend-it.md)): `TestOneNodeCannotDenyAPublishedRound` |
 | [135](bugs/135-deleted-order-goes-unnoticed.md) | A liar keeps deleting an order | Fixed for four nodes: `TestOfFourNodesALiarAndOneOtherConfirmNoOrder`. Open on three, where the wait was not tried, as for 13. Also open for a sound node's revocation that leaves four or fewer: [a third witness was tried](three-witnesses.md#four-nodes), and kept two survivors from revoking the dead. Expected to fail: `TestANodeWithAnOldDiskWaitsForAnOrderWhoseWitnessIsOutOfReach`, `TestOfFiveNodesALiarAndOneOtherConfirmNoRevocationOfASoundNode` |
 | [20](bugs/20-old-disk-of-a-holder.md) | A key holder with an old disk pledges twice | Open. [A wait for more holders](bugs/20-old-disk-of-a-holder.md#what-is-left-and-why) would stop one old disk, and was not tried, since rounds would then stop with three holders away. Expected to fail: `TestAHolderWithAnOldDiskDoesNotVoteASecondTime` |
 | [45](bugs/45-old-key-after-a-restore.md) | With an existing etcd, old disks name an expelled bank's key | Open: a recent word of the authority before each upload was not tried, since the authority is offline. Expected to fail: `TestWithAnExistingEtcdTwoDisksFromBeforeARestoreNameNoOldKey` |
 | [272b](bugs/272-dead-nodes-still-count.md) | Two of five nodes wait until the dead are revoked | No bug: a safe wait that the fault model states |
-| [198](bugs/198-another-federations-ledger.md) | A trial's disk passes for a true one | Partly fixed: a kit founds only once, and `TestATrialsRevocationsDoNotSpreadThroughAnEmptyDisk`. Open for copied kits and a backup of 51b61273: a wait for an operator was not tried. Expected to fail: `TestATrialsOrdersAreNotPutBackIntoALedgerWithNoFounding` |
+| [198](bugs/198-another-federations-ledger.md) | A trial's disk passes for a true one | Partly fixed: a kit founds only once, and `TestATrialsRevocationsDoNotSpreadThroughAnEmptyDisk`. Open for copied kits and a backup of 51b61273: a wait for an operator was not tried. Expected to fail: `TestATrialsOrdersAreNotPutBackIntoALedgerWithNoFounding`. It has since become [a limit](limits.md#b-most-voters-forget-together) |
 | [277b](bugs/277-a-forged-deadline.md) | A liar shows a trial's orders, if its kits are used again | Partly fixed, since `init` refuses a kit that has run: `init-after-the-loss-of-every-disk.txtar`. Open for copies: no time. `TestATrialsOrderDoesNotPassInAClusterFoundedWithCopiesOfItsKits` is expected to fail |
 | K56 | A node that missed a revocation obeys that operator's `recover` | Partly fixed ([522](bugs/522-a-revoked-operators-recovery.md)): `TestARevokedOperatorsRecoveryDoesNotReplaceTheLedger`. Open until the node reaches one that knows, and beyond that if it has taken that operator's orders ([581](bugs/581-a-revoked-operators-orders.md)). A second signature was not tried. Expected to fail: `TestANodeThatMissedARevocationDoesNotObeyThatOperator` |
-| K57 | An old disk sets an existing etcd back | Open ([523](bugs/523-an-existing-etcd-goes-back.md)): the nodes stop the rounds. To keep the records on the nodes too was not tried, since that is the built-in ledger. Expected to fail: `TestAReceiptOutlivesAnExistingEtcdThatGoesBack` |
+| K57 | An old disk sets an existing etcd back | Open ([523](bugs/523-an-existing-etcd-goes-back.md)): the nodes stop the rounds. To keep the records on the nodes too was not tried, since that is the built-in ledger. Expected to fail: `TestAReceiptOutlivesAnExistingEtcdThatGoesBack`. It has since become [a limit](limits.md#b-most-voters-forget-together) |
 | K58 | The test of saturation was replaced with no second reader | Fixed: a second reader finds `TestSlackHoldsWhileNodesBecomeSaturated` stricter than it was ([the reading](checked-tests/strength-put-back.md)) |
 | K59 | The simulated operator can hide a stall | Partly fixed: a slow disk excuses nothing in `TestSeeds`. The other excuses are waits that safety needs. Open for an operator that acts at the first advice: no time. It is a gap in the tests, so no test can show it ([the reading](checked-tests/strength-put-back.md)) |
 | K60 | No seeds and no check of the promises ran on the final code | Open: no time. [The final check](final-check.md) had 75,000 seeds and 1,367 faults on earlier commits, and did not pass in full |
@@ -175,7 +175,7 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | K77 | The mutation run is old | Open: no time. It is a gap in the tests, so no test can show it |
 | K78 | One node's word ends the wait for the third disk | Fixed ([307](bugs/307-a-receipt-before-the-third-disk.md)): `TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing`. Each replica now signs for its own disk |
 | K79 | A standby queues for a sum that is gone by then | Fixed ([307](bugs/307-a-receipt-before-the-third-disk.md)): `TestTwoDisksThatAreLostAsSubmitReturnsTakeNothing`. The bank now waits for that disk, so this can cost only time |
-| K80 | Two rolled-back nodes hung beside a slow link | Open, as a case of 7a. [Reproduced](old-disks-at-most-voters.md#beside-a-very-slow-link): they wait safely for the only log, or the ledger goes back. A publication could wait for the third log, and there was no time to try that. Expected to fail: `TestTwoSilentlyOldDisksOfThreeAndAThirdThatIsBehind`. It is in [the known issues](../docs/known-issues.md) with [7](bugs/07-evidence-of-a-loss.md) |
+| K80 | Two rolled-back nodes hung beside a slow link | Open, as a case of 7a. [Reproduced](old-disks-at-most-voters.md#beside-a-very-slow-link): they wait safely for the only log, or the ledger goes back. A publication could wait for the third log, and there was no time to try that. Expected to fail: `TestTwoSilentlyOldDisksOfThreeAndAThirdThatIsBehind`. It has since become [a limit](limits.md#b-most-voters-forget-together) |
 | K81 | Suspected causes of slow receipts | No bug: these are guesses at the causes of K43, a missed speed target, and of K41, which is fixed |
 | K82 | Fixes that nobody has attacked | Open: no time for all. [Testers have since attacked](who-checked-what.md) the door, the third disk and most later fixes. It names no failure, so no test can show it |
 | K83 | A node loses its vote in a pause, and another dies | Fixed ([313](bugs/313-sites-in-turn-stop-the-ledger.md)): `TestTheLedgerOutlivesASiteThatGoesSilentAsAnotherReturns` |

@@ -1,6 +1,6 @@
 # Bug 01: A revoked node replaces or deletes the ledger when an honest node restarts
 
-Status: partly mended.
+Status: partly mended. What is left is [a limit](../limits.md#b-most-voters-forget-together).
 
 ## How it showed
 

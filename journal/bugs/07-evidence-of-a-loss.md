@@ -1,6 +1,6 @@
 # Bug 07: Evidence of a loss on other disks, or in a node's own store, was ignored
 
-Status: partly mended.
+Status: partly mended. What is left is [a limit](../limits.md#b-most-voters-forget-together).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 13: One node invents a receipt or deletes one, and the round publishes
 
-Status: mended for four nodes or more; a limit of the fault model for fewer.
+Status: mended for four nodes or more; a limit of the fault model for fewer. What is left is [a limit](../limits.md#c-a-compromised-node-with-the-other-witnesses-out-of-reach).
 
 With four nodes or more, a liar and one node down no longer cost a receipt: see [three witnesses](../three-witnesses.md).
 On four, a second reader found that a node whose links failed in turn still signed with the liar. [That is fixed](../three-witnesses.md#four-nodes).

@@ -1,6 +1,6 @@
 # Bug 14: Honest nodes give receipts in a round that they have published
 
-Status: mended for four nodes or more; a limit of the fault model for fewer.
+Status: mended for four nodes or more; a limit of the fault model for fewer. What is left is [a limit](../limits.md#c-a-compromised-node-with-the-other-witnesses-out-of-reach).
 
 With four nodes or more, a liar and one node down no longer give a false receipt, or a second close: see [three witnesses](../three-witnesses.md).
 The rest of this file is from before that. What it says is left now takes three nodes, or two honest ones out of reach.

@@ -1,6 +1,6 @@
 # Bug 15: A published result is lost with two disks, although the banks could mend it
 
-Status: partly mended.
+Status: partly mended. What is left is [a limit](../limits.md#d-every-honest-copy-is-gone).
 
 ## How it showed
 

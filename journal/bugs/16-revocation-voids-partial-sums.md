@@ -1,6 +1,6 @@
 # Bug 16: Revocation or expiry voids updates that are on three disks
 
-Status: mended.
+Status: mended. What is left is [a limit](../limits.md#d-every-honest-copy-is-gone).
 
 ## How it showed
 

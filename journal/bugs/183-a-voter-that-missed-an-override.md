@@ -1,6 +1,6 @@
 # Bug 183: A voter that missed an override publishes a round again
 
-Status: partly mended.
+Status: partly mended. What is left is [a limit](../limits.md#b-most-voters-forget-together).
 
 ## How it showed
 

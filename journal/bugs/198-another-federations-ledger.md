@@ -1,6 +1,6 @@
 # Bug 198: Nodes take another federation's ledger for their own, and expire its rounds
 
-Status: partly fixed. [Two narrow cases](#what-is-still-open) are open.
+Status: partly fixed. [Two narrow cases](#what-is-still-open) are open. What is left is [a limit](../limits.md#b-most-voters-forget-together).
 
 ## How it showed
 

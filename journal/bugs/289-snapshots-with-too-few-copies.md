@@ -1,6 +1,6 @@
 # Bug 289: A drain, scattered rot or one disk could lose the snapshot of the base
 
-Status: mended.
+Status: mended. What is left is [a limit](../limits.md#d-every-honest-copy-is-gone).
 
 **How it showed.** By reading, after [bug 278](278-safe-without-a-snapshot.md). Each case loses a model of differences only if no bank has its state any more.
 

@@ -1,6 +1,6 @@
 # Bug 310: A round that a bank has fetched is lost with two disks
 
-Status: fixed on five nodes or more, and on fewer while three work.
+Status: fixed on five nodes or more, and on fewer while three work. What is left is [a limit](../limits.md#a-a-third-disk-cannot-be-waited-for-on-three-nodes).
 
 The guarantees gave it as a limit, and an independent tester showed it ("leads 7"). The standby was paused for 2 s while a round published and was fetched. The two other replicas then lost their disks, and the last bank its state. No other bank could fetch that round.
 

@@ -1,6 +1,6 @@
 # Bug 523: An existing etcd that goes back takes receipts and rounds with it
 
-Status: open.
+Status: [a limit](../limits.md#b-most-voters-forget-together).
 
 ## How it showed
 

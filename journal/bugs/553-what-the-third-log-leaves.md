@@ -1,6 +1,6 @@
 # Bug 553: Three faults of the wait for a third log
 
-Status: fixed, since [all of four nodes vote](../four-voters.md), and [the voter in the middle leads](../third-log.md#the-voter-in-the-middle-leads).
+Status: fixed, since [all of four nodes vote](../four-voters.md), and [the voter in the middle leads](../third-log.md#the-voter-in-the-middle-leads). What is left is [a limit](../limits.md#a-a-third-disk-cannot-be-waited-for-on-three-nodes).
 `TestTheFourthNodeHasALogOfAllThatItHasNoted` now passes. The text below is from before that.
 
 An independent tester found these on real processes, in an attack on [the third log](../third-log.md).

@@ -3,26 +3,26 @@
 Independent checks of commit 3bbdef7 found bugs 1 to 89, which are in order, worst first. Later numbers were found while those were being mended.
 Independent testers of commit 5a25a4ca found 307 to 436. The testers are models.
 Each file says how the bug showed, what caused it, how it was mended, which test shows it, what the mend cost, and what an independent attack on it found.
-Whatever is still open is also in [the known issues](../../docs/known-issues.md).
+Whatever is still open is also in [the known issues](../../docs/known-issues.md), and what no code can fix is in [the limits](../limits.md).
 
 | bug | what happened | state |
 | --- | --- | --- |
-| [1](01-revoked-node-replaces-the-ledger.md) | A revoked node replaces or deletes the ledger when an honest node restarts | partly mended |
+| [1](01-revoked-node-replaces-the-ledger.md) | A revoked node replaces or deletes the ledger when an honest node restarts | partly mended; the rest is a limit |
 | [2](02-a-disk-from-before-a-restore.md) | One disk from before a restore undid the restore | mended |
 | [3](03-four-of-five.md) | Four of five voters went on, and lost what the fifth held | mended |
 | [4](04-a-lost-majority.md) | Voters went on although a majority was empty, or an old log named too few of them | mended |
 | [5](05-override-discards-a-voter.md) | An override discards a voter that is only slow, or acts months later | mended |
 | [6](06-override-loses-writes.md) | An override that loses writes publishes the round without them, or a second time | mended |
-| [7](07-evidence-of-a-loss.md) | Evidence of a loss on other disks, or in a node's own store, was ignored | partly mended |
+| [7](07-evidence-of-a-loss.md) | Evidence of a loss on other disks, or in a node's own store, was ignored | partly mended; the rest is a limit |
 | [8](08-a-fading-leader.md) | A leader that lost its links one by one took the ledger with it | mended |
 | [9](09-large-first-round.md) | A large first round stops the restored cluster for good | mended |
 | [10](10-one-node-spoils-the-backup.md) | One node empties or ruins the existing backup | mended |
 | [11](11-forged-record-deletes-files.md) | One forged record makes honest nodes delete results and pieces | mended |
 | [12](12-forged-summary.md) | With groups, one forged summary drops receipts or gets two sums signed | mended |
-| [13](13-invented-or-deleted-receipt.md) | One node invents a receipt or deletes one, and the round publishes | mended for four nodes or more |
-| [14](14-receipt-after-the-close.md) | Honest nodes give receipts in a round that they have published | mended for four nodes or more |
-| [15](15-result-lost-though-banks-could-mend-it.md) | A published result is lost with two disks, although the banks could mend it | partly mended |
-| [16](16-revocation-voids-partial-sums.md) | Revocation or expiry voids updates that are on three disks | mended |
+| [13](13-invented-or-deleted-receipt.md) | One node invents a receipt or deletes one, and the round publishes | mended for four nodes or more; the rest is a limit |
+| [14](14-receipt-after-the-close.md) | Honest nodes give receipts in a round that they have published | mended for four nodes or more; the rest is a limit |
+| [15](15-result-lost-though-banks-could-mend-it.md) | A published result is lost with two disks, although the banks could mend it | partly mended; the rest is a limit |
+| [16](16-revocation-voids-partial-sums.md) | Revocation or expiry voids updates that are on three disks | mended; the rest is a limit |
 | [17](17-interrupted-restore.md) | An interrupted restore cannot be repeated, and its advice loses rounds | mended |
 | [18](18-safe-to-take-a-disk-away.md) | "Safe to take a disk away" lets the last sound copy go | mended |
 | [19](19-aggregate-not-made-again.md) | A lost aggregate is not made again from its sum | mended |
@@ -189,7 +189,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [180](180-a-stalled-model-stops-the-others.md) | A model that fills the disks and lacks its quorum stops the others | mended |
 | [181](181-tensors-read-on-demand.md) | Tensors that are read on demand were taken for tied | mended |
 | [182](182-short-copy-starves-the-full-manifest.md) | A bank's short copy keeps a lost manifest from being made again | mended |
-| [183](183-a-voter-that-missed-an-override.md) | A voter that missed an override publishes a round again | partly mended |
+| [183](183-a-voter-that-missed-an-override.md) | A voter that missed an override publishes a round again | partly mended; the rest is a limit |
 | [184](184-room-that-is-kept-stops-a-small-model.md) | The room that is kept for one model's sums stops a small model | partly mended |
 | [185](185-stricter-terms-hide-the-base.md) | After stricter terms, a bank could not fetch the latest base | closed, with a limit |
 | [186](186-an-open-kit-ignores-new-terms.md) | A Go program that kept its kit open ignored `terms accept` and `model accept` | mended |
@@ -204,7 +204,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [195](195-the-ledger-keeps-an-old-certificate.md) | The ledger keeps an old certificate if the kit becomes read-only or writable while the node runs | mended on Linux |
 | [196](196-commands-run-as-root.md) | An override or a restore that is run as root keeps the node from starting | mended |
 | [197](197-a-state-of-copies.md) | `SharedBase` loaded nothing into a model whose `state_dict()` gives copies | mended |
-| [198](198-another-federations-ledger.md) | Nodes take another federation's ledger for their own, and expire its rounds | partly fixed |
+| [198](198-another-federations-ledger.md) | Nodes take another federation's ledger for their own, and expire its rounds | partly fixed; the rest is a limit |
 | [199](199-long-whole-numbers.md) | `Statistics` rounded whole numbers above 2^53 | mended |
 | [477](477-long-decimals-are-rounded.md) | `Statistics` rounds long decimals | fixed |
 | [200](200-a-burst-starves-the-ledger.md) | A burst at nodes that are short of processor time starves the ledger, and no bank gets a receipt | partly fixed |
@@ -296,7 +296,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [286](286-a-trained-tensor-named-like-a-statistic.md) | The command never averages a trained tensor that is named like a running statistic | partly fixed |
 | [287](287-a-fetch-leaves-a-mix-of-rounds.md) | A fetch into the model that is cut short leaves a mix of two rounds | mended |
 | [288](288-clipping-moves-a-pretrained-weight.md) | Clipping moves a weight that was beyond the bound before training | mended |
-| [289](289-snapshots-with-too-few-copies.md) | A drain, scattered rot or one disk could lose the snapshot of the base | mended |
+| [289](289-snapshots-with-too-few-copies.md) | A drain, scattered rot or one disk could lose the snapshot of the base | mended; the rest is a limit |
 | [290](290-infinity-in-float16.md) | An infinite value became a half in float16 | mended |
 | [291](291-a-waiting-bank-skips-the-queue.md) | A waiting bank leaves the queue by way of another group's node | mended |
 | [292](292-a-standby-waits-without-a-piece.md) | A large round's standby puts off the last sum though it lacks a piece | mended |
@@ -317,7 +317,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [307](307-a-receipt-before-the-third-disk.md) | On steady slow links, a receipt comes long before the third disk | fixed |
 | [308](308-a-late-third-copy-in-a-large-round.md) | In a large round, a late third copy is passed over and no bank waits | fixed |
 | [309](309-a-sudden-load-after-a-receipt.md) | A sudden load just after a receipt leaves the update on two disks | fixed |
-| [310](310-a-fetched-round-on-two-disks.md) | A round that a bank has fetched is lost with two disks | fixed while three nodes work |
+| [310](310-a-fetched-round-on-two-disks.md) | A round that a bank has fetched is lost with two disks | fixed while three nodes work; the rest is a limit |
 | [311](311-a-pause-leaves-three-votes.md) | After a site's pause five nodes have three votes, and two lost disks cost the open round | fixed |
 | [312](312-a-duplicate-forgets-its-key.md) | After a receipt that came as `duplicate`, a bank can go back to an expelled bank's key | fixed |
 | [313](313-sites-in-turn-stop-the-ledger.md) | A site or node goes silent just after another has returned, and the ledger stops | fixed |
@@ -529,7 +529,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [516](516-class-weights-void-the-budget.md) | Class weights in the loss void the privacy budget | fixed |
 | [517](517-a-new-shape-before-any-result.md) | A new shape before the first result makes every bank refuse a common start | partly fixed |
 | [518](518-the-screens-clip-scales-constants.md) | With the screen, `clip=True` shrinks constants and frozen layers | fixed |
-| [523](523-an-existing-etcd-goes-back.md) | An existing etcd that goes back takes receipts and rounds with it | open |
+| [523](523-an-existing-etcd-goes-back.md) | An existing etcd that goes back takes receipts and rounds with it | a limit |
 | [530](530-scoring-splits-the-banks.md) | With `Scoring`, one late round splits the banks into two camps | partly fixed |
 | [531](531-ghost-clipping-misses-a-layer.md) | In ghost mode, a layer that is unfrozen later is not clipped | fixed |
 | [532](532-other-ranks-keep-the-old-layout.md) | After a reshape, the other ranks refuse `report_to` | fixed |
@@ -559,7 +559,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [550](550-a-compiled-loss.md) | `torch.compile` hides class weights from the budget | fixed |
 | [551](551-a-recovery-that-has-worked-is-refused.md) | A repeated `recover` ends as `bad_request` just as the ledger comes back | fixed |
 | [552](552-a-late-chunk-stays.md) | A late chunk of a replaced snapshot stays on the disk | fixed |
-| [553](553-what-the-third-log-leaves.md) | Three faults of the wait for a third log | fixed |
+| [553](553-what-the-third-log-leaves.md) | Three faults of the wait for a third log | fixed; the rest is a limit |
 | [554](554-a-witness-is-not-asked-again.md) | A receipt or an order waits for ever for a third witness that has died | fixed |
 | [555](555-a-new-node-puts-the-next-opening-off.md) | Nodes that missed an opening put the next one off | partly fixed |
 | [556](556-a-turn-while-a-vote-is-due.md) | `await-turn` returns while another node awaits its vote | fixed |

@@ -112,7 +112,7 @@ IN_PART = {
 }  # fmt: skip
 
 # The promises that each bug breaks. No run need meet such a bug, so the report names it for as long as the
-# known issues do.
+# known issues or the limits do.
 BUGS = {
     1: "S4 C5 R1 R3 F2 A5", 7: "S4 C1 C5 R1 R3 F2", 13: "S1 S4 C1 X16", 14: "S4 C1 Q3 X16", 15: "S4 R5",
     16: "S4 N10", 18: "A1", 20: "F2 H1 H5", 22: "A10 K4", 44: "K4 A12 S4", 45: "A10 K4 X7", 47: "H1",
@@ -130,7 +130,8 @@ BUGS = {
 
 def open_bugs():
     issues = (HERE.parents[1] / "docs/known-issues.md").read_text()
-    return sorted({int(number) for number in re.findall(r"journal/bugs/(\d+)", issues)})
+    limits = (HERE.parents[1] / "journal/limits.md").read_text().partition("\n## ")[2]
+    return sorted({int(number) for number in re.findall(r"bugs/(\d+)", issues + limits)})
 
 
 def play(options, name, *command):
