@@ -17,6 +17,7 @@ from nvflare.apis.fl_context import FLContext
 from nvflare.app_common.abstract.fl_model import FLModel
 from nvflare.app_common.utils.fl_model_utils import FLModelUtils
 
+from flower_grid import PushAndPull
 from sealedsum import LocalCluster, _tensors
 from sealedsum.flare import ROUND, LoadBase, ReceiptAggregator, SubmitBase
 from sealedsum.flower import SealedSumFedAvg, SealedSumMod
@@ -77,7 +78,7 @@ class _Client(NumPyClient):
         return [np.array(_tensors.to_numpy(trained[name])) for name in self.names], weight, metrics
 
 
-class _Grid:
+class _Grid(PushAndPull):
     def __init__(self, app: ClientApp, cluster: LocalCluster) -> None:
         TaskIdentity.task_id = TaskIdentity.run_id = TaskIdentity.node_id = 1
         run_id, kits = next(RUNS), enumerate(cluster.kits, 2)
