@@ -32,9 +32,15 @@ type backoff struct {
 
 func (c *Cluster) backoff() *backoff { return &backoff{env: c.env, patience: c.Patience} }
 
-// noteExpiry remembers a failure that is due to a node's certificate.
-func (b *backoff) noteExpiry(name round.NodeName, failure error) {
+// note takes in a call that has failed for now, after some time.
+func (b *backoff) note(name round.NodeName, took time.Duration, failure error) {
 	b.expired = cmp.Or(b.expired, expiryOf(name, failure))
+	if isRefusal(failure) {
+		b.refused = failure
+	}
+	if refusal.Is(failure, refusal.Overloaded) {
+		b.discount(took)
+	}
 }
 
 func expiryOf(name round.NodeName, failure error) error {
