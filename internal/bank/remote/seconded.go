@@ -4,90 +4,101 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
-	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // Two nodes sign a round's result before it publishes. So no signature shows that it did publish, that it is the
 // latest, or that it has expired. A reader takes each of those from two nodes, of which one is honest.
 
-// word is what one node says: a round's placement, the tip, or the refusal that says why there is none.
-type word struct {
-	info    *api.RoundInfo
-	tip     *policy.Tip
+// word is what one node says, or the refusal that it gives instead.
+type word[T any] struct {
+	value   T
 	refused error
 }
 
-func (w word) equals(other word) bool {
-	switch {
-	case w.refused != nil || other.refused != nil:
-		return w.refused != nil && refusal.Is(other.refused, refusal.From(w.refused).Code)
-	case w.tip != nil:
-		return *w.tip == *other.tip
-	}
-	return w.info.Round == other.info.Round
+// seconding is a question whose answer, or refusal, counts once a node gives it as another last did.
+type seconding[T any] struct {
+	what string
+	ask  func(context.Context, Node) (T, error)
+	// learn, if set, is given each answer. Unlike ask, it never runs after the question has ended.
+	learn   func(Node, T)
+	areSame func(a, b T) bool
+	// first, if set, is a node that has said firstWord already.
+	first     round.NodeName
+	firstWord word[T]
 }
 
-// seconded asks one node after another, until one answers or refuses as another last did.
-// heard may have a first word already.
-func (c *Cluster) seconded(
-	ctx context.Context, what string, heard map[round.NodeName]word, ask func(context.Context, Node) (word, error),
-) (word, error) {
-	limit, failure := askAnotherAfter, errNoNodes()
-	if len(c.nodes.names()) == 0 {
-		return word{refused: failure}, failure
+func (q seconding[T]) agree(a, b word[T]) bool {
+	if a.refused != nil || b.refused != nil {
+		return a.refused != nil && refusal.Is(b.refused, refusal.From(a.refused).Code)
 	}
-	for from := range heard {
-		failure = errUnconfirmed(what, from)
-	}
-	for retry, isFirstPass := c.backoff(), true; ; isFirstPass = false {
-		names := slices.DeleteFunc(c.nodes.names(), func(name round.NodeName) bool {
-			_, hasSpoken := heard[name]
-			return hasSpoken && isFirstPass
-		})
-		for name := range c.nodes.healthyFirst(names) {
-			var said word
-			final, err := c.try(ctx, name, retry, func(node Node) (err error) {
-				said, err = impatientOnce(ctx, c, limit, ask)(node)
-				return err
-			})
-			failure = err
-			if final {
-				said.refused = err
-				for other, its := range heard {
-					if other != name && its.equals(said) {
-						return said, err
-					}
-				}
-				heard[name], failure = said, errUnconfirmed(what, name)
-				retry.refused = failure
-			} else if err == errLate { // If several are late, the cause is probably load.
-				limit = min(4*limit, timing.Transfer)
-			}
-			if ctx.Err() != nil {
-				break
-			}
-		}
-		c.whenNoTwoAgree(ctx, heard)
-		if err := retry.wait(ctx, failure); err != nil {
-			return word{refused: err}, err
-		}
-	}
+	return q.areSame(a.value, b.value)
 }
 
-func (c *Cluster) whenNoTwoAgree(ctx context.Context, heard map[round.NodeName]word) {
-	// If the ledger has gone back, the only node that answers must hear of it before the others return.
-	if len(heard) == 1 && c.AfterOutage != nil {
-		c.AfterOutage(ctx, 0)
+func (q seconding[T]) run(ctx context.Context, c *Cluster) (T, error) {
+	heard := map[round.NodeName]word[T]{}
+	var p *poll[T]
+	var agreed *word[T]
+	take := func(from round.NodeName, value T, refused error) {
+		said := word[T]{value, refused}
+		for other, its := range heard {
+			if other != from && q.agree(its, said) {
+				agreed = &said
+			}
+		}
+		heard[from], p.failure = said, errUnconfirmed(q.what, from)
+		p.retry.refused = p.failure
+		if refused == nil && q.learn != nil {
+			q.learn(c.nodes.conn(from), value)
+		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(heard)) {
-		c.askForOthers(ctx, name)
+	p = newPoll(c, q.ask, take, func() int {
+		if agreed != nil {
+			return 0
+		}
+		return max(round.VouchersNeeded-len(heard), 1)
+	}).overlap()
+	skipped := q.first
+	if q.first != "" {
+		heard[q.first], p.failure = q.firstWord, errUnconfirmed(q.what, q.first)
 	}
+	p.skip = func(name round.NodeName) bool { return name == skipped }
+	err := p.runAndRetry(ctx, func(pause context.Context) error {
+		skipped = ""
+		// If the ledger has gone back, the only node that answers must hear of it before the others return.
+		if len(heard) == 1 && c.AfterOutage != nil {
+			c.AfterOutage(ctx, 0)
+		}
+		for _, name := range slices.Sorted(maps.Keys(heard)) {
+			c.askForOthers(pause, name)
+		}
+		return nil
+	})
+	if err != nil {
+		return *new(T), err
+	}
+	return agreed.value, agreed.refused
+}
+
+func errUnconfirmed(what string, from round.NodeName) error {
+	return refusal.New(refusal.Unavailable, "no second node confirms the %s that %s gives", what, from)
+}
+
+// agreeOn returns what two nodes have given during the call.
+func agreeOn[T any](
+	ctx context.Context, c *Cluster, what string, call func(*api.Conn, context.Context) (T, error),
+) (T, error) {
+	return seconding[T]{
+		what:    what,
+		ask:     func(ctx context.Context, node Node) (T, error) { return call(node.(*api.Conn), ctx) },
+		areSame: func(a, b T) bool { return reflect.DeepEqual(a, b) },
+	}.run(ctx, c)
 }
 
 // askForOthers is for a kit that may name only one honest node that still runs. Its status names the others.
@@ -101,49 +112,46 @@ func (c *Cluster) askForOthers(ctx context.Context, name round.NodeName) {
 
 // Latest tells where the shards of the latest published round are. Two nodes have called it that during the call.
 func (c *Cluster) Latest(ctx context.Context) (*api.RoundInfo, error) {
-	ask := func(ctx context.Context, node Node) (word, error) {
-		info, err := node.Round(ctx, 0)
-		if err != nil {
-			return word{}, doubt(err, refusal.Expired)
-		}
-		return word{info: info}, c.takeInfo(node, 0, info)
-	}
-	said, err := c.seconded(ctx, "latest round", map[round.NodeName]word{}, ask)
-	return said.info, err
+	return seconding[*api.RoundInfo]{
+		what: "latest round",
+		ask: func(ctx context.Context, node Node) (*api.RoundInfo, error) {
+			info, err := node.Round(ctx, 0)
+			if err != nil {
+				return nil, doubt(err, refusal.Expired)
+			}
+			return info, info.Check(0)
+		},
+		learn:   c.learnFromInfo,
+		areSame: func(a, b *api.RoundInfo) bool { return a.Round == b.Round },
+	}.run(ctx, c)
 }
 
 // AgreedTip returns a tip that two nodes have given during the call.
 func (c *Cluster) AgreedTip(
 	ctx context.Context, tipOf func(*api.Conn, context.Context) (*policy.Tip, error),
 ) (*policy.Tip, error) {
-	ask := func(ctx context.Context, node Node) (word, error) {
-		tip, err := tipOf(node.(*api.Conn), ctx)
-		return word{tip: tip}, err
-	}
-	said, err := c.seconded(ctx, "newest round and order", map[round.NodeName]word{}, ask)
-	return said.tip, err
+	return agreeOn(ctx, c, "newest round and order", tipOf)
 }
 
 // confirmPublication takes one node's word on round n, which is nil if it has shown the manifest, and returns that of
 // two. A node that has the vouchers of a round can keep that from publishing, and show it after it was abandoned.
 func (c *Cluster) confirmPublication(ctx context.Context, n round.Number, from round.NodeName, refused error) error {
-	published := word{info: &api.RoundInfo{Round: n}}
-	ask := func(ctx context.Context, node Node) (word, error) {
+	q := seconding[any]{what: "state of the round", first: from, firstWord: word[any]{refused: refused}}
+	q.areSame = func(_, _ any) bool { return true }
+	q.ask = func(ctx context.Context, node Node) (any, error) {
 		info, err := node.Placement(ctx, n)
 		if err == nil && !hasPublished(info) { // Its view may be a moment behind.
 			info, err = node.Round(ctx, n)
 		}
 		switch {
 		case err == nil && hasPublished(info), refusal.Is(err, refusal.Expired):
-			return published, nil
+			return nil, nil
 		case err == nil:
-			return word{}, refusal.New(refusal.NotPublished, "round %d is not published yet; wait for it", n)
+			return nil, refusal.New(refusal.NotPublished, "round %d is not published yet; wait for it", n)
 		}
-		return word{}, err
+		return nil, err
 	}
-	first := word{info: published.info, refused: refused}
-	said, err := c.seconded(ctx, "state of the round", map[round.NodeName]word{from: first}, ask)
-	if !said.equals(first) {
+	if _, err := q.run(ctx, c); !q.agree(word[any]{refused: err}, q.firstWord) {
 		c.nodes.prefer(func(name round.NodeName) bool { return name != from })
 		c.nodes.avoid(avoidFor, from)
 		return err
