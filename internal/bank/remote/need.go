@@ -3,11 +3,13 @@ package remote
 import (
 	"context"
 	"errors"
+	"iter"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/quorum"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -55,46 +57,27 @@ func (c *Cluster) NeedOfUpdate(ctx context.Context, n round.Number, limit time.D
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit+2*callRoundTrips*c.nodes.roundTrip())
 	defer cancel()
-	answers, late := make(chan roundAnswer, api.MaxNodes), make(chan struct{}, 1)
-	asked, awaited, awaitedReplicas := map[round.NodeName]bool{}, 0, map[round.NodeName]bool{}
-	ask := func(name round.NodeName) {
-		asked[name] = true
-		awaited++
-		go func() { answers <- c.askAboutRound(ctx, name, n) }()
-	}
-	askAnother := func() {
-		for name := range c.nodes.healthyFirst(c.nodes.names()) {
-			if !asked[name] && ctx.Err() == nil {
-				ask(name)
-				return
-			}
-		}
-	}
-	go func() {
-		for c.env.Sleep(ctx, max(askAnotherAfter, c.allowance(0, 0))) {
-			select {
-			case late <- struct{}{}:
-			default:
-			}
-		}
-	}()
-	askAnother()
-	askAnother()
-	over, notOver, answered := 0, 0, []round.NodeName(nil)
+	hasAnswered, awaitedReplicas := map[round.NodeName]bool{}, map[round.NodeName]bool{}
+	over, notOver := 0, 0
 	missing := func() int { return round.VouchersNeeded - max(over, notOver) }
-	for awaited > 0 && (missing() > 0 || len(awaitedReplicas) > 0) {
-		var a roundAnswer
-		select {
-		case a = <-answers:
-		case <-late:
-			if missing() > 0 {
-				askAnother()
+	p := &quorum.Poll[round.NodeName, roundAnswer]{
+		Order: func() iter.Seq[round.NodeName] {
+			return func(yield func(round.NodeName) bool) {
+				c.Nodes()(func(name round.NodeName) bool { return missing() > 0 && (hasAnswered[name] || yield(name)) })
 			}
-			continue
-		}
-		awaited--
-		answered = append(answered, a.from)
-		delete(awaitedReplicas, a.from)
+		},
+		Ask: func(ctx context.Context, name round.NodeName) (roundAnswer, error) {
+			return c.askAboutRound(ctx, name, n), nil
+		},
+		Lacking: func() int { return max(missing(), min(len(awaitedReplicas), 1)) },
+		AtOnce:  api.MaxNodes,
+		TimeLeft: func(_ round.NodeName, waited time.Duration) time.Duration {
+			return max(askAnotherAfter, c.allowance(0, 0)) - waited
+		},
+	}
+	p.Take = func(from round.NodeName, a roundAnswer, _ error) error {
+		hasAnswered[from] = true
+		delete(awaitedReplicas, from)
 		switch {
 		case a.saysOver():
 			over++
@@ -107,18 +90,15 @@ func (c *Cluster) NeedOfUpdate(ctx context.Context, n round.Number, limit time.D
 				need.lacks = append(need.lacks, a)
 			}
 			for _, name := range c.replicasToAsk(a.info) {
-				if !asked[name] {
-					ask(name)
-				}
-				if !slices.Contains(answered, name) {
+				if !hasAnswered[name] {
 					awaitedReplicas[name] = true
+					p.AskNow(name)
 				}
 			}
 		}
-		if awaited < missing() {
-			askAnother()
-		}
+		return nil
 	}
+	_ = p.Run(ctx) // What has been heard by then still holds.
 	// Of two who are sure, one is honest. So is one of two who have lost the result since.
 	if over >= round.VouchersNeeded && len(need.lacks) < round.VouchersNeeded {
 		return Need{IsOver: true}
@@ -130,7 +110,7 @@ func (c *Cluster) NeedOfUpdate(ctx context.Context, n round.Number, limit time.D
 func (c *Cluster) askAboutRound(ctx context.Context, name round.NodeName, n round.Number) roundAnswer {
 	a := roundAnswer{from: name}
 	for range 2 {
-		_, a.err = c.try(ctx, name, c.backoff(), func(node Node) (err error) {
+		_, a.err = c.call(ctx, name, func(node Node) (err error) {
 			if a.info, err = node.Round(ctx, n); err != nil {
 				return err
 			}
@@ -139,7 +119,7 @@ func (c *Cluster) askAboutRound(ctx context.Context, name round.NodeName, n roun
 			}
 			return a.info.Check(n)
 		})
-		if _, refused := errors.AsType[*refusal.Error](a.err); a.err == nil || refused || ctx.Err() != nil {
+		if a.err == nil || isRefusal(a.err) || ctx.Err() != nil {
 			break
 		}
 	}
