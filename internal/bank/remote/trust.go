@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -155,16 +156,15 @@ func (c *Cluster) complain(ctx context.Context, n round.Number, fault record.Fau
 	}
 	complaint.Proof = proof
 	told := 0
-	for name := range c.nodes.healthyFirst(c.nodes.names()) {
-		if err = c.nodes.conn(name).Complain(ctx, complaint); err == nil {
+	ask := func(ctx context.Context, node Node) (any, error) { return nil, node.Complain(ctx, complaint) }
+	p := newPoll(c, ask, func(_ round.NodeName, _ any, refused error) {
+		err = cmp.Or(refused, err)
+		if refused == nil {
 			told++
 		}
-		if told == round.VouchersNeeded || ctx.Err() != nil {
-			break
-		}
+	}, func() int { return round.VouchersNeeded - told }).overlap()
+	if ended := p.Run(ctx); told == 0 {
+		return cmp.Or(err, p.failure, ended)
 	}
-	if told > 0 {
-		return nil
-	}
-	return err
+	return nil
 }
