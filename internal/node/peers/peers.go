@@ -6,6 +6,7 @@
 package peers
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/shared/quorum"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -81,77 +83,51 @@ const maxShown = 4
 // as one has failed or is late, so that a slow or stopped node holds nothing up.
 //
 // The error only describes the failures. It wraps none, so one node's refusal is never taken for that of all.
-func First[T any](ctx context.Context, hedge Hedge, untried []round.Node, ask Call[T]) (T, error) {
+func First[T any](ctx context.Context, hedge Hedge, nodes []round.Node, ask Call[T]) (value T, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if hedge.Pace == nil {
-		hedge.Pace = Unmeasured()
-	}
-	type answer struct {
-		from  round.NodeName
-		value T
-		err   error
-	}
-	answers := make(chan answer, len(untried))
+	pace, lacking := cmp.Or(hedge.Pace, Unmeasured()), 1
 	var all, underWay []*Transfer
 	defer func() { Settle(all) }()
-	var failures []string
-	for len(untried)+len(underWay) > 0 && ctx.Err() == nil {
-		var newest *Transfer
-		if len(untried) > 0 && len(underWay) < hedge.AtOnce {
-			node := untried[0]
-			var callCtx context.Context
-			callCtx, newest = hedge.Pace.Begin(ctx, node.Name, hedge.Bytes, hedge.LateAfter)
-			newest.way = inward
-			untried, all, underWay = untried[1:], append(all, newest), append(underWay, newest)
-			go func() {
-				value, err := ask(callCtx, node)
-				answers <- answer{node.Name, value, err}
-			}()
-		}
-		a, isAnswered := awaitUnlessLate(ctx, answers, newest)
-		if !isAnswered {
-			continue
-		}
-		i := slices.IndexFunc(underWay, func(t *Transfer) bool { return t.Peer == a.from })
-		underWay[i].End(a.err)
-		if a.err == nil {
-			hedge.noteOvertaken(underWay[:i])
-			return a.value, nil
-		}
-		underWay = slices.Delete(underWay, i, i+1)
-		failures = append(failures, fmt.Sprintf("%s: %v", a.from, a.err))
+	type call struct {
+		*Transfer
+		ctx  context.Context
+		node round.Node
 	}
-	var none T
+	var failures []string
+	poll := quorum.Poll[*call, T]{
+		Order: func() iter.Seq[*call] {
+			return func(yield func(*call) bool) {
+				slices.Values(nodes)(func(node round.Node) bool {
+					ctx, t := pace.Begin(ctx, node.Name, hedge.Bytes, hedge.LateAfter)
+					t.way, all, underWay = inward, append(all, t), append(underWay, t)
+					return yield(&call{t, ctx, node})
+				})
+			}
+		},
+		Ask: func(_ context.Context, c *call) (T, error) { return ask(c.ctx, c.node) },
+		Take: func(c *call, answer T, err error) error {
+			c.End(err)
+			i := slices.Index(underWay, c.Transfer)
+			if err == nil {
+				hedge.noteOvertaken(underWay[:i])
+				value, lacking = answer, 0
+			}
+			underWay, failures = slices.Delete(underWay, i, i+1), append(failures, fmt.Sprintf("%s: %v", c.Peer, err))
+			return nil
+		},
+		Lacking:  func() int { return lacking },
+		AtOnce:   hedge.AtOnce,
+		TimeLeft: func(c *call, _ time.Duration) time.Duration { return c.TimeLeft() },
+	}
+	if poll.Run(ctx) == nil {
+		return value, nil
+	}
 	failures = failures[:min(len(failures), maxShown)]
 	if ctx.Err() != nil {
 		failures = append(failures, ctx.Err().Error())
 	}
-	if len(failures) == 0 {
-		return none, errors.New("there is no node to ask")
-	}
-	return none, errors.New(strings.Join(failures, "; "))
-}
-
-// awaitUnlessLate returns the next answer, unless ctx ends first or the transfer is late. That may be nil.
-func awaitUnlessLate[T any](ctx context.Context, answers <-chan T, t *Transfer) (none T, isAnswered bool) {
-	for {
-		var look <-chan time.Time
-		if t != nil {
-			left := t.TimeLeft()
-			if left == 0 {
-				return none, false
-			}
-			look = time.After(left)
-		}
-		select {
-		case a := <-answers:
-			return a, true
-		case <-ctx.Done():
-			return none, false
-		case <-look:
-		}
-	}
+	return value, errors.New(cmp.Or(strings.Join(failures, "; "), "there is no node to ask"))
 }
 
 func (h Hedge) noteOvertaken(transfers []*Transfer) {
