@@ -17,6 +17,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -346,6 +347,48 @@ func (w *world) holdOffers() {
 			<-e.Context().Done()
 		} else if others(e); e.URL.Path == api.PingPath && e.header != nil {
 			e.header.Set("Sealedsum-Call-State", "working")
+		}
+	})
+}
+
+func TestAFetchEndsWithItsWaitThoughANodeTakesItsPiecesSlowly(t *testing.T) {
+	for wait, limit := range map[time.Duration]time.Duration{time.Second: 6 * time.Second, time.Minute: 61 * time.Second} {
+		inMemory(t, specOf(3, 3, 0), func(w *world) {
+			w.submit(1, 0)
+			w.intercept(func(e *exchange) {
+				e.deliver()
+				if info := new(api.RoundInfo); e.URL.RequestURI() == "/v1/rounds/1" && json.Unmarshal(e.answer, info) == nil {
+					info.Phase, info.Lacking = round.Closed, []int{0}
+					e.answer = must.Get(json.Marshal(info))
+				}
+				if refused := new(refusal.Error); json.Unmarshal(e.answer, refused) == nil && refused.Code == refusal.NotPublished {
+					refused.Closed = true
+					e.answer = must.Get(json.Marshal(refused))
+				}
+			})
+			w.holdOffers()
+			var hasOffered atomic.Bool
+			holding := w.tamper
+			w.intercept(func(e *exchange) {
+				hasOffered.CompareAndSwap(false, isOffer(e, 1))
+				holding(e)
+			})
+			began := time.Now()
+			_, err := w.bank(0).Fetch(w.Context(), 1, wait)
+			if took := time.Since(began); !errors.Is(err, client.ErrNotPublished) || took > limit || !hasOffered.Load() {
+				w.Errorf("a wait of %v ended after %v with %v; pieces were offered: %v", wait, took, err, hasOffered.Load())
+			}
+		})
+	}
+}
+
+func TestAFetchEndsWithItsWaitThoughItMovesToAnotherNode(t *testing.T) {
+	inMemory(t, specOf(3, 3, 0), func(w *world) {
+		w.firstAskedLies("/manifest", func(e *exchange) { e.status = 0 }) // The connection breaks as the wait ends.
+		began := time.Now()
+		_, err := w.bank(0).Fetch(w.Context(), 1, 5*time.Second)
+		if took := time.Since(began); !errors.Is(err, client.ErrNotPublished) || took > 6*time.Second {
+			w.Errorf("a wait of 5s ended after %v with %v", took, err)
 		}
 	})
 }

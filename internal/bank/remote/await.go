@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -17,6 +19,8 @@ const (
 	// pollFor is how long one node is asked to hold a request for a manifest.
 	// Meanwhile it sends pulses, so a node that has stopped is noticed much sooner.
 	pollFor = api.MaxWait * 3 / 5
+	// WaitThatMends is long enough to see a round closed in two polls, and then to send a piece again.
+	WaitThatMends = 3 * pollFor
 	// pulseGrace is how late a pulse may be, apart from the network's delay.
 	// journal/round-trips.md has the added waits with it, when a node stops at the close.
 	pulseGrace = 500 * time.Millisecond
@@ -44,14 +48,25 @@ func (c *Cluster) Await(ctx context.Context, n round.Number, wait time.Duration)
 
 // AwaitAndMend is Await for a bank that still has its update. Disks that are lost can take a piece with them,
 // and the round then stays closed.
-// In that case it calls resend, which should pass the update to [Cluster.Mend].
+// In that case it calls resend, which should pass the update to [Cluster.Mend]. That runs beside the wait, and its
+// context ends with it.
 func (c *Cluster) AwaitAndMend(
 	ctx context.Context, n round.Number, wait time.Duration, resend func(ctx context.Context, need Need),
 ) (*Publication, error) {
 	w, wasClosed, askedAt := &waiter{Cluster: c}, false, c.env.Now()
+	mending, stopMending := context.WithCancel(ctx)
+	var mender errgroup.Group
+	mender.SetLimit(1)
+	defer func() { stopMending(); _ = mender.Wait() }()
+	mend := func() error {
+		if need := c.NeedOfUpdate(mending, n, timing.LedgerRequest); need.IsLacking() {
+			resend(mending, need)
+		}
+		return nil
+	}
 	for until, denials := c.env.Now().Add(wait), c.backoff(); ; {
 		began := c.env.Now()
-		err := w.poll(ctx, n, min(max(until.Sub(began), 0), pollFor))
+		err := w.poll(ctx, n, until)
 		isOver := !c.env.Now().Before(until)
 		isDenied := isOver && refusal.Is(err, refusal.NotPublished) && w.source != ""
 		// Two nodes have named the latest round, and so have said that it has published.
@@ -78,9 +93,7 @@ func (c *Cluster) AwaitAndMend(
 		// Nearly every round publishes within one poll of its close, and then this costs nothing.
 		// That the round is still open is one node's word, so the bank also asks now and then.
 		if resend != nil && n != 0 && (wasClosed || c.env.Now().Sub(askedAt) >= timing.Idle) {
-			if need := c.NeedOfUpdate(ctx, n, timing.LedgerRequest); need.IsLacking() {
-				resend(ctx, need)
-			}
+			mender.TryGo(mend)
 			askedAt = c.env.Now()
 		}
 		wasClosed = refusal.From(err).Closed
@@ -105,8 +118,8 @@ type waiter struct {
 	placedAround []round.NodeName
 }
 
-// poll fills in the publication if round n is published within wait.
-func (w *waiter) poll(ctx context.Context, n round.Number, wait time.Duration) (err error) {
+// poll fills in the publication if round n is published soon, and by until.
+func (w *waiter) poll(ctx context.Context, n round.Number, until time.Time) (err error) {
 	w.source = ""
 	if n == 0 {
 		w.info, err = w.Latest(ctx)
@@ -124,7 +137,7 @@ func (w *waiter) poll(ctx context.Context, n round.Number, wait time.Duration) (
 			return err
 		}
 	}
-	return w.fetchManifest(ctx, n, w.Detail, wait)
+	return w.fetchManifest(ctx, n, w.Detail, min(until.Sub(w.env.Now()), pollFor))
 }
 
 // shardsHaveMoved reports, once for each change, that the placement names a node that should be avoided.

@@ -48,12 +48,13 @@ func (c *Cluster) Manifest(
 
 func (w *waiter) fetchManifest(ctx context.Context, n round.Number, detail record.Detail, wait time.Duration) error {
 	forged, p, denials := 0, &w.Publication, w.newTally(refusal.Expired, refusal.Abandoned)
+	until := w.env.Now().Add(wait) // A node that takes over from another gets only what is left.
 	return w.onAnyNode(ctx, func(node Node) (err error) {
 		w.source, w.asked = w.nodes.nameOf(node), n
 		if w.source == "" {
 			return refusal.New(refusal.Unavailable, "a node's address has just changed")
 		}
-		p.Encoded, err = w.askAndNoteOutage(ctx, node, n, detail, wait)
+		p.Encoded, err = w.askAndNoteOutage(ctx, node, n, detail, max(until.Sub(w.env.Now()), 0))
 		if err != nil {
 			return denials.count(ctx, node, err)
 		}
