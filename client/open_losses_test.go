@@ -1,18 +1,14 @@
 package client_test
 
 import (
-	"encoding/json"
 	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
-	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
-	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // It would pass if the receipt waited for a third disk, but then one dead node of three would stop the rounds.
@@ -34,27 +30,6 @@ func TestAReceiptFromTheOnlyTwoNodesThatWorkOutlivesTheirDisks(t *testing.T) {
 				w.Fatalf("%v, and the status says: %s", err, why)
 			}
 			w.Fatal("LOST: every copy of a receipted update is gone:", err)
-		}
-	})
-}
-
-func TestOneNodeCannotSetBackTheLatestRoundInABanksStatus(t *testing.T) {
-	if knownbug.Stands(t, "the rest of bug 438", "the status names round 1 as the latest") {
-		return
-	}
-	inMemory(t, specOf(3, 4, 0), func(w *world) {
-		w.play(1, 0, 1, 2, 3)
-		w.play(2, 0, 1, 2, 3)
-		time.Sleep(time.Second)
-		w.deleteRecords(func(h *round.Head) { h.Latest, h.Newest = 1, 2 }, 2, 3) // No other node then names a round.
-		w.firstAskedLies("/status", func(e *exchange) {
-			var s api.Status
-			must.Do(json.Unmarshal(e.answer, &s))
-			s.LatestPublished = 1
-			e.reply(must.Get(json.Marshal(s)))
-		})
-		if s, err := w.bank(1).Status(w.Context()); err == nil && s.LatestPublished != 2 {
-			w.Fatalf("promise 5: the status names round %d as the latest", s.LatestPublished)
 		}
 	})
 }

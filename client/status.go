@@ -12,7 +12,8 @@ import (
 type Status struct {
 	// OpenRound is the round that takes updates, or 0.
 	OpenRound uint64
-	// LatestPublished is 0 until a round has published. It is never below a round that this bank has fetched.
+	// LatestPublished is 0 until a round has published. It is the word of two nodes, and is never below a round
+	// that this bank has fetched.
 	LatestPublished uint64
 	// Receipts and Quorum are those of the newest round.
 	Receipts, Quorum int
@@ -24,6 +25,9 @@ type Status struct {
 func (b *Bank) Status(ctx context.Context) (*Status, error) {
 	return call(ctx, b, func(ctx context.Context) (*Status, error) {
 		s, err := b.status(ctx)
+		if err == nil {
+			err = b.cluster.ConfirmLatest(ctx, s)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -44,16 +44,26 @@ func newStatusCommand() *cobra.Command {
 				return showOutage(cmd, flags, err)
 			}
 			defer flags.collect(cmd.Context(), cluster)
+			isUnconfirmed, err := confirmLatest(cmd.Context(), cluster, status)
+			if err != nil {
+				return err
+			}
 			result := struct {
 				*api.Status
 				Latest *round.Number `json:"latest_published,omitempty"` // it hides the status's own field
 				Window *windowReport `json:"window,omitempty"`
-			}{status, status.Latest(), windowOf(receive.Steps(receive.Folder(flags.stateFolder(), cluster.Model())))}
+
+				IsUnconfirmed bool `json:"latest_unconfirmed,omitempty"`
+			}{
+				status, status.Latest(), windowOf(receive.Steps(receive.Folder(flags.stateFolder(), cluster.Model()))),
+				isUnconfirmed,
+			}
 			return printResult(cmd, result, func(w io.Writer) {
 				printStatus(w, status)
 				printDisks(w, status.Disks, rereading)
 				printShardsSent(w, status.Nodes)
 				result.Window.print(w)
+				printUnconfirmed(w, isUnconfirmed)
 			})
 		},
 	}

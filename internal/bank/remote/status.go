@@ -1,0 +1,61 @@
+package remote
+
+import (
+	"context"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// ConfirmLatest holds one node's status to the latest round that two nodes name. If that is another, the round has
+// published meanwhile or the node lies, and s is replaced. It fails if no two nodes agree.
+func (c *Cluster) ConfirmLatest(ctx context.Context, s *api.Status) error {
+	isConfirmed, latest, err := c.agreeOnLatest(ctx, s)
+	if err != nil {
+		return refusal.New(refusal.From(err).Code, "%s. One node's status says: %s", refusal.From(err).Message, s.Why)
+	}
+	if isConfirmed {
+		return nil
+	}
+	// The rest of the status should fit the round, if one of the first few nodes has such a status.
+	tries, disks := 0, s.Disks
+	for name := range c.Nodes() {
+		soon, cancel := context.WithTimeout(ctx, statusWithin)
+		other, err := c.statusOf(soon, c.nodes.conn(name))
+		cancel()
+		if err == nil && !other.LatestUnknown && other.LatestPublished >= latest {
+			*s = *other
+			break
+		}
+		tries++
+		if tries == triesPerPause {
+			break
+		}
+	}
+	s.LatestPublished, s.LatestUnknown, s.Disks = latest, false, disks
+	if s.OpenRound <= latest {
+		s.OpenRound = 0
+	}
+	return nil
+}
+
+// agreeOnLatest reports whether two nodes say what a status does, and otherwise returns the round that they name.
+func (c *Cluster) agreeOnLatest(ctx context.Context, s *api.Status) (isSame bool, latest round.Number, err error) {
+	if s.LatestUnknown { // No node names a round after a restore.
+		isSame, err = agreeOn(ctx, c, "restore", func(conn *api.Conn, ctx context.Context) (bool, error) {
+			other, err := conn.Status(ctx)
+			return err == nil && other.LatestUnknown, err
+		})
+		if isSame || err != nil {
+			return isSame, 0, err
+		}
+	}
+	info, err := c.Latest(ctx)
+	if err == nil {
+		latest = info.Round
+	} else if !refusal.Is(err, refusal.NotPublished) {
+		return false, 0, err
+	}
+	return !s.LatestUnknown && latest == s.LatestPublished, latest, nil
+}
