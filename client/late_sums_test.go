@@ -12,7 +12,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/sharing"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 )
 
@@ -54,9 +53,6 @@ func TestARoundWithAFalseSumCanBeFetchedOnceAnotherHolderReturns(t *testing.T) {
 }
 
 func TestARoundWithAFalseSumCanBeFetchedThoughALaterOneHasPublished(t *testing.T) {
-	if knownbug.Stands(t, "the rest of bug 526", "LOST: round 1 has published, and cannot be fetched: verification_failed") {
-		return
-	}
 	inMemory(t, specOf(3, 3, 4), func(w *world) {
 		w.publishWithAFalseSum()
 		w.intercept(func(e *exchange) { // The liar now only keeps quiet about round 1.
@@ -91,9 +87,6 @@ func TestAModelOfDifferencesOutlivesAFalseSumThatNoHolderMends(t *testing.T) {
 }
 
 func TestARoundThatALateSumHasMendedNeedsThatHolderNoMore(t *testing.T) {
-	if knownbug.Stands(t, "the rest of bug 526", "round 1 cannot be fetched: verification_failed") {
-		return
-	}
 	inMemory(t, specOf(3, 3, 4), func(w *world) {
 		w.publishWithAFalseSum()
 		w.startHolder(holderName(3))

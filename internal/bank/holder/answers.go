@@ -183,9 +183,9 @@ func (h *Holder) unmask(r *roundShares, call *holders.Unmask) (a holders.Answer,
 		return a, err
 	}
 	r.witnessing.Do(func() { h.witness(r, set, call.Pledges) }) // A call that overlaps the first waits here.
-	if !r.unmasked.Swap(true) {
+	if r.summed.Swap(new(record.BankList(banks))) == nil {
 		h.Log.Info("unmasked a round", "model", r.Model, "round", r.Round, "banks", len(banks), "set", set)
-		if r.Model == "" {
+		if r.Model == "" && uint64(r.Round) > h.Counts.Unmasked.Load() {
 			h.Counts.Unmasked.Store(uint64(r.Round))
 		}
 		if h.countInGoodStanding(uploads) >= h.Terms.Quorum {

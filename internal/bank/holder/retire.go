@@ -36,6 +36,9 @@ func (h *Holder) checkUnneeded(key ownKey) error {
 	}
 	models := append(policy.ModelsIn(h.orders.orders), "")
 	for _, scope := range scopes {
+		if h.disk.isPast(scope) {
+			continue // A key that may have been stolen does not wait for that. Its shares are useless without the key.
+		}
 		if charter := h.disk.readCharter(scope); charter == nil || key.SeatIn(charter.Panel) >= 0 {
 			return fmt.Errorf("round %d of model %s has shares under it, and this holder has unmasked no later round there",
 				scope.Round, cmp.Or(scope.Model, policy.FirstModel))

@@ -14,7 +14,7 @@ import (
 
 const (
 	// maxRounds bounds the rounds of one model that one bank can have a holder keep. Each round that is unmasked
-	// deletes the earlier ones, so only abandoned rounds add up, or those that a bank and a node invent.
+	// ends the earlier ones, so only abandoned rounds add up, or those that a bank and a node invent.
 	maxRounds = 64
 	// movedOnAfter is in how many later rounds a bank must have shares before it counts as done with a round.
 	movedOnAfter = maxRounds / 2
@@ -36,7 +36,9 @@ func (h *Holder) makeRoom(next holders.Scope, starter round.Bank) error {
 	if err := h.checkModels(scopes, next, starter); err != nil {
 		return err
 	}
-	scopes = slices.DeleteFunc(scopes, func(s holders.Scope) bool { return s.Model != next.Model || s == next })
+	scopes = slices.DeleteFunc(scopes, func(s holders.Scope) bool {
+		return s.Model != next.Model || s == next || h.disk.isPast(s)
+	})
 	if err != nil || len(scopes) <= maxFullRounds {
 		return err
 	}

@@ -30,8 +30,9 @@ type roundShares struct {
 	// starter is the bank whose share began the round, if that was in this run.
 	starter round.Bank
 	// pledged is the set whose pledge is known to be durable. It saves a second sync while the banks wait.
-	pledged  atomic.Pointer[round.Hash]
-	unmasked atomic.Bool
+	pledged atomic.Pointer[round.Hash]
+	// summed is the hash of the list of banks, once the round is unmasked.
+	summed atomic.Pointer[round.Hash]
 	// witnessing saves the pledges before any call gets the sum.
 	witnessing sync.Once
 	// isPushedOut is set before the round is deleted for room.

@@ -92,21 +92,26 @@ func (p panel) unmask(ctx context.Context, entries []record.Entry) ([]round.KeyS
 	return p.soundSums(released, record.BankList(entries)), nil
 }
 
-// LateSums returns the sums that holders give now for a published round, whose manifest may have too few true ones.
-// They keep their shares until they unmask a later round, so one that was away can still catch up with the latest.
+// LateSums returns the sums that a published round's manifest lacks, since that may have too few true ones.
+// Holders keep the shares of such a round, so one that was away can still catch up. Its sum goes into the ledger.
 func (r *Relay) LateSums(ctx context.Context, m *record.Manifest) ([]round.KeySum, error) {
 	state, _ := r.View.State()
 	theRound := state.Rounds[m.Round]
-	if theRound == nil || theRound.Key.Holders == nil {
+	if theRound == nil || theRound.Key.Holders == nil || m.Key.Holders == nil {
 		return nil, refusal.New(refusal.BadRequest, "round %d has no key holders to ask", m.Round)
 	}
 	asking := r.catchUps.DoChan(fmt.Sprint("late sums ", m.Round), func() (any, error) { // All banks ask at once.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timing.QueueWait)
 		defer cancel()
-		if m.Round == state.Latest {
-			_, _ = r.panelOf(theRound).unmask(ctx, m.Banks) // Each holder keeps its sum, also if that came too late.
+		_, _ = r.panelOf(theRound).unmask(ctx, m.Banks) // Each holder keeps its sum, also if that came too late.
+		sums := r.SumsAgain(context.WithoutCancel(ctx), theRound, m.Banks)
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), timing.ProbeTimeout)
+		defer cancel()
+		_, err := r.View.Update(ctx, func(s *rules.State) (*rules.Change, error) { return s.RecordLateSums(m, sums) })
+		if err != nil {
+			r.Log.Warn("cannot record the late sums of a round", "round", m.Round, "error", err)
 		}
-		return r.SumsAgain(context.WithoutCancel(ctx), theRound, m.Banks), nil
+		return rules.LateSumsOf(m, slices.Concat(theRound.LateSums, sums)), nil
 	})
 	select {
 	case answer := <-asking:
