@@ -121,7 +121,7 @@ func (c *Cluster) Latest(ctx context.Context) (*api.RoundInfo, error) {
 			}
 			return info, info.Check(0)
 		},
-		learn:   c.learnFromInfo,
+		learn:   func(from Node, info *api.RoundInfo) { c.learnFromInfo(from, info); c.showRevocations(ctx, info) },
 		areSame: func(a, b *api.RoundInfo) bool { return a.Round == b.Round },
 	}.run(ctx, c)
 }

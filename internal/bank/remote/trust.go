@@ -142,20 +142,20 @@ func (c *Cluster) readNotices(ctx context.Context, node Node, until round.Hash) 
 // Complain tells the cluster that this bank refuses round n. It tells two nodes,
 // since the first may be the one that lies.
 func (c *Cluster) Complain(ctx context.Context, n round.Number, fault record.Fault) error {
-	return c.complain(ctx, n, fault, nil)
+	return c.complain(ctx, n, fault, record.Complaint{})
 }
 
 // Show gives two nodes a proof. If their ledger lacks what it proves, they stop the rounds.
 func (c *Cluster) Show(ctx context.Context, n round.Number, proof record.Proof) error {
-	return c.complain(ctx, n, record.Forged, &proof)
+	return c.complain(ctx, n, record.Forged, record.Complaint{Proof: &proof})
 }
 
-func (c *Cluster) complain(ctx context.Context, n round.Number, fault record.Fault, proof *record.Proof) error {
+func (c *Cluster) complain(ctx context.Context, n round.Number, fault record.Fault, with record.Complaint) error {
 	complaint, err := record.Complain(c.env, c.Genesis, n, fault)
 	if err != nil {
 		return err
 	}
-	complaint.Proof = proof
+	complaint.Proof, complaint.Revocation = with.Proof, with.Revocation
 	told := 0
 	ask := func(ctx context.Context, node Node) (any, error) { return nil, node.Complain(ctx, complaint) }
 	p := newPoll(c, ask, func(_ round.NodeName, _ any, refused error) {

@@ -103,12 +103,17 @@ func (s *Server) complain(c *call) error {
 		return err
 	}
 	change, err := s.Node.View.Update(c.Context(), func(state *rules.State) (*rules.Change, error) {
+		if complaint.Revocation != nil {
+			return state.NoteLostRevocation(*complaint.Revocation), nil
+		}
 		return state.FileComplaint(complaint)
 	})
 	if err != nil {
 		return err
 	}
-	if change != nil {
+	if change != nil && complaint.Revocation != nil {
+		s.Log.Error("a bank has shown a revocation that a restore has lost; see the status", "bank", c.bank())
+	} else if change != nil {
 		s.Log.Error("a bank has refused a round", "bank", complaint.Bank, "round", complaint.Round, "fault", complaint.Fault)
 	}
 	c.w.WriteHeader(http.StatusNoContent)

@@ -28,6 +28,10 @@ func (s *Service) Tampering(state *rules.State) string {
 // complaints has a sentence for each retained round that banks have refused. A bank
 // is not told who else complained.
 func complaints(state *rules.State, withNames bool) (sentences []string) {
+	for _, name := range state.BroughtBack() {
+		sentences = append(sentences, fmt.Sprintf("A bank has shown that %s was drained or revoked before the restore, "+
+			"so no round takes its signature: run 'sealedsum revoke --node %s', and add a node with another name.", name, name))
+	}
 	for _, r := range slices.Backward(state.SortedRounds()) {
 		banks := map[record.Fault][]string{}
 		for _, c := range state.ComplaintsAbout(r.Number) {

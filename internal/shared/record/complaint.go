@@ -37,6 +37,8 @@ type Complaint struct {
 	Signature identity.Signature `json:"signature"`
 	// Proof comes from a bank that doubts whether the ledger still has all its writes. Such a complaint is not filed.
 	Proof *Proof `json:"proof,omitempty"`
+	// Revocation is an order that has revoked a node which the cluster lists. Such a complaint is not filed either.
+	Revocation *round.LostOrder `json:"revocation,omitempty"`
 }
 
 // Proof has what nodes have signed for a bank. It shows nothing that they did not know then.

@@ -36,6 +36,14 @@ type Head struct {
 	Founding uint64 `json:"founding,omitempty,string"`
 	// Stop is set once a node has found that the ledger has gone back.
 	Stop *Stop `json:"stop,omitempty"`
+	// LostRevocations are orders that a restore has lost, and that banks have shown.
+	LostRevocations []LostOrder `json:"lost_revocations,omitempty"`
+}
+
+// LostOrder is an operator's signed order that the chain lacks. Its reader must check it.
+type LostOrder struct {
+	Text      string             `json:"text"`
+	Signature identity.Signature `json:"signature"`
 }
 
 // Stop is a node's signed word that the ledger has lost writes of a round.
