@@ -5,3 +5,6 @@ A model made these changes. Nobody else has checked them yet.
 | test | change | reason |
 | --- | --- | --- |
 | `TestReplicasAreInThreeZonesThoughOneZoneIsSmall`, expected to fail | Replaced by `TestNoZoneHasBothOfAPiecesFirstCopies` and `TestNoShardLiesInOneZoneWhileAnotherHasAUsableNode` | It asked for three zones in every group although one zone has one node, which would leave one group for 10,000 banks. No promise needs that ([bug 77](../bugs/77-two-replicas-in-a-zone.md)). The new tests check what the promise says, over more than 2,000 layouts. |
+| The planted bug "one node's word", in `lab/simulation/liars` | Its patch to `OnWitnesses` was rewritten | The loop that it patched is gone. It still lets one node's yes pass once the others have been tried. |
+| `TestOneNodeCannotSetBackTheLatestRoundInABanksStatus`, `TestARoundWithAFalseSumCanBeFetchedThoughALaterOneHasPublished` and `TestARoundThatALateSumHasMendedNeedsThatHolderNoMore` | No longer expected to fail. Their bodies are unchanged | Bugs 438 and 526 are fixed. |
+| `TestAHolderDeletesTheSharesOfEarlierRoundsOnly` and `TestSharesAreDeletedOnlyOnceTheirRoundIsRecordedAsEnded` | The first round now gets every holder's sum before the next is unmasked. No assertion changed | A round with fewer sums is now kept for 12 rounds ([bug 526](../bugs/526-a-false-sum-loses-a-round.md)). `TestSharesOutliveTheNextRoundOnlyIfALateSumMayNeedThem` checks that it goes then. |

@@ -118,6 +118,7 @@ func TestAHolderPassesNoUploadThatTooManyHoldersLack(t *testing.T) {
 
 func TestAHolderDeletesTheSharesOfEarlierRoundsOnly(t *testing.T) {
 	p := newPanelWithLimit(t, 0)
+	p.settleFirstRound()
 	h, second, third := p.holders[0], p.encrypt(0, 2), p.encrypt(0, 3)
 	h.Answer(checkOf(second, 0))
 	h.Answer(checkOf(third, 0))

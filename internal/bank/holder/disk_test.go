@@ -168,6 +168,7 @@ func TestAVerdictCountsOnlyOnADiskThatKeepsIt(t *testing.T) {
 
 func TestSharesAreDeletedOnlyOnceTheirRoundIsRecordedAsEnded(t *testing.T) {
 	p := newPanelWithLimit(t, 0)
+	p.settleFirstRound()
 	second := p.encrypt(0, 2)
 	log := p.restartOn(0, failing("write", "ended"))
 	h, first := p.holders[0], p.envelopes[0].Header.Scope

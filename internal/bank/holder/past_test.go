@@ -19,6 +19,9 @@ func (p *panel) unmaskFirstRound() (sums []round.KeySum) {
 	return sums
 }
 
+// settleFirstRound shows the first holder that no late sum of it can be needed.
+func (p *panel) settleFirstRound() { p.ask(0, holders.Call{Lodge: p.unmaskFirstRound()}) }
+
 func (p *panel) keepsFirstRound(seat int) bool {
 	return slices.Contains(must.Get(p.holders[seat].disk.rounds()), p.envelopes[0].Header.Scope)
 }
