@@ -1,6 +1,6 @@
 # Bug 220: A restore brings back a name that was drained after the backup
 
-Status: partly fixed. The rest is open, and its fix was not tried.
+Status: fixed from the moment that a bank which knows of the drain calls the cluster. A round before that is a limit.
 
 ## How it showed
 
@@ -49,10 +49,23 @@ By reading, an operator who has already revoked all but one of them is still tol
 A third independent check read that change (dc1ac47a), and found no fault in it. It refuses the same resumes as before, and all four scripts of `TestResume` passed. The new advice is on the safe side: with five nodes, two revocations back to back did not stop the ledger in one trial.
 With four they did, in three trials of three and with no restore, so [the cause is in `revoke` itself](../testers-leads.md#two-revocations-back-to-back).
 
-## Why the rest stays
+## Why the restore and the bank are both right
 
 The backup, the authority and the operator's kit are the same as in a run with no drain, so the restore must go ahead. And the bank sees the same as when `node-1` was stolen and a restore brought it back, so it must refuse.
-A newer certificate does not tell the two apart, since an authority that has not heard of a theft renews the stolen one too. Banks keep only hashes of the revocations, which prove nothing to the cluster.
+A newer certificate does not tell the two apart, since an authority that has not heard of a theft renews the stolen one too.
 
-That is no proof that the bug must stay. Banks could keep the signed orders, and show one to a cluster that lacks it, which would then revoke the name. It was not tried: it changes the banks' stored state, needs a new call, and lets an order from outside the chain take effect.
-It would also come too late for a round that the node has signed already.
+## Banks show the order
+
+A bank now keeps the signed order that revokes a node's name. When a round lists that node as working, the bank shows the order to two nodes before it goes on, so before any commit of its own.
+A node checks it, and puts it into the ledger's head. From then on rounds publish without that node's voucher, and the status says to revoke it again.
+
+| what the order could do | verdict |
+| --- | --- |
+| Revoke the node | An order that was signed and never filed could then remove a node for good, from outside the chain |
+| Stop the rounds until an operator revokes it | One bank would stop all the others, although two sound replicas can sign |
+| **Only keep its voucher from counting** | Chosen. Misuse costs at most the wait for another replica, and only in a cluster that was restored since the order |
+
+The tests are the script `a-bank-shows-a-drain-that-the-restore-lost`, and `TestOnlyAnOperatorsOrderFromBeforeARestoreTakesANodesVoucherAway`.
+
+A round that has published before any such bank has called stays refused by those banks. Its manifest is final, and nothing in the cluster knew better. The script that is expected to fail has just that case.
+A bank that learnt of the drain with an older program has no signed order to show. Nor is a certificate's revocation by its serial number shown.

@@ -1,6 +1,6 @@
 # Bug 526: One key holder's false sum loses a round
 
-Status: partly fixed.
+Status: fixed, as far as seven honest holders answer within 12 rounds.
 
 It was known from the design (K5). With one holder of four away and another lying, a round published that nobody could ever fetch.
 
@@ -10,8 +10,34 @@ It was known from the design (K5). With one holder of four away and another lyin
 
 **Test.** `TestARoundWithAFalseSumCanBeFetchedOnceAnotherHolderReturns`.
 
-**Cost.** One more call in the protocol, made only after a lie. Late sums are in no backup, and holders keep them for 64 rounds. A holder can give its first only until a later round publishes, since the shares are then deleted. Banks that train cannot get so far without this round. `TestARoundWithAFalseSumCanBeFetchedThoughALaterOneHasPublished` is expected to fail, for those that can.
+**Cost.** One more call in the protocol, made only after a lie.
 
-**The attack** found that [a model of differences could not go on](575-a-false-sum-ends-a-model.md), and that only the holder keeps a late sum. So a round that was mended cannot be read while that holder is away,
-and with differences nor can later ones, by a bank that must work through it. The nodes could store the sum beside the manifest, which was not tried, for lack of time.
-`TestARoundThatALateSumHasMendedNeedsThatHolderNoMore` is expected to fail.
+**The attack** found that [a model of differences could not go on](575-a-false-sum-ends-a-model.md), and two more holes.
+
+## Only the holder kept its late sum
+
+So a mended round could not be read while that holder was away. A node now puts late sums into the round's record in the ledger before it answers.
+A file beside the manifest was the first idea. It would have needed its own copies, repair, drain and place in a backup, and a record has all of those.
+Any bank can ask for late sums that it does not need, so at most 32 rounds have any. A node that forges the record can delete them, and the holder is then asked again, as before.
+The test is `TestARoundThatALateSumHasMendedNeedsThatHolderNoMore`.
+
+## A later round deleted the shares
+
+A holder that was away needs the others' copies of its shares, and their pledges. They deleted both when they unmasked the next round.
+
+| option | verdict |
+| --- | --- |
+| Keep every round's shares for as long as nodes retain it | It multiplies every holder's disk by 13 although nothing is wrong |
+| Delete once every holder has pledged | A holder can stop between its pledge and its sum |
+| Delete once banks say that they have trained from the round | They can name a round that they passed over |
+| **Delete at once if a node has shown enough signed sums, and otherwise keep 12 rounds** | Chosen |
+
+Enough is the threshold plus the most that may lie, so all ten of ten. Twelve is the default retention. A holder cannot take the real one from a node, and a retention of 10,000 would fill its disk. So with a longer retention, a round can outlive the chance to mend it.
+While one holder is away, the others therefore need up to 13 times the disk. A full disk deletes those rounds first, and `retire` does not wait for them.
+A thief of four holders' keys gains nothing that the nodes' copies of the sealed shares would not give. The count of verdicts stays with the shares.
+
+The tests are `TestARoundWithAFalseSumCanBeFetchedThoughALaterOneHasPublished`, and those in `internal/bank/holder/past_test.go`.
+
+## What has no fix
+
+Four lost disks of ten leave six shares, and six must reveal nothing.

@@ -83,7 +83,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [74](74-revoked-pair-stops-holders.md) | A revoked node and a revoked bank stop all key holders | mended |
 | [75](75-padded-certificate.md) | One bank pads its certificate to 1.5 MB | mended |
 | [76](76-round-waits-for-revoked-banks.md) | With groups, a round waits for revoked banks | mended |
-| [77](77-two-replicas-in-a-zone.md) | With groups and one node down, two replicas of a shard share a zone | partly fixed |
+| [77](77-two-replicas-in-a-zone.md) | With groups and one node down, two replicas of a shard share a zone | fixed |
 | [78](78-slow-link.md) | A slow link, or many replaced nodes, shuts a bank out | mended |
 | [79](79-full-disk.md) | A bank's full disk costs it the round, even after it is freed | mended |
 | [80](80-half-installed-keys.md) | A crash while new private keys arrive leaves a kit that does not open | mended |
@@ -435,7 +435,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [425](425-healed-reads-wait-for-deleted-pieces.md) | A replica whose reads have healed waits for deleted pieces | fixed |
 | [426](426-a-model-is-removed-during-a-pause.md) | A node that is away during `model remove` exits | fixed |
 | [427](427-a-holder-never-catches-up.md) | A key holder on a modest link never catches up | fixed |
-| [428](428-banks-use-up-a-nodes-files.md) | Honest banks use up a node's file descriptors | partly fixed |
+| [428](428-banks-use-up-a-nodes-files.md) | Honest banks use up a node's file descriptors | fixed |
 | [429](429-revoking-the-present-authority.md) | Revoking the nodes' present authority ends the rounds | fixed |
 | [430](430-two-revocations-by-serial-number.md) | Two voters revoked by serial number stop the ledger | fixed |
 | [431](431-a-restarted-node-never-catches-up.md) | A restarted node cannot catch up beside quick rounds | fixed |
@@ -446,7 +446,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [436](436-the-status-waits-for-a-revoked-bank.md) | The status waits for a revoked bank | fixed |
 | [497](497-a-node-that-cannot-call-out.md) | A node that cannot call out is marked up again after every round | fixed |
 | [437](437-an-abandoned-round-is-shown.md) | One node shows an abandoned round as published | partly fixed |
-| [438](438-an-old-round-as-the-latest.md) | One node names an old round as the latest | partly fixed |
+| [438](438-an-old-round-as-the-latest.md) | One node names an old round as the latest | fixed |
 | [439](439-an-order-is-put-off.md) | One node puts an order off | fixed |
 | [440](440-a-revocation-skips-a-model.md) | One node makes `revoke --bank` skip an added model | fixed |
 | [441](441-a-forged-head-hides-rounds-from-a-backup.md) | A forged ledger hides rounds from a backup | fixed |
@@ -543,7 +543,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [543](543-removed-scores-stop-training.md) | Removing the model of the scores ends the training | fixed |
 | [524](524-a-loop-replaces-a-given-base.md) | A training loop replaces the first values that `base` gave | fixed |
 | [525](525-no-lag-across-a-restore.md) | No late update crosses a restore | fixed |
-| [526](526-a-false-sum-loses-a-round.md) | One key holder's false sum loses a round | partly fixed |
+| [526](526-a-false-sum-loses-a-round.md) | One key holder's false sum loses a round | fixed |
 | [527](527-a-lag-and-a-lost-state.md) | With a lag and a lost state folder, one base enters two sums | fixed |
 | [528](528-a-lost-model-bars-retire.md) | After a restore has lost a model, no key holder can retire its old key | fixed |
 | [529](529-the-wrong-common-base-is-named.md) | After a restore, `fetch` names the wrong common base | fixed |
