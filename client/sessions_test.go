@@ -21,7 +21,7 @@ func TestABanksNextCommandResumesItsTLSSession(t *testing.T) {
 	var hasResumed atomic.Bool
 	node := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		hasResumed.Store(r.TLS.DidResume)
-		must.Do(json.NewEncoder(w).Encode(api.Status{Quorum: 3}))
+		must.Do(json.NewEncoder(w).Encode(api.Status{OpenRound: 1, Quorum: 3}))
 	}))
 	node.Listener = tls.NewListener(node.Listener, must.Get(identity.Load(c.Nodes()[0].Dir)).ServerTLS())
 	node.Start()
@@ -30,7 +30,7 @@ func TestABanksNextCommandResumesItsTLSSession(t *testing.T) {
 	must.Do(kit.SetNodes(c.BankKit(0), []kit.Address{address}))
 	must.Do(os.MkdirAll(stateFile(c, ""), 0o700))
 	for _, want := range []bool{false, true} {
-		must.Get(clustertest.Bank(t, c, 0).Status(clustertest.Context(t)))
+		must.Get(clustertest.Bank(t, c, 0).OpenRound(clustertest.Context(t)))
 		if hasResumed.Load() != want {
 			t.Errorf("there was an earlier command: %t; the session was resumed: %t", want, hasResumed.Load())
 		}

@@ -8,3 +8,4 @@ A model made these changes. Nobody else has checked them yet.
 | The planted bug "one node's word", in `lab/simulation/liars` | Its patch to `OnWitnesses` was rewritten | The loop that it patched is gone. It still lets one node's yes pass once the others have been tried. |
 | `TestOneNodeCannotSetBackTheLatestRoundInABanksStatus`, `TestARoundWithAFalseSumCanBeFetchedThoughALaterOneHasPublished` and `TestARoundThatALateSumHasMendedNeedsThatHolderNoMore` | No longer expected to fail. Their bodies are unchanged | Bugs 438 and 526 are fixed. |
 | `TestAHolderDeletesTheSharesOfEarlierRoundsOnly` and `TestSharesAreDeletedOnlyOnceTheirRoundIsRecordedAsEnded` | The first round now gets every holder's sum before the next is unmasked. No assertion changed | A round with fewer sums is now kept for 12 rounds ([bug 526](../bugs/526-a-false-sum-loses-a-round.md)). `TestSharesOutliveTheNextRoundOnlyIfALateSumMayNeedThem` checks that it goes then. |
+| `TestABanksNextCommandResumesItsTLSSession` | It calls `OpenRound` in place of `Status`. No assertion changed | It has one stand-in for a node, and `Status` now needs two. `OpenRound` makes the same single request that `Status` made. |
