@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"testing"
 	"time"
 
@@ -30,19 +31,21 @@ func TestOneNodeCannotSetBackTheLatestRoundInABanksStatus(t *testing.T) {
 
 func TestABanksStatusHasTheTrueLatestRoundWhateverOneNodeSays(t *testing.T) {
 	for _, lie := range []api.Status{{LatestPublished: 1}, {}, {LatestPublished: 9}, {LatestUnknown: true}} {
-		inMemory(t, specOf(3, 4, 0), func(w *world) {
-			w.play(1, 0, 1, 2, 3)
-			w.submit(2, 0, 1, 2, 3)
-			time.Sleep(time.Minute)
-			w.firstAskedLies("/status", func(e *exchange) {
-				var s api.Status
-				must.Do(json.Unmarshal(e.answer, &s))
-				s.LatestPublished, s.LatestUnknown = lie.LatestPublished, lie.LatestUnknown
-				e.reply(must.Get(json.Marshal(s)))
+		t.Run(fmt.Sprint(lie.LatestPublished, lie.LatestUnknown), func(t *testing.T) {
+			inMemory(t, specOf(3, 4, 0), func(w *world) {
+				w.play(1, 0, 1, 2, 3)
+				w.submit(2, 0, 1, 2, 3)
+				time.Sleep(time.Minute)
+				w.firstAskedLies("/status", func(e *exchange) {
+					var s api.Status
+					must.Do(json.Unmarshal(e.answer, &s))
+					s.LatestPublished, s.LatestUnknown = lie.LatestPublished, lie.LatestUnknown
+					e.reply(must.Get(json.Marshal(s)))
+				})
+				if s, err := w.bank(1).Status(w.Context()); err != nil || s.LatestPublished != 2 || s.OpenRound != 3 {
+					w.Errorf("with a node that says %d, the status is %+v, %v", lie.LatestPublished, s, err)
+				}
 			})
-			if s, err := w.bank(1).Status(w.Context()); err != nil || s.LatestPublished != 2 || s.OpenRound != 3 {
-				w.Errorf("with a node that says %d, the status is %+v, %v", lie.LatestPublished, s, err)
-			}
 		})
 	}
 }

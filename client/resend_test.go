@@ -353,31 +353,34 @@ func (w *world) holdOffers() {
 
 func TestAFetchEndsWithItsWaitThoughANodeTakesItsPiecesSlowly(t *testing.T) {
 	for wait, limit := range map[time.Duration]time.Duration{time.Second: 6 * time.Second, time.Minute: 61 * time.Second} {
-		inMemory(t, specOf(3, 3, 0), func(w *world) {
-			w.submit(1, 0)
-			w.intercept(func(e *exchange) {
-				e.deliver()
-				if info := new(api.RoundInfo); e.URL.RequestURI() == "/v1/rounds/1" && json.Unmarshal(e.answer, info) == nil {
-					info.Phase, info.Lacking = round.Closed, []int{0}
-					e.answer = must.Get(json.Marshal(info))
-				}
-				if refused := new(refusal.Error); json.Unmarshal(e.answer, refused) == nil && refused.Code == refusal.NotPublished {
-					refused.Closed = true
-					e.answer = must.Get(json.Marshal(refused))
+		t.Run(wait.String(), func(t *testing.T) {
+			inMemory(t, specOf(3, 3, 0), func(w *world) {
+				w.submit(1, 0)
+				w.intercept(func(e *exchange) {
+					e.deliver()
+					info, refused := new(api.RoundInfo), new(refusal.Error)
+					if e.URL.RequestURI() == "/v1/rounds/1" && json.Unmarshal(e.answer, info) == nil {
+						info.Phase, info.Lacking = round.Closed, []int{0}
+						e.answer = must.Get(json.Marshal(info))
+					}
+					if json.Unmarshal(e.answer, refused) == nil && refused.Code == refusal.NotPublished {
+						refused.Closed = true
+						e.answer = must.Get(json.Marshal(refused))
+					}
+				})
+				w.holdOffers()
+				var hasOffered atomic.Bool
+				holding := w.tamper
+				w.intercept(func(e *exchange) {
+					hasOffered.CompareAndSwap(false, isOffer(e, 1))
+					holding(e)
+				})
+				began := time.Now()
+				_, err := w.bank(0).Fetch(w.Context(), 1, wait)
+				if took := time.Since(began); !errors.Is(err, client.ErrNotPublished) || took > limit || !hasOffered.Load() {
+					w.Errorf("a wait of %v ended after %v with %v; pieces were offered: %v", wait, took, err, hasOffered.Load())
 				}
 			})
-			w.holdOffers()
-			var hasOffered atomic.Bool
-			holding := w.tamper
-			w.intercept(func(e *exchange) {
-				hasOffered.CompareAndSwap(false, isOffer(e, 1))
-				holding(e)
-			})
-			began := time.Now()
-			_, err := w.bank(0).Fetch(w.Context(), 1, wait)
-			if took := time.Since(began); !errors.Is(err, client.ErrNotPublished) || took > limit || !hasOffered.Load() {
-				w.Errorf("a wait of %v ended after %v with %v; pieces were offered: %v", wait, took, err, hasOffered.Load())
-			}
 		})
 	}
 }
