@@ -53,6 +53,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [old-disks-at-most-voters](old-disks-at-most-voters.md) | which old disks the voters can notice, and why not all |
 | [keeping-votes](keeping-votes.md) | why a node that is away keeps its vote |
 | [who-checked-what](who-checked-what.md) | which promises independent testers have checked |
+| [one-routine-to-ask](one-routine-to-ask.md) | how banks and nodes ask until enough agree, and why a fetch outlasted its wait |
 | [two-words](two-words.md) | what a bank or an operator takes only from two nodes |
 | [stopped-or-slow](stopped-or-slow.md) | timeouts that do not collapse under load |
 | [hung-disks](hung-disks.md) | telling a disk that has stopped from a busy one |

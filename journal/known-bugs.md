@@ -21,12 +21,12 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | K3 | Every copy of a sum is lost after its pieces were deleted | Fixed for deleted reports ([504](bugs/504-deleted-reports-lose-a-sum.md)): `TestSumsOutliveTheirDeletedReportsAndARestart`. Three corrupt disks are no bug, since no copy is left |
 | K4 | A piece is corrupted on both disks before its receipt | Fixed by [the wait for three disks](three-disks.md): the third gets the piece only from a sound copy, and until then the bank has no receipt and sends it again (`TestABankThatWaitsSendsLostPiecesAgain`). While only two nodes work, it is 285d |
 | K97 | Every copy of the snapshot is lost, and no bank has its state | No bug: nothing is left to make it from, unless a backup has it |
-| K5 | Four of ten key holders lose their disks, or one gives a false sum | Partly fixed ([526](bugs/526-a-false-sum-loses-a-round.md)): `TestARoundWithAFalseSumCanBeFetchedOnceAnotherHolderReturns`. Four lost disks are no bug, since six shares must reveal nothing. Open if a later round publishes before enough holders are back: no time. Expected to fail: `TestARoundWithAFalseSumCanBeFetchedThoughALaterOneHasPublished` |
+| K5 | Four of ten key holders lose their disks, or one gives a false sum | Partly fixed ([526](bugs/526-a-false-sum-loses-a-round.md)): `TestARoundWithAFalseSumCanBeFetchedOnceAnotherHolderReturns`. Four lost disks are no bug, since six shares must reveal nothing. Holders now keep such a round's shares for 12 rounds: `TestARoundWithAFalseSumCanBeFetchedThoughALaterOneHasPublished` |
 | [224](bugs/224-two-processes-on-one-data-folder.md) | Two processes share a data folder whose locks do not work | Fixed: `TestVotersConfirmNothingOnceOtherProcessesHaveOpenedTheirFolders`, `TestADataFolderIsRefusedWhileItsSignIsTouched` |
 | [143](bugs/143-older-program-overwrites-the-head.md) | A private head is overwritten by a second machine, or by a worse one | Fixed: `test_where_each_machine_has_its_own_locks_a_paused_program_overwrites_no_head`. Saving a head that training made worse is no bug |
 | K6 | A migration from 3bbdef7 gives up the open round | Partly fixed: it refuses unless told to (`TestAMigrationGivesUpNoReceiptUnasked`), and loses no later order ([478](bugs/478-a-migration-drops-orders.md)). Open for the receipts, whose signatures name hashes that change, and for some added models: no time. Expected to fail: `TestAMigrationKeepsTheReceiptsOfTheOpenRound`, `TestAMigrationKeepsEveryAddedModel`. It has since become [a limit](limits.md#the-migration) |
 | K7 | One node shows an abandoned round as published | Partly fixed ([437](bugs/437-an-abandoned-round-is-shown.md)): `TestARoundThatWasFetchedIsNotCalledAbandonedAfterTheNext`. Open if the operator abandons the round after a forged loss. A fix was tried, and would keep banks waiting for good after a true one. Expected to fail: `TestARoundThatWasFetchedIsNotCalledAbandonedAfterItsLoss` |
-| K8 | One node names an old round as the latest | Partly fixed ([438](bugs/438-an-old-round-as-the-latest.md)): `TestOneNodeCannotPassOffAnOlderRoundAsTheLatest`. Open for the status, which is one node's word so that it works when only one answers. Two attempts to ask a second node failed. Expected to fail: `TestOneNodeCannotSetBackTheLatestRoundInABanksStatus` |
+| K8 | One node names an old round as the latest | Fixed ([438](bugs/438-an-old-round-as-the-latest.md)): `TestOneNodeCannotPassOffAnOlderRoundAsTheLatest`, `TestOneNodeCannotSetBackTheLatestRoundInABanksStatus` |
 | [237](bugs/237-stale-without-after.md) | An update that names no base may be stale | Fixed: `named-base.txtar` |
 | [248](bugs/248-unrelated-initial-models.md) | Unrelated initial models are averaged | Fixed for a pinned start and for a network: `TestAPinnedStartMustBeShown`, `TestAnotherStartThanTheFoundersIsRefusedUnlessAllBanksNameIt`. Open for values that could be measurements ([why](stated-model.md#the-start)). Expected to fail: `test_unrelated_models_are_refused_though_no_bank_names_its_start` |
 | [286](bugs/286-a-trained-tensor-named-like-a-statistic.md) | Trained statistics are never averaged by the command | Open. To demand a flag would fix it, and was not tried, since calls without one are promised to work ([why](what-a-file-cannot-say.md#why-four-of-them-stay)). Expected to fail: `test_trained_statistics_of_a_whole_layer_are_averaged` |
@@ -38,7 +38,7 @@ A row is fixed, with its test, or no bug, with the reason, or open. An open one 
 | [202](bugs/202-a-transposed-tie.md) | A private view overwrites the average in Flower or FLARE | Partly fixed: `test_a_view_that_is_hidden_by_copies_and_a_wrong_untied_is_refused`. Open for ties that [the attempt](bugs/202-a-transposed-tie.md#tensors-that-move-as-one) misses. Expected to fail: `test_a_hidden_slice_of_zeros_is_refused` |
 | [260](bugs/260-outdated-local-tensors.md) | An old state folder gives outdated local tensors | Fixed: `test_a_round_that_the_bank_missed_has_the_local_tensors_of_its_last_update_or_none` |
 | [225](bugs/225-a-newer-backup-after-a-resume.md) | A newer backup after a resume gives two histories | Fixed: banks take the round back (`a-round-that-another-operator-gave-up.txtar`). The price is [a weaker promise](weakened-promises.md), since a restore is no longer final |
-| [220](bugs/220-a-drained-name-comes-back.md) | A restore brings back a drained name, and banks refuse true rounds | Partly fixed, where the resuming kit or the authority knows of the drain: `a-name-that-was-drained-after-the-backup.txtar`. Open otherwise: that banks keep the signed revocations, and show them, was not tried. Expected to fail: `TestEveryBankTakesTheRoundsOfARestoredCluster` |
+| [220](bugs/220-a-drained-name-comes-back.md) | A restore brings back a drained name, and banks refuse true rounds | Partly fixed, where the resuming kit or the authority knows of the drain: `a-name-that-was-drained-after-the-backup.txtar`. Otherwise banks show the signed order: `a-bank-shows-a-drain-that-the-restore-lost.txtar`. A round that has published before that stays refused, which no code can help. Expected to fail: `TestEveryBankTakesTheRoundsOfARestoredCluster` |
 | K10 | A bank trains on with an untrained head, or other frozen weights | Fixed ([377](bugs/377-a-bank-with-receipts-is-taken-for-new.md)): `test_a_bank_with_a_receipt_is_not_new_even_if_no_published_round_has_it`. A new release of the frozen model is no bug ([why](what-a-file-cannot-say.md#why-four-of-them-stay)) |
 | [253](bugs/253-a-backbone-that-is-not-marked-frozen.md) | An old checkpoint brings back an old pretrained model | Partly fixed: `test_a_checkpoint_without_marks_sends_nothing_that_was_trained_beside_an_old_model`. Open until the first training, since nothing in that file tells a head from an old model ([the options](what-a-file-cannot-say.md)). Refusing all such files was not tried. Expected to fail: `test_a_checkpoint_without_marks_puts_no_old_model_back` |
 | [228](bugs/228-small-moves-never-add-up.md) | A bank that misses a round loses tiny steps | Fixed: `test_small_moves_outlast_a_restart_and_a_round_that_their_bank_misses` |
