@@ -39,7 +39,9 @@ func newPoll[T any](
 ) *poll[T] {
 	p := &poll[T]{cluster: c, retry: c.backoff(), skip: func(round.NodeName) bool { return false }}
 	p.Lacking = lacking
-	p.Order = func() iter.Seq[round.NodeName] { return c.nodes.healthyFirst(slices.DeleteFunc(c.nodes.names(), p.skip)) }
+	p.Order = func() iter.Seq[round.NodeName] {
+		return c.nodes.healthyFirst(slices.DeleteFunc(c.nodes.names(), p.skip))
+	}
 	p.Ask = func(ctx context.Context, name round.NodeName) (answer timed[T], err error) {
 		if p.AtOnce > 1 { // A node whose call never ended could not be asked again.
 			var cancel context.CancelFunc
