@@ -12,16 +12,17 @@
 PYTHON ?= python3
 VENV   := $(CURDIR)/.venv
 CORE   := $(TOOLS)/core
+FLOWER := $(TOOLS)/flower
 pip     = $(1)/bin/python -m pip --quiet --disable-pip-version-check
 PIP    := $(call pip,$(VENV))
 
 # CI sets UV, since uv installs the frameworks several times faster. It is not the default, as it ignores pip's settings.
 install = .ci/fetch $(if $(UV),$(UV) pip install --quiet --python $(1)/bin/python,$(call pip,$(1)) install)
 
-.PHONY: wheel python-core python-package python-frameworks lint-python type-check test-python test-frameworks check-models
+.PHONY: wheel python-core python-package python-frameworks python-new-flower lint-python type-check test-python test-frameworks check-models
 .PHONY: example-transformers example-fraud example-trees example-privacy example-poison example-flower example-flare compare-flare compare-flower
 
-$(VENV)/pyvenv.cfg $(CORE)/pyvenv.cfg:
+$(VENV)/pyvenv.cfg $(CORE)/pyvenv.cfg $(FLOWER)/pyvenv.cfg:
 	$(PYTHON) -m venv $(@D)
 
 $(CORE)/requirements-test.txt: python/requirements-test.txt | $(CORE)/pyvenv.cfg
@@ -40,6 +41,15 @@ python-package: $(VENV)/requirements-test.txt
 	GO=$(GO) .ci/fetch $(PIP) install ./python
 
 python-frameworks: python-package $(VENV)/requirements-frameworks.txt
+
+# This environment borrows all but Flower from .venv. Only pip, and not uv, sees what is borrowed.
+SITE = -c 'import site; print(site.getsitepackages()[0])'
+$(FLOWER)/requirements-new-flower.txt: python/requirements-new-flower.txt | python-frameworks $(FLOWER)/pyvenv.cfg
+	echo "import site; site.addsitedir('$$($(VENV)/bin/python $(SITE))')" >"$$($(FLOWER)/bin/python $(SITE))/borrowed.pth"
+	.ci/fetch $(call pip,$(FLOWER)) install -r $<
+	cp $< $@
+
+python-new-flower: $(FLOWER)/requirements-new-flower.txt
 
 wheel: | $(VENV)/pyvenv.cfg
 	GO=$(GO) $(PIP) wheel --no-deps --wheel-dir dist ./python

@@ -77,7 +77,7 @@ func (r *report) add(j *job, o outcome) {
 	defer r.mu.Unlock()
 	failuresBefore := len(r.failures)
 	for _, found := range o.results {
-		place, _, _ := strings.Cut(j.name, " ")
+		place := strings.TrimSuffix(j.name, " "+j.tests[0])
 		line := fmt.Sprintf("%s %s: %s", place, found.test, found.reason)
 		if found.verdict == skipped && !r.allowedSkips.MatchString(line) {
 			found.verdict, line = failed, line+" (this skip is not among those that are expected)"

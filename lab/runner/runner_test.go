@@ -142,7 +142,7 @@ func TestAJobThatWantsMoreThanTheMachineStillRuns(t *testing.T) {
 func TestThePartsOfAPythonFileHaveEachTestOnce(t *testing.T) {
 	tests := strings.Fields("a b[1] b[2] c d")
 	var dealt []string
-	for _, j := range (&runner{}).divide([]string{"pytest"}, "test_x.py", tests, 3) {
+	for _, j := range (&runner{}).divide(pythonSuite{}, "test_x.py", tests, 3) {
 		dealt = append(dealt, j.tests...)
 		mustSay(t, strings.Join(j.command, " "), "test_x.py::"+strings.Join(j.tests, " test_x.py::"))
 	}
