@@ -1,9 +1,21 @@
 # Bug 587: Four simulated runs of the final check fail
 
-Status: open.
+Status: the two deletions are fixed. The two waits are open.
 
 The independent checker of the promises found them, among 90,000 seeds. None has been shown on real processes, and none lost an update.
 
 In two, a node gave up a sound copy of a result just after a fault had struck another copy. In the other two, a round waited longer than the simulation allows. [The final check](../final-check.md#the-simulation) has each seed, its commit, and what is known of its cause.
 
-There was no time to try a fix. No test is expected to fail, since a seed replays only at its commit.
+## The deletions
+
+Both broke one rule: a file goes only when three disks hold what replaces it, by answers that are as new as they can be.
+
+- Seed 86010323: a node counted the copies of a moved result, and then spent 6 s reading one back. It now reads first and counts last.
+- Seed 86006124: to link a result to a partial sum replaced a sound file, on the strength of an earlier read of that sum. A sound file now stays.
+- A third case of the same kind was found by reading. A node remembered for good that three nodes had held a retired round's result, and could delete its pieces and sums on that much later. Every deletion now asks again unless the answers came within the last second, and drops those of nodes that have restarted since. The remembered answer still tells a bank that it may delete its ciphertext.
+
+A seed replays only at its commit, so `blobs/old_answers_test.go` has a test for each of the three.
+
+## The waits
+
+Seed 584000280 waits for a slow third disk, which steps 4 and 5 of [the main path](../pending-entries.md#what-comes-next) are to end. Seed 86018777 was not traced further. No test is expected to fail.

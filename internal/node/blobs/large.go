@@ -48,7 +48,11 @@ func (s *Store) WritesOnce(n round.Number) bool {
 }
 
 // linkSum stores a result's sum. The caller has just written or read any partial sum with the same bytes.
+// To replace a sound one would be to delete it on the strength of that earlier read, so it stays.
 func (s *Store) linkSum(f File, sum []byte) error {
+	if _, err := s.Load(f, nil); err == nil && s.Holds(f) {
+		return nil
+	}
 	return s.put([]File{f}, func() error {
 		if twin := f.Partial(f.hash); s.Holds(twin) && Link(s.disk.Disk, f.name(), twin.name()) == nil {
 			return nil

@@ -100,10 +100,12 @@ func (s *Store) shed(ctx context.Context, state *rules.State, r *round.Round, m 
 	if vouched, _ := s.vouchedResults(ctx, state, r.Number); !slices.Equal(vouched, r.Results) {
 		return false
 	}
-	copies, isDone := s.countCopies(ctx, state, r), true
-	for _, index := range shards {
+	// The copies are counted last, since a sum may take long to come back.
+	sentBack := slices.DeleteFunc(slices.Clone(shards), func(index int) bool { return !s.isSentBack(ctx, r, index) })
+	copies, isDone := s.countCopies(ctx, s.state(), r), len(sentBack) == len(shards)
+	for _, index := range sentBack {
 		isOfShard := func(f File) bool { return f.kind == result && f.Shard == Shard{r.Number, index} }
-		if index >= len(copies) || !copies[index].MayReplace() || !s.isSentBack(ctx, r, index) {
+		if index >= len(copies) || !copies[index].MayReplace() {
 			isDone = false
 			continue
 		}

@@ -53,24 +53,34 @@ func (s *Store) HeldResults(n round.Number) []round.Hash {
 func (s *Store) IsOver(ctx context.Context, state *rules.State, n round.Number) bool {
 	r, all := state.Rounds[n], &s.retirements
 	if r == nil {
-		return await(ctx, all.asking.DoChan(fmt.Sprint("gone ", n), func() (any, error) {
+		return await[bool](ctx, all.asking.DoChan(fmt.Sprint("gone ", n), func() (any, error) {
 			return s.isProvenGone(state, n), nil
 		}))
 	}
+	return s.IsKnownOver(state, n) || r.Phase == round.Retired && areAllReplaced(s.recentCopies(ctx, state, r))
+}
+
+func areAllReplaced(copies []custody.Disks) bool {
+	return len(copies) > 0 && !slices.ContainsFunc(copies, func(d custody.Disks) bool { return !d.MayReplace() })
+}
+
+// recentCopies is countCopies, unless that has ended within the last second. It returns nil if ctx ends first.
+// Nothing is deleted on an older answer, since those disks may have been lost.
+func (s *Store) recentCopies(ctx context.Context, state *rules.State, r *round.Round) []custody.Disks {
+	all := &s.retirements
 	all.mu.Lock()
-	last := all.rounds[n]
+	last := all.rounds[r.Number]
 	all.mu.Unlock()
-	if r.Phase != round.Retired || last.isProven || time.Since(last.askedAt) < timing.SlowRetry {
-		return r.Phase == round.Retired && last.isProven
+	if time.Since(last.askedAt) < timing.SlowRetry {
+		return last.copies
 	}
-	return await(ctx, all.asking.DoChan(fmt.Sprint(n), func() (any, error) {
+	return await[[]custody.Disks](ctx, all.asking.DoChan(fmt.Sprint(r.Number), func() (any, error) {
 		copies := s.countCopies(context.WithoutCancel(ctx), state, r)
-		isProven := len(copies) > 0 && !slices.ContainsFunc(copies, func(d custody.Disks) bool { return !d.MayReplace() })
 		all.mu.Lock()
 		defer all.mu.Unlock()
 		maps.DeleteFunc(all.rounds, func(other round.Number, _ retirement) bool { return state.Rounds[other] == nil })
-		all.rounds[n] = retirement{isProven, time.Now(), copies}
-		return isProven, nil
+		all.rounds[r.Number] = retirement{all.rounds[r.Number].isProven || areAllReplaced(copies), time.Now(), copies}
+		return copies, nil
 	}))
 }
 
@@ -82,22 +92,19 @@ func (s *Store) IsKnownOver(state *rules.State, n round.Number) bool {
 	return r != nil && r.Phase == round.Retired && all.rounds[n].isProven
 }
 
-func await(ctx context.Context, answer <-chan singleflight.Result) bool {
+func await[T any](ctx context.Context, answer <-chan singleflight.Result) (none T) {
 	select {
 	case a := <-answer:
-		return a.Val.(bool)
+		return a.Val.(T)
 	case <-ctx.Done():
-		return false
+		return none
 	}
 }
 
-// arePiecesSpare reports whether a retired round's pieces may go although IsOver has not heard from every replica,
+// arePiecesSpare reports whether a retired round's pieces may go although not every replica has answered,
 // as when one has died or is beyond a cut. The disk would fill otherwise. Each shard's result must be on this disk,
 // or on two others by their own word, and on three others if it should be here.
-func (s *Store) arePiecesSpare(state *rules.State, r *round.Round) bool {
-	s.retirements.mu.Lock()
-	copies := s.retirements.rounds[r.Number].copies
-	s.retirements.mu.Unlock()
+func (s *Store) arePiecesSpare(state *rules.State, r *round.Round, copies []custody.Disks) bool {
 	results, isVouchedFor := s.vouchedResults(context.Background(), state, r.Number)
 	own := r.ShardsOf(s.self)
 	for index, result := range results {
@@ -139,6 +146,14 @@ func (s *Store) countCopies(ctx context.Context, state *rules.State, r *round.Ro
 				copies[index].Add(nodes[answer.Index].Name, false)
 			}
 		}
+	}
+	// One that has restarted while the others were answering may have another disk.
+	now := s.state()
+	for _, disks := range copies {
+		maps.DeleteFunc(disks, func(name round.NodeName, _ bool) bool {
+			asked, _ := state.Node(name)
+			return !now.IsSameRun(name, asked.Incarnation)
+		})
 	}
 	return copies
 }

@@ -1,0 +1,71 @@
+package blobs
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/blobs/blobstest"
+	"github.com/sealedsum/sealedsum/internal/node/store"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// slowSender has each file take a while to come, during which something happens.
+type slowSender struct {
+	Peers
+	meanwhile func()
+}
+
+func (p slowSender) File(ctx context.Context, from round.Node, n round.Number, index int, hash round.Hash) ([]byte, error) {
+	p.meanwhile()
+	return p.Peers.File(ctx, from, n, index, hash)
+}
+
+func TestAMovedResultStaysIfACopyIsLostWhileAnotherIsReadBack(t *testing.T) {
+	onMemoryDisk(t, round.Retired, func(t *testing.T, x *fixture, _ *blobstest.Disk) {
+		x.listReplicas()
+		r := x.ledger.Rounds[1]
+		r.ResultReplicas[0][0], r.Former = "successor", []round.NodeName{"self"}
+		x.remote[theResult] = content
+		x.fetcher.peers = slowSender{x.fetcher.peers, func() {
+			x.saysItHolds = func(name round.NodeName) bool { return name != "successor" }
+		}}
+		if x.shed(t.Context(), x.ledger, r, new(move)) || !x.hasOnDisk(theResult.name()) {
+			t.Error("the result was deleted, and only two other disks have it")
+		}
+	})
+}
+
+func TestARetiredRoundsSumsStayIfTheCopiesThatWereCountedAreGone(t *testing.T) {
+	onMemoryDisk(t, round.Published, func(t *testing.T, x *fixture, _ *blobstest.Disk) {
+		must.Do(x.PutPartial(theSum, record.PartialSum{Receipts: 1, Hash: hash}, content))
+		must.Do(x.Put(theResult, content))
+		must.Do(x.Put(manifestFile(1), manifestContent))
+		x.ledger.Rounds[1].Phase = round.Retired
+		x.listReplicas()
+		if !x.IsOver(t.Context(), x.ledger, 1) {
+			t.Fatal("three nodes hold the result, and the round is not over")
+		}
+		time.Sleep(time.Minute)
+		x.saysItHolds = func(round.NodeName) bool { return false }
+		if x.deleteUnneeded(x.ledger); !x.hasOnDisk(firstShard.Partial(hash).name()) {
+			t.Error("the sum was deleted on answers of a minute ago")
+		}
+	})
+}
+
+func TestASoundResultIsNotReplacedByALinkToASumThatHasRotted(t *testing.T) {
+	disk := must.Get(store.Open(t.TempDir(), 0))
+	x := newFixtureOn(disk, round.Published)
+	x.disk.Disk = disk // which can link
+	twin := firstShard.Partial(hash)
+	must.Do(x.Put(twin, content))
+	must.Do(x.Put(theResult, content))
+	must.Do(disk.Put(twin.name(), []byte("rot")))
+	must.Do(x.linkSum(theResult, content))
+	if _, err := x.Load(theResult, nil); err != nil {
+		t.Error(err)
+	}
+}
