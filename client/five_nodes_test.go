@@ -110,7 +110,7 @@ func expectNoReceiptLost(t *testing.T, size int) {
 					must.Get(w.ledger.Update(w.Context(), func(s *rules.State) (*rules.Change, error) {
 						return &rules.Change{Head: new(s.Head), Retire: []round.Number{1}}, nil
 					}))
-					must.Do(os.Remove(filepath.Join(w.diskOf(liar), "witnessed")))
+					must.Do(os.RemoveAll(filepath.Join(w.diskOf(liar), "witnessed")))
 					w.start(liar)
 				})
 				if wasSaved != (honestWitnesses == 2) {

@@ -489,6 +489,10 @@ func (p memoryPeers) Held(ctx context.Context, n round.Node, r round.Number, q a
 	return p.to(n).Held(ctx, r, q)
 }
 
+func (p memoryPeers) Covered(ctx context.Context, n round.Node, r round.Number, q api.CoverQuestion) (*api.Covered, error) {
+	return p.to(n).Covered(ctx, r, q)
+}
+
 func (p memoryPeers) FinalSums(ctx context.Context, n round.Node, r round.Number, i int) (map[int]round.Hash, error) {
 	return p.to(n).FinalSums(ctx, r, i)
 }

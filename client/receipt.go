@@ -19,7 +19,7 @@ import (
 func (b *Bank) takeReceipt(ctx context.Context, receipt *api.Receipt, key round.KeyID, sentAt time.Time) error {
 	n := receipt.Round
 	var signatures []identity.Signature
-	if kept, _ := b.state.Receipt(n); kept == nil {
+	if kept, _ := b.state.Receipt(n); kept == nil || receipt.IsPending {
 		var err error
 		signatures, err = b.cluster.ConfirmAndMend(ctx, receipt, b.mender(n))
 		if err != nil {
@@ -42,7 +42,7 @@ func (b *Bank) acceptDuplicate(ctx context.Context, n round.Number, duplicate er
 		return refusal.New(refusal.VerificationFailed,
 			"a node said that this bank has a receipt for round %d, and did not show it; tell the operator", n)
 	}
-	if err := receipt.Verify(b.kit.Credentials); err != nil {
+	if err := receipt.Verify(b.kit.Credentials); err != nil && !receipt.IsPending {
 		return err
 	}
 	if err := b.takeReceipt(ctx, receipt, b.keyOfReceipt(ctx, receipt), time.Time{}); err != nil {

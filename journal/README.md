@@ -45,6 +45,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [staged-restores](staged-restores.md) | what a compromised node can still do in a restore |
 | [third-log](third-log.md) | how a receipt outlives two of three voters, and why that takes an operator |
 | [four-voters](four-voters.md) | why all of four nodes vote, and what that and the flag for a drain cost |
+| [pending-entries](pending-entries.md) | how an update that is lost before its receipt is struck out, and the plan for the rest of the main path |
 | [three-disks](three-disks.md) | why a receipt and a round wait for three disks, and what that costs |
 | [one-restart-path](one-restart-path.md) | how every training program starts again |
 | [known-bugs](known-bugs.md) | a verdict on each failure that was known |

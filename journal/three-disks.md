@@ -64,6 +64,6 @@ The large cost is the silent site, in both designs, and **that workload now miss
 
 Push is a little quicker here, and takes more memory. Fetch was kept for now. Push doubles the traffic between nodes however busy they are, where fetch falls back on one sum for many banks, and neither workload fills a link. Push has also not been through the fault tests, and `sealedsum plan` does not allow for it. The peaks of memory in the first runs fit [bug 505](bugs/505-the-ballast-takes-memory.md).
 
-## What is left
+## What was left
 
-An update that is counted, and whose bank is still waiting, is on two disks. If both are lost and that bank never returns, the round must be abandoned, with the other banks' receipts.
+An update that was counted, and whose bank was still waiting, was on two disks. If both were lost and that bank never returned, the round had to be abandoned, with the other banks' receipts. [Pending entries](pending-entries.md) ended that, and moved the rule into package `custody`.

@@ -220,7 +220,8 @@ func (t *Turn) SubmitOnce(ctx context.Context, limit time.Duration, u remote.Upl
 		if err == nil && t.OnReceipt != nil {
 			t.OnReceipt(began)
 		}
-		if first, ok := remote.ReceiptIn(err); ok && first.Round == u.Round && first.Verify(t.Kit.Credentials) == nil {
+		if first, ok := remote.ReceiptIn(err); ok && first.Round == u.Round &&
+			(first.IsPending || first.Verify(t.Kit.Credentials) == nil) {
 			receipt = first
 		} else if err != nil {
 			return err

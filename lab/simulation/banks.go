@@ -91,9 +91,13 @@ func (u *upload) submit() {
 		return nil
 	}
 	var entry record.Entry
+	waits := !u.w.StaysAway && (u.w.DoubleLoss || u.chance(0.5)) // for the receipt of a pending entry
 	err := u.untilFinal(func(ctx context.Context, cluster *remote.Cluster) error {
 		receipt, err := cluster.Send(ctx, send)
 		send.Resume = true
+		if err == nil && receipt.IsPending && waits {
+			_, err = cluster.ConfirmAndMend(ctx, receipt, u.mender(cluster, u.header.Round))
+		}
 		if err == nil {
 			entry = receipt.Entry
 		}
@@ -102,17 +106,22 @@ func (u *upload) submit() {
 	u.w.oracle.answered(u.update, entry, err)
 }
 
+// mender sends the pieces that the replicas ask for.
+func (c client) mender(cluster *remote.Cluster, number round.Number) func(context.Context, remote.Need) {
+	return func(ctx context.Context, need remote.Need) {
+		if u := c.lostUpdate(number); u != nil && !c.w.StaysAway {
+			_ = cluster.Mend(ctx, u.forRemote(), need) // the replicas will ask again
+		}
+	}
+}
+
 // fetch has the real client wait for a round and download it. It may fail only if
 // the round has no aggregate to give.
 func (c client) fetch(number round.Number) {
 	var shards sync.Map
 	var parts []api.Part
 	err := c.untilFinal(func(ctx context.Context, cluster *remote.Cluster) error {
-		p, err := cluster.AwaitAndMend(ctx, number, time.Minute, func(ctx context.Context, need remote.Need) {
-			if u := c.lostUpdate(number); u != nil {
-				_ = cluster.Mend(ctx, u.forRemote(), need) // the replicas will ask again
-			}
-		})
+		p, err := cluster.AwaitAndMend(ctx, number, time.Minute, c.mender(cluster, number))
 		if err != nil {
 			return err
 		}

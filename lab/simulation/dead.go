@@ -36,6 +36,19 @@ func (c client) findWitnesses(at *machine, why string) {
 	}
 }
 
+// findThirdDisk does the same if five nodes or more are listed, and only two can store anything.
+func (c client) findThirdDisk(at *machine, why string) {
+	if !strings.Contains(why, "has no third disk") || c.w.soundMachines() >= round.Replicas {
+		return
+	}
+	for _, m := range c.w.machines {
+		if revocation := round.RevocationOfNode(m.record.Name); m.lost && !c.w.oracle.state.Revoked.Has(revocation) {
+			c.w.note("dead node revoked", c.name, m.name)
+			_ = c.order(at, "revoke "+m.name, policy.Instruction{Revoke: &revocation}, rules.Handover{}) // or next time
+		}
+	}
+}
+
 // hasRevokedInThisRound reports whether a node was revoked since the last close that published, and since
 // the last abandonment. Drains do not count.
 func (w *world) hasRevokedInThisRound() (has bool) {

@@ -140,7 +140,7 @@ func (o *oracle) noteCoverage(before *rules.State) {
 			o.w.Counts["further checkpoint"]++
 		}
 		for shard, replicas := range placement {
-			for _, h := range is.Sums[shard][len(was.Sums[shard]):] {
+			for _, h := range is.Sums[shard][min(len(was.Sums[shard]), len(is.Sums[shard])):] { // A strike voids some.
 				signers := before.SignersOf(round.GroupShard{GroupID: id, Shard: shard}, h.PartialSum)
 				if h.Report.Node == replicas.Standby() && len(signers) < round.VouchersNeeded && o.forged[h.Hash] == nil {
 					o.w.Counts["standby made a sum"]++

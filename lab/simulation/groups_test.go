@@ -59,9 +59,23 @@ func TestUpdateSurvivesAnyTwoDisksTenSecondsAfterItsReceipt(t *testing.T) {
 func TestWaitingBankMendsWhatTwoDisksTookSooner(t *testing.T) {
 	playAll(t, func(seed uint64) Scenario {
 		s := doubleLoss(seed)
-		s.EarlyLoss = true
+		s.EarlyLoss, s.StaysAway = true, false
 		return s
 	}, "asked to resend")
+}
+
+// With many banks in a group, the third copies are sums, and a strike voids some.
+func TestAPendingEntryThatTwoDisksTookIsStruckOut(t *testing.T) {
+	playSeeds(t, *seeds/2, func(seed uint64) Scenario {
+		s := doubleLoss(seed)
+		s.EarlyLoss, s.StaysAway = true, true
+		if seed%2 == 1 {
+			s.Weights = slices.Repeat([]uint64{1}, 3*len(s.Weights))
+		}
+		s.Settings.Quorum = max(len(s.Weights)-int(seed%4), 1)
+		s.Settings.Deadline = []time.Duration{time.Second, s.Settings.Deadline}[seed%5%2]
+		return s
+	}, "entry struck", "round closing", "round published")
 }
 
 func TestGroupsChangeAndReplicasAreReplacedTwice(t *testing.T) {

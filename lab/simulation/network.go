@@ -183,6 +183,14 @@ func (p peers) Held(ctx context.Context, by round.Node, number round.Number, q a
 		})
 }
 
+func (p peers) Covered(ctx context.Context, by round.Node, r round.Number, q api.CoverQuestion) (*api.Covered, error) {
+	defer p.enter()()
+	return callPeer(ctx, p, opCall, by,
+		fmt.Sprint("covered ", r, q), func(ctx context.Context, n *aggregator.Node) (*api.Covered, error) {
+			return n.Copies.Covered(ctx, r, q)
+		})
+}
+
 func (p peers) FinalSums(ctx context.Context, of round.Node, r round.Number, shard int) (map[int]round.Hash, error) {
 	defer p.enter()()
 	return callPeer(ctx, p, opCall, of,

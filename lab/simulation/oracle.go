@@ -38,6 +38,7 @@ type oracle struct {
 type history struct {
 	updates []*update // those with receipts, in order
 	entries map[round.Bank]record.Entry
+	struck  []record.Entry
 	// groups has each group's updates, and sums the right partial sums of each of its shards, in order.
 	groups   map[int][]*update
 	sums     map[round.GroupShard][]*item
@@ -107,6 +108,9 @@ func (o *oracle) read() bool {
 	if err == nil {
 		state, err = ledger.Apply(o.state, slices.Concat(revisions...))
 	}
+	if err == nil && isStrike(o.state.Current(), state.Current()) {
+		state, err = o.relist()
+	}
 	if err != nil {
 		o.w.violate("the ledger cannot be read: %v", err)
 		return false
@@ -114,6 +118,10 @@ func (o *oracle) read() bool {
 	close(o.changed)
 	o.state, o.changed = state, make(chan struct{})
 	return true
+}
+
+func isStrike(was, is *round.Round) bool {
+	return was != nil && is != nil && len(is.Struck) > len(was.Struck)
 }
 
 // follow checks the transaction that has just committed.
@@ -141,8 +149,14 @@ func (o *oracle) follow() {
 		}
 	}
 	for n := o.w.UsedRounds + 1; n <= o.state.Newest && o.w.ctx.Err() == nil; n++ {
+		was, is := before.Rounds[n], o.state.Rounds[n]
+		if isStrike(was, is) {
+			o.checkStrike(is)
+			continue
+		}
 		o.checkReceipts(before, n)
-		if was, is := before.Rounds[n], o.state.Rounds[n]; was != is {
+		o.checkMarks(n)
+		if was != is && (was == nil || is == nil || was.Revision != is.Revision) {
 			o.checkStep(before, was, is)
 		}
 	}
@@ -204,6 +218,8 @@ func (o *oracle) checkStep(before *rules.State, was, is *round.Round) {
 		o.w.violate("round %d changed after it had published", is.Number)
 	case was.Shards() != is.Shards():
 		o.w.violate("round %d changed its number of shards", is.Number)
+	case was.IsClosing != is.IsClosing && was.Phase == is.Phase:
+		o.w.note("round closing", "oracle", "")
 	case was.Phase == is.Phase:
 		o.w.note("replacement", "oracle", "")
 		o.noteReplicas(is)
@@ -278,6 +294,9 @@ func (o *oracle) checkClose(r *round.Round) {
 			r.Number, age, deadline, len(h.updates), len(o.w.Weights))
 	}
 	h.closed = true
+	if slices.ContainsFunc(h.updates, func(u *update) bool { return !u.isSaved }) {
+		o.w.violate("round %d closed with a pending entry", r.Number)
+	}
 	if len(h.updates) < o.w.Settings.Quorum {
 		o.w.violate("round %d closed with %d banks, fewer than its quorum", r.Number, len(h.updates))
 		return
@@ -376,6 +395,7 @@ func (o *oracle) answered(u *update, got record.Entry, err error) {
 	switch {
 	case err == nil && has && got == want && got.Digest == u.digest():
 	case isDuplicate && has && first.Entry == want:
+	case err == nil && slices.Contains(h.struck, got), isDuplicate && first.IsPending && slices.Contains(h.struck, first.Entry):
 	case refusal.Is(err, refusal.RoundClosed) && h.closed && (!has || h.abandoned()):
 	case refusal.Is(err, refusal.RejectedUpdate) && u.sealed != nil && (u.lie != "" || u.hasBadShare):
 	default:

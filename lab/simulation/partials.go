@@ -21,7 +21,7 @@ func (o *oracle) expectPartialSums(r *round.Round, group int, u *update) {
 		o.register(item{hash: hash, kind: aPartial, round: r.Number, update: u, place: place, receipts: receipts})
 		h.sums[place] = append(h.sums[place], o.items[hash])
 		o.items[p.Hash].place, o.items[p.Hash].receipts = place, receipts
-		o.items[p.Hash].replicas = slices.Clone(r.Groups[group][shard][:])
+		o.items[p.Hash].replicas = append(o.items[p.Hash].replicas, r.Groups[group][shard][:]...)
 	}
 }
 
@@ -75,6 +75,7 @@ func (o *oracle) signersOf(sum *item) (nodes []round.NodeName) {
 
 // isSuperseded reports whether some files have an agreed partial sum that can stand in for an earlier one, or for
 // a piece. Until its round has published, a piece needs three signers. So a deletion takes no update off any disk.
+// Its entries must be saved, or a strike could void it.
 // That sum may have rotted, for no node can rule that out at the moment when it deletes.
 func (o *oracle) isSuperseded(it *item, left files, at time.Time) bool {
 	if it.kind == aPartial && o.w.Miscounts {
@@ -85,7 +86,7 @@ func (o *oracle) isSuperseded(it *item, left files, at time.Time) bool {
 		isSigned = o.isSignedThrice
 	}
 	return slices.ContainsFunc(o.sumsCovering(it), func(sum *item) bool {
-		return isSigned(sum) && (left.holds(sum.hash) || left.heldUntilRot(sum, at))
+		return sum.update.isSaved && isSigned(sum) && (left.holds(sum.hash) || left.heldUntilRot(sum, at))
 	})
 }
 

@@ -172,6 +172,7 @@ func (w *world) rescue() {
 		}
 		w.Why = status.Why
 		c.findWitnesses(at, status.Why)
+		c.findThirdDisk(at, status.Why)
 		r := w.oracle.state.Current()
 		// After a double loss every bank is waiting for the result, and must mend the round by itself.
 		if r == nil || !strings.Contains(status.Why, "cannot publish") || w.DoubleLoss {

@@ -81,7 +81,11 @@ func askRemote[T any](ctx context.Context, r remoteNode, what string, h handler[
 	}
 	if duplicate, ok := errors.AsType[*ingest.DuplicateError](err); ok {
 		refused := refusal.From(err)
-		refused.Receipt, _ = json.Marshal(r.receipt(duplicate.Round, duplicate.Entry))
+		receipt := &api.Receipt{Round: duplicate.Round, Entry: duplicate.Entry, IsPending: true}
+		if !duplicate.IsPending {
+			receipt = r.receipt(duplicate.Round, duplicate.Entry)
+		}
+		refused.Receipt, _ = json.Marshal(receipt)
 		return value, refused
 	}
 	return value, err
@@ -89,6 +93,9 @@ func askRemote[T any](ctx context.Context, r remoteNode, what string, h handler[
 
 // receipt signs as package httpapi does.
 func (r remoteNode) receipt(n round.Number, entry record.Entry) *api.Receipt {
+	if u := r.w.oracle.updates[entry.Digest]; u != nil && !u.isSaved {
+		r.w.violate("receipt for a pending entry: %s in round %d, by %s", entry.Bank, n, r.node)
+	}
 	signature, _ := r.w.federation.Node(r.node).Sign(api.PurposeReceipt, entry.ReceiptMessage(n)) // the bank checks it
 	return &api.Receipt{Round: n, Entry: entry, Signature: signature}
 }
@@ -179,6 +186,9 @@ func (r remoteNode) Commit(ctx context.Context, number round.Number, claim recor
 	return askRemote(ctx, r,
 		fmt.Sprint("commit ", number, claim.Nonce), func(ctx context.Context, n *aggregator.Node) (*api.Receipt, error) {
 			entry, err := n.Ingest.Commit(ctx, number, round.Bank(r.name), claim)
+			if pending, ok := errors.AsType[*ingest.PendingError](err); ok {
+				return &api.Receipt{Round: number, Entry: pending.Entry, IsPending: true}, nil
+			}
 			return r.receipt(number, entry), err
 		})
 }

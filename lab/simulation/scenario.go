@@ -43,8 +43,8 @@ type Scenario struct {
 	// Reckless lets faults destroy the last copy of a receipted piece.
 	Reckless bool
 	// DoubleLoss destroys two disks of a healthy cluster, just when an update is promised to survive that.
-	// With EarlyLoss it does so just after a receipt, and the bank must send a piece again.
-	DoubleLoss, EarlyLoss bool
+	// With EarlyLoss it does so just after a commit, and the bank must send a piece again, unless it StaysAway.
+	DoubleLoss, EarlyLoss, StaysAway bool
 	// Miscounts is for a planted bug that spoils partial sums. The oracle then lets
 	// those pass, so that a test can see whether the nodes go on to publish.
 	Miscounts bool
@@ -128,6 +128,7 @@ func NewScenario(seed uint64) Scenario {
 	if d.chance(0.08) {
 		s.aimAtSlack()
 		s.EarlyLoss = d.chance(0.3)
+		s.StaysAway = s.EarlyLoss && seed%2 == 0
 	}
 	if seed >= FirstDifferenceSeed {
 		s.narrow(d)

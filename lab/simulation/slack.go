@@ -18,7 +18,7 @@ func (w *world) isHealthy() bool { return w.MishapRate == 0 && !w.harmed && !w.M
 // stand in for the other two cover every pair at once.
 func (o *oracle) expectSlack(u *update) {
 	if o.w.DoubleLoss && o.w.EarlyLoss {
-		o.w.after(o.w.dice("early loss").upTo(slackWithin/2), func() { o.w.loseTwoDisks(u) })
+		o.w.after(o.w.dice("early loss").upTo(8*o.w.Latency), func() { o.w.loseTwoDisks(u) })
 	}
 	o.w.after(slackWithin, func() {
 		h := o.history(u.header.Round)

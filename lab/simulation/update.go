@@ -24,6 +24,8 @@ type update struct {
 	lie string
 	// hasSlack is set once it is promised to survive the loss of two disks.
 	hasSlack bool
+	// isSaved is set once a mark has reached its entry.
+	isSaved bool
 	// sealed is nil without key holders.
 	*sealed
 }

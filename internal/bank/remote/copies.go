@@ -15,6 +15,10 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
+// ErrStruck says that the ledger no longer has an update that was pending. Its bank may send it again.
+var ErrStruck error = refusal.New(refusal.Unavailable,
+	"the cluster has lost the update before it was saved, so it is not in the round; submit again")
+
 // diskWait is one wait for an update's third disk.
 type diskWait struct {
 	*Cluster
@@ -48,6 +52,8 @@ func (c *Cluster) awaitDisks(
 			}
 			if len(w.deny) >= round.VouchersNeeded && refusal.Is(failure, refusal.Forbidden) {
 				return failure
+			} else if len(w.deny) >= round.VouchersNeeded && receipt.IsPending {
+				return ErrStruck
 			} else if len(w.deny) >= round.VouchersNeeded {
 				return refusal.New(refusal.Unavailable, "the ledger has lost the update before it was safe; "+
 					"submit again, to hear what has become of round %d", receipt.Round)
@@ -81,7 +87,10 @@ func (w *diskWait) ask(ctx context.Context, name round.NodeName) error {
 		return err
 	}
 	copies.Held = slices.DeleteFunc(copies.Held, func(h api.Held) bool { return !w.isSigned(h, q) })
-	if copies.AreEnough() || w.addsUp(copies.Held) {
+	if isSafe := copies.AreEnough() || w.addsUp(copies.Held); isSafe && copies.IsPending && w.receipt.IsPending {
+		w.stands = fmt.Errorf("%s waits for the updates that came before it", name)
+		return w.stands
+	} else if isSafe {
 		return nil
 	}
 	safe, shards := copies.SafeShards()

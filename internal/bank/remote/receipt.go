@@ -12,6 +12,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // confirmsAtOnce bounds the calls for one receipt. It is room for the witnesses, and for the nodes of a silent site.
@@ -91,7 +92,7 @@ type confirmAnswer struct {
 // They are two, or three in a cluster of four nodes or more, and are asked for at the same time.
 // A node gives one only once it has noted it on its disk, and then lets no round be signed without it.
 // Once two nodes say that the round is over without it, as after an override, the bank does not wait for the rest.
-// It then waits until the update is on three disks.
+// It also waits until the update is on three disks. For a pending entry it does that first, and then fills in a signature.
 func (c *Cluster) ConfirmReceipt(ctx context.Context, receipt *api.Receipt) ([]identity.Signature, error) {
 	return c.ConfirmAndMend(ctx, receipt, nil)
 }
@@ -101,9 +102,13 @@ func (c *Cluster) ConfirmAndMend(
 	ctx context.Context, receipt *api.Receipt, resend func(context.Context, Need),
 ) ([]identity.Signature, error) {
 	first, err := c.env.Verify(identity.Node, api.PurposeReceipt, receipt.ReceiptMessage(receipt.Round), receipt.Signature)
+	if receipt.IsPending {
+		first.Name, err = "the first node", c.awaitDisks(ctx, receipt, nil, resend)
+	}
 	if err != nil {
 		return nil, err
 	}
+	began := c.env.Now()
 	if !c.keepsAll.Load() {
 		defer c.closeIdleBut(1)
 	}
@@ -116,7 +121,7 @@ func (c *Cluster) ConfirmAndMend(
 		said: map[round.NodeName]witnessed{},
 	}
 	// A receipt that does not say how many are needed leaves its node to be asked like any other.
-	if receipt.Witnesses != 0 && c.Notices().Revoked.CheckAt(first.Identity, round.AtAnyMoment) == nil {
+	if !receipt.IsPending && receipt.Witnesses != 0 && c.Notices().Revoked.CheckAt(first.Identity, round.AtAnyMoment) == nil {
 		x.agree(x.first, receipt, 0)
 	}
 	if err := x.gather(ctx); err != nil {
@@ -124,12 +129,17 @@ func (c *Cluster) ConfirmAndMend(
 	}
 	// The witnesses have just answered, and the bank has connections to them.
 	nearest := slices.DeleteFunc(c.nodes.names(), func(name round.NodeName) bool { return x.agreed[name] == 0 })
-	if err := c.awaitDisks(ctx, receipt, nearest, resend); err != nil {
-		return nil, err
+	if hasJustCounted := receipt.IsPending && c.env.Now().Sub(began) < timing.SlowRetry; !hasJustCounted {
+		if err := c.awaitDisks(ctx, receipt, nearest, resend); err != nil {
+			return nil, err
+		}
 	}
 	var signatures []identity.Signature
 	for _, name := range x.agreed.names() {
 		signatures = append(signatures, x.signatures[name])
+	}
+	if receipt.IsPending {
+		receipt.IsPending, receipt.Signature = false, signatures[0]
 	}
 	return signatures, nil
 }
@@ -138,7 +148,9 @@ func (c *Cluster) ConfirmAndMend(
 func (x *confirmation) gather(ctx context.Context) error {
 	x.listUntried()
 	for spare := 0; x.agreed.lacking() > 0; {
-		if len(x.closedAt) >= round.VouchersNeeded {
+		if len(x.closedAt) >= round.VouchersNeeded && x.receipt.IsPending {
+			return ErrStruck
+		} else if len(x.closedAt) >= round.VouchersNeeded {
 			return refusal.New(refusal.Unavailable,
 				"round %d is over, and no second node has the receipt that %s gave; "+
 					"submit again, to hear what has become of the round", x.receipt.Round, x.first)

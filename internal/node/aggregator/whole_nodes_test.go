@@ -261,6 +261,8 @@ func (x *wholeNodes) start(names ...round.NodeName) {
 			Signer: x.signers[name], Ledger: l,
 			Disk: x.disks[name], Peers: directPeers{x, name}, Workers: 2, Log: quiet,
 		})
+		// The tests set the pace of the commits, and wait for the third disk only where they say so.
+		n.Ingest.AwaitSaved = func(context.Context, *record.Receipt) *rules.State { s, _ := n.View.State(); return s }
 		var wg sync.WaitGroup
 		wg.Go(func() { l.Run(ctx) })
 		wg.Go(func() { n.Run(ctx) })
@@ -317,7 +319,7 @@ func (x *wholeNodes) within(d time.Duration, isTrue func() bool) bool {
 	return true
 }
 
-// submit tries once to get a bank its receipt, as a client does: it begins, sends each piece and commits.
+// submit tries once to have an update counted, as a client does: it begins, sends each piece and commits.
 func (x *wholeNodes) submit(n round.Number, i int) error {
 	s, bank := x.state(), bankName(i)
 	r := s.Rounds[n]
@@ -366,6 +368,9 @@ func (x *wholeNodes) submit(n round.Number, i int) error {
 	must.Do(claim.Sign(x.kits.Bank(bank), s.Genesis, n, s.Terms))
 	return onAny(placement[0], func(node *Node) error {
 		_, err := node.Ingest.Commit(x.Context(), n, bank, claim)
+		if _, isPending := errors.AsType[*ingest.PendingError](err); isPending {
+			return nil
+		}
 		return err
 	})
 }
@@ -499,6 +504,10 @@ func (p directPeers) HeldResults(_ context.Context, to round.Node, r round.Numbe
 
 func (p directPeers) Held(ctx context.Context, to round.Node, r round.Number, q api.CopiesQuestion) (*api.Held, error) {
 	return onNode(p, to, func(n *Node) (*api.Held, error) { return n.Copies.Held(ctx, r, q) })
+}
+
+func (p directPeers) Covered(ctx context.Context, to round.Node, r round.Number, q api.CoverQuestion) (*api.Covered, error) {
+	return onNode(p, to, func(n *Node) (*api.Covered, error) { return n.Copies.Covered(ctx, r, q) })
 }
 
 func (p directPeers) FinalSums(_ context.Context, to round.Node, r round.Number, i int) (map[int]round.Hash, error) {

@@ -134,6 +134,14 @@ func (s *Store) RecoverPartial(id round.GroupShard, sum record.PartialSum) bool 
 	return true
 }
 
+// ForgetPartials takes some of a shard's sums out of use. Their files stay until the round retires, since only the
+// ledger says that they are void.
+func (s *Store) ForgetPartials(id round.GroupShard, isVoid func(record.PartialSum) bool) {
+	s.partials.mu.Lock()
+	defer s.partials.mu.Unlock()
+	s.partials.own[id] = slices.DeleteFunc(s.partials.own[id], isVoid)
+}
+
 // DeleteEarlierPartials deletes the sums of a shard that cover less than one that two nodes
 // agree on. The caller names that sum, because a newer one may have been stored since it looked.
 // Any sums that an earlier process left stay until the round retires.

@@ -24,8 +24,8 @@ type putOff struct {
 // closesOnABank reports whether a change closes the open round although a bank could still come.
 func closesOnABank(s *rules.State, change *rules.Change) bool {
 	r := s.Current()
-	return r != nil && r.Phase == round.Open && s.ReceiptCount(r) < s.Reachable(r) &&
-		slices.ContainsFunc(change.Rounds, func(next *round.Round) bool { return next.Phase == round.Closed })
+	return r != nil && r.Phase == round.Open && !r.IsClosing && s.ReceiptCount(r) < s.Reachable(r) &&
+		slices.ContainsFunc(change.Rounds, func(next *round.Round) bool { return next.Phase == round.Closed || next.IsClosing })
 }
 
 // PutOffFor returns for how much longer the open round may wait beyond its deadline, for banks that the cluster held up.

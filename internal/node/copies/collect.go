@@ -10,6 +10,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
@@ -28,12 +29,27 @@ func (s *Service) Collect(ctx context.Context, n round.Number, q api.CopiesQuest
 		return nil, err
 	}
 	s.View.NoteWaitingBank()
+	if entry := s.pendingEntry(n, q.Bank); entry != nil {
+		saving, cancel := context.WithTimeout(ctx, answerWithin)
+		s.AwaitSaved(saving, entry)
+		cancel()
+	}
 	began := time.Now()
 	copies := s.askReplicas(ctx, n, q)
 	if copies.AreEnough() && time.Since(began) > timing.SlowRetry {
 		copies = s.askReplicas(ctx, n, q) // The first to answer may have lost its disk while the last was waiting.
 	}
+	copies.IsPending = s.pendingEntry(n, q.Bank) != nil
 	return copies, nil
+}
+
+// pendingEntry returns a bank's entry if the view has it as pending, and otherwise nil.
+func (s *Service) pendingEntry(n round.Number, bank round.Bank) *record.Receipt {
+	state, _ := s.View.State()
+	if entry, _ := state.ReceiptOf(n, bank); state.IsPending(entry) {
+		return entry
+	}
+	return nil
 }
 
 // askReplicas returns as soon as it has heard enough, or there are other nodes to ask.
@@ -94,7 +110,10 @@ func placementOf(state *rules.State, n round.Number, bank round.Bank) []round.Re
 
 // replicasOf lists those nodes. Of a round that is over, any node can say so.
 func replicasOf(state *rules.State, n round.Number, bank round.Bank) []round.Node {
-	placement := placementOf(state, n, bank)
+	return nodesOf(state, placementOf(state, n, bank))
+}
+
+func nodesOf(state *rules.State, placement []round.ReplicaSet) []round.Node {
 	return slices.DeleteFunc(slices.Clone(state.Nodes), func(node round.Node) bool {
 		return placement != nil && !slices.ContainsFunc(placement, func(r round.ReplicaSet) bool { return r.Has(node.Name) })
 	})

@@ -55,7 +55,7 @@ func (s *Service) awaitOwn(ctx context.Context, n round.Number, q api.CopiesQues
 			return
 		}
 		if group, index := placeOf(state, r, q); index >= 0 {
-			s.Fold.AwaitCopy(ctx, group, index)
+			s.Fold.AwaitCopies(ctx, group, index, index+1)
 			return
 		}
 		clock.Await(ctx, changed, nil, answerWithin) // The receipt is on its way to this view.

@@ -19,13 +19,17 @@ type demand struct {
 	stepped news
 }
 
-// AwaitCopy has this node get its part of the update with some index among a group's receipts.
-// It returns once that is on the disk, the round is over, or ctx ends.
-func (s *Service) AwaitCopy(ctx context.Context, group round.GroupID, index int) {
+// AwaitCopies has this node get its part of a group's entries, from index from up to to. It returns once that is on
+// the disk, the round is over, or ctx ends. It also returns at a checkpoint among them that is not saved, since no
+// later one comes until it is.
+func (s *Service) AwaitCopies(ctx context.Context, group round.GroupID, from, to int) {
 	isSettled := func(id round.GroupShard) bool {
 		state, _ := s.View.State()
-		r := state.Rounds[id.Round]
-		return id.GroupID != group || r == nil || r.Phase == round.Retired || s.Files.HoldsUpdate(state, id, index)
+		r, end := state.Rounds[id.Round], to
+		if g, _ := state.Group(group); g.Checkpoint > max(from, state.Saved(group)) {
+			end = min(end, g.Checkpoint)
+		}
+		return id.GroupID != group || r == nil || r.Phase == round.Retired || s.Files.HoldsUpdates(state, id, from, end)
 	}
 	state, _ := s.View.State()
 	r := state.Rounds[group.Round]
@@ -34,10 +38,10 @@ func (s *Service) AwaitCopy(ctx context.Context, group round.GroupID, index int)
 	}
 	missing := slices.DeleteFunc(r.GroupShardsOf(s.self), isSettled)
 	for _, id := range missing {
-		s.ask(id, index+1)
+		s.ask(id, to)
 	}
 	for _, id := range missing {
-		for stepped := s.ask(id, index+1); !isSettled(id) && ctx.Err() == nil; stepped = s.ask(id, index+1) {
+		for stepped := s.ask(id, to); !isSettled(id) && ctx.Err() == nil; stepped = s.ask(id, to) {
 			clock.Await(ctx, stepped, nil, timing.Retry)
 		}
 	}

@@ -48,15 +48,19 @@ func (n *news) tell() {
 	}
 }
 
-// urgency changes with whatever a replica must act on at once: the head, a checkpoint or a reported sum.
+// urgency changes with whatever a replica must act on at once: the head, a checkpoint, the mark that
+// saves one, or a reported sum.
 type urgency struct {
-	head, checkpoints int64
-	groups, sums      int
+	head, checkpoints     int64
+	groups, sums, unsaved int
 }
 
 func urgencyOf(state *rules.State) urgency {
 	u := urgency{head: state.HeadRevision, groups: len(state.Followed)}
-	for _, g := range state.GroupsInView() {
+	for id, g := range state.GroupsInView() {
+		if state.Saved(id) < g.Checkpoint {
+			u.unsaved++
+		}
 		u.checkpoints += g.CheckpointRevision
 		for _, sums := range g.Sums {
 			u.sums += len(sums)

@@ -170,6 +170,15 @@ func (p *Peers) Held(ctx context.Context, by round.Node, n round.Number, q api.C
 	return conn.Held(ctx, n, q)
 }
 
+// Covered implements aggregator.Peers.
+func (p *Peers) Covered(ctx context.Context, by round.Node, n round.Number, q api.CoverQuestion) (*api.Covered, error) {
+	conn, err := p.conn(by)
+	if err != nil {
+		return nil, err
+	}
+	return conn.Covered(ctx, n, q)
+}
+
 // FinalSums implements aggregator.Peers.
 func (p *Peers) FinalSums(ctx context.Context, of round.Node, n round.Number, shard int) (map[int]round.Hash, error) {
 	conn, err := p.conn(of)

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"strconv"
 	"time"
@@ -224,7 +225,9 @@ func (s *Server) commit(c *call) error {
 	}
 	defer s.Node.Control.KeepWaiting(c.round, c.bank())()
 	entry, err := s.Node.Ingest.Commit(c.Context(), c.round, c.bank(), claim)
-	if err != nil {
+	if pending, ok := errors.AsType[*ingest.PendingError](err); ok {
+		return c.sendJSON(&api.Receipt{Round: c.round, Entry: pending.Entry, IsPending: true}, nil)
+	} else if err != nil {
 		return err
 	}
 	return c.sendJSON(s.signReceipt(c.round, entry))
@@ -253,6 +256,14 @@ func (s *Server) held(c *call) error {
 		return err
 	}
 	return c.sendJSON(s.Node.Copies.Held(c.Context(), c.round, q))
+}
+
+func (s *Server) covered(c *call) error {
+	var q api.CoverQuestion
+	if err := c.readJSON(&q); err != nil {
+		return err
+	}
+	return c.sendJSON(s.Node.Copies.Covered(c.Context(), c.round, q))
 }
 
 // readClaim waits for a claim that arrives slowly. With key holders it carries hundreds of

@@ -10,6 +10,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // Begin tells a bank whether it may upload, before it sends any ciphertext.
@@ -58,11 +59,16 @@ func (s *Service) ExpectClaim(ctx context.Context, number round.Number, bank rou
 	}), number, bank)
 }
 
-// Commit turns a bank's acks into its receipt, in three steps: check, screen and commit.
-// Only a round with key holders needs the first two.
+// savedWithin is how long a call waits for its entry to be saved. A bank would take a longer one for late.
+const savedWithin = 3 * timing.RoundTrip
+
+// Commit turns a bank's acks into its receipt, in four steps: check, screen, commit and save.
+// Only a round with key holders needs the first two. If the last takes long, the error is a [PendingError].
 func (s *Service) Commit(
 	ctx context.Context, number round.Number, bank round.Bank, claim record.Claim,
 ) (record.Entry, error) {
+	saving, cancel := context.WithTimeout(ctx, savedWithin)
+	defer cancel()
 	toScreen, err := s.checkBeforeScreen(ctx, number, bank, claim)
 	if err != nil {
 		return record.Entry{}, s.withEarlierReceipt(ctx, err, number, bank)
@@ -72,12 +78,10 @@ func (s *Service) Commit(
 			return record.Entry{}, s.confirmScreen(ctx, err, number, bank)
 		}
 	}
-	var before *rules.State
 	change, err := s.View.Update(ctx, func(state *rules.State) (*rules.Change, error) {
 		if toScreen == nil && hasKeyHolders(state.Rounds[number]) {
 			return nil, refusal.New(refusal.Unavailable, "the record of round %d has changed; commit again", number)
 		}
-		before = state
 		change, err := state.Commit(number, bank, claim)
 		if err == nil {
 			err = s.refuseReopened(number)
@@ -87,7 +91,12 @@ func (s *Service) Commit(
 	if err != nil {
 		return record.Entry{}, s.withEarlierReceipt(ctx, err, number, bank)
 	}
-	if s.Witness.Witness(ctx, before, change.Receipt) == nil {
+	state := s.AwaitSaved(saving, change.Receipt)
+	own, _ := state.ReceiptOf(number, bank)
+	if r := state.Rounds[number]; r != nil && r.Phase == round.Open && (own == nil || state.IsPending(own)) {
+		return record.Entry{}, &PendingError{change.Receipt.Entry}
+	}
+	if s.Witness.Witness(ctx, state, change.Receipt) == nil {
 		return change.Receipt.Entry, nil
 	}
 	// The round may have closed meanwhile, and even retired. A newer view then shows that the receipt is in it.
@@ -95,7 +104,7 @@ func (s *Service) Commit(
 		return record.Entry{}, err
 	}
 	err = s.withEarlierReceipt(ctx, record.Duplicate(number, bank), number, bank)
-	if filed, ok := errors.AsType[*DuplicateError](err); ok && filed.Entry == change.Receipt.Entry {
+	if filed, ok := errors.AsType[*DuplicateError](err); ok && filed.Entry == change.Receipt.Entry && !filed.IsPending {
 		return filed.Entry, nil
 	}
 	return record.Entry{}, refusal.New(refusal.Unavailable, "%s cannot confirm the receipt; try another node", s.self)
@@ -136,10 +145,21 @@ func (s *Service) confirmScreen(ctx context.Context, refused error, number round
 
 func hasKeyHolders(r *round.Round) bool { return r != nil && r.Key.Holders != nil }
 
+// PendingError says that the ledger counts an update, and has yet to save it. No node may sign its receipt.
+type PendingError struct{ Entry record.Entry }
+
+func (e *PendingError) Error() string { return e.Unwrap().Error() }
+
+func (e *PendingError) Unwrap() error {
+	return refusal.New(refusal.Unavailable, "the update of %s is counted, and waits for its third disk", e.Entry.Bank)
+}
+
 // DuplicateError is the refusal Duplicate together with the first receipt.
 type DuplicateError struct {
 	Round round.Number
 	Entry record.Entry
+	// IsPending is as in a [PendingError].
+	IsPending bool
 }
 
 func (e *DuplicateError) Error() string { return e.Unwrap().Error() }
@@ -153,6 +173,11 @@ func (s *Service) withEarlierReceipt(ctx context.Context, refused error, number 
 		return refused
 	}
 	state, _ := s.View.State()
+	if entry, _ := state.ReceiptOf(number, bank); state.IsPending(entry) {
+		saving, cancel := context.WithTimeout(ctx, savedWithin)
+		defer cancel()
+		state = s.AwaitSaved(saving, entry)
+	}
 	if err := s.refuseDuplicate(ctx, state, number, bank); err != nil {
 		return err
 	}
@@ -170,7 +195,7 @@ func (s *Service) withEarlierReceipt(ctx context.Context, refused error, number 
 			return err
 		}
 		if entry, ok := m.Entry(bank); ok {
-			return &DuplicateError{number, entry}
+			return &DuplicateError{Round: number, Entry: entry}
 		}
 	}
 	if _, err := state.OpenTo(number, bank); err != nil {
@@ -191,8 +216,12 @@ func (s *Service) refuseDuplicate(
 	if err != nil || receipt == nil {
 		return err
 	}
-	if err := s.Witness.Witness(ctx, state, receipt); err != nil {
-		return err
+	isSaved := !state.IsPending(receipt)
+	if !known && state.Rounds[number].Phase == round.Open {
+		isSaved, err = s.View.Ledger.IsSaved(ctx, receipt)
 	}
-	return &DuplicateError{number, receipt.Entry}
+	if err == nil && isSaved {
+		err = s.Witness.Witness(ctx, state, receipt)
+	}
+	return cmp.Or(err, error(&DuplicateError{number, receipt.Entry, !isSaved}))
 }

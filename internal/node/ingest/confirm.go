@@ -33,14 +33,16 @@ func (s *Service) Confirm(ctx context.Context, number round.Number, bank round.B
 	} else {
 		err = cmp.Or(s.refuseDuplicate(ctx, state, number, bank), err)
 	}
-	if filed, ok := errors.AsType[*DuplicateError](err); ok {
+	if filed, ok := errors.AsType[*DuplicateError](err); ok && filed.IsPending {
+		return record.Entry{}, &PendingError{filed.Entry}
+	} else if ok {
 		return filed.Entry, nil
 	}
 	return record.Entry{}, cmp.Or(err, error(refusal.New(refusal.NotHeld,
 		"%s has no receipt for round %d; commit first", bank, number)))
 }
 
-// awaitReceipt returns the view once it has a bank's receipt, or is not likely to get it. A bank asks just after
+// awaitReceipt returns the view once a bank's entry is saved in it, or is not likely to get it. A bank asks just after
 // its commit, when the receipt is on its way here. A read of the ledger would take several times as long.
 func (s *Service) awaitReceipt(ctx context.Context, number round.Number, bank round.Bank) (*rules.State, error) {
 	if _, err := s.View.Current(); err != nil {
@@ -48,9 +50,10 @@ func (s *Service) awaitReceipt(ctx context.Context, number round.Number, bank ro
 	}
 	for until := time.Now().Add(timing.RoundTrip); ; {
 		state, changed := s.View.State()
-		_, isFollowed := state.ReceiptOf(number, bank)
+		receipt, isFollowed := state.ReceiptOf(number, bank)
 		_, refused := state.OpenTo(number, bank)
-		if left := time.Until(until); refused == nil && isFollowed && left > 0 && ctx.Err() == nil {
+		isOnItsWay := refused == nil && isFollowed || state.IsPending(receipt)
+		if left := time.Until(until); isOnItsWay && left > 0 && ctx.Err() == nil {
 			clock.Await(ctx, changed, nil, left)
 			continue
 		}

@@ -144,8 +144,13 @@ func withCluster(t *testing.T, test func(x *cluster)) {
 			must.Do(v.Join(t.Context(), func(*rules.State) {}))
 			n.Service = New(Config{
 				View: v, Peers: x, AckKey: private, Witness: &n.witness,
-				Pace:     peers.NewPace(self.Name, func() int { return 2 }, func(round.NodeName) { x.suspicions.Add(1) }),
-				Blobs:    blobs.New(blobs.Config{Self: self.Name, View: v, Disk: &n.disk, Peers: files{x: x}, Log: log}),
+				Pace:  peers.NewPace(self.Name, func() int { return 2 }, func(round.NodeName) { x.suspicions.Add(1) }),
+				Blobs: blobs.New(blobs.Config{Self: self.Name, View: v, Disk: &n.disk, Peers: files{x: x}, Log: log}),
+				AwaitSaved: func(_ context.Context, entry *record.Receipt) *rules.State { // as if three disks had it
+					x.state()
+					must.Get(x.ledger.Update(t.Context(), func(*rules.State) (*rules.Change, error) { return &rules.Change{Save: entry}, nil }))
+					return must.Get(l.Sync(t.Context()))
+				},
 				RoundAge: func(*rules.State) time.Duration { return 0 },
 				Stored:   func(_ round.Number, _ round.Hash, _ []byte, release func()) { n.stored.Add(1); release() },
 			})

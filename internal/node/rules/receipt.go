@@ -63,12 +63,16 @@ func (s *State) Admit(n round.Number, bank round.Bank, key round.KeyID, weight u
 	return r, s.checkKeyAndWeight(r, bank, key, weight)
 }
 
-// Commit is the rule for a receipt: the round is open, the bank has none yet,
+// Commit is the rule for a pending entry: the round is open, the bank has none yet,
 // enough current replicas of every shard have acked its piece, and the bank has signed it.
 func (s *State) Commit(n round.Number, bank round.Bank, c record.Claim) (*Change, error) {
 	r, err := s.Admit(n, bank, c.Key, c.Weight)
 	if err != nil {
 		return nil, err
+	}
+	if r.IsClosing { // It is not closed, since a strike would open it again.
+		return nil, refusal.New(refusal.Unavailable,
+			"round %d is past its deadline, and closes once the updates in it are saved; ask again how it stands", n)
 	}
 	if len(c.Pieces) != r.Shards() {
 		return nil, refusal.New(refusal.BadUpdate,
@@ -80,7 +84,7 @@ func (s *State) Commit(n round.Number, bank round.Bank, c record.Claim) (*Change
 			"this node does not serve the group of %s; ask one of the replicas that took its pieces", bank)
 	}
 	entry := record.Entry{Bank: bank, Weight: c.Weight, Nonce: c.Nonce, Base: c.Base}
-	receipt := &record.Receipt{Round: n, Group: group, Entry: entry}
+	receipt := &record.Receipt{Round: n, Group: group, Entry: entry, NeedsMark: true}
 	acks := ackChecker{state: s, isValid: map[string]bool{}}
 	for shard, p := range c.Pieces {
 		h := record.Header{

@@ -46,8 +46,10 @@ func (s *State) Next(clock Clock) (*Change, error) {
 		}
 		return c, nil
 	case s.Stopped() != nil: // Rounds still open, so that an operator can abandon them.
-	case r != nil && r.Phase == round.Open && s.isCloseDue(r, clock):
-		return s.close(r, clock), nil
+	case r != nil && r.Phase == round.Open:
+		if c := s.closeIfDue(r, clock); c != nil {
+			return c, nil
+		}
 	case r != nil && r.Phase == round.Closed:
 		var c *Change
 		c, miscount = s.publish(r, clock)
@@ -66,22 +68,6 @@ func (s *State) Next(clock Clock) (*Change, error) {
 func (s *State) isOpeningDue(clock Clock) bool {
 	return !s.Settings.Manual && !s.awaitsResumption() && (s.Newest == 0 || clock.SinceOpening >= s.Settings.Cadence) &&
 		s.banksIn(s.Newest+1) >= s.Settings.Quorum && !s.isLedgerCrowded()
-}
-
-func (s *State) isCloseDue(r *round.Round, clock Clock) bool {
-	in := s.ReceiptCount(r)
-	return in >= r.Quorum && (in >= s.Reachable(r) || clock.SinceOpening >= r.Deadline) && !s.isLopsided(r)
-}
-
-// close keeps the statement of a close that lacked its proof, as an earlier version's does. Nodes may be bound by it.
-func (s *State) close(r *round.Round, clock Clock) *Change {
-	c := s.edit()
-	closed := c.editRound(r)
-	closed.Phase, closed.Overdue = round.Closed, clock.Overdue
-	if r.Salt == (round.Hash{}) || s.CheckOrdersOf(r) != nil {
-		closed.ClosedAt, closed.Orders, closed.Salt = clock.Now, uint64(len(s.Orders)), newSalt(&s.Head, r.Number)
-	}
-	return c
 }
 
 // open adds the opening of the next round to c.

@@ -101,6 +101,9 @@ func (f *federation) view() *rules.State {
 			if slices.Contains(f.following, id.Group) {
 				s.AddReceipt(receipt)
 			}
+			if slices.Contains(f.following, id.Group) && !f.IsPending(receipt) {
+				s.ApplyMark(id, receipt.Bank, 0)
+			}
 		}
 	}
 	return s
@@ -157,6 +160,8 @@ func (f *federation) applyToGroups(c *rules.Change) (did []string) {
 		if summary.Final {
 			did = append(did, fmt.Sprint(len(summary.Entries), " listed"))
 		}
+		f.Revision++
+		summary.Revision = f.Revision
 		f.EditGroup(summary.GroupID, func(g *rules.Group) { g.Summary = summary })
 	}
 	if c.Partial != nil {

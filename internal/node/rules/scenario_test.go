@@ -167,8 +167,12 @@ func (f *federation) do(command string, args []string) string {
 		f.upload(bank, number(1), strings.Fields(strings.Join(args[2:], " ")))
 	case "first-key": // BANK: its claim names the key that the federation started with
 		f.claims[bank].Key = testKey.ID
-	case "commit": // BANK ROUND
-		return f.apply(f.view().Commit(round.Number(number(1)), bank, *f.claims[bank]))
+	case "commit", "enter": // BANK ROUND. The first also saves the entry.
+		c, err := f.view().Commit(round.Number(number(1)), bank, *f.claims[bank])
+		if err == nil && command == "commit" {
+			c.Save = c.Receipt
+		}
+		return f.apply(c, err)
 	case "resend": // BANK ROUND
 		_, err := f.Wants(round.Number(number(1)), f.header(bank, 0), f.claims[bank].Pieces[0].Hash)
 		return answer(err)
@@ -178,7 +182,7 @@ func (f *federation) do(command string, args []string) string {
 		return f.apply(f.Report(f.report(node, round.Number(number(1)), args[2:])), nil)
 	default:
 		for _, more := range []func(string, []string) string{
-			f.administer, f.sumInGroups, f.checkSignatures, f.holdKeys, f.manageModels,
+			f.administer, f.settle, f.sumInGroups, f.checkSignatures, f.holdKeys, f.manageModels,
 		} {
 			if answer := more(command, args); answer != noSuchCommand {
 				return answer
@@ -392,7 +396,11 @@ func (f *federation) apply(c *rules.Change, err error) string {
 			what = fmt.Sprint("knows of weight ", r.Heaviest)
 		} else if was != nil && len(was.KeySums) < len(r.KeySums) {
 			what = "has its key sums"
-		} else if was != nil && was.Phase == r.Phase {
+		} else if was != nil && len(was.Struck) < len(r.Struck) {
+			what = fmt.Sprint("strikes out ", c.Strike.Bank)
+		} else if r.IsClosing && !was.IsClosing {
+			what = "closing"
+		} else if was != nil && was.Phase == r.Phase && was.IsClosing == r.IsClosing {
 			what = "moved"
 		} else if r.Phase == round.Published {
 			what += fmt.Sprintf(" with weight %d after %d", r.TotalWeight, r.Previous)
@@ -404,6 +412,7 @@ func (f *federation) apply(c *rules.Change, err error) string {
 	if r := c.Receipt; r != nil {
 		f.AddReceipt(r)
 	}
+	f.applyToEntries(c)
 	did = append(did, f.applyToGroups(c)...)
 	if c.Complaint != nil {
 		f.Complaints[c.Complaint.Round] = append(f.Complaints[c.Complaint.Round], c.Complaint)

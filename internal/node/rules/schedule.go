@@ -128,6 +128,10 @@ func (s *State) CorrectSchedule() {
 		forgery = fmt.Errorf("the ledger has opened round %d with no operator's order; "+
 			"its deadline runs from 'sealedsum round open'", r.Number)
 	}
+	if r.IsClosing && !s.IsOverdue(r.Number, r.Overdue) {
+		r.IsClosing = false
+		forgery = fmt.Errorf("the ledger is closing round %d with no proof that its deadline has passed", r.Number)
+	}
 	if r.Phase == round.Closed {
 		if early := s.checkNotEarly(&r); early != nil {
 			r.Phase, forgery = round.Open, early

@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/custody"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // judgeDisks says whether it is safe to take a disk away. Every node must say that it has
@@ -63,6 +65,42 @@ func thirdDisks(state *rules.State, nodes []api.NodeStatus) (warnings []string) 
 		return warnings
 	}
 	return append(warnings, "Receipts wait for a third copy, which these nodes have yet to store: "+someOf(behind)+".")
+}
+
+// noThirdDisk says so if the round under way waits for a third disk, which no node can give it.
+func noThirdDisk(state *rules.State) string {
+	r := state.Current()
+	if r == nil || state.Outlook(r) != custody.Waits || r.Phase == round.Open && len(state.Pending(r)) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("Round %d has no third disk, since fewer than three nodes work and have room. Start a node that is "+
+		"down, enlarge a full disk, add a node, or revoke those that have gone for good.", r.Number)
+}
+
+// whyPending describes a round that would close but for its pending entries.
+func whyPending(r *round.Round, nodes []api.NodeStatus) string {
+	for _, node := range nodes {
+		if node.Health != nil && node.Health.OnTwoDisks > 0 {
+			return fmt.Sprintf("Round %d closes once %s has the third copy of each update in it.", r.Number, node.Name)
+		}
+	}
+	return fmt.Sprintf("Round %d closes once the updates in it are on three disks.", r.Number)
+}
+
+// strikes names the banks that were struck out of the round under way, and have not entered it again.
+func strikes(state *rules.State) []string {
+	var banks []string
+	r := cmp.Or(state.Current(), new(round.Round))
+	for _, strike := range r.Struck {
+		if entry, known := state.ReceiptOf(r.Number, strike.Bank); entry == nil && known && !slices.Contains(banks, string(strike.Bank)) {
+			banks = append(banks, string(strike.Bank))
+		}
+	}
+	if banks == nil {
+		return nil
+	}
+	return []string{fmt.Sprintf("Round %d goes on without some updates whose pieces were lost before they had a receipt. "+
+		"These banks can submit again while it is open: %s.", r.Number, someOf(banks))}
 }
 
 // losses names the files of published rounds that no node has, and the pieces that such a round needs again.

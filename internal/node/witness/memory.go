@@ -91,7 +91,8 @@ func (w *Service) checkNotReopened() error {
 }
 
 // Witness returns nil once a receipt is on this node's disk, so that the node will
-// never sign for its round without it. Only then may the node tell a bank of it.
+// never sign for its round without it. Only then may the node sign it for a bank.
+// If the view does not follow its group, the caller must have read from the ledger that it is saved.
 func (w *Service) Witness(ctx context.Context, state *rules.State, receipt *record.Receipt) error {
 	if w.isInDoubt() {
 		return refusal.New(refusal.Unavailable, "%s: %v; try another node", w.self, errInDoubt)
@@ -99,6 +100,10 @@ func (w *Service) Witness(ctx context.Context, state *rules.State, receipt *reco
 	r := state.Rounds[receipt.Round]
 	if r == nil || state.Unreadable != nil || state.CheckReceipt(r, receipt) != nil {
 		return refusal.New(refusal.Unavailable, "%s cannot confirm the receipt; try another node", w.self)
+	}
+	own, isFollowed := state.ReceiptOf(r.Number, receipt.Bank)
+	if receipt.NeedsMark && isFollowed && r.Phase == round.Open && (own == nil || own.Entry != receipt.Entry || state.IsPending(own)) {
+		return refusal.New(refusal.Unavailable, "%s has not seen the update saved; try again", w.self)
 	}
 	w.memory.observe(state, r)
 	var isAdmitted bool

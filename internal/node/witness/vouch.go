@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"errors"
@@ -351,5 +352,25 @@ func (w *Service) Objection() error {
 	if err := w.vouching.objection.Load(); err != nil && *err != nil {
 		return *err
 	}
-	return w.checkNotReopened()
+	return cmp.Or(w.checkNotReopened(), w.checkPending())
+}
+
+// checkPending names a forged entry that holds up its round. No replica takes one, so it is never saved.
+// Signatures are dear, so this looks beyond the first pending entry only once the round would close.
+func (w *Service) checkPending() error {
+	state, _ := w.View.State()
+	r := state.Current()
+	if r == nil {
+		return nil
+	}
+	pending := state.Pending(r)
+	if !r.IsClosing && state.ReceiptCount(r) < state.Reachable(r) {
+		pending = pending[:min(len(pending), 1)]
+	}
+	for _, entry := range pending {
+		if err := state.CheckReceipt(r, entry); err != nil {
+			return fmt.Errorf("round %d: a receipt in the ledger is forged: %w", r.Number, err)
+		}
+	}
+	return nil
 }

@@ -54,6 +54,8 @@ func (h Held) Message(n round.Number, q CopiesQuestion) []byte {
 // Copies has the answers that a node has collected from an update's replicas.
 type Copies struct {
 	Held []Held `json:"held"`
+	// IsPending says that the ledger has yet to save the update, so that no node would confirm its receipt.
+	IsPending bool `json:"is_pending,omitempty"`
 	// Awaits names the replicas that were silent, or lack something. It is only shown to people.
 	Awaits []round.NodeName `json:"awaits,omitempty"`
 }
@@ -107,4 +109,25 @@ func (c *Conn) Copies(ctx context.Context, n round.Number, q CopiesQuestion) (*C
 // Held passes a bank's question on to a replica.
 func (c *Conn) Held(ctx context.Context, n round.Number, q CopiesQuestion) (*Held, error) {
 	return callFor[Held](ctx, c, http.MethodPost, fmt.Sprintf("/v1/peer/rounds/%d/copies", n), q)
+}
+
+// CoverQuestion asks a replica what its disk has of a group's pending entries.
+type CoverQuestion struct {
+	Group int `json:"group"`
+	// Strikes is how many entries have been struck out of the round, and so names the list that is meant.
+	Strikes int `json:"strikes"`
+	// Saved of its Entries are not pending.
+	Saved   int `json:"saved"`
+	Entries int `json:"entries"`
+}
+
+// Covered is the answer. It needs no signature, since each bank checks the disks itself before it takes its receipt.
+type Covered struct {
+	Incarnation uint64          `json:"incarnation"`
+	Covers      []custody.Cover `json:"covers,omitempty"`
+}
+
+// Covered asks another node, which waits a little for what it lacks.
+func (c *Conn) Covered(ctx context.Context, n round.Number, q CoverQuestion) (*Covered, error) {
+	return callFor[Covered](ctx, c, http.MethodPost, fmt.Sprintf("/v1/peer/rounds/%d/covers", n), q)
 }

@@ -64,7 +64,7 @@ func (d *decoder) entry() Entry {
 	return e
 }
 
-// Receipt is the ledger's record that an update is saved.
+// Receipt is the ledger's record of an update. Its bank is given it once it is saved.
 type Receipt struct {
 	Round round.Number
 	Group int
@@ -72,9 +72,14 @@ type Receipt struct {
 	// Pieces has the hash of the bank's piece for each shard.
 	Pieces []round.Hash
 	Consent
+	// NeedsMark says that it is pending until its group's mark has reached it. Any other is saved at its commit.
+	NeedsMark bool
 	// Revision is that of its commit.
 	Revision int64
 }
+
+// GroupID names the group in whose list it stands.
+func (r *Receipt) GroupID() round.GroupID { return round.GroupID{Round: r.Round, Group: r.Group} }
 
 // Digest returns the digest of an update with these pieces.
 func Digest(pieces []round.Hash) round.Hash {
@@ -85,11 +90,16 @@ func Digest(pieces []round.Hash) round.Hash {
 	return round.HashOf(buf)
 }
 
-const receiptMagic = "SSR4"
+// The two kinds of record differ only in how they begin.
+const receiptMagic, pendingMagic = "SSR4", "SSE1"
 
 // Bytes encodes the receipt for the ledger.
 func (r *Receipt) Bytes() []byte {
-	b := append([]byte(receiptMagic), r.ReceiptMessage(r.Round)...)
+	magic := receiptMagic
+	if r.NeedsMark {
+		magic = pendingMagic
+	}
+	b := append([]byte(magic), r.ReceiptMessage(r.Round)...)
 	b = binary.BigEndian.AppendUint64(b, uint64(r.Group))
 	b = binary.BigEndian.AppendUint32(b, uint32(len(r.Pieces)))
 	for i := range r.Pieces {
@@ -101,10 +111,11 @@ func (r *Receipt) Bytes() []byte {
 // ParseReceipt decodes what Bytes wrote.
 func ParseReceipt(b []byte) (*Receipt, error) {
 	d := &decoder{rest: b}
-	if string(d.take(len(receiptMagic))) != receiptMagic {
+	magic := string(d.take(len(receiptMagic)))
+	if magic != receiptMagic && magic != pendingMagic {
 		return nil, errors.New("receipt: unknown format")
 	}
-	r := &Receipt{Round: round.Number(d.uint64()), Entry: d.entry(), Group: int(d.uint64())}
+	r := &Receipt{Round: round.Number(d.uint64()), Entry: d.entry(), Group: int(d.uint64()), NeedsMark: magic == pendingMagic}
 	r.Pieces = make([]round.Hash, d.count(len(round.Hash{})))
 	for i := range r.Pieces {
 		r.Pieces[i] = d.hash()

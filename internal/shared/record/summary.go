@@ -6,7 +6,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// GroupSummary tells the nodes of other groups how many receipts a group has,
+// GroupSummary tells the nodes of other groups how many saved entries a group has,
 // so that any of them can close the round. After the close it also lists them.
 // A round with one group has no summaries.
 type GroupSummary struct {

@@ -333,6 +333,10 @@ class SecondBank:
 
         fingerprint = key.format.add_fingerprints([bytes.fromhex(piece["fingerprint"]) for piece in pieces])
         statement = receipt_statement(round, sender, digest, fingerprint)
+        if receipt.get("is_pending"):
+            self._await_disks(round, digest, info["piece_replicas"])
+            answer = self.cluster.call("POST", f"/v1/rounds/{round}/confirm", None, info["piece_replicas"][0])
+            receipt = json.loads(answer)
         first = subject(kit.verify_json("node", "receipt", statement, receipt["signature"]).certificate)
         self._confirm(round, statement, {first: receipt["witnesses"]}, info["piece_replicas"][0])
         self._await_disks(round, digest, info["piece_replicas"])
@@ -353,14 +357,16 @@ class SecondBank:
         while True:
             challenge = secrets.randbits(32)
             question = {"digest": digest.hex(), "challenge": challenge}
-            answer = self.cluster.call("POST", f"/v1/rounds/{round}/copies", question, placement[0])
+            path = f"/v1/rounds/{round}/copies"
+            answer = json.loads(self.cluster.call("POST", path, question, placement[0]))
             said = {}
-            for held in json.loads(answer)["held"]:
+            for held in answer["held"]:
                 statement = copies_statement(round, digest, challenge, held)
                 signer = self.kit.verify_json("node", "copies", statement, held["signature"])
                 said[subject(signer.certificate)] = held
             holders = [[h for h in said.values() if i in h.get("shards", [])] for i in range(len(placement))]
-            if all(len(some) >= 3 or sum(h.get("no_third", False) for h in some) >= 2 for some in holders):
+            safe = [len(some) >= 3 or sum(h.get("no_third", False) for h in some) >= 2 for some in holders]
+            if all(safe) and not answer.get("is_pending"):
                 return
             require(time.monotonic() < give_up, "the update is counted, but is not yet on three disks")
             time.sleep(0.25)

@@ -13,7 +13,7 @@ import (
 // SpareRounds is how many rounds a node remembers beyond those that are retained. Only a forger gets near it.
 const SpareRounds = 16
 
-// Memory has the receipts and the closes that a node has seen. Any node can delete a receipt from
+// Memory has the saved entries and the closes that a node has seen. Any node can delete a receipt from
 // the ledger or open a round again, so this one signs nothing that goes against what it has seen.
 type Memory struct {
 	// Over is the last round that it has forgotten. It signs nothing more for that one, or for any before it.
@@ -124,8 +124,15 @@ func (m *Memory) observeReceipts(state *rules.State, r *round.Round) (isNews boo
 	if shared := min(len(receipts), len(m.observed)); shared > 0 && receipts[shared-1] == m.observed[shared-1] {
 		done = shared
 	}
+	pending := map[*record.Receipt]bool{} // Those may yet be struck out.
+	for _, receipt := range state.Pending(r) {
+		pending[receipt] = true
+	}
 	for i := done; i < len(receipts); i++ {
 		receipt := receipts[i]
+		if pending[receipt] {
+			continue
+		}
 		_, isKnown := m.Rounds[r.Number].Receipts[receipt.Bank]
 		if !isKnown && state.CheckReceipt(r, receipt) == nil {
 			m.Add(Sighting{r.Number, receipt.Bank, receipt.Digest})

@@ -1,0 +1,111 @@
+package ledger_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/custody"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+var onlyGroup = round.GroupID{Round: 1}
+
+// enter is the rule for a pending entry in round 1, without its acks.
+func enter(bank round.Bank) ledger.Rule {
+	return func(s *rules.State) (*rules.Change, error) {
+		c, err := receipt(bank)(s)
+		if err == nil {
+			c.Receipt.NeedsMark = true
+		}
+		return c, err
+	}
+}
+
+// save has three nodes say that they cover so many entries.
+func save(entries int) ledger.Rule {
+	return func(s *rules.State) (*rules.Change, error) {
+		var words []rules.Coverage
+		for _, node := range s.Nodes {
+			word := rules.Coverage{Node: node.Name, Incarnation: node.Incarnation}
+			for shard := range s.Rounds[1].Shards() {
+				word.Covers = append(word.Covers, custody.Cover{Shard: shard, Most: entries})
+			}
+			words = append(words, word)
+		}
+		return s.Save(onlyGroup, len(s.Rounds[1].Struck), words), nil
+	}
+}
+
+func strike(bank round.Bank) ledger.Rule {
+	return func(s *rules.State) (*rules.Change, error) {
+		entry, _ := s.ReceiptOf(1, bank)
+		return s.Strike(entry), nil
+	}
+}
+
+func TestOfAMarkAndAStrikeThatCrossOnlyTheFirstHolds(t *testing.T) {
+	for want, rule := range map[string][2]ledger.Rule{"x": {save(1), strike("x")}, "": {strike("x"), save(1)}} {
+		withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
+			healthy.commit(enter("x"))
+			kv := newFlaky(store)
+			kv.txn = func(ctx context.Context, guards []ledger.Guard, ops []ledger.Op) (bool, error) {
+				healthy.commit(rule[0])
+				return store.Txn(ctx, guards, ops)
+			}
+			if change, err := start(t, kv).Update(t.Context(), rule[1]); change != nil || err != nil {
+				t.Errorf("the second has made the change %+v: %v", change, err)
+			}
+			if s := healthy.sync(); banksOf(s) != want || len(s.PendingIn(onlyGroup)) != 0 {
+				t.Errorf("the entries are %q, want %q and none pending", banksOf(s), want)
+			}
+		})
+	}
+}
+
+func TestWatchingListingAndReadingOneEntryAgreeOnWhatIsSaved(t *testing.T) {
+	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, watcher node) {
+		for i, step := range []struct {
+			rule  ledger.Rule
+			banks string
+			saved int
+		}{
+			{receipt("old"), "old", 1}, // as earlier versions wrote it
+			{enter("z"), "old z", 1},
+			{enter("a"), "old z a", 1},
+			{enter("m"), "old z a m", 1},
+			{save(2), "old z a m", 2},
+			{strike("a"), "old z m", 2},
+			{enter("a"), "old z m a", 2},
+			{save(3), "old z m a", 3},
+		} {
+			watcher.commit(step.rule)
+			for _, s := range []*rules.State{watcher.sync(), start(t, store).sync()} {
+				if banksOf(s) != step.banks || s.Saved(onlyGroup) != step.saved {
+					t.Errorf("after step %d, %d of %q are saved", i, s.Saved(onlyGroup), banksOf(s))
+				}
+			}
+			for index, bank := range strings.Fields(step.banks) {
+				entry := must.Get(watcher.Receipt(t.Context(), onlyGroup, round.Bank(bank)))
+				if isSaved := must.Get(watcher.IsSaved(t.Context(), entry)); isSaved != (index < step.saved) {
+					t.Errorf("after step %d, the ledger says that %s is saved: %t", i, bank, isSaved)
+				}
+			}
+		}
+	})
+}
+
+func TestAnEntryThatWasStruckOutIsNotSavedByAMarkThatPassesItsPlace(t *testing.T) {
+	withOpenRound(t, func(t *testing.T, _ *ledgertest.Memory, n node) {
+		n.commit(enter("x"), enter("y"))
+		read := must.Get(n.Receipt(t.Context(), onlyGroup, "x"))
+		n.commit(strike("x"), save(1))
+		if must.Get(n.IsSaved(t.Context(), read)) {
+			t.Error("a witness would sign its receipt")
+		}
+	})
+}

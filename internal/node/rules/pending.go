@@ -1,0 +1,113 @@
+package rules
+
+import (
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/custody"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// An entry is pending from its commit, when it is on two disks, until its group's mark reaches it. It is then saved.
+// The saved entries are always the first of their group, and the mark only moves forward.
+//
+// No witness notes a pending entry, so no bank has a receipt for one, and it may be struck out. To take out a saved
+// one is to delete a receipt, which the witnesses prevent. A round closes only when nothing is pending, so the list
+// that nodes and key holders sign for never changes. journal/pending-entries.md has the argument.
+
+// Saved is how many of a followed group's first entries are saved.
+func (s *State) Saved(id round.GroupID) int {
+	if r := s.Rounds[id.Round]; r != nil && r.Phase != round.Open {
+		return len(s.groups[id].receipts)
+	}
+	return s.groups[id].saved
+}
+
+// PendingIn returns the entries of a followed group that are not saved.
+func (s *State) PendingIn(id round.GroupID) []*record.Receipt {
+	return s.groups[id].receipts[s.Saved(id):]
+}
+
+// Pending returns those of a round, in the groups that the view follows.
+func (s *State) Pending(r *round.Round) (pending []*record.Receipt) {
+	for group := range r.Groups {
+		if s.Follows(group) {
+			pending = append(pending, s.PendingIn(round.GroupID{Round: r.Number, Group: group})...)
+		}
+	}
+	return pending
+}
+
+// IsPending is given a receipt of the view, or nil.
+func (s *State) IsPending(receipt *record.Receipt) bool {
+	return receipt != nil && slices.Contains(s.PendingIn(receipt.GroupID()), receipt)
+}
+
+// ApplyMark saves a group's entries up to a bank's, in a [State.Copy] that nobody else has seen yet.
+func (s *State) ApplyMark(id round.GroupID, last round.Bank, revision int64) {
+	s.EditGroup(id, func(g *Group) {
+		g.saved += 1 + slices.Index(g.receipts[g.saved:], s.receipts[id.Round].Of(last))
+		g.MarkRevision = revision
+	})
+}
+
+// Coverage is one run of a node's word on what its disk has of a group's pending entries.
+type Coverage struct {
+	Node        round.NodeName
+	Incarnation uint64
+	Covers      []custody.Cover
+}
+
+// Save moves a group's mark as far as some nodes' words allow, together with the sums that nodes have reported.
+// The words were given when the round had so many strikes.
+func (s *State) Save(id round.GroupID, strikes int, words []Coverage) *Change {
+	r, g := s.Rounds[id.Round], s.groups[id]
+	if r == nil || len(r.Struck) != strikes || !s.Follows(id.Group) || len(s.PendingIn(id)) == 0 {
+		return nil
+	}
+	covers := map[round.NodeName][]custody.Cover{}
+	for _, word := range words {
+		if s.IsSameRun(word.Node, word.Incarnation) {
+			covers[word.Node] = append(covers[word.Node], word.Covers...)
+		}
+	}
+	// The reports get through where cuts leave no node in reach of all the replicas.
+	for shard, sums := range g.Sums {
+		for _, h := range sums {
+			if h.Receipts > g.saved && s.showsDisk(h) && s.IsAgreed(round.GroupShard{GroupID: id, Shard: shard}, h.PartialSum) {
+				covers[h.Report.Node] = append(covers[h.Report.Node], custody.Cover{Shard: shard, Least: h.Receipts, Most: h.Receipts})
+			}
+		}
+	}
+	saved := custody.SavedPrefix(s.Outlook(r), r.Shards(), len(g.receipts), covers)
+	if saved <= g.saved {
+		return nil
+	}
+	return &Change{Save: g.receipts[saved-1]}
+}
+
+// Strike takes out an entry whose pieces are lost, if it is still pending. The round then takes entries again, since it
+// may need them for its terms, and the bank may enter anew.
+func (s *State) Strike(lost *record.Receipt) *Change {
+	r, entry := s.Rounds[lost.Round], s.receipts[lost.Round].Of(lost.Bank)
+	if r == nil || !s.Follows(lost.Group) || !s.IsPending(entry) || entry.Revision != lost.Revision {
+		return nil
+	}
+	c := s.edit()
+	c.Strike = entry
+	edited, index := c.editRound(r), slices.Index(s.groups[entry.GroupID()].receipts, entry)
+	edited.Struck = append(slices.Clone(r.Struck), round.Strike{Bank: entry.Bank, Group: entry.Group, Index: index})
+	edited.IsClosing, edited.Overdue, edited.Heaviest = false, nil, 0
+	return c
+}
+
+// isVoid reports whether an entry that is in a reported sum has been struck out since.
+func (s *State) isVoid(report *record.PartialReport, sum record.PartialSum) bool {
+	r := s.Rounds[report.Round]
+	if r == nil || report.Strikes < 0 || report.Strikes >= len(r.Struck) {
+		return false
+	}
+	return slices.ContainsFunc(r.Struck[report.Strikes:], func(strike round.Strike) bool {
+		return strike.Group == report.Group && strike.Index < sum.Receipts
+	})
+}

@@ -1,0 +1,99 @@
+package simulation
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/ledger"
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// relist reads the whole ledger again, as a node does after a strike.
+func (o *oracle) relist() (*rules.State, error) {
+	entries, err := o.w.store.List(o.w.ctx, "")
+	if err != nil {
+		return nil, err
+	}
+	slices.SortStableFunc(entries, func(a, b ledger.Entry) int { return cmp.Compare(a.Revision, b.Revision) })
+	return ledger.Apply(&rules.State{Policy: o.state.Policy}, entries)
+}
+
+// checkMarks checks the entries that a mark has just saved. Each must be on enough disks in a form that no
+// strike can void: as its piece, or in a sum of saved entries alone.
+func (o *oracle) checkMarks(n round.Number) {
+	h, r := o.history(n), o.state.Rounds[n]
+	if r == nil || r.Phase != round.Open {
+		return
+	}
+	var nodes []round.NodeName
+	staying, working := 0, 0
+	for _, node := range o.state.Nodes {
+		if nodes = append(nodes, node.Name); !node.Draining {
+			staying++
+		}
+		if !node.Down && !slices.Contains(r.Cramped, node.Name) {
+			working++
+		}
+	}
+	needed := 3
+	if working < 3 && staying < 5 {
+		needed = 2
+	}
+	for group := range r.Groups {
+		saved := o.state.Saved(round.GroupID{Round: n, Group: group})
+		for index, u := range h.groups[group] {
+			if u.isSaved && index >= saved {
+				o.w.violate("pending again: %s in round %d", u.header.Bank, n)
+			}
+			if u.isSaved || index >= saved {
+				continue
+			}
+			for shard, p := range u.pieces {
+				forms := append([]*item{o.items[p.Hash]}, o.sumsCovering(o.items[p.Hash])[:saved-index]...)
+				holders := slices.DeleteFunc(slices.Clone(nodes), func(node round.NodeName) bool {
+					return !slices.ContainsFunc(forms, func(form *item) bool { return o.promised(form.hash, []round.NodeName{node}) > 0 })
+				})
+				if len(holders) < needed {
+					o.w.violate("saved too early: shard %d of %s in round %d is on %v", shard, u.header.Bank, n, holders)
+				}
+			}
+			u.isSaved, u.hasSlack = true, o.w.isHealthy()
+			o.w.note("entry saved", "oracle", string(u.header.Bank))
+		}
+	}
+}
+
+// checkStrike takes the entry that has just been struck out of the round's history, with the sums that included it.
+// Its bank comes back later, since the round may need it for its quorum.
+func (o *oracle) checkStrike(r *round.Round) {
+	h, strike := o.history(r.Number), r.Struck[len(r.Struck)-1]
+	entry := h.entries[strike.Bank]
+	u := o.updates[entry.Digest]
+	if u == nil || u.isSaved || h.closed || o.w.isHealthy() {
+		o.w.violate("wrongly struck out: %s in round %d", strike.Bank, r.Number)
+		return
+	}
+	index := slices.Index(h.groups[strike.Group], u)
+	later := slices.Clone(h.groups[strike.Group][index+1:])
+	h.updates = slices.DeleteFunc(h.updates, func(other *update) bool { return other == u })
+	h.groups[strike.Group], h.struck = h.groups[strike.Group][:index], append(h.struck, entry)
+	delete(h.entries, strike.Bank)
+	for _, p := range u.pieces {
+		piece := o.items[p.Hash]
+		for _, sum := range o.sumsCovering(piece) {
+			sum.receipts = 0
+			if len(o.signersOf(sum)) == 0 && o.intact(sum.hash, nil) > 0 {
+				o.w.note("sum voided", "oracle", "")
+			}
+		}
+		h.sums[piece.place], piece.receipts = h.sums[piece.place][:index], 0
+	}
+	for _, other := range later {
+		o.expectPartialSums(r, strike.Group, other)
+	}
+	o.w.note("entry struck", "oracle", string(strike.Bank))
+	again := &upload{client: o.w.newClient(string(strike.Bank)), update: u}
+	o.w.after(again.upTo(20*time.Second), again.submit)
+}
