@@ -17,9 +17,10 @@ import (
 type Context map[string]string
 
 const (
-	labelsOf = "labels of "
-	frozenAs = "frozen "
-	classes  = "config.json: id2label"
+	labelsOf   = "labels of "
+	frozenAs   = "frozen "
+	classes    = "config.json: id2label"
+	vocabulary = "tokenizer.json: vocabulary"
 	// mostFrozen keeps a layout within an order's size.
 	mostFrozen = 2000
 )
@@ -31,7 +32,9 @@ var (
 		`quantization|name_or_path|revision|inference_mode|modules$|^target_|^layers_|runtime_config|megatron|` +
 		`chunk_size|^mask_|spec_augment|loss|tokenizer_class|finetuning_task|torchscript|bfloat16|^use_flash|` +
 		`^(max|min)_(length|new)|^num_(beam|return)|penalty|ngram|^top_[kp]$|^typical_p$|^temperature$|^do_sample$|` +
-		`early_stopping|^bad_words|^prefix$|^label2id$|^id2label$|^num_labels$|^problem_type$`)
+		`early_stopping|^bad_words|^prefix$|^label2id$|^id2label$|^num_labels$|^problem_type$|` +
+		`^num_classes$|^vocab_size$|_cost$|url$|^tag$|^paper_|^hf_hub|^source$|^test_|crop|^interpolation$`)
+	embeddingName = regexp.MustCompile(`(embed[^.]*|wte)\.weight$`)
 	// A first axis of these has nothing to do with classes, even if it is as long.
 	notOfClasses = regexp.MustCompile(`(?i)embed|lora_`)
 )
@@ -59,10 +62,18 @@ func (s Statement) Context(l Layout) Context {
 	for file, settings := range s.Settings {
 		c.addSettings(file+": ", settings)
 	}
+	if slices.ContainsFunc(l, isOwnEmbedding) {
+		delete(c, vocabulary)
+	}
 	if names, _ := s.classes(); names != nil {
 		c[classes] = digestOf(names)
 	}
 	return c
+}
+
+// isOwnEmbedding reports whether a tensor lets each bank have its own tokens.
+func isOwnEmbedding(t Tensor) bool {
+	return t.Role() == Local && embeddingName.MatchString(t.Name)
 }
 
 func (c Context) addSettings(prefix string, settings map[string]any) {
@@ -114,7 +125,7 @@ func (s Statement) sharesClasses(l Layout) bool {
 }
 
 // Comparable names the parts of a context in which banks are compared with each other, if the founder has not stated them.
-var Comparable = [...]string{"their labels", classes, "adapter_config.json: lora_alpha", "tokenizer.json: vocabulary"}
+var Comparable = [...]string{"their labels", classes, "adapter_config.json: lora_alpha", vocabulary}
 
 // Unrecorded returns a digest of each [Comparable] part that the statement has and a layout lacks, or "".
 func (s Statement) Unrecorded(l Layout) (digests [len(Comparable)]string) {

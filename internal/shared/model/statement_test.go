@@ -151,6 +151,10 @@ func TestAnotherContextIsRefusedByName(t *testing.T) {
 			}
 		}
 	}
+	words := Choice{Statement: stating(`{"settings": {"tokenizer.json": {"vocabulary": ["a"]}}}`), Local: []string{"wte"}}
+	if must.Get(surveyOf(words, vector("w", 1), vector("wte.weight", 1))).Layout.Context() != nil {
+		t.Error("a private embedding must have the founder's tokens")
+	}
 	private := must.Get(surveyOf(Choice{Statement: founder, Local: []string{"classifier"}}, tensors...)).Layout
 	if private.Context()[classes] != "" {
 		t.Error("a private head must have the founder's classes")
