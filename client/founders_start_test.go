@@ -15,7 +15,9 @@ import (
 
 const oneStart = "that no bank gets a blend of different starts"
 
-var twoLayers = model.Layout{{Name: "a", Shape: []int{32, 32}}, {Name: "b", Shape: []int{32, 32}}}
+var twoLayers = model.Layout{
+	{Name: "a", Shape: []int{32, 32}}, {Name: "b", Shape: []int{32, 32}}, {Name: "bias", Shape: []int{32}},
+}
 
 func drawnFrom(seed uint64) model.Slice[float32] {
 	random, values := rand.New(rand.NewPCG(seed, 0)), make([]float32, twoLayers.Parameters())

@@ -58,7 +58,8 @@ func (b *Bank) checkStartedAs(ctx context.Context, first *record.Manifest, s sta
 		return err
 	}
 	own, bases := s.under(key), startsIn(first)
-	if len(bases) == 0 || slices.ContainsFunc(bases, func(other record.SignedBase) bool { return !areAlike(own, other.Tag) }) {
+	differs := func(other record.SignedBase) bool { return !areAlike(own, other.Tag) }
+	if len(bases) == 0 || slices.ContainsFunc(bases, differs) {
 		return refusal.New(refusal.Stale, "the banks in round %d did not sign the initial weights that this update "+
 			"was trained from; fetch the latest round, and train from that", first.Round)
 	}

@@ -42,7 +42,7 @@ These are refusals in 1,000 draws, with normal weights and independent normal mo
 So it is a guard, and no proof. A wrongly refused bank gives `--start`, and is then compared with the others by its signed tag. A tag says whether its start was the founder's, so that a bank with no tag cannot pass for one of them.
 For added tensors there is no such way round, because a blend in a later round would end a model that has had much training.
 
-Independent random measurements look just like unrelated starts. So a bare file gets a sample only if it has several matrices, of which one has the small values of weights.
+Independent random measurements look just like unrelated starts. So a bare file gets a sample only if it has two matrices and a third tensor, and one matrix has the small values of weights.
 One vector of random values is therefore still averaged in silence, and `test_unrelated_models_are_refused_though_no_bank_names_its_start` is still expected to fail.
 
 **Cost.** The nodes can read up to 64 times 512 signs of the initial weights. `"start": "independent"` leaves them out. A first update is read once more, by at most 64 KB a matrix.
@@ -73,5 +73,6 @@ That gives up a guard against a program that names a round which it never loaded
 ## Wrong guesses
 
 - I first called every normalization layer with a weight and no bias ambiguous. Five of our own tests have such a hand-made layer, so others will too. Its statistics must now also be fresh.
+- I first took any two random matrices for a network. An older tester's script founds a model on one tied pair and sends independent values, and was refused. Such a program with three tensors is refused now, and must give `--no-base`.
 - The first check of ties compared each copy only with the first of its group, and missed a pair that was close after the first had parted.
 - The command first compared the context only with the shape that the bank had last heard of. After a new frozen release, a bank with the old one got a receipt. The client now compares under the round's own layout.

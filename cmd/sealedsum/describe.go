@@ -136,7 +136,8 @@ func withMeanings(tensors model.Layout, meaning client.Meaning) []describedTenso
 
 // inWords is "" for a tensor that is trained by itself.
 func inWords(m client.TensorMeaning) (words string) {
-	words = map[model.Role]string{model.Buffer: " is a buffer", model.NonNegative: " is never negative"}[model.Role(m.Role)]
+	ofRoles := map[model.Role]string{model.Buffer: " is a buffer", model.NonNegative: " is never negative"}
+	words = ofRoles[model.Role(m.Role)]
 	if m.TiedTo != "" {
 		words += " (tied to " + m.TiedTo + ")"
 	}

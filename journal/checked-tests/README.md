@@ -83,3 +83,4 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed tests: the fixes after commit 3f7b5c18, run without their fixes](last-fixes-run.md)
 - [Changed tests: typed text, damaged indexes and upgrades](typed-text-and-upgrades.md)
 - [Changed tests: four voters](four-voters.md)
+- [Changed tests: the founder states the model](stated-model.md)

@@ -13,6 +13,7 @@ from support import eventually
 from test_files import WAIT, dev_up, kit, run
 
 FIRST = "--round=1", "--after=0", "--weight=1"
+BIAS: Model = {"bias": np.zeros(32, "f4")}
 OPERATOR = "--kit=c/operator"
 
 
@@ -23,7 +24,7 @@ def in_a_folder_of_its_own(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> N
 
 def network(seed: int, *layers: str) -> Model:
     random = np.random.default_rng(seed)
-    return {f"{layer}.weight": random.normal(0, 0.1, (32, 32)).astype("f4") for layer in layers}
+    return {f"{layer}.weight": random.normal(0, 0.1, (32, 32)).astype("f4") for layer in layers} | BIAS
 
 
 def save(folder: str, tensors: Model | None = None, **files: Any) -> None:
@@ -47,12 +48,12 @@ def reshape_and_abandon(round: int, *args: object) -> None:
 
 def test_a_folder_that_means_something_else_is_refused_until_a_reshape() -> None:
     head: Model = {"classifier.weight": np.ones((2, 4), "f4")}
-    same = {
+    same: dict[str, Any] = {
         "config": {"id2label": {"0": "sound", "1": "fraud"}},
         "adapter_config": {"lora_alpha": 32},
         "tokenizer": {"model": {"vocab": {"a": 0, "b": 1}}},
     }
-    others = {
+    others: dict[str, dict[str, Any]] = {
         "config.json: id2label": {"config": {"id2label": {"0": "fraud", "1": "sound"}}},
         "tokenizer.json: vocabulary": {"tokenizer": {"model": {"vocab": {"a": 1, "b": 0}}}},
         "adapter_config.json: lora_alpha": {"adapter_config": {"lora_alpha": 8}},

@@ -52,7 +52,8 @@ func offerDraft(path string, draft []byte) string {
 	if err != nil {
 		return fmt.Sprintf(". No draft of a statement could be written: %v", err)
 	}
-	return fmt.Sprintf(". Or write the roles into the draft %s, and give that with --statement (statement in a cluster file)", file.Name())
+	return fmt.Sprintf(". Or write the roles into the draft %s, and give that with --statement "+
+		"(statement in a cluster file or in Python)", file.Name())
 }
 
 // ReadStatement reads a file that states what a model's tensors mean.

@@ -34,7 +34,8 @@ var (
 	// A list gives its tensors numbers for names.
 	numberName = regexp.MustCompile(`(^|[./])(arr_)?\d+$`)
 	// These are what a variance is computed from, and may have any sign.
-	rawName    = regexp.MustCompile(`(?i)(^|[./_])(raw|inv|pre|unconstrained|untransformed)_[^./]*$|_(raw|unconstrained|logits?)$`)
+	rawName = regexp.MustCompile(`(?i)(^|[./_])(raw|inv|pre|unconstrained|untransformed)_[^./]*$|` +
+		`_(raw|unconstrained|logits?)$`)
 	digits     = regexp.MustCompile(`\d+`)
 	weightName = regexp.MustCompile(`(weight|kernel)(_packed)?(:\d+)?$`)
 	// Rotary positions multiply this table by thousands, and any noise with it.
@@ -247,7 +248,8 @@ func (l *look) mayBeVariance(t Tensor) bool {
 	if numberName.MatchString(t.Name) {
 		return l.largest > 0 && !l.hasNegative && l.row == t.Parameters()
 	}
-	return isRunningVariance(t.Name) || !l.hasNegative && mayBeVariance(t.Name) && (t.Buffer || !rawName.MatchString(t.Name))
+	isRaw := !t.Buffer && rawName.MatchString(t.Name)
+	return isRunningVariance(t.Name) || mayBeVariance(t.Name) && !l.hasNegative && !isRaw
 }
 
 // areCopies reports whether two names are those of one layer in different blocks. Libraries make blocks by copying.

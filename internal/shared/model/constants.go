@@ -1,7 +1,7 @@
 package model
 
-// The layout keeps a digest of a constant's values. So if it is none after all, that
-// shows in the first update, and no training stays out of the average unnoticed.
+// The layout keeps a digest of a constant's values. So if it is none after all, that shows in the first update,
+// and no training stays out of the average unnoticed.
 
 import (
 	"fmt"
@@ -64,7 +64,8 @@ func (h *Header) checkConstant(r io.Reader, e entry, l Layout) error {
 	if t.Constant == "" || !isAveraged(e.Dtype) {
 		return nil
 	}
-	if !t.Stated && isStatistic(e.name) && kindOf(e, h.byName()) == statistics { // Older files of PyTorch lack the layer's counter.
+	// Older files of PyTorch lack the layer's counter.
+	if !t.Stated && isStatistic(e.name) && kindOf(e, h.byName()) == statistics {
 		return nil
 	}
 	var d constantDigest

@@ -124,7 +124,7 @@ func (s Statement) sharesClasses(l Layout) bool {
 	})
 }
 
-// Comparable names the parts of a context in which banks are compared with each other, if the founder has not stated them.
+// Comparable names the parts of a context in which banks are compared with each other, if the founder is silent.
 var Comparable = [...]string{"their labels", classes, "adapter_config.json: lora_alpha", vocabulary}
 
 // Unrecorded returns a digest of each [Comparable] part that the statement has and a layout lacks, or "".

@@ -111,9 +111,9 @@ func (e *Extremes) Check(bound float64) error {
 		t.Name, e.worst, index, bound, advice)
 }
 
-// CheckSigns refuses an update that a fetch would spoil by raising noise to 0. A tensor that is known not to be negative
-// may be so only by as much as noise. One that was only proposed as such may be so only by more, since a fetch then
-// leaves it, or by a rounding that is far below the noise.
+// CheckSigns refuses an update that a fetch would spoil by raising noise to 0. A tensor that is known not to be
+// negative may be so only by as much as noise. One that was only proposed as such may be so only by more, since a
+// fetch then leaves it, or by a rounding that is far below the noise.
 func (e *Extremes) CheckSigns(errorBound float64, hasRoom bool) error {
 	for _, v := range e.variances {
 		depth := -float64(v.least)

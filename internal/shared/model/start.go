@@ -60,18 +60,29 @@ func sampleOf(beginning []float32) *Sample {
 	return s
 }
 
-func (t Tensor) isMatrix() bool { return len(t.Shape) > 1 && t.Role() == Trained && t.Dtype == "" }
+func (t Tensor) isMatrix() bool {
+	return len(t.Shape) > 1 && t.Role() == Trained && t.Dtype == "" && t.TiedTo == ""
+}
 
-// noteStarts samples the tensors that are new, if the model is a network: its founder says that they are trained,
-// or it has several matrices, of which some has the small random values of weights.
-func (l Layout) noteStarts(looks map[string]*look, present Layout) {
-	matrices, isNetwork := 0, false
-	for _, t := range l {
+// looksLikeANetwork errs towards no, since independent measurements look like unrelated starts too. A network has
+// two matrices and some third tensor, and some matrix has the small random values of weights.
+func (l Layout) looksLikeANetwork(looks map[string]*look) bool {
+	matrices, tensors, hasWeights := 0, 0, false
+	for _, t := range l.Shared() {
+		if t.TiedTo == "" {
+			tensors++
+		}
 		if start := looks[t.Name].start; t.isMatrix() {
 			matrices++
-			isNetwork = isNetwork || start != nil && start.Size < largestOfNetwork
+			hasWeights = hasWeights || start != nil && start.Size < largestOfNetwork
 		}
 	}
+	return hasWeights && matrices > 1 && tensors > 2
+}
+
+// noteStarts samples the matrices that are new, if the founder says that they are trained or they look so.
+func (l Layout) noteStarts(looks map[string]*look, present Layout) {
+	isNetwork := l.looksLikeANetwork(looks)
 	added, ofShape, count := map[string]bool{}, map[string]int{}, 0
 	for _, name := range l.AddedSince(present) {
 		added[name] = true
@@ -79,7 +90,7 @@ func (l Layout) noteStarts(looks map[string]*look, present Layout) {
 	for _, most := range []int{1, mostOfOneShape} { // A head is seldom shaped like any other layer.
 		for i, t := range l {
 			shape, start := fmt.Sprint(t.Shape), looks[t.Name].start
-			isWanted := added[t.Name] && t.isMatrix() && (t.Stated || isNetwork && matrices > 1)
+			isWanted := added[t.Name] && t.isMatrix() && (t.Stated || isNetwork)
 			if isWanted && start != nil && t.Start == nil && ofShape[shape] < most && count < mostSamples {
 				l[i].Start, ofShape[shape], count = start, ofShape[shape]+1, count+1
 			}

@@ -193,9 +193,11 @@ func TestAnotherDrawIsToldFromTraining(t *testing.T) {
 			t.Fatalf("a head of the bank's own: %v", names)
 		}
 	}
+	one := drawn("a", 0, 64, 0.1)
 	for name, survey := range map[string]*Survey{
 		"one matrix":   must.Get(surveyOf(Choice{}, network(0, 0.1)[0])),
 		"measurements": must.Get(surveyOf(Choice{}, network(0, 1)...)),
+		"a tied pair":  must.Get(surveyOf(Choice{}, one, tensor{"copy", "F32", one.shape, one.values}, vector("v", 1))),
 		"independent":  must.Get(surveyOf(Choice{Statement: Statement{Start: independent}}, network(0, 0.1)...)),
 	} {
 		if survey.Layout[0].Start != nil {

@@ -154,7 +154,7 @@ func propose(entries map[string]entry, looks map[string]*look, isLocal map[strin
 	return s, nil
 }
 
-// noteRoles says which shared tensors are buffers, and which are never negative. What nobody states anew stays as it was.
+// noteRoles says which shared tensors are buffers, and which are never negative. The rest stay as they were.
 func (s *Survey) noteRoles(choice Choice, looks map[string]*look, buffers []string) {
 	for i := range s.Layout {
 		t, role := &s.Layout[i], choice.Statement.Roles[s.Layout[i].Name]
