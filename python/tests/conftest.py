@@ -24,6 +24,12 @@ def readable_mixes(monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 @pytest.fixture
+def idle_banks(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Lets a loop send its base back unchanged, in a test whose exact averages rest on that."""
+    monkeypatch.setattr("sealedsum._member.Member._check_is_trained", lambda *_: None)
+
+
+@pytest.fixture
 def cluster() -> Iterator[sealedsum.LocalCluster]:
     """Two banks, both needed for a round."""
     with sealedsum.local_cluster(make_base(0), banks=2) as cluster:

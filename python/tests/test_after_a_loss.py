@@ -9,7 +9,7 @@ import pytest
 from safetensors.numpy import save_file
 
 import sealedsum
-from sealedsum._rounds import LeftOut, Rounds
+from sealedsum._rounds import LeftOut, Rounds, Update
 from sealedsum._waiting import Deadline
 from support import PATIENCE_S, command, eventually, restore, stopped
 
@@ -50,7 +50,7 @@ def test_a_loop_shows_the_nodes_that_their_ledger_has_gone_back(tmp_path: Path) 
                 shutil.move(tmp_path / node.name, node / "data")
         eventually(lambda: bank.status().open_round == 1)
         with pytest.raises(sealedsum.NotPublished):
-            Rounds(bank).submit(MODEL, 1, Deadline(0), base=1)
+            Rounds(bank).submit(Update(MODEL, 1, base=1), Deadline(0))
         eventually(lambda: any("lost writes" in (node / "log").read_text() for node in nodes))
 
 
@@ -81,5 +81,5 @@ def test_a_bank_that_waits_in_short_calls_sends_its_lost_pieces_again() -> None:
 def test_a_loop_that_has_started_again_sends_its_lost_pieces_again() -> None:
     with sealedsum.local_cluster(MODEL, banks=2) as cluster:
         bank = close_round_without_first_banks_pieces(cluster)
-        assert isinstance(Rounds(bank).submit(MODEL, 1, Deadline(PATIENCE_S), base=0), LeftOut)
+        assert isinstance(Rounds(bank).submit(Update(MODEL, 1, base=0), Deadline(PATIENCE_S)), LeftOut)
         assert len(bank.fetch(1).manifest.banks) == 2

@@ -252,3 +252,11 @@ def test_the_loop_sends_and_keeps_values_within_the_bound_of_a_new_key(clip: boo
         kept = LastUpdate(bank).read()
         assert kept is not None
         assert_close({n: array for n, array in kept.tensors.items() if not n.startswith(FIRST)}, update)
+
+
+def test_a_path_may_begin_with_the_home_folder(
+    cluster: sealedsum.LocalCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("HOME", str(cluster.dir))
+    bank = sealedsum.Bank("~/banks/bank-0001", state_dir="~/state")
+    assert (bank.kit, bank.checkpoint.parents[1]) == (cluster.kits[0], cluster.dir / "state")

@@ -25,7 +25,7 @@ from sealedsum import (
     local_cluster,
 )
 from sealedsum._command import EXECUTABLE, run
-from sealedsum._rounds import LeftOut, Rounds
+from sealedsum._rounds import LeftOut, Rounds, Update
 from sealedsum._site import Options, Task
 from sealedsum._waiting import Deadline
 from support import PATIENCE_S, assert_close, command, eventually, make_base, restore
@@ -47,7 +47,7 @@ class Deceived(Bank):
 def test_a_false_refusal_does_not_put_an_update_into_two_rounds(cluster: LocalCluster) -> None:
     first, second = cluster.banks()
     second.submit(make_base(2), round=1, weight=1, wait=PATIENCE_S)
-    outcome = Rounds(Deceived(first.kit)).submit(make_base(1), 1, Deadline(PATIENCE_S), base=0)
+    outcome = Rounds(Deceived(first.kit)).submit(Update(make_base(1), 1, base=0), Deadline(PATIENCE_S))
     assert isinstance(outcome, LeftOut)
 
 
@@ -76,7 +76,7 @@ def test_a_lag_does_not_carry_an_update_past_a_round_that_may_have_it() -> None:
             others[0].fetch(round, wait=PATIENCE_S)
         # It has started again, has been given round 1 as the latest, and has trained round 2's update anew.
         rounds = Rounds(KeptBehind(restarted.kit))
-        outcome = rounds.submit(make_base(2), 1, Deadline(PATIENCE_S), base=1, max_lag=2)
+        outcome = rounds.submit(Update(make_base(2), 1, base=1), Deadline(PATIENCE_S), max_lag=2)
         assert isinstance(outcome, LeftOut)
 
 
@@ -99,7 +99,7 @@ def test_a_node_cannot_take_a_bank_back_to_an_older_base(cluster: LocalCluster) 
         victim.fetch(round, wait=PATIENCE_S)
     other.submit(make_base(3), round=3, no_base=True, weight=1, wait=PATIENCE_S)
     rounds = Rounds(SetBack(victim.kit))
-    _, aggregate = rounds.exchange(make_base(3), 1, Deadline(PATIENCE_S), base=2, max_lag=1)
+    _, aggregate = rounds.exchange(Update(make_base(3), 1, base=2), Deadline(PATIENCE_S), max_lag=1)
     assert aggregate.manifest.round == 3
 
 
@@ -148,8 +148,10 @@ def test_a_lag_does_not_let_an_exchange_that_is_tried_again_send_its_update_twic
     # The loop fetches round 2 to check the refusal, but never loads it. After Forbidden, `run` tries again.
     rounds = Rounds(LockedOut(wait_in_round_2(cluster)))
     with pytest.raises(Forbidden):
-        rounds.exchange(make_base(2), 1, Deadline(PATIENCE_S), base=1, max_lag=1)
-    assert isinstance(rounds.submit(make_base(2), 1, Deadline(PATIENCE_S), base=1, max_lag=1), LeftOut)
+        rounds.exchange(Update(make_base(2), 1, base=1), Deadline(PATIENCE_S), max_lag=1)
+    assert isinstance(
+        rounds.submit(Update(make_base(2), 1, base=1), Deadline(PATIENCE_S), max_lag=1), LeftOut
+    )
     assert rounds.bank.status().receipts == 0
 
 
@@ -187,7 +189,7 @@ def test_an_update_from_the_initial_weights_enters_no_later_round(cluster: Local
     rounds = Rounds(ToldOfNoRound(restarted.kit))
     assert rounds.latest(Deadline(0)) is None
     with pytest.raises(NotPublished):
-        rounds.submit(make_base(1), 1, Deadline(0), base=0)
+        rounds.submit(Update(make_base(1), 1, base=0), Deadline(0))
     status = victim.status()
     assert (status.open_round, status.receipts) == (2, 1)
 

@@ -11,7 +11,7 @@ from safetensors.numpy import save_file
 
 import sealedsum
 from sealedsum import Bank, LocalCluster
-from sealedsum._rounds import LeftOut, Rounds
+from sealedsum._rounds import LeftOut, Rounds, Update
 from sealedsum._waiting import Deadline
 from support import PATIENCE_S, command, eventually, restore
 
@@ -194,7 +194,7 @@ def test_a_lag_counts_only_rounds_that_have_published(differences: bool) -> None
         command("round", "abandon", "--kit", cluster.operator_kit, "--round", 1, "--reason", "a test")
         quick.submit(START, round=2, after=0, weight=1, wait=PATIENCE_S)
         quick.fetch(2, wait=PATIENCE_S)
-        outcome = Rounds(late).submit(START, 1, Deadline(PATIENCE_S), base=0, max_lag=1)
+        outcome = Rounds(late).submit(Update(START, 1, base=0), Deadline(PATIENCE_S), max_lag=1)
         assert isinstance(outcome, sealedsum.Receipt) and outcome.round == 3
 
 
@@ -208,6 +208,6 @@ def test_a_loop_passes_over_abandoned_rounds_while_none_is_open() -> None:
         quick.fetch(2, wait=PATIENCE_S)
         rounds, status = Rounds(late), quick.status()
         assert status.open_round is None
-        assert isinstance(rounds.submit(START, 1, Deadline(PATIENCE_S), base=0), LeftOut)
+        assert isinstance(rounds.submit(Update(START, 1, base=0), Deadline(PATIENCE_S)), LeftOut)
         with pytest.raises((sealedsum.NotPublished, sealedsum.Unavailable)):  # It waits for the next round.
-            rounds.submit(START, 1, Deadline(1), base=0, max_lag=1)
+            rounds.submit(Update(START, 1, base=0), Deadline(1), max_lag=1)

@@ -13,6 +13,7 @@ from sealedsum._fedadam import FedAdam
 from sealedsum._initial import digest_of
 from sealedsum._ranges import LazyTensor
 from sealedsum._records import Aggregate, Manifest, Receipt, Status
+from sealedsum._statement import write_founding_file
 from sealedsum._statistics import Moments, Scores, Scoring, Statistics
 from sealedsum.errors import (
     Abandoned,
@@ -82,4 +83,5 @@ __all__ = [
     "WrongKey",
     "digest_of",
     "local_cluster",
+    "write_founding_file",
 ]

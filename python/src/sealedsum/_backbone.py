@@ -7,7 +7,7 @@ program makes others. A file beside it has the smaller tensors themselves.
 import hashlib
 import math
 import sys
-from collections.abc import Callable, Container, Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -19,7 +19,6 @@ from sealedsum._checkpoint import Checkpoint
 from sealedsum._records import Model
 from sealedsum._roles import Role, Roles
 from sealedsum._tensors import Tensors
-from sealedsum._waiting import log
 from sealedsum.errors import CheckpointError
 
 HASH = "sha256/"
@@ -72,30 +71,12 @@ class Backbone:
         now = self._in_use({name: self.first_hash(name) for name in left_out})
         others = [name for name in now if now[name] != recorded.get(name)]
         consent = consent_file(self.path, (now[name] for name in others))
-        if recorded and others and not (consent.exists() or self._is_another_release(others)):
+        if recorded and others and not consent.exists():
             raise CheckpointError(
                 f'frozen "{others[0]}" is not the one with which the saved head was trained. If the program '
                 f"makes it at random, use a seed, or load it from {self.path}, which has the smaller frozen "
                 f"tensors. If you mean to go on with the new one, create the empty file {consent}"
             )
-
-    def without_older_release(self, saved: Model) -> Model:
-        """A checkpoint with no hashes may have a whole pretrained model, which is not the head."""
-        others = [
-            name for name in self._frozen if name in saved and hash_of(saved[name]) != self._hashes[name]
-        ]
-        if self._is_another_release(others):
-            return {name: array for name, array in saved.items() if name not in self}
-        return saved
-
-    def _is_another_release(self, others: Container[str]) -> bool:
-        """A few frozen layers that differ were more likely made at random, and the head needs those."""
-        sizes = {name: math.prod(_tensors.shape(self._roles.tensors[name])) for name in self._frozen}
-        differing = sum(size for name, size in sizes.items() if name in others)
-        if self._roles.has_adapters and 2 * differing > sum(sizes.values()):
-            log.warning("the frozen model is new since the head was saved; every bank must have the same one")
-            return True
-        return False
 
     def record(self, model: Tensors, check: Callable[[], None]) -> None:
         """Writes the file, once in a program's life, and only if it would have other hashes."""

@@ -1,6 +1,5 @@
 """A real cluster on this machine, with test keys."""
 
-import json
 import os
 import shutil
 import tempfile
@@ -10,13 +9,12 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, Literal
 
-import numpy as np
-from numpy.typing import NDArray
-
-from sealedsum import _stream, _tensors, _trees
 from sealedsum._bank import Bank
 from sealedsum._command import Command, duration, flags
-from sealedsum._tensors import Patterns, Tensors
+from sealedsum._statement import Stated, as_text, write_founding_file
+from sealedsum._tensors import Patterns
+
+Statement = Mapping[str, Any] | str | os.PathLike[str]
 
 
 class LocalCluster:
@@ -53,6 +51,7 @@ class LocalCluster:
         quorum: int | None = None,
         local: Patterns = (),
         share: Patterns = (),
+        statement: Statement | None = None,
         differences: bool = False,
         step_bound: float | None = None,
         bits: int | None = None,
@@ -72,9 +71,8 @@ class LocalCluster:
             outer_rate=outer_rate,
             outer_momentum=outer_momentum,
         )
-        tensors = _trees.flatten(tensors)
-        add = ["model", "add", *options, *_choice(tensors, local, share), name]
-        with _file_of(tensors) as path, Command([*add, path]) as command:
+        founding = _founding(tensors, local, share, statement)
+        with founding as (path, more), Command(["model", "add", *options, *more, name, path]) as command:
             command.result()
         command.log_choices()
 
@@ -90,42 +88,20 @@ class LocalCluster:
 
 
 @contextmanager
-def _file_of(tensors: Tensors | str | os.PathLike[str]) -> Iterator[str]:
-    """Writes a model for the command to look at, one tensor at a time. Only floating-point values matter."""
-    if isinstance(tensors, str | os.PathLike):
-        yield str(Path(tensors).absolute())
-        return
-    blanks = {name: _blank(tensor) for name, tensor in tensors.items()}
-    buffers = [name for name in getattr(tensors, "buffers", ()) if name in tensors]
-    with tempfile.NamedTemporaryFile(prefix="sealedsum-", suffix=".safetensors") as file:
-        file.write(_stream.header_of(blanks, {"sealedsum.buffers": json.dumps(buffers)} if buffers else None))
-        for name, tensor in tensors.items():
-            if _tensors.is_floating(tensor) and not getattr(tensor, "is_meta", False):
-                file.write(_stream.memory_of(_tensors.to_float32({name: tensor})[name]))
-            else:
-                file.seek(blanks[name].nbytes, os.SEEK_CUR)
-        file.truncate()
-        file.flush()
-        yield file.name
-
-
-def _blank(tensor: Any) -> NDArray[Any]:
-    """Returns zeros that take no memory."""
-    other = "<c8" if "complex" in str(getattr(tensor, "dtype", "")) else "<i8"
-    zero = np.zeros((), "<f4" if _tensors.is_floating(tensor) else other)
-    return np.broadcast_to(zero, _tensors.shape(tensor))
-
-
-def _choice(tensors: Tensors, local: Patterns, share: Patterns) -> list[str]:
-    """What a live model shares or trains is shared, whatever its name or its values."""
-    local, share = (
-        [patterns] if isinstance(patterns, str) else list(patterns) for patterns in (local, share)
-    )
-    chosen = tensors.names if isinstance(tensors, _tensors.Chosen) else ()
-    for name, tensor in tensors.items() if isinstance(tensors, Mapping) else ():
-        if (name in chosen or getattr(tensor, "requires_grad", False)) and _tensors.is_floating(tensor):
-            share.append(name)
-    return [*(f"--local={pattern}" for pattern in local), *(f"--share={pattern}" for pattern in share)]
+def _founding(
+    base: Any, local: Patterns, share: Patterns, statement: Statement | None
+) -> Iterator[tuple[str, list[str]]]:
+    """Yields the path of a model's file, and the flags that say more about it."""
+    options = [f"--local={pattern}" for pattern in ([local] if isinstance(local, str) else local)]
+    options += [f"--share={pattern}" for pattern in ([share] if isinstance(share, str) else share)]
+    with tempfile.TemporaryDirectory(prefix="sealedsum-") as folder:
+        if isinstance(statement, Mapping):
+            Path(folder, "statement.json").write_text(as_text(statement))
+            statement = Path(folder, "statement.json")
+        if not isinstance(base, str | os.PathLike):
+            write_founding_file(base, base := Path(folder, "base.safetensors"))
+        stated = statement and Path(statement).expanduser()
+        yield str(Path(base).expanduser().absolute()), options + flags(statement=stated)
 
 
 def _tear_down(command: Command, folder: Path, owner: int) -> None:
@@ -149,6 +125,7 @@ def local_cluster(
     retain_rounds: int | None = None,
     local: Patterns = (),
     share: Patterns = (),
+    statement: Statement | None = None,
     # These are off by default. Their gains, costs and journal entries are at Holders, NormLimit,
     # InitialDigest, Differences and OuterRate in internal/admin/dealer/clusterfile.go.
     holders: int | None = None,
@@ -180,6 +157,7 @@ def local_cluster(
         retain_rounds: how many published aggregates to keep.
         local: more tensors to keep at each bank, by name. Wildcards work.
         share: tensors to average, although they look like running statistics or masks.
+        statement: more of what the tensors mean, as a dictionary or a JSON file: {"roles": {"1": "buffer"}}.
         holders: how many key holders to start, from 4 to 16; by default the banks share a secret.
         norm_limit: have the holders screen out garbage, and any update with a larger L2 norm. They then
             learn a sketch of each update, so the base needs 4,000 values. By default there is no screen.
@@ -211,7 +189,8 @@ def local_cluster(
         outer_rate=outer_rate,
         outer_momentum=outer_momentum,
     )
-    base = _trees.flatten(base)
-    with _file_of(base) as path:
+    if banks == 1 and isinstance(base, Stated):  # No other bank's frozen weights or settings can differ.
+        base = Stated(base, base.roles)
+    with _founding(base, local, share, statement) as (path, more):
         folder = Path(tempfile.mkdtemp(prefix="sealedsum-"))
-        return LocalCluster(folder, [*flags(model=path), *options, *_choice(base, local, share)])
+        return LocalCluster(folder, [*flags(model=path), *options, *more])

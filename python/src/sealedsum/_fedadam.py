@@ -11,7 +11,7 @@ from sealedsum import _checkpoint, _tensors, _values
 from sealedsum._carried import ROOM
 from sealedsum._ranges import LazyTensor
 from sealedsum._records import Arrays, Model
-from sealedsum._roles import is_running_statistic
+from sealedsum._statement import Stated
 from sealedsum._tensors import Tensors
 from sealedsum._values import Base, Values
 from sealedsum.errors import BadUpdate, CheckpointError
@@ -50,8 +50,13 @@ class FedAdam:
     def layout(base: Tensors) -> Arrays:
         """Returns the base with room for Adam's state, to deal kits or start a local cluster with."""
         arrays = _tensors.to_float32(base)
-        state = initial_state({n: a for n, a in arrays.items() if not is_running_statistic(n) and n != ROOM})
-        return arrays | {name: _values.whole(tensor) for name, tensor in state.items()}
+        state = initial_state(
+            {n: a for n, a in arrays.items() if n.split(".")[-1] not in (ROOM, *_tensors.STATISTICS)}
+        )
+        arrays |= {name: _values.whole(tensor) for name, tensor in state.items()}
+        if isinstance(base, Stated):
+            return Stated(arrays, {**base.roles, **dict.fromkeys(state, "trained")}, base.context)
+        return arrays
 
     def step(self, aggregate: Mapping[str, np.ndarray]) -> tuple[Arrays, Arrays]:
         """Returns the next base, and the state to send with updates of it. Buffers get the plain average."""

@@ -13,6 +13,7 @@ from sealedsum._checkpoint import REMEDY, Checkpoint, HeadFile
 from sealedsum._origin import Origin, OwnHead
 from sealedsum._records import Arrays, Manifest, Model
 from sealedsum._roles import Role, Roles
+from sealedsum._storable import EXTRA
 from sealedsum._tensors import Tensors
 from sealedsum._untouched import UNTOUCHED, Untouched, is_untouched
 from sealedsum._waiting import log
@@ -48,16 +49,18 @@ class Head:
             return {}
         self.saved_in = self.fitted_to = checkpoint.round
         private, recorded = self._match(checkpoint.tensors, model), hashes_in(checkpoint)
-        if not recorded and len(newer := self._backbone.without_older_release(private)) < len(private):
-            _checkpoint.keep_copy(self._bank.checkpoint)
-            private = newer
         if absent := [name for name in self._shapes if name not in private and name not in recorded]:
             private |= self._from_the_base(absent, last_base())
         left_out = [name for name in self._shapes if name not in private and name not in trained]
         self._backbone.check(recorded, [n for n in left_out if n in recorded or n in self._backbone])
         private = self._untouched.check(checkpoint.tensors, private, self._roles.tensors, trained)
         self._sizes = self._sizes_of(private)
-        return private
+        extra = {EXTRA + name for name in self._roles.holders}
+        return private | {name: array for name, array in checkpoint.tensors.items() if name in extra}
+
+    def _extra_state(self) -> Model:
+        holders = self._roles.holders.items()
+        return {EXTRA + name: _storable.of_extra_state(name, one.get_extra_state()) for name, one in holders}
 
     def keep(self, origin: Origin) -> None:
         """Goes on with the model's own private tensors, and allows the checkpoint to be replaced."""
@@ -80,7 +83,7 @@ class Head:
 
     def _recall(self, checkpoint: Checkpoint | None, origin: Origin) -> set[str]:
         """Returns the private tensors that training may have changed before the model came here."""
-        if origin.is_untrained:
+        if origin.is_untrained and not origin.own:
             return set()
         held, recorded = self._held_in(checkpoint), hashes_in(checkpoint)
 
@@ -106,9 +109,12 @@ class Head:
         return hash_of(tensor) == hash_of(_storable.as_held_in(tensor, saved))
 
     def _has_all_of(self, checkpoint: Checkpoint) -> bool:
-        held = self._held_in(checkpoint)
-        count = sum(not name.startswith((HASH, UNTOUCHED, UNTRAINED_SHAPE)) for name in checkpoint.tensors)
-        return len(held) == count and all(self._has(name, array) for name, array in held.items())
+        held, saved = self._held_in(checkpoint), checkpoint.tensors
+        extra = [
+            name for name, now in self._extra_state().items() if np.array_equal(now, saved.get(name, ()))
+        ]
+        count = sum(not name.startswith((HASH, UNTOUCHED, UNTRAINED_SHAPE)) for name in saved)
+        return len(held) + len(extra) == count and all(self._has(name, held[name]) for name in held)
 
     def _match(self, saved: Model, model: Tensors) -> Model:
         own = _tensors.find_some(self._roles.tensors, saved)
@@ -185,7 +191,8 @@ class Head:
             if _tensors.shape(model[name]) != self._shapes[name]
         }
         marks = self._untouched.marks(private, has_trained)
-        self.file.write(Checkpoint(round, private | resized | marks | self._backbone.hashes()))
+        notes = resized | marks | self._backbone.hashes()
+        self.file.write(Checkpoint(round, private | self._extra_state() | notes))
         self._backbone.record(model, self.file.check)
         self._sizes, self._is_in_doubt, self.fitted_to = sizes, False, round
         self._untouched.check_saved(marks)

@@ -2,7 +2,6 @@
 
 import hashlib
 import json
-import math
 import os
 import re
 from collections.abc import Iterator, Mapping
@@ -15,7 +14,6 @@ from numpy.typing import NDArray
 
 from sealedsum import _fedadam, _stream, _tensors, _values
 from sealedsum._ranges import LazyTensor, of_floats
-from sealedsum._records import Aggregate
 from sealedsum._tensors import Tensors
 from sealedsum._unmoved import FIRST
 from sealedsum._values import Base
@@ -25,10 +23,6 @@ from sealedsum.errors import BadRequest, BadUpdate
 FLOATS = ("F64", "F32", "F16", "BF16")
 START = FIRST + "/digest"
 """The name under which the last update keeps the `start_of` the weights that it was trained from."""
-OTHER_START = FIRST + "/other-digest"
-"""The same for weights that the program came back with, which may be training or new initial weights."""
-MOST_NAMED = 8
-FEWEST_TO_JUDGE = 256
 INDEX = "[!.]*.safetensors.index*.json"
 """A variant, such as "fp16", comes before the last dot."""
 
@@ -61,24 +55,6 @@ def start_of(base: Tensors, parameters: list[str], types: str = "") -> NDArray[n
     return np.array([list(hash.digest()) for hash in hashes], np.float32)
 
 
-def are_unrelated(start: Base, now: Base, parameters: list[str]) -> bool:
-    """Whether weights cannot have been trained from a start, because less than half of it is left in them.
-
-    That share is their slope against it. Training adds moves, which leave it near 1 however large they are.
-    Another seed makes it near 0, and leaves the spread the same. One layer that is drawn anew is enough.
-    """
-    left = whole = 0.0
-    for name in parameters:
-        for first, later in zip(_values.blocks(start[name]), _values.blocks(now[name]), strict=True):
-            centred = first - first.mean(dtype=np.float64)
-            kept, spread = (float(np.einsum("i,i", centred, block)) for block in (later, centred))
-            has_same_spread = math.isclose(later.var(dtype=np.float64) * later.size, spread, rel_tol=0.25)
-            if first.size >= FEWEST_TO_JUDGE and has_same_spread and abs(kept) < spread / 4:
-                return True
-            left, whole = left + kept, whole + spread
-    return left < whole / 2
-
-
 def narrow_types(tensors: Tensors) -> str:
     """Names the tensors that have 16 bits, with their types."""
     types = {name: str(getattr(tensor, "dtype", "")).split(".")[-1] for name, tensor in tensors.items()}
@@ -93,26 +69,6 @@ def from_text(start: str) -> NDArray[np.float32]:
     return np.array([list(bytes.fromhex(row)) for row in start.split("/")], np.float32)
 
 
-def check_common_start(aggregate: Aggregate, own: Tensors, parameters: list[str]) -> None:
-    """Refuses the average of different initial weights, unless the program itself starts from just that."""
-    round, groups = aggregate.manifest.round, aggregate.manifest.bases
-    if len(groups) < 2 or np.array_equal(start_of(own, parameters), start_of(aggregate.tensors, parameters)):
-        return
-    named = _some([f"({_some(banks)})" for banks in groups])
-    raise BadUpdate(
-        f"the banks in round {round} did not start from the same initial weights, so its average is of no "
-        f"use. They signed {len(groups)} different starts: {named}. Give all banks one file as initial=, or "
-        "one seed, and start again on a new model, which an operator adds with 'sealedsum model add'. To "
-        f"train on this average all the same, write it to a file with 'sealedsum fetch --round {round}', "
-        "and pass that as initial="
-    )
-
-
-def _some(names: list[str]) -> str:
-    more = f" and {len(names) - MOST_NAMED} more" if len(names) > MOST_NAMED else ""
-    return ", ".join(names[:MOST_NAMED]) + more
-
-
 def trained(tensors: Mapping[str, T]) -> dict[str, T]:
     return {
         name: tensor
@@ -125,7 +81,7 @@ def read(path: str | os.PathLike[str], wanted: Mapping[str, tuple[int, ...]]) ->
     """Returns the base in a safetensors file, or in a folder of them. It may have other tensors too."""
     places: dict[str, tuple[Path, int, str, Any]] = {}
     try:
-        for prefix, shard in _files(Path(path), wanted):
+        for prefix, shard in _files(Path(path).expanduser(), wanted):
             with safetensors.safe_open(shard, "numpy"), shard.open("rb") as file:  # The first checks it.
                 header = json.loads(file.read(int.from_bytes(file.read(8), "little")))
                 for name, fields in header.items():

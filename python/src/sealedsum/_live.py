@@ -1,13 +1,15 @@
 """Remembers which tensors of this process have been trained in a federation, for as long as they live.
 
-A model that is given to a second `SharedBase`, as by a second `Trainer.train()`, is no longer untrained.
+A model that is given to a second `SharedBase`, as by a second `Trainer.train()`, may no longer be untrained.
 """
 
 from collections.abc import Container, Iterable
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
+from weakref import ref
 
+import torch
+from torch.optim.optimizer import register_optimizer_step_post_hook
 from torch.utils.weak import WeakIdKeyDictionary
 
 from sealedsum._bank import Bank
@@ -18,12 +20,42 @@ _uses: Any = WeakIdKeyDictionary()
 """For each tensor, by the checkpoint of each bank and model that has had it: its base, or None if private."""
 
 
-@dataclass
 class LiveBase:
     """The tensors that one of the federation's models shares."""
 
-    is_overwritten: bool = False
-    """Whether the head of another of those models has put its own copy of some of them back."""
+    def __init__(self, tensors: Iterable[Any] = ()) -> None:
+        self._parameters = [ref(one) for one in tensors if isinstance(one, torch.nn.Parameter)]
+        self.is_overwritten = False
+        """Whether the head of another of those models has put its own copy of some of them back."""
+        self.is_trained = False
+        """Whether they may have other values than initial ones, through training or a round's result."""
+        self._writes = self._count_writes()
+
+    def parameters(self) -> list[Any]:
+        return [one for reference in self._parameters if (one := reference()) is not None]
+
+    def _count_writes(self) -> list[int]:
+        return [one._version for one in self.parameters()]
+
+    def note_writes(self) -> None:
+        self._writes = self._count_writes()
+
+    def note_training(self) -> None:
+        self.is_trained = True
+        self.note_writes()
+
+    def is_in_doubt(self) -> bool:
+        """Whether something has written to them since they were trained, such as `load_state_dict`."""
+        return self._writes != self._count_writes() and not self.is_overwritten
+
+
+def _note_step(optimizer: torch.optim.Optimizer, *_: object) -> None:
+    stepped = (one for group in optimizer.param_groups for one in group["params"])
+    for base in {base for one in stepped for base in _uses.get(one, {}).values() if base}:
+        base.note_training()
+
+
+register_optimizer_step_post_hook(_note_step)
 
 
 class Uses:
@@ -31,19 +63,28 @@ class Uses:
 
     def __init__(self, bank: Bank, tensors: Tensors) -> None:
         self._own = bank.checkpoint
+        self._tensors = {n: one.parts if isinstance(one, Sharded) else one for n, one in tensors.items()}
         self._of: dict[str, dict[Path, LiveBase | None]] = {
-            name: _uses.setdefault(tensor.parts if isinstance(tensor, Sharded) else tensor, {})
-            for name, tensor in tensors.items()
+            name: _uses.setdefault(tensor, {}) for name, tensor in self._tensors.items()
         }
         self.seen = frozenset(n for n in tensors if any(p.parent == self._own.parent for p in self._of[n]))
         self.seen_here = {name for name in tensors if self._own in self._of[name]}
         """The tensors that have been in this very one of the federation's models."""
+        earlier = {b for uses in self._of.values() for p, b in uses.items() if p.parent == self._own.parent}
+        bases = [base for base in earlier if base]
+        self.is_trained = bool(self.seen) and (
+            not bases
+            or any(base.is_trained for base in bases)
+            or any(one.grad is not None for base in bases for one in base.parameters())
+        )
+        """If not, whatever values the model has now are its initial ones, even if they were replaced."""
+        self.is_in_doubt = self.is_trained and bool(bases) and all(base.is_in_doubt() for base in bases)
 
-    def note(self, private: Container[str], restored: Iterable[str]) -> LiveBase:
+    def note(self, private: Container[str], restored: Container[str]) -> LiveBase:
         """Notes that the model has joined, and which of its tensors come from the saved head."""
-        own = LiveBase()
+        own = LiveBase(tensor for name, tensor in self._tensors.items() if name not in private)
         for name, uses in self._of.items():
             uses[self._own] = None if name in private else own
-        for other in (base for name in restored for base in self._of[name].values() if base):
-            other.is_overwritten = True
+            for other in filter(None, uses.values() if name in restored else ()):
+                other.is_overwritten = True
         return own

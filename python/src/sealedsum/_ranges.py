@@ -66,7 +66,7 @@ class Outgoing:
         elif self.dtype != BFLOAT16:
             array = np.asarray(_tensors.to_numpy(part), self.dtype, order="C")
         else:
-            array = _to_bfloat16(np.asarray(_tensors.to_numpy(part), "<f4", order="C"))
+            array = (round_to_bfloat16(_tensors.to_numpy(part)).view("<u4") >> 16).astype("<u2")
         if array.size != stop - start:
             raise BadUpdate(f'tensor "{self.name}" gave {array.size} values for the slice {start}:{stop}')
         if self.limit is None:
@@ -82,10 +82,16 @@ class Outgoing:
 Update = dict[str, Outgoing]
 
 
-def _to_bfloat16(values: NDArray[np.float32]) -> NDArray[Any]:
-    """Rounds to the nearest, and a tie to the even one, as PyTorch does."""
-    bits = values.view("<u4")
-    return np.where(np.isnan(values), 0x7FC0, (bits + 0x7FFF + (bits >> 16 & 1)) >> 16).astype("<u2")
+def round_to_bfloat16(array: NDArray[Any]) -> NDArray[np.float32]:
+    """Rounds to the nearest, and a tie to the even. PyTorch would wake all its threads for each block."""
+    values = np.asarray(array, "<f4", order="C").reshape(-1)
+    rounded = values.view("<u4") >> 16
+    rounded &= 1
+    rounded += 0x7FFF
+    rounded += values.view("<u4")
+    rounded &= 0xFFFF0000
+    rounded[np.isnan(values)] = 0x7FC00000
+    return np.reshape(rounded.view("<f4"), array.shape)
 
 
 def _slice_of(tensor: Any, start: int, stop: int) -> Any:

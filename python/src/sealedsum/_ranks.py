@@ -16,7 +16,7 @@ from sealedsum._waiting import log
 from sealedsum.errors import BadRequest, BadUpdate
 
 FIRST_MEETING_S, LATER_MEETING_S = 30, 600
-"""How long the first rank waits for the others to make the same call."""
+"""How long a rank waits for the others to make the same call."""
 LONGEST_PAUSE_S = 0.02
 EVERY_RANK = (
     "with DistributedDataParallel or FSDP2, every rank must make SharedBase, after wrapping the model, and "
@@ -104,6 +104,7 @@ class Ranks:
         self._group, self._ranks = group, tuple(dist.get_process_group_ranks(group))
         self.leads = dist.get_rank() == self._ranks[0]
         self._patience_s = FIRST_MEETING_S if patience_s is None else patience_s
+        self._has_met = False
         self._store, self._counter = (
             dist.distributed_c10d._get_default_store(),
             f"sealedsum/{self._ranks}/sent",
@@ -127,7 +128,7 @@ class Ranks:
                 obey(message)
                 is_last, message = self._receive()
         _meetings[self._ranks] += 1
-        self._patience_s = LATER_MEETING_S
+        self._patience_s, self._has_met = LATER_MEETING_S, True
         return message
 
     def tell(self, message: Any) -> None:
@@ -158,13 +159,17 @@ class Ranks:
         return received
 
     def _await_the_first(self, has_come: Callable[[], bool]) -> None:
-        """The first rank often has work of its own, such as an evaluation, so it is given longer."""
+        """The first rank often has work of its own, such as an evaluation, so it is given longer.
+
+        Once it has come to one meeting of this object, it is awaited for as long as it lives.
+        """
         began, warn_at_s, pause_s = time.monotonic(), FIRST_MEETING_S, LONGEST_PAUSE_S / 128
         while not has_come():
             waited_s = time.monotonic() - began
-            if waited_s > LATER_MEETING_S and not _meetings[self._ranks]:
+            if waited_s > 2 * self._patience_s and not self._has_met:
                 raise BadRequest(
-                    f"the first rank has not made this call in {LATER_MEETING_S} s: {EVERY_RANK}"
+                    f"the first rank has not made this call in {2 * self._patience_s} s: {EVERY_RANK}. "
+                    "If it is only slow, call torch.distributed.barrier() first"
                 )
             if waited_s > warn_at_s:
                 log.warning("rank %d is waiting for the first: %s", dist.get_rank(), EVERY_RANK)

@@ -16,6 +16,11 @@ from sealedsum._sharded import Sharded
 from sealedsum._tensors import Patterns, Tensors
 from sealedsum.errors import BadRequest, BadUpdate
 
+NO_STATISTICS = (
+    "its normalization layers have no running statistics yet, since those stay at each bank. "
+    "Train for a round before you score, or call torch.optim.swa_utils.update_bn(loader, model)"
+)
+
 
 class Role(Enum):
     TRAINED = "trained"
@@ -39,8 +44,10 @@ class Roles:
     """The model's names, by those that another library gives the same tensors. One may fit several."""
     has_adapters: bool = False
     """Whether it is a pretrained model with adapters, so that its frozen tensors come from a file."""
-    knows_buffers: bool = True
-    """If not, a tensor that is said to be trained may be a buffer."""
+    module: Any = None
+    """The `torch.nn.Module`, if the roles come from one."""
+    holders: dict[str, Any] = field(default_factory=dict)
+    """The modules whose extra state is no tensor, by that state's name."""
 
     @classmethod
     def of_module(cls, module: Any) -> "Roles":
@@ -58,29 +65,14 @@ class Roles:
         }
         adapted = [part for part in module.modules() if hasattr(part, "peft_config")]
         aliases = _adapter_names(adapted[0], tensors) if adapted else _pretrained_names(module, tensors)
-        return cls(tensors, roles, aliases, bool(adapted))
+        holders = {name: one for name, one in extra_state_holders(module).items() if name not in tensors}
+        return cls(tensors, roles, aliases, bool(adapted), module=module, holders=holders)
 
     @classmethod
-    def declared(
-        cls,
-        tensors: Tensors,
-        *,
-        frozen: Patterns = (),
-        buffers: Patterns = (),
-        statistics: Patterns | None = None,
-    ) -> "Roles":
-        """Takes the caller's word. Any other tensor is trained, unless its type cannot have a gradient.
-
-        Without statistics, those are the tensors that have PyTorch's or Keras's names for them.
-        """
-        held = dict(tensors)
-        roles = {name: Role.TRAINED if _is_continuous(held[name]) else Role.BUFFER for name in held}
-        if statistics is None:
-            named = (name for name in held if _tensors.is_statistic(name) and not _is_parameter(held[name]))
-            roles |= dict.fromkeys(named, Role.STATISTIC)
-        for role, patterns in (Role.FROZEN, frozen), (Role.BUFFER, buffers), (Role.STATISTIC, statistics):
-            roles |= dict.fromkeys(_tensors.matching(held, patterns or ()), role)
-        return cls(held, roles)
+    def declared(cls, tensors: Tensors, buffers: Container[str]) -> "Roles":
+        """Takes the caller's word. Any other tensor is trained, unless its type cannot have a gradient."""
+        trained = {name for name in tensors if name not in buffers and _is_continuous(tensors[name])}
+        return cls(dict(tensors), {n: Role.TRAINED if n in trained else _role(n, None) for n in tensors})
 
     @cached_property
     def ties(self) -> dict[str, list[str]]:
@@ -91,6 +83,11 @@ class Roles:
         """Returns these roles, in which a name that fits several tensors stands only for those allowed."""
         narrowed = {name: [one for one in own if one in allowed] for name, own in self.aliases.items()}
         return replace(self, aliases=self.aliases | {name: own for name, own in narrowed.items() if own})
+
+    def matching(self, patterns: Patterns) -> set[str]:
+        """Returns the tensors that patterns name, with or without the parts that wrappers add."""
+        named = _tensors.matching([*self.tensors, *map(_tensors.plain_name, self.tensors)], patterns)
+        return {name for name in self.tensors if named & {name, _tensors.plain_name(name)}}
 
     def own_names(self, names: Iterable[str]) -> dict[str, str]:
         """Returns the model's name for each of the federation's that it has. It never guesses between two."""
@@ -112,25 +109,35 @@ class Roles:
         """Counters and running statistics are not learned: a few batches make them again."""
         return _is_continuous(self.tensors[name]) and self.of[name] is not Role.STATISTIC
 
-    def view_among(self, some: Iterable[str], others: Iterable[str]) -> tuple[str, str] | None:
-        """Returns one of some and one of others that have a value in the same place, if there are such."""
-        return _tensors.overlap(self.tensors, some, others)
+    def lack_statistics(self, model: Tensors) -> bool:
+        """Whether the model has running statistics, and all are still those of a new layer."""
+        arrays = [_tensors.to_numpy(model[name]) for name in self.of if self.of[name] is Role.STATISTIC]
+        return bool(arrays) and all((array == 0).all() or (array == 1).all() for array in arrays)
 
 
-def entries(module: Any) -> Iterator[tuple[str, Any, Any]]:
-    """Yields the plain name of each tensor of a `torch.nn.Module`, the tensor, and the module that has it."""
+def _state_of(module: Any) -> Iterator[tuple[str, Any, Any]]:
     nn = sys.modules["torch"].nn
     parallel = (nn.DataParallel, nn.parallel.DistributedDataParallel)
-    for name, tensor in module.state_dict(keep_vars=True).items():
-        if not isinstance(tensor, sys.modules["torch"].Tensor):
-            continue
+    for name, entry in module.state_dict(keep_vars=True).items():
         parts, part, owner = [], module, module
         for word in name.split("."):
             if word != "_orig_mod" and not (word == "module" and isinstance(part, parallel)):
                 parts.append(word)
             owner, part = part, getattr(part, word, part)
-        plain = ".".join(parts)
-        if nn.parameter.is_lazy(tensor):
+        yield ".".join(parts), entry, owner
+
+
+def extra_state_holders(module: Any) -> dict[str, Any]:
+    return {name: owner for name, _, owner in _state_of(module) if has_a_loader(name, owner)}
+
+
+def entries(module: Any) -> Iterator[tuple[str, Any, Any]]:
+    """Yields the plain name of each tensor of a `torch.nn.Module`, the tensor, and the module that has it."""
+    torch = sys.modules["torch"]
+    for plain, tensor, owner in _state_of(module):
+        if not isinstance(tensor, torch.Tensor):
+            continue
+        if torch.nn.parameter.is_lazy(tensor):
             raise BadRequest(f'tensor "{plain}" has no shape yet: run the model on one batch first')
         if tensor.is_meta:
             raise BadRequest(
@@ -140,13 +147,8 @@ def entries(module: Any) -> Iterator[tuple[str, Any, Any]]:
         yield plain, Sharded(plain, tensor) if hasattr(tensor, "device_mesh") else tensor, owner
 
 
-def is_running_statistic(buffer: str) -> bool:
-    """Libraries have their own classes of normalization, and all keep PyTorch's names for these buffers."""
-    return buffer.split(".")[-1] in _tensors.STATISTICS
-
-
 def has_a_loader(name: str, owner: Any) -> bool:
-    """Whether a tensor is what `get_extra_state` makes, and `set_extra_state` takes back."""
+    """Whether an entry is what `get_extra_state` makes, and `set_extra_state` takes back."""
     none = sys.modules["torch"].nn.Module.set_extra_state
     return name.split(".")[-1] == "_extra_state" and getattr(type(owner), "set_extra_state", none) is not none
 
@@ -167,9 +169,10 @@ def _originals(module: Any, found: list[tuple[str, Any, Any]]) -> list[Any]:
 
 
 def _role(name: str, original: Any) -> Role:
-    if _is_parameter(original):
+    """Libraries have their own classes of normalization, and all keep PyTorch's names for its buffers."""
+    if is_parameter(original):
         return Role.TRAINED if original.requires_grad else Role.FROZEN
-    return Role.STATISTIC if is_running_statistic(name) else Role.BUFFER
+    return Role.STATISTIC if name.split(".")[-1] in _tensors.STATISTICS else Role.BUFFER
 
 
 def _adapter_names(adapted: Any, tensors: Tensors) -> dict[str, list[str]]:
@@ -200,7 +203,7 @@ def _pretrained_names(module: Any, tensors: Tensors) -> dict[str, list[str]]:
     return {name: [own, name] if name in tensors else [own] for name, own in short.items()}
 
 
-def _is_parameter(tensor: Any) -> bool:
+def is_parameter(tensor: Any) -> bool:
     return "torch" in sys.modules and isinstance(tensor, sys.modules["torch"].nn.Parameter)
 
 

@@ -42,20 +42,21 @@ class Sharing:
         self.private = [name for name in roles.tensors if name not in shared]
         self._types = {name: _nothing_like(roles.tensors[own]) for name, own in found.items()}
 
+    def check_untied(self, untied: set[str]) -> None:
+        """Refuses one tensor for two that the founder has apart, since one average would undo the other."""
+        first: dict[str, str] = {}
+        for name in sorted(untied & self.names.keys()):
+            if (twin := first.setdefault(min(self.names[name]), name)) != name:
+                raise BadUpdate(f'"{twin}" and "{name}" are tied here, and not in the founder\'s model')
+
     def with_role(self, *roles: Role) -> list[str]:
         """Returns the layout's names for the shared tensors that have one of these roles."""
         return [name for name, names in self.names.items() if self._roles.of[names[0]] in roles]
 
     def matching(self, patterns: Patterns) -> set[str]:
         """Returns the layout's names for the shared tensors that patterns name."""
-        tensors = self._roles.tensors
-        named = set(
-            map(
-                _tensors.plain_name,
-                _tensors.matching({*tensors, *map(_tensors.plain_name, tensors)}, patterns),
-            )
-        )
-        return {name for name, names in self.names.items() if named & set(map(_tensors.plain_name, names))}
+        named = self._roles.matching(patterns)
+        return {name for name, names in self.names.items() if named.intersection(names)}
 
     def still_frozen(self, base: Base) -> Base:
         """Returns the part of a base that was frozen at the start, and has not been unfrozen since."""
@@ -132,22 +133,11 @@ def _rounded(array: NDArray[np.float32], like: Any) -> NDArray[np.float32]:
     like = _nothing_like(like)
     if like.itemsize >= array.itemsize:
         return array
-    if _ranges.dtype_of(like) is BFLOAT16 and not np.isnan(array.max(initial=0)):
-        return _as_bfloat16(array)
+    if _ranges.dtype_of(like) is BFLOAT16:
+        return _ranges.round_to_bfloat16(array)
     if hasattr(like, "new_tensor"):
         return np.asarray(sys.modules["torch"].tensor(array, device="cpu").to(like.dtype).float().numpy())
     return array.astype(like.dtype).astype(np.float32)
-
-
-def _as_bfloat16(array: Block) -> Block:
-    """Rounds to the nearest, and a tie to the even. PyTorch would wake all its threads for each block."""
-    bits = array.reshape(-1).view(np.uint32)
-    rounded = bits >> 16
-    rounded &= 1
-    rounded += 0x7FFF
-    rounded += bits
-    rounded &= 0xFFFF0000
-    return rounded.view(np.float32).reshape(array.shape)
 
 
 def _own_names(layout: Mapping[str, tuple[int, ...]], roles: Roles) -> dict[str, str]:

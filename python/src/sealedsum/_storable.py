@@ -1,6 +1,7 @@
-"""Private tensors as arrays. One that NumPy cannot hold, such as a sparse one, is PyTorch's bytes for it."""
+"""Private state as arrays. What NumPy cannot hold, such as a sparse tensor, is PyTorch's bytes for it."""
 
 import io
+import pickle
 import sys
 from typing import Any
 
@@ -8,6 +9,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sealedsum import _tensors
+from sealedsum.errors import BadUpdate
+
+EXTRA = "extra-state/"
+"""Under this prefix, the checkpoint has what a module's `get_extra_state` returns, if that is no tensor."""
 
 
 def is_packed(tensor: Any) -> bool:
@@ -18,11 +23,25 @@ def is_packed(tensor: Any) -> bool:
 
 
 def to_array(tensor: Any) -> NDArray[Any]:
-    if not is_packed(tensor):
-        return _tensors.to_numpy(tensor)
+    return _pack(tensor.detach().cpu()) if is_packed(tensor) else _tensors.to_numpy(tensor)
+
+
+def _pack(value: object) -> NDArray[Any]:
     packed = io.BytesIO()
-    sys.modules["torch"].save(tensor.detach().cpu(), packed)
+    sys.modules["torch"].save(value, packed)
     return np.frombuffer(packed.getbuffer(), np.uint8)
+
+
+def of_extra_state(name: str, state: object) -> NDArray[Any]:
+    """Refuses now what a restart could not load."""
+    try:
+        unpack(packed := _pack(state))
+    except (pickle.PickleError, AttributeError, TypeError) as error:
+        raise BadUpdate(
+            f'"{name}" cannot be saved with the head: have get_extra_state return numbers, text, arrays and '
+            "containers of those, or allow its classes with torch.serialization.add_safe_globals"
+        ) from error
+    return packed
 
 
 def as_held_in(tensor: Any, array: NDArray[Any]) -> Any:
@@ -35,4 +54,9 @@ def as_held_in(tensor: Any, array: NDArray[Any]) -> Any:
 
 
 def unpack(array: NDArray[Any]) -> Any:
-    return sys.modules["torch"].load(io.BytesIO(array.tobytes()), weights_only=True)
+    """Runs no code from the file, but for NumPy's arrays and the classes that the program allows."""
+    torch = sys.modules["torch"]
+    makers = [value.__reduce__()[0] for value in (np.zeros(1), np.float32(0))]
+    plain = {*makers, np.ndarray, np.dtype, io.BytesIO, *(type(np.dtype(t)) for t in np.typecodes["All"])}
+    torch.serialization.add_safe_globals(list(plain))
+    return torch.load(io.BytesIO(array.tobytes()), weights_only=True)

@@ -1,7 +1,7 @@
 """Turns the tensors of NumPy or PyTorch into what is encrypted."""
 
 import re
-from collections import Counter, OrderedDict
+from collections import Counter
 from collections.abc import Iterable, Mapping
 from difflib import get_close_matches
 from fnmatch import fnmatchcase
@@ -29,20 +29,6 @@ STATISTICS = ("running_mean", "running_var", "moving_mean", "moving_variance")
 MASKED_OUT = -9000
 """Additive masks hold -1e4 or less, which bfloat16 rounds to -9984."""
 OF_TIMES = "Dates and durations may be rows or edges, in an array of their own of datetime64 or timedelta64"
-
-
-class Chosen(dict[str, Any]):
-    """Tensors that a live model has given as its base, so that nothing need be guessed from their names."""
-
-    def __init__(self, tensors: Tensors, buffers: Iterable[str] = ()) -> None:
-        super().__init__(tensors)
-        self.buffers = sorted(buffers)
-        self.names = frozenset(tensors)
-        """Leaves out any that are added later."""
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        """`torch.load` takes no class of ours."""
-        return OrderedDict, (), None, None, iter(self.items())
 
 
 def is_floating(tensor: Any) -> bool:

@@ -8,13 +8,18 @@ from typing import Any, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from sealedsum._ranges import LazyTensor, Outgoing
+from sealedsum._ranges import LazyTensor, Outgoing, round_to_bfloat16
 
 Block: TypeAlias = NDArray[np.float32]
 Values: TypeAlias = Block | LazyTensor
 Base = dict[str, Values]
 BLOCK = 1 << 16
 """A few blocks fit a core's cache."""
+NARROW: dict[str, Callable[[NDArray[Any]], NDArray[Any]]] = {
+    "bfloat16": round_to_bfloat16,
+    "float16": np.errstate(over="ignore")(lambda array: array.astype("<f2")),
+}
+"""Rounds as each type of 16 bits does."""
 
 
 @dataclass(frozen=True, eq=False)

@@ -21,13 +21,14 @@ from sealedsum import _carried, _live
 from sealedsum._bank import Bank
 from sealedsum._carried import Report
 from sealedsum._job import Job
+from sealedsum._loading import state_of
 from sealedsum._origin import Origin, OwnHead
 from sealedsum._rounds import LastRoundAbandoned
 from sealedsum._saves import Saves
 from sealedsum._storable import is_packed
 from sealedsum._waiting import Deadline, log
 from sealedsum.errors import Abandoned, BadRequest, Expired
-from sealedsum.torch import Exchange, SharedBase, _state
+from sealedsum.torch import Exchange, SharedBase
 
 __all__ = ["SealedSumCallback"]
 
@@ -306,8 +307,7 @@ class _Resumable(SharedBase):
 
     def end_with(self, round: int) -> None:
         """A round that was abandoned before this program began has used up no bank's steps."""
-        if self._ranks is None or self._ranks.leads:
-            self._member.rounds.last = round if round >= self._first_open else None
+        self._last_round = round if round >= self._first_open else None
 
     def _next_to_be_open(self) -> int:
         def ask() -> int:
@@ -325,7 +325,7 @@ class _Resumable(SharedBase):
 
     def note_save(self, step: int) -> None:
         def note() -> None:
-            Saves(self.bank, self.round).note(step, self._member.irreplaceable(_state(self._model)))
+            Saves(self.bank, self.round).note(step, self._member.irreplaceable(state_of(self._model)))
 
         self._with_the_whole_model(note)
 

@@ -58,7 +58,9 @@ def test_a_parameter_is_averaged_whatever_its_name(name: str, tmp_path: Path) ->
 
 def test_a_layout_from_a_whole_model_keeps_its_buffers_local_and_loses_no_training() -> None:
     model = with_buffer(torch.ones(3, 3).tril())
-    with sealedsum.local_cluster(model.state_dict(), banks=1) as cluster:
+    with sealedsum.local_cluster(
+        model.state_dict(), banks=1, statement={"roles": {"kept": "constant"}}
+    ) as cluster:
         bank = cluster.banks()[0]
         assert list(bank.local) == ["kept"]
         bank.submit(model.state_dict() | {"weight": torch.ones(3)}, round=1, weight=1, after=0)
@@ -73,7 +75,8 @@ def test_a_layout_from_a_whole_model_keeps_its_buffers_local_and_loses_no_traini
             SharedBase(cluster.banks("guessed")[0], trained, shared="*")
 
 
-def test_a_variance_never_comes_back_negative() -> None:
+@pytest.mark.parametrize("stated_by", ["the founder", "each bank"])
+def test_a_variance_never_comes_back_negative(stated_by: str) -> None:
     """Its one large value is a live channel's, and the noise is far above any epsilon."""
     truth = np.array([5.0] + [1e-30] * 255)
     models = [with_buffer(torch.ones(256)) for _ in range(2)]
@@ -82,14 +85,11 @@ def test_a_variance_never_comes_back_negative() -> None:
         models[i].get_buffer("kept").copy_(torch.tensor(truth))
         return 1
 
-    with sealedsum.local_cluster(shared_tensors(models[0], "*"), banks=2, tolerance=1e-3) as cluster:
-        banks = cluster.banks()
-        with pytest.raises(BadUpdate, match='non_negative="kept"'):
-            run_all(banks, models, train, 2)
-        assert all(model.get_buffer("kept").min() >= 0 for model in models)
-        run_all(banks, models, train, 2, non_negative="kept")
-        restarted = with_buffer(torch.ones(256))
-        SharedBase(banks[0], restarted, shared="*", non_negative="kept").catch_up()
+    options: Any = {"non_negative": "kept"} if stated_by == "each bank" else {}
+    base = shared_tensors(models[0], "*", non_negative=() if options else None)
+    with sealedsum.local_cluster(base, banks=2, tolerance=1e-3) as cluster:
+        run_all(banks := cluster.banks(), models, train, 2, **options)
+        SharedBase(banks[0], restarted := with_buffer(torch.ones(256)), shared="*", **options).catch_up()
     for model in (*models, restarted):
         assert model.get_buffer("kept").min() >= 0
         np.testing.assert_allclose(model.get_buffer("kept"), truth, rtol=0, atol=1e-3)
@@ -154,7 +154,7 @@ def test_constants_keep_their_values_whatever_those_are(
     layout["3.kept"] = MASKS[3]
     local = {name: layout.pop(name) for name in ("0.kept", "1.kept", "2.kept") if kits_have_them}
     layout = FedAdam.layout(layout) if "optimizer" in options else layout
-    with sealedsum.local_cluster(layout | local, banks=1, local=list(local)) as c:
+    with sealedsum.local_cluster(layout | local, banks=1, local=list(local), share="3.kept") as c:
         for until in (2, 3):
             model = make()
             run_all(c.banks(), [model], train, until, **options)

@@ -28,6 +28,7 @@ def test_an_average_is_close_in_proportion_to_the_largest_value() -> None:
 
 
 @pytest.mark.parametrize("other", [{}, {"accuracy": 1}, {"loss": np.nan}, {"loss": 1e30}])
+@pytest.mark.usefixtures("idle_banks")
 def test_unlike_metrics_have_no_average(other: dict[str, float]) -> None:
     def exchange(bank: sealedsum.Bank, metrics: Any) -> dict[str, float]:
         return SharedBase(bank, make()).exchange(weight=1, metrics=metrics).metrics

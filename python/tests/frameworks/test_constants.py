@@ -63,6 +63,7 @@ def test_a_trained_tensor_that_was_taken_for_a_mask_is_refused() -> None:
         assert bank.submit(initial, round=1, weight=1, after=0).round == 1
 
 
+@pytest.mark.usefixtures("idle_banks")
 def test_a_tensor_that_only_another_bank_trains_gets_the_average() -> None:
     with sealedsum.local_cluster({"mask": MASK}, banks=2) as cluster:
         for bank, step in zip(cluster.banks(), (0, 1), strict=True):
@@ -104,6 +105,7 @@ def test_a_mask_stays_exact_when_the_next_round_has_a_finer_tolerance(tmp_path: 
 
 
 @pytest.mark.parametrize("steps", [(0, 0.02), (0.0001, 0.0002), (0.0003, -0.01)])
+@pytest.mark.usefixtures("idle_banks")
 def test_small_moves_add_up_to_their_plain_average(steps: tuple[float, float]) -> None:
     """Bug 228. Each round moves the average by a fifth of the tolerance at most."""
     with sealedsum.local_cluster({"mask": MASK}, banks=2, tolerance=1e-3) as cluster:
@@ -137,6 +139,7 @@ def test_a_parameter_that_no_bank_changes_stays_exact() -> None:
     torch.testing.assert_close(shared_tensors(model, "*"), first, rtol=0, atol=0)
 
 
+@pytest.mark.usefixtures("idle_banks")
 def test_a_bank_that_restores_the_average_by_itself_sends_no_step_twice() -> None:
     """Its program's values are within the error bound of the average, and yet the tensor has moved."""
     with sealedsum.local_cluster({"mask": MASK}, banks=2, tolerance=1e-3) as cluster:

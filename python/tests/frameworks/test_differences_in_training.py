@@ -66,6 +66,7 @@ def test_momentum_moves_weights_and_neither_buffers_nor_metrics() -> None:
     assert reported == pytest.approx([20, 20, 10, 10], rel=0.03)
 
 
+@pytest.mark.usefixtures("idle_banks")
 def test_bfloat16_gathers_steps_that_it_cannot_show() -> None:
     def run(bank: sealedsum.Bank, step: float, weight: int) -> None:
         def train() -> int:

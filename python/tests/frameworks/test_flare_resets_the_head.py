@@ -5,6 +5,7 @@ from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
+import pytest
 from nvflare.apis.dxo import DXO, DataKind, from_shareable
 from nvflare.apis.fl_constant import ReservedKey
 from nvflare.apis.fl_context import FLContext
@@ -40,6 +41,7 @@ def test_a_site_that_is_not_in_a_jobs_first_round_starts_with_the_untrained_head
         assert [head_given(cluster.kits[0], job, after) for job, after in tasks] == [0, 1, 0, 1]
 
 
+@pytest.mark.usefixtures("idle_banks")
 def test_a_site_that_restarts_in_a_jobs_first_round_keeps_what_it_has_trained() -> None:
     with sealedsum.local_cluster({"base": initial_state()["base"]}, banks=2) as cluster:
         assert [head_given(cluster.kits[0], "job", 0) for _ in range(2)] == [0, 1]

@@ -15,6 +15,7 @@ ROUNDS, WEIGHTS = 6, (7, 3)
 
 @pytest.mark.parametrize("restart", ["never", "anew", "with the model"])
 @pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float16])
+@pytest.mark.usefixtures("idle_banks")
 def test_a_lighter_banks_steps_add_up(dtype: torch.dtype, restart: str) -> None:
     """The step is the least that the type can show, so the light bank's share of it is rounded away."""
     step = torch.finfo(dtype).eps

@@ -58,7 +58,7 @@ def saved_names(bank: Bank) -> set[str]:
 
 
 @pytest.mark.parametrize("checkpoint_has_everything", [False, True])
-def test_a_restart_keeps_a_newer_pretrained_model_and_the_head(
+def test_a_restart_takes_a_newer_pretrained_model_only_with_consent(
     bank: Bank, checkpoint_has_everything: bool
 ) -> None:
     old, new = adapted(1), adapted(2)
@@ -68,8 +68,13 @@ def test_a_restart_keeps_a_newer_pretrained_model_and_the_head(
         _checkpoint.write(bank.checkpoint, _checkpoint.Checkpoint(0, private))
     else:
         exchange(bank, old)
+    with pytest.raises(CheckpointError, match="create the empty file") as refusal:
+        exchange(bank, adapted(2))
+    assert bank._last_receipt() == (not checkpoint_has_everything)
+    Path(str(refusal.value).split()[-1]).touch()
     exchange(bank, new)
-    expected = adapted(2).state_dict() | {"head": torch.full((2,), 2.0)}
+    # A checkpoint without marks is refused only after the training, which is kept.
+    expected = adapted(2).state_dict() | {"head": torch.full((2,), 2.0 + checkpoint_has_everything)}
     torch.testing.assert_close(new.state_dict(), expected, rtol=0, atol=0)
     assert saved_names(bank) == {n for n, p in new.named_parameters() if p.requires_grad} - {"base"}
 

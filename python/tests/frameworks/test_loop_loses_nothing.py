@@ -15,7 +15,7 @@ from torch import nn
 import sealedsum
 from sealedsum import Aggregate, Bank, CheckpointError, FedAdam, LocalCluster, Status
 from sealedsum._last_update import LastUpdate
-from sealedsum._rounds import Rounds
+from sealedsum._rounds import Rounds, Update
 from sealedsum._site import Options, Task
 from sealedsum._untrained import Untrained
 from sealedsum._waiting import Deadline
@@ -297,7 +297,7 @@ def test_a_straggler_does_not_wait_for_the_round_that_overtook_it_once_that_is_l
         restored(pair, backup)
 
     monkeypatch.setattr(rounds, "expect", expect_and_restore)
-    _, aggregate = rounds.exchange(ZEROS, 1, Deadline(PATIENCE_S), base=backups_round)
+    _, aggregate = rounds.exchange(Update(ZEROS, 1, base=backups_round), Deadline(PATIENCE_S))
     assert (aggregate.manifest.round, list(aggregate.manifest.banks)) == (100, [bank.name])
 
 
@@ -394,7 +394,7 @@ def test_a_straggler_hears_of_a_restore_that_comes_while_it_asks_for_the_latest_
         return fetch(round, wait=wait)
 
     monkeypatch.setattr(bank, "fetch", restore_and_fetch)
-    _, aggregate = Rounds(bank).exchange(ZEROS, 1, Deadline(PATIENCE_S), base=0)
+    _, aggregate = Rounds(bank).exchange(Update(ZEROS, 1, base=0), Deadline(PATIENCE_S))
     assert aggregate.manifest.round == 1
 
 

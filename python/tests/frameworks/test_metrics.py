@@ -41,6 +41,7 @@ def metrics_of(route: str, n: int) -> dict[str, Any]:
 
 @pytest.mark.parametrize("options", [{"statistics": "statistics"}, {"reveal_metrics": True}])
 @pytest.mark.parametrize("route", sites.ROUTES)
+@pytest.mark.usefixtures("idle_banks")
 def test_every_number_is_averaged(
     federation: LocalCluster, route: str, options: dict[str, Any], caplog: pytest.LogCaptureFixture
 ) -> None:

@@ -25,11 +25,10 @@ def test_a_buffer_that_is_truly_just_below_zero_is_within_the_tolerance(truth: f
         bank.submit(first, round=1, weight=1, after=0)
         decrypted = {"mean": np.array([2, (truth + noise) * bank.error_bound], np.float32)}
         aggregate = replace(bank.fetch(1, wait=PATIENCE_S), tensors=decrypted)
-        roles = Roles.declared(first, buffers="mean")
-        with pytest.raises(sealedsum.BadUpdate, match=r'"mean" .* non_negative=\(\)'):
-            Member(bank, roles, clip=False, optimizer=None).adopt(aggregate, lambda _: None)
         loaded: dict[str, np.ndarray] = {}
-        Member(bank, roles, clip=False, optimizer=None, non_negative=()).adopt(aggregate, loaded.update)
+        Member(bank, Roles.declared(first, {"mean"}), clip=False, optimizer=None).adopt(
+            aggregate, loaded.update
+        )
     assert loaded["mean"][1] == pytest.approx(truth * bank.error_bound, abs=TOLERANCE)
 
 

@@ -94,8 +94,9 @@ def misuses(rank: int, kit: Path) -> None:
 def lacks_the_first_rank(rank: int, kit: Path) -> None:
     """Bug 393."""
     wrapper = DistributedDataParallel(Sum())
+    SharedBase(Bank(kit), wrapper, shared="base")  # A second one must not wait for ever either.
     if rank:
-        _ranks.LATER_MEETING_S = 1
+        _ranks.FIRST_MEETING_S = 1
         with pytest.raises(BadRequest, match="every rank must make SharedBase"):
             SharedBase(Bank(kit), wrapper, shared="base")
 

@@ -49,6 +49,7 @@ def make_tied(seed: int) -> nn.Module:
 
 
 @pytest.mark.parametrize("names", [["embedding.weight"], ["embedding.weight", "output.weight"]])
+@pytest.mark.usefixtures("idle_banks")
 def test_tied_weights_are_one_tensor(names: list[str], tmp_path: Path) -> None:
     model, late = make_tied(1), make_tied(2)
     safetensors.torch.save_file(shared_tensors(model, "*"), tmp_path / "layout.safetensors")

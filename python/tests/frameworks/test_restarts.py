@@ -108,6 +108,7 @@ def test_an_empty_cluster_does_not_restart_the_training(trained: tuple[Bank, nn.
             SharedBase(moved, make_model(), shared="base").catch_up()
 
 
+@pytest.mark.usefixtures("idle_banks")
 def test_a_receipt_of_an_abandoned_round_is_not_reported_as_counted() -> None:
     model = make_model()
     with sealedsum.local_cluster(values(model, "base"), banks=3, quorum=2, deadline=0.1) as cluster:
@@ -161,7 +162,8 @@ def test_a_later_stage_gets_its_own_head_back_although_an_earlier_one_shares_tha
 
 
 @pytest.mark.parametrize("false_start", [None, "another seed", "similar"])
-def test_with_round_0_a_half_trained_model_keeps_its_start_and_another_seed_replaces_it(
+@pytest.mark.usefixtures("idle_banks")
+def test_with_round_0_a_half_trained_model_keeps_its_start_and_without_it_new_weights_replace_that(
     false_start: str | None,
 ) -> None:
     """Bugs 389 and 447."""
@@ -173,10 +175,11 @@ def test_with_round_0_a_half_trained_model_keeps_its_start_and_another_seed_repl
             train(first if false_start else second)
         SharedBase(bank, first, round=0).catch_up()
         with pytest.raises(sealedsum.NotPublished):
-            SharedBase(bank, second, round=0).exchange(weight=1, wait=0)
+            SharedBase(bank, second, round=None if false_start else 0).exchange(weight=1, wait=0)
         assert len(SharedBase(other, make_model()).exchange(weight=1).manifest.bases) == 1
 
 
+@pytest.mark.usefixtures("idle_banks")
 def test_with_round_0_a_bank_that_never_had_the_others_start_is_still_refused() -> None:
     with sealedsum.local_cluster(values(make_model(), "base"), banks=2) as cluster:
         (bank, other), model = cluster.banks(), make_model()
@@ -185,11 +188,12 @@ def test_with_round_0_a_bank_that_never_had_the_others_start_is_still_refused() 
             (shared := SharedBase(bank, model, round=0)).catch_up()
         with pytest.raises(sealedsum.NotPublished):
             shared.exchange(weight=1, wait=0)
-        with pytest.raises(sealedsum.BadUpdate, match="2 different starts"):
+        with pytest.raises(sealedsum.BadUpdate, match="did not start from the same initial weights"):
             SharedBase(other, make_model()).exchange(weight=1)
 
 
 @pytest.mark.parametrize("seed", [0, 1])
+@pytest.mark.usefixtures("idle_banks")
 def test_a_new_shape_before_any_result_keeps_the_start_common(seed: int, tmp_path: Path) -> None:
     """The bank that had sent trains on from its update, unless the new program has other weights."""
 
@@ -217,9 +221,10 @@ def test_a_new_shape_before_any_result_keeps_the_start_common(seed: int, tmp_pat
         assert len(sent.result().manifest.bases) == 1
 
 
-@pytest.mark.parametrize("case", ["initial", "round 0", "round 0 with FedAdam"])
+@pytest.mark.parametrize("case", ["initial", "corrected", "one more layer", "round 0 with FedAdam"])
+@pytest.mark.usefixtures("idle_banks")
 def test_an_update_from_before_any_result_overwrites_no_new_start(case: str, tmp_path: Path) -> None:
-    """With round=0 the new shape has one more layer. Only with FedAdam are the other weights the same."""
+    """With FedAdam the new shape has one more layer too. Only there are the other weights the same."""
     adam = sealedsum.FedAdam() if "FedAdam" in case else None
     layout = adam.layout if adam else dict
 
@@ -227,7 +232,7 @@ def test_an_update_from_before_any_result_overwrites_no_new_start(case: str, tmp
         model = nn.ModuleDict({"base": make_model().get_submodule("base")})
         for parameter in model.parameters():
             parameter.data += 0.05 * (is_new and not adam)
-        model.update({"more": nn.Linear(16, 16)} if is_new and case != "initial" else {})
+        model.update({"more": nn.Linear(16, 16)} if is_new and case not in ("initial", "corrected") else {})
         return model
 
     old, new = make(is_new=False), make(is_new=True)
@@ -240,7 +245,7 @@ def test_an_update_from_before_any_result_overwrites_no_new_start(case: str, tmp
         command("model", "reshape", "--kit", cluster.operator_kit, "default", file)
         command("round", "abandon", "--kit", cluster.operator_kit, "--round=1", "--reason=a test")
         eventually(lambda: bank.status().open_round == 2)
-        shared = SharedBase(bank, new, shared="*", optimizer=adam, round=None if case == "initial" else 0)
+        shared = SharedBase(bank, new, shared="*", optimizer=adam, round=0 if adam else None)
         shared.catch_up(initial=file if case == "initial" else None)
         assert_close(values(new, "base"), values(old if adam else make(is_new=True), "base"))
         with pytest.raises(sealedsum.NotPublished):
@@ -249,7 +254,6 @@ def test_an_update_from_before_any_result_overwrites_no_new_start(case: str, tmp
     assert len(result.manifest.bases) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of bug 517")
 def test_a_new_shape_that_shares_less_keeps_the_update_that_was_sent(tmp_path: Path) -> None:
     with sealedsum.local_cluster(values(make_model(), "*"), banks=2) as cluster:
         bank, old, new = cluster.banks()[0], make_model(), make_model()
@@ -263,7 +267,6 @@ def test_a_new_shape_that_shares_less_keeps_the_update_that_was_sent(tmp_path: P
     assert_close(values(new, "base"), values(old, "base"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of bug 447")
 def test_similar_initial_weights_that_are_loaded_into_the_same_model_are_kept() -> None:
     with sealedsum.local_cluster(values(make_model(), "base"), banks=2) as cluster:
         train(model := make_model())

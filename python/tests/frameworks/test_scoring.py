@@ -97,6 +97,7 @@ def test_a_loop_of_your_own_must_name_the_model_that_it_scores() -> None:
     assert good.history[1].roc_auc == 1
 
 
+@pytest.mark.usefixtures("idle_banks")
 def test_a_bank_that_misses_a_round_keeps_nobody_waiting_for_its_scores() -> None:
     base = {"base": torch.zeros(4)}
     with sealedsum.local_cluster(base, banks=2, quorum=1, deadline=0.1) as cluster:

@@ -23,6 +23,8 @@ def llama(seed: int) -> Any:
 
 def test_a_folder_and_a_live_model_in_bfloat16_get_the_same_average(tmp_path: Path) -> None:
     saved, live, folder, out = llama(1), llama(2), tmp_path / "saved", tmp_path / "next"
+    for trained, first in zip(live.parameters(), saved.parameters(), strict=True):
+        trained.data.lerp_(first.data, 0.75)  # Unrelated weights would be refused.
     saved.save_pretrained(folder, max_shard_size="40KB")
     mean = {
         name: (t.double() + live.state_dict()[name].double()) / 2 for name, t in saved.state_dict().items()

@@ -1,5 +1,6 @@
 """Personalization, against real clusters."""
 
+import copy
 from collections import OrderedDict
 from concurrent.futures import ThreadPoolExecutor
 from threading import Thread
@@ -58,6 +59,7 @@ def test_one_call_averages_the_base_and_spares_the_rest() -> None:
         )
 
 
+@pytest.mark.usefixtures("idle_banks")
 def test_a_decrypted_upload_holds_nothing_private() -> None:
     """The aggregate of a round with one bank in it is that bank's upload, which a second bank decrypts."""
     model = make_model(1)
@@ -73,6 +75,7 @@ def test_a_decrypted_upload_holds_nothing_private() -> None:
     assert max(np.abs(array).max() for array in upload.tensors.values()) < 2
 
 
+@pytest.mark.usefixtures("idle_banks")
 def test_banks_that_miss_rounds_or_join_late_catch_up() -> None:
     models = [make_model(seed) for seed in range(3)]
     with sealedsum.local_cluster(copy_of(models[0]), banks=3, quorum=1, deadline=0.1) as cluster:
@@ -156,6 +159,7 @@ def test_forked_data_loaders() -> None:
     assert base.round == 4
 
 
+@pytest.mark.usefixtures("idle_banks")
 def test_run_sits_out_a_round_whose_update_the_holders_reject(caplog: pytest.LogCaptureFixture) -> None:
     torch.manual_seed(0)
     models = [nn.Sequential(OrderedDict(base=nn.Sequential(nn.Linear(64, 64)))) for _ in range(2)]
@@ -214,11 +218,13 @@ def test_with_key_holders_run_trains_on_after_an_abandoned_round(caplog: pytest.
 
 
 def test_with_key_holders_a_restarted_bank_trains_on_from_its_last_update() -> None:
-    first, restarted = nn.Linear(4, 4, bias=False), nn.Linear(4, 4, bias=False)
+    restarted = copy.deepcopy(first := nn.Linear(4, 4, bias=False))
     with sealedsum.local_cluster(shared_tensors(first, "*"), banks=3, holders=4) as cluster:
         bank = cluster.banks()[0]
+        shared = SharedBase(bank, first, shared="*")
+        first.weight.data += 0.125
         with pytest.raises(sealedsum.NotPublished):
-            SharedBase(bank, first, shared="*").exchange(weight=1, wait=0)
+            shared.exchange(weight=1, wait=0)
         command("round", "abandon", "--kit", cluster.operator_kit, "--round", 1, "--reason", "a pretext")
         base = SharedBase(bank, restarted, shared="*")
         assert base.catch_up() is None
@@ -228,6 +234,7 @@ def test_with_key_holders_a_restarted_bank_trains_on_from_its_last_update() -> N
 
 
 @pytest.mark.parametrize("missed", [1, 2])
+@pytest.mark.usefixtures("idle_banks")
 def test_a_late_update_goes_to_the_last_round_and_to_none_after_it(missed: int) -> None:
     """Nobody else would join a later round. Here it would publish, so that the test cannot hang."""
     model = make_model(0)

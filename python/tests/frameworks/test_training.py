@@ -71,6 +71,7 @@ def test_one_call_rides_out_an_outage_and_a_kill(tmp_path: Path) -> None:
         assert_close(cluster.banks()[0].fetch().tensors, {"base": np.full(4, 0.5)})
 
 
+@pytest.mark.usefixtures("idle_banks")
 def test_a_suspended_bank_waits_and_says_why(
     caplog: pytest.LogCaptureFixture, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -91,6 +92,7 @@ def test_a_suspended_bank_waits_and_says_why(
     assert "is left out until" in caplog.text
 
 
+@pytest.mark.usefixtures("idle_banks")
 def test_a_slow_bank_is_told_that_it_is_left_out(caplog: pytest.LogCaptureFixture) -> None:
     models = [make_model(0), make_model(0)]
     with sealedsum.local_cluster(base_of(models[0]), banks=2, quorum=1, deadline=0.1) as cluster:
@@ -100,6 +102,7 @@ def test_a_slow_bank_is_told_that_it_is_left_out(caplog: pytest.LogCaptureFixtur
     assert "round 3 published before the update was ready" in caplog.text
 
 
+@pytest.mark.usefixtures("idle_banks")
 def test_banks_start_from_a_file_or_a_seed_that_has_the_pinned_digest(tmp_path: Path) -> None:
     models, source = [make_model(seed) for seed in range(3)], base_of(make_model(1))
     safetensors.numpy.save_file(source, file := tmp_path / "initial.safetensors")
@@ -155,6 +158,7 @@ def test_fedprox_pulls_only_the_base_back() -> None:
     assert model.get_parameter("head.weight").grad is None
 
 
+@pytest.mark.usefixtures("idle_banks")
 def test_a_running_loop_misses_no_round_to_a_renewal_and_a_new_key(
     tmp_path: Path, caplog: pytest.LogCaptureFixture
 ) -> None:

@@ -20,6 +20,7 @@ def task(bank: sealedsum.Bank, head: Any, *, restore: bool = True) -> Task:
     return Task(bank, Untrained(BASE | {"head": head}, untied=True), 0, options, restore=restore)
 
 
+@pytest.mark.usefixtures("idle_banks")
 def test_a_task_does_not_cut_the_head_down_to_the_type_in_initial() -> None:
     cases: list[tuple[Any, Any]] = [
         (int, 0.75),
@@ -38,6 +39,7 @@ def test_a_task_does_not_cut_the_head_down_to_the_type_in_initial() -> None:
             assert np.array_equal(task(bank, np.zeros_like(trained)).model["head"], trained)
 
 
+@pytest.mark.usefixtures("idle_banks")
 def test_a_head_may_have_another_type_if_that_only_rounds_it() -> None:
     cases = [(int, 3.0), (np.int8, 100), (np.float16, 0.1), (np.float32, -np.inf), (np.complex64, 0.1)]
     with sealedsum.local_cluster(BASE, banks=2) as cluster:

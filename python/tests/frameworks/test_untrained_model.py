@@ -166,7 +166,7 @@ def test_a_variance_never_comes_back_negative(route: str, buffers: Any) -> None:
 
 
 @every_route
-def test_a_parameter_is_averaged_whatever_its_name(route: str, caplog: pytest.LogCaptureFixture) -> None:
+def test_a_parameter_is_averaged_whatever_its_name(route: str) -> None:
     def make() -> nn.Module:
         return module(amount=torch.zeros(1), amount_moving_mean=torch.zeros(1))
 
@@ -174,14 +174,13 @@ def test_a_parameter_is_averaged_whatever_its_name(route: str, caplog: pytest.Lo
         model.amount_moving_mean += bank + 1
 
     with federation(make) as cluster:
-        with refused(caplog, '"amount_moving_mean"', "buffers="):
-            train(route, cluster, make, step, 1, arrays(make()))
         train(route, cluster, make, step, 1)
-        loaded = train(route, cluster, make, step, 2, arrays(make()), buffers=())
+        loaded = train(route, cluster, make, step, 2, arrays(make()))
     assert_allclose([one["amount_moving_mean"][0] for one in loaded], [1.7, 3.4], atol=1e-3)
 
 
 @every_route
+@pytest.mark.usefixtures("idle_banks")
 def test_a_layout_from_a_file_keeps_no_parameter_in_silence(
     route: str, caplog: pytest.LogCaptureFixture
 ) -> None:
@@ -189,7 +188,7 @@ def test_a_layout_from_a_file_keeps_no_parameter_in_silence(
         return module(amount=torch.zeros(1), running_var=torch.ones(2))
 
     with sealedsum.local_cluster(arrays(make()), banks=2, local="running_var") as cluster:
-        for initial in (make(), arrays(make())):
+        for initial in (make(), make().state_dict(keep_vars=True)):
             with refused(caplog, '"running_var"', "--share"):
                 train(route, cluster, make, rest, 1, initial)
         loaded = train(
@@ -209,10 +208,12 @@ def test_fedadam_takes_no_step_on_a_buffer(route: str, plain: bool, caplog: pyte
         model.weight += 1
 
     adam = FedAdam()
-    options: Model = {"initial": arrays(make()), "buffers": "variance"} if plain else {}
-    with sealedsum.local_cluster(adam.layout(shared_tensors(make(), "*")), banks=2) as cluster:
-        with refused(caplog, "FedAdam", "buffers="):
-            train(route, cluster, make, step, 1, arrays(make()), optimizer=adam)
+    options: Model = {"initial": arrays(make())} | ({"buffers": "variance"} if plain else {})
+    base = arrays(make()) if plain else shared_tensors(make(), "*")  # Only that states the roles.
+    with sealedsum.local_cluster(adam.layout(base), banks=2) as cluster:
+        if plain:
+            with refused(caplog, "FedAdam", "buffers="):
+                train(route, cluster, make, step, 1, arrays(make()), optimizer=adam)
         loaded = train(route, cluster, make, step, 4, optimizer=adam, **options)
     assert_allclose([one["variance"][0] for one in loaded], 0.0025 + 0.0475 / 2 ** np.arange(4), atol=1e-4)
     assert_allclose(loaded[1]["weight"], 0.01 * 0.1 / (0.1 + 1e-3), atol=1e-4)
@@ -247,6 +248,7 @@ def test_a_mask_keeps_its_values(
 
 @every_route
 @pytest.mark.filterwarnings("ignore")  # PyTorch is moving its quantization to another package.
+@pytest.mark.usefixtures("idle_banks")
 def test_a_private_tensor_may_change_its_shape(route: str) -> None:
     def make() -> nn.Module:
         torch.manual_seed(0)
@@ -268,6 +270,7 @@ def test_a_private_tensor_may_change_its_shape(route: str) -> None:
 
 @every_route
 @pytest.mark.parametrize(("dtype", "unit"), [(torch.bfloat16, 2.0**-7), (torch.float16, 2.0**-10)])
+@pytest.mark.usefixtures("idle_banks")
 def test_a_light_banks_steps_add_up_in_a_narrow_type(
     route: str, dtype: torch.dtype, unit: float, caplog: pytest.LogCaptureFixture
 ) -> None:
@@ -307,6 +310,7 @@ def test_unrelated_initial_models_are_refused(
 
 
 @every_route
+@pytest.mark.usefixtures("idle_banks")
 def test_a_tensor_that_the_script_unfreezes_keeps_its_training(route: str) -> None:
     def make() -> nn.Module:
         model = module(base=torch.zeros(2), backbone=torch.zeros(3, dtype=torch.bfloat16))

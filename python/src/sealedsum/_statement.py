@@ -1,0 +1,122 @@
+"""What a model's tensors mean. The founder states that, and the command compares each bank's word with it.
+
+The statement's form is in docs/model-files.md.
+"""
+
+import hashlib
+import json
+import math
+import os
+from collections import OrderedDict
+from collections.abc import Callable, Iterable, Mapping
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from sealedsum import _ranges, _stream, _tensors, _trees, _values
+from sealedsum._tensors import Tensors
+
+KEY = "sealedsum.statement"
+Statement = dict[str, Any]
+
+
+class Stated(dict[str, Any]):
+    """Tensors that come from a live model, which has said what they are."""
+
+    def __init__(
+        self, tensors: Tensors, roles: Mapping[str, str], context: Callable[[], Statement] = dict
+    ) -> None:
+        super().__init__(tensors)
+        self.roles, self.context = roles, context
+        """The context reads all the frozen weights, and so is made only if it is needed."""
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """`torch.load` takes no class of ours."""
+        return OrderedDict, (), None, None, iter(self.items())
+
+
+def write_founding_file(base: Any, path: str | os.PathLike[str]) -> None:
+    """Writes the safetensors file from which an operator founds, adds or reshapes a model.
+
+    Beside the initial weights, it has what `safetensors.torch.save_file` would lose: each tensor's role, the
+    labels of pandas, and the settings and the digests of the frozen weights that give the tensors their
+    meaning. A bank whose own differ is refused by name before it sends.
+
+    Args:
+        base: what `sealedsum.torch.shared_tensors` returns, or any dictionary or tree of tensors.
+        path: the file to write. Tensors that are not floating-point are written as zeros.
+    """
+    tensors = _trees.flatten(base)
+    floats = {name: one for name, one in tensors.items() if _tensors.is_floating(one)}
+    roles = {name: "trained" for name in floats if getattr(floats[name], "requires_grad", False)}
+    statement = {"roles": roles, "labels": labels_of(tensors)}
+    if isinstance(tensors, Stated):
+        roles |= {name: role for name, role in tensors.roles.items() if name in floats}
+        statement |= tensors.context() | {"ties": {}}  # A tied weight is there only once.
+    blanks = {name: _blank(tensor) for name, tensor in tensors.items()}
+    with Path(path).expanduser().open("wb") as file:
+        file.write(_stream.header_of(blanks, {KEY: as_text(statement)}))
+        for name, tensor in tensors.items():
+            if name in floats and not getattr(tensor, "is_meta", False):
+                file.write(_stream.memory_of(_tensors.to_float32({name: tensor})[name]))
+            else:
+                file.seek(blanks[name].nbytes, os.SEEK_CUR)
+        file.truncate()
+
+
+def _blank(tensor: Any) -> Any:
+    """Returns zeros that take no memory."""
+    other = "<c8" if "complex" in str(getattr(tensor, "dtype", "")) else "<i8"
+    return np.broadcast_to(np.zeros((), "<f4" if _tensors.is_floating(tensor) else other), np.shape(tensor))
+
+
+def labels_of(tensors: Tensors) -> dict[str, list[list[str] | None]]:
+    """Returns the labels of each axis of a Series or a DataFrame, unless they only count from 0."""
+    found = {}
+    for name, tensor in tensors.items():
+        axes = [list(map(str, axis)) for axis in getattr(tensor, "axes", ())]
+        labels = [None if axis == list(map(str, range(len(axis)))) else axis for axis in axes]
+        if any(labels):
+            found[name] = labels
+    return found
+
+
+def context_of(module: Any, shared: Iterable[str], frozen: Tensors) -> Statement:
+    """Returns the settings of a `torch.nn.Module`, if there is one, and the digests of frozen weights."""
+    settings, words = {}, {word for name in shared for word in name.split(".")}
+    for part in reversed(list(module.modules())) if module is not None else ():  # The outermost counts.
+        if hasattr(config := getattr(part, "config", None), "to_diff_dict"):
+            settings["config.json"] = config.to_dict()  # type: ignore[union-attr]
+        for name, adapter in reversed(getattr(part, "peft_config", {}).items()):
+            if name in words:
+                settings["adapter_config.json"] = adapter.to_dict()
+    # A quantized weight has no values that another bank's could be compared with.
+    plain = {
+        name: one for name, one in frozen.items() if _tensors.is_floating(one) and one.dtype.itemsize > 1
+    }
+    return {"settings": settings, "frozen": {name: _digests(one) for name, one in plain.items()}}
+
+
+def _digests(tensor: Any) -> str:
+    """The first is of the values as they are held. The others let a bank hold them in 16 bits."""
+    held = _ranges.name_of(tensor.dtype)
+    digests = {kind: hashlib.sha256() for kind in (held if "16" in held else "float32", *_values.NARROW)}
+    for block in _values.blocks(tensor.detach() if hasattr(tensor, "detach") else tensor):
+        for kind, digest in digests.items():
+            digest.update((_values.NARROW[kind](block) if kind in _values.NARROW else block).tobytes())
+    return " ".join(digest.hexdigest()[:12] for digest in digests.values())
+
+
+def as_text(statement: Mapping[str, Any]) -> str:
+    return json.dumps(_as_json(statement))
+
+
+def _as_json(value: Any) -> Any:
+    if isinstance(value, Mapping):
+        return {str(key): _as_json(one) for key, one in value.items()}
+    if isinstance(value, list | tuple | set):
+        return [_as_json(one) for one in (sorted(value, key=str) if isinstance(value, set) else value)]
+    value = value.item() if isinstance(value, np.generic) else value
+    is_plain = math.isfinite(value) if isinstance(value, float) else isinstance(value, str | int | None)
+    return value if is_plain else str(value)

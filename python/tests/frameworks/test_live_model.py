@@ -1,0 +1,167 @@
+"""What a live model does beside holding tensors: extra state, hooks, statistics and optimizers."""
+
+import copy
+from collections import OrderedDict, defaultdict
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+import sealedsum
+from sealedsum import BadRequest, BadUpdate, Bank
+from sealedsum.torch import SharedBase, shared_tensors
+from support import PATIENCE_S
+
+
+class Head(nn.Linear):
+    state: object = None
+
+    def get_extra_state(self) -> object:
+        return self.state
+
+    def set_extra_state(self, state: object) -> None:
+        self.state = state
+
+
+def make() -> Any:
+    torch.manual_seed(0)
+    return nn.Sequential(OrderedDict(base=nn.Linear(4, 4), norm=nn.BatchNorm1d(4), head=Head(4, 1)))
+
+
+def train(model: nn.Module, optimizer: torch.optim.Optimizer | None = None) -> int:
+    optimizer = optimizer or torch.optim.SGD(model.parameters(), lr=0.01)
+    model.train()(torch.randn(8, 4) + 3)[0].sum().backward()
+    optimizer.step()
+    model.zero_grad()
+    return 1
+
+
+@pytest.fixture
+def bank() -> Iterator[Bank]:
+    with sealedsum.local_cluster(shared_tensors(make(), "base"), banks=1) as cluster:
+        yield cluster.banks()[0]
+
+
+@pytest.fixture
+def pair() -> Iterator[list[Bank]]:
+    with sealedsum.local_cluster(shared_tensors(make(), "base"), banks=2) as cluster:
+        yield cluster.banks()
+
+
+def test_extra_state_outlives_a_restart_whatever_its_type(bank: Bank) -> None:
+    shared = SharedBase(bank, model := make())
+    for state in {"threshold": np.float32(0.25), "edges": np.arange(3), "name": "é"}, torch.ones(2), 0.5:
+        model.head.state = state
+        shared.exchange(weight=train(model), wait=PATIENCE_S)
+        SharedBase(bank, again := make()).catch_up()
+        assert repr(again.head.state) == repr(state)
+    model.head.state = Head
+    with pytest.raises(BadUpdate, match=r"head\._extra_state"):
+        shared.exchange(weight=train(model))
+
+
+def test_load_hooks_run_after_a_round_and_after_a_restart() -> None:
+    def hooked() -> Any:
+        model = make()
+        model.base.register_load_state_dict_post_hook(lambda m, _: setattr(m, "cache", m.bias.tolist()))
+        model.head.register_load_state_dict_pre_hook(lambda m, s, *_: setattr(m, "cache", s["bias"].tolist()))
+        return model
+
+    with sealedsum.local_cluster(shared_tensors(make(), "base"), banks=2) as cluster:
+        bank, other = cluster.banks()
+        other.submit(
+            {n: t + 1 for n, t in shared_tensors(make(), "base").items()}, round=1, after=0, weight=1
+        )
+        SharedBase(bank, model := hooked()).run(lambda: train(model), until_round=1)
+        SharedBase(bank, again := hooked()).catch_up()
+    assert model.base.cache == again.base.cache == model.base.bias.tolist()
+    assert again.head.cache == model.head.bias.tolist()
+
+
+def test_a_newcomer_cannot_score_until_it_has_statistics() -> None:
+    with sealedsum.local_cluster(shared_tensors(make(), "base"), banks=2, quorum=1, deadline=0.1) as cluster:
+        first, late = cluster.banks()
+        SharedBase(first, model := make()).run(lambda: train(model), until_round=1)
+        SharedBase(first, again := make()).catch_up()
+        SharedBase(late, newcomer := make()).catch_up()
+    rows = torch.randn(8, 4)
+    assert torch.equal(again.eval()(rows), model.eval()(rows))
+    for one in newcomer, copy.deepcopy(newcomer):
+        with pytest.raises(BadRequest, match="no running statistics"):
+            one.eval()(rows)
+        torch.optim.swa_utils.update_bn([rows], one)
+        one.eval()(rows)
+        assert not one.norm._forward_pre_hooks
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_an_untrained_update_is_refused_in_every_round(pair: list[Bank], dtype: torch.dtype) -> None:
+    bank, other = pair
+    shared = SharedBase(bank, model := make().to(dtype))
+    for round in 1, 2:
+        with pytest.raises(BadUpdate, match="unchanged"):
+            shared.exchange(weight=1)
+        assert bank.status().receipts == 0
+        model.base.weight.data += 0.1
+        other.submit(shared_tensors(model, "base"), round=round, after=round - 1, weight=1, wait=PATIENCE_S)
+        assert shared.exchange(weight=1, wait=PATIENCE_S).manifest.round == round
+
+
+class WithMaster(torch.optim.SGD):
+    def step(self, closure: Any = None) -> Any:
+        for weight in self.param_groups[0]["params"]:
+            master = self.state[weight].setdefault("precise", weight.detach().clone())
+            weight.data.copy_(master.sub_(weight.grad, alpha=0.01))
+
+
+class Lookahead(torch.optim.Optimizer):
+    def __init__(self, weights: Any, key: str = "behind") -> None:
+        self.key = key
+        self.inner, self.state = torch.optim.SGD(weights, lr=0.01), defaultdict(dict)
+
+    def step(self, closure: Any = None) -> Any:
+        self.inner.step()
+        for weight in self.inner.param_groups[0]["params"]:
+            weight.data.lerp_(self.state[weight].setdefault(self.key, weight.detach().clone()), 0.5)
+
+
+class OwnAdam(torch.optim.AdamW):
+    pass
+
+
+@pytest.mark.parametrize("kind", [WithMaster, Lookahead])
+def test_an_optimizer_with_weights_of_its_own_is_refused_unless_it_is_made_anew(
+    bank: Bank, kind: Any
+) -> None:
+    shared = SharedBase(bank, model := make())
+    for harmless in OwnAdam(model.parameters()), torch.optim.ASGD(model.parameters()):
+        shared.exchange(weight=train(model, harmless), wait=PATIENCE_S)
+    shared.exchange(weight=train(model, kind(model.parameters())), wait=PATIENCE_S)
+    kept = kind(model.parameters())
+    with pytest.raises(BadRequest, match=f"optimizer {kind.__name__} keeps a copy"):
+        shared.exchange(weight=train(model, kept))
+    assert bank.status().receipts == 0
+
+
+def test_an_optimizer_whose_copy_is_known_goes_on_from_the_average(pair: list[Bank]) -> None:
+    optimizer = Lookahead((model := make()).parameters(), "slow_buffer")
+    pair[1].submit({n: t + 1 for n, t in shared_tensors(model, "base").items()}, round=1, after=0, weight=1)
+    SharedBase(pair[0], model).exchange(weight=train(model, optimizer), wait=PATIENCE_S)
+    average = model.base.weight.detach().clone()
+    train(model, optimizer)
+    assert (model.base.weight - average).abs().max() < 0.05
+
+
+def test_weights_that_replace_trained_ones_before_round_1_are_not_overwritten(bank: Bank) -> None:
+    SharedBase(bank, model := make()).catch_up()
+    train(model)
+    SharedBase(bank, model).catch_up()
+    assert torch.equal(model.base.weight, make().base.weight)
+    train(model)
+    nn.init.ones_(model.base.weight)
+    with pytest.raises(BadRequest, match="corrected initial weights"):
+        SharedBase(bank, model).catch_up()
+    assert (model.base.weight == 1).all()
