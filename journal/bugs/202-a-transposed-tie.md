@@ -1,6 +1,6 @@
 # Bug 202: In Flower and FLARE, a private view of a shared tensor overwrote every average
 
-Status: partly fixed, by [asking the model](#asking-the-model). The sections before that one describe checks of values, which have been removed.
+Status: fixed for tensors that share memory, in `initial` or in the result. Otherwise `untied=True` is believed. The checks of values that are described here [have been removed](../member-and-its-model.md#what-was-deleted).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 253: A restart replaces a newer pretrained model that is not marked as frozen
 
-Status: partly fixed.
+Status: fixed, by [a later change](../member-and-its-model.md), which refuses a new release. A checkpoint of commit 51b61273 still brings its own frozen model back, and is refused before anything is sent.
 
 **How it showed.** In Flower or FLARE, with a LoRA model's `state_dict()` as `initial`, a task was handed the old release of the pretrained model from the checkpoint, with no error.
 

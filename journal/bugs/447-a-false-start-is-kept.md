@@ -1,6 +1,6 @@
 # Bug 447: A corrected start is replaced by the recorded one
 
-Status: partly fixed.
+Status: fixed, by [a later change](../member-and-its-model.md#corrected-weights-in-the-same-object), which removed the slope and the two starts that are described here.
 
 **Found by** an independent tester who attacked the fixes of the training loops ("attack1 5").
 

@@ -1,6 +1,6 @@
 # Bug 517: A new shape before the first result makes every bank refuse a common start
 
-Status: partly fixed.
+Status: fixed. The last part came with [a later change](../member-and-its-model.md#corrected-weights-in-the-same-object), which keeps a hash for each tensor.
 
 **Found by** an independent tester of the training connectors.
 

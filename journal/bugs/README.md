@@ -209,7 +209,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [477](477-long-decimals-are-rounded.md) | `Statistics` rounds long decimals | fixed |
 | [200](200-a-burst-starves-the-ledger.md) | A burst at nodes that are short of processor time starves the ledger, and no bank gets a receipt | partly fixed |
 | [201](201-read-only-kits-and-other-formats.md) | Three small faults of read-only kits, and of kits of another format | mended |
-| [202](202-a-transposed-tie.md) | In Flower and FLARE, a private view of a shared tensor overwrote every average | partly fixed |
+| [202](202-a-transposed-tie.md) | In Flower and FLARE, a private view of a shared tensor overwrote every average | fixed |
 | [203](203-a-result-without-the-head.md) | A FLARE script that sent only its base lost its head in every round | mended |
 | [204](204-new-keys-cut-a-node-off.md) | New private keys cut a node with a read-only kit off the ledger for up to a minute | mended |
 | [205](205-a-full-stop-and-a-lost-renewal.md) | With read-only kits, a full stop and one lost disk stop the cluster for good | mended |
@@ -260,7 +260,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [250](250-a-learner-holds-up-a-cold-start.md) | A learner that has missed its promotion holds up the ledger for good | mended |
 | [251](251-a-split-makes-voters-give-up-their-cluster.md) | Voters that were only split give up their cluster, and then need one that is dead | mended |
 | [252](252-a-bank-that-came-and-went-after-the-backup.md) | A restored cluster goes on under the key of a bank that came and went after the backup | mended |
-| [253](253-a-backbone-that-is-not-marked-frozen.md) | A restart replaces a newer pretrained model that is not marked as frozen | partly fixed |
+| [253](253-a-backbone-that-is-not-marked-frozen.md) | A restart replaces a newer pretrained model that is not marked as frozen | fixed |
 | [254](254-values-just-below-zero.md) | The care for variances spoils values that are just below zero | mended |
 | [255](255-a-clipped-constant-is-loaded.md) | A bank loads the clipped stand-in of a constant | mended |
 | [256](256-a-common-start-is-refused.md) | Banks that started alike are told that they did not | mended |
@@ -455,7 +455,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [444](444-downloads-of-several-models.md) | With several models, nothing bounds the memory of downloads | fixed |
 | [445](445-a-new-head-passes-for-the-trained-one.md) | A new head on a kept backbone replaces the saved one | fixed |
 | [446](446-a-second-model-loses-its-head.md) | A model in two of the federation's models loses a saved head | fixed |
-| [447](447-a-false-start-is-kept.md) | A corrected start is replaced by the recorded one | partly fixed |
+| [447](447-a-false-start-is-kept.md) | A corrected start is replaced by the recorded one | fixed |
 | [448](448-flare-gets-a-value.md) | A FLARE server gets a value of a refused update | fixed |
 | [449](449-the-next-job-loses-a-round.md) | A job that follows another at once loses its first round | fixed |
 | [499](499-a-narrow-type-raises-the-sample-rate.md) | A default type of 16 bits draws more rows than the budget pays for | fixed |
@@ -527,7 +527,7 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [522](522-a-revoked-operators-recovery.md) | A revoked operator's recovery replaces the true ledger | partly mended |
 | [515](515-ghost-clipping-clips-nothing.md) | Ghost clipping clips nothing if the losses are a column | fixed |
 | [516](516-class-weights-void-the-budget.md) | Class weights in the loss void the privacy budget | fixed |
-| [517](517-a-new-shape-before-any-result.md) | A new shape before the first result makes every bank refuse a common start | partly fixed |
+| [517](517-a-new-shape-before-any-result.md) | A new shape before the first result makes every bank refuse a common start | fixed |
 | [518](518-the-screens-clip-scales-constants.md) | With the screen, `clip=True` shrinks constants and frozen layers | fixed |
 | [523](523-an-existing-etcd-goes-back.md) | An existing etcd that goes back takes receipts and rounds with it | a limit |
 | [530](530-scoring-splits-the-banks.md) | With `Scoring`, one late round splits the banks into two camps | partly fixed |

@@ -84,3 +84,4 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed tests: typed text, damaged indexes and upgrades](typed-text-and-upgrades.md)
 - [Changed tests: four voters](four-voters.md)
 - [Changed tests: the founder states the model](stated-model.md)
+- [Changed tests: live models in Python](live-models.md)
