@@ -21,6 +21,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [cost-of-the-mends](cost-of-the-mends.md) | what those mends cost together, in speed and in availability |
 | [testers-leads](testers-leads.md) | what independent testers suspected but had no time for, and what became of each |
 | [tests-that-raced](tests-that-raced.md) | tests that a slow or paused machine could fail, and what took the race out of each |
+| [one-queue](one-queue.md) | how CI runs every test from one queue, and the failures by chance that this brought out |
 | [The simulated seeds before the release](seeds-before-the-release.md) | what ran on which code, and every failure |
 | [guides-as-tests](guides-as-tests.md) | the operators' guides, run as they are written, under load |
 | [own-calendar](own-calendar.md) | tests in which a certificate expires, without a race against the clock |

@@ -56,4 +56,5 @@ Most failures were the oracle's. Each time we first asked whether any node or cl
 - **A liars' seed does not always replay.** On an overloaded machine, seed 6 had another trace in about one run of a hundred, and so failed `TestLiarsSeedsReplay` once. We have not found the cause.
   It did not come back in over 600 further runs of that seed under load. We did close one way for the collector to reorder goroutines: the cleanups of Go's cache of signing keys
   took its locks from outside the simulation. Nothing shows that this was the cause.
+  [A way for preemption to reorder them](one-queue.md#failures-by-chance) has since been found and closed.
 - Liars take about 1.5 s of a core each, so they are only 3% of the seeds. They found the worst bug.

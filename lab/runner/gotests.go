@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -77,8 +78,7 @@ func (r *runner) goJobs(ctx context.Context) ([]*job, error) {
 			return err
 		}
 		place := "." + strings.TrimPrefix(folder, root)
-		command := []string{binary, fmt.Sprint("-test.short=", r.short)}
-		list := exec.CommandContext(ctx, binary, command[1], "-test.list=.")
+		list := exec.CommandContext(ctx, binary, fmt.Sprint("-test.short=", r.short), "-test.list=.")
 		list.Dir = folder
 		list.Env = append(list.Environ(), env...)
 		names, err := output(list)
@@ -86,7 +86,7 @@ func (r *runner) goJobs(ctx context.Context) ([]*job, error) {
 			if r.pattern.MatchString(name) {
 				jobs[i] = append(jobs[i], &job{
 					name: place + " " + name, tests: []string{name}, dir: folder, needsDisk: slices.Contains(onDisk, place),
-					command: slices.Concat(command, goTestFlags, []string{"-test.run=^" + name + "$"}),
+					command: append([]string{binary, "-test.run=^" + name + "$"}, r.goTestFlags()...),
 					env:     append(slices.Clip(env), clustertest.ProgramsVariable+"="+programs),
 					read:    readGoLog,
 				})
@@ -97,10 +97,18 @@ func (r *runner) goJobs(ctx context.Context) ([]*job, error) {
 	return slices.Concat(jobs...), errors.Join(programsErr, err)
 }
 
-var (
-	programPackages = []string{"./cmd/...", "./lab/cmd/..."}
-	goTestFlags     = []string{"-test.v=test2json", "-test.paniconexit0", "-test.parallel=4", "-test.timeout=2h"}
-)
+var programPackages = []string{"./cmd/...", "./lab/cmd/..."}
+
+func (r *runner) goTestFlags() []string {
+	flags := []string{"-test.v=test2json", "-test.paniconexit0", "-test.timeout=2h"}
+	if r.short {
+		flags = append(flags, "-test.short", "-test.timeout=30m")
+	}
+	if runtime.NumCPU() > leastWidth { // else each package's own default suits a small machine
+		flags = append(flags, fmt.Sprint("-test.parallel=", leastWidth))
+	}
+	return flags
+}
 
 // readGoLog returns the verdicts of a test and its subtests.
 func readGoLog(path string) ([]result, error) {
