@@ -489,7 +489,9 @@ func (p memoryPeers) Held(ctx context.Context, n round.Node, r round.Number, q a
 	return p.to(n).Held(ctx, r, q)
 }
 
-func (p memoryPeers) Covered(ctx context.Context, n round.Node, r round.Number, q api.CoverQuestion) (*api.Covered, error) {
+func (p memoryPeers) Covered(
+	ctx context.Context, n round.Node, r round.Number, q api.CoverQuestion,
+) (*api.Covered, error) {
 	return p.to(n).Covered(ctx, r, q)
 }
 

@@ -129,7 +129,7 @@ func TestAStrikeVoidsTheSumsWithItsEntryAndNoSavedPiece(t *testing.T) {
 	})
 }
 
-// A node's kit can write anything to the ledger. It takes away the mark, so that the entry looks pending, and strikes it out.
+// A node's kit can write anything to the ledger. This liar takes away the mark, and strikes out the entry.
 func TestARoundDoesNotPublishWithoutASavedEntryThatALiarHasStruckOut(t *testing.T) {
 	for _, disksLost := range []int{0, 2} {
 		t.Run(fmt.Sprint(disksLost, " disks lost"), func(t *testing.T) {

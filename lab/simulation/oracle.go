@@ -395,7 +395,8 @@ func (o *oracle) answered(u *update, got record.Entry, err error) {
 	switch {
 	case err == nil && has && got == want && got.Digest == u.digest():
 	case isDuplicate && has && first.Entry == want:
-	case err == nil && slices.Contains(h.struck, got), isDuplicate && first.IsPending && slices.Contains(h.struck, first.Entry):
+	case err == nil && slices.Contains(h.struck, got):
+	case isDuplicate && first.IsPending && slices.Contains(h.struck, first.Entry):
 	case refusal.Is(err, refusal.RoundClosed) && h.closed && (!has || h.abandoned()):
 	case refusal.Is(err, refusal.RejectedUpdate) && u.sealed != nil && (u.lie != "" || u.hasBadShare):
 	default:

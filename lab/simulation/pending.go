@@ -53,7 +53,9 @@ func (o *oracle) checkMarks(n round.Number) {
 			for shard, p := range u.pieces {
 				forms := append([]*item{o.items[p.Hash]}, o.sumsCovering(o.items[p.Hash])[:saved-index]...)
 				holders := slices.DeleteFunc(slices.Clone(nodes), func(node round.NodeName) bool {
-					return !slices.ContainsFunc(forms, func(form *item) bool { return o.promised(form.hash, []round.NodeName{node}) > 0 })
+					return !slices.ContainsFunc(forms, func(form *item) bool {
+						return o.promised(form.hash, []round.NodeName{node}) > 0
+					})
 				})
 				if len(holders) < needed {
 					o.w.violate("saved too early: shard %d of %s in round %d is on %v", shard, u.header.Bank, n, holders)

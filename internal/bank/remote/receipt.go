@@ -92,7 +92,8 @@ type confirmAnswer struct {
 // They are two, or three in a cluster of four nodes or more, and are asked for at the same time.
 // A node gives one only once it has noted it on its disk, and then lets no round be signed without it.
 // Once two nodes say that the round is over without it, as after an override, the bank does not wait for the rest.
-// It also waits until the update is on three disks. For a pending entry it does that first, and then fills in a signature.
+// It also waits until the update is on three disks. For a pending entry it does that first, and in the end
+// fills in a signature.
 func (c *Cluster) ConfirmReceipt(ctx context.Context, receipt *api.Receipt) ([]identity.Signature, error) {
 	return c.ConfirmAndMend(ctx, receipt, nil)
 }
@@ -121,7 +122,8 @@ func (c *Cluster) ConfirmAndMend(
 		said: map[round.NodeName]witnessed{},
 	}
 	// A receipt that does not say how many are needed leaves its node to be asked like any other.
-	if !receipt.IsPending && receipt.Witnesses != 0 && c.Notices().Revoked.CheckAt(first.Identity, round.AtAnyMoment) == nil {
+	isSigned := !receipt.IsPending
+	if isSigned && receipt.Witnesses != 0 && c.Notices().Revoked.CheckAt(first.Identity, round.AtAnyMoment) == nil {
 		x.agree(x.first, receipt, 0)
 	}
 	if err := x.gather(ctx); err != nil {

@@ -506,7 +506,9 @@ func (p directPeers) Held(ctx context.Context, to round.Node, r round.Number, q 
 	return onNode(p, to, func(n *Node) (*api.Held, error) { return n.Copies.Held(ctx, r, q) })
 }
 
-func (p directPeers) Covered(ctx context.Context, to round.Node, r round.Number, q api.CoverQuestion) (*api.Covered, error) {
+func (p directPeers) Covered(
+	ctx context.Context, to round.Node, r round.Number, q api.CoverQuestion,
+) (*api.Covered, error) {
 	return onNode(p, to, func(n *Node) (*api.Covered, error) { return n.Copies.Covered(ctx, r, q) })
 }
 

@@ -18,7 +18,9 @@ type slowSender struct {
 	meanwhile func()
 }
 
-func (p slowSender) File(ctx context.Context, from round.Node, n round.Number, index int, hash round.Hash) ([]byte, error) {
+func (p slowSender) File(
+	ctx context.Context, from round.Node, n round.Number, index int, hash round.Hash,
+) ([]byte, error) {
 	p.meanwhile()
 	return p.Peers.File(ctx, from, n, index, hash)
 }

@@ -142,7 +142,8 @@ func (s *Store) countCopies(ctx context.Context, state *rules.State, r *round.Ro
 		return s.fetcher.peers.HeldResults(ctx, node, r.Number)
 	}) {
 		for index, result := range results {
-			if answer.Err == nil && slices.Contains(answer.Value, result.Sum) && slices.Contains(answer.Value, result.Aggregate) {
+			hasBoth := slices.Contains(answer.Value, result.Sum) && slices.Contains(answer.Value, result.Aggregate)
+			if answer.Err == nil && hasBoth {
 				copies[index].Add(nodes[answer.Index].Name, false)
 			}
 		}

@@ -44,7 +44,8 @@ func (s *Service) saveEntries(ctx context.Context) {
 	for ctx.Err() == nil {
 		state, changed := s.View.State()
 		pause, since := timing.Idle, map[*record.Receipt]time.Time{}
-		for _, first := range slices.CompactFunc(pendingOf(state), func(a, b *record.Receipt) bool { return a.Group == b.Group }) {
+		isSameGroup := func(a, b *record.Receipt) bool { return a.Group == b.Group }
+		for _, first := range slices.CompactFunc(pendingOf(state), isSameGroup) {
 			since[first] = cmp.Or(waitingSince[first], time.Now())
 			left := timing.SlowRetry + saveTurns.Wait(state.Nodes, s.View.Self.Name) - time.Since(since[first])
 			if awaited := s.awaited.Load(); left <= 0 || awaited != nil && !isAfter(first, awaited) {

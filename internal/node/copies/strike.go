@@ -57,7 +57,8 @@ func (s *Service) isLost(ctx context.Context, entry *record.Receipt, shards []in
 	state, _ := s.View.State()
 	placement := placementOf(state, entry.Round, entry.Bank)
 	return slices.ContainsFunc(shards, func(shard int) bool {
-		if shard >= len(placement) || slices.ContainsFunc(answers, func(h api.Held) bool { return slices.Contains(h.Shards, shard) }) {
+		holdsIt := func(h api.Held) bool { return slices.Contains(h.Shards, shard) }
+		if shard >= len(placement) || slices.ContainsFunc(answers, holdsIt) {
 			return false
 		}
 		answered := 0
@@ -77,7 +78,8 @@ func (s *Service) strike(ctx context.Context, entry *record.Receipt) bool {
 		return state.Strike(entry), nil
 	})
 	if change != nil {
-		s.Log.Warn("struck out an update that had no receipt, since its pieces are lost", "round", entry.Round, "bank", entry.Bank)
+		s.Log.Warn("struck out an update that had no receipt, since its pieces are lost",
+			"round", entry.Round, "bank", entry.Bank)
 	}
 	return change != nil
 }

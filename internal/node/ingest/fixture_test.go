@@ -148,7 +148,9 @@ func withCluster(t *testing.T, test func(x *cluster)) {
 				Blobs: blobs.New(blobs.Config{Self: self.Name, View: v, Disk: &n.disk, Peers: files{x: x}, Log: log}),
 				AwaitSaved: func(_ context.Context, entry *record.Receipt) *rules.State { // as if three disks had it
 					x.state()
-					must.Get(x.ledger.Update(t.Context(), func(*rules.State) (*rules.Change, error) { return &rules.Change{Save: entry}, nil }))
+					must.Get(x.ledger.Update(t.Context(), func(*rules.State) (*rules.Change, error) {
+						return &rules.Change{Save: entry}, nil
+					}))
 					return must.Get(l.Sync(t.Context()))
 				},
 				RoundAge: func(*rules.State) time.Duration { return 0 },

@@ -75,7 +75,8 @@ func (s *State) Save(id round.GroupID, strikes int, words []Coverage) *Change {
 	for shard, sums := range g.Sums {
 		for _, h := range sums {
 			if h.Receipts > g.saved && s.showsDisk(h) && s.IsAgreed(round.GroupShard{GroupID: id, Shard: shard}, h.PartialSum) {
-				covers[h.Report.Node] = append(covers[h.Report.Node], custody.Cover{Shard: shard, Least: h.Receipts, Most: h.Receipts})
+				cover := custody.Cover{Shard: shard, Least: h.Receipts, Most: h.Receipts}
+				covers[h.Report.Node] = append(covers[h.Report.Node], cover)
 			}
 		}
 	}

@@ -73,8 +73,8 @@ func noThirdDisk(state *rules.State) string {
 	if r == nil || state.Outlook(r) != custody.Waits || r.Phase == round.Open && len(state.Pending(r)) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("Round %d has no third disk, since fewer than three nodes work and have room. Start a node that is "+
-		"down, enlarge a full disk, add a node, or revoke those that have gone for good.", r.Number)
+	return fmt.Sprintf("Round %d has no third disk, since fewer than three nodes work and have room. "+
+		"Start a node that is down, enlarge a full disk, add a node, or revoke those that have gone for good.", r.Number)
 }
 
 // whyPending describes a round that would close but for its pending entries.
@@ -92,7 +92,8 @@ func strikes(state *rules.State) []string {
 	var banks []string
 	r := cmp.Or(state.Current(), new(round.Round))
 	for _, strike := range r.Struck {
-		if entry, known := state.ReceiptOf(r.Number, strike.Bank); entry == nil && known && !slices.Contains(banks, string(strike.Bank)) {
+		entry, known := state.ReceiptOf(r.Number, strike.Bank)
+		if entry == nil && known && !slices.Contains(banks, string(strike.Bank)) {
 			banks = append(banks, string(strike.Bank))
 		}
 	}

@@ -102,7 +102,8 @@ func (w *Service) Witness(ctx context.Context, state *rules.State, receipt *reco
 		return refusal.New(refusal.Unavailable, "%s cannot confirm the receipt; try another node", w.self)
 	}
 	own, isFollowed := state.ReceiptOf(r.Number, receipt.Bank)
-	if receipt.NeedsMark && isFollowed && r.Phase == round.Open && (own == nil || own.Entry != receipt.Entry || state.IsPending(own)) {
+	isSaved := own != nil && own.Entry == receipt.Entry && !state.IsPending(own)
+	if receipt.NeedsMark && isFollowed && r.Phase == round.Open && !isSaved {
 		return refusal.New(refusal.Unavailable, "%s has not seen the update saved; try again", w.self)
 	}
 	w.memory.observe(state, r)
