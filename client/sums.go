@@ -27,12 +27,15 @@ const AmongAny = "any"
 
 // chooseAmong says which banks an update is signed for. Integers that are in an earlier sum are signed for that
 // sum's banks: if one bank were in only one of two such sums, their difference would be its numbers.
-func (b *Bank) chooseAmong(ctx context.Context, key *ckks.Key, l *label, values round.Hash) error {
+// Zeros are exempt, since they hid nobody in the first sum either.
+func (b *Bank) chooseAmong(ctx context.Context, l *label, name round.Hash, values plaintext) error {
 	l.Among = b.among
-	if !key.Plan().Summed || b.isAmongAny || b.among != (round.Hash{}) {
+	whole, _ := values.(*integers)
+	if whole == nil || b.isAmongAny || b.among != (round.Hash{}) ||
+		!slices.ContainsFunc(whole.values, func(value int64) bool { return value != 0 }) {
 		return nil
 	}
-	m, err := b.lastSumWith(ctx, l.Round, values)
+	m, err := b.lastSumWith(ctx, l.Round, name)
 	if m == nil {
 		return err
 	}

@@ -37,6 +37,7 @@ A fetch of a sum costs one more request. A node that lies can hide an absent ban
 | **Do so for an update that repeats an earlier one** | The client already knows its own repeats. It does not see numbers that repeat in part, which the default quorum covers |
 
 The first version lost its protection on a retry, because the note of a new offer deleted the earlier one. That note now stays.
+It also refused a bank that had nothing to report twice. Zeros hide nobody in either sum, so an update of only zeros is exempt.
 
 ## The tree example
 

@@ -10,7 +10,8 @@ Nobody else has checked these yet. The reasons are in [safe-sums](../safe-sums.m
 | `a_far_round_that_never_opens_does_not_stop_a_banks_statistics` in `lab/promises` | All banks ask | The same |
 | `test_training_goes_on_without_scores` | It no longer raises the quorum to the roster | The same |
 | `test_a_loop_does_not_get_the_scores_of_another_model` | It looks for another message | The second answer is now refused before the fetch |
-| FLARE's tests that reported no weight, in `test_flare_site_fails.py` and `test_flare_resets_the_head.py` | They report 1 | A missing weight is refused |
+| FLARE's tests that reported no weight, in `test_flare_site_fails.py`, `test_flare_server_is_not_trusted.py` and `test_flare_resets_the_head.py` | They report 1, and some add 1 to the model | A missing weight is refused |
 | `test_flare_keeps_a_job_whose_process_has_died_at_one_site` | It has no timer to replace | The file is written at once |
 | `test_flare_keeps_a_job_whose_process_dies_at_its_start`, an expected failure | Removed | The test above is now that test |
 | `test_flare_misses_a_job_at_a_site_that_was_restarted`, an expected failure | It runs the workflow with FLARE's real watch list | It tested only FLARE's server process, which no job can change |
+| The grids of `sites.py` and `test_flower_server_is_not_trusted.py` | They can also push and pull messages | Flower 1.47 carries messages in that way |

@@ -87,11 +87,11 @@ def test_numbers_that_are_submitted_again_are_summed_only_among_the_same_banks()
             for bank, count in zip(banks, frauds, strict=False):
                 bank.submit({"frauds": np.array([count])}, round=round, wait=PATIENCE_S)
 
-        send(1, [11, 23, 37, 58])
+        send(1, [11, 23, 0, 58])
         with pytest.raises(sealedsum.Terms, match="in the sum of round 1"):
             send(2, [11])
         command("settings", "--kit", cluster.operator_kit, "--quorum", 4)  # from round 3 on
-        send(2, [1, 2, 3, 4])
+        send(2, [1, 2, 0, 4])  # Zeros may repeat.
         eventually(lambda: banks[0].status().open_round == 3)
         command("bank", "enrol", "--kit", cluster.operator_kit, "--cap", 1, "outsider")  # from round 4 on
         send(3, [11, 23, 37, 58])
