@@ -15,4 +15,5 @@ Nobody but their author has checked these yet. [The design](../pending-entries.m
 | `lab/simulation`: `EarlyLoss` | The two disks go within eight latencies of the commit, and not within 5 s | An entry is now saved by then, and no bank would be asked for anything. A saved entry may never be asked for, which is stricter than the old 10 s |
 | `lab/simulation`: the operator | It revokes dead nodes when the status says that there is no third disk, and fewer than three machines are sound | Five nodes no longer do with two disks |
 | `lab/simulation`: both `planted.txtar` | Three patches follow their lines, and three are new | The same bugs |
+| `lab/simulation`: the planted "standby never copies" and "late checkpoints" | They must end in "pieces stay", and not in "no slack". A new case, in which the standby fetches no piece either, must end in "no slack" | Nodes now save every entry by themselves, so the standby gets the piece without a bank asking |
 | `python`: the second bank | It handles `is_pending` | The protocol |

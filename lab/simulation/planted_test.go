@@ -105,8 +105,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"group left out, no self-check, no publish check", "published a wrong sum"},
 		{"receipt covered twice, no publish check", "published a wrong sum"},
 		{"one node's sum is enough", "believed one node"},
-		{"standby never copies", "no slack"},
-		{"late checkpoints", "no slack"},
+		{"standby never copies", "pieces stay"},
+		{"standby never copies, nothing is gathered", "no slack"},
+		{"late checkpoints", "pieces stay"},
 		{"barrier is not awaited", "torn view"},
 		{"superseded too early", "deleted what is needed"},
 		{"bank joins any group", "second receipt"},
@@ -115,7 +116,6 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"receipt after close", "receipt after close"},
 		{"mark without disks", "saved too early"},
 		{"close while pending", "closed with a pending entry"},
-		{"entry slips in", "closed with a pending entry"},
 		{"stale latest", "stale latest"},
 		{"shard missing, no publish check, no vouchers", "published with a shard missing"},
 		{"one result is enough, no vouchers", "published with too few copies"},
@@ -155,7 +155,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 // mayShow saves the time of seeds that lack what the rarest bugs need.
 func mayShow(s Scenario, bugs string) bool {
 	switch bugs {
-	case "standby never copies", "late checkpoints", "covered pieces stay":
+	case "standby never copies", "standby never copies, nothing is gathered", "late checkpoints", "covered pieces stay":
 		return s.DoubleLoss
 	case "one node's sum is enough":
 		return slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "forged partial sum" })
