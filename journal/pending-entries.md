@@ -57,7 +57,11 @@ None but the last was built, so these verdicts are by argument.
 
 ## What it costs
 
-MEASUREMENTS
+- A receipt waits for one more question to the replicas and one more transaction, which all the banks that wait at one time share. The witnesses are now asked after the third copy, and not while it is made.
+- A close waits for the last third copy, where only the publication did. Beside a silent replica it therefore comes up to 10 s later. The key holders' work and the final sums no longer overlap with that wait.
+- A deadline's close takes two transactions and a summary from each group, if a node does not follow them all.
+- Each replica may keep one more partial sum for a moment.
+- After the loss of a pending entry, the later ones wait about 10 s for their receipts.
 
 ## Wrong guesses
 
