@@ -7,18 +7,14 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
-	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
-	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
-	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // describeEveryModel does not fail, since a model that cannot be read must not hold up a revocation or a new key.
@@ -36,23 +32,29 @@ func describeEveryModel(
 	return effects
 }
 
-// ofBarringKeys names the open rounds that are abandoned once some keys take no more uploads.
-func ofBarringKeys(ctx context.Context, first *remote.Cluster, isBarred func(round.KeyID) bool) []string {
-	return describeEveryModel(ctx, first, func(c *remote.Cluster) ([]string, error) {
-		status, err := operate.StrandedRound(ctx, c, isBarred)
-		if status == nil {
+// ofBarringKeys names the open rounds that cannot go on once some keys take no more uploads. If the operator has not
+// given up their receipts, otherwise says what happens to those.
+func ofBarringKeys(cmd *cobra.Command, first *remote.Cluster, isBarred func(round.KeyID) bool, otherwise string) []string {
+	return describeEveryModel(cmd.Context(), first, func(c *remote.Cluster) ([]string, error) {
+		status, err := operate.StrandedRound(cmd.Context(), c, isBarred)
+		switch {
+		case status == nil:
 			return nil, err
+		case status.Receipts > 0 && !mayAbandon(cmd):
+			return []string{fmt.Sprintf(otherwise, nameRound(c, status))}, nil
 		}
 		return []string{fmt.Sprintf("LOST: round %d of model %s is abandoned, with the receipts of %d banks, since a "+
 			"revoked bank may hold its key.", status.OpenRound, cmp.Or(c.Model(), policy.FirstModel), status.Receipts)}, nil
 	})
 }
 
-func ofRevokingInModels(ctx context.Context, first *remote.Cluster, r round.Revocation, now situation) []string {
+func ofRevokingInModels(cmd *cobra.Command, first *remote.Cluster, r round.Revocation, now situation) []string {
+	ctx := cmd.Context()
 	if !operate.Revocation(ctx, first, r).ExposesKey() {
 		return nil
 	}
-	effects := ofBarringKeys(ctx, first, func(key round.KeyID) bool { return key != now.ledger.BaseKey() })
+	effects := ofBarringKeys(cmd, first, func(key round.KeyID) bool { return key != now.ledger.BaseKey() },
+		"REFUSED without --abandon-open-rounds, since it would abandon %s.")
 	return append(effects, describeEveryModel(ctx, first, func(c *remote.Cluster) (lines []string, _ error) {
 		if c.First == nil || r.Role != string(identity.Bank) {
 			return nil, nil
@@ -68,11 +70,15 @@ func ofRevokingInModels(ctx context.Context, first *remote.Cluster, r round.Revo
 	})...)
 }
 
-func ofNewKey(ctx context.Context, first *remote.Cluster, orders []*policy.SignedOrder, next round.KeyID) []string {
+func ofNewKey(cmd *cobra.Command, first *remote.Cluster, orders []*policy.SignedOrder, next round.KeyID) []string {
 	effects := []string{fmt.Sprintf("Every model moves to key %s, and no older key is ever used again.", next)}
-	return append(effects, ofBarringKeys(ctx, first, func(key round.KeyID) bool {
-		return key != next && exposuresOf(key, orders) != nil
-	})...)
+	return append(effects, ofBarringKeys(cmd, first, barredBy(next, orders),
+		"The key waits for the quorum of %s. No other round opens until then.")...)
+}
+
+// barredBy tells the keys that take no more uploads once next has replaced them.
+func barredBy(next round.KeyID, orders []*policy.SignedOrder) func(round.KeyID) bool {
+	return func(key round.KeyID) bool { return key != next && exposuresOf(key, orders) != nil }
 }
 
 // exposuresOf lists the revocations for which nodes take no more uploads under a key, once it is replaced.
@@ -86,47 +92,6 @@ func exposuresOf(key round.KeyID, orders []*policy.SignedOrder) (revoked []round
 		}
 	}
 	return revoked
-}
-
-// checkLossIsNeeded comes before an order after which next is the newest key, and which may be a revocation.
-// Unless the operator has said yes, it refuses to give up receipts for serial numbers that no bank is known to have had.
-// A model that cannot be read holds nothing up.
-func checkLossIsNeeded(cmd *cobra.Command, first *remote.Cluster, next round.KeyID, more ...round.Revocation) error {
-	if yes, _ := cmd.Flags().GetBool("yes"); yes || wouldAsk(cmd) {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(cmd.Context(), timing.Transfer)
-	defer cancel()
-	orders, _ := first.Orders(ctx)
-	isSerial := func(r round.Revocation) bool { return r.Serial != "" }
-	if !slices.ContainsFunc(append(exposuresOf(round.KeyID{}, orders), more...), isSerial) {
-		return nil
-	}
-	known, _ := operate.Certificates(ctx, first)
-	isBanks := func(r round.Revocation) bool {
-		return !isSerial(r) ||
-			slices.ContainsFunc(known, func(c api.Certificate) bool { return slices.Contains(c.Serials, r.Serial) })
-	}
-	var lost []string
-	_ = inEveryModel(ctx, first, func(c *remote.Cluster) error {
-		isInDoubt := false
-		status, _ := operate.StrandedRound(ctx, c, func(key round.KeyID) bool {
-			exposures := append(exposuresOf(key, orders), more...)
-			isInDoubt = key != next && exposures != nil && !slices.ContainsFunc(exposures, isBanks)
-			return isInDoubt
-		})
-		if isInDoubt && status != nil && status.Receipts > 0 {
-			lost = append(lost, fmt.Sprintf("round %d of model %s, with the receipts of %d banks",
-				status.OpenRound, cmp.Or(c.Model(), policy.FirstModel), status.Receipts))
-		}
-		return nil
-	})
-	if lost == nil {
-		return nil
-	}
-	return refusal.New(refusal.BadRequest, "nothing was changed, because this would abandon %s. A revoked serial number "+
-		"counts as a bank's, though no bank has called with it. Run this again once that round has closed, or add --yes",
-		strings.Join(lost, "; and "))
 }
 
 // followsLetters reports whether some orders have announced letters, as they do before any new key.

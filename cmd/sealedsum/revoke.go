@@ -45,6 +45,7 @@ func newRevokeCommand() *cobra.Command {
 	cmd.MarkFlagsOneRequired(kinds...)
 	cmd.MarkFlagsMutuallyExclusive(kinds...)
 	wait := cmd.Flags().Duration("wait", 30*time.Second, "how long to wait for every node to confirm")
+	addAbandonFlag(cmd)
 	return federationCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
 		for _, role := range roles {
 			if cmd.Flags().Changed(role) {
@@ -52,12 +53,12 @@ func newRevokeCommand() *cobra.Command {
 			}
 		}
 		doubt := func(situation) []string { return slices.Collect(strings.Lines(doubtName(ctx, c, r))) }
-		inModels := func(now situation) []string { return ofRevokingInModels(ctx, c, r, now) }
+		inModels := func(now situation) []string { return ofRevokingInModels(cmd, c, r, now) }
 		what := policy.Instruction{Revoke: new(r.Canonical())}
 		if err := preview(cmd, c, what, ofRevoking(r), doubt, inModels); err != nil {
 			return err
 		}
-		if err := checkSerialsCost(cmd, c, r); err != nil {
+		if err := checkCostsNoReceipt(cmd, c, r); err != nil {
 			return err
 		}
 		outcome, err := operate.Revoke(ctx, c, r)
@@ -83,18 +84,6 @@ func newRevokeCommand() *cobra.Command {
 	})
 }
 
-// checkSerialsCost is for a key that was replaced just before, and still has an open round.
-func checkSerialsCost(cmd *cobra.Command, c *remote.Cluster, r round.Revocation) error {
-	if r.Serial == "" || !operate.Revocation(cmd.Context(), c, r).ExposesKey() {
-		return nil
-	}
-	ledger, err := operate.Snapshot(cmd.Context(), c)
-	if err != nil {
-		return nil // That must not hold up a revocation.
-	}
-	return checkLossIsNeeded(cmd, c, ledger.BaseKey(), r.Canonical())
-}
-
 // doubtName returns a warning if an operator's or a key holder's name may be misspelt. The roster lacks those.
 func doubtName(ctx context.Context, c *remote.Cluster, r round.Revocation) string {
 	if !identity.Role(r.Role).SeesAll() && r.Role != string(identity.Holder) {
@@ -117,7 +106,7 @@ func doubtName(ctx context.Context, c *remote.Cluster, r round.Revocation) strin
 func abandonAfterRevocation(ctx context.Context, cmd *cobra.Command, c *remote.Cluster) map[string]round.Number {
 	ctx, cancel := context.WithTimeout(ctx, timing.Transfer)
 	defer cancel()
-	abandoned, err := operate.AbandonRoundsWithoutKey(ctx, c)
+	abandoned, err := abandonStranded(ctx, c, mayAbandon(cmd))
 	writeAbandoned(cmd.ErrOrStderr(), abandoned)
 	if err != nil {
 		cmd.PrintErrln("Warning:", err)

@@ -26,7 +26,7 @@ The open round under the old key can then get no more uploads. `publish` or `rev
 
 ## What it cost
 
-The round under way at an expulsion is lost with its receipts, in every model, unless it can close as it is. The same goes for the first new key after any revocation by serial number.
+The round under way at an expulsion was lost with its receipts, in every model, unless it could close as it was. [The key now waits](#the-key-waits-for-the-open-rounds).
 
 ## The attack
 
@@ -60,3 +60,27 @@ They now note the serial numbers with which banks call, in a record that they wr
 `a-serial-number-in-doubt.txtar` and `dry-runs.txtar` test that. An unattended job needs `--yes` for such a number, which includes that of a retired authority.
 
 An independent tester of the fixes tried this with an added model, a node down, and a revocation after a new key. It held.
+
+## The key waits for the open rounds
+
+The manual's three commands, run from a script, abandoned a round with two receipts and exited with 0. The rule is now that **no command gives up a receipt for a key without `--abandon-open-rounds`**.
+It replaces the exception above for serial numbers in doubt, and `--yes` no longer does.
+
+| option | verdict |
+| --- | --- |
+| Refuse while any round has receipts | With several busy models, or rounds of under a second, that moment may never come |
+| A signed order that lets one named round finish under the replaced key | The easiest to use, since `publish` returns at once. But it weakens the promise that no honest node names such a key, and brings back the reopened round above. Not built |
+| Hold the openings with `manual`, and undo that afterwards | A killed command leaves a setting that the next run cannot tell from the operator's own |
+| Move the added models first, so that only the first is held | Nodes take a key that the first model lacks for a leaked one, so those models would get no uploads |
+| **An order, `await_key`, that any new key ends** | Chosen. It needs no undoing, the status explains it, and the rule on keys is as it was |
+
+Meanwhile the expelled bank is revoked, so no honest node takes its update or serves it a result. With a node's help it can read the rounds that were open, as it could before `publish` began. It can read no later one, because none opens under its key.
+A round that can never get its quorum has no rule of its own: the wait runs out, and the error quotes the status, which says to abandon it. A revocation must not wait, so where it would strand receipts it is refused without the flag.
+
+**The cost.** Every model waits for the slowest open round's quorum, and for the operator if `--wait` runs out. A liar who claims receipts holds the key up until the operator gives the flag. Each model gets one more order.
+
+**What is left.** A round with no receipt is still abandoned, since nobody may ever send to it. The node checks that it is empty just before it writes the order, but the ledger's transaction has no guard on receipts.
+A bank whose receipt lands in those milliseconds is told `abandoned`, as the second promise allows.
+A pending entry counts towards the quorum that the key waits for. If it is struck out afterwards, its round can get no other, and the status says to abandon it. That was read, and not run.
+
+`an-expulsion-keeps-receipts.txtar` and `dry-runs.txtar` test this.

@@ -1,9 +1,7 @@
 package operate
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
@@ -13,28 +11,11 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// AbandonRoundsWithoutKey gives up, in every model, an open round that needs more uploads and for which nodes
-// name no key any more. Nothing else would ever end it. It returns those rounds, by model.
-func AbandonRoundsWithoutKey(ctx context.Context, first *remote.Cluster) (map[string]round.Number, error) {
-	abandoned := map[string]round.Number{}
-	abandon := func(c *remote.Cluster) error {
-		name := cmp.Or(c.Model(), policy.FirstModel)
-		status, err := StrandedRound(ctx, c, func(round.KeyID) bool { return false })
-		if status != nil {
-			abandoned[name] = status.OpenRound
-			err = Abandon(ctx, c, status.OpenRound, "a revoked bank may hold its key, which has been replaced")
-		}
-		if err != nil {
-			return fmt.Errorf("model %s may have an open round under the old key; see 'sealedsum status': %w", name, err)
-		}
-		return nil
-	}
-	orders, err := first.Orders(ctx)
-	if err != nil {
-		return nil, err
-	}
-	err = abandon(first)
-	return abandoned, cmp.Or(err, InAddedModels(ctx, first, &api.Outcome{Models: policy.ModelsIn(orders)}, abandon))
+// AbandonForItsKey gives up an open round whose key a revoked bank may hold.
+func AbandonForItsKey(ctx context.Context, c *remote.Cluster, n round.Number, ifEmpty bool) error {
+	const reason = "a revoked bank may hold its key, which is replaced"
+	_, err := Order(ctx, c, policy.Instruction{Abandon: &policy.Abandonment{Round: n, Reason: reason, IfEmpty: ifEmpty}})
+	return err
 }
 
 // StrandedRound returns the status if the open round needs more uploads, and nodes name no key for it, or one that is

@@ -48,7 +48,7 @@ func (s *State) changeFor(o *policy.Order, now time.Time, h Handover) (*Change, 
 	case o.Open != 0:
 		return s.openRound(o.Open, now)
 	case o.Abandon != nil:
-		return s.abandon(o.Abandon.Round)
+		return s.abandon(o.Abandon.Round, o.Abandon.IfEmpty)
 	case o.Revoke != nil:
 		return s.revoke(o, h)
 	case o.Drain != "":
@@ -85,9 +85,12 @@ func (s *State) openRound(n round.Number, now time.Time) (*Change, error) {
 	return c, s.open(c, now)
 }
 
-func (s *State) abandon(n round.Number) (*Change, error) {
+func (s *State) abandon(n round.Number, ifEmpty bool) (*Change, error) {
 	if n != s.Newest || s.Current() == nil && !s.LacksNewestRound() {
 		return nil, policy.CannotAbandon(n)
+	}
+	if r := s.Current(); ifEmpty && r != nil && s.ReceiptCount(r) > 0 {
+		return nil, refusal.New(refusal.BadRequest, "round %d has a receipt by now, so it was not abandoned", n)
 	}
 	c := s.edit()
 	c.Retire, c.Drop = []round.Number{n}, []round.Number{n}

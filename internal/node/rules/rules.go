@@ -66,6 +66,9 @@ func (s *State) Next(clock Clock) (*Change, error) {
 }
 
 func (s *State) isOpeningDue(clock Clock) bool {
+	if _, isAwaited := s.AwaitedKey(); isAwaited {
+		return false
+	}
 	return !s.Settings.Manual && !s.awaitsResumption() && (s.Newest == 0 || clock.SinceOpening >= s.Settings.Cadence) &&
 		s.banksIn(s.Newest+1) >= s.Settings.Quorum && !s.isLedgerCrowded()
 }

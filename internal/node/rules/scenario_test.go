@@ -155,6 +155,10 @@ func (f *federation) do(command string, args []string) string {
 		return f.order(policy.Instruction{Open: n})
 	case "abandon": // ROUND
 		return f.order(policy.Instruction{Abandon: &policy.Abandonment{Round: n, Reason: "a test"}})
+	case "abandon-empty": // ROUND
+		return f.order(policy.Instruction{Abandon: &policy.Abandonment{Round: n, Reason: "a test", IfEmpty: true}})
+	case "await-key": // ID
+		return f.order(policy.Instruction{AwaitKey: round.KeyID{byte(number(0))}})
 	case "read": // ROUND
 		return answer(f.Readable(n))
 	case "restart": // NODE

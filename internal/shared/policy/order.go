@@ -49,6 +49,8 @@ type Instruction struct {
 	Mail uint64 `json:"mail,omitempty"`
 	// BarKeys names keys that the authority has replaced, so that no later order can move the rounds to one.
 	BarKeys []round.KeyID `json:"bar_keys,omitempty"`
+	// AwaitKey lets no further round open until the model has a new key, or an operator opens one.
+	AwaitKey round.KeyID `json:"await_key,omitzero"`
 	// Resume lets a cluster that was restored from a backup open rounds again. It
 	// tells the banks that the rounds since the backup are lost.
 	Resume       bool          `json:"resume,omitempty"`
@@ -59,6 +61,8 @@ type Instruction struct {
 type Abandonment struct {
 	Round  round.Number `json:"round"`
 	Reason string       `json:"reason"`
+	// IfEmpty has the order refused if the round has a receipt.
+	IfEmpty bool `json:"if_empty,omitempty"`
 }
 
 // Order is one link in the chain of operators' orders.
@@ -197,6 +201,8 @@ func (o *Order) String() string {
 		return fmt.Sprintf("publish the authority's letters of edition %d", o.Mail)
 	case o.BarKeys != nil:
 		return fmt.Sprintf("let no round move to any of the keys %s", o.BarKeys)
+	case o.AwaitKey != round.KeyID{}:
+		return fmt.Sprintf("open no round after %d until key %s is published", o.At.Newest, o.AwaitKey)
 	case o.Drain != "":
 		return fmt.Sprintf("drain %s", o.Drain)
 	case o.Keep != "":

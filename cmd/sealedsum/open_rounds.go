@@ -1,0 +1,168 @@
+package main
+
+// Nodes take no upload under a key that has been replaced and that a revoked bank may hold. So an open round that
+// needs more uploads cannot outlive an order which bars its key. No command gives up a receipt for that, unless it is
+// told to.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/mail"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// addAbandonFlag adds a switch that ends uploads under an expelled bank's key at once. It is off because it voids the
+// receipts of rounds that lack their quorum. Give it if that bank may have a node's help, or a round cannot get its
+// quorum. See journal/bugs/44-expelled-key.md.
+func addAbandonFlag(cmd *cobra.Command) {
+	cmd.Flags().Bool("abandon-open-rounds", false,
+		"give up, with its receipts, any open round that lacks its quorum and whose key a revoked bank may hold")
+}
+
+func mayAbandon(cmd *cobra.Command) bool {
+	on, _ := cmd.Flags().GetBool("abandon-open-rounds") // A command without that flag never may.
+	return on
+}
+
+func nameRound(c *remote.Cluster, s *api.Status) string {
+	return fmt.Sprintf("round %d of model %s, with the receipts of %d banks",
+		s.OpenRound, cmp.Or(c.Model(), policy.FirstModel), s.Receipts)
+}
+
+// awaitOpenRounds returns once a new key costs no receipt, and no round can open to change that. It adds to empty the
+// rounds that it has abandoned, which had no receipt.
+func awaitOpenRounds(
+	cmd *cobra.Command, first *remote.Cluster, bundle *mail.Bundle, cover *mail.Cover, wait time.Duration,
+	empty map[string]round.Number,
+) error {
+	ctx, next := cmd.Context(), cover.NewKey.ID
+	orders, err := first.Orders(ctx)
+	if err != nil {
+		return err
+	}
+	ledger, err := operate.Snapshot(ctx, first)
+	if err != nil || !barredBy(next, orders)(ledger.BaseKey()) {
+		return err
+	}
+	if _, _, err := tryPublication(ctx, first, bundle, cover); err != nil {
+		return err
+	}
+	for end, said := time.Now().Add(wait), ""; ; {
+		awaited, err := holdRounds(ctx, first, next, barredBy(next, orders), empty)
+		switch {
+		case err != nil:
+			return fmt.Errorf("the key is not in use yet, since it might cost receipts: %w. Run this again or, to give "+
+				"up the open rounds, add --abandon-open-rounds", err)
+		case awaited == "":
+			return nil
+		case awaited != said:
+			cmd.PrintErrln("Waiting for", awaited)
+			said = awaited
+		}
+		if time.Now().After(end) || !clock.Sleep(ctx, timing.SlowRetry) {
+			return refusal.New(refusal.NotPublished, "the key is not in use yet, and waits for %s No further round opens "+
+				"meanwhile. Run this again with a longer --wait or, to give up those receipts, with "+
+				"--abandon-open-rounds", awaited)
+		}
+	}
+}
+
+// holdRounds lets no further round open before the next key, abandons those that have no receipt, and describes those
+// that must be waited for.
+func holdRounds(
+	ctx context.Context, first *remote.Cluster, next round.KeyID, isBarred func(round.KeyID) bool,
+	empty map[string]round.Number,
+) (string, error) {
+	var awaited []string
+	err := inEveryModel(ctx, first, func(c *remote.Cluster) error {
+		if _, err := operate.Order(ctx, c, policy.Instruction{AwaitKey: next}); err != nil {
+			return err
+		}
+		status, err := operate.StrandedRound(ctx, c, isBarred)
+		if status != nil && status.Receipts == 0 {
+			err = operate.AbandonForItsKey(ctx, c, status.OpenRound, true)
+			if err == nil {
+				empty[cmp.Or(c.Model(), policy.FirstModel)] = status.OpenRound
+			}
+			if !refusal.Is(err, refusal.BadRequest) {
+				return err
+			}
+			status, err = operate.StrandedRound(ctx, c, isBarred) // A receipt has come.
+		}
+		if status != nil {
+			awaited = append(awaited, fmt.Sprintf("%s. %s", nameRound(c, status), status.Why))
+		}
+		return err
+	})
+	return strings.Join(awaited, " And for "), err
+}
+
+// checkCostsNoReceipt is for a revocation, which bars at once any key that was replaced while its round stayed open.
+// A model that cannot be read holds no revocation up.
+func checkCostsNoReceipt(cmd *cobra.Command, first *remote.Cluster, r round.Revocation) error {
+	ctx, cancel := context.WithTimeout(cmd.Context(), timing.Transfer)
+	defer cancel()
+	if mayAbandon(cmd) || !operate.Revocation(ctx, first, r).ExposesKey() {
+		return nil
+	}
+	ledger, err := operate.Snapshot(ctx, first)
+	if err != nil {
+		return nil
+	}
+	var lost []string
+	_ = inEveryModel(ctx, first, func(c *remote.Cluster) error {
+		isAtStake := false // It is not if nodes name no key for it already.
+		status, _ := operate.StrandedRound(ctx, c, func(key round.KeyID) bool {
+			isAtStake = key != ledger.BaseKey()
+			return isAtStake
+		})
+		if isAtStake && status != nil && status.Receipts > 0 {
+			lost = append(lost, nameRound(c, status))
+		}
+		return nil
+	})
+	if lost == nil {
+		return nil
+	}
+	return refusal.New(refusal.BadRequest, "nothing was changed, because this would abandon %s. Its key has been "+
+		"replaced, and takes no upload after a revocation. Run this again once that round has its quorum, or add "+
+		"--abandon-open-rounds", strings.Join(lost, "; and "))
+}
+
+// abandonStranded gives up, in every model, an open round that needs more uploads and for which nodes name no key any
+// more. Nothing else would ever end it. It returns those rounds, by model.
+func abandonStranded(ctx context.Context, first *remote.Cluster, withReceipts bool) (map[string]round.Number, error) {
+	abandoned := map[string]round.Number{}
+	err := inEveryModel(ctx, first, func(c *remote.Cluster) error {
+		name := cmp.Or(c.Model(), policy.FirstModel)
+		status, err := operate.StrandedRound(ctx, c, func(round.KeyID) bool { return false })
+		if status != nil && status.Receipts > 0 && !withReceipts {
+			return refusal.New(refusal.BadRequest, "the order stands, but %s, can take no more uploads under its key: "+
+				"give it up with 'sealedsum round abandon'", nameRound(c, status))
+		}
+		if status != nil {
+			err = operate.AbandonForItsKey(ctx, c, status.OpenRound, !withReceipts)
+		}
+		if err != nil {
+			return fmt.Errorf("model %s may have an open round under the old key; see 'sealedsum status': %w", name, err)
+		}
+		if status != nil {
+			abandoned[name] = status.OpenRound
+		}
+		return nil
+	})
+	return abandoned, err
+}
