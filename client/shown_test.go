@@ -163,7 +163,7 @@ func TestARecordThatIsPutBackKeepsTheSignaturesOfAllGroups(t *testing.T) {
 			w.Errorf("the round would fail an audit, for lack of the signatures of %v", lacking)
 		}
 		time.Sleep(time.Minute)
-		if disks := must.Get(w.operator.Status(w.Context())).Disks; !disks.SafeToRemoveOne {
+		if disks := must.Get(w.operator.Status(w.Context())).Disks; !disks.Complete {
 			w.Errorf("the nodes never finish their copies: %+v", disks)
 		}
 	})
@@ -208,7 +208,7 @@ func TestNoDiskIsSafeToRemoveWithTheLastSignaturesOfAGroup(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		w.expect(1, 0, 1, 2, 3, 4, 5)
 		time.Sleep(time.Minute)
-		if disks := must.Get(w.operator.Status(w.Context())).Disks; !disks.SafeToRemoveOne {
+		if disks := must.Get(w.operator.Status(w.Context())).Disks; !disks.Complete {
 			w.Fatalf("the nodes wait: %s", disks.Why)
 		}
 		for _, node := range secondGroup {
@@ -248,7 +248,7 @@ func TestAShortFileOfSignaturesIsTriedAgain(t *testing.T) {
 			must.Do(os.Rename(fileOf(node)+".away", fileOf(node)))
 		}
 		time.Sleep(time.Minute)
-		if disks := must.Get(w.operator.Status(w.Context())).Disks; !disks.SafeToRemoveOne {
+		if disks := must.Get(w.operator.Status(w.Context())).Disks; !disks.Complete {
 			w.Fatalf("the nodes wait: %s", disks.Why)
 		}
 		for _, node := range secondGroup {
@@ -277,7 +277,7 @@ func TestNobodyWaitsForSignaturesThatNoNodeHas(t *testing.T) {
 		w.expect(1, 0, 1, 2, 3, 4, 5)
 		time.Sleep(time.Minute)
 		status := must.Get(w.operator.Status(w.Context()))
-		if !status.Disks.SafeToRemoveOne || !status.IsLost(1, round.LostConsents) {
+		if !status.Disks.Complete || !status.IsLost(1, round.LostConsents) {
 			w.Errorf("the nodes wait, or do not name the loss: %+v, %q", status.Disks, status.Warnings)
 		}
 	})
@@ -298,7 +298,7 @@ func TestNobodyWaitsForSignaturesBecauseANodeHasOthersTwice(t *testing.T) {
 		w.expect(1, 0, 1, 2, 3, 4, 5)
 		time.Sleep(time.Minute)
 		status := must.Get(w.operator.Status(w.Context()))
-		if !status.Disks.SafeToRemoveOne || !status.IsLost(1, round.LostConsents) {
+		if !status.Disks.Complete || !status.IsLost(1, round.LostConsents) {
 			w.Errorf("the nodes wait, or do not name the loss: %+v, %q", status.Disks, status.Warnings)
 		}
 	})
@@ -345,7 +345,7 @@ func TestSignaturesThatWereOutOfReachAreCopiedBeforeTheirDisksAreSafeToRemove(t 
 		time.Sleep(20 * time.Second)
 		expectAllSignatures(w, "at first")
 		for _, node := range second {
-			if disks := must.Get(w.operator.Status(w.Context())).Disks; !disks.SafeToRemoveOne {
+			if disks := must.Get(w.operator.Status(w.Context())).Disks; !disks.Complete {
 				w.Fatalf("the nodes wait: %s", disks.Why)
 			}
 			w.stop(string(node))
@@ -369,7 +369,7 @@ func TestTheSignaturesThatAreLeftAreCopiedToEmptyDisks(t *testing.T) {
 		}
 		time.Sleep(20 * time.Second)
 		for _, node := range first {
-			if disks := must.Get(w.operator.Status(w.Context())).Disks; !disks.SafeToRemoveOne {
+			if disks := must.Get(w.operator.Status(w.Context())).Disks; !disks.Complete {
 				w.Fatalf("the nodes wait: %s", disks.Why)
 			}
 			w.stop(string(node))

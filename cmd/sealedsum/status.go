@@ -33,15 +33,20 @@ func newStatusCommand() *cobra.Command {
 			if watching {
 				return watch(cmd, cluster)
 			}
+			var status *api.Status
 			if rereading {
-				waiting := func(why string) { cmd.PrintErrf("Waiting: %s.\n", why) }
-				if err := operate.Reread(cmd.Context(), cluster, waiting); err != nil {
+				status, err = operate.Reread(cmd.Context(), cluster, func(why string) { cmd.PrintErrf("Waiting: %s.\n", why) })
+				if err != nil {
 					return err
 				}
-			}
-			status, err := cluster.Status(cmd.Context())
-			if err != nil {
-				return showOutage(cmd, flags, err)
+			} else {
+				status, err = cluster.Status(cmd.Context())
+				if err != nil {
+					return showOutage(cmd, flags, err)
+				}
+				if wantsJSON(cmd) { // The text sends its reader to --reread.
+					status.Disks = operate.RereadIfQuick(cmd.Context(), cluster, status.Disks)
+				}
 			}
 			defer flags.collect(cmd.Context(), cluster)
 			isUnconfirmed, err := confirmLatest(cmd.Context(), cluster, status)
@@ -98,7 +103,7 @@ func roundOrUnknown(n *round.Number) string {
 func printDisks(w io.Writer, disks *api.Disks, wasReread bool) {
 	switch {
 	case disks == nil:
-	case !disks.SafeToRemoveOne:
+	case !disks.Complete:
 		fmt.Fprintf(w, "\nTake no disk away now: %s.\n", disks.Why)
 	case wasReread:
 		fmt.Fprintln(w, "\nEvery node has just read all that it should hold, so it is safe to take one disk away.")

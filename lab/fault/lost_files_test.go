@@ -27,7 +27,7 @@ const mendingTime = clustertest.Patience
 
 func (w *world) untilADiskMayGo() {
 	w.Helper()
-	w.until("a disk may be taken away", func(s *api.Status) bool { return s.Disks != nil && s.Disks.SafeToRemoveOne })
+	w.until("a disk may be taken away", func(s *api.Status) bool { return s.Disks != nil && s.Disks.Complete })
 }
 
 // mustFetchSoon is check for one bank, with an end to the wait.

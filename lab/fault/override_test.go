@@ -184,7 +184,7 @@ func TestAnOverrideDoesNotPublishARoundASecondTime(t *testing.T) {
 	const first = 1 << 39 // Nothing may count through the gap.
 	w := newWorld(t, 3)
 	w.submit(1, 0, 1, 2)
-	w.until("three disks have the updates", func(s *api.Status) bool { return s.Disks.SafeToRemoveOne })
+	w.until("three disks have the updates", func(s *api.Status) bool { return s.Disks.Complete })
 	w.must(w.cluster.Kill("node-3"))
 	w.submit(1, 3)
 	w.check(1)

@@ -3,24 +3,69 @@ package operate
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
-// Reread has every node read all its files again, in every model, and returns once they have
-// mended what they found. One disk may then be taken away. It tells waiting why it has not returned yet.
-func Reread(ctx context.Context, c *remote.Cluster, waiting func(why string)) error {
+// Reread has every node read all its files again, in every model, and returns the status once they have mended what
+// they found. Only such a status says that one disk may be taken away. It tells waiting why it has not returned yet.
+func Reread(ctx context.Context, c *remote.Cluster, waiting func(why string)) (*api.Status, error) {
 	status, err := c.Status(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if status.Disks == nil {
-		return refusal.New(refusal.BadRequest, "that takes an operator's kit and no --model, for it covers every model")
+		return nil, refusal.New(refusal.BadRequest, "that takes an operator's kit and no --model, for it covers every model")
 	}
+	if err := tellEveryModel(ctx, c, status); err != nil {
+		return nil, err
+	}
+	// A status rests on a survey of the nodes that began after it was asked for.
+	for why, pause := "", timing.QuickRetry/4; clock.Sleep(ctx, pause); pause = min(2*pause, timing.ProbeEvery) {
+		status, err := c.Status(ctx)
+		switch {
+		case err != nil:
+			return nil, err
+		case status.Disks == nil:
+		case status.Disks.Complete:
+			status.Disks.SafeToRemoveOne, status.Disks.Why = true, ""
+			return status, nil
+		case status.Disks.Why != why:
+			why = status.Disks.Why
+			waiting(why)
+		}
+	}
+	return nil, ctx.Err()
+}
+
+// RereadIfQuick returns the answer on the disks for a status that was not asked to wait for one. It has the files read
+// if they are so few that this takes a moment. Otherwise the answer is no.
+func RereadIfQuick(ctx context.Context, c *remote.Cluster, disks *api.Disks) *api.Disks {
+	const mostBytes, patience = 256 << 20, 2 * time.Second // A disk that reads 128 MiB a second can do that.
+	if disks == nil {
+		return nil
+	}
+	unread := *disks
+	unread.SafeToRemoveOne = false // No node's word counts for it.
+	if !disks.Complete || disks.BytesToRead > mostBytes || c.Credentials().Self().Role != identity.Operator {
+		return &unread
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	status, err := Reread(ctx, c, func(why string) { unread.Complete, unread.Why = false, why })
+	if err != nil {
+		return &unread
+	}
+	return status.Disks
+}
+
+func tellEveryModel(ctx context.Context, c *remote.Cluster, status *api.Status) error {
 	if err := tellToReread(ctx, c, status.Nodes); err != nil {
 		return err
 	}
@@ -37,18 +82,7 @@ func Reread(ctx context.Context, c *remote.Cluster, waiting func(why string)) er
 			return fmt.Errorf("model %s: %w", summary.Name, err)
 		}
 	}
-	// Callers share a survey of the nodes, so the pause outlasts any that began before the last node was told.
-	for why := ""; clock.Sleep(ctx, 2*timing.ProbeEvery); {
-		status, err := c.Status(ctx)
-		if err != nil || status.Disks != nil && status.Disks.SafeToRemoveOne {
-			return err
-		}
-		if status.Disks != nil && status.Disks.Why != why {
-			why = status.Disks.Why
-			waiting(why)
-		}
-	}
-	return ctx.Err()
+	return nil
 }
 
 func tellToReread(ctx context.Context, c *remote.Cluster, nodes []api.NodeStatus) error {

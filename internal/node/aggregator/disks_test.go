@@ -334,7 +334,7 @@ func TestTheLastCopyMayNotGoJustBecauseItWasOnceThoughtLost(t *testing.T) {
 		x.start("node-3")
 		if !x.within(mendingTime, func() bool {
 			status, err := must.Get(x.node("node-1")).Status.Status(x.Context())
-			return err == nil && status.Disks != nil && status.Disks.SafeToRemoveOne
+			return err == nil && status.Disks != nil && status.Disks.Complete
 		}) {
 			x.Fatalf("it is never safe to take a disk away\n%s", x.describe())
 		}

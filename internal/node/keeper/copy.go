@@ -21,7 +21,11 @@ const compareEvery = 2 * time.Second
 
 // Run keeps this node's snapshot sound, and as new as the other keepers', until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
-	for pass := 0; clock.Sleep(ctx, compareEvery); pass++ {
+	for pass := 0; ; pass++ {
+		clock.Await(ctx, nil, k.wake(), compareEvery)
+		if ctx.Err() != nil {
+			return
+		}
 		s, _ := k.Rounds.View.State()
 		if !hasBase(s) {
 			continue

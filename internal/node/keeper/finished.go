@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
 )
 
 // check is due at the start and after each doubt, until a pass that began later is done.
@@ -67,6 +68,18 @@ func (k *Keeper) HoldsUp(drain uint64) string {
 func (k *Keeper) Reread() {
 	k.verified.doubt()
 	k.compared.doubt()
+}
+
+// RereadNow is Reread for an operator, who waits for it.
+func (k *Keeper) RereadNow() {
+	k.Reread()
+	k.wake().Raise()
+}
+
+// wake has the next pass begin at once.
+func (k *Keeper) wake() clock.Signal {
+	k.makeWoken.Do(func() { k.woken = clock.NewSignal() })
+	return k.woken
 }
 
 // read finds rot: in the pin, and in every chunk if that is due, and otherwise in one.

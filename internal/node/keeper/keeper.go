@@ -14,6 +14,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/place"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
@@ -48,6 +49,9 @@ type Keeper struct {
 	alone  atomic.Pointer[snapshot.Pin]
 	health atomic.Pointer[api.BaseHealth]
 	course atomic.Pointer[course]
+
+	woken     clock.Signal // see wake
+	makeWoken sync.Once
 
 	// turn guards the fields after it. It is no mutex, since it is held across I/O.
 	turn     chan struct{}

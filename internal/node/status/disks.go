@@ -12,7 +12,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// judgeDisks says whether it is safe to take a disk away. Every node must say that it has
+// judgeDisks says whether the nodes hold all that they should. Every node must say that it has
 // finished, and not only the one that was mended last: while that one was away, its
 // shards may have moved to others, which may still be fetching them.
 func judgeDisks(state *rules.State, nodes []api.NodeStatus) *api.Disks {
@@ -28,7 +28,22 @@ func judgeDisks(state *rules.State, nodes []api.NodeStatus) *api.Disks {
 			return &api.Disks{Why: fmt.Sprintf("%s is not finished (%d to go)", node.Name, h.Unfinished)}
 		}
 	}
-	return &api.Disks{SafeToRemoveOne: true}
+	return &api.Disks{Complete: true, Why: "a file may have become corrupt since it was last read; give --reread"}
+}
+
+// bytesToRead estimates the files of one model on a node that has them all.
+func bytesToRead(state *rules.State) (bytes int64) {
+	const manifestBytes, entryBytes = 4 << 10, 256
+	for _, r := range state.Rounds {
+		bytes += 2 * int64(r.Params.UploadBytes()) // a sum and an aggregate
+	}
+	manifests := int64(state.Latest)
+	for _, gap := range state.Gaps {
+		if gap.Last < state.Latest {
+			manifests -= int64(gap.Last - gap.First + 1)
+		}
+	}
+	return bytes + manifests*int64(manifestBytes+entryBytes*len(state.Members))
 }
 
 // lateCopy is how long a third copy may take before the status names the node that lacks it.

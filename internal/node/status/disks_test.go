@@ -11,7 +11,7 @@ import (
 func TestOneNodeIsEnoughToKeepEveryDiskInPlace(t *testing.T) {
 	state := &rules.State{HeadRevision: 7}
 	finished := api.NodeStatus{Address: api.Address{Name: "a"}, Health: &api.Health{Revision: 7}}
-	if disks := judgeDisks(state, []api.NodeStatus{finished}); !disks.SafeToRemoveOne {
+	if disks := judgeDisks(state, []api.NodeStatus{finished}); !disks.Complete {
 		t.Errorf("every node has finished, but %s", disks.Why)
 	}
 	for name, node := range map[string]api.NodeStatus{
@@ -23,7 +23,7 @@ func TestOneNodeIsEnoughToKeepEveryDiskInPlace(t *testing.T) {
 	} {
 		node.Name = "b"
 		disks := judgeDisks(state, []api.NodeStatus{finished, node})
-		if disks.SafeToRemoveOne || !strings.HasPrefix(disks.Why, "b ") {
+		if disks.Complete || !strings.HasPrefix(disks.Why, "b ") {
 			t.Errorf("b %s, and the verdict is %+v", name, disks)
 		}
 	}

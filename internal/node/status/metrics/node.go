@@ -98,7 +98,7 @@ func (s sink) node(h *api.Health) {
 	}
 	s.gauge("fit", "1 if the node is fit to hold shards.", oneIf(h.Problem == ""))
 	s.gauge("unfinished_shards",
-		"0 only when it has verified all that it must hold, in every model.", float64(h.Unfinished))
+		"0 only when it has verified all that it must hold, in every model, by reads of any age.", float64(h.Unfinished))
 	s.gauge("on_two_disks_seconds",
 		"The age of the oldest receipt that is short of its third disk.", h.OnTwoDisks.Seconds())
 	s.lacking(h.Lacking)
