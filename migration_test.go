@@ -16,6 +16,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/devrestore"
 	"github.com/sealedsum/sealedsum/internal/admin/migrate"
 	"github.com/sealedsum/sealedsum/internal/bank/history"
 	"github.com/sealedsum/sealedsum/internal/bank/notes"
@@ -97,8 +98,8 @@ func restoreConverted(t *testing.T, dir string) *devcluster.Cluster {
 	c := open(t, dir)
 	for _, n := range c.Nodes() {
 		must.Do(os.Rename(n.DataDir, filepath.Join(dir, n.Name+"-old-data")))
-		run(t, dir, "sealedsumd", "restore", "--kit", n.Dir, "--first-round", fmt.Sprint(firstAfterRestore), "converted")
 	}
+	must.Do(devrestore.Restore(c, filepath.Join(dir, "converted"), firstAfterRestore))
 	start(t, c)
 	return c
 }

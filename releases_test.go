@@ -16,6 +16,7 @@ import (
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/devrestore"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
@@ -228,8 +229,8 @@ func restore(t *testing.T, c *devcluster.Cluster) {
 	run(t, c.Dir, "sealedsum", "audit", "--kit", c.OperatorKit(), "--export", "backup")
 	for _, n := range c.Nodes() {
 		must.Do(os.RemoveAll(n.DataDir))
-		run(t, c.Dir, "sealedsumd", "restore", "--kit", n.Dir, "--first-round", fmt.Sprint(firstAfterRestore), "backup")
 	}
+	must.Do(devrestore.Restore(c, filepath.Join(c.Dir, "backup"), firstAfterRestore))
 	start(t, c)
 }
 

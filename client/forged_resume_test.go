@@ -34,7 +34,7 @@ func TestALiarCannotHaveARoundOfTheBackupDeclaredLost(t *testing.T) {
 	inMemory(t, specOf(3, 4, 0), func(w *world) { w.resumeSetBack(2) })
 }
 
-// After 'recover' or 'sealedsumd restore' there is no plan, so the command knows of no round.
+// The plan of a recovery has only the nodes' word, so the command knows of no round.
 func TestALiarCannotHaveARoundDeclaredLostInARecovery(t *testing.T) {
 	t.Parallel()
 	if !knownbug.Stands(t, "journal/staged-restores.md", "round 2 is declared lost") {

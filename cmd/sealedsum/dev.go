@@ -23,7 +23,8 @@ import (
 
 func newDevCommand() *cobra.Command {
 	return newGroup("dev", "Run a cluster with test keys on this machine",
-		newDevUpCommand(), newDevStartCommand(), newDevStopCommand(), newDevAddCommand(), newDevDownCommand())
+		newDevUpCommand(), newDevStartCommand(), newDevStopCommand(), newDevAddCommand(), newDevRestoreCommand(),
+		newDevDownCommand())
 }
 
 type devUpFlags struct {

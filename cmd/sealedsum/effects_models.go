@@ -34,7 +34,9 @@ func describeEveryModel(
 
 // ofBarringKeys names the open rounds that cannot go on once some keys take no more uploads. If the operator has not
 // given up their receipts, otherwise says what happens to those.
-func ofBarringKeys(cmd *cobra.Command, first *remote.Cluster, isBarred func(round.KeyID) bool, otherwise string) []string {
+func ofBarringKeys(
+	cmd *cobra.Command, first *remote.Cluster, isBarred func(round.KeyID) bool, otherwise string,
+) []string {
 	return describeEveryModel(cmd.Context(), first, func(c *remote.Cluster) ([]string, error) {
 		status, err := operate.StrandedRound(cmd.Context(), c, isBarred)
 		switch {

@@ -32,7 +32,7 @@ var audiences = []audience{
 		"cert rotate", "cert trust", "cert retire",
 	}},
 	{"testing", "whoever tries, tests or measures SealedSum", []string{
-		"dev up", "dev stop", "dev start", "dev add", "dev down", "", "bench", "campaign",
+		"dev up", "dev stop", "dev start", "dev add", "dev restore", "dev down", "", "bench", "campaign",
 	}},
 }
 

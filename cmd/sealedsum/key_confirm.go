@@ -26,12 +26,13 @@ func newKeyConfirmCommand() *cobra.Command {
 		Long: "As the authority, let a restore or a recovery go on. Either can lose the orders that expelled a\n" +
 			"member and replaced its key, so this file says who is struck off, and which key is the newest.\n" +
 			"Use the newest copy of the authority's folder, and first ask the operator whether the request is theirs.\n\n" +
-			"For a restore, give the operator's plan. For a recovery, give the numbers in 'sealedsum status'.",
+			"For a restore, give the operator's plan. A recovery that gives up rounds comes twice: first with\n" +
+			"its plan, for a permit, and then with the numbers in 'sealedsum status'.",
 		Example: "  sealedsum key confirm --authority authority --plan plan.json --out confirmation.json\n" +
 			"  sealedsum key confirm --authority authority --first-round 5000 --restore 421950097 --out ok.json",
 	}
 	dir := cmd.Flags().String("authority", "", "the authority `folder` that 'deal' wrote")
-	plan := cmd.Flags().String("plan", "", "the `file` that 'sealedsum restore --out' wrote")
+	plan := cmd.Flags().String("plan", "", "the `file` that 'sealedsum restore --out' or 'sealedsum recover --out' wrote")
 	first := cmd.Flags().Uint64("first-round", 0, "the first round, from 'sealedsum status'")
 	id := cmd.Flags().Uint32("restore", 0, "the `id` of the recovery, from 'sealedsum status'")
 	out := cmd.Flags().String("out", "", "`file` for the confirmation, which is not secret")
@@ -42,7 +43,14 @@ func newKeyConfirmCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		var c *confirmationFile
 		if cmd.Flags().Changed("plan") {
-			c, err = confirmPlan(*dir, *plan)
+			asked, unread := readPlan(*plan)
+			if unread != nil {
+				return unread
+			}
+			if asked.RecoverWith != 0 {
+				return permitRecovery(cmd, *dir, asked, *out)
+			}
+			c, err = confirmPlan(*dir, asked)
 		} else {
 			c, err = confirmKey(*dir, round.Number(*first), round.RestoreID(*id))
 		}
@@ -91,15 +99,19 @@ func writeJSON(path string, v any) error {
 	return durable.WriteFile(path, append(text, '\n'), 0o644)
 }
 
-func confirmPlan(authorityDir, file string) (*confirmationFile, error) {
+func readPlan(file string) (plan policy.RestorePlan, err error) {
 	text, err := textfile.Read(file)
 	if err != nil {
-		return nil, err
+		return plan, err
 	}
-	var plan policy.RestorePlan
-	if textfile.UnmarshalMailed(text, &plan) != nil || plan.Founders == nil {
-		return nil, fmt.Errorf("%s is not what 'sealedsum restore --out' writes: ask the operator for that", file)
+	if textfile.UnmarshalMailed(text, &plan) != nil || plan.Founders == nil && plan.RecoverWith == 0 {
+		return plan, fmt.Errorf("%s is not what 'sealedsum restore --out' writes, or 'sealedsum recover --out': "+
+			"ask the operator for that", file)
 	}
+	return plan, nil
+}
+
+func confirmPlan(authorityDir string, plan policy.RestorePlan) (*confirmationFile, error) {
 	d, err := dealer.Open(authorityDir)
 	if err != nil {
 		return nil, err
@@ -128,19 +140,27 @@ func confirmWith(d *dealer.Dealer, first round.Number, id round.RestoreID, p dea
 	return &confirmationFile{c, operate.AddressesIn(nodes), d.MayHoldKey(), p}, err
 }
 
-// confirmationFor checks the authority's file. Without one, it signs with the authority's folder if the operator's
-// kit still lies beside that. It does so only in a trial, since a real operator must never have that folder.
+// trialAuthority returns the authority's folder if an operator's kit still lies beside that, and otherwise "".
+// That is so only in a trial, since a real operator must never have that folder.
+func trialAuthority(kitDir string) string {
+	for _, up := range []string{"..", "../.."} {
+		deal := filepath.Join(kitDir, up)
+		_, err := os.Stat(dealer.AuthorityDir(deal))
+		if err == nil && dealer.OperatorDir(deal, filepath.Base(kitDir)) == filepath.Clean(kitDir) {
+			return dealer.AuthorityDir(deal)
+		}
+	}
+	return ""
+}
+
+// confirmationFor checks the authority's file. In a trial it needs none.
 func confirmationFor(
 	first round.Number, id round.RestoreID, c *confirmationFile, kitDir string,
 ) (*confirmationFile, error) {
 	command := policy.CommandToConfirm(first, id)
 	if c == nil {
-		for _, up := range []string{"..", "../.."} {
-			deal := filepath.Join(kitDir, up)
-			_, err := os.Stat(dealer.AuthorityDir(deal))
-			if err == nil && dealer.OperatorDir(deal, filepath.Base(kitDir)) == filepath.Clean(kitDir) {
-				return confirmKey(dealer.AuthorityDir(deal), first, id)
-			}
+		if dir := trialAuthority(kitDir); dir != "" {
+			return confirmKey(dir, first, id)
 		}
 		return nil, refusal.New(refusal.BadRequest, "the authority must confirm the banks' newest key: have it run "+
 			"%s, and give its file as --confirmation", command)

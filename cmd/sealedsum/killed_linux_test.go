@@ -22,6 +22,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/backup"
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/devrestore"
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/inbox"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
@@ -392,27 +393,58 @@ func TestBackupAndRestoreFinishAfterAKillAtAnyStep(t *testing.T) {
 	}.killAtEachStep(t)
 
 	run("backup --kit %s --out backup", c.OperatorKit())
-	must.Do(exec.Command("cp", "-Rp", c.AuthorityDir(), dealer.AuthorityDir(start)).Run())
-	must.Do(os.WriteFile(filepath.Join(start, "new.toml"), fmt.Appendf(nil, killedCluster, "", ""), 0o600))
-	run("deal new.toml --out . --make-keys --refound")
-	restore := func(dir string) *exec.Cmd {
-		cmd := commandIn(t, dir, "restore --kit . --first-round 100 "+filepath.Join(start, "backup"))
-		cmd.Path += "d"
-		return cmd
+	must.Do(c.Kill())
+	for _, node := range c.Nodes() {
+		must.Do(os.RemoveAll(node.DataDir))
 	}
-	whole := filepath.Join(t.TempDir(), "whole")
-	must.Do(exec.Command("cp", "-Rp", dealer.NodeDir(start, "n1"), whole).Run())
-	must.Do(restore(whole).Run())
-	procedure{
-		start: dealer.NodeDir(start, "n1"), command: restore,
-		// A temporary file that a kill has left does no harm.
-		wantDone: func(when, dir string) {
-			temporary := "*." + strings.Repeat("[A-Z2-7]", 26)
-			if output, err := exec.Command("diff", "-r", "-x", temporary, whole, dir).CombinedOutput(); err != nil {
-				t.Fatalf("%s, the node is not as after one restore: %s", when, output)
+	must.Do(devrestore.Restore(c, filepath.Join(start, "backup"), 100))
+	killRestoreAtEachStep(t, c.Nodes()[0].Dir)
+}
+
+// killRestoreAtEachStep takes the kit of a node that has been sent a backup. Its next start must finish the restore.
+func killRestoreAtEachStep(t *testing.T, kitDir string) {
+	// start ends the node before a step of its restore, or once that is done. There is no step 0.
+	start := func(dir string, step int) (isDone bool) {
+		cmd := commandIn(t, dir, "run --kit .")
+		cmd.Path += "d"
+		_, hasFailed := trace(t, cmd, func(thread int, call syscallInfo) bool {
+			_, err := os.Stat(filepath.Join(dir, "data", kit.IncomingDir, kit.IncomingRestore))
+			isDone = err != nil
+			if !call.hasEnded() && isStep(thread, call) {
+				step--
+				return !isDone && step != 0
 			}
-		},
-	}.killAtEachStep(t)
+			return !isDone
+		})
+		if hasFailed {
+			t.Fatal("the node failed by itself")
+		}
+		return isDone
+	}
+	copyOfKit := func() string {
+		dir := filepath.Join(t.TempDir(), "copy")
+		must.Do(exec.Command("cp", "-Rp", kitDir, dir).Run())
+		return dir
+	}
+	whole := copyOfKit()
+	start(whole, 0)
+	must.Get(os.Stat(filepath.Join(whole, "data", "store", "rounds", "2")))
+	for step, isDone := 1, false; !isDone; step++ {
+		dir := copyOfKit()
+		isDone = start(dir, step)
+		if !isDone {
+			start(dir, 0)
+		}
+		// A temporary file that a kill has left does no harm.
+		temporary := "*." + strings.Repeat("[A-Z2-7]", 26)
+		for _, name := range []string{"store", kit.GenesisFile} {
+			want, got := filepath.Join(whole, "data", name), filepath.Join(dir, "data", name)
+			if output, err := exec.Command("diff", "-r", "-x", temporary, want, got).CombinedOutput(); err != nil {
+				t.Fatalf("after a kill at step %d, the node is not as after one restore: %s", step, output)
+			}
+		}
+		must.Do(os.RemoveAll(dir))
+	}
 }
 
 func TestADealIsOnTheDiskBeforeItSaysSo(t *testing.T) {

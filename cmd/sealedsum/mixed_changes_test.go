@@ -22,9 +22,11 @@ import (
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/devrestore"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/plan"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 var (
@@ -301,17 +303,14 @@ func (m *mix) backUpOrRestore() {
 	if m.backup == nil || m.fate.IntN(3) > 0 {
 		return
 	}
-	first := fmt.Sprint(max(m.round, m.sums.round) + 100)
+	firstRound := round.Number(max(m.round, m.sums.round) + 100)
+	first := fmt.Sprint(firstRound)
 	m.Logf("round %d: back to round %d, and on from round %s", m.round, m.backup.latest.round, first)
 	must.Do(m.c.Kill())
 	for _, node := range m.c.Nodes() {
 		must.Do(os.RemoveAll(filepath.Join(node.Dir, "data")))
-		daemon := filepath.Join(clustertest.Binaries(m.T), "sealedsumd")
-		cmd := exec.Command(daemon, "restore", "--kit", node.Dir, "--first-round", first, filepath.Join(m.c.Dir, "backup"))
-		if output, err := cmd.CombinedOutput(); err != nil {
-			m.Fatalf("%v: %s", err, output)
-		}
 	}
+	must.Do(devrestore.Restore(m.c, filepath.Join(m.c.Dir, "backup"), firstRound))
 	must.Do(m.c.Start(clustertest.Context(m.T)))
 	for _, line := range m.backup.since {
 		m.call("operator", "%s", line)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -26,7 +28,10 @@ func newRecoverCommand() *cobra.Command {
 		Long: "Let a ledger that has stopped go on without nodes that are gone for good. They must really be\n" +
 			"off, and not just cut off. Every other node must be running.\n\n" +
 			"The command shows each node's log and what would be lost, and then asks. If a receipt could be\n" +
-			"lost, it does nothing without one more flag, and says which.",
+			"lost, it does nothing without one more flag, and says which.\n\n" +
+			"--first-round needs the authority's permit. Write a plan with --out, which the authority answers\n" +
+			"with 'sealedsum key confirm --plan', and give that answer as --permit. In a trial, where the kit\n" +
+			"still lies beside the authority's folder, neither is needed.",
 		Example: "  sealedsum recover --kit olga --gone node-4",
 	})
 	var flags kitFlags
@@ -45,10 +50,23 @@ func newRecoverCommand() *cobra.Command {
 	cmd.Flags().Uint64Var((*uint64)(&word.FirstRound), "first-round", 0,
 		"give up every unpublished round, and go on with this one; the command suggests a number")
 	cmd.MarkFlagsMutuallyExclusive("disks-are-current", "missed-nothing", "first-round")
+	out := cmd.Flags().String("out", "", "with --first-round, only write a plan for the authority to this `file`")
+	permit := cmd.Flags().String("permit", "", "the `file` with which the authority has answered that plan")
+	addDespiteFlag(cmd)
+	cmd.MarkFlagsMutuallyExclusive("out", "permit")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if word.FirstRound == 0 && *out+*permit != "" {
+			return usageError(cmd, errors.New("--out and --permit go with --first-round"))
+		}
 		c, err := flags.cluster(cmd.Context())
+		if err == nil {
+			word.Permit, err = kit.ReadPermit(*permit)
+		}
 		if err != nil {
 			return err
+		}
+		if *out != "" {
+			return writeRecoveryPlan(cmd, &flags, c, word, *out)
 		}
 		return recoverLedger(cmd, &flags, c, word)
 	}
@@ -94,11 +112,23 @@ func recoverLedger(cmd *cobra.Command, flags *kitFlags, c *remote.Cluster, word 
 	if err != nil {
 		return err
 	}
+	givesUpRounds := word.FirstRound != 0 && !o.LedgerWorks // If it works, this only repeats a recovery.
+	if givesUpRounds && !isDryRun(cmd) {
+		if err := checkPermit(c, word, flags.dir); err != nil {
+			return err
+		}
+	}
 	if err := goAhead(cmd, o.effects(word)...); err != nil {
 		return err
 	}
 	if wouldAsk(cmd) { // A node may have come back while the question stood.
 		if err := operate.TakeSurvey(ctx, c, o.former).CheckGone(word.Gone); err != nil {
+			return err
+		}
+	}
+	if givesUpRounds && word.Permit == nil {
+		word.Permit, err = o.permitInTrial(cmd, c, word.FirstRound, flags.dir)
+		if err != nil {
 			return err
 		}
 	}
@@ -139,7 +169,11 @@ func (o *outage) check(word api.Recovery) error {
 	if err := o.Check(word, o.firstRound); err != nil {
 		return err
 	}
-	if word.FirstRound != 0 && word.FirstRound <= o.newest || word.FirstRound > round.MaxFirstRound {
+	return o.checkFirstRound(word.FirstRound)
+}
+
+func (o *outage) checkFirstRound(first round.Number) error {
+	if first != 0 && first <= o.newest || first > round.MaxFirstRound {
 		return refusal.New(refusal.BadRequest, "round %d has been used, and more may have been since; "+
 			"give --first-round %d", o.newest, o.firstRound)
 	}
@@ -147,7 +181,7 @@ func (o *outage) check(word api.Recovery) error {
 }
 
 func (o *outage) effects(word api.Recovery) (effects []string) {
-	if len(word.Gone) > 0 {
+	if len(word.Gone) > 0 && len(o.ToTell) > 0 {
 		effects = append(effects, fmt.Sprintf("%s will go on without %s, whose data must never come back.",
 			o.ToTell, strings.Join(word.Gone, ", ")))
 	}

@@ -82,7 +82,7 @@ func findMissed(stateDir string, nodes operate.Survey, withNewestLog string) (st
 			newest = *row.Standing
 		}
 		for model, n := range row.Standing.NewestOf {
-			have.NoteReach(model, n, row.Standing.OrdersOf[model])
+			have.NoteReach(model, n, 0, row.Standing.OrdersOf[model])
 		}
 	}
 	known, err := readSeen(stateDir, newest.Founding)

@@ -390,7 +390,7 @@ func (o *outage) override(givesUpRounds bool) {
 	}
 	if givesUpRounds {
 		o.first, o.recordLoss = o.giveUpRounds(o.hold)
-		args = append(args, "--first-round", fmt.Sprint(o.first))
+		args = append(args, o.permitted(o.first)...)
 		o.Add(history.Event{Op: history.Fault, Start: o.Now(), Note: string(lossyOverride), Nodes: told})
 	} else {
 		args = append(args, "--disks-are-current")
@@ -519,10 +519,11 @@ func (n *nemesis) usurp(ctx context.Context, revoked string) bool {
 	for _, node := range n.cluster.Nodes() {
 		others = append(others, node.Name)
 	}
+	args := []string{"override", "--gone", strings.Join(without(others, revoked), ",")}
 	reconnect := n.kill(workload.Isolate, revoked)
 	restart, err := n.rig.WhileDown(func(node devcluster.Node) error {
-		return errors.Join(kept[len(kept)-1].Restore(node.DataDir), n.onNode("override",
-			"--gone", strings.Join(without(others, revoked), ","), "--first-round", fmt.Sprint(highestFirstRound))(node))
+		override := n.onNode(append(args, n.permitted(highestFirstRound)...)...)
+		return errors.Join(kept[len(kept)-1].Restore(node.DataDir), override(node))
 	}, revoked)
 	n.must(errors.Join(err, restart()))
 	clock.Sleep(ctx, lateBy)

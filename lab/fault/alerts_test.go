@@ -26,6 +26,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/devrestore"
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -412,10 +413,8 @@ func restoreOntoNewNodes(w *world) {
 	w.cluster = must.Get(devcluster.Open(old.Dir,
 		devcluster.Options{Binary: filepath.Join(clustertest.Binaries(w), "sealedsumd")}))
 	w.Cleanup(func() { clustertest.Finish(w, w.cluster) })
-	for _, node := range w.cluster.Nodes() {
-		w.command("sealedsumd", "restore", "--kit", node.Dir, "--first-round=100", backup)
-		w.must(w.cluster.Launch(node.Name))
-	}
+	w.must(devrestore.Restore(w.cluster, backup, 100))
+	w.must(w.cluster.Launch())
 	addresses := must.Get(os.ReadFile(filepath.Join(old.AuthorityDir(), "federation.json")))
 	w.must(os.WriteFile(filepath.Join(old.OperatorKit(), "federation.json"), addresses, 0o600))
 	w.operator = clustertest.Operator(w, w.cluster)

@@ -1,7 +1,6 @@
 package fault_test
 
 import (
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,8 +11,8 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/backup"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/devrestore"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
-	"github.com/sealedsum/sealedsum/internal/node/daemon"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
@@ -197,9 +196,6 @@ func TestBackupSavesWhatIsLeftWhenOneResultIsLost(t *testing.T) {
 	w.backUpTheRest(dir)
 	w.operate("audit", "--export", dir, "--from=2")
 	w.mustBeRestorable(dir, 1)
-	node := w.TempDir()
-	w.must(os.CopyFS(node, kitOnly{os.DirFS(w.cluster.Nodes()[1].Dir).(fs.ReadDirFS)}))
-	w.must(daemon.Restore(node, dir, 100))
 	w.restoreAndGoOn(dir)
 }
 
@@ -308,8 +304,8 @@ func (w *world) restoreAndGoOn(dir string) {
 	w.must(w.cluster.Kill())
 	for _, n := range w.cluster.Nodes() {
 		w.must(os.RemoveAll(n.DataDir))
-		w.command("sealedsumd", "restore", "--kit", n.Dir, "--first-round=100", dir)
 	}
+	w.must(devrestore.Restore(w.cluster, dir, 100))
 	w.must(w.cluster.Launch())
 	w.resumeAt(100)
 	w.wholeRound(100)
@@ -342,14 +338,6 @@ func (w *world) mustBeRestorable(dir string, lost round.Number) {
 	w.until("the status names the loss", func(s *api.Status) bool {
 		return strings.Contains(strings.Join(s.Warnings, " "), "are lost")
 	})
-}
-
-// kitOnly is a node's folder without its data.
-type kitOnly struct{ fs.ReadDirFS }
-
-func (k kitOnly) ReadDir(name string) ([]fs.DirEntry, error) {
-	entries, err := k.ReadDirFS.ReadDir(name)
-	return slices.DeleteFunc(entries, fs.DirEntry.IsDir), err
 }
 
 // All three copies of one old manifest rot. That is beyond the promises, and the backup still has it.

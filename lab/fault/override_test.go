@@ -12,6 +12,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/devrestore"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
@@ -20,6 +21,7 @@ import (
 )
 
 func overrideWith(w *world, node string, flags ...string) {
+	flags = clustertest.WithPermit(w, w.cluster, flags...)
 	w.command("sealedsumd", append([]string{"override", "--kit", must.Get(w.cluster.Node(node)).Dir}, flags...)...)
 }
 
@@ -77,6 +79,9 @@ func TestAnOverrideThatWasNeverNeededDoesNothingLater(t *testing.T) {
 	wantRefusal("stop the node first", "--gone=node-2,node-3", "--first-round=100")
 	w.must(w.cluster.Kill(node.Name))
 	wantRefusal("name the voters that are gone")
+	wantRefusal("only if the authority permits it", "--gone=node-2,node-3", "--first-round=100")
+	permit := clustertest.WithPermit(w, w.cluster, "--first-round=100")[1]
+	wantRefusal("has permitted --first-round 100", "--gone=node-2,node-3", "--first-round=200", permit)
 
 	// The other two have a leader, so this override is dropped, and does not act when node-3 is next away.
 	w.submit(1, 0)
@@ -223,8 +228,8 @@ func TestARestoreMaySkipAsManyRoundsAsItLikes(t *testing.T) {
 	w.must(w.cluster.Kill())
 	for _, n := range w.cluster.Nodes() {
 		w.must(disk.Wipe(n.DataDir))
-		w.command("sealedsumd", "restore", "--kit", n.Dir, "--first-round", fmt.Sprint(first), backup)
 	}
+	w.must(devrestore.Restore(w.cluster, backup, first))
 	w.must(w.cluster.Launch())
 	w.resumeAt(first)
 	w.wholeRound(first)
@@ -254,8 +259,8 @@ func TestADiskWithOrdersFromBeforeARestoreGoesBackToWork(t *testing.T) {
 	snapshot := must.Get(disk.TakeSnapshot(old.DataDir, filepath.Join(t.TempDir(), "snapshot")))
 	for _, n := range w.cluster.Nodes() {
 		w.must(disk.Wipe(n.DataDir))
-		w.command("sealedsumd", "restore", "--kit", n.Dir, "--first-round=100", backup)
 	}
+	w.must(devrestore.Restore(w.cluster, backup, 100))
 	w.must(w.cluster.Launch())
 	w.resumeAt(100)
 

@@ -276,16 +276,20 @@ func TestLostMachineInAPowerCut(t *testing.T) {
 		if err == nil {
 			t.Fatal("the ledger goes on without an override")
 		}
-		return strings.Contains(said, g.command("sealedsum recover"))
+		return strings.Contains(said, g.command("sealedsum recover --kit olga --gone node-3"))
 	})
 	g.says("or one of three, the command may do nothing until you add a flag")
-	if said, err := f.try(g.command("sealedsum recover")); err == nil || !strings.Contains(said, "--first-round") {
+	said, err := f.try(g.command("sealedsum recover --kit olga --gone node-3"))
+	if err == nil || !strings.Contains(said, "--first-round") {
 		t.Fatalf("the command asks for no flag: %v", err)
 	}
-	id := f.find(`--restore (\d+)`, f.run(g.command("sealedsum recover")+" --first-round 5000"))
+	f.run(g.command("sealedsum recover --kit olga --gone node-3 --first-round 5000 --out"))
+	f.run(g.command("sealedsum key confirm --authority kits/authority --plan"))
+	said = f.run(g.command("sealedsum recover --kit olga --gone node-3 --first-round 5000 --permit"))
+	id := f.find(`--restore (\d+)`, said)
 
 	f.find("cards", f.run(g.command("sealedsum log")+" --kit olga"))
-	f.run(g.command("sealedsum key confirm"), "ID", id)
+	f.run(g.command("sealedsum key confirm --authority kits/authority --first-round"), "ID", id)
 	f.run(g.command("sealedsum round resume"))
 	f.roundsReach(firstRound)
 

@@ -3,7 +3,6 @@ package liar
 import (
 	"net/url"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -13,7 +12,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
-	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
+	"github.com/sealedsum/sealedsum/internal/admin/devcluster/devrestore"
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
@@ -173,12 +172,13 @@ func (v *victim) restoreFromBeforeAnExpulsion(loseLedger func()) (*ckks.Key, *ro
 	loseLedger()
 	for _, node := range v.Nodes() {
 		must.Do(os.RemoveAll(node.DataDir))
-		must.Get(exec.CommandContext(v.ctx, filepath.Join(clustertest.Binaries(v.t), "sealedsumd"),
-			"restore", "--kit", node.Dir, "--first-round=100", backup).Output())
 	}
-	// The first node lies, so it passes over its own note.
-	must.Do(os.Remove(filepath.Join(v.Nodes()[0].DataDir, "store", "restored")))
+	must.Do(devrestore.Restore(v.Cluster, backup, 100))
 	must.Do(v.Start(v.ctx))
+	// The first node lies, so it passes over its own note.
+	must.Do(v.Stop(v.ctx, v.Nodes()[0].Name))
+	must.Do(os.Remove(filepath.Join(v.Nodes()[0].DataDir, "store", "restored")))
+	must.Do(v.Start(v.ctx, v.Nodes()[0].Name))
 	return kept, underOldKey
 }
 

@@ -260,10 +260,18 @@ class Cluster:
             return answer.status == 200, answer.read().decode().strip()
         return False, ""
 
+    def permitted(self, first):
+        """The flags with which a recovery gives up the rounds before the first."""
+        plan, permit = self.kits / f"plan-{first}.json", self.kits / f"permit-{first}.json"
+        if not permit.exists():
+            self.must("recover", "--kit", self.operator, "--first-round", first, "--out", plan)
+            self.must("key", "confirm", "--authority", self.authority, "--plan", plan, "--out", permit)
+        return ["--first-round", first, "--permit", permit]
+
     def override(self, node, gone=(), first=None, current=False):
         """Stop a node, and tell it to go on without some voters."""
         self.kill(node)
-        args = ["--gone", ",".join(gone)] * bool(gone) + ["--first-round", first] * bool(first)
+        args = ["--gone", ",".join(gone)] * bool(gone) + (self.permitted(first) if first else [])
         args += ["--disks-are-current"] * current
         return self.call("override", "override", "--kit", self.kit(node), *args, program="sealedsumd")
 

@@ -242,14 +242,14 @@ class Federation(Cluster):
         expect(answer["code"] == "ok", f"the backup failed: {answer.get('message')}")
 
     def restore(self, first):
-        """Steps 1 to 4 of docs/administration.md."""
+        """New nodes carry on from the backup, and await the resume."""
         self.first = first
         self.kill(*self.nodes)
         shutil.rmtree(self.kits / "nodes")
         self.deal("--refound")
-        for node in self.nodes:
-            args = "restore", "--kit", self.kit(node), "--first-round", first, self.folder / "backup"
-            self.must(*args, program="sealedsumd")
+        self.must(
+            "dev", "restore", "--dir", self.kits, "--first-round", first, self.folder / "backup", *self.nodes
+        )
         self.start(*self.nodes)
 
     def resume(self):

@@ -308,7 +308,7 @@ class Nemesis:
     def recover_from_kit(self, nodes, gone, first):
         self.start_and_reach(nodes)
         args = ["--gone", ",".join(gone)] * bool(gone)
-        args += ["--first-round", first] if first else ["--disks-are-current"]
+        args += self.cluster.permitted(first) if first else ["--disks-are-current"]
         if self.options.recover_once:
             answer = self.cluster.call("recover", "recover", *args, "--kit", self.cluster.operator)
         else:
@@ -1389,9 +1389,9 @@ class Nemesis:
                 shutil.rmtree(cluster.kits / "nodes")
                 cluster.deal("--refound")
             self.restored = self.restoring = True
-            for node in cluster.nodes:
-                args = "restore", "--kit", cluster.kit(node), "--first-round", first, backup
-                cluster.must(*args, program="sealedsumd")
+            cluster.must(
+                "dev", "restore", "--dir", cluster.kits, "--first-round", first, backup, *cluster.nodes
+            )
             cluster.hand_out_addresses()
             cluster.start(*cluster.nodes)
         return self.repeat_orders

@@ -16,7 +16,6 @@ import psutil
 from numpy.typing import NDArray
 
 from sealedsum import LocalCluster
-from sealedsum._command import EXECUTABLE
 
 REPOSITORY = Path(__file__).parents[2]
 TOLERANCE = 1e-3
@@ -79,11 +78,10 @@ def run_guide(document: str = "docs/bank-guide.md", until: str | None = None) ->
 
 
 def restore(cluster: LocalCluster, backup: Path) -> None:
-    """Destroys every node's disk, and follows docs/administration.md."""
+    """Destroys every node's disk, and carries on from the backup with round 100."""
     command("dev", "stop", "--dir", cluster.dir, *(node.name for node in (cluster.dir / "nodes").iterdir()))
     for node in (cluster.dir / "nodes").iterdir():
         shutil.rmtree(node / "data")
-        daemon = Path(EXECUTABLE).with_name("sealedsumd")
-        subprocess.run([daemon, "restore", "--kit", node, "--first-round", "100", backup], check=True)
+    command("dev", "restore", "--dir", cluster.dir, "--first-round", 100, backup)
     command("dev", "start", "--dir", cluster.dir)
     command("round", "resume", "--kit", cluster.operator_kit, "--first-round", 100)

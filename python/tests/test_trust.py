@@ -339,7 +339,11 @@ def test_the_values_of_a_round_that_an_override_gives_up_go_to_no_other() -> Non
         nodes = sorted((cluster.dir / "nodes").iterdir())
         command("dev", "stop", "--dir", cluster.dir, *(node.name for node in nodes))
         daemon = Path(EXECUTABLE).with_name("sealedsumd")
-        subprocess.run([daemon, "override", "--kit", nodes[0], "--first-round", "100"], check=True)
+        plan, permit = cluster.dir / "plan.json", cluster.dir / "permit.json"
+        command("recover", "--kit", cluster.operator_kit, "--first-round", 100, "--out", plan)
+        command("key", "confirm", "--authority", cluster.dir / "authority", "--plan", plan, "--out", permit)
+        flags = "--first-round=100", f"--permit={permit}"
+        subprocess.run([daemon, "override", "--kit", nodes[0], *flags], check=True)
         command("dev", "start", "--dir", cluster.dir)
         command("round", "resume", "--kit", cluster.operator_kit, "--first-round", 100)
 

@@ -11,7 +11,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// permittedFile, in the authority's folder, lists the restores that it has permitted.
+// permittedFile, in the authority's folder, lists the restores and recoveries that it has permitted.
 const permittedFile = "permitted"
 
 type permitted struct {
@@ -53,8 +53,8 @@ func (d *Dealer) notePermitted(operator string, w *policy.Warrant) error {
 		case n == 0:
 			standing = append(standing, earlier)
 		case earlier.Operator != operator && !w.Plan.DespiteLostRounds:
-			return fmt.Errorf("a restore by %s gave up round %d, which is this backup's latest, and banks have been "+
-				"told that it is lost: have the operator plan with a backup from after that restore, or the one that "+
+			return fmt.Errorf("a restore or recovery by %s gave up round %d, which is this plan's latest, and banks have "+
+				"been told that it is lost: have the operator plan with a backup from after that, or the one that "+
 				"it went on from. If it never resumed, or no other is left, plan with --despite-lost-rounds",
 				earlier.Operator, n)
 		}

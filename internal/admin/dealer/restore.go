@@ -96,6 +96,27 @@ func (d *Dealer) Permit(plan policy.RestorePlan) (p Permit, err error) {
 	return p, cmp.Or(d.notePermitted(by.Name, p.Warrant), p.Warrant.Sign(d.authority))
 }
 
+// PermitRecovery answers the plan of a recovery that gives up rounds. Its resume needs a confirmation too, since only
+// then has the ledger the id that tells it from any other.
+func (d *Dealer) PermitRecovery(plan policy.RestorePlan) (*policy.Warrant, error) {
+	v, err := d.authority.Credentials(identity.Subject{Role: identity.Operator, Name: DefaultOperator})
+	if err != nil {
+		return nil, err
+	}
+	w := &policy.Warrant{Plan: plan, FirstRound: plan.RecoverWith, StruckOff: d.revocations()}
+	if err := checkPlan(plan, v, w.StruckOff); err != nil {
+		return nil, err
+	}
+	if len(plan.Founders) > 0 || time.Until(plan.Time) > time.Hour {
+		return nil, errors.New("that plan is also for a restore, or is dated ahead: check the clocks, and ask for another")
+	}
+	by, _ := plan.Signer(v) // checkPlan has verified it.
+	if err := d.notePermitted(by.Name, w); err != nil {
+		return nil, err
+	}
+	return w, w.Sign(d.authority)
+}
+
 // checkIsCurrent refuses a key that the operator has seen replaced, by one that this copy of the folder lacks.
 func (d *Dealer) checkIsCurrent(key round.KeyID, plan policy.RestorePlan) error {
 	seen := append([]round.KeyID{plan.Key}, plan.LaterKeys...)

@@ -38,7 +38,7 @@ func TestASecondProcessIsKeptOffARunningNodesDataFolder(t *testing.T) {
 			t.Fatalf("%s beside the running node: %v", what, err)
 		}
 	}
-	wantRefusal("an override", daemon.Override(second, voter.Overriding{Gone: []string{"node-2", "node-3"}, FirstRound: 9}))
+	wantRefusal("an override", daemon.Override(second, voter.Overriding{Gone: []string{"node-2", "node-3"}}, nil))
 	wantRefusal("a second node", daemon.Run(clustertest.Context(t), second, slog.New(slog.DiscardHandler)))
 
 	// The lock ends with its process.

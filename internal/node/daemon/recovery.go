@@ -67,7 +67,7 @@ func (r *rescue) Standing(ctx context.Context) (*api.Standing, error) {
 	for _, md := range r.models.all() {
 		its, _ := md.ledger.State()
 		newest := max(its.Newest, its.RestoredAt, cmp.Or(its.Stop, new(round.Stop)).Round)
-		s.NoteReach(its.Model, newest, uint64(len(its.Orders)))
+		s.NoteReach(its.Model, newest, its.Latest, uint64(len(its.Orders)))
 		if err := md.node.View.Behind(); err != nil && its.HeadRevision != 0 {
 			s.LostWrites, s.Why = true, err.Error()
 		}
@@ -101,7 +101,7 @@ func (r *rescue) addVoter(s *api.Standing, hasHadLedger bool) (err error) {
 	s.IsVoter, s.IsWaiting = slices.Contains(status.Voters, r.config.Name), s.IsWaiting || !s.HasLedger
 	onDisk, unread := r.voter.Reaches() // With no quorum since the start, the views are empty.
 	for model, reach := range onDisk {
-		s.NoteReach(model, round.Number(reach.Round), reach.Orders)
+		s.NoteReach(model, round.Number(reach.Round), round.Number(reach.Published), reach.Orders)
 	}
 	s.Newest = max(s.Newest, round.Number(r.voter.Epoch()))
 	if !s.HasLedger && !s.LostWrites && r.membership.CalledRevoked() == nil {
@@ -151,6 +151,12 @@ func (r *rescue) Foresee(encoded []json.RawMessage) (*api.RecoveryOutlook, error
 func (r *rescue) Recover(ctx context.Context, operator *x509.Certificate, word api.Recovery) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	by, _ := identity.Of(operator) // It has been admitted.
+	permit := word.Permit
+	if permit != nil && policy.SetOf(permit.Out()).Bars(by) {
+		return refusal.New(refusal.Forbidden, "the authority has struck off %s", by)
+	}
+	word.Permit = nil
 	if reflect.DeepEqual(r.taken, &word) { // An earlier run of the command has told it.
 		return nil
 	}
@@ -170,10 +176,9 @@ func (r *rescue) Recover(ctx context.Context, operator *x509.Certificate, word a
 		Gone: word.Gone, FirstRound: uint64(word.FirstRound), Operator: operator.Raw,
 		DisksAreCurrent: word.DisksAreCurrent, MissedNothing: word.MissedNothing,
 	}
-	if err := noteOverride(r.config.DataDir, o); err != nil {
+	if err := noteOverride(r.kit, r.config.DataDir, o, permit); err != nil {
 		return refusal.New(refusal.BadRequest, "%s cannot note the recovery: %v", r.config.Name, err)
 	}
-	by, _ := identity.Of(operator) // It has been admitted.
 	r.log.Warn("told to override", "operator", by.Name, "gone", o.Gone, "first_round", o.FirstRound,
 		"disks_are_current", o.DisksAreCurrent, "missed_nothing", o.MissedNothing)
 	if s.HasLedger || s.LostWrites { // A node that finds a leader drops the override, so all must have stopped first.

@@ -25,11 +25,8 @@ import (
 // what it is sent. The restore itself is the first step of its next start, and so is repeated after a crash.
 
 const (
-	// incomingDir, in the data folder, has the three below.
-	incomingDir    = "incoming"
-	vacancyFile    = "vacancy" // see policy.Founder
-	incomingBackup = "backup"
-	restoreFile    = "restore" // an api.Restore
+	// vacancyFile is in kit.IncomingDir. See policy.Founder.
+	vacancyFile = "vacancy"
 	// asideDir has what the node had written while it waited. It is never read.
 	asideDir = "before-restore"
 )
@@ -60,7 +57,7 @@ func setAside(dataDir string) error {
 }
 
 func (r *rescue) incoming(name string) string {
-	return filepath.Join(r.config.DataDir, incomingDir, name)
+	return filepath.Join(r.config.DataDir, kit.IncomingDir, name)
 }
 
 // vacancy returns "" unless the node may take a backup.
@@ -107,7 +104,7 @@ func (r *rescue) TakeFiles(files api.BackupFiles) error {
 		if !filepath.IsLocal(part.Name) {
 			return refusal.New(refusal.BadRequest, "%q is no file of a backup", part.Name)
 		}
-		if err := writePart(filepath.Join(r.incoming(incomingBackup), part.Name), part); err != nil {
+		if err := writePart(filepath.Join(r.incoming(kit.IncomingBackup), part.Name), part); err != nil {
 			return refusal.New(refusal.BadRequest, "cannot store the backup (%v); mend that, and run the command again", err)
 		}
 	}
@@ -135,12 +132,12 @@ func (r *rescue) Restore(operator identity.Identity, word api.Restore) error {
 	if err := policy.SetOf(word.Warrant.Out()).CheckAt(operator, round.AtAnyMoment); err != nil {
 		return err
 	}
-	if _, err := warrantedGenesis(r.kit, r.incoming(incomingBackup), word); err != nil {
+	if _, err := warrantedGenesis(r.kit, r.incoming(kit.IncomingBackup), word); err != nil {
 		return refusal.New(refusal.BadRequest, "%v", err)
 	}
 	text, err := durable.EncodeRecord(word)
 	if err == nil {
-		err = durable.WriteFile(r.incoming(restoreFile), text, 0o600)
+		err = durable.WriteFile(r.incoming(kit.IncomingRestore), text, 0o600)
 	}
 	if err == nil {
 		r.log.Warn("told to restore", "operator", operator.Name, "first_round", word.Warrant.FirstRound)
@@ -189,7 +186,7 @@ func warrantedGenesis(k *kit.Kit, backupDir string, word api.Restore) (policy.Ge
 // If that fails, the node waits as before, and tells the operator why.
 func (m *machine) finishRestore() error {
 	r, dataDir := m.rescue, m.config.DataDir
-	text, err := os.ReadFile(r.incoming(restoreFile))
+	text, err := os.ReadFile(r.incoming(kit.IncomingRestore))
 	if errors.Is(err, fs.ErrNotExist) {
 		if !hasOnlyWaited(dataDir) {
 			_ = os.RemoveAll(r.incoming("")) // It only takes room, and the next start tries again.
@@ -211,7 +208,8 @@ func (m *machine) finishRestore() error {
 		return err
 	}
 	// The node must never run while this file could come back.
-	if err := cmp.Or(os.Remove(r.incoming(restoreFile)), durable.Sync(r.incoming(""))); err != nil || r.failure != nil {
+	err = cmp.Or(os.Remove(r.incoming(kit.IncomingRestore)), durable.Sync(r.incoming("")))
+	if err != nil || r.failure != nil {
 		return err
 	}
 	return os.RemoveAll(r.incoming(""))
@@ -222,7 +220,7 @@ func (m *machine) restoreAsTold(text []byte) (*policy.Genesis, error) {
 	if !durable.DecodeRecord(text, &word) {
 		return nil, errors.New("its note of the restore is damaged")
 	}
-	dir := m.rescue.incoming(incomingBackup)
+	dir := m.rescue.incoming(kit.IncomingBackup)
 	genesis, err := warrantedGenesis(m.kit, dir, word)
 	if err != nil {
 		return nil, err

@@ -9,7 +9,7 @@ import (
 )
 
 // Reach is the highest round of a model that was used, and the number of its orders.
-type Reach struct{ Round, Orders uint64 }
+type Reach struct{ Round, Published, Orders uint64 }
 
 // usedRounds remembers the reaches of one log, since finding them reads the whole database.
 type usedRounds struct {
@@ -38,7 +38,8 @@ func (v *Voter) reachesIn(c *etcdfiles.Copy) (map[string]Reach, error) {
 	newest := map[string]Reach{}
 	err := c.EachValue(func(key string, value []byte) {
 		model, its := v.cfg.ReachIn(key, value)
-		newest[model] = Reach{max(newest[model].Round, its.Round), max(newest[model].Orders, its.Orders)}
+		had := newest[model]
+		newest[model] = Reach{max(had.Round, its.Round), max(had.Published, its.Published), max(had.Orders, its.Orders)}
 	})
 	if err == nil {
 		v.used.end, v.used.newest = c.Log.Last(), newest

@@ -34,6 +34,8 @@ type Standing struct {
 	Newest round.Number `json:"newest_round,omitempty"`
 	// NewestOf has that for each model that it knows of. The first model's name is empty.
 	NewestOf map[string]round.Number `json:"newest_rounds,omitempty"`
+	// LatestOf has the last round that it knows each of those to have published.
+	LatestOf map[string]round.Number `json:"latest_rounds,omitempty"`
 	// OrdersOf is how many orders it has of each of those, and Founding is as in [round.Head], if it knows that.
 	OrdersOf map[string]uint64 `json:"orders,omitempty"`
 	Founding uint64            `json:"founding,omitempty,string"`
@@ -56,11 +58,12 @@ type Standing struct {
 	Report json.RawMessage `json:"report,omitempty"`
 }
 
-// NoteReach adds a round that the node knows a model to have used, and a number of orders that it has.
-func (s *Standing) NoteReach(model string, n round.Number, orders uint64) {
+// NoteReach adds a round that the node knows a model to have used, one that it has published, and a number of orders.
+func (s *Standing) NoteReach(model string, n, latest round.Number, orders uint64) {
 	if s.NewestOf == nil {
-		s.NewestOf, s.OrdersOf = map[string]round.Number{}, map[string]uint64{}
+		s.NewestOf, s.LatestOf, s.OrdersOf = map[string]round.Number{}, map[string]round.Number{}, map[string]uint64{}
 	}
+	s.LatestOf[model] = max(s.LatestOf[model], latest)
 	s.OrdersOf[model] = max(s.OrdersOf[model], orders)
 	s.Newest, s.NewestOf[model] = max(s.Newest, n), max(s.NewestOf[model], n)
 }
@@ -93,6 +96,8 @@ type Recovery struct {
 	FirstRound      round.Number `json:"first_round,omitempty"`
 	DisksAreCurrent bool         `json:"disks_are_current,omitempty"`
 	MissedNothing   bool         `json:"missed_nothing,omitempty"`
+	// Permit must come with a FirstRound.
+	Permit *policy.Warrant `json:"permit,omitempty"`
 }
 
 // Standing asks a node how it stands.

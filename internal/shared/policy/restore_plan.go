@@ -12,6 +12,7 @@ import (
 
 // A restore goes from an operator to the authority and back. The operator signs a RestorePlan, with all that its kit
 // knows. The authority adds what it knows, and signs a Warrant. Nodes with empty disks take a backup only with that.
+// A recovery that gives up rounds goes the same way, with no backup and no founders.
 
 const (
 	purposePlan    = "restore plan"
@@ -27,6 +28,8 @@ type Founder struct {
 
 // RestorePlan asks the authority for a warrant.
 type RestorePlan struct {
+	// RecoverWith is the first round, if the plan is for a recovery.
+	RecoverWith round.Number `json:"recover_with,omitempty"`
 	// Backup is the hash of the ledgers in the backup, and Key the banks' newest key there.
 	Backup   round.Hash  `json:"backup"`
 	Key      round.KeyID `json:"key"`
@@ -106,6 +109,25 @@ func (w *Warrant) Verify(own *identity.Credentials) error {
 	if w == nil || own.VerifyAuthority(purposeWarrant, w.message(), w.Signature) != nil {
 		return refusal.New(refusal.BadRequest,
 			"the authority has not confirmed this restore; have it run 'sealedsum key confirm --plan FILE'")
+	}
+	return nil
+}
+
+// permitLife keeps an operator from using, after its revocation, a warrant for a recovery that it got long before.
+const permitLife = 7 * 24 * time.Hour
+
+// CheckRecovery refuses a warrant, which may be nil, unless it lets a recovery give up the rounds before first.
+func (w *Warrant) CheckRecovery(own *identity.Credentials, first round.Number, now time.Time) error {
+	const remedy = "make a plan with 'sealedsum recover --first-round %d --out plan.json', have the authority answer " +
+		"it with 'sealedsum key confirm --plan plan.json', and give its file as --permit"
+	switch {
+	case w.Verify(own) != nil || w.Plan.RecoverWith == 0:
+		return refusal.New(refusal.BadRequest, "rounds are given up only if the authority permits it: "+remedy, first)
+	case w.FirstRound != first:
+		return refusal.New(refusal.BadRequest, "the authority has permitted --first-round %d: give that, or "+remedy,
+			w.FirstRound, first)
+	case now.Sub(w.Plan.Time).Abs() > permitLife:
+		return refusal.New(refusal.BadRequest, "that plan is not from the last seven days: "+remedy, first)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
@@ -61,8 +62,24 @@ type Past struct {
 	Head   round.Head     `json:"head"` // its nodes are not used
 	Rounds []*round.Round `json:"rounds"`
 	Orders []*SignedOrder `json:"orders"`
-	// Warranted is the id that the authority has given the restore. Without one, a founder draws it.
+	// Warranted is the id that the authority has given the restore. An earlier version may have stored none.
 	Warranted round.RestoreID `json:"warranted,omitempty"`
 	// Models has the same for each added model.
 	Models map[string]*Past `json:"models,omitempty"`
+}
+
+// CheckFirstRound refuses a round with which no cluster may carry on from this snapshot.
+func (s *Snapshot) CheckFirstRound(first round.Number) error {
+	if first <= s.Head.Newest {
+		return fmt.Errorf("round %d had opened when the backup was made, and more may have since: "+
+			"give a first round above any that was ever opened", s.Head.Newest)
+	}
+	if first <= s.Head.RestoredAt {
+		return fmt.Errorf("the backup is of a cluster that was itself restored at round %d: "+
+			"give a first round above that, so that no disk of that cluster can pass for the newest", s.Head.RestoredAt)
+	}
+	if first > round.MaxFirstRound {
+		return fmt.Errorf("give a first round of at most %d", round.MaxFirstRound)
+	}
+	return nil
 }
