@@ -35,6 +35,7 @@ func newSettingsCommand() *cobra.Command {
 	lowBits := flags.Int("low-bits", 0,
 		"bits of each value that a bank with the last average downloads; 0 is the default, and 64 is all")
 	replaceAfter := flags.Duration("replace-after", 0, "how long a node may be silent before its shards move")
+	addMinorityFlag(cmd)
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, _ []string) error {
 		a := policy.Amendment{
 			Quorum: valueIfSet(cmd, "quorum", quorum), Deadline: valueIfSet(cmd, "deadline", deadline),
@@ -49,6 +50,11 @@ func newSettingsCommand() *cobra.Command {
 		}
 		if a == (policy.Amendment{}) {
 			return showSettings(cmd, c)
+		}
+		if a.Quorum != nil {
+			if err := checkNewQuorum(cmd, c, *a.Quorum); err != nil {
+				return err
+			}
 		}
 		var err error
 		if a.ExpireNow {
