@@ -175,12 +175,18 @@ func newBankListCommand() *cobra.Command {
 			Banks     []bankListing `json:"banks"`
 			Caps      uint64        `json:"sum_of_caps"`
 			MaxWeight uint64        `json:"max_total_weight"`
-			// Holders have yet to pick up a renewed certificate.
+			// Holders and Others have yet to pick up a renewed certificate.
 			Holders []string `json:"holders_waiting,omitempty"`
+			Others  []string `json:"others_waiting,omitempty"`
 		}{MaxWeight: ledger.Settings.Key.Residue.MaxWeight}
 		for _, cert := range known {
-			if cert.Role == string(identity.Holder) && !cert.Issued.IsZero() && !cert.Issued.Equal(cert.Seen) {
+			isRevoked := slices.Contains(ledger.Revoked, round.Revocation{Role: cert.Role, Name: cert.Name})
+			switch {
+			case cert.Role == string(identity.Bank) || isRevoked || cert.Issued.IsZero() || cert.Issued.Equal(cert.Seen):
+			case cert.Role == string(identity.Holder):
 				result.Holders = append(result.Holders, cert.Name)
+			default:
+				result.Others = append(result.Others, cert.Role+" "+cert.Name)
 			}
 		}
 		for _, m := range ledger.Members {
@@ -211,6 +217,10 @@ func newBankListCommand() *cobra.Command {
 			if result.Holders != nil {
 				fmt.Fprintf(w, "A renewed certificate is waiting for these key holders: %s.\n",
 					strings.Join(result.Holders, ", "))
+			}
+			if result.Others != nil {
+				fmt.Fprintf(w, "These have not been seen with their renewed certificates: %s.\n",
+					strings.Join(result.Others, ", "))
 			}
 		})
 	})

@@ -45,6 +45,9 @@ func (m *machine) renewCertificate(ctx context.Context) {
 				m.log.Warn("the ledger still has the old certificate: restart this node before that expires", "error", err)
 			}
 		}
+		if state.NewestMail > 0 { // 'bank list' shows who lacks a renewal.
+			m.postbox.Saw(m.kit.Credentials.Self(), m.kit.Credentials.Certificate())
+		}
 		orders = len(state.Orders)
 		clock.Await(ctx, changed, nil, min(time.Until(due), keysCheck))
 	}
