@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,7 +16,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
-	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
@@ -109,6 +109,7 @@ func TestARoundThatWasFetchedIsNotCalledAbandonedAfterTheNext(t *testing.T) {
 					w.stop(nodeName(i))
 					w.start(nodeName(i))
 				}
+				w.within(wait, "round 2 opens", func(s *rules.State) bool { return s.Newest == 2 })
 				w.submit(2, 1, 2, 3)
 				time.Sleep(time.Minute)
 				if errors.Is(w.fetch(1, 1), client.ErrAbandoned) {
@@ -124,19 +125,26 @@ func TestARoundThatWasFetchedIsNotCalledAbandonedAfterTheNext(t *testing.T) {
 
 // A forger can bring about all that the nodes and the operator see here.
 func TestARoundThatWasFetchedIsNotCalledAbandonedAfterItsLoss(t *testing.T) {
-	t.Parallel()
-	if knownbug.Stands(t, "bug 437", "promise 4: a round that one bank has fetched is called abandoned") {
-		return
-	}
-	t.Run("the operator gives it up", func(t *testing.T) {
-		inMemory(t, specOf(3, 6, 0), func(w *world) {
-			w.goingBack(func() { w.play(1, 0, 1, 2) }, nodeName(0), nodeName(1))
-			w.expectStop()
-			if time.Sleep(time.Minute); errors.Is(w.fetch(3, 1), client.ErrAbandoned) {
-				w.Fatal("promise 4: a round that one bank has fetched is called abandoned")
-			}
+	for _, nodes := range []int{3, 5} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			inMemory(t, specOf(nodes, 6, 0), func(w *world) {
+				keeping := []string{nodeName(0), nodeName(1), nodeName(3)}
+				w.goingBack(func() { w.play(1, 0, 1, 2); w.play(2, 0, 1, 2); time.Sleep(time.Second) }, keeping...)
+				w.within(wait, "the rounds stop", func(s *rules.State) bool { return s.Stopped() != nil })
+				err := operate.Abandon(w.Context(), w.operator, 1, "the ledger lost it")
+				if err == nil || !strings.Contains(err.Error(), "has its rounds back up to 2") {
+					w.Fatalf("promise 4: the order to abandon a round that one bank has fetched gives %v", err)
+				}
+				time.Sleep(time.Minute)
+				for n := uint64(1); n <= 2; n++ {
+					if err := w.fetch(3, n); err != nil {
+						w.Fatalf("promise 4: another bank cannot fetch round %d: %v", n, err)
+					}
+				}
+				w.play(3, 3, 4, 5)
+			})
 		})
-	})
+	}
 }
 
 func TestOneNodeCannotPassOffAnOlderRoundAsTheLatest(t *testing.T) {

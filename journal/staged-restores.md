@@ -8,7 +8,7 @@ The order to resume names the latest round, and banks take all after that for lo
 
 A restore's plan has each model's latest round, and the authority signs it. The resume now refuses a lower one. `TestALiarCannotHaveARoundOfTheBackupDeclaredLost` tests that in memory. It costs nothing.
 
-`recover` and `sealedsumd restore` have no plan. `TestALiarCannotHaveARoundDeclaredLostInARecovery` is expected to fail. Honest nodes cannot object from their stores, since a true recovery also gives up rounds that those have seen. Each node could note the latest round in the log that it brought to the recovery. That was not built.
+`recover` has a plan too, but its latest rounds are only the nodes' word, so the resume does not rest on them. `TestALiarCannotHaveARoundDeclaredLostInARecovery` is expected to fail. Honest nodes cannot object from their stores, since a true recovery also gives up rounds that those have seen. Each node could note the latest round in the log that it brought to the recovery. That was not built.
 
 ## A node and an operator stage one
 

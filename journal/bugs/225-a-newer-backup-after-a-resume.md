@@ -60,3 +60,8 @@ So the promise that a restore is final (§N123) is weaker than it was. After a s
 To keep both promises, that restore would have to be refused always. The only backup that is left could then be useless, and `sealedsumd restore` and `recover` would need a plan too. That was not tried.
 
 The script now passes, and `TestWhichRoundsSeveralRestoresLeaveLost` has five series of three restores. One run each on real processes passed with key holders, and with a model of differences.
+
+## Every loss has a plan
+
+`sealedsumd restore` is gone, and a recovery that gives up rounds now has [a plan that the authority permits](../permits.md). So the authority notes both, and refuses another operator's plan from a round that either gave up.
+`TestNoOtherOperatorGoesOnFromARoundThatARecoveryGaveUp` tests that. A plan that was made while no node answered names no latest round, so the authority learns nothing from it.

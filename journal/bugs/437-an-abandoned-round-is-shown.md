@@ -19,9 +19,14 @@ Nor does it call a round abandoned that it saw published, if the liar sets the l
 The first version of the second rule had no exception. But when the ledger has truly gone back, an operator may abandon the lost round, and the node that knew better must sign again (§N15).
 So a node gives way if it found the ledger behind at its start, and the order was signed after it had noted the publication. That compares two clocks. If the operator's is ahead, a kept order can pass.
 
-**What is left.** A forger sets the ledger back and makes the nodes restart, and the operator then abandons the round. Every node and the operator see just what they would after a true loss, in which §N15 wants the rounds to go on.
-`TestARoundThatWasFetchedIsNotCalledAbandonedAfterItsLoss` is expected to fail.
-That is no proof: the node could sign later rounds, and still never call that one abandoned. We tried it, as one more condition in `hearGivenUp`. The test then passed, and so did the others in `client` in which the ledger goes back.
+**A third fix.** A forger sets the ledger back and makes the nodes restart, and the operator then abandons the round. Every node and the operator see just what they would after a true loss, in which §N15 wants the rounds to go on.
+But they can go on without giving the round up. While the rounds are stopped, a node that is told to abandon one first asks all the nodes which round they last saw publish. If two name that round or a later one, it refuses,
+and writes those rounds' records again from their vouched manifests (`httpapi/reinstate.go`), as it does for a record that a forger has deleted. `TestARoundThatWasFetchedIsNotCalledAbandonedAfterItsLoss` was expected to fail, and now passes on three nodes and five.
+If no manifest can be had, the order is still refused, and the way on is a recovery or a restore. It costs such an order one survey of the nodes.
+The nodes could do this by themselves at their start. That was not chosen, because a ledger that has gone back may have lost more than rounds, and an operator should see that.
+
+**What is left.** The check is made by the node that gets the order, so a liar that gets it first can file it. And one node's word is not enough, or a liar could keep any round from being abandoned.
+We had first thought that such a node could sign later rounds, and still never call that one abandoned. We tried it, as one more condition in `hearGivenUp`. The test then passed, and so did the others in `client` in which the ledger goes back.
 It was not kept. The node forgets it at its next restart, which the forger can cause. Kept on the disk, it would make the round `unavailable` for good after every true loss, and a bank that waits for that round would never go on. Both are by reading.
 What a node has told readers is kept only in memory, so one that crashes before it has noted the publication counts as out of reach.
 

@@ -20,6 +20,8 @@ A second signature was not taken. A federation may have one operator, and the au
 
 ## What is left
 
+A recovery with a first round has since come to need [the authority's permit](../permits.md). The rest of this holds for one without, or if the authority was not told of the revocation.
+
 Until it reaches a node that knows, the misled node still obeys. It hears the same as if that operator had never been revoked and the others were really gone.
 With a first round, no round opens there until the authority has confirmed it. Without one, most voters must have missed the revocation, which is [bug 7](07-evidence-of-a-loss.md).
 If two nodes are misled, they also take that operator's orders, which is [bug 581](581-a-revoked-operators-orders.md).

@@ -23,3 +23,6 @@ In the tester's case both models then kept their rounds and receipts, once the t
 It would not end the third case, in which each side has revoked the other's operator. `TestAMisledNodeGivesUpARevokedOperatorsOrders` is expected to fail.
 
 The revoked operator's other orders, such as `round abandon`, `publish` and `revoke --bank`, were not tried, and banks that read them there may keep them.
+
+**The authority's permit.** Nodes now give up rounds [only with the authority's permit](../permits.md), which an operator that it has struck off cannot get. Two of five cannot recover without giving up rounds, so the tester's case cannot begin.
+`TestARevokedOperatorCannotHaveRoundsGivenUp` tests that. The expected failure stays, for an authority that was never told of the revocation, and for two voters of four or fewer, which can recover with no permit.

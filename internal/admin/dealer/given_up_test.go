@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
@@ -77,5 +78,27 @@ func TestAnOldAuthoritySealsNoKeyToABankThatWasStruckOff(t *testing.T) {
 	cover := must.Get(d.Rotate(out+"/key.mail", must.Get(ckks.GenerateKey(d.Key().Plan()))))
 	if slices.ContainsFunc(cover.To, func(to identity.Identity) bool { return to.Name == bank }) {
 		t.Fatal("the old copy seals a new key to", bank)
+	}
+}
+
+func TestNoOtherOperatorGoesOnFromARoundThatARecoveryGaveUp(t *testing.T) {
+	out, _, err := dealExample(t)
+	must.Do(err)
+	d := must.Get(Open(AuthorityDir(out)))
+	olga := must.Get(d.authority.Credentials(identity.Subject{Role: identity.Operator, Name: "olga"}))
+	plan := policy.RestorePlan{RecoverWith: 100, Latest: map[string]round.Number{"": 1}, Time: time.Now()}
+	must.Do(plan.Sign(olga))
+	permit := must.Get(d.PermitRecovery(plan))
+	now := time.Now()
+	if permit.CheckRecovery(olga, 100, now) != nil || permit.CheckRecovery(olga, 100, now.AddDate(0, 0, 8)) == nil {
+		t.Error("the permit does not last for seven days")
+	}
+	for _, latest := range []round.Number{2, 1} {
+		err := permitFor(d, "oscar", policy.RestorePlan{
+			Key: d.Key().ID(), Founders: []policy.Founder{{Vacancy: "a"}}, Latest: map[string]round.Number{"": latest},
+		})
+		if (err == nil) != (latest == 1) {
+			t.Errorf("a backup of round %d gives %v", latest, err)
+		}
 	}
 }

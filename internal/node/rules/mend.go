@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/node/place"
@@ -62,7 +63,31 @@ func (s *State) LackedRecord() round.Number {
 // PutBackRecord makes a record from a manifest, if a forger has deleted it. The caller has checked the vouchers.
 // The placement is lost, so there is a new one, and any other node may be a former replica that has the result.
 func (s *State) PutBackRecord(m *record.Manifest) *Change {
-	if !s.LacksRecord(m.Round) || len(s.Nodes) < round.Replicas {
+	if !s.LacksRecord(m.Round) {
+		return nil
+	}
+	return s.recordAnew(m)
+}
+
+// Reinstate makes the round after the latest a published one again, if the ledger has gone back behind its
+// publication. The caller has checked the vouchers, and that two nodes saw it publish.
+func (s *State) Reinstate(m *record.Manifest) (*Change, error) {
+	if m.Round <= s.Latest {
+		return nil, nil
+	}
+	var c *Change
+	if s.MayPublish(m.Round) && m.Round >= s.Newest && m.Previous == s.Latest && m.PreviousManifest == s.LatestManifest {
+		c = s.recordAnew(m)
+	}
+	if c == nil {
+		return nil, errors.New("its manifest does not follow from the ledger's rounds and orders")
+	}
+	c.Head.Newest, c.Head.Latest, c.Head.LatestManifest, c.Head.LatestLinks = m.Round, m.Round, m.Hash(), m.Links()
+	return c, nil
+}
+
+func (s *State) recordAnew(m *record.Manifest) *Change {
+	if len(s.Nodes) < round.Replicas {
 		return nil
 	}
 	replicas := place.Results(s.Nodes, len(m.Shards))

@@ -24,8 +24,8 @@ func (s *State) causeMessage(n round.Number, c *round.StopCause) []byte {
 	return fmt.Appendf(s.stopMessage(n), "%q %q", c.ShownBy, c.SignedBy)
 }
 
-// mayPublish reports whether round n has neither published nor been given up.
-func (s *State) mayPublish(n round.Number) bool {
+// MayPublish reports whether round n has neither published nor been given up.
+func (s *State) MayPublish(n round.Number) bool {
 	if n <= s.Latest {
 		return false
 	}
@@ -36,7 +36,7 @@ func (s *State) mayPublish(n round.Number) bool {
 // Stopped says why no round may close or publish, or returns nil. A stop holds
 // until an operator has given up its round, or revoked the node that signed it.
 func (s *State) Stopped() error {
-	if s.Stop == nil || !s.mayPublish(s.Stop.Round) {
+	if s.Stop == nil || !s.MayPublish(s.Stop.Round) {
 		return nil
 	}
 	by, err := s.Verifier.Verify(identity.Node, purposeStop, s.stopMessage(s.Stop.Round), s.Stop.Signature)
@@ -57,7 +57,7 @@ func (s *State) Stopped() error {
 
 // StopFor is the rule for a node that knows the ledger to have lost writes of round n. The cause may be nil.
 func (s *State) StopFor(n round.Number, node round.Signer, cause *round.StopCause) (*Change, error) {
-	if !s.mayPublish(n) || s.Stopped() != nil && s.Stop.Round >= n {
+	if !s.MayPublish(n) || s.Stopped() != nil && s.Stop.Round >= n {
 		return nil, nil
 	}
 	signature, err := node.Sign(purposeStop, s.stopMessage(n))
@@ -76,7 +76,7 @@ func (s *State) StopFor(n round.Number, node round.Signer, cause *round.StopCaus
 // LacksCloseOf reports whether two nodes have vouched for a close that the ledger does not have, and whose round
 // could still publish. The state must be newer than the manifest. No bank, and no single node, can make one up.
 func (s *State) LacksCloseOf(m *record.Manifest, now time.Time) bool {
-	if m.Federation != s.Genesis || !s.mayPublish(m.Round) {
+	if m.Federation != s.Genesis || !s.MayPublish(m.Round) {
 		return false
 	}
 	if r := s.Rounds[m.Round]; r != nil && r.Phase != round.Open && r.ClosedAt.UnixMilli() == m.ClosedAt.UnixMilli() {
