@@ -43,6 +43,8 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [ledger-failover](ledger-failover.md) | replacing a dead leader in under a second, without shortening Raft's timeout |
 | [ledger-rot](ledger-rot.md) | a flipped bit in the ledger is noticed before it is used or copied |
 | [ledger-voters](ledger-voters.md), [ledger-under-load](ledger-under-load.md) | restarting a voter without trusting its disk |
+| [permits](permits.md) | rounds are given up only by a plan that the authority permits |
+| [majority-quorum](majority-quorum.md) | why a quorum of half of the banks needs a flag, outside a trial |
 | [staged-restores](staged-restores.md) | what a compromised node can still do in a restore |
 | [third-log](third-log.md) | how a receipt outlives two of three voters, and why that takes an operator |
 | [four-voters](four-voters.md) | why all of four nodes vote, and what that and the flag for a drain cost |
