@@ -13,6 +13,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/sharing"
 	"github.com/sealedsum/sealedsum/internal/shared/holders"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // publishWithAFalseSum publishes round 1 while the first of four holders lies, and the last is away.
@@ -96,5 +97,18 @@ func TestARoundThatALateSumHasMendedNeedsThatHolderNoMore(t *testing.T) {
 		}
 		w.stop(holderName(3))
 		w.expect(1, 0, 1, 2)
+	})
+}
+
+func TestALateSumIsInWhatABackupCopiesOfTheLedger(t *testing.T) {
+	inMemory(t, specOf(3, 3, 4), func(w *world) {
+		w.publishWithAFalseSum()
+		w.startHolder(holderName(3))
+		time.Sleep(time.Minute)
+		w.expect(1, 0, 1, 2)
+		ledger := must.Get(w.operator.Conn(round.NodeName(nodeName(0))).Snapshot(w.Context()))
+		if late := ledger.Rounds[0].LateSums; len(late) != 1 || late[0].Seat != 3 {
+			w.Errorf("it has %d late sums, and should have that of the fourth holder", len(late))
+		}
 	})
 }

@@ -25,4 +25,4 @@ If the two name another round than the status, it is read again, so that its oth
 To count the status's own node as the first of the two would save a call. But an honest node's status repeats a forged head, and only `/v1/latest` holds the head against what that node has seen.
 
 A status now costs two more small calls, which are made together. The rounds of added models in the first model's status, and `--watch`, are still one node's word. `status --model` confirms one.
-The tests are `TestOneNodeCannotSetBackTheLatestRoundInABanksStatus` and `TestABanksStatusHasTheTrueLatestRoundWhateverOneNodeSays`.
+The tests are `TestOneNodeCannotSetBackTheLatestRoundInABanksStatus`, `TestABanksStatusHasTheTrueLatestRoundWhateverOneNodeSays` and `TestAStatusDoesNotPassOnALatestRoundThatWasSetBack`.
