@@ -590,6 +590,6 @@ Whatever is still open is also in [the known issues](../../docs/known-issues.md)
 | [582](582-lost-pieces-are-not-sent-again.md) | Sites and restarted loops never send lost pieces again | fixed |
 | [583](583-forbidden-and-counted.md) | A bank that is revoked during `submit` is refused, and its update counts | fixed |
 | [584](584-a-repeated-restore-and-a-restart.md) | A repeated `restore` advises going on without a node that is only restarting | fixed |
-| [585](585-a-corrupt-index-stops-backups.md) | A corrupt index stops every later backup to that place | open |
+| [585](585-a-corrupt-index-stops-backups.md) | A corrupt index stops every later backup to that place | fixed |
 | [586](586-a-failed-sync-crashes-a-voter.md) | A node crashes if a folder cannot be synced just as it takes a log | fixed |
 | [587](587-four-seeds-of-the-final-check.md) | Four simulated runs of the final check fail | open |
