@@ -31,6 +31,10 @@ This replaced the rule that kept four votes only while a fifth node was draining
 | A forged fifth node with no address now got the next vote at once, and every member stopped at that entry. The fourth node used to come first, which hid this | The leader passes over an address that etcd cannot parse | `TestAnAddressThatEtcdCannotParseStopsNoMember`, and `TestNoPieceGoesToAnAddressWithoutTLS`, which found it |
 | A voter that is cut off from the leader would wait 20 s for its own log | It asks the others, and one of four settled voters can answer for three logs | `TestTwoOfFourVotersLoseTheirDisksWhileAThirdIsBehind` |
 
+We first took the vote of a silent one of four after 3 s, as a spare does among five. That was a wrong guess. With five clusters on four cores, another voter's call to the cut node missed its 0.5 s once, and the leader took a vote from a node that worked.
+No receipt was lost, but the two lost disks needed `--missed-nothing` again. It now takes 7 s in which no voter reaches that node, unless its host refuses calls or it is marked down.
+To wait only for the mark would leave four voters fragile for as long as `replace_after` says, and `revoke` could not wait that long.
+
 A cluster of four that an earlier program left with three voters promotes the fourth when it starts.
 
 ## What it costs in availability
@@ -39,10 +43,10 @@ A cluster of four that an earlier program left with three voters promotes the fo
 | --- | --- | --- |
 | Two disks are lost at once | The ledger waited for `recover --missed-nothing`, if both were voters | It goes on by itself |
 | One link of the ledger is cut | The first receipt waited 20 s | No wait, but for the node's change of voter |
-| Two nodes fail within about 3 s, such as a site of two, and come back | The rounds waited for them | The same. The status is also unavailable meanwhile, and they may all have to compare logs |
+| Two nodes fail within about 2 s, or 8 s if the first only falls silent, such as a site of two, and come back | The rounds waited for them | The same. The status is also unavailable meanwhile, and they may all have to compare logs |
 | A voter restarts within about 2 s of another node's death | The ledger waited for the dead one, unless that was the node without a vote | It waits whichever node died |
 | That site is lost for good | `revoke` was enough, if only one of the two had a vote | It takes `recover --gone --missed-nothing` and then `revoke`. No receipt is lost (`four-nodes-lose-a-site-of-two.txtar`) |
-| A node is revoked just after another has died | At once | Up to about 4 s later |
+| A node is revoked just after another has died | At once | About 2 s later, or 8 s if the dead one is silent |
 | A write | Waited for the quicker of two followers | Waits for the second quickest of three. That was not measured |
 
 The site of two needs `--missed-nothing`, although two of four voters can commit nothing. Each half could be told that the other is gone, and [two ledgers would then use one round](bugs/183-a-voter-that-missed-an-override.md#the-fix).

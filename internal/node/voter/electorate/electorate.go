@@ -103,6 +103,8 @@ type State struct {
 	Live       map[string]recovery.Report // members seen just now, caught up and following the leader
 	PassedOver map[string]bool            // nodes that lately failed to catch up as learners
 	Ended      map[string]bool            // nodes whose hosts refuse calls, so that no process of theirs can wake
+	// Doubtful has the nodes that are Down only because they have been silent to the voters for a few seconds.
+	Doubtful map[string]bool
 	// Bridge is a live voter that reaches another which the leader cannot, if there is one.
 	Bridge string
 }
@@ -193,7 +195,8 @@ func (s State) slowerThan(successor recovery.Member) bool {
 func (s State) placeVotes() Move {
 	spares, wanted := s.spares()
 	// Four voters with one away would stop at the next fault. Three do not, and a receipt still waits for three logs.
-	isAway := func(n Node) bool { return !n.Draining && !s.mayStay(n.Name) }
+	// But two lost disks then need an operator, so a doubt is not enough.
+	isAway := func(n Node) bool { return !n.Draining && !s.mayStay(n.Name) && !s.Doubtful[n.Name] }
 	if wanted <= recovery.LogsPerReceipt || wanted < mostVoters && slices.ContainsFunc(s.Nodes, isAway) {
 		s.Nodes = s.withStandIn()
 		spares, wanted = s.spares()

@@ -42,10 +42,13 @@ func TestFounders(t *testing.T) {
 
 // Each case plays moves until there are none. Nodes are a, b, c... and a leads.
 func TestMoves(t *testing.T) {
-	for _, tc := range []struct{ name, members, zones, down, silent, ended, draining, revoked, slow, bridge, want string }{
+	for _, tc := range []struct{ name, members, zones, down, silent, ended, draining, revoked, slow, doubtful, bridge, want string }{
 		{name: "nothing to do", members: "abcde", zones: "xxxxxx"},
 		{name: "all of four vote", members: "abc", zones: "xxxx", want: "+d ^d"},
 		{name: "but only while all work", members: "abcd", zones: "xxxx", down: "c", silent: "c", want: "-c"},
+		{name: "a doubt is not enough", members: "abcd", zones: "xxxx", down: "c", silent: "c", doubtful: "c"},
+		{name: "but it is for a spare", members: "abcde", zones: "xxxxxx", down: "c", silent: "c", doubtful: "c",
+			want: "+f -c ^f"},
 		{name: "a dead one of four", members: "abcd", zones: "xxxx", down: "c", silent: "c", ended: "c", want: "-c"},
 		{name: "a bridge leads three", members: "abc", zones: "xxx", silent: "c", bridge: "b", want: ">b"},
 		{name: "four need no bridge", members: "abcd", zones: "xxxx", silent: "c", bridge: "b"},
@@ -108,7 +111,7 @@ func TestMoves(t *testing.T) {
 			want: "+f -d ^f"},
 	} {
 		s := State{Leader: "a", Members: membersNamed(tc.members), Live: map[string]recovery.Report{}, Bridge: tc.bridge}
-		s.Ended = map[string]bool{}
+		s.Ended, s.Doubtful = map[string]bool{}, map[string]bool{tc.doubtful: true}
 		for i, zone := range tc.zones {
 			name := string(rune('a' + i))
 			s.Ended[name] = strings.Contains(tc.ended, name)
