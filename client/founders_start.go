@@ -5,7 +5,6 @@ package client
 import (
 	"context"
 	"errors"
-	"strings"
 
 	"github.com/sealedsum/sealedsum/internal/bank/base"
 	"github.com/sealedsum/sealedsum/internal/bank/ckks"
@@ -89,8 +88,7 @@ func (b *Bank) pinnedStart(
 	if b.start != "" && named.UnmarshalText([]byte(b.start)) == nil && named.String() != pinned {
 		return start{}, errOtherStart(named, pinned)
 	}
-	// Only a training loop gives a start in parts, and it has compared its model with the digest.
-	if named == (round.Hash{}) && !strings.Contains(b.start, "/") {
+	if named.String() != pinned {
 		if isShown, err := b.state.HasShownStart(pinned); err != nil {
 			return start{}, err
 		} else if !isShown {

@@ -73,7 +73,7 @@ func TestAPinnedStartMustBeShown(t *testing.T) {
 			return w.bank(0).GiveBase(w.Context(), client.Update{Round: 1, Source: weights, Parameters: len(weights)})
 		}
 		w.expectRefusal(oneStart, "other weights", show(drawnFrom(0)), client.ErrBadUpdate, "must start from")
-		for _, start := range []string{"", "a name"} {
+		for _, start := range []string{"", "a name", "in/three/parts"} {
 			w.expectRefusal(oneStart, "no proof", w.sendFirst(0, start, pinned), client.ErrBadUpdate, "has not shown")
 		}
 		_, err := w.bank(0).Submit(w.Context(), 1, 1, pinned)
