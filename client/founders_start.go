@@ -59,7 +59,8 @@ func (b *Bank) startOfAdded(layout model.Layout, added []string, weights Source)
 	if drawn != nil {
 		return start{}, refusal.New(refusal.BadUpdate, "a new shape has added %s, and this update shows nothing of the "+
 			"initial weights that the operator's file gave them. An average from different starts is of no use, so load "+
-			"those tensors from that file, or use its seed, and train again", model.Some(drawn))
+			"those tensors from that file, or use its seed, and train again. If that file is wrong, an operator gives "+
+			"the right one to 'sealedsum model reshape'", model.Some(drawn))
 	}
 	return start{name: b.start}, err
 }

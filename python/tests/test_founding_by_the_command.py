@@ -50,7 +50,7 @@ def test_a_folder_that_means_something_else_is_refused_until_a_reshape() -> None
     head: Model = {"classifier.weight": np.ones((2, 4), "f4")}
     same: dict[str, Any] = {
         "config": {"id2label": {"0": "sound", "1": "fraud"}},
-        "adapter_config": {"lora_alpha": 32},
+        "adapter_config": {"lora_alpha": 32, "most": float("inf")},
         "tokenizer": {"model": {"vocab": {"a": 0, "b": 1}}},
     }
     others: dict[str, dict[str, Any]] = {
@@ -97,7 +97,10 @@ def test_a_layer_that_a_new_shape_adds_starts_from_the_operators_file() -> None:
         eventually(lambda: run("status", OPERATOR)[0]["open_round"] == 2)
         second = "--round=2", "--after=1", "--weight=1"
         assert "added c.weight" in refusal_of(*second, "own")
-        run("submit", kit(1), *second, "deeper")
+        reshape_and_abandon(2, "own")  # The operator's file was the wrong one.
+        third = "--round=3", "--after=1", "--weight=1"
+        assert "added c.weight" in refusal_of(*third, "deeper")
+        run("submit", kit(1), *third, "own")
 
 
 def test_a_model_may_begin_with_a_router() -> None:

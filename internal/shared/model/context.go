@@ -33,7 +33,7 @@ var (
 		`chunk_size|^mask_|spec_augment|loss|tokenizer_class|finetuning_task|torchscript|bfloat16|^use_flash|` +
 		`^(max|min)_(length|new)|^num_(beam|return)|penalty|ngram|^top_[kp]$|^typical_p$|^temperature$|^do_sample$|` +
 		`early_stopping|^bad_words|^prefix$|^label2id$|^id2label$|^num_labels$|^problem_type$|` +
-		`^num_classes$|^vocab_size$|_cost$|url$|^tag$|^paper_|^hf_hub|^source$|^test_|crop|^interpolation$`)
+		`_limit$|^num_classes$|^vocab_size$|_cost$|url$|^tag$|^paper_|^hf_hub|^source$|^test_|crop|^interpolation$`)
 	embeddingName = regexp.MustCompile(`(embed[^.]*|wte)\.weight$`)
 	// A first axis of these has nothing to do with classes, even if it is as long.
 	notOfClasses = regexp.MustCompile(`(?i)embed|lora_`)

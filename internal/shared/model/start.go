@@ -25,6 +25,8 @@ type Sample struct {
 	Signs []byte `json:"signs"`
 	// Size is their mean distance from that mean.
 	Size float32 `json:"size"`
+	// IsAdded says that a new shape has added the tensor. Each later shape samples it again, and so can correct it.
+	IsAdded bool `json:"added,omitempty"`
 }
 
 // sampled returns the values of a sample, less their mean, and their mean size.
@@ -87,11 +89,15 @@ func (l Layout) noteStarts(looks map[string]*look, present Layout) {
 	for _, name := range l.AddedSince(present) {
 		added[name] = true
 	}
+	for _, t := range present {
+		added[t.Name] = added[t.Name] || t.Start != nil && t.Start.IsAdded
+	}
 	for _, most := range []int{1, mostOfOneShape} { // A head is seldom shaped like any other layer.
 		for i, t := range l {
 			shape, start := fmt.Sprint(t.Shape), looks[t.Name].start
 			isWanted := added[t.Name] && t.isMatrix() && (t.Stated || isNetwork)
 			if isWanted && start != nil && t.Start == nil && ofShape[shape] < most && count < mostSamples {
+				start.IsAdded = present != nil
 				l[i].Start, ofShape[shape], count = start, ofShape[shape]+1, count+1
 			}
 		}

@@ -3,11 +3,16 @@ package modelfile
 // The files beside a model's weights say what those mean.
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
+	"regexp"
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/model"
+	"github.com/sealedsum/sealedsum/internal/shared/textfile"
 )
 
 const tokenizerFile = "tokenizer.json"
@@ -30,7 +35,7 @@ func (t *Model) addSettings(path string) error {
 	t.Settings = map[string]map[string]any{}
 	for _, name := range names {
 		var settings map[string]any
-		if err := readSettings(filepath.Join(dir, name), &settings); err != nil {
+		if err := readConfig(filepath.Join(dir, name), &settings); err != nil {
 			return err
 		} else if settings != nil {
 			t.Settings[name] = settings
@@ -43,6 +48,24 @@ func (t *Model) addSettings(path string) error {
 	return err
 }
 
+// Python writes these numbers, which JSON lacks.
+var notFinite = regexp.MustCompile(`([:\[,]\s*)(-?Infinity|NaN)\b`)
+
+// readConfig passes over a file that is missing or is no JSON, since no library has loaded the model with that.
+func readConfig(path string, config any) error {
+	text, err := textfile.Read(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if !json.Valid(text) {
+		text = notFinite.ReplaceAll(text, []byte("${1}null"))
+	}
+	_ = json.Unmarshal(text, config)
+	return nil
+}
+
 // vocabularyIn returns the tokens by their numbers, each of which names a row of the embedding.
 func vocabularyIn(dir string) ([]string, error) {
 	var file struct {
@@ -52,7 +75,7 @@ func vocabularyIn(dir string) ([]string, error) {
 			Content string
 		} `json:"added_tokens"`
 	}
-	if err := readSettings(filepath.Join(dir, tokenizerFile), &file); err != nil {
+	if err := readConfig(filepath.Join(dir, tokenizerFile), &file); err != nil {
 		return nil, err
 	}
 	var tokens []string
