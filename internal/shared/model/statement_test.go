@@ -205,3 +205,14 @@ func TestAnotherDrawIsToldFromTraining(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAConstantIsSharedWithoutConsent(t *testing.T) {
+	earlier := Layout{
+		{Name: "bn.running_mean", Local: true, Constant: "0"}, {Name: "head", Local: true},
+		{Name: "mask", Local: true, Constant: "0"},
+	}
+	now := Layout{{Name: "bn.running_mean"}, {Name: "head"}, {Name: "mask"}}
+	if got := now.SharesLocalOf(earlier, nil); !slices.Equal(got, []string{"bn.running_mean", "head"}) {
+		t.Error(got)
+	}
+}

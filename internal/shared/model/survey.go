@@ -340,7 +340,8 @@ func (c Choice) decide(entries map[string]entry) (isLocal map[string]bool, err e
 func (l Layout) SharesLocalOf(earlier Layout, patterns []string) (names []string) {
 	wasLocal := map[string]bool{}
 	for _, t := range earlier {
-		if t.Role() == Local { // A constant had the founder's values, and so was no bank's secret.
+		// A constant had the founder's values, and so was no bank's secret. A statistic may have been measured since.
+		if t.Role() == Local || t.Local && t.IsStatistic() {
 			wasLocal[plainName(t.Name)] = true
 		}
 	}
