@@ -18,7 +18,11 @@ func (o *oracle) expectPartialSums(r *round.Round, group int, u *update) {
 		place := round.GroupShard{GroupID: round.GroupID{Round: r.Number, Group: group}, Shard: shard}
 		receipts := len(h.groups[group])
 		hash := partialID(round.HashOf(exactSum(r.Key.Residue, r.Span(shard), h.groups[group])))
-		o.register(item{hash: hash, kind: aPartial, round: r.Number, update: u, place: place, receipts: receipts})
+		// A sum that a strike has voided comes back if its updates do, and files may still hold it.
+		if o.items[hash] == nil {
+			o.register(item{hash: hash, kind: aPartial, round: r.Number, place: place})
+		}
+		o.items[hash].update, o.items[hash].receipts = u, receipts
 		h.sums[place] = append(h.sums[place], o.items[hash])
 		o.items[p.Hash].place, o.items[p.Hash].receipts = place, receipts
 		o.items[p.Hash].replicas = append(o.items[p.Hash].replicas, r.Groups[group][shard][:]...)
