@@ -53,19 +53,24 @@ func TestAnUpdateThatIsLostBeforeItsReceiptCostsNoOtherBankItsOwn(t *testing.T) 
 }
 
 func TestABankThatWasStruckOutIsNamedAndCanEnterAgain(t *testing.T) {
-	inMemory(t, specOf(5, 3, 0), func(w *world) {
-		w.submit(1, 0, 1)
-		w.leavePending(2)
-		w.destroy(w.replicas()[:2]...)
-		w.awaitStrike()
-		time.Sleep(time.Minute)
-		status := must.Get(w.operator.Status(w.Context()))
-		if warnings := strings.Join(status.Warnings, " "); status.OpenRound != 1 || !strings.Contains(warnings, bankName(2)) {
-			w.Errorf("promise 8: without its quorum, the open round is %d, and the status warns %q", status.OpenRound, warnings)
-		}
-		w.submit(1, 2)
-		w.expect(1, 0, 1, 2)
-	})
+	for _, holders := range []int{0, 4} {
+		t.Run(fmt.Sprint(holders, " key holders"), func(t *testing.T) {
+			inMemory(t, specOf(5, 3, holders), func(w *world) {
+				w.submit(1, 0, 1)
+				w.leavePending(2)
+				w.destroy(w.replicas()[:2]...)
+				w.awaitStrike()
+				time.Sleep(time.Minute)
+				status := must.Get(w.operator.Status(w.Context()))
+				warnings := strings.Join(status.Warnings, " ")
+				if status.OpenRound != 1 || !strings.Contains(warnings, bankName(2)) {
+					w.Errorf("promise 8: without its quorum, the open round is %d, and the status warns %q", status.OpenRound, warnings)
+				}
+				w.submit(1, 2)
+				w.expect(1, 0, 1, 2)
+			})
+		})
+	}
 }
 
 func TestAWaitingSubmitThatIsStruckOutEntersAgainByItself(t *testing.T) {

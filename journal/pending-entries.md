@@ -63,6 +63,21 @@ None but the last was built, so these verdicts are by argument.
 - Each replica may keep one more partial sum for a moment.
 - After the loss of a pending entry, the later ones wait about 10 s for their receipts.
 
+None of this has been timed, since the machine was never idle. Time `quick-rounds.toml` against commit c092c165 first.
+
+## What was checked
+
+- On five real nodes, the script that showed the loss now ends with a published round, and so does its control. A site down and a full disk give no receipt.
+- `client/pending_test.go` plays the whole product in memory: a lost entry with and without key holders, a strike that voids a sum on three disks, a bank that enters again, the deadline, and a liar that strikes a saved entry or forges the closing.
+- The simulation's oracle checks every mark against the disks, and that no saved entry is struck out, no pending one is signed for, no round closes with one, and nothing is deleted for a sum that has one. Planted bugs in the mark and in the close are caught at the first seed.
+- 1,500 new seeds and 150 with key holders were run, with 20 strikes in the former. One failed by the oracle's own mistake: a voided sum became right again when its bank came back. Thirty seeds aimed at the loss had 24 strikes.
+- The old rule for "enough disks" was not compared with `custody` in the simulation. A seeded test compares `custody` with that rule's definition, on 10,000 random lists of words.
+
+## What is left
+
+- A bank that needs over 10 s for one piece is struck out while it sends that again. It enters anew, unless the round closes first.
+- Whether five nodes stay is read from the ledger's list. A liar can forge that list and its marks, and so get a receipt given from two disks.
+
 ## Wrong guesses
 
 - That a strike could come after the close. That was the obvious reading of "a pending entry counts for the deadline".
