@@ -76,7 +76,7 @@ None of this has been timed, since the machine was never idle. Time `quick-round
 ## What is left
 
 - A bank that needs over 10 s for one piece is struck out while it sends that again. It enters anew, unless the round closes first.
-- Whether five nodes stay is read from the ledger's list. A liar can forge that list and its marks, and so get a receipt given from two disks.
+- Whether five nodes stay is read from the ledger's list. A liar can forge that list and its marks, and so get a receipt given from two disks. It could do that anyway, by signing for a disk that has nothing.
 
 ## Wrong guesses
 
