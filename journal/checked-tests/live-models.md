@@ -21,4 +21,5 @@ These changed with [that design](../member-and-its-model.md). Their author wrote
 | `test_a_layout_from_a_whole_model_keeps_its_buffers_local_and_loses_no_training`, `test_constants_keep_their_values_whatever_those_are` | They state one role | Founding no longer guesses it |
 | `test_a_folder_and_a_live_model_in_bfloat16_get_the_same_average` | The two models are related | Unrelated ones are refused |
 | `lacks_the_first_rank` | Makes a second `SharedBase`, with the shorter patience | Stricter: that waited for ever |
+| The promises' case `a_wrong_base_a_wild_value_and_a_renamed_tensor_are_refused` | Its banks train in round 1. It was not run again | An unchanged update is refused |
 | The expected failures of bugs 447 and 517 | Plain tests | Fixed |

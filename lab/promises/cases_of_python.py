@@ -323,7 +323,14 @@ def a_wrong_base_a_wild_value_and_a_renamed_tensor_are_refused(f):
     with raises(sealedsum.BadUpdate, "a value beyond the bound was taken"):
         banks[0].submit(wild, round=1, weight=800_000, wait=60)
     expect(not list(f.kits.glob("nodes/*/data/store/**/pieces/*")), "something was sent")
-    at_each(banks, lambda bank: SharedBase(bank, linear(), shared="*").run(lambda: 800_000, until_round=1))
+
+    def play(bank):
+        shared = SharedBase(bank, model := linear(), shared="*")
+        shared.catch_up()
+        model.weight.data += 0.01
+        shared.exchange(weight=800_000)
+
+    at_each(banks, play)
     f.wait(lambda status: status["open_round"] == 2, model="cards")
     first = add_model(f, "cards", {"module.weight": base["weight"]}, verb="reshape")
     at_each(banks, lambda bank: bank.submit(wild, round=2, no_base=True, weight=800_000, clip=True, wait=60))
