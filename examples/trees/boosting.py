@@ -52,7 +52,8 @@ def boost(
     """
     names = [str(name) for name in (getattr(x, "columns", ()) if columns is None else columns)]
     x, y = np.asarray(x, np.float32), np.asarray(y)
-    job = f"{names or x.shape[1]}, {int(trees), int(depth), float(rate), BINS, UNIT, L2, LEAST_HESSIAN}"
+    settings = {"trees": int(trees), "depth": int(depth), "rate": float(rate), "bins": BINS, "unit": UNIT}
+    job = {"columns": names or x.shape[1], **settings, "L2": L2, "least hessian": LEAST_HESSIAN}
     try:
         positives, rows = statistics.sum([int(y.sum()), len(y)], name=f"labels for {job}")
     except MixedQuestions as error:
