@@ -81,7 +81,7 @@ The cluster may always wait. So an argument that it must go on shows a trade aga
 | [Bug 139](../bugs/139-a-bank-names-a-lost-result.md) | **Gap:** "they must give it" assumes going on. The first receipt could wait until a quorum has named one history. That stalls a program that submits in turn, so it trades one stop for another |
 | [Bug 198](../bugs/198-another-federations-ledger.md#what-is-still-open) | The disks are alike. **Gap:** a cluster with no founding could wait for an operator before it takes such a disk's orders |
 | [Bug 218](../bugs/218-a-renewal-for-an-expelled-bank.md#why-the-rest-stays) | Holds for the present inputs. It names two fixes that were not tried |
-| [Bug 220](../bugs/220-a-drained-name-comes-back.md#why-the-rest-stays) | The refusal is right. **Gap** in "no fix is possible": banks could keep the signed revocations, and not only their hashes |
+| [Bug 220](../bugs/220-a-drained-name-comes-back.md#why-the-restore-and-the-bank-are-both-right) | The refusal is right. **Gap** in "no fix is possible": banks could keep the signed revocations, and not only their hashes |
 | [Bug 325](../bugs/325-small-moves-are-dropped.md) | The count holds for the present flags. **No proof:** a fix worked, and was undone because it doubled the bytes |
 | [Bug 437](../bugs/437-an-abandoned-round-is-shown.md) | **Gap:** it assumes that rounds go on. Even then, a node that saw the round published could sign later rounds and still refuse to call that one abandoned |
 | [Bug 511](../bugs/511-a-liar-prolongs-a-put-off-close.md) | Holds, and the bug costs only bounded time |
