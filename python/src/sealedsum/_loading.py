@@ -101,15 +101,18 @@ def _has_hooks(module: torch.nn.Module) -> bool:
 def guard_statistics(model: torch.nn.Module, bank: str) -> None:
     """A trained base gives nonsense with the statistics of an untrained one, so scoring with them raises."""
     layers = [layer for layer in model.modules() if _has_no_statistics(layer)]
-    for layer in layers:
-        if _refuse_to_score not in layer._forward_pre_hooks.values():
+    for layer in layers:  # TorchScript takes no hooks, and so gets only the warning.
+        if (
+            not isinstance(layer, torch.jit.ScriptModule)
+            and _refuse_to_score not in layer._forward_pre_hooks.values()
+        ):
             layer.register_forward_pre_hook(_refuse_to_score)
     if layers:
         log.warning("%s has the federation's base, but %s", bank, NO_STATISTICS)
 
 
 def _has_no_statistics(layer: torch.nn.Module) -> bool:
-    mean, variance = (layer._buffers.get(name) for name in ("running_mean", "running_var"))
+    mean, variance = map(dict(layer.named_buffers(recurse=False)).get, ("running_mean", "running_var"))
     return mean is not None and variance is not None and not mean.any() and bool((variance == 1).all())
 
 

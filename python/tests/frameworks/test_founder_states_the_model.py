@@ -69,6 +69,29 @@ def test_a_new_shape_lets_all_banks_change_their_frozen_weights(tmp_path: Path) 
         SharedBase(cluster.banks()[1], adapted(1), shared=LORA)
 
 
+def test_a_loop_compares_what_a_new_shape_has_begun_to_record(tmp_path: Path) -> None:
+    with sealedsum.local_cluster(dict(shared_tensors(adapted(), LORA)), banks=1) as cluster:
+        running = SharedBase(bank := cluster.banks()[0], adapted(release=1), shared=LORA)
+        sealedsum.write_founding_file(shared_tensors(adapted(), LORA), tmp_path / "new")
+        command("model", "reshape", "--kit", cluster.operator_kit, "default", tmp_path / "new")
+        running.exchange(weight=1, wait=PATIENCE_S)
+        command("describe", "--kit", bank.kit, "--refresh")
+        with pytest.raises(BadUpdate, match="frozen"):
+            running.exchange(weight=1, wait=PATIENCE_S)
+
+
+def test_loops_with_other_scales_get_no_average_though_the_founder_stated_none() -> None:
+    with sealedsum.local_cluster(dict(shared_tensors(adapted(), LORA)), banks=2) as cluster:
+        models = adapted(alpha=8), adapted(alpha=16)
+        first, second = (SharedBase(*pair, shared=LORA) for pair in zip(cluster.banks(), models, strict=True))
+        for model in models:
+            next(one for one in model.parameters() if one.requires_grad).data += 0.01
+        with pytest.raises(sealedsum.NotPublished):
+            first.exchange(weight=1, wait=0)
+        with pytest.raises(BadUpdate, match="lora_alpha"):
+            second.exchange(weight=1, wait=PATIENCE_S)
+
+
 def test_personal_layers_may_differ() -> None:
     def make(seed: int) -> nn.Module:
         torch.manual_seed(seed)
