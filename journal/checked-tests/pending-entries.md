@@ -11,7 +11,8 @@ Nobody but their author has checked these yet. [The design](../pending-entries.m
 | `ingest`: the fixture | It saves each entry when a commit waits for that | It has no replicas that would |
 | `aggregator`: `submit` in the fixture | A pending entry counts as success, and commits do not wait | The helper always meant "counted", and the tests set their own pace. Those about receipts still wait for the disks |
 | `client`: `expectNoReceiptLost` | The liar's note may be absent when the test removes it | With one honest node the entry is never saved, so the liar notes nothing |
-| `lab/actor` | A duplicate may carry a pending entry, which has no signature | The history still holds every counted update to be in its round |
+| `lab/actor` | A duplicate may carry a pending entry, which has no signature | A bank that confirms its receipts enters again after a strike, as the real one does |
+| `lab/history` | An answer that was only a pending entry counts as unknown, if no witness confirmed it and the manifest lacks it or its bank entered again | Such an entry may be struck out. Every other one is still held to all that a receipt is |
 | `lab/simulation`: `EarlyLoss` | The two disks go within eight latencies of the commit, and not within 5 s | An entry is now saved by then, and no bank would be asked for anything. A saved entry may never be asked for, which is stricter than the old 10 s |
 | `lab/simulation`: the operator | It revokes dead nodes when the status says that there is no third disk, and fewer than three machines are sound | Five nodes no longer do with two disks |
 | `lab/simulation`: both `planted.txtar` | Three patches follow their lines, and three are new | The same bugs |

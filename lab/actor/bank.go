@@ -202,8 +202,8 @@ func (t *Turn) Submit(ctx context.Context, u remote.Upload) history.Outcome {
 		began := time.Now()
 		outcome := t.SubmitOnce(ctx, limit, u)
 		limit = nextLimit(limit, time.Since(began))
-		if (outcome != history.Unknown && outcome != refusal.RoundNotOpen) || !clock.Sleep(ctx, RetryPause) {
-			t.settle(ctx)
+		isFinal := (outcome != history.Unknown && outcome != refusal.RoundNotOpen) || !clock.Sleep(ctx, RetryPause)
+		if isFinal && !t.settle(ctx) {
 			return outcome
 		}
 	}
@@ -226,7 +226,7 @@ func (t *Turn) SubmitOnce(ctx context.Context, limit time.Duration, u remote.Upl
 		} else if err != nil {
 			return err
 		}
-		e.Receipt, e.Digest = UpdateOf(receipt.Entry), receipt.Digest
+		e.Receipt, e.Digest, e.IsPending = UpdateOf(receipt.Entry), receipt.Digest, receipt.IsPending
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		if t.receipt == nil {

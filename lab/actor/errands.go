@@ -6,6 +6,7 @@ package actor
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -76,22 +77,36 @@ func (t *Turn) prepare(ctx context.Context) {
 }
 
 // settle has a second node confirm the turn's first receipt, and then tidies the rounds before.
-// Only then does a real submit return.
-func (t *Turn) settle(ctx context.Context) {
+// Only then does a real submit return. It reports whether the entry was struck out, so that the bank must enter again.
+func (t *Turn) settle(ctx context.Context) (isStruck bool) {
 	receipt := t.signed.Load()
 	if receipt == nil || !t.isFull.CompareAndSwap(true, false) {
-		return
+		return false
 	}
-	outcome := t.Persist(ctx, history.Event{Op: history.Confirm, Round: t.Number, Bank: t.Name},
+	confirming, stop := context.WithCancel(ctx)
+	defer stop()
+	outcome := t.Persist(confirming, history.Event{Op: history.Confirm, Round: t.Number, Bank: t.Name},
 		func(ctx context.Context, _ *history.Event) error {
 			_, err := t.Cluster.ConfirmAndMend(ctx, receipt, t.resend)
+			if isStruck = errors.Is(err, remote.ErrStruck); isStruck {
+				stop()
+			}
 			return err
 		})
+	if isStruck {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.receipt = nil
+		t.signed.Store(nil)
+		t.isFull.Store(true)
+		t.Receipts.Add(-1)
+	}
 	if outcome == history.OK {
 		t.note(func(traffic *Traffic) { traffic.Confirmed = t.Now() })
 		t.tidy(ctx, t.Number-1)
 		t.note(func(traffic *Traffic) { traffic.Submitted = t.Now() })
 	}
+	return isStruck
 }
 
 // tidy asks about each round in the outbox up to the given one, and drops those that are over.

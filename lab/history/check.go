@@ -144,7 +144,7 @@ func index(events []Event) (*record, error) {
 	if len(events) == 0 || events[0].Terms == nil {
 		return nil, errors.New("the record does not start with its terms: name a file that 'sealedsum campaign' wrote")
 	}
-	events = withForfeits(withLies(withRevocations(events)))
+	events = withForfeits(withStrikes(withLies(withRevocations(events))))
 	r := &record{Terms: *events[0].Terms, events: events}
 	var err error
 	r.params, err = residue.New(r.Residue)

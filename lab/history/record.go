@@ -101,6 +101,8 @@ type Event struct {
 	// Sent is what a Submit sent, and Receipt what it got, as a duplicate too.
 	Sent    *Update `json:"sent,omitempty"`
 	Receipt *Update `json:"receipt,omitempty"`
+	// IsPending says that the Receipt was only the ledger's pending entry.
+	IsPending bool `json:"is_pending,omitempty"`
 	// Digest is the receipt's digest of the update's pieces.
 	Digest round.Hash `json:"digest,omitzero"`
 	What   string     `json:"what,omitempty"`
