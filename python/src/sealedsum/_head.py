@@ -119,7 +119,8 @@ class Head:
     def _match(self, saved: Model, model: Tensors) -> Model:
         own = _tensors.find_some(self._roles.tensors, saved)
         for name in sorted(saved.keys() - set(own.values())):
-            if _tensors.is_learned(name, saved[name]):  # A new shape may well have other running statistics.
+            # A new shape may well have other running statistics.
+            if _tensors.is_continuous(saved[name]) and not _tensors.is_statistic(name):
                 raise self._of_another_model(f'the model has no private tensor "{name}"')
         if shared := [name for name in own if name not in self._shapes]:
             log.warning(

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from sealedsum import _stream, _tensors
 from sealedsum._stream import BFLOAT16, BLOCK_VALUES
+from sealedsum._waiting import log
 from sealedsum.errors import BadUpdate
 
 FLOAT32 = np.dtype("<f4")
@@ -76,7 +77,7 @@ class Outgoing:
     def is_within(self, bound: float) -> bool:
         widened, size = replace(self, dtype=FLOAT32), math.prod(self.shape)
         blocks = (widened.read(at, min(at + BLOCK_VALUES, size)) for at in range(0, size, BLOCK_VALUES))
-        return all(_tensors.are_within({self.name: block}, bound) for block in blocks)
+        return all((np.abs(block) <= np.float32(bound)).all() for block in blocks)  # NaN is within none.
 
 
 Update = dict[str, Outgoing]
@@ -157,12 +158,27 @@ def of_arrays(arrays: Mapping[str, NDArray[Any]]) -> Update:
 
 
 def clip(update: Update, bound: float, bank: str) -> Update:
-    """Logs and refuses as `_tensors.clip` does, a tensor at a time. Values are clipped as they are read."""
+    """Logs what is beyond the bound, and clips it as it is read. Infinity stays, to be refused."""
     clipped = dict(update)
-    for name, outgoing in update.items():
-        if not outgoing.is_within(bound):
-            _tensors.clip(_tensors.to_float32({name: outgoing.tensor}), bound, bank)
-            clipped[name] = replace(outgoing, dtype=FLOAT32, limit=bound)
+    for name in (name for name, outgoing in update.items() if not outgoing.is_within(bound)):
+        clipped[name] = replace(update[name], dtype=FLOAT32, limit=bound)
+        array = _tensors.to_float32({name: update[name].tensor})[name]
+        if not (beyond := np.abs(array[np.isfinite(array) & (np.abs(array) > np.float32(bound))])).size:
+            continue
+        if array.min() <= _tensors.MASKED_OUT and len(np.unique(array)) <= 2:
+            raise BadUpdate(
+                f'tensor "{name}" has {array.min():g}, and clipping a mask to {bound:g} would ruin it: '
+                "keep it private, at the bank"
+            )
+        if _tensors.is_any_statistic(name):
+            raise BadUpdate(
+                f'tensor "{name}" has {beyond.max():g}, and clipping a running statistic to {bound:g} would '
+                "ruin batch normalization: keep it at the bank, as SharedBase does"
+            )
+        log.warning(
+            '%s clipped %d of the %d values of "%s" to the bound of %g; the largest was %g',
+            *(bank, beyond.size, array.size, name, bound, beyond.max()),
+        )
     return clipped
 
 

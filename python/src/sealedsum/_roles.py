@@ -71,7 +71,7 @@ class Roles:
     @classmethod
     def declared(cls, tensors: Tensors, buffers: Container[str]) -> "Roles":
         """Takes the caller's word. Any other tensor is trained, unless its type cannot have a gradient."""
-        trained = {name for name in tensors if name not in buffers and _is_continuous(tensors[name])}
+        trained = {name for name in tensors if name not in buffers and _tensors.is_continuous(tensors[name])}
         return cls(dict(tensors), {n: Role.TRAINED if n in trained else _role(n, None) for n in tensors})
 
     @cached_property
@@ -107,7 +107,7 @@ class Roles:
 
     def is_learned(self, name: str) -> bool:
         """Counters and running statistics are not learned: a few batches make them again."""
-        return _is_continuous(self.tensors[name]) and self.of[name] is not Role.STATISTIC
+        return _tensors.is_continuous(self.tensors[name]) and self.of[name] is not Role.STATISTIC
 
     def lack_statistics(self, model: Tensors) -> bool:
         """Whether the model has running statistics, and all are still those of a new layer."""
@@ -205,7 +205,3 @@ def _pretrained_names(module: Any, tensors: Tensors) -> dict[str, list[str]]:
 
 def is_parameter(tensor: Any) -> bool:
     return "torch" in sys.modules and isinstance(tensor, sys.modules["torch"].nn.Parameter)
-
-
-def _is_continuous(tensor: Any) -> bool:
-    return "complex" in str(getattr(tensor, "dtype", "")) or _tensors.is_floating(tensor)

@@ -13,7 +13,6 @@ from numpy.typing import NDArray
 
 from sealedsum import _stream
 from sealedsum._records import Arrays, Model
-from sealedsum._waiting import log
 from sealedsum.errors import BadRequest, BadUpdate
 
 Tensors = Mapping[str, Any]
@@ -121,8 +120,6 @@ def set_aside(
 
     With buffers, that includes any counter or running statistic that the layout does not have.
     """
-    if not isinstance(tensors, Mapping):
-        return tensors, {}
     layout, local = set(layout), list(local)
     shared, known = set(map(plain_name, layout)), set(map(plain_name, local))
     in_layout = {own: name for name, own in find_some(local, tensors).items()} | {
@@ -132,7 +129,7 @@ def set_aside(
     others, kept = {}, {}
     for name, tensor in tensors.items():
         plain = plain_name(name)
-        is_buffer = buffers and (not is_floating(tensor) or _is_any_statistic(name))
+        is_buffer = buffers and (not is_floating(tensor) or is_any_statistic(name))
         if in_layout.get(name) != name and (plain in shared or not (plain in known or is_buffer)):
             others[name] = tensor
         elif plain in known and name not in in_layout:
@@ -173,17 +170,15 @@ def to_layout(tensors: Tensors, layout: Mapping[str, tuple[int, ...]]) -> Tensor
     return {name: tensors[own] for name, own in found.items()}
 
 
-def is_learned(name: str, tensor: Any) -> bool:
-    """Counters and running statistics are not learned: a few batches make them again."""
-    is_complex = "complex" in str(getattr(tensor, "dtype", ""))
-    return (is_complex or is_floating(tensor)) and not is_statistic(name)
+def is_continuous(tensor: Any) -> bool:
+    return "complex" in str(getattr(tensor, "dtype", "")) or is_floating(tensor)
 
 
 def is_statistic(name: str) -> bool:
     return name.endswith(STATISTICS)
 
 
-def _is_any_statistic(name: str) -> bool:
+def is_any_statistic(name: str) -> bool:
     """Knows the names of Keras 2 and MXNet too. A pinned `digest_of` depends on `is_statistic` as it is."""
     return re.search(r"(running|moving)_(mean|var|variance|std)(:\d+)?$", name) is not None
 
@@ -205,37 +200,6 @@ def can_hold(tensor: Any, values: NDArray[Any]) -> bool:
     if dtype.kind in "fc":
         return np.array_equal(np.isfinite(cast), np.isfinite(values))
     return np.array_equal(cast, values)
-
-
-def are_within(arrays: Arrays, bound: float) -> bool:
-    """NaN is within no bound."""
-    return all((np.abs(array) <= np.float32(bound)).all() for array in arrays.values())
-
-
-def clip(arrays: Arrays, bound: float, bank: str) -> Arrays:
-    """Clips to the bound, and logs what that changed. Infinity stays, to be refused as divergence."""
-    clipped = dict(arrays)
-    for name, array in arrays.items():
-        beyond = np.isfinite(array) & (np.abs(array) > np.float32(bound))
-        if not beyond.any():
-            continue
-        largest = np.abs(array[beyond]).max()
-        if array.min() <= MASKED_OUT and len(np.unique(array)) <= 2:
-            raise BadUpdate(
-                f'tensor "{name}" has {array.min():g}, and clipping a mask to {bound:g} would ruin it: '
-                "keep it private, at the bank"
-            )
-        if _is_any_statistic(name):
-            raise BadUpdate(
-                f'tensor "{name}" has {largest:g}, and clipping a running statistic to {bound:g} would ruin '
-                "batch normalization: keep it at the bank, as SharedBase does"
-            )
-        log.warning(
-            '%s clipped %d of the %d values of "%s" to the bound of %g; the largest was %g',
-            *(bank, beyond.sum(), array.size, name, bound, largest),
-        )
-        clipped[name] = np.where(beyond, np.copysign(np.float32(bound), array), array)
-    return clipped
 
 
 def find(wanted: Iterable[str], names: Iterable[str], missing: str = "is missing") -> dict[str, str]:

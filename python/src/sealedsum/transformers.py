@@ -157,10 +157,8 @@ class SealedSumCallback(TrainerCallback):
     ) -> None:
         self._settle(state, control)
 
-    def on_pre_optimizer_step(
-        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
-    ) -> None:
-        self._settle(state, control)
+    # By `on_train_end`, the Trainer may have loaded its best checkpoint.
+    on_pre_optimizer_step = on_epoch_end = on_step_begin
 
     def on_step_end(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
@@ -181,11 +179,6 @@ class SealedSumCallback(TrainerCallback):
             self._logged_at = state.global_step
         if self._is_due:
             self._settle(state, control)
-
-    def on_epoch_end(
-        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
-    ) -> None:
-        self._settle(state, control)  # By `on_train_end`, the Trainer may have loaded its best checkpoint.
 
     def on_save(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
