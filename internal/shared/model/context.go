@@ -10,6 +10,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -21,6 +22,8 @@ const (
 	frozenAs   = "frozen "
 	classes    = "config.json: id2label"
 	vocabulary = "tokenizer.json: vocabulary"
+	// numbered takes the place of a digest of labels or classes that are only 0, 1, 2 and so on.
+	numbered = "numbered"
 	// mostFrozen keeps a layout within an order's size.
 	mostFrozen = 2000
 )
@@ -45,13 +48,36 @@ func digestOf(value any) string {
 	return fmt.Sprintf("%x", digest[:8])
 }
 
+// digestOfLabels takes labels as text. Those that only count an axis from 0 say no more than none.
+func digestOfLabels(axes [][]any) string {
+	texts, isNumbered := make([][]string, len(axes)), true
+	for axis, labels := range axes {
+		counts := true
+		for i, label := range labels {
+			text := fmt.Sprint(label)
+			if number, isNumber := label.(float64); isNumber {
+				text = strconv.FormatFloat(number, 'f', -1, 64)
+			}
+			texts[axis], counts = append(texts[axis], text), counts && text == strconv.Itoa(i)
+		}
+		if counts {
+			texts[axis] = nil
+		}
+		isNumbered = isNumbered && counts
+	}
+	if isNumbered {
+		return numbered
+	}
+	return digestOf(texts)
+}
+
 // Context returns the digests of what the statement says of a layout's shared tensors.
 func (s Statement) Context(l Layout) Context {
 	c := Context{}
 	for name, axes := range s.Labels {
 		isLabelled := slices.ContainsFunc(axes, func(labels []any) bool { return labels != nil })
 		if t, has := l.find(name); has && !t.Local && isLabelled {
-			c[labelsOf+name] = digestOf(axes)
+			c[labelsOf+name] = digestOfLabels(axes)
 		}
 	}
 	for name, digests := range s.Frozen {
@@ -156,7 +182,7 @@ func (s Statement) founding(l, present Layout) Context {
 	if !s.sharesClasses(l) {
 		delete(c, classes)
 	} else if c[classes] == "" {
-		c[classes] = "numbered"
+		c[classes] = numbered
 	}
 	for i, name := range slices.Sorted(maps.Keys(s.Frozen)) {
 		if i%(len(s.Frozen)/(mostFrozen+1)+1) != 0 {
@@ -175,6 +201,7 @@ func (s Statement) founding(l, present Layout) Context {
 			c[name] = digests
 		}
 	}
+	maps.DeleteFunc(c, func(name, digest string) bool { return digest == numbered && name != classes })
 	return c
 }
 
@@ -194,7 +221,7 @@ func (c Context) Check(own Context, areBanksCompared bool) error {
 	for _, name := range slices.Sorted(maps.Keys(own)) {
 		tensor, isLabels := strings.CutPrefix(name, labelsOf)
 		switch {
-		case c[name] == "" && isLabels && !areBanksCompared:
+		case c[name] == "" && isLabels && !areBanksCompared && own[name] != numbered:
 			unrecorded = append(unrecorded, tensor)
 		case c[name] == "" || areSame(c[name], own[name]):
 		case isLabels:

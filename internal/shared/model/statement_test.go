@@ -125,7 +125,8 @@ func TestALayoutOfKitFormat4KeepsItsRolesAndItsText(t *testing.T) {
 
 func TestAnotherContextIsRefusedByName(t *testing.T) {
 	tensors := []tensor{vector("classifier.bias", 0, 0), vector("coef", 0, 0, 0), vector("w", 0)}
-	founder := stating(`{"labels": {"coef": [["a", "b", "c"]]}, "frozen": {"deep": "f32 f16 bf16"}, "settings": {
+	founder := stating(`{"labels": {"coef": [["a", "b", "c"]], "classifier.bias": [[20230101, 1]], "w": [[0]]},
+		"frozen": {"deep": "f32 f16 bf16"}, "settings": {
 		"config.json": {"id2label": {"0": "fraud", "1": "sound"}, "transformers_version": "4", "text": {"heads": 2}},
 		"adapter_config.json": {"lora_alpha": 32, "alpha_pattern": {}, "lora_dropout": 0.1}}}`)
 	l := must.Get(surveyOf(Choice{Statement: founder}, tensors...)).Layout
@@ -137,6 +138,8 @@ func TestAnotherContextIsRefusedByName(t *testing.T) {
 
 		`{"frozen": {"deep": "else f16 bf16"}}`:                                     "frozen weights differ from the founder's",
 		`{"labels": {"coef": [["b", "a", "c"]]}}`:                                   "labels of coef",
+		`{"labels": {"coef": [[0, 1, 2]]}}`:                                         "labels of coef",
+		`{"labels": {"w": [["0"]], "classifier.bias": [["20230101", "1"]]}}`:        "",
 		`{"labels": {"w": [["a"]]}}`:                                                "w has labels",
 		`{"settings": {"adapter_config.json": {"lora_alpha": 8}}}`:                  "adapter_config.json: lora_alpha",
 		`{"settings": {"adapter_config.json": {"alpha_pattern": {"q": 8}}}}`:        "alpha_pattern",
