@@ -56,3 +56,18 @@ The site of two needs `--missed-nothing`, although two of four voters can commit
 `deal` made the founders agree to fewer than five nodes, and one drain could undo that without a word. It is now refused unless the operator gives `--yes`, or says yes on a terminal after reading the cost.
 A flag of its own was weighed. It would break the scripts that already say `--yes`, and say nothing more than that does. Only the step from five to four asks, since a smaller cluster has had that agreement.
 The command makes the check, so two operators who drain two of six nodes in the same moment both pass it.
+
+## A second override, which a new seed found
+
+The changes gave the simulation other runs, and seed 8100297 of `TestInterruptedMoves` lost seven writes on seven nodes. By reading, the fault is older than four voters.
+All nodes had been told to override with a first round, and a had done so. It and the second voter then lost their leader for a moment, before c had caught up. c still had the order, and carried it out again beside them.
+The check of the first round does not stop that until the round has been used.
+
+A node now waits while most voters run a ledger that began with its own first round. To wait for any one such voter would be a deadlock, since a voter that has restarted waits for the override.
+`TestAnOverrideIsNotCarriedOutASecondTimeBesideTheLedgerThatItMade` failed before.
+
+## What was run
+
+On four shared cores, `applied_is_not_logged.py` passed five times of five. The review's script for four nodes passed in all 12 runs with three clusters at a time, of which two needed `--missed-nothing`.
+With five clusters or more on those cores, 5 of about 12 runs missed the script's 25 s for the ledger's return. In the one whose logs were read, answers kept timing out, and the ledger came back by itself after 24 s.
+Those runs came before the 7 s above.

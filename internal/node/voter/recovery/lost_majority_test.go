@@ -84,3 +84,19 @@ func TestTwoOfFourVotersMayBeLostOnceTheLeaderCountsFour(t *testing.T) {
 		}
 	}
 }
+
+// a has carried the order out, and has given b a vote. They are without a leader for a moment, and c still has the order.
+func TestAnOverrideIsNotCarriedOutASecondTimeBesideTheLedgerThatItMade(t *testing.T) {
+	for _, isRunning := range []bool{true, false} {
+		a, b, c := idle("a", 20), idle("b", 20), idle("c", 9)
+		term := FirstTerm(100) + OverrideLeap + 1
+		a.Log = &Summary{Last: Position{term, 20}, Term: term, Members: membersNamed("abC")}
+		b.Log, a.IsRunning, b.IsRunning = a.Log, true, isRunning
+		a.Candidates = membersNamed("abc").Peers()
+		c.Override, c.SkipsRounds, c.FirstRound = true, true, 100
+		// A voter that has restarted waits for the override, which must then not wait for it.
+		if _, action := surveyed(c, a, b); (action.Kind == Wait) != isRunning {
+			t.Errorf("both voters run: %t, and c does %+v", isRunning, action)
+		}
+	}
+}
