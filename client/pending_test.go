@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -184,5 +185,31 @@ func TestAForgedClosingKeepsNoBankOut(t *testing.T) {
 		time.Sleep(time.Second)
 		w.submit(1, 3)
 		w.expect(1, 0, 1, 2, 3)
+	})
+}
+
+func TestManyLostEntriesHoldUpTheNextBankNoLongerThanOne(t *testing.T) {
+	const lost = 20
+	spec := specOf(5, lost+1, 0)
+	spec.Federation.Deadline = time.Hour
+	inMemory(t, spec, func(w *world) {
+		w.keepFrom(w.replicas()[2], nil)
+		var all sync.WaitGroup
+		for i := range lost {
+			all.Go(func() {
+				ctx, cancel := context.WithTimeout(w.Context(), 3*time.Second)
+				defer cancel()
+				bank := w.bank(i + 1)
+				_, _ = bank.Submit(ctx, 1, 1, constant(bank, 1)) // It gives up.
+			})
+		}
+		all.Wait()
+		if pending := len(w.state().Pending(w.state().Current())); pending != lost {
+			w.Fatalf("%d entries are pending", pending)
+		}
+		w.destroy(w.replicas()[:2]...)
+		if err := w.submitWithin(25*time.Second, 0); err != nil || len(w.state().Rounds[1].Struck) != lost {
+			w.Errorf("after %d strikes, Submit says: %v", len(w.state().Rounds[1].Struck), err)
+		}
 	})
 }

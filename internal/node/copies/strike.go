@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
@@ -13,35 +15,62 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
-// strikeAfter is how long a bank has to send again a piece that no node can give. Each piece that comes renews it.
-// The entries behind it wait for their receipts meanwhile, and a bank that is struck out may enter again.
-const strikeAfter = 10 * time.Second
+const (
+	// strikeAfter is how long a bank has to send again a piece that no node can give. Each piece that comes renews it.
+	// The entries behind it wait for their receipts meanwhile, and a bank that is struck out may enter again.
+	strikeAfter = 10 * time.Second
+	// renewFor bounds those renewals.
+	renewFor = 2 * time.Minute
+	// checksAtOnce is how many entries the replicas are asked about side by side. Each answer takes answerWithin.
+	checksAtOnce = 128
+)
 
 // lack is what a replica remembers of a pending entry that it cannot add up.
 type lack struct {
-	since time.Time
-	// fewest is the least number of its shards that have been lacking.
-	fewest int
+	first, renewed time.Time
+	// shards were lacking at the last look, when the round had so many strikes.
+	shards  []int
+	strikes int
+}
+
+// after returns the lack at the next look. A strike has the replicas begin again, so fewer shards then show no progress.
+func (l lack) after(shards []int, strikes int, now time.Time) lack {
+	hasShrunk := len(shards) < len(l.shards) && strikes == l.strikes
+	if len(shards) > 0 && l.first.IsZero() {
+		l.first, l.renewed = now, now
+	} else if hasShrunk && now.Sub(l.first) < renewFor {
+		l.renewed = now
+	}
+	l.shards, l.strikes = shards, strikes
+	return l
 }
 
 // strikeLostEntries strikes out the pending entries whose pieces this node has long lacked, if no other has them.
 func (s *Service) strikeLostEntries(ctx context.Context) {
-	lacks := map[round.Hash]lack{} // by digest
+	type entryID struct {
+		bank     round.Bank
+		revision int64
+	}
+	lacks := map[entryID]lack{}
 	for clock.Sleep(ctx, timing.SlowRetry) {
 		state, changed := s.View.State()
 		pending, before := pendingOf(state), lacks
-		lacks = map[round.Hash]lack{}
-		for _, entry := range pending {
-			l, isKnown := before[entry.Digest]
-			shards := s.Fold.Lacking(entry.Round, entry.Bank)
-			if len(shards) > 0 && (!isKnown || len(shards) < l.fewest) {
-				l, isKnown = lack{time.Now(), len(shards)}, true
+		lacks = map[entryID]lack{}
+		isLost := make([]bool, len(pending))
+		var checks errgroup.Group
+		checks.SetLimit(checksAtOnce)
+		for i, entry := range pending {
+			id := entryID{entry.Bank, entry.Revision}
+			l := before[id].after(s.Fold.Lacking(entry.Round, entry.Bank), len(state.Current().Struck), time.Now())
+			lacks[id] = l
+			if len(l.shards) > 0 && time.Since(l.renewed) >= strikeAfter {
+				checks.Go(func() error { isLost[i] = s.isLost(ctx, entry, l.shards); return nil })
 			}
-			if len(shards) > 0 && time.Since(l.since) >= strikeAfter && s.isLost(ctx, entry, shards) && s.strike(ctx, entry) {
-				continue
-			}
-			if isKnown {
-				lacks[entry.Digest] = l
+		}
+		_ = checks.Wait() // none fails
+		for i, entry := range pending {
+			if isLost[i] {
+				s.strike(ctx, entry)
 			}
 		}
 		if len(pending) == 0 {
@@ -73,7 +102,7 @@ func (s *Service) isLost(ctx context.Context, entry *record.Receipt, shards []in
 	})
 }
 
-func (s *Service) strike(ctx context.Context, entry *record.Receipt) bool {
+func (s *Service) strike(ctx context.Context, entry *record.Receipt) {
 	change, _ := s.View.Attempt(ctx, "strike out an entry", func(state *rules.State) (*rules.Change, error) {
 		return state.Strike(entry), nil
 	})
@@ -81,5 +110,4 @@ func (s *Service) strike(ctx context.Context, entry *record.Receipt) bool {
 		s.Log.Warn("struck out an update that had no receipt, since its pieces are lost",
 			"round", entry.Round, "bank", entry.Bank)
 	}
-	return change != nil
 }
