@@ -104,8 +104,8 @@ func (r *runner) goTestFlags() []string {
 	if r.short {
 		flags = append(flags, "-test.short", "-test.timeout=30m")
 	}
-	if runtime.NumCPU() > leastWidth { // else each package's own default suits a small machine
-		flags = append(flags, fmt.Sprint("-test.parallel=", leastWidth))
+	if runtime.NumCPU() > 4 { // else each package's own default suits a small machine
+		flags = append(flags, "-test.parallel=4")
 	}
 	return flags
 }

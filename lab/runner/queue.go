@@ -11,7 +11,10 @@ import (
 // journal/one-queue.md has the measurements.
 const (
 	wholeCore  = 100
-	leastWidth = 4 // cores that a job may use
+	leastWidth = 8 // cores that a job may use
+
+	// A job that used over a core has clusters, which take more when they can, and fall behind for good when they cannot.
+	clustersHeadroom = 1.4
 
 	// A busy machine makes a test look as if it waited. So one that does real work books at least usualShare.
 	usualShare, realWorkSeconds = 80, 2
@@ -21,7 +24,9 @@ const (
 // booking returns the share that a job books, and over how many cores that is spread.
 func (t timing) booking(cores int) (share, width int) {
 	share = max(int(wholeCore*t.processorSeconds/max(t.seconds, 0.1)), leastShare)
-	if t.processorSeconds >= realWorkSeconds {
+	if share > wholeCore {
+		share = int(float64(share) * clustersHeadroom)
+	} else if t.processorSeconds >= realWorkSeconds {
 		share = max(share, usualShare)
 	}
 	width = max(int(math.Ceil(2*float64(share)/wholeCore)), leastWidth)
@@ -42,9 +47,8 @@ func schedule(jobs []*job, cores []int, run func(j *job, cores []int)) {
 			booked[core] += float64(sign*b.share) / float64(len(b.cores))
 		}
 	}
-	longestFirst := func(a, b *job) int { return cmp.Compare(b.expected.seconds, a.expected.seconds) }
 	leastBookedFirst := func(a, b int) int { return cmp.Compare(booked[a], booked[b]) }
-	for _, j := range slices.SortedStableFunc(slices.Values(jobs), longestFirst) {
+	for _, j := range longestFirst(jobs) {
 		share, width := j.expected.booking(len(cores))
 		for free < share {
 			book(<-ended, -1)
@@ -59,4 +63,10 @@ func schedule(jobs []*job, cores []int, run func(j *job, cores []int)) {
 	for free < len(cores)*wholeCore {
 		book(<-ended, -1)
 	}
+}
+
+func longestFirst(jobs []*job) []*job {
+	return slices.SortedStableFunc(slices.Values(jobs), func(a, b *job) int {
+		return cmp.Compare(b.expected.seconds, a.expected.seconds)
+	})
 }

@@ -101,18 +101,19 @@ func TestTheQueueStartsTheLongestFirstAndBooksNoMoreThanItHas(t *testing.T) {
 		t.Errorf("on one core, the order was %v", order)
 	}
 
-	// The first eight wait for each other, so they must run at once, and a ninth must not join them.
+	// The first sixteen wait for each other, so they must run at once, and no other may join them.
+	sixteen := []int{8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23}
 	var mu sync.Mutex
 	var full sync.WaitGroup
-	full.Add(8)
+	full.Add(16)
 	started, running, onCore := 0, 0, map[int]int{}
-	schedule(jobs, []int{8, 9, 10, 11, 12, 13, 14, 15}, func(_ *job, cores []int) {
+	schedule(jobs, sixteen, func(_ *job, cores []int) {
 		mu.Lock()
 		started, running = started+1, running+1
-		if running > 8 || len(cores) != leastWidth {
+		if running > 16 || len(cores) != leastWidth {
 			t.Errorf("%d jobs run at once, and one has the cores %v", running, cores)
 		}
-		if started <= 8 {
+		if started <= 16 {
 			for _, core := range cores {
 				onCore[core]++
 			}
@@ -124,7 +125,7 @@ func TestTheQueueStartsTheLongestFirstAndBooksNoMoreThanItHas(t *testing.T) {
 		running--
 		mu.Unlock()
 	})
-	for core := 8; core < 16; core++ {
+	for _, core := range sixteen {
 		if onCore[core] != leastWidth {
 			t.Errorf("the first jobs are spread unevenly: %v", onCore)
 		}
