@@ -36,7 +36,7 @@ func (b *Bank) startOf(
 		return start{}, nil
 	case pinned != "":
 		return b.pinnedStart(ctx, key, n, from, weight, weights)
-	case from.Base == history.NoBase && !(from.IsUnsaid && n == 1):
+	case from.Base == history.NoBase: // These may be measurements.
 		return start{}, nil
 	}
 	drawn, err := layout.DrawnAnew(weights, layout.AddedSince(nil))
@@ -44,7 +44,7 @@ func (b *Bank) startOf(
 		return start{}, refusal.New(refusal.BadUpdate, "%s of this update show nothing of the initial weights in the "+
 			"founder's file, and an average of networks from different starts is of no use. Train from that file. If all "+
 			"banks have agreed on another start, give its digest with --start (start= in Python), so that they are "+
-			"compared. If the values are no training, give --no-base (no_base=True)", model.Some(drawn))
+			"compared. If the values are no training, give --no-base (no_base=True) in place of --after", model.Some(drawn))
 	}
 	return start{b.start, drawn != nil}, err
 }
@@ -98,7 +98,15 @@ func (b *Bank) pinnedStart(
 				"or give their digest with --start (start=)")
 		}
 	}
-	_, err := b.startOfAdded(layout, layout.AddedSince(b.kit.Federation.Model), weights)
+	if from.Base == history.NoBase {
+		return start{name: pinned}, nil
+	}
+	drawn, err := layout.DrawnAnew(weights, layout.AddedSince(nil))
+	if drawn != nil {
+		return start{}, refusal.New(refusal.BadUpdate, "%s of this update show nothing of the model's initial weights, "+
+			"though this bank has those: load them before training. If training does forget them in one round, have an "+
+			`operator state "start": "independent" in 'sealedsum model reshape --statement'`, model.Some(drawn))
+	}
 	return start{name: pinned}, err
 }
 

@@ -66,7 +66,7 @@ func TestAnotherStartThanTheFoundersIsRefusedUnlessAllBanksNameIt(t *testing.T) 
 }
 
 func TestAPinnedStartMustBeShown(t *testing.T) {
-	spec, pinned := foundedOn(drawnFrom(0)), drawnFrom(1) // The founder's file had only the shapes.
+	spec, pinned := foundedOn(drawnFrom(1)), drawnFrom(1)
 	spec.Federation.InitialDigest = must.Get(twoLayers.InitialDigest(pinned))
 	inMemory(t, spec, func(w *world) {
 		show := func(weights model.Slice[float32]) error {
@@ -81,6 +81,7 @@ func TestAPinnedStartMustBeShown(t *testing.T) {
 		other := round.HashOf(nil).String()
 		w.expectRefusal(oneStart, "another digest", w.sendFirst(0, other, pinned), client.ErrBadUpdate, "must start from")
 		must.Do(show(pinned))
+		w.expectRefusal(oneStart, "another seed", w.sendFirst(0, "", drawnFrom(0)), client.ErrBadUpdate, "show nothing")
 		for bank, start := range []string{"", w.bank(1).InitialDigest(), w.bank(2).InitialDigest()} {
 			must.Do(w.sendFirst(bank, start, pinned))
 		}

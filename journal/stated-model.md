@@ -39,6 +39,9 @@ These are refusals in 1,000 draws, with normal weights and independent normal mo
 | | 1 | 0 | 59 | 876 |
 | | 3 | 0 | 3 | 48 |
 
+Two rules came after that table, from a tester's programs. Values over four times the size of the start are not judged, since those were test data, so the rows for 5 and 10 are now 0. And the share of a tensor that has shrunk is scaled up, which spares weight decay and catches a smaller initializer.
+An update that names no base is not judged either, because `submit --round 1 --weight W FILE` is a stable interface for any values.
+
 So it is a guard, and no proof. A wrongly refused bank gives `--start`, and is then compared with the others by its signed tag. A tag says whether its start was the founder's, so that a bank with no tag cannot pass for one of them.
 For added tensors there is no such way round, because a blend in a later round would end a model that has had much training.
 
@@ -73,6 +76,6 @@ That gives up a guard against a program that names a round which it never loaded
 ## Wrong guesses
 
 - I first called every normalization layer with a weight and no bias ambiguous. Five of our own tests have such a hand-made layer, so others will too. Its statistics must now also be fresh.
-- I first took any two random matrices for a network. An older tester's script founds a model on one tied pair and sends independent values, and was refused. Such a program with three tensors is refused now, and must give `--no-base`.
+- I first took any two random matrices for a network. An older tester's script founds a model on one tied pair and sends independent values, and was refused. Such a program with three tensors is refused now if it gives `--after 0`.
 - The first check of ties compared each copy only with the first of its group, and missed a pair that was close after the first had parted.
 - The command first compared the context only with the shape that the bank had last heard of. After a new frozen release, a bank with the old one got a receipt. The client now compares under the round's own layout.

@@ -163,6 +163,7 @@ func (f devUpFlags) takeModel(cmd *cobra.Command, spec *devcluster.Spec) error {
 		}
 		return nil
 	}
+	f.choice.Pinned = federation.InitialDigest
 	survey, err := surveyFile(cmd, f.model, *f.choice)
 	if err != nil {
 		return err

@@ -272,7 +272,7 @@ func (c *clusterFile) federation() Federation {
 	if (t.Model == "") == (t.Parameters == 0) {
 		c.refuse("set one of federation.model and federation.parameters")
 	} else if t.Model != "" {
-		choice := model.Choice{Local: t.Local, Share: t.Share}
+		choice := model.Choice{Local: t.Local, Share: t.Share, Pinned: t.InitialDigest}
 		if t.Statement != "" {
 			choice.Statement, err = ReadStatement(c.path(t.Statement))
 		}

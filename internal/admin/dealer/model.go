@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/modelfile"
@@ -39,7 +40,8 @@ func offerDraft(path string, draft []byte) string {
 	path, _ = filepath.Abs(path)
 	var file *os.File
 	info, err := os.Stat(path)
-	if err == nil && (info.IsDir() || info.Mode().IsRegular()) {
+	isPassing := strings.HasPrefix(path, filepath.Join(os.TempDir(), "sealedsum-")) // Python deletes that folder.
+	if err == nil && (info.IsDir() || info.Mode().IsRegular()) && !isPassing {
 		file, err = os.OpenFile(path+suffix, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	}
 	if file == nil {

@@ -30,7 +30,8 @@ const maskedOut = -9000
 var (
 	maskName   = regexp.MustCompile(`(?i)mask[^./]*$`)
 	causalName = regexp.MustCompile(`(?i)(bias|tri[lu]|causal|future)[^./]*$`)
-	biasName   = regexp.MustCompile(`bias(:\d+)?$`)
+	// These are trained too.
+	trainedName = regexp.MustCompile(`(?i)(bias|(^|[./])(w|b|base|coef|embedding)_?\d*)(:\d+)?$`)
 	// A list gives its tensors numbers for names.
 	numberName = regexp.MustCompile(`(^|[./])(arr_)?\d+$`)
 	// These are what a variance is computed from, and may have any sign.
@@ -227,7 +228,7 @@ func (l *look) kind(e entry, isBesideWeights bool) string {
 	isTriangle := [2]float32{low, high} == [2]float32{0, 1} && (l.onesBelow || l.onesAbove)
 	switch {
 	case len(l.distinct) > 2:
-		if l.isRegular && isBesideWeights && !biasName.MatchString(e.name) && !mayBeVariance(e.name) {
+		if l.isRegular && isBesideWeights && !trainedName.MatchString(e.name) && !mayBeVariance(e.name) {
 			return doubtful
 		}
 	case maskName.MatchString(e.name):

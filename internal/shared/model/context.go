@@ -35,7 +35,7 @@ var (
 		`quantization|name_or_path|revision|inference_mode|modules$|^target_|^layers_|runtime_config|megatron|` +
 		`chunk_size|^mask_|spec_augment|loss|tokenizer_class|finetuning_task|torchscript|bfloat16|^use_flash|` +
 		`^(max|min)_(length|new)|^num_(beam|return)|penalty|ngram|^top_[kp]$|^typical_p$|^temperature$|^do_sample$|` +
-		`early_stopping|^bad_words|^prefix$|^label2id$|^id2label$|^num_labels$|^problem_type$|` +
+		`early_stopping|^bad_words|^prefix$|^label2id$|^id2label$|^num_labels$|` +
 		`_limit$|^num_classes$|^vocab_size$|_cost$|url$|^tag$|^paper_|^hf_hub|^source$|^test_|crop|^interpolation$`)
 	embeddingName = regexp.MustCompile(`(embed[^.]*|wte)\.weight$`)
 	// A first axis of these has nothing to do with classes, even if it is as long.
@@ -127,12 +127,20 @@ func (s Statement) classes() (names map[string]string, count int) {
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
 		inverted[fmt.Sprint(byName[name])] = name
 	}
-	for _, names := range []map[string]string{listed, inverted} {
-		for number, name := range names {
-			if name != "LABEL_"+number {
-				return names, len(names)
+	areNamed := func(names map[string]string) bool {
+		return slices.ContainsFunc(slices.Collect(maps.Keys(names)), func(n string) bool { return names[n] != "LABEL_"+n })
+	}
+	switch {
+	case areNamed(listed):
+		for name, number := range byName { // Training goes by these numbers, so they count where they contradict.
+			own := fmt.Sprint(number)
+			if listed[own] != "" && listed[own] != name && slices.Contains(slices.Collect(maps.Values(listed)), name) {
+				return merged(listed, map[string]string{"label2id": digestOf(byName)}), len(listed)
 			}
 		}
+		return listed, len(listed)
+	case areNamed(inverted):
+		return inverted, len(inverted)
 	}
 	if config != nil && len(listed) == 0 {
 		return nil, 2 // Transformers saves no labels if there are two.
@@ -156,9 +164,7 @@ var Comparable = [...]string{"their labels", classes, "adapter_config.json: lora
 // Unrecorded returns a digest of each [Comparable] part that the statement has and a layout lacks, or "".
 func (s Statement) Unrecorded(l Layout) (digests [len(Comparable)]string) {
 	own, labels := s.Context(l), Context{}
-	for name := range l.Context() {
-		delete(own, name)
-	}
+	maps.DeleteFunc(own, func(name, _ string) bool { return l.Context()[name] != "" && l.Context()[name] != numbered })
 	if !s.sharesClasses(l) {
 		delete(own, classes)
 	}
@@ -181,6 +187,7 @@ func (s Statement) founding(l, present Layout) Context {
 	c, added := s.Context(l), l.AddedSince(present)
 	if !s.sharesClasses(l) {
 		delete(c, classes)
+		delete(c, "config.json: problem_type")
 	} else if c[classes] == "" {
 		c[classes] = numbered
 	}
@@ -223,7 +230,7 @@ func (c Context) Check(own Context, areBanksCompared bool) error {
 		switch {
 		case c[name] == "" && isLabels && !areBanksCompared && own[name] != numbered:
 			unrecorded = append(unrecorded, tensor)
-		case c[name] == "" || areSame(c[name], own[name]):
+		case c[name] == "" || c[name] == numbered && areBanksCompared || areSame(c[name], own[name]):
 		case isLabels:
 			labels = append(labels, tensor)
 		case strings.HasPrefix(name, frozenAs):

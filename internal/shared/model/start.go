@@ -17,6 +17,8 @@ const (
 	mostSamples, mostOfOneShape = 64, 4
 	// Initializers and training keep some matrix of a network well below this size.
 	largestOfNetwork = 0.24
+	// Values that are further than this from the size of the start are no other draw, but something else altogether.
+	leastGrowth, mostGrowth = 0.05, 4
 )
 
 // Sample is what a layout keeps of a tensor's first weights.
@@ -109,6 +111,13 @@ func (l Layout) noteStarts(looks map[string]*look, present Layout) {
 	}
 }
 
+// forgetStarts is for a founder whose file has other weights than those from which the banks must start.
+func (l Layout) forgetStarts() {
+	for i := range l {
+		l[i].Start = nil
+	}
+}
+
 // trace is how much of its start a tensor has: about 1 if it was trained from that, and 0 if it was not.
 type trace struct{ share, variance, growth float64 }
 
@@ -143,8 +152,11 @@ func (l Layout) DrawnAnew(update Source[float32], among []string) (names []strin
 			return nil, err
 		}
 		own := t.Start.traceIn(beginning)
-		if !(own.growth > 0.5) { // That is no draw, but values that have been set or scaled.
+		if !(own.growth > leastGrowth && own.growth < mostGrowth) {
 			continue
+		}
+		if own.growth < 1 { // Weight decay scales a start down.
+			own.share, own.variance = own.share/own.growth, own.variance/own.growth/own.growth
 		}
 		if own.isMissing() && own.growth > 0.75 && own.growth < 1.5 {
 			names = append(names, t.Name)

@@ -136,16 +136,17 @@ func TestAnotherContextIsRefusedByName(t *testing.T) {
 		`{"settings": {"adapter_config.json": {"lora_alpha": 32.0, "lora_dropout": 0, "new": 1}}}`:   "",
 		`{"settings": {"config.json": {"transformers_version": "5", "id2label": {"0": "LABEL_0"}}}}`: "",
 
-		`{"frozen": {"deep": "else f16 bf16"}}`:                                     "frozen weights differ from the founder's",
-		`{"labels": {"coef": [["b", "a", "c"]]}}`:                                   "labels of coef",
-		`{"labels": {"coef": [[0, 1, 2]]}}`:                                         "labels of coef",
-		`{"labels": {"w": [["0"]], "classifier.bias": [["20230101", "1"]]}}`:        "",
-		`{"labels": {"w": [["a"]]}}`:                                                "w has labels",
-		`{"settings": {"adapter_config.json": {"lora_alpha": 8}}}`:                  "adapter_config.json: lora_alpha",
-		`{"settings": {"adapter_config.json": {"alpha_pattern": {"q": 8}}}}`:        "alpha_pattern",
-		`{"settings": {"config.json": {"text": {"heads": 4}}}}`:                     "config.json: text.heads",
-		`{"settings": {"config.json": {"id2label": {"0": "sound", "1": "fraud"}}}}`: "config.json: id2label",
-		`{"settings": {"config.json": {"label2id": {"sound": 0, "fraud": 1}}}}`:     "config.json: id2label",
+		`{"frozen": {"deep": "else f16 bf16"}}`:                                                               "frozen weights differ from the founder's",
+		`{"labels": {"coef": [["b", "a", "c"]]}}`:                                                             "labels of coef",
+		`{"labels": {"coef": [[0, 1, 2]]}}`:                                                                   "labels of coef",
+		`{"labels": {"w": [["0"]], "classifier.bias": [["20230101", "1"]]}}`:                                  "",
+		`{"settings": {"config.json": {"id2label": {"0": "fraud", "1": "sound"}, "label2id": {"sound": 0}}}}`: "id2label",
+		`{"labels": {"w": [["a"]]}}`:                                                                          "w has labels",
+		`{"settings": {"adapter_config.json": {"lora_alpha": 8}}}`:                                            "adapter_config.json: lora_alpha",
+		`{"settings": {"adapter_config.json": {"alpha_pattern": {"q": 8}}}}`:                                  "alpha_pattern",
+		`{"settings": {"config.json": {"text": {"heads": 4}}}}`:                                               "config.json: text.heads",
+		`{"settings": {"config.json": {"id2label": {"0": "sound", "1": "fraud"}}}}`:                           "config.json: id2label",
+		`{"settings": {"config.json": {"label2id": {"sound": 0, "fraud": 1}}}}`:                               "config.json: id2label",
 	} {
 		for _, l := range []Layout{l, reshaped} {
 			err := l.Context().Check(stating(own).Context(l), false)
@@ -194,6 +195,16 @@ func TestAnotherDrawIsToldFromTraining(t *testing.T) {
 		if names := judge(append(network(0, 0.1)[:2], drawn("head", 1000+seed, 8, 0.1)), 1, seed, 0.01); //
 		!slices.Equal(names, []string{"head"}) {
 			t.Fatalf("a head of the bank's own: %v", names)
+		}
+	}
+	if must.Get(l.DrawnAnew(flat(network(1, 0.02)), namesIn(l))) == nil || judge(network(0, 0.1), 0.2, 1, 0) != nil {
+		t.Error("a smaller initializer is not told from weight decay")
+	}
+	file := must.Get(OpenTemplate(bytes.NewReader(fileOf(nil, network(0, 0.1)...))))
+	for seed := range uint64(2) {
+		pinned := Choice{Pinned: must.Get(l.InitialDigest(flat(network(seed, 0.1))))}
+		if hasSample := must.Get(file.Survey(pinned)).Layout[0].Start != nil; hasSample != (seed == 0) {
+			t.Errorf("with seed %d pinned, the file is sampled: %t", seed, hasSample)
 		}
 	}
 	one := drawn("a", 0, 64, 0.1)

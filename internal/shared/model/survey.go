@@ -19,6 +19,8 @@ type Choice struct {
 	Local, Share []string
 	// Statement adds to any that the file has. A pattern overrules both.
 	Statement Statement
+	// Pinned is the digest of the initial weights, if the founder pins one. The file need not have those.
+	Pinned [sha256.Size]byte
 	// Present is the layout that the model has had so far. Its tensors keep their roles, unless a pattern names them.
 	Present Layout
 	// HasBound says that nothing depends on [Survey.Largest] or [Survey.HasZeros]. A survey of an open model then
@@ -47,6 +49,9 @@ func NewSurvey(file io.Reader, choice Choice) (*Survey, error) {
 	}
 	_, err = r.Peek(1)
 	choice.HasBound = false
+	if choice.isPinned() { // A pipe cannot be read again, to see whether it has those weights.
+		choice.Statement.Start = independent
+	}
 	return h.survey(choice, !errors.Is(err, io.EOF), func(entry) io.Reader { return r })
 }
 
@@ -56,7 +61,22 @@ func (t *Template) Survey(choice Choice) (*Survey, error) {
 	if err := t.checkLengths(); err != nil && hasValues {
 		return nil, err
 	}
-	return t.survey(choice, hasValues, func(e entry) io.Reader { return t.bytesOf(e) })
+	s, err := t.survey(choice, hasValues, func(e entry) io.Reader { return t.bytesOf(e) })
+	if err == nil && choice.isPinned() && !t.hasDigest(s.Layout, choice.Pinned) {
+		s.Layout.forgetStarts()
+	}
+	return s, err
+}
+
+func (c Choice) isPinned() bool { return c.Pinned != [sha256.Size]byte{} }
+
+func (t *Template) hasDigest(l Layout, wanted [sha256.Size]byte) bool {
+	weights, err := t.Values(l)
+	if err != nil {
+		return false
+	}
+	digest, err := l.InitialDigest(weights)
+	return err == nil && digest == wanted
 }
 
 func (h *Header) survey(choice Choice, hasValues bool, bytesOf func(entry) io.Reader) (*Survey, error) {
@@ -223,6 +243,7 @@ func (s *Survey) noteTies(choice Choice, entries map[string]entry, looks map[str
 			return fmt.Errorf("the statement ties %q to %q, which has another shape", t.Name, leader.Name)
 		}
 		s.Layout[i].TiedTo, first[id] = first[id], cmp.Or(first[id], t.Name)
+		s.Layout[i].Stated = t.Stated || stated != nil && s.Layout[i].TiedTo != "" && t.Role() == Trained
 	}
 	return nil
 }
