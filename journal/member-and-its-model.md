@@ -44,9 +44,25 @@ The last update of initial weights now has a digest of each tensor of its start.
 ## The rest
 
 - **Optimizers.** PyTorch's global step hook finds them, and one search of the process finds wrappers and those that have not stepped. The copies of schedule-free optimizers and Lookahead are set to each new base. Any other state within 25% of the weights is refused.
-  Refusing all was the first design, and would have ruled out an optimizer that the Trainer offers. Probing a new optimizer of the same class lost, since wrappers cannot be built blindly. Master weights that are another model's parameters cannot be seen.
+  Refusing all was the first design, and would have ruled out an optimizer that the Trainer offers. Probing a new optimizer of the same class lost, since wrappers cannot be built blindly.
 - **Extra state** is stored as `torch.save` writes it, and read with `weights_only`. What could not be read back is refused at the save.
 - **Hooks.** Only modules that have a hook or an override from outside PyTorch load their own `state_dict()` again. Loading the whole model would count as a write to every frozen tensor, and each round would hash them again.
 - **A newcomer** raises in evaluation mode until a layer has seen a batch. Using the scored batch's own statistics would give answers that depend on the batch.
 - **An unchanged update** raises. Sitting the round out would leave a quorum of all banks waiting with only a line in a log.
 - **`Member`** holds one immutable `Standing`, and `_standing.py` has the steps between two. `_limits.py` has the bounds. `Rounds` gets one immutable `Update`.
+
+## What a tester found
+
+A model that had not written this code tried other inputs of each kind.
+
+| find | outcome |
+| --- | --- |
+| An index of 0, 1, 2 counted as no labels, so `value_counts()` of [1, 0] and of [0, 1] summed to [4, 4] in place of [6, 2] | Every index is stated |
+| FTRL's state `z` was overwritten as if it were a schedule-free copy | That needs an optimizer with `eval`. FTRL and dual averaging are refused |
+| Master weights, and Lookahead with its copy in a list, undid the average | Both are refused. SAM's `old_p` no longer is |
+| Initial or frozen weights that were loaded after `SharedBase` was made went uncompared | `catch_up` reads the start again, and each update the frozen weights, if PyTorch has counted a write. After `catch_up`, nothing tells a load from training |
+| An untrained update passed if a buffer had moved | Only the parameters count, if any train |
+| A random projection in a private buffer differs unseen | Open: nothing tells it from a buffer that is rightly each bank's own |
+| A Trainer with `every=1` and a warm-up is refused in round 1 | Kept: a bank that skipped that round would be one round short of the others at the end |
+
+The tester proposed one rule for all optimizers: refuse a step that goes back to the bank's last update. It lost on paper, since near convergence an honest bank's single step goes just there.

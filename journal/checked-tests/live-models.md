@@ -20,6 +20,7 @@ These changed with [that design](../member-and-its-model.md). Their author wrote
 | `test_a_layout_from_a_file_keeps_no_parameter_in_silence` | The dictionary has parameters | **Weaker** for plain arrays, where the founder's `--local` is now believed |
 | `test_a_layout_from_a_whole_model_keeps_its_buffers_local_and_loses_no_training`, `test_constants_keep_their_values_whatever_those_are` | They state one role | Founding no longer guesses it |
 | `test_a_folder_and_a_live_model_in_bfloat16_get_the_same_average` | The two models are related | Unrelated ones are refused |
+| `trained_from_a_common_start`, of `test_torch` | Catches up before it loads the trained weights | A load before that now sets the start |
 | `lacks_the_first_rank` | Makes a second `SharedBase`, with the shorter patience | Stricter: that waited for ever |
 | The promises' case `a_wrong_base_a_wild_value_and_a_renamed_tensor_are_refused` | Its banks train in round 1. It was not run again | An unchanged update is refused |
 | The expected failures of bugs 447 and 517 | Plain tests | Fixed |

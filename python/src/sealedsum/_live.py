@@ -44,6 +44,9 @@ class LiveBase:
         self.is_trained = True
         self.note_writes()
 
+    def shows_training(self) -> bool:
+        return self.is_trained or any(one.grad is not None for one in self.parameters())
+
     def is_in_doubt(self) -> bool:
         """Whether something has written to them since they were trained, such as `load_state_dict`."""
         return self._writes != self._count_writes() and not self.is_overwritten
@@ -72,11 +75,7 @@ class Uses:
         """The tensors that have been in this very one of the federation's models."""
         earlier = {b for uses in self._of.values() for p, b in uses.items() if p.parent == self._own.parent}
         bases = [base for base in earlier if base]
-        self.is_trained = bool(self.seen) and (
-            not bases
-            or any(base.is_trained for base in bases)
-            or any(one.grad is not None for base in bases for one in base.parameters())
-        )
+        self.is_trained = bool(self.seen) and (not bases or any(base.shows_training() for base in bases))
         """If not, whatever values the model has now are its initial ones, even if they were replaced."""
         self.is_in_doubt = self.is_trained and bool(bases) and all(base.is_in_doubt() for base in bases)
 

@@ -75,7 +75,7 @@ def run_hooks(model: torch.nn.Module, loaded: Container[str]) -> None:
     """Lets each module that does work of its own in `load_state_dict` load the values that it has now."""
     entries = [(tensor, owner) for name, tensor, owner in _roles.entries(model) if name in loaded]
     owners = {id(owner) for _, owner in entries}
-    _optimizers.keep_in_step(getattr(tensor, "parts", tensor) for tensor, _ in entries)
+    _optimizers.keep_in_step([getattr(tensor, "parts", tensor) for tensor, _ in entries])
 
     def visit(module: torch.nn.Module) -> None:
         if not _has_hooks(module):

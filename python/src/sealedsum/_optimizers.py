@@ -1,7 +1,7 @@
 """Some optimizers keep a copy of the weights, from which they would overwrite each average."""
 
 import gc
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from typing import Any
 
 import torch
@@ -10,10 +10,12 @@ from torch.utils.weak import WeakIdKeyDictionary
 
 from sealedsum.errors import BadRequest
 
-COPIES = {"z", "slow_buffer", "slow_param", "slow_params", "cached_params", "lookahead_slow_buff"}
-"""What schedule-free optimizers and Lookahead call that copy. Both go on soundly from any new weights."""
-ONLY_MEASURED = {"p0"}
-"""Prodigy chooses its step size by the distance from these weights, and never goes back to them."""
+SLOW = {"slow_buffer", "slow_param", "slow_params", "cached_params", "lookahead_slow_buff"}
+"""What Lookahead calls its copy. Like a schedule-free optimizer, it goes on soundly from any weights."""
+SUMS = {"z", "x0"}
+"""FTRL and dual averaging, as in MADGRAD, compute the weights from these, and ignore the present ones."""
+HARMLESS = {"p0", "old_p"}
+"""Prodigy only measures from the first, and SAM saves the second anew in each step."""
 SAMPLE, NEAR = 1024, 0.25
 """Other state is a copy if it is within this share of the weights' norm of them."""
 
@@ -37,44 +39,87 @@ def _is_foreign(kind: type) -> bool:
     return not kind.__module__.startswith("torch.")
 
 
-def _state_for(weights: Iterable[Any]) -> Iterator[tuple[str, str, Any, Any]]:
-    """Yields each optimizer's name, with the key of a state that is shaped like a weight, and those two."""
+def _known() -> list[Any]:
     if new := [reference for reference, is_searched in _is_searched.data.copy().items() if not is_searched]:
         search()
         _is_searched.update(dict.fromkeys(filter(None, (reference() for reference in new)), True))
-    wanted = set(map(id, weights))
-    for optimizer in filter(None, [reference() for reference in list(_is_searched.data)]):
-        kind = type(optimizer)
-        for weight, state in list(vars(optimizer).get("state", {}).items()):
-            for key, kept in list(state.items()) if id(weight) in wanted else ():
-                if _is_foreign(kind) and getattr(kept, "shape", None) == weight.shape:
-                    yield kind.__name__, key, kept, weight
+    return [one for reference in list(_is_searched.data) if (one := reference()) is not None]
 
 
-def keep_in_step(loaded: Iterable[Any]) -> None:
-    for _, key, kept, weight in _state_for(loaded):
-        if key in COPIES:
-            kept.detach().copy_(weight.detach())
+def _state_for(optimizer: Any, weights: list[Any]) -> Iterator[tuple[str, Any, Any]]:
+    """Yields the key of each state that is shaped like its weight, and those two."""
+    states = vars(optimizer).get("state", {}) if _is_foreign(type(optimizer)) else {}
+    for weight in weights:
+        for key, kept in list(states.get(weight, {}).items()):
+            if torch.is_tensor(kept) and kept.shape == weight.shape:
+                yield key, kept, weight
+
+
+def _can_follow(optimizer: Any, key: str) -> bool:
+    return key in SLOW or (key == "z" and hasattr(optimizer, "eval"))
+
+
+def keep_in_step(loaded: list[Any]) -> None:
+    for optimizer in _known():
+        for key, kept, weight in _state_for(optimizer, loaded):
+            if _can_follow(optimizer, key):
+                kept.detach().copy_(weight.detach())
 
 
 def check(shared: list[Any]) -> None:
-    """Refuses a copy of unknown meaning. An optimizer that is made anew in each round keeps none."""
+    """Refuses any other copy. An optimizer that is made anew in each round keeps none."""
     if _keeper_of(shared):
         gc.collect()
         if keeper := _keeper_of(shared):
             raise BadRequest(
                 f"the optimizer {keeper} keeps a copy of the weights, from which it would undo each average: "
-                "use another, such as AdamW, or make a new one in each round"
+                "use another, such as AdamW, or make it and its copy anew in each round"
             )
 
 
 def _keeper_of(weights: list[Any]) -> str | None:
-    squares: dict[tuple[str, str], torch.Tensor] = {}
-    for name, key, kept, weight in _state_for(weights):
-        if key not in COPIES | ONLY_MEASURED and torch.is_tensor(kept):
-            pair = torch.stack([_sample(kept) - _sample(weight), _sample(weight)]).square().sum(1)
-            squares[name, key] = squares.get((name, key), 0) + pair
-    return next((name for (name, _), (apart, size) in squares.items() if apart < NEAR**2 * size), None)
+    trained = {one: _tensors_in(vars(one).get("param_groups")) for one in _known()}
+    own = set(map(id, weights))
+    is_stepped = any(own & set(map(id, tensors)) for tensors in trained.values())
+    for optimizer, tensors in trained.items():
+        pairs: dict[str, list[tuple[Any, Any]]] = {}
+        for key, kept, weight in _state_for(optimizer, weights):
+            if key not in HARMLESS and not _can_follow(optimizer, key):
+                pairs.setdefault(key, []).append((kept, weight))
+        if _is_foreign(type(optimizer)):  # It may have a list of copies, in the order of its weights.
+            for name, kept in vars(optimizer).copy().items():
+                if [one.shape for one in _tensors_in(kept)] == [one.shape for one in tensors]:
+                    both = zip(_tensors_in(kept), tensors, strict=True)
+                    pairs[f".{name}"] = [(a, b) for a, b in both if a is not b and id(b) in own]
+        has_masters = not is_stepped and _are_masters(tensors, weights)
+        if has_masters or pairs.keys() & SUMS or any(map(_are_near, pairs.values())):
+            return type(optimizer).__name__
+    return None
+
+
+def _tensors_in(tree: Any) -> list[Any]:
+    """Looks into lists, and into groups of parameters."""
+    if isinstance(tree, dict):
+        return _tensors_in(tree.get("params"))
+    if isinstance(tree, list | tuple):
+        return [tensor for part in tree for tensor in _tensors_in(part)]
+    return [tree] if torch.is_tensor(tree) else []
+
+
+def _are_masters(tensors: list[Any], weights: list[Any]) -> bool:
+    """Whether the weights that train have just the values of other tensors, but for their type."""
+    trained = [weight for weight in weights if weight.requires_grad]
+    return bool(trained) and all(
+        any(
+            one.shape == w.shape and _sample(one).to(w.dtype).equal(_sample(w).to(w.dtype)) for one in tensors
+        )
+        for w in trained
+    )
+
+
+def _are_near(pairs: list[tuple[Any, Any]]) -> bool:
+    apart = sum(float((_sample(kept) - _sample(weight)).square().sum()) for kept, weight in pairs)
+    return apart < NEAR**2 * sum(float(_sample(weight).square().sum()) for _, weight in pairs)
 
 
 def _sample(tensor: Any) -> torch.Tensor:

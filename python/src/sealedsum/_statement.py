@@ -71,15 +71,10 @@ def _blank(tensor: Any) -> Any:
     return np.broadcast_to(np.zeros((), "<f4" if _tensors.is_floating(tensor) else other), np.shape(tensor))
 
 
-def labels_of(tensors: Tensors) -> dict[str, list[list[str] | None]]:
-    """Returns the labels of each axis of a Series or a DataFrame, unless they only count from 0."""
-    found = {}
-    for name, tensor in tensors.items():
-        axes = [list(map(str, axis)) for axis in getattr(tensor, "axes", ())]
-        labels = [None if axis == list(map(str, range(len(axis)))) else axis for axis in axes]
-        if any(labels):
-            found[name] = labels
-    return found
+def labels_of(tensors: Tensors) -> dict[str, list[list[str]]]:
+    """Returns the labels of each axis of a Series or a DataFrame."""
+    labelled = {name: tensor.axes for name, tensor in tensors.items() if hasattr(tensor, "axes")}
+    return {name: [list(map(str, axis)) for axis in axes] for name, axes in labelled.items()}
 
 
 def context_of(module: Any, shared: Iterable[str], frozen: Tensors) -> Statement:

@@ -76,6 +76,7 @@ def test_a_layout_from_a_whole_model_keeps_its_buffers_local_and_loses_no_traini
 
 
 @pytest.mark.parametrize("stated_by", ["the founder", "each bank"])
+@pytest.mark.usefixtures("idle_banks")
 def test_a_variance_never_comes_back_negative(stated_by: str) -> None:
     """Its one large value is a live channel's, and the noise is far above any epsilon."""
     truth = np.array([5.0] + [1e-30] * 255)
@@ -95,6 +96,7 @@ def test_a_variance_never_comes_back_negative(stated_by: str) -> None:
         np.testing.assert_allclose(model.get_buffer("kept"), truth, rtol=0, atol=1e-3)
 
 
+@pytest.mark.usefixtures("idle_banks")
 def test_a_mean_may_turn_negative_through_another_bank() -> None:
     models = [with_buffer(torch.zeros(2)) for _ in range(2)]
 

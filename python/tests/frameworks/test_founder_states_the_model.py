@@ -53,7 +53,11 @@ def test_other_frozen_weights_and_settings_are_refused_by_name(tmp_path: Path) -
             Task(bank, adapted(release=1).state_dict(), 0, options, restore=True)
         assert bank.status().receipts == 0
         for model in adapted().bfloat16(), adapted().half(), adapted(hidden_dropout_prob=0.3):
-            SharedBase(bank, model, shared=LORA)
+            shared = SharedBase(bank, model, shared=LORA)
+        model.load_state_dict(adapted(release=1).state_dict())
+        next(one for one in model.parameters() if one.requires_grad).data += 0.1
+        with pytest.raises(BadUpdate, match="frozen"):
+            shared.exchange(weight=1, wait=0)
 
 
 def test_a_new_shape_lets_all_banks_change_their_frozen_weights(tmp_path: Path) -> None:
@@ -128,6 +132,15 @@ def test_labels_in_another_order_are_refused() -> None:
                 bank.submit(base | {name: turned}, round=1, after=0, weight=1)
         bank.submit(base, round=1, after=0, weight=1)
         np.testing.assert_allclose(bank.fetch(1, wait=PATIENCE_S).tensors["table"], table, atol=1e-4)
+
+
+def test_labels_that_count_from_0_are_compared_too() -> None:
+    counts = pd.Series([1, 1, 1, 0]).value_counts()
+    with (
+        sealedsum.local_cluster({"counts": counts}, banks=2) as cluster,
+        pytest.raises(BadUpdate, match="labels"),
+    ):
+        cluster.banks()[0].submit({"counts": counts.sort_index()}, round=1)
 
 
 def test_banks_that_draw_a_small_added_tensor_differently_get_no_blend(tmp_path: Path) -> None:

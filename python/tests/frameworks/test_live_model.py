@@ -128,11 +128,29 @@ class Lookahead(torch.optim.Optimizer):
             weight.data.lerp_(self.state[weight].setdefault(self.key, weight.detach().clone()), 0.5)
 
 
+class ListAhead(Lookahead):
+    def __init__(self, weights: Any) -> None:
+        super().__init__(weights)
+        self.param_groups = self.inner.param_groups
+        self.slow = [[weight.detach().clone() for weight in group["params"]] for group in self.param_groups]
+
+    def step(self, closure: Any = None) -> Any:
+        self.inner.step()
+
+
+class Ftrl(torch.optim.SGD):
+    def step(self, closure: Any = None) -> Any:
+        for weight in self.param_groups[0]["params"]:
+            weight.data.copy_(
+                -0.01 * self.state[weight].setdefault("z", -100 * weight.data).add_(weight.grad)
+            )
+
+
 class OwnAdam(torch.optim.AdamW):
     pass
 
 
-@pytest.mark.parametrize("kind", [WithMaster, Lookahead])
+@pytest.mark.parametrize("kind", [WithMaster, Lookahead, ListAhead, Ftrl])
 def test_an_optimizer_with_weights_of_its_own_is_refused_unless_it_is_made_anew(
     bank: Bank, kind: Any
 ) -> None:
@@ -144,6 +162,35 @@ def test_an_optimizer_with_weights_of_its_own_is_refused_unless_it_is_made_anew(
     with pytest.raises(BadRequest, match=f"optimizer {kind.__name__} keeps a copy"):
         shared.exchange(weight=train(model, kept))
     assert bank.status().receipts == 0
+
+
+def test_master_weights_outside_the_model_are_refused(bank: Bank) -> None:
+    shared = SharedBase(bank, model := make().bfloat16())
+    optimizer = torch.optim.SGD((master := make()).parameters(), lr=0.1)
+    train(master, optimizer)
+    model.load_state_dict(master.state_dict())
+    with pytest.raises(BadRequest, match="optimizer SGD keeps a copy"):
+        shared.exchange(weight=1)
+
+
+def test_weights_that_are_loaded_before_catching_up_are_the_start(pair: list[Bank]) -> None:
+    models = make(), make()
+    first, second = (SharedBase(bank, model) for bank, model in zip(pair, models, strict=True))
+    models[1].base.load_state_dict(nn.Linear(4, 4).state_dict())
+    assert first.catch_up() is second.catch_up() is None
+    with pytest.raises(sealedsum.NotPublished):
+        first.exchange(weight=train(models[0]), wait=0)
+    with pytest.raises(BadUpdate, match="same initial weights"):
+        second.exchange(weight=train(models[1]), wait=PATIENCE_S)
+
+
+def test_a_buffer_that_moves_is_no_training() -> None:
+    (model := make()).base.register_buffer("seen", torch.zeros(1))
+    with sealedsum.local_cluster(shared_tensors(model, "base"), banks=2) as cluster:
+        shared = SharedBase(cluster.banks()[0], model)
+        model.base.seen += 1
+        with pytest.raises(BadUpdate, match="unchanged"):
+            shared.exchange(weight=1, wait=0)
 
 
 def test_an_optimizer_whose_copy_is_known_goes_on_from_the_average(pair: list[Bank]) -> None:

@@ -32,6 +32,7 @@ def trained_from_a_common_start(bank: sealedsum.Bank, model: nn.Module) -> Share
     trained = {name: tensor.clone() for name, tensor in model.state_dict().items()}
     model.load_state_dict(make_model(9).state_dict())
     shared = SharedBase(bank, model, shared="base")
+    assert shared.catch_up() is None
     model.load_state_dict(trained)
     return shared
 
@@ -44,7 +45,6 @@ def test_one_call_averages_the_base_and_spares_the_rest() -> None:
     parameters = [list(model.parameters()) for model in models]
     with sealedsum.local_cluster(expected, banks=3) as cluster, ThreadPoolExecutor(3) as pool:
         bases = list(map(trained_from_a_common_start, cluster.banks(), models))
-        assert bases[0].catch_up() is None
         results = list(pool.map(lambda base, weight: base.exchange(weight=weight), bases, weights))
 
     assert [result.receipt and result.receipt.weight for result in results] == weights

@@ -147,6 +147,7 @@ def test_layers_keep_their_names_if_initial_is_a_file(
 
 @every_route
 @pytest.mark.parametrize("buffers", [None, "undeclared", ["variance"]])
+@pytest.mark.usefixtures("idle_banks")
 def test_a_variance_never_comes_back_negative(route: str, buffers: Any) -> None:
     def make() -> nn.Module:
         model = module({"variance": torch.ones(64)}, weight=torch.zeros(2))
