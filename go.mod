@@ -2,6 +2,13 @@ module github.com/sealedsum/sealedsum
 
 go 1.26.8
 
+// These have no Go in them, and change while the tests are built, which would fail a search for ./...
+ignore (
+	./bin
+	./dist
+	./python
+)
+
 require (
 	filippo.io/age v1.4.0
 	github.com/chromedp/chromedp v0.25.0

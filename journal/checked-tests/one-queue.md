@@ -11,3 +11,4 @@
 | `clustertest.Binaries` | It takes the runner's programs, which have the same mended timers as the tests | The mend touches only timers in a `synctest` bubble, and programs have none |
 | `clustertest.RanOnOwnCalendar` | It compiles on all the cores that it has, and not on four | The test's own cores now bound that |
 | Python's tests | They run by parts of files, and not under xdist. Flower's also run with a new release | The runner fails a collected test that gives no verdict, and a file that skips itself whole |
+| `TestANeighbourIsMarkedDownOnceItHasBeenUnfitForLongEnough` | It expects `other=b` in the log, and not `node=b` | The log line now names the marked node under that key |

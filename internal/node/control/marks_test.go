@@ -84,7 +84,7 @@ func TestANeighbourIsMarkedDownOnceItHasBeenUnfitForLongEnough(t *testing.T) {
 			a.RunLoops(a.trackNodes)
 			x.ExpectAfter(c.want, "promise 10, the mark on "+c.what, isDown("b"))
 			if isDown("b")(x.State()) {
-				a.ExpectLogged(1, "node=b down=true")
+				a.ExpectLogged(1, "other=b down=true")
 			}
 		})
 	}
