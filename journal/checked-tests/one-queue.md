@@ -12,3 +12,4 @@
 | `clustertest.RanOnOwnCalendar` | It compiles on all the cores that it has, and not on four | The test's own cores now bound that |
 | Python's tests | They run by parts of files, and not under xdist. Flower's also run with a new release | The runner fails a collected test that gives no verdict, and a file that skips itself whole |
 | `TestANeighbourIsMarkedDownOnceItHasBeenUnfitForLongEnough` | It expects `other=b` in the log, and not `node=b` | The log line now names the marked node under that key |
+| `TestARepeatedRecoveryIsNoSlip` | It passes an empty certificate, and not nil | `Recover` now reads the certificate, which every real call has. The assertions are the same |

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"crypto/x509"
 	"testing"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -12,11 +13,11 @@ func TestARepeatedRecoveryIsNoSlip(t *testing.T) {
 	word := api.Recovery{Gone: []string{"node-2"}, Start: "first"}
 	told := &rescue{machine: new(machine), start: "first", taken: new(word), told: make(chan struct{})}
 	close(told.told)
-	if err := told.Recover(t.Context(), nil, word); err != nil {
+	if err := told.Recover(t.Context(), new(x509.Certificate), word); err != nil {
 		t.Errorf("a node that has this word answers %v", err)
 	}
 	restarted := &rescue{machine: new(machine), start: "second"}
-	if err := restarted.Recover(t.Context(), nil, word); !refusal.Is(err, refusal.Unavailable) {
+	if err := restarted.Recover(t.Context(), new(x509.Certificate), word); !refusal.Is(err, refusal.Unavailable) {
 		t.Errorf("a node that has started afresh answers %v", err)
 	}
 }
