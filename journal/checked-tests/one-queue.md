@@ -13,3 +13,4 @@
 | Python's tests | They run by parts of files, and not under xdist. Flower's also run with a new release | The runner fails a collected test that gives no verdict, and a file that skips itself whole |
 | `TestANeighbourIsMarkedDownOnceItHasBeenUnfitForLongEnough` | It expects `other=b` in the log, and not `node=b` | The log line now names the marked node under that key |
 | `TestARepeatedRecoveryIsNoSlip` | It passes an empty certificate, and not nil | `Recover` now reads the certificate, which every real call has. The assertions are the same |
+| `TestADiskFromATrialDoesNotBringTheTrialsOrders` | Its override comes with a permit | An override with a first round now needs one. The assertions are the same |

@@ -56,7 +56,8 @@ func TestADiskFromATrialDoesNotBringTheTrialsOrders(t *testing.T) {
 				must.Do(os.Remove(must.Get(filepath.Glob(markers))[0]))
 				must.Do(os.RemoveAll(filepath.Join(stray.DataDir, "ledger")))
 			case "overridden, after a full stop": // Its log then has a later epoch, and names no other voter.
-				sealedsumd("override", "--kit", stray.Dir, "--gone", "node-2,node-3", "--first-round", "100")
+				sealedsumd(clustertest.WithPermit(t, c,
+					"override", "--kit", stray.Dir, "--gone", "node-2,node-3", "--first-round=100")...)
 				must.Do(c.Start(ctx, stray.Name))
 				must.Do(c.Kill())
 			}
