@@ -28,14 +28,19 @@ const (
 // lack is what a replica remembers of a pending entry that it cannot add up.
 type lack struct {
 	first, renewed time.Time
-	// shards were lacking at the last look, when the round had so many strikes.
-	shards  []int
-	strikes int
+	// shards were lacking at the last look, and struckAt is when the round's count of strikes last changed.
+	shards   []int
+	strikes  int
+	struckAt time.Time
 }
 
-// after returns the lack at the next look. A strike has the replicas begin again, so fewer shards then show no progress.
+// after returns the lack at the next look. A strike has the replicas begin again and forget what they lack,
+// so fewer shards soon after one show no progress.
 func (l lack) after(shards []int, strikes int, now time.Time) lack {
-	hasShrunk := len(shards) < len(l.shards) && strikes == l.strikes
+	if strikes != l.strikes && !l.first.IsZero() {
+		l.struckAt = now
+	}
+	hasShrunk := len(shards) < len(l.shards) && now.Sub(l.struckAt) > strikeAfter
 	if len(shards) > 0 && l.first.IsZero() {
 		l.first, l.renewed = now, now
 	} else if hasShrunk && now.Sub(l.first) < renewFor {
