@@ -32,8 +32,11 @@ func (b *Bank) startOf(
 		return b.startOfAdded(layout, layout.AddedSince(b.layoutIn(from.Base)), weights)
 	}
 	switch {
-	case key.Plan().Differences: // A move shows its base exactly.
-		return start{}, nil
+	case key.Plan().Differences: // The bank has the base, and its move signs that.
+		if pinned == "" || from.Base != 0 {
+			return start{}, nil
+		}
+		return start{}, checkTrainedFromPinned(layout, weights)
 	case pinned != "":
 		return b.pinnedStart(ctx, key, n, from, weight, weights)
 	case from.Base == history.NoBase: // These may be measurements.
@@ -101,13 +104,17 @@ func (b *Bank) pinnedStart(
 	if from.Base == history.NoBase {
 		return start{name: pinned}, nil
 	}
+	return start{name: pinned}, checkTrainedFromPinned(layout, weights)
+}
+
+func checkTrainedFromPinned(layout model.Layout, weights Source) error {
 	drawn, err := layout.DrawnAnew(weights, layout.AddedSince(nil))
 	if drawn != nil {
-		return start{}, refusal.New(refusal.BadUpdate, "%s of this update show nothing of the model's initial weights, "+
+		return refusal.New(refusal.BadUpdate, "%s of this update show nothing of the model's initial weights, "+
 			"though this bank has those: load them before training. If training does forget them in one round, have an "+
 			`operator state "start": "independent" in 'sealedsum model reshape --statement'`, model.Some(drawn))
 	}
-	return start{name: pinned}, err
+	return err
 }
 
 func errOtherStart(digest round.Hash, pinned string) error {

@@ -50,12 +50,13 @@ def test_a_folder_that_means_something_else_is_refused_until_a_reshape() -> None
     head: Model = {"classifier.weight": np.ones((2, 4), "f4")}
     same: dict[str, Any] = {
         "config": {"id2label": {"0": "sound", "1": "fraud"}},
-        "adapter_config": {"lora_alpha": 32, "most": float("inf")},
+        "adapter_config": {"lora_alpha": 32, "most": float("inf"), "base_model_name_or_path": "org/one"},
         "tokenizer": {"model": {"vocab": {"a": 0, "b": 1}}},
     }
     others: dict[str, dict[str, Any]] = {
         "config.json: id2label": {"config": {"id2label": {"0": "fraud", "1": "sound"}}},
         "tokenizer.json: vocabulary": {"tokenizer": {"model": {"vocab": {"a": 1, "b": 0}}}},
+        "pretrained_model": {"adapter_config": {"base_model_name_or_path": "org/two"}},
         "adapter_config.json: lora_alpha": {"adapter_config": {"lora_alpha": 8}},
     }
     save("first", head, **same)
@@ -101,6 +102,14 @@ def test_a_layer_that_a_new_shape_adds_starts_from_the_operators_file() -> None:
         third = "--round=3", "--after=1", "--weight=1"
         assert "added c.weight" in refusal_of(*third, "deeper")
         run("submit", kit(1), *third, "own")
+
+
+def test_a_move_from_another_seed_is_refused_though_it_fits_the_step_bound() -> None:
+    save_file(network(0, "a", "b"), "first")
+    save_file(network(1, "a", "b"), "other")
+    with dev_up("c", "--banks=1", "--max-weight=1", "--model=first", "--differences", "--step-bound=1"):
+        assert "initial weights" in refusal_of(*FIRST, "other")
+        run("submit", kit(1), *FIRST, "first")
 
 
 def test_a_model_may_begin_with_a_router() -> None:

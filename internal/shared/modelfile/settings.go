@@ -10,12 +10,16 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 
+	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/textfile"
 )
 
 const tokenizerFile = "tokenizer.json"
+
+var hubName = regexp.MustCompile(`^\w[\w-]*/[\w.-]+$`)
 
 // savedNames are those under which libraries look for the weights that go with a folder's settings.
 var savedNames = []string{"model" + model.FileSuffix, "adapter_model" + model.FileSuffix}
@@ -40,6 +44,11 @@ func (t *Model) addSettings(path string) error {
 		} else if settings != nil {
 			t.Settings[name] = settings
 		}
+	}
+	// A path differs from bank to bank, but a name on a hub says which frozen model the adapter lies on.
+	adapter := t.Settings["adapter_config.json"]
+	if name, _ := adapter["base_model_name_or_path"].(string); hubName.MatchString(name) && !durable.MayExist(name) {
+		adapter["pretrained_model"] = strings.ToLower(name)
 	}
 	tokens, err := vocabularyIn(dir)
 	if len(tokens) > 0 {
