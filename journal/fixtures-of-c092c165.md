@@ -17,8 +17,8 @@ That makes it a test that the moments were kept.
 ## The upgrade
 
 The rolling upgrade from commit be12c78c could not survive protocol 18, which refuses it on purpose. The two one-stop upgrades, from 5a25a4ca and from c092c165, run the real old programs.
-Until there is a numbered release, the rolling upgrades start from today's code with the protocol's number lowered by one. That shows the procedure, and cannot show an accidental change of a format.
-From the first release on they start from its code again.
+The rolling upgrades now start from commit af253987, which speaks protocol 18. We first had them start from today's code with a lower number, and a second reader
+found that weaker, since it cannot show an accidental change of a format.
 
 ## The migration
 

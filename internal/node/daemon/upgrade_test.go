@@ -54,8 +54,9 @@ func buildWithProtocol(t *testing.T, name string, protocol int) string {
 	return buildAs(t, name, root, "-overlay", overlay)
 }
 
-// beforeAnyRelease is the newest commit that users may run, while there is no numbered release.
-const beforeAnyRelease = "c092c165"
+// beforeAnyRelease is a commit that speaks the first release's protocol. Until that release,
+// a commit that changes the protocol on purpose is followed by one that moves this.
+const beforeAnyRelease = "af253987"
 
 func git(args ...string) *exec.Cmd {
 	return exec.Command("git", append([]string{"-C", root}, args...)...)
@@ -104,15 +105,16 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	if testing.Short() {
 		t.Skip("long: run 'make test-long'")
 	}
-	before := buildWithProtocol(t, "previous", version.Protocol-1)
-	// Only older code can show that no format has changed by accident, and every numbered release must allow this.
-	previous := before
-	if os.Getenv("SEALEDSUM_PREVIOUS") != "" || lastRelease(t) != beforeAnyRelease {
-		previous = buildPrevious(t)
-	}
-	t.Run("five nodes", func(t *testing.T) { upgradeInTurn(t, previous, "--nodes=5") })
-	t.Run("key holders", func(t *testing.T) { upgradeInTurn(t, previous, "--nodes=3", "--holders=4") })
-	t.Run("from the protocol before", func(t *testing.T) { upgradeInTurn(t, before, "--nodes=3") })
+	// Only older code can show that no format has changed by accident.
+	t.Run("from the last release", func(t *testing.T) {
+		t.Parallel()
+		previous := buildPrevious(t)
+		t.Run("five nodes", func(t *testing.T) { upgradeInTurn(t, previous, "--nodes=5") })
+		t.Run("key holders", func(t *testing.T) { upgradeInTurn(t, previous, "--nodes=3", "--holders=4") })
+	})
+	t.Run("from the protocol before", func(t *testing.T) {
+		upgradeInTurn(t, buildWithProtocol(t, "previous", version.Protocol-1), "--nodes=3")
+	})
 }
 
 // upgradeInTurn has the previous build deal the kits and found the cluster. Two banks keep the previous
