@@ -83,7 +83,7 @@ None of this has been timed, since the machine was never idle. Time `quick-round
 
 - That a strike could come after the close. That was the obvious reading of "a pending entry counts for the deadline".
 - That to keep pieces until every shard has an agreed sum was enough. Two signatures outlive the two disks that made them.
-- That lost entries could be checked one after another. Each check waits 2 s for the replicas, so a tester worked out 3.5 minutes for 100. They are now checked side by side.
+- That lost entries could be checked one after another. Each check waits 2 s for the replicas, so a tester worked out 3.5 minutes for 100. They are now checked side by side. The first mend still gave bursts 13 s apart, because a strike makes replicas forget what they lack, which passed for a bank's progress. After the second, five real nodes struck out 11 entries within 0.6 s.
 - That a cluster which insists on three disks needs no change in the simulation. Its faults leave dead nodes on the list, so its operator must now revoke them when the status says so.
 
 ## What comes next
