@@ -79,7 +79,7 @@ func TestRestartOfAllWhileANodeIsMissing(t *testing.T) {
 			victim := w.leader()
 			w.apply(loss, victim)
 			w.untilLogged(`"move":"remove","other":"` + victim + `"`)
-			if nodes > 3 {
+			if nodes > 5 { // Fewer have no node without a vote.
 				w.untilLogged(`"move":"promote"`)
 			}
 			w.submit(1, 1)
