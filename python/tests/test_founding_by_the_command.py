@@ -56,8 +56,10 @@ def test_a_folder_that_means_something_else_is_refused_until_a_reshape() -> None
     others: dict[str, dict[str, Any]] = {
         "config.json: id2label": {"config": {"id2label": {"0": "fraud", "1": "sound"}}},
         "tokenizer.json: vocabulary": {"tokenizer": {"model": {"vocab": {"a": 1, "b": 0}}}},
-        "pretrained_model": {"adapter_config": {"base_model_name_or_path": "org/two"}},
-        "adapter_config.json: lora_alpha": {"adapter_config": {"lora_alpha": 8}},
+        "base_model_name_or_path": {"adapter_config": {"base_model_name_or_path": "org/two"}},
+        "adapter_config.json: lora_alpha": {
+            "adapter_config": {"lora_alpha": 8, "base_model_name_or_path": "org/one"}
+        },
     }
     save("first", head, **same)
     with dev_up("c", "--banks=1", "--model=first"):
@@ -67,6 +69,7 @@ def test_a_folder_that_means_something_else_is_refused_until_a_reshape() -> None
         reshape_and_abandon(1, "own")
         second = "--round=2", "--after=0", "--weight=1"
         assert "lora_alpha" in refusal_of(*second, "first")  # The bank has not heard of the reshape.
+        save("own", adapter_config={"lora_alpha": 8, "base_model_name_or_path": "mirror/one"})
         run("submit", kit(1), *second, "own")
 
 

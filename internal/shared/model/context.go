@@ -17,6 +17,9 @@ import (
 // Context has the digests of each part of a model's context, by a name that users know, with spaces between them.
 type Context map[string]string
 
+// BaseModelKey is the setting that has the name on a hub of the model under an adapter, without its owner.
+const BaseModelKey = "the model in base_model_name_or_path"
+
 const (
 	labelsOf   = "labels of "
 	frozenAs   = "frozen "
@@ -106,7 +109,7 @@ func (c Context) addSettings(prefix string, settings map[string]any) {
 	for key, value := range settings {
 		inner, isTable := value.(map[string]any)
 		switch {
-		case value == nil || idleSetting.MatchString(key):
+		case value == nil || idleSetting.MatchString(key) && key != BaseModelKey:
 		case isTable && !strings.HasSuffix(key, "_pattern"): // In a pattern, an entry that is missing counts too.
 			c.addSettings(prefix+key+".", inner)
 		default:

@@ -19,7 +19,11 @@ import (
 
 const tokenizerFile = "tokenizer.json"
 
-var hubName = regexp.MustCompile(`^\w[\w-]*/[\w.-]+$`)
+var (
+	hubName = regexp.MustCompile(`^\w[\w-]*/[\w.-]+$`)
+	// A relative path looks like such a name.
+	folderName = regexp.MustCompile(`(?i)^[^/]*(model|checkpoint|weight|pretrained|cache|data|output|local|base)`)
+)
 
 // savedNames are those under which libraries look for the weights that go with a folder's settings.
 var savedNames = []string{"model" + model.FileSuffix, "adapter_model" + model.FileSuffix}
@@ -47,8 +51,9 @@ func (t *Model) addSettings(path string) error {
 	}
 	// A path differs from bank to bank, but a name on a hub says which frozen model the adapter lies on.
 	adapter := t.Settings["adapter_config.json"]
-	if name, _ := adapter["base_model_name_or_path"].(string); hubName.MatchString(name) && !durable.MayExist(name) {
-		adapter["pretrained_model"] = strings.ToLower(name)
+	name, _ := adapter["base_model_name_or_path"].(string)
+	if hubName.MatchString(name) && !folderName.MatchString(name) && !durable.MayExist(name) {
+		adapter[model.BaseModelKey] = strings.ToLower(filepath.Base(name)) // A mirror has another owner.
 	}
 	tokens, err := vocabularyIn(dir)
 	if len(tokens) > 0 {
