@@ -14,3 +14,4 @@
 | `TestANeighbourIsMarkedDownOnceItHasBeenUnfitForLongEnough` | It expects `other=b` in the log, and not `node=b` | The log line now names the marked node under that key |
 | `TestARepeatedRecoveryIsNoSlip` | It passes an empty certificate, and not nil | `Recover` now reads the certificate, which every real call has. The assertions are the same |
 | `TestADiskFromATrialDoesNotBringTheTrialsOrders` | Its override comes with a permit | An override with a first round now needs one. The assertions are the same |
+| the second bank of the conformance tests | It takes kits of version 5 | That is the present version. It passes with no other change |

@@ -44,7 +44,7 @@ Json = Any
 Tensors = Mapping[str, NDArray[Any]]
 
 NEVER = 2**64  # the first round of a key that has only been offered
-KIT_VERSION = 4
+KIT_VERSION = 5
 PROTOCOL = "18"
 PATIENCE_S = 300
 MAX_ANSWER_BYTES = 64 << 20
