@@ -21,6 +21,8 @@ SAMPLE, NEAR = 1024, 0.25
 
 _is_searched: Any = WeakIdKeyDictionary()
 """For each optimizer that is known, whether the process was searched for its wrappers."""
+_mastered_in: Any = WeakIdKeyDictionary()
+"""For each optimizer of master weights, its first round. One that sees no second has undone nothing."""
 register_optimizer_step_post_hook(lambda optimizer, *_: _is_searched.setdefault(optimizer, False))
 
 
@@ -66,18 +68,18 @@ def keep_in_step(loaded: list[Any]) -> None:
                 kept.detach().copy_(weight.detach())
 
 
-def check(shared: list[Any]) -> None:
+def check(shared: list[Any], round: int) -> None:
     """Refuses any other copy. An optimizer that is made anew in each round keeps none."""
-    if _keeper_of(shared):
+    if _keeper_of(shared, round):
         gc.collect()
-        if keeper := _keeper_of(shared):
+        if keeper := _keeper_of(shared, round):
             raise BadRequest(
                 f"the optimizer {keeper} keeps a copy of the weights, from which it would undo each average: "
                 "use another, such as AdamW, or make it and its copy anew in each round"
             )
 
 
-def _keeper_of(weights: list[Any]) -> str | None:
+def _keeper_of(weights: list[Any], round: int) -> str | None:
     trained = {one: _tensors_in(vars(one).get("param_groups")) for one in _known()}
     own = set(map(id, weights))
     is_stepped = any(own & set(map(id, tensors)) for tensors in trained.values())
@@ -92,6 +94,7 @@ def _keeper_of(weights: list[Any]) -> str | None:
                     both = zip(_tensors_in(kept), tensors, strict=True)
                     pairs[f".{name}"] = [(a, b) for a, b in both if a is not b and id(b) in own]
         has_masters = not is_stepped and _are_masters(tensors, weights)
+        has_masters = has_masters and _mastered_in.setdefault(optimizer, round) != round
         if has_masters or pairs.keys() & SUMS or any(map(_are_near, pairs.values())):
             return type(optimizer).__name__
     return None

@@ -164,9 +164,13 @@ def test_an_optimizer_with_weights_of_its_own_is_refused_unless_it_is_made_anew(
     assert bank.status().receipts == 0
 
 
-def test_master_weights_outside_the_model_are_refused(bank: Bank) -> None:
+def test_master_weights_outside_the_model_are_refused_once_they_outlive_a_round(bank: Bank) -> None:
     shared = SharedBase(bank, model := make().bfloat16())
-    optimizer = torch.optim.SGD((master := make()).parameters(), lr=0.1)
+    for _ in range(2):
+        optimizer = torch.optim.SGD((master := copy.deepcopy(model).float()).parameters(), lr=0.1)
+        train(master, optimizer)
+        model.load_state_dict(master.state_dict())
+        shared.exchange(weight=1, wait=PATIENCE_S)
     train(master, optimizer)
     model.load_state_dict(master.state_dict())
     with pytest.raises(BadRequest, match="optimizer SGD keeps a copy"):
