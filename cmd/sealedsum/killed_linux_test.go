@@ -437,11 +437,10 @@ func killRestoreAtEachStep(t *testing.T, kitDir string) {
 		}
 		// A temporary file that a kill has left does no harm.
 		temporary := "*." + strings.Repeat("[A-Z2-7]", 26)
-		for _, name := range []string{"store", kit.GenesisFile} {
-			want, got := filepath.Join(whole, "data", name), filepath.Join(dir, "data", name)
-			if output, err := exec.Command("diff", "-r", "-x", temporary, want, got).CombinedOutput(); err != nil {
-				t.Fatalf("after a kill at step %d, the node is not as after one restore: %s", step, output)
-			}
+		// What is set aside is never read, and each process has a lock of its own.
+		diff := exec.Command("diff", "-r", "-x", temporary, "-x", "before-restore", "-x", "in-use-*", whole, dir)
+		if output, err := diff.CombinedOutput(); err != nil {
+			t.Fatalf("after a kill at step %d, the node is not as after one restore: %s", step, output)
 		}
 		must.Do(os.RemoveAll(dir))
 	}

@@ -9,7 +9,7 @@
 | Tests in `client`, `lab/fault`, `aggregator` and `status` that read `Disks.SafeToRemoveOne` | They read `Disks.Complete` | It is the same value under its new name |
 | Every test that ran `sealedsumd restore`, in Go, Python, the scripts, the campaign and `lab/promises` | They use `dev restore` or its package, with the same backup and first round | The command is gone |
 | `restore.txtar` | Its six interrupted restores, and its two at once, are gone | They were of that command. The next row has the kills, and a node's lock on its folder keeps a second out |
-| `TestBackupAndRestoreFinishAfterAKillAtAnyStep` | It kills the node's own restore before each step, and compares the store and the genesis. It no longer runs two at once | The same |
+| `TestBackupAndRestoreFinishAfterAKillAtAnyStep` | It kills the node's own restore before each step, and compares the whole folder, but for the process's lock and what it sets aside. It no longer runs two at once | The same |
 | `a-restore-in-three-commands.txtar`, and one test in `lost_files_test.go` | Each loses a restore by hand of one node | The same. The second still restores the whole cluster from that backup |
 | `empty_disk_after_restore_test.go` | The liar's note is deleted after its first start | The restore now writes that note at the start |
 | Every test that overrides with a first round, and `TestARevokedOperatorsRecoveryDoesNotReplaceTheLedger` | They get the authority's permit, liars too | Without it the node refuses, and the defence under test is never reached |
