@@ -70,7 +70,7 @@ None of this has been timed, since the machine was never idle. Time `quick-round
 - On five real nodes, the script that showed the loss now ends with a published round, and so does its control. A site down and a full disk give no receipt.
 - `client/pending_test.go` plays the whole product in memory: a lost entry with and without key holders, a strike that voids a sum on three disks, a bank that enters again, the deadline, and a liar that strikes a saved entry or forges the closing.
 - The simulation's oracle checks every mark against the disks, and that no saved entry is struck out, no pending one is signed for, no round closes with one, and nothing is deleted for a sum that has one. Planted bugs in the mark and in the close are caught at the first seed.
-- 1,500 new seeds and 150 with key holders were run, with 20 strikes in the former. One failed by the oracle's own mistake: a voided sum became right again when its bank came back. Thirty seeds aimed at the loss had 24 strikes.
+- 1,500 new seeds and 150 with key holders were run, with 20 strikes in the former. One failed by the oracle's own mistake: a voided sum became right again when its bank came back. 750 more passed after the last change to the strikes. Thirty seeds aimed at the loss had 24 strikes.
 - A tester, a model that wrote none of this, destroyed two disks at each stage on five real nodes, and made ten attacks on marks and strikes with a node's kit. It reported no lost receipt and no wrong sum.
 - The old rule for "enough disks" was not compared with `custody` in the simulation. A seeded test compares `custody` with that rule's definition, on 10,000 random lists of words.
 

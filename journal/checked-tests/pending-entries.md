@@ -11,6 +11,7 @@
 | `ingest`: the fixture | It saves each entry when a commit waits for that | It has no replicas that would |
 | `aggregator`: `submit` in the fixture | A pending entry counts as success, and commits do not wait | The helper always meant "counted", and the tests set their own pace. Those about receipts still wait for the disks |
 | `client`: `expectNoReceiptLost` | The liar's note may be absent when the test removes it | With one honest node the entry is never saved, so the liar notes nothing |
+| `httpapi`: `TestATestimonyLapsesWithTheKeyOfItsConnection` | It commits again while the answer is pending | The refusal that it wants comes once the entry is saved |
 | `lab/actor` | A duplicate may carry a pending entry, which has no signature | A bank that confirms its receipts enters again after a strike, as the real one does |
 | `lab/history` | An answer that was only a pending entry counts as unknown, if no witness confirmed it and the manifest lacks it or its bank entered again | Such an entry may be struck out. Every other one is still held to all that a receipt is |
 | `lab/simulation`: `EarlyLoss` | The two disks go within eight latencies of the commit, and not within 5 s | An entry is now saved by then, and no bank would be asked for anything. A saved entry may never be asked for, which is stricter than the old 10 s |

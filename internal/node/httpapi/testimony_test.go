@@ -5,6 +5,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
@@ -30,7 +31,17 @@ func TestATestimonyLapsesWithTheKeyOfItsConnection(t *testing.T) {
 			t.Errorf("the answer of %s is put down to the key %q, and not to %q", node.Name, by.Serial, want.Serial)
 		}
 	}
-	commit := func() error { _, err := b.Conn("node-2").Commit(ctx, 1, claim); return err }
+	commit := func() error {
+		for { // No node is asked to witness an entry while it is pending, which lasts longer on a busy machine.
+			receipt, err := b.Conn("node-2").Commit(ctx, 1, claim)
+			if first, isDuplicate := remote.ReceiptIn(err); isDuplicate {
+				receipt = first
+			}
+			if receipt == nil || !receipt.IsPending {
+				return err
+			}
+		}
+	}
 	if err := commit(); !refusal.Is(err, refusal.Unavailable) {
 		t.Fatalf("the node does not heed another's word: %v", err)
 	}
