@@ -23,3 +23,8 @@ For the same reason, a voter that is merely marked down does not count as missin
 ## The tests
 
 `TestTheLedgerOutlivesTwoRevocationsBackToBack` was expected to fail, and passes. `TestARevocationIsPutOffOnlyWhileAVoteIsAboutToMove` has the rule's cases.
+
+## On four nodes
+
+Once all of four nodes voted, an independent tester revoked two at the same moment. Both orders were taken, and the other two had no quorum, because the rule waited only for a spare.
+It now also waits while four voters are about to become three. `TestARevocationIsPutOffOnlyWhileAVoteIsAboutToMove` has that case, and the tester's script passed in two runs of two.

@@ -15,6 +15,7 @@
 | Every test that overrides with a first round, and `TestARevokedOperatorsRecoveryDoesNotReplaceTheLedger` | They get the authority's permit, liars too | Without it the node refuses, and the defence under test is never reached |
 | `TestANodeThatMissedARevocationDoesNotObeyThatOperator` | It gives `--missed-nothing`, and is still expected to fail | With a first round the node no longer obeys, which a new test shows |
 | `TestLostMachineInAPowerCut` | It follows the runbook's three new commands | The permit |
+| `TestARevocationIsPutOffOnlyWhileAVoteIsAboutToMove` | With four voters, of which one was just revoked, it wants the next revocation put off. Its case with no spare now has three nodes | All of four nodes now vote, and two revocations at once stopped their ledger |
 | `lock_test.go` | Its override has no first round | It tests the lock, and has no permit |
 | `TestARoundThatWasFetchedIsNotCalledAbandonedAfterItsLoss` | No longer expected to fail. It wants the order refused, both lost rounds fetched, and a third played | Bug 437 |
 | `TestARoundThatWasFetchedIsNotCalledAbandonedAfterTheNext` | It waits for round 2 to open before it submits | Its submission raced that opening, and failed 1 run of 40 before these changes |

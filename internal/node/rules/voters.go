@@ -27,8 +27,8 @@ func (s *State) MarkVoter(name round.NodeName, votes bool) *Change {
 const voteMovesWithin = time.Minute
 
 // checkKeepsMajority puts off the revocation of a voter that would stop the ledger, while a spare node is about to get
-// the vote of one that was revoked just before. A compromised node can invent a spare, or keep the vote from
-// moving. So the wait ends by the times that operators have signed.
+// the vote of one that was revoked just before, or four voters are about to become three. A compromised node can invent
+// a spare, or keep the vote from moving. So the wait ends by the times that operators have signed.
 //
 // An order does not say whose a serial number is, so any may be that of a voter.
 func (s *State) checkKeepsMajority(o *policy.Order, h Handover) error {
@@ -46,8 +46,9 @@ func (s *State) checkKeepsMajority(o *policy.Order, h Handover) error {
 		isOfNode := earlier.Revoke != nil && (earlier.Revoke.Role == string(identity.Node) || earlier.Revoke.Serial != "")
 		return isOfNode && o.Time.Sub(earlier.Time).Abs() < voteMovesWithin
 	}
-	if slices.ContainsFunc(s.Nodes, isSpare) && slices.ContainsFunc(s.Notices, isRecent) {
-		return refusal.New(refusal.Unavailable, "the ledger can lose no voter until a spare has a vote; try again")
+	willShrink := len(voters) == 4 && len(working) == 3
+	if (willShrink || slices.ContainsFunc(s.Nodes, isSpare)) && slices.ContainsFunc(s.Notices, isRecent) {
+		return refusal.New(refusal.Unavailable, "the ledger can lose no voter until a vote has moved; try again")
 	}
 	return nil
 }

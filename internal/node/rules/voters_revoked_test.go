@@ -30,13 +30,19 @@ func TestARevocationIsPutOffOnlyWhileAVoteIsAboutToMove(t *testing.T) {
 		"a still has its vote":        {[]round.NodeName{"a", "b", "c"}, time.Second, true},
 		"d has no vote yet":           {[]round.NodeName{"b", "c"}, time.Second, true},
 		"the vote has moved":          {[]round.NodeName{"b", "c", "d"}, time.Second, false},
-		"no node is spare":            {[]round.NodeName{"a", "b", "c", "d"}, time.Second, false},
+		"a is still one of four":      {[]round.NodeName{"a", "b", "c", "d"}, time.Second, true},
+		"a stays one of four":         {[]round.NodeName{"a", "b", "c", "d"}, time.Minute, false},
 		"b keeps the vote from going": {[]round.NodeName{"a", "b", "c"}, time.Minute, false},
 	} {
 		change, err := s.CarryOut(revoke(&s, "b", c.after), began, rules.Handover{Voters: c.voters})
 		if refusal.Is(err, refusal.Unavailable) != c.isPutOff || (change == nil) != c.isPutOff {
 			t.Errorf("%s: %v", what, err)
 		}
+	}
+	s.Nodes = s.Nodes[:3]
+	three := rules.Handover{Voters: []round.NodeName{"a", "b", "c"}}
+	if change, err := s.CarryOut(revoke(&s, "b", time.Second), began, three); change == nil {
+		t.Errorf("with no spare and no vote to go: %v", err)
 	}
 }
 
