@@ -84,3 +84,8 @@ A bank whose receipt lands in those milliseconds is told `abandoned`, as the sec
 A pending entry counts towards the quorum that the key waits for. If it is struck out afterwards, its round can get no other, and the status says to abandon it. That was read, and not run.
 
 `an-expulsion-keeps-receipts.txtar` and `dry-runs.txtar` test this.
+
+## A quorum that needs the revoked bank
+
+An independent tester revoked the fifth bank of a summed model, whose quorum is its whole roster, while the open round had four receipts. `revoke` needed no flag, and then warned that the round cannot reach its quorum.
+No key is involved, and only that bank's update could save the round. The command could ask for the flag here too, and its dry run could name the receipts. Neither is done.
