@@ -88,4 +88,4 @@ A pending entry counts towards the quorum that the key waits for. If it is struc
 ## A quorum that needs the revoked bank
 
 An independent tester revoked the fifth bank of a summed model, whose quorum is its whole roster, while the open round had four receipts. `revoke` needed no flag, and then warned that the round cannot reach its quorum.
-No key is involved, and only that bank's update could save the round. The command could ask for the flag here too, and its dry run could name the receipts. Neither is done.
+No key is involved, and only that bank's update could save the round. The command could ask for the flag here too, and its dry run could name the receipts. Neither is done, and `TestARevocationThatLeavesNoQuorumNeedsTheFlag` is expected to fail.
