@@ -168,6 +168,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [real-files](real-files.md) | seven public models with no flags: local tensors, a bound that fits, and a node's memory |
 | [stated-model](stated-model.md) | roles, the start and the context are decided once, at founding, and banks only compare |
 | [member-and-its-model](member-and-its-model.md) | what a live model states in Python, the guesses that went, and optimizers, hooks and extra state |
+| [attack-on-the-stated-model](attack-on-the-stated-model.md) | what a model that wrote none of those two found: labels that count from 0, pinned starts, optimizers' copies and false refusals |
 | [what-a-file-cannot-say](what-a-file-cannot-say.md) | failures in which two banks mean different things by the same call, and the options for each |
 | [named-base](named-base.md) | what protects an update whose caller gave no `--after` |
 | [real-files-attack](real-files-attack.md) | an attack on those two, and how to remove noise without passing the tolerance |

@@ -1,6 +1,6 @@
 # Changed tests: live models in Python
 
-These changed with [that design](../member-and-its-model.md). Their author wrote this list, and nobody else has checked it yet.
+These changed with [that design](../member-and-its-model.md). Their author wrote this list.
 
 | test | change | why |
 | --- | --- | --- |
@@ -24,3 +24,14 @@ These changed with [that design](../member-and-its-model.md). Their author wrote
 | `lacks_the_first_rank` | Makes a second `SharedBase`, with the shorter patience | Stricter: that waited for ever |
 | The promises' case `a_wrong_base_a_wild_value_and_a_renamed_tensor_are_refused` | Its banks train in round 1. It was not run again | An unchanged update is refused |
 | The expected failures of bugs 447 and 517 | Plain tests | Fixed |
+
+## Verdict
+
+Another model read these against the diff from c092c165. It did not run them, or undo the fixes.
+
+- **Weaker, as listed:** the three tests of a hidden tie, and the layout from a file. The first is a real loss of protection, which the changelog and the known issues now state.
+- **Weaker in what they cover:** the tests with `idle_banks` keep every assertion, but turn off a check that users always have. The late update with no steps could have stayed under that fixture.
+- **Another rule, tested as strictly:** the two tests of a buffer's sign no longer expect a refusal, and those of `round=0` no longer correct the weights with it. The changelog has both steps.
+- **As strict or stricter:** all the others.
+- **Not listed, and harmless:** after a checkpoint without marks, the renamed test of a newer pretrained model expects a head of 3 and not 2, since the refused program's training is kept.
+  `test_one_call_averages_the_base_and_spares_the_rest` leaves its `catch_up` to the helper, which asserts the same for every bank.

@@ -11,3 +11,13 @@ The author of [the change](../stated-model.md), a model, wrote this list.
 | `test_trained_statistics_of_a_whole_layer_are_averaged`, `test_an_update_that_leaves_out_a_trained_mask_is_refused` | Still expected to fail, now with a bias in the layer and `mask` in the name | Their old inputs stop the founding, which two new tests show. These inputs are what is left |
 | `test_a_variance_that_was_once_sent_negative_is_protected_again` | No longer expected to fail | Fixed |
 | `test_no_bank_trains_on_the_average_of_unrelated_models_even_after_a_restart` | It fetches the blend with `--one-start=false` | The command now refuses it by default |
+
+## Verdict
+
+Another model read these against the diff from c092c165. It did not run them, or undo the fixes.
+
+- **As strict, under a new rule:** the tests of signs and ties. A step below the noise used to be kept, and must now be refused or be a rounding. Each still compares all readers' bits, or the size of the step. The changelog has the refusal.
+- **As strict:** the renamed triangle, and the two expected failures. Their old inputs are in the new tests.
+- **Stricter:** the two that are no longer expected to fail.
+- The last row is out of date: that test [no longer fetches the blend](live-models.md) at all.
+- **Not listed, and harmless:** the helper `checkVariances` calls `CheckSigns`, which replaced the function that it called.

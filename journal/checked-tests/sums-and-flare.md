@@ -1,6 +1,6 @@
 # Changed tests: whole sums, and FLARE's sites
 
-Nobody else has checked these yet. The reasons are in [safe-sums](../safe-sums.md) and [bug 450](../bugs/450-a-dead-flare-site-ends-the-job.md).
+The reasons are in [safe-sums](../safe-sums.md) and [bug 450](../bugs/450-a-dead-flare-site-ends-the-job.md).
 
 | test | the change | why |
 | --- | --- | --- |
@@ -15,3 +15,12 @@ Nobody else has checked these yet. The reasons are in [safe-sums](../safe-sums.m
 | `test_flare_keeps_a_job_whose_process_dies_at_its_start`, an expected failure | Removed | The test above is now that test |
 | `test_flare_misses_a_job_at_a_site_that_was_restarted`, an expected failure | It runs the workflow with FLARE's real watch list | It tested only FLARE's server process, which no job can change |
 | The grids of `sites.py` and `test_flower_server_is_not_trusted.py` | They can also push and pull messages | Flower 1.47 carries messages in that way |
+
+## Verdict
+
+Another model read these against the diff from c092c165. It did not run them, or undo the fixes.
+
+- **Stricter:** the program that starts again, and the job whose process dies, which now dies at once.
+- **As strict:** those that pass `allow_missing=True`, name a quorum, report a weight or look for another message. No assertion is lost.
+- **Another test:** that of a restarted site has FLARE's real watch list, but a mock for its engine and a stub for `FedAvg.run`. So it does not show that a real job goes on. The tester's script for bug 450 [passed](../attack-on-the-stated-model.md).
+- No unlisted change was found in the tests of sums, Flower or FLARE.
