@@ -77,6 +77,7 @@ None of this has been timed, since the machine was never idle. Time `quick-round
 ## What is left
 
 - A bank that needs over 10 s for one piece is struck out while it sends that again. It enters anew, unless the round closes first.
+- A drain, and the word that a disk may be taken away, count a replica's newest sum even if it has a pending entry. If that disk and two more go before the entry is saved, a strike could void the only copy of saved entries. No run has shown it. `blobs/holding.go` should count only sums whose entries are saved.
 - Whether five nodes stay is read from the ledger's list. A liar can forge that list and its marks, and so get a receipt given from two disks. It could do that anyway, by signing for a disk that has nothing.
 
 ## Wrong guesses

@@ -37,3 +37,5 @@ The table leaves out three changes to the simulation:
 - The oracle accepts an answer that names a struck entry. It also checks that no node signs for a pending one, so that is no weaker.
 - It checks a strike's transaction only as a strike, and compares rounds by their revisions, since it lists the ledger again.
 - A planted bug, in which an entry slips in before the close, was added and taken out again. Only the ledger's test of its guards pins that case.
+
+Since that verdict, half of the seeds of `EarlyLoss` draw from the old span again. The looseness of `lab/history` is still open, because the records of `sealedsum bench` do not list their faults.

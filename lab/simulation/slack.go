@@ -18,7 +18,9 @@ func (w *world) isHealthy() bool { return w.MishapRate == 0 && !w.harmed && !w.M
 // stand in for the other two cover every pair at once.
 func (o *oracle) expectSlack(u *update) {
 	if o.w.DoubleLoss && o.w.EarlyLoss {
-		o.w.after(o.w.dice("early loss").upTo(8*o.w.Latency), func() { o.w.loseTwoDisks(u) })
+		// Half of the seeds aim at a pending entry, and the rest at the time in which sums replace pieces.
+		within := []time.Duration{8 * o.w.Latency, slackWithin / 2}[o.w.Seed/2%2]
+		o.w.after(o.w.dice("early loss").upTo(within), func() { o.w.loseTwoDisks(u) })
 	}
 	o.w.after(slackWithin, func() {
 		h := o.history(u.header.Round)
