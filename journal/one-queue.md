@@ -10,7 +10,7 @@ A package's serial tests ran one at a time, so the longest packages set the end.
 ## The design
 
 `lab/runner` has two phases. The first compiles and installs everything side by side, and lists the tests. The second takes jobs from one queue, longest first.
-A job is one Go test, or about 150 seconds of the tests of one Python file. It books the share of a core that it used last time, and is kept to the four or more cores that are least booked.
+A job is one Go test, or about 150 seconds of the tests of one Python file. It books the share of a core that it used last time, and is kept to the eight or more cores that are least booked.
 
 | choice | instead of | why |
 | --- | --- | --- |
@@ -24,9 +24,18 @@ A job is one Go test, or about 150 seconds of the tests of one Python file. It b
 | temporary files in memory | the disk | See below. Nine packages that are about files, or have whole clusters, stay on the disk |
 | a second environment for the core's Python tests | installing the frameworks after them | The two no longer wait for each other, and the isolation also holds on a second run |
 
+## The aim was missed
+
+The estimate of 20 minutes assumed that cores stood idle, and that a cluster test takes 11 s of one core. But the queue kept all 32 cores busy, and with the race detector the tests need about 53,000 seconds of processor time, which is 28 minutes of them.
+That figure is an estimate: about 300 tests were measured, and the others are scaled from a run without the detector. The bookings add up to 36 minutes, and the build takes 3 more.
+Without the detector, all of CI took 21 minutes, shortest first and beside other work.
+
+Nodes took 54% of the machine in a profile, and no package had over 3% but system calls and the runtime. So scheduling cannot reach 20 minutes. Cluster tests must become cheaper: idle nodes that do less, or the federation in memory in place of processes.
+The dearest are `lab/campaign` (9,000 s), Python (8,700), `lab/fault` (6,500), `cmd/sealedsum` (5,900) and `lab/simulation` (5,900).
+
 ## What each change gained
 
-All these figures come from a machine that eight other jobs were using, with a load of 100 to 900. Processor times are fair, and times on the clock are not. So no change has been timed alone on a quiet machine.
+All these figures come from a machine that eight other jobs were using, with a load of 100 to 900. Times on the clock are too long, and so are the processor times of clusters, whose nodes work while they wait. So no change has been timed alone on a quiet machine.
 
 - **The disk was the first bottleneck, not the cores.** A trial ran 48 tests at once on it. It was then 95% of the time that some task waited for the disk, and 19 of 37 tests of `lab/fault` failed, nearly all on their limit of three minutes.
   The file system discards what is deleted, and had discarded 520 GB in 40 minutes. With files in memory and booked shares, the next trial ran 197 tests and none failed, though those were other tests.
@@ -39,6 +48,10 @@ All these figures come from a machine that eight other jobs were using, with a l
 - **A liars' seed did not always replay.** `TestLiarsSeedsReplay` failed in the first trial, as it had once before ([a million seeds](a-million-seeds.md)). Go reports a timer's function to the bubble as a goroutine that starts and dies.
   Our patch took that death for the end of a turn, while the goroutine that had run the timer went on. If that one was preempted before its next wait, another got in. A busy machine preempts more often.
   `TestRunningATimerEndsNoTurn` shows it every time, and passes with the fix. We found it by reading, and could not make the seed itself fail again, so nothing proves that this was the only cause.
+- **Clusters under load fall behind for good when they are starved.** `TestEachDisasterUnderLoad` runs four of them, and failed twice when it was kept to four or five busy cores. Without the detector it needs 108 s of processor time, and it had used 867 s.
+  So a job may now use at least eight cores, and one that used over a core books 1.4 times that. That test's timing is set by hand, so that it books ten. A run in which it starved would record too little.
+- **`go vet ./...` met a folder that `make docs` had just deleted.** Building side by side brought that in. `go.mod` now has Go ignore the folders that change.
+- **`TestSitesOnSeparateMachines` once did not observe a starved node**, on four cores that were far overloaded. We did not find the cause.
 - **The second bank** of the conformance tests got `duplicate` once, while the disk stalled for a minute. It starts again under a new nonce after any `missing_acks`, even one that follows its receipt. That fits, but was not reproduced.
 
 ## What failed, and wrong guesses
@@ -50,5 +63,5 @@ All these figures come from a machine that eight other jobs were using, with a l
 
 ## What it costs
 
-A Go test no longer shares a process with its neighbours, so the race detector cannot see a race between two tests on a global. A test sees four to eight cores, and not 26.
+A Go test no longer shares a process with its neighbours, so the race detector cannot see a race between two tests on a global. Most tests see eight cores, and not 26.
 Most clusters' fsyncs return at once, which narrows the windows in which a kill can fall. The tests of slow and failing disks make their own delays.
