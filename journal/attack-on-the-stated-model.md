@@ -9,7 +9,7 @@ It wrote about 130 small cases, each on a real cluster of three nodes. Each case
 | what | commit | result |
 | --- | --- | --- |
 | the earlier testers' 22 scripts on wrong answers at a bank, with and without their triggers | 5590c47e and 7ae84015 | All passed. One first lacked the package `sentence-transformers`, and passed once that was installed |
-| the 55 older scripts on training and statistics | 5590c47e | All passed |
+| the 55 older scripts on training and statistics | 5590c47e and 5d20ca25 | All passed |
 | the Python of c092c165's README and of its pages on the bank, statistics, other models, Transformers and privacy | 5590c47e | All ran unchanged |
 | today's README, in Python and with the command | 5590c47e | Both ran |
 | a statistic or the tree example on corrected rows, and trees with another rate or order of columns | 5590c47e | Each was refused by name |
