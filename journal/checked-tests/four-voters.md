@@ -1,6 +1,6 @@
 # Changed tests: four voters
 
-These changed with [four voters](../four-voters.md), the flag for a drain, and [bug 230](../bugs/230-new-orders-on-an-old-chain.md). Their author wrote this list, and nobody else has checked it yet.
+These changed with [four voters](../four-voters.md), the flag for a drain, and [bug 230](../bugs/230-new-orders-on-an-old-chain.md). Their author wrote this list.
 
 | test | what changed, and why |
 | --- | --- |
@@ -21,3 +21,14 @@ These changed with [four voters](../four-voters.md), the flag for a drain, and [
 | The campaign's disasters | Four voters get an override, as three do |
 | Two scripts in `testdata/resume`, `TestSignaturesOutliveTheDrainOfAWholeGroup`, and the drains of `lab/promises` | They drain below five nodes, and so give `--yes` |
 | `TestARevocationAtANodeWithOldOrdersRaisesNoFalseAlarm` | It was expected to fail. The late node now knows of the restore, as its voter would tell it. It must refuse the revocation, and another node must take it with no alarm |
+
+## The verdict
+
+Another model, which wrote none of this, read the diffs of these tests. No check was taken out without a replacement.
+
+- The tests that found with three voters keep every step. So a restart, a move of votes and an override are now tested with three voters only in that package, and with four only in the simulation and the scripts.
+- Three of them now wait until a dead or cut node has lost its vote, where they used to go on at once. They are as strict about losses, but no longer show that the ledger outlives a second fault in those seconds. It does not, which is [a stated cost](../four-voters.md#what-it-costs-in-availability).
+- The test of bug 230 now gives the late node knowledge of the restore. It is stricter for such a node, and says nothing of a node that has not heard of the restore.
+
+Four changes were not listed, and none weakens a check. `rollsBackMostVoters` in `lab/fault` has a new condition with the same value on three and four nodes, so the rig still excuses two old disks of four.
+Four waits for a log line there use the key `other`. `TestTheFourthNodeHasALogOfAllThatItHasNoted` moved to another file. And `TestMoves` has two new cases of a doubt.

@@ -19,3 +19,12 @@
 | `lock_test.go` | Its override has no first round | It tests the lock, and has no permit |
 | `TestARoundThatWasFetchedIsNotCalledAbandonedAfterItsLoss` | No longer expected to fail. It wants the order refused, both lost rounds fetched, and a third played | Bug 437 |
 | `TestARoundThatWasFetchedIsNotCalledAbandonedAfterTheNext` | It waits for round 2 to open before it submits | Its submission raced that opening, and failed 1 run of 40 before these changes |
+
+## The verdict
+
+Another model, which wrote none of this, read the diffs. All are as strict as before, or stricter, but for one.
+
+`TestBackupAndRestoreFinishAfterAKillAtAnyStep` compared the node's whole folder after each kill. It now compares only the store and the genesis, and stops the node once the restore is done.
+So it would miss a kill that spoils the ledger's first files or the note of the format. It should also have such a node become ready.
+
+Two changes were not listed, and neither weakens a check. A case in `lab/liar/expelled_key_routes_test.go` first wants `publish` to wait, and then gives the flag. And `lab/fault/override_test.go` has two more refusals.

@@ -1,6 +1,6 @@
 # Tests changed with the zones of a shard, the asking of nodes, and key holders' shares
 
-A model made these changes. Nobody else has checked them yet.
+A model made these changes.
 
 | test | change | reason |
 | --- | --- | --- |
@@ -9,3 +9,11 @@ A model made these changes. Nobody else has checked them yet.
 | `TestOneNodeCannotSetBackTheLatestRoundInABanksStatus`, `TestARoundWithAFalseSumCanBeFetchedThoughALaterOneHasPublished` and `TestARoundThatALateSumHasMendedNeedsThatHolderNoMore` | No longer expected to fail. Their bodies are unchanged | Bugs 438 and 526 are fixed. |
 | `TestAHolderDeletesTheSharesOfEarlierRoundsOnly` and `TestSharesAreDeletedOnlyOnceTheirRoundIsRecordedAsEnded` | The first round now gets every holder's sum before the next is unmasked. No assertion changed | A round with fewer sums is now kept for 12 rounds ([bug 526](../bugs/526-a-false-sum-loses-a-round.md)). `TestSharesOutliveTheNextRoundOnlyIfALateSumMayNeedThem` checks that it goes then. |
 | `TestABanksNextCommandResumesItsTLSSession` | It calls `OpenRound` in place of `Status`. No assertion changed | It has one stand-in for a node, and `Status` now needs two. `OpenRound` makes the same single request that `Status` made. |
+
+## The verdict
+
+Another model, which wrote none of this, read the diffs. Every test that passed before is as strict now.
+
+The test of zones was expected to fail, and its replacements ask for less than it did: two zones for each shard, and not three. That is what the guarantees promised before too, and they now say that one zone may hold two replicas.
+
+Two changes were not listed, and neither weakens a check. The planted bug "retirement is believed" was rewritten for the new code, and still makes every retirement count as proven. The test of bug 438 moved to `client/latest_in_status_test.go`.
