@@ -21,6 +21,7 @@ These changed with [four voters](../four-voters.md), the flag for a drain, and [
 | The campaign's disasters | Four voters get an override, as three do |
 | Two scripts in `testdata/resume`, `TestSignaturesOutliveTheDrainOfAWholeGroup`, and the drains of `lab/promises` | They drain below five nodes, and so give `--yes` |
 | `TestARevocationAtANodeWithOldOrdersRaisesNoFalseAlarm` | It was expected to fail. The late node now knows of the restore, as its voter would tell it. It must refuse the revocation, and another node must take it with no alarm |
+| `TestRestartOfAllWhileANodeIsMissing` | On four nodes it no longer waits for a promotion, since no node is left without a vote. The checks after that wait are unchanged |
 
 ## The verdict
 

@@ -22,9 +22,9 @@
 
 ## The verdict
 
-Another model, which wrote none of this, read the diffs. All are as strict as before, or stricter, but for one.
+Another model, which wrote none of this, read the diffs. All are as strict as before, or stricter, but for one that has since been mended.
 
-`TestBackupAndRestoreFinishAfterAKillAtAnyStep` compared the node's whole folder after each kill. It now compares only the store and the genesis, and stops the node once the restore is done.
-So it would miss a kill that spoils the ledger's first files or the note of the format. It should also have such a node become ready.
+`TestBackupAndRestoreFinishAfterAKillAtAnyStep` had come to compare only the store and the genesis, so it would have missed a kill that spoilt the ledger's first files. It compares the whole folder again.
+The permits that the tests of `internal/node/daemon` now get change no assertion.
 
 Two changes were not listed, and neither weakens a check. A case in `lab/liar/expelled_key_routes_test.go` first wants `publish` to wait, and then gives the flag. And `lab/fault/override_test.go` has two more refusals.

@@ -4,13 +4,13 @@
 | --- | --- | --- |
 | `TestBanksComeFromASpreadsheetAndRequestsFromAFolder` | `2e6` became `2e-6`; a short row now fails for its missing cap, and a long one for its number of fields; another wording for the column `weight` | Whole numbers in a spreadsheet's notation and rows without their empty last cells are now read |
 | `TestACorruptIndexIsWrittenAgain` | no longer expected to fail; it has rounds, another cluster and pruning | Bug 585 is fixed |
-| `TestRollingUpgradeUnderLoad` | five nodes and key holders start from today's code with a lower protocol, until there is a release | Commit be12c78c speaks protocol 16, which is now refused. This is weaker against accidental changes of a format. `TestUpgradeFromProtocol16BetweenTwoRounds` is new |
+| `TestRollingUpgradeUnderLoad` | its earlier build is commit af253987, and not be12c78c | Commit be12c78c speaks protocol 16, which is now refused. `TestUpgradeFromProtocol16BetweenTwoRounds` is new |
 
 ## The verdict
 
 Another model, which wrote none of this, read the diffs. The first two tests are as strict as before, or stricter.
 
-`TestRollingUpgradeUnderLoad` is weaker, as its row says. No test now runs two different builds in one working cluster, or has a node of today's code join one of older code.
-A commit that already speaks protocol 18 should become its earlier build.
+`TestRollingUpgradeUnderLoad` had become weaker, since it upgraded from today's code with a lower number. Its body is now as it was, and starts from a real commit.
+That commit is almost today's code, so the test guards later changes, and only the upgrade with one stop covers those since c092c165.
 
 One change was not listed. `TestUpgradeFromProtocol14BetweenTwoRounds` shares its body with the new test, and plays one more round.
