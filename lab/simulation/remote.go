@@ -100,6 +100,13 @@ func (r remoteNode) receipt(n round.Number, entry record.Entry) *api.Receipt {
 	return &api.Receipt{Round: n, Entry: entry, Signature: signature}
 }
 
+// receiptInHandler takes the world's lock, without which a node's handlers run.
+func (r remoteNode) receiptInHandler(n round.Number, entry record.Entry) *api.Receipt {
+	r.w.mu.Lock()
+	defer r.w.mu.Unlock()
+	return r.receipt(n, entry)
+}
+
 func (r remoteNode) Connect(context.Context)  {}
 func (r remoteNode) RoundTrip() time.Duration { return 0 }
 func (r remoteNode) Suspect() bool            { return false }
@@ -130,7 +137,7 @@ func (r remoteNode) Confirm(ctx context.Context, number round.Number) (*api.Rece
 	return askRemote(ctx, r,
 		fmt.Sprint("confirm ", number), func(ctx context.Context, n *aggregator.Node) (*api.Receipt, error) {
 			entry, err := n.Ingest.Confirm(ctx, number, round.Bank(r.name))
-			receipt := r.receipt(number, entry)
+			receipt := r.receiptInHandler(number, entry)
 			receipt.Witnesses = n.Witness.WitnessesOfReceipt()
 			return receipt, err
 		})
@@ -189,7 +196,7 @@ func (r remoteNode) Commit(ctx context.Context, number round.Number, claim recor
 			if pending, ok := errors.AsType[*ingest.PendingError](err); ok {
 				return &api.Receipt{Round: number, Entry: pending.Entry, IsPending: true}, nil
 			}
-			return r.receipt(number, entry), err
+			return r.receiptInHandler(number, entry), err
 		})
 }
 
