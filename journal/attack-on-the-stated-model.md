@@ -42,6 +42,7 @@ These remain. [The known issues](../docs/known-issues.md) or [the manual](../doc
 - If every batch is the whole data set, the budget cannot tell `len(x)` from a constant. So it took `loss.mean() * len(x)` for the
   declared mean, and one more row moved the sum by 1.95 norms. It took four sums over a count for sums too, which moved
   it by 0.01. With sampled batches, it refused the first, and the one of the four that was tried.
+  Since then, a number that fits a batch of all the rows counts as `len(x)`, and `test_the_length_of_a_batch_of_all_rows_is_no_constant` has both ways.
 
 ## False refusals
 

@@ -55,11 +55,12 @@ class Gradients:
         name = "accumulate" if self._is_ghost else "clip_and_accumulate"
         setattr(optimizer, name, partial(self._add_part, getattr(optimizer, name)))
 
-    def noting(self, loader: DPDataLoader) -> Iterator[Any]:
+    def noting(self, loader: DPDataLoader, *, draws_all_rows: bool) -> Iterator[Any]:
         """Yields the loader's batches without end. Each may be used for one step, once it is handed out.
 
         Workers draw batches ahead, and those must not pay for a second step on an earlier one.
         """
+        self._reduction.draws_all_rows = draws_all_rows
         noting, drawn = copy.copy(loader), deque[int]()
         self._invents_rows = getattr(loader.collate_fn, "rand_on_empty", False)
         vars(noting).update(

@@ -80,6 +80,21 @@ def test_a_loss_of_the_programs_own_is_refused_unless_it_is_as_declared(
         optimizer.step()
 
 
+@pytest.mark.parametrize("declared", ["mean", "sum"])
+@pytest.mark.parametrize("real", ["mean", "sum"])
+def test_the_length_of_a_batch_of_all_rows_is_no_constant(budget: Budget, declared: str, real: str) -> None:
+    model, optimizer, loader = private(20, 20, loss_reduction=declared)
+    for (x,) in budget.batches(loader, optimizer, steps=2):
+        optimizer.zero_grad()
+        losses = model(x).square()
+        (losses.sum() / len(x) if real == "mean" else losses.mean() * len(x)).backward()
+        if real != declared:
+            with pytest.raises(sealedsum.BadRequest, match=f'loss_reduction="{declared}"'):
+                optimizer.step()
+            return
+        optimizer.step()
+
+
 @pytest.mark.parametrize("declared, autocast", [("mean", False), ("sum", False), ("sum", True)])
 @pytest.mark.parametrize("real", ["mean", "sum"])
 @pytest.mark.parametrize("loss", [binary_cross_entropy_with_logits, cross_entropy])
