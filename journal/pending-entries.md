@@ -63,7 +63,21 @@ None but the last was built, so these verdicts are by argument.
 - Each replica may keep one more partial sum for a moment.
 - After the loss of a pending entry, the later ones wait about 10 s for their receipts.
 
-None of this has been timed, since the machine was never idle. Time `quick-rounds.toml` against commit c092c165 first.
+Commits c092c165 and 4cfd5259 then ran alternately, three times each, on an idle machine of 32 cores. Every run passed its checks, with nobody left out.
+The later commit has all the other fixes of losses too, so this step was not timed by itself. Waits are 99th percentiles in seconds, in the median round.
+
+| workload | measure | c092c165 | 4cfd5259 |
+| --- | --- | --- | --- |
+| 20 quick rounds of 30 banks over three sites, no fault | added wait | 0.84, 0.84, 0.83 | **1.09, 1.10, 1.09** |
+| | receipt wait | 0.72, 0.73, 0.71 | **0.98, 0.99, 0.98** |
+| | nodes' core-seconds | 46.6, 43.9, 40.4 | 46.0, 46.7, 45.6 |
+| 40 banks of 200 MB at the brief's rate, six nodes on one disk | added wait | 5.9, 7.4, 11.0 | 5.3, 12.8, 7.5 |
+| | nodes' core-seconds | 118, 93, 99 | 95, 101, 94 |
+| 900 small banks | added wait | 0.26, 0.27, 0.27 | **0.38, 0.38, 0.35** |
+| | nodes' core-seconds | 18.0, 17.4, 18.0 | 18.0, 17.4, 17.7 |
+
+So a quick round is 0.25 s slower, and a round of many small banks 0.1 s. The median receipt of a quick round moved by only 0.04 s, so it is the last banks that wait.
+We did not trace why; the 250 ms between checkpoints is the first suspect. The large round varies too much to show a difference. Pushing the third copy, below, saves such entries at their commit.
 
 ## What was checked
 
