@@ -27,7 +27,7 @@ A job is one Go test, or about 150 seconds of the tests of one Python file. It b
 ## The aim was missed
 
 The estimate of 20 minutes assumed that cores stood idle, and that a cluster test takes 11 s of one core. But the queue kept all 32 cores busy, and with the race detector the tests need about 53,000 seconds of processor time, which is 28 minutes of them.
-That figure is an estimate: about 300 tests were measured, and the others are scaled from a run without the detector. The bookings add up to 36 minutes, and the build takes 3 more.
+That figure is an estimate: about 300 tests had been measured, and the others are scaled from a run without the detector. The bookings add up to 36 minutes, and the build takes 3 more.
 Without the detector, all of CI took 21 minutes, shortest first and beside other work.
 
 Nodes took 54% of the machine in a profile, and no package had over 3% but system calls and the runtime. So scheduling cannot reach 20 minutes. Cluster tests must become cheaper: idle nodes that do less, or the federation in memory in place of processes.
@@ -49,7 +49,7 @@ All these figures come from a machine that eight other jobs were using, with a l
   Our patch took that death for the end of a turn, while the goroutine that had run the timer went on. If that one was preempted before its next wait, another got in. A busy machine preempts more often.
   `TestRunningATimerEndsNoTurn` shows it every time, and passes with the fix. We found it by reading, and could not make the seed itself fail again, so nothing proves that this was the only cause.
 - **Clusters under load fall behind for good when they are starved.** `TestEachDisasterUnderLoad` runs four of them, and failed twice when it was kept to four or five busy cores. Without the detector it needs 108 s of processor time, and it had used 867 s.
-  So a job may now use at least eight cores, and one that used over a core books 1.4 times that. That test's timing is set by hand, so that it books ten. A run in which it starved would record too little.
+  So a job may now use at least eight cores, and one that used over a core books 1.4 times that. That test's timing is set by hand, so that it books ten. It then passed in 61 s, where it had failed after 420 s. A run in which it starved would record too little.
 - **`go vet ./...` met a folder that `make docs` had just deleted.** Building side by side brought that in. `go.mod` now has Go ignore the folders that change.
 - **`TestSitesOnSeparateMachines` once did not observe a starved node**, on four cores that were far overloaded. We did not find the cause.
 - **The second bank** of the conformance tests got `duplicate` once, while the disk stalled for a minute. It starts again under a new nonce after any `missing_acks`, even one that follows its receipt. That fits, but was not reproduced.
