@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -142,11 +143,11 @@ func TestABankRefusesEachFalseManifest(t *testing.T) {
 			}
 		})
 		w.expect(1, 0, 1, 2, 3)
-		liar = ""
+		var hasSwallowed atomic.Bool
 		w.intercept(func(e *exchange) {
 			isComplaint := strings.HasSuffix(e.URL.Path, "/complaints")
-			if isComplaint && liar == "" {
-				liar, e.status, e.header, e.answer = e.URL.Host, http.StatusOK, http.Header{}, []byte("{}")
+			if isComplaint && !hasSwallowed.Swap(true) {
+				e.status, e.header, e.answer = http.StatusOK, http.Header{}, []byte("{}")
 			} else {
 				e.deliver()
 				if strings.HasSuffix(e.URL.Path, "/2/manifest") && e.from.Role == identity.Bank {

@@ -71,11 +71,11 @@ func TestABankSaysWhetherItsComplaintArrived(t *testing.T) {
 	inMemory(t, specOf(3, 3, 0), func(w *world) {
 		w.submit(1, 0, 1, 2)
 		w.manifest(1)
-		for refusing, wantCalls := range []int{2, 3, 3, 3} {
-			calls := 0
+		for refusing, wantCalls := range []int64{2, 3, 3, 3} {
+			var calls atomic.Int64
 			w.intercept(func(e *exchange) {
 				if strings.HasSuffix(e.URL.Path, "/complaints") {
-					if calls++; calls <= refusing {
+					if calls.Add(1) <= int64(refusing) {
 						e.refuse(refusal.New(refusal.Unavailable, "not today"))
 						return
 					}
@@ -85,8 +85,8 @@ func TestABankSaysWhetherItsComplaintArrived(t *testing.T) {
 				}
 			})
 			err := w.fetch(0, client.Latest)
-			if calls != wantCalls || strings.Contains(fmt.Sprint(err), "could not be told") != (refusing == 3) {
-				w.Errorf("%s: where %d nodes refuse a complaint, %d were told: %v", noForgery, refusing, calls, err)
+			if calls.Load() != wantCalls || strings.Contains(fmt.Sprint(err), "could not be told") != (refusing == 3) {
+				w.Errorf("%s: where %d nodes refuse a complaint, %d were told: %v", noForgery, refusing, calls.Load(), err)
 			}
 		}
 		if len(w.state().ComplaintsAbout(1)) != 1 {

@@ -33,6 +33,9 @@ Without the detector, all of CI took 21 minutes, shortest first and beside other
 Nodes took 54% of the machine in a profile, and no package had over 3% but system calls and the runtime. So scheduling cannot reach 20 minutes. Cluster tests must become cheaper: idle nodes that do less, or the federation in memory in place of processes.
 The dearest are `lab/campaign` (9,000 s), Python (8,700), `lab/fault` (6,500), `cmd/sealedsum` (5,900) and `lab/simulation` (5,900).
 
+The first whole run with the detector, at commit 4cfd5259 on a quiet machine, took **29 minutes 48 seconds**, against 37 minutes before. Its caches were warm.
+It passed 4,748 tests and found three races, all in tests' own variables: two in fake nodes that a bank now calls side by side, and one in the simulation's oracle. Those are fixed.
+
 ## What each change gained
 
 All these figures come from a machine that eight other jobs were using, with a load of 100 to 900. Times on the clock are too long, and so are the processor times of clusters, whose nodes work while they wait. So no change has been timed alone on a quiet machine.

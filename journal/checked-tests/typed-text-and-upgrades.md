@@ -14,3 +14,6 @@ Another model, which wrote none of this, read the diffs. The first two tests are
 That commit is almost today's code, so the test guards later changes, and only the upgrade with one stop covers those since c092c165.
 
 One change was not listed. `TestUpgradeFromProtocol14BetweenTwoRounds` shares its body with the new test, and plays one more round.
+
+Three tests later got locks or atomic counters for races in their own variables, and check what they did before: `TestABankRefusesEachFalseManifest`,
+`TestABankSaysWhetherItsComplaintArrived`, and the simulation's check of a receipt. Nobody else has read those changes.
