@@ -6,6 +6,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/sizing"
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/node/fold"
+	"github.com/sealedsum/sealedsum/internal/node/host"
 )
 
 func TestEveryBudgetAtOnceLeavesAThirdOfThePlannedMemory(t *testing.T) {
@@ -19,5 +20,8 @@ func TestEveryBudgetAtOnceLeavesAThirdOfThePlannedMemory(t *testing.T) {
 	)
 	if most > sizing.NodeMemoryBytes*2/3 || most < sizing.NodeMemoryBytes/2 {
 		t.Errorf("a node may take %.1f GB, and the plan asks for %.1f", most/1e9, sizing.NodeMemoryBytes/1e9)
+	}
+	if host.PlannedBytes != sizing.NodeMemoryBytes {
+		t.Error("the cache borrows memory that the plan does not leave over")
 	}
 }

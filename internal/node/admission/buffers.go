@@ -1,10 +1,17 @@
 package admission
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
 )
+
+// spareFor is how long a buffer is kept without being used. The cache may have borrowed gigabytes for one round.
+const spareFor = 10 * time.Second
 
 // spareBuffers keeps the buffers that come back, because memory that the kernel
 // must map afresh costs more than the piece that is read into it.
@@ -20,6 +27,8 @@ type buffer struct {
 	free   func()
 	users  atomic.Int32
 	spares *spareBuffers
+	// spareSince is when it last came back.
+	spareSince time.Time
 }
 
 // get returns a buffer of at least some size, with one user.
@@ -55,6 +64,25 @@ func (b *buffer) release() {
 	if b.users.Add(-1) == 0 {
 		b.spares.mu.Lock()
 		defer b.spares.mu.Unlock()
-		b.spares.list = append(b.spares.list, b)
+		b.spares.list, b.spareSince = append(b.spares.list, b), time.Now()
 	}
+}
+
+// FreeSpares gives the machine back the buffers that are no longer used, until ctx ends.
+func (s *Supplies) FreeSpares(ctx context.Context) {
+	for clock.Sleep(ctx, spareFor) {
+		for s.spares.freeOldest() {
+		}
+	}
+}
+
+func (s *spareBuffers) freeOldest() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.list) == 0 || time.Since(s.list[0].spareSince) < spareFor {
+		return false
+	}
+	s.list[0].free()
+	s.list = slices.Delete(s.list, 0, 1)
+	return true
 }

@@ -1,6 +1,10 @@
 package admission
 
-import "testing"
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
 
 func TestSharedBufferIsUsedAgainOnlyAfterItsLastUser(t *testing.T) {
 	for _, bytes := range []int{100, 300 << 10, 4<<20 + 1} {
@@ -47,4 +51,22 @@ func TestFreeingABufferLeavesItsNeighboursWhole(t *testing.T) {
 			t.Errorf("buffer %d was overwritten or freed", 3*i)
 		}
 	}
+}
+
+func TestOnlyTheBuffersInUseAreKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := NewSupplies(1 << 20)
+		go s.FreeSpares(t.Context())
+		for _, b := range []*buffer{s.spares.get(100), s.spares.get(100), s.spares.get(100)} {
+			b.release()
+		}
+		for range 5 {
+			time.Sleep(spareFor / 2)
+			synctest.Wait()
+			s.spares.get(100).release()
+		}
+		if len(s.spares.list) != 1 {
+			t.Errorf("one buffer is in use, and %d are kept", len(s.spares.list))
+		}
+	})
 }

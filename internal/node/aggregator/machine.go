@@ -10,6 +10,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/node/fold"
+	"github.com/sealedsum/sealedsum/internal/node/host"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/relay"
 	"github.com/sealedsum/sealedsum/internal/node/speed"
@@ -44,8 +45,10 @@ type MachineConfig struct {
 	Damage *durable.Damage
 	// SumBytes, if set, replaces fold.UsualMemoryBytes. A round whose sums do not fit is large.
 	SumBytes int
-	Peers    speed.Peers
-	Log      *slog.Logger
+	// Surplus, if set, lets more pieces wait in memory.
+	Surplus *host.Surplus
+	Peers   speed.Peers
+	Log     *slog.Logger
 }
 
 // Machine has the parts that a process has once, however many models it runs. A node is slow,

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/host"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -17,9 +18,11 @@ const abandonedAfter = 10 * time.Second
 // received. A piece that does not fit is read from the disk later. Room goes to the uploads that will end
 // soonest, since it is then soon free again (journal/cost-of-a-byte.md).
 type pieceCache struct {
-	mu     sync.Mutex
-	room   int // in bytes
-	pieces map[round.Hash]cachedPiece
+	mu   sync.Mutex
+	room int // in bytes
+	// surplus lends more room, on a machine that has it.
+	surplus *host.Surplus
+	pieces  map[round.Hash]cachedPiece
 	// uploads has all those of the rounds that are not over, and holders those that have a piece here.
 	uploads map[uploadID]*upload
 	holders []*upload
@@ -30,6 +33,7 @@ type cachedPiece struct {
 	release func()
 	upload  *upload
 	at      time.Time
+	isLent  bool // by the surplus
 }
 
 type uploadID struct {
@@ -50,8 +54,8 @@ func (u *upload) secondsLeft(now time.Time) float64 {
 	return (now.Sub(u.began).Seconds() + firstPiece) * float64(max(u.expected-u.arrived, 0)) / float64(u.arrived)
 }
 
-func newPieceCache(bytes int) *pieceCache {
-	return &pieceCache{room: bytes, pieces: map[round.Hash]cachedPiece{}, uploads: map[uploadID]*upload{}}
+func newPieceCache(bytes int, surplus *host.Surplus) *pieceCache {
+	return &pieceCache{room: bytes, surplus: surplus, pieces: map[round.Hash]cachedPiece{}, uploads: map[uploadID]*upload{}}
 }
 
 // put keeps a piece of an upload of so many expected bytes, if it can
@@ -69,7 +73,7 @@ func (c *pieceCache) put(id uploadID, expected int, hash round.Hash, data []byte
 		c.uploads[id] = u
 	}
 	u.arrived, u.expected = u.arrived+len(data), expected
-	for c.room < len(data) {
+	for c.room < len(data) && !c.surplus.Borrow(len(data)) {
 		other := c.holderAfter(u.secondsLeft(now), now)
 		if other == nil {
 			release()
@@ -80,8 +84,11 @@ func (c *pieceCache) put(id uploadID, expected int, hash round.Hash, data []byte
 	if len(u.cached) == 0 {
 		c.holders = append(c.holders, u)
 	}
-	c.room, u.cached = c.room-len(data), append(u.cached, hash)
-	c.pieces[hash] = cachedPiece{data, release, u, now}
+	isLent := c.room < len(data)
+	if !isLent {
+		c.room -= len(data)
+	}
+	c.pieces[hash], u.cached = cachedPiece{data, release, u, now, isLent}, append(u.cached, hash)
 }
 
 // holderAfter returns the holder that will end last, or nil if none needs more than so many seconds.
@@ -107,7 +114,7 @@ func (c *pieceCache) take(hash round.Hash) (cachedPiece, bool) {
 	return c.remove(hash), true
 }
 
-// free is how many more bytes fit.
+// free is how many more bytes fit without the surplus.
 func (c *pieceCache) free() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -130,7 +137,11 @@ func (c *pieceCache) dropRounds(isOver func(round.Number) bool) {
 func (c *pieceCache) remove(hash round.Hash) cachedPiece {
 	p := c.pieces[hash]
 	delete(c.pieces, hash)
-	c.room += len(p.data)
+	if p.isLent {
+		c.surplus.Return(len(p.data))
+	} else {
+		c.room += len(p.data)
+	}
 	u := p.upload
 	if u.cached = slices.DeleteFunc(u.cached, func(h round.Hash) bool { return h == hash }); len(u.cached) == 0 {
 		u.cached, c.holders = nil, slices.DeleteFunc(c.holders, func(holder *upload) bool { return holder == u })

@@ -1,10 +1,13 @@
 package fold
 
 import (
+	"fmt"
 	"testing"
+	"testing/fstest"
 	"testing/synctest"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/host"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -14,7 +17,7 @@ func (c *pieceCache) has(hash round.Hash) bool {
 }
 
 func TestCacheKeepsABufferUntilItIsTaken(t *testing.T) {
-	c, data, released := newPieceCache(1000), make([]byte, 160), false
+	c, data, released := newPieceCache(1000, nil), make([]byte, 160), false
 	c.put(uploadID{round: 1}, 0, round.Hash{1}, data, func() { released = true })
 	piece, ok := c.take(round.Hash{1})
 	if !ok || &piece.data[0] != &data[0] || released || c.has(round.Hash{1}) {
@@ -28,7 +31,7 @@ func TestFullCacheGivesWayOnlyWhenItsPiecesAreOldOrTheirRoundIsOver(t *testing.T
 		"over": func(c *pieceCache) { c.dropRounds(func(n round.Number) bool { return n == 1 }) },
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			c, piece := newPieceCache(160), make([]byte, 160)
+			c, piece := newPieceCache(160, nil), make([]byte, 160)
 			first, second := round.Hash{1}, round.Hash{2}
 			c.put(uploadID{round: 1}, 0, first, piece, func() {})
 			c.put(uploadID{round: 2}, 0, second, piece, func() {})
@@ -46,7 +49,7 @@ func TestFullCacheGivesWayOnlyWhenItsPiecesAreOldOrTheirRoundIsOver(t *testing.T
 
 func TestCacheNeitherOutgrowsNorLosesItsRoom(t *testing.T) {
 	const limit = 4000
-	c, unreleased := newPieceCache(limit), 0
+	c, unreleased := newPieceCache(limit, nil), 0
 	for i := range 2000 {
 		data := make([]byte, 16+i*37%900)
 		unreleased += len(data)
@@ -63,7 +66,7 @@ func TestCacheNeitherOutgrowsNorLosesItsRoom(t *testing.T) {
 
 func TestAPieceThatFitsOrIsThereAlreadyPushesNothingOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, released := newPieceCache(30), 0
+		c, released := newPieceCache(30, nil), 0
 		put := func(hash byte) {
 			c.put(uploadID{round: 1}, 0, round.Hash{hash}, make([]byte, 10), func() { released++ })
 		}
@@ -80,7 +83,7 @@ func TestAPieceThatFitsOrIsThereAlreadyPushesNothingOut(t *testing.T) {
 
 func TestRoomGoesToTheUploadThatWillEndSoonest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, released := newPieceCache(40), 0
+		c, released := newPieceCache(40, nil), 0
 		put := func(bank round.Bank, shard byte) {
 			c.put(uploadID{1, bank}, 40, round.Hash{bank[0], shard}, make([]byte, 10), func() { released++ })
 		}
@@ -101,4 +104,19 @@ func TestRoomGoesToTheUploadThatWillEndSoonest(t *testing.T) {
 			t.Errorf("%d pieces were released, and %d uploads are remembered", released, len(c.uploads))
 		}
 	})
+}
+
+func TestAFullCacheBorrowsWhatTheMachineCanSpareAndReturnsIt(t *testing.T) {
+	const spareKB = 4
+	total := fmt.Appendf(nil, "MemTotal: %d kB\nMemAvailable: %[1]d kB\n", int(host.PlannedBytes/1024+spareKB))
+	c, piece := newPieceCache(1024, host.NewSurplus(fstest.MapFS{"proc/meminfo": {Data: total}})), make([]byte, 1024)
+	for n := range round.Number(2) {
+		for i := range byte(10) {
+			c.put(uploadID{round: n}, 0, round.Hash{i}, piece, func() {})
+		}
+		if want := 1 + spareKB*3/4; len(c.pieces) != want {
+			t.Errorf("round %d: the cache has %d pieces, want %d", n, len(c.pieces), want)
+		}
+		c.dropRounds(func(round.Number) bool { return true })
+	}
 }

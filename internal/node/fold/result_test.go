@@ -103,7 +103,7 @@ func TestTheTotalIsTheSumOfEveryGroupsSum(t *testing.T) {
 func TestTheServiceFollowsARoundFromItsFirstPieceUntilItRetires(t *testing.T) {
 	withCluster(t, func(t *testing.T, x *cluster) {
 		a := x.a
-		a.cache = newPieceCache(100)
+		a.cache = newPieceCache(100, nil)
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		go a.Run(ctx)
@@ -137,7 +137,7 @@ func TestTheServiceFollowsARoundFromItsFirstPieceUntilItRetires(t *testing.T) {
 
 func TestTheCacheKeepsPiecesOnlyOfARoundThatIsNotOver(t *testing.T) {
 	withCluster(t, func(t *testing.T, x *cluster) {
-		x.a.cache = newPieceCache(100)
+		x.a.cache = newPieceCache(100, nil)
 		for n := range round.Number(3) {
 			x.a.CachePiece(n+1, round.Hash{byte(n)}, make([]byte, 10), func() {})
 		}
