@@ -23,8 +23,10 @@ const (
 	shortestGap = 3 * time.Second
 	// goneAfter is how long a bank may be silent and still be waited for. It outlasts the longest pause between attempts.
 	goneAfter = 10 * time.Second
-	// faultCost is what any fault costs a bank at least, since it must notice, and send some pieces again.
-	faultCost = 5 * time.Second
+	// backOff is how long a bank that has been turned away usually takes to call again.
+	backOff = 5 * time.Second
+	// failover is the longest that a bank waits for a node that has failed. It then uses the other replicas.
+	failover = timing.ProbeTimeout
 	// owedFactor allows for the waits at other nodes, which this one does not see.
 	owedFactor = 2
 	// mostUploadsTold bounds an account.
@@ -36,7 +38,7 @@ type debts struct {
 	mu    sync.Mutex
 	round round.Number
 	banks map[round.Bank]*debt
-	// faults is the time in which something kept receipts from being given.
+	// faults is the time that a bank which was uploading has lost, though it waited at no node that can tell.
 	faults lostTime
 	deaf   deafness
 }
@@ -46,16 +48,23 @@ type debt struct {
 	calls, waits              int // under way
 	waitingSince              time.Duration
 	waited                    lostTime
-	// faultsBefore is the part of debts.faults that was over long before the bank asked.
+	// faultsBefore is the part of debts.faults that was over before the bank asked.
 	faultsBefore time.Duration
 	shards       []byte // as in api.UploadAccount
 }
 
 // lostTime adds up spells that may overlap.
-type lostTime struct{ total, until time.Duration }
+type lostTime struct {
+	total, until time.Duration
+	// earlier is the part of total that came before the last unbroken spell.
+	earlier time.Duration
+}
 
 func (l lostTime) with(from, to time.Duration) lostTime {
-	return lostTime{l.total + max(to-max(from, l.until), 0), max(l.until, to)}
+	if from > l.until {
+		l.earlier = l.total
+	}
+	return lostTime{l.total + max(to-max(from, l.until), 0), max(l.until, to), l.earlier}
 }
 
 // deafness is the last spell in which a bank could call and not be heard, with the time that it needs to call again.
@@ -84,9 +93,9 @@ func (d *debts) update(n round.Number, change func()) {
 func (d *debts) hear(n round.Number, bank round.Bank, now time.Duration, change func(*debt)) {
 	d.update(n, func() {
 		if d.banks[bank] == nil {
-			d.banks[bank] = &debt{askedAt: now}
-			if now > d.faults.until+goneAfter { // Otherwise the fault may be why it was not heard sooner.
-				d.banks[bank].faultsBefore = d.faults.total
+			d.banks[bank] = &debt{askedAt: now, faultsBefore: d.faults.total}
+			if now < max(d.faults.until+failover, d.deaf.until) { // The last fault may be why it was not heard sooner.
+				d.banks[bank].faultsBefore = d.faults.earlier
 			}
 			if now < d.deaf.until {
 				d.banks[bank].askedAt = d.deaf.from
@@ -121,10 +130,7 @@ func (d *debts) account(n round.Number, deadline, now time.Duration, isAwaited f
 				IsAtWork: b.calls+b.waits > 0 || now-b.heardAt < goneAfter,
 			}
 			if b.askedAt < deadline {
-				u.Waited = b.waitedBy(now).total
-				if faults := d.faults.total - b.faultsBefore; faults > 0 {
-					u.Faults = faults + faultCost
-				}
+				u.Waited, u.Faults = b.waitedBy(now).total, d.faults.total-b.faultsBefore
 			}
 			a.SawDelay = a.SawDelay || b.waitedBy(now).total > 0
 			switch {
@@ -190,17 +196,17 @@ func (c *Controller) during(n round.Number, bank round.Bank, begin, end func(*de
 	return func() { note(end) }
 }
 
-// noteFault records that some receipts could not be given during the last while.
-func (c *Controller) noteFault(lasted time.Duration) {
+// noteFault records that uploads have been held up for the last while, and stay so for some time more.
+func (c *Controller) noteFault(lasted, lingers time.Duration) {
 	n, now := c.NewestSeen()
-	c.debts.update(n, func() { c.debts.faults = c.debts.faults.with(now-lasted, now) })
+	c.debts.update(n, func() { c.debts.faults = c.debts.faults.with(now-lasted, now+lingers) })
 }
 
 // NoteCrowd records that the node is leaving banks without a handshake just now, so that it cannot tell who waits.
 func (c *Controller) NoteCrowd() {
-	c.noteFault(readEvery)
+	c.noteFault(readEvery, backOff)
 	n, now := c.NewestSeen()
-	c.debts.update(n, func() { c.debts.deaf = c.debts.deaf.with(now-readEvery, now+faultCost) })
+	c.debts.update(n, func() { c.debts.deaf = c.debts.deaf.with(now-readEvery, now+backOff) })
 }
 
 // noteGap records a time out of touch with the ledger, which ended when the timer was last touched.
@@ -213,7 +219,7 @@ func (c *Controller) noteGap(before reading) {
 	d := &c.debts
 	d.update(after.Round, func() {
 		// A long outage has added nothing to the age, but has cut the banks' calls all the same.
-		d.faults = d.faults.with(before.Age, after.Age+1)
+		d.faults = d.faults.with(before.Age, after.Age+backOff)
 		d.deaf = d.deaf.with(before.Age, after.Age+min(lasted, goneAfter))
 		for _, b := range d.banks {
 			if b.heardAt <= before.Age+timing.MaxStaleness {
@@ -223,22 +229,18 @@ func (c *Controller) noteGap(before reading) {
 	})
 }
 
-// watchFaults notes what has kept receipts back since an earlier state: absent key holders, and nodes that
-// have restarted, are failing or have been marked down.
+// watchFaults notes what has held uploads up since an earlier state: absent key holders, and replicas that have failed.
+// A node that stays away costs a bank no more than one that is replaced at once, since two replicas take a piece.
 func (c *Controller) watchFaults(before, now *rules.State) {
-	if r := now.Current(); r.Key.Holders != nil && c.HolderOutage != nil && c.HolderOutage(r) != nil {
-		c.noteFault(readEvery)
-	}
-	if c.View.HasUnfitNeighbour() {
-		c.noteFault(readEvery)
+	r := now.Current()
+	if r.Key.Holders != nil && c.HolderOutage != nil && c.HolderOutage(r) != nil {
+		c.noteFault(readEvery, backOff)
 	}
 	for _, node := range now.Nodes {
-		switch was, known := before.Node(node.Name); {
-		case !known || was.Down || was.Incarnation == 0:
-		case node.Down:
-			c.noteFault(min(now.Settings.ReplaceAfter, longestHoldUp))
-		case node.Incarnation != was.Incarnation:
-			c.noteFault(readEvery)
+		was, _ := before.Node(node.Name)
+		hasFailed := was.Incarnation != 0 && !was.Down && (node.Down || node.Incarnation != was.Incarnation)
+		if hasFailed && (r.Involves(node.Name) || slices.Contains(r.Former, node.Name)) {
+			c.noteFault(0, failover)
 		}
 	}
 }

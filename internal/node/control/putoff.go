@@ -76,7 +76,7 @@ func (c *Controller) inquire(ctx context.Context, s *rules.State, heard map[roun
 	}
 	var accounts []*api.Account
 	if silent > 0 { // It may have failed so lately that nobody has noticed.
-		c.noteFault(readEvery)
+		c.noteFault(readEvery, 0)
 		accounts = append(accounts, &api.Account{SawDelay: true})
 	}
 	heard[c.self] = heardAccount{c.Account(), s.Newest, time.Now()}
@@ -158,11 +158,15 @@ func owedToUpload(seen []api.UploadAccount, shards int, deadline, age time.Durat
 	for _, b := range begun {
 		pieces += bits.OnesCount8(b)
 	}
-	if 0 < pieces && pieces < shards {
+	if pieces > 0 {
 		slices.Sort(starts)
-		took := age - starts[min(1, len(starts)-1)] - faults // One node alone cannot make the bank look slow.
-		end := age + took/time.Duration(pieces)*time.Duration(shards-pieces)
-		if took >= shortestPace && end > deadline+max(owedFactor*waited, faults) {
+		took := max(age-starts[min(1, len(starts)-1)]-faults, 0) // One node alone cannot make the bank look slow.
+		eachPiece := took / time.Duration(pieces)
+		if faults > 0 {
+			faults += eachPiece // It sends again what was on its way.
+		}
+		end := age + eachPiece*time.Duration(shards-pieces)
+		if pieces < shards && took >= shortestPace && end > deadline+max(owedFactor*waited, faults) {
 			return 0
 		}
 	}

@@ -90,16 +90,23 @@ func TestTimeThatTheClusterTakesDoesNotCountAgainstABank(t *testing.T) {
 			x.Error("the round has closed on the bank")
 		}
 	})
-	withAccounts(t, "a failing node", func(x *timed, bank round.Bank) {
-		x.passUntil(deadline - 20*second + second/2)
+	withAccounts(t, "a replica that fails", func(x *timed, bank round.Bank) {
+		x.passUntil(deadline - 20*second)
 		x.nodes[x.all[0]].Hear(1, bank)
-		for _, isUnfit := range []bool{true, false} {
-			for _, n := range x.nodes {
-				n.View.NoteUnfitNeighbour(isUnfit)
-			}
-			pass(8 * second)
+		x.markDown(x.State().Rounds[1].ResultReplicas[0][0], true)
+		x.expectCloseAt(deadline + owedFactor*failover)
+	})
+}
+
+func TestAFaultThatWasOverBeforeABankAskedPutsNothingOff(t *testing.T) {
+	withAccounts(t, "a bank that stalls", func(x *timed, bank round.Bank) {
+		x.passUntil(10 * second)
+		x.markDown(x.State().Rounds[1].ResultReplicas[0][0], true)
+		x.passUntil(15 * second)
+		for _, n := range x.nodes {
+			n.Hear(1, bank)
 		}
-		x.expectCloseAt(deadline + owedFactor*(8*second+faultCost))
+		x.expectCloseAt(deadline)
 	})
 }
 
@@ -124,7 +131,7 @@ func TestOneNodesWordPutsNothingOffAfterAnotherHasSeenADelay(t *testing.T) {
 	}
 	withAccounts(t, "a queue that only one node tells of", func(x *timed, bank round.Bank) {
 		x.passUntil(10 * second)
-		x.nodes[x.all[1]].noteFault(second)
+		x.nodes[x.all[1]].noteFault(second, 0)
 		x.queue(bank, 1)
 		x.expectCloseAt(deadline)
 	})
@@ -137,8 +144,8 @@ func TestAFaultBuysNoTimeForABankThatWouldBeLateAnyway(t *testing.T) {
 		want       time.Duration
 	}{
 		"ten pieces have come": {0x03, 0},
-		"fourteen":             {0x3f, owedFactor * fault},
-		"all":                  {0xff, owedFactor * fault},
+		"fourteen":             {0x3f, owedFactor * (fault + (deadline-fault)/14)},
+		"all":                  {0xff, owedFactor * (fault + (deadline-fault)/16)},
 	} {
 		var accounts []*api.Account
 		for _, seen := range [][]byte{{0xff}, {0x0f, tc.secondHalf}} {

@@ -24,12 +24,6 @@ func (v *View) IsInSilentZone(node round.Node) bool {
 	return slices.Contains(v.SilentZones(), node.Zone)
 }
 
-// NoteUnfitNeighbour records whether some node that this one watches is failing, and has yet to be marked down.
-func (v *View) NoteUnfitNeighbour(isUnfit bool) { v.unfitNeighbour.Store(isUnfit) }
-
-// HasUnfitNeighbour tells that to every model.
-func (v *View) HasUnfitNeighbour() bool { return cmp.Or(v.FirstModel, v).unfitNeighbour.Load() }
-
 // NoteCutZones replaces the silent zones that a third one reaches, each with the time since when that has been so.
 func (v *View) NoteCutZones(since map[string]time.Time) { v.cutZones.Store(&since) }
 
