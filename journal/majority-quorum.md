@@ -18,5 +18,5 @@ For `settings` it is an operator's kit that lies beside the authority's folder, 
 
 ## What it leaves
 
-It costs a federation that has no flag the rounds in which half of its banks are away. `bank enrol`, `model add` and new terms can still leave a quorum at half or fewer, and nothing warns of that.
+It costs a federation that has no flag the rounds in which half of its banks are away. `terms propose`, `model add` and `bank enrol` make the same check. They refuse only the step that goes from a majority to half or fewer, or that lowers the quorum, so a federation that samples its banks gives the flag once.
 Banks must keep their state folders, and a receipt of a round that had not published can still be lost. `a-quorum-is-a-majority.txtar` tests the refusals.

@@ -51,6 +51,9 @@ func weightsCommand(mayEnrol bool, cmd *cobra.Command) *cobra.Command {
 	least := cmd.Flags().Uint64("min-weight", 0, "the lowest weight that it may declare "+
 		"(default: as it is; for a new bank, a quarter of its cap if the others have least weights)")
 	require(cmd, "cap")
+	if mayEnrol {
+		addMinorityFlag(cmd)
+	}
 	return clusterCommand(cmd, func(ctx context.Context, c *remote.Cluster, args []string) error {
 		if *limit == 0 {
 			return errors.New("--cap must be at least 1; to keep a bank out, use 'sealedsum bank suspend'")
@@ -68,6 +71,11 @@ func weightsCommand(mayEnrol bool, cmd *cobra.Command) *cobra.Command {
 		isSuspended := func(m policy.Member) bool { return m.Bank == bank && m.Cap == 0 && !m.Revoked }
 		if !mayEnrol && slices.ContainsFunc(ledger.Members, isSuspended) {
 			return fmt.Errorf("%s is suspended, and a cap would end that: if you mean to, use 'sealedsum bank enrol'", bank)
+		}
+		if mayEnrol {
+			if err := checkOneMoreBank(cmd, ledger, bank); err != nil {
+				return err
+			}
 		}
 		if isNew && c.First != nil {
 			if err := warnUnlessInFirstModel(ctx, cmd, c.First, bank); err != nil {

@@ -23,7 +23,7 @@ func preview(cmd *cobra.Command, c *remote.Cluster, what policy.Instruction, con
 		return nil
 	}
 	ctx := cmd.Context()
-	answer, err := remote.Ask(ctx, c.Any, func(conn *api.Conn) (*api.Preview, error) { return conn.Preview(ctx, what) })
+	answer, err := operate.Preview(ctx, c, what)
 	if err != nil {
 		return err
 	}
@@ -109,16 +109,19 @@ func ofLosingHolder(r round.Revocation, ledger *policy.Snapshot) []string {
 	if !hasSeat(r, ledger) {
 		return nil
 	}
-	panel := ledger.BaseHolders()
-	left := slices.DeleteFunc(slices.Clone(panel.Seats), func(seat round.Seat) bool {
-		return seat.Name == r.Name || slices.Contains(ledger.Revoked, round.Revocation{Role: r.Role, Name: seat.Name})
-	})
-	effects := []string{fmt.Sprintf("%d key holders are left, and a round needs %d.", len(left), panel.Threshold)}
-	if len(left) < panel.Threshold {
+	panel, left := ledger.BaseHolders(), holdersLeft(r, ledger)
+	effects := []string{fmt.Sprintf("%d key holders are left, and a round needs %d.", left, panel.Threshold)}
+	if left < panel.Threshold {
 		effects = append(effects, "THE ROUNDS WILL STOP, until a key with other holders is published. "+
 			"LOST: the receipts of every model's open round, which must then be abandoned.")
 	}
 	return effects
+}
+
+func holdersLeft(r round.Revocation, ledger *policy.Snapshot) int {
+	return len(slices.DeleteFunc(slices.Clone(ledger.BaseHolders().Seats), func(seat round.Seat) bool {
+		return seat.Name == r.Name || slices.Contains(ledger.Revoked, round.Revocation{Role: r.Role, Name: seat.Name})
+	}))
 }
 
 func hasSeat(r round.Revocation, ledger *policy.Snapshot) bool {

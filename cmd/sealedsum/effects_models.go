@@ -50,6 +50,21 @@ func ofBarringKeys(
 	})
 }
 
+// ofRoundsThatNeed names the open rounds that cannot publish without a bank or a key holder.
+func ofRoundsThatNeed(cmd *cobra.Command, first *remote.Cluster, r round.Revocation) []string {
+	return describeEveryModel(cmd.Context(), first, func(c *remote.Cluster) ([]string, error) {
+		status, err := neededIn(cmd.Context(), c, r)
+		switch {
+		case status == nil:
+			return nil, err
+		case mayAbandon(cmd):
+			return []string{fmt.Sprintf("LOST: %s, which cannot publish without %s.", nameRound(c, status), r)}, nil
+		}
+		return []string{fmt.Sprintf("REFUSED without --abandon-open-rounds, since %s, cannot publish without %s.",
+			nameRound(c, status), r)}, nil
+	})
+}
+
 func ofRevokingInModels(cmd *cobra.Command, first *remote.Cluster, r round.Revocation, now situation) []string {
 	ctx := cmd.Context()
 	if !operate.Revocation(ctx, first, r).ExposesKey() {

@@ -14,6 +14,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // addMinorityFlag adds a switch that lets rounds publish with most banks away. It is off because a round can then
@@ -43,12 +44,25 @@ func (f dealFlags) checkQuorum(cmd *cobra.Command, spec dealer.Spec) error {
 	return checkMajority(cmd, spec.Federation.Quorum, len(spec.Banks), !slices.ContainsFunc(spec.Applicants, hasAsked))
 }
 
-// checkNewQuorum never refuses to keep or raise a quorum, and leaves one below the terms for the nodes to refuse.
-func checkNewQuorum(cmd *cobra.Command, c *remote.Cluster, quorum int) error {
+// checkNewQuorum is for an order that sets the quorum. It never refuses to keep or raise one, and leaves one below the
+// terms for the nodes to refuse, unless it comes with new terms.
+func checkNewQuorum(cmd *cobra.Command, c *remote.Cluster, quorum int, hasNewTerms bool) error {
 	ledger, err := operate.Snapshot(cmd.Context(), c)
-	if err != nil || quorum >= ledger.Settings.Quorum || quorum < ledger.Terms.Quorum {
+	if err != nil || quorum >= ledger.Settings.Quorum || quorum < ledger.Terms.Quorum && !hasNewTerms {
 		return err
 	}
-	active := slices.DeleteFunc(ledger.Members, func(m policy.Member) bool { return m.Cap == 0 })
-	return checkMajority(cmd, quorum, len(active), trialAuthority(cmd.Flag("kit").Value.String()) != "")
+	return checkMajority(cmd, quorum, len(rosterOf(ledger)), isInTrial(cmd))
 }
+
+// checkOneMoreBank refuses the enrolment that turns a quorum of most banks into one of half. A federation that has
+// accepted a smaller quorum already may go on enrolling.
+func checkOneMoreBank(cmd *cobra.Command, ledger *policy.Snapshot, bank round.Bank) error {
+	isActive := func(m policy.Member) bool { return m.Bank == bank && m.Cap > 0 }
+	quorum, banks := ledger.Settings.Quorum, len(rosterOf(ledger))
+	if 2*quorum <= banks || slices.ContainsFunc(ledger.Members, isActive) {
+		return nil
+	}
+	return checkMajority(cmd, quorum, banks+1, isInTrial(cmd))
+}
+
+func isInTrial(cmd *cobra.Command) bool { return trialAuthority(cmd.Flag("kit").Value.String()) != "" }

@@ -19,10 +19,6 @@ func TestARestoreKeepsOutABankThatOnlyALostKitRevoked(t *testing.T) {
 	failsAsItsBugMakesIt(t, "234", "FAIL: .*unexpected match for .bank-0004 \\+active")
 }
 
-func TestARevocationThatLeavesNoQuorumNeedsTheFlag(t *testing.T) {
-	failsAsItsBugMakesIt(t, "44", `> ! exec sealedsum revoke .*\n([^>].*\n)*.*FAIL: .*unexpected command success`)
-}
-
 func TestAModelThatOnlyALostKitSawIsNotAddedAgain(t *testing.T) {
 	failsAsItsBugMakesIt(t, "293", `> ! exec sealedsum model add .*\n([^>].*\n)*.*FAIL: .*unexpected command success`)
 }

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/mail"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
@@ -29,7 +31,7 @@ import (
 // quorum. See journal/bugs/44-expelled-key.md.
 func addAbandonFlag(cmd *cobra.Command) {
 	cmd.Flags().Bool("abandon-open-rounds", false,
-		"give up, with its receipts, any open round that lacks its quorum and whose key a revoked bank may hold")
+		"give up, with its receipts, any open round that needs a revoked member, or a key that a revoked bank may hold")
 }
 
 func mayAbandon(cmd *cobra.Command) bool {
@@ -140,6 +142,81 @@ func checkCostsNoReceipt(cmd *cobra.Command, first *remote.Cluster, r round.Revo
 	return refusal.New(refusal.BadRequest, "nothing was changed, because this would abandon %s. Its key has been "+
 		"replaced, and takes no upload after a revocation. Run this again once that round has its quorum, or add "+
 		"--abandon-open-rounds", strings.Join(lost, "; and "))
+}
+
+// neededIn returns the status if a model's open round has receipts, and cannot publish without some bank or key holder.
+func neededIn(ctx context.Context, c *remote.Cluster, r round.Revocation) (*api.Status, error) {
+	var isNeeded bool
+	switch identity.Role(r.Role) {
+	case identity.Bank:
+		answer, err := operate.Preview(ctx, c, policy.Instruction{Revoke: &r})
+		if err != nil && !refusal.Is(err, refusal.BadRequest) { // It need not be on this model's roster.
+			return nil, err
+		}
+		isNeeded = err == nil && answer.Strands > 0
+	case identity.Holder:
+		ledger, err := operate.Snapshot(ctx, c)
+		if err != nil {
+			return nil, err
+		}
+		isNeeded = hasSeat(r, ledger) && !slices.Contains(ledger.Revoked, r) &&
+			holdersLeft(r, ledger) == ledger.BaseHolders().Threshold-1
+	}
+	if !isNeeded {
+		return nil, nil
+	}
+	status, err := c.Status(ctx)
+	if err != nil || status.OpenRound == 0 || status.Receipts == 0 {
+		return nil, err
+	}
+	return status, nil
+}
+
+// roundsThatNeed returns, by model, the open rounds whose receipts a revocation would strand. It refuses unless the
+// operator has given them up. A model that cannot be read holds no revocation up.
+func roundsThatNeed(cmd *cobra.Command, first *remote.Cluster, r round.Revocation) (map[string]round.Number, error) {
+	if r.Role != string(identity.Bank) && r.Role != string(identity.Holder) {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(cmd.Context(), timing.Transfer)
+	defer cancel()
+	rounds, names := map[string]round.Number{}, []string(nil)
+	_ = inEveryModel(ctx, first, func(c *remote.Cluster) error {
+		if status, _ := neededIn(ctx, c, r); status != nil {
+			rounds[cmp.Or(c.Model(), policy.FirstModel)], names = status.OpenRound, append(names, nameRound(c, status))
+		}
+		return nil
+	})
+	if names == nil || mayAbandon(cmd) {
+		return rounds, nil
+	}
+	return nil, refusal.New(refusal.BadRequest, "nothing was changed, because %s, cannot publish without %s. Run this "+
+		"again once that round has published or, to give up those receipts, add --abandon-open-rounds",
+		strings.Join(names, "; and "), r)
+}
+
+// abandonNeedy gives up those of the rounds that are still open and still cannot publish, and adds them to abandoned.
+func abandonNeedy(
+	ctx context.Context, first *remote.Cluster, r round.Revocation, rounds, abandoned map[string]round.Number,
+) error {
+	if len(rounds) == 0 {
+		return nil
+	}
+	return inEveryModel(ctx, first, func(c *remote.Cluster) error {
+		name := cmp.Or(c.Model(), policy.FirstModel)
+		if rounds[name] == 0 {
+			return nil
+		}
+		status, err := c.Status(ctx)
+		if err != nil || status.OpenRound != rounds[name] || r.Role == string(identity.Bank) && !status.NeedsUploads() {
+			return err
+		}
+		if err := operate.Abandon(ctx, c, status.OpenRound, fmt.Sprintf("it needs %s, which is revoked", r)); err != nil {
+			return fmt.Errorf("model %s has an open round that cannot publish; see 'sealedsum status': %w", name, err)
+		}
+		abandoned[name] = status.OpenRound
+		return nil
+	})
 }
 
 // abandonStranded gives up, in every model, an open round that needs more uploads and for which nodes name no key any

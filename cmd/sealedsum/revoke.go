@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -53,12 +54,18 @@ func newRevokeCommand() *cobra.Command {
 			}
 		}
 		doubt := func(situation) []string { return slices.Collect(strings.Lines(doubtName(ctx, c, r))) }
-		inModels := func(now situation) []string { return ofRevokingInModels(cmd, c, r, now) }
+		inModels := func(now situation) []string {
+			return append(ofRevokingInModels(cmd, c, r, now), ofRoundsThatNeed(cmd, c, r)...)
+		}
 		what := policy.Instruction{Revoke: new(r.Canonical())}
 		if err := preview(cmd, c, what, ofRevoking(r), doubt, inModels); err != nil {
 			return err
 		}
 		if err := checkCostsNoReceipt(cmd, c, r); err != nil {
+			return err
+		}
+		needy, err := roundsThatNeed(cmd, c, r)
+		if err != nil {
 			return err
 		}
 		outcome, err := operate.Revoke(ctx, c, r)
@@ -76,11 +83,14 @@ func newRevokeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		var abandoned map[string]round.Number
+		abandoned := map[string]round.Number{}
 		if r.Role == string(identity.Bank) || r.Serial != "" {
 			abandoned = abandonAfterRevocation(ctx, cmd, c)
 		}
-		return printRevocation(cmd, r, outcome, unconfirmed, abandoned)
+		if err := abandonNeedy(ctx, c, r, needy, abandoned); err != nil {
+			return fmt.Errorf("%s is revoked, but %w", r, err)
+		}
+		return printRevocation(cmd, r, outcome, unconfirmed, needy, abandoned)
 	})
 }
 
@@ -116,7 +126,7 @@ func abandonAfterRevocation(ctx context.Context, cmd *cobra.Command, c *remote.C
 
 func printRevocation(
 	cmd *cobra.Command, r round.Revocation, o *api.Outcome, unconfirmed []round.NodeName,
-	abandoned map[string]round.Number,
+	needy, abandoned map[string]round.Number,
 ) error {
 	result := struct {
 		*api.Outcome
@@ -125,6 +135,11 @@ func printRevocation(
 	}{o, unconfirmed, abandoned}
 	return printResult(cmd, result, func(w io.Writer) {
 		fmt.Fprintf(w, "Revoked %s.\n", r)
+		for _, name := range slices.Sorted(maps.Keys(needy)) {
+			if abandoned[name] == needy[name] {
+				fmt.Fprintf(w, "Round %d of model %s needed it, and is abandoned.\n", needy[name], name)
+			}
+		}
 		if len(unconfirmed) > 0 {
 			fmt.Fprintf(w, "Not confirmed by %v: a node that is cut off still serves what it holds, until it hears of this.\n",
 				unconfirmed)

@@ -52,7 +52,7 @@ func newSettingsCommand() *cobra.Command {
 			return showSettings(cmd, c)
 		}
 		if a.Quorum != nil {
-			if err := checkNewQuorum(cmd, c, *a.Quorum); err != nil {
+			if err := checkNewQuorum(cmd, c, *a.Quorum, false); err != nil {
 				return err
 			}
 		}

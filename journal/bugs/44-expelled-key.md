@@ -88,4 +88,6 @@ A pending entry counts towards the quorum that the key waits for. If it is struc
 ## A quorum that needs the revoked bank
 
 An independent tester revoked the fifth bank of a summed model, whose quorum is its whole roster, while the open round had four receipts. `revoke` needed no flag, and then warned that the round cannot reach its quorum.
-No key is involved, and only that bank's update could save the round. The command could ask for the flag here too, and its dry run could name the receipts. Neither is done, and `TestARevocationThatLeavesNoQuorumNeedsTheFlag` is expected to fail.
+No key is involved, and only that bank's update could save the round. So the rule is the same as for a key: the command is refused without `--abandon-open-rounds`, and with it the round is abandoned. The dry run names the receipts.
+It covers a round that waits for more weight which only that bank could bring, and the key holder whose loss leaves too few. The node answers for a bank, in the preview of the order, since only it knows who has a receipt.
+A first receipt that lands between that check and the order is still stranded, and the command then warns as before. `a-quorum-that-needs-the-revoked-bank.txtar` tests this.

@@ -61,3 +61,8 @@ func NewestShape(ctx context.Context, c *remote.Cluster) (*policy.Shape, error) 
 	}
 	return &origin.Shape.Shape, nil
 }
+
+// Preview has a node check an instruction, which nobody signs.
+func Preview(ctx context.Context, c *remote.Cluster, what policy.Instruction) (*api.Preview, error) {
+	return remote.Ask(ctx, c.Any, func(conn *api.Conn) (*api.Preview, error) { return conn.Preview(ctx, what) })
+}

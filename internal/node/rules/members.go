@@ -33,6 +33,22 @@ func (s *State) Reachable(r *round.Round) int {
 	return banks
 }
 
+// ReceiptsThatNeed counts the receipts of the open round if that can publish only with a bank's update, which has yet
+// to come. A bank of a group that this view does not follow is taken to have sent none.
+func (s *State) ReceiptsThatNeed(bank round.Bank) int {
+	r := s.Current()
+	if r == nil || r.Phase != round.Open || s.Members[bank].CapIn(r.Number) == 0 {
+		return 0
+	}
+	receipts, others := s.ReceiptCount(r), s.Reachable(r)-1
+	own, _ := s.ReceiptOf(r.Number, bank)
+	lacksQuorum := receipts < r.Quorum && others == r.Quorum-1
+	if own == nil && (lacksQuorum || receipts == others && s.AwaitsWeight(r)) {
+		return receipts
+	}
+	return 0
+}
+
 // Shortfall says what an operator must do if the open round cannot meet its terms
 // or the next cannot open, and otherwise returns "".
 func (s *State) Shortfall() string {

@@ -92,6 +92,8 @@ func (c *Conn) Give(ctx context.Context, order *policy.SignedOrder) (*Outcome, e
 type Preview struct {
 	// Order says in words what it would do, or is empty if things are as it asks.
 	Order string `json:"order"`
+	// Strands counts the receipts of an open round that could never publish after a bank's revocation.
+	Strands int `json:"strands,omitempty"`
 }
 
 // Preview has a node check an instruction. Nothing is signed, so nothing can come of it.
