@@ -92,8 +92,9 @@ func TestTimeThatTheClusterTakesDoesNotCountAgainstABank(t *testing.T) {
 	})
 	withAccounts(t, "a replica that fails", func(x *timed, bank round.Bank) {
 		x.passUntil(deadline - 20*second)
-		x.nodes[x.all[0]].Hear(1, bank)
-		x.markDown(x.State().Rounds[1].ResultReplicas[0][0], true)
+		replicas := x.State().Rounds[1].ResultReplicas[0]
+		x.nodes[replicas[1]].Hear(1, bank)
+		x.markDown(replicas[0], true)
 		x.expectCloseAt(deadline + owedFactor*failover)
 	})
 }
