@@ -69,6 +69,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [slow-nodes](slow-nodes.md) | finding a slow node by trial, and moving off it |
 | [silent-sites](silent-sites.md) | a silent site is one failure, and one that returns takes work at once |
 | [separate-machines](separate-machines.md) | the targets for three sites, six nodes, 10,000 banks and a billion parameters |
+| [where-the-time-goes](where-the-time-goes.md) | the brief's round on six machines, phase by phase, beside the least time that they need |
 | [download-rush](download-rush.md) | a limit on the bytes in flight, and fewer needless calls from banks that wait |
 | [figures-in-one-site](figures-in-one-site.md) | up to 30,000 banks and 100 nodes, at an earlier commit |
 | [groups-behind](groups-behind.md) | helping a group whose nodes are slow or starved, or whose site is lost; votes spread over groups |

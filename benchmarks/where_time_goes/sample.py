@@ -11,7 +11,7 @@ import urllib.request
 from pathlib import Path
 
 STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
-METRICS = ("sealedsum_received_bytes", "sealedsum_sent_bytes", "sealedsum_short_of", "sealedsum_waiting")
+METRICS = ("sealedsum_short_of", "sealedsum_waiting_banks")
 
 
 def processor() -> dict[str, int]:
