@@ -150,7 +150,8 @@ def print_round(
     from_banks = uploaded + report["unfinished_bytes"] / 1e9
     spent = sum(total(samples, "node", "") for samples in nodes.values()) / 100
     print(
-        f"\n{report['banks_in']} banks were in, and {len(report['left_out'])} left out. For each byte uploaded, "
+        f"\n{report['banks_in']} banks were in, and {len(report['left_out'])} left out. "
+        "For each byte uploaded, "
         f"{(came - from_banks) / uploaded:.2f} went between nodes, {written / uploaded:.2f} were written and "
         f"{read / uploaded:.2f} read. The nodes spent {spent / uploaded:.1f} core-seconds on a GB."
     )
