@@ -68,6 +68,6 @@ Of the node's own time, the cipher took 20%, system calls 19%, BLAKE3 12% and co
 - No one machine was last. All six had equal shares and finished together, at the pace of node-5, whose door was shut for 89% of the time, against 25% at node-2.
 
 Six slower machines, where plain TCP cost 2.2 to 2.7 core-seconds a GB, took 226.9 s for the same round, and 216.2 s with a node killed for 60 s at the peak. Their slowest 1% of receipts waited 138 and 128 s.
-The nodes' samples of those two rounds were lost, because they were too large to fetch and the machines had been given back before we noticed.
+The nodes' samples of those two rounds were lost, because they could not be fetched, probably for their size, and the machines had been given back before we noticed.
 
 **So the order of work is:** the rule for putting off a close, the bytes between nodes, the reading back, a fair door, shares by speed, and the download.

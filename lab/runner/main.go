@@ -1,7 +1,7 @@
 // Runner runs this project's tests, in Go and in Python, from one queue. Start it with .ci/test.
 //
 // It builds and installs everything first, and asks the test programs which tests they have. Then it runs
-// those, longest first, each with a share of the cores and, where it may, a network of its own. A test that was
+// those, quick ones and then the longest first, each with a share of the cores and, where it may, a network of its own. A test that was
 // listed and gives no verdict has failed, and no test is tried twice. journal/one-queue.md has the reasons.
 package main
 

@@ -33,7 +33,7 @@ func (t timing) booking(cores int) (share, width int) {
 	return min(share, cores*wholeCore), min(width, cores)
 }
 
-// schedule calls run for each job, longest first, as soon as its share is free, and gives it the cores that are
+// schedule calls run for each job, in order, as soon as its share is free, and gives it the cores that are
 // least booked. It returns when all have ended.
 func schedule(jobs []*job, cores []int, run func(j *job, cores []int)) {
 	type booking struct {
@@ -48,7 +48,7 @@ func schedule(jobs []*job, cores []int, run func(j *job, cores []int)) {
 		}
 	}
 	leastBookedFirst := func(a, b int) int { return cmp.Compare(booked[a], booked[b]) }
-	for _, j := range longestFirst(jobs) {
+	for _, j := range inOrder(jobs) {
 		share, width := j.expected.booking(len(cores))
 		for free < share {
 			book(<-ended, -1)
@@ -65,8 +65,16 @@ func schedule(jobs []*job, cores []int, run func(j *job, cores []int)) {
 	}
 }
 
-func longestFirst(jobs []*job) []*job {
-	return slices.SortedStableFunc(slices.Values(jobs), func(a, b *job) int {
-		return cmp.Compare(b.expected.seconds, a.expected.seconds)
-	})
+// quickSeconds bounds most tests, although together they take only minutes.
+const quickSeconds = 10
+
+// inOrder puts the quick jobs first, so that most failures show early, and then the rest from the longest down.
+func inOrder(jobs []*job) []*job {
+	urgency := func(j *job) float64 {
+		if j.expected.seconds < quickSeconds {
+			return math.Inf(1)
+		}
+		return j.expected.seconds
+	}
+	return slices.SortedStableFunc(slices.Values(jobs), func(a, b *job) int { return cmp.Compare(urgency(b), urgency(a)) })
 }

@@ -48,7 +48,7 @@ func newReport(out io.Writer, skipsFile string) (*report, error) {
 func (r *report) elapsed() time.Duration { return time.Since(r.began).Round(time.Second) }
 
 func (r *report) begin(jobs []*job, cores int, ownNetworks bool) {
-	r.waiting, r.lastNote = longestFirst(jobs), time.Now()
+	r.waiting, r.lastNote = inOrder(jobs), time.Now()
 	tests, network := 0, "all on the machine's network"
 	for _, j := range jobs {
 		tests += len(j.tests)

@@ -89,6 +89,13 @@ func TestAPatternThatChoosesNothingFails(t *testing.T) {
 	mustSay(t, report, "No test was chosen.")
 }
 
+func TestQuickTestsGoAheadOfTheLongest(t *testing.T) {
+	middling, quick, long := &job{expected: timing{30, 30}}, &job{expected: timing{2, 1}}, &job{expected: timing{300, 30}}
+	if got := inOrder([]*job{middling, quick, long}); !slices.Equal(got, []*job{quick, long, middling}) {
+		t.Errorf("the order was %v, %v, %v", got[0].expected, got[1].expected, got[2].expected)
+	}
+}
+
 func TestTheQueueStartsTheLongestFirstAndBooksNoMoreThanItHas(t *testing.T) {
 	var jobs []*job
 	for i := range 20 {
