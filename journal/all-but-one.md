@@ -1,0 +1,54 @@
+# A signer does not wait for the last node
+
+## The problem
+
+Before a node signs for a closed round, it [asks all the others](three-witnesses.md) what they have witnessed. A node that had just been paused, or cut off, cost that close 2 s.
+Those 2 s cannot be shortened. A node that takes longer is passed over, and so uses up the one honest node that may be out of reach.
+
+## The rule
+
+The signer S goes on as soon as every node but one, D, has answered, if all of these hold (`witness/poll.go`, `decide.Roll.Skippable`):
+
+1. A receipt needs three witnesses. So there are four nodes or more, and none is draining or has yet to run.
+2. No node has left in this round, no answer is in doubt, and the ledger lists no node that S has never heard.
+3. S and each node that answered have collected D's deposition since their own start, and since the last restore or override. Each answer lists whose it has collected.
+
+Otherwise the old rules apply, with their timers. The question to D goes on either way.
+
+## Why it is safe
+
+The old argument needs only that S has heard, and told, every honest node but one. It never uses the reason why that one was missed.
+A node that is really out of reach cannot answer, so it is D, or else two are unheard and S waits as before. The liar gains nothing by silence, which only makes it D or brings the wait back.
+
+- **A receipt** has two honest witnesses. One of them is not D, so it is S or has answered.
+- **A late receipt** needs three witnesses that have not heard of the close. Only the liar and D are left.
+- **Two signers** of different closes hear each other, or skip each other. Then both hear the same third honest node, which objects to the later one.
+- **An order** was carried out by two honest nodes, and one of them is heard.
+
+What is new is that D may be sound while *another* honest node is the one that counts as out of reach, although it answers. Condition 3 covers each way in which that can be.
+
+| the node X that answers | without the condition | with it |
+| --- | --- | --- |
+| came back with an old or empty disk | X, D and the liar witnessed a receipt, and only D still knows | X passes on D's deposition. If D confirmed later than that, the bank has asked X again |
+| has just joined three others | D and the liar were enough as witnesses before X came | the same, and D has needed three witnesses since it heard X |
+| was silent through an override | D took X for gone, so D and the liar were enough | X collects again after the order to resume |
+
+D is not noted as lost when it is skipped, but only when its whole time has passed. A lost node gets little time at later closes, so otherwise two sound nodes could be passed over together.
+
+## What is given up
+
+A receipt that only one honest node has noted, and that a liar then deletes, used to stop the round. It now does so unless that node is the last to answer. No bank was told that such a receipt was saved.
+With two honest nodes out of reach and a liar, which the fault model does not cover, the two that remain of four confirm receipts alone. A signer that comes back may now skip the honest one of those.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| A timer that follows the round trip | A liar can load a sound node until it is late, while another is dead |
+| Each answer says only "I have collected from all" | This was the prototype. A liar can hide D from a node with an empty disk, which then says so in good faith. It also did not cover an override |
+| Leave a whole zone unheard, if receipts have two witnesses outside each zone | Not built. Orders would need the same spread, the zones are the ledger's word and so the liar's, and losing a site and one more node would stop the receipts. A site that has just fallen silent therefore still costs one close up to 2 s |
+
+## What was checked
+
+`witness/skip_test.go` has each condition in simulated time. With one node silent the voucher comes after one round trip, where it took 2 s.
+The liars' simulation passed 120 seeds, and 30 among five nodes, in which honest nodes were down 300 times and no receipt of 330 was left out. We did not plant a fault in this rule to see whether those seeds would find it.
