@@ -71,13 +71,13 @@ func (b *Bank) readKeys() error {
 }
 
 func (b *Bank) readKey(file kit.KeyFile) (key installedKey, err error) {
-	// Parsing a key is slow, and the keyring knows the rounds that two nodes have named.
+	// The keyring knows the rounds that two nodes have named.
 	known := b.keyring.keys
 	if i := slices.IndexFunc(known, func(k installedKey) bool { return bytes.Equal(k.Marshal(), file.PEM) }); i >= 0 {
 		key = known[i]
 	} else {
 		key.fromRound = file.FromRound
-		key.Key, err = ckks.ParseKey(file.PEM)
+		key.Key, err = b.link.key(string(file.PEM), func() (*ckks.Key, error) { return ckks.ParseKey(file.PEM) })
 	}
 	if err != nil {
 		return key, fmt.Errorf("a key in %s: %w", b.kit.Dir, err)

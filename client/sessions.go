@@ -3,16 +3,19 @@ package client
 import (
 	"os"
 	"path/filepath"
+
+	"github.com/sealedsum/sealedsum/internal/shared/kit"
 )
 
 // Most banks run one command for each step. With the TLS sessions of the command before, a node
 // checks no certificate and makes no signature for their handshakes (journal/cheaper-receipts.md).
 // A file that is missing, torn or of another certificate costs only those, so no failure is reported.
 
-func (b *Bank) recallSessions() {
-	b.sessionsFile = filepath.Join(string(b.state), "tls-sessions")
-	if sealed, err := os.ReadFile(b.sessionsFile); err == nil {
-		_ = b.kit.Credentials.OpenSessions(sealed)
+func sessionsIn(stateDir string) string { return filepath.Join(stateDir, "tls-sessions") }
+
+func recallSessions(k *kit.Kit, stateDir string) {
+	if sealed, err := os.ReadFile(sessionsIn(stateDir)); err == nil {
+		_ = k.Credentials.OpenSessions(sealed)
 	}
 }
 

@@ -27,6 +27,13 @@ func limitGarbage(bank *client.Bank) {
 	}
 }
 
+// unlimitGarbage undoes that.
+func unlimitGarbage() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(100)
+	}
+}
+
 // dropGarbage gives the ciphertext's memory back before whoever reads the model needs room for it.
 func dropGarbage(bank *client.Bank) {
 	if modelBytes(bank) > garbageBytes {

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"os"
 	"os/signal"
 	"syscall"
@@ -22,17 +23,26 @@ func main() {
 	context.AfterFunc(ctx, stop)
 
 	allowPrompts()
-	root := newRootCommand()
-	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
-		return cmp.Or(checkRepeatedFlags(cmd, os.Args[1:]), checkLocalPaths(cmd))
-	}
-	if err := root.ExecuteContext(ctx); err != nil && !errors.Is(err, errDryRun) {
-		printFailure(os.Stdout, os.Stderr, hasJSONFlag(os.Args[1:]), err)
+	if !execute(ctx, newRootCommand(), os.Args[1:], os.Stdout) {
 		os.Exit(1)
 	}
 }
 
-func newRootCommand() *cobra.Command {
+// execute runs one command line, and prints any failure.
+func execute(ctx context.Context, root *cobra.Command, args []string, stdout io.Writer) (ok bool) {
+	root.SetArgs(args)
+	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+		return cmp.Or(checkRepeatedFlags(cmd, args), checkLocalPaths(cmd))
+	}
+	err := root.ExecuteContext(ctx)
+	if err != nil && !errors.Is(err, errDryRun) {
+		printFailure(stdout, root.ErrOrStderr(), hasJSONFlag(args), err)
+		return false
+	}
+	return true
+}
+
+func newBareRoot() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "sealedsum",
 		Short:         "Average banks' model updates without any server seeing one",
@@ -42,14 +52,27 @@ func newRootCommand() *cobra.Command {
 	}
 	root.PersistentFlags().Bool("json", false, "print one JSON object on standard output")
 	root.SetFlagErrorFunc(usageError)
+	return root
+}
+
+// newBankCommands returns those that the resident process runs too. They use only the command's own streams.
+func newBankCommands() []*cobra.Command {
+	return []*cobra.Command{
+		newDescribeCommand(), newSubmitCommand(), newFetchCommand(), newBaseCommand(), newStatusCommand(),
+		newStateCipherCommand(),
+	}
+}
+
+func newRootCommand() *cobra.Command {
+	root := newBareRoot()
+	root.AddCommand(newBankCommands()...)
+	root.AddCommand(newResidentCommands()...)
 	root.AddCommand(
-		newJoinCommand(), newKitCommand(), newCheckCommand(), newDescribeCommand(), newSubmitCommand(),
-		newFetchCommand(), newBaseCommand(),
-		newStatusCommand(), newPlanCommand(), newDealCommand(), newCertCommand(), newKeyCommand(),
+		newJoinCommand(), newKitCommand(), newCheckCommand(), newPlanCommand(), newDealCommand(), newCertCommand(), newKeyCommand(),
 		newRoundCommand(), newModelCommand(), newSettingsCommand(), newTermsCommand(), newBankCommand(),
 		newNodeCommand(), newRevokeCommand(), newPublishCommand(), newLogCommand(), newAuditCommand(),
 		newExportCommand(), newBackupCommand(), newUnpackCommand(),
-		newDevCommand(), newStateCipherCommand(), newMigrateCommand(),
+		newDevCommand(), newMigrateCommand(),
 		newRecoverCommand(), newRestoreCommand(),
 	)
 	root.AddCommand(newLabCommands()...)

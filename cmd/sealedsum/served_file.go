@@ -1,16 +1,31 @@
 package main
 
 import (
+	"context"
 	"encoding/binary"
 	"io"
 	"sync"
 )
 
-// servedPath names an update that the program at the other end of standard input gives out by ranges.
-// That is how the Python package submits a model that is only in its memory.
+// servedPath names the socket of the resident process's caller, as a command's input or output.
+// That is how the Python package submits and fetches a model that is only in its memory.
 const servedPath = "<tensors>"
 
-// servedFile reads such an update from a socket. The other end first sends the file's length. It then answers each
+type callerKey struct{}
+
+func withCaller(ctx context.Context, socket io.ReadWriter) context.Context {
+	return context.WithValue(ctx, callerKey{}, socket)
+}
+
+// callerAt returns the caller's socket if a path names that, and otherwise nil.
+func callerAt(ctx context.Context, path string) (socket io.ReadWriter) {
+	if path == servedPath {
+		socket, _ = ctx.Value(callerKey{}).(io.ReadWriter)
+	}
+	return socket
+}
+
+// servedFile reads an update from that socket. The other end first sends the file's length. It then answers each
 // request, which is an offset and a count, with just those bytes. Every number has 8 bytes, and is little-endian.
 type servedFile struct {
 	socket io.ReadWriter

@@ -10,7 +10,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -27,16 +26,16 @@ const (
 )
 
 // newStateCipherCommand is for the Python package, which has no cipher of its own, and never sees the key.
+// The result goes to the caller's socket, after its length in 8 bytes.
 func newStateCipherCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "state-cipher --kit KIT --purpose TEXT --out PIPE [--decrypt]", Args: cobra.NoArgs, Hidden: true,
+		Use: "state-cipher --kit KIT --purpose TEXT [--decrypt]", Args: cobra.NoArgs, Hidden: true,
 		Short: "Encrypt standard input so that only this kit can decrypt it",
 	}
 	dir := cmd.Flags().String("kit", "", "your kit")
 	purpose := cmd.Flags().String("purpose", "", "what the data is; it decrypts only for the same purpose")
-	out := cmd.Flags().String("out", "", "the `pipe` that gets the result, after its length in 8 bytes")
 	decrypts := cmd.Flags().Bool("decrypt", false, "decrypt instead")
-	require(cmd, "kit", "purpose", "out")
+	require(cmd, "kit", "purpose")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		data, err := io.ReadAll(cmd.InOrStdin())
 		if err != nil {
@@ -50,15 +49,14 @@ func newStateCipherCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		pipe, err := os.OpenFile(*out, os.O_WRONLY, 0)
-		if err != nil {
+		caller := callerAt(cmd.Context(), servedPath)
+		if caller == nil {
+			return errors.New("only the Python package can use this command")
+		}
+		if err := binary.Write(caller, binary.BigEndian, uint64(len(data))); err != nil {
 			return err
 		}
-		err = binary.Write(pipe, binary.BigEndian, uint64(len(data)))
-		if err == nil {
-			_, err = pipe.Write(data)
-		}
-		if err = errors.Join(err, pipe.Close()); err != nil {
+		if _, err := caller.Write(data); err != nil {
 			return err
 		}
 		return printResult(cmd, struct{}{}, func(io.Writer) {})

@@ -35,7 +35,7 @@ type updateFile struct {
 // openUpdate takes the path "-" for standard input.
 func openUpdate(ctx context.Context, path string, bank *client.Bank, round uint64) (*updateFile, error) {
 	f := &updateFile{path: path}
-	err := f.refuse(f.readHeader())
+	err := f.refuse(f.readHeader(ctx))
 	if err == nil {
 		err = f.fit(ctx, bank, round)
 	}
@@ -66,12 +66,12 @@ func fitsIfReadAgain(path string, layout model.Layout) bool {
 	return isStored(path) && withTemplateFile(path, fits) == nil
 }
 
-func (f *updateFile) readHeader() (err error) {
-	switch {
+func (f *updateFile) readHeader(ctx context.Context) (err error) {
+	switch caller := callerAt(ctx, f.path); {
 	case f.path == "-":
 		return f.readPipe(os.Stdin)
-	case f.path == servedPath:
-		f.stored, err = model.OpenTemplate(newServedFile(os.Stdin))
+	case caller != nil:
+		f.stored, err = model.OpenTemplate(newServedFile(caller))
 	case isStored(f.path):
 		stored, err := modelfile.Open(f.path)
 		if err != nil {

@@ -1,12 +1,15 @@
 """Ctrl-C, forks, crashes, and what is left behind."""
 
+import gc
 import os
+import pickle
 import signal
 import subprocess
 import sys
 import tempfile
 import threading
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -36,22 +39,113 @@ def running(process: psutil.Process) -> bool:
         return False
 
 
-def test_ctrl_c_ends_a_wait_and_its_process(cluster: LocalCluster) -> None:
+def test_ctrl_c_ends_a_wait_and_leaves_no_process(cluster: LocalCluster) -> None:
     script = """
 import signal, sys, psutil, sealedsum
 signal.signal(signal.SIGINT, signal.default_int_handler)
 bank = sealedsum.Bank(sys.argv[1])
-print("ready", flush=True)
 try:
+    print("ready", flush=True)
     bank.fetch(round=1, wait=3600)
 except KeyboardInterrupt:
-    print("children:", psutil.Process().children())
+    print("open:", bank.status().open_round)
+del bank
+print("children:", psutil.Process().children())
 """
     with python(script, cluster.kits[0]) as process:
         process.stdout.readline()
-        eventually(lambda: any(child.num_threads() > 3 for child in process.children()))
+        eventually(lambda: any(child.net_connections() for child in process.children()))
         process.send_signal(signal.SIGINT)
-        assert process.communicate(timeout=PATIENCE_S)[0] == "children: []\n"
+        assert process.communicate(timeout=PATIENCE_S)[0] == "open: 1\nchildren: []\n"
+
+
+def resident_of(bank: sealedsum.Bank) -> psutil.Process:
+    return psutil.Process(bank._run.keywords["client"]._resident.process.pid)
+
+
+def play(banks: list[sealedsum.Bank], round: int) -> None:
+    for bank in banks:
+        bank.submit(base := make_base(round), round=round, after=round - 1, weight=1, wait=PATIENCE_S)
+    for bank in banks:
+        assert_close(bank.fetch(round, wait=PATIENCE_S).tensors, base)
+        assert bank.status().latest_published == round
+
+
+def test_one_process_serves_a_kit_and_keeps_no_file_open(cluster: LocalCluster) -> None:
+    banks = cluster.banks()
+    resident = resident_of(banks[0])
+    for round in 1, 2:
+        play([pickle.loads(pickle.dumps(bank)) for bank in banks], round)
+    assert resident_of(cluster.banks()[0]) == resident != resident_of(banks[1])
+    eventually(lambda: not [file for file in resident.open_files() if str(cluster.dir) in file.path])
+    eventually(lambda: len(resident.net_connections("unix")) == 2)  # Its input, and a copy of that.
+    del banks
+    gc.collect()
+    assert not resident.is_running()
+
+
+def test_an_interrupt_ends_only_its_own_call(cluster: LocalCluster) -> None:
+    def interrupt(*_: object) -> None:
+        raise KeyboardInterrupt
+
+    first, second = cluster.banks()
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(first.fetch, 1, wait=PATIENCE_S)
+        resident = resident_of(first)
+        with pytest.raises(KeyboardInterrupt):
+            first.submit(make_base(1) | {"scale": sealedsum.LazyTensor((), interrupt)}, round=1, weight=1)
+        play([first, second], 1)
+        assert_close(waiting.result().tensors, make_base(1))
+    assert resident_of(first) == resident
+
+
+def test_a_killed_resident_process_costs_a_waiting_call_only_time(cluster: LocalCluster) -> None:
+    banks = cluster.banks()
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(banks[0].fetch, 1, wait=PATIENCE_S)
+        eventually((resident := resident_of(banks[0])).net_connections)
+        resident.kill()
+        eventually(lambda: not resident.is_running())
+        play(banks, 1)
+        assert_close(waiting.result().tensors, make_base(1))
+
+
+def test_a_resident_process_ends_with_a_killed_program_whose_fork_lives_on(cluster: LocalCluster) -> None:
+    script = """
+import os, signal, sys, sealedsum
+bank = sealedsum.Bank(sys.argv[1])
+if (fork := os.fork()) == 0:
+    signal.pause()
+print(fork, flush=True)
+bank.fetch(round=1, wait=3600)
+"""
+    with python(script, cluster.kits[0]) as process:
+        fork = psutil.Process(int(process.stdout.readline()))
+        try:
+            (resident,) = set(process.children()) - {fork}
+            eventually(resident.net_connections)
+            process.kill()
+            eventually(lambda: not running(resident))
+        finally:
+            fork.kill()
+
+
+def test_each_call_goes_by_the_kit_and_the_environment_as_they_are_now(
+    cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    play(banks := cluster.banks(), 1)
+    resident, key = resident_of(bank := banks[0]), bank.kit / "key.pem"
+    key.rename(moved := key.with_suffix(".moved"))
+    for call in bank.status, bank.fetch:
+        with pytest.raises(sealedsum.BadRequest, match=r"key\.pem"):
+            call()
+    moved.rename(key)
+    play(banks, 2)
+    assert resident_of(bank) == resident
+    monkeypatch.setenv("NO_PROXY", "example.org")
+    bank.status()
+    assert resident_of(bank).environ()["NO_PROXY"] == "example.org"
+    assert not resident.is_running()
 
 
 def test_an_interrupted_upload_can_be_repeated(cluster: LocalCluster) -> None:

@@ -106,7 +106,7 @@ def _founding(
 
 def _tear_down(command: Command, folder: Path, owner: int) -> None:
     if os.getpid() == owner:  # not in a forked child
-        command.stop()
+        command.__exit__()
         shutil.rmtree(folder)
 
 

@@ -1,10 +1,9 @@
 """Runs the bundled executable, which does all the cryptography and networking.
 
-Each call is one short-lived process. Plaintext reaches it and leaves it through
-sockets and pipes, never through a file.
+A bank's commands run in its resident process, and any other in a process of its own. Plaintext reaches
+them and leaves them through a socket, never through a file.
 """
 
-import fcntl
 import json
 import logging
 import os
@@ -12,37 +11,28 @@ import selectors
 import socket
 import struct
 import subprocess
-import threading
 import time
+from base64 import b64encode
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, suppress
-from functools import partial
 from pathlib import Path
 from typing import Any
 
-from sealedsum import errors
+from sealedsum import _resident, errors
 from sealedsum._ranges import File
 from sealedsum._records import Manifest
+from sealedsum._resident import Client
 from sealedsum._stream import Buffers
 from sealedsum._waiting import log
 
 EXECUTABLE = str(Path(__file__).parent / "bin" / "sealedsum")
-CHUNK_BYTES = 1 << 20
-TEXT_BYTES = 1 << 16
-STOP_GRACE_S = 10
+CHUNK_BYTES, TEXT_BYTES = 1 << 20, 1 << 16
 REQUEST = struct.Struct("<qq")
 """An offset and a count. See cmd/sealedsum/served_file.go."""
 
-# A data loader that forked while a process was being started would inherit that
-# process's ends of the pipes, and they would never close. So forks wait.
-_starting = threading.Lock()
-os.register_at_fork(
-    before=_starting.acquire, after_in_parent=_starting.release, after_in_child=_starting.release
-)
-
 _warned = set[tuple[str, str]]()
 
-# The key of each encrypted kit, by its lock. Without it, every command would ask the bank's vault again.
+# The key of each encrypted kit, by its lock. Without it, every new process would ask the bank's vault again.
 _kit_keys: dict[bytes, str] = {}
 
 
@@ -55,108 +45,108 @@ def duration(seconds: float | None) -> str | None:
     return None if seconds is None else f"{seconds:.3f}s"
 
 
-def _environment(args: Sequence[str]) -> dict[str, str] | None:
+def _environment(args: Sequence[str]) -> dict[str, str]:
     """Unlocks the command's kit, if that is encrypted and this process has not done so yet."""
     kit = next((arg for arg in args if arg.startswith("--kit=")), None)
     lock_file = Path(kit.removeprefix("--kit="), "lock.json") if kit else None
     if not kit or not lock_file or args[0] == "kit" or not os.access(lock_file, os.R_OK):
-        return None
+        return dict(os.environ)
     lock = lock_file.read_bytes()
     if lock not in _kit_keys:
         _kit_keys[lock] = run("kit", "unlock", kit)["kit_key"]
     return {**os.environ, "SEALEDSUM_KIT_KEY": _kit_keys[lock]}
 
 
-def _widen(pipe: int) -> None:
-    """With the usual 64 kB, the two processes would spend their time waking each other."""
-    if hasattr(fcntl, "F_SETPIPE_SZ"):
-        with suppress(OSError):  # The system may limit the size of a user's pipes.
-            fcntl.fcntl(pipe, fcntl.F_SETPIPE_SZ, CHUNK_BYTES)
-
-
 class Command:
     """A running command. Leaving its `with` block, for whatever reason, ends it."""
 
     def __init__(
-        self, args: Sequence[str], *, output: Iterator[memoryview] | None = None, own_session: bool = False
+        self, args: Sequence[str], client: Client | None = None, *, own_session: bool = False
     ) -> None:
-        """With output, the command's --out is a pipe that is read straight into those buffers."""
-        self._unfilled = Buffers(output or iter([]))
         self._stdout, self._stderr, self._log = bytearray(), bytearray(), list[str]()
-        self._owner = os.getpid()
-        environment = _environment(args)
-        with _starting, ExitStack() as theirs, ExitStack() as ours:
+        self._owner, self._args, environment = os.getpid(), [*args, "--json"], _environment(args)
+        with _resident.starting, ExitStack() as theirs, ExitStack() as ours:
             # Unlike closing a pipe, shutting a socket down ends it even if a forked child has a copy.
-            self._stdin, stdin = socket.socketpair()
-            ours.enter_context(self._stdin)
-            theirs.enter_context(stdin)
-            self._pipes, ends = [], []
-            for _ in range(2 if output is None else 3):
-                read_end, write_end = os.pipe()
-                ours.callback(os.close, read_end)
-                theirs.callback(os.close, write_end)
-                self._pipes.append(read_end)
-                ends.append(write_end)
-            if output is not None:
-                _widen(ends[2])
-            self._process = subprocess.Popen(
-                [EXECUTABLE, *args, "--json", *(f"--out=/dev/fd/{fd}" for fd in ends[2:])],
-                stdin=stdin.fileno(),
-                stdout=ends[0],
-                stderr=ends[1],
-                pass_fds=ends[2:],
-                env=environment,
-                start_new_session=own_session,
-            )
-            self._resources = ours.pop_all()
+            pairs = [socket.socketpair() for _ in range(3)]
+            self._data, self._answer, self._errors = (ours.enter_context(pair[0]) for pair in pairs)
+            ends = [theirs.enter_context(pair[1]) for pair in pairs]
+            for end in self._data, self._answer, self._errors, *ends:
+                end.setblocking(True)  # The program may have given sockets a default timeout.
+                with suppress(OSError):
+                    end.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, CHUNK_BYTES)
+            self._resident = client and client.resident(EXECUTABLE, environment)
+            if self._resident:
+                self._process = self._resident.process
+                self._resident.begin(ends)
+            else:
+                streams: Any = dict(zip(("stdin", "stdout", "stderr"), ends, strict=True))
+                self._process = subprocess.Popen(
+                    [EXECUTABLE, *self._args], env=environment, start_new_session=own_session, **streams
+                )
+            self._sockets = ours.pop_all()
 
     def __enter__(self) -> "Command":
         return self
 
     def __exit__(self, *_: object) -> None:
-        self.stop()
-
-    def stop(self) -> None:
-        """Ends the process, unless this is a forked copy of the program that started it."""
+        """Ends the command, unless this is a forked copy of the program that started it."""
         if os.getpid() != self._owner:
             return
-        try:
-            self._process.terminate()
-            self._resources.close()
-            self._process.wait(STOP_GRACE_S)
-        except subprocess.TimeoutExpired:
-            pass
-        finally:
-            self._process.kill()
-            self._process.wait()
+        resident, self._resident = self._resident, None  # A traceback must not keep the process alive.
+        with self._sockets, suppress(ConnectionError):
+            if not resident:
+                self._process.terminate()
+                self._sockets.close()
+                return _resident.end(self._process)
+            with suppress(OSError):
+                self._answer.shutdown(socket.SHUT_WR)
+            self._answer.settimeout(_resident.STOP_GRACE_S)
+            try:
+                while self._answer.recv(TEXT_BYTES):
+                    pass
+            except TimeoutError:
+                self._process.kill()
+                self._process.wait()
 
     def result(
         self,
-        stdin: Iterator[memoryview] | File | None = None,
+        given: bytes | File | None = None,
+        output: Iterator[memoryview] | None = None,
         progress: Callable[[int, int], None] | None = None,
         waiting: Callable[[int, float], None] | None = None,
     ) -> Any:
-        """Feeds the command, and returns the JSON object that it prints or raises its refusal."""
-        unsent = Buffers(stdin if isinstance(stdin, Iterator) else iter([]))
-        feed = partial(self._serve, stdin) if isinstance(stdin, File) else partial(self._send, unsent)
-        self._stdin.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, CHUNK_BYTES)
-        with selectors.DefaultSelector() as selector:
-            for fd in self._pipes:
-                selector.register(fd, selectors.EVENT_READ)
-            if isinstance(stdin, File):
-                self._stdin.setblocking(True)  # The program may have given sockets a default timeout.
-                self._send_all(memoryview(stdin.size.to_bytes(8, "little")))
-                selector.register(self._stdin, selectors.EVENT_READ)
-            elif stdin is not None:
-                self._stdin.setblocking(False)
-                selector.register(self._stdin, selectors.EVENT_WRITE)
+        """Feeds the command, reads its output straight into buffers, and returns its JSON object."""
+        more: Any
+        unfilled = Buffers(output or iter([]))
+        with suppress(ConnectionError):  # It has ended, and its answer says why.
+            if self._resident:
+                words = [b64encode(os.fsencode(arg)).decode() for arg in self._args]
+                self._answer.sendall(json.dumps(words).encode())
+            if isinstance(given, File):
+                self._data.sendall(given.size.to_bytes(8, "little"))
+            elif given is not None:
+                self._data.sendall(given)
+                self._data.shutdown(socket.SHUT_WR)
+        with selectors.PollSelector() as selector:
+            selector.register(self._answer, selectors.EVENT_READ, self._stdout)
+            selector.register(self._errors, selectors.EVENT_READ, self._stderr)
+            if output or isinstance(given, File):
+                selector.register(self._data, selectors.EVENT_READ)
             while ready := selector.get_map() and selector.select(0 if self._answered() else None):
                 for key, _ in ready:
-                    more = feed() if key.fileobj is self._stdin else self._receive(key.fd)
+                    if key.data is not None:
+                        key.data.extend(more := _unless_ended(os.read, key.fd, TEXT_BYTES) or b"")
+                    elif isinstance(given, File):
+                        more = self._serve(given)
+                    else:
+                        count = _unless_ended(os.readv, key.fd, [unfilled.rest[:CHUNK_BYTES]]) or 0
+                        unfilled.advance(count)
+                        more = count and unfilled.rest
                     if not more:
                         selector.unregister(key.fileobj)
                 self._read_log(progress, waiting)
         if not self._answered():
+            _resident.end(self._process)
             tail = "\n".join(self._log[-20:])
             raise errors.Unavailable(f"sealedsum ended with status {self._process.wait()}; try again\n{tail}")
         answer = json.loads(self._stdout)
@@ -166,7 +156,7 @@ class Command:
             raise mixed
         if "error" in answer:
             raise errors.from_json(answer["error"])
-        if self._unfilled.rest:
+        if unfilled.rest:
             raise errors.Unavailable("sealedsum's output was cut short; try again")
         return answer
 
@@ -190,40 +180,12 @@ class Command:
         """The answer is one line, and the last thing that a command writes."""
         return self._stdout.endswith(b"\n")
 
-    def _send(self, unsent: Buffers) -> bool:
-        """Returns whether there is more to send."""
-        try:
-            unsent.advance(self._stdin.send(unsent.rest[:CHUNK_BYTES]))
-            if not unsent.rest:
-                self._stdin.shutdown(socket.SHUT_WR)
-        except OSError:  # it has stopped reading, and its answer says why
-            return False
-        return bool(unsent.rest)
-
     def _serve(self, file: File) -> bool:
         """Answers one request for a range, and returns whether more may come."""
-        request = b""
-        with suppress(OSError):
-            request = self._stdin.recv(REQUEST.size, socket.MSG_WAITALL)
-        return len(request) == REQUEST.size and all(map(self._send_all, file.read(*REQUEST.unpack(request))))
-
-    def _send_all(self, data: memoryview) -> bool:
-        try:
-            self._stdin.sendall(data)
-        except OSError:  # it has ended, and its answer says why
-            return False
-        return True
-
-    def _receive(self, pipe: int) -> bool:
-        """Returns whether more may come."""
-        for text, text_pipe in zip([self._stdout, self._stderr], self._pipes[:2], strict=True):
-            if pipe == text_pipe:
-                chunk = os.read(pipe, TEXT_BYTES)
-                text.extend(chunk)
-                return bool(chunk)
-        count = os.readv(pipe, [self._unfilled.rest[:CHUNK_BYTES]])
-        self._unfilled.advance(count)
-        return count > 0 and bool(self._unfilled.rest)
+        request = _unless_ended(self._data.recv, REQUEST.size, socket.MSG_WAITALL) or b""
+        for part in file.read(*REQUEST.unpack(request)) if len(request) == REQUEST.size else ():
+            _unless_ended(self._data.sendall, part)
+        return len(request) == REQUEST.size
 
     def _read_log(
         self, progress: Callable[[int, int], None] | None, waiting: Callable[[int, float], None] | None
@@ -240,9 +202,15 @@ class Command:
                 self._log.append(line.decode(errors="replace"))
 
 
-def run(*args: str) -> Any:
-    """Runs a command that takes no input."""
-    with Command(args) as command:
-        answer = command.result()
+def _unless_ended(call: Callable[..., Any], *args: object) -> Any:
+    """Returns None if the command has closed its socket. Its answer then says why."""
+    with suppress(ConnectionError):
+        return call(*args)
+
+
+def run(*args: str, client: Client | None = None, given: bytes | File | None = None, **more: Any) -> Any:
+    """Runs a command to its end. See `Command.result`."""
+    with Command(args, client) as command:
+        answer = command.result(given, **more)
     command.log_warnings()
     return answer

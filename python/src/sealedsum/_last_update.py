@@ -8,6 +8,7 @@ executable encrypts then has their key and their places, and is followed by its 
 import json
 import os
 from collections.abc import Callable, Iterator
+from functools import partial
 from typing import IO, Any
 
 import numpy as np
@@ -16,7 +17,7 @@ import safetensors.numpy
 from sealedsum import _checkpoint, _values
 from sealedsum._bank import Bank
 from sealedsum._checkpoint import Checkpoint
-from sealedsum._command import Command, flags
+from sealedsum._command import flags
 from sealedsum._shelf import SealedFile
 from sealedsum.errors import CheckpointError, VerificationFailed
 
@@ -32,7 +33,8 @@ class LastUpdate:
 
     def __init__(self, bank: Bank) -> None:
         self.path = bank.checkpoint.with_suffix(self.SUFFIX)
-        self._args = ["state-cipher", *flags(kit=bank.kit, purpose=f"{self.PURPOSE} of {bank.model}")]
+        purpose = f"{self.PURPOSE} of {bank.model}"
+        self._cipher = partial(bank._run, "state-cipher", *flags(kit=bank.kit, purpose=purpose))
 
     def write(self, update: Checkpoint, check: Callable[[], None] | None = None) -> None:
         _checkpoint.replace(self.path, lambda file: self._write(file, update), check)
@@ -48,11 +50,7 @@ class LastUpdate:
         if places:
             small[INDEX] = np.frombuffer(json.dumps([blocks.key.hex(), places]).encode(), np.uint8)
         file.seek(blocks.size)
-        file.write(
-            _pipe_through(
-                self._args, [update.round.to_bytes(ROUND_BYTES, "big"), safetensors.numpy.save(small)]
-            )
-        )
+        file.write(self._pipe(update.round.to_bytes(ROUND_BYTES, "big") + safetensors.numpy.save(small)))
         if places:
             file.write(blocks.size.to_bytes(OFFSET_BYTES, "big") + LARGE)
 
@@ -74,7 +72,7 @@ class LastUpdate:
             end -= len(tail)
             start = min(int.from_bytes(tail[:OFFSET_BYTES], "big"), end)
         file.seek(start)
-        plain = _pipe_through([*self._args, "--decrypt"], [file.read(end - start)])
+        plain = self._pipe(file.read(end - start), "--decrypt")
         tensors: dict[str, Any] = safetensors.numpy.load(plain[ROUND_BYTES:])
         if INDEX in tensors:
             key, places = json.loads(tensors.pop(INDEX).tobytes())
@@ -87,21 +85,19 @@ class LastUpdate:
                     tensors[name] = blocks.tensor(offset, shape, _values.extent(unmeasured))
         return Checkpoint(int.from_bytes(plain[:ROUND_BYTES], "big"), tensors)
 
+    def _pipe(self, given: bytes, *more: str) -> bytes:
+        length, result = bytearray(8), bytearray()
+
+        def output() -> Iterator[memoryview]:
+            yield memoryview(length)
+            result.extend(bytes(int.from_bytes(length, "big")))
+            yield memoryview(result)
+
+        self._cipher(*more, given=given, output=output())
+        return bytes(result)
+
 
 class Start(LastUpdate):
     """The initial weights, which are kept in the same way until the bank has loaded a round."""
 
     SUFFIX, PURPOSE = ".start", "start"
-
-
-def _pipe_through(args: list[str], parts: list[bytes]) -> bytes:
-    length, result = bytearray(8), bytearray()
-
-    def output() -> Iterator[memoryview]:
-        yield memoryview(length)
-        result.extend(bytes(int.from_bytes(length, "big")))
-        yield memoryview(result)
-
-    with Command(args, output=output()) as command:
-        command.result(map(memoryview, parts))
-    return bytes(result)
