@@ -18,4 +18,4 @@ is refused in the same way, before the update is sent. Until that training, the 
 
 **The tests** are in `python/tests/frameworks/test_frozen_model.py`.
 
-`test_a_checkpoint_without_marks_puts_no_old_model_back` is expected to fail, for the time until that training.
+The time until that training is [a limit](../limits-of-training.md).

@@ -1,6 +1,6 @@
 # Bug 273: A trained tensor that looks like a constant is never averaged
 
-Status: partly fixed. A founder can now [state the role](../stated-model.md), and more doubtful files stop the founding. What is left is a bare file that looks just like the usual case.
+Status: partly fixed. A founder can now [state the role](../stated-model.md), and more doubtful files stop the founding. What is left is a bare file that looks just like the usual case, which is [a limit](../limits-of-training.md).
 
 **How it showed.** A trained tensor with `mask` in its name started as zeros and ones. The command proposed to keep it at each bank, and every later update was taken without a word.
 

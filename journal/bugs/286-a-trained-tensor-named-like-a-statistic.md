@@ -1,6 +1,6 @@
 # Bug 286: The command never averages a trained tensor that is named like a running statistic
 
-Status: partly fixed. A founder can now [state the role](../stated-model.md), and more doubtful files stop the founding. What is left is a bare file that looks just like the usual case.
+Status: partly fixed. A founder can now [state the role](../stated-model.md), and more doubtful files stop the founding. What is left is a bare file that looks just like the usual case, which is [a limit](../limits-of-training.md).
 
 **How it showed.** Two banks had 1 and 5 in a trained `gate.running_mean`, with weights of 3 and 1. Each got its own value back, and the right one is 2. Only a note at the founding said so.
 

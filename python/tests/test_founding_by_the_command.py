@@ -146,3 +146,18 @@ def test_banks_are_compared_with_each_other_in_what_a_bare_file_does_not_say(sta
             run("submit", kit(bank), "--round=2", "--after=1", "--weight=1", update)
         said = run("fetch", kit(3), WAIT, "--round=2", "--out=out", refusal="bad_update")[1]
     assert "bank-0001 and bank-0002 differ in config.json: id2label" in said
+
+
+def test_an_adapter_on_other_frozen_weights_in_a_folder_is_refused() -> None:
+    frozen = network(0, "a", "b")
+    releases = {
+        "first": frozen,
+        "halved": {f"bert.{name}": one.astype("f2") for name, one in frozen.items()},
+        "tuned": frozen | {"b.weight": frozen["b.weight"] + np.float32(1e-3)},
+    }
+    for name, tensors in releases.items():
+        save(f"frozen/{name}", tensors)
+        save(name, BIAS, adapter_config={"base_model_name_or_path": f"./frozen/{name}"})
+    with dev_up("c", "--model=first", "--banks=2"):
+        assert "the weights in base_model_name_or_path" in refusal_of(*FIRST, "tuned")
+        run("submit", kit(1), *FIRST, "halved")

@@ -38,6 +38,29 @@ func (d *constantDigest) String() string {
 	return fmt.Sprintf("%08x %08x %08x", d[0], d[1], d[2])
 }
 
+// Glimpse returns digests of the first values of each matrix, as they are held and as each type of 16 bits rounds them.
+// That tells two releases of a model apart without reading either whole. It leaves out names, which depend on the
+// class that saved the model.
+func (t *Template) Glimpse() (string, error) {
+	const glimpsed = 1024
+	var sum constantDigest
+	for _, e := range t.entries {
+		if !isAveraged(e.Dtype) || len(e.Shape) < 2 {
+			continue
+		}
+		var d constantDigest
+		values := make([]float32, min(e.values(), glimpsed))
+		if err := readValues(t.bytesOf(e), values, e.Dtype, make([]byte, 8*len(values))); err != nil {
+			return "", inTensor(e, err)
+		}
+		d.add(values)
+		for i := range sum {
+			sum[i] += d[i]
+		}
+	}
+	return sum.String(), nil
+}
+
 // copyLocal copies a tensor that stays at the bank, and checks it on the way.
 func (h *Header) copyLocal(w io.Writer, r io.Reader, e entry, l Layout) error {
 	unread := &io.LimitedReader{R: r, N: e.bytes()}

@@ -20,6 +20,9 @@ type Context map[string]string
 // BaseModelKey is the setting that has the name on a hub of the model under an adapter, without its owner.
 const BaseModelKey = "the model in base_model_name_or_path"
 
+// BaseWeightsKey is the setting that has the [Template.Glimpse] of the model under an adapter, if that is a folder.
+const BaseWeightsKey = "the weights in base_model_name_or_path"
+
 const (
 	labelsOf   = "labels of "
 	frozenAs   = "frozen "
@@ -109,6 +112,8 @@ func (c Context) addSettings(prefix string, settings map[string]any) {
 	for key, value := range settings {
 		inner, isTable := value.(map[string]any)
 		switch {
+		case key == BaseWeightsKey:
+			c[prefix+key] = fmt.Sprint(value)
 		case value == nil || idleSetting.MatchString(key) && key != BaseModelKey:
 		case isTable && !strings.HasSuffix(key, "_pattern"): // In a pattern, an entry that is missing counts too.
 			c.addSettings(prefix+key+".", inner)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -55,11 +56,32 @@ func (t *Model) addSettings(path string) error {
 	if hubName.MatchString(name) && !folderName.MatchString(name) && !durable.MayExist(name) {
 		adapter[model.BaseModelKey] = strings.ToLower(filepath.Base(name)) // A mirror has another owner.
 	}
+	if glimpse := glimpseOf(name); glimpse != "" {
+		adapter[model.BaseWeightsKey] = glimpse
+	}
 	tokens, err := vocabularyIn(dir)
 	if len(tokens) > 0 {
 		t.Settings[tokenizerFile] = map[string]any{"vocabulary": tokens}
 	}
 	return err
+}
+
+// glimpseOf returns "" unless a path names a model that this machine can read.
+func glimpseOf(path string) string {
+	if info, err := os.Stat(path); err != nil || !info.IsDir() {
+		return ""
+	}
+	frozen, err := OpenLike(path)
+	if err != nil {
+		return ""
+	}
+	defer frozen.Close()
+	// PEFT may have saved the adapter into the frozen model's folder, and it changes in every round.
+	if strings.HasPrefix(frozen.mainName, "adapter_model") {
+		return ""
+	}
+	glimpse, _ := frozen.Glimpse()
+	return glimpse
 }
 
 // Python writes these numbers, which JSON lacks.

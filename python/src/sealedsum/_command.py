@@ -91,7 +91,7 @@ class Command:
     def __exit__(self, *_: object) -> None:
         """Ends the command, unless this is a forked copy of the program that started it."""
         if os.getpid() != self._owner:
-            return
+            return None
         resident, self._resident = self._resident, None  # A traceback must not keep the process alive.
         with self._sockets, suppress(ConnectionError):
             if not resident:

@@ -55,7 +55,9 @@ class FedAdam:
         )
         arrays |= {name: _values.whole(tensor) for name, tensor in state.items()}
         if isinstance(base, Stated):
-            return Stated(arrays, {**base.roles, **dict.fromkeys(state, "trained")}, base.context)
+            return Stated(
+                arrays, {**base.roles, **dict.fromkeys(state, "trained")}, base.context, base.buffers
+            )
         return arrays
 
     def step(self, aggregate: Mapping[str, np.ndarray]) -> tuple[Arrays, Arrays]:

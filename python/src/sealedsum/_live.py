@@ -10,14 +10,18 @@ from weakref import ref
 
 import torch
 from torch.optim.optimizer import register_optimizer_step_post_hook
+from torch.utils.hooks import unserializable_hook
 from torch.utils.weak import WeakIdKeyDictionary
 
 from sealedsum._bank import Bank
+from sealedsum._optimizers import NEAR, sample
 from sealedsum._sharded import Sharded
 from sealedsum._tensors import Tensors
+from sealedsum.errors import BadRequest
 
 _uses: Any = WeakIdKeyDictionary()
 """For each tensor, by the checkpoint of each bank and model that has had it: its base, or None if private."""
+ROUNDING, LASTED = 2**-8, 0.95
 
 
 class LiveBase:
@@ -30,6 +34,47 @@ class LiveBase:
         self.is_trained = False
         """Whether they may have other values than initial ones, through training or a round's result."""
         self._writes = self._count_writes()
+        self._hooks: list[Any] = []
+        self.watch()
+
+    def sample(self) -> torch.Tensor:
+        return torch.cat([torch.zeros(0), *map(sample, self.parameters())])
+
+    def watch(self, replaced: torch.Tensor | None = None) -> None:
+        """Samples the weights now, and at training's first gradient. Those now may have replaced others."""
+
+        @unserializable_hook  # type: ignore[untyped-decorator]
+        def note(_: object) -> None:
+            if (base := own()) and base._hooks:
+                base._unhook()
+                base._at_first_gradient = base.sample()
+
+        self._unhook()
+        own, trained = ref(self), [one for one in self.parameters() if one.requires_grad]
+        self._replaced, self._given, self._at_first_gradient = replaced, self.sample(), torch.zeros(0)
+        self._hooks = [one.register_hook(note) for one in trained if not hasattr(one, "to_local")]
+
+    def _unhook(self) -> None:
+        while self._hooks:
+            self._hooks.pop().remove()
+
+    def check_began_as_given(self, *, is_start: bool) -> None:
+        """A change to most weights that came before any gradient, and that has lasted, was no training."""
+        given, early, now = self._given, self._at_first_gradient, self.sample()
+        if not given.shape == early.shape == now.shape:
+            return
+        is_other = ~torch.isclose(early, given, rtol=ROUNDING, atol=0)  # The model may have a new type.
+        if is_start and is_other.float().mean() > 0.5 and now.dist(early) < LASTED * now.dist(given):
+            raise BadRequest(
+                "other weights were loaded after SharedBase had noted the initial ones, so they would be "
+                "averaged unchecked: load them before you make SharedBase, or pass initial="
+            )
+        own = self._replaced
+        if own is not None and own.shape == now.shape and early.dist(own) < NEAR * given.dist(own):
+            raise BadRequest(
+                "the program has put its own copy of the weights back before training, which undoes each "
+                "average: train the weights that the model was given, or make the copy anew in each round"
+            )
 
     def parameters(self) -> list[Any]:
         return [one for reference in self._parameters if (one := reference()) is not None]

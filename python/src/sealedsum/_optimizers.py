@@ -113,19 +113,17 @@ def _are_masters(tensors: list[Any], weights: list[Any]) -> bool:
     """Whether the weights that train have just the values of other tensors, but for their type."""
     trained = [weight for weight in weights if weight.requires_grad]
     return bool(trained) and all(
-        any(
-            one.shape == w.shape and _sample(one).to(w.dtype).equal(_sample(w).to(w.dtype)) for one in tensors
-        )
+        any(one.shape == w.shape and sample(one).to(w.dtype).equal(sample(w).to(w.dtype)) for one in tensors)
         for w in trained
     )
 
 
 def _are_near(pairs: list[tuple[Any, Any]]) -> bool:
-    apart = sum(float((_sample(kept) - _sample(weight)).square().sum()) for kept, weight in pairs)
-    return apart < NEAR**2 * sum(float(_sample(weight).square().sum()) for _, weight in pairs)
+    apart = sum(float((sample(kept) - sample(weight)).square().sum()) for kept, weight in pairs)
+    return apart < NEAR**2 * sum(float(sample(weight).square().sum()) for _, weight in pairs)
 
 
-def _sample(tensor: Any) -> torch.Tensor:
+def sample(tensor: Any) -> torch.Tensor:
     """With FSDP2, it is of this rank's part."""
     local: torch.Tensor = tensor.to_local() if hasattr(tensor, "to_local") else tensor
     return local.detach().to_dense().reshape(-1)[:SAMPLE].float().cpu()

@@ -18,6 +18,8 @@ from sealedsum import _ranges, _stream, _tensors, _trees, _values
 from sealedsum._tensors import Tensors
 
 KEY = "sealedsum.statement"
+BUFFER = "buffer "
+"""Marks a private buffer among the frozen weights. It counts only where training leaves it alone."""
 Statement = dict[str, Any]
 
 
@@ -25,11 +27,17 @@ class Stated(dict[str, Any]):
     """Tensors that come from a live model, which has said what they are."""
 
     def __init__(
-        self, tensors: Tensors, roles: Mapping[str, str], context: Callable[[], Statement] = dict
+        self,
+        tensors: Tensors,
+        roles: Mapping[str, str],
+        context: Callable[[], Statement] = dict,
+        buffers: Tensors | None = None,
     ) -> None:
         super().__init__(tensors)
         self.roles, self.context = roles, context
         """The context reads all the frozen weights, and so is made only if it is needed."""
+        self.buffers = buffers or {}
+        """The model's private buffers, of which the founder records some."""
 
     def __reduce__(self) -> tuple[Any, ...]:
         """`torch.load` takes no class of ours."""
@@ -54,6 +62,8 @@ def write_founding_file(base: Any, path: str | os.PathLike[str]) -> None:
     if isinstance(tensors, Stated):
         roles |= {name: role for name, role in tensors.roles.items() if name in floats}
         statement |= tensors.context() | {"ties": {}}  # A tied weight is there only once.
+        drawn = {name: one for name, one in tensors.buffers.items() if _may_be_drawn(one)}
+        statement["frozen"] = statement.get("frozen", {}) | signs_of(drawn)
     blanks = {name: _blank(tensor) for name, tensor in tensors.items()}
     with Path(path).expanduser().open("wb") as file:
         file.write(_stream.header_of(blanks, {KEY: as_text(statement)}))
@@ -91,6 +101,18 @@ def context_of(module: Any, shared: Iterable[str], frozen: Tensors) -> Statement
         name: one for name, one in frozen.items() if _tensors.is_floating(one) and one.dtype.itemsize > 1
     }
     return {"settings": settings, "frozen": {name: _digests(one) for name, one in plain.items()}}
+
+
+def _may_be_drawn(tensor: Any) -> bool:
+    """A random projection is a matrix of both signs. A scaler, a mask or a set of class weights is not."""
+    is_matrix = _tensors.is_whole(tensor) and _tensors.is_floating(tensor) and tensor.squeeze().dim() > 1
+    return is_matrix and math.prod(_values.extent(tensor.detach())) < 0
+
+
+def signs_of(buffers: Tensors) -> dict[str, str]:
+    """Only the signs count, since another processor may compute a table with other last bits."""
+    signs = {name: np.packbits(np.signbit(_values.whole(one))) for name, one in buffers.items()}
+    return {BUFFER + name: hashlib.sha256(bits.data).hexdigest()[:12] for name, bits in signs.items()}
 
 
 def _digests(tensor: Any) -> str:

@@ -86,6 +86,15 @@ def test_a_common_start_passes_if_the_banks_have_it_in_different_types() -> None
     assert not any(refusals([make(0).half(), make(0).to(torch.bfloat16)], [0, 0], 1e-3))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of bug 248")
+@pytest.mark.usefixtures("idle_banks")
+def test_starts_that_differ_only_in_size_are_refused_if_the_banks_have_different_types() -> None:
+    larger = make(0).half()
+    for weight in larger.parameters():
+        weight.data *= 1.25
+    assert all(refusals([make(0), larger], [0, 0], 1e-3))
+
+
 def with_one_other_value() -> nn.Module:
     model = make(0)
     next(model.parameters()).data[3, 3] += 1e-6

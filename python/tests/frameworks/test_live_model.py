@@ -216,3 +216,82 @@ def test_weights_that_replace_trained_ones_before_round_1_are_not_overwritten(ba
     with pytest.raises(BadRequest, match="corrected initial weights"):
         SharedBase(bank, model).catch_up()
     assert (model.base.weight == 1).all()
+
+
+def test_weights_that_are_written_unseen_before_catching_up_are_the_start() -> None:
+    base = shared_tensors(model := make(), "base")
+    with sealedsum.local_cluster(base, banks=1, initial_digest=sealedsum.digest_of(base)) as cluster:
+        shared = SharedBase(cluster.banks()[0], model)
+        model.base.weight.data.mul_(2)
+        with pytest.raises(BadUpdate, match="must start from"):
+            shared.catch_up()
+
+
+def test_weights_that_are_loaded_after_catching_up_are_no_training(bank: Bank) -> None:
+    (shared := SharedBase(bank, model := make())).catch_up()
+    model.base.load_state_dict(nn.Linear(4, 4).state_dict())
+    with pytest.raises(BadRequest, match="other weights were loaded"):
+        shared.exchange(weight=train(model))
+    assert bank.status().receipts == 0
+
+
+def test_noise_that_training_takes_off_again_is_no_other_start(bank: Bank) -> None:
+    (shared := SharedBase(bank, model := make())).catch_up()
+    model.base.weight.data += (noise := torch.randn(4, 4))
+    train(model.bfloat16().float())
+    model.base.weight.data -= noise
+    assert shared.exchange(weight=1, wait=PATIENCE_S).receipt
+
+
+def after_an_average(pair: list[Bank], optimizer: Any = None) -> tuple[SharedBase, Any, Any]:
+    """Returns a loop, its model, and the weights that the average has replaced."""
+    shared = SharedBase(pair[0], model := make())
+    pair[1].submit({n: t + 1 for n, t in shared_tensors(model, "base").items()}, round=1, after=0, weight=1)
+    model.optimizer = optimizer and optimizer(model.parameters())
+    train(model, model.optimizer)
+    own = copy.deepcopy(model.state_dict())
+    shared.exchange(weight=1, wait=PATIENCE_S)
+    return shared, model, own
+
+
+def test_a_copy_that_is_put_back_before_training_is_refused(pair: list[Bank]) -> None:
+    shared, model, own = after_an_average(pair)
+    model.load_state_dict(own)
+    with pytest.raises(BadRequest, match="its own copy"):
+        shared.exchange(weight=train(model), wait=0)
+
+
+class Halved(torch.optim.SGD):
+    def step(self, closure: Any = None) -> Any:
+        for weight in self.param_groups[0]["params"]:
+            half = self.state[weight].setdefault("half", weight.detach() / 2)
+            weight.data.copy_(2 * half.sub_(weight.grad, alpha=0.005))
+
+
+@pytest.mark.xfail(strict=True, raises=sealedsum.NotPublished, reason="a copy within the optimizer's step")
+def test_an_optimizer_that_computes_the_weights_from_unknown_state_is_refused(pair: list[Bank]) -> None:
+    shared, model, _ = after_an_average(pair, Halved)
+    with pytest.raises(BadRequest, match="copy"):
+        shared.exchange(weight=train(model, model.optimizer), wait=0)
+
+
+def test_a_private_projection_must_be_the_founders_unless_it_is_personal_or_changes() -> None:
+    def projected(seed: int) -> Any:
+        model = make()
+        torch.manual_seed(seed)
+        for name, shape in ("projection", (4, 4)), ("queue", (4, 4)), ("own", (4, 4)), ("mean", (1, 4)):
+            model.register_buffer(name, torch.randn(shape))
+        return model
+
+    def train_once(model: Any) -> int:
+        model.queue += 1
+        return train(model)
+
+    with sealedsum.local_cluster(shared_tensors(projected(0), "base", personal="own"), banks=2) as cluster:
+        shared = SharedBase(bank := cluster.banks()[0], model := projected(1))
+        with pytest.raises(BadUpdate, match=r'differ.*: "?buffer projection"?\. '):
+            shared.exchange(weight=train_once(model), wait=0)
+        (model := projected(1)).projection = projected(0).projection
+        with pytest.raises(sealedsum.NotPublished):
+            SharedBase(bank, model, restore_head=False).exchange(weight=train_once(model), wait=0)
+        assert bank.status().receipts == 1

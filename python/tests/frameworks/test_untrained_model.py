@@ -114,6 +114,22 @@ def test_a_head_that_equals_the_base_is_no_view(route: str, plain: bool) -> None
     assert_array_equal(loaded[2]["head"], np.arange(2) + 2)
 
 
+def test_a_hidden_tie_returns_just_what_an_untied_script_may() -> None:
+    """So `untied=True` must be believed, and only the model itself shows the tie."""
+
+    def result(model: Any, fit: Any) -> Model:
+        model.load_state_dict({"base": torch.full((2,), 3.0), "head": torch.ones(2)})
+        with torch.no_grad():
+            fit(model)
+        return arrays(model)
+
+    tied: Any = module(base=torch.zeros(2))
+    tied.head = nn.Parameter(tied.base.data[:])
+    untied = module(base=torch.zeros(2), head=torch.zeros(2))
+    honest = result(untied, lambda m: m.head.copy_(m.base.sub_(1)))  # Its head is a target network.
+    np.testing.assert_equal(result(tied, lambda m: m.base.add_(1)), honest)
+
+
 @pytest.mark.parametrize("route", sites.ROUTES[:2])
 def test_simulated_banks_may_train_the_very_model_that_is_initial(route: str) -> None:
     model = nn.DataParallel(module(base=torch.zeros(2), head=torch.zeros(1)))

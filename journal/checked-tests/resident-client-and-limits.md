@@ -1,0 +1,12 @@
+# Changed tests: the resident client, and the limits of training
+
+Nobody else has checked these yet.
+
+| old | new | why |
+| --- | --- | --- |
+| `test_ctrl_c_ends_a_wait_and_its_process` | `test_ctrl_c_ends_a_wait_and_leaves_no_process` | The bank's process now outlives a call. The test makes another call, drops the bank, and still demands that no child is left |
+| `waits_for_round_2` in `test_loop_holds_up.py` | the same | No process has `fetch` in its command line. It waits for the receipt of round 2, and returns the resident process |
+| `test_unrelated_models_are_refused_though_no_bank_names_its_start`, expected to fail | `test_unrelated_vectors_are_averaged_as_measurements_unless_the_banks_name_their_starts` | It is [a limit](../limits-of-training.md). The test holds both the promised average and the remedy |
+| `test_trained_statistics_of_a_whole_layer_are_averaged`, expected to fail | `test_the_statistics_of_a_whole_layer_are_averaged_only_if_they_are_stated_to_be_trained` | The same |
+| `test_an_update_that_leaves_out_a_trained_mask_is_refused`, expected to fail | `test_an_update_may_leave_out_a_mask_unless_that_is_stated_to_be_trained` | The same |
+| `test_a_checkpoint_without_marks_puts_no_old_model_back`, expected to fail | `test_a_checkpoint_without_marks_opens_whole_since_all_of_it_may_be_trained` | The same. The refusal before any upload has its own test, as before |

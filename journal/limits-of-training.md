@@ -1,0 +1,55 @@
+# The last wrong answers in training
+
+## The problem
+
+The known issues had eight rows about training. Each got one question: do the wrong run and some right run give the product the same bytes?
+If not, there is something to look at, and so a fix. If they do, no code can be right in both.
+
+## What was fixed
+
+| the wrong run | what tells it from a right one | the rule |
+| --- | --- | --- |
+| Initial weights are written through `.data` between `SharedBase` and `catch_up` | The values. PyTorch's count of writes misses them | The first `catch_up` reads the start again, unless the model shows training |
+| Initial weights are loaded after `catch_up`, or the program puts its own copy back before it trains | The weights change before any gradient exists | A hook samples them at the first gradient, and then removes itself. See below |
+| A private buffer is another random projection | The founder has the right one | The founder records the signs of each private buffer that is a matrix of both signs. A bank compares those that its training leaves unchanged |
+| An adapter's folder names other frozen weights by a path | The weights are on that machine | The command compares the first 1,024 values of each matrix there |
+
+**The first gradient.** In round 1 an update is refused if over half of the sampled values had changed by then, and the trained weights are nearer to those than to the start.
+The second condition spares noise that training adds and takes off again. In a later round it is refused if the weights had gone three quarters of the way back to those that the average replaced.
+To refuse any change before a gradient was simpler, and would have stopped pruning, and methods that mix the average with the bank's own weights on purpose.
+To take the late weights for the start would break nobody, and needs one more copy of the model. A hook on a tensor is not pickled or copied with the model, which was the objection to a hook on `load_state_dict`.
+FSDP2 computes gradients for other tensors than the model's, so it is not covered.
+
+**Buffers.** To record all of them would refuse every bank's own scaler and class weights. Exact digests would refuse a table of sines that another processor has computed, so only signs count.
+A queue of random vectors looks like a projection at founding, which is why a buffer that changes is not compared. For the same reason a plain `submit`, which cannot see a change, compares none.
+
+**Adapters.** Hashing a whole frozen model at each `submit` would read gigabytes. Fine-tuning moves every matrix that it touches, nearly always also at its beginning.
+
+## The limits
+
+**Values do not say what they mean.** In each row, the two programs make the same calls with the same bytes, and the manual promises the right one its result.
+
+| the wrong run | the right run with the same bytes | test |
+| --- | --- | --- |
+| Vectors from different seeds are averaged, or a bank names a start that it did not train from ([248](bugs/248-unrelated-initial-models.md)) | Independent measurements, or training that has moved far. Any update can be reached from any start | `test_unrelated_vectors_are_averaged_as_measurements_unless_the_banks_name_their_starts` |
+| The statistics of a whole normalization layer are trained ([286](bugs/286-a-trained-tensor-named-like-a-statistic.md)) | PyTorch's `InstanceNorm1d`, [byte for byte](trials/same_bytes.py) | `test_the_statistics_of_a_whole_layer_are_averaged_only_if_they_are_stated_to_be_trained` |
+| Updates leave out a trained mask ([273](bugs/273-a-trained-mask-is-never-averaged.md)) | A causal mask that the library does not save | `test_an_update_may_leave_out_a_mask_unless_that_is_stated_to_be_trained` |
+| `untied=True` is false, and only copies are shown ([202](bugs/202-a-transposed-tie.md)) | A script that copies its trained base into a target network | `test_a_hidden_tie_returns_just_what_an_untied_script_may` |
+| A constant looks like trained weights, and takes noise | A tensor that training moves by less than the noise | |
+| Adapters lie on two releases with one name, or on a folder that is on another machine | The same folders, on one release | |
+| Banks differ in a random private vector, or in a buffer that `state_dict()` leaves out | Each bank's own mean of its features | |
+
+The last three have no test of their own, since the two runs are the same program. A heuristic for 202 [existed](bugs/202-a-transposed-tie.md#tensors-that-move-as-one), and it did refuse the right run.
+
+**A checkpoint of 51b61273 has no marks** ([253](bugs/253-a-backbone-that-is-not-marked-frozen.md)). A tensor in it that differs from the program's is an old pretrained layer, or a trained one. Even one that is frozen now may have been trained before.
+It must open whole, as `test_a_checkpoint_without_marks_opens_whole_since_all_of_it_may_be_trained` shows. Training tells the two apart, and the refusal then comes before anything is sent.
+
+## What is still open
+
+Each has a fix left to try, and a test that is expected to fail.
+
+- **Starts in different types are compared by their signs.** No hash is the same for all three types, since their rounding intervals overlap in a chain.
+  A tag could carry one hash for each type of 16 bits, which would settle float32 against either. That changes the 20 bytes that banks sign, and the stored starts.
+  The test is `test_starts_that_differ_only_in_size_are_refused_if_the_banks_have_different_types`.
+- **A copy that comes back within the optimizer's step** passes the first gradient. One honest step near convergence lands in the same place, so values cannot tell.
+  Stepping a deep copy of the optimizer from shifted weights could, for a copy in its state. The test is `test_an_optimizer_that_computes_the_weights_from_unknown_state_is_refused`.

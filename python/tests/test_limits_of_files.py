@@ -1,0 +1,62 @@
+"""What a bank's file, or its call, does not show. journal/limits-of-training.md has the arguments."""
+
+from typing import Any
+
+import numpy as np
+import pytest
+
+import sealedsum
+from sealedsum._records import Model
+from support import PATIENCE_S, assert_close, average
+
+
+def average_of(first: Model, *updates: Model, named: bool = False, **stated: Any) -> Model:
+    with sealedsum.local_cluster(first, banks=len(updates), **stated) as cluster:
+        for bank, update in zip(cluster.banks(), updates, strict=True):
+            start = sealedsum.digest_of(update) if named else None
+            bank.submit(update, round=1, after=0, weight=1, start=start)
+        return bank.fetch(1, wait=PATIENCE_S).tensors
+
+
+def test_unrelated_vectors_are_averaged_as_measurements_unless_the_banks_name_their_starts() -> None:
+    first, *updates = ({"w": np.random.default_rng(seed).normal(0, 0.02, 1000)} for seed in range(3))
+    assert_close(average_of(first, *updates), average(updates, [1, 1]))
+    with pytest.raises(sealedsum.BadUpdate, match="same initial weights"):
+        average_of(first, *updates, named=True)
+
+
+def test_statistics_that_may_be_trained_stop_the_founding() -> None:
+    rest: Model = {
+        "bn.weight": np.ones(2),
+        "bn.running_var": np.ones(2),
+        "bn.num_batches_tracked": np.array(0),
+    }
+    with pytest.raises(sealedsum.BadRequest, match=r"bn.running_mean.*role"):
+        average_of(*(rest | {"bn.running_mean": np.full(2, mean)} for mean in (0.0, 1.0, 3.0)))
+
+
+def test_a_triangle_that_may_be_trained_stops_the_founding() -> None:
+    weights: Model = {"w": np.ones(2)}
+    with pytest.raises(sealedsum.BadRequest, match=r"gate.*role"):
+        average_of(weights | {"gate": np.tril(np.ones((4, 4)))}, weights, weights)
+
+
+def test_the_statistics_of_a_whole_layer_are_averaged_only_if_they_are_stated_to_be_trained() -> None:
+    rest: Model = {
+        "bn.weight": np.ones(2),
+        "bn.bias": np.zeros(2),
+        "bn.running_var": np.ones(2),
+        "bn.num_batches_tracked": np.array(0),
+    }
+    models = [rest | {"bn.running_mean": np.full(2, mean)} for mean in (0.0, 1.0, 3.0)]
+    np.testing.assert_array_equal(average_of(*models)["bn.running_mean"], 3)  # The last bank's own.
+    stated = average_of(*models, statement={"roles": {"bn.running_mean": "trained"}})
+    np.testing.assert_allclose(stated["bn.running_mean"], 2, atol=1e-4)
+
+
+def test_an_update_may_leave_out_a_mask_unless_that_is_stated_to_be_trained() -> None:
+    weights: Model = {"w": np.ones(2)}
+    models = weights | {"gate_mask": np.tril(np.ones((4, 4)))}, weights, weights
+    assert_close(average_of(*models), weights)
+    with pytest.raises(sealedsum.BadUpdate, match="gate_mask"):
+        average_of(*models, statement={"roles": {"gate_mask": "trained"}})
