@@ -215,9 +215,9 @@ func (c *catchUp) startOf(ctx context.Context, m *record.Manifest, key shapedKey
 	for _, way := range []func() (*base.State, error){
 		// After a restore, this may be the state of a lost round.
 		func() (*base.State, error) { return c.bases().WithTag(pinned.Is), nil },
-		func() (*base.State, error) { return c.ownStateAs(ctx, m.Previous, key, nil) },
+		func() (*base.State, error) { return c.ownStateAs(ctx, m.Base(), key, nil) },
 		func() (*base.State, error) { return c.downloadState(ctx, key.Key, hasTag) },
-		func() (*base.State, error) { return c.remake(ctx, m.Previous, key, nil) },
+		func() (*base.State, error) { return c.remake(ctx, m.Base(), key, nil) },
 	} {
 		s, err := way()
 		if s != nil && pinned.Is(s.Tag) && s.Key == key.ID() {

@@ -58,6 +58,8 @@ type training struct {
 	*world
 	after uint64
 	base  []float32
+	// isWhole says that the model is not one of differences, so that untrained values get noise too.
+	isWhole bool
 }
 
 // giveFirstBase does what a trial cluster does, which has the banks' key at hand.
@@ -130,7 +132,7 @@ func (w *training) expectAll(n uint64, want []float64, banks ...int) (a *client.
 		a = got
 	}
 	for i, v := range a.Values {
-		if !(math.Abs(float64(v)-want[i]) <= 1e-3) || (i < frozenValues || w.base[i] == 0) && v != w.base[i] {
+		if !(math.Abs(float64(v)-want[i]) <= 1e-3) || !w.isWhole && (i < frozenValues || w.base[i] == 0) && v != w.base[i] {
 			w.Fatalf("promise 6: value %d of round %d is %v, not %v", i, n, v, want[i])
 		}
 	}

@@ -70,6 +70,8 @@ type Error struct {
 	SameValues bool
 	// SentTo is not 0 if Code is [ErrTerms] because that round may already have the same values.
 	SentTo uint64
+	// BaseRound is not 0 if Code is [ErrStale] because a node says that the model was reverted. See [Bank.FetchBase].
+	BaseRound uint64
 	// Manifest is the round's, verified, if Code is [ErrBadUpdate] because its banks asked different questions.
 	Manifest *Manifest
 
@@ -95,7 +97,8 @@ func publicError(err, interruption error) error {
 		return err
 	}
 	public := &Error{
-		Code: Code(refused.Code), RetryAfter: refused.RetryAfter(), SentTo: refused.SentTo, causes: []error{err},
+		Code: Code(refused.Code), RetryAfter: refused.RetryAfter(), SentTo: refused.SentTo,
+		BaseRound: refused.BaseRound, causes: []error{err},
 	}
 	if interruption != nil {
 		public.causes = append(public.causes, interruption)

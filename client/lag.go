@@ -34,7 +34,7 @@ func (b *Bank) lagInNumbers(
 		} else if err != nil {
 			return 0, err
 		}
-		latest = m.Previous
+		latest = m.Base()
 		if latest <= from.Base { // They pass over the base too, if a restore has lost that.
 			return max(from.Lag, uint64(info.Previous-from.Base)), nil
 		}
@@ -52,7 +52,7 @@ func (b *Bank) provenLatest(
 		return believed, nil
 	}
 	info, err := b.cluster.Begin(ctx, n, begin)
-	if err != nil || info.Previous <= base || info.Previous > believed {
+	if err != nil || info.RevertedTo != 0 || info.Previous <= base || info.Previous > believed {
 		return base, err
 	}
 	return info.Previous, b.checkIsInNoRoundSince(ctx, base, info.Previous)
@@ -71,7 +71,11 @@ func (b *Bank) checkIsInNoRoundSince(ctx context.Context, base, latest round.Num
 			return refusal.New(refusal.Stale, "the update was trained from round %d, and round %d already has a move of "+
 				"this bank's; fetch the latest round, and train from that", base, latest)
 		}
-		latest = m.Previous
+		if m.RevertedTo != 0 && m.RevertedTo != base {
+			return refusal.New(refusal.Stale, "the update was trained from round %d, and the operators have since reverted "+
+				"the model to round %d; fetch the latest round, and train from that", base, m.RevertedTo)
+		}
+		latest = m.Base()
 	}
 	return nil
 }

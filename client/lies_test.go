@@ -648,7 +648,7 @@ func TestALagDoesNotLetAnUpdateGoBeforeOneThatANodeHasKept(t *testing.T) {
 		bank := w.bank(0)
 		_, err := bank.SubmitLate(w.Context(), 3, base, lag, 1, constant(bank, 0))
 		w.expectRefusal(promise, "the lie", err, client.ErrBadRequest, "so says this node")
-		if kept.Weight == 0 || kept.CheckFollows(3, 2) == nil {
+		if kept.Weight == 0 || kept.CheckFollows(3, 2, 0) == nil {
 			w.Fatalf("%s: the node has no claim, or one that may follow round 2: %+v", promise, kept)
 		}
 		w.intercept(nil)

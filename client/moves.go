@@ -137,7 +137,11 @@ func (c *catchUp) openStates(
 		return refusal.New(refusal.BadUpdate, "an update for round %d cannot have been trained from round %d; "+
 			"name the round that training started from", n, from.Base)
 	}
-	if err := c.checkMayBeLate(ctx, key.Key, from, info.Previous); err != nil {
+	latest := cmp.Or(info.RevertedTo, info.Previous)
+	if info.RevertedTo != 0 && from.Base != latest {
+		return record.CheckReverted(n, from.Base, latest)
+	}
+	if err := c.checkMayBeLate(ctx, key.Key, from, latest); err != nil {
 		return err
 	}
 	stateAfter := func(n round.Number, fresh Source) (*base.State, error) {
@@ -147,15 +151,15 @@ func (c *catchUp) openStates(
 		v.start, err = stateAfter(from.Base, nil)
 	}
 	// A move from any other base would have the lost rounds in it, and those may be in the other banks' base already.
-	if refusal.Is(err, refusal.Abandoned) && from.Base > info.Previous {
+	if refusal.Is(err, refusal.Abandoned) && from.Base > latest {
 		refused := refusal.New(refusal.Stale, "the update was trained from round %d, which neither the cluster nor this "+
-			"bank has any more; fetch round %d with --restored, and train from that", from.Base, info.Previous)
+			"bank has any more; fetch round %d with --restored, and train from that", from.Base, latest)
 		refused.LacksBase = true
 		return refused
 	}
 	v.current = v.start
-	if err == nil && info.Previous > from.Base {
-		v.current, err = stateAfter(info.Previous, v.start)
+	if err == nil && latest > from.Base {
+		v.current, err = stateAfter(latest, v.start)
 	}
 	return err
 }

@@ -131,7 +131,7 @@ func (b *Bank) giveSnapshot(ctx context.Context, m *record.Manifest) {
 		}
 		// No rounds lead to the state of a round that a restore has lost, and no bank takes unpinned initial weights.
 		// Nor do they lead to weights that were given in place of a round with a false sum.
-		isUseless := s.Round != m.Previous || s.IsSpoiled ||
+		isUseless := s.Round != m.Base() || s.IsSpoiled ||
 			held.Round == 0 && b.kit.Federation.InitialDigest == round.Hash{}
 		isDue := held.IsDue || !isPinned || b.hasPinnedNothing(held.Round)
 		isWanted := isUseless || held.IsOverdue || isDue && turn < banksThatGive

@@ -15,11 +15,23 @@ type Status struct {
 	// LatestPublished is 0 until a round has published. It is the word of two nodes, and is never below a round
 	// that this bank has fetched.
 	LatestPublished uint64
+	// BaseRound is the round to train from. It is LatestPublished, except between a revert and the next publication.
+	// Discarded has the rounds from which it does not descend, if they are recent. Signed orders bear both out.
+	BaseRound uint64
+	Discarded []Rounds
+	// Declined counts the banks that have said that they will not train from BaseRound.
+	Declined int
 	// Receipts and Quorum are those of the newest round.
 	Receipts, Quorum int
 	// Why says in plain words what the newest round is waiting for.
 	Why string
 }
+
+// Rounds is a run of round numbers, with both ends.
+type Rounds struct{ First, Last uint64 }
+
+// IsReverted reports whether BaseRound is an earlier round than the latest.
+func (s *Status) IsReverted() bool { return s.BaseRound != s.LatestPublished }
 
 // Status asks the cluster which round is open, and what it is waiting for.
 func (b *Bank) Status(ctx context.Context) (*Status, error) {
@@ -35,7 +47,18 @@ func (b *Bank) Status(ctx context.Context) (*Status, error) {
 		if err != nil {
 			return nil, err
 		}
-		return &Status{uint64(s.OpenRound), uint64(max(s.LatestPublished, seen)), s.Receipts, s.Quorum, s.Why}, nil
+		public := &Status{
+			OpenRound: uint64(s.OpenRound), LatestPublished: uint64(max(s.LatestPublished, seen)),
+			Declined: s.Declined, Receipts: s.Receipts, Quorum: s.Quorum, Why: s.Why,
+		}
+		public.BaseRound = public.LatestPublished
+		if s.BaseRound != s.LatestPublished {
+			public.BaseRound = uint64(s.BaseRound)
+		}
+		for _, r := range s.Discarded {
+			public.Discarded = append(public.Discarded, Rounds{uint64(r.First), uint64(r.Last)})
+		}
+		return public, nil
 	})
 }
 

@@ -63,6 +63,8 @@ type Manifest struct {
 	// Previous is the round that published before this one, or 0.
 	Previous     uint64 `json:"previous"`
 	PreviousHash string `json:"previous_manifest"`
+	// Base is the round from which it was trained. That is Previous, except in the first round after a revert.
+	Base uint64 `json:"base"`
 	// Key is the id of the round's key.
 	Key string `json:"key"`
 	// OpenedAt and ClosedAt are by the nodes' clocks.
@@ -78,7 +80,7 @@ type Manifest struct {
 	// Banks that were handed their base only break ties.
 	// With more than one group, the banks did not all train from the same.
 	Bases [][]string `json:"bases,omitempty"`
-	// HasCommonBase says that enough of them signed the first. If not, a step of differences is from Previous's result.
+	// HasCommonBase says that enough of them signed the first. If not, a step of differences is from Base's result.
 	HasCommonBase bool `json:"-"`
 	// Encoded is the manifest, with its vouchers, in the format of docs/protocol.md.
 	Encoded []byte `json:"-"`
@@ -93,7 +95,7 @@ type Contribution struct {
 func manifestOf(m *record.Manifest, encoded []byte) *Manifest {
 	public := &Manifest{
 		Round: uint64(m.Round), Hash: m.Hash().String(),
-		Previous: uint64(m.Previous), PreviousHash: m.PreviousManifest.String(),
+		Previous: uint64(m.Previous), PreviousHash: m.PreviousManifest.String(), Base: uint64(m.Base()),
 		Key: m.Key.ID.String(), OpenedAt: m.OpenedAt, ClosedAt: m.ClosedAt,
 		Quorum: m.Quorum, TotalWeight: m.TotalWeight, Encoded: encoded, Bases: groupByBase(m),
 	}

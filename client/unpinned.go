@@ -26,26 +26,26 @@ func isNoResult(err error) bool { return errors.As(err, new(noResult)) }
 // unpinnedStartOf returns the result of the round before, from which such a round's step is taken.
 // If the banks disagree on that, none can tell who is wrong, so each works it out again.
 func (c *catchUp) unpinnedStartOf(ctx context.Context, m *record.Manifest, key shapedKey) (*base.State, error) {
-	if key.layout.AddedSince(c.layoutIn(m.Previous)) != nil {
+	if key.layout.AddedSince(c.layoutIn(m.Base())) != nil {
 		return nil, refuseDifferentStarts(m)
 	}
-	if handed := c.handedState(m.Previous, key.Key); handed != nil {
+	if handed := c.handedState(m.Base(), key.Key); handed != nil {
 		defer handed.Close()
 		c.wasHanded = true
 		return c.attestedStartOf(ctx, m, key, handed)
 	}
 	_, isAttested := m.Attested()
-	s, err := c.stateAfter(ctx, m.Previous, key, nil)
+	s, err := c.stateAfter(ctx, m.Base(), key, nil)
 	if err == nil && slices.ContainsFunc(m.Bases(), func(b record.SignedBase) bool { return !b.Is(s.Tag) }) {
 		_ = s.Close()
-		s, err = c.remake(ctx, m.Previous, key, nil)
+		s, err = c.remake(ctx, m.Base(), key, nil)
 		// A minority's word counts for less than the bank's own state.
 		if isDeadEnd(err) && !isNoResult(err) && isAttested {
-			return c.stateAfter(ctx, m.Previous, key, nil)
+			return c.stateAfter(ctx, m.Base(), key, nil)
 		}
 	}
 	switch {
-	case isNoResult(err), m.Previous == 0 && errors.Is(err, errNoBase) && c.silent < round.ActiveReplicas:
+	case isNoResult(err), m.Base() == 0 && errors.Is(err, errNoBase) && c.silent < round.ActiveReplicas:
 		return nil, refuseDifferentStarts(m)
 	case isDeadEnd(err) && isAttested:
 		return c.attestedStartOf(ctx, m, key, nil)
@@ -61,13 +61,13 @@ func (c *catchUp) attestedStartOf(
 	attested, isAttested := m.Attested()
 	if !isAttested {
 		return nil, refusal.New(refusal.WrongKey, "this bank was handed round %d, and too few banks in round %d had "+
-			"verified that; have another bank hand it round %[2]d too, for 'sealedsum base'", m.Previous, m.Round)
+			"verified that; have another bank hand it round %[2]d too, for 'sealedsum base'", m.Base(), m.Round)
 	}
 	s, err := c.attestedState(m), error(nil)
 	if s == nil {
 		s, err = c.downloadState(ctx, key.Key, func(k *remote.KeptBase) bool { return attested.Is(k.Pin.Tag()) })
 	}
-	if err == nil && (s.Round != m.Previous || s.Key != key.ID()) {
+	if err == nil && (s.Round != m.Base() || s.Key != key.ID()) {
 		err = errNoBase
 	}
 	agrees := true
@@ -80,7 +80,7 @@ func (c *catchUp) attestedStartOf(
 	if err == nil && !agrees {
 		err = refusal.New(refusal.WrongKey, "this bank cannot read round %d, and the weights that it was handed are not "+
 			"those that the banks in round %d signed; have another bank hand it round %[2]d, and compare that file with "+
-			"a second bank's", m.Previous, m.Round)
+			"a second bank's", m.Base(), m.Round)
 	}
 	if err != nil {
 		_ = s.Close()

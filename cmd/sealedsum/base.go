@@ -210,7 +210,7 @@ func warnOfOtherBases(cmd *cobra.Command, bank *client.Bank, m *client.Manifest)
 		effect = "and each takes the common base when it fetches this round"
 		if !m.HasCommonBase {
 			effect = fmt.Sprintf("and too few agree. So all go on from the result of round %d, without any training that "+
-				"only their own bases had, as from rounds that a restore has lost", m.Previous)
+				"only their own bases had, as from rounds that a restore has lost", m.Base)
 		}
 	}
 	cmd.PrintErrf("warning: in round %d, %s signed another base than %s, %s\n",

@@ -17,12 +17,12 @@ type audience struct {
 // audiences begins with the banks, who are most of the users, and get the help that needs no topic.
 var audiences = []audience{
 	{"banks", "a bank", []string{
-		"join request", "join accept", "check", "describe", "status", "submit", "fetch", "base", "",
+		"join request", "join accept", "check", "describe", "status", "submit", "fetch", "base", "decline", "",
 		"kit encrypt", "kit unlock", "kit decrypt", "cert show", "key show", "node refresh", "",
 		"terms accept", "model accept", "key accept", "model list", "log",
 	}},
 	{"operators", "an operator, who runs the cluster", []string{
-		"status", "settings", "round open", "round abandon", "recover", "round resume", "",
+		"status", "settings", "round open", "round abandon", "round revert", "round pin", "recover", "round resume", "",
 		"bank list", "bank enrol", "bank cap", "bank suspend", "revoke", "publish", "terms show", "terms propose", "",
 		"model list", "model add", "model reshape", "model remove", "node drain", "node keep", "node refresh", "",
 		"log", "audit", "export", "backup", "unpack", "restore", "migrate backup", "migrate kit",

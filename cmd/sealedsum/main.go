@@ -59,7 +59,7 @@ func newBareRoot() *cobra.Command {
 func newBankCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newDescribeCommand(), newSubmitCommand(), newFetchCommand(), newBaseCommand(), newStatusCommand(),
-		newStateCipherCommand(),
+		newDeclineCommand(), newStateCipherCommand(),
 	}
 }
 

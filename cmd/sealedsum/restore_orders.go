@@ -81,7 +81,8 @@ func noteOrders(ctx context.Context, path string, c *remote.Cluster, ledger *pol
 
 // outlastsRounds leaves out revocations too, which the authority's warrant brings back.
 func outlastsRounds(o *policy.Order) bool {
-	return o.Amend != nil || o.Cap != nil || o.Terms != nil || o.AddModel != nil || o.Reshape != nil || o.RemoveModel != ""
+	return o.Amend != nil || o.Cap != nil || o.Terms != nil || o.AddModel != nil || o.Reshape != nil ||
+		o.RemoveModel != "" || o.Revert != 0 || o.Pin != nil || o.Unpin != 0
 }
 
 // keyOfOrder returns the key in the banks' kits that an order moves its model to or keeps it under, or zero.

@@ -116,6 +116,10 @@ func (r repeater) repeatInModel(ctx context.Context, orders []lostOrder, done *r
 	newer := slices.DeleteFunc(slices.Clone(given), func(s *policy.SignedOrder) bool {
 		return slices.ContainsFunc(orders, func(o lostOrder) bool { return o.isRepeatedBy(s) })
 	})
+	ledger, err := agreedLedger(ctx, c)
+	if err != nil {
+		return err
+	}
 	held := -1 // is the last order that was in force without being given again
 	for i, o := range orders {
 		at := slices.IndexFunc(given, o.isRepeatedBy)
@@ -124,6 +128,8 @@ func (r repeater) repeatInModel(ctx context.Context, orders []lostOrder, done *r
 		case o.Cap != nil && out.Has(round.Revocation{Role: string(identity.Bank), Name: string(o.Cap.Bank)}):
 			continue
 		case o.Amend != nil && o.Amend.Key != nil: // The authority's letters bring the newest key back.
+			continue
+		case o.Revert > ledger.Head.Latest, o.Pin != nil && ledger.Round(o.Pin.Round) == nil: // Its round is lost too.
 			continue
 		case o.isImplied && (held != i-1 || isOutdated || isResumed):
 			continue

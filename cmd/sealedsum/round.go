@@ -15,7 +15,8 @@ import (
 
 func newRoundCommand() *cobra.Command {
 	return newGroup("round", "An operator's orders about a round",
-		newRoundOpenCommand(), newRoundAbandonCommand(), newRoundResumeCommand())
+		newRoundOpenCommand(), newRoundAbandonCommand(), newRoundRevertCommand(), newRoundPinCommand(),
+		newRoundResumeCommand())
 }
 
 func newRoundOpenCommand() *cobra.Command {

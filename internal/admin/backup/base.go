@@ -4,6 +4,7 @@ package backup
 // from which its retained rounds lead on.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,7 +41,15 @@ func (s Source) ledgerAndBase(ctx context.Context, f folder) (*policy.Snapshot, 
 	if err != nil || kept == nil {
 		return ledger, nil, silent, err
 	}
-	newest, files, tag := kept[0], snapshot.Folder{Files: f}, kept[0].Pin.Tag()
+	newest := kept[0]
+	if ledger.Reverts.IsDiscarded(newest.Pin.Round) {
+		former, err := s.cluster.LeadingTo(ctx, kept, ledger, ledger.Reverts.BaseAfter(ledger.Head.Latest))
+		if err != nil {
+			return nil, nil, 0, err
+		}
+		newest = cmp.Or(former, newest)
+	}
+	files, tag := snapshot.Folder{Files: f}, newest.Pin.Tag()
 	err = s.cluster.ReadBase(ctx, newest,
 		func(chunk int) bool { _, err := files.Chunk(tag, newest.Index, chunk); return err != nil },
 		func(chunk int, data []byte) error { return files.PutChunk(tag, chunk, data) })
@@ -66,11 +75,10 @@ func (e *Export) checkLeadsToModel() error {
 		return nil
 	}
 	return e.policy.course.Check(e.Base, e.Last, func(n round.Number) *round.Round {
-		i := slices.IndexFunc(e.Ledger.Rounds, func(r *round.Round) bool { return r != nil && r.Number == n })
-		if i < 0 || !slices.Contains(e.WithSums, n) {
+		if !slices.Contains(e.WithSums, n) {
 			return nil
 		}
-		return e.Ledger.Rounds[i]
+		return e.Ledger.Round(n)
 	})
 }
 

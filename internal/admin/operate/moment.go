@@ -16,7 +16,7 @@ import (
 
 // isDated reports whether an order changes only the rounds after the newest. A revocation has a way of its own.
 func isDated(what policy.Instruction) bool {
-	return what.Amend != nil || what.Cap != nil || what.Terms != nil || what.Reshape != nil
+	return what.Amend != nil || what.Cap != nil || what.Terms != nil || what.Reshape != nil || what.Revert != 0
 }
 
 // tipFor returns the tip at which to sign an order that conn is to carry out.

@@ -87,7 +87,7 @@ func openMemory(dir string, key *ckks.Key, m *record.Manifest) *memory {
 	}
 	// Only the round just before will do. Every bank then has the same guess, so all the banks
 	// together tell a node no more than one does.
-	if mem.last.Round == m.Previous && mem.last.Key == key.ID() {
+	if mem.last.Round == m.Base() && mem.last.Key == key.ID() {
 		mem.lastFile, _ = os.Open(filepath.Join(dir, mem.last.valuesFile()))
 	}
 	if m.Round > mem.last.Round && durable.MkdirAll(dir, 0o700) == nil {

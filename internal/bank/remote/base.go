@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -37,29 +38,28 @@ func (c *Cluster) KeptBases(ctx context.Context) (bases []*KeptBase, silent int,
 		return nil, 0, err
 	}
 	names := c.nodes.names()
-	pins, failures := make([]*snapshot.Pin, len(names)), make([]error, len(names))
-	held := make([]*api.HeldBase, len(names))
+	offers, failures := make([][]offeredBase, len(names)), make([]error, len(names))
 	var asking sync.WaitGroup
 	for i, name := range names {
-		asking.Go(func() { held[i], pins[i], failures[i] = c.pinAt(ctx, name) })
+		asking.Go(func() { offers[i], failures[i] = c.pinsAt(ctx, name) })
 	}
 	asking.Wait()
 	manifestOf := func(n round.Number) (*record.Manifest, error) { return c.Manifest(ctx, n, record.Short, 0) }
-	for i, p := range pins {
-		if failures[i] != nil {
+	for i, name := range names {
+		isSilent := failures[i] != nil
+		for _, offer := range offers[i] {
+			isSame := func(b *KeptBase) bool { return b.Pin.Tag() == offer.pin.Tag() }
+			if known := slices.IndexFunc(bases, isSame); known >= 0 {
+				b := bases[known]
+				b.nodes, b.copies = append(b.nodes, name), append(b.copies, offer.copy)
+			} else if x, err := offer.pin.Check(c.env, manifestOf); err == nil {
+				bases = append(bases, &KeptBase{offer.pin, x, []round.NodeName{name}, []*api.HeldBase{offer.copy}})
+			} else if !refusal.Is(err, refusal.BadRequest, refusal.Abandoned, refusal.NotPublished) {
+				isSilent = true // The manifest could not be had.
+			}
+		}
+		if isSilent {
 			silent++
-		}
-		if p == nil || failures[i] != nil {
-			continue
-		}
-		isSame := func(b *KeptBase) bool { return b.Pin.Tag() == p.Tag() }
-		if known := slices.IndexFunc(bases, isSame); known >= 0 {
-			b := bases[known]
-			b.nodes, b.copies = append(b.nodes, names[i]), append(b.copies, held[i])
-		} else if x, err := p.Check(c.env, manifestOf); err == nil {
-			bases = append(bases, &KeptBase{p, x, []round.NodeName{names[i]}, []*api.HeldBase{held[i]}})
-		} else if !refusal.Is(err, refusal.BadRequest, refusal.Abandoned, refusal.NotPublished) {
-			silent++ // The manifest could not be had.
 		}
 	}
 	bases = slices.DeleteFunc(bases, func(b *KeptBase) bool { return !api.MakeAWhole(b.copies) })
@@ -70,18 +70,55 @@ func (c *Cluster) KeptBases(ctx context.Context) (bases []*KeptBase, silent int,
 	return bases, silent, nil
 }
 
-func (c *Cluster) pinAt(ctx context.Context, name round.NodeName) (*api.HeldBase, *snapshot.Pin, error) {
+// offeredBase is one node's copy of a snapshot.
+type offeredBase struct {
+	pin  *snapshot.Pin
+	copy *api.HeldBase
+}
+
+// mostFormer is how many former snapshots an honest node may have: one for each pinned round, and a few more.
+const mostFormer = policy.MaxPins + 4
+
+func (c *Cluster) pinsAt(ctx context.Context, name round.NodeName) (offers []offeredBase, _ error) {
 	held, err := c.HeldBaseAt(ctx, name)
 	if err == nil && held.IsUnknown && held.Tag == (round.Hash{}) {
 		err = refusal.New(refusal.Unavailable, "%s cannot read which snapshot it has; try again", name)
 	}
-	if err != nil || held.Tag == (round.Hash{}) {
-		return nil, nil, err
+	if err != nil {
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, timing.Stall)
 	defer cancel()
-	p, err := c.Conn(name).BasePin(ctx, held.Tag)
-	return held, p, err
+	if held.Tag != (round.Hash{}) {
+		p, err := c.Conn(name).BasePin(ctx, held.Tag)
+		if err != nil {
+			return nil, err
+		}
+		offers = append(offers, offeredBase{p, held})
+	}
+	for _, tag := range held.Former[:min(len(held.Former), mostFormer)] {
+		if p, err := c.Conn(name).BasePin(ctx, tag); err == nil && tag != held.Tag { // It may have just let that go.
+			offers = append(offers, offeredBase{p, new(api.HeldBase)})
+		}
+	}
+	return offers, nil
+}
+
+// LeadingTo returns the newest of some snapshots from which a ledger's rounds lead to the result of round n, or nil.
+func (c *Cluster) LeadingTo(
+	ctx context.Context, kept []*KeptBase, ledger *policy.Snapshot, n round.Number,
+) (*KeptBase, error) {
+	orders, err := c.Orders(ctx)
+	if err != nil {
+		return nil, err
+	}
+	course := snapshot.CourseOf(c.Federation().Model, c.Federation().InitialDigest, orders)
+	for _, k := range kept {
+		if course.CheckLeadsTo(k.Pin, n, ledger.Round) == nil {
+			return k, nil
+		}
+	}
+	return nil, nil
 }
 
 // HeldBaseAt asks one node, once.

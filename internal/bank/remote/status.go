@@ -4,13 +4,38 @@ import (
 	"context"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // ConfirmLatest holds one node's status to the latest round that two nodes name. If that is another, the round has
 // published meanwhile or the node lies, and s is replaced. It fails if no two nodes agree.
+// It takes a revert only from the signed orders.
 func (c *Cluster) ConfirmLatest(ctx context.Context, s *api.Status) error {
+	if err := c.confirmLatest(ctx, s); err != nil {
+		return err
+	}
+	if s.Discarded == nil {
+		s.BaseRound = s.LatestPublished
+		return nil
+	}
+	orders, err := c.Orders(ctx)
+	if err != nil {
+		return err
+	}
+	reverts, said := policy.RevertsIn(orders), s.BaseRound
+	s.SetBase(reverts)
+	if s.LatestUnknown { // No round has published since a restore, so only the last revert can still be to come.
+		s.BaseRound = 0
+		if len(reverts) > 0 && reverts[len(reverts)-1].To == said {
+			s.BaseRound = said
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) confirmLatest(ctx context.Context, s *api.Status) error {
 	isConfirmed, latest, err := c.agreeOnLatest(ctx, s)
 	if err != nil {
 		return refusal.New(refusal.From(err).Code, "%s. One node's status says: %s", refusal.From(err).Message, s.Why)

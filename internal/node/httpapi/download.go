@@ -113,7 +113,7 @@ func (s *Server) complain(c *call) error {
 	}
 	if change != nil && complaint.Revocation != nil {
 		s.Log.Error("a bank has shown a revocation that a restore has lost; see the status", "bank", c.bank())
-	} else if change != nil {
+	} else if change != nil && complaint.Fault != record.Declined {
 		s.Log.Error("a bank has refused a round", "bank", complaint.Bank, "round", complaint.Round, "fault", complaint.Fault)
 	}
 	c.w.WriteHeader(http.StatusNoContent)

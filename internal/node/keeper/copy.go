@@ -35,6 +35,7 @@ func (k *Keeper) Run(ctx context.Context) {
 			k.rereadsFor.Store(order)
 		}
 		k.settleEarly(ctx, s)
+		k.tendFormer(s)
 		k.read(ctx, pass)
 		if k.mustKeep(s) {
 			k.compare(ctx, s, pass)
@@ -210,7 +211,7 @@ func (k *Keeper) handOver(ctx context.Context, s *rules.State) {
 	}
 	defer k.lock()()
 	if k.held == own {
-		k.held, k.incoming, k.copying = nil, nil, nil
+		k.held, k.incoming, k.copying, k.former = nil, nil, nil, nil
 		k.isPinInDoubt = false // It now has none, whatever its disk says.
 		k.alone.Store(nil)
 		k.removeOthers()

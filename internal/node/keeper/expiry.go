@@ -50,7 +50,7 @@ func (k *Keeper) neededFrom(s *rules.State, others []source, haveAllAnswered boo
 			continue
 		}
 		h := held[name]
-		if h == nil || !h.IsSound() || s.Rounds[h.Round] == nil {
+		if h == nil || !h.IsSound() || s.Rounds[h.Round] == nil || s.Reverts.IsDiscarded(h.Round) {
 			return 0
 		}
 		first, copies = min(first, h.Round), copies+1

@@ -62,6 +62,9 @@ type Keeper struct {
 	held, incoming, copying *kept
 	// early awaits the round that may pin it. Nothing is lost with it.
 	early *kept
+	// former have been replaced, and hasReadFormer says that the node knows them all.
+	former        []*kept
+	hasReadFormer bool
 }
 
 type kept struct {
@@ -83,6 +86,7 @@ func (k *Keeper) lock() (unlock func()) {
 	if !k.hasRead {
 		k.readPin()
 	}
+	k.readFormer()
 	return func() { <-k.turn }
 }
 
@@ -110,6 +114,9 @@ func (k *Keeper) describe() *api.HeldBase {
 	s, _ := k.Rounds.View.State()
 	answer, held := &api.HeldBase{Keepers: keepers(s), IsDue: true, IsOverdue: true, IsLost: true}, k.held
 	answer.IsUnknown = k.isPinInDoubt
+	for _, former := range k.former {
+		answer.Former = append(answer.Former, former.tag)
+	}
 	if held == nil {
 		return answer
 	}
@@ -119,7 +126,12 @@ func (k *Keeper) describe() *api.HeldBase {
 		return answer
 	}
 	first, latest := s.Rounds[max(held.pin.Round, 1)], s.Rounds[s.Latest]
-	answer.IsLost = !k.leadsOn(s, held.pin.Round)
+	leadsOn := k.leadsOn(s, held.pin.Round)
+	answer.IsLost = !leadsOn && !k.formerLeadsOn(s)
+	if s.Reverts.IsDiscarded(held.pin.Round) { // Only the next round can pin a better one.
+		answer.IsOverdue = answer.IsLost
+		return answer
+	}
 	// A bank that joins under a new key cannot read what came before.
 	if !answer.IsLost && first != nil && latest != nil && first.Key.ID == latest.Key.ID {
 		age := int(s.Latest) - int(first.Number)
@@ -137,13 +149,19 @@ func (k *Keeper) Pin(tag round.Hash) (*snapshot.Pin, error) {
 	if held := k.pinned(); held != nil && held.tag == tag {
 		return held.pin, nil
 	}
+	if former := k.formerWith(tag); former != nil {
+		return former.pin, nil
+	}
 	return nil, errNotHeld()
 }
 
 // Chunk returns part of it. If that has rotted, the node gets it again. It keeps the rest, which may mend another's.
 func (k *Keeper) Chunk(tag round.Hash, chunk int) ([]byte, error) {
 	held := k.pinned()
-	if held == nil || held.tag != tag || chunk >= held.index.Chunks() {
+	if held == nil || held.tag != tag {
+		held = k.formerWith(tag)
+	}
+	if held == nil || chunk >= held.index.Chunks() {
 		return nil, errNotHeld()
 	}
 	data, err := k.folder().Chunk(tag, held.index, chunk)
@@ -203,7 +221,7 @@ func (k *Keeper) check(ctx context.Context, p *snapshot.Pin) (*kept, error) {
 		if err != nil {
 			return nil, err
 		}
-		if _, isPinned := m.Manifest.Pinned(); !isPinned && k.courseIn(s).Added(m.Manifest.Previous, n) != nil {
+		if _, isPinned := m.Manifest.Pinned(); !isPinned && k.courseIn(s).Added(m.Manifest.Base(), n) != nil {
 			return nil, refusal.New(refusal.BadRequest, "round %d has no result; give the base of a later one", n)
 		}
 		return m.Manifest, nil
@@ -298,6 +316,9 @@ func (k *Keeper) next(in *kept) (*api.WantedChunk, error) {
 		return new(api.WantedChunk), nil
 	}
 	// A crash before this leaves the old snapshot whole, and chunks that the next offer uses or deletes.
+	if err := k.retire(in); err != nil {
+		return nil, err
+	}
 	if err := k.folder().PutPin(in.pin); err != nil {
 		return nil, err
 	}
@@ -311,20 +332,21 @@ func (k *Keeper) next(in *kept) (*api.WantedChunk, error) {
 	if !k.copying.isNewerThan(in) {
 		k.copying = nil
 	}
+	k.thinFormer(s)
 	k.removeOthers()
 	return new(api.WantedChunk), nil
 }
 
 // removeOthers may fail, which costs only space until the next call.
 func (k *Keeper) removeOthers() {
-	if !k.hasRead {
+	if !k.hasRead || !k.hasReadFormer {
 		return
 	}
 	var wanted []string
 	if k.held != nil {
 		wanted = append(wanted, snapshot.PinName)
 	}
-	for _, known := range k.all() {
+	for _, known := range append(k.all(), k.former...) {
 		wanted = append(wanted, known.tag.String())
 	}
 	names, _ := k.Disk.List(snapshot.FolderName)

@@ -49,6 +49,10 @@ func (s *State) changeFor(o *policy.Order, now time.Time, h Handover) (*Change, 
 		return s.openRound(o.Open, now)
 	case o.Abandon != nil:
 		return s.abandon(o.Abandon.Round, o.Abandon.IfEmpty)
+	case o.Revert != 0:
+		return s.revert(o.Revert, now)
+	case o.Pin != nil:
+		return s.edit(), s.checkIsRetained(o.Pin.Round)
 	case o.Revoke != nil:
 		return s.revoke(o, h)
 	case o.Drain != "":

@@ -23,14 +23,25 @@ func (s *State) isNeeded(n, neededFrom round.Number) bool {
 
 // Spared counts the rounds that are past their retention, and that [State.Sparing] keeps.
 func (s *State) Spared(neededFrom round.Number) (count int) {
-	published := slices.DeleteFunc(s.SortedRounds(), func(r *round.Round) bool { return !r.IsPublished() })
-	for i, r := range published {
-		if len(published)-i <= s.RetentionOf(r.Number) {
-			break
-		}
+	for _, r := range s.pastRetention() {
 		if s.isNeeded(r.Number, neededFrom) {
 			count++
 		}
 	}
 	return count
+}
+
+// pastRetention returns the rounds that enough later ones have followed, and that no order spares, the oldest first.
+func (s *State) pastRetention() (past []*round.Round) {
+	published := slices.DeleteFunc(s.SortedRounds(), func(r *round.Round) bool { return !r.IsPublished() })
+	for i, r := range published {
+		if s.Spares(r.Number, s.Latest) {
+			continue
+		}
+		if len(published)-i <= s.RetentionOf(r.Number) {
+			break
+		}
+		past = append(past, r)
+	}
+	return past
 }

@@ -44,13 +44,16 @@ func (s *State) LacksRecord(n round.Number) bool {
 			later++
 		}
 	}
-	return later < s.LeastRetained()
+	return later < s.LeastRetained() || s.IsPinned(n)
 }
 
-// LackedRecord returns a round of which LacksRecord is true, or 0. The newest such is the latest, or comes just before
-// one that has a record.
+// LackedRecord returns a round of which LacksRecord is true, or 0. The newest such is the latest, is pinned, or comes
+// just before one that has a record.
 func (s *State) LackedRecord() round.Number {
 	candidates := []round.Number{s.Latest}
+	for _, pin := range s.Pins {
+		candidates = append(candidates, pin.Round)
+	}
 	for _, r := range s.SortedRounds() {
 		candidates = append(candidates, s.Gaps.LastOutside(r.Number-1))
 	}

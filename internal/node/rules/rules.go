@@ -245,11 +245,11 @@ func (s *State) areConsentsKept(r *round.Round, needed int) bool {
 
 // expire drops the oldest round beyond retention. Its manifest stays.
 func (s *State) expire() *Change {
-	published := slices.DeleteFunc(s.SortedRounds(), func(r *round.Round) bool { return !r.IsPublished() })
-	if len(published) == 0 || len(published) <= s.RetentionOf(published[0].Number) {
+	overdue := s.pastRetention()
+	if len(overdue) == 0 {
 		return nil
 	}
-	oldest := published[0]
+	oldest := overdue[0]
 	if oldest.Phase != round.Retired && s.manifestCopies(oldest) < round.VouchersNeeded {
 		return nil
 	}

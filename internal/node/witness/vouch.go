@@ -314,7 +314,7 @@ func checkBeliefs(state *rules.State, n, published round.Number) error {
 		return nil
 	}
 	for _, receipt := range state.ReceiptsInView(n) {
-		if receipt.CheckFollows(n, published) != nil {
+		if receipt.CheckFollows(n, published, state.Reverts.Between(published, n).To) != nil {
 			return fmt.Errorf("%s believes that round %d did not publish, and this node saw that it did",
 				receipt.Bank, published)
 		}

@@ -27,6 +27,8 @@ type HeldBase struct {
 	IsLost bool `json:"lost,omitempty"`
 	// IsUnknown says that it cannot read its pin, so that it may have a snapshot that it does not name, or lose this one.
 	IsUnknown bool `json:"unknown,omitempty"`
+	// Former has the tags of older snapshots that it keeps for a revert.
+	Former []round.Hash `json:"former,omitempty"`
 	// Rotten has the first MostRotten of the chunks that it has yet to get again.
 	Rotten []int `json:"rotten,omitempty"`
 }

@@ -32,3 +32,16 @@ func (gaps Gaps) LastOutside(n round.Number) round.Number {
 	}
 	return n
 }
+
+// FirstNotGivenUp returns the first round from n on that no order of a chain has abandoned or declared lost.
+func FirstNotGivenUp(orders []*SignedOrder, n round.Number) round.Number {
+	for _, signed := range orders {
+		o := signed.Peek()
+		if o.GivesUp(n) && o.Resume {
+			n = o.At.Newest + 1
+		} else if o.GivesUp(n) {
+			n++
+		}
+	}
+	return n
+}

@@ -25,6 +25,11 @@ type Instruction struct {
 	Open round.Number `json:"open,omitempty"`
 	// Abandon gives up a round for good, and its number with it.
 	Abandon *Abandonment `json:"abandon,omitempty"`
+	// Revert has banks train from the result of an earlier round, and gives up the round under way.
+	Revert round.Number `json:"revert,omitempty"`
+	// Pin keeps a round from expiring, and Unpin ends that.
+	Pin   *Pin         `json:"pin,omitempty"`
+	Unpin round.Number `json:"unpin,omitempty"`
 	// Cap enrols a bank, changes its cap or suspends it.
 	Cap *CapChange `json:"cap,omitempty"`
 	// Amend changes settings, or rotates the key.
@@ -178,6 +183,12 @@ func (o *Order) String() string {
 		return fmt.Sprintf("open round %d", o.Open)
 	case o.Abandon != nil:
 		return fmt.Sprintf("abandon round %d: %s", o.Abandon.Round, o.Abandon.Reason)
+	case o.Revert != 0:
+		return fmt.Sprintf("revert to the result of round %d from round %d", o.Revert, o.from())
+	case o.Pin != nil:
+		return fmt.Sprintf("pin round %d", o.Pin.Round)
+	case o.Unpin != 0:
+		return fmt.Sprintf("let round %d expire", o.Unpin)
 	case o.Cap != nil && o.Cap.Cap == 0:
 		return fmt.Sprintf("suspend %s from round %d", o.Cap.Bank, o.from())
 	case o.Cap != nil && o.Cap.Least > 0:
@@ -215,7 +226,8 @@ func (o *Order) String() string {
 
 // GivesUp reports whether the order abandons round n, or confirms that a restore has lost it.
 func (o *Order) GivesUp(n round.Number) bool {
-	return o.Abandon != nil && o.Abandon.Round == n || o.Resume && n > o.At.Latest && n <= o.At.Newest
+	return o.Abandon != nil && o.Abandon.Round == n ||
+		n > o.At.Latest && (o.Resume && n <= o.At.Newest || o.Revert != 0 && n == o.At.Newest)
 }
 
 // revocation returns what the order revokes, if anything.
@@ -310,6 +322,8 @@ func (p *Policy) AppliesFrom(signed *SignedOrder) round.Number {
 		}
 	case o.Amend != nil || o.Terms != nil:
 		return max(p.eras[len(p.eras)-1].from, 1)
+	case o.Revert != 0 && p.Reverts.Between(o.At.Latest, o.from()).From != 0:
+		return p.Reverts.Between(o.At.Latest, o.from()).From
 	case o.Resume && p.ResumedAt != 0:
 		return p.ResumedAt
 	}

@@ -26,6 +26,7 @@ func (p *Policy) CheckReceipt(r *round.Round, receipt *record.Receipt) error {
 	}
 	by, err := receipt.Verify(p.Verifier, record.SignedFor{
 		Federation: p.Genesis, Key: r.Key.ID, Round: r.Number, Previous: r.Previous, Terms: r.Terms(),
+		RevertedTo: p.RevertedTo(r),
 	}, receipt.Entry)
 	if err != nil {
 		return err
@@ -44,6 +45,11 @@ func (p *Policy) CheckReceipt(r *round.Round, receipt *record.Receipt) error {
 	}
 	// A receipt from before its bank's revocation stands, and only the round tells which came first.
 	return p.Revoked.CheckAt(by.Identity, func(at round.Moment) bool { return r.Number > at.Newest })
+}
+
+// RevertedTo returns the base of round r if a revert has made that another than the round before, and otherwise 0.
+func (p *Policy) RevertedTo(r *round.Round) round.Number {
+	return p.Reverts.Between(r.Previous, r.Number).To
 }
 
 // isAmong reports whether a round can publish only with all of some banks, and with no other.
@@ -86,7 +92,8 @@ func (p *Policy) CheckRound(r *round.Round) error {
 // CheckComplaint refuses a complaint unless its bank signed it and has not been revoked.
 func (p *Policy) CheckComplaint(c *record.Complaint) error {
 	by, err := p.Verifier.Verify(identity.Bank, record.PurposeComplaint, c.Message(p.Genesis), c.Signature)
-	if err != nil || by.Name != string(c.Bank) || c.Fault != record.Undecryptable && c.Fault != record.Forged {
+	isKnown := slices.Contains([]record.Fault{record.Undecryptable, record.Forged, record.Declined}, c.Fault)
+	if err != nil || by.Name != string(c.Bank) || !isKnown {
 		return refusal.New(refusal.BadRequest, "this is not a complaint that %q signed; check the client's version", c.Bank)
 	}
 	return p.Revoked.CheckAt(by.Identity, round.AtAnyMoment)

@@ -24,8 +24,18 @@ type Snapshot struct {
 	Members   []Member           `json:"members"`
 	Revoked   []round.Revocation `json:"revoked"`
 	Gaps      Gaps               `json:"gaps,omitempty"`
+	Reverts   Reverts            `json:"reverts,omitempty"`
+	Pins      []Pin              `json:"pins,omitempty"`
 	Shape     *OrderedShape      `json:"shape,omitempty"`
 	Models    []string           `json:"models,omitempty"`
+}
+
+// Round returns the record of a retained round, or nil.
+func (s *Snapshot) Round(n round.Number) *round.Round {
+	if i := slices.IndexFunc(s.Rounds, func(r *round.Round) bool { return r != nil && r.Number == n }); i >= 0 {
+		return s.Rounds[i]
+	}
+	return nil
 }
 
 // BaseKey is the key in the banks' kits that the next round has, or from which its key is derived.

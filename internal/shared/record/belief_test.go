@@ -16,7 +16,7 @@ func TestBeliefCoversExactlyTheRoundsJustBefore(t *testing.T) {
 		{9, 1, false}, {9, 0, true}, {^round.Number(0), 1, false}, {^round.Number(0), 0, true},
 		{1, 10, false}, {1, 11, false}, // Only a forged record follows itself or a later round.
 	} {
-		if err := (record.Consent{Unpublished: c.unpublished}).CheckFollows(10, c.previous); (err == nil) != c.passes {
+		if err := (record.Consent{Unpublished: c.unpublished}).CheckFollows(10, c.previous, 0); (err == nil) != c.passes {
 			t.Errorf("round 10 after round %d, with %d believed unpublished: %v", c.previous, c.unpublished, err)
 		}
 	}

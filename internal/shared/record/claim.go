@@ -57,7 +57,9 @@ type SignedFor struct {
 	Federation      round.Hash
 	Key             round.KeyID
 	Round, Previous round.Number
-	Terms           round.Terms
+	// RevertedTo is as in [Manifest].
+	RevertedTo round.Number
+	Terms      round.Terms
 }
 
 // Verify checks that the bank of an entry signed it for a round, and agreed to that
@@ -69,18 +71,34 @@ func (c Consent) Verify(v round.Verifier, r SignedFor, e Entry) (identity.Signer
 		return by, refusal.New(refusal.BadUpdate,
 			"%s did not sign this update for round %d; check the client's version and its kit", e.Bank, n)
 	}
-	return by, cmp.Or(r.Terms.CheckAgreed(n, c.Terms), c.CheckFollows(n, r.Previous))
+	return by, cmp.Or(r.Terms.CheckAgreed(n, c.Terms), c.CheckFollows(n, r.Previous, r.RevertedTo))
 }
 
 // CheckFollows refuses an update to round n if its bank believed that round published, which
 // is an earlier one or 0, had not published. The same values may be in that round's sum, or
 // the other banks may know them, and either would expose a bank that was not deceived.
-func (c Consent) CheckFollows(n, published round.Number) error {
+//
+// If a revert has taken the model back from that round to an earlier one, the update must follow just that earlier one.
+func (c Consent) CheckFollows(n, published, revertedTo round.Number) error {
+	if revertedTo != 0 {
+		return CheckReverted(n, max(n, 1)-1-c.Unpublished, revertedTo)
+	}
 	if published == 0 || published < n && n-published > c.Unpublished {
 		return nil
 	}
 	return refusal.New(refusal.Stale, "the update for round %d was signed in the belief that round %d had not "+
 		"published, and it has; fetch the latest round, and train from that", n, published)
+}
+
+// CheckReverted refuses an update to round n, which a revert has given a base, if it was trained from another.
+func CheckReverted(n, trainedFrom, revertedTo round.Number) error {
+	if trainedFrom == revertedTo {
+		return nil
+	}
+	refused := refusal.New(refusal.Stale, "the operators have reverted the model, so an update for round %d must be "+
+		"trained from round %d; fetch that round, train from it, and name it as the base", n, revertedTo)
+	refused.BaseRound = uint64(revertedTo)
+	return refused
 }
 
 func appendTerms(t round.Terms, b []byte) []byte {

@@ -13,6 +13,8 @@ const (
 	// MaxComplaints bounds what the ledger keeps about one round. If a round is spoilt,
 	// every bank complains, and a few names are enough.
 	MaxComplaints = 16
+	// MaxDeclines does the same for the banks that have declined it.
+	MaxDeclines = 1000
 )
 
 // Fault is why a bank refused a round.
@@ -25,9 +27,11 @@ const (
 	// Forged means that what nodes gave the bank was not vouched for, or contradicts
 	// its receipt or an earlier round.
 	Forged Fault = "forged"
+	// Declined means that the result is a true one, and that the bank will not train from it. Nodes only count those.
+	Declined Fault = "declined"
 )
 
-// Complaint is a bank's signed word that its fetch of a round failed verification.
+// Complaint is a bank's signed word that its fetch of a round failed verification, or that it declines the result.
 // It says no more than that: where decryption failed, or by how much, would tell
 // the nodes something about the values.
 type Complaint struct {

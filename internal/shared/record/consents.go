@@ -32,7 +32,7 @@ func (all Consents) Bytes() (b []byte) {
 // Add takes from encoded consents those that are right for a full manifest. It passes
 // over any other, since they come from a node that may lie.
 func (all Consents) Add(v round.Verifier, m *Manifest, encoded []byte) {
-	published := SignedFor{m.Federation, m.Key.ID, m.Round, m.Previous, m.Terms()}
+	published := SignedFor{m.Federation, m.Key.ID, m.Round, m.Previous, m.RevertedTo, m.Terms()}
 	var banks []round.Bank
 	for _, e := range m.Banks {
 		banks = append(banks, e.Bank)

@@ -28,6 +28,8 @@ type Manifest struct {
 	Quorum           int          `json:"quorum"`
 	LargestPortion   int          `json:"largest_portion,omitempty"`
 	TotalWeight      uint64       `json:"total_weight"`
+	// RevertedTo is set in the first round after a revert. It is the round that was its base, in place of Previous.
+	RevertedTo round.Number `json:"reverted_to,omitempty"`
 	// LowBits is where each coefficient of the aggregate is cut in two, or 0 if it is not.
 	LowBits int `json:"low_bits,omitempty"`
 	// Orders is how far the operators' orders had come at the close, and Notices is
@@ -52,6 +54,9 @@ type Manifest struct {
 func (m *Manifest) Terms() round.Terms {
 	return round.Terms{Quorum: m.Quorum, LargestPortion: m.LargestPortion}
 }
+
+// Base returns the round from whose result this one was trained, or 0.
+func (m *Manifest) Base() round.Number { return cmp.Or(m.RevertedTo, m.Previous) }
 
 // Span returns the ciphertexts of a shard.
 func (m *Manifest) Span(shard int) round.Span {
@@ -115,6 +120,8 @@ func (m *Manifest) Check() error {
 		return errors.New("manifest: impossible number of low bits")
 	case m.Previous >= m.Round:
 		return errors.New("manifest: the previous round is not an earlier one")
+	case m.RevertedTo != 0 && m.RevertedTo >= m.Previous:
+		return errors.New("manifest: the revert does not lead back")
 	case !m.shortcutsLeadBack():
 		return errors.New("manifest: the shortcuts do not lead further and further back")
 	}

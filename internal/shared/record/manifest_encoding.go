@@ -103,7 +103,7 @@ func (m *Manifest) statement() []byte {
 		b = append(binary.BigEndian.AppendUint64(b, uint64(link.Round)), link.Manifest[:]...)
 	}
 	// These are plain values, which always encode.
-	literal, _ := json.Marshal(keyFormat{&m.Key.Residue, m.Key.Holders})
+	literal, _ := json.Marshal(statementTail{&m.Key.Residue, m.Key.Holders, m.RevertedTo})
 	return append(append(b, m.Key.ID[:]...), literal...)
 }
 
@@ -120,16 +120,17 @@ func (m *Manifest) decodeStatement(b []byte) (shards int, err error) {
 		m.Shortcuts = append(m.Shortcuts, round.Link{Round: round.Number(d.uint64()), Manifest: d.hash()})
 	}
 	m.Key.ID = round.KeyID(d.take(len(round.KeyID{})))
-	format := keyFormat{Literal: &m.Key.Residue}
-	err = json.Unmarshal(d.rest, &format)
-	m.Key.Holders = format.Holders
+	tail := statementTail{Literal: &m.Key.Residue}
+	err = json.Unmarshal(d.rest, &tail)
+	m.Key.Holders, m.RevertedTo = tail.Holders, tail.RevertedTo
 	return shards, err
 }
 
-// keyFormat is what a statement says of its key, after the id.
-type keyFormat struct {
+// statementTail follows the key's id. It has the key's format, and the fields that most rounds lack.
+type statementTail struct {
 	*residue.Literal
-	Holders *round.Holders `json:"holders,omitempty"`
+	Holders    *round.Holders `json:"holders,omitempty"`
+	RevertedTo round.Number   `json:"reverted_to,omitempty"`
 }
 
 func (m *Manifest) listBytes() []byte {

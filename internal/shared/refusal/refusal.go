@@ -97,6 +97,8 @@ type Error struct {
 	InDoubt bool `json:"in_doubt,omitempty"`
 	// SentTo is, with Terms, a round that may already have the same values. Only a bank's own client sets it.
 	SentTo uint64 `json:"sent_to,omitempty"`
+	// BaseRound is, with Stale, the round to which the operators have reverted the model.
+	BaseRound uint64 `json:"base_round,omitempty"`
 	// LacksBase says, with Stale, that a bank cannot measure a move from a lost round. No node can set it.
 	LacksBase bool `json:"-"`
 	// SameValues says, with Duplicate, that the receipt is for the very values of this call. No node can set it.

@@ -17,6 +17,7 @@ type Course struct {
 	// shapes has the layouts, and restores the first round after each restore. Both have the oldest first.
 	shapes   []shape
 	restores []round.Number
+	reverts  policy.Reverts
 }
 
 type shape struct {
@@ -32,7 +33,7 @@ func CourseOf(first model.Layout, initialDigest round.Hash, orders []*policy.Sig
 
 // With returns the course after some more orders.
 func (c *Course) With(orders []*policy.SignedOrder) *Course {
-	next := &Course{c.hasDigest, slices.Clip(c.shapes), slices.Clip(c.restores)}
+	next := &Course{c.hasDigest, slices.Clip(c.shapes), slices.Clip(c.restores), slices.Concat(c.reverts, policy.RevertsIn(orders))}
 	for _, signed := range orders {
 		o := signed.Peek()
 		if o.Reshape != nil {
@@ -53,19 +54,25 @@ func (c *Course) layoutIn(n round.Number) model.Layout {
 	return c.shapes[i].layout
 }
 
-// Check returns nil if a bank with no state can work out round latest from a snapshot, which may be nil, and the
-// rounds at hand. Otherwise it says why not. atHand returns nil for a round whose record or sum is lacking.
-// The caller answers for the snapshot's chunks, and for the model being one of differences.
+// Check returns nil if a bank with no state can work out the model from a snapshot, which may be nil, and the rounds at
+// hand, while some round is the latest. Otherwise it says why not. atHand returns nil for a round whose record or sum
+// is lacking. The caller answers for the snapshot's chunks, and for the model being one of differences.
 func (c *Course) Check(p *Pin, latest round.Number, atHand func(round.Number) *round.Round) error {
+	return c.CheckLeadsTo(p, c.reverts.BaseAfter(latest), atHand)
+}
+
+// CheckLeadsTo is Check for the result of any round.
+func (c *Course) CheckLeadsTo(p *Pin, last round.Number, atHand func(round.Number) *round.Round) error {
 	switch {
-	case latest == 0:
+	case last == 0:
 		return nil
 	case p == nil:
 		return errors.New("there is no snapshot of the base")
 	case p.Round == 0 && !c.hasDigest:
 		return errors.New("the snapshot has initial weights that no digest pins, and banks do not take those")
 	}
-	for n := latest; n >= p.Round; {
+	n := last
+	for n >= p.Round {
 		r := atHand(n)
 		if r == nil || r.Previous >= n {
 			return fmt.Errorf("the snapshot of the base needs the sum of round %d, which is lacking", n)
@@ -73,13 +80,20 @@ func (c *Course) Check(p *Pin, latest round.Number, atHand func(round.Number) *r
 		if n == p.Round {
 			return nil
 		}
-		if err := c.checkFollows(r); err != nil || r.Previous == 0 && p.Round == 0 {
+		n = c.baseOf(r)
+		if err := c.checkFollows(r); err != nil || n == 0 && p.Round == 0 {
 			return err
 		}
-		n = r.Previous
 	}
-	return fmt.Errorf("the snapshot of the base is pinned by round %d, which does not lead to round %d", p.Round, latest)
+	// A revert may have passed over the round that pinned it, to the very result that the snapshot is.
+	if pinning := atHand(p.Round); pinning != nil && c.baseOf(pinning) == n && c.checkFollows(pinning) == nil &&
+		(n != last || atHand(n) != nil) {
+		return nil
+	}
+	return fmt.Errorf("the snapshot of the base is pinned by round %d, which does not lead to round %d", p.Round, last)
 }
+
+func (c *Course) baseOf(r *round.Round) round.Number { return c.reverts.BaseOf(r.Previous, r.Number) }
 
 // Added names the tensors that round n has, and the round before it lacks.
 func (c *Course) Added(previous, n round.Number) []string {
@@ -88,11 +102,12 @@ func (c *Course) Added(previous, n round.Number) []string {
 
 // checkFollows returns nil if the base of a round can be worked out from the result of the one before.
 func (c *Course) checkFollows(r *round.Round) error {
-	if added := c.Added(r.Previous, r.Number); added != nil {
+	if added := c.Added(c.baseOf(r), r.Number); added != nil {
 		return fmt.Errorf("the shape of round %d adds %s, whose first values are not in the snapshot of the base",
 			r.Number, model.Some(added))
 	}
-	if slices.ContainsFunc(c.restores, func(first round.Number) bool { return r.Previous < first && first <= r.Number }) {
+	isBetween := func(first round.Number) bool { return r.Previous < first && first <= r.Number }
+	if c.baseOf(r) == r.Previous && slices.ContainsFunc(c.restores, isBetween) {
 		return fmt.Errorf("round %d follows a restore, so its banks may have gone on from a lost round, "+
 			"and the snapshot of the base is older", r.Number)
 	}

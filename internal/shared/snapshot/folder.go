@@ -22,8 +22,15 @@ var ErrDamagedPin = errors.New("the pin of the base is damaged")
 type Folder struct{ durable.Files }
 
 // Pin returns the snapshot that is whole, or an error that matches fs.ErrNotExist if there has never been one.
-func (f Folder) Pin() (*Pin, *Index, error) {
-	data, err := f.Get(FolderName+"/"+PinName, nil)
+func (f Folder) Pin() (*Pin, *Index, error) { return f.readPin(FolderName + "/" + PinName) }
+
+// FormerPin is Pin for a snapshot that a newer one has replaced. It takes the name of that one's folder.
+func (f Folder) FormerPin(name string) (*Pin, *Index, error) { return f.readPin(formerPinName(name)) }
+
+func formerPinName(folder string) string { return FolderName + "/" + folder + "/" + PinName }
+
+func (f Folder) readPin(name string) (*Pin, *Index, error) {
+	data, err := f.Get(name, nil)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -39,12 +46,17 @@ func (f Folder) Pin() (*Pin, *Index, error) {
 }
 
 // PutPin must come after all the chunks.
-func (f Folder) PutPin(p *Pin) error {
+func (f Folder) PutPin(p *Pin) error { return f.putPin(FolderName+"/"+PinName, p) }
+
+// PutFormerPin must come before the PutPin that replaces this snapshot.
+func (f Folder) PutFormerPin(p *Pin) error { return f.putPin(formerPinName(p.Tag().String()), p) }
+
+func (f Folder) putPin(name string, p *Pin) error {
 	data, err := durable.EncodeRecord(p)
 	if err != nil {
 		return err
 	}
-	return f.Put(FolderName+"/"+PinName, data)
+	return f.Put(name, data)
 }
 
 // Chunk returns one that has the index's hash.

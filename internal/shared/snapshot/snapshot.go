@@ -129,7 +129,7 @@ func (p *Pin) Check(v round.Verifier, manifestOf func(round.Number) (*record.Man
 		return nil, err
 	}
 	_, isPinned := m.Pinned()
-	if attested, _ := m.Attested(); !attested.Is(tag) || !isPinned && x.Round != m.Previous {
+	if attested, _ := m.Attested(); !attested.Is(tag) || !isPinned && x.Round != m.Base() {
 		return nil, notPinned(fmt.Errorf("most banks of round %d did not sign it", p.Round))
 	}
 	return x, nil

@@ -162,6 +162,8 @@ func (s sink) distrust(state *rules.State, node *aggregator.Node) {
 	}
 	s.gauge("complaints", "Banks' signed reports that a retained round failed verification; a lower bound.",
 		float64(complaints))
+	s.gauge("declining_banks", "Banks that will not train from the round that is the base now.",
+		float64(state.Declines(state.Base())))
 }
 
 // round describes the round under way. Between rounds its figures are zero.

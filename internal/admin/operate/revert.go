@@ -1,0 +1,54 @@
+package operate
+
+import (
+	"context"
+
+	"github.com/sealedsum/sealedsum/internal/bank/remote"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Reversion returns the order to revert to round n, unless banks could not work out its result any more.
+func Reversion(ctx context.Context, c *remote.Cluster, n round.Number) (policy.Instruction, error) {
+	if c.Federation().Plan.Summed {
+		return policy.Instruction{}, policy.ErrRevertsASum
+	}
+	if n == 0 {
+		return policy.Instruction{}, refusal.New(refusal.BadRequest, "name a published round; to go back to the "+
+			"initial weights, start the model again with 'sealedsum model add'")
+	}
+	_, err := firstNeededFor(ctx, c, n)
+	return policy.Instruction{Revert: n}, err
+}
+
+// Pinning returns the order that keeps round n, with all that banks need to work out its result.
+func Pinning(ctx context.Context, c *remote.Cluster, n round.Number) (policy.Instruction, error) {
+	from, err := firstNeededFor(ctx, c, n)
+	return policy.Instruction{Pin: &policy.Pin{Round: n, From: from}}, err
+}
+
+// firstNeededFor returns the first of the rounds that lead from a snapshot to round n, or 0 if that has whole weights.
+// It leaves a round that is not retained for the nodes to refuse.
+func firstNeededFor(ctx context.Context, c *remote.Cluster, n round.Number) (round.Number, error) {
+	ledger, err := Snapshot(ctx, c)
+	if err != nil || ledger.Round(n) == nil || !ledger.Round(n).Key.Residue.Differences {
+		return 0, err
+	}
+	kept, silent, err := c.KeptBases(ctx)
+	if err != nil {
+		return 0, err
+	}
+	leading, err := c.LeadingTo(ctx, kept, ledger, n)
+	switch {
+	case err != nil:
+		return 0, err
+	case leading != nil:
+		return max(leading.Pin.Round, 1), nil
+	case silent >= round.ActiveReplicas:
+		return 0, refusal.New(refusal.Unavailable,
+			"no node that answers has a snapshot of the base that leads to round %d, and %d do not answer; try again", n, silent)
+	}
+	return 0, refusal.New(refusal.Expired, "round %d has only a step, and no snapshot of the base leads to it any more; "+
+		"name a later round, or restore a backup", n)
+}

@@ -1,0 +1,24 @@
+package status
+
+import (
+	"fmt"
+
+	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+)
+
+// describeBase says from which round banks train, and how many will not. It never says which.
+func describeBase(state *rules.State, status *api.Status) {
+	status.SetBase(state.Reverts)
+	status.Declined = state.Declines(status.BaseRound)
+	if status.BaseRound != state.Latest {
+		status.Warnings = append(status.Warnings,
+			fmt.Sprintf("The operators have reverted the model: banks train from round %d.", status.BaseRound))
+	} else if state.Latest < state.RestoredAt { // Banks may go on from a round that the restore has lost.
+		status.BaseRound = 0
+	}
+	if status.Declined > 0 {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("Banks that have declined to train from round %d: %d. "+
+			"If it is bad, operators can go back with 'sealedsum round revert'.", state.Base(), status.Declined))
+	}
+}

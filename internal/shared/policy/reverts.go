@@ -1,0 +1,158 @@
+package policy
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// A revert changes no published round and no link between manifests. It gives up the round under way, and makes an
+// earlier round the base of the next one that publishes.
+
+// Revert says that banks train from round To, from round From on.
+type Revert struct {
+	To   round.Number `json:"to"`
+	From round.Number `json:"from"`
+}
+
+// Reverts has those of a model, the oldest first.
+type Reverts []Revert
+
+// RevertsIn returns the reverts of a chain that has passed a [Log].
+func RevertsIn(orders []*SignedOrder) (reverts Reverts) {
+	for _, signed := range orders {
+		if o := signed.Peek(); o.Revert != 0 {
+			reverts = append(reverts, Revert{o.Revert, o.from()})
+		}
+	}
+	return reverts
+}
+
+// Between returns the revert that decides the base of round n, which follows the published round previous.
+// It returns the zero value if that base is previous.
+func (all Reverts) Between(previous, n round.Number) Revert {
+	for _, r := range slices.Backward(all) {
+		if previous < r.From && r.From <= n {
+			if r.To >= previous { // It has undone the revert before it.
+				break
+			}
+			return r
+		}
+	}
+	return Revert{}
+}
+
+// BaseOf returns the round from which round n is trained, if it follows the published round previous.
+func (all Reverts) BaseOf(previous, n round.Number) round.Number {
+	return cmp.Or(all.Between(previous, n).To, previous)
+}
+
+// BaseAfter returns the round from which banks train while some round is the latest.
+func (all Reverts) BaseAfter(latest round.Number) round.Number {
+	return all.BaseOf(latest, ^round.Number(0))
+}
+
+// Rounds is a run of round numbers.
+type Rounds struct {
+	First round.Number `json:"first"`
+	Last  round.Number `json:"last"`
+}
+
+// Discarded returns the rounds from which the model no longer descends, the oldest first.
+func (all Reverts) Discarded() (runs []Rounds) {
+	upTo := ^round.Number(0)
+	for _, r := range slices.Backward(all) {
+		if r.From > upTo { // A later revert has gone back to before this one.
+			continue
+		}
+		upTo = r.To
+		if r.To+1 < r.From {
+			runs = append(runs, Rounds{r.To + 1, r.From - 1})
+		}
+	}
+	slices.Reverse(runs)
+	return runs
+}
+
+// IsDiscarded reports whether round n is among those.
+func (all Reverts) IsDiscarded(n round.Number) bool {
+	return slices.ContainsFunc(all.Discarded(), func(r Rounds) bool { return r.First <= n && n <= r.Last })
+}
+
+func (p *Policy) decideRevert(o *Order) (effect, error) {
+	if p.Shape != nil && p.Shape.Plan.Summed {
+		return nil, ErrRevertsASum
+	}
+	if err := p.checkHasPublished(o.Revert, o.At); err != nil || o.Revert == p.Reverts.BaseAfter(o.At.Latest) {
+		return nil, err
+	}
+	return func(p *Policy) {
+		p.Reverts = append(p.Reverts, Revert{o.Revert, o.from()})
+		if _, isGivenUp := p.Gaps.Of(o.At.Newest); o.GivesUp(o.At.Newest) && !isGivenUp {
+			p.giveUp(o.At.Newest, fmt.Sprintf("%s has reverted the model to round %d", o.Operator, o.Revert))
+		}
+	}, nil
+}
+
+// ErrRevertsASum refuses a revert in a summed model.
+var ErrRevertsASum = refusal.New(refusal.BadRequest,
+	"this model is summed, so no round is the base of another; have the banks send the sum again")
+
+func (p *Policy) checkHasPublished(n round.Number, at round.Moment) error {
+	if _, isGivenUp := p.Gaps.Of(n); isGivenUp || n == 0 || n > at.Latest {
+		return refusal.New(refusal.BadRequest,
+			"round %d has not published; 'sealedsum status --json' lists the rounds that are retained", n)
+	}
+	return nil
+}
+
+// MaxPins bounds the disk that pinned rounds take.
+const MaxPins = 16
+
+// Pin keeps a round from expiring.
+type Pin struct {
+	Round round.Number `json:"round"`
+	// From is set in a model of differences. It has pinned a snapshot that leads to Round, so the rounds between stay too.
+	From round.Number `json:"from,omitempty"`
+}
+
+// Holds reports whether the pin keeps round n.
+func (pin Pin) Holds(n round.Number) bool {
+	from := cmp.Or(pin.From, pin.Round)
+	return n == from || n == pin.Round || from < n && n < pin.Round
+}
+
+func (p *Policy) pinOf(n round.Number) int {
+	return slices.IndexFunc(p.Pins, func(pin Pin) bool { return pin.Round == n })
+}
+
+func (p *Policy) decidePin(o *Order) (effect, error) {
+	pin := *o.Pin
+	switch err := p.checkHasPublished(pin.Round, o.At); {
+	case err != nil || p.pinOf(pin.Round) >= 0:
+		return nil, err
+	case len(p.Pins) == MaxPins:
+		return nil, refusal.New(refusal.BadRequest,
+			"a model may have at most %d pinned rounds; free one with 'sealedsum round pin --undo'", MaxPins)
+	}
+	return func(p *Policy) { p.Pins = append(p.Pins, pin) }, nil
+}
+
+func (p *Policy) unpin(n round.Number) effect {
+	i := p.pinOf(n)
+	if i < 0 {
+		return nil
+	}
+	return func(p *Policy) { p.Pins = slices.Delete(slices.Clone(p.Pins), i, i+1) }
+}
+
+// IsPinned reports whether an order has pinned round n, which was retained then.
+func (p *Policy) IsPinned(n round.Number) bool { return p.pinOf(n) >= 0 }
+
+// Spares reports whether round n must not expire, however old it is, while some round is the latest.
+func (p *Policy) Spares(n, latest round.Number) bool {
+	return n == p.Reverts.BaseAfter(latest) || slices.ContainsFunc(p.Pins, func(pin Pin) bool { return pin.Holds(n) })
+}
