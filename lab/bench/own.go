@@ -78,6 +78,11 @@ func startOwn(ctx context.Context, r *run) (_ *ownCluster, err error) {
 		}
 	}
 	own.rig.Shim(&spec.Options)
+	if cores := r.w.Cluster.Cores; len(cores) > 0 {
+		if err := own.rig.LimitCores(&spec.Options, cores); err != nil {
+			return nil, errors.Join(err, own.closeRig(), os.RemoveAll(dir))
+		}
+	}
 	r.logf("starting %d nodes for %d banks in %s", spec.Nodes, len(spec.Caps), dir)
 	own.Cluster, err = devcluster.Create(ctx, spec)
 	if err != nil {

@@ -30,6 +30,10 @@ type node struct {
 	kills, pauses, hindrances, diskFaults atomic.Int32
 	rottenLedger                          atomic.Pointer[string] // the database in which a record was last made to rot
 
+	// holding guards holds, which counts the calls of holdStill, and the start of a pause.
+	holding sync.Mutex
+	holds   int
+
 	mu       sync.Mutex
 	random   *rand.Rand
 	snapshot *disk.Snapshot
@@ -95,6 +99,8 @@ func (n *node) signal(s syscall.Signal) { n.cluster.Signal(n.Name, s) }
 func (n *node) pause() (undo func() error, err error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	n.holding.Lock()
+	defer n.holding.Unlock()
 	n.pauses.Add(1)
 	n.signal(syscall.SIGSTOP)
 	return func() error {
@@ -118,19 +124,23 @@ func (n *node) starve(ctx context.Context, tasks *sync.WaitGroup, share float64)
 	tasks.Go(func() {
 		defer n.hindrances.Add(-1)
 		for more := true; more; more = clock.Sleep(ctx, running) {
-			n.signalUnlessPaused(syscall.SIGSTOP)
-			clock.Sleep(ctx, starvePeriod-running)
-			n.signalUnlessPaused(syscall.SIGCONT)
+			n.holdStill(ctx, starvePeriod-running)
 		}
 	})
 	return func() error { cancel(); return nil }
 }
 
-func (n *node) signalUnlessPaused(s syscall.Signal) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.pauses.Load() == 0 {
-		n.signal(s)
+// holdStill stops the node for a moment. It goes on only if nothing else holds it.
+func (n *node) holdStill(ctx context.Context, length time.Duration) {
+	n.holding.Lock()
+	n.holds++
+	n.signal(syscall.SIGSTOP)
+	n.holding.Unlock()
+	clock.Sleep(ctx, length)
+	n.holding.Lock()
+	defer n.holding.Unlock()
+	if n.holds--; n.holds == 0 && n.pauses.Load() == 0 {
+		n.signal(syscall.SIGCONT)
 	}
 }
 
