@@ -30,6 +30,22 @@ func (w *world) regroup(m *machine, d dice, _ time.Duration) {
 	})
 }
 
+// changeSpeeds records any speeds, as a node does that has asked the others, so that shards move.
+func (w *world) changeSpeeds(m *machine, d dice, _ time.Duration) {
+	c, speeds := w.newClient("surveyor"), map[round.NodeName]float64{}
+	for _, other := range w.machines {
+		speeds[other.record.Name] = pick(d, 1.0, 2, 4, 1e9)
+	}
+	w.spawn(func() {
+		change, _ := ask(c, m, "speeds", func(ctx context.Context, n *aggregator.Node) (*rules.Change, error) {
+			return n.View.Update(ctx, func(s *rules.State) (*rules.Change, error) { return s.NoteSpeeds(speeds), nil })
+		})
+		if change != nil && len(change.Rounds) > 0 {
+			w.note("shards moved by speed", m.name, "")
+		}
+	})
+}
+
 // replaceTwice silences a replica of the current round until another has taken its seat, and
 // soon afterwards that one too. A node that is lost for good takes its files with it.
 func (w *world) replaceTwice(_ *machine, d dice, _ time.Duration) {

@@ -87,3 +87,11 @@ func TestGroupsChangeAndReplicasAreReplacedTwice(t *testing.T) {
 	}, "number of groups changed", "replaced twice", "standby made a sum",
 		"stray pieces refused", "fault: forged partial sum")
 }
+
+func TestSharesMoveAmidEveryOtherFault(t *testing.T) {
+	playSeeds(t, *seeds/3, func(seed uint64) Scenario {
+		s := NewScenario(seed)
+		s.Faults = append(slices.Repeat([]Fault{{"new speeds", (*world).changeSpeeds}}, len(s.Faults)+1), s.Faults...)
+		return s
+	}, "shards moved by speed", "round published")
+}

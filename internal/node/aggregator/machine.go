@@ -47,8 +47,10 @@ type MachineConfig struct {
 	SumBytes int
 	// Surplus, if set, lets more pieces wait in memory.
 	Surplus *host.Surplus
-	Peers   speed.Peers
-	Log     *slog.Logger
+	// Meter is as in speed.Config.
+	Meter *host.Meter
+	Peers speed.Peers
+	Log   *slog.Logger
 }
 
 // Machine has the parts that a process has once, however many models it runs. A node is slow,
@@ -75,7 +77,7 @@ func NewMachine(c MachineConfig) *Machine {
 	}
 	m := &Machine{MachineConfig: c, view: view.New(c.Self, c.Ledger, c.Log)}
 	m.sums = fold.NewMemory(cmp.Or(c.SumBytes, fold.UsualMemoryBytes))
-	m.speed = speed.New(speed.Config{Self: c.Self.Name, View: m.view, Peers: c.Peers, Log: c.Log})
+	m.speed = speed.New(speed.Config{Self: c.Self.Name, View: m.view, Peers: c.Peers, Meter: c.Meter, Log: c.Log})
 	return m
 }
 

@@ -11,6 +11,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/sealedsum/sealedsum/internal/node/blobs"
+	"github.com/sealedsum/sealedsum/internal/node/host"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/status/metrics"
 	"github.com/sealedsum/sealedsum/internal/node/status/page"
@@ -53,9 +55,11 @@ func (md *model) manifest(ctx context.Context, n round.Number) (*record.Manifest
 type timedDisk struct {
 	*store.Packed
 	metrics *metrics.Metrics
+	meter   *host.Meter
 }
 
 func (d timedDisk) Put(name string, data []byte) error {
+	defer d.meter.Writing(pieceBytes(name, data))()
 	began := time.Now()
 	err := d.Packed.Put(name, data)
 	d.metrics.Wrote(time.Since(began), err)
@@ -63,10 +67,21 @@ func (d timedDisk) Put(name string, data []byte) error {
 }
 
 func (d timedDisk) PutAll(names []string, data [][]byte) error {
+	defer d.meter.Writing(pieceBytes(names[0], data...))()
 	began := time.Now()
 	err := d.Packed.PutAll(names, data)
 	d.metrics.Wrote(time.Since(began), err)
 	return err
+}
+
+// pieceBytes is 0 for other files than pieces. Sums come in bursts, and would blur a node's speed.
+func pieceBytes(name string, data ...[]byte) (bytes int) {
+	if strings.Contains(name, "/"+blobs.PiecesFolder+"/") {
+		for _, piece := range data {
+			bytes += len(piece)
+		}
+	}
+	return bytes
 }
 
 func (m *machine) ready(w http.ResponseWriter, _ *http.Request) {

@@ -31,13 +31,10 @@ func withoutVoters(ring []round.Node) []round.Node {
 // Otherwise the loss or the overload of one group could stop the ledger. Only nodes of one zone change places.
 func spreadVotes(ring []round.Node, groups int) []round.Node {
 	ring = slices.Clone(ring)
-	groupAt, votes := make([]int, len(ring)), make([]int, groups)
-	for group := range groups {
-		for i := group * len(ring) / groups; i < (group+1)*len(ring)/groups; i++ {
-			groupAt[i] = group
-			if ring[i].Votes {
-				votes[group]++
-			}
+	groupAt, votes := groupsAt(len(ring), groups), make([]int, groups)
+	for i, n := range ring {
+		if n.Votes {
+			votes[groupAt[i]]++
 		}
 	}
 	for i := range ring {

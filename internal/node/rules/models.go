@@ -2,6 +2,7 @@ package rules
 
 import (
 	"reflect"
+	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -17,6 +18,10 @@ func (s *State) CopyNodes(first *State) *Change {
 	c.Head.Nodes, c.Head.NodesAsOf, c.Head.FirstOrders = first.Nodes, first.HeadRevision, first.FederationOrders()
 	if s.HeadRevision == 0 && first.mayHaveLostRoundsOf(s.Model, first.RestoredAt) {
 		c.Head.Newest, c.Head.RestoredAt = first.RestoredAt-1, first.RestoredAt
+	}
+	isSameSpeed := func(a, b round.Node) bool { return a.Speed == b.Speed }
+	if len(s.Nodes) == len(first.Nodes) && !slices.EqualFunc(s.Nodes, first.Nodes, isSameSpeed) {
+		s.balanceOpenRound(c)
 	}
 	return c
 }

@@ -93,6 +93,7 @@ func (s *State) open(c *Change, now time.Time) error {
 	r.Shortcuts = record.ShortcutsOf(r.Number, r.Previous, c.Head.LatestLinks)
 	r.Groups, r.ResultReplicas = place.GroupsIn(r.Number, c.Head.Nodes, s.banksIn(r.Number),
 		set.GroupBanks, params.Ciphertexts(), params.UploadBytes())
+	balanceNewRound(c.Head.Nodes, r)
 	s.setSchedule(r)
 	c.Rounds = append(c.Rounds, r)
 	return nil
@@ -314,6 +315,7 @@ func (s *State) Join(node round.Node) *Change {
 		return nil
 	}
 	node.Incarnation, node.Draining, node.DrainOrder = before.Incarnation+1, before.Draining, before.DrainOrder
+	node.Speed = before.Speed
 	c.Head.Nodes[i] = node
 	return c
 }

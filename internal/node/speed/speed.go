@@ -1,4 +1,6 @@
-// Package speed finds the nodes that work but are much slower than the rest, and marks
+// Package speed has each node's share follow its speed (shares.go).
+//
+// It also finds the nodes that work but are much slower than the rest, and marks
 // them in the ledger, so that rounds move off them. It also finds when they have recovered.
 //
 // A late copy or fetch only raises a suspicion. The evidence is a trial (trial.go), in which
@@ -16,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/host"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
@@ -62,6 +65,8 @@ type Config struct {
 	Self  round.NodeName
 	View  View
 	Peers Peers
+	// Meter, if set, measures this node's load.
+	Meter *host.Meter
 	Log   *slog.Logger
 }
 
@@ -71,8 +76,8 @@ type Judge struct {
 	// Pace tells the judge of late transfers.
 	Pace *peers.Pace
 	// Naps are this node's own. The caller takes them.
-	Naps Naps
-	wake clock.Signal
+	Naps         Naps
+	wake, uneven clock.Signal
 
 	mu        sync.Mutex
 	histories map[round.NodeName]*history
@@ -82,6 +87,9 @@ type Judge struct {
 	recessUntil time.Time
 	// turnedAwayAt is when this node last had no time for a bank's handshake.
 	turnedAwayAt time.Time
+	// nodes are the records by which the shards are dealt, since changedAt.
+	nodes     []round.Node
+	changedAt time.Time
 }
 
 // history is what a Judge remembers of one node.
@@ -102,7 +110,7 @@ type history struct {
 
 // New returns a judge, which only collects suspicions until Run is called.
 func New(c Config) *Judge {
-	j := &Judge{Config: c, wake: clock.NewSignal(), histories: map[round.NodeName]*history{}}
+	j := &Judge{Config: c, wake: clock.NewSignal(), uneven: clock.NewSignal(), histories: map[round.NodeName]*history{}}
 	others := func() int {
 		state, _ := c.View.Head()
 		return len(state.Nodes) - 1
@@ -141,6 +149,7 @@ func (j *Judge) Hear(from round.NodeName, health *api.Health) {
 		j.edit(from, func(h *history) { h.starvedAt = time.Now() })
 		j.wake.Raise()
 	}
+	j.compare(health.Load)
 	state, _ := j.View.Head()
 	for _, name := range health.FindsSlow {
 		if _, known := state.Node(name); known {
@@ -167,8 +176,10 @@ func (j *Judge) Findings() (names []round.NodeName) {
 func (j *Judge) Run(ctx context.Context) {
 	var trials sync.WaitGroup
 	defer trials.Wait()
+	trials.Go(func() { j.keepSharesEven(ctx) })
 	for ctx.Err() == nil {
 		state, changed := j.View.Head()
+		j.isSettled(state) // so that it notes when a change came
 		j.markStarved(ctx, state)
 		for _, node := range state.Nodes {
 			j.edit(node.Name, func(h *history) {

@@ -1,6 +1,9 @@
 package round
 
-import "crypto/ed25519"
+import (
+	"cmp"
+	"crypto/ed25519"
+)
 
 // Node is the ledger's record of one aggregator.
 type Node struct {
@@ -25,8 +28,18 @@ type Node struct {
 	Slow bool `json:"slow,omitempty"`
 	// Votes is set by a voter. Voters are spread over the groups of banks, and in a large cluster get none.
 	Votes bool `json:"votes,omitempty"`
+	// Speed is how much work it can do, where UsualSpeed is the nodes' mean. It is 0 until that has been measured.
+	Speed int `json:"speed,omitempty"`
 	// DrainOrder is the sequence number of the order that last began to drain it.
 	DrainOrder uint64 `json:"drain_order,omitempty"`
+}
+
+// UsualSpeed is that of an ordinary node.
+const UsualSpeed = 100
+
+// RelativeSpeed is 1 for an ordinary node. Its bounds leave the slowest some work, by which to measure it again.
+func (n Node) RelativeSpeed() float64 {
+	return min(max(float64(cmp.Or(n.Speed, UsualSpeed))/UsualSpeed, 0.25), 2.5)
 }
 
 // Usable reports whether the node may be given shards.

@@ -1,0 +1,51 @@
+package host
+
+import (
+	"math"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+)
+
+func TestALoadIsKnownOnlyWhileThereIsWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var m Meter
+		var spent processorTime
+		second := func(bytes int) *api.Load {
+			var ends []func()
+			for range diskLanes / 2 {
+				ends = append(ends, m.Writing(bytes))
+			}
+			time.Sleep(sampleEvery / 2)
+			for _, end := range ends {
+				end()
+			}
+			time.Sleep(sampleEvery / 2)
+			spent = processorTime{spent.idle + 1, spent.total + 2}
+			m.sample(func(processorTime) processorTime { return spent })
+			return m.Load()
+		}
+		for i := range 3 * spanSamples {
+			load := second(10e6)
+			if (load != nil) != (i >= leastSamples) {
+				t.Fatalf("after %d s the load is %+v", i, load)
+			}
+			if load != nil && (load.Processor != 0.5 || math.Abs(load.Disk-0.25) > 1e-6 || math.Abs(load.Speed()-diskLanes*10e6) > 1) {
+				t.Fatalf("the load is %+v", load)
+			}
+		}
+		if second(0) == nil || second(0) == nil || second(0) != nil {
+			t.Error("the load must outlast two seconds without work, and not three")
+		}
+	})
+}
+
+func TestTheRuntimeTellsHowLongItsThreadsWereIdle(t *testing.T) {
+	before := readProcessorTime(processorTime{})
+	time.Sleep(50 * time.Millisecond)
+	if after := readProcessorTime(before); after.idle <= before.idle || after.total < after.idle {
+		t.Errorf("a sleep has changed the times from %+v to %+v", before, after)
+	}
+}
