@@ -79,8 +79,8 @@ A round that can never get its quorum has no rule of its own: the wait runs out,
 
 **The cost.** Every model waits for the slowest open round's quorum, and for the operator if `--wait` runs out. A liar who claims receipts holds the key up until the operator gives the flag. Each model gets one more order.
 
-**What is left.** A round with no receipt is still abandoned, since nobody may ever send to it. The node checks that it is empty just before it writes the order, but the ledger's transaction has no guard on receipts.
-A bank whose receipt lands in those milliseconds is told `abandoned`, as the second promise allows.
+**What is left.** A round with no receipt is still abandoned, since nobody may ever send to it. At first the order's transaction had no guard on receipts, so one that landed in those milliseconds was abandoned with the round.
+It now fails if any group has an entry.
 A pending entry counts towards the quorum that the key waits for. If it is struck out afterwards, its round can get no other, and the status says to abandon it. That was read, and not run.
 
 `an-expulsion-keeps-receipts.txtar` and `dry-runs.txtar` test this.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -68,12 +69,13 @@ func (s *Store) unfinishedIn(state *rules.State, r *round.Round, revision int64,
 	// Until publication, filesOf can name only the files that this node has already made or copied.
 	count := 0
 	for _, id := range r.GroupShardsOf(s.self) {
-		sum := s.Partial(id)
+		sum := s.savedSum(state, id)
 		receipts, known := state.ReceiptsOf(id.GroupID)
 		isBehind := sum.Receipts < len(receipts) && receipts[sum.Receipts].Revision <= revision
 		// A leaving node's reports lapse with its name, so a sum counts only once this node's own is in the ledger.
 		isUnreported := sum.Receipts > 0 && !slices.Contains(state.SignersOf(id, sum), s.self)
-		if !known || isBehind || isUnreported {
+		isUnread := sum.Receipts > 0 && sum != s.Partial(id) && !s.isVerifiedSince(partialFile(id, sum), since)
+		if !known || isBehind || isUnreported || isUnread {
 			count++
 		}
 	}
@@ -83,6 +85,17 @@ func (s *Store) unfinishedIn(state *rules.State, r *round.Round, revision int64,
 		}
 	}
 	return count + s.countUnverified(s.filesOf(r), since)
+}
+
+// savedSum is this disk's newest sum that no strike can void. A later one may be all that it has of saved entries too,
+// but that is no reason to let another disk go.
+func (s *Store) savedSum(state *rules.State, id round.GroupShard) record.PartialSum {
+	for _, sum := range slices.Backward(s.partials.list(id)) {
+		if sum.Receipts <= state.Saved(id.GroupID) && s.Holds(partialFile(id, sum)) {
+			return sum
+		}
+	}
+	return record.PartialSum{}
 }
 
 func (s *Store) countUnverified(files []File, since uint64) (count int) {

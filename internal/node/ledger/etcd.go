@@ -89,7 +89,11 @@ func (e Etcd) ListAt(ctx context.Context, prefix string, revision int64) ([]Entr
 func (e Etcd) Txn(ctx context.Context, guards []Guard, ops []Op) (done bool, err error) {
 	var compares []clientv3.Cmp
 	for _, g := range guards {
-		compares = append(compares, clientv3.Compare(clientv3.ModRevision(g.Key), "=", g.Revision))
+		compare := clientv3.Compare(clientv3.ModRevision(g.Key), "=", max(g.Revision, 0))
+		if g.Revision == NoKeys {
+			compare = compare.WithPrefix()
+		}
+		compares = append(compares, compare)
 	}
 	var then []clientv3.Op
 	for _, op := range ops {

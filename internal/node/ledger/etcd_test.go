@@ -131,3 +131,16 @@ func (c interrupted) Do(ctx context.Context, f func(context.Context, *clientv3.C
 	c.meanwhile()
 	return c.Connection.Do(ctx, f)
 }
+
+func TestAGuardOfNoKeysCoversItsWholePrefix(t *testing.T) {
+	_, conn := startEtcd(t)
+	kv, guard := ledger.Etcd{Connection: conn}, []ledger.Guard{{Key: "p/", Revision: ledger.NoKeys}}
+	for _, step := range []struct {
+		key   string
+		holds bool
+	}{{"q", true}, {"p/a", true}, {"p/b", false}} {
+		if done := must.Get(kv.Txn(t.Context(), guard, []ledger.Op{{Key: step.key, Value: []byte{1}}})); done != step.holds {
+			t.Errorf("before %s, the guard holds: %t", step.key, done)
+		}
+	}
+}

@@ -81,3 +81,6 @@ type Op struct {
 	Key   string
 	Value []byte
 }
+
+// NoKeys, as a guard's revision, holds if no key begins with the guard's.
+const NoKeys = -1

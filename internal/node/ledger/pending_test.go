@@ -10,6 +10,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/custody"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -106,6 +107,20 @@ func TestAnEntryThatWasStruckOutIsNotSavedByAMarkThatPassesItsPlace(t *testing.T
 		n.commit(strike("x"), save(1))
 		if must.Get(n.IsSaved(t.Context(), read)) {
 			t.Error("a witness would sign its receipt")
+		}
+	})
+}
+
+func TestARoundIsNotAbandonedAsEmptyWhileItsFirstEntryLands(t *testing.T) {
+	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
+		kv := newFlaky(store)
+		kv.txn = func(ctx context.Context, guards []ledger.Guard, ops []ledger.Op) (bool, error) {
+			healthy.commit(receipt("x"))
+			return store.Txn(ctx, guards, ops)
+		}
+		abandon := order(policy.Instruction{Abandon: &policy.Abandonment{Round: 1, Reason: "a new key", IfEmpty: true}})
+		if _, err := start(t, kv).Update(t.Context(), abandon); err == nil || banksOf(healthy.sync()) != "x" {
+			t.Errorf("promise 2: the entries are %q, and the order's answer is %v", banksOf(healthy.sync()), err)
 		}
 	})
 }

@@ -98,6 +98,9 @@ func (s *State) abandon(n round.Number, ifEmpty bool) (*Change, error) {
 	}
 	c := s.edit()
 	c.Retire, c.Drop = []round.Number{n}, []round.Number{n}
+	if ifEmpty {
+		c.IfEmpty = s.Current()
+	}
 	return c, nil
 }
 

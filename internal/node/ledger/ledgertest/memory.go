@@ -58,7 +58,7 @@ func (m *Memory) Txn(_ context.Context, guards []ledger.Guard, ops []ledger.Op) 
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, g := range guards {
-		if m.keys[g.Key].Revision != g.Revision {
+		if m.keys[g.Key].Revision != max(g.Revision, 0) || g.Revision == ledger.NoKeys && len(m.list(g.Key)) > 0 {
 			return false, nil
 		}
 	}
