@@ -29,7 +29,8 @@ func firstBanks(count int) (banks []int) {
 // The disks have room for the pieces of about 36 of the 40 banks, and the quorum is 20. It is right that the
 // last banks are refused. But those that got receipts must get their round.
 func TestRoundWithAQuorumPublishesAfterItsPiecesHaveFilledTheDisks(t *testing.T) {
-	withWholeNodes(t, clusterShape{nodes: 3, banks: 40, quorum: 20, diskBytes: 24 * updateBytes}, func(x *wholeNodes) {
+	shape := clusterShape{nodes: 3, banks: 40, quorum: 20, diskBytes: 24 * updateBytes, before: asBusy}
+	withWholeNodes(t, shape, func(x *wholeNodes) {
 		receipts := 0
 		for bank := range 40 {
 			if x.submit(1, bank) == nil {

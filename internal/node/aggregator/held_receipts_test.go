@@ -62,6 +62,12 @@ func openRoundOf(banks int) clusterShape {
 	return clusterShape{nodes: 3, banks: banks + 1, quorum: banks + 1, diskBytes: ampleDisk}
 }
 
+func busyRoundOf(banks int) clusterShape {
+	shape := openRoundOf(banks)
+	shape.before = asBusy
+	return shape
+}
+
 func (x *wholeNodes) inTurn(banks int, apart time.Duration, play func(bank int)) {
 	var wg sync.WaitGroup
 	for i := range banks {
@@ -163,7 +169,7 @@ func TestNoBankWaitsForAThirdReplicaThatIsDown(t *testing.T) {
 }
 
 func TestCopiesThatDoNotArriveShowInTheHealthAndHoldAReceiptUntilTheyDo(t *testing.T) {
-	withWholeNodes(t, openRoundOf(2), func(x *wholeNodes) {
+	withWholeNodes(t, busyRoundOf(2), func(x *wholeNodes) {
 		age := func() time.Duration { return must.Get(x.node("node-1")).Status.Health().OnTwoDisks.Round(time.Second) }
 		x.sendTime.Store(int64(2 * time.Minute))
 		x.mustSubmit(1, 0)

@@ -45,6 +45,8 @@ type MachineConfig struct {
 	Damage *durable.Damage
 	// SumBytes, if set, replaces fold.UsualMemoryBytes. A round whose sums do not fit is large.
 	SumBytes int
+	// PushBytes is as in ingest.Config.
+	PushBytes int64
 	// Surplus, if set, lets more pieces wait in memory.
 	Surplus *host.Surplus
 	// Meter is as in speed.Config.

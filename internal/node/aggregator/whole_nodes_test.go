@@ -185,6 +185,8 @@ type wholeNodes struct {
 	commitAt time.Time
 	// sumBytes is as in MachineConfig. With 1, every round is large.
 	sumBytes int
+	// pushBytes is as in MachineConfig.
+	pushBytes int64
 	// isThirdMute keeps node-3 from saying which results it holds.
 	isThirdMute atomic.Bool
 
@@ -210,6 +212,9 @@ type clusterShape struct {
 	// before may change the cluster before its nodes start.
 	before func(*wholeNodes)
 }
+
+// asBusy leaves every third copy to a sum.
+func asBusy(x *wholeNodes) { x.pushBytes = -1 }
 
 // updateBytes is about the size of an update in these tests.
 const updateBytes = 3 * 4096 * 10
@@ -255,7 +260,7 @@ func (x *wholeNodes) start(names ...round.NodeName) {
 		_, ackKey, _ := ed25519.GenerateKey(nil)
 		machine := NewMachine(MachineConfig{
 			Self: round.Node{Name: name, Zone: x.zones[name]}, AckKey: ackKey, Ledger: l, Peers: directPeers{x, name},
-			Log: quiet, SumBytes: x.sumBytes,
+			Log: quiet, SumBytes: x.sumBytes, PushBytes: x.pushBytes,
 		})
 		n := machine.NewNode(Config{
 			Signer: x.signers[name], Ledger: l,

@@ -33,11 +33,11 @@ func (s *Store) FileOfUpdate(state *rules.State, id round.GroupShard, index int)
 
 // HoldsUpdates is HoldsUpdate for all the indexes from from up to to.
 func (s *Store) HoldsUpdates(state *rules.State, id round.GroupShard, from, to int) bool {
-	return s.piecesEnd(state, id, max(from, s.agreedSum(state, id).Receipts)) >= to
+	return s.PiecesEnd(state, id, max(from, s.agreedSum(state, id).Receipts)) >= to
 }
 
-// piecesEnd is the first index from from on whose piece this disk lacks.
-func (s *Store) piecesEnd(state *rules.State, id round.GroupShard, from int) int {
+// PiecesEnd is the first index from from on whose piece this disk lacks.
+func (s *Store) PiecesEnd(state *rules.State, id round.GroupShard, from int) int {
 	receipts, _ := state.ReceiptsOf(id.GroupID)
 	for from < len(receipts) && s.Holds(pieceFile(id, receipts[from])) {
 		from++
@@ -47,11 +47,11 @@ func (s *Store) piecesEnd(state *rules.State, id round.GroupShard, from int) int
 
 // Covers says what this disk has of one shard of the entries that follow some saved ones.
 func (s *Store) Covers(state *rules.State, id round.GroupShard, saved int) (covers []custody.Cover) {
-	if end := s.piecesEnd(state, id, saved); end > saved {
+	if end := s.PiecesEnd(state, id, saved); end > saved {
 		covers = append(covers, custody.Cover{Shard: id.Shard, Least: saved, Most: end})
 	}
 	if summed := s.agreedSum(state, id).Receipts; summed > saved {
-		covers = append(covers, custody.Cover{Shard: id.Shard, Least: summed, Most: s.piecesEnd(state, id, summed)})
+		covers = append(covers, custody.Cover{Shard: id.Shard, Least: summed, Most: s.PiecesEnd(state, id, summed)})
 	}
 	return covers
 }

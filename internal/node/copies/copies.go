@@ -40,7 +40,9 @@ type Config struct {
 	Signer round.Signer
 	// AwaitLogs, if set, reports whether enough of the ledger's logs have reached a revision.
 	AwaitLogs func(ctx context.Context, revision int64) bool
-	Log       *slog.Logger
+	// IsArriving reports whether a bank is sending this node a piece.
+	IsArriving func(round.Number, round.Bank) bool
+	Log        *slog.Logger
 }
 
 // Service is one node's part in that.

@@ -110,7 +110,7 @@ func (s *Service) canRead(ctx context.Context, f blobs.File) bool {
 func (s *Service) look(state *rules.State, n round.Number, q api.CopiesQuestion) (held *api.Held, files []blobs.File) {
 	held = &api.Held{
 		Node: s.View.Self.Name, Incarnation: s.View.Incarnation(), NoThird: state.Outlook(state.Rounds[n]) == custody.OnTwo,
-		IsOver: isOver(state, n), IsLacking: len(s.Fold.Lacking(n, q.Bank)) > 0,
+		IsOver: isOver(state, n), IsLacking: len(s.Fold.Lacking(n, q.Bank)) > 0, IsArriving: s.IsArriving(n, q.Bank),
 	}
 	r := state.Rounds[n]
 	if r == nil {

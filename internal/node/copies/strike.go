@@ -69,7 +69,7 @@ func (s *Service) strikeLostEntries(ctx context.Context) {
 			l := before[id].after(s.Fold.Lacking(entry.Round, entry.Bank), len(state.Current().Struck), time.Now())
 			lacks[id] = l
 			if len(l.shards) > 0 && time.Since(l.renewed) >= strikeAfter {
-				checks.Go(func() error { isLost[i] = s.isLost(ctx, entry, l.shards); return nil })
+				checks.Go(func() error { isLost[i] = s.isLost(ctx, entry, l); return nil })
 			}
 		}
 		_ = checks.Wait() // none fails
@@ -85,12 +85,15 @@ func (s *Service) strikeLostEntries(ctx context.Context) {
 }
 
 // isLost reports whether, for one of some shards, at least two replicas have answered, as have all that are not
-// marked down, and no node that has answered holds the entry.
-func (s *Service) isLost(ctx context.Context, entry *record.Receipt, shards []int) bool {
+// marked down, and no node that has answered holds the entry. A bank that is sending a piece gets time to finish.
+func (s *Service) isLost(ctx context.Context, entry *record.Receipt, l lack) bool {
 	answers := s.askReplicas(ctx, entry.Round, api.CopiesQuestion{Bank: entry.Bank, Digest: entry.Digest}).Held
+	if time.Since(l.first) < renewFor && slices.ContainsFunc(answers, func(h api.Held) bool { return h.IsArriving }) {
+		return false
+	}
 	state, _ := s.View.State()
 	placement := placementOf(state, entry.Round, entry.Bank)
-	return slices.ContainsFunc(shards, func(shard int) bool {
+	return slices.ContainsFunc(l.shards, func(shard int) bool {
 		holdsIt := func(h api.Held) bool { return slices.Contains(h.Shards, shard) }
 		if shard >= len(placement) || slices.ContainsFunc(answers, holdsIt) {
 			return false

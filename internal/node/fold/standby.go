@@ -48,13 +48,13 @@ type standby struct {
 }
 
 // shouldFold reports whether this replica should add up pieces now, and when to ask again.
-// The first two always do. The third does only while one of them fails to.
+// The first two always do. The third does if it has been given them, or while one of the others fails to.
 func (r *replica) shouldFold(
 	ctx context.Context, state *rules.State, theRound *round.Round, due int,
 ) (bool, time.Duration) {
 	replicas := theRound.ReplicasOf(r.id)
 	first, s := replicas.Active(), &r.standby
-	if slices.Contains(first, r.self) {
+	if slices.Contains(first, r.self) || r.hasEveryPiece(state, theRound) {
 		return true, timing.Idle
 	}
 	if agreed := state.AgreedSums(r.id, due); due == 0 || len(agreed) > 0 {
@@ -86,6 +86,14 @@ func (r *replica) shouldFold(
 		s.takenOver = s.isForLag || mayProbe && !r.prober.allAnswer(ctx, state, first, wait.probe)
 	}
 	return s.takenOver, 125 * time.Millisecond
+}
+
+// hasEveryPiece reports whether a standby can add up what its sum lacks, which is quicker than to copy the others'.
+// A large round's sums would not fit in its memory.
+func (r *replica) hasEveryPiece(state *rules.State, theRound *round.Round) bool {
+	receipts, _ := state.ReceiptsOf(r.id.GroupID)
+	held := r.Files.Partial(r.id).Receipts
+	return held < len(receipts) && !r.Files.IsLarge(theRound) && r.Files.PiecesEnd(state, r.id, held) >= len(receipts)
 }
 
 // mayStandDown is given the signers of the due sum, the earliest first. A replica that was behind and signs

@@ -143,7 +143,7 @@ func withCluster(t *testing.T, test func(x *cluster)) {
 			v := view.New(self, l, log)
 			must.Do(v.Join(t.Context(), func(*rules.State) {}))
 			n.Service = New(Config{
-				View: v, Peers: x, AckKey: private, Witness: &n.witness,
+				View: v, Peers: x, AckKey: private, Witness: &n.witness, PushBytes: -1,
 				Pace:  peers.NewPace(self.Name, func() int { return 2 }, func(round.NodeName) { x.suspicions.Add(1) }),
 				Blobs: blobs.New(blobs.Config{Self: self.Name, View: v, Disk: &n.disk, Peers: files{x: x}, Log: log}),
 				AwaitSaved: func(_ context.Context, entry *record.Receipt) *rules.State { // as if three disks had it

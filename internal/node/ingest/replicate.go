@@ -29,7 +29,7 @@ type copyOutcome struct {
 }
 
 // replicate writes a checked run on two of its replicas, and returns their acks.
-// The third gets it if one of those fails or is late, or if the round is large. The bank
+// The third gets it if one of those fails or is late, or if pushesThird says so. The bank
 // then waits for all three, unless one is late, so that no replica falls behind however long the upload is.
 //
 // The replicas are those of the first piece. If the others' have changed since the bank
@@ -55,7 +55,7 @@ func (s *Service) replicate(ctx context.Context, run *checkedRun, release func()
 		}
 	}
 	wanted := round.AcksNeeded
-	if fit == round.Replicas && s.Blobs.IsLarge(run.record) {
+	if fit == round.Replicas && s.pushesThird(run.record, h.Bank) {
 		wanted = round.Replicas
 	}
 	for range wanted {

@@ -120,3 +120,34 @@ func TestWithThirdCopiesAnyTwoOfTheAcksGetTheReceipt(t *testing.T) {
 		})
 	}
 }
+
+func TestPiecesArePushedToTheThirdReplicaInASmallRoundAndWhileFewBanksSend(t *testing.T) {
+	for pushBytes, want := range map[int64][]int{1 << 40: {3, 3, 3, 3, 3, 3, 3}, 1: {3, 3, 3, 2, 2, 3, 2}} {
+		withCluster(t, func(x *cluster) {
+			x.a.PushBytes = pushBytes
+			var acks []int
+			for i, bank := range []int{0, 1, 2, 3, 0, 4, 3} {
+				if i == 5 { // Bank 3 has left pieces to a sum, so its others would be pushed in vain.
+					time.Sleep(busyWithin)
+				}
+				acks = append(acks, len(must.Get(x.upload(bank).sendTo(x.a))))
+			}
+			if !slices.Equal(acks, want) {
+				x.Errorf("with rounds of up to %d bytes counted as small, the acks are %v, want %v", pushBytes, acks, want)
+			}
+		})
+	}
+}
+
+func TestOnlyThreeAcksSaveAnEntryAtItsCommit(t *testing.T) {
+	withCluster(t, func(x *cluster) {
+		x.a.PushBytes = 1 << 40
+		for bank, kept := range []int{3, 2} {
+			u := x.upload(bank)
+			must.Get(u.commitAt(x.a, must.Get(u.sendTo(x.a))[:kept]))
+			if entry := x.state().ReceiptsInView(1)[bank]; entry.NeedsMark != (kept == 2) {
+				x.Errorf("promise 11: with %d acks, the entry needs a mark: %t", kept, entry.NeedsMark)
+			}
+		}
+	})
+}

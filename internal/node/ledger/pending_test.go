@@ -83,6 +83,11 @@ func TestWatchingListingAndReadingOneEntryAgreeOnWhatIsSaved(t *testing.T) {
 			{strike("a"), "old z m", 2},
 			{enter("a"), "old z m a", 2},
 			{save(3), "old z m a", 3},
+			{receipt("b"), "old z m a b", 3}, // on three disks, and behind a pending one
+			{save(4), "old z m a b", 5},
+			{enter("c"), "old z m a b c", 5},
+			{receipt("d"), "old z m a b c d", 5},
+			{strike("c"), "old z m a b d", 6},
 		} {
 			watcher.commit(step.rule)
 			for _, s := range []*rules.State{watcher.sync(), start(t, store).sync()} {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/sealedsum/sealedsum/internal/shared/custody"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
@@ -12,25 +13,31 @@ import (
 // ackChecker checks the acks of one claim. Each piece of a run lists the same ack, which is verified once.
 type ackChecker struct {
 	state   *State
+	outlook custody.Outlook
 	claimed []record.Acked // by shard
 	isValid map[string]bool
+	// isSafe stays set while every shard has had acks from enough working disks to need no mark.
+	isSafe bool
 }
 
 // isAcked reports whether enough of a shard's replicas have acked its piece since they
 // last started. It looks at one ack at most for each replica, so that no node counts
 // twice and a flood of false acks costs nothing.
-func (c *ackChecker) isAcked(shard int, replicas round.ReplicaSet, acks []record.Ack) bool {
-	holders := make([]round.NodeName, 0, round.Replicas)
+func (c *ackChecker) isAcked(r *round.Round, shard int, replicas round.ReplicaSet, acks []record.Ack) (isAcked bool) {
+	holders, disks := make([]round.NodeName, 0, round.Replicas), custody.Disks{}
 	for _, name := range replicas {
 		i := slices.IndexFunc(acks, func(a record.Ack) bool { return a.Node == name })
-		if i >= 0 && c.covers(acks[i], shard) {
-			holders = append(holders, name)
-			if c.state.AreEnoughCopies(replicas, holders) {
-				return true
-			}
+		if i < 0 || isAcked && !c.isSafe || !c.covers(acks[i], shard) {
+			continue
+		}
+		holders = append(holders, name)
+		isAcked = c.state.AreEnoughCopies(replicas, holders)
+		if node, _ := c.state.Node(name); canKeep(r, node) {
+			disks.Add(name, c.outlook == custody.OnTwo)
 		}
 	}
-	return false
+	c.isSafe = c.isSafe && disks.AreSafe()
+	return isAcked
 }
 
 // covers reports whether the present incarnation of a node signed an ack for a run with the shard's piece in it.

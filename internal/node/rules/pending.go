@@ -9,6 +9,7 @@ import (
 )
 
 // An entry is pending from its commit, when it is on two disks, until its group's mark reaches it. It is then saved.
+// One that is on three disks at its commit needs no mark, and is saved as soon as all before it are.
 // The saved entries are always the first of their group, and the mark only moves forward.
 //
 // No witness notes a pending entry, so no bank has a receipt for one, and it may be struck out. To take out a saved
@@ -48,7 +49,14 @@ func (s *State) ApplyMark(id round.GroupID, last round.Bank, revision int64) {
 	s.EditGroup(id, func(g *Group) {
 		g.saved += 1 + slices.Index(g.receipts[g.saved:], s.receipts[id.Round].Of(last))
 		g.MarkRevision = revision
+		g.saveUnmarked()
 	})
+}
+
+func (g *Group) saveUnmarked() {
+	for g.saved < len(g.receipts) && !g.receipts[g.saved].NeedsMark {
+		g.saved++
+	}
 }
 
 // Coverage is one run of a node's word on what its disk has of a group's pending entries.

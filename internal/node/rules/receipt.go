@@ -63,8 +63,8 @@ func (s *State) Admit(n round.Number, bank round.Bank, key round.KeyID, weight u
 	return r, s.checkKeyAndWeight(r, bank, key, weight)
 }
 
-// Commit is the rule for a pending entry: the round is open, the bank has none yet,
-// enough current replicas of every shard have acked its piece, and the bank has signed it.
+// Commit is the rule for an entry: the round is open, the bank has none yet, enough current replicas
+// of every shard have acked its piece, and the bank has signed it. With three acks for each it needs no mark.
 func (s *State) Commit(n round.Number, bank round.Bank, c record.Claim) (*Change, error) {
 	r, err := s.Admit(n, bank, c.Key, c.Weight)
 	if err != nil {
@@ -84,8 +84,8 @@ func (s *State) Commit(n round.Number, bank round.Bank, c record.Claim) (*Change
 			"this node does not serve the group of %s; ask one of the replicas that took its pieces", bank)
 	}
 	entry := record.Entry{Bank: bank, Weight: c.Weight, Nonce: c.Nonce, Base: c.Base}
-	receipt := &record.Receipt{Round: n, Group: group, Entry: entry, NeedsMark: true}
-	acks := ackChecker{state: s, isValid: map[string]bool{}}
+	receipt := &record.Receipt{Round: n, Group: group, Entry: entry}
+	acks := ackChecker{state: s, outlook: s.Outlook(r), isValid: map[string]bool{}, isSafe: true}
 	for shard, p := range c.Pieces {
 		h := record.Header{
 			Key: c.Key, Round: n, Bank: bank, Nonce: c.Nonce, Weight: c.Weight,
@@ -95,7 +95,7 @@ func (s *State) Commit(n round.Number, bank round.Bank, c record.Claim) (*Change
 	}
 	var lacking []int
 	for shard, p := range c.Pieces {
-		if !acks.isAcked(shard, r.Groups[group][shard], p.Acks) {
+		if !acks.isAcked(r, shard, r.Groups[group][shard], p.Acks) {
 			lacking = append(lacking, shard)
 		}
 		receipt.Pieces = append(receipt.Pieces, p.Hash)
@@ -108,7 +108,7 @@ func (s *State) Commit(n round.Number, bank round.Bank, c record.Claim) (*Change
 		return nil, e
 	}
 	receipt.Digest = record.Digest(receipt.Pieces)
-	receipt.Consent = c.Consent
+	receipt.Consent, receipt.NeedsMark = c.Consent, !acks.isSafe
 	// Judge the receipt as every node will read it back. A number that does not survive
 	// the encoding would otherwise pass here, and look like a forgery in the ledger.
 	receipt, err = record.ParseReceipt(receipt.Bytes())

@@ -103,7 +103,7 @@ func (w *Service) Witness(ctx context.Context, state *rules.State, receipt *reco
 	}
 	own, isFollowed := state.ReceiptOf(r.Number, receipt.Bank)
 	isSaved := own != nil && own.Entry == receipt.Entry && !state.IsPending(own)
-	if receipt.NeedsMark && isFollowed && r.Phase == round.Open && !isSaved {
+	if isFollowed && r.Phase == round.Open && !isSaved {
 		return refusal.New(refusal.Unavailable, "%s has not seen the update saved; try again", w.self)
 	}
 	w.memory.observe(state, r)

@@ -36,8 +36,10 @@ type Held struct {
 	// IsOver says that the round has expired or was abandoned, so that there is nothing to keep.
 	IsOver bool `json:"is_over,omitempty"`
 	// IsLacking says that the node can get some piece from nowhere, and wants it again.
-	IsLacking bool               `json:"is_lacking,omitempty"`
-	Signature identity.Signature `json:"signature"`
+	IsLacking bool `json:"is_lacking,omitempty"`
+	// IsArriving says that the bank is sending it a piece. It only puts off a strike, and is not signed.
+	IsArriving bool               `json:"is_arriving,omitempty"`
+	Signature  identity.Signature `json:"signature"`
 }
 
 // Message is what the node signs.

@@ -72,7 +72,7 @@ type Receipt struct {
 	// Pieces has the hash of the bank's piece for each shard.
 	Pieces []round.Hash
 	Consent
-	// NeedsMark says that it is pending until its group's mark has reached it. Any other is saved at its commit.
+	// NeedsMark says that it is pending until its group's mark has reached it. Any other is saved with those before it.
 	NeedsMark bool
 	// Revision is that of its commit.
 	Revision int64

@@ -1,0 +1,74 @@
+package ingest
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// An update reaches its third disk in one of two forms. Its pieces can be pushed there from memory, which saves its
+// entry at the commit. Or one sum takes many updates there together, for a fraction of the bytes and a longer wait.
+// journal/third-copy.md has the measurements.
+const (
+	// UsualPushBytes is the size of a group's round up to which its pieces are always pushed.
+	UsualPushBytes = 128 << 20
+	// bankBytes is what a bank's requests and syncs cost, as so many more bytes.
+	bankBytes = 256 << 10
+	// In a larger round, a node that has heard from busyBanks within busyWithin leaves the third copy to a sum.
+	// A checkpoint costs about as much as three pushed updates.
+	busyBanks, busyWithin = 4, 5 * time.Second
+	// arrivingWithin outlasts the time between two checks of a piece that is on its way in.
+	arrivingWithin = 2 * time.Second
+)
+
+// uploads is what a node remembers of the uploads to the newest round.
+type uploads struct {
+	mu    sync.Mutex
+	round round.Number
+	banks map[round.Bank]*activity
+	// recent has the last busyBanks that were heard, the latest last.
+	recent []*activity
+}
+
+type activity struct {
+	heardAt time.Time
+	// isSummed stays set, since a pushed piece is wasted if another of its update needs a sum.
+	isSummed bool
+}
+
+// hear notes that a bank's piece is on its way in, and reports whether the node has been busy during that upload.
+func (u *uploads) hear(n round.Number, bank round.Bank) (isBusy bool) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if n != u.round {
+		u.round, u.banks, u.recent = n, map[round.Bank]*activity{}, nil
+	}
+	a := u.banks[bank]
+	if a == nil {
+		a = new(activity)
+		u.banks[bank] = a
+	}
+	a.heardAt = time.Now()
+	u.recent = append(slices.DeleteFunc(u.recent, func(other *activity) bool { return other == a }), a)
+	u.recent = u.recent[max(len(u.recent)-busyBanks, 0):]
+	a.isSummed = a.isSummed || len(u.recent) == busyBanks && time.Since(u.recent[0].heardAt) < busyWithin
+	return a.isSummed
+}
+
+// IsArriving reports whether a piece of a bank's is on its way into this node.
+func (s *Service) IsArriving(n round.Number, bank round.Bank) bool {
+	u := &s.uploads
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.round == n && u.banks[bank] != nil && time.Since(u.banks[bank].heardAt) < arrivingWithin
+}
+
+// pushesThird reports whether a bank's pieces go to all three replicas. A large round's always do, since its sums
+// would take too long.
+func (s *Service) pushesThird(r *round.Round, bank round.Bank) bool {
+	isSmall := int64(r.Banks/len(r.Groups))*(r.Params.WholeUpdateBytes()+bankBytes) <= s.PushBytes
+	isQuiet := s.PushBytes > 0 && !s.uploads.hear(r.Number, bank)
+	return r.Phase == round.Open && (isSmall || isQuiet) || s.Blobs.IsLarge(r)
+}
