@@ -485,14 +485,10 @@ func (p memoryPeers) HeldResults(ctx context.Context, n round.Node, number round
 	return p.to(n).HeldResults(ctx, number)
 }
 
-func (p memoryPeers) Held(ctx context.Context, n round.Node, r round.Number, q api.CopiesQuestion) (*api.Held, error) {
+func (p memoryPeers) Held(
+	ctx context.Context, n round.Node, r round.Number, q []api.CopiesQuestion,
+) (*api.Held, error) {
 	return p.to(n).Held(ctx, r, q)
-}
-
-func (p memoryPeers) Covered(
-	ctx context.Context, n round.Node, r round.Number, q api.CoverQuestion,
-) (*api.Covered, error) {
-	return p.to(n).Covered(ctx, r, q)
 }
 
 func (p memoryPeers) FinalSums(ctx context.Context, n round.Node, r round.Number, i int) (map[int]round.Hash, error) {

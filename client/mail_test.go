@@ -243,9 +243,10 @@ func TestAReceiptForADistantRoundDoesNotLetABankGoBackToTheOldKey(t *testing.T) 
 				var q api.CopiesQuestion
 				var copies api.Copies
 				must.Do(json.Unmarshal(e.body, &q))
+				copies.Asked = api.HashesOf(q)
 				for i := range round.VouchersNeeded {
 					h := api.Held{Node: round.NodeName(nodeName(i)), IsOver: true}
-					h.Signature = must.Get(w.nodeKit(nodeName(i)).Credentials.Sign(api.PurposeCopies, h.Message(distant, q)))
+					h.Signature = must.Get(w.nodeKit(nodeName(i)).Credentials.Sign(api.PurposeCopies, h.Message(distant, copies.Asked)))
 					copies.Held = append(copies.Held, h)
 				}
 				e.status, e.answer = http.StatusOK, must.Get(json.Marshal(copies))

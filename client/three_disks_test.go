@@ -173,7 +173,7 @@ func TestTwoDisksAreEnoughOnlyWhileNoThirdNodeWorks(t *testing.T) {
 				must.Do(w.submitWithin(15*time.Second, 0))
 				disks := 0
 				for i := range nodes {
-					if w.node(nodeName(i)).Blobs.HoldsUpdate(w.state(), round.GroupShard{GroupID: round.GroupID{Round: 1}}, 0) {
+					if w.node(nodeName(i)).Blobs.HeldPrefix(w.state(), round.GroupShard{GroupID: round.GroupID{Round: 1}}) > 0 {
 						disks++
 					}
 				}
@@ -204,7 +204,7 @@ func TestSubmitsToAnIdleClusterSitOutNoTimer(t *testing.T) {
 func TestNoNodeCanSpeakForAnothersDisk(t *testing.T) {
 	type lie func(w *world, third round.NodeName, q api.CopiesQuestion, own api.Held) []api.Held
 	signed := func(w *world, by round.NodeName, q api.CopiesQuestion, h api.Held) api.Held {
-		h.Signature = must.Get(w.nodeKit(string(by)).Credentials.Sign(api.PurposeCopies, h.Message(1, q)))
+		h.Signature = must.Get(w.nodeKit(string(by)).Credentials.Sign(api.PurposeCopies, h.Message(1, api.HashesOf(q))))
 		return h
 	}
 	for name, tell := range map[string]lie{
@@ -217,7 +217,7 @@ func TestNoNodeCanSpeakForAnothersDisk(t *testing.T) {
 			return []api.Held{signed(w, own.Node, q, theirs)}
 		},
 		"it shows an old answer": func(w *world, third round.NodeName, q api.CopiesQuestion, own api.Held) []api.Held {
-			own.Node, q.Challenge = third, q.Challenge+1
+			own.Node, q.Challenge[0] = third, q.Challenge[0]+1
 			return []api.Held{signed(w, third, q, own)}
 		},
 		"it says that no third is needed": func(w *world, _ round.NodeName, q api.CopiesQuestion, own api.Held) []api.Held {

@@ -175,19 +175,13 @@ func (p peers) HeldResults(ctx context.Context, of round.Node, number round.Numb
 		})
 }
 
-func (p peers) Held(ctx context.Context, by round.Node, number round.Number, q api.CopiesQuestion) (*api.Held, error) {
+func (p peers) Held(
+	ctx context.Context, by round.Node, number round.Number, q []api.CopiesQuestion,
+) (*api.Held, error) {
 	defer p.enter()()
 	return callPeer(ctx, p, opCall, by,
-		fmt.Sprint("held ", number, q.Bank), func(ctx context.Context, n *aggregator.Node) (*api.Held, error) {
+		fmt.Sprint("held ", number, q[0].Bank, len(q)), func(ctx context.Context, n *aggregator.Node) (*api.Held, error) {
 			return n.Copies.Held(ctx, number, q)
-		})
-}
-
-func (p peers) Covered(ctx context.Context, by round.Node, r round.Number, q api.CoverQuestion) (*api.Covered, error) {
-	defer p.enter()()
-	return callPeer(ctx, p, opCall, by,
-		fmt.Sprint("covered ", r, q), func(ctx context.Context, n *aggregator.Node) (*api.Covered, error) {
-			return n.Copies.Covered(ctx, r, q)
 		})
 }
 

@@ -196,7 +196,12 @@ func (r remoteNode) Commit(ctx context.Context, number round.Number, claim recor
 			if pending, ok := errors.AsType[*ingest.PendingError](err); ok {
 				return &api.Receipt{Round: number, Entry: pending.Entry, IsPending: true}, nil
 			}
-			return r.receiptInHandler(number, entry), err
+			receipt := r.receiptInHandler(number, entry)
+			if err == nil {
+				q := api.CopiesQuestion{Bank: entry.Bank, Digest: entry.Digest, Challenge: claim.Challenge}
+				receipt.Copies = n.Copies.Statements(ctx, number, q)
+			}
+			return receipt, err
 		})
 }
 

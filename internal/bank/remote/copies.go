@@ -73,7 +73,7 @@ func (c *Cluster) awaitDisks(
 
 // ask returns nil if the answers that one node collects show the update to be safe.
 func (w *diskWait) ask(ctx context.Context, name round.NodeName) error {
-	q := api.CopiesQuestion{Digest: w.receipt.Digest, Challenge: uint32(w.env.IntN(math.MaxInt32))}
+	q := api.CopiesQuestion{Digest: w.receipt.Digest, Challenge: w.newChallenge()}
 	collect := func(ctx context.Context, node Node) (*api.Copies, error) { return node.Copies(ctx, w.receipt.Round, q) }
 	var copies *api.Copies
 	_, err := w.try(ctx, name, w.retry, func(node Node) (err error) {
@@ -86,7 +86,7 @@ func (w *diskWait) ask(ctx context.Context, name round.NodeName) error {
 	if err != nil {
 		return err
 	}
-	copies.Held = slices.DeleteFunc(copies.Held, func(h api.Held) bool { return !w.isSigned(h, q) })
+	copies = w.verified(w.receipt.Round, q, *copies)
 	if isSafe := copies.AreEnough() || w.addsUp(copies.Held); isSafe && copies.IsPending && w.receipt.IsPending {
 		w.stands = fmt.Errorf("%s waits for the updates that came before it", name)
 		return w.stands
@@ -117,9 +117,28 @@ func (w *diskWait) addsUp(answers []api.Held) bool {
 	return w.enoughAt.Sub(before) < api.MaxWait
 }
 
-func (w *diskWait) isSigned(h api.Held, q api.CopiesQuestion) bool {
-	by, err := w.env.Verify(identity.Node, api.PurposeCopies, h.Message(w.receipt.Round, q), h.Signature)
-	return err == nil && round.NodeName(by.Name) == h.Node && !w.Notices().Revoked.Bars(by.Identity)
+func (c *Cluster) newChallenge() (challenge round.Nonce) {
+	for i := range challenge {
+		challenge[i] = byte(c.env.IntN(math.MaxUint8 + 1))
+	}
+	return challenge
+}
+
+// verified keeps the answers that nodes in good standing have signed for the bank's own question.
+func (c *Cluster) verified(n round.Number, q api.CopiesQuestion, copies api.Copies) *api.Copies {
+	isAsked := slices.Contains(copies.Asked, q.Hash())
+	copies.Held = slices.DeleteFunc(slices.Clone(copies.Held), func(h api.Held) bool {
+		by, err := c.env.Verify(identity.Node, api.PurposeCopies, h.Message(n, copies.Asked), h.Signature)
+		return !isAsked || err != nil || round.NodeName(by.Name) != h.Node || c.Notices().Revoked.Bars(by.Identity)
+	})
+	return &copies
+}
+
+// cameWithDisks reports whether the answer to this process's commit has shown enough disks. It counts only once.
+func (c *Cluster) cameWithDisks(receipt *api.Receipt) bool {
+	copies, q := receipt.Copies, api.CopiesQuestion{Digest: receipt.Digest, Challenge: receipt.Challenge}
+	receipt.Copies, receipt.Challenge = nil, round.Nonce{}
+	return copies != nil && q.Challenge != round.Nonce{} && c.verified(receipt.Round, q, *copies).AreEnough()
 }
 
 // mend sends again the pieces that replicas can get from nowhere. The wait could not end without them.

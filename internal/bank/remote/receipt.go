@@ -109,7 +109,7 @@ func (c *Cluster) ConfirmAndMend(
 	if err != nil {
 		return nil, err
 	}
-	began := c.env.Now()
+	began, hasCounted := c.env.Now(), c.cameWithDisks(receipt) || receipt.IsPending
 	if !c.keepsAll.Load() {
 		defer c.closeIdleBut(1)
 	}
@@ -131,7 +131,7 @@ func (c *Cluster) ConfirmAndMend(
 	}
 	// The witnesses have just answered, and the bank has connections to them.
 	nearest := slices.DeleteFunc(c.nodes.names(), func(name round.NodeName) bool { return x.agreed[name] == 0 })
-	if hasJustCounted := receipt.IsPending && c.env.Now().Sub(began) < timing.SlowRetry; !hasJustCounted {
+	if hasJustCounted := hasCounted && c.env.Now().Sub(began) < timing.SlowRetry; !hasJustCounted {
 		if err := c.awaitDisks(ctx, receipt, nearest, resend); err != nil {
 			return nil, err
 		}

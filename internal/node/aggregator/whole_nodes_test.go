@@ -507,14 +507,10 @@ func (p directPeers) HeldResults(_ context.Context, to round.Node, r round.Numbe
 	return onNode(p, to, func(n *Node) ([]round.Hash, error) { return n.Blobs.HeldResults(r), nil })
 }
 
-func (p directPeers) Held(ctx context.Context, to round.Node, r round.Number, q api.CopiesQuestion) (*api.Held, error) {
+func (p directPeers) Held(
+	ctx context.Context, to round.Node, r round.Number, q []api.CopiesQuestion,
+) (*api.Held, error) {
 	return onNode(p, to, func(n *Node) (*api.Held, error) { return n.Copies.Held(ctx, r, q) })
-}
-
-func (p directPeers) Covered(
-	ctx context.Context, to round.Node, r round.Number, q api.CoverQuestion,
-) (*api.Covered, error) {
-	return onNode(p, to, func(n *Node) (*api.Covered, error) { return n.Copies.Covered(ctx, r, q) })
 }
 
 func (p directPeers) FinalSums(_ context.Context, to round.Node, r round.Number, i int) (map[int]round.Hash, error) {

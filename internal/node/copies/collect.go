@@ -30,6 +30,7 @@ func (s *Service) Collect(ctx context.Context, n round.Number, q api.CopiesQuest
 	}
 	s.View.NoteWaitingBank()
 	if entry := s.pendingEntry(n, q.Bank); entry != nil {
+		s.saveByPieces(ctx, entry)
 		saving, cancel := context.WithTimeout(ctx, answerWithin)
 		s.AwaitSaved(saving, entry)
 		cancel()
@@ -53,23 +54,24 @@ func (s *Service) pendingEntry(n round.Number, bank round.Bank) *record.Receipt 
 }
 
 // askReplicas returns as soon as it has heard enough, or there are other nodes to ask.
-func (s *Service) askReplicas(ctx context.Context, n round.Number, q api.CopiesQuestion) *api.Copies {
+func (s *Service) askReplicas(ctx context.Context, n round.Number, asked ...api.CopiesQuestion) *api.Copies {
+	bank := asked[0].Bank
 	ctx, cancel := context.WithTimeout(ctx, api.MaxWait)
 	defer cancel()
 	state, _ := s.View.State()
-	replicas := replicasOf(state, n, q.Bank)
+	replicas := replicasOf(state, n, bank)
 	go func() {
 		defer cancel()
 		for ctx.Err() == nil {
 			now, headChanged := s.View.Head()
-			if !reflect.DeepEqual(replicasOf(now, n, q.Bank), replicas) {
+			if !reflect.DeepEqual(replicasOf(now, n, bank), replicas) {
 				return
 			}
 			clock.Await(ctx, headChanged, nil, timing.Idle)
 		}
 	}()
-	copies := &api.Copies{Held: []api.Held{}}
-	ask := func(ctx context.Context, node round.Node) (*api.Held, error) { return s.ask(ctx, node, n, q) }
+	copies := &api.Copies{Asked: api.HashesOf(asked...), Held: []api.Held{}}
+	ask := func(ctx context.Context, node round.Node) (*api.Held, error) { return s.ask(ctx, node, n, asked) }
 	for answer := range peers.All(ctx, replicas, ask) {
 		if answer.Err == nil && answer.Value.Node == replicas[answer.Index].Name {
 			copies.Held = append(copies.Held, *answer.Value)
@@ -80,20 +82,22 @@ func (s *Service) askReplicas(ctx context.Context, n round.Number, q api.CopiesQ
 			return copies
 		}
 	}
-	copies.Awaits = awaited(placementOf(state, n, q.Bank), copies.Held)
+	copies.Awaits = awaited(placementOf(state, n, bank), copies.Held)
 	return copies
 }
 
-func (s *Service) ask(ctx context.Context, node round.Node, n round.Number, q api.CopiesQuestion) (*api.Held, error) {
+func (s *Service) ask(
+	ctx context.Context, node round.Node, n round.Number, asked []api.CopiesQuestion,
+) (*api.Held, error) {
 	if node.Name == s.View.Self.Name {
-		return s.Held(ctx, n, q)
+		return s.Held(ctx, n, asked)
 	}
 	if node.Down { // It may only have a full disk, which still keeps what it has.
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, answerWithin+timing.RoundTrip)
 		defer cancel()
 	}
-	return s.Peers.Held(ctx, node, n, q)
+	return s.Peers.Held(ctx, node, n, asked)
 }
 
 // placementOf has, for each shard, the nodes that must now keep a bank's update.
@@ -110,10 +114,7 @@ func placementOf(state *rules.State, n round.Number, bank round.Bank) []round.Re
 
 // replicasOf lists those nodes. Of a round that is over, any node can say so.
 func replicasOf(state *rules.State, n round.Number, bank round.Bank) []round.Node {
-	return nodesOf(state, placementOf(state, n, bank))
-}
-
-func nodesOf(state *rules.State, placement []round.ReplicaSet) []round.Node {
+	placement := placementOf(state, n, bank)
 	return slices.DeleteFunc(slices.Clone(state.Nodes), func(node round.Node) bool {
 		return placement != nil && !slices.ContainsFunc(placement, func(r round.ReplicaSet) bool { return r.Has(node.Name) })
 	})

@@ -1,17 +1,14 @@
-// Package copies takes an entry from two disks to three. The ledger counts an update that is on two, so that no
-// deadline can leave it out. The entry is then pending, and one of two things happens to it:
+// Package copies shows a bank that its update is on three disks, and strikes out an entry that never will be.
 //
-//   - Its replicas say that their disks cover it, and a node marks it saved, with all before it (save.go).
-//   - Its pieces are lost and its bank does not send them again, and a replica strikes it out (strike.go).
-//
-// A bank does not take the ledger's word for the disks. Each replica signs for its own (own.go), and any node collects
-// those answers for the bank (collect.go). journal/pending-entries.md has the reasons.
+// A bank does not take the ledger's word for the disks. Each replica signs for its own (own.go), once for all the banks
+// that commit at one node at one time (batch.go). Any node collects those answers for a bank that lacks them
+// (collect.go). A pending entry whose pieces are lost, and not sent again, is struck out by a replica (strike.go).
+// journal/pending-entries.md has the reasons.
 package copies
 
 import (
 	"context"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,15 +17,13 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/node/view"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
-	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// Peers calls other nodes. Each method is answered by the Service method of that name.
+// Peers calls other nodes. Held is answered by the Service method of that name.
 type Peers interface {
-	Held(ctx context.Context, by round.Node, n round.Number, q api.CopiesQuestion) (*api.Held, error)
-	Covered(ctx context.Context, by round.Node, n round.Number, q api.CoverQuestion) (*api.Covered, error)
+	Held(ctx context.Context, by round.Node, n round.Number, asked []api.CopiesQuestion) (*api.Held, error)
 }
 
 // Config is all that a Service needs.
@@ -48,22 +43,12 @@ type Config struct {
 // Service is one node's part in that.
 type Service struct {
 	Config
-	readAt atomic.Pointer[time.Time] // when canRead last read a file
-	// awaited is the newest entry that a call to this node has waited for, and isAwaited is raised when that changes.
-	awaited   atomic.Pointer[record.Receipt]
-	isAwaited clock.Signal
+	readAt  atomic.Pointer[time.Time] // when canRead last read a file
+	batches batches
 }
 
-// New returns a service, which saves and strikes nothing until Run is called.
-func New(c Config) *Service { return &Service{Config: c, isAwaited: clock.NewSignal()} }
-
-// Run does the work of a node that has joined, until ctx ends.
-func (s *Service) Run(ctx context.Context) {
-	var wg sync.WaitGroup
-	wg.Go(func() { s.saveEntries(ctx) })
-	s.strikeLostEntries(ctx)
-	wg.Wait()
-}
+// New returns a service, which strikes nothing until Run is called.
+func New(c Config) *Service { return &Service{Config: c} }
 
 // pendingOf returns the pending entries of the round under way, in the groups that the view follows.
 func pendingOf(state *rules.State) []*record.Receipt {

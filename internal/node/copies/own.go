@@ -2,6 +2,7 @@ package copies
 
 import (
 	"context"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/custody"
+	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
@@ -17,13 +19,16 @@ import (
 // answerWithin is how long a replica waits for what it lacks, before it says what it has.
 const answerWithin = 2 * time.Second
 
-// Held says what this disk has of an update. It first sets out to get the rest, and waits a little for that.
-func (s *Service) Held(ctx context.Context, n round.Number, q api.CopiesQuestion) (*api.Held, error) {
+// Held says what this disk has of some updates of one group. It waits a little for what it lacks.
+func (s *Service) Held(ctx context.Context, n round.Number, asked []api.CopiesQuestion) (*api.Held, error) {
 	if _, err := s.View.Current(); err != nil {
 		return nil, err
 	}
+	if len(asked) == 0 {
+		return nil, refusal.New(refusal.BadRequest, "the question names no update")
+	}
 	s.View.Ledger.Activity().Note() // An idle node's view may be too old.
-	s.awaitOwn(ctx, n, q)
+	s.awaitOwn(ctx, n, asked)
 	state, _ := s.View.State()
 	if state.Outlook(state.Rounds[n]) == custody.OnTwo {
 		// A node that was marked down may be back.
@@ -33,61 +38,90 @@ func (s *Service) Held(ctx context.Context, n round.Number, q api.CopiesQuestion
 			return nil, err
 		}
 	}
-	held, files := s.look(state, n, q)
-	if len(files) > 0 && !s.canRead(ctx, files[uint(q.Challenge)%uint(len(files))]) {
+	held, files := s.look(state, n, asked)
+	if len(files) > 0 && !(s.canRead(ctx, files[int(binary.BigEndian.Uint16(asked[0].Challenge[:]))%len(files)]) &&
+		s.isInEnoughLogs(ctx, state, n, asked)) {
 		held.Shards = nil
 	}
-	if len(held.Shards) > 0 && !s.isInEnoughLogs(ctx, state, n, q.Bank) {
-		held.Shards = nil
-	}
-	signature, err := s.Signer.Sign(api.PurposeCopies, held.Message(n, q))
+	signature, err := s.Signer.Sign(api.PurposeCopies, held.Message(n, api.HashesOf(asked...)))
 	held.Signature = signature
 	return held, err
 }
 
-func (s *Service) awaitOwn(ctx context.Context, n round.Number, q api.CopiesQuestion) {
+func (s *Service) awaitOwn(ctx context.Context, n round.Number, asked []api.CopiesQuestion) {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
 	for ctx.Err() == nil {
+		stored := s.Blobs.PartialsChanged()
 		state, changed := s.View.State()
 		r := state.Rounds[n]
 		if r == nil && n <= state.Newest || r != nil && r.Phase == round.Retired {
 			return
 		}
-		if group, index := placeOf(state, r, q); index >= 0 {
-			s.Fold.AwaitCopies(ctx, group, index, index+1)
-			return
+		// Without indexes, an entry is on its way to this view.
+		if group, indexes := placesOf(state, r, asked); indexes != nil {
+			if !slices.ContainsFunc(r.GroupShardsOf(s.View.Self.Name), func(id round.GroupShard) bool {
+				return id.GroupID == group && s.Blobs.FileOfUpdates(state, id, indexes...) == blobs.File{}
+			}) {
+				return
+			}
+			s.askForSum(ctx, group, slices.Max(indexes))
 		}
-		clock.Await(ctx, changed, nil, answerWithin) // The receipt is on its way to this view.
+		clock.Await(ctx, changed, stored, timing.Retry)
 	}
 }
 
-// isInEnoughLogs is about the receipt's record. Pieces that outlive two disks are of no use without it.
-func (s *Service) isInEnoughLogs(ctx context.Context, state *rules.State, n round.Number, bank round.Bank) bool {
+// askForSum marks a checkpoint for a saved entry that this replica lacks, because it is new or has lost a piece.
+// A pending entry gets its checkpoint anyway, and a large round's pieces are fetched.
+func (s *Service) askForSum(ctx context.Context, id round.GroupID, index int) {
+	_, _ = s.View.Attempt(ctx, "mark a checkpoint", func(state *rules.State) (*rules.Change, error) {
+		g, _ := state.Group(id)
+		self, _ := state.Node(s.View.Self.Name)
+		r, change := state.Rounds[id.Round], state.Checkpoint(id)
+		if change == nil || index < g.Checkpoint || index >= state.Saved(id) ||
+			!rules.WorksFor(r, self) || s.Blobs.IsLarge(r) || !state.IsCheckpointAgreed(id) {
+			return nil, nil
+		}
+		return change, nil
+	})
+}
+
+// isInEnoughLogs is about the receipts' records. Pieces that outlive two disks are of no use without them.
+func (s *Service) isInEnoughLogs(
+	ctx context.Context, state *rules.State, n round.Number, asked []api.CopiesQuestion,
+) bool {
 	if s.AwaitLogs == nil {
 		return true
 	}
-	revision := state.HeadRevision // The round has retired.
-	if receipt, _ := state.ReceiptOf(n, bank); receipt != nil {
-		revision = receipt.Revision
+	var newest int64
+	for _, q := range asked {
+		revision := state.HeadRevision // The round has retired.
+		if receipt, _ := state.ReceiptOf(n, q.Bank); receipt != nil {
+			revision = receipt.Revision
+		}
+		newest = max(newest, revision)
 	}
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
-	return s.AwaitLogs(ctx, revision)
+	return s.AwaitLogs(ctx, newest)
 }
 
-// placeOf finds an update among its group's receipts. The index is negative if the view lacks it.
-func placeOf(state *rules.State, r *round.Round, q api.CopiesQuestion) (_ round.GroupID, index int) {
+// placesOf finds some updates among the receipts of the first one's group. It gives no index if the view lacks any.
+func placesOf(state *rules.State, r *round.Round, asked []api.CopiesQuestion) (group round.GroupID, indexes []int) {
 	if r == nil {
-		return round.GroupID{}, -1
+		return group, nil
 	}
-	group := state.GroupOf(r, q.Bank)
-	receipt, _ := state.ReceiptOf(r.Number, q.Bank)
-	if receipt == nil || receipt.Digest != q.Digest {
-		return group, -1
-	}
+	group = state.GroupOf(r, asked[0].Bank)
 	receipts, _ := state.ReceiptsOf(group)
-	return group, slices.Index(receipts, receipt)
+	for _, q := range asked {
+		receipt, _ := state.ReceiptOf(r.Number, q.Bank)
+		index := slices.Index(receipts, receipt)
+		if index < 0 || receipt.Digest != q.Digest {
+			return group, nil
+		}
+		indexes = append(indexes, index)
+	}
+	return group, indexes
 }
 
 // canRead tries one of the files that the node is about to sign for, unless it has just read another. A standby reads
@@ -107,7 +141,10 @@ func (s *Service) canRead(ctx context.Context, f blobs.File) bool {
 }
 
 // look also returns a file for each shard that it lists.
-func (s *Service) look(state *rules.State, n round.Number, q api.CopiesQuestion) (held *api.Held, files []blobs.File) {
+func (s *Service) look(
+	state *rules.State, n round.Number, asked []api.CopiesQuestion,
+) (held *api.Held, files []blobs.File) {
+	q := asked[0] // A bank that may have to send something again asks alone.
 	held = &api.Held{
 		Node: s.View.Self.Name, Incarnation: s.View.Incarnation(), NoThird: state.Outlook(state.Rounds[n]) == custody.OnTwo,
 		IsOver: isOver(state, n), IsLacking: len(s.Fold.Lacking(n, q.Bank)) > 0, IsArriving: s.IsArriving(n, q.Bank),
@@ -117,13 +154,13 @@ func (s *Service) look(state *rules.State, n round.Number, q api.CopiesQuestion)
 		return held, nil
 	}
 	held.Of = r.Shards()
-	group, index := placeOf(state, r, q)
+	group, indexes := placesOf(state, r, asked)
 	for shard := range r.Shards() {
 		var f blobs.File
 		if r.IsPublished() && s.Blobs.HoldsResult(r, shard) {
 			f = blobs.Shard{Round: n, Index: shard}.Result(r.Results[shard].Sum)
-		} else if index >= 0 {
-			f = s.Blobs.FileOfUpdate(state, round.GroupShard{GroupID: group, Shard: shard}, index)
+		} else if indexes != nil {
+			f = s.Blobs.FileOfUpdates(state, round.GroupShard{GroupID: group, Shard: shard}, indexes...)
 		}
 		if f != (blobs.File{}) {
 			held.Shards, files = append(held.Shards, shard), append(files, f)

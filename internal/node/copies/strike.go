@@ -50,8 +50,8 @@ func (l lack) after(shards []int, strikes int, now time.Time) lack {
 	return l
 }
 
-// strikeLostEntries strikes out the pending entries whose pieces this node has long lacked, if no other has them.
-func (s *Service) strikeLostEntries(ctx context.Context) {
+// Run strikes out the pending entries whose pieces this node has long lacked, if no other has them.
+func (s *Service) Run(ctx context.Context) {
 	type entryID struct {
 		bank     round.Bank
 		revision int64

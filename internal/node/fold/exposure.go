@@ -59,7 +59,7 @@ func (s *Service) safeReceipts(state *rules.State) map[round.GroupID]int {
 		if replicas := state.Rounds[t.Round].ReplicasOf(t.GroupShard); slices.ContainsFunc(replicas[:], isDown) {
 			safe[t.GroupID] = 0
 		}
-		safe[t.GroupID] = slices.Min(append(s.Files.MissingUpdates(state, t.GroupShard, 1), safe[t.GroupID]))
+		safe[t.GroupID] = min(s.Files.HeldPrefix(state, t.GroupShard), safe[t.GroupID])
 	}
 	return safe
 }

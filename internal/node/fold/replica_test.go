@@ -143,7 +143,7 @@ func TestStandbyTakesOverOnlyWhenItMust(t *testing.T) {
 func TestStandbyStandsDownOnceBothOthersAgreeAgain(t *testing.T) {
 	withCluster(t, func(t *testing.T, x *cluster) {
 		x.b.dead.Store(true)
-		x.upload(1, x.a, x.c)
+		x.upload(1, x.a)
 		x.checkpoint()
 		x.work(x.a, x.c)
 		time.Sleep(whileOpen.beforeProbe)

@@ -162,21 +162,14 @@ func (p *Peers) HeldResults(ctx context.Context, of round.Node, n round.Number) 
 }
 
 // Held implements aggregator.Peers.
-func (p *Peers) Held(ctx context.Context, by round.Node, n round.Number, q api.CopiesQuestion) (*api.Held, error) {
+func (p *Peers) Held(
+	ctx context.Context, by round.Node, n round.Number, q []api.CopiesQuestion,
+) (*api.Held, error) {
 	conn, err := p.conn(by)
 	if err != nil {
 		return nil, err
 	}
 	return conn.Held(ctx, n, q)
-}
-
-// Covered implements aggregator.Peers.
-func (p *Peers) Covered(ctx context.Context, by round.Node, n round.Number, q api.CoverQuestion) (*api.Covered, error) {
-	conn, err := p.conn(by)
-	if err != nil {
-		return nil, err
-	}
-	return conn.Covered(ctx, n, q)
 }
 
 // FinalSums implements aggregator.Peers.

@@ -230,7 +230,11 @@ func (s *Server) commit(c *call) error {
 	} else if err != nil {
 		return err
 	}
-	return c.sendJSON(s.signReceipt(c.round, entry))
+	q := api.CopiesQuestion{Bank: entry.Bank, Digest: entry.Digest, Challenge: claim.Challenge}
+	copies := s.Node.Copies.Statements(c.Context(), c.round, q)
+	receipt, err := s.signReceipt(c.round, entry)
+	receipt.Copies = copies
+	return c.sendJSON(receipt, err)
 }
 
 func (s *Server) confirm(c *call) error {
@@ -251,19 +255,11 @@ func (s *Server) copies(c *call) error {
 }
 
 func (s *Server) held(c *call) error {
-	var q api.CopiesQuestion
-	if err := c.readJSON(&q); err != nil {
+	var asked []api.CopiesQuestion
+	if err := c.readJSON(&asked); err != nil {
 		return err
 	}
-	return c.sendJSON(s.Node.Copies.Held(c.Context(), c.round, q))
-}
-
-func (s *Server) covered(c *call) error {
-	var q api.CoverQuestion
-	if err := c.readJSON(&q); err != nil {
-		return err
-	}
-	return c.sendJSON(s.Node.Copies.Covered(c.Context(), c.round, q))
+	return c.sendJSON(s.Node.Copies.Held(c.Context(), c.round, asked))
 }
 
 // readClaim waits for a claim that arrives slowly. With key holders it carries hundreds of

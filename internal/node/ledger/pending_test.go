@@ -8,7 +8,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
-	"github.com/sealedsum/sealedsum/internal/shared/custody"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -30,15 +29,15 @@ func enter(bank round.Bank) ledger.Rule {
 // save has three nodes say that they cover so many entries.
 func save(entries int) ledger.Rule {
 	return func(s *rules.State) (*rules.Change, error) {
-		var words []rules.Coverage
+		var words []rules.Word
 		for _, node := range s.Nodes {
-			word := rules.Coverage{Node: node.Name, Incarnation: node.Incarnation}
+			word := rules.Word{Node: node.Name, Incarnation: node.Incarnation}
 			for shard := range s.Rounds[1].Shards() {
-				word.Covers = append(word.Covers, custody.Cover{Shard: shard, Most: entries})
+				word.Shards = append(word.Shards, shard)
 			}
 			words = append(words, word)
 		}
-		return s.Save(onlyGroup, len(s.Rounds[1].Struck), words), nil
+		return s.Save(onlyGroup, len(s.Rounds[1].Struck), entries, words), nil
 	}
 }
 

@@ -59,40 +59,55 @@ func (g *Group) saveUnmarked() {
 	}
 }
 
-// Coverage is one run of a node's word on what its disk has of a group's pending entries.
-type Coverage struct {
+// Word is that of one run of a node: of these shards, its disk has all the entries that it was asked about.
+type Word struct {
 	Node        round.NodeName
 	Incarnation uint64
-	Covers      []custody.Cover
+	Shards      []int
 }
 
-// Save moves a group's mark as far as some nodes' words allow, together with the sums that nodes have reported.
+// SaveCheckpoint moves a group's mark to its checkpoint, once enough nodes have reported that sum in every shard.
+func (s *State) SaveCheckpoint(id round.GroupID) *Change {
+	if r := s.Rounds[id.Round]; r != nil {
+		return s.Save(id, len(r.Struck), s.groups[id].Checkpoint, nil)
+	}
+	return nil
+}
+
+// Save moves a group's mark to so many entries, if the reported sums and some nodes' words put them on enough disks.
 // The words were given when the round had so many strikes.
-func (s *State) Save(id round.GroupID, strikes int, words []Coverage) *Change {
+//
+// The mark never stops short of a checkpoint. A disk may have entries only in that sum, and nothing can be taken out
+// of a sum, so it would be of no use once a later one of them had been struck out.
+func (s *State) Save(id round.GroupID, strikes, entries int, words []Word) *Change {
 	r, g := s.Rounds[id.Round], s.groups[id]
-	if r == nil || len(r.Struck) != strikes || !s.Follows(id.Group) || len(s.PendingIn(id)) == 0 {
+	if r == nil || len(r.Struck) != strikes || !s.Follows(id.Group) ||
+		entries <= s.Saved(id) || entries < g.Checkpoint || entries > len(g.receipts) {
 		return nil
 	}
-	covers := map[round.NodeName][]custody.Cover{}
-	for _, word := range words {
-		if s.IsSameRun(word.Node, word.Incarnation) {
-			covers[word.Node] = append(covers[word.Node], word.Covers...)
-		}
-	}
-	// The reports get through where cuts leave no node in reach of all the replicas.
-	for shard, sums := range g.Sums {
-		for _, h := range sums {
-			if h.Receipts > g.saved && s.showsDisk(h) && s.IsAgreed(round.GroupShard{GroupID: id, Shard: shard}, h.PartialSum) {
-				cover := custody.Cover{Shard: shard, Least: h.Receipts, Most: h.Receipts}
-				covers[h.Report.Node] = append(covers[h.Report.Node], cover)
+	outlook := s.Outlook(r)
+	for shard := range r.Shards() {
+		holders := s.holdersOfAgreed(round.GroupShard{GroupID: id, Shard: shard}, entries)
+		for _, word := range words {
+			if s.IsSameRun(word.Node, word.Incarnation) && slices.Contains(word.Shards, shard) {
+				holders = append(holders, word.Node)
 			}
 		}
+		if !custody.Of(outlook, holders...).AreSafe() {
+			return nil
+		}
 	}
-	saved := custody.SavedPrefix(s.Outlook(r), r.Shards(), len(g.receipts), covers)
-	if saved <= g.saved {
-		return nil
+	return &Change{Save: g.receipts[entries-1]}
+}
+
+// holdersOfAgreed names the nodes whose disks have an agreed sum of just so many entries.
+func (s *State) holdersOfAgreed(id round.GroupShard, entries int) (holders []round.NodeName) {
+	for _, sum := range s.AgreedSums(id, entries) {
+		if sum.Receipts == entries {
+			holders = append(holders, s.holdersOf(id, sum)...)
+		}
 	}
-	return &Change{Save: g.receipts[saved-1]}
+	return holders
 }
 
 // Strike takes out an entry whose pieces are lost, if it is still pending. The round then takes entries again, since it

@@ -1,11 +1,12 @@
 package rules_test
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
-	"github.com/sealedsum/sealedsum/internal/shared/custody"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -13,18 +14,17 @@ import (
 func (f *federation) settle(command string, args []string) string {
 	bank := round.Bank(args[0])
 	switch command {
-	case "save": // BANK, whose group is meant, and for each disk NODE:LEAST-MOST, or NODE:LEAST-MOST/SHARD for one shard
+	case "save": // BANK, up to whose entry the question goes, and for each disk NODE, or NODE/SHARD for one shard
 		r := f.Current()
-		var words []rules.Coverage
+		var words []rules.Word
 		for _, arg := range strings.Fields(strings.Join(args[1:], " ")) {
-			name, span, _ := strings.Cut(arg, ":")
+			name, only, _ := strings.Cut(arg, "/")
 			name, isOld := strings.CutPrefix(name, "old-")
 			node, _ := f.Node(round.NodeName(name))
-			word, c := rules.Coverage{Node: node.Name, Incarnation: node.Incarnation}, custody.Cover{}
-			fields, _ := fmt.Sscanf(span, "%d-%d/%d", &c.Least, &c.Most, &c.Shard)
+			word := rules.Word{Node: node.Name, Incarnation: node.Incarnation}
 			for shard := range r.Shards() {
-				if fields < 3 || shard == c.Shard {
-					word.Covers = append(word.Covers, custody.Cover{Shard: shard, Least: c.Least, Most: c.Most})
+				if only == "" || only == fmt.Sprint(shard) {
+					word.Shards = append(word.Shards, shard)
 				}
 			}
 			if isOld {
@@ -32,7 +32,10 @@ func (f *federation) settle(command string, args []string) string {
 			}
 			words = append(words, word)
 		}
-		c := f.view().Save(f.GroupOf(r, bank), len(r.Struck), words)
+		receipts, _ := f.ReceiptsOf(f.GroupOf(r, bank))
+		entry, _ := f.ReceiptOf(r.Number, bank)
+		entries := cmp.Or(slices.Index(receipts, entry)+1, len(receipts)+1)
+		c := f.view().Save(f.GroupOf(r, bank), len(r.Struck), entries, words)
 		if c == nil {
 			return "nothing"
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/shared/custody"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -19,15 +20,26 @@ type CopiesQuestion struct {
 	// Bank is filled in by the node that passes the question on.
 	Bank   round.Bank `json:"bank,omitempty"`
 	Digest round.Hash `json:"digest"`
-	// Challenge is new in each question, so that no node can pass off an old answer.
-	Challenge uint32 `json:"challenge"`
+	// Challenge is new in each question, so that no node can pass off an old answer. Other banks never see it.
+	Challenge round.Nonce `json:"challenge"`
 }
 
-// Held is one node's signed answer for its own disk.
+// Hash stands for the question in an answer, which other banks may get too. It tells them nothing of the update.
+func (q CopiesQuestion) Hash() round.Hash { return round.HashOf(q.Digest[:], q.Challenge[:]) }
+
+// HashesOf returns those of some questions.
+func HashesOf(asked ...CopiesQuestion) (hashes []round.Hash) {
+	for _, q := range asked {
+		hashes = append(hashes, q.Hash())
+	}
+	return hashes
+}
+
+// Held is one node's signed answer for its own disk, to one question or to several at once.
 type Held struct {
 	Node        round.NodeName `json:"node"`
 	Incarnation uint64         `json:"incarnation"`
-	// Shards lists those of which it has the update's piece, an agreed sum that covers it, or the published result.
+	// Shards lists those of which it has each update's piece, an agreed sum that covers it, or the published result.
 	Shards []int `json:"shards,omitempty"`
 	// Of is how many shards the update has, or 0 if the node does not know the round.
 	Of int `json:"of"`
@@ -43,9 +55,10 @@ type Held struct {
 }
 
 // Message is what the node signs.
-func (h Held) Message(n round.Number, q CopiesQuestion) []byte {
-	b := append(binary.BigEndian.AppendUint64(nil, uint64(n)), q.Digest[:]...)
-	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(b, q.Challenge), h.Incarnation)
+func (h Held) Message(n round.Number, asked []round.Hash) []byte {
+	all := record.Digest(asked)
+	b := append(binary.BigEndian.AppendUint64(nil, uint64(n)), all[:]...)
+	b = binary.BigEndian.AppendUint64(b, h.Incarnation)
 	b, _ = binary.Append(b, binary.BigEndian, []bool{h.NoThird, h.IsOver, h.IsLacking}) // their size is fixed
 	for _, shard := range append([]int{h.Of}, h.Shards...) {
 		b = binary.BigEndian.AppendUint64(b, uint64(shard))
@@ -55,7 +68,9 @@ func (h Held) Message(n round.Number, q CopiesQuestion) []byte {
 
 // Copies has the answers that a node has collected from an update's replicas.
 type Copies struct {
-	Held []Held `json:"held"`
+	// Asked has the hashes of the questions that they answer.
+	Asked []round.Hash `json:"asked"`
+	Held  []Held       `json:"held"`
 	// IsPending says that the ledger has yet to save the update, so that no node would confirm its receipt.
 	IsPending bool `json:"is_pending,omitempty"`
 	// Awaits names the replicas that were silent, or lack something. It is only shown to people.
@@ -108,28 +123,7 @@ func (c *Conn) Copies(ctx context.Context, n round.Number, q CopiesQuestion) (*C
 	return callFor[Copies](ctx, c, http.MethodPost, fmt.Sprintf("/v1/rounds/%d/copies", n), q)
 }
 
-// Held passes a bank's question on to a replica.
-func (c *Conn) Held(ctx context.Context, n round.Number, q CopiesQuestion) (*Held, error) {
-	return callFor[Held](ctx, c, http.MethodPost, fmt.Sprintf("/v1/peer/rounds/%d/copies", n), q)
-}
-
-// CoverQuestion asks a replica what its disk has of a group's pending entries.
-type CoverQuestion struct {
-	Group int `json:"group"`
-	// Strikes is how many entries have been struck out of the round, and so names the list that is meant.
-	Strikes int `json:"strikes"`
-	// Saved of its Entries are not pending.
-	Saved   int `json:"saved"`
-	Entries int `json:"entries"`
-}
-
-// Covered is the answer. It needs no signature, since each bank checks the disks itself before it takes its receipt.
-type Covered struct {
-	Incarnation uint64          `json:"incarnation"`
-	Covers      []custody.Cover `json:"covers,omitempty"`
-}
-
-// Covered asks another node, which waits a little for what it lacks.
-func (c *Conn) Covered(ctx context.Context, n round.Number, q CoverQuestion) (*Covered, error) {
-	return callFor[Covered](ctx, c, http.MethodPost, fmt.Sprintf("/v1/peer/rounds/%d/covers", n), q)
+// Held passes the questions of some banks of one group on to a replica.
+func (c *Conn) Held(ctx context.Context, n round.Number, asked []CopiesQuestion) (*Held, error) {
+	return callFor[Held](ctx, c, http.MethodPost, fmt.Sprintf("/v1/peer/rounds/%d/copies", n), asked)
 }

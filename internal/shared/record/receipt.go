@@ -134,6 +134,8 @@ type Claim struct {
 	Base round.Hash `json:"base,omitzero"`
 	// Envelope has the shares of the upload's key, if the round has key holders. The nonce is made from it.
 	Envelope json.RawMessage `json:"envelope,omitempty"`
+	// Challenge, if set, asks for the replicas' word for their disks. The bank does not sign it.
+	Challenge round.Nonce `json:"challenge,omitzero"`
 	Consent
 }
 
