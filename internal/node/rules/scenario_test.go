@@ -171,10 +171,12 @@ func (f *federation) do(command string, args []string) string {
 		f.upload(bank, number(1), strings.Fields(strings.Join(args[2:], " ")))
 	case "first-key": // BANK: its claim names the key that the federation started with
 		f.claims[bank].Key = testKey.ID
-	case "commit", "enter": // BANK ROUND. The first also saves the entry.
+	case "commit", "enter": // BANK ROUND. The first saves the entry, and the second leaves it pending.
 		c, err := f.view().Commit(round.Number(number(1)), bank, *f.claims[bank])
 		if err == nil && command == "commit" {
 			c.Save = c.Receipt
+		} else if err == nil {
+			c.Receipt.NeedsMark = true
 		}
 		return f.apply(c, err)
 	case "resend": // BANK ROUND

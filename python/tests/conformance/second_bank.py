@@ -355,13 +355,15 @@ class SecondBank:
     def _await_disks(self, round: int, digest: bytes, placement: list[list[str]]) -> None:
         give_up = time.monotonic() + PATIENCE_S
         while True:
-            challenge = secrets.randbits(32)
-            question = {"digest": digest.hex(), "challenge": challenge}
+            challenge = secrets.token_bytes(12)
+            question = {"digest": digest.hex(), "challenge": challenge.hex()}
             path = f"/v1/rounds/{round}/copies"
             answer = json.loads(self.cluster.call("POST", path, question, placement[0]))
+            asked = [bytes.fromhex(one) for one in answer["asked"]]
+            require(hash_of(digest, challenge) in asked, "the statements answer another question")
             said = {}
             for held in answer["held"]:
-                statement = copies_statement(round, digest, challenge, held)
+                statement = copies_statement(round, asked, held)
                 signer = self.kit.verify_json("node", "copies", statement, held["signature"])
                 said[subject(signer.certificate)] = held
             holders = [[h for h in said.values() if i in h.get("shards", [])] for i in range(len(placement))]

@@ -52,11 +52,11 @@ def _update(sender: Contributor, digest: bytes) -> bytes:
     return bytes([len(name)]) + name + u64(sender.weight) + sender.nonce + digest
 
 
-def copies_statement(round: int, digest: bytes, challenge: int, held: dict[str, Any]) -> bytes:
+def copies_statement(round: int, asked: list[bytes], held: dict[str, Any]) -> bytes:
     flags = bytes(held.get(flag, False) for flag in ("no_third", "is_over", "is_lacking"))
     shards = b"".join(number.to_bytes(8, "big") for number in [held["of"], *held.get("shards", [])])
     incarnation = int(held["incarnation"]).to_bytes(8, "big")
-    return round.to_bytes(8, "big") + digest + challenge.to_bytes(4, "big") + incarnation + flags + shards
+    return round.to_bytes(8, "big") + hash_of(*asked) + incarnation + flags + shards
 
 
 def receipt_statement(round: int, sender: Contributor, digest: bytes, fingerprint: bytes) -> bytes:
