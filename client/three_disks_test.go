@@ -365,3 +365,33 @@ func TestRoundsGoOnThoughAReplicaAnswersAndCannotCall(t *testing.T) {
 		})
 	}
 }
+
+func TestTheAnswerToACommitShowsTheDisksUnlessItIsFalse(t *testing.T) {
+	for name, spoil := range map[string]func(*api.Copies, *api.Copies){
+		"sound":            nil,
+		"a disk is absent": func(c, _ *api.Copies) { c.Held = c.Held[:2] },
+		"another's":        func(c, earlier *api.Copies) { *c = *earlier },
+		"another's, with the bank's own question": func(c, earlier *api.Copies) { c.Held = earlier.Held },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inMemory(t, specOf(3, 3, 0), func(w *world) {
+				var earlier atomic.Pointer[api.Copies]
+				var questions atomic.Int64
+				w.intercept(func(e *exchange) {
+					var receipt api.Receipt
+					if e.deliver(); e.URL.Path == "/v1/rounds/1/copies" {
+						questions.Add(1)
+					} else if e.URL.Path == "/v1/rounds/1/commit" && json.Unmarshal(e.answer, &receipt) == nil &&
+						!earlier.CompareAndSwap(nil, receipt.Copies) && spoil != nil {
+						spoil(receipt.Copies, earlier.Load())
+						e.answer = must.Get(json.Marshal(receipt))
+					}
+				})
+				w.submit(1, 0)
+				if w.submit(1, 1); (questions.Load() > 0) != (spoil != nil) {
+					w.Errorf("promise 11: the banks have asked about the disks %d times", questions.Load())
+				}
+			})
+		})
+	}
+}

@@ -2,7 +2,9 @@ package aggregator
 
 import (
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -232,5 +234,82 @@ func TestACopyArrivesThoughEachFileTakesLongerThanTheUsualLimit(t *testing.T) {
 	withWholeNodes(t, openRoundOf(1), func(x *wholeNodes) {
 		x.sendTime.Store(int64(timing.Transfer * 3 / 2))
 		x.takeReceiptAndExpectSlack(0)
+	})
+}
+
+func TestABusyRoundSendsItsThirdCopiesOnlyAsSums(t *testing.T) {
+	const banks = 12
+	withWholeNodes(t, busyRoundOf(banks), func(x *wholeNodes) {
+		var pieces atomic.Int64
+		for _, disk := range x.disks {
+			disk.failWith(func(write bool, name string) error {
+				if write && strings.Contains(name, "pieces") {
+					pieces.Add(1)
+				}
+				return nil
+			})
+		}
+		x.inTurn(banks, 100*time.Millisecond, x.takeReceiptAndExpectSlack)
+		if want := int64(banks * x.state().Rounds[1].Shards() * round.AcksNeeded); pieces.Load() != want {
+			x.Errorf("%d pieces were written, want %d", pieces.Load(), want)
+		}
+	})
+}
+
+func TestAReplicaThatLacksASavedEntryHasACheckpointMadeAtOnce(t *testing.T) {
+	withWholeNodes(t, openRoundOf(1), func(x *wholeNodes) {
+		x.mustSubmit(1, 0)
+		x.lose("node-3")
+		receipt, _ := x.state().ReceiptOf(1, bankName(0))
+		q, began := api.CopiesQuestion{Bank: bankName(0), Digest: receipt.Digest}, time.Now()
+		copies := must.Get(must.Get(x.node("node-1")).Copies.Collect(x.Context(), 1, q))
+		if !copies.AreEnough() || time.Since(began) > time.Second {
+			x.Errorf("after %s, the answers are enough: %t", time.Since(began), copies.AreEnough())
+		}
+	})
+}
+
+func TestOneStatementOfEachReplicaAnswersTheBanksThatCommitTogether(t *testing.T) {
+	const banks = 20
+	withWholeNodes(t, openRoundOf(banks), func(x *wholeNodes) {
+		x.mustSubmit(1, firstBanks(banks)...)
+		var signatures sync.Map
+		x.inTurn(banks, 0, func(i int) {
+			receipt, _ := x.state().ReceiptOf(1, bankName(i))
+			q := api.CopiesQuestion{Bank: bankName(i), Digest: receipt.Digest, Challenge: round.Nonce{1, byte(i)}}
+			copies := must.Get(x.node("node-1")).Copies.Statements(x.Context(), 1, q)
+			if copies == nil || !slices.Contains(copies.Asked, q.Hash()) {
+				x.Errorf("the answer to %s is %+v", bankName(i), copies)
+				return
+			}
+			signatures.Store(copies, true)
+		})
+		batches := 0
+		signatures.Range(func(_, _ any) bool { batches++; return true })
+		if batches > 2 {
+			x.Errorf("each replica has signed %d times", batches)
+		}
+	})
+}
+
+func TestAnEntryIsNotStruckOutWhileItsBankSendsAPieceAgain(t *testing.T) {
+	withWholeNodes(t, busyRoundOf(1), func(x *wholeNodes) {
+		x.sendTime.Store(int64(time.Second))
+		x.mustSubmit(1, 0)
+		x.wipe(x.all()...)
+		x.sendTime.Store(0)
+		x.start(x.all()...)
+		entry, _ := x.state().ReceiptOf(1, bankName(0))
+		run := []record.Acked{{Header: record.Header{Bank: bankName(0)}, Hash: entry.Pieces[0]}}
+		for range 60 { // A node checks a piece so often while it reads it.
+			must.Get(must.Get(x.node("node-1")).Ingest.Expect(x.Context(), 1, run))
+			time.Sleep(time.Second / 2)
+		}
+		if len(x.state().Rounds[1].Struck) > 0 {
+			x.Fatal("the entry was struck out")
+		}
+		if !x.within(15*time.Second, func() bool { return len(x.state().Rounds[1].Struck) > 0 }) {
+			x.Error("the bank has stopped, and its entry stays")
+		}
 	})
 }

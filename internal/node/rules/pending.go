@@ -100,6 +100,42 @@ func (s *State) Save(id round.GroupID, strikes, entries int, words []Word) *Chan
 	return &Change{Save: g.receipts[entries-1]}
 }
 
+// Awaited names the replicas for which a mark or the publication waits, in shards that two others have reported.
+func (s *State) Awaited() (names []round.NodeName) {
+	r := s.Current()
+	if r == nil {
+		return nil
+	}
+	note := func(replicas round.ReplicaSet, holders []round.NodeName) {
+		if len(holders) >= round.VouchersNeeded && !custody.Of(s.Outlook(r), holders...).AreSafe() {
+			isHolder := func(name round.NodeName) bool { return slices.Contains(holders, name) }
+			names = append(names, slices.DeleteFunc(replicas[:], isHolder)...)
+		}
+	}
+	for id, g := range s.groups {
+		isWaiting := id.Round == r.Number && id.Group < len(r.Groups) && g.Checkpoint > s.Saved(id)
+		for shard := 0; isWaiting && shard < r.Shards(); shard++ {
+			id := round.GroupShard{GroupID: id, Shard: shard}
+			note(r.ReplicasOf(id), s.holdersOfAgreed(id, g.Checkpoint))
+		}
+	}
+	for shard := 0; r.Phase == round.Closed && shard < r.Shards(); shard++ {
+		agreed, _ := s.Agreement(r, shard)
+		note(r.ResultReplicas[shard], s.holdersOfResult(r, shard, agreed))
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// holdersOfResult names the replicas that report a result.
+func (s *State) holdersOfResult(r *round.Round, shard int, result round.Result) []round.NodeName {
+	replicas := r.ResultReplicas[shard]
+	return slices.DeleteFunc(replicas[:], func(name round.NodeName) bool {
+		own, isReported := s.CurrentReport(r.Number, name).Results[shard]
+		return !isReported || own != result
+	})
+}
+
 // holdersOfAgreed names the nodes whose disks have an agreed sum of just so many entries.
 func (s *State) holdersOfAgreed(id round.GroupShard, entries int) (holders []round.NodeName) {
 	for _, sum := range s.AgreedSums(id, entries) {

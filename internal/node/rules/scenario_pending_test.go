@@ -41,6 +41,12 @@ func (f *federation) settle(command string, args []string) string {
 		}
 		f.apply(c, nil)
 		return fmt.Sprint("up to ", c.Save.Bank)
+	case "save-sum": // BANK, whose group is meant
+		if c := f.view().SaveCheckpoint(f.GroupOf(f.Current(), bank)); c != nil {
+			f.apply(c, nil)
+			return fmt.Sprint("up to ", c.Save.Bank)
+		}
+		return fmt.Sprint("awaits ", f.view().Awaited())
 	case "strike": // BANK
 		entry, _ := f.ReceiptOf(f.Newest, bank)
 		return f.apply(f.view().Strike(entry), nil)
