@@ -512,6 +512,13 @@ func (x *wholeNodes) forgeRetirement(n round.Number) {
 	}))
 }
 
+// submitTogether gets the first banks into one checkpoint of round 1, once the nodes that are down have been replaced.
+func (x *wholeNodes) submitTogether(banks int) {
+	time.Sleep(30 * time.Second)
+	x.commitAt = time.Now().Add(5 * time.Second)
+	x.inTurn(banks, 0, func(i int) { x.mustSubmit(1, i) })
+}
+
 // Only two nodes have signed the sum, and both are then lost and revoked, so it no longer counts. Whatever the
 // third disk has of the sum or of its pieces is enough. The quorum shows that the round has all four banks.
 func TestASumWhoseOnlyTwoSignersAreRevokedIsMadeAgain(t *testing.T) {
@@ -522,7 +529,7 @@ func TestASumWhoseOnlyTwoSignersAreRevokedIsMadeAgain(t *testing.T) {
 			withWholeNodes(t, clusterShape{nodes: 5, banks: 4, quorum: 4, diskBytes: ampleDisk}, func(x *wholeNodes) {
 				signers, others := x.all()[:2], x.all()[2:]
 				x.stop(others...)
-				x.mustSubmit(1, 0, 1, 2)
+				x.submitTogether(3)
 				time.Sleep(time.Minute)
 				x.stop(signers...)
 				s := x.state()
@@ -565,7 +572,7 @@ func TestASumWithOneSignerLeftAndNoPiecesWaitsForItsBanks(t *testing.T) {
 	withWholeNodes(t, clusterShape{nodes: 5, banks: 4, quorum: 4, diskBytes: ampleDisk}, func(x *wholeNodes) {
 		left, lost, others := x.all()[0], x.all()[1], x.all()[2:]
 		x.stop(others...)
-		x.mustSubmit(1, 0, 1, 2)
+		x.submitTogether(3)
 		time.Sleep(time.Minute)
 		x.disks[left].rot("pieces")
 		x.wipe(lost)
