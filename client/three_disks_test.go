@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -30,10 +31,11 @@ func (w *world) replicas() (names []string) {
 	return names
 }
 
-// slowFiles makes every piece, sum or result that a node fetches take so long.
+// slowFiles makes every piece, sum or result that a node fetches, or that is pushed to the standby, take so long.
 func (w *world) slowFiles(each time.Duration) {
+	standby := w.replicas()[2]
 	w.intercept(func(e *exchange) {
-		if strings.Contains(e.URL.Path, "/files/") {
+		if strings.Contains(e.URL.Path, "/files/") || strings.Contains(e.URL.Path, "/pieces/") && e.URL.Hostname() == standby {
 			select {
 			case <-time.After(each):
 			case <-e.Context().Done():
@@ -258,6 +260,7 @@ func TestOneNodeThatCollectsNothingDoesNotKeepABankWaiting(t *testing.T) {
 				return
 			}
 			e.deliver()
+			e.answer = bytes.Replace(e.answer, []byte(`"copies":`), []byte(`"unread":`), 1) // from the commit's answer
 		})
 		if err := w.submitWithin(40*time.Second, 0); liar.Load() == nil || err != nil {
 			w.Errorf("Submit says %v, and the liar was %v", err, liar.Load())
@@ -330,7 +333,7 @@ func TestTwoDisksThatAreLostAsFetchReturnsTakeNothing(t *testing.T) {
 			inMemory(t, specOf(5, 3, holders), func(w *world) {
 				w.submit(1, 0, 1)
 				w.slowFiles(12 * time.Second)
-				if err := w.submitWithin(time.Second, 2); err == nil {
+				if err := w.submitWithin(2*time.Second, 2); err == nil {
 					w.Fatal("the last bank did not have to wait")
 				}
 				if why := must.Get(w.operator.Status(w.Context())).Why; !strings.Contains(why, w.replicas()[2]+" has the third") {

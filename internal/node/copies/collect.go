@@ -29,14 +29,17 @@ func (s *Service) Collect(ctx context.Context, n round.Number, q api.CopiesQuest
 		return nil, err
 	}
 	s.View.NoteWaitingBank()
-	if entry := s.pendingEntry(n, q.Bank); entry != nil {
-		s.saveByPieces(ctx, entry)
+	state, _ := s.View.State()
+	if entry := s.pendingEntry(n, q.Bank); entry != nil && !s.Blobs.IsLarge(state.Rounds[n]) {
 		saving, cancel := context.WithTimeout(ctx, answerWithin)
 		s.AwaitSaved(saving, entry)
 		cancel()
 	}
 	began := time.Now()
 	copies := s.askReplicas(ctx, n, q)
+	if entry := s.pendingEntry(n, q.Bank); entry != nil && copies.AreEnough() {
+		s.saveByPieces(ctx, entry)
+	}
 	if copies.AreEnough() && time.Since(began) > timing.SlowRetry {
 		copies = s.askReplicas(ctx, n, q) // The first to answer may have lost its disk while the last was waiting.
 	}

@@ -24,12 +24,12 @@ func (s *Service) AwaitSaved(ctx context.Context, committed *record.Receipt) *ru
 	}
 }
 
-// saveByPieces moves the mark to an entry of a large round, if the replicas have the pieces that it lacked at its
-// commit. A checkpoint would save it too, but only much later.
+// saveByPieces moves the mark to an entry, if the replicas have by now the pieces that it lacked at its commit.
+// That is for when no sum comes soon: the round is large, or its sums wait for an earlier bank's lost piece.
 func (s *Service) saveByPieces(ctx context.Context, entry *record.Receipt) {
 	state, _ := s.View.State()
 	r, id := state.Rounds[entry.Round], entry.GroupID()
-	if !s.Blobs.IsLarge(r) || !state.IsPending(entry) {
+	if !state.IsPending(entry) {
 		return
 	}
 	receipts, _ := state.ReceiptsOf(id)
@@ -44,9 +44,11 @@ func (s *Service) saveByPieces(ctx context.Context, entry *record.Receipt) {
 		words = append(words, rules.Word{Node: h.Node, Incarnation: h.Incarnation, Shards: h.Shards})
 	}
 	// The rule must know of every checkpoint whose sum a replica may have counted.
-	if _, err := s.View.Fresh(ctx); err == nil {
-		_, _ = s.View.Attempt(ctx, "mark entries as saved", func(state *rules.State) (*rules.Change, error) {
-			return state.Save(id, len(r.Struck), entries, words), nil
-		})
+	if _, err := s.View.Fresh(ctx); err != nil {
+		return
 	}
+	_, _ = s.View.Attempt(ctx, "mark entries as saved", func(state *rules.State) (*rules.Change, error) {
+		return state.Save(id, len(r.Struck), entries, words), nil
+	})
+	_, _ = s.View.Fresh(ctx) // so that the bank hears of the mark
 }
