@@ -106,7 +106,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"receipt covered twice, no publish check", "published a wrong sum"},
 		{"one node's sum is enough", "believed one node"},
 		{"standby never copies", "pieces stay"},
-		{"standby never copies, nothing is gathered", "no slack"},
+		{"standby never copies, nothing is pushed", "no slack"},
 		{"late checkpoints", "pieces stay"},
 		{"barrier is not awaited", "torn view"},
 		{"superseded too early", "deleted what is needed"},
@@ -115,6 +115,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"one replica", "receipt without two durable copies"},
 		{"receipt after close", "receipt after close"},
 		{"mark without disks", "saved too early"},
+		{"two acks save an entry", "saved too early"},
 		{"close while pending", "closed with a pending entry"},
 		{"stale latest", "stale latest"},
 		{"shard missing, no publish check, no vouchers", "published with a shard missing"},
@@ -155,7 +156,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 // mayShow saves the time of seeds that lack what the rarest bugs need.
 func mayShow(s Scenario, bugs string) bool {
 	switch bugs {
-	case "standby never copies", "standby never copies, nothing is gathered", "late checkpoints", "covered pieces stay":
+	case "standby never copies", "standby never copies, nothing is pushed", "late checkpoints", "covered pieces stay":
 		return s.DoubleLoss
 	case "one node's sum is enough":
 		return slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Name == "forged partial sum" })
