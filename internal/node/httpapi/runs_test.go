@@ -85,7 +85,7 @@ func TestRunIsCheckedPieceByPieceAndAckedAsAWhole(t *testing.T) {
 	} {
 		claim := honest
 		claim.Pieces = slices.Clone(honest.Pieces)
-		claim.Pieces[mate].Acks = slices.Clone(claim.Pieces[mate].Acks)
+		claim.Pieces[mate].Acks = slices.Clone(claim.Pieces[mate].Acks[:2]) // A third would stand in for the spoilt one.
 		spoil(&claim, &claim.Pieces[mate].Acks[0])
 		expect(ctx, t, name, refusal.MissingAcks, func() error { _, err := conn.Commit(ctx, 1, claim); return err })
 	}
