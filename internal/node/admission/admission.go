@@ -92,6 +92,7 @@ type upload struct {
 	ticket     Ticket // the best that this node has issued or verified
 	letInAt    Place  // when it last passed the door
 	timesLetIn int
+	hasBegun   bool // a piece of it has been stored here
 	probes     int
 	pieces     map[round.Hash]bool // that the bank has sent here
 }

@@ -89,7 +89,7 @@ func (a *Controller) wait(ctx context.Context, v Visit, r Round, ticket Ticket) 
 	if ticket.Admitted { // It has given way, and goes before those that have sent nothing.
 		place = ticket.Place - 2*r.Deadline.Milliseconds()
 	}
-	visitor := a.door.join(v.Bank, r.Number, place)
+	visitor := a.door.join(v.Bank, r.Number, place, len(r.Doors))
 	if visitor == nil {
 		return errBusy()
 	}
@@ -191,8 +191,20 @@ func (a *Controller) NoteCopy(bank round.Bank, r Round, pieceBytes int) (stored 
 	end := a.copies.begin()
 	return func(succeeded bool) {
 		end(succeeded)
-		a.door.noteStored(bank, pieceBytes, r.UploadBytes)
+		a.noteStored(bank, r, pieceBytes)
 	}
+}
+
+func (a *Controller) noteStored(bank round.Bank, r Round, pieceBytes int) {
+	a.mu.Lock()
+	u := a.upload(bank, r.Number)
+	isFirst := !u.hasBegun && r.IsOpen
+	u.hasBegun = true
+	a.mu.Unlock()
+	if isFirst {
+		a.door.noteBegun()
+	}
+	a.door.noteStored(bank, pieceBytes, r.UploadBytes)
 }
 
 func (a *Controller) measure() load {

@@ -26,6 +26,16 @@ const (
 	doorPoll = 50 * time.Millisecond
 )
 
+// Every upload reaches all of its group's nodes, whichever door let it in. So the other doors can keep the slowest node's
+// work overdue for good, and the banks at its door would wait while later ones went in. A door therefore keeps pace: it
+// lets in nearly its part of the uploads that begin, however busy its node is, and the other doors then let in fewer.
+const (
+	// pacePart is below 1, so that doors which only keep pace with each other soon stop.
+	pacePart = 0.95
+	// mostAhead is how many uploads a door remembers to have let in beyond its part.
+	mostAhead = 8
+)
+
 // load is what a door needs to know of its node.
 type load struct {
 	// strain is above 1 if the node's work is overdue.
@@ -53,6 +63,9 @@ type door struct {
 	// interval is the usual time between two banks that had to wait, and passedAt is that of the last.
 	interval time.Duration
 	passedAt time.Time
+	// doors is how many the group has, and behind is how many uploads this one has let in fewer than its part.
+	doors  int
+	behind float64
 }
 
 // visitor is a bank in the line.
@@ -73,9 +86,10 @@ type start struct {
 }
 
 // join puts a bank in the line, and lets it in at once if there is room. It returns nil if the line is full.
-func (d *door) join(bank round.Bank, n round.Number, place Place) *visitor {
+func (d *door) join(bank round.Bank, n round.Number, place Place, doors int) *visitor {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.doors = doors
 	v := &visitor{bank: bank, round: n, place: place, answered: make(chan struct{})}
 	// However many calls a bank makes, it stands in the line once and holds one place.
 	if d.placeOf(bank) >= 0 {
@@ -90,7 +104,7 @@ func (d *door) join(bank round.Bank, n round.Number, place Place) *visitor {
 		return nil
 	}
 	if len(d.line) == 0 {
-		d.passedAt, d.lineSince = time.Now(), time.Now()
+		d.passedAt, d.lineSince, d.behind = time.Now(), time.Now(), min(d.behind, 0)
 	}
 	at, _ := slices.BinarySearchFunc(d.line, place, func(other *visitor, place Place) int {
 		return cmp.Or(cmp.Compare(other.place, place), -1)
@@ -152,6 +166,22 @@ func (d *door) giveUp(bank round.Bank) {
 	}
 }
 
+// noteBegun is told of each upload's first piece at this node.
+func (d *door) noteBegun() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.doors > 1 {
+		d.behind += pacePart / float64(d.doors)
+	}
+}
+
+// noteLetIn is told of a bank that has begun without standing in the line.
+func (d *door) noteLetIn() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.behind = max(d.behind-1, -mostAhead)
+}
+
 // noteStored takes back the place of a bank once its load has shown.
 func (d *door) noteStored(bank round.Bank, pieceBytes, uploadBytes int) {
 	d.mu.Lock()
@@ -197,8 +227,10 @@ func (d *door) letIn() {
 	if l.link != nil && places > l.link.places {
 		places, d.places = l.link.places, max(float64(l.link.places), leastPlaces)
 	}
-	for l.strain <= 1 && len(d.line) > 0 && len(d.starting) < places {
+	// A full link limits all the doors alike.
+	for len(d.line) > 0 && (l.strain <= 1 && len(d.starting) < places || l.link == nil && d.behind >= 1) {
 		v := d.line[0]
+		d.behind = max(d.behind-1, -mostAhead)
 		d.line, d.starting = slices.Delete(d.line, 0, 1), append(d.starting, start{bank: v.bank, since: time.Now()})
 		if d.isPolled {
 			took := time.Since(d.passedAt)

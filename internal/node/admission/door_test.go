@@ -304,3 +304,36 @@ func TestDistanceIsNotTakenForLoad(t *testing.T) {
 		}
 	})
 }
+
+func TestABusyDoorKeepsPaceWithTheOthersAndNoMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const doors, uploads = 6, 100
+		a, r := newNode(), modelRound
+		r.IsOpen, r.Doors = true, make([]round.Node, doors)
+		defer keepShut(a)()
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		var letIn atomic.Int64
+		begin := func(bank round.Bank) {
+			for range 3 {
+				a.NoteCopy(bank, r, pieceBytes)(true)
+			}
+		}
+		for i := range uploads {
+			go func() {
+				if awaitTicket(ctx, a, visit(bankName(i), r, "")).Admitted {
+					letIn.Add(1)
+					begin(bankName(i))
+				}
+			}()
+		}
+		for i := range uploads { // These have come through the five other doors.
+			time.Sleep(time.Second / 4)
+			begin(bankName(uploads + i))
+		}
+		time.Sleep(time.Minute)
+		if got, each := letIn.Load(), int64(uploads/(doors-1)); got < each*85/100 || got > each {
+			t.Errorf("the other doors have let in %d banks each, and this one %d", each, got)
+		}
+	})
+}

@@ -85,6 +85,7 @@ func (a *Controller) Probe(
 	}
 	a.Log.Info("a bank on a slow link starts first",
 		"bank", bank, "round", r.Number, "needs", time.Duration(needs).Round(time.Second))
+	a.door.noteLetIn()
 	ticket, err = a.issue(bank, r.Number, placeNow()-r.Deadline.Milliseconds(), true)
 	return ticket, false, err
 }
