@@ -2,8 +2,11 @@ package host
 
 import (
 	"context"
+	"io/fs"
 	"runtime"
 	"runtime/metrics"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -38,11 +41,19 @@ type sample struct {
 	at       time.Time
 	bytes    int64
 	diskBusy time.Duration
-	processorTime
+	// threads is for all those that may run Go code at once, and machine is for its cores, if they are all this node's.
+	threads, machine processorTime
 }
 
-// processorTime is in seconds by the clock, for all the threads that may run Go code at once.
+// processorTime is by the clock, in any unit.
 type processorTime struct{ idle, total float64 }
+
+func (t processorTime) busySince(earlier processorTime) float64 {
+	if t.total <= earlier.total {
+		return 0
+	}
+	return 1 - (t.idle-earlier.idle)/(t.total-earlier.total)
+}
 
 // Writing is told of a write to the disk, and of how many bytes of pieces that has.
 func (m *Meter) Writing(bytes int) (end func()) {
@@ -62,13 +73,15 @@ func (m *Meter) note(writes, bytes int) sample {
 }
 
 // Run takes samples until ctx ends.
-func (m *Meter) Run(ctx context.Context, activity *clock.Activity) {
+func (m *Meter) Run(ctx context.Context, root fs.FS, activity *clock.Activity) {
 	for activity.Sleep(ctx, sampleEvery, timing.Idle) {
-		m.sample(readProcessorTime)
+		m.sample(func(stale processorTime) (_, _ processorTime) {
+			return readThreadsTime(stale), readMachineTime(root, runtime.GOMAXPROCS(0))
+		})
 	}
 }
 
-func (m *Meter) sample(read func(stale processorTime) processorTime) {
+func (m *Meter) sample(read func(stale processorTime) (threads, machine processorTime)) {
 	m.mu.Lock()
 	samples := m.samples
 	m.mu.Unlock()
@@ -78,16 +91,37 @@ func (m *Meter) sample(read func(stale processorTime) processorTime) {
 	if back := min(n, leanSamples); n > 0 && now.bytes-samples[n-back].bytes < int64(leastBytes*back/leanSamples) {
 		samples = nil
 	} else if n > 0 {
-		now.processorTime = read(samples[max(n-2, 0)].processorTime)
+		now.threads, now.machine = read(samples[max(n-2, 0)].threads)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.samples = append(samples, now)
 }
 
-// readProcessorTime runs the collector if the time is still a stale one, since only that brings it up to date.
+// readMachineTime also counts what the node causes outside its process, such as the carrying of its packets. It returns
+// the zero value on a machine with more cores than the node may use, since others' work then says nothing about it.
+func readMachineTime(root fs.FS, cores int) (t processorTime) {
+	const idle, waitingForDisk, stolen = 4, 5, 8
+	text, _ := fs.ReadFile(root, "proc/stat") // Other systems have none.
+	if strings.Count(string(text), "\ncpu") != cores {
+		return t
+	}
+	allCores, _, _ := strings.Cut(string(text), "\n")
+	for i, field := range strings.Fields(allCores) {
+		ticks, _ := strconv.ParseFloat(field, 64) // The first is the line's name.
+		if i <= stolen {
+			t.total += ticks
+		}
+		if i == idle || i == waitingForDisk {
+			t.idle += ticks
+		}
+	}
+	return t
+}
+
+// readThreadsTime runs the collector if the time is still a stale one, since only that brings it up to date.
 // A node that works collects about once a second anyway.
-func readProcessorTime(stale processorTime) processorTime {
+func readThreadsTime(stale processorTime) processorTime {
 	read := func() processorTime {
 		s := []metrics.Sample{{Name: "/cpu/classes/idle:cpu-seconds"}, {Name: "/cpu/classes/total:cpu-seconds"}}
 		metrics.Read(s)
@@ -110,13 +144,13 @@ func (m *Meter) Load() *api.Load {
 		return nil
 	}
 	first, last := m.samples[0], m.samples[len(m.samples)-1]
-	if first.total == 0 { // The first of a spell was taken before the work began.
+	if first.threads.total == 0 { // The first of a spell was taken before the work began.
 		first = m.samples[1]
 	}
 	span := last.at.Sub(first.at).Seconds()
 	return &api.Load{
 		BytesPerSecond: float64(last.bytes-first.bytes) / span,
-		Processor:      1 - (last.idle-first.idle)/max(last.total-first.total, 1e-9),
+		Processor:      max(last.threads.busySince(first.threads), last.machine.busySince(first.machine)),
 		Disk:           (last.diskBusy - first.diskBusy).Seconds() / span,
 	}
 }

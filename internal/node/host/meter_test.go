@@ -24,7 +24,7 @@ func TestALoadIsKnownOnlyWhileThereIsWork(t *testing.T) {
 			}
 			time.Sleep(sampleEvery / 2)
 			spent = processorTime{spent.idle + 1, spent.total + 2}
-			m.sample(func(processorTime) processorTime { return spent })
+			m.sample(func(processorTime) (_, _ processorTime) { return spent, processorTime{} })
 			return m.Load()
 		}
 		for i := range 3 * spanSamples {
@@ -43,9 +43,18 @@ func TestALoadIsKnownOnlyWhileThereIsWork(t *testing.T) {
 }
 
 func TestTheRuntimeTellsHowLongItsThreadsWereIdle(t *testing.T) {
-	before := readProcessorTime(processorTime{})
+	before := readThreadsTime(processorTime{})
 	time.Sleep(50 * time.Millisecond)
-	if after := readProcessorTime(before); after.idle <= before.idle || after.total < after.idle {
+	if after := readThreadsTime(before); after.idle <= before.idle || after.total < after.idle {
 		t.Errorf("a sleep has changed the times from %+v to %+v", before, after)
+	}
+}
+
+func TestTheMachinesTimeCountsOnlyIfAllItsCoresAreTheNodes(t *testing.T) {
+	root := files(map[string]string{"proc/stat": "cpu  20 0 10 15 5 0 30 20 7 0\ncpu0 1\ncpu1 1\nintr 5\n"})
+	for cores, want := range map[int]float64{1: 0, 2: 0.8} {
+		if got := readMachineTime(root, cores).busySince(processorTime{}); got != want {
+			t.Errorf("for a node with %d cores, the machine is %v busy, want %v", cores, got, want)
+		}
 	}
 }
