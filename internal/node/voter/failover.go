@@ -2,10 +2,13 @@ package voter
 
 import (
 	"context"
+	"crypto/x509"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -16,87 +19,127 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
+// journal/ledger-failover.md measures what these give.
 const (
-	// With these, the next write takes 0.3 s after the leader is killed, and 0.8 s after it is paused,
-	// where it took 2 s or more (journal/ledger-failover.md).
-	leaderProbeEvery   = 125 * time.Millisecond
-	leaderProbeTimeout = 500 * time.Millisecond
-	// An idle leader holds each probe this long, so that there are fewer. Having no load, it gets
-	// the rest of the usual time to answer, and a pause is noticed no later. Its death ends the call at once.
-	leaderProbeHold = 375 * time.Millisecond
+	// The leader holds a follower's probe until the next tick of this period, and the follower sends another at once.
+	// So its death ends a call that is under way, and all the followers miss an answer at the same moment.
+	leaderProbeEvery, quietLeaderProbeEvery = 100 * time.Millisecond, 400 * time.Millisecond
+	// An answer may be overdue by four times as much as the slowest of the recent ones, within these bounds.
+	shortestPatience, longestPatience = 200 * time.Millisecond, 500 * time.Millisecond
+	// firstTurn lets the other followers notice too, before the first stands for election.
+	firstTurn = 50 * time.Millisecond
 	// A leader is late once so many more of its recent probes have timed out than not.
 	lateProbes = 4
 )
 
 // watchLeader starts an election as soon as the leader's process stops answering.
 // Raft's own timeout must outlast a slow fsync, which holds heartbeats up. The
-// leader's report needs no disk, so its absence shows a death or a pause sooner.
+// leader's answer needs no disk, so its absence shows a death or a pause sooner.
 //
 // A wrong guess is harmless. The next heartbeat makes this member a follower
 // again, and Raft's pre-vote lets it win only if a majority has lost the leader too.
 func (v *Voter) watchLeader(ctx context.Context, s *server) {
 	var answered uint64 // the leader that answered the previous probe
 	var late leaderTimeouts
-	for pause := leaderProbeEvery; clock.Sleep(ctx, pause); {
+	var pace answerTimes
+	var standing sync.WaitGroup
+	defer standing.Wait()
+	for pause := time.Duration(0); clock.Sleep(ctx, pause); {
 		leader, before := s.leader(), answered
-		answered, pause = 0, leaderProbeEvery
 		if leader.ID == 0 || s.leads() || !s.votes() {
-			v.activity.Sleep(ctx, 0, quietPause)
+			answered, pause = 0, 0
+			v.activity.Sleep(ctx, leaderProbeEvery, quietPause)
 			continue
 		}
-		var err error
-		pause, err = v.probeLeader(ctx, leader.Peer)
-		if err == nil {
-			answered = leader.ID
+		began, turn := time.Now(), pace.turn()
+		suspect := sync.OnceFunc(func() {
+			v.activity.Note()
+			// A leader that was never reachable this way may still be sending heartbeats.
+			if before == leader.ID {
+				standing.Go(func() { s.standInTurn(ctx, leader.ID, turn) })
+			}
+		})
+		err := v.probeLeader(ctx, leader.Peer, &pace, suspect)
+		answered, pause = leader.ID, leaderProbeEvery/4-time.Since(began)
+		if err != nil {
+			suspect()
+			answered, pause = 0, leaderProbeEvery
 		}
 		s.lateLeader.Store(late.note(leader.ID, errors.Is(err, context.DeadlineExceeded)))
-		// A leader that was never reachable this way may still be sending heartbeats.
-		if answered != 0 || before != leader.ID || s.etcd.Lead() != leader.ID {
-			continue
-		}
-		s.tellRaft(ctx, raftpb.MsgForgetLeader)
-		// The followers stand one after another, so that they do not split the vote.
-		followers := slices.DeleteFunc(s.db.Members().Voters(), func(m recovery.Member) bool { return m.ID == leader.ID })
-		if clock.Sleep(ctx, time.Duration(1+followers.Index(s.id()))*leaderProbeEvery) && s.etcd.Lead() == 0 {
-			s.tellRaft(ctx, raftpb.MsgHup)
-		}
 	}
 }
 
-// probeLeader asks the leader once whether it is there, and says how long to wait before asking again.
-func (v *Voter) probeLeader(ctx context.Context, leader Peer) (pause time.Duration, err error) {
-	began, hold := time.Now(), time.Duration(0)
+// standInTurn gives up on a leader. The followers stand one after another, so that they do not split the vote.
+func (s *server) standInTurn(ctx context.Context, leader uint64, turn time.Duration) {
+	if s.etcd.Lead() != leader {
+		return
+	}
+	s.tellRaft(ctx, raftpb.MsgForgetLeader)
+	followers := slices.DeleteFunc(s.db.Members().Voters(), func(m recovery.Member) bool { return m.ID == leader })
+	if clock.Sleep(ctx, firstTurn+time.Duration(followers.Index(s.id()))*turn) && s.etcd.Lead() == 0 {
+		s.tellRaft(ctx, raftpb.MsgHup)
+	}
+}
+
+// probeLeader asks the leader once whether it is there. It calls overdue if the answer takes too long,
+// and then still waits for it, since a call that is cut short costs its connection and measures nothing.
+func (v *Voter) probeLeader(ctx context.Context, leader Peer, pace *answerTimes, overdue func()) error {
+	began, period, url := time.Now(), leaderProbeEvery, leader.PeerURL+holdPath
 	if v.activity.IsQuiet() {
-		hold = leaderProbeHold
-		held, cancel := context.WithTimeout(ctx, leaderProbeEvery+leaderProbeTimeout)
-		defer cancel()
-		err = v.get(held, leader.PeerURL+holdPath, func(io.Reader) error { return nil })
-	} else {
-		_, err = v.ask(ctx, leader, withoutLog, leaderProbeTimeout)
+		period, url = quietLeaderProbeEvery, url+"?quiet"
 	}
-	took := time.Since(began)
-	// Over a slow link, a held probe would leave too little time for the answer.
-	if err != nil || took > hold+125*time.Millisecond {
-		v.activity.Note()
+	ctx, cancel := context.WithTimeout(ctx, period+longestPatience)
+	defer cancel()
+	defer clock.AfterAwake(period, pace.patience(), overdue)()
+	var held time.Duration
+	err := v.getFrom(ctx, leader.Name, url, func(_ *x509.Certificate, body io.Reader) error {
+		return json.NewDecoder(io.LimitReader(body, 32)).Decode(&held)
+	})
+	if err == nil || errors.Is(err, context.DeadlineExceeded) {
+		pace.note(time.Since(began) - min(max(held, 0), period))
 	}
-	if err == nil && hold > 0 {
-		return leaderProbeEvery - took, nil
-	}
-	if err == nil {
-		return clock.UntilTick(leaderProbeEvery), nil
-	}
-	return leaderProbeEvery, err
+	return err
 }
 
-// serveHold answers a follower's probe, late if there is nothing to do.
-func (v *Voter) serveHold(_ http.ResponseWriter, req *http.Request) error {
+// serveHold answers a follower's probe at the next tick, and says how long it meant to hold that.
+func (v *Voter) serveHold(w http.ResponseWriter, req *http.Request) error {
 	if s := v.running(); s != nil && s.syncs.hung() {
 		return errDiskHangs
 	}
-	if !v.activity.Sleep(req.Context(), 0, leaderProbeHold) {
+	hold := clock.UntilTick(leaderProbeEvery)
+	if req.URL.Query().Has("quiet") {
+		hold = clock.UntilTick(quietLeaderProbeEvery)
+	}
+	if !clock.Sleep(req.Context(), hold) {
 		v.activity.Note() // The follower has hung up, and may be dead.
 	}
-	return nil
+	return json.NewEncoder(w).Encode(hold)
+}
+
+// answerTimes has how long the last answers to a follower's probes took, apart from being held.
+// That is the round trip, and whatever the load on the two machines has added.
+type answerTimes []time.Duration
+
+// At the busy pace, it remembers half a minute, and knows nothing until a second has passed.
+const keptAnswers, fewAnswers = 300, 10
+
+func (a *answerTimes) note(took time.Duration) {
+	*a = append((*a)[max(len(*a)+1-keptAnswers, 0):], max(took, 0))
+}
+
+func (a answerTimes) patience() time.Duration {
+	if len(a) < fewAnswers {
+		return longestPatience
+	}
+	return min(max(4*slices.Max(a), shortestPatience), longestPatience)
+}
+
+// turn outlasts an election, which is two and a half round trips and two syncs.
+func (a answerTimes) turn() time.Duration {
+	if len(a) == 0 {
+		return 2 * firstTurn
+	}
+	return 3*firstTurn/2 + 3*min(slices.Min(a), timing.RoundTrip)
 }
 
 // leaderTimeouts counts how many more of one leader's recent probes have timed out than not.

@@ -16,9 +16,10 @@ const (
 	// quietProbeEvery applies while there are only routine calls, and those are answered promptly.
 	// journal/idle-nodes.md measures what it saves.
 	quietProbeEvery = 30 * time.Second
-	// shortestLead is the least by which another member must beat the current one.
-	// Like probeEvery, it was halved to find a new leader sooner (journal/ledger-failover.md).
-	shortestLead = 500 * time.Millisecond
+	// Another member must beat the current one by twice what calls have lately taken, within these bounds.
+	// A member in this process cannot be paused or cut off from it, and gets time for an election as well.
+	// journal/ledger-failover.md measures them.
+	shortestLead, shortestOwnLead, longestLead = 200 * time.Millisecond, 500 * time.Millisecond, time.Second
 	// headStart favours the current member when all are probed at once.
 	headStart = timing.QuickRetry
 	// switchEvery is how often a connection may leave a member that answers
@@ -48,7 +49,10 @@ func (c *Conn) monitor() {
 		// The margin grows with the load, under which any member is sometimes slow.
 		var lead time.Duration
 		if healthy {
-			lead = min(max(shortestLead, latency), 2*shortestLead)
+			lead = min(max(shortestLead, 2*latency), longestLead)
+			if current == all[0] && c.shortcut.Load() != nil {
+				lead = max(lead, shortestOwnLead)
+			}
 		}
 		healthy = c.race(current, all, lead, lead+timing.ProbeTimeout)
 		if !healthy || time.Since(switched) < switchEvery {
@@ -69,12 +73,16 @@ func without(all []*endpoint, e *endpoint) []*endpoint {
 }
 
 // race probes first and, once that has failed or lead has passed, the rest. It
-// settles on whichever answers soonest, and reports whether any did.
+// settles on whichever answers soonest, and reports whether any did. News of a leader ends it just as well.
 func (c *Conn) race(first *endpoint, rest []*endpoint, lead, limit time.Duration) bool {
 	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(c.ctx), limit)
 	defer cancel()
-	ahead, endLead := context.WithTimeout(ctx, lead)
+	ahead, endLead := context.WithCancel(ctx)
 	defer endLead()
+	defer clock.AfterAwake(lead/2, lead/2, endLead)()
+	c.mu.Lock()
+	leaderCtx := c.leaderCtx
+	c.mu.Unlock()
 	type answer struct {
 		from *endpoint
 		term uint64
@@ -105,6 +113,9 @@ func (c *Conn) race(first *endpoint, rest []*endpoint, lead, limit time.Duration
 	case a := <-answers:
 		c.settle(a.from, a.term)
 		return true
+	case <-leaderCtx.Done():
+		c.probeNow.Raise()
+		return true
 	case <-ctx.Done():
 		return false
 	}
@@ -121,4 +132,12 @@ func (c *Conn) settle(e *endpoint, term uint64) {
 		c.renewLeaderCtx()
 	}
 	c.term = term
+}
+
+// Resend is for a node whose member has a new leader. The calls under way are made again at once.
+func (c *Conn) Resend() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.term = 0 // so that the next probe does not have them made a third time
+	c.renewLeaderCtx()
 }
