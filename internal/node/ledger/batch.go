@@ -11,8 +11,8 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
-// Receipts that come while another is being written wait for it, and then share one transaction. None waits for
-// company, so a quiet node is as quick as without this.
+// Receipts that come while another is being written wait for it, and then share one transaction.
+// Only in a crowd does one wait for company (pace.go).
 
 // receiptsPerTxn keeps the largest receipts within etcd's default limits.
 const receiptsPerTxn = 32
@@ -27,7 +27,7 @@ type txn struct {
 type receiptBatch struct {
 	head     int64
 	receipts map[string]txn // by the receipt's key
-	// dueAt is when it stops waiting for the batch before it, and sentAt is zero until it has.
+	// dueAt is when it stops waiting for company or for the batch before it, and sentAt is zero until it has.
 	dueAt, sentAt time.Time
 	// ended is closed once done and err are set.
 	ended chan struct{}
@@ -56,7 +56,9 @@ func (l *Ledger) joinBatch(ctx context.Context, head int64, t txn) *receiptBatch
 	if last == nil || !last.takes(head, key) {
 		l.batch = &receiptBatch{head: head, receipts: map[string]txn{}, ended: make(chan struct{})}
 		var before <-chan struct{}
-		if last != nil {
+		if pause := l.receiptPace.next(head); pause > 0 {
+			l.batch.dueAt = time.Now().Add(pause)
+		} else if last != nil {
 			before, l.batch.dueAt = last.ended, last.sentAt.Add(overlapAfter)
 		}
 		// The first caller may give up, and the others must not lose their transaction with it.

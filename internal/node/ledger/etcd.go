@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -37,6 +38,35 @@ func (e Etcd) Revision(ctx context.Context, key string) (revision int64, err err
 		return err
 	})
 	return revision, err
+}
+
+// Revisions is Revision for several keys. A member confirms one batch of reads at a time with its leader,
+// so separate reads would often wait for two round trips.
+func (e Etcd) Revisions(ctx context.Context, keys []string) (revisions []int64, _ error) {
+	for some := range slices.Chunk(keys, recordsPerTxn) {
+		var reads []clientv3.Op
+		for _, key := range some {
+			reads = append(reads, clientv3.OpGet(key))
+		}
+		var resp *clientv3.TxnResponse
+		if err := e.Do(ctx, func(ctx context.Context, c *clientv3.Client) (err error) {
+			resp, err = c.Txn(ctx).Then(reads...).Commit()
+			return err
+		}); err != nil {
+			return nil, err
+		}
+		if len(resp.Responses) != len(some) {
+			return nil, errors.New("the member has not answered every read")
+		}
+		for _, read := range resp.Responses {
+			var revision int64
+			for _, kv := range read.GetResponseRange().GetKvs() {
+				revision = kv.ModRevision
+			}
+			revisions = append(revisions, revision)
+		}
+	}
+	return revisions, nil
 }
 
 // Count returns the number of keys under a prefix.

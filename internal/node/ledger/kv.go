@@ -3,6 +3,8 @@ package ledger
 import (
 	"context"
 	"errors"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // KV is what the ledger needs of etcd. After an error, a Txn may or may not
@@ -31,6 +33,26 @@ func countKeys(ctx context.Context, kv KV, prefix string) (int, error) {
 	}
 	entries, err := kv.List(ctx, prefix)
 	return len(entries), err
+}
+
+// multiReader is a KV that can give the Revision of several keys in one linearizable read.
+type multiReader interface {
+	Revisions(ctx context.Context, keys []string) ([]int64, error)
+}
+
+func revisions(ctx context.Context, kv KV, keys []string) ([]int64, error) {
+	if kv, canReadMany := kv.(multiReader); canReadMany && len(keys) > 1 {
+		return kv.Revisions(ctx, keys)
+	}
+	found := make([]int64, len(keys))
+	var reads errgroup.Group
+	for i, key := range keys {
+		reads.Go(func() (err error) {
+			found[i], err = kv.Revision(ctx, key)
+			return err
+		})
+	}
+	return found, reads.Wait()
 }
 
 // historian is a KV that can list the keys under a prefix as they were at a revision that has not been compacted.

@@ -72,6 +72,14 @@ func (m modelKV) Revision(ctx context.Context, key string) (int64, error) {
 	return m.kv.Revision(ctx, m.stored(key))
 }
 
+func (m modelKV) Revisions(ctx context.Context, keys []string) ([]int64, error) {
+	keys = slices.Clone(keys)
+	for i, key := range keys {
+		keys[i] = m.stored(key)
+	}
+	return revisions(ctx, m.kv, keys)
+}
+
 func (m modelKV) List(ctx context.Context, prefix string) ([]Entry, error) {
 	return m.ListAt(ctx, prefix, 0)
 }

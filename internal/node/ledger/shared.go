@@ -11,19 +11,15 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// Most callers ask about rounds, keys or orders, which are all in the shared stream. To confirm only that takes
-// one read. Two reads cost twice the round trips at a distant member, which confirms one batch at a time.
+// Most callers ask about rounds, keys or orders, which are all in the shared stream. They need not wait until the
+// view has caught up with the groups. Every bank is such a caller, so in a crowd these reads are paced.
 
-const (
-	// overlapAfter is how long callers wait for a read that began before they came. A near ledger has answered
-	// by then, and they share the next read. With a distant one they would wait twice (journal/fewer-round-trips.md).
-	overlapAfter = 20 * time.Millisecond
-	readsAtOnce  = 16
-)
+const readsAtOnce = 16
 
 // sharedReads is guarded by the Ledger's mutex.
 type sharedReads struct {
 	kick clock.Signal
+	pace pace
 	// wanted is the last mark that anybody has waited for, begun that of the newest read
 	// which has not failed, and confirmed the last one that the view has caught up with.
 	wanted, begun, confirmed Mark
@@ -42,10 +38,16 @@ func (l *Ledger) readShared(ctx context.Context) error {
 	for ctx.Err() == nil {
 		l.mu.Lock()
 		isWanted := l.shared.wanted > max(l.shared.begun, l.shared.confirmed)
+		var pause time.Duration
+		if isWanted {
+			pause = l.shared.pace.next(l.state.HeadRevision)
+		}
 		l.mu.Unlock()
 		if !isWanted {
 			clock.Await(ctx, nil, l.shared.kick, timing.Idle)
 			continue
+		} else if pause > 0 {
+			clock.Sleep(ctx, pause)
 		}
 		begun, done := make(chan struct{}), make(chan struct{})
 		reads.Go(func() error {

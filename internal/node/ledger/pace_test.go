@@ -1,0 +1,79 @@
+package ledger_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/ledger/ledgertest"
+	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// arrive has some callers come 5 ms apart, and returns the longest that one took.
+func arrive(callers int, call func(i int)) (longest time.Duration) {
+	var all sync.WaitGroup
+	took := make([]time.Duration, callers)
+	for i := range callers {
+		all.Go(func() {
+			began := time.Now()
+			call(i)
+			took[i] = time.Since(began)
+		})
+		time.Sleep(5 * time.Millisecond)
+	}
+	all.Wait()
+	for _, each := range took {
+		longest = max(longest, each)
+	}
+	return longest
+}
+
+func TestACrowdSharesItsReadsAndTheNextRoundsFirstCallersDoNotWait(t *testing.T) {
+	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
+		kv, reads := newFlaky(store), new(atomic.Int64)
+		kv.revision = func(ctx context.Context, key string) (int64, error) {
+			reads.Add(1)
+			return store.Revision(ctx, key)
+		}
+		n := start(t, kv)
+		read := func(int) { must.Get(n.SyncShared(t.Context(), n.Now())) }
+		if longest := arrive(400, read); reads.Load() > 100 || longest > 50*time.Millisecond {
+			t.Errorf("400 callers in 2 s made %d reads, and one waited for %v", reads.Load(), longest)
+		}
+		healthy.commit(abandon)
+		n.sync()
+		if longest := arrive(30, read); longest > 0 {
+			t.Errorf("one of the first 30 after a new head waited for %v", longest)
+		}
+	})
+}
+
+func TestReceiptsDoNotWaitForADistantLedgerTwice(t *testing.T) {
+	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, _ node) {
+		const trip = 40 * time.Millisecond
+		n, _ := slowTxns(t, store, trip)
+		if longest := arrive(5, n.commitBank); longest != trip {
+			t.Errorf("one took %v", longest)
+		}
+	})
+}
+
+func TestACrowdSharesItsTransactions(t *testing.T) {
+	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
+		n, txns := slowTxns(t, store, 0)
+		if longest := arrive(240, n.commitBank); txns.Load() > 80 || longest > 50*time.Millisecond {
+			t.Errorf("240 receipts took %d transactions, and one waited for %v", txns.Load(), longest)
+		}
+		if got := len(healthy.sync().ReceiptsInView(1)); got != 240 {
+			t.Errorf("the ledger has %d of them", got)
+		}
+	})
+}
+
+func (n node) commitBank(i int) {
+	must.Get(n.Update(n.t.Context(), receipt(round.Bank(fmt.Sprint("bank-", i)))))
+}
