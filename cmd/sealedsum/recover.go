@@ -88,7 +88,7 @@ func checkedOutage(ctx context.Context, flags *kitFlags, c *remote.Cluster, word
 			return o, nil
 		}
 		silent, patience := o.MayBeRestarting(word), restartTime
-		if o.Nodes.CheckGone(word.Gone) != nil || len(silent) == 0 && !o.IsUnderWay(word) {
+		if o.CheckGone(o.Nodes, word.Gone) != nil || len(silent) == 0 && !o.IsUnderWay(word) {
 			return o, err
 		}
 		if o.IsUnderWay(word) {
@@ -122,7 +122,7 @@ func recoverLedger(cmd *cobra.Command, flags *kitFlags, c *remote.Cluster, word 
 		return err
 	}
 	if wouldAsk(cmd) { // A node may have come back while the question stood.
-		if err := operate.TakeSurvey(ctx, c, o.former).CheckGone(word.Gone); err != nil {
+		if err := o.CheckGone(operate.TakeSurvey(ctx, c, o.former), word.Gone); err != nil {
 			return err
 		}
 	}

@@ -62,14 +62,26 @@ func readOutage(ctx context.Context, stateDir string, first *remote.Cluster) (*o
 			return nil, err
 		}
 	}
+	o.Revoked = first.Notices().Revoked
 	for _, name := range o.Silent {
-		if first.Notices().Revoked.Has(round.RevocationOfNode(round.NodeName(name))) {
+		if missesRevocation(first.Notices(), nodes.Heard(), round.NodeName(name)) {
 			o.ToTell, o.Obstacle = nil, fmt.Sprintf("the nodes wait for %s, so they have not heard that it is revoked: "+
 				"start any node with a newer disk. If there is none, run 'sealedsumd override' on those that are left or, "+
 				"if they were emptied and given 'init' again, empty them once more and run 'sealedsum restore'", name)
 		}
 	}
 	return o, nil
+}
+
+// missesRevocation reports whether the kit knows a node to be revoked, and none of some others has come as far as
+// that order. If one has, the ledger has only stopped before the vote could move.
+func missesRevocation(notices policy.Notices, others operate.Survey, name round.NodeName) bool {
+	revocation := round.RevocationOfNode(name)
+	isKnown := func(n policy.Notice) bool {
+		hasIt := func(s *api.Standing) bool { return s.OrdersOf[""] >= n.Order.Peek().Sequence() }
+		return n.Order != nil && n.Revoked != nil && *n.Revoked == revocation && len(others.Where(hasIt)) > 0
+	}
+	return notices.Revoked.Has(revocation) && !slices.ContainsFunc(notices.All, isKnown)
 }
 
 // findMissed describes a round or an order that the kit has seen and none of some nodes has, or returns "".

@@ -24,6 +24,15 @@ type Outage struct {
 	LedgerWorks bool
 	// Missed, unless it is empty, is something that the operator's kit has seen, and no node that is left has.
 	Missed string
+	// Revoked is what the operator's kit knows to be revoked. No survey has such a node, and it may still have its vote.
+	Revoked round.Revocations
+}
+
+// CheckGone refuses a name that is neither revoked nor that of a silent node in a survey.
+func (o *Outage) CheckGone(nodes Survey, gone []string) error {
+	return nodes.CheckGone(slices.DeleteFunc(slices.Clone(gone), func(name string) bool {
+		return o.Revoked.Has(round.RevocationOfNode(round.NodeName(name)))
+	}))
 }
 
 // Diagnose has the nodes compare their logs.
@@ -88,7 +97,7 @@ func isSame(a *api.Recovery, b api.Recovery) bool {
 // TakeAsRepeat reports whether this very recovery has brought the ledger back. ToTell then has the nodes that took it.
 func (o *Outage) TakeAsRepeat(r api.Recovery) bool {
 	hasFinished := func(s *api.Standing) bool { return isSame(s.Recovered, r) }
-	if !o.LedgerWorks || len(o.Nodes.Where(hasFinished)) == 0 || o.Nodes.CheckGone(r.Gone) != nil {
+	if !o.LedgerWorks || len(o.Nodes.Where(hasFinished)) == 0 || o.CheckGone(o.Nodes, r.Gone) != nil {
 		return false
 	}
 	o.ToTell = o.Nodes.Where(func(s *api.Standing) bool {
@@ -114,7 +123,7 @@ func (o *Outage) MayBeRestarting(r api.Recovery) Survey {
 
 // Check refuses a recovery that the nodes would not carry out, or that has a slip in it. It suggests round first.
 func (o *Outage) Check(r api.Recovery, first round.Number) error {
-	if err := o.Nodes.CheckGone(r.Gone); err != nil {
+	if err := o.CheckGone(o.Nodes, r.Gone); err != nil {
 		return err
 	}
 	unnamed := slices.DeleteFunc(slices.Clone(o.Silent), func(name string) bool { return slices.Contains(r.Gone, name) })
