@@ -64,3 +64,22 @@ func TestAWatchTakesNothingFromALedgerThatIsNotAdmitted(t *testing.T) {
 		}
 	}
 }
+
+func TestACallIsMadeAgainAtAnElection(t *testing.T) {
+	t.Parallel()
+	conn := must.Get(Dial([]string{"http://127.0.0.1:1"}, "", "", ""))
+	defer conn.Close()
+	var ends []error
+	must.Do(conn.Do(t.Context(), func(ctx context.Context, _ *clientv3.Client) error {
+		if len(ends) > 0 {
+			return nil
+		}
+		conn.Resend()
+		<-ctx.Done()
+		ends = append(ends, ctx.Err())
+		return ctx.Err()
+	}))
+	if !errors.Is(ends[0], context.Canceled) {
+		t.Errorf("the call to the old leader ended with: %v", ends[0])
+	}
+}
