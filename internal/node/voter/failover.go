@@ -25,7 +25,10 @@ const (
 	// So its death ends a call that is under way, and all the followers miss an answer at the same moment.
 	leaderProbeEvery, quietLeaderProbeEvery = 100 * time.Millisecond, 400 * time.Millisecond
 	// An answer may be overdue by four times as much as the slowest of the recent ones, within these bounds.
-	shortestPatience, longestPatience = 200 * time.Millisecond, 500 * time.Millisecond
+	// The longer is Raft's own timeout.
+	shortestPatience, longestPatience = 200 * time.Millisecond, electionTicks * heartbeat
+	// lateAnswer is the patience with a new leader. An answer that takes longer counts as a timeout, even if it comes.
+	lateAnswer = 500 * time.Millisecond
 	// firstTurn lets the other followers notice too, before the first stands for election.
 	firstTurn = 50 * time.Millisecond
 	// A leader is late once so many more of its recent probes have timed out than not.
@@ -41,11 +44,14 @@ const (
 func (v *Voter) watchLeader(ctx context.Context, s *server) {
 	var answered uint64 // the leader that answered the previous probe
 	var late leaderTimeouts
-	var pace answerTimes
+	var pace answerTimes // of late.leader
 	var standing sync.WaitGroup
 	defer standing.Wait()
 	for pause := time.Duration(0); clock.Sleep(ctx, pause); {
 		leader, before := s.leader(), answered
+		if leader.ID != 0 && leader.ID != late.leader {
+			late, pace = leaderTimeouts{leader: leader.ID}, nil
+		}
 		if leader.ID == 0 || s.leads() || !s.votes() {
 			answered, pause = 0, 0
 			v.activity.Sleep(ctx, leaderProbeEvery, quietPause)
@@ -59,13 +65,16 @@ func (v *Voter) watchLeader(ctx context.Context, s *server) {
 				standing.Go(func() { s.standInTurn(ctx, leader.ID, turn) })
 			}
 		})
-		err := v.probeLeader(ctx, leader.Peer, &pace, suspect)
+		took, err := v.probeLeader(ctx, leader.Peer, pace.patience(), suspect)
 		answered, pause = leader.ID, leaderProbeEvery/4-time.Since(began)
 		if err != nil {
 			suspect()
 			answered, pause = 0, leaderProbeEvery
 		}
-		s.lateLeader.Store(late.note(leader.ID, errors.Is(err, context.DeadlineExceeded)))
+		if err == nil && before == leader.ID || errors.Is(err, context.DeadlineExceeded) { // A first answer has a handshake.
+			pace.note(took)
+		}
+		s.lateLeader.Store(late.note(int(took / lateAnswer)))
 	}
 }
 
@@ -83,22 +92,22 @@ func (s *server) standInTurn(ctx context.Context, leader uint64, turn time.Durat
 
 // probeLeader asks the leader once whether it is there. It calls overdue if the answer takes too long,
 // and then still waits for it, since a call that is cut short costs its connection and measures nothing.
-func (v *Voter) probeLeader(ctx context.Context, leader Peer, pace *answerTimes, overdue func()) error {
+// It returns how long that took, apart from being held.
+func (v *Voter) probeLeader(
+	ctx context.Context, leader Peer, patience time.Duration, overdue func(),
+) (time.Duration, error) {
 	began, period, url := time.Now(), leaderProbeEvery, leader.PeerURL+holdPath
 	if v.activity.IsQuiet() {
 		period, url = quietLeaderProbeEvery, url+"?quiet"
 	}
-	ctx, cancel := context.WithTimeout(ctx, period+longestPatience)
+	ctx, cancel := context.WithTimeout(ctx, period+max(patience, lateAnswer))
 	defer cancel()
-	defer clock.AfterAwake(period, pace.patience(), overdue)()
-	var held time.Duration
+	defer clock.AfterAwake(period, patience, overdue)()
+	held := period
 	err := v.getFrom(ctx, leader.Name, url, func(_ *x509.Certificate, body io.Reader) error {
 		return json.NewDecoder(io.LimitReader(body, 32)).Decode(&held)
 	})
-	if err == nil || errors.Is(err, context.DeadlineExceeded) {
-		pace.note(time.Since(began) - min(max(held, 0), period))
-	}
-	return err
+	return max(time.Since(began)-min(max(held, 0), period), 0), err
 }
 
 // serveHold answers a follower's probe at the next tick, and says how long it meant to hold that.
@@ -120,16 +129,16 @@ func (v *Voter) serveHold(w http.ResponseWriter, req *http.Request) error {
 // That is the round trip, and whatever the load on the two machines has added.
 type answerTimes []time.Duration
 
-// At the busy pace, it remembers half a minute, and knows nothing until a second has passed.
-const keptAnswers, fewAnswers = 300, 10
+// At the busy pace, it remembers half a minute, and knows nothing until half a second has passed.
+const keptAnswers, fewAnswers = 300, 5
 
 func (a *answerTimes) note(took time.Duration) {
-	*a = append((*a)[max(len(*a)+1-keptAnswers, 0):], max(took, 0))
+	*a = append((*a)[max(len(*a)+1-keptAnswers, 0):], took)
 }
 
 func (a answerTimes) patience() time.Duration {
 	if len(a) < fewAnswers {
-		return longestPatience
+		return lateAnswer
 	}
 	return min(max(4*slices.Max(a), shortestPatience), longestPatience)
 }
@@ -148,20 +157,17 @@ type leaderTimeouts struct {
 	timeouts int
 }
 
-// note returns the leader's id if it is late, and otherwise 0.
-func (l *leaderTimeouts) note(leader uint64, timedOut bool) uint64 {
-	if l.leader != leader {
-		*l = leaderTimeouts{leader: leader}
-	}
-	if !timedOut {
+// note takes the timeouts that one probe was worth. It returns the leader's id if that is late, and otherwise 0.
+func (l *leaderTimeouts) note(timeouts int) uint64 {
+	if timeouts == 0 {
 		l.timeouts = max(l.timeouts-1, 0)
-	} else {
-		l.timeouts = min(l.timeouts+1, 2*lateProbes)
-		if l.timeouts >= lateProbes {
-			return leader
-		}
+		return 0
 	}
-	return 0
+	// However long one probe took, it may have been this process that was paused.
+	if l.timeouts = min(l.timeouts+min(timeouts, lateProbes-1), 2*lateProbes); l.timeouts < lateProbes {
+		return 0
+	}
+	return l.leader
 }
 
 // replaceLateLeader takes over from a leader whose link has become very slow. Its heartbeats still trickle

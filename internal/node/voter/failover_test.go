@@ -18,7 +18,7 @@ func TestAFollowersPatienceFollowsTheLeadersAnswers(t *testing.T) {
 		{"a near site", 10, 20 * ms, 200 * ms, 135 * ms},
 		{"one answer under load", 1, 100 * ms, 400 * ms, 135 * ms},
 		{"a while later", 200, 20 * ms, 400 * ms, 135 * ms},
-		{"one that timed out", 1, 600 * ms, 500 * ms, 135 * ms},
+		{"one that timed out", 1, 600 * ms, 1500 * ms, 135 * ms},
 		{"a far site", 300, 80 * ms, 320 * ms, 315 * ms},
 	} {
 		for range step.answers {
