@@ -33,3 +33,27 @@ Three voters and a client, on one shared 32-core machine. `go test ./internal/no
 With each voter on two cores that also moved over 400 MB/s through TLS, hashing and fsync, there was no election in a
 minute: three runs before and four after, timed alternately. The median write took 7 to 46 ms before and 4 to 64 ms after,
 which says more about the crowded machine than about the change.
+
+## Following the round trip
+
+Those times were fixed, so they were long between near sites and short under load. On six rented machines a leader was once 1.2 s late in a rush of downloads, with no fault.
+
+- **Probes are always held** until a tick of 100 ms that all followers share. A death ends the call at once, and all followers miss a paused leader together. The answer is a number, where it was a whole report.
+- **The patience is four times the slowest of the last 300 answers**, between 0.2 and 1.5 s. It starts at 0.5 s with each leader. An overdue probe is not cut short at once, since that would cost its connection and measure nothing.
+- **It passes only while the follower runs.** It is eight timers in a row (`clock.AfterAwake`), so a stall of the whole machine uses up one of them.
+- **A turn is 75 ms and three round trips.** At 125 ms, followers 80 ms apart could stand before the first had won.
+- **A voter sends its calls again** when its member has a new leader, without waiting for a probe to show the new term.
+- **A node without a vote** leaves its member after twice the time of recent calls, and 0.2 s at least.
+
+The same test as above, on three cores of a very busy machine:
+
+| next write, median and worst of 12 | before | after |
+| --- | --- | --- |
+| the leader is killed | 0.29 and 0.39 s | 0.14 and 0.30 s |
+| paused | 0.74 and 1.03 s | 0.45 and 0.51 s |
+| closed in good order | 0.13 and 0.18 s | 0.15 and 0.20 s |
+
+The floor for a pause is the hold, the patience and the first turn, or 0.3 s, and then two and a half round trips. A leader that goes from idle to 0.25 s of silence in one step, to most of its followers, is now replaced where it had 0.6 s.
+No probe can tell that from a pause. It costs about as much as the last row.
+
+**Wrong guesses.** The first version kept a leader's times while the follower led in its place. That leader came back with its own pause on record, and the next took 1.64 s. With ten answers needed before the patience fell, a leader of one second's standing still cost 0.68 s.

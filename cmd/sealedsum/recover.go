@@ -154,8 +154,8 @@ func recoverLedger(cmd *cobra.Command, flags *kitFlags, c *remote.Cluster, word 
 	}
 	return printResult(cmd, result, func(w io.Writer) {
 		fmt.Fprintln(w, next)
-		if len(word.Gone) > 0 {
-			fmt.Fprintf(w, "Then add new nodes, and run 'sealedsum node drain' for %s.\n", strings.Join(word.Gone, ", "))
+		if listed := o.Unrevoked(word.Gone); len(listed) > 0 {
+			fmt.Fprintf(w, "Then add new nodes, and run 'sealedsum node drain' for %s.\n", strings.Join(listed, ", "))
 		}
 	})
 }

@@ -28,4 +28,7 @@ For the same reason, a voter that is merely marked down does not count as missin
 
 Once all of four nodes voted, an independent tester revoked two at the same moment. Both orders were taken, and the other two had no quorum, because the rule waited only for a spare.
 It now also waits while four voters are about to become three. `TestARevocationIsPutOffOnlyWhileAVoteIsAboutToMove` has that case, and the tester's script passed in two runs of two.
-The race had shown in one run of two, so those runs prove little by themselves. In the stopped cluster, `recover` refused the revoked node's name as unknown, and the status advised `sealedsumd override`, which was not tried. That is open.
+The race had shown in one run of two, so those runs prove little by themselves. In the stopped cluster, `recover` refused the revoked node's name as unknown, and the status advised `sealedsumd override`, which was not tried.
+
+The command took a revoked name among the awaited voters for a sign of old disks. It now does so only if no node that answers has as many orders as the revocation's number, and otherwise takes the name in `--gone`.
+`a-revoked-voter-is-named-as-gone.txtar` stops a ledger of three just after a revocation, and recovers it.

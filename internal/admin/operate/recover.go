@@ -30,9 +30,14 @@ type Outage struct {
 
 // CheckGone refuses a name that is neither revoked nor that of a silent node in a survey.
 func (o *Outage) CheckGone(nodes Survey, gone []string) error {
-	return nodes.CheckGone(slices.DeleteFunc(slices.Clone(gone), func(name string) bool {
+	return nodes.CheckGone(o.Unrevoked(gone))
+}
+
+// Unrevoked leaves the revoked nodes out of some names.
+func (o *Outage) Unrevoked(names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
 		return o.Revoked.Has(round.RevocationOfNode(round.NodeName(name)))
-	}))
+	})
 }
 
 // Diagnose has the nodes compare their logs.
