@@ -473,6 +473,10 @@ func (p memoryPeers) Health(ctx context.Context, n round.Node) (*api.Health, err
 	return p.to(n).Health(ctx)
 }
 
+func (p memoryPeers) Opinion(ctx context.Context, n round.Node, about []round.NodeName) (*api.Opinion, error) {
+	return p.to(n).Opinion(ctx, about)
+}
+
 func (p memoryPeers) Sketch(
 	ctx context.Context, n round.Node, number round.Number, shard int, piece round.Hash, r api.SketchRequest,
 ) ([]uint64, error) {

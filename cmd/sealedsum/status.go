@@ -133,6 +133,8 @@ func printNodes(w io.Writer, nodes []api.NodeStatus, withHealth bool) {
 			state := "up"
 			if n.Down {
 				state = "down"
+			} else if n.Quiet {
+				state = "quiet"
 			} else if n.Slow {
 				state = "slow"
 			}
@@ -162,6 +164,8 @@ func nodeState(n api.NodeStatus) string {
 		return n.Health.Problem
 	case n.Draining:
 		return "draining"
+	case n.Quiet:
+		return "quiet; it was away lately, or some nodes cannot reach it"
 	case n.Slow:
 		return "slow"
 	}

@@ -163,6 +163,14 @@ func (p peers) Health(ctx context.Context, of round.Node) (*api.Health, error) {
 	})
 }
 
+func (p peers) Opinion(ctx context.Context, of round.Node, about []round.NodeName) (*api.Opinion, error) {
+	defer p.enter()()
+	return callPeer(ctx, p, opHealth, of, fmt.Sprint("opinion ", about),
+		func(ctx context.Context, n *aggregator.Node) (*api.Opinion, error) {
+			return n.Control.Opinion(ctx, about), nil
+		})
+}
+
 func (p peers) HeldResults(ctx context.Context, of round.Node, number round.Number) ([]round.Hash, error) {
 	defer p.enter()()
 	if p.askedAt == nil {

@@ -5,8 +5,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"log/slog"
-	"slices"
-	"sync"
 
 	"github.com/sealedsum/sealedsum/internal/node/blobs"
 	"github.com/sealedsum/sealedsum/internal/node/fold"
@@ -66,7 +64,6 @@ type Machine struct {
 	results    blobs.Memory
 	sums       *fold.Memory
 	failures   fold.Failures
-	running    runningModels
 	// firstWitness hands over what the node has witnessed, in all its models.
 	firstWitness *witness.Service
 }
@@ -91,31 +88,4 @@ func (m *Machine) viewOf(l *ledger.Ledger, log *slog.Logger) *view.View {
 	added := view.New(m.Self, l, log)
 	added.FirstModel = m.view
 	return added
-}
-
-// runningModels has the views of the models that a machine runs.
-type runningModels struct {
-	mu    sync.Mutex
-	views []*view.View
-}
-
-func (all *runningModels) add(v *view.View) (remove func()) {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	all.views = append(all.views, v)
-	return func() {
-		all.mu.Lock()
-		defer all.mu.Unlock()
-		all.views = slices.DeleteFunc(all.views, func(other *view.View) bool { return other == v })
-	}
-}
-
-// mayHoldUp is that of package rules, for any of them.
-func (all *runningModels) mayHoldUp(name round.NodeName) bool {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	return slices.ContainsFunc(all.views, func(v *view.View) bool {
-		state, _ := v.State()
-		return state.MayHoldUp(name)
-	})
 }

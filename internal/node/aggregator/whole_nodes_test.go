@@ -500,6 +500,10 @@ func (p directPeers) Health(_ context.Context, to round.Node) (*api.Health, erro
 	return onNode(p, to, func(n *Node) (*api.Health, error) { return n.Status.Health(), nil })
 }
 
+func (p directPeers) Opinion(ctx context.Context, to round.Node, about []round.NodeName) (*api.Opinion, error) {
+	return onNode(p, to, func(n *Node) (*api.Opinion, error) { return n.Control.Opinion(ctx, about), nil })
+}
+
 func (p directPeers) HeldResults(_ context.Context, to round.Node, r round.Number) ([]round.Hash, error) {
 	if p.x.isThirdMute.Load() && to.Name == "node-3" {
 		return nil, errors.New("no answer")

@@ -141,7 +141,7 @@ func (x *fetcher) responsiveFirst(state *rules.State, names []round.NodeName) []
 	for i, name := range names {
 		switch peer, known := state.Node(name); {
 		case !known || name == x.self || slices.Index(names, name) < i:
-		case peer.Down || peer.Slow || time.Since(x.overtakenAt[name]) < overtakenMemory:
+		case peer.IsShunned() || time.Since(x.overtakenAt[name]) < overtakenMemory:
 			last = append(last, peer)
 		default:
 			first = append(first, peer)

@@ -12,6 +12,10 @@ import (
 // skewedPeers answer at once, by clocks that are so far ahead. Any other hangs.
 type skewedPeers map[round.NodeName]time.Duration
 
+func (skewedPeers) Opinion(context.Context, round.Node, []round.NodeName) (*api.Opinion, error) {
+	return nil, errBroken
+}
+
 func (p skewedPeers) Health(ctx context.Context, of round.Node) (*api.Health, error) {
 	if ahead, answers := p[of.Name]; answers {
 		return &api.Health{Now: time.Now().Add(ahead)}, nil
@@ -36,7 +40,7 @@ func TestANeighbourThatHangsDoesNotSetTheAgreedClockBack(t *testing.T) {
 		withCluster(t, 4, nil, func(x *cluster) {
 			a := x.start("a")
 			a.Peers = c.peers
-			a.findUnfit(x.Context(), a.neighbours(x.State()))
+			a.probe(x.Context(), a.neighbours(x.State()))
 			pass(time.Second)
 			if got := time.Until(a.View.AgreedNow()); got > c.want || got < c.want-c.less {
 				x.Errorf("with the neighbours %v the agreed clock is %v ahead, want %v", c.peers, got, c.want)

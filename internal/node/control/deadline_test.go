@@ -19,6 +19,10 @@ type clocks struct {
 	rates  map[round.NodeName]float64
 }
 
+func (clocks) Opinion(context.Context, round.Node, []round.NodeName) (*api.Opinion, error) {
+	return nil, errBroken
+}
+
 func (c clocks) Health(ctx context.Context, of round.Node) (*api.Health, error) {
 	rate, answers := c.rates[of.Name]
 	if !answers {

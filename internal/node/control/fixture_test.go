@@ -90,6 +90,14 @@ func (n *node) Health(ctx context.Context, of round.Node) (*api.Health, error) {
 	return n.x.Health(ctx, of)
 }
 
+// Opinion has each node that answers find the others as they are.
+func (n *node) Opinion(ctx context.Context, of round.Node, about []round.NodeName) (*api.Opinion, error) {
+	if _, err := n.Health(ctx, of); err != nil {
+		return nil, err
+	}
+	return n.Controller.Opinion(ctx, about), nil
+}
+
 func (x *cluster) answerFor(name round.NodeName, health *api.Health) {
 	x.answers.Store(name, func() *api.Health { return health })
 }

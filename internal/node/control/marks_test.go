@@ -149,27 +149,6 @@ func TestANodeThatIsUnwellItselfJudgesNobody(t *testing.T) {
 	}
 }
 
-func TestANodeClearsItsOwnMarkOnlyOnceItIsFit(t *testing.T) {
-	withCluster(t, 3, nil, func(x *cluster) {
-		for _, other := range []round.NodeName{"b", "c"} { // or they would do it
-			x.answerFor(other, nil)
-			x.markDown(other, true)
-		}
-		a := x.start("a")
-		a.Disk.Fail(blobstest.Put, "", errBroken)
-		a.Blobs.Notes().Put("note", []byte{1})
-		x.markDown("a", true)
-		a.RunLoops(a.trackNodes)
-		isUp := func(s *rules.State) bool { return !isDown("a")(s) }
-		x.ExpectAfter(never, "a node whose disk fails is up", isUp)
-		a.Disk.Intercept(nil)
-		x.ExpectAfter(timing.ProbeEvery, "a node whose disk works again is up", isUp)
-		a.ExpectLogged(1, "marked a node")
-		a.mark(x.Context(), a.View.Self, true) // of an incarnation that is over
-		a.ExpectLogged(1, "marked a node")
-	})
-}
-
 // Two nodes of five cannot be reached on their main port, and reach only each other. The ledger's ports work.
 func TestNodesThatAreCutOffMarkNobodyDownAndNobodyUp(t *testing.T) {
 	t.Run("embedded ledger", func(t *testing.T) { cutOffTwoNodes(t, "a", "b", "c", "d", "e") })
@@ -218,7 +197,7 @@ func TestANodeHearsWhomItsFitNeighboursFindSlow(t *testing.T) {
 		a.Heard = func(_ round.NodeName, h *api.Health) { heard = append(heard, h.FindsSlow...) }
 		x.answerFor("b", &api.Health{FindsSlow: []round.NodeName{"c"}})
 		x.answerFor("c", &api.Health{FindsSlow: []round.NodeName{"b"}, Problem: "its disk hangs"})
-		a.findUnfit(x.Context(), a.neighbours(x.State()))
+		a.probe(x.Context(), a.neighbours(x.State()))
 		if !slices.Equal(heard, []round.NodeName{"c"}) {
 			t.Errorf("it heard of %v", heard)
 		}
@@ -231,7 +210,7 @@ func TestANodeHearsThatANeighbourIsStarvedThoughThatHasLostTouch(t *testing.T) {
 		a.Heard = func(from round.NodeName, h *api.Health) { heard[from] = h.Starvation }
 		x.answerFor("b", &api.Health{})
 		x.answerFor("c", &api.Health{Starvation: time.Second, Problem: "it cannot reach a majority of the ledger"})
-		a.findUnfit(x.Context(), a.neighbours(x.State()))
+		a.probe(x.Context(), a.neighbours(x.State()))
 		if heard["b"] != 0 || heard["c"] != time.Second {
 			t.Errorf("it heard %v", heard)
 		}

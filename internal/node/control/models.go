@@ -14,7 +14,7 @@ import (
 func (c *Controller) trackNodes(ctx context.Context) {
 	if c.View.FirstModel == nil {
 		var wg sync.WaitGroup
-		wg.Go(func() { c.watchSites(ctx) })
+		wg.Go(func() { c.listenToNeighbours(ctx) })
 		c.watchNeighbours(ctx)
 		wg.Wait()
 	} else {

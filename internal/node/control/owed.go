@@ -238,7 +238,7 @@ func (c *Controller) watchFaults(before, now *rules.State) {
 	}
 	for _, node := range now.Nodes {
 		was, _ := before.Node(node.Name)
-		hasFailed := was.Incarnation != 0 && !was.Down && (node.Down || node.Incarnation != was.Incarnation)
+		hasFailed := mayBecomeQuiet(was) && (node.Down || node.Quiet || node.Incarnation != was.Incarnation)
 		if hasFailed && (r.Involves(node.Name) || slices.Contains(r.Former, node.Name)) {
 			c.noteFault(0, failover)
 		}

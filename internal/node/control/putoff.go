@@ -55,17 +55,13 @@ type heardAccount struct {
 
 // inquire asks the nodes what they owe the banks, and reports whether the close must wait.
 func (c *Controller) inquire(ctx context.Context, s *rules.State, heard map[round.NodeName]heardAccount) bool {
-	patience := 3 * timing.RoundTrip
-	if own := c.Account(); own != nil && own.Owed > 0 {
-		patience = timing.ProbeTimeout // The others are probably as busy.
-	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timing.ProbeTimeout)
 	defer cancel()
 	nodes := slices.DeleteFunc(slices.Clone(s.Nodes), func(n round.Node) bool {
-		return n.Down || n.Name == c.self || c.View.IsInSilentZone(n)
+		return n.Down || n.Quiet || n.Name == c.self
 	})
 	silent := len(nodes)
-	for answer := range peers.All(ctx, nodes, c.Peers.Health) {
+	for answer := range peers.All(ctx, nodes, unlessSilent(c, c.Peers.Health)) {
 		if answer.Err != nil {
 			continue
 		}
@@ -102,7 +98,7 @@ func mayPiecesBeForgotten(nodes []round.Node, r *round.Round, remembers map[roun
 	forgetful, zones, forgetfulZones := 0, map[string]bool{}, map[string]bool{}
 	for _, node := range nodes {
 		zones[node.Zone] = true
-		if !remembers[node.Name] && (!node.Down || slices.Contains(r.Former, node.Name)) {
+		if !remembers[node.Name] && (!node.Down && !node.Quiet || slices.Contains(r.Former, node.Name)) {
 			forgetful, forgetfulZones[node.Zone] = forgetful+1, true
 		}
 	}

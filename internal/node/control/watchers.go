@@ -1,13 +1,10 @@
 package control
 
 import (
-	"context"
 	"slices"
 
-	"github.com/sealedsum/sealedsum/internal/node/peers"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
-	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // watchers is how many other nodes watch each node.
@@ -34,19 +31,19 @@ func ringAfter(s *rules.State, name round.NodeName) []round.Node {
 	return slices.Concat(ring[i+1:], ring[:i])
 }
 
-// neighbours returns the next nodes on the ring that are up.
+// neighbours is watched, without the nodes that are marked down.
 func (c *Controller) neighbours(s *rules.State) []round.Node {
 	return slices.DeleteFunc(c.watched(s), func(node round.Node) bool { return node.Down })
 }
 
-// watched is neighbours, with the nodes between them that are marked down. If the neighbours share one other zone, it
-// goes on to the first node outside that. Each node is so watched from two zones.
+// watched returns the next nodes on the ring, up to the third that is neither down nor quiet. If those three share one
+// other zone, it goes on to the first node outside that. Each node is so watched from two zones.
 func (c *Controller) watched(s *rules.State) []round.Node {
 	me, _ := s.Node(c.self)
 	others := ringAfter(s, c.self)
 	var zones []string
 	for i, node := range others {
-		if node.Down {
+		if node.Down || node.Quiet {
 			continue
 		}
 		zones = append(zones, node.Zone)
@@ -56,33 +53,4 @@ func (c *Controller) watched(s *rules.State) []round.Node {
 		}
 	}
 	return others
-}
-
-// FindsFit names the nodes that this one has just probed, and would not mark down. It is empty if this one is no judge.
-func (c *Controller) FindsFit() []round.NodeName {
-	if names := c.findsFit.Load(); names != nil {
-		return *names
-	}
-	return nil
-}
-
-// isKeptDown reports whether most of a node's watchers have yet to find it fit. That it answers this node
-// shows little, since both may be where nobody else can call them. A watcher that is no judge objects to nobody.
-func (c *Controller) isKeptDown(ctx context.Context, s *rules.State, name round.NodeName) bool {
-	asked := slices.DeleteFunc(ringAfter(s, name), func(node round.Node) bool { return node.Down })
-	asked = asked[max(len(asked)-watchers, 0):]
-	ctx, cancel := context.WithTimeout(ctx, timing.ProbeTimeout)
-	defer cancel()
-	keep, release := 0, 0
-	for answer := range peers.All(ctx, asked, c.Peers.Health) {
-		if answer.Err == nil && len(answer.Value.FindsFit) > 0 && !slices.Contains(answer.Value.FindsFit, name) {
-			keep++
-		} else {
-			release++
-		}
-		if 2*keep > len(asked) || 2*release >= len(asked) {
-			break
-		}
-	}
-	return 2*keep > len(asked)
 }

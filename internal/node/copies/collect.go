@@ -28,7 +28,6 @@ func (s *Service) Collect(ctx context.Context, n round.Number, q api.CopiesQuest
 	if err != nil {
 		return nil, err
 	}
-	s.View.NoteWaitingBank()
 	state, _ := s.View.State()
 	if entry := s.pendingEntry(n, q.Bank); entry != nil && !s.Blobs.IsLarge(state.Rounds[n]) {
 		saving, cancel := context.WithTimeout(ctx, answerWithin)

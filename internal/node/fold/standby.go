@@ -79,7 +79,7 @@ func (r *replica) shouldFold(
 	waited := time.Since(s.waitingSince)
 	waitedTooLong, mayProbe := waited >= wait.total, waited >= wait.beforeProbe
 	oneIsFarBehind := !s.firstReportAt.IsZero() && time.Since(s.firstReportAt) >= wait.afterFirst
-	isCutOff := func(name round.NodeName) bool { node, _ := state.Node(name); return r.View.IsInSilentZone(node) }
+	isCutOff := func(name round.NodeName) bool { node, _ := state.Node(name); return node.Quiet }
 	s.takenOver = s.takenOver || slices.ContainsFunc(first, isCutOff)
 	if !s.takenOver {
 		s.isForLag = waitedTooLong || oneIsFarBehind

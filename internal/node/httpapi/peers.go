@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/control"
 	"github.com/sealedsum/sealedsum/internal/node/ingest"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
@@ -135,6 +136,28 @@ func (p *Peers) HealthAt(ctx context.Context, of round.Node) (*api.Health, error
 	}
 	return conn.Health(ctx)
 }
+
+// Opinion implements aggregator.Peers. It tries even a suspect node.
+func (p *Peers) Opinion(ctx context.Context, of round.Node, about []round.NodeName) (*api.Opinion, error) {
+	conn, _ := p.conn(of)
+	return conn.Opinion(ctx, about)
+}
+
+func (s *Server) opinion(c *call) error {
+	var about []round.NodeName
+	if err := c.readJSON(&about); err != nil {
+		return err
+	}
+	return c.sendJSON(s.Node.Control.Opinion(c.Context(), about), nil)
+}
+
+// AwaitWord implements control.Listener.
+func (p *Peers) AwaitWord(ctx context.Context, of round.Node, since time.Time) bool {
+	conn, _ := p.conn(of)
+	return conn.AwaitWord(ctx, since)
+}
+
+var _ control.Listener = (*Peers)(nil)
 
 // Activity asks a node what it has seen of the banks. Like Health, it tries
 // even a suspect one.

@@ -43,7 +43,7 @@ func (s *Server) pulse(c *call, state *rules.State) time.Duration {
 		}
 	}
 	for _, node := range state.Nodes {
-		if node.Down || node.Slow || s.Node.View.IsInSilentZone(node) {
+		if node.IsShunned() {
 			p.Avoid = append(p.Avoid, node.Name)
 		}
 	}

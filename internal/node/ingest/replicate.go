@@ -42,7 +42,7 @@ func (s *Service) replicate(ctx context.Context, run *checkedRun, release func()
 	// copy is still under way. So the copies must not end with the bank's request.
 	copyCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timing.Copy)
 	outcomes := make(chan copyOutcome, round.Replicas)
-	untried, fit := s.copies.choose(state, s.self, replicas, s.View.SilentZones()...)
+	untried, fit := s.copies.choose(state, s.self, replicas)
 	late := time.NewTimer(minLate)
 	defer late.Stop()
 	var all, pending []*peers.Transfer
@@ -124,7 +124,7 @@ func (s *Service) SecondReplica(n round.Number, bank round.Bank, shard int) roun
 	if r == nil || len(r.Groups) == 0 || shard >= r.Shards() {
 		return ""
 	}
-	order, _ := s.copies.choose(state, s.self, state.ReplicasFor(r, bank)[shard], s.View.SilentZones()...)
+	order, _ := s.copies.choose(state, s.self, state.ReplicasFor(r, bank)[shard])
 	if order[0] == s.self {
 		return order[1]
 	}
@@ -204,7 +204,7 @@ type lateCopies struct {
 // since it has the bytes already. Another zone comes before its own.
 // A node that is down, slow, in a silent zone or still busy with a late copy comes last, and is not fit.
 func (c *lateCopies) choose(
-	state *rules.State, self round.NodeName, replicas round.ReplicaSet, silentZones ...string,
+	state *rules.State, self round.NodeName, replicas round.ReplicaSet,
 ) (_ []round.NodeName, fit int) {
 	const unfit = 3
 	c.mu.Lock()
@@ -212,7 +212,7 @@ func (c *lateCopies) choose(
 	me, _ := state.Node(self)
 	rank := func(name round.NodeName) int {
 		switch node, _ := state.Node(name); {
-		case node.Down || node.Slow || c.counts[name] > 0, slices.Contains(silentZones, node.Zone):
+		case node.IsShunned() || c.counts[name] > 0:
 			return unfit
 		case name != self && node.Zone == me.Zone:
 			return 2

@@ -152,7 +152,7 @@ type Turns struct {
 func (t Turns) Wait(nodes []round.Node, self round.NodeName) time.Duration {
 	ahead := 0
 	for _, node := range nodes {
-		if node.Name < self && !node.Down && !node.Slow {
+		if node.Name < self && !node.IsShunned() {
 			ahead++
 		}
 	}

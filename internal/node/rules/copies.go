@@ -2,17 +2,16 @@ package rules
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/custody"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // Outlook says on how many disks a round, which may be nil, can have something new.
-// A node that is slow, draining or on one side of a cut can still take a copy.
+// A node that is slow, quiet or draining can still take a copy.
 func (s *State) Outlook(r *round.Round) custody.Outlook {
 	staying := s.countNodes(func(node round.Node) bool { return !node.Draining })
-	return custody.OutlookOf(staying, s.countNodes(func(node round.Node) bool { return canKeep(r, node) }))
+	return custody.OutlookOf(staying, s.countNodes(func(node round.Node) bool { return WorksFor(r, node) }))
 }
 
 // IsSameRun reports whether a node has not restarted since it said something. If it has, its disk may be another.
@@ -50,22 +49,4 @@ func (s *State) UnsafeResult(r *round.Round) (shard int, awaited round.NodeName,
 		}
 	}
 	return 0, "", false
-}
-
-// MayHoldUp reports whether a receipt, the closed round or a drain may be waiting for a node.
-func (s *State) MayHoldUp(name round.NodeName) bool {
-	if slices.ContainsFunc(s.Nodes, func(n round.Node) bool { return n.Draining }) {
-		return true
-	}
-	r := s.Current()
-	if r == nil || r.Phase == round.Closed {
-		return r != nil && r.Involves(name)
-	}
-	return slices.ContainsFunc(r.GroupShardsOf(name), func(id round.GroupShard) bool {
-		g := s.groups[id.GroupID]
-		receipts := max(len(g.receipts), g.Summary.Banks)
-		return receipts > 0 && !slices.ContainsFunc(s.signedSums(id), func(h SignedSum) bool {
-			return h.Report.Node == name && h.Receipts == receipts
-		})
-	})
 }

@@ -35,13 +35,8 @@ func (s *State) MarkRoomy(n round.Number, node round.NodeName) *Change {
 	return c
 }
 
-// WorksFor reports whether a node is up, has room for a round, and does not sit it out. The round may be nil.
+// WorksFor reports whether a node is up, and has room for a round. The round may be nil.
 func WorksFor(r *round.Round, node round.Node) bool {
-	return canKeep(r, node) && (!heedsMarks(r) || !slices.Contains(r.CutOff, node.Name))
-}
-
-// canKeep is also true of a node that sits the round out. Its disk works, and the cut may have healed.
-func canKeep(r *round.Round, node round.Node) bool {
 	return !node.Down && (!heedsMarks(r) || !slices.Contains(r.Cramped, node.Name))
 }
 
@@ -66,37 +61,21 @@ func (s *State) CannotDoWithout(r *round.Round, node round.NodeName) bool {
 	return !r.IsPublished() && s.workingFor(r, node) < round.VouchersNeeded
 }
 
-// headFor returns the head by which a round's replicas are replaced. A node that is cramped or cut off counts as down
+// headFor returns the head by which a round's replicas are replaced. A node that is cramped or quiet counts as down
 // in it, unless that leaves too few: it may have recovered, and is then better than a dead one.
 func (s *State) headFor(r *round.Round) *round.Head {
-	if len(r.Cramped)+len(r.CutOff) == 0 || s.Outlook(r) != custody.OnThree {
+	isQuiet := func(n round.Node) bool { return n.Quiet && heedsMarks(r) }
+	if len(r.Cramped) == 0 && !slices.ContainsFunc(s.Nodes, isQuiet) || s.Outlook(r) != custody.OnThree {
 		return &s.Head
 	}
-	if !heedsMarks(r) {
-		return s.headForRetired(r)
-	}
-	works := WorksFor
-	if s.workingFor(r, "") < round.Replicas {
-		works = canKeep
-	}
 	h := s.Head
 	h.Nodes = slices.Clone(h.Nodes)
+	isCramped := func(n round.Node) bool { return slices.Contains(r.Cramped, n.Name) }
+	isSpared := s.countNodes(func(n round.Node) bool { return n.Usable() && !isCramped(n) }) >= round.Replicas
 	for i, node := range h.Nodes {
-		h.Nodes[i].Down = !works(r, node)
-	}
-	return &h
-}
-
-// headForRetired has a marked node keep results only while fewer than three others can, since its mark may be true.
-func (s *State) headForRetired(r *round.Round) *round.Head {
-	isMarked := func(n round.Node) bool {
-		return slices.Contains(r.Cramped, n.Name) || slices.Contains(r.CutOff, n.Name)
-	}
-	isSpared := s.countNodes(func(n round.Node) bool { return n.Usable() && !isMarked(n) }) >= round.Replicas
-	h := s.Head
-	h.Nodes = slices.Clone(h.Nodes)
-	for i, node := range h.Nodes {
-		if isMarked(node) {
+		if heedsMarks(r) {
+			h.Nodes[i].Down = !WorksFor(r, node) || node.Quiet
+		} else if isCramped(node) { // Its mark may be true, so it keeps results only while fewer than three others can.
 			h.Nodes[i].Down, h.Nodes[i].Slow = node.Down || isSpared, true
 		}
 	}

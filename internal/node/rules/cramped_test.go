@@ -36,7 +36,7 @@ func draining(r *round.Round) *State {
 
 func TestARetiredRoundMovesToANodeThatHadSatItOut(t *testing.T) {
 	marked, replicas := []round.NodeName{"d"}, []round.ReplicaSet{{"a", "b", "c"}}
-	for name, r := range map[string]*round.Round{"it had no room": {Cramped: marked}, "it was cut off": {CutOff: marked}} {
+	for name, r := range map[string]*round.Round{"it had no room": {Cramped: marked}} {
 		r.Number, r.Phase, r.ResultReplicas, r.Groups = 1, round.Retired, replicas, [][]round.ReplicaSet{replicas}
 		if c := draining(r).replace(); c == nil || c.Rounds[0].Involves("a") {
 			t.Errorf("%s: the round stays on the draining node", name)

@@ -91,7 +91,7 @@ func (s *State) open(c *Change, now time.Time) error {
 	}
 	r.LowBits = set.RoundLowBits()
 	r.Shortcuts = record.ShortcutsOf(r.Number, r.Previous, c.Head.LatestLinks)
-	r.Groups, r.ResultReplicas = place.GroupsIn(r.Number, c.Head.Nodes, s.banksIn(r.Number),
+	r.Groups, r.ResultReplicas = place.GroupsIn(r.Number, withQuietDown(c.Head.Nodes), s.banksIn(r.Number),
 		set.GroupBanks, params.Ciphertexts(), params.UploadBytes())
 	balanceNewRound(c.Head.Nodes, r)
 	s.setSchedule(r)
@@ -299,7 +299,7 @@ func (s *State) WithReports(reports []*Report) *State {
 
 // Join starts a new incarnation of a node, which voids its earlier acks and
 // reports. The node's ack key tells a repeated attempt from a new start. The new record
-// replaces the old one, so the node is no longer down or slow. Only a drain carries over.
+// replaces the old one, so the node is no longer down or slow. Only a drain carries over, and the mark of one that flaps.
 func (s *State) Join(node round.Node) *Change {
 	if s.Revoked.Has(round.RevocationOfNode(node.Name)) {
 		return nil
@@ -316,28 +316,8 @@ func (s *State) Join(node round.Node) *Change {
 	}
 	node.Incarnation, node.Draining, node.DrainOrder = before.Incarnation+1, before.Draining, before.DrainOrder
 	node.Speed = before.Speed
+	node.Quiet, node.QuietAt, node.Lapses = before.Quiet && before.Lapses > lapsesForgiven, before.QuietAt, before.Lapses
 	c.Head.Nodes[i] = node
-	return c
-}
-
-// MarkDown records whether one incarnation of a node is down.
-func (s *State) MarkDown(name round.NodeName, incarnation uint64, down bool) *Change {
-	return s.MarkAll([]round.Node{{Name: name, Incarnation: incarnation}}, down)
-}
-
-// MarkAll is MarkDown for several nodes in one step. It also records which of those that are down are only full.
-func (s *State) MarkAll(nodes []round.Node, down bool) (c *Change) {
-	for _, node := range nodes {
-		i, known := s.IndexOf(node.Name)
-		isFull := down && node.Full
-		if !known || s.Nodes[i].Incarnation != node.Incarnation || s.Nodes[i].Down == down && s.Nodes[i].Full == isFull {
-			continue
-		}
-		if c == nil {
-			c = s.edit()
-		}
-		c.Head.Nodes[i].Down, c.Head.Nodes[i].Full = down, isFull
-	}
 	return c
 }
 

@@ -68,7 +68,7 @@ func (s *State) AreEnoughCopies(replicas round.ReplicaSet, holders []round.NodeN
 	isElsewhere := func(name round.NodeName) bool { n, _ := s.Node(name); return n.Zone != first.Zone }
 	couldHold := func(name round.NodeName) bool {
 		n, known := s.Node(name)
-		return known && n.TakesWork() && isElsewhere(name)
+		return known && n.Usable() && !n.Slow && isElsewhere(name)
 	}
 	if slices.ContainsFunc(holders, isElsewhere) || !slices.ContainsFunc(replicas[:], couldHold) {
 		return true

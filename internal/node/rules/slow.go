@@ -10,40 +10,32 @@ import (
 // seem slow, the rest could not take their work either.
 const maxSlowFraction = 3
 
-// MarkSlow records whether one incarnation of a node is slow.
+// MarkSlow records whether one incarnation of a node is slow. A zone shares its link,
+// so all of one can be marked whatever its size, while three other nodes work.
 func (s *State) MarkSlow(name round.NodeName, incarnation uint64, slow bool) *Change {
-	i, known := s.IndexOf(name)
-	if !known || s.Nodes[i].Incarnation != incarnation || s.Nodes[i].Slow == slow {
+	node, _ := s.Node(name)
+	zone := slices.DeleteFunc(slices.Clone(s.Nodes), func(n round.Node) bool { return n.Zone != node.Zone })
+	marked := slices.DeleteFunc(slices.Clone(s.Nodes), func(n round.Node) bool { return !n.Slow || !n.Usable() })
+	isOneZone := s.CanSpare(zone...) && !slices.ContainsFunc(marked, func(n round.Node) bool { return n.Zone != node.Zone })
+	if slow && (len(marked)+1)*maxSlowFraction > len(s.UsableNodes()) && !isOneZone {
 		return nil
 	}
-	marked := len(slices.DeleteFunc(slices.Clone(s.Nodes), func(n round.Node) bool { return !n.Slow || !n.Usable() }))
-	if slow && (marked+1)*maxSlowFraction > len(s.UsableNodes()) {
-		return nil
-	}
-	c := s.edit()
-	c.Head.Nodes[i].Slow = slow
-	return c
+	nodes := []round.Node{{Name: name, Incarnation: incarnation}}
+	return s.editNodes(nodes, func(n *round.Node, _ round.Node) { n.Slow = slow })
 }
 
 // MarkStarved marks some nodes slow that get almost no processor time. They do so little that the others
 // lose nothing by taking their work, so up to half of the nodes can be marked, if those that remain make a group.
-func (s *State) MarkStarved(nodes []round.Node) (c *Change) {
-	usable := len(s.UsableNodes())
-	working := len(slices.DeleteFunc(slices.Clone(s.Nodes), func(n round.Node) bool { return !n.TakesWork() }))
+func (s *State) MarkStarved(nodes []round.Node) *Change {
+	usable := s.countNodes(func(n round.Node) bool { return n.Usable() && !n.Quiet })
+	working := s.countNodes(round.Node.TakesWork)
 	mustRemain := min(usable-usable/maxSlowFraction, max((usable+1)/2, round.Replicas))
-	for _, node := range nodes {
-		i, known := s.IndexOf(node.Name)
-		isMeant := known && s.Nodes[i].Incarnation == node.Incarnation
-		if !isMeant || !s.Nodes[i].TakesWork() || working <= mustRemain {
-			continue
+	return s.editNodes(nodes, func(n *round.Node, _ round.Node) {
+		if n.TakesWork() && working > mustRemain {
+			n.Slow = true
+			working--
 		}
-		if c == nil {
-			c = s.edit()
-		}
-		c.Head.Nodes[i].Slow = true
-		working--
-	}
-	return c
+	})
 }
 
 // leastLag is the fewest banks by which a group can be behind. Fewer may be chance.

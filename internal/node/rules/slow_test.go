@@ -31,6 +31,25 @@ func TestAtMostAThirdOfTheNodesAreMarkedSlow(t *testing.T) {
 	}
 }
 
+func TestAWholeSiteCanBeMarkedSlowWhileThreeOtherNodesWork(t *testing.T) {
+	for nodes, want := range map[int]int{4: 1, 5: 2, 7: 3, 8: 3} {
+		s := stateWithNodes(nodes)
+		for i := range s.Nodes {
+			s.Nodes[i].Zone = fmt.Sprint(i % 3)
+		}
+		for zone := range 3 {
+			for i := zone; i < nodes; i += 3 {
+				if c := s.MarkSlow(s.Nodes[i].Name, 0, true); c != nil {
+					s.Head = *c.Head
+				}
+			}
+		}
+		if marked := nodes - s.countNodes(round.Node.TakesWork); marked != want {
+			t.Errorf("%d of %d nodes were marked, want %d", marked, nodes, want)
+		}
+	}
+}
+
 func TestOnlyRoundsUnderWayMoveOffASlowNode(t *testing.T) {
 	for _, nodes := range []int{3, 4, 12} {
 		s := stateWithNodes(nodes)

@@ -75,7 +75,7 @@ func (w *Service) publisher(state *rules.State) (round.Node, bool) {
 		}
 	}
 	for _, node := range state.Nodes {
-		if !node.Down && !node.Slow {
+		if !node.IsShunned() {
 			return node, true
 		}
 	}

@@ -18,7 +18,7 @@ type Node struct {
 	// Incarnation rises at every start, and AckKey changes with it.
 	Incarnation uint64            `json:"incarnation,omitempty"`
 	AckKey      ed25519.PublicKey `json:"ack_key,omitempty"`
-	// Down is set by a neighbour and cleared by the node. Draining is the
+	// Down is set and cleared by other nodes. Draining is the
 	// operator's. Either way the node's shards move, if they can.
 	Down     bool `json:"down,omitempty"`
 	Draining bool `json:"draining,omitempty"`
@@ -26,6 +26,11 @@ type Node struct {
 	Full bool `json:"full,omitempty"`
 	// Slow is set and cleared by other nodes. Rounds that are under way move off the node.
 	Slow bool `json:"slow,omitempty"`
+	// Quiet is set within a second for a node that other nodes find away, and has the same effect. QuietAt is when it
+	// was last set, in Unix milliseconds, and Lapses counts the times that have followed each other closely.
+	Quiet   bool  `json:"quiet,omitempty"`
+	QuietAt int64 `json:"quiet_at,omitempty"`
+	Lapses  int   `json:"lapses,omitempty"`
 	// Votes is set by a voter. Voters are spread over the groups of banks, and in a large cluster get none.
 	Votes bool `json:"votes,omitempty"`
 	// Speed is how much work it can do, where UsualSpeed is the nodes' mean. It is 0 until that has been measured.
@@ -69,7 +74,10 @@ type Holding struct {
 }
 
 // TakesWork reports whether the node should be given shards of a round that is under way.
-func (n Node) TakesWork() bool { return n.Usable() && !n.Slow }
+func (n Node) TakesWork() bool { return n.Usable() && !n.IsShunned() }
+
+// IsShunned reports whether other nodes have marked it in any way, so that it is asked last and nobody waits for it.
+func (n Node) IsShunned() bool { return n.Down || n.Slow || n.Quiet }
 
 // Loss says that no node has a sound copy of some file of each round from First to Last.
 type Loss struct {

@@ -1,10 +1,8 @@
 package control
 
 import (
-	"context"
 	"fmt"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,7 +13,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
-	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
@@ -25,46 +22,7 @@ func (x *cluster) silence(name round.NodeName) {
 	x.answers.Store(name, func() *api.Health { clock.Sleep(x.Context(), timing.ProbeTimeout); return nil })
 }
 
-func TestASilentNodeIsMarkedDownAfterALongReplaceAfter(t *testing.T) {
-	withCluster(t, 3, func(s *policy.Settings) { s.ReplaceAfter = time.Minute }, func(x *cluster) {
-		a := x.start("a")
-		x.silence("b")
-		a.RunLoops(a.trackNodes)
-		pass(time.Minute)
-		isEarly := isDown("b")(x.State())
-		if pass(longestHoldUp); isEarly || !isDown("b")(x.State()) {
-			t.Errorf("it was marked too early: %t; or not at all", isEarly)
-		}
-	})
-}
-
-func TestALongReplaceAfterHoldsOnlyWhileNobodyWaits(t *testing.T) {
-	for who, waits := range map[string]func(x *cluster){
-		"a bank at another node": func(x *cluster) { x.answerFor("c", &api.Health{BanksWait: true}) },
-		"a drain": func(x *cluster) {
-			x.Commit(func(s *rules.State) (*rules.Change, error) {
-				change := s.MarkAll(s.Nodes[1:2], true)
-				change.Head.Nodes[1].Down, change.Head.Nodes[1].Draining = false, true
-				return change, nil
-			})
-		},
-	} {
-		withCluster(t, 4, func(s *policy.Settings) { s.ReplaceAfter = time.Hour }, func(x *cluster) {
-			a := x.start("a")
-			a.MayHoldUp = func(name round.NodeName) bool {
-				state, _ := a.View.State()
-				return state.MayHoldUp(name)
-			}
-			x.answerFor("b", nil)
-			a.RunLoops(a.trackNodes)
-			x.ExpectAfter(never, "a mark while nobody waits", isDown("b"))
-			waits(x)
-			if pass(2 * timing.ProbeEvery); !isDown("b")(x.State()) {
-				t.Errorf("%s waits for a dead node", who)
-			}
-		})
-	}
-}
+func countDown(s *rules.State) int { return len(s.Nodes) - len(s.UsableNodes()) }
 
 func TestWithAnExternalLedgerThreeNodesOutliveFour(t *testing.T) {
 	for _, isOnlyCutOff := range []bool{false, true} {
@@ -104,41 +62,6 @@ func TestNodesThatAreMarkedDownOutliveTheRest(t *testing.T) {
 		}
 		if pass(never); isDown("a")(x.State()) {
 			t.Error("the survivors stay down")
-		}
-	})
-}
-
-// callerOf makes a node's probes. They get each node's own findings, unless isDropped.
-type callerOf struct {
-	x         *cluster
-	isDropped func(to round.NodeName) bool
-}
-
-func (c callerOf) Health(_ context.Context, of round.Node) (*api.Health, error) {
-	if c.isDropped(of.Name) {
-		return nil, errBroken
-	}
-	n, _ := c.x.nodes.Load(of.Name)
-	return &api.Health{FindsFit: n.(*node).FindsFit()}, nil
-}
-
-func TestNodesThatNobodyCanCallDoNotClearEachOthersMarks(t *testing.T) {
-	withCluster(t, 5, nil, func(x *cluster) {
-		var isHealed atomic.Bool
-		var nodes []*node
-		for _, name := range []round.NodeName{"a", "b", "c", "d", "e"} {
-			n := x.start(name)
-			n.Peers = callerOf{x, func(to round.NodeName) bool { return to <= "b" && name > "b" && !isHealed.Load() }}
-			nodes = append(nodes, n)
-		}
-		for _, n := range nodes {
-			n.RunLoops(n.trackNodes)
-		}
-		pass(3 * replaceAfter)
-		x.ExpectAfter(never, "a mark is missing", func(s *rules.State) bool { return countDown(s) != 2 })
-		isHealed.Store(true)
-		if pass(2 * quietProbeEvery); countDown(x.State()) != 0 {
-			t.Error("a mark outlasts the cut")
 		}
 	})
 }

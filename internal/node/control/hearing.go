@@ -1,0 +1,145 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/node/peers"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
+)
+
+// Busy is not dead. Any word from a node, in any call, counts as life, and a node waits longer for one
+// while answers have lately been slow. journal/stand-ins.md has the runs behind these numbers.
+const (
+	// pingEvery is how long a node may say nothing before it is pinged.
+	pingEvery = 100 * time.Millisecond
+	// It then has leastPatience for a word, and lagFactor times what the slowest answer has lately taken.
+	leastPatience, lagFactor = 200 * time.Millisecond, 3
+	// lagHalfLife is how soon a slow answer is forgotten.
+	lagHalfLife = 5 * time.Second
+	// diskStall is how long a disk may finish no write before other nodes, whose own disks work, take over.
+	diskStall = 2 * timing.DiskSync
+)
+
+// Listener is Peers that can tell a silent node from a slow one. Without that, every call gets timing.ProbeTimeout.
+type Listener interface {
+	// AwaitWord is as in package transport.
+	AwaitWord(ctx context.Context, of round.Node, since time.Time) bool
+	// RoundTrip is the network's own delay to the farthest node.
+	RoundTrip() time.Duration
+}
+
+var errSilent = errors.New("the node is silent")
+
+// lag is the longest that a working node has lately taken to answer.
+type lag struct {
+	mu      sync.Mutex
+	slowest time.Duration
+	at      time.Time
+}
+
+// note takes in one more answer, and returns the lag.
+func (l *lag) note(took time.Duration) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if left := l.slowest >> (time.Since(l.at) / lagHalfLife); took <= left {
+		return left
+	}
+	l.slowest, l.at = took, time.Now()
+	return took
+}
+
+// isHeard reports whether a node says anything within so many quarters of this node's patience.
+func (c *Controller) isHeard(ctx context.Context, l Listener, node round.Node, quarters int) bool {
+	began := time.Now()
+	patience := min(leastPatience+lagFactor*max(c.lag.note(0), l.RoundTrip()), timing.ProbeTimeout)
+	for range quarters { // If this process is held up, that uses up one of them, however long it lasts.
+		quarter, cancel := context.WithTimeout(ctx, patience/4)
+		isHeard, isRefused := l.AwaitWord(quarter, node, began.Add(-pingEvery/2)), quarter.Err() == nil
+		cancel()
+		if isHeard && !node.IsShunned() {
+			c.lag.note(min(time.Since(began), patience))
+		}
+		if isHeard || isRefused {
+			return isHeard
+		}
+	}
+	return false
+}
+
+// unlessSilent makes a call that ends with errSilent as soon as its node is, and goes on while that is only busy.
+func unlessSilent[T any](c *Controller, call peers.Call[T]) peers.Call[T] {
+	l, canListen := c.Peers.(Listener)
+	return func(ctx context.Context, node round.Node) (T, error) {
+		if !canListen || node.Name == c.self {
+			return call(ctx, node)
+		}
+		ctx, end := context.WithCancelCause(ctx)
+		defer end(nil)
+		go func() {
+			for clock.Sleep(ctx, pingEvery/2) && c.isHeard(ctx, l, node, 4) {
+			}
+			end(errSilent)
+		}()
+		value, err := call(ctx, node)
+		if err != nil && context.Cause(ctx) == errSilent {
+			err = errSilent
+		}
+		return value, err
+	}
+}
+
+// examine asks some nodes how they are. One that does not say gets no health.
+func (c *Controller) examine(ctx context.Context, nodes []round.Node) ([]api.Finding, []*api.Health) {
+	ctx, cancel := context.WithTimeout(ctx, timing.ProbeTimeout)
+	defer cancel()
+	findings, healths := make([]api.Finding, len(nodes)), make([]*api.Health, len(nodes))
+	_, canListen := c.Peers.(Listener)
+	for answer := range peers.All(ctx, nodes, unlessSilent(c, c.Peers.Health)) {
+		if answer.Err != nil {
+			isOnlyLate := canListen && answer.Err != errSilent && ctx.Err() != nil
+			findings[answer.Index] = api.Finding{IsAway: !isOnlyLate, IsUnfit: true}
+			continue
+		}
+		h := answer.Value
+		// Nodes may share their storage.
+		isStalled := h.DiskSilence > diskStall && c.Blobs.Silence() < diskStall/4
+		findings[answer.Index] = api.Finding{IsAway: h.Problem != "" || isStalled, IsUnfit: h.Problem != "", IsFull: h.IsFull}
+		healths[answer.Index] = h
+	}
+	return findings, healths
+}
+
+// listenToNeighbours calls a jury at the first sign that a neighbour has stopped, while anything is going on.
+func (c *Controller) listenToNeighbours(ctx context.Context) {
+	l, canListen := c.Peers.(Listener)
+	var wg sync.WaitGroup
+	var listening sync.Map
+	var watched []round.Node
+	var asOf int64
+	for canListen && c.View.Ledger.Activity().Sleep(ctx, pingEvery, timing.Idle) {
+		if state, _ := c.View.Head(); state.HeadRevision != asOf {
+			watched, asOf = c.watched(state), state.HeadRevision
+		}
+		for _, node := range watched {
+			if !mayBecomeQuiet(node) {
+				continue
+			}
+			if _, isUnderWay := listening.LoadOrStore(node.Name, true); isUnderWay {
+				continue
+			}
+			wg.Go(func() {
+				defer listening.Delete(node.Name)
+				if !c.isHeard(ctx, l, node, 2) && !c.setAside(ctx, c.askJury(ctx, node), false) {
+					clock.Sleep(ctx, timing.Retry)
+				}
+			})
+		}
+	}
+	wg.Wait()
+}

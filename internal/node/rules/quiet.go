@@ -1,0 +1,94 @@
+package rules
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// A quiet node sits out the rounds under way, and spares take its places. The mark is safe whoever is wrong: the node
+// keeps its files, no retired round moves, and it never lets two disks do for three (journal/stand-ins.md).
+
+const (
+	// A quiet node must be fit for firstProbation before it works again. That doubles each time that it is marked
+	// again within relapseWithin, so that one which flaps stays out.
+	firstProbation, relapseWithin = 2 * time.Second, 10 * time.Minute
+	mostLapses                    = 6
+	// A restart clears the mark, unless the node has lapsed more often than this.
+	lapsesForgiven = 2
+)
+
+// Probation is for how long a quiet node must be fit before its mark is cleared.
+func Probation(n round.Node) time.Duration {
+	return firstProbation << (min(max(n.Lapses, 1), mostLapses) - 1)
+}
+
+// MarkQuiet marks some incarnations of nodes, and in the same step moves the newest round off them.
+func (s *State) MarkQuiet(nodes []round.Node, now time.Time) *Change {
+	c := s.editNodes(nodes, func(n *round.Node, _ round.Node) {
+		if n.Quiet {
+			return
+		}
+		if now.Sub(time.UnixMilli(n.QuietAt)) > relapseWithin {
+			n.Lapses = 0
+		}
+		n.Quiet, n.QuietAt, n.Lapses = true, now.UnixMilli(), min(n.Lapses+1, mostLapses)
+	})
+	if c == nil {
+		return nil
+	}
+	marked := *s
+	marked.Head = *c.Head
+	if moved := marked.replace(); moved != nil {
+		return moved
+	}
+	return c
+}
+
+// ClearQuiet lets some incarnations of nodes work again, unless they have been marked anew.
+func (s *State) ClearQuiet(nodes []round.Node) *Change {
+	return s.editNodes(nodes, func(n *round.Node, as round.Node) { n.Quiet = n.Quiet && n.QuietAt != as.QuietAt })
+}
+
+// MarkDown records whether one incarnation of a node is down.
+func (s *State) MarkDown(name round.NodeName, incarnation uint64, down bool) *Change {
+	return s.MarkAll([]round.Node{{Name: name, Incarnation: incarnation}}, down)
+}
+
+// MarkAll is MarkDown for several nodes in one step. It also records which of those that are down are only full.
+func (s *State) MarkAll(nodes []round.Node, down bool) *Change {
+	return s.editNodes(nodes, func(n *round.Node, as round.Node) { n.Down, n.Full = down, down && as.Full })
+}
+
+// editNodes changes the records of those nodes that have not restarted since. It returns nil if all stay the same.
+func (s *State) editNodes(nodes []round.Node, change func(record *round.Node, as round.Node)) *Change {
+	c, isChanged := s.edit(), false
+	for _, node := range nodes {
+		if i, known := s.IndexOf(node.Name); known && s.Nodes[i].Incarnation == node.Incarnation {
+			was, n := s.Nodes[i], &c.Head.Nodes[i]
+			change(n, node)
+			isChanged = isChanged || n.Down != was.Down || n.Full != was.Full || n.Quiet != was.Quiet || n.Slow != was.Slow
+		}
+	}
+	if !isChanged {
+		return nil
+	}
+	return c
+}
+
+// CanSpare reports whether three nodes take work without some others.
+func (s *State) CanSpare(nodes ...round.Node) bool {
+	return s.countNodes(func(n round.Node) bool {
+		return n.TakesWork() && !slices.ContainsFunc(nodes, func(other round.Node) bool { return other.Name == n.Name })
+	}) >= round.Replicas
+}
+
+// withQuietDown is for the placement of a round under way, to which a quiet node is of less use than any other.
+func withQuietDown(nodes []round.Node) []round.Node {
+	nodes = slices.Clone(nodes)
+	for i, node := range nodes {
+		nodes[i].Down = node.Down || node.Quiet
+	}
+	return nodes
+}

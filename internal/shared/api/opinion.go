@@ -1,0 +1,28 @@
+package api
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/sealedsum/sealedsum/internal/shared/round"
+)
+
+// Finding is what one node has just found by calling another. The zero value says that the other is fit.
+type Finding struct {
+	// IsAway says that it does no work: it is silent, refuses calls, reports a problem, or its disk has stalled.
+	IsAway bool `json:"is_away,omitempty"`
+	// IsUnfit says that it reports a problem, or has not said in time how it is. It may be only busy.
+	IsUnfit bool `json:"is_unfit,omitempty"`
+	// IsFull says that its problem is only a lack of room.
+	IsFull bool `json:"is_full,omitempty"`
+}
+
+// Opinion has a node's findings. It leaves out the nodes that it cannot judge.
+type Opinion struct {
+	Findings map[round.NodeName]Finding `json:"findings"`
+}
+
+// Opinion has a node call some others, and say how it finds them.
+func (c *Conn) Opinion(ctx context.Context, about []round.NodeName) (*Opinion, error) {
+	return callFor[Opinion](ctx, c, http.MethodPost, "/v1/peer/opinion", about)
+}

@@ -1,0 +1,1 @@
+# Spares stand in for a quiet node
