@@ -48,6 +48,8 @@ type debt struct {
 	calls, waits              int // under way
 	waitingSince              time.Duration
 	waited                    lostTime
+	// eachPiece is how long its last piece took to arrive.
+	eachPiece time.Duration
 	// faultsBefore is the part of debts.faults that was over before the bank asked.
 	faultsBefore time.Duration
 	shards       []byte // as in api.UploadAccount
@@ -92,17 +94,21 @@ func (d *debts) update(n round.Number, change func()) {
 // hear notes a sign of life from a bank, and changes its debt.
 func (d *debts) hear(n round.Number, bank round.Bank, now time.Duration, change func(*debt)) {
 	d.update(n, func() {
+		isLetIn := false
 		if d.banks[bank] == nil {
 			d.banks[bank] = &debt{askedAt: now, faultsBefore: d.faults.total}
 			if now < max(d.faults.until+failover, d.deaf.until) { // The last fault may be why it was not heard sooner.
 				d.banks[bank].faultsBefore = d.faults.earlier
 			}
 			if now < d.deaf.until {
-				d.banks[bank].askedAt = d.deaf.from
+				d.banks[bank].askedAt, isLetIn = d.deaf.from, true
 			}
 		}
 		d.banks[bank].heardAt = now
 		change(d.banks[bank])
+		if b := d.banks[bank]; isLetIn && b.shards == nil { // One that sends pieces was let in elsewhere, perhaps long ago.
+			b.waited = b.waited.with(b.askedAt, now)
+		}
 	})
 }
 
@@ -119,7 +125,7 @@ func (d *debts) account(n round.Number, deadline, now time.Duration, isAwaited f
 	a := &api.Account{}
 	var queued []api.UploadAccount
 	d.update(n, func() {
-		a.SawDelay = d.faults.total > 0
+		a.SawDelay = d.faults.total > 0 || d.deaf.until > 0
 		if d.deaf.from < deadline {
 			a.Owed = max(d.deaf.until-deadline, 0)
 		}
@@ -174,12 +180,20 @@ func (c *Controller) KeepWaiting(n round.Number, bank round.Bank) (end func()) {
 	return c.during(n, bank, func(b *debt, now time.Duration) {
 		if b.waits == 0 {
 			b.waitingSince = now
+			if b.calls > 0 { // Its link carries the next piece meanwhile.
+				b.waitingSince += b.eachPiece
+			}
 		}
 		b.waits++
 	}, func(b *debt, now time.Duration) {
 		b.waited = b.waitedBy(now)
 		b.waits--
 	})
+}
+
+// NoteArrival records how long a bank's link has taken over one request with pieces of round n.
+func (c *Controller) NoteArrival(n round.Number, bank round.Bank, took time.Duration) {
+	c.during(n, bank, func(b *debt, _ time.Duration) { b.eachPiece = took }, nil)
 }
 
 func (c *Controller) during(n round.Number, bank round.Bank, begin, end func(*debt, time.Duration)) func() {
@@ -203,8 +217,8 @@ func (c *Controller) noteFault(lasted, lingers time.Duration) {
 }
 
 // NoteCrowd records that the node is leaving banks without a handshake just now, so that it cannot tell who waits.
+// That costs nothing to a bank whose upload is under way.
 func (c *Controller) NoteCrowd() {
-	c.noteFault(readEvery, backOff)
 	n, now := c.NewestSeen()
 	c.debts.update(n, func() { c.debts.deaf = c.debts.deaf.with(now-readEvery, now+backOff) })
 }

@@ -78,6 +78,15 @@ func TestTimeThatTheClusterTakesDoesNotCountAgainstABank(t *testing.T) {
 		x.nodes[x.all[2]].KeepWaiting(1, bank)
 		x.expectCloseAt(2 * deadline)
 	})
+	withAccounts(t, "a bank that got no handshake", func(x *timed, bank round.Bank) {
+		for x.passUntil(deadline - 20*second); time.Since(x.opened) < deadline-10*second; pass(second) {
+			for _, n := range x.nodes {
+				n.NoteCrowd()
+			}
+		}
+		x.nodes[x.all[0]].Hear(1, bank)
+		x.expectCloseAt(deadline + owedFactor*(10*second+readEvery))
+	})
 	withAccounts(t, "a short outage before the deadline", func(x *timed, _ round.Bank) {
 		x.away(cutOff, deadline-12*second, deadline-second, x.all...)
 		x.expectCloseAt(deadline - second + goneAfter)
@@ -106,6 +115,28 @@ func TestAFaultThatWasOverBeforeABankAskedPutsNothingOff(t *testing.T) {
 		x.passUntil(15 * second)
 		for _, n := range x.nodes {
 			n.Hear(1, bank)
+		}
+		x.expectCloseAt(deadline)
+	})
+}
+
+// The bank needs twice the deadline for its pieces, and its link is never idle.
+func TestABusyClusterDoesNotWaitForABankThatItHasNotHeldUp(t *testing.T) {
+	withAccounts(t, "a crowd at the door, and slow acks", func(x *timed, bank round.Bank) {
+		pieces := x.State().Rounds[1].Shards() / 2
+		for shard := range pieces {
+			for _, n := range x.nodes {
+				n.HearRun(1, []record.Acked{{Header: record.Header{Bank: bank, Shard: shard}}})
+				n.NoteArrival(1, bank, deadline/time.Duration(pieces))
+			}
+			ack := x.queue(bank, len(x.all))
+			for time.Since(x.opened) < (deadline-2*backOff)*time.Duration(shard+1)/time.Duration(pieces) {
+				for _, n := range x.nodes {
+					n.NoteCrowd()
+				}
+				pass(second)
+			}
+			ack()
 		}
 		x.expectCloseAt(deadline)
 	})

@@ -86,7 +86,9 @@ func (s *Server) acceptRun(c *call) (_ []record.Ack, err error) {
 		return nil, err
 	}
 	defer func() { lease.Done(err) }()
+	began := time.Now()
 	run, err := s.readRun(c, announced, lease)
+	s.Node.Control.NoteArrival(c.round, c.bank(), time.Since(began))
 	defer s.Node.Control.KeepWaiting(c.round, c.bank())()
 	if err == nil {
 		err = lease.Work(c.Context(), s.Node.Ingest.SecondReplica(c.round, c.bank(), announced.headers[0].Shard))
