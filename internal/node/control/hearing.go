@@ -20,6 +20,8 @@ const (
 	pingEvery = 100 * time.Millisecond
 	// It then has leastPatience for a word, and lagFactor times what the slowest answer has lately taken.
 	leastPatience, lagFactor = 200 * time.Millisecond, 3
+	// It also has the time in which a spare would get its sums, at so many bytes a second.
+	movedPerSecond = 100_000_000
 	// lagHalfLife is how soon a slow answer is forgotten.
 	lagHalfLife = 5 * time.Second
 	// diskStall is how long a disk may finish no write before other nodes, whose own disks work, take over.
@@ -54,14 +56,25 @@ func (l *lag) note(took time.Duration) time.Duration {
 	return took
 }
 
-// isHeard reports whether a node says anything within so many quarters of this node's patience.
+// patience is how long a node that has been pinged may stay silent. The more a wrong guess would move, the longer it is.
+func (c *Controller) patience(l Listener) time.Duration {
+	patience := leastPatience + lagFactor*max(c.lag.note(0), l.RoundTrip())
+	if state, _ := c.View.Head(); state.Rounds[state.Newest] != nil {
+		patience += time.Duration(c.Blobs.SumBytesPerNode(state.Rounds[state.Newest])) * (time.Second / movedPerSecond)
+	}
+	return min(patience, timing.ProbeTimeout)
+}
+
+// isHeard reports whether a node says anything within so many quarters of that.
 func (c *Controller) isHeard(ctx context.Context, l Listener, node round.Node, quarters int) bool {
 	began := time.Now()
-	patience := min(leastPatience+lagFactor*max(c.lag.note(0), l.RoundTrip()), timing.ProbeTimeout)
 	for range quarters { // If this process is held up, that uses up one of them, however long it lasts.
-		quarter, cancel := context.WithTimeout(ctx, patience/4)
+		patience := c.patience(l)
+		due := time.Now().Add(patience / 4)
+		quarter, cancel := context.WithDeadline(ctx, due)
 		isHeard, isRefused := l.AwaitWord(quarter, node, began.Add(-pingEvery/2)), quarter.Err() == nil
 		cancel()
+		c.lag.note(min(time.Since(due), patience))
 		if isHeard && !node.IsShunned() {
 			c.lag.note(min(time.Since(began), patience))
 		}
