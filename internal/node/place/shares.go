@@ -26,7 +26,7 @@ const (
 // A shard keeps both the nodes that have its pieces. One of them may become the standby, and the
 // standby may give way to another node. No shard gets fewer zones, so no speed brings two copies together.
 func Balance(nodes []round.Node, r *round.Round) (_ [][]round.ReplicaSet, isBetter bool) {
-	if !hasSpeeds(nodes) {
+	if !hasSpeeds(nodes) && len(r.Former) == 0 {
 		return r.Groups, false
 	}
 	isLarge := SumBytesPerNode(r) > LargeSumBytes

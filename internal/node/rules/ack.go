@@ -32,7 +32,7 @@ func (c *ackChecker) isAcked(r *round.Round, shard int, replicas round.ReplicaSe
 		}
 		holders = append(holders, name)
 		isAcked = c.state.AreEnoughCopies(replicas, holders)
-		if node, _ := c.state.Node(name); canKeep(r, node) {
+		if node, _ := c.state.Node(name); WorksFor(r, node) {
 			disks.Add(name, c.outlook == custody.OnTwo)
 		}
 	}

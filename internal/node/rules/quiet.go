@@ -48,7 +48,18 @@ func (s *State) MarkQuiet(nodes []round.Node, now time.Time) *Change {
 
 // ClearQuiet lets some incarnations of nodes work again, unless they have been marked anew.
 func (s *State) ClearQuiet(nodes []round.Node) *Change {
-	return s.editNodes(nodes, func(n *round.Node, as round.Node) { n.Quiet = n.Quiet && n.QuietAt != as.QuietAt })
+	c := s.editNodes(nodes, func(n *round.Node, as round.Node) { n.Quiet = n.Quiet && n.QuietAt != as.QuietAt })
+	if c != nil {
+		s.giveBack(c)
+	}
+	return c
+}
+
+// giveBack adds to c a share of the open round for the nodes that return, while most of its work is still to come.
+func (s *State) giveBack(c *Change) {
+	if r := s.Current(); r != nil && 2*s.ReceiptCount(r) < r.Banks {
+		s.balanceOpenRound(c)
+	}
 }
 
 // MarkDown records whether one incarnation of a node is down.

@@ -317,7 +317,9 @@ func (s *State) Join(node round.Node) *Change {
 	node.Incarnation, node.Draining, node.DrainOrder = before.Incarnation+1, before.Draining, before.DrainOrder
 	node.Speed = before.Speed
 	node.Quiet, node.QuietAt, node.Lapses = before.Quiet && before.Lapses > lapsesForgiven, before.QuietAt, before.Lapses
-	c.Head.Nodes[i] = node
+	if c.Head.Nodes[i] = node; before.Quiet && !node.Quiet {
+		s.giveBack(c)
+	}
 	return c
 }
 
