@@ -111,7 +111,7 @@ func retire(cmd *cobra.Command, dir string) error {
 	if err != nil {
 		return err
 	}
-	h.RecallOrders(k.Federation.Genesis)
+	h.RecallOrders(k.Federation.Genesis, k.Federation.TwoOperators)
 	deleted, err := h.Retire()
 	for _, file := range deleted {
 		fmt.Fprintf(cmd.OutOrStdout(), "Deleted %s. Restart the holder, so that it forgets that key.\n", file)

@@ -55,6 +55,8 @@ func newDevUpCommand() *cobra.Command {
 	flags.StringVar(&f.spec.Dir, "dir", "", "folder for the kits, logs and data")
 	flags.IntVar(&f.spec.Nodes, "nodes", 3, "number of nodes")
 	flags.StringSliceVar(&f.spec.Zones, "zones", nil, "zones, dealt to the nodes in turn")
+	flags.IntVar(&f.spec.Operators, "operators", 1,
+		"number of operators; with several, an order that cannot be undone takes two")
 	flags.IntVar(&f.banks, "banks", 8, "number of banks")
 	// --largest-portion keeps one heavy bank from reading another's update. No gain was measured. It is off here,
 	// unlike in a cluster file, since the safe 33% takes four banks. Give it to try real terms. See
@@ -104,8 +106,13 @@ func newDevUpCommand() *cobra.Command {
 	return cmd
 }
 
+const mostTrialOperators = 100
+
 func (f devUpFlags) run(cmd *cobra.Command) error {
 	spec := f.spec
+	if spec.Operators < 1 || spec.Operators > mostTrialOperators {
+		return usageError(cmd, fmt.Errorf("--operators must be between 1 and %d", mostTrialOperators))
+	}
 	spec.Detach = !f.attach
 	spec.Caps = slices.Repeat([]uint64{f.maxWeight}, max(0, f.banks))
 	d := f.differences

@@ -17,8 +17,9 @@ import (
 )
 
 // preview comes before an order. In a dry run, and before a question, it has the cluster check the order, and adds
-// the consequences that the functions describe. Otherwise it does nothing.
+// the consequences that the functions describe.
 func preview(cmd *cobra.Command, c *remote.Cluster, what policy.Instruction, consequences ...consequence) error {
+	markApproved(cmd)
 	if !isDryRun(cmd) && !wouldAsk(cmd) {
 		return nil
 	}
@@ -30,6 +31,9 @@ func preview(cmd *cobra.Command, c *remote.Cluster, what policy.Instruction, con
 	effects := []string{fmt.Sprintf("The order is to %s.", answer.Order)}
 	if answer.Order == "" {
 		effects[0] = "That order has been given already, or changes nothing."
+	}
+	if answer.NeedsApproval {
+		effects = append(effects, "It takes two operators, so this command only proposes it.")
 	}
 	var now situation
 	if len(consequences) > 0 {

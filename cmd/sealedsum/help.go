@@ -24,6 +24,7 @@ var audiences = []audience{
 	{"operators", "an operator, who runs the cluster", []string{
 		"status", "settings", "round open", "round abandon", "round revert", "round pin", "recover", "round resume", "",
 		"bank list", "bank enrol", "bank cap", "bank suspend", "revoke", "publish", "terms show", "terms propose", "",
+		"approvals show", "approvals withdraw", "approvals require", "",
 		"model list", "model add", "model reshape", "model remove", "node drain", "node keep", "node refresh", "",
 		"log", "audit", "export", "backup", "unpack", "restore", "migrate backup", "migrate kit",
 	}},

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -146,7 +147,8 @@ func trialAuthority(kitDir string) string {
 	for _, up := range []string{"..", "../.."} {
 		deal := filepath.Join(kitDir, up)
 		_, err := os.Stat(dealer.AuthorityDir(deal))
-		if err == nil && dealer.OperatorDir(deal, filepath.Base(kitDir)) == filepath.Clean(kitDir) {
+		isOfDevUp := up == ".." && strings.HasPrefix(filepath.Base(kitDir), dealer.DefaultOperator+"-")
+		if err == nil && (isOfDevUp || dealer.OperatorDir(deal, filepath.Base(kitDir)) == filepath.Clean(kitDir)) {
 			return dealer.AuthorityDir(deal)
 		}
 	}

@@ -27,9 +27,16 @@ func newLogCommand() *cobra.Command {
 		return printResult(cmd, map[string][]policy.Action{"actions": log}, func(w io.Writer) {
 			table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 			for _, a := range log {
-				fmt.Fprintf(table, "%d\t%s\t%s\t%s\n", a.Sequence, a.Time.Format(time.RFC3339), a.Operator, a.What)
+				fmt.Fprintf(table, "%d\t%s\t%s\t%s\n", a.Sequence, a.Time.Format(time.RFC3339), signersOf(a), a.What)
 			}
 			table.Flush()
 		})
 	})
+}
+
+func signersOf(a policy.Action) string {
+	if a.Approver == "" {
+		return a.Operator
+	}
+	return a.Approver + " and " + a.Operator
 }

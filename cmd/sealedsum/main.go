@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sealedsum/sealedsum/cmd/internal/decimal"
+	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/shared/version"
 )
 
@@ -35,7 +36,9 @@ func execute(ctx context.Context, root *cobra.Command, args []string, stdout io.
 		return cmp.Or(checkRepeatedFlags(cmd, args), checkLocalPaths(cmd))
 	}
 	err := root.ExecuteContext(ctx)
-	if err != nil && !errors.Is(err, errDryRun) {
+	if proposed := operate.OnlyProposed(err); proposed != nil {
+		printProposed(stdout, hasJSONFlag(args), proposed)
+	} else if err != nil && !errors.Is(err, errDryRun) {
 		printFailure(stdout, root.ErrOrStderr(), hasJSONFlag(args), err)
 		return false
 	}
@@ -70,7 +73,8 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newJoinCommand(), newKitCommand(), newCheckCommand(), newPlanCommand(), newDealCommand(), newCertCommand(), newKeyCommand(),
 		newRoundCommand(), newModelCommand(), newSettingsCommand(), newTermsCommand(), newBankCommand(),
-		newNodeCommand(), newRevokeCommand(), newPublishCommand(), newLogCommand(), newAuditCommand(),
+		newNodeCommand(), newRevokeCommand(), newApprovalsCommand(),
+		newPublishCommand(), newLogCommand(), newAuditCommand(),
 		newExportCommand(), newBackupCommand(), newUnpackCommand(),
 		newDevCommand(), newMigrateCommand(),
 		newRecoverCommand(), newRestoreCommand(),

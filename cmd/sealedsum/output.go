@@ -31,6 +31,11 @@ func hasJSONFlag(args []string) bool {
 // printResult prints a command's outcome on standard output: result with
 // --json, and otherwise whatever text writes.
 func printResult(cmd *cobra.Command, result any, text func(w io.Writer)) error {
+	if wantsJSON(cmd) && cmd.Annotations[approvedKey] != "" && !isDryRun(cmd) {
+		object := fieldsOf(result)
+		object[approvedKey] = json.RawMessage(cmd.Annotations[approvedKey])
+		result = object
+	}
 	if wantsJSON(cmd) {
 		return printJSON(cmd.OutOrStdout(), result)
 	}
@@ -85,9 +90,7 @@ func printFailure(stdout, stderr io.Writer, asJSON bool, err error) {
 	}
 	object := map[string]json.RawMessage{}
 	if failed, ok := errors.AsType[failedResult](err); ok {
-		if fields, err := json.Marshal(failed.result); err == nil && fields[0] == '{' {
-			json.Unmarshal(fields, &object)
-		}
+		object = fieldsOf(failed.result)
 	}
 	object["error"], _ = json.Marshal(struct {
 		*refusal.Error
@@ -95,6 +98,15 @@ func printFailure(stdout, stderr io.Writer, asJSON bool, err error) {
 		SameValues bool `json:"same_values,omitempty"`
 	}{failure, failure.LacksBase, failure.SameValues})
 	printJSON(stdout, object)
+}
+
+// fieldsOf returns a result's JSON object, to which more can be added.
+func fieldsOf(result any) map[string]json.RawMessage {
+	object := map[string]json.RawMessage{}
+	if fields, err := json.Marshal(result); err == nil && fields[0] == '{' {
+		json.Unmarshal(fields, &object)
+	}
+	return object
 }
 
 // asRefusal gives every failure a code. An error without one came from a flag or a file

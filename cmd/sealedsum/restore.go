@@ -299,6 +299,7 @@ func (r *restoration) carryOut(ctx context.Context, file string) error {
 	if err != nil {
 		return err
 	}
+	c.LearnRevocations(ctx) // They say whether an order takes two operators.
 	orders, err := r.bringUpToDate(ctx, c, confirmed)
 	if err != nil {
 		orders.print(r.cmd.ErrOrStderr())
@@ -311,6 +312,7 @@ func (r *restoration) carryOut(ctx context.Context, file string) error {
 		return failedResult{err, unfinished{orders}}
 	}
 	r.collect(ctx, c)
+	markApproved(r.cmd)
 	result := map[string]any{"ok": true, "first_round": w.FirstRound, "orders": orders, "lacks": r.verdict.Lacks}
 	return printResult(r.cmd, result, func(out io.Writer) {
 		orders.print(out)
@@ -364,7 +366,9 @@ func (r *restoration) bringUpToDate(
 		if r.isOlderThanBackup(ctx, c, confirmed) { // The nodes take its key once they have the newer letters.
 			r.publishLetters(ctx, c, confirmed.Permit)
 		}
-		if _, err := publishBundle(ctx, r.cmd, c, confirmed.Rotation); err != nil {
+		if _, err := publishBundle(ctx, r.cmd, c, confirmed.Rotation); operate.OnlyProposed(err) != nil {
+			return done, errors.Join(done.proposed, err)
+		} else if err != nil {
 			for _, o := range r.lost {
 				if !slices.Contains(before, o) {
 					done.leave(o, "it needs the newest key", true)
@@ -378,7 +382,7 @@ func (r *restoration) bringUpToDate(
 	if done.Awaited != nil {
 		return done, fmt.Errorf("you must %s", strings.Join(done.Awaited, "; and "))
 	}
-	return done, nil
+	return done, done.proposed
 }
 
 // isOlderThanBackup reports whether a renewal was published, before the backup, while the lost key's file waited.

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/admin/dealer"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
@@ -59,7 +60,13 @@ func (r *restoration) rehearse(ctx context.Context, genesisDir string) error {
 	if err != nil {
 		return err
 	}
-	orders := repeater{first, w, w.Plan.Key, w.Plan.LaterKeys != nil}.repeat(ctx, r.lost)
+	other, err := kit.Open(dealer.OperatorDir(nodes.Dir, dealer.SecondInRehearsal))
+	if err != nil {
+		return err
+	}
+	second := remote.New(other, nil)
+	second.Patience = first.Patience
+	orders := repeater{first, w, w.Plan.Key, w.Plan.LaterKeys != nil, second}.repeat(ctx, r.lost)
 	err = inEveryModel(ctx, first, func(c *remote.Cluster) error {
 		// A key that was published during the backup is in only some models, and only the real authority has its file.
 		its, err := operate.Snapshot(ctx, c)
@@ -68,10 +75,13 @@ func (r *restoration) rehearse(ctx context.Context, genesisDir string) error {
 		}
 		confirmation, err := policy.Confirm(authority,
 			policy.Confirmation{FirstRound: w.FirstRound, Restore: w.Restore}, its.BaseKey())
-		if err == nil {
-			_, err = operate.Resume(ctx, c, confirmation)
+		if err != nil {
+			return err
 		}
-		return err
+		return withSecond(ctx, c, second, func(c *remote.Cluster) error {
+			_, err := operate.Resume(ctx, c, confirmation)
+			return err
+		})
 	})
 	if orders.refused != nil {
 		err = fmt.Errorf("a restore would wait, since it cannot %s", strings.Join(orders.refused, "; or "))

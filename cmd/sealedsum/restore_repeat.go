@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"reflect"
@@ -21,6 +22,8 @@ type repetition struct {
 	// Awaited are those of ByHand without which no round should open, and refused those that were tried in vain.
 	Awaited []string `json:"awaited,omitempty"`
 	refused []string
+	// proposed has those that wait for a second operator.
+	proposed error
 	// NotRehearsed may need a key that only the real authority can give.
 	NotRehearsed []string `json:"not_rehearsed,omitempty"`
 }
@@ -57,6 +60,8 @@ type repeater struct {
 	key     round.KeyID
 	// lacksNewerKey is set in a rehearsal of a backup from before the newest key.
 	lacksNewerKey bool
+	// second is set in a rehearsal, whose other operator approves whatever takes two.
+	second *remote.Cluster
 }
 
 // repeat goes on past any order or model that fails, and accounts for every order.
@@ -154,9 +159,14 @@ func (r repeater) repeatInModel(ctx context.Context, orders []lostOrder, done *r
 			}
 			continue
 		default:
-			_, err := operate.Order(ctx, c, o.again())
+			err := withSecond(ctx, c, r.second, func(c *remote.Cluster) error {
+				_, err := operate.Order(ctx, c, o.again())
+				return err
+			})
 			given = nil // Those that follow this one must follow it again.
-			if err != nil && r.lacksNewerKey {
+			if operate.OnlyProposed(err) != nil {
+				done.proposed = errors.Join(done.proposed, err)
+			} else if err != nil && r.lacksNewerKey {
 				done.NotRehearsed = append(done.NotRehearsed, o.String())
 			} else if err != nil && !isOutdated {
 				done.refused = append(done.refused, done.leave(o, err, true))
@@ -168,6 +178,19 @@ func (r repeater) repeatInModel(ctx context.Context, orders []lostOrder, done *r
 		done.Repeated = append(done.Repeated, o.String())
 	}
 	return nil
+}
+
+// withSecond gives an order and, if that is only proposed and there is a second operator at hand, has it approve.
+func withSecond(ctx context.Context, c, second *remote.Cluster, give func(*remote.Cluster) error) error {
+	err := give(c)
+	if second == nil || operate.OnlyProposed(err) == nil {
+		return err
+	}
+	second.LearnRevocations(ctx)
+	if c, err = second.ForModel(ctx, c.Model()); err != nil {
+		return err
+	}
+	return give(c)
 }
 
 // withQuorums spells out that new terms also set the quorum. Terms that were changed and changed back need not be
@@ -197,7 +220,7 @@ func (o lostOrder) obstacle(key round.KeyID) string {
 }
 
 func (o lostOrder) isRepeatedBy(s *policy.SignedOrder) bool {
-	return reflect.DeepEqual(s.Peek().Instruction, o.again())
+	return reflect.DeepEqual(withoutApproval(s.Peek().Instruction), o.again())
 }
 
 // wouldUndo reports whether this order sets anything that another has set.
@@ -249,11 +272,16 @@ func (o lostOrder) holdsIn(c *remote.Cluster, now *policy.Snapshot) bool {
 
 // again is the order's instruction, except that it deletes nothing that the restore has brought back.
 func (o lostOrder) again() policy.Instruction {
-	what := o.Instruction
+	what := withoutApproval(o.Instruction)
 	if what.Amend != nil {
 		what.Amend = new(*what.Amend)
 		what.Amend.ExpireNow = false
 	}
+	return what
+}
+
+func withoutApproval(what policy.Instruction) policy.Instruction {
+	what.Approval, what.Permit = nil, nil
 	return what
 }
 

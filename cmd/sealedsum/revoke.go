@@ -70,7 +70,7 @@ func newRevokeCommand() *cobra.Command {
 		}
 		outcome, err := operate.Revoke(ctx, c, r)
 		if err != nil {
-			return err
+			return proposeAbandoning(ctx, c, needy, err)
 		}
 		if r.Role == string(identity.Bank) { // The kit learns of other revocations from any one node.
 			if err := noteSeen(ctx, stateFolderOf(cmd), c, timing.Transfer); err != nil {

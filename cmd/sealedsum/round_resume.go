@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -58,6 +59,7 @@ func newRoundResumeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		markApproved(cmd)
 		return printOutcome(cmd, outcome, "Rounds go on")
 	})
 }
@@ -68,10 +70,10 @@ func inEveryModel(ctx context.Context, first *remote.Cluster, do func(*remote.Cl
 	if err == nil {
 		err = do(first)
 	}
-	if err != nil {
+	if !goesOn(err) {
 		return err
 	}
-	return operate.InAddedModels(ctx, first, &api.Outcome{Models: policy.ModelsIn(orders)}, do)
+	return errors.Join(err, operate.InAddedModels(ctx, first, &api.Outcome{Models: policy.ModelsIn(orders)}, do))
 }
 
 // resumeAll returns the first model's outcome.

@@ -211,5 +211,5 @@ func signedRevocations(ctx context.Context, first *remote.Cluster) ([]round.Revo
 		return nil, err
 	}
 	_, revoked, err := policy.ReadLog(first.Credentials(), first.Genesis, orders)
-	return revoked.Sorted(), err
+	return policy.SetOf(revoked.Sorted(), policy.RevokedAtFounding(first.TwoOperators).Sorted()).Sorted(), err
 }

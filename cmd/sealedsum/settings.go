@@ -65,6 +65,7 @@ func newSettingsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		markApproved(cmd)
 		outcome, err := operate.Amend(ctx, c, a)
 		if err != nil {
 			return err

@@ -436,6 +436,7 @@ def a_backup_has_what_a_node_that_is_cut_off_has_missed(f):
 
 
 def two_operators(text):
+    text = text.replace("[federation]\n", "[federation]\nallow_one_operator_to_act_alone = true\n", 1)
     return text + '[[operator]]\nname = "operator"\n[[operator]]\nname = "rogue"\n'
 
 

@@ -129,6 +129,10 @@ type federationTable struct {
 	// uneven federation that accepts the wait. It cannot be changed after the deal. See
 	// journal/bugs/62-heavy-bank-holds-a-round.md.
 	WaitForWeight bool `toml:"allow_waiting_for_weight"`
+	// ActAlone lets any one of several operators give an order that cannot be undone, which saves waiting for a second.
+	// It is off because one stolen kit could then delete rounds and revoke every member for good. Turn it on if all the
+	// operators' kits are in one hand anyway. See journal/two-operators.md.
+	ActAlone bool `toml:"allow_one_operator_to_act_alone"`
 	// FewNodes allows three or four nodes, which saves machines. It is off because two old disks can then take the
 	// ledger back, and one compromised node can drop a receipt while another is down. Turn it on for a trial, or if the
 	// banks accept that. See journal/fault-model.md.
@@ -178,6 +182,7 @@ func ReadClusterFile(path string) (Spec, error) {
 	if len(file.Operators) == 0 {
 		file.Operators = []operatorTable{{Name: DefaultOperator}}
 	}
+	spec.Federation.TwoOperators = len(file.Operators) > 1 && !file.Federation.ActAlone
 	for _, operator := range file.Operators {
 		request := file.request(identity.Operator, operator.Name, operator.requestSettings)
 		spec.Operators = append(spec.Operators, Operator{operator.Name, request})

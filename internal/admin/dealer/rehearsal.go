@@ -8,7 +8,10 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 )
 
-// DealRehearsal writes the kits of some nodes and an operator under out, from an authority that is never saved.
+// SecondInRehearsal is the operator who approves whatever takes two.
+const SecondInRehearsal = "rehearsal-2"
+
+// DealRehearsal writes the kits of some nodes and two operators under out, from an authority that is never saved.
 // They can verify what the federation of a real kit has signed, but neither side takes a connection from the other.
 func DealRehearsal(out string, real *kit.Kit, g policy.Genesis, nodes []kit.NodeConfig) (*identity.Authority, error) {
 	federation := real.Federation
@@ -27,6 +30,8 @@ func DealRehearsal(out string, real *kit.Kit, g policy.Genesis, nodes []kit.Node
 		return cmp.Or(authority.Issue(dir, s), federation.Write(dir))
 	}
 	err = issue(OperatorDir(out, DefaultOperator), identity.Subject{Role: identity.Operator, Name: "rehearsal"})
+	err = cmp.Or(err,
+		issue(OperatorDir(out, SecondInRehearsal), identity.Subject{Role: identity.Operator, Name: SecondInRehearsal}))
 	for _, config := range nodes {
 		dir := NodeDir(out, config.Name)
 		config.Ledger.Seeds = seeds

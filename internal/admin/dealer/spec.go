@@ -72,6 +72,8 @@ type Federation struct {
 	// LeastQuorum and LargestPortion are the terms in the banks' kits. The least quorum
 	// is Quorum unless it is given.
 	LeastQuorum, LargestPortion int
+	// TwoOperators is as in policy.Genesis. A cluster file with several operators has it unless it says otherwise.
+	TwoOperators bool
 	// NoWaitForWeight is as in policy.Settings. A cluster file has it unless it says otherwise.
 	NoWaitForWeight bool
 
@@ -229,7 +231,7 @@ func (s Spec) key() (*ckks.Key, error) {
 
 func (s Spec) genesis(key *ckks.Key) policy.Genesis {
 	f := s.Federation
-	g := policy.Genesis{Terms: f.terms(), Settings: policy.Settings{
+	g := policy.Genesis{Terms: f.terms(), TwoOperators: f.TwoOperators, Settings: policy.Settings{
 		Key:          sharing.ForNodes(key),
 		Quorum:       f.Quorum,
 		Deadline:     f.Deadline,
@@ -264,7 +266,7 @@ func (s Spec) founders() (nodes []round.Node) {
 func (s Spec) public() kit.Federation {
 	f := kit.Federation{Name: s.Federation.Name, Model: s.Federation.Model, Terms: s.Federation.terms()}
 	f.WholeDownloads = s.Federation.WholeDownloads
-	f.InitialDigest = s.Federation.InitialDigest
+	f.InitialDigest, f.TwoOperators = s.Federation.InitialDigest, s.Federation.TwoOperators
 	for _, node := range s.Nodes {
 		f.AddNode(node.Config)
 	}

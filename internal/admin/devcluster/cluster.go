@@ -33,10 +33,20 @@ type Spec struct {
 	// LeastWeights has the least weight of each bank. If it is nil, they are all 1.
 	LeastWeights []uint64
 	Nodes        int
-	Holders      int                // key holders, which screen uploads if there is a Federation.NormLimit
-	Zones        []string           // dealt to the nodes in turn; may be empty
-	External     kit.ExternalLedger // an existing etcd cluster; by default the ledger is embedded
+	// Operators counts them, if there are several. An order that cannot be undone then takes two.
+	Operators int
+	Holders   int                // key holders, which screen uploads if there is a Federation.NormLimit
+	Zones     []string           // dealt to the nodes in turn; may be empty
+	External  kit.ExternalLedger // an existing etcd cluster; by default the ledger is embedded
 	Options
+}
+
+// OperatorName names the ith operator of a trial, from 0. Its kit is the folder of that name.
+func OperatorName(i int) string {
+	if i == 0 {
+		return dealer.DefaultOperator
+	}
+	return fmt.Sprintf("%s-%d", dealer.DefaultOperator, i+1)
 }
 
 func (s Spec) banks() (banks []dealer.Bank) {
@@ -182,8 +192,18 @@ func (c *Cluster) deal(spec Spec) (err error) {
 		}
 		deal.Nodes = append(deal.Nodes, dealer.Node{Config: config})
 	}
+	for i := range spec.Operators {
+		deal.Operators = append(deal.Operators, dealer.Operator{Name: OperatorName(i)})
+	}
+	deal.Federation.TwoOperators = spec.Operators > 1
 	if _, err := dealer.Deal(deal, c.Dir); err != nil {
 		return err
+	}
+	for i := 1; i < spec.Operators; i++ {
+		name := OperatorName(i)
+		if err := os.Rename(dealer.OperatorDir(c.Dir, name), filepath.Join(c.Dir, name)); err != nil {
+			return err
+		}
 	}
 	return errors.Join(c.readNodes(), c.readHolders())
 }

@@ -44,5 +44,9 @@ func revoke(ctx context.Context, c *remote.Cluster, r round.Revocation) (*api.Ou
 			return nil, err
 		}
 	}
+	what, err := withApproval(ctx, c, what)
+	if err != nil {
+		return nil, err
+	}
 	return giveOnce(ctx, c, &what, func(*api.Conn) (*policy.Tip, error) { return c.AgreedTip(ctx, ask) })
 }

@@ -25,7 +25,13 @@ import (
 //
 // It succeeds only once two nodes have said that the order is carried out. The first may only
 // pretend, and keep the signed order for a worse moment. If it was honest, the second does nothing.
+//
+// If the order takes two operators and no other has proposed it, Order proposes it, and returns a [*Proposed].
 func Order(ctx context.Context, c *remote.Cluster, what policy.Instruction) (*api.Outcome, error) {
+	what, err := withApproval(ctx, c, what)
+	if err != nil {
+		return nil, err
+	}
 	// These name their round, so they can take effect only once, however often they are signed.
 	if what.Open != 0 || what.Abandon != nil {
 		return giveToWitnesses(ctx, c, &what, func(conn *api.Conn) (*api.Outcome, error) {
@@ -92,6 +98,9 @@ func OrderAfresh(
 			}
 			after = &tip.Position
 			what, failure = workOut()
+			if failure == nil {
+				what, failure = withApproval(ctx, c, what)
+			}
 			if failure != nil {
 				giveUp() // Another node would do no better.
 				return nil, failure
@@ -140,7 +149,7 @@ func giveToWitnesses(
 		return answer.Witnesses, nil
 	})
 	if err != nil {
-		return nil, err
+		return nil, orProposal(ctx, c, *what, err)
 	}
 	outcome.Models = slices.Compact(slices.Sorted(slices.Values(outcome.Models)))
 	return outcome, nil
@@ -172,8 +181,12 @@ func ResumeFrom(
 	ctx context.Context, c *remote.Cluster, confirmation *policy.Confirmation, latest round.Number,
 ) (*api.Outcome, error) {
 	first, what := confirmation.FirstRound, policy.Instruction{Resume: true, Confirmation: confirmation}
+	what, err := withApproval(ctx, c, what)
+	if err != nil {
+		return nil, err
+	}
 	outcome := &api.Outcome{NextRound: first}
-	return outcome, c.OnTwoNodes(ctx, func(conn *api.Conn) error {
+	err = c.OnTwoNodes(ctx, func(conn *api.Conn) error {
 		ledger, err := conn.Snapshot(ctx)
 		if err != nil {
 			return err
@@ -199,6 +212,7 @@ func ResumeFrom(
 		}
 		return err
 	})
+	return outcome, orProposal(ctx, c, what, err)
 }
 
 // SetCap enrols a bank, changes its cap or, with 0, suspends it.
@@ -223,7 +237,7 @@ func Revoke(ctx context.Context, c *remote.Cluster, r round.Revocation) (*api.Ou
 	haveHandedOver(ctx, c, r)
 	outcome, err := revoke(ctx, c, r)
 	if err != nil {
-		return nil, err
+		return nil, alsoInModels(ctx, c, r, err)
 	}
 	return outcome, revokeInModels(ctx, c, r, outcome)
 }
@@ -272,12 +286,12 @@ func Drain(
 		return nil, err
 	}
 	if _, err := SetDraining(ctx, c, name, true); err != nil {
-		return nil, err
+		return nil, alsoInModels(ctx, c, round.RevocationOfNode(name), err)
 	}
 	for told := ""; ; clock.Sleep(ctx, timing.Retry) {
 		outcome, err := Remove(ctx, c, name)
 		if err != nil {
-			return nil, err
+			return nil, alsoInModels(ctx, c, round.RevocationOfNode(name), err)
 		}
 		if outcome.Waiting == "" {
 			// Only the first model takes the removal. The others would warn that no node has this name.

@@ -64,5 +64,9 @@ func NewestShape(ctx context.Context, c *remote.Cluster) (*policy.Shape, error) 
 
 // Preview has a node check an instruction, which nobody signs.
 func Preview(ctx context.Context, c *remote.Cluster, what policy.Instruction) (*api.Preview, error) {
+	what, err := withApproval(ctx, c, what)
+	if err != nil {
+		return nil, err
+	}
 	return remote.Ask(ctx, c.Any, func(conn *api.Conn) (*api.Preview, error) { return conn.Preview(ctx, what) })
 }

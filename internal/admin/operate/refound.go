@@ -133,7 +133,9 @@ func signRevocations(operator round.Signer, old *policy.Snapshot, w *policy.Warr
 	tip := policy.Tip{Position: old.Orders, Moment: round.Moment{Newest: w.FirstRound - 1, Latest: old.Head.Latest}}
 	var orders []*policy.SignedOrder
 	for _, r := range old.Admitted(w.Out()) {
-		signed, err := tip.Sign(operator, time.Now(), policy.Instruction{Revoke: &r})
+		what := policy.Instruction{Revoke: &r}
+		what.Permit = w.Permits[what.Subject()]
+		signed, err := tip.Sign(operator, time.Now(), what)
 		if err != nil {
 			return nil, err
 		}

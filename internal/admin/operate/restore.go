@@ -50,20 +50,23 @@ func notRestoredWith(first round.Number) error {
 // the operator to revoke one of the cluster's own nodes, which costs the cluster that node.
 func RevokeAgain(
 	ctx context.Context, first *remote.Cluster, ledger *policy.Snapshot, known []round.Revocation,
-) (given []round.Revocation, err error) {
+) (given []round.Revocation, proposed error) {
 	for _, r := range ledger.Admitted(known) {
 		_, isListed := ledger.Head.Node(round.NodeName(r.Name))
 		switch {
 		case slices.Contains(given, r):
 		case r.Role == string(identity.Node) && isListed:
 		default:
-			if _, err := Revoke(ctx, first, r); err != nil {
+			if _, err := Revoke(ctx, first, r); OnlyProposed(err) != nil {
+				proposed = errors.Join(proposed, err)
+				continue
+			} else if err != nil {
 				return given, fmt.Errorf("%s was revoked or struck off, and must be revoked again: %w", r, err)
 			}
 			given = append(given, r)
 		}
 	}
-	return given, nil
+	return given, proposed
 }
 
 // probesAtOnce bounds the connections of CheckAlone.

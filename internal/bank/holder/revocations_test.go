@@ -32,7 +32,7 @@ func TestAHolderReadsTheOrdersThatFollowARestore(t *testing.T) {
 		t.Helper()
 		p.restart(0)
 		h := p.holders[0]
-		h.RecallOrders(genesis)
+		h.RecallOrders(genesis, false)
 		h.ReadOrders(t.Context(), func(_ context.Context, after int) (chain, error) {
 			return orders[min(after, len(orders)):], nil
 		})
@@ -68,7 +68,7 @@ func TestAHolderGoesOnFromOrdersThatItsKitCanNoLongerVerify(t *testing.T) {
 	h.saveOrders()
 	p.restart(0)
 	h = p.holders[0]
-	h.RecallOrders(genesis)
+	h.RecallOrders(genesis, false)
 	h.ReadOrders(t.Context(), func(_ context.Context, after int) ([]*policy.SignedOrder, error) {
 		return []*policy.SignedOrder{first, second}[after:], nil
 	})
@@ -87,7 +87,7 @@ func TestAHolderDeletesTheSharesOfAModelThatARestoreHasLost(t *testing.T) {
 	h, lost := p.holders[0], p.envelopes[0].Header.Scope
 	lost.Model = "cards"
 	must.Do(h.disk.MkdirAll(h.disk.roundPath(lost, "")))
-	h.RecallOrders(genesis)
+	h.RecallOrders(genesis, false)
 	h.orders.orders = sign(1, policy.Instruction{AddModel: &policy.NewModel{Name: lost.Model}})
 	h.ReadOrders(t.Context(), func(context.Context, int) ([]*policy.SignedOrder, error) {
 		return sign(99, policy.Instruction{Resume: true}), nil

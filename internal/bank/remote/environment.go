@@ -101,7 +101,7 @@ func New(k *kit.Kit, wrap api.Wrap) *Cluster {
 	}
 	env := &network{Credentials: k.Credentials, federation: k.Federation}
 	env.dialer = transport.Dialer{Wrap: wrap, Proxy: transport.ProxyFromEnvironment}
-	c := NewIn(env, Pinned{k.Federation.Genesis, k.Federation.Terms}, addresses)
+	c := NewIn(env, Pinned{k.Federation.Genesis, k.Federation.Terms, k.Federation.TwoOperators}, addresses)
 	env.notices, c.dealtBanks = c.Notices, k.Federation.Founding.Banks
 	if k.Credentials.Self().Role != identity.Bank {
 		c.Detail = record.Full

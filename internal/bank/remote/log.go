@@ -2,6 +2,7 @@ package remote
 
 import (
 	"context"
+	"maps"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -20,6 +21,7 @@ func (c *Cluster) Federation() kit.Federation { return c.env.(*network).federati
 // A second node is asked to go on where the first stopped, since one could leave out the newest orders.
 func (c *Cluster) Orders(ctx context.Context) (orders []*policy.SignedOrder, err error) {
 	log, forged := policy.NewLog(c.Genesis), 0
+	log.Revoked = policy.RevokedAtFounding(c.TwoOperators)
 	err = c.OnTwoNodes(ctx, func(conn *api.Conn) error {
 		for {
 			page, err := conn.Orders(ctx, len(orders))
@@ -101,6 +103,22 @@ func (c *Cluster) Log(ctx context.Context) ([]policy.Action, error) {
 			"the log lacks order %d, which the manifest of round %d names; tell the other banks and operators",
 			n, status.LatestPublished)
 	}
-	log, _, err := policy.ReadLog(c.Credentials(), c.Genesis, orders)
-	return log, err
+	return c.Actions(orders), nil
+}
+
+// Actions describes the orders that [Cluster.Orders] has returned.
+func (c *Cluster) Actions(orders []*policy.SignedOrder) []policy.Action {
+	log := policy.NewLog(c.Genesis)
+	log.Revoked = policy.RevokedAtFounding(c.TwoOperators)
+	for _, signed := range orders {
+		log.Recall(signed)
+	}
+	return log.Actions
+}
+
+// Revoked returns what the kit and the notices so far have revoked.
+func (c *Cluster) Revoked() round.Revocations {
+	revoked := policy.RevokedAtFounding(c.TwoOperators)
+	maps.Copy(revoked, c.Notices().Revoked)
+	return revoked
 }

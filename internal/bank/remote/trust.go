@@ -20,6 +20,8 @@ const maxBareManifestBytes = 4 << 20
 type Pinned struct {
 	Genesis round.Hash
 	Terms   round.Terms
+	// TwoOperators is as in the genesis.
+	TwoOperators bool
 }
 
 // Notices returns what has been learnt of revocations and restores.

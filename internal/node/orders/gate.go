@@ -1,6 +1,7 @@
 package orders
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -194,6 +195,7 @@ func (g *Gate) ShowsNext(end round.Position, answer *api.Testimony) bool {
 	if err == nil && o.After == end && state.Position() == end {
 		if err = state.Revoked.CheckAt(by, round.AtAnyMoment); err == nil {
 			_, err = state.Decide(o, by)
+			err = cmp.Or(err, state.CheckApproval(o))
 		}
 	}
 	return err == nil && o.After == end

@@ -14,7 +14,7 @@ import (
 // and does to the rounds and the nodes what it asks. It does nothing if things
 // are already as the order asks. Only a removal or a revocation looks at h.
 func (s *State) CarryOut(signed *policy.SignedOrder, now time.Time, h Handover) (*Change, error) {
-	o, by, err := signed.Open(s.Verifier, s.Revoked)
+	o, by, err := signed.Read(s.Verifier, s.Revoked)
 	if err != nil {
 		return nil, err
 	}
@@ -32,6 +32,10 @@ func (s *State) CarryOut(signed *policy.SignedOrder, now time.Time, h Handover) 
 	}
 	c, err := s.changeFor(o, now, h)
 	if c == nil || err != nil {
+		return nil, err
+	}
+	// This comes last, so that the first operator hears of any other refusal before it proposes.
+	if err := s.CheckApprovalAt(o, now); err != nil {
 		return nil, err
 	}
 	c.Orders, c.FirstOrder = []*policy.SignedOrder{signed}, o.Sequence()

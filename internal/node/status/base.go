@@ -2,6 +2,7 @@ package status
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -21,4 +22,16 @@ func describeBase(state *rules.State, status *api.Status) {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("Banks that have declined to train from round %d: %d. "+
 			"If it is bad, operators can go back with 'sealedsum round revert'.", state.Base(), status.Declined))
 	}
+}
+
+// proposals has a sentence for each of the first few orders that wait for a second operator.
+func proposals(state *rules.State, now time.Time) (sentences []string) {
+	const mostShown = 8
+	for _, p := range state.StandingAt(now) {
+		if len(sentences) < mostShown && p.Order.Peek().Propose != "" {
+			sentences = append(sentences, fmt.Sprintf("%s has proposed to %s. That takes effect if another operator "+
+				"gives the same command.", p.Operator.Name, p.Subject))
+		}
+	}
+	return sentences
 }

@@ -92,6 +92,8 @@ func (c *Conn) Give(ctx context.Context, order *policy.SignedOrder) (*Outcome, e
 type Preview struct {
 	// Order says in words what it would do, or is empty if things are as it asks.
 	Order string `json:"order"`
+	// NeedsApproval says that it would only be proposed, since it takes two operators.
+	NeedsApproval bool `json:"needs_approval,omitempty"`
 	// Strands counts the receipts of an open round that could never publish after a bank's revocation.
 	Strands int `json:"strands,omitempty"`
 }

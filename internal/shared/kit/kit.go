@@ -46,6 +46,8 @@ type Federation struct {
 	Model   model.Layout `json:"model"`
 	Terms   Terms        `json:"terms"`
 	Nodes   []Address    `json:"nodes"`
+	// TwoOperators is as in the genesis.
+	TwoOperators bool `json:"two_operators,omitempty"`
 	// Zones has the nodes' zones by their names, so that a bank passes over a silent site even in its first call.
 	Zones map[string]string `json:"zones,omitempty"`
 	// InitialDigest, if set, is the SHA-256 of the weights from which every bank must start.

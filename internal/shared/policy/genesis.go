@@ -25,6 +25,8 @@ type Genesis struct {
 	// Terms.Quorum may be left out, and is then the settings' quorum.
 	Terms   round.Terms `json:"terms"`
 	Members []Member    `json:"members"`
+	// TwoOperators revokes [round.ActingAlone] from the start.
+	TwoOperators bool `json:"two_operators,omitempty"`
 
 	// The rest describes a cluster and not the federation, so the hash leaves it out.
 
@@ -39,8 +41,16 @@ type Genesis struct {
 // Hash is where the chain of orders starts. It names the federation in all that is signed.
 func (g Genesis) Hash() round.Hash {
 	// These fields are plain numbers and strings, which always encode.
-	text, _ := json.Marshal(Genesis{Settings: g.Settings, Terms: g.Terms, Members: g.Members})
+	text, _ := json.Marshal(Genesis{Settings: g.Settings, Terms: g.Terms, Members: g.Members, TwoOperators: g.TwoOperators})
 	return round.HashOf(text)
+}
+
+// RevokedAtFounding returns the revocations with which a federation starts.
+func RevokedAtFounding(twoOperators bool) round.Revocations {
+	if twoOperators {
+		return round.Revocations{round.ActingAlone: {}}
+	}
+	return round.Revocations{}
 }
 
 // Policy checks the genesis and returns the policy before any order. The verifier
@@ -51,7 +61,7 @@ func (g Genesis) Policy(v round.Verifier) (Policy, error) {
 		Settings: g.Settings,
 		Terms:    g.Terms,
 		Members:  map[round.Bank]Member{},
-		Revoked:  round.Revocations{},
+		Revoked:  RevokedAtFounding(g.TwoOperators),
 		Verifier: v,
 	}
 	p.Settings.RetainRounds = cmp.Or(p.Settings.RetainRounds, DefaultRetainRounds)

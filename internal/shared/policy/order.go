@@ -19,7 +19,7 @@ const (
 	maxOrderBytes = 4 << 10
 )
 
-// Instruction is what an operator asks for. Exactly one field is set, apart from Confirmation and Certificate.
+// Instruction is what an operator asks for. Exactly one field is set, apart from those that only go with another.
 type Instruction struct {
 	// Open opens the next round now.
 	Open round.Number `json:"open,omitempty"`
@@ -60,6 +60,13 @@ type Instruction struct {
 	// tells the banks that the rounds since the backup are lost.
 	Resume       bool          `json:"resume,omitempty"`
 	Confirmation *Confirmation `json:"confirmation,omitempty"`
+	// Propose is the operator's consent to an order with that [Instruction.Subject]. Withdraw takes all of its own back.
+	Propose  string `json:"propose,omitempty"`
+	Withdraw bool   `json:"withdraw,omitempty"`
+	// Approval goes with an order that takes two operators, and is the other's proposal. In a restore, the authority's
+	// Permit may take its place.
+	Approval *SignedOrder `json:"approval,omitempty"`
+	Permit   []byte       `json:"permit,omitempty"`
 }
 
 // Abandonment names a round to give up, and says why.
@@ -125,8 +132,17 @@ func (t Tip) Draft(operator identity.Identity, now time.Time, what Instruction) 
 	return o, err
 }
 
-// Open checks that an operator signed the order who was not among the revoked.
+// Open checks that an operator signed the order who was not among the revoked, and a second if it takes two.
 func (s *SignedOrder) Open(v round.Verifier, revoked round.Revocations) (*Order, identity.Identity, error) {
+	o, by, err := s.Read(v, revoked)
+	if err == nil && o.takesTwo(revoked) && !o.hasApproval(v, revoked) {
+		err = o.lacksApproval()
+	}
+	return o, by, err
+}
+
+// Read is Open for a caller who goes on to [Policy.CheckApproval].
+func (s *SignedOrder) Read(v round.Verifier, revoked round.Revocations) (*Order, identity.Identity, error) {
 	bad := func(format string, args ...any) (*Order, identity.Identity, error) {
 		return nil, identity.Identity{}, refusal.New(refusal.BadRequest, format, args...)
 	}
@@ -145,8 +161,8 @@ func (s *SignedOrder) Open(v round.Verifier, revoked round.Revocations) (*Order,
 	switch {
 	case err != nil:
 		return bad("the order cannot be read (%v); check the client's version", err)
-	case len(s.Text) > maxOrderBytes && !o.mayBeLong():
-		return bad("such an order may have at most %d bytes", maxOrderBytes)
+	case len(s.Text) > o.maxBytes():
+		return bad("such an order may have at most %d bytes", o.maxBytes())
 	case o.Instruction.count() != 1:
 		return bad("an order must have exactly one instruction")
 	case o.Operator != by.Name || o.Time.After(by.NotAfter):
@@ -155,14 +171,25 @@ func (s *SignedOrder) Open(v round.Verifier, revoked round.Revocations) (*Order,
 	return o, by.Identity, revoked.CheckAt(by.Identity, round.AtAnyMoment)
 }
 
-// mayBeLong is true of the instructions that list tensors, or those who are struck off.
-func (i Instruction) mayBeLong() bool { return i.AddModel != nil || i.Reshape != nil || i.Resume }
+// maxBytes is larger for the instructions that list tensors or those who are struck off, or that carry other orders.
+func (i Instruction) maxBytes() int {
+	switch {
+	case i.AddModel != nil || i.Reshape != nil || i.Resume:
+		return maxShapeOrderBytes
+	case i.Approval != nil:
+		return 3 * maxOrderBytes
+	}
+	return maxOrderBytes
+}
 
 func (i Instruction) count() (set int) {
 	if i.Revoke == nil && i.Certificate != nil {
 		return 0
 	}
-	i.Certificate = nil
+	if (i.Approval != nil || i.Permit != nil) && i.Subject() == "" {
+		return 0
+	}
+	i.Certificate, i.Approval, i.Permit = nil, nil, nil
 	if i.Resume {
 		i.Confirmation = nil
 	} else if i.Confirmation != nil {
@@ -179,6 +206,10 @@ func (i Instruction) count() (set int) {
 // String says in words what the order does.
 func (o *Order) String() string {
 	switch {
+	case o.Propose != "":
+		return "propose to " + o.Propose
+	case o.Withdraw:
+		return "withdraw its proposals"
 	case o.Open != 0:
 		return fmt.Sprintf("open round %d", o.Open)
 	case o.Abandon != nil:
@@ -243,9 +274,11 @@ func (o *Order) revocation() (round.Revocation, bool) {
 
 // Action is an order as the log shows it.
 type Action struct {
-	Sequence uint64     `json:"sequence"`
-	Time     time.Time  `json:"time"`
-	Operator string     `json:"operator"`
+	Sequence uint64    `json:"sequence"`
+	Time     time.Time `json:"time"`
+	Operator string    `json:"operator"`
+	// Approver is the other operator, if the order took two.
+	Approver string     `json:"approver,omitempty"`
 	What     string     `json:"what"`
 	Hash     round.Hash `json:"hash"`
 }
@@ -291,7 +324,11 @@ func (l *Log) append(o *Order, signed *SignedOrder) {
 		l.Revoked[r] = o.At
 	}
 	l.end = round.Position{Count: o.Sequence(), Hash: signed.Hash()}
-	l.Actions = append(l.Actions, Action{l.end.Count, o.Time, o.Operator, o.String(), l.end.Hash})
+	action := Action{Sequence: l.end.Count, Time: o.Time, Operator: o.Operator, What: o.String(), Hash: l.end.Hash}
+	if o.Approval != nil && o.takesTwo(l.Revoked) { // Otherwise nobody has checked it.
+		action.Approver = o.Approval.Peek().Operator
+	}
+	l.Actions = append(l.Actions, action)
 }
 
 // ReadLog adds all the orders to a new [Log].

@@ -83,7 +83,9 @@ type Warrant struct {
 	FirstRound round.Number       `json:"first_round"`
 	Restore    round.RestoreID    `json:"restore"`
 	StruckOff  []round.Revocation `json:"struck_off,omitempty"`
-	Signature  []byte             `json:"signature,omitempty"`
+	// Permits stand in for the second operator of each revocation that the restore repeats, by its subject.
+	Permits   map[string][]byte `json:"permits,omitempty"`
+	Signature []byte            `json:"signature,omitempty"`
 }
 
 // NewWarrant chooses a first round above any that can have opened. An earlier restore may have been given round last.
@@ -100,6 +102,15 @@ func (w Warrant) message() []byte {
 
 // Sign signs the warrant.
 func (w *Warrant) Sign(a *identity.Authority) (err error) {
+	if out := w.Out(); w.Plan.RecoverWith == 0 && slices.Contains(out, round.ActingAlone) {
+		w.Permits = map[string][]byte{}
+		for _, r := range out {
+			subject := Instruction{Revoke: &r}.Subject()
+			if w.Permits[subject], err = a.Sign(purposePermit, permitMessage(w.FirstRound, subject)); err != nil {
+				return err
+			}
+		}
+	}
 	w.Signature, err = a.Sign(purposeWarrant, w.message())
 	return err
 }

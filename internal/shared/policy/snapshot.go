@@ -21,6 +21,7 @@ type Snapshot struct {
 	Settings  Settings           `json:"settings"`
 	Terms     round.Terms        `json:"terms"`
 	Proposals []Proposal         `json:"proposals,omitempty"`
+	Standing  []Standing         `json:"standing,omitempty"`
 	Members   []Member           `json:"members"`
 	Revoked   []round.Revocation `json:"revoked"`
 	Gaps      Gaps               `json:"gaps,omitempty"`

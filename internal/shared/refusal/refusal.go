@@ -99,6 +99,8 @@ type Error struct {
 	SentTo uint64 `json:"sent_to,omitempty"`
 	// BaseRound is, with Stale, the round to which the operators have reverted the model.
 	BaseRound uint64 `json:"base_round,omitempty"`
+	// NeedsApproval says, with Forbidden, that an order is sound, and takes a second operator.
+	NeedsApproval bool `json:"needs_approval,omitempty"`
 	// LacksBase says, with Stale, that a bank cannot measure a move from a lost round. No node can set it.
 	LacksBase bool `json:"-"`
 	// SameValues says, with Duplicate, that the receipt is for the very values of this call. No node can set it.

@@ -38,7 +38,14 @@ type Revocation struct {
 	Serial string `json:"serial,omitempty"`
 }
 
+// ActingAlone is what a federation revokes so that an order which cannot be undone takes two operators. It bars no
+// certificate. As a revocation it reaches every reader of orders, every model and every restored cluster.
+var ActingAlone = Revocation{Role: string(identity.Operator), Name: "*"}
+
 func (r Revocation) String() string {
+	if r == ActingAlone {
+		return "the right of one operator to act alone"
+	}
 	if r.Serial != "" {
 		return "certificate " + r.Serial
 	}
@@ -100,7 +107,7 @@ func (r Revocation) Canonical() Revocation {
 func (r Revocation) IsWellFormed() bool {
 	const maxSerialBits = 160 // RFC 5280
 	if r.Serial == "" {
-		return identity.CheckRole(identity.Role(r.Role)) == nil && identity.CheckName(r.Name) == nil
+		return r == ActingAlone || identity.CheckRole(identity.Role(r.Role)) == nil && identity.CheckName(r.Name) == nil
 	}
 	serial, ok := new(big.Int).SetString(r.Serial, 16)
 	return ok && serial.Sign() > 0 && serial.BitLen() <= maxSerialBits && r == Revocation{Serial: serial.Text(16)}
