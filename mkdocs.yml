@@ -31,6 +31,7 @@ nav:
       - Sizing: docs/sizing.md
       - Certificates and keys: docs/credentials.md
       - Administration: docs/administration.md
+      - Undoing a bad round: docs/undo.md
       - Several models: docs/models.md
       - Key holders: docs/holders.md
       - Monitoring: docs/monitoring.md

@@ -62,8 +62,9 @@ const (
 	shortEntryBytes = 20
 	// fixedDiskBytes is the store's reserve and room for a copy of the ledger.
 	fixedDiskBytes = 1.5e9
-	// snapshotsOnDisk is the one that a node has, and twice the next, since it takes one only with as much to spare.
-	snapshotsOnDisk = 3
+	// snapshotsOnDisk is the one that a node has, two former ones, and twice the next, since it takes one only with as
+	// much to spare.
+	snapshotsOnDisk = 5
 	// NodeMemoryBytes is the same for any model, because sums that do not fit stay on the disk.
 	NodeMemoryBytes = 4e9
 	roundsPerYear   = 365 * 144

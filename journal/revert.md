@@ -1,0 +1,62 @@
+# Undoing a bad round
+
+## The problem
+
+In a trial by a model that played a new user, one bank of five sent -8 everywhere, and the ROC area fell from 0.84 to 0.50. `round abandon` refuses a published round, an update from the good round was `stale`,
+and the runbook's remedy failed because one honest loop ran on and sent an update from the bad base.
+
+## The options
+
+| option | verdict |
+| --- | --- |
+| Declare the bad rounds lost, as a restore does | Banks would be told that a published round is `abandoned`, against promise 4, and the chain of manifests would fork |
+| Publish a new round whose result is a copy of the good one | Loops would need no change. But that round is no sum of updates that were signed for it, against promise 12 |
+| **Keep the chain, and give each round a base beside its previous round** | Chosen. Nothing about publication, forks or audits changes |
+
+The claim did not have to change. It already says how many rounds before this one the bank believes not to have published, which is `R - 1 - base`. In the first round after a revert, nodes require exactly the
+reverted base, where they otherwise require a lower bound. So an update from the bad base is refused by every node that checks a receipt, whatever the client does.
+
+**Where the base is written.** The first plan was to make a revert a notice, so that banks would learn of it with the manifest. But a bank never forgets a notice, and a restore can lose a revert. Banks would then
+disagree on the base of the next round. The base is therefore in the manifest, as an optional field of the statement's JSON, so that older manifests keep their hashes. Each node works it out from the signed orders.
+
+**The round under way is always abandoned.** Keeping an empty one would save a number. But a node could hold a claim for it from the bad base, and a receipt can commit beside the order. Every other order also applies from
+the next round to open.
+
+**A plain `fetch` does not go back.** That would have let old scripts follow a revert unchanged, but promise 5 says that readers never see rounds going backwards. `fetch --base` does it, on a signed order.
+
+**With key holders,** banks name the reverted round in the header of their shares, in the field that names a lost result after a restore. Holders already open no set whose banks differ there.
+Without that, lying nodes could show the revert to all banks but one, and give that one a base from which it learns something else.
+
+## Differences
+
+A step cannot be subtracted exactly, and the keepers had only their newest snapshot, which is renewed at half of the retention. So at some moments only one round could be undone.
+
+| option | verdict |
+| --- | --- |
+| Banks keep their older states | A bank that is new or has lost its disk has none, and each state is as large as the model |
+| A pin stops the renewal of the snapshot | Every later round would be kept for ever, and a newcomer would replay them all |
+| **Keepers keep the oldest and the newest replaced snapshot whose rounds are retained, and any that a pin names** | Chosen. It costs up to two more snapshots on three nodes, and no traffic |
+
+No round expires while the newest snapshot is one of a discarded round. A backup then takes the older one.
+
+## Declines
+
+A decline is a complaint of another kind, under a key of its own. A complaint rewrites the head so that the limit of 16 holds. All banks may decline at once, and each such write would make the receipts in flight fail
+their guard, so a decline does not. Its limit of 1,000 can therefore be passed by the calls that are under way.
+
+## Notes
+
+A bank cannot be shown another's signature of its claim, since that covers the digest of the ciphertext, against which it could test a guess. And those signatures expire with their round.
+So the note is part of the entry, as the weight is: nodes check the bank's signature, and two of them sign the manifest, which is kept for good. A run of equal notes is written once. A round without notes has the same bytes as before.
+
+## Tests
+
+`client/revert_test.go` plays each case with whole weights and with differences, with and without key holders, and kills a node before or after each of the operator's first nine calls.
+`a-revert-outlasts-a-restore.txtar` and `a-restore-with-two-operators.txtar` go through a backup and a restore.
+
+## What is open
+
+- Replaced snapshots are not scrubbed, copied to new keepers or backed up. A pinned round of differences is out of reach once all three of its keepers have gone, or after a restore.
+  The next step is to let a keeper copy the ones that pins name, and to give a backup a list of snapshots in place of one.
+- There is no revert to the initial weights. Round 0 is no result that a bank can fetch.
+- The campaigns and the simulations give no revert, so it has not met their random faults.
