@@ -17,15 +17,23 @@ import (
 )
 
 // The keys of a fetched file's metadata.
-const federationKey, modelKey, roundKey = "sealedsum.federation", "sealedsum.model", "sealedsum.round"
+const (
+	federationKey, modelKey = "sealedsum.federation", "sealedsum.model"
+	roundKey, manifestKey   = "sealedsum.round", "sealedsum.manifest"
+)
 
 // Stamp returns a file's metadata with the federation, the model and the round whose result the file has.
+// If the bank has fetched that round, it also has the hash of its manifest.
 func (b *Bank) Stamp(metadata map[string]string, number uint64) map[string]string {
 	stamped := map[string]string{}
 	maps.Copy(stamped, metadata)
 	delete(stamped, model.StatementKey) // It spoke of another file.
 	stamped[federationKey], stamped[modelKey] = b.federation.String(), cmp.Or(b.cluster.Model(), policy.FirstModel)
 	stamped[roundKey] = fmt.Sprint(number)
+	delete(stamped, manifestKey)
+	if hash, _ := b.state.Result(round.Number(number)); hash != nil { // The fetch has failed if that cannot be read.
+		stamped[manifestKey] = hash.String()
+	}
 	return stamped
 }
 

@@ -90,6 +90,8 @@ type Manifest struct {
 type Contribution struct {
 	Bank   string `json:"bank"`
 	Weight uint64 `json:"weight"`
+	// Note is what the bank gave to [WithNote].
+	Note string `json:"note,omitempty"`
 }
 
 func manifestOf(m *record.Manifest, encoded []byte) *Manifest {
@@ -101,7 +103,7 @@ func manifestOf(m *record.Manifest, encoded []byte) *Manifest {
 	}
 	_, public.HasCommonBase = m.Pinned()
 	for _, e := range m.Banks {
-		public.Banks = append(public.Banks, Contribution{string(e.Bank), e.Weight})
+		public.Banks = append(public.Banks, Contribution{string(e.Bank), e.Weight, e.Note})
 	}
 	return public
 }

@@ -19,14 +19,14 @@ var audiences = []audience{
 	{"banks", "a bank", []string{
 		"join request", "join accept", "check", "describe", "status", "submit", "fetch", "base", "decline", "",
 		"kit encrypt", "kit unlock", "kit decrypt", "cert show", "key show", "node refresh", "",
-		"terms accept", "model accept", "key accept", "model list", "log",
+		"terms accept", "model accept", "key accept", "model list", "log", "lineage",
 	}},
 	{"operators", "an operator, who runs the cluster", []string{
 		"status", "settings", "round open", "round abandon", "round revert", "round pin", "recover", "round resume", "",
 		"bank list", "bank enrol", "bank cap", "bank suspend", "revoke", "publish", "terms show", "terms propose", "",
 		"approvals show", "approvals withdraw", "approvals require", "",
 		"model list", "model add", "model reshape", "model remove", "node drain", "node keep", "node refresh", "",
-		"log", "audit", "export", "backup", "unpack", "restore", "migrate backup", "migrate kit",
+		"log", "lineage", "audit", "export", "backup", "unpack", "restore", "migrate backup", "migrate kit",
 	}},
 	{"authority", "the authority, which founds a federation and keeps its keys", []string{
 		"plan", "deal", "cert renew", "key rotate", "key confirm", "key new", "key show", "kit encrypt", "",

@@ -62,7 +62,7 @@ func newBareRoot() *cobra.Command {
 func newBankCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newDescribeCommand(), newSubmitCommand(), newFetchCommand(), newBaseCommand(), newStatusCommand(),
-		newDeclineCommand(), newStateCipherCommand(),
+		newDeclineCommand(), newLineageCommand(), newStateCipherCommand(),
 	}
 }
 

@@ -254,7 +254,9 @@ def test_a_fetched_file_names_the_base_of_what_is_trained_from_it() -> None:
         submit(2, 3, "--no-base", "foreign")
         fetch(3, "third")
     np.testing.assert_allclose(load_file("third")["base"], 3.5, atol=1e-4)
-    assert metadata_of("third") == metadata_of("first") | {"sealedsum.round": "3"}
+    first, third = metadata_of("first"), metadata_of("third")
+    assert first.pop("sealedsum.manifest") != third.pop("sealedsum.manifest")
+    assert third == first | {"sealedsum.round": "3"}
 
 
 def test_a_fetched_dictionary_names_its_base_until_another_is_fetched() -> None:

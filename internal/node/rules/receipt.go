@@ -83,7 +83,7 @@ func (s *State) Commit(n round.Number, bank round.Bank, c record.Claim) (*Change
 		return nil, refusal.New(refusal.Unavailable,
 			"this node does not serve the group of %s; ask one of the replicas that took its pieces", bank)
 	}
-	entry := record.Entry{Bank: bank, Weight: c.Weight, Nonce: c.Nonce, Base: c.Base}
+	entry := record.Entry{Bank: bank, Weight: c.Weight, Nonce: c.Nonce, Base: c.Base, Note: c.Note}
 	receipt := &record.Receipt{Round: n, Group: group, Entry: entry}
 	acks := ackChecker{state: s, outlook: s.Outlook(r), isValid: map[string]bool{}, isSafe: true}
 	for shard, p := range c.Pieces {

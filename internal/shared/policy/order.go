@@ -277,6 +277,8 @@ type Action struct {
 	Sequence uint64    `json:"sequence"`
 	Time     time.Time `json:"time"`
 	Operator string    `json:"operator"`
+	// NewestRound is the last round that had opened by then.
+	NewestRound round.Number `json:"newest_round"`
 	// Approver is the other operator, if the order took two.
 	Approver string     `json:"approver,omitempty"`
 	What     string     `json:"what"`
@@ -325,6 +327,7 @@ func (l *Log) append(o *Order, signed *SignedOrder) {
 	}
 	l.end = round.Position{Count: o.Sequence(), Hash: signed.Hash()}
 	action := Action{Sequence: l.end.Count, Time: o.Time, Operator: o.Operator, What: o.String(), Hash: l.end.Hash}
+	action.NewestRound = o.At.Newest
 	if o.Approval != nil && o.takesTwo(l.Revoked) { // Otherwise nobody has checked it.
 		action.Approver = o.Approval.Peek().Operator
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -76,6 +77,33 @@ func TestHandedBasesConfirmAndDoNotOutvote(t *testing.T) {
 		}
 		if got, _ := m.Pinned(); got != c.want {
 			t.Errorf("case %d pins %s, not %s", i, got, c.want)
+		}
+	}
+}
+
+func TestABankSignsItsNoteAndTheRecordsKeepIt(t *testing.T) {
+	signed := func(e Entry) []byte { return claimMessage(round.Hash{}, round.KeyID{}, 1, Consent{}, e) }
+	likeABase := strings.Repeat("a", len(round.Hash{}))
+	for _, other := range []Entry{{}, {Note: "another"}, {Base: round.Hash([]byte(likeABase))}} {
+		if bytes.Equal(signed(Entry{Note: likeABase}), signed(other)) {
+			t.Errorf("a node could change the entry to %+v", other)
+		}
+	}
+	m := listOf(6, func(i int) byte { return byte(i / 4) })
+	for i, note := range []string{"", "é\n", "é\n", "", strings.Repeat("x", MaxNoteBytes), "last"} {
+		m.Banks[i].Note = note
+		if read, err := ParseReceipt((&Receipt{Round: 1, Entry: m.Banks[i]}).Bytes()); err != nil || read.Entry != m.Banks[i] {
+			t.Errorf("read %+v, %v", read, err)
+		}
+	}
+	m.Seal()
+	read := &Manifest{BankCount: m.BankCount, List: m.List}
+	if err := read.decodeBanks(m.listBytes()); err != nil || !slices.Equal(read.Banks, m.Banks) {
+		t.Errorf("the list is not read as it was written: %v", err)
+	}
+	for _, note := range []string{"\xff", strings.Repeat("x", MaxNoteBytes+1)} {
+		if _, err := ParseReceipt((&Receipt{Round: 1, Entry: Entry{Bank: "alder", Note: note}}).Bytes()); err == nil {
+			t.Errorf("a receipt may have the note %q", note)
 		}
 	}
 }

@@ -31,7 +31,11 @@ func claimMessage(federation round.Hash, key round.KeyID, n round.Number, agreed
 	b = agreed.appendConditions(binary.BigEndian.AppendUint64(b, uint64(n)))
 	b = append(append(b, byte(len(e.Bank))), e.Bank...)
 	b = append(binary.BigEndian.AppendUint64(b, e.Weight), e.Nonce[:]...)
-	return e.appendBase(append(b, e.Digest[:]...))
+	b = append(b, e.Digest[:]...)
+	if e.Note == "" {
+		return e.appendBase(b)
+	}
+	return append(append(b, e.Base[:]...), e.Note...) // Even a base of zero is written, or a note could pass for one.
 }
 
 // Digest returns the digest of the claimed update.
@@ -44,9 +48,11 @@ func (c *Claim) Digest() round.Hash {
 }
 
 // Sign adds the bank's consent to a claim for round n whose pieces are all there.
-// The caller sets Base, Unpublished and Among first.
+// The caller sets Base, Note, Unpublished and Among first.
 func (c *Claim) Sign(bank round.Signer, federation round.Hash, n round.Number, agreed round.Terms) (err error) {
-	e := Entry{Bank: round.Bank(bank.Self().Name), Weight: c.Weight, Nonce: c.Nonce, Digest: c.Digest(), Base: c.Base}
+	e := Entry{
+		Bank: round.Bank(bank.Self().Name), Weight: c.Weight, Nonce: c.Nonce, Digest: c.Digest(), Base: c.Base, Note: c.Note,
+	}
 	c.Terms = agreed
 	c.Signature, err = bank.Sign(purposeClaim, claimMessage(federation, c.Key, n, c.Consent, e))
 	return err

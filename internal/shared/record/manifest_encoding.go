@@ -19,7 +19,7 @@ import (
 //	statement   what every vouching node signs, with the hashes of the last two sections
 //	results     the hashes of each shard's files
 //	vouchers    the nodes' signatures
-//	banks       the banks' names, their weights, their nonces, their bases, and then any key holders' sums
+//	banks       the banks' names, their weights, their nonces, bases and notes, and then any key holders' sums
 //	details     a salt, and each bank's digest and fingerprint
 //
 // The manifest's hash covers the first two. So a copy may lack the last sections
@@ -154,6 +154,7 @@ func (d *decoder) result() round.Result {
 func encodeBanks(banks []Entry) (b []byte) {
 	var last Entry
 	var bases []round.Hash
+	var notes []byte
 	for _, e := range banks {
 		shared := 0
 		for shared < min(len(last.Bank), len(e.Bank)) && last.Bank[shared] == e.Bank[shared] {
@@ -162,6 +163,9 @@ func encodeBanks(banks []Entry) (b []byte) {
 		added := byte(len(e.Bank) - shared)
 		if e.Base != last.Base {
 			added, bases = added|hasOtherBase, append(bases, e.Base)
+		}
+		if e.Note != last.Note {
+			added, notes = added|hasNote, appendSection(notes, []byte(e.Note))
 		}
 		b = append(append(b, byte(shared), added), e.Bank[shared:]...)
 		last = e
@@ -172,7 +176,7 @@ func encodeBanks(banks []Entry) (b []byte) {
 	for _, e := range banks {
 		b = append(b, e.Nonce[:]...)
 	}
-	return appendBases(b, bases)
+	return append(appendBases(b, bases), notes...)
 }
 
 func (m *Manifest) decodeBanks(b []byte) error {
@@ -184,10 +188,11 @@ func (m *Manifest) decodeBanks(b []byte) error {
 	var names strings.Builder
 	names.Grow(len(b))
 	m.Banks, m.Detail = make([]Entry, m.BankCount), Short
-	startsRun := make([]bool, m.BankCount)
+	startsBase, startsNote := make([]bool, m.BankCount), make([]bool, m.BankCount)
 	for i := range m.Banks {
 		shared, added := int(d.take(1)[0]), int(d.take(1)[0])
-		startsRun[i], added = added&hasOtherBase != 0, added&^hasOtherBase
+		startsBase[i], startsNote[i] = added&hasOtherBase != 0, added&hasNote != 0
+		added &^= hasOtherBase | hasNote
 		if shared > len(name) || shared+added > round.MaxNameBytes {
 			return errors.New("manifest: impossible name")
 		}
@@ -201,7 +206,8 @@ func (m *Manifest) decodeBanks(b []byte) error {
 	for i := range m.Banks {
 		m.Banks[i].Nonce = round.Nonce(d.take(len(round.Nonce{})))
 	}
-	d.bases(m.Banks, startsRun)
+	d.bases(m.Banks, startsBase)
+	d.notes(m.Banks, startsNote)
 	m.KeySums = d.keySums()
 	return d.finish("manifest: banks")
 }

@@ -23,6 +23,8 @@ type Entry struct {
 	// Base, unless it is zero, is the tag of the weights that the update was trained from. Banks that have the same
 	// weights sign the same tag. It is keyed with their secret, so a node cannot test a guess at the weights.
 	Base round.Hash `json:"base,omitzero"`
+	// Note is the bank's own word on the update, such as which data and code made it. Every member can read it.
+	Note string `json:"note,omitempty"`
 }
 
 // hasBase is added to the length of a bank's name, which is below it, if the entry ends with a base.
@@ -46,20 +48,30 @@ func (e Entry) appendTo(b []byte) []byte {
 	if e.Base != (round.Hash{}) {
 		length |= hasBase
 	}
+	if e.Note != "" {
+		length |= hasNote
+	}
 	b = append(append(b, length), e.Bank...)
 	b = append(binary.BigEndian.AppendUint64(b, e.Weight), e.Nonce[:]...)
-	return e.appendBase(appendFingerprint(append(b, e.Digest[:]...), e.Fingerprint))
+	b = e.appendBase(appendFingerprint(append(b, e.Digest[:]...), e.Fingerprint))
+	if e.Note == "" {
+		return b
+	}
+	return appendSection(b, []byte(e.Note))
 }
 
 func (d *decoder) entry() Entry {
 	length := d.take(1)[0]
 	e := Entry{
-		Bank: round.Bank(d.take(int(length &^ hasBase))), Weight: d.uint64(),
+		Bank: round.Bank(d.take(int(length &^ (hasBase | hasNote)))), Weight: d.uint64(),
 		Nonce: round.Nonce(d.take(len(round.Nonce{}))), Digest: d.hash(), Fingerprint: d.fingerprint(),
 	}
 	if length&hasBase != 0 {
 		e.Base = d.hash()
 		d.short = d.short || e.Base == round.Hash{} // An entry has only one encoding.
+	}
+	if length&hasNote != 0 {
+		e.Note = d.note("")
 	}
 	return e
 }
@@ -130,8 +142,9 @@ type Claim struct {
 	Nonce  round.Nonce  `json:"nonce"`
 	Weight uint64       `json:"weight"`
 	Pieces []PieceClaim `json:"pieces"`
-	// Base is as in [Entry].
+	// Base and Note are as in [Entry].
 	Base round.Hash `json:"base,omitzero"`
+	Note string     `json:"note,omitempty"`
 	// Envelope has the shares of the upload's key, if the round has key holders. The nonce is made from it.
 	Envelope json.RawMessage `json:"envelope,omitempty"`
 	// Challenge, if set, asks for the replicas' word for their disks. The bank does not sign it.
