@@ -59,4 +59,4 @@ So the note is part of the entry, as the weight is: nodes check the bank's signa
 - Replaced snapshots are not scrubbed, copied to new keepers or backed up. A pinned round of differences is out of reach once all three of its keepers have gone, or after a restore.
   The next step is to let a keeper copy the ones that pins name, and to give a backup a list of snapshots in place of one.
 - There is no revert to the initial weights. Round 0 is no result that a bank can fetch.
-- The campaigns and the simulations give no revert, so it has not met their random faults.
+- The campaigns give no revert, and in the simulations only a lying operator does, now and then. So it has met few of their random faults.

@@ -8,3 +8,4 @@ Nobody else has checked these yet.
 | `membership.txtar`, `repeats.txtar`, `whoever-was-put-out-stays-out.txtar`, and the promise case A15 | Their cluster files set `allow_one_operator_to_act_alone` | They list several operators and have one act alone, as federations from before the rule still do. No check changed |
 | `training.expectAll` in `client` | It skips the check for exact zeros if the model has whole weights | New tests use it for those too. Its old callers keep the check |
 | the last check of a file's metadata in `test_files.py` | Two rounds' files must now differ in `sealedsum.manifest` too | A fetched file names its manifest |
+| the oracle of `TestLiars` | It counts the round that a revert abandons as given up | A lying operator invents orders of every kind, and so now reverts. The oracle knew only `abandon` |

@@ -113,6 +113,8 @@ func (o *oracle) noteOwnWrite(ops []ledger.Op) {
 		case strings.Contains(op.Key, "/order/") && json.Unmarshal(op.Value, &order) == nil && o.w.Liar == identity.Operator:
 			if what := order.Peek(); what.Abandon != nil {
 				o.givenUp[what.Abandon.Round] = true
+			} else if what.Revert != 0 && what.GivesUp(what.At.Newest) {
+				o.givenUp[what.At.Newest] = true
 			} else if what.Amend != nil && what.Amend.RetainRounds != nil {
 				o.leastRetained = min(o.leastRetained, *what.Amend.RetainRounds)
 			}
