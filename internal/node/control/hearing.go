@@ -57,19 +57,28 @@ func (l *lag) note(took time.Duration) time.Duration {
 }
 
 // patience is how long a node that has been pinged may stay silent. The more a wrong guess would move, the longer it is.
-func (c *Controller) patience(l Listener) time.Duration {
-	patience := leastPatience + lagFactor*max(c.lag.note(0), l.RoundTrip())
+func (c *Controller) patience() time.Duration {
+	slowest := c.lag.note(0)
+	if l, canListen := c.Peers.(Listener); canListen {
+		slowest = max(slowest, l.RoundTrip())
+	}
+	patience := leastPatience + lagFactor*slowest
 	if state, _ := c.View.Head(); state.Rounds[state.Newest] != nil {
-		patience += time.Duration(c.Blobs.SumBytesPerNode(state.Rounds[state.Newest])) * (time.Second / movedPerSecond)
+		patience += c.timeToMove(state.Rounds[state.Newest])
 	}
 	return min(patience, timing.ProbeTimeout)
+}
+
+// timeToMove is how long a spare would take to get a node's sums of a round.
+func (c *Controller) timeToMove(r *round.Round) time.Duration {
+	return time.Duration(c.Blobs.SumBytesPerNode(r)) * (time.Second / movedPerSecond)
 }
 
 // isHeard reports whether a node says anything within so many quarters of that.
 func (c *Controller) isHeard(ctx context.Context, l Listener, node round.Node, quarters int) bool {
 	began := time.Now()
 	for range quarters { // If this process is held up, that uses up one of them, however long it lasts.
-		patience := c.patience(l)
+		patience := c.patience()
 		due := time.Now().Add(patience / 4)
 		quarter, cancel := context.WithDeadline(ctx, due)
 		isHeard, isRefused := l.AwaitWord(quarter, node, began.Add(-pingEvery/2)), quarter.Err() == nil

@@ -95,6 +95,19 @@ func (s *State) CanSpare(nodes ...round.Node) bool {
 	}) >= round.Replicas
 }
 
+// Laggards returns the records of some awaited replicas, if their lateness is one fault that spares can make up for:
+// they are one node or in one zone, and no other has been away in this round, whose work they may have taken over.
+func (s *State) Laggards(awaited []round.NodeName, opened time.Time) []round.Node {
+	nodes := slices.DeleteFunc(slices.Clone(s.Nodes), func(n round.Node) bool { return !slices.Contains(awaited, n.Name) })
+	isApart := func(n round.Node) bool { return n.Zone == "" || n.Zone != nodes[0].Zone }
+	isAway := func(n round.Node) bool { return n.Quiet && !n.Down || n.QuietAt > opened.UnixMilli() }
+	if len(nodes) == 0 || slices.ContainsFunc(nodes[1:], isApart) || slices.ContainsFunc(s.Nodes, isAway) ||
+		!s.CanSpare(nodes...) {
+		return nil
+	}
+	return nodes
+}
+
 // withQuietDown is for the placement of a round under way, to which a quiet node is of less use than any other.
 func withQuietDown(nodes []round.Node) []round.Node {
 	nodes = slices.Clone(nodes)
