@@ -87,3 +87,12 @@ def test_mistakes_are_refused_with_their_remedy(cluster: sealedsum.LocalCluster,
     with pytest.raises(sealedsum.BadRequest, match="cannot change between a sum"):
         run("model", "reshape", operator, "counts", file)
     assert bank.status().receipts == 0
+
+
+def test_the_status_names_the_banks_that_a_sum_awaits() -> None:
+    counts = {"counts": np.ones(3, np.int64)}
+    with sealedsum.local_cluster(counts, banks=3) as cluster:
+        first, *others = cluster.banks()
+        assert first.status().awaited == []
+        first.submit(counts, round=1)
+        assert first.status().awaited == [bank.name for bank in others]
