@@ -21,6 +21,7 @@ nav:
       - Pretrained models: docs/transformers.md
       - Sending differences: docs/differences.md
       - scikit-learn and LoRA: docs/other-models.md
+      - Boosted trees: docs/trees.md
       - Sums and statistics: docs/statistics.md
       - Differential privacy: docs/privacy.md
       - "Example: a fraud model": examples/fraud/README.md

@@ -1,6 +1,7 @@
 # make wheel            dist/sealedsum-*.whl, which needs no Go; GOOS and GOARCH choose the platform
 # make test-python      the package with only its core dependencies; lint-python runs ruff and mypy
 # make test-frameworks  PyTorch, Flower, FLARE and the examples
+# make test-xgboost     the trees, with the oldest XGBoost that the package allows and with the newest
 # make check-models     seven public models, each averaged by three banks on five nodes; ARGS names others
 # make example-fraud    ten banks train together on public credit data; also example-transformers, -trees, -privacy, -poison, -flower and -flare
 # make compare-flare    time FLARE's homomorphic aggregation against SealedSum
@@ -19,7 +20,7 @@ PIP    := $(call pip,$(VENV))
 # CI sets UV, since uv installs the frameworks several times faster. It is not the default, as it ignores pip's settings.
 install = .ci/fetch $(if $(UV),$(UV) pip install --quiet --python $(1)/bin/python,$(call pip,$(1)) install)
 
-.PHONY: wheel python-core python-package python-frameworks python-new-flower lint-python type-check test-python test-frameworks check-models
+.PHONY: wheel python-core python-package python-frameworks python-new-flower lint-python type-check test-python test-frameworks test-xgboost check-models
 .PHONY: example-transformers example-fraud example-trees example-privacy example-poison example-flower example-flare compare-flare compare-flower
 
 $(VENV)/pyvenv.cfg $(CORE)/pyvenv.cfg $(FLOWER)/pyvenv.cfg:
@@ -68,7 +69,19 @@ test-python:
 	@$(TEST) python/tests
 
 test-frameworks:
-	@$(TEST) -beside type-check python/tests/frameworks
+	@$(TEST) -beside 'type-check test-xgboost' python/tests/frameworks
+
+# The newest asks for Python 3.12, but its library is the same for every Python, and it runs on 3.11 too.
+# It is pinned, so that a new release cannot fail an unchanged tree.
+XGBOOST := 2.1.1 3.5.1
+
+$(TOOLS)/xgboost-%/installed: | python-frameworks
+	.ci/fetch $(PIP) install --no-deps --ignore-requires-python --upgrade --target $(@D) xgboost-cpu==$*
+	touch $@
+
+test-xgboost: $(XGBOOST:%=$(TOOLS)/xgboost-%/installed)
+	cd python && for installed in $^; do PYTHONPATH=$$(dirname $$installed) $(VENV)/bin/python -m pytest -q \
+		-p no:cacheprovider tests/frameworks/test_trees_match_xgboost.py || exit 1; done
 
 check-models: build python-frameworks
 	.ci/fetch $(PIP) install -r lab/models/requirements.txt

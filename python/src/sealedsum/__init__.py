@@ -4,9 +4,10 @@
     receipt = bank.submit(base, round=1, after=0, weight=n_transactions)
     aggregate = bank.fetch(round=1, wait=600)
 
-The modules `sealedsum.torch`, `.flower`, `.flare` and `.privacy` each need their extra.
+The modules `sealedsum.torch`, `.flower`, `.flare`, `.privacy` and `.trees` each need their extra.
 """
 
+from sealedsum import trees
 from sealedsum._bank import Bank
 from sealedsum._cluster import LocalCluster, local_cluster
 from sealedsum._fedadam import FedAdam
@@ -83,5 +84,6 @@ __all__ = [
     "WrongKey",
     "digest_of",
     "local_cluster",
+    "trees",
     "write_founding_file",
 ]

@@ -1,60 +1,97 @@
-"""The example of boosted trees, cut down to a few banks and trees."""
+"""Trees through real clusters. The other tests of trees play the cluster in memory."""
 
-import json
+import multiprocessing
+import os
 import re
+import signal
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import nullcontext
 from pathlib import Path
-from typing import Any
 
 import numpy as np
 import pytest
 import xgboost
 
 import sealedsum
-from example_apps import EXAMPLES, load
+from example_apps import EXAMPLES
+from played_cluster import PlayedCluster, at_each
+from support import PATIENCE_S, command, run_guide, stopped
+
+LAYOUT = sealedsum.trees.layout(features=3, max_depth=2)
 
 
-def test_the_trees_are_as_good_as_xgboosts_on_the_pooled_rows(tmp_path: Path) -> None:
+def train(bank, number, **options):
+    x = np.random.default_rng(number).normal(size=(1000, 3))
+    params = {"objective": "binary:logistic", "max_depth": 2, "subsample": 0.8, "nthread": 1}
+    options = {"job": "cards", "num_boost_round": 11, "progress": False, "wait": PATIENCE_S} | options
+    return bytes(sealedsum.trees.train(bank, params, x, x[:, 0] > x[:, 1] ** 2, **options).save_raw())
+
+
+def undisturbed(folder, banks, **options):
+    """A real cluster of a few banks has the played one's bound, and so must give the very same model."""
+    models = at_each(PlayedCluster(folder, banks).banks, lambda bank, i: train(bank, i, **options))
+    assert isinstance(models[0], bytes)
+    return models
+
+
+def train_until_killed(bank):
+    train(bank, 0, progress=lambda progress: progress.rounds == 9 and os.kill(os.getpid(), signal.SIGKILL))
+
+
+def test_the_example_does_as_well_as_xgboost_on_the_pooled_rows(tmp_path: Path) -> None:
     options = ["--banks=3", "--trees=12", f"--out={tmp_path / 'trees.json'}"]
     output = subprocess.check_output([sys.executable, str(EXAMPLES / "trees/run.py"), *options], text=True)
-    ours, pooled, _ = map(float, re.findall(r": (0\.\d+)", output))
-    assert ours > 0.84 and ours == pytest.approx(pooled, abs=0.005)
+    ours, pooled, smallest = map(float, re.findall(r": (0\.\d+)", output))
+    assert ours > 0.36 and ours == pytest.approx(pooled, abs=0.01) and ours > smallest + 0.02
+    assert xgboost.Booster(model_file=tmp_path / "trees.json").num_boosted_rounds() == 12
+    assert (tmp_path / "trees.png").stat().st_size
 
 
-def test_xgboost_sends_every_row_to_the_leaf_that_it_was_trained_in(monkeypatch: pytest.MonkeyPatch) -> None:
-    """With few distinct values both choose among the same splits, so they must predict alike."""
-    random = np.random.default_rng(0)
-    x = random.integers(-3, 4, (4000, 3)).astype(np.float32)
-    y: Any = random.random(4000) < 1 / (1 + np.exp(1 - x[:, 0] - (x[:, 1] == 0) * x[:, 2]))
-    x[random.random(x.shape) < 0.1] = np.nan
+def test_the_guide() -> None:
+    run_guide("docs/trees.md")
+
+
+def test_a_killed_bank_killed_nodes_and_an_abandoned_round_change_nothing(tmp_path: Path) -> None:
+    with ThreadPoolExecutor(2) as pool, sealedsum.local_cluster(LAYOUT, banks=3) as cluster:
+        first, *others = cluster.banks()
+        doomed = multiprocessing.get_context("spawn").Process(target=train_until_killed, args=[first])
+        doomed.start()
+        models = pool.map(train, others, [1, 2])
+        doomed.join()
+        assert doomed.exitcode == -signal.SIGKILL
+        with stopped(cluster):
+            pass
+        command(
+            "round",
+            "abandon",
+            "--kit",
+            cluster.operator_kit,
+            "--reason=test",
+            "--round",
+            first.status().open_round,
+        )
+        assert [train(first, 0), *models] == undisturbed(tmp_path, 3)
+
+
+def test_with_key_holders_a_member_that_is_away_is_named_and_then_joins(tmp_path: Path) -> None:
+    with sealedsum.local_cluster(LAYOUT, banks=3, holders=4) as cluster:
+        banks = cluster.banks()
+        with pytest.raises(sealedsum.MissingBanks, match=r"waiting for bank-0002, bank-0003\."):
+            train(banks[0], 0, num_boost_round=2, wait=10)
+        models = at_each(banks, lambda bank, i: train(bank, i, num_boost_round=2))
+        assert models == undisturbed(tmp_path, 3, num_boost_round=2)
+
+
+def test_some_banks_of_the_roster_run_a_job_without_an_operator(tmp_path: Path) -> None:
+    with sealedsum.local_cluster(LAYOUT, banks=4, quorum=3, deadline=0.2) as cluster:
+        banks = cluster.banks()[1:]
+        models = at_each(banks, lambda bank, i: train(bank, i, num_boost_round=2, join_for=0))
+        assert models == undisturbed(tmp_path, 3, num_boost_round=2)
+
+
+def test_a_model_for_other_sums_is_refused() -> None:
     with sealedsum.local_cluster(sealedsum.Statistics.layout(), banks=1) as cluster:
-        statistics = sealedsum.Statistics(cluster.banks()[0], round=1)
-        model = load("trees/boosting.py", monkeypatch).boost(statistics, x, y, trees=3, depth=2, rate=0.3)
-    ours = xgboost.Booster({"nthread": 1}, model_file=bytearray(json.dumps(model).encode()))
-    settings = {"objective": "binary:logistic", "max_depth": 2, "nthread": 1, "base_score": y.mean()}
-    theirs = xgboost.train(settings, xgboost.DMatrix(x, y, nthread=1), 3)
-    np.testing.assert_allclose(ours.inplace_predict(x), theirs.inplace_predict(x), atol=1e-4)
-
-
-@pytest.mark.parametrize("mistake", ["none", "rate", "names", "order"])
-def test_banks_whose_settings_or_columns_differ_are_refused(
-    mistake: str, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    boost = load("trees/boosting.py", monkeypatch).boost
-
-    def train(bank: sealedsum.Bank, errs: bool) -> object:
-        random = np.random.default_rng(int(bank.name[-1]))
-        x = random.normal(size=(3000, 3))
-        y = x[:, 0] + random.normal(size=3000) > 2
-        options = {"trees": 1, "depth": 1, "rate": 1.0 if errs and mistake == "rate" else 0.3}
-        named = {"columns": "bac" if errs else "abc"} if mistake == "names" else {}
-        x = np.roll(x, 1, axis=1) if errs and mistake == "order" else x
-        with nullcontext() if mistake == "none" else pytest.raises(sealedsum.MixedQuestions, match="columns"):
-            return boost(sealedsum.Statistics(bank, round=1), x, y, **options, **named)
-
-    with ThreadPoolExecutor(3) as pool, sealedsum.local_cluster(sealedsum.Statistics.layout(), banks=3) as c:
-        first, *others = pool.map(train, c.banks(), [False, False, True])
-    assert others == [first, first]
+        bank = cluster.banks()[0]
+        with pytest.raises(sealedsum.BadRequest, match=r"sealedsum\.trees\.layout"):
+            train(bank, 0)

@@ -1,0 +1,180 @@
+"""One tree, grown a level at a time from the federation's histograms. Every bank has the same."""
+
+import hashlib
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from sealedsum.trees._kernel import Floats, Kernel
+from sealedsum.trees._settings import Settings
+
+NODE = np.dtype(
+    [
+        ("left", "<i4"),  # 0 in a leaf. The right child follows the left.
+        ("column", "<i4"),
+        ("turns", "<i4"),
+        ("parent", "<i4"),
+        ("depth", "<i4"),
+        ("gain", "<f8"),
+        ("total", "<f8", 2),
+        ("range", "<f8", 2),
+        ("draft", "<f8"),  # its value by the gradients that the tree was grown on
+        ("value", "<f8"),
+    ]
+)
+Numbers = NDArray[np.intp]
+
+
+@dataclass(frozen=True)
+class Plan:
+    """What all the trees of a job have in common."""
+
+    settings: Settings
+    columns: NDArray[np.int32]
+    """Each row is a `grow.Column`: its slots, whether it has categories and missing values, and its slope."""
+    min_child_weight: float
+
+    def rules(self, least_weight: float) -> Floats:
+        s = self.settings
+        rules = s.reg_lambda, s.reg_alpha, s.gamma, least_weight, s.max_cat_to_onehot, s.max_cat_threshold
+        return np.array(rules, np.float64)
+
+    def values(self, nodes: NDArray[Any]) -> Floats:
+        """A total with noise may seem lighter than a child can be."""
+        (g, h), s = nodes["total"].T, self.settings
+        shrunk = np.sign(g) * np.maximum(np.abs(g) - s.reg_alpha, 0)
+        divisor = np.maximum(h, self.min_child_weight) + s.reg_lambda
+        values = np.divide(-shrunk, divisor, out=np.zeros_like(g), where=divisor > 0)
+        return np.asarray(np.clip(values, *nodes["range"].T))
+
+    def sample(self, columns: Numbers, share: float, *occasion: int) -> Numbers:
+        """Draws the same columns at every bank, whatever its release of NumPy."""
+        if share == 1:
+            return columns
+        seed = hashlib.shake_256(repr((self.settings.seed, *map(int, occasion))).encode())
+        order = np.argsort(np.frombuffer(seed.digest(8 * len(columns)), "<u8"), kind="stable")
+        return np.sort(columns[order[: max(1, int(share * len(columns)))]])
+
+
+@dataclass
+class Tree:
+    plan: Plan
+    number: int
+    nodes: NDArray[Any]
+    """Level by level."""
+    turns: NDArray[np.uint8] = field(default_factory=lambda: np.zeros(0, np.uint8))
+    parents: Floats = field(default_factory=lambda: np.zeros((0, 0, 2)))
+    """The histograms of the nodes that were split last."""
+
+    @classmethod
+    def root(cls, plan: Plan, number: int) -> "Tree":
+        nodes, most = np.zeros(1, NODE), plan.settings.max_delta_step or np.inf
+        nodes["range"] = -most, most
+        return cls(plan, number, nodes)
+
+    def columns(self) -> Numbers:
+        return self.plan.sample(
+            np.arange(len(self.plan.columns)), self.plan.settings.colsample_bytree, self.number
+        )
+
+    def asked(self, depth: int) -> Numbers:
+        """Returns the lighter of each pair of nodes. The other's histogram follows by subtraction."""
+        level = np.flatnonzero(self.nodes["depth"] == depth)
+        if depth == 0:
+            return level
+        weights = self.nodes["total"][level, 1]
+        return np.asarray(level[::2] + (weights[1::2] < weights[::2]))
+
+    def paths(self, depth: int) -> NDArray[np.int32]:
+        """Returns the `grow.Node`s down to a depth."""
+        nodes = self.nodes[self.nodes["depth"] <= depth]
+        return np.stack([nodes["left"], nodes["column"], nodes["turns"]], 1)
+
+    def split(self, depth: int, least_weight: float, kernel: Kernel, totals: Floats) -> None:
+        """Takes the histograms of the nodes that were asked for, and adds a level."""
+        plan, asked, columns = self.plan, self.asked(depth), self.columns()
+        level = np.flatnonzero(self.nodes["depth"] == depth)
+        histograms = totals = totals.reshape(len(asked), -1, 2)
+        if depth:
+            histograms = np.repeat(self.parents - totals, 2, 0)
+            histograms[asked - level[0]] = totals
+        self._settle(level, histograms[:, -1])
+        if depth == 0:
+            self.nodes["draft"] = self.nodes["value"]
+        allowed, ranges = self._allowed(columns, depth, level), self.nodes["range"][level]
+        found, turns = kernel.splits(
+            plan.rules(least_weight), plan.columns[columns], ranges, histograms, allowed
+        )
+        has_gain = found["gain"] > 0
+        self.parents = histograms[has_gain & (depth + 1 < plan.settings.max_depth)]
+        self._add_children(level[has_gain], found[has_gain], columns[found["column"][has_gain]], turns)
+
+    def _allowed(self, columns: Numbers, depth: int, level: Numbers) -> NDArray[np.bool_]:
+        plan, allowed = self.plan, np.zeros((len(level), len(columns)), np.bool_)
+        of_level = plan.sample(np.arange(len(columns)), plan.settings.colsample_bylevel, self.number, depth)
+        for row, node in zip(allowed, level, strict=True):
+            row[plan.sample(of_level, plan.settings.colsample_bynode, self.number, depth, node)] = True
+        return allowed
+
+    def _add_children(
+        self, parents: Numbers, found: NDArray[Any], columns: Numbers, turns: NDArray[Any]
+    ) -> None:
+        nodes, (slots, _, _, slopes) = self.nodes, self.plan.columns[columns].T
+        nodes["left"][parents] = len(nodes) + 2 * np.arange(len(parents))
+        nodes["turns"][parents] = len(self.turns) + slots.cumsum() - slots
+        nodes["column"][parents], nodes["gain"][parents] = columns, found["gain"]
+        children = np.zeros(2 * len(parents), NODE)
+        children["parent"], children["total"] = parents.repeat(2), found["totals"].reshape(-1, 2)
+        children["depth"], children["range"] = (
+            nodes["depth"][children["parent"]] + 1,
+            nodes["range"][children["parent"]],
+        )
+        values = self.plan.values(children)
+        children["draft"] = children["value"] = values
+        for pair in np.flatnonzero(
+            slopes
+        ):  # Nothing under the lower child may pass anything under the upper.
+            lower, upper = (2 * pair, 2 * pair + 1)[:: slopes[pair]]
+            children["range"][lower, 1] = children["range"][upper, 0] = (values[lower] + values[upper]) / 2
+        self.nodes, self.turns = np.concatenate([nodes, children]), np.concatenate([self.turns, turns])
+
+    def leaves(self) -> Numbers:
+        return np.flatnonzero(self.nodes["left"] == 0)
+
+    def refit(self, of_leaves: Floats) -> None:
+        """Sets the values from the leaves' totals of gradients that include every earlier tree."""
+        self._settle(np.arange(len(self.nodes)), self.added_up(of_leaves))
+
+    def added_up(self, of_leaves: Floats) -> Floats:
+        """Returns every node's pair of totals, given those of the leaves."""
+        totals, left = np.zeros((len(self.nodes), 2)), self.nodes["left"]
+        totals[self.leaves()] = of_leaves
+        for depth in reversed(range(self.nodes["depth"][-1])):
+            inner = np.flatnonzero((self.nodes["depth"] == depth) & (left > 0))
+            totals[inner] = totals[left[inner]] + totals[left[inner] + 1]
+        return totals
+
+    def _settle(self, which: Numbers, totals: Floats) -> None:
+        self.nodes["total"][which] = totals
+        self.nodes["value"][which] = self.plan.values(self.nodes[which])
+
+
+def pack(trees: Sequence[Tree]) -> dict[str, NDArray[Any]]:
+    return {
+        "sizes": np.array([(len(t.nodes), len(t.turns), *t.parents.shape) for t in trees], np.int64),
+        "nodes": np.frombuffer(b"".join(t.nodes.tobytes() for t in trees), NODE),
+        "turns": np.concatenate([np.zeros(0, np.uint8), *(t.turns for t in trees)]),
+        "parents": np.concatenate([np.zeros(0), *(t.parents.ravel() for t in trees)]),
+    }
+
+
+def unpack(plan: Plan, arrays: dict[str, NDArray[Any]]) -> list[Tree]:
+    sizes = arrays["sizes"].reshape(-1, 5)
+    counts = {"nodes": sizes[:, 0], "turns": sizes[:, 1], "parents": sizes[:, 2:].prod(1)}
+    nodes, turns, parents = (np.split(arrays[name], count.cumsum()) for name, count in counts.items())
+    return [
+        Tree(plan, i, nodes[i].copy(), turns[i], parents[i].reshape(size[2:])) for i, size in enumerate(sizes)
+    ]

@@ -1,0 +1,279 @@
+"""Jobs of trees: who is in them, what they refuse, and how they go on after a restart."""
+
+import itertools
+import shutil
+import threading
+import time
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import sealedsum
+from played_cluster import Crash, PlayedCluster, at_each, train_together
+from sealedsum import BadRequest, BadUpdate, Forbidden, MissingBanks, MixedQuestions, Terms
+from sealedsum.trees import train
+
+PARAMS = {
+    "objective": "binary:logistic",
+    "max_depth": 3,
+    "subsample": 0.8,
+    "colsample_bytree": 0.8,
+    "nthread": 1,
+}
+QUIET = {"progress": False, "wait": 300}
+
+
+def rows(seed, count=500):
+    random = np.random.default_rng(seed)
+    x = pd.DataFrame(random.normal(size=(count, 3)), columns=["amount", "age", "hour"])
+    x["shop"] = pd.Categorical.from_codes(random.integers(0, 5, count), list("vwxyz"))
+    return x, x.amount + x.age * x.hour + random.normal(size=count) > 1
+
+
+def usual(bank, number, **options):
+    options = QUIET | {"job": "cards", "num_boost_round": 12, "valid": rows(100 + number)} | options
+    return bytes(train(bank, PARAMS, *rows(number), **options).save_raw())
+
+
+def crash_at(bank, *calls, then=lambda: None):
+    count = itertools.count()
+
+    def before(call, round):
+        if next(count) in calls:
+            then()
+            raise Crash
+
+    bank.before = before
+
+
+def state_of(bank):
+    return bank.checkpoint.with_suffix(".trees")
+
+
+@pytest.fixture(scope="module")
+def expected(tmp_path_factory):
+    """The model of an undisturbed job, and how many rounds that took."""
+    cluster = PlayedCluster(tmp_path_factory.mktemp("undisturbed"), 3)
+    first, *others = at_each(cluster.banks, usual)
+    assert isinstance(first, bytes) and others == [first, first]
+    return first, cluster.open - 1
+
+
+def test_a_tree_costs_one_round(expected):
+    assert expected[1] <= 12 + 3 + 13
+
+
+def test_a_restart_before_any_submit_or_fetch_gives_the_same_model(tmp_path, expected):
+    for call in range(2 * expected[1]):
+        cluster = PlayedCluster(tmp_path / str(call), 3)
+        crash_at(cluster.banks[call % 3], call)
+        assert at_each(cluster.banks, usual) == [expected[0]] * 3, call
+        assert cluster.open - 1 <= expected[1] + 16
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_restarts_of_all_members_in_rounds_that_do_not_wait_give_the_same_model(tmp_path, expected, seed):
+    cluster, random = PlayedCluster(tmp_path, 5, quorum=2, deadline=0.02), np.random.default_rng(seed)
+    members = cluster.banks[:3]
+    for bank in members:
+        crash_at(bank, *random.integers(0, 90, 2), then=lambda: time.sleep(0.1))
+    names = [bank.name for bank in members]
+    assert at_each(members, lambda bank, i: usual(bank, i, members=names)) == [expected[0]] * 3
+
+
+@pytest.mark.parametrize("harm", ["lost", "damaged"])
+def test_a_bank_whose_checkpoints_are_gone_gets_the_same_model(tmp_path, expected, harm):
+    cluster = PlayedCluster(tmp_path, 3)
+    folder = state_of(cluster.banks[1])
+
+    def spoil():
+        files = list(folder.glob("*/*.npz"))
+        assert len(files) == 2
+        for file in files:
+            content = bytearray(file.read_bytes())
+            content[len(content) // 2] ^= 1
+            file.write_bytes(content)
+        if harm == "lost":
+            shutil.rmtree(folder)
+
+    crash_at(cluster.banks[1], 46, then=spoil)
+    assert at_each(cluster.banks, usual) == [expected[0]] * 3
+
+
+def test_a_bank_that_has_lost_its_folder_cannot_come_back_with_other_rows(tmp_path):
+    cluster, seeds = PlayedCluster(tmp_path, 3), [0, 1, 2]
+    crash_at(
+        cluster.banks[1], 30, then=lambda: (shutil.rmtree(state_of(cluster.banks[1])), seeds.insert(1, 7))
+    )
+    for error in at_each(cluster.banks, lambda bank, i: usual(bank, seeds[i])):
+        assert isinstance(error, BadUpdate) and "now has other rows" in str(error)
+
+
+def test_a_finished_job_gives_its_model_again_but_not_for_another_call(tmp_path, expected):
+    cluster = PlayedCluster(tmp_path, 3)
+    at_each(cluster.banks, usual)
+    bank, rounds = cluster.banks[0], cluster.open
+    assert usual(bank, 0) == expected[0]
+    with pytest.raises(BadUpdate, match="began with other rows"):
+        usual(bank, 1)
+    with pytest.raises(BadRequest, match="began with other num_boost_round"):
+        usual(bank, 0, num_boost_round=13)
+    assert cluster.open == rounds and not cluster.entries
+
+
+@pytest.mark.parametrize("quorum", [2, 3])
+def test_a_member_that_is_away_is_named_and_another_job_can_run_before_it_goes_on(
+    tmp_path, expected, quorum, caplog, monkeypatch
+):
+    monkeypatch.setattr("sealedsum.trees._rounds.FIRST_REMINDER_S", 0.1)
+    cluster = PlayedCluster(tmp_path, 3, quorum=quorum, deadline=0.3)
+
+    def leave(progress):
+        if progress.rounds == 8:
+            raise sealedsum.SealedSumError("it has left")
+
+    results = at_each(cluster.banks, lambda bank, i: usual(bank, i, wait=5, progress=i == 2 and leave))
+    for error in results[:2]:
+        assert isinstance(error, MissingBanks) and 'job "cards" is waiting for bank-0003.' in str(error)
+    assert 'bank-0001: job "cards" is waiting for bank-0003.' in caplog.text
+    trials = at_each(cluster.banks, lambda bank, i: usual(bank, i, job="a/trial", num_boost_round=2))
+    assert isinstance(trials[0], bytes) and trials == [trials[0]] * 3
+    assert at_each(cluster.banks, usual) == [expected[0]] * 3
+
+
+def test_a_job_takes_the_banks_that_come_and_then_keeps_them(tmp_path, expected):
+    cluster, has_begun = PlayedCluster(tmp_path, 5, quorum=3, deadline=0.02), threading.Event()
+    late, refused = cluster.banks[3], threading.Event()
+
+    def program(bank, number):
+        if bank is not late:
+            return usual(bank, number, join_for=0.2, progress=lambda _: (has_begun.set(), refused.wait(0.3)))
+        has_begun.wait()
+        try:
+            return usual(bank, number)
+        finally:
+            refused.set()
+
+    *models, error = at_each(cluster.banks[:4], program)
+    assert models == [expected[0]] * 3
+    assert isinstance(error, Forbidden) and "bank-0004 is not one of them" in str(error)
+
+
+def test_the_jobs_of_two_groups_take_turns(tmp_path, expected, monkeypatch):
+    monkeypatch.setattr("sealedsum.trees._rounds.QUIET_S", 0.5)
+    cluster = PlayedCluster(tmp_path, 6, quorum=3, deadline=0.03)
+    names = [bank.name for bank in cluster.banks]
+    groups = [{"job": "north", "members": names[:3]}, {"job": "south", "members": names[3:]}]
+    assert at_each(cluster.banks, lambda bank, i: usual(bank, i % 3, **groups[i // 3])) == [expected[0]] * 6
+
+
+def test_the_same_rows_are_in_no_job_with_other_members_unless_all_allow_it(tmp_path):
+    cluster = PlayedCluster(tmp_path, 4, quorum=3, deadline=0.02)
+    names = [bank.name for bank in cluster.banks]
+    at_each(cluster.banks, lambda bank, i: usual(bank, i, num_boost_round=1, members=names))
+
+    def without_one(allow):
+        options = {"job": "fewer", "num_boost_round": 1, "members": names[:3]}
+        return at_each(cluster.banks[:3], lambda bank, i: usual(bank, i, other_members=allow[i], **options))
+
+    errors = without_one([True, True, False])
+    assert all(isinstance(error, Terms) for error in errors)
+    assert "the rows of bank-0003" in str(errors[0]) and "by bank-0004" in str(errors[2])
+    assert all(isinstance(model, bytes) for model in without_one([True] * 3))
+
+
+def test_members_that_cannot_make_a_sum_are_refused(tmp_path):
+    banks = PlayedCluster(tmp_path, 3).banks
+    with pytest.raises(Terms, match=r"has 2 members.*needs 3 banks"):
+        usual(banks[0], 0, members=["bank-0001", "bank-0002"])
+    for error in at_each(banks, lambda bank, i: usual(bank, i, members=[*(b.name for b in banks), "bnak"])):
+        assert isinstance(error, MissingBanks) and "needs bnak" in str(error)
+
+
+@pytest.mark.parametrize(
+    ("change", "named"),
+    [
+        ({"params": PARAMS | {"learning_rate": 0.1}}, "eta at bank-0002"),
+        ({"job": "other"}, "job at bank-0002"),
+        ({"valid": rows(9), "noise": 0}, "valid at bank-0002; in noise at bank-0002"),
+        ({"x": rows(1)[0][["amount", "hour", "age", "shop"]]}, "columns at bank-0002, first in column"),
+        ({"x": rows(1)[0].iloc[:, :3]}, "columns at bank-0002"),
+        (
+            {"x": rows(1)[0].assign(shop=lambda x: x.shop.cat.reorder_categories(list("zyxwv")))},
+            "first in the categories of column 'shop'",
+        ),
+    ],
+)
+def test_banks_that_differ_are_named_before_any_row_is_summed(tmp_path, monkeypatch, change, named):
+    cluster = PlayedCluster(tmp_path, 3)
+
+    def call(bank, number, change):
+        x, y = rows(number)
+        return train(
+            bank, **{"params": PARAMS, "x": x, "y": y, "job": "j", "num_boost_round": 1} | QUIET | change
+        )
+
+    with monkeypatch.context() as patch:
+        patch.delattr("sealedsum.trees._masks.Sums.add")
+        for error in at_each(cluster.banks, lambda bank, i: call(bank, i, change if i == 1 else {})):
+            assert isinstance(error, MixedQuestions) and named in str(error)
+    same = {"params": PARAMS | {"learning_rate": "0.3", "reg_lambda": 1, "nthread": 2, "tree_method": "hist"}}
+    models = at_each(cluster.banks, lambda bank, i: call(bank, i, same if i == 1 else {}).save_raw())
+    assert models == [models[0]] * 3 and isinstance(models[0], bytearray)
+
+
+@pytest.mark.parametrize(
+    ("change", "error", "named"),
+    [
+        ({"params": {"rate_drop": 0.1, "booster": "dart"}}, BadRequest, "support rate_drop, booster='dart'"),
+        ({"params": {"objective": "rank:ndcg"}}, BadRequest, "objective='rank:ndcg'"),
+        ({"params": {"eval_metric": "auc"}}, BadRequest, "eval_metric='auc'"),
+        ({"params": {"max_depth": 0}}, BadRequest, "max_depth must be a whole number from 1 up to 16"),
+        ({"params": {"eta": float("nan")}}, BadRequest, "eta must be"),
+        ({"params": {"eta": 0.1, "learning_rate": 0.2}}, BadRequest, "eta is given twice"),
+        ({"params": {"objective": "multi:softprob"}}, BadRequest, "needs num_class"),
+        ({"params": {"scale_pos_weight": 9}}, BadRequest, "scale_pos_weight has no meaning"),
+        ({"params": PARAMS | {"base_score": 1}}, BadRequest, "base_score"),
+        ({"params": {"monotone_constraints": {"amuont": 1}}}, BadRequest, "'amuont'"),
+        ({"params": {"monotone_constraints": {"shop": 1}}}, BadRequest, "categories of 'shop'"),
+        ({"early_stopping_rounds": 5}, BadRequest, "needs validation rows"),
+        ({"members": "bank-0001"}, BadRequest, "a list of banks' names"),
+        ({"job": ""}, BadRequest, "job must be a name"),
+        ({"y": np.full(500, 2)}, BadUpdate, "from 0 to 1"),
+        ({"y": np.full(500, np.nan)}, BadUpdate, "none missing"),
+        ({"y": np.zeros(499)}, BadUpdate, "500 rows"),
+        ({"weight": np.full(500, -1)}, BadUpdate, "not negative"),
+        ({"x": rows(0)[0].assign(age=np.inf)}, BadUpdate, "'age' has infinity"),
+        ({"x": rows(0)[0].assign(age="old")}, BadUpdate, "'age' has the type"),
+        ({"x": rows(0)[0].rename(columns={"age": "age[0]"})}, BadUpdate, "XGBoost does not take"),
+        ({"x": np.zeros(500)}, BadUpdate, "two axes"),
+        ({"valid": (rows(1)[0].iloc[:, ::-1], rows(1)[1])}, BadUpdate, "in the same order"),
+    ],
+)
+def test_a_mistake_is_refused_by_name_before_the_cluster_is_asked(tmp_path, change, error, named):
+    cluster, (x, y) = PlayedCluster(tmp_path, 1), rows(0)
+    with pytest.raises(error, match=named):
+        train(cluster.banks[0], **{"params": PARAMS, "x": x, "y": y, "job": "j"} | change)
+    assert cluster.open == 1
+
+
+def test_progress_is_shown(tmp_path, capsys):
+    usual(PlayedCluster(tmp_path, 1).banks[0], 0, progress=True)
+    lines = capsys.readouterr().err.splitlines()
+    assert lines[0].startswith("bank-0001, cards: round 1 of 12, validation logloss 0.")
+    assert "round 12 of 12" in lines[-1]
+
+
+def test_300_banks_of_which_some_have_no_rows_grow_the_pooled_trees(tmp_path):
+    x, y = rows(0, 280)
+    params, options = (
+        PARAMS | {"subsample": 1, "max_depth": 2, "min_child_weight": 3},
+        {"num_boost_round": 2, "noise": 0},
+    )
+    many = train_together(
+        PlayedCluster(tmp_path / "a", 300, bits=34, deadline=5).banks, params, x, y, **options
+    )
+    one = train_together(PlayedCluster(tmp_path / "b", 1).banks, params, x, y, **options)
+    assert np.ptp(one.inplace_predict(x)) > 0.1
+    np.testing.assert_allclose(many.inplace_predict(x), one.inplace_predict(x), atol=1e-5)
