@@ -12,6 +12,7 @@ from sealedsum._bank import Bank
 from sealedsum._cluster import LocalCluster, local_cluster
 from sealedsum._fedadam import FedAdam
 from sealedsum._initial import digest_of
+from sealedsum._judge import Candidate, NoWorse
 from sealedsum._ranges import LazyTensor
 from sealedsum._records import Aggregate, Manifest, Receipt, Status
 from sealedsum._statement import write_founding_file
@@ -23,6 +24,7 @@ from sealedsum.errors import (
     BadUpdate,
     BudgetSpent,
     CheckpointError,
+    Declined,
     Duplicate,
     Expired,
     Forbidden,
@@ -52,7 +54,9 @@ __all__ = [
     "BadUpdate",
     "Bank",
     "BudgetSpent",
+    "Candidate",
     "CheckpointError",
+    "Declined",
     "Duplicate",
     "Expired",
     "FedAdam",
@@ -65,6 +69,7 @@ __all__ = [
     "MissingBanks",
     "MixedQuestions",
     "Moments",
+    "NoWorse",
     "NotHeld",
     "NotPublished",
     "Overloaded",

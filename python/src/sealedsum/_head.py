@@ -10,6 +10,7 @@ from sealedsum import _checkpoint, _storable, _tensors
 from sealedsum._backbone import HASH, Backbone, hash_of, hashes_in
 from sealedsum._bank import Bank
 from sealedsum._checkpoint import REMEDY, Checkpoint, HeadFile
+from sealedsum._earlier_heads import EarlierHeads
 from sealedsum._origin import Origin, OwnHead
 from sealedsum._records import Arrays, Manifest, Model
 from sealedsum._roles import Role, Roles
@@ -32,7 +33,7 @@ class Head:
         self._backbone = Backbone(bank.checkpoint, roles, private)
         unfrozen = {name: roles.tensors[name] for name in private if name not in self._backbone}
         self._untouched = Untouched(bank.checkpoint, unfrozen)
-        self.file = HeadFile(bank.checkpoint)
+        self.file, self._earlier = HeadFile(bank.checkpoint), EarlierHeads(bank.checkpoint)
         self.saved_in = 0
         """The round of the checkpoint that was restored, or 0."""
         self.fitted_to: int | None = None
@@ -54,6 +55,25 @@ class Head:
         left_out = [name for name in self._shapes if name not in private and name not in trained]
         self._backbone.check(recorded, [n for n in left_out if n in recorded or n in self._backbone])
         private = self._untouched.check(checkpoint.tensors, private, self._roles.tensors, trained)
+        return self._to_load(private, checkpoint)
+
+    def go_back(
+        self, model: Tensors, is_discarded: Callable[[int], bool], load: Callable[[Model], object]
+    ) -> None:
+        """Loads the last head that was trained beside no discarded base, and makes it the checkpoint."""
+        if (earlier := self._earlier.newest(is_discarded)) is None:
+            log.warning("%s has no head from before the discarded rounds, and keeps its own", self._bank.name)
+            return
+        load(self._to_load(self._match(earlier.tensors, model), earlier))
+        self._write(earlier)
+
+    def _write(self, checkpoint: Checkpoint) -> None:
+        if self.fitted_to not in (None, checkpoint.round) and (self._shapes or self._roles.holders):
+            self._earlier.keep(self.fitted_to or 0)
+        self.file.write(checkpoint)
+        self.fitted_to = checkpoint.round
+
+    def _to_load(self, private: Model, checkpoint: Checkpoint) -> Model:
         self._sizes = self._sizes_of(private)
         extra = {EXTRA + name for name in self._roles.holders}
         return private | {name: array for name, array in checkpoint.tensors.items() if name in extra}
@@ -193,9 +213,9 @@ class Head:
         }
         marks = self._untouched.marks(private, has_trained)
         notes = resized | marks | self._backbone.hashes()
-        self.file.write(Checkpoint(round, private | self._extra_state() | notes))
+        self._write(Checkpoint(round, private | self._extra_state() | notes))
         self._backbone.record(model, self.file.check)
-        self._sizes, self._is_in_doubt, self.fitted_to = sizes, False, round
+        self._sizes, self._is_in_doubt = sizes, False
         self._untouched.check_saved(marks)
 
     def check_not_lost(self, manifest: Manifest | None = None) -> None:

@@ -1,6 +1,7 @@
 """Some optimizers keep a copy of the weights, from which they would overwrite each average."""
 
 import gc
+import itertools
 from collections.abc import Iterator
 from typing import Any
 
@@ -16,6 +17,8 @@ SUMS = {"z", "x0"}
 """FTRL and dual averaging, as in MADGRAD, compute the weights from these, and ignore the present ones."""
 HARMLESS = {"p0", "old_p"}
 """Prodigy only measures from the first, and SAM saves the second anew in each step."""
+MOMENTA = {"momentum_buffer", "exp_avg", "exp_avg_sq", "max_exp_avg_sq", "square_avg", "sum", "step"}
+"""PyTorch's optimizers start with zeros in these."""
 SAMPLE, NEAR = 1024, 0.25
 """Other state is a copy if it is within this share of the weights' norm of them."""
 
@@ -66,6 +69,14 @@ def keep_in_step(loaded: list[Any]) -> None:
         for key, kept, weight in _state_for(optimizer, loaded):
             if _can_follow(optimizer, key):
                 kept.detach().copy_(weight.detach())
+
+
+def forget_momentum(model: torch.nn.Module) -> None:
+    """The gradients of a discarded base would otherwise steer the steps from the good one."""
+    for optimizer, weight in itertools.product(_known(), model.parameters()):
+        for key, kept in vars(optimizer).get("state", {}).get(weight, {}).items():
+            if key in MOMENTA and torch.is_tensor(kept):
+                kept.zero_()
 
 
 def check(shared: list[Any], round: int) -> None:

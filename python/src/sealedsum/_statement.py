@@ -58,7 +58,7 @@ def write_founding_file(base: Any, path: str | os.PathLike[str]) -> None:
     tensors = _trees.flatten(base)
     floats = {name: one for name, one in tensors.items() if _tensors.is_floating(one)}
     roles = {name: "trained" for name in floats if getattr(floats[name], "requires_grad", False)}
-    statement = {"roles": roles, "labels": labels_of(tensors)}
+    statement: Statement = {"roles": roles, "labels": labels_of(tensors)}
     if isinstance(tensors, Stated):
         roles |= {name: role for name, role in tensors.roles.items() if name in floats}
         statement |= tensors.context() | {"ties": {}}  # A tied weight is there only once.

@@ -6,6 +6,7 @@ it exact, no noise gathers, and small moves add up until they show.
 """
 
 import math
+from copy import copy
 
 import numpy as np
 
@@ -37,12 +38,23 @@ class Unmoved:
             if same(last.get(name, array), array)
             or (FIRST + name in last and same(last[FIRST + name], sample(array)))
         }
+        self._ever, self._has_settled = first, False
+        """The tensors that may be unmoved again after a revert."""
         self._sent: Base = {}
         self._counted: Base = {name: last[COUNTED + name] for name in self._first if COUNTED + name in last}
         self.note(last)
 
     def __bool__(self) -> bool:
         return bool(self._first)
+
+    def copy(self, *, is_reverted: bool) -> "Unmoved":
+        other = Unmoved(self._ever, {}) if is_reverted else copy(self)
+        other._first, other._sent, other._counted = (
+            dict(other._first),
+            dict(other._sent),
+            dict(other._counted),
+        )
+        return other
 
     def note(self, update: Base) -> None:
         """Remembers which of the tensors this bank has trained, and to what."""
@@ -88,13 +100,15 @@ class Unmoved:
                 del self._first[name]
                 self._sent.pop(name, None)
                 self._counted.pop(name, None)
+        if not self._has_settled:  # The others would take memory for as long as the program runs.
+            self._ever, self._has_settled = dict(self._first), True
         return values, owed
 
 
-def sample(tensor: Values) -> Block:
+def sample(tensor: Values, most: int = SAMPLE) -> Block:
     """Returns values from all over a tensor, always from the same places."""
     size = math.prod(tensor.shape)
-    index, place = np.divmod(np.linspace(0, size - 1, min(size, SAMPLE), dtype=np.int64), BLOCK)
+    index, place = np.divmod(np.linspace(0, size - 1, min(size, most), dtype=np.int64), BLOCK)
     picked = (block[place[index == i]] for i, block in enumerate(_values.blocks(tensor)))
     return np.concatenate([np.empty(0, np.float32), *picked])
 

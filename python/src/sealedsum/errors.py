@@ -141,6 +141,10 @@ class CheckpointError(SealedSumError):
     """Going on would lose training: the private head, or the federation's base, is missing or damaged."""
 
 
+class Declined(SealedSumError):
+    """The bank has declined the federation's base, and keeps its last. Operators can `round revert`."""
+
+
 class BudgetSpent(SealedSumError):
     """More training would reveal more of a bank's rows than its privacy budget allows."""
 

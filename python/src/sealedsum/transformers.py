@@ -59,7 +59,7 @@ class SealedSumCallback(TrainerCallback):
         until_round: the last round. By default it is `max_steps // every` rounds after the one that the job
             began from, before any restart. A bank that joins late must name it.
         initial: as for `SharedBase.catch_up`.
-        options: for `SharedBase`, such as shared, private and max_lag.
+        options: for `SharedBase`, such as shared, private, accept and max_lag.
     """
 
     def __init__(
@@ -126,7 +126,7 @@ class SealedSumCallback(TrainerCallback):
         self._may_be_a_new_job = is_in_doubt and self._until_round is None
         # The rest of such a round's steps would make an update with hardly any training, at full weight.
         self._has_missed_round = bool(
-            last and state.global_step % self._every and self._shared.round > last[ROUND]
+            last and state.global_step % self._every and self._shared.round != last[ROUND]
         )
         self._logged_at = state.global_step
         # A save on SIGTERM can come between a round's last step and its exchange.
@@ -215,11 +215,11 @@ class SealedSumCallback(TrainerCallback):
             self._shared.note_save(state.global_step)
 
     def _end_round(self, state: TrainerState) -> None:
-        if self._may_be_a_new_job and self._shared.round >= self._last_round:
+        if self._may_be_a_new_job and self._shared._reached >= self._last_round:
             self._may_be_a_new_job = False
             if self._shared._together(lambda: self._job.begin_if_others_do(self._shared.round)):
                 self._began = self._shared.round
-        if self._has_missed_round or self._shared.round >= self._last_round:
+        if self._has_missed_round or self._shared._reached >= self._last_round:
             self._has_missed_round = False
             self._shared._rejoin(self._initial, self._after_round)
             self._note(state, {})
@@ -236,13 +236,13 @@ class SealedSumCallback(TrainerCallback):
             self._is_given_up = True
             return
         self._note(state, result.metrics)
-        if self._after_round is not None and self._shared.round > last:
+        if self._after_round is not None and self._shared.round != last:
             self._after_round(result)
             self._shared._save_after_round()
 
     def _is_over(self, state: TrainerState) -> bool:
         """Whether the last round has ended, and the steps that are left would reach another."""
-        has_published = self._shared.round >= self._last_round and not self._may_be_a_new_job
+        has_published = self._shared._reached >= self._last_round and not self._may_be_a_new_job
         return (has_published or self._is_given_up) and state.global_step < self._rounds * self._every
 
     def _note(self, state: TrainerState, averages: Mapping[str, float]) -> None:

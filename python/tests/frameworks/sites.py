@@ -96,6 +96,8 @@ def _run_flare(cluster: LocalCluster, initial: Any, script: Script, rounds: int,
     globals()[name := f"initial_{next(RUNS)}"] = initial
     if optimizer := options.pop("optimizer", None):
         options["fedadam"] = vars(optimizer)
+    if accept := options.get("accept"):
+        globals()[f"{name}_accept"], options["accept"] = accept, f"{__name__}:{name}_accept"
     handlers: Model = {}
 
     def context_of(site: str) -> FLContext:
