@@ -231,7 +231,7 @@ def test_an_outer_optimizer_goes_back_too(kind: str) -> None:
             "step_bound": 0.5,
             "outer_rate": 0.7,
             "outer_momentum": 0.9,
-            "min_weight": 1,
+            "max_weight": 1,
         }
     )
     with sealedsum.local_cluster(adam.layout(base) if adam else base, banks=1, **more) as cluster:
