@@ -36,6 +36,9 @@ class EarlierHeads:
             for surplus in thinned(self._rounds(), room):
                 self._path(surplus).unlink()
 
+    def forget(self) -> None:
+        shutil.rmtree(self._folder, ignore_errors=True)
+
     def newest(self, is_discarded: Callable[[int], bool]) -> Checkpoint | None:
         """Returns the last head that owes nothing to a discarded round."""
         for path in self._checkpoint, *map(self._path, reversed(self._rounds())):

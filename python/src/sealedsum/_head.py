@@ -93,6 +93,8 @@ class Head:
             self._sizes, self.fitted_to = self._sizes_of(held), checkpoint.round
             if origin.head is OwnHead.CONTINUED or self._has_all_of(checkpoint):
                 return
+        if origin.head is OwnHead.NEW:  # No revert may bring back a head that the bank has given up.
+            self._earlier.forget()
         if old := self.file.take_over():
             log.warning("%s keeps the model's own private head. The saved one is in %s", self._bank.name, old)
 

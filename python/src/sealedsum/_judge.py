@@ -104,7 +104,7 @@ class Judge:
         last = self._sample_of(self._member.base, is_base=True) if is_first else self._sample
         distance, size = _distance(new, last), float(np.linalg.norm(last))
         is_far = distance > rounds * max(size, FAR * self._notes.get("step", 0))
-        if is_far and (own := self._member.last_update()).round >= self.round:  # A restore may have lost its base.
+        if is_far and (own := self._member.last_update()).round >= self.round:
             is_far = distance > FAR * rounds * _distance(self._sample_of(own.tensors, is_base=True), last)
         far = f"it is {distance:.3g} away from the last base, whose weights have a norm of only {size:.3g}"
         if is_far and is_first and size:  # No revert goes back to the initial weights.

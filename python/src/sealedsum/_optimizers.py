@@ -74,7 +74,7 @@ def keep_in_step(loaded: list[Any]) -> None:
 def forget_momentum(model: torch.nn.Module) -> None:
     """The gradients of a discarded base would otherwise steer the steps from the good one."""
     for optimizer, weight in itertools.product(_known(), model.parameters()):
-        for key, kept in vars(optimizer).get("state", {}).get(weight, {}).items():
+        for key, kept in getattr(optimizer, "state", {}).get(weight, {}).items():
             if key in MOMENTA and torch.is_tensor(kept):
                 kept.zero_()
 
