@@ -176,6 +176,21 @@ func TestARoundHadNotPublishedWhenTheLastUploadUpToItBegan(t *testing.T) {
 	}
 }
 
+func TestAReceiptThatIsReplacedOrRemovedIsReadAgain(t *testing.T) {
+	d, other := Dir(t.TempDir()), Dir(t.TempDir())
+	must.Do(d.KeepReceipt(&api.Receipt{Round: 2}, time.Unix(1, 0)))
+	must.Do(other.KeepReceipt(&api.Receipt{Round: 2}, time.Unix(2, 0)))
+	must.Get(d.UnpublishedAt(2))
+	must.Do(os.Rename(other.recordPath(receiptsDir, 2), d.recordPath(receiptsDir, 2)))
+	if got := must.Get(d.UnpublishedAt(2)); got.Unix() != 2 {
+		t.Errorf("after another process has replaced the receipt, the time is %v", got)
+	}
+	must.Do(os.Remove(d.recordPath(receiptsDir, 2)))
+	if got := must.Get(d.UnpublishedAt(2)); !got.IsZero() {
+		t.Errorf("with no receipt, the time is %v", got)
+	}
+}
+
 // A node can answer any upload with "duplicate" and a receipt of its own making, which has no time.
 // It can also have given the bank a receipt for a round long before that round opens.
 func TestOneNodesReceiptDoesNotSetABanksClockBack(t *testing.T) {

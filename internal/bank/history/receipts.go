@@ -3,6 +3,8 @@ package history
 import (
 	"errors"
 	"fmt"
+	"os"
+	"sync"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/bank/notes"
@@ -70,10 +72,31 @@ func (d Dir) SignedTerms(n round.Number) (*round.Terms, error) {
 // One that cannot be read is passed over, or rot in any old receipt would stop every fetch.
 func (d Dir) UnpublishedAt(n round.Number) (last time.Time, err error) {
 	files, err := d.files(receiptsDir, ".json")
+	earlier, _ := sentTimes.Load(d)
+	known, _ := earlier.(map[round.Number]sentTime)
+	times := make(map[round.Number]sentTime, len(files))
 	for _, receipted := range files {
-		if receipt, _ := d.Receipt(receipted); receipted <= n && receipt != nil && receipt.SentAt.After(last) {
-			last = receipt.SentAt
+		sent := known[receipted]
+		file, _ := os.Stat(d.recordPath(receiptsDir, receipted))
+		if !os.SameFile(file, sent.file) || !file.ModTime().Equal(sent.file.ModTime()) {
+			receipt, _ := d.Receipt(receipted)
+			if receipt == nil {
+				continue
+			}
+			sent = sentTime{file, receipt.SentAt}
+		}
+		if times[receipted] = sent; receipted <= n && sent.at.After(last) {
+			last = sent.at
 		}
 	}
+	sentTimes.Store(d, times)
 	return last, err
+}
+
+// sentTimes has what UnpublishedAt last read in each Dir. Parsing 256 receipts would be much of a small round's work.
+var sentTimes sync.Map
+
+type sentTime struct {
+	file os.FileInfo
+	at   time.Time
 }

@@ -74,15 +74,21 @@ func Replace[T any](path string, value T) error {
 // List returns the names of the files in a folder that end in suffix, each with
 // the round that the name begins with.
 func List(folder, suffix string) (map[string]round.Number, error) {
-	entries, err := os.ReadDir(folder)
+	var names []string
+	dir, err := os.Open(folder)
+	if err == nil {
+		defer dir.Close()
+		names, err = dir.Readdirnames(0) // os.ReadDir would sort them.
+	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	rounds := map[string]round.Number{}
-	for _, entry := range entries {
-		name := entry.Name()
-		n, err := strconv.ParseUint(name[:max(strings.IndexAny(name, "-."), 0)], 10, 64)
-		if err == nil && strings.HasSuffix(name, suffix) {
+	for _, name := range names {
+		if !strings.HasSuffix(name, suffix) {
+			continue
+		}
+		if n, err := strconv.ParseUint(name[:max(strings.IndexAny(name, "-."), 0)], 10, 64); err == nil {
 			rounds[name] = round.Number(n)
 		}
 	}
