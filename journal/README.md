@@ -177,6 +177,8 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [named-base](named-base.md) | what protects an update whose caller gave no `--after` |
 | [real-files-attack](real-files-attack.md) | an attack on those two, and how to remove noise without passing the tolerance |
 | [limits-of-training](limits-of-training.md) | the last wrong answers in training: four fixes, two limits and two open cases |
+| [declining-a-base](declining-a-base.md) | how a training loop judges a new base, and obeys a revert |
+| [resident-client](resident-client.md) | one process for each bank in Python, and what a small sum in a large model costs |
 | [python-package](python-package.md) | the package and its integrations |
 | [python-restarts](python-restarts.md) | a job that starts again, and batch normalization |
 | [roles](roles.md) | asking the model what is trained; constants, half precision, frozen models and ranks |

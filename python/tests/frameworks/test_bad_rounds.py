@@ -105,13 +105,16 @@ def is_mended(model: Model) -> bool:
 def test_a_loop_that_never_stops_ends_with_the_good_model(
     cluster: LocalCluster, options: Any, is_ready: Any, caplog: pytest.LogCaptureFixture
 ) -> None:
-    shared, loaded = SharedBase(cluster.banks()[0], model := Model(), **options), list[int]()
+    shared, loaded = SharedBase(cluster.banks()[0], model := Model(), note="--é 1", **options), list[int]()
     with ThreadPoolExecutor() as pool:
         pool.submit(spoil_round_3, cluster, is_ready)
         shared.run(model.step, after_round=lambda result: loaded.append(result.manifest.round), until_round=5)
     assert is_mended(model)
     assert loaded == ([1, 2, 3, 2, 5] if options else [1, 2, 5])
     assert ("revert has discarded" if options else "declines round 3, since it is") in caplog.text
+    history = shared.bank.lineage()
+    assert [(one["round"], one["base"]) for one in history["rounds"]] == [(1, 0), (2, 1), (5, 2)]
+    assert [bank["note"] for bank in shared.bank.lineage(3, first=3)["rounds"][0]["banks"]] == ["--é 1", ""]
     assert "train less" not in caplog.text
 
 
@@ -148,8 +151,9 @@ def test_a_job_ends_with_the_good_model(
         if options:  # The next task must find the round that it has sent to abandoned.
             sites.run(route, first, Model(), script, rounds=5, **options)
         else:
-            sites.run(route, first, Model(), script, rounds=4, apart=True)
+            sites.run(route, first, Model(), script, rounds=4, apart=True, note="job")
     cluster.banks()[0].fetch(5, wait=PATIENCE_S)
+    assert cluster.banks()[0].lineage()["rounds"][-1]["banks"][0]["note"] == ("" if options else "job")
     SharedBase(cluster.banks()[0], model := Model()).catch_up()
     assert is_mended(model)
 
@@ -245,6 +249,18 @@ def test_an_outer_optimizer_goes_back_too(kind: str) -> None:
         shared.run(model.step, until_round=5)
     torch.testing.assert_close(model.base.data, third, rtol=0, atol=1e-3)
     assert not local.state[model.base]["momentum_buffer"].any()
+
+
+def test_a_revert_brings_back_no_head_that_the_bank_has_given_up(cluster: LocalCluster) -> None:
+    play(cluster, 3)
+    own = cluster.banks()[0]
+    (shared := SharedBase(own, model := Model(), restore_head=False)).catch_up()
+    model.step()
+    shared.save()
+    eventually(lambda: own.status().open_round == 4)
+    revert(cluster, 1)
+    shared.catch_up()
+    assert model.is_after(1, 0)
 
 
 def test_earlier_heads_thin_out_with_age() -> None:
