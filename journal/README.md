@@ -165,6 +165,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [scale](scale.md) | what broke on the way to 10,000 banks, and what would next |
 | [groups](groups.md) | groups of banks, each on a few nodes, and why that is safe |
 | [cost-of-a-bank](cost-of-a-bank.md) | groups with thousands of banks: the voters, slow pieces, and what breaks first at 100,000 |
+| [shared-calls](shared-calls.md) | a crowd's reads and writes of the ledger wait for a common tick, and a quick round's do not |
 | [cheaper-receipts](cheaper-receipts.md) | the witness's log, receipts in batches, few shards and kept connections, and why a bank still costs 11 ms |
 | [placement](placement.md) | rings, triples and random sets |
 | [equal-shares](equal-shares.md) | why seven nodes did the work of five, and what the gate costs near the limit |

@@ -12,29 +12,32 @@ const (
 	// overlapAfter is how long callers wait for a call that began before they came. A near ledger has answered
 	// by then, and they share the next. With a distant one they would wait twice.
 	overlapAfter = 2 * time.Millisecond
-	// After each change of the head a node has freeCalls of each kind, and it gains callsPerSecond.
-	// A quick round never needs more. In a crowd, the rest wait for a tick that all the nodes have in common.
-	freeCalls, callsPerSecond = 32, 16
-	crowdTick                 = 50 * time.Millisecond
+	// A crowd is callers of one kind who come at over crowdPerSecond, once smallCrowd more than that have come
+	// since the head changed. They wait for a tick that all the nodes have in common. Fewer would share too little.
+	smallCrowd, crowdPerSecond = 64, 40
+	crowdTick                  = 50 * time.Millisecond
 )
 
-// pace counts a node's calls of one kind. It is guarded by the Ledger's mutex.
-type pace struct {
-	head   int64
-	used   float64
-	usedAt time.Time
+// crowd counts a node's callers of one kind. It is guarded by the Ledger's mutex.
+type crowd struct {
+	head    int64
+	size    float64
+	sizedAt time.Time
 }
 
-// next counts a call, and returns how long that should wait for company.
-func (p *pace) next(head int64) time.Duration {
-	if head > p.head {
-		*p = pace{head: head}
+func (c *crowd) join(head int64) {
+	if head > c.head {
+		*c = crowd{head: head}
 	}
-	now := time.Now()
-	p.used, p.usedAt = max(p.used-now.Sub(p.usedAt).Seconds()*callsPerSecond, 0)+1, now
-	if p.used <= freeCalls {
+	const largest = smallCrowd + crowdPerSecond/4 // It is over soon after the callers have gone.
+	c.size = min(max(c.size-time.Since(c.sizedAt).Seconds()*crowdPerSecond, 0)+1, largest)
+	c.sizedAt = time.Now()
+}
+
+// pause is how long the next call should wait for company.
+func (c *crowd) pause() time.Duration {
+	if c.size <= smallCrowd {
 		return 0
 	}
-	p.used = min(p.used, freeCalls+callsPerSecond/4) // It is free again soon after the crowd has gone.
 	return clock.UntilTick(crowdTick)
 }

@@ -32,7 +32,7 @@ func arrive(callers int, call func(i int)) (longest time.Duration) {
 	return longest
 }
 
-func TestACrowdSharesItsReadsAndTheNextRoundsFirstCallersDoNotWait(t *testing.T) {
+func TestOnlyACrowdThatUploadsWaitsToShareItsReads(t *testing.T) {
 	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
 		kv, reads := newFlaky(store), new(atomic.Int64)
 		kv.revision = func(ctx context.Context, key string) (int64, error) {
@@ -41,13 +41,17 @@ func TestACrowdSharesItsReadsAndTheNextRoundsFirstCallersDoNotWait(t *testing.T)
 		}
 		n := start(t, kv)
 		read := func(int) { must.Get(n.SyncShared(t.Context(), n.Now())) }
+		if longest := arrive(200, read); longest > 0 {
+			t.Errorf("with no receipt in the round, one waited for %v", longest)
+		}
+		healthy.commit(receipt("bank-0"))
+		reads.Store(0)
 		if longest := arrive(400, read); reads.Load() > 100 || longest > 50*time.Millisecond {
 			t.Errorf("400 callers in 2 s made %d reads, and one waited for %v", reads.Load(), longest)
 		}
-		healthy.commit(abandon)
-		n.sync()
+		time.Sleep(time.Second)
 		if longest := arrive(30, read); longest > 0 {
-			t.Errorf("one of the first 30 after a new head waited for %v", longest)
+			t.Errorf("one of 30 that came a second later waited for %v", longest)
 		}
 	})
 }
@@ -56,7 +60,7 @@ func TestReceiptsDoNotWaitForADistantLedgerTwice(t *testing.T) {
 	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, _ node) {
 		const trip = 40 * time.Millisecond
 		n, _ := slowTxns(t, store, trip)
-		if longest := arrive(5, n.commitBank); longest != trip {
+		if longest := arrive(60, n.commitBank); longest != trip {
 			t.Errorf("one took %v", longest)
 		}
 	})
@@ -65,7 +69,7 @@ func TestReceiptsDoNotWaitForADistantLedgerTwice(t *testing.T) {
 func TestACrowdSharesItsTransactions(t *testing.T) {
 	withOpenRound(t, func(t *testing.T, store *ledgertest.Memory, healthy node) {
 		n, txns := slowTxns(t, store, 0)
-		if longest := arrive(240, n.commitBank); txns.Load() > 80 || longest > 50*time.Millisecond {
+		if longest := arrive(240, n.commitBank); txns.Load() > 100 || longest > 50*time.Millisecond {
 			t.Errorf("240 receipts took %d transactions, and one waited for %v", txns.Load(), longest)
 		}
 		if got := len(healthy.sync().ReceiptsInView(1)); got != 240 {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 	"golang.org/x/sync/errgroup"
 )
@@ -18,8 +19,8 @@ const readsAtOnce = 16
 
 // sharedReads is guarded by the Ledger's mutex.
 type sharedReads struct {
-	kick clock.Signal
-	pace pace
+	kick  clock.Signal
+	crowd crowd
 	// wanted is the last mark that anybody has waited for, begun that of the newest read
 	// which has not failed, and confirmed the last one that the view has caught up with.
 	wanted, begun, confirmed Mark
@@ -28,6 +29,9 @@ type sharedReads struct {
 // SyncShared is SyncSince without the groups' own records: the view may lack
 // the receipts, checkpoints and partial sums that came after the last change of the head.
 func (l *Ledger) SyncShared(ctx context.Context, mark Mark) (*rules.State, error) {
+	l.mu.Lock()
+	l.shared.crowd.join(l.state.HeadRevision)
+	l.mu.Unlock()
 	return l.awaitMark(ctx, mark, &l.shared.wanted, &l.shared.confirmed, l.shared.kick, nil)
 }
 
@@ -39,8 +43,8 @@ func (l *Ledger) readShared(ctx context.Context) error {
 		l.mu.Lock()
 		isWanted := l.shared.wanted > max(l.shared.begun, l.shared.confirmed)
 		var pause time.Duration
-		if isWanted {
-			pause = l.shared.pace.next(l.state.HeadRevision)
+		if isTakingReceipts(l.state) { // Otherwise the crowd is waiting for an aggregate.
+			pause = l.shared.crowd.pause()
 		}
 		l.mu.Unlock()
 		if !isWanted {
@@ -59,6 +63,8 @@ func (l *Ledger) readShared(ctx context.Context) error {
 	}
 	return reads.Wait()
 }
+
+func isTakingReceipts(s *rules.State) bool { return isUnderWay(s) && s.Current().Phase == round.Open }
 
 func (l *Ledger) readSharedOnce(ctx context.Context, begun chan<- struct{}) error {
 	l.activity.Note()
