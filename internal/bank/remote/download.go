@@ -19,7 +19,7 @@ var shardBuffers = sync.Pool{New: func() any { return new([]byte) }}
 func (c *Cluster) Download(
 	ctx context.Context, p *Publication, part api.Part, use func(shard int, data []byte) error,
 ) error {
-	defer c.CloseIdle()
+	defer c.rest(0)
 	t, err := c.newDownload(ctx, p)
 	if err != nil {
 		return err
@@ -31,7 +31,7 @@ func (c *Cluster) Download(
 func (c *Cluster) DownloadTogether(
 	ctx context.Context, p *Publication, parts []api.Part, use func(shard int, data [][]byte) error,
 ) error {
-	defer c.CloseIdle()
+	defer c.rest(0)
 	t, err := c.newDownload(ctx, p)
 	if err != nil {
 		return err
@@ -68,7 +68,7 @@ type Resumer interface {
 // Receive downloads as much of an aggregate as a receiver needs. It asks for the high bits of every
 // shard or of none, and only after all the low bits, so that nodes learn nothing but that one bit.
 func (c *Cluster) Receive(ctx context.Context, p *Publication, r Receiver) error {
-	defer c.CloseIdle()
+	defer c.rest(0)
 	t, err := c.newDownload(ctx, p)
 	if err != nil {
 		return err

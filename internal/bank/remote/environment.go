@@ -69,15 +69,26 @@ type network struct {
 
 func (n *network) Dial(a api.Address) Node {
 	// Much rests on the unsigned word of two nodes, so a node that is known to be revoked must not be one of them.
+	// A connection can outlast its node's certificate, so each answer is checked again.
+	check := func(state *tls.ConnectionState) error {
+		certificate := state.PeerCertificates[0]
+		peer, err := identity.Of(certificate)
+		if err == nil && n.notices().Revoked.Bars(peer) {
+			return fmt.Errorf("%s has been revoked", peer)
+		} else if err == nil && time.Now().After(certificate.NotAfter) {
+			return fmt.Errorf("the connection to %s has outlived its certificate", peer)
+		}
+		return err
+	}
 	config := n.ClientTLS(string(a.Name))
 	isThatNode := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if peer, err := n.Peer(&state); err == nil && n.notices().Revoked.Bars(peer) {
-			return fmt.Errorf("%s has been revoked", peer)
+		if err := isThatNode(state); err != nil {
+			return err
 		}
-		return isThatNode(state)
+		return check(&state)
 	}
-	return &api.Conn{Conn: n.dialer.Dial(a.URL, config), Model: n.Model()}
+	return &api.Conn{Conn: n.dialer.Dial(a.URL, config), Model: n.Model(), CheckNode: check}
 }
 
 // slowness is what load and distance now add to a call. A caller that asked another node any sooner would add to the load.

@@ -157,7 +157,7 @@ func (c *Cluster) replicasToAsk(info *api.RoundInfo) (names []round.NodeName) {
 // Mend sends each node the pieces that it lacks. They go to that very node, since another could
 // take them and pass nothing on. It makes one attempt: a node that still lacks a piece says so again.
 func (c *Cluster) Mend(ctx context.Context, u Upload, need Need) error {
-	defer c.CloseIdle()
+	defer c.rest(0)
 	u.Resume = true
 	giveUp := func(context.Context) (*api.RoundInfo, error) {
 		return nil, refusal.New(refusal.Unavailable, "a node that lacks a piece of round %d did not take it", u.Round)

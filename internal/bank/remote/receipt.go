@@ -110,9 +110,7 @@ func (c *Cluster) ConfirmAndMend(
 		return nil, err
 	}
 	began, hasCounted := c.env.Now(), c.cameWithDisks(receipt) || receipt.IsPending
-	if !c.keepsAll.Load() {
-		defer c.closeIdleBut(1)
-	}
+	defer c.rest(1)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	x := &confirmation{

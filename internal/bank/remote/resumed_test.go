@@ -17,6 +17,28 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
+func TestAConnectionThatStaysOpenBringsNoWordOfANodeThatWasRevokedSince(t *testing.T) {
+	authority := must.Get(identity.NewAuthority("test"))
+	node := must.Get(authority.Credentials(identity.Subject{Role: identity.Node, Name: "a"}))
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		must.Get(io.WriteString(w, "{}"))
+	}))
+	server.Listener = tls.NewListener(server.Listener, node.ServerTLS())
+	server.Start()
+	defer server.Close()
+
+	var known policy.Notices
+	bank := must.Get(authority.Credentials(identity.Subject{Role: identity.Bank, Name: "alder"}))
+	n := &network{Credentials: bank, notices: func() policy.Notices { return known }}
+	conn := n.Dial(api.Address{Name: "a", URL: "https://" + server.Listener.Addr().String()})
+	defer conn.CloseIdle()
+	must.Get(conn.Round(t.Context(), 1))
+	known.Revoked = round.Revocations{round.RevocationOfNode("a"): {}}
+	if _, err := conn.Round(t.Context(), 1); err == nil || !strings.Contains(err.Error(), "revoked") {
+		t.Errorf("the call gave %v", err)
+	}
+}
+
 func TestASessionFromTheDiskDoesNotReachARevokedNode(t *testing.T) {
 	authority, dir := must.Get(identity.NewAuthority("test")), t.TempDir()
 	must.Do(authority.Issue(dir, identity.Subject{Role: identity.Bank, Name: "alder"}))

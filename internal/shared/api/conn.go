@@ -27,6 +27,8 @@ type Conn struct {
 	Model string
 	// Founding, unless it is 0, is that of the calling node. A node of another founding refuses the call.
 	Founding uint64
+	// CheckNode, if set, may refuse the connection on which an answer has come.
+	CheckNode func(*tls.ConnectionState) error
 }
 
 // HeaderFounding has that number, in hexadecimal.
@@ -59,6 +61,11 @@ func (c *Conn) Do(ctx context.Context, r transport.Request, read func(*http.Resp
 	defer cancel(nil)
 	return c.Conn.Do(ctx, r, func(resp *http.Response) error {
 		defer time.AfterFunc(answerTime(resp.ContentLength), func() { cancel(errTrickle) }).Stop()
+		if c.CheckNode != nil && resp.TLS != nil && len(resp.TLS.PeerCertificates) > 0 {
+			if err := c.CheckNode(resp.TLS); err != nil {
+				return err
+			}
+		}
 		if resp.StatusCode >= http.StatusMultipleChoices {
 			return readProblem(resp)
 		}
