@@ -8,10 +8,9 @@ import (
 // ConnectThrough gives a Bank that has just been opened another network.
 func ConnectThrough(b *Bank, network api.Wrap) *Bank {
 	patience := b.cluster.Patience
-	afterOutage := b.cluster.AfterOutage
 	b.cluster = remote.New(b.kit, network)
 	b.cluster.ProofsOf = b.proofsOf
-	b.cluster.AfterOutage = afterOutage
+	b.cluster.AfterOutage = b.showProof
 	b.cluster.Patience = patience
 	return b
 }

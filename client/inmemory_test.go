@@ -349,8 +349,8 @@ func (w *world) intercept(tamper func(*exchange)) {
 
 func (e *exchange) callNoRoundOver() {
 	var m api.Mail
-	if strings.HasSuffix(e.URL.Path, "/mail") && json.Unmarshal(e.answer, &m) == nil && m.Retired != 0 {
-		m.Retired = 0
+	if strings.HasSuffix(e.URL.Path, "/mail") && json.Unmarshal(e.answer, &m) == nil && m.Retired != nil {
+		m.Retired = nil
 		e.answer = must.Get(json.Marshal(m))
 	}
 }

@@ -317,7 +317,7 @@ func TestANodeCannotAskForCiphertextThatWasNeverSentWhileTheBankDownloadsItsRoun
 				e.refuse(refusal.New(refusal.NotHeld, "send it"))
 			case e.Method == http.MethodGet && strings.HasPrefix(rest, "/shards/"):
 				downloads.Add(1)
-				time.Sleep(8 * time.Second) // A bank asks what is lacking once its download has taken 6 s.
+				time.Sleep(20 * time.Second) // A bank asks what is lacking once its download has stood still for 18 s.
 				e.deliver()
 			default:
 				e.deliver()

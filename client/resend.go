@@ -54,7 +54,7 @@ func (b *Bank) tendSpools(ctx context.Context, upTo round.Number, began time.Tim
 	var g errgroup.Group
 	g.SetLimit(roundsAtOnce)
 	for i, n := range rounds {
-		g.Go(func() error { needs[i] = b.cluster.NeedOfUpdate(ctx, n, timing.ProbeTimeout); return nil })
+		g.Go(func() error { needs[i] = b.cluster.NeedOfEarlier(ctx, n); return nil })
 	}
 	_ = g.Wait() // none fails
 	ctx, cancel := timeToMend(ctx, began)

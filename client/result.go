@@ -13,6 +13,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/model"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
+	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // Close frees what [Aggregate.Source] reads from. It is needed only with [Options.Streamed].
@@ -43,7 +44,7 @@ func (b *Bank) download(ctx context.Context, p *remote.Publication, key *ckks.Ke
 			return nil, mixedQuestions{err, a.Manifest}
 		}
 		a.Totals = model.NewVector[int64](plan.Parameters)
-		a.Manifest.Missing, err = b.cluster.Missing(ctx, m)
+		a.Manifest.Missing, err = b.cluster.Missing(ctx, p)
 	case b.isStreamed:
 		vector, err = scratch.New(string(b.state), plan.Parameters)
 	default:
@@ -86,6 +87,14 @@ func (b *Bank) receive(ctx context.Context, p *remote.Publication, key *ckks.Key
 		return receiver.counter.total, b.complain(ctx, m.Round, record.Undecryptable, undecryptable)
 	}
 	return receiver.counter.total, nil
+}
+
+// firstPartOf guesses what the download of round n will begin with.
+func (b *Bank) firstPartOf(n round.Number) api.Part {
+	if b.choices.get().WholeDownloads || !receive.MayGuess(b.lastAverage, n) {
+		return api.Aggregate
+	}
+	return api.Low
 }
 
 // countingReceiver reports the progress of a download, which grows if the low bits are not enough.

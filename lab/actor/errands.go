@@ -114,7 +114,7 @@ func (t *Turn) tidy(ctx context.Context, upTo round.Number) {
 	var asking sync.WaitGroup
 	for _, n := range t.outbox.list() {
 		asking.Go(func() {
-			if n <= upTo && t.Cluster.NeedOfUpdate(ctx, n, timing.ProbeTimeout).IsOver {
+			if n <= upTo && t.Cluster.NeedOfEarlier(ctx, n).IsOver {
 				t.outbox.drop(n)
 			}
 		})

@@ -28,6 +28,8 @@ type HoldBack struct {
 	hold   fault.Hold
 	held   map[string]chan struct{} // by node; closed to let the request go
 	byBank map[round.Bank]int
+	// wasWanted is set in a round that has such a fault.
+	wasWanted bool
 }
 
 // wait returns when a bank may send a request for a shard to a node.
@@ -53,11 +55,17 @@ func (h *HoldBack) wait(ctx context.Context, bank round.Bank, node string) {
 	}
 }
 
+func (h *HoldBack) isWanted() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.wasWanted
+}
+
 // Update says which requests to hold, and releases those that no fault needs any more.
 func (h *HoldBack) Update(hold fault.Hold) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.hold = hold
+	h.hold, h.wasWanted = hold, h.wasWanted || hold.All
 	if h.held == nil {
 		h.held, h.byBank = map[string]chan struct{}{}, map[round.Bank]int{}
 	}

@@ -67,13 +67,24 @@ func (t *Turn) Await(ctx context.Context) (p *remote.Publication) {
 	}
 	t.Call(ctx, 0, history.Event{Op: history.Manifest, Round: t.Number, Bank: t.Name},
 		func(ctx context.Context, e *history.Event) (err error) {
-			p, err = t.Cluster.AwaitAndMend(ctx, t.Number, Forever, t.resend)
+			p, err = t.Cluster.AwaitAndMend(ctx, t.Number, Forever, t.firstPart(), t.resend)
 			if err == nil {
 				e.Hash = t.Result.takeManifest(p, t.Key)
 			}
 			return err
 		})
 	return p
+}
+
+// firstPart is as a real bank guesses it. A result that came with the manifest would leave no download for a fault to meet.
+func (t *Turn) firstPart() api.Part {
+	switch {
+	case t.HoldBack.isWanted():
+		return ""
+	case t.fetched+1 == t.Number && receive.MayGuess(t.Result.Memory, t.Number):
+		return api.Low
+	}
+	return api.Aggregate
 }
 
 // KeepMending offers the pieces that a published round has lost, until ctx ends.

@@ -121,7 +121,7 @@ func (c client) fetch(number round.Number) {
 	var shards sync.Map
 	var parts []api.Part
 	err := c.untilFinal(func(ctx context.Context, cluster *remote.Cluster) error {
-		p, err := cluster.AwaitAndMend(ctx, number, time.Minute, c.mender(cluster, number))
+		p, err := cluster.AwaitAndMend(ctx, number, time.Minute, "", c.mender(cluster, number))
 		if err != nil {
 			return err
 		}

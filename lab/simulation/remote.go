@@ -28,6 +28,7 @@ func (c client) withCluster(use func(context.Context, *remote.Cluster) error) (e
 	pinned := remote.Pinned{Genesis: c.w.oracle.state.Genesis, Terms: c.w.oracle.state.Terms}
 	c.w.unlocked(func() {
 		cluster := remote.NewIn(environment{c, c.w.federation.Bank(round.Bank(c.name))}, pinned, addresses)
+		defer cluster.CloseIdle()
 		cluster.UseMemory(book)
 		cluster.Patience = 3 * callTimeout
 		err = use(c.w.ctx, cluster)

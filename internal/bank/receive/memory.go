@@ -98,10 +98,15 @@ func openMemory(dir string, key *ckks.Key, m *record.Manifest) *memory {
 }
 
 // isWorthGuessingFrom spares a federation whose model always moves far the extra round trip.
-func (mem *memory) isWorthGuessingFrom() bool {
-	steps := mem.last.Steps
-	return mem.lastFile != nil && (len(steps) < missesBeforePause ||
-		slices.ContainsFunc(steps[len(steps)-missesBeforePause:], func(s Step) bool { return !s.TooNarrow }))
+func (l label) isWorthGuessingFrom() bool {
+	return len(l.Steps) < missesBeforePause ||
+		slices.ContainsFunc(l.Steps[len(l.Steps)-missesBeforePause:], func(s Step) bool { return !s.TooNarrow })
+}
+
+// MayGuess reports whether a bank will probably need only the low bits of round n, if that has any.
+func MayGuess(dir string, n round.Number) bool {
+	last := readLabel(dir)
+	return last.Round != 0 && last.Round+1 == n && last.isWorthGuessingFrom()
 }
 
 // unit is the value of the last of the 16 bits.

@@ -110,7 +110,7 @@ func New(key *ckks.Key, m *record.Manifest, to Places) *Receiver {
 	r.start(func(*ckks.Decryptor, *scratch) error { return nil })
 	if to.LastAverage != "" && m.LowBits > 0 && !key.Plan().Summed {
 		r.memory = openMemory(to.LastAverage, key, m)
-		if r.memory.isWorthGuessingFrom() {
+		if r.memory.lastFile != nil && r.memory.last.isWorthGuessingFrom() {
 			r.firstPart = api.Low
 		}
 	}

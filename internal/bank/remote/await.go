@@ -2,8 +2,10 @@ package remote
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -38,22 +40,25 @@ type Publication struct {
 	Manifest *record.Manifest
 	Encoded  []byte
 	info     *api.RoundInfo
+	// shard is what came with a manifest as a part of the aggregate. It has not been checked.
+	shard []byte
 }
 
 // Await returns round n once it is published, or the refusal NotPublished if
 // that takes longer than wait. Either is the word of two nodes. Round 0 is the latest published.
 func (c *Cluster) Await(ctx context.Context, n round.Number, wait time.Duration) (*Publication, error) {
-	return c.AwaitAndMend(ctx, n, wait, nil)
+	return c.AwaitAndMend(ctx, n, wait, "", nil)
 }
 
 // AwaitAndMend is Await for a bank that still has its update. Disks that are lost can take a piece with them,
 // and the round then stays closed.
 // In that case it calls resend, which should pass the update to [Cluster.Mend]. That runs beside the wait, and its
-// context ends with it.
+// context ends with it. first, unless it is "", is the part that the bank will probably download first. If that
+// is small, it comes with the manifest.
 func (c *Cluster) AwaitAndMend(
-	ctx context.Context, n round.Number, wait time.Duration, resend func(ctx context.Context, need Need),
+	ctx context.Context, n round.Number, wait time.Duration, first api.Part, resend func(context.Context, Need),
 ) (*Publication, error) {
-	w, wasClosed, askedAt := &waiter{Cluster: c}, false, c.env.Now()
+	w, wasClosed, askedAt := &waiter{Cluster: c, first: first}, false, c.env.Now()
 	mending, stopMending := context.WithCancel(ctx)
 	var mender errgroup.Group
 	mender.SetLimit(1)
@@ -70,7 +75,7 @@ func (c *Cluster) AwaitAndMend(
 		isOver := !c.env.Now().Before(until)
 		isDenied := isOver && refusal.Is(err, refusal.NotPublished) && w.source != ""
 		// Two nodes have named the latest round, and so have said that it has published.
-		if err == nil && n != 0 || isDenied {
+		if err == nil && n != 0 && w.shownBy < round.VouchersNeeded || isDenied {
 			said := err
 			err = c.confirmPublication(ctx, w.asked, w.source, said)
 			if err == nil && said != nil { // Another node will have the manifest.
@@ -81,6 +86,7 @@ func (c *Cluster) AwaitAndMend(
 			}
 		}
 		if err == nil {
+			c.past.notePublished(w.Publication.Manifest.Round, c.env.Now())
 			return &w.Publication, nil
 		}
 		if !refusal.Is(err, refusal.NotPublished) || isOver {
@@ -104,11 +110,14 @@ func (c *Cluster) AwaitAndMend(
 type waiter struct {
 	*Cluster
 	Publication
-	// source is the node that the last poll asked for the manifest of round asked, or "" if it asked none.
+	first api.Part
+	// source is the node whose word on round asked the last poll has returned, or "" if it asked none.
 	source round.NodeName
 	asked  round.Number
+	// shownBy is how many nodes have shown a manifest in that poll.
+	shownBy int
 	// moves counts the nodes that were left for being late, since one last answered.
-	moves int
+	moves atomic.Int64
 
 	mu          sync.Mutex
 	connectedAt time.Time
@@ -121,6 +130,11 @@ type waiter struct {
 // poll fills in the publication if round n is published soon, and by until.
 func (w *waiter) poll(ctx context.Context, n round.Number, until time.Time) (err error) {
 	w.source = ""
+	// The placement of a small update serves for its result, if that follows at once.
+	if last := w.lastPlaced(); w.info == nil && n != 0 && last.Round == n && last.Phase == round.Open &&
+		isOneSmallShard(&last.RoundInfo) && w.env.Now().Sub(last.at) < timing.LedgerRequest {
+		w.info = &last.RoundInfo
+	}
 	if n == 0 {
 		w.info, err = w.Latest(ctx)
 		if err != nil {
@@ -132,7 +146,7 @@ func (w *waiter) poll(ctx context.Context, n round.Number, until time.Time) (err
 		// round has none, the request for its manifest will say why. An old placement costs
 		// only time, because a download asks again once a shard's replicas have all failed.
 		placement := func(ctx context.Context, node Node) (*api.RoundInfo, error) { return node.Placement(ctx, n) }
-		w.info, err = w.roundInfo(ctx, n, impatientOnce(ctx, w.Cluster, placementWithin, placement))
+		w.info, err = w.roundInfo(ctx, n, placementWithin, placement)
 		if refusal.Is(err, refusal.Unavailable) {
 			return err
 		}
@@ -149,46 +163,140 @@ func (w *waiter) shardsHaveMoved() bool {
 	return isNews && slices.ContainsFunc(w.avoid, w.info.Uses)
 }
 
+// shown is a node's answer to a wait.
+type shown struct {
+	manifest, shard []byte
+	wasOutage       bool
+}
+
+// fetchManifest waits at one node. A bank that is one of a few waits at three, in as many zones. The first two that
+// show a manifest are then the two words that the round has published, so it need not notice that a node has stopped.
+func (w *waiter) fetchManifest(ctx context.Context, n round.Number, detail record.Detail, wait time.Duration) error {
+	info, width, until := w.info, 1, w.env.Now().Add(wait)
+	if info != nil && areFew(info) && wait > 0 {
+		width = round.Replicas
+	}
+	var carrier round.NodeName // is asked for the result too
+	for name := range w.Nodes() {
+		if w.first != "" && info != nil && isOneSmallShard(info) && info.PieceReplicas[0].Has(name) {
+			carrier = name
+			w.nodes.prefer(func(other round.NodeName) bool { return other == name })
+			break
+		}
+	}
+	ask := func(ctx context.Context, name round.NodeName, node Node) (shown, error) {
+		q := manifestQuestion{n: n, detail: detail, info: info}
+		if name == carrier {
+			q.part = w.first
+		}
+		q.wait = max(until.Sub(w.env.Now()), 0) // A node that takes over from another gets only what is left.
+		return w.askAndNoteOutage(ctx, node, q)
+	}
+	var p *poll[shown]
+	var awaitRest func()
+	var outcome error
+	forged, denials, isSettled := 0, 0, false
+	w.asked, w.shownBy = n, 0
+	take := func(from round.NodeName, answer shown, err error) {
+		if err == nil && w.shownBy == 0 {
+			w.Publication.Manifest, err = w.verify(ctx, w.nodes.conn(from), answer.manifest, n, detail)
+			if _, isForged := errors.AsType[forgery](err); isForged {
+				if forged++; forged < maxDamaged {
+					err = refusal.New(refusal.Unavailable, "a node sent a bad manifest of round %d: %v", n, err)
+				} else {
+					err = refusal.New(refusal.VerificationFailed, "%v; do not use round %d, and tell the operator", err, n)
+				}
+			}
+		}
+		switch {
+		case !isFinal(err):
+			p.reject(from, err)
+		case err == nil:
+			if w.shownBy++; w.shownBy == 1 {
+				w.Encoded, w.source, outcome = answer.manifest, from, nil
+				awaitRest()
+			}
+			if from == carrier {
+				w.shard = answer.shard
+			}
+		case w.shownBy == 0:
+			if answer.wasOutage && denials == 0 && refusal.Is(err, refusal.NotPublished) {
+				w.AfterOutage(ctx, n)
+			}
+			w.source, outcome, denials = from, err, denials+1
+			isSettled = denials == round.VouchersNeeded || !refusal.Is(err, refusal.NotPublished)
+		}
+	}
+	p = newPoll(w.Cluster, ask, take, func() int {
+		switch {
+		case isSettled, w.shownBy >= round.VouchersNeeded && !p.isTimely(carrier):
+			return 0
+		case w.shownBy+denials > 0:
+			return min(p.timelyCalls(), 1)
+		}
+		return width
+	})
+	p.takesTwo, p.mostInPass = []refusal.Code{refusal.Expired, refusal.Abandoned}, triesPerPause
+	if awaitRest = func() {}; width > 1 {
+		awaitRest = p.awaitStragglers(w.nodes.isHealthy)
+		p.nodes = func() []round.NodeName { return w.nodes.spread(w.nodes.names()) }
+	}
+	if err := p.runAndRetry(ctx, nil); err != nil && w.shownBy == 0 {
+		return err
+	}
+	return outcome
+}
+
+// manifestQuestion is what one node is asked in a wait. info may be nil, and part "".
+type manifestQuestion struct {
+	n      round.Number
+	detail record.Detail
+	part   api.Part
+	wait   time.Duration
+	info   *api.RoundInfo
+}
+
+// resultSender is a [Node] that can send a small result with its manifest.
+type resultSender interface {
+	AwaitResult(
+		ctx context.Context, n round.Number, detail record.Detail, part api.Part, wait time.Duration, heard func(api.Pulse),
+	) (encoded, shard []byte, err error)
+}
+
 // askAndNoteOutage is askForManifest. After an outage it does not wait, since the ledger may have gone back.
-func (w *waiter) askAndNoteOutage(
-	ctx context.Context, node Node, n round.Number, detail record.Detail, wait time.Duration,
-) ([]byte, error) {
+func (w *waiter) askAndNoteOutage(ctx context.Context, node Node, q manifestQuestion) (shown, error) {
 	wasOutage := w.AfterOutage != nil && w.failedWaits.Load() > 1
 	if wasOutage {
-		wait = 0
+		q.wait = 0
 	}
-	encoded, err := w.askForManifest(ctx, node, n, detail, wait)
-	if err != nil && refusal.From(err).Code == refusal.Unavailable {
+	answer, err := w.askForManifest(ctx, node, q)
+	if err != nil && refusal.From(err).Code == refusal.Unavailable && ctx.Err() != context.Canceled {
 		w.failedWaits.Add(1)
 	} else if ctx.Err() == nil {
 		w.failedWaits.Store(0)
 	}
 	if refusal.Is(err, refusal.Unavailable) && refusal.From(err).InDoubt {
-		w.showReceipt(ctx, node, n)
+		w.showReceipt(ctx, node, q.n)
 	}
-	if wasOutage && refusal.Is(err, refusal.NotPublished) {
-		w.AfterOutage(ctx, n)
-	}
-	return encoded, err
+	answer.wasOutage = wasOutage
+	return answer, err
 }
 
 // askForManifest waits at one node for as long as its pulses come on time. The grace
 // doubles with each move, so that banks do not chase round an overloaded cluster.
-func (w *waiter) askForManifest(
-	ctx context.Context, node Node, n round.Number, detail record.Detail, wait time.Duration,
-) (encoded []byte, err error) {
+func (w *waiter) askForManifest(ctx context.Context, node Node, q manifestQuestion) (answer shown, err error) {
 	var mu sync.Mutex
-	info, grace := w.info, pulseGrace<<min(w.moves, 6)
+	grace := pulseGrace << min(w.moves.Load(), 6)
 	due, roundTrips := w.env.Now().Add(pulseGrace), time.Duration(callRoundTrips)
 	// An honest node answers when the wait is over, so pulses cannot hold a bank for much longer than that.
-	lastPulse := w.env.Now().Add(wait + timing.Stall)
+	lastPulse := w.env.Now().Add(q.wait + timing.Stall)
 	heard := func(p api.Pulse) {
 		mu.Lock()
 		if now := w.env.Now(); now.Before(lastPulse) {
 			due, roundTrips = now.Add(p.Next), lossRoundTrips
 		}
 		mu.Unlock()
-		w.heed(ctx, p, info)
+		w.heed(ctx, p, q.info)
 	}
 	timeLeft := func() time.Duration {
 		mu.Lock()
@@ -196,19 +304,23 @@ func (w *waiter) askForManifest(
 		return min(due.Add(grace+w.allowance(roundTrips, node.RoundTrip())).Sub(w.env.Now()), pulseGrace)
 	}
 	err = w.unlessLate(ctx, timeLeft, func(ctx context.Context) (err error) {
-		encoded, err = node.AwaitManifest(ctx, n, detail, wait, heard)
+		if sender, canSend := node.(resultSender); canSend {
+			answer.manifest, answer.shard, err = sender.AwaitResult(ctx, q.n, q.detail, q.part, q.wait, heard)
+		} else {
+			answer.manifest, err = node.AwaitManifest(ctx, q.n, q.detail, q.wait, heard)
+		}
 		return err
 	})
-	w.moves++
+	w.moves.Add(1)
 	if err != errLate {
-		w.moves = 0
+		w.moves.Store(0)
 		// The next poll stays with a node that has answered, and needs no new connection.
 		name := w.nodes.nameOf(node)
 		if refusal.Is(err, refusal.NotPublished) {
 			w.nodes.prefer(func(other round.NodeName) bool { return other == name })
 		}
 	}
-	return encoded, err
+	return answer, err
 }
 
 // heed acts on a node's advice. That is not signed, and bad advice costs only time.
@@ -217,7 +329,7 @@ func (w *waiter) heed(ctx context.Context, p api.Pulse, info *api.RoundInfo) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.avoid = p.Avoid
-	if !p.Connect || info == nil {
+	if !p.Connect || info == nil || isShort(info) { // The wait of a short round is at the replicas already.
 		return
 	}
 	// A bank that is near usually saves too little to be worth the nodes' memory. But if the

@@ -129,7 +129,7 @@ func TestACallThatGivesUpBeginsWithTheNodesReason(t *testing.T) {
 func TestACancelledCallBlamesNoNode(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cluster := scripted(map[string]*reply{"https://a": {}}, api.Address{Name: "a", URL: "https://a"})
-	err := cluster.onAnyNode(ctx, func(Node) error { cancel(); return ctx.Err() })
+	_, err := question[any]{ask: func(context.Context, Node) (any, error) { cancel(); return nil, ctx.Err() }}.of(ctx, cluster)
 	if _, healthy := cluster.nodes.health("a"); err == nil || !healthy {
 		t.Errorf("the node is healthy: %t; the call returned %v", healthy, err)
 	}

@@ -137,7 +137,7 @@ func (c *Cluster) HeldBaseAt(ctx context.Context, name round.NodeName) (*api.Hel
 // BaseKeepers names the nodes that should have a snapshot, by one node's word.
 func (c *Cluster) BaseKeepers(ctx context.Context) ([]round.NodeName, error) {
 	call := func(ctx context.Context, node Node) (*api.HeldBase, error) { return node.(*api.Conn).HeldBase(ctx) }
-	held, err := Ask(ctx, c.onAnyNode, impatientOnce(ctx, c, answerWithin, call))
+	held, err := question[*api.HeldBase]{ask: call, within: answerWithin}.of(ctx, c)
 	if err != nil {
 		return nil, err
 	}

@@ -26,8 +26,9 @@ type ticket struct {
 	token string
 	// isIn says that the bank has been let in, and hasWaited that the cluster was busy.
 	isIn, hasWaited bool
-	// head is that of [api.Begin]. It serves one upload.
+	// head is that of [api.Begin], and info is that of [api.Mail]. They serve one upload.
 	head int64
+	info *api.RoundInfo
 }
 
 // tickets keeps the ticket of the round that was last asked about.
@@ -121,17 +122,16 @@ func (c *Cluster) noteWaiting(n round.Number, p api.Pulse) {
 // yet, it waits until the cluster has room. With no weight it only asks how the round stands, and never waits.
 func (c *Cluster) Begin(ctx context.Context, n round.Number, b api.Begin) (*api.RoundInfo, error) {
 	t, firstWord := c.tickets.of(n), answerWithin
-	call := func(ctx context.Context, node Node) (*api.RoundInfo, error) {
+	within, ask := answerWithin, func(ctx context.Context, node Node) (*api.RoundInfo, error) {
 		b := b
 		b.Ticket = cmp.Or(b.Ticket, t.token)
 		return node.Begin(ctx, n, b)
 	}
-	ask := impatientOnce(ctx, c, answerWithin, call)
 	if t.hasWaited { // A slow answer then says nothing about one node.
-		ask, firstWord = func(node Node) (*api.RoundInfo, error) { return call(ctx, node) }, transport.NewcomerWait
+		within, firstWord = 0, transport.NewcomerWait
 	}
 	if !t.isIn && b.Weight != 0 {
-		ask = func(node Node) (info *api.RoundInfo, err error) {
+		within, ask = 0, func(ctx context.Context, node Node) (info *api.RoundInfo, err error) {
 			err = c.waitAt(ctx, node, n, firstWord, func(ctx context.Context, token string, heard func(api.Pulse)) error {
 				b := b
 				b.Ticket, b.Heard = cmp.Or(b.Ticket, token), heard
@@ -142,7 +142,7 @@ func (c *Cluster) Begin(ctx context.Context, n round.Number, b api.Begin) (*api.
 			return info, err
 		}
 	}
-	info, err := c.roundInfo(ctx, n, ask)
+	info, err := c.roundInfo(ctx, n, within, ask)
 	if err == nil {
 		c.tickets.letIn(n, info.Ticket)
 	}
@@ -151,9 +151,15 @@ func (c *Cluster) Begin(ctx context.Context, n round.Number, b api.Begin) (*api.
 
 const mostAsksForTicket = 8
 
-// awaitAdmission is Begin for a bank that needs a ticket. On a cluster that has room it takes one round trip.
+// awaitAdmission is Begin for a bank that needs a ticket. On a cluster that has room it takes one round trip,
+// or none if the placement has come with the key.
 func (c *Cluster) awaitAdmission(ctx context.Context, n round.Number, b api.Begin) (*api.RoundInfo, error) {
-	c.tickets.update(n, func(t *ticket) { b.Head, t.head = t.head, 0 })
+	var known *api.RoundInfo
+	c.tickets.update(n, func(t *ticket) { b.Head, known, t.head, t.info = t.head, t.info, 0, nil })
+	if known != nil && known.Key.ID == b.Key && !b.GivesWay {
+		known.Ticket = c.tickets.of(n).token
+		return known, nil
+	}
 	for asked := 1; ; asked++ {
 		info, err := c.Begin(ctx, n, b)
 		// A bank that has stood in the queues of its own group goes on to other nodes, and must then go back.

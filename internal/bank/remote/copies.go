@@ -77,7 +77,9 @@ func (w *diskWait) ask(ctx context.Context, name round.NodeName) error {
 	collect := func(ctx context.Context, node Node) (*api.Copies, error) { return node.Copies(ctx, w.receipt.Round, q) }
 	var copies *api.Copies
 	_, err := w.try(ctx, name, w.retry, func(node Node) (err error) {
-		copies, err = impatientOnce(ctx, w.Cluster, timing.Stall, collect)(node)
+		limited, cancel := context.WithTimeout(ctx, timing.Stall)
+		defer cancel()
+		copies, err = collect(limited, node)
 		return err
 	})
 	if refusal.Is(err, refusal.NotHeld, refusal.Forbidden) {

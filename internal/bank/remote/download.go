@@ -82,6 +82,9 @@ func (c *Cluster) Receive(ctx context.Context, p *Publication, r Receiver) error
 		if len(shards) == 0 {
 			return nil
 		}
+		if data := t.readShort(ctx, p, part); data != nil {
+			return r.Take(part, 0, data)
+		}
 		take := func(shard int, data []byte) error { return r.Take(part, shard, data) }
 		return t.readAll(ctx, p.Manifest, part, shards, take)
 	}
@@ -100,7 +103,7 @@ func (c *Cluster) newDownload(ctx context.Context, p *Publication) (_ *transfer,
 			info, err := node.Round(ctx, n)
 			return info, doubt(err, refusal.NotPublished)
 		}
-		return c.roundInfo(ctx, n, impatientOnce(ctx, c, answerWithin, call))
+		return c.roundInfo(ctx, n, answerWithin, call)
 	}
 	info := p.info
 	if info == nil {

@@ -137,7 +137,9 @@ func (c *Cluster) Nodes() iter.Seq[round.NodeName] { return c.nodes.healthyFirst
 
 // Any makes a call on one node after another, until one gives a final answer.
 func (c *Cluster) Any(ctx context.Context, call func(*api.Conn) error) error {
-	return c.onAnyNode(ctx, func(node Node) error { return call(node.(*api.Conn)) })
+	ask := func(_ context.Context, node Node) (any, error) { return nil, call(node.(*api.Conn)) }
+	_, err := question[any]{ask: ask}.of(ctx, c)
+	return err
 }
 
 // statusWithin lets a node wait for the ledger, and then for the other nodes.
@@ -145,7 +147,7 @@ const statusWithin = timing.LedgerRequest + timing.ProbeTimeout
 
 // Status returns the cluster's status.
 func (c *Cluster) Status(ctx context.Context) (*api.Status, error) {
-	return Ask(ctx, c.onAnyNode, impatientOnce(ctx, c, statusWithin, c.statusOf))
+	return question[*api.Status]{ask: c.statusOf, within: statusWithin}.of(ctx, c)
 }
 
 func (c *Cluster) statusOf(ctx context.Context, node Node) (*api.Status, error) {
@@ -155,7 +157,7 @@ func (c *Cluster) statusOf(ctx context.Context, node Node) (*api.Status, error) 
 		for _, n := range status.Nodes {
 			addresses = append(addresses, n.Address)
 		}
-		c.learnFrom(node, addresses)
+		c.learnFrom(c.nodes.nameOf(node), addresses)
 	}
 	return status, err
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/transport"
 )
 
-// A call that is late is given up and made at another node. It is not repeated beside
+// A transfer that is late is given up and made at another node. Unlike a small call, it is not repeated beside
 // the first, because banks that kept reading from a node with a slow link would keep
 // that link full, and the other replicas could not get the shard from it either.
 
@@ -55,6 +55,13 @@ func (c *Cluster) unlessLate(
 	return err
 }
 
+// unlessStalled bounds a small call that may go on beside others. Its node could not be asked again if it never ended.
+func unlessStalled[T any](ctx context.Context, node Node, call func(context.Context, Node) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, timing.Stall)
+	defer cancel()
+	return call(ctx, node)
+}
+
 func isLate(ctx context.Context) bool { return context.Cause(ctx) == errLate }
 
 // isWorthAskingFor is for a piece whose request has failed. It may have arrived all the same, so the next attempt
@@ -66,29 +73,6 @@ func (t *transfer) isWorthAskingFor(request context.Context, err error) bool {
 		return usual == 0 || usual > timing.ProbeTimeout
 	}
 	return !isLate(request)
-}
-
-// impatientOnce wraps a small call so that the first node to be asked gets only so long.
-// Later nodes get as long as they need: if two are slow, the cause is probably load.
-func impatientOnce[T any](
-	ctx context.Context, c *Cluster, limit time.Duration, call func(context.Context, Node) (T, error),
-) func(Node) (T, error) {
-	isFirst := true
-	return func(node Node) (answer T, err error) {
-		if !isFirst {
-			return call(ctx, node)
-		}
-		isFirst = false
-		began := c.env.Now()
-		timeLeft := func() time.Duration {
-			return limit + c.allowance(callRoundTrips, node.RoundTrip()) - c.env.Now().Sub(began)
-		}
-		err = c.unlessLate(ctx, timeLeft, func(ctx context.Context) (err error) {
-			answer, err = call(ctx, node)
-			return err
-		})
-		return answer, err
-	}
 }
 
 // lateness says how far behind the others a request for a shard must be before it is moved.

@@ -146,10 +146,10 @@ func (p *pulsing) AwaitManifest(
 func TestAWaitingBankLeavesANodeOnlyWhenItsPulsesStop(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, node := &waiter{Cluster: scripted(nil)}, &pulsing{silentAt: time.Now().Add(pollFor + time.Second)}
-		if _, err := w.askForManifest(t.Context(), node, 1, record.Short, pollFor); !refusal.Is(err, refusal.NotPublished) {
+		if _, err := w.askForManifest(t.Context(), node, manifestQuestion{n: 1, wait: pollFor}); !refusal.Is(err, refusal.NotPublished) {
 			t.Errorf("a node that pulsed was left: %v", err)
 		}
-		_, err := w.askForManifest(t.Context(), node, 1, record.Short, pollFor)
+		_, err := w.askForManifest(t.Context(), node, manifestQuestion{n: 1, wait: pollFor})
 		if silence := time.Since(node.silentAt); !errors.Is(err, errLate) || silence > time.Second {
 			t.Errorf("after a silence of %s: %v", silence, err)
 		}

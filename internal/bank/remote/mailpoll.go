@@ -8,19 +8,15 @@ import (
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
-	"github.com/sealedsum/sealedsum/internal/shared/identity"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
-	"github.com/sealedsum/sealedsum/internal/shared/timing"
 	"github.com/sealedsum/sealedsum/internal/shared/transport"
 )
 
 const (
 	// askAnotherAfter keeps a node that has stopped from holding up every upload for long.
 	askAnotherAfter = 500 * time.Millisecond
-	// fewBanks cannot overload a node with one handshake each.
-	fewBanks = 100
-	// manyBanks can, even if they are refused before the handshake. So each first hears from one node.
+	// manyBanks can overload a node, even if they are refused before the handshake. So each first hears from one node.
 	manyBanks = 1000
 	// After a node has turned the bank away, or all have failed, it asks others less often. A cluster that has no
 	// time even for a handshake is spared for longer still.
@@ -53,6 +49,7 @@ func (a mailAnswer) wasTurnedAway() bool {
 type mailPoll struct {
 	*Cluster
 	*mailQuery
+	*keyCount
 	unasked []round.NodeName
 	answers chan mailAnswer
 	awaited int
@@ -69,38 +66,22 @@ type mailPoll struct {
 	// left a silent node for that.
 	sawQueue, sawCrowd, hasMoved bool
 
-	votes    map[round.KeyID]witnesses
-	mails    map[round.NodeName]*api.Mail // the last of each node
-	head     int64                        // the highest that any node has given
-	retired  map[round.NodeName]round.Number
 	answered round.NodeName
 	failure  error
 }
 
 func (c *Cluster) newMailPoll(q *mailQuery) *mailPoll {
-	// A revoked node can still answer at its old address, and would give one liar its second.
-	revoked := c.Notices().Revoked
-	names := slices.DeleteFunc(slices.Collect(c.nodes.healthyFirst(c.nodes.names())), func(name round.NodeName) bool {
-		return revoked.Has(round.Revocation{Role: string(identity.Node), Name: string(name)})
-	})
 	return &mailPoll{
-		Cluster: c, mailQuery: q, unasked: names, answers: make(chan mailAnswer, mailNodes),
-		endsAt: c.env.Now().Add(q.limit), late: time.NewTicker(askAnotherAfter), pause: askAnotherAfter,
-		votes: map[round.KeyID]witnesses{}, retired: map[round.NodeName]round.Number{},
-		mails: map[round.NodeName]*api.Mail{},
+		Cluster: c, mailQuery: q, keyCount: c.newKeyCount(q), unasked: slices.Collect(c.nodes.healthyFirst(c.unrevoked())),
+		answers: make(chan mailAnswer, mailNodes),
+		endsAt:  c.env.Now().Add(q.limit), late: time.NewTicker(askAnotherAfter), pause: askAnotherAfter,
 	}
 }
 
 // run asks nodes until two name the same key, or three if they say that it takes three.
 func (p *mailPoll) run(ctx context.Context) (key round.KeyID, isAgreed bool) {
 	ctx, cancel := context.WithCancel(ctx)
-	defer func() {
-		if isAgreed && p.asksAll() {
-			time.AfterFunc(timing.RoundTrip, cancel) // A call that is cut short costs its connection.
-		} else {
-			cancel()
-		}
-	}()
+	defer cancel()
 	defer p.late.Stop()
 	p.askAnother(ctx)
 	if p.isRetry && p.mustQueue {
@@ -124,18 +105,8 @@ func (p *mailPoll) run(ctx context.Context) (key round.KeyID, isAgreed bool) {
 	return key, false
 }
 
-// asksAll is true if the banks are too few to be a crowd. A bank then goes by the quickest answers, waits
-// for no silent node, and has the connections for its pieces (journal/quick-rounds.md).
-func (p *mailPoll) asksAll() bool {
-	areFew := p.dealtBanks > 0 && max(p.dealtBanks, p.Terms.Quorum) <= fewBanks
-	return areFew && p.n != 0 && len(p.nodes.names()) <= mailNodes
-}
-
 // askedAtFirst is at least how many nodes will probably have to agree, by the size of the cluster.
 func (p *mailPoll) askedAtFirst() int {
-	if p.asksAll() {
-		return mailNodes
-	}
 	if len(p.nodes.names()) >= round.NodesForMostWitnesses {
 		return round.MostWitnesses
 	}
@@ -236,27 +207,16 @@ func (p *mailPoll) noteTurnedAway(a mailAnswer) {
 
 // count takes in a node's mail, and reports whether that settles the key.
 func (p *mailPoll) count(a mailAnswer) bool {
-	if bundle := a.mail.Bundle; bundle != nil && len(bundle.Letters) > 0 {
-		p.receive(bundle)
-	}
 	if a.how == inQueue {
 		p.mustQueue, p.endsAt = false, p.env.Now().Add(p.limit)
 		p.setPause(min(p.pause, busyAskAfter))
 		p.tickets.letIn(p.n, a.mail.Ticket)
+		p.info, p.infoFrom = a.mail.Info, a.from
 		// A node that takes none of the bank's pieces has said where to ask for a ticket.
 		p.nodes.prefer(func(name round.NodeName) bool { return slices.Contains(a.mail.Replicas, name) })
 	}
-	p.answered, p.head = a.from, max(p.head, a.mail.Head)
-	p.noteRetired(a.from, a.mail.Retired)
-	if p.votes[a.mail.Key] == nil {
-		p.votes[a.mail.Key] = witnesses{}
-	}
-	votes := p.votes[a.mail.Key]
-	votes[a.from], p.mails[a.from] = a.mail.Witnesses, a.mail
-	for name := range votes {
-		votes.heed(name, p.mails[name].Witnesses, p.mails[name].Partner)
-	}
-	isAgreed := votes.lacking() == 0
+	p.answered = a.from
+	isAgreed := p.add(a.from, a.mail)
 	if isAgreed { // Those that work, and to which the bank has connections, will also confirm its receipt.
 		p.nodes.prefer(func(name round.NodeName) bool { _, agrees := p.votes[a.mail.Key][name]; return agrees })
 	}
@@ -264,16 +224,6 @@ func (p *mailPoll) count(a mailAnswer) bool {
 		p.nodes.prefer(func(name round.NodeName) bool { return name == a.from }) // It has no queue.
 	}
 	return isAgreed
-}
-
-// noteRetired believes that a round is over on the word of two nodes, as NeedOfUpdate does.
-func (p *mailPoll) noteRetired(from round.NodeName, n round.Number) {
-	for other, its := range p.retired {
-		if other != from && its == n {
-			p.over.Store(uint64(n))
-		}
-	}
-	p.retired[from] = n
 }
 
 func (c *Cluster) askForMail(ctx context.Context, name round.NodeName, how manner, q mailQuery) (a mailAnswer) {

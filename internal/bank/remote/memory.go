@@ -63,12 +63,11 @@ func agreedGroup(listings []Listing) []api.Address {
 func (c *Cluster) Addresses() []api.Address { return c.nodes.addresses() }
 
 // learnFrom takes in the list of nodes that one of them has just given.
-func (c *Cluster) learnFrom(node Node, addresses []api.Address) {
+func (c *Cluster) learnFrom(from round.NodeName, addresses []api.Address) {
 	c.nodes.learn(addresses)
 	if c.memory == nil {
 		return
 	}
-	from := c.nodes.nameOf(node)
 	up := slices.DeleteFunc(slices.Clone(addresses), func(a api.Address) bool { return a.Down || !isPlausible(a) })
 	if from == "" || len(up) == 0 {
 		return

@@ -4,13 +4,16 @@ import (
 	"context"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
-	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
 // Missing names the banks of a summed round's roster that are not in its manifest. The roster is one node's word.
-func (c *Cluster) Missing(ctx context.Context, m *record.Manifest) (names []string, _ error) {
+func (c *Cluster) Missing(ctx context.Context, p *Publication) (names []string, _ error) {
+	m := p.Manifest
+	if p.info != nil && p.info.IsSmall && p.info.Banks == len(m.Banks) {
+		return nil, nil
+	}
 	ask := func(ctx context.Context, node Node) (*api.RoundInfo, error) {
 		info, err := node.Round(ctx, m.Round)
 		if err == nil && (info.Phase == round.Open || info.Phase == round.Closed) {
@@ -18,7 +21,7 @@ func (c *Cluster) Missing(ctx context.Context, m *record.Manifest) (names []stri
 		}
 		return info, err
 	}
-	info, err := c.roundInfo(ctx, m.Round, impatientOnce(ctx, c, answerWithin, ask))
+	info, err := c.roundInfo(ctx, m.Round, answerWithin, ask)
 	if err != nil {
 		return nil, err
 	}

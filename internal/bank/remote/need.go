@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -52,7 +53,7 @@ func (a roundAnswer) saysOver() bool {
 // that any answer names. No node's word keeps another from being asked, and a silent one holds up no other.
 // If the two differ on whether the round is over, a third decides, or a liar could make the bank keep every round.
 func (c *Cluster) NeedOfUpdate(ctx context.Context, n round.Number, limit time.Duration) (need Need) {
-	if n != 0 && c.over.CompareAndSwap(uint64(n), 0) {
+	if c.past.takeOver(n) {
 		return Need{IsOver: true}
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit+2*callRoundTrips*c.nodes.roundTrip())
@@ -104,6 +105,50 @@ func (c *Cluster) NeedOfUpdate(ctx context.Context, n round.Number, limit time.D
 		return Need{IsOver: true}
 	}
 	return need
+}
+
+// NeedOfEarlier is NeedOfUpdate for a bank that is tidying up. Short rounds can follow one another faster than they
+// retire, so it asks nothing about one that has only just published. The answers about a later key will tell.
+func (c *Cluster) NeedOfEarlier(ctx context.Context, n round.Number) Need {
+	if isShort(&c.lastPlaced().RoundInfo) && c.past.hasJustPublished(n, c.env.Now()) {
+		return Need{IsOver: c.past.takeOver(n)}
+	}
+	return c.NeedOfUpdate(ctx, n, timing.ProbeTimeout)
+}
+
+// pastRounds is what the bank has heard of the last few rounds in passing.
+type pastRounds struct {
+	mu sync.Mutex
+	// over has those that two nodes called over when they last named a key. Each saves one NeedOfUpdate its calls.
+	over        []round.Number
+	publishedAt map[round.Number]time.Time
+}
+
+func (p *pastRounds) noteOver(rounds []round.Number) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.over = rounds
+}
+
+func (p *pastRounds) takeOver(n round.Number) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	isOver := slices.Contains(p.over, n)
+	p.over = slices.DeleteFunc(p.over, func(other round.Number) bool { return other == n })
+	return isOver
+}
+
+func (p *pastRounds) notePublished(n round.Number, now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	maps.DeleteFunc(p.publishedAt, func(_ round.Number, at time.Time) bool { return now.Sub(at) >= timing.ProbeTimeout })
+	p.publishedAt[n] = now
+}
+
+func (p *pastRounds) hasJustPublished(n round.Number, now time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return now.Sub(p.publishedAt[n]) < timing.ProbeTimeout
 }
 
 // askAboutRound tries a node a second time if nothing answers, since a liar may have given a false address for it.

@@ -1,12 +1,12 @@
 package remote
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"time"
+	"sync/atomic"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
@@ -14,9 +14,6 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
-
-// confirmsAtOnce bounds the calls for one receipt. It is room for the witnesses, and for the nodes of a silent site.
-const confirmsAtOnce = round.MostWitnesses + 5
 
 // witnesses has, for each node that agrees to something, how many nodes it says must agree.
 type witnesses map[round.NodeName]int
@@ -65,27 +62,20 @@ type confirmation struct {
 	*Cluster
 	receipt *api.Receipt
 	first   round.NodeName // signed it
-	retry   *backoff
 
 	agreed     witnesses
 	signatures map[round.NodeName]identity.Signature
 	// These two are for restarted.go.
 	said          map[round.NodeName]witnessed
-	confirmations int
+	confirmations atomic.Int64
 	// closedAt has the nodes that say that the round is over without the receipt.
 	closedAt map[round.NodeName]bool
-
-	untried []round.NodeName
-	awaited map[round.NodeName]bool
-	answers chan confirmAnswer
-	failure error // the last one since the last pause
 }
 
 type confirmAnswer struct {
-	from    round.NodeName
 	receipt *api.Receipt
-	err     error
-	askedAt int // after so many confirmations
+	refused error
+	askedAt int64 // after so many confirmations
 }
 
 // ConfirmReceipt returns different nodes' signatures of the same receipt, since the first may have filed nothing.
@@ -111,12 +101,9 @@ func (c *Cluster) ConfirmAndMend(
 	}
 	began, hasCounted := c.env.Now(), c.cameWithDisks(receipt) || receipt.IsPending
 	defer c.rest(1)
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	x := &confirmation{
-		Cluster: c, receipt: receipt, first: round.NodeName(first.Name), retry: c.backoff(),
+		Cluster: c, receipt: receipt, first: round.NodeName(first.Name),
 		agreed: witnesses{}, signatures: map[round.NodeName]identity.Signature{}, closedAt: map[round.NodeName]bool{},
-		awaited: map[round.NodeName]bool{}, answers: make(chan confirmAnswer, confirmsAtOnce),
 		said: map[round.NodeName]witnessed{},
 	}
 	// A receipt that does not say how many are needed leaves its node to be asked like any other.
@@ -144,103 +131,76 @@ func (c *Cluster) ConfirmAndMend(
 	return signatures, nil
 }
 
-// gather keeps as many calls under way as witnesses are lacking, and one more whenever all of those are late.
+// gather keeps as many calls under way as witnesses are lacking, and others beside those that are late.
 func (x *confirmation) gather(ctx context.Context) error {
-	x.listUntried()
-	for spare := 0; x.agreed.lacking() > 0; {
-		if len(x.closedAt) >= round.VouchersNeeded && x.receipt.IsPending {
-			return ErrStruck
-		} else if len(x.closedAt) >= round.VouchersNeeded {
-			return refusal.New(refusal.Unavailable,
-				"round %d is over, and no second node has the receipt that %s gave; "+
-					"submit again, to hear what has become of the round", x.receipt.Round, x.first)
+	n := x.receipt.Round
+	ask := func(ctx context.Context, _ round.NodeName, node Node) (a confirmAnswer, err error) {
+		a.askedAt = x.confirmations.Load()
+		a.receipt, err = measure(x.Cluster, &x.paces.confirm, func() (*api.Receipt, error) { return node.Confirm(ctx, n) })
+		if isRefusal(err) {
+			a.refused, err = err, nil
 		}
-		for len(x.untried) > 0 && len(x.awaited) < min(x.agreed.lacking()+spare, confirmsAtOnce) {
-			x.askNext(ctx)
-		}
-		if len(x.awaited) > 0 {
-			if a, ok := x.awaitAnswer(); ok {
-				x.take(ctx, a)
-				continue
-			}
-			spare += x.agreed.lacking() + 1 // The next node may be in the same silent site.
-		}
-		// A node that hangs must not keep those that have failed from being asked again.
-		if len(x.awaited) == 0 || len(x.untried) == 0 && x.failure != nil {
-			if err := x.pause(ctx); err != nil {
-				return err
-			}
-		}
+		return a, err
 	}
-	return nil
-}
-
-// awaitAnswer returns false once all the calls are late. Their own handshakes may put that off.
-func (x *confirmation) awaitAnswer() (_ confirmAnswer, ok bool) {
-	for began := time.Now(); ; {
-		left := askAnotherAfter + x.allowance(callRoundTrips, x.nodes.roundTrip()) - time.Since(began)
-		if left <= 0 {
-			return confirmAnswer{}, false
+	isOver := func() bool { return len(x.closedAt) >= round.VouchersNeeded }
+	var p *poll[confirmAnswer]
+	p = newPoll(x.Cluster, ask, func(from round.NodeName, a confirmAnswer, _ error) {
+		if refusal.Is(a.refused, refusal.RoundClosed) {
+			x.closedAt[from] = true
 		}
-		select {
-		case a := <-x.answers:
-			return a, true
-		case <-time.After(left):
+		if err := x.check(from, a); err != nil {
+			p.reject(from, err)
+			return
 		}
-	}
-}
-
-func (x *confirmation) listUntried() {
-	others := slices.DeleteFunc(x.nodes.names(), func(name round.NodeName) bool {
-		_, hasAgreed := x.agreed[name]
-		return hasAgreed || x.awaited[name]
+		for _, forgetful := range x.agree(from, a.receipt, a.askedAt) {
+			p.askNow(forgetful)
+		}
+	}, func() int {
+		if isOver() {
+			return 0
+		}
+		return x.agreed.lacking()
+	}).overlap(x.within(&x.paces.confirm, askAnotherAfter))
+	p.Spare, p.nodes = 1, x.toAsk
+	err := p.runAndRetry(ctx, func(ctx context.Context) error {
+		p.failure = cmp.Or(p.failure, error(refusal.New(refusal.Unavailable, "only %v that the update is saved", x.agreed)))
+		// The kit and the bank's group may name too few nodes that still run, and those name the others.
+		for _, name := range x.agreed.names() {
+			x.learnNodes(ctx, name)
+		}
+		return nil
 	})
-	x.untried = slices.Collect(x.nodes.healthyFirst(others))
+	switch {
+	case err != nil || x.agreed.lacking() == 0:
+		return err
+	case x.receipt.IsPending:
+		return ErrStruck
+	}
+	return refusal.New(refusal.Unavailable, "round %d is over, and no second node has the receipt that %s gave; "+
+		"submit again, to hear what has become of the round", n, x.first)
+}
+
+// toAsk lists the nodes that have not agreed, and then those that are worth asking again.
+func (x *confirmation) toAsk() []round.NodeName {
+	names := x.nodes.but(func(name round.NodeName) bool { _, hasAgreed := x.agreed[name]; return hasAgreed })
 	// With a node down, the second to say that the round is over may have to be one that gave the receipt.
 	for _, name := range x.agreed.names() {
-		if (len(x.closedAt) == 1 || !x.agreed.isContent(name)) && !x.awaited[name] && x.nodes.conn(name) != nil {
-			x.untried = append(x.untried, name)
+		if len(x.closedAt) == 1 || !x.agreed.isContent(name) {
+			names = append(names, name)
 		}
 	}
-}
-
-func (x *confirmation) askNext(ctx context.Context) {
-	name := x.untried[0]
-	x.untried = x.untried[1:]
-	conn, askedAt := x.nodes.conn(name), x.confirmations
-	if conn == nil || x.awaited[name] { // A receipt may bear the name of any node.
-		return
-	}
-	x.awaited[name] = true
-	go func() {
-		receipt, err := conn.Confirm(ctx, x.receipt.Round)
-		x.answers <- confirmAnswer{name, receipt, err, askedAt}
-	}()
-}
-
-func (x *confirmation) take(ctx context.Context, a confirmAnswer) {
-	delete(x.awaited, a.from)
-	if refusal.Is(a.err, refusal.RoundClosed) {
-		x.closedAt[a.from] = true
-	}
-	if _, err := x.try(ctx, a.from, x.retry, func(Node) error { return x.check(a) }); err != nil {
-		x.failure = err
-		return
-	}
-	x.agree(a.from, a.receipt, a.askedAt)
+	return names
 }
 
 // check makes every refusal one that may pass, since one node's word ends nothing.
-func (x *confirmation) check(a confirmAnswer) error {
-	if _, refused := errors.AsType[*refusal.Error](a.err); refused {
-		return refusal.New(refusal.Unavailable, "no %s node has the receipt that %s gave (%v)", x.nth(), x.first, a.err)
-	} else if a.err != nil {
-		return a.err
+func (x *confirmation) check(from round.NodeName, a confirmAnswer) error {
+	if a.refused != nil {
+		return refusal.New(refusal.Unavailable, "no %s node has the receipt that %s gave (%v)", x.nth(), x.first, a.refused)
 	}
 	message := x.receipt.ReceiptMessage(x.receipt.Round)
 	by, err := x.env.Verify(identity.Node, api.PurposeReceipt, message, a.receipt.Signature)
-	if err != nil || round.NodeName(by.Name) != a.from {
-		return refusal.New(refusal.Unavailable, "%s has not signed the receipt that %s gave", a.from, x.first)
+	if err != nil || round.NodeName(by.Name) != from {
+		return refusal.New(refusal.Unavailable, "%s has not signed the receipt that %s gave", from, x.first)
 	}
 	return nil
 }
@@ -252,31 +212,15 @@ func (x *confirmation) nth() string {
 	return "third"
 }
 
-// pause comes once all the nodes have been asked.
-func (x *confirmation) pause(ctx context.Context) error {
-	if x.failure == nil {
-		x.failure = refusal.New(refusal.Unavailable, "only %v that the update is saved", x.agreed)
-	}
-	if err := x.retry.wait(ctx, x.failure); err != nil {
-		return err
-	}
-	x.failure = nil
-	// The kit and the bank's group may name too few nodes that still run, and those name the others.
-	for _, name := range x.agreed.names() {
-		if conn, ok := x.nodes.conn(name).(*api.Conn); ok {
-			x.learnNodes(ctx, conn)
-		}
-	}
-	x.listUntried()
-	return nil
-}
-
-func (c *Cluster) learnNodes(ctx context.Context, conn *api.Conn) {
-	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+// learnNodes takes the nodes that one lists as fallbacks.
+func (c *Cluster) learnNodes(ctx context.Context, name round.NodeName) {
+	ctx, cancel := context.WithTimeout(ctx, timing.LedgerRequest)
 	defer cancel()
-	if status, err := conn.Status(ctx); err == nil {
-		for _, node := range status.Nodes {
-			c.nodes.addFallbacks([]api.Address{node.Address})
+	if conn := c.Conn(name); conn != nil {
+		if status, err := conn.Status(ctx); err == nil {
+			for _, node := range status.Nodes {
+				c.nodes.addFallbacks([]api.Address{node.Address})
+			}
 		}
 	}
 }

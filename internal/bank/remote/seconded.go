@@ -1,7 +1,6 @@
 package remote
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"reflect"
@@ -27,7 +26,7 @@ type seconding[T any] struct {
 	what string
 	ask  func(context.Context, Node) (T, error)
 	// learn, if set, is given each answer. Unlike ask, it never runs after the question has ended.
-	learn   func(Node, T)
+	learn   func(round.NodeName, T)
 	areSame func(a, b T) bool
 	// first, if set, is a node that has said firstWord already.
 	first     round.NodeName
@@ -55,20 +54,23 @@ func (q seconding[T]) run(ctx context.Context, c *Cluster) (T, error) {
 		heard[from], p.failure = said, errUnconfirmed(q.what, from)
 		p.retry.refused = p.failure
 		if refused == nil && q.learn != nil {
-			q.learn(c.nodes.conn(from), value)
+			q.learn(from, value)
 		}
 	}
-	p = newPoll(c, q.ask, take, func() int {
+	ask := func(ctx context.Context, _ round.NodeName, node Node) (T, error) {
+		return unlessStalled(ctx, node, q.ask)
+	}
+	p = newPoll(c, ask, take, func() int {
 		if agreed != nil {
 			return 0
 		}
 		return max(round.VouchersNeeded-len(heard), 1)
-	}).overlap()
+	}).overlap(askAnotherAfter)
 	skipped := q.first
 	if q.first != "" {
 		heard[q.first], p.failure = q.firstWord, errUnconfirmed(q.what, q.first)
 	}
-	p.skip = func(name round.NodeName) bool { return name == skipped }
+	p.nodes = func() []round.NodeName { return c.nodes.but(func(name round.NodeName) bool { return name == skipped }) }
 	err := p.runAndRetry(ctx, func(pause context.Context) error {
 		skipped = ""
 		// If the ledger has gone back, the only node that answers must hear of it before the others return.
@@ -121,7 +123,7 @@ func (c *Cluster) Latest(ctx context.Context) (*api.RoundInfo, error) {
 			}
 			return info, info.Check(0)
 		},
-		learn:   func(from Node, info *api.RoundInfo) { c.learnFromInfo(from, info); c.showRevocations(ctx, info) },
+		learn:   func(from round.NodeName, info *api.RoundInfo) { c.learnFromInfo(ctx, from, info) },
 		areSame: func(a, b *api.RoundInfo) bool { return a.Round == b.Round },
 	}.run(ctx, c)
 }
@@ -167,33 +169,6 @@ func hasPublished(info *api.RoundInfo) bool {
 func doubt(err error, codes ...refusal.Code) error {
 	if refusal.Is(err, codes...) {
 		return refusal.New(refusal.Unavailable, "no second node confirms what one says (%v)", err)
-	}
-	return err
-}
-
-// tally has the first node to give each of the refusals that take two.
-type tally struct {
-	*Cluster
-	codes []refusal.Code
-	first map[refusal.Code]round.NodeName
-}
-
-func (c *Cluster) newTally(codes ...refusal.Code) tally {
-	return tally{c, codes, map[refusal.Code]round.NodeName{}}
-}
-
-// count returns a node's error, but doubts such a refusal until another node has given it too.
-func (t tally) count(ctx context.Context, from Node, err error) error {
-	if !refusal.Is(err, t.codes...) {
-		return err
-	}
-	code, name := refusal.From(err).Code, t.nodes.nameOf(from)
-	if name == t.first[code] { // All the others have been tried.
-		t.askForOthers(ctx, name)
-	}
-	t.first[code] = cmp.Or(t.first[code], name)
-	if name == "" || name == t.first[code] {
-		return refusal.New(refusal.Unavailable, "only %s says so, and it takes two nodes (%v)", t.first[code], err)
 	}
 	return err
 }

@@ -47,6 +47,20 @@ func (l *nodeList) zoneOf(name round.NodeName) string {
 	return l.byName[name].Zone
 }
 
+// spread puts each zone's first node before any zone's second.
+func (l *nodeList) spread(names []round.NodeName) []round.NodeName {
+	var first, rest []round.NodeName
+	seen := map[string]bool{}
+	for _, name := range names {
+		if zone := l.zoneOf(name); seen[zone] {
+			rest = append(rest, name)
+		} else {
+			first, seen[zone] = append(first, name), zone != ""
+		}
+	}
+	return append(first, rest...)
+}
+
 // roundTripTo is the round trip to a node's site. It is that to the nearest node until the site has been reached.
 func (l *nodeList) roundTripTo(name round.NodeName) time.Duration {
 	l.mu.Lock()

@@ -3,13 +3,11 @@ package remote
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
-	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
@@ -46,30 +44,6 @@ func (c *Cluster) Manifest(
 	w := &waiter{Cluster: c}
 	err := w.fetchManifest(ctx, n, detail, wait)
 	return w.Publication.Manifest, err
-}
-
-func (w *waiter) fetchManifest(ctx context.Context, n round.Number, detail record.Detail, wait time.Duration) error {
-	forged, p, denials := 0, &w.Publication, w.newTally(refusal.Expired, refusal.Abandoned)
-	until := w.env.Now().Add(wait) // A node that takes over from another gets only what is left.
-	return w.onAnyNode(ctx, func(node Node) (err error) {
-		w.source, w.asked = w.nodes.nameOf(node), n
-		if w.source == "" {
-			return refusal.New(refusal.Unavailable, "a node's address has just changed")
-		}
-		p.Encoded, err = w.askAndNoteOutage(ctx, node, n, detail, max(until.Sub(w.env.Now()), 0))
-		if err != nil {
-			return denials.count(ctx, node, err)
-		}
-		p.Manifest, err = w.verify(ctx, node, p.Encoded, n, detail)
-		if _, isForged := errors.AsType[forgery](err); !isForged {
-			return err
-		}
-		forged++
-		if forged < maxDamaged {
-			return refusal.New(refusal.Unavailable, "a node sent a bad manifest of round %d: %v", n, err)
-		}
-		return refusal.New(refusal.VerificationFailed, "%v; do not use round %d, and tell the operator", err, n)
-	})
 }
 
 // forgery is what is wrong with a manifest, as opposed to a failure to fetch something.
@@ -159,14 +133,17 @@ func (c *Cluster) complain(ctx context.Context, n round.Number, fault record.Fau
 	}
 	complaint.Proof, complaint.Revocation = with.Proof, with.Revocation
 	told := 0
-	ask := func(ctx context.Context, node Node) (any, error) { return nil, node.Complain(ctx, complaint) }
+	tell := func(ctx context.Context, node Node) (any, error) { return nil, node.Complain(ctx, complaint) }
+	ask := func(ctx context.Context, _ round.NodeName, node Node) (any, error) {
+		return unlessStalled(ctx, node, tell)
+	}
 	p := newPoll(c, ask, func(_ round.NodeName, _ any, refused error) {
 		err = cmp.Or(refused, err)
 		if refused == nil {
 			told++
 		}
-	}, func() int { return round.VouchersNeeded - told }).overlap()
-	if ended := p.Run(ctx); told == 0 {
+	}, func() int { return round.VouchersNeeded - told }).overlap(askAnotherAfter)
+	if ended := p.run(ctx); told == 0 {
 		return cmp.Or(err, p.failure, ended)
 	}
 	return nil

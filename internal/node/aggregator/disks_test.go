@@ -431,7 +431,7 @@ func TestNothingIsDeletedUntilThreeNodesSayThatTheyHoldTheResult(t *testing.T) {
 				if isInDoubt := err == nil && info.InDoubt || err != nil && refusal.From(err).InDoubt; isInDoubt != isKept {
 					x.Errorf("promise 4: %s, %s tells a bank that the round is in doubt: %t (%v)", when, name, isInDoubt, err)
 				}
-				if isKept && must.Get(x.node(name)).Download.LatestIfOver(x.state(), bankName(0)) != 0 {
+				if isKept && must.Get(x.node(name)).Download.RoundsOver(x.state(), bankName(0)) != nil {
 					x.Errorf("promise 4: %s, the mail of %s calls the round over", when, name)
 				}
 				if sums, _ := x.disks[name].List("rounds/1/partials"); name != slow && (len(sums) > 0) != isKept {

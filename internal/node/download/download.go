@@ -123,12 +123,14 @@ func (d *Service) stateFor(ctx context.Context, number round.Number) (*rules.Sta
 	return d.View.FreshRounds(ctx)
 }
 
-// LatestIfOver returns the latest round if Round would at once let a bank drop its update, and otherwise 0.
-func (d *Service) LatestIfOver(state *rules.State, bank round.Bank) round.Number {
-	if bank != "" && d.Blobs.IsKnownOver(state, state.Latest) && len(d.Lacking(state.Latest, bank)) == 0 {
-		return state.Latest
+// RoundsOver returns those of the last few rounds for which Round would at once let a bank drop its update.
+func (d *Service) RoundsOver(state *rules.State, bank round.Bank) (over []round.Number) {
+	for back := range min(api.MostRetired, state.Latest) {
+		if n := state.Latest - back; bank != "" && d.Blobs.IsKnownOver(state, n) && len(d.Lacking(n, bank)) == 0 {
+			over = append(over, n)
+		}
 	}
-	return 0
+	return over
 }
 
 // isOver does not keep a bank waiting for a node that is dead. The bank will ask again.

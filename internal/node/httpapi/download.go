@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -18,6 +19,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
 
 // banksWorthCompressing is where gzip begins to save more than a few packets, at about 3 bytes a bank.
@@ -74,17 +76,48 @@ func (s *Server) manifest(c *call) error {
 			return err
 		}
 	}
-	return c.sendManifest(m, detail)
+	return c.sendManifest(m, detail, s.shardWith(c, m))
 }
 
-func (c *call) sendManifest(m *blobs.Manifest, detail record.Detail) error {
+// shardWith returns the part of a small aggregate that the caller has asked for with the manifest. If it returns
+// nil the caller asks for the shard, and hears of any refusal then.
+func (s *Server) shardWith(c *call, m *blobs.Manifest) []byte {
+	part, state := api.Part(c.URL.Query().Get("with")), s.state()
+	if part == api.Low && m.LowBits == 0 {
+		part = api.Aggregate
+	}
+	r := state.Rounds[c.round]
+	if part != api.Low && part != api.Aggregate || r == nil || !r.IsSmall() ||
+		!r.Serves(s.Node.View.Self.Name, 0) || !s.isShared(c) {
+		return nil
+	}
+	// The manifest must not wait while a lost shard is fetched from another node.
+	ctx, cancel := context.WithTimeout(c.Context(), timing.QuickRetry)
+	defer cancel()
+	c.shards = []int{0}
+	if s.holdDownload(c, s.fileSize(c, part)) != nil {
+		return nil
+	}
+	shard, err := s.shardFor(ctx, c, nil, 0, part)
+	if err != nil {
+		return nil
+	}
+	return shard
+}
+
+func (c *call) sendManifest(m *blobs.Manifest, detail record.Detail, shard []byte) error {
 	encoded := record.Shorten(m.Encoded, detail)
 	acceptsGzip := httpguts.HeaderValuesContainsToken(c.Header["Accept-Encoding"], "gzip")
 	if detail == record.Short && m.BankCount >= banksWorthCompressing && acceptsGzip {
 		c.w.Header().Set("Content-Encoding", "gzip")
 		encoded = m.CompressedShort()
 	}
-	return c.sendBytes(encoded, nil)
+	if shard == nil {
+		return c.sendBytes(encoded, nil)
+	}
+	c.w.Header().Set(api.HeaderManifestBytes, strconv.Itoa(len(encoded)))
+	c.send(http.StatusOK, "application/octet-stream", encoded, shard)
+	return nil
 }
 
 func (s *Server) complain(c *call) error {
@@ -138,11 +171,11 @@ func aggregate(part api.Part) func(*Server, *call) error {
 			if part == api.Aggregate && bytes > 0 && !s.isShared(c) {
 				buf = c.buffer()
 			}
-			return c.sendRest(s.shardFor(c, buf, c.shard, part))
+			return c.sendRest(s.shardFor(c.Context(), c, buf, c.shard, part))
 		}
 		var files [][]byte
 		for _, shard := range c.shards {
-			file, err := s.shardFor(c, nil, shard, part)
+			file, err := s.shardFor(c.Context(), c, nil, shard, part)
 			if err != nil {
 				return err
 			}
@@ -154,10 +187,10 @@ func aggregate(part api.Part) func(*Server, *call) error {
 }
 
 // shardFor returns a part of a shard, if the caller may have it. Only a bank could decrypt it.
-func (s *Server) shardFor(c *call, buf []byte, shard int, part api.Part) ([]byte, error) {
-	file, err := s.Node.Download.ShardInto(c.Context(), buf, c.round, shard, part)
+func (s *Server) shardFor(ctx context.Context, c *call, buf []byte, shard int, part api.Part) ([]byte, error) {
+	file, err := s.Node.Download.ShardInto(ctx, buf, c.round, shard, part)
 	if err == nil && c.bankIfAny() != "" {
-		err = s.Node.Download.CheckForBanks(c.Context(), c.round)
+		err = s.Node.Download.CheckForBanks(ctx, c.round)
 	}
 	return file, err
 }

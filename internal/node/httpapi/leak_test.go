@@ -43,6 +43,7 @@ var queries = map[string][]string{
 	"detail": slices.Sorted(maps.Keys(api.Details)),
 	"stale":  {"1"}, "after": {"0"}, "round": {"1"}, "wait_ms": {"1"}, "pulse": {"1"}, "wait": {"false"},
 	"queue": {api.QueueWait, api.QueueIfNone}, "checked": {"1"}, "proven": {"1"}, "check": {"1"},
+	"with": {string(api.Aggregate), string(api.Low), string(api.Sum)}, "info": {"1"}, "view": {"1"}, "alone": {"1"},
 }
 
 func TestEveryQueryIsSearchedForLeaks(t *testing.T) {
@@ -94,7 +95,7 @@ func TestEveryOpaqueFieldThatBanksGetIsAccountedFor(t *testing.T) {
 		switch kind := of.Kind(); {
 		case kind == reflect.Array && of.Elem().Kind() != reflect.String,
 			kind == reflect.Slice && of.Elem().Kind() == reflect.Uint8:
-			if opaqueFields[path] == "" {
+			if opaqueFields[strings.Replace(path, "Mail.Info.", "RoundInfo.", 1)] == "" {
 				t.Errorf("if %s is not computed from another bank's upload, say so in opaqueFields", path)
 			}
 		case kind == reflect.Slice, kind == reflect.Pointer, kind == reflect.Map:

@@ -43,7 +43,7 @@ func TestALongListOfBanksCostsLittleMoreThanItsNonces(t *testing.T) {
 	}
 	m.Seal()
 	kept, want := &blobs.Manifest{Manifest: m, Encoded: m.Bytes()}, record.Shorten(m.Bytes(), record.Short)
-	node := &answering{handle: func(c *call) error { return c.sendManifest(kept, record.Short) }}
+	node := &answering{handle: func(c *call) error { return c.sendManifest(kept, record.Short, nil) }}
 	got, err := node.dial().Manifest(t.Context(), 1, record.Short, 0)
 	if !bytes.Equal(got, want) || node.sent > 14*len(m.Banks) {
 		t.Errorf("got %d bytes of %d, for which the node sent %d: %v", len(got), len(want), node.sent, err)

@@ -97,6 +97,7 @@ func (s *Server) acceptRun(c *call) (_ []record.Ack, err error) {
 		lease.Release()
 		return nil, err
 	}
+	run.IsAlone = c.URL.Query().Has("alone")
 	// A copy to a slow replica may still need the buffer after this call, so Accept releases it.
 	return s.Node.Ingest.Accept(c.Context(), c.bank(), run, lease.Release)
 }

@@ -37,6 +37,22 @@ func (s *Service) Begin(
 	return s.View.RoundInfo(state, r, bank), nil
 }
 
+// Invite is Begin for a small update, by the view as it is. It returns nil in place of any refusal. It cannot check the
+// key and the weight, which the header of the first piece has too.
+func (s *Service) Invite(number round.Number, bank round.Bank) *api.RoundInfo {
+	state, _ := s.View.State()
+	r, err := state.OpenTo(number, bank)
+	if _, isFollowed := state.ReceiptOf(number, bank); err != nil || bank == "" || !isFollowed || !r.IsSmall() {
+		return nil
+	}
+	if bytesHere, _ := r.BytesAt(s.self); r.IsClosing || s.Blobs.CheckRoom(bytesHere) != nil {
+		return nil
+	}
+	info := s.View.RoundInfo(state, r, bank)
+	info.UpdateBytes = r.Params.WholeUpdateBytes()
+	return info
+}
+
 // stateToBegin returns the view as it is, if that lets the bank in and has all that the nodes which named the key had
 // read. Such a yes promises nothing, since the commit is guarded. A refusal always comes from a fresh view.
 func (s *Service) stateToBegin(

@@ -199,7 +199,7 @@ func TestANodeFindsThoseInItsKitThatAForgerHidesFromTheStart(t *testing.T) {
 // Bug 135. Node b runs all along, and the liar keeps the order out of what it shows b.
 func TestOfFiveANodeThatIsToldOfAnOrderNamesNoKeyWithoutIt(t *testing.T) {
 	withFive(t, func(x *cluster, a, _, _, _ *node) {
-		namesKey := func(n *node) bool { _, err := n.FreshOrdersForKey(x.Context()); return err == nil }
+		namesKey := func(n *node) bool { _, err := n.OrdersForKey(x.Context(), n.View.FreshRounds); return err == nil }
 		x.Order(suspension("bank-7"))
 		orders := x.State().Orders
 		x.hideOrders()
@@ -240,7 +240,7 @@ func TestOfFiveNoOrderIsHiddenByStoppingItsWitnesses(t *testing.T) {
 				d.restart()
 				c = c.restart()
 				x.Ledger = c.View.Ledger // The test's own reader holds to the first chain.
-				if _, err := c.FreshOrdersForKey(x.Context()); !strings.Contains(fmt.Sprint(err), "heard from a of an order") {
+				if _, err := c.OrdersForKey(x.Context(), c.View.FreshRounds); !strings.Contains(fmt.Sprint(err), "heard from a of an order") {
 					t.Errorf("promise 10: asked for the key, c says %v", err)
 				}
 				c.RunLoops(c.report)

@@ -76,7 +76,7 @@ func (w *Service) AwaitOrders(ctx context.Context) error {
 // which shows another, or a liar that has kept an order back could never be revoked once all have restarted.
 func (w *Service) FreshOrdersToTake(ctx context.Context, o *policy.Order) (*rules.State, error) {
 	if w.Orders.IsEndedBy(o) {
-		return w.ordersThatRemain(ctx)
+		return w.ordersThatRemain(ctx, w.View.FreshRounds)
 	}
 	return w.FreshOrders(ctx)
 }
@@ -85,18 +85,25 @@ func (w *Service) FreshOrdersToTake(ctx context.Context, o *policy.Order) (*rule
 // believe such an answer from two nodes. One that forges the ledger can delete the newest orders and
 // make the others restart, and they must not then be its second.
 func (w *Service) FreshOrders(ctx context.Context) (*rules.State, error) {
+	return w.ordersIn(ctx, w.View.FreshRounds)
+}
+
+// Reader returns a view of the ledger.
+type Reader func(context.Context) (*rules.State, error)
+
+func (w *Service) ordersIn(ctx context.Context, read Reader) (*rules.State, error) {
 	if _, err := w.View.Current(); err != nil {
 		return nil, err
 	}
 	if err := w.AwaitOrders(ctx); err != nil {
 		return nil, err
 	}
-	return w.ordersThatRemain(ctx)
+	return w.ordersThatRemain(ctx, read)
 }
 
-func (w *Service) ordersThatRemain(ctx context.Context) (*rules.State, error) {
+func (w *Service) ordersThatRemain(ctx context.Context, read Reader) (*rules.State, error) {
 	seen := w.vouching.seen.Load().Orders // This is read first, since another order may come meanwhile.
-	state, err := w.View.FreshRounds(ctx)
+	state, err := read(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -104,6 +111,14 @@ func (w *Service) ordersThatRemain(ctx context.Context) (*rules.State, error) {
 		return nil, refusal.New(refusal.Unavailable, "%v; tell the operator", err)
 	}
 	return state, nil
+}
+
+// Others names the nodes that may have witnessed an order, apart from this one.
+func (w *Service) Others() (names []round.NodeName) {
+	for _, node := range w.toAsk() {
+		names = append(names, node.Name)
+	}
+	return names
 }
 
 // toldOrder is the end of a node's chain, just after that node had carried out an order.
@@ -164,15 +179,15 @@ func (w *Service) compareOrders(seen api.Seen, state *rules.State) (hasMore, dif
 	return false, seen.Chain.Count > 0 && w.Orders.Differs(said)
 }
 
-// FreshOrdersForKey is FreshOrders, but also refuses while the ledger lacks an order that was spread, or that a silent
+// OrdersForKey is FreshOrders for any view. It also refuses while that lacks an order that was spread, or that a silent
 // node has handed over. A forger can stop the order's witnesses, and have this node start again meanwhile.
-func (w *Service) FreshOrdersForKey(ctx context.Context) (*rules.State, error) {
+func (w *Service) OrdersForKey(ctx context.Context, read Reader) (*rules.State, error) {
 	in, handed := &w.inquiries, w.handedOver() // These are read first, since another order may come meanwhile.
 	in.mu.Lock()
 	told := maps.Clone(in.told)
 	maps.DeleteFunc(handed, func(name round.NodeName, _ api.Seen) bool { return in.answering[name] })
 	in.mu.Unlock()
-	state, err := w.FreshOrders(ctx)
+	state, err := w.ordersIn(ctx, read)
 	// A restore may have lost orders honestly. No node names a key until it is confirmed, but letters must get through.
 	if err != nil || state.RestoredAt > state.ResumedAt {
 		return state, err

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
@@ -127,8 +128,20 @@ func (c *Conn) Manifest(ctx context.Context, n round.Number, detail record.Detai
 // The start of the answer counts as a last pulse, since the rest may need a slow link.
 func (c *Conn) AwaitManifest(
 	ctx context.Context, n round.Number, detail record.Detail, wait time.Duration, heard func(Pulse),
-) (encoded []byte, err error) {
+) ([]byte, error) {
+	encoded, _, err := c.AwaitResult(ctx, n, detail, "", wait, heard)
+	return encoded, err
+}
+
+// AwaitResult is AwaitManifest that also asks for a part of the aggregate, unless that is "". A node sends it
+// only if it has the one shard of a small round. It sends the whole in place of low bits that the round lacks.
+func (c *Conn) AwaitResult(
+	ctx context.Context, n round.Number, detail record.Detail, part Part, wait time.Duration, heard func(Pulse),
+) (encoded, shard []byte, err error) {
 	path := fmt.Sprintf("/v1/rounds/%d/manifest?wait_ms=%d", n, wait.Milliseconds())
+	if part != "" {
+		path += "&with=" + string(part)
+	}
 	for name, each := range Details {
 		if each == detail {
 			path += "&detail=" + name
@@ -144,12 +157,15 @@ func (c *Conn) AwaitManifest(
 			heard(Pulse{Next: timing.Idle})
 		}
 		encoded, err = readAll(resp, nil)
+		if end, _ := strconv.Atoi(resp.Header.Get(HeaderManifestBytes)); end > 0 && end < len(encoded) {
+			encoded, shard = encoded[:end:end], encoded[end:]
+		}
 		if err == nil && resp.Header.Get("Content-Encoding") == "gzip" {
 			encoded, err = decompress(encoded)
 		}
 		return err
 	})
-	return encoded, err
+	return encoded, shard, err
 }
 
 // decompress allows an answer no more room than it could have had without gzip.

@@ -13,6 +13,9 @@ import (
 // LettersPerPage keeps the letters of one call within one transaction of the ledger.
 const LettersPerPage = 50
 
+// MostRetired bounds the list of that name in a [Mail].
+const MostRetired = 8
+
 // Mail is what a node has for its caller.
 type Mail struct {
 	// Bundle has the caller's letter, unless the caller has that edition already.
@@ -26,8 +29,13 @@ type Mail struct {
 	Partner round.NodeName `json:"partner,omitempty"`
 	// Head is the revision of the ledger's head, as the node has just read it.
 	Head int64 `json:"head,omitempty"`
-	// Retired is the latest round, if the node is sure that it needs the bank's update no more.
-	Retired round.Number `json:"retired,omitempty"`
+	// Retired has those of the last few rounds for which the node is sure that it needs the bank's update no more.
+	Retired []round.Number `json:"retired,omitempty"`
+	// Info is what Begin would say of a small round that is open to the bank. It comes with a ticket, or
+	// in answer to MailAtOnce.
+	Info *RoundInfo `json:"info,omitempty"`
+	// Others names all the other nodes, if the answer is from this one's view.
+	Others []round.NodeName `json:"others,omitempty"`
 	// Ticket lets a bank that has stood in the queue begin its upload. A node that takes none of
 	// the bank's pieces gives none, and names some that do as Replicas.
 	Ticket   string           `json:"ticket,omitempty"`
@@ -52,6 +60,16 @@ type Certificate struct {
 // Mail asks for the caller's letter if that is newer than an edition, and for the key of round n.
 func (c *Conn) Mail(ctx context.Context, after uint64, n round.Number) (*Mail, error) {
 	return callFor[Mail](ctx, c, http.MethodGet, mailPath(after, n), nil)
+}
+
+// MailAtOnce is Mail for a bank that asks all the nodes before an upload. A node at which banks wait refuses it
+// as Overloaded. An answer from the node's view needs no read of the ledger, and may be a little old.
+func (c *Conn) MailAtOnce(ctx context.Context, after uint64, n round.Number, fromView bool) (*Mail, error) {
+	path := mailPath(after, n) + "&queue=" + QueueIfNone + "&info=1"
+	if fromView {
+		path += "&view=1"
+	}
+	return callFor[Mail](ctx, c, http.MethodGet, path, nil)
 }
 
 func mailPath(after uint64, n round.Number) string {

@@ -29,6 +29,14 @@ func (c *Conn) PutRun(ctx context.Context, n round.Number, ticket string, run []
 	return answer.Acks, err
 }
 
+// PutAlone is PutRun for a bank that sends its piece to each replica itself. The node acks only its own copy.
+func (c *Conn) PutAlone(ctx context.Context, n round.Number, ticket string, piece Piece) ([]record.Ack, error) {
+	hash, body := encodeRun([]Piece{piece})
+	path := fmt.Sprintf("/v1/rounds/%d/pieces/%s?alone=1", n, hash)
+	answer, err := c.put(ctx, path, http.Header{HeaderTicket: {ticket}}, body)
+	return answer.Acks, err
+}
+
 type giveWayKey struct{}
 
 // MostGivingsWay is how often one upload can be sent back to the queue.

@@ -110,6 +110,9 @@ func (p *Poll[N, T]) pass() (err error) {
 		}
 		timely, lookIn := p.look()
 		wanted := p.Lacking()
+		if wanted <= 0 { // A caller may stop waiting for a call that has turned late.
+			break
+		}
 		if timely < len(p.underWay) {
 			wanted += p.Spare
 		}

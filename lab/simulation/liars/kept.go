@@ -280,14 +280,19 @@ func (o *oracle) checkToldOver(q *request, a *answer) {
 	switch mail := new(api.Mail); {
 	case q.to.lies || q.from.role != identity.Bank:
 	case strings.HasPrefix(q.target, "/v1/mail?") && json.Unmarshal(a.body, mail) == nil:
-		n, isRetired = mail.Retired, mail.Retired != 0
+		for _, retired := range mail.Retired {
+			o.checkIsOver(q, retired, false)
+		}
 	case q.target == fmt.Sprint("/v1/rounds/", n):
 		isRetired = json.Unmarshal(a.body, &info) == nil && info.Phase == round.Retired && !info.InDoubt
 		isExpired = json.Unmarshal(a.body, &refused) == nil && refused.Code == refusal.Expired && !refused.InDoubt
 	}
-	if !isRetired && !isExpired {
-		return
+	if isRetired || isExpired {
+		o.checkIsOver(q, n, isExpired)
 	}
+}
+
+func (o *oracle) checkIsOver(q *request, n round.Number, isExpired bool) {
 	o.w.count("checked: a bank's leave to delete")
 	if !o.isPast(n) && (isExpired || !o.hasCopies(n)) {
 		o.w.violate("deleted what is needed: %s tells %s that round %d is over", q.to.name, q.from.name, n)
