@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -20,6 +21,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	snapshots "github.com/sealedsum/sealedsum/internal/shared/snapshot"
 )
 
 func (w *world) revert(to round.Number) error {
@@ -103,6 +105,37 @@ func TestAfterARevertBanksTrainFromTheGoodRoundAndFromNoOther(t *testing.T) {
 	})
 }
 
+// restartWithout restarts a node, perhaps without any of its snapshots.
+func (w *world) restartWithout(node string, losesSnapshots bool) {
+	w.stop(node)
+	if losesSnapshots {
+		must.Do(os.RemoveAll(filepath.Join(w.diskOf(node), snapshots.FolderName)))
+	}
+	w.start(node)
+	time.Sleep(10 * time.Second)
+}
+
+// The round after the revert pins the same snapshot as the bad one did, and both then expire.
+func TestAPinnedRoundCanBeRevertedToTwice(t *testing.T) {
+	inTraining(t, specOfDifferences(3, 0), func(w *training) {
+		w.round(1, 0, 1, 2)
+		w.round(2, 0, 1, 2)
+		good := w.round(3, 0, 1, 2)
+		w.round(4, 0, 1, 2)
+		time.Sleep(5 * time.Second)
+		w.pin(3)
+		for _, first := range []uint64{6, 17} {
+			must.Do(w.revert(3))
+			must.Do(os.RemoveAll(w.stateOf(2, "")))
+			w.goBack(good, 0, 1, 2)
+			for n := first; n < first+10; n++ {
+				w.round(n, 0, 1, 2)
+				time.Sleep(5 * time.Second)
+			}
+		}
+	})
+}
+
 func TestAPinnedRoundOutlastsItsRetentionAndItsSnapshot(t *testing.T) {
 	inEveryKind(t, func(w *training) {
 		w.round(1, 0, 1, 2, 3)
@@ -117,11 +150,10 @@ func TestAPinnedRoundOutlastsItsRetentionAndItsSnapshot(t *testing.T) {
 		if err := w.revert(6); !refusal.Is(err, refusal.Expired) {
 			w.Fatalf("a revert to an expired round gives %v", err)
 		}
-		for i := range 3 {
-			w.stop(nodeName(i))
-			w.start(nodeName(i))
-			time.Sleep(10 * time.Second)
+		for i := range 3 { // The first only restarts. The others lose their snapshots, and then the first does.
+			w.restartWithout(nodeName(i), i > 0)
 		}
+		w.restartWithout(nodeName(0), true)
 		must.Do(w.revert(3))
 		must.Do(os.RemoveAll(w.stateOf(3, "")))
 		w.goBack(good, 0, 1, 2, 3)

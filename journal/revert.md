@@ -39,6 +39,9 @@ A step cannot be subtracted exactly, and the keepers had only their newest snaps
 
 No round expires while the newest snapshot is one of a discarded round. A backup then takes the older one.
 
+A pin first named its snapshot by the round that had pinned it. That was wrong: the first round after a revert pins the same bytes again, under its own number. A pin now has the snapshot's tag.
+Keepers scrub such a snapshot and copy it from each other, a drain waits for that, and backups have it.
+
 ## Declines
 
 A decline is a complaint of another kind, under a key of its own. A complaint rewrites the head so that the limit of 16 holds. All banks may decline at once, and each such write would make the receipts in flight fail
@@ -56,7 +59,6 @@ So the note is part of the entry, as the weight is: nodes check the bank's signa
 
 ## What is open
 
-- Replaced snapshots are not scrubbed, copied to new keepers or backed up. A pinned round of differences is out of reach once all three of its keepers have gone, or after a restore.
-  The next step is to let a keeper copy the ones that pins name, and to give a backup a list of snapshots in place of one.
+- A replaced snapshot that no pin names is not scrubbed, copied to new keepers or backed up. The status says nothing if every copy of a pinned one is lost, though `backup` warns of it.
 - There is no revert to the initial weights. Round 0 is no result that a bank can fetch.
 - The campaigns give no revert, and in the simulations only a lying operator does, now and then. So it has met few of their random faults.

@@ -30,37 +30,76 @@ func (f folder) Put(name string, data []byte) error {
 	return f.write(filepath.Join(string(f), name), data)
 }
 
-// ledgerAndBase is agreedSnapshot that also copies any base. That comes first, so the ledger has the round that pins it.
-// It also counts the nodes that did not say which base they have.
-func (s Source) ledgerAndBase(ctx context.Context, f folder) (*policy.Snapshot, *snapshot.Pin, int, error) {
-	ledger, err := s.agreedSnapshot(ctx)
+// copiedBases are the snapshots that a backup has copied.
+type copiedBases struct {
+	// newest leads to the model, and former to the pinned rounds.
+	newest *snapshot.Pin
+	former []*snapshot.Pin
+	// silent counts the nodes that did not say which they have.
+	silent int
+}
+
+// ledgerAndBases is agreedSnapshot that also copies any bases. They come first, so the ledger has the rounds that pin them.
+func (s Source) ledgerAndBases(ctx context.Context, f folder) (ledger *policy.Snapshot, b copiedBases, err error) {
+	ledger, err = s.agreedSnapshot(ctx)
 	if err != nil || !ledger.Settings.Key.Residue.Differences && !endsInAStep(ledger) {
-		return ledger, nil, 0, err
+		return ledger, b, err
 	}
-	kept, silent, err := s.cluster.KeptBases(ctx)
+	var kept []*remote.KeptBase
+	kept, b.silent, err = s.cluster.KeptBases(ctx)
 	if err != nil || kept == nil {
-		return ledger, nil, silent, err
+		return ledger, b, err
 	}
 	newest := kept[0]
 	if ledger.Reverts.IsDiscarded(newest.Pin.Round) {
 		former, err := s.cluster.LeadingTo(ctx, kept, ledger, ledger.Reverts.BaseAfter(ledger.Head.Latest))
 		if err != nil {
-			return nil, nil, 0, err
+			return nil, b, err
 		}
 		newest = cmp.Or(former, newest)
 	}
-	files, tag := snapshot.Folder{Files: f}, newest.Pin.Tag()
-	err = s.cluster.ReadBase(ctx, newest,
-		func(chunk int) bool { _, err := files.Chunk(tag, newest.Index, chunk); return err != nil },
-		func(chunk int, data []byte) error { return files.PutChunk(tag, chunk, data) })
-	if errors.Is(err, remote.ErrBaseGone) {
-		err = errOvertaken
+	b.newest = newest.Pin
+	if err := s.copyBase(ctx, f, newest); errors.Is(err, remote.ErrBaseGone) {
+		return nil, b, errOvertaken
+	} else if err != nil {
+		return nil, b, err
 	}
-	if err != nil {
-		return nil, nil, 0, err
+	for _, k := range kept {
+		if k == newest || !policy.PinsNeed(ledger.Pins, k.Pin.Tag()) {
+			continue
+		}
+		if err := s.copyBase(ctx, f, k); err == nil {
+			b.former = append(b.former, k.Pin)
+		} else if !errors.Is(err, remote.ErrBaseGone) {
+			return nil, b, err
+		}
 	}
 	ledger, err = s.agreedSnapshot(ctx)
-	return ledger, newest.Pin, silent, err
+	return ledger, b, err
+}
+
+func (s Source) copyBase(ctx context.Context, f folder, k *remote.KeptBase) error {
+	files, tag := snapshot.Folder{Files: f}, k.Pin.Tag()
+	return s.cluster.ReadBase(ctx, k,
+		func(chunk int) bool { _, err := files.Chunk(tag, k.Index, chunk); return err != nil },
+		func(chunk int, data []byte) error { return files.PutChunk(tag, chunk, data) })
+}
+
+// bases lists all of a backup's snapshots.
+func (index *Index) bases() []*snapshot.Pin {
+	all := append([]*snapshot.Pin{index.Base}, index.FormerBases...)
+	return slices.DeleteFunc(all, func(p *snapshot.Pin) bool { return p == nil })
+}
+
+// pinsWithoutBase returns the pinned rounds whose snapshot a backup lacks.
+func (index *Index) pinsWithoutBase() (rounds []round.Number) {
+	for _, pin := range index.Ledger.Pins {
+		serves := func(p *snapshot.Pin) bool { return p.Tag() == pin.Snapshot }
+		if pin.Snapshot != (round.Hash{}) && !slices.ContainsFunc(index.bases(), serves) {
+			rounds = append(rounds, pin.Round)
+		}
+	}
+	return rounds
 }
 
 func endsInAStep(ledger *policy.Snapshot) bool {
@@ -82,31 +121,39 @@ func (e *Export) checkLeadsToModel() error {
 	})
 }
 
-// eachChunk hands use the backup's snapshot of the base, verified, if it has one.
+// eachChunk hands use the backup's snapshots of the base, verified.
 func (e *Export) eachChunk(use func(tag round.Hash, chunk int, data []byte) error) error {
-	if e.Base == nil {
-		return nil
-	}
-	x, err := e.Base.Check(e.policy.verifier, func(n round.Number) (*record.Manifest, error) {
-		m, _, err := e.folder.manifest(e.policy, n)
-		return m, err
-	})
-	for chunk, tag := 0, e.Base.Tag(); err == nil && chunk < x.Chunks(); chunk++ {
-		var data []byte
-		data, err = snapshot.Folder{Files: e.folder}.Chunk(tag, x, chunk)
+	for _, p := range e.bases() {
+		x, err := p.Check(e.policy.verifier, func(n round.Number) (*record.Manifest, error) {
+			m, _, err := e.folder.manifest(e.policy, n)
+			return m, err
+		})
 		if err != nil {
-			return fmt.Errorf("in %s, %w: use another backup", e.folder, err)
+			return err
 		}
-		err = use(tag, chunk, data)
+		for chunk, tag := 0, p.Tag(); chunk < x.Chunks(); chunk++ {
+			data, err := snapshot.Folder{Files: e.folder}.Chunk(tag, x, chunk)
+			if err != nil {
+				return fmt.Errorf("in %s, %w: use another backup", e.folder, err)
+			}
+			if err := use(tag, chunk, data); err != nil {
+				return err
+			}
+		}
 	}
-	return err
+	return nil
 }
 
-// RestoreBase gives a node the snapshot of the base. One that need not keep it deletes it once the cluster runs.
+// RestoreBase gives a node the snapshots of the base. One that need not keep them deletes them once the cluster runs.
 func (e *Export) RestoreBase(disk durable.Files) error {
 	files := snapshot.Folder{Files: disk}
 	if err := e.eachChunk(files.PutChunk); err != nil || e.Base == nil {
 		return err
+	}
+	for _, p := range e.bases()[1:] {
+		if err := files.PutFormerPin(p); err != nil {
+			return err
+		}
 	}
 	return files.PutPin(e.Base)
 }

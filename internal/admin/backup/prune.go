@@ -15,6 +15,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/durable"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
+	"github.com/sealedsum/sealedsum/internal/shared/snapshot"
 )
 
 // dataFile matches what a backup writes besides its indexes, and neither a temporary file nor a stranger's.
@@ -42,7 +43,7 @@ func (index *Index) needs(name string) bool {
 		n, _ := strconv.ParseUint(parts[1], 10, 64)
 		return slices.Contains(index.WithSums, round.Number(n)) || slices.Contains(index.LostSums, round.Number(n))
 	case "base":
-		return index.Base != nil && index.Base.Tag().String() == parts[1]
+		return slices.ContainsFunc(index.bases(), func(p *snapshot.Pin) bool { return p.Tag().String() == parts[1] })
 	}
 	return true
 }

@@ -18,37 +18,39 @@ func Reversion(ctx context.Context, c *remote.Cluster, n round.Number) (policy.I
 		return policy.Instruction{}, refusal.New(refusal.BadRequest, "name a published round; to go back to the "+
 			"initial weights, start the model again with 'sealedsum model add'")
 	}
-	_, err := firstNeededFor(ctx, c, n)
+	_, err := snapshotFor(ctx, c, n)
 	return policy.Instruction{Revert: n}, err
 }
 
 // Pinning returns the order that keeps round n, with all that banks need to work out its result.
 func Pinning(ctx context.Context, c *remote.Cluster, n round.Number) (policy.Instruction, error) {
-	from, err := firstNeededFor(ctx, c, n)
-	return policy.Instruction{Pin: &policy.Pin{Round: n, From: from}}, err
+	pin := &policy.Pin{Round: n}
+	kept, err := snapshotFor(ctx, c, n)
+	if kept != nil {
+		pin.Snapshot, pin.From = kept.Pin.Tag(), min(kept.Index.Round+1, max(kept.Pin.Round, 1), n)
+	}
+	return policy.Instruction{Pin: pin}, err
 }
 
-// firstNeededFor returns the first of the rounds that lead from a snapshot to round n, or 0 if that has whole weights.
+// snapshotFor returns a snapshot that leads to round n, or nil if that has whole weights.
 // It leaves a round that is not retained for the nodes to refuse.
-func firstNeededFor(ctx context.Context, c *remote.Cluster, n round.Number) (round.Number, error) {
+func snapshotFor(ctx context.Context, c *remote.Cluster, n round.Number) (*remote.KeptBase, error) {
 	ledger, err := Snapshot(ctx, c)
 	if err != nil || ledger.Round(n) == nil || !ledger.Round(n).Key.Residue.Differences {
-		return 0, err
+		return nil, err
 	}
 	kept, silent, err := c.KeptBases(ctx)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	leading, err := c.LeadingTo(ctx, kept, ledger, n)
 	switch {
-	case err != nil:
-		return 0, err
-	case leading != nil:
-		return max(leading.Pin.Round, 1), nil
+	case err != nil || leading != nil:
+		return leading, err
 	case silent >= round.ActiveReplicas:
-		return 0, refusal.New(refusal.Unavailable,
+		return nil, refusal.New(refusal.Unavailable,
 			"no node that answers has a snapshot of the base that leads to round %d, and %d do not answer; try again", n, silent)
 	}
-	return 0, refusal.New(refusal.Expired, "round %d has only a step, and no snapshot of the base leads to it any more; "+
+	return nil, refusal.New(refusal.Expired, "round %d has only a step, and no snapshot of the base leads to it any more; "+
 		"name a later round, or restore a backup", n)
 }

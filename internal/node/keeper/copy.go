@@ -69,7 +69,7 @@ func (k *Keeper) compare(ctx context.Context, s *rules.State, pass int) {
 	others, err := k.ask(ctx, s, names)
 	k.noteCopies(s, others)
 	haveAllAnswered := err == nil && len(names) == len(s.Nodes) && !isAnyAway(s)
-	err = errors.Join(err, k.copyBest(ctx, s, others, haveAllAnswered))
+	err = errors.Join(err, k.copyBest(ctx, s, others, haveAllAnswered), k.copyPinned(ctx, s))
 	k.Rounds.View.NeededFrom.Store(uint64(k.neededFrom(s, others, haveAllAnswered)))
 	if err != nil {
 		k.Log.Debug("could not copy the snapshot of the base", "error", err)
@@ -115,7 +115,7 @@ func (k *Keeper) copyBest(ctx context.Context, s *rules.State, others []source, 
 		}
 		// A damaged snapshot gives way to an older one only if no node can mend it, and the older one will do.
 		isStepBack := own.Round >= best.Round && len(own.Rotten) > 0 && own.Tag != best.Tag
-		if isStepBack && (failures != nil || !haveAllAnswered || !k.leadsOn(s, best.Round)) {
+		if isStepBack && (failures != nil || !haveAllAnswered || !k.leadsOn(s, &snapshot.Pin{Round: best.Round})) {
 			break
 		}
 		var from []source
@@ -206,7 +206,7 @@ func (k *Keeper) handOver(ctx context.Context, s *rules.State) {
 		return
 	}
 	others, _ := k.ask(ctx, s, keepers(s))
-	if !k.isAtOtherKeepers(s, others, own.pin.Round) {
+	if !k.isAtOtherKeepers(s, others, own.pin.Round) || !k.arePinnedAt(s, others) {
 		return
 	}
 	defer k.lock()()

@@ -18,10 +18,10 @@ type course struct {
 	after round.Position
 }
 
-// leadsOn reports whether the retained rounds lead to the model from the snapshot that a round has pinned.
-func (k *Keeper) leadsOn(s *rules.State, pinnedBy round.Number) bool {
+// leadsOn reports whether the retained rounds lead to the model from a snapshot.
+func (k *Keeper) leadsOn(s *rules.State, p *snapshot.Pin) bool {
 	retained := func(n round.Number) *round.Round { return s.Rounds[n] }
-	return k.courseIn(s).Check(&snapshot.Pin{Round: pinnedBy}, s.Latest, retained) == nil
+	return k.courseIn(s).Check(p, s.Latest, retained) == nil
 }
 
 func (k *Keeper) courseIn(s *rules.State) *course {

@@ -88,6 +88,7 @@ func (k *Keeper) read(ctx context.Context, pass int) {
 	if k.scrubPin() {
 		defer done()
 	}
+	k.scrubFormer(ctx, pass, isDue)
 	held := k.pinned()
 	if held == nil {
 		return

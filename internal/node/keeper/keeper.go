@@ -65,6 +65,8 @@ type Keeper struct {
 	// former have been replaced, and hasReadFormer says that the node knows them all.
 	former        []*kept
 	hasReadFormer bool
+	// fetching is one that a pinned round needs, and that the node is copying or mending.
+	fetching *kept
 }
 
 type kept struct {
@@ -126,8 +128,7 @@ func (k *Keeper) describe() *api.HeldBase {
 		return answer
 	}
 	first, latest := s.Rounds[max(held.pin.Round, 1)], s.Rounds[s.Latest]
-	leadsOn := k.leadsOn(s, held.pin.Round)
-	answer.IsLost = !leadsOn && !k.formerLeadsOn(s)
+	answer.IsLost = !k.leadsOn(s, held.pin) && !k.formerLeadsOn(s)
 	if s.Reverts.IsDiscarded(held.pin.Round) { // Only the next round can pin a better one.
 		answer.IsOverdue = answer.IsLost
 		return answer
@@ -173,7 +174,7 @@ func (k *Keeper) Chunk(tag round.Hash, chunk int) ([]byte, error) {
 	if durable.IsShortage(err) {
 		return nil, refusal.New(refusal.Unavailable, "%s cannot read the base now (%v); ask another node", k.Self, err)
 	}
-	if k.held == held && !slices.Contains(held.lacking, chunk) {
+	if (k.held == held || slices.Contains(k.former, held)) && !slices.Contains(held.lacking, chunk) {
 		if held.isSound() {
 			k.Log.Warn("the snapshot of the base must be mended", "error", err)
 			k.verified.doubt() // Rot seldom comes alone.
@@ -241,7 +242,7 @@ func (k *Keeper) begin(place **kept, offered *kept) (*api.WantedChunk, error) {
 			return k.next(known)
 		}
 	}
-	if s, _ := k.Rounds.View.State(); !k.hasRead && !k.leadsOn(s, offered.pin.Round) {
+	if s, _ := k.Rounds.View.State(); !k.hasRead && !k.leadsOn(s, offered.pin) {
 		return nil, refusal.New(refusal.NotHeld,
 			"%s cannot read which snapshot of the base it has, and that may be a better one; try again", k.Self)
 	}
@@ -345,6 +346,9 @@ func (k *Keeper) removeOthers() {
 	var wanted []string
 	if k.held != nil {
 		wanted = append(wanted, snapshot.PinName)
+	}
+	if k.fetching != nil {
+		wanted = append(wanted, k.fetching.tag.String())
 	}
 	for _, known := range append(k.all(), k.former...) {
 		wanted = append(wanted, known.tag.String())

@@ -41,6 +41,9 @@ func (h *HeldBase) IsSound() bool {
 	return h.Tag != round.Hash{} && len(h.Rotten) == 0 && !h.IsUnknown
 }
 
+// Has reports whether the node has a snapshot with some tag, as its newest or as a former one.
+func (h *HeldBase) Has(tag round.Hash) bool { return h.Tag == tag || slices.Contains(h.Former, tag) }
+
 // MakeAWhole reports whether no chunk is known to have rotted in all of some copies of one snapshot.
 func MakeAWhole(copies []*HeldBase) bool {
 	rotten := copies[0].Rotten

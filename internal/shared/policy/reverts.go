@@ -115,14 +115,17 @@ const MaxPins = 16
 // Pin keeps a round from expiring.
 type Pin struct {
 	Round round.Number `json:"round"`
-	// From is set in a model of differences. It has pinned a snapshot that leads to Round, so the rounds between stay too.
-	From round.Number `json:"from,omitempty"`
+	// In a model of differences, Snapshot is the tag of one that leads to Round. The rounds since From stay too.
+	Snapshot round.Hash   `json:"snapshot,omitzero"`
+	From     round.Number `json:"from,omitempty"`
 }
 
 // Holds reports whether the pin keeps round n.
-func (pin Pin) Holds(n round.Number) bool {
-	from := cmp.Or(pin.From, pin.Round)
-	return n == from || n == pin.Round || from < n && n < pin.Round
+func (pin Pin) Holds(n round.Number) bool { return cmp.Or(pin.From, pin.Round) <= n && n <= pin.Round }
+
+// PinsNeed reports whether any of some pins keeps the snapshot that has a tag.
+func PinsNeed(pins []Pin, tag round.Hash) bool {
+	return slices.ContainsFunc(pins, func(pin Pin) bool { return pin.Snapshot == tag })
 }
 
 func (p *Policy) pinOf(n round.Number) int {
@@ -134,6 +137,8 @@ func (p *Policy) decidePin(o *Order) (effect, error) {
 	switch err := p.checkHasPublished(pin.Round, o.At); {
 	case err != nil || p.pinOf(pin.Round) >= 0:
 		return nil, err
+	case pin.From > pin.Round:
+		return nil, refusal.New(refusal.BadRequest, "round %d cannot lead to round %d", pin.From, pin.Round)
 	case len(p.Pins) == MaxPins:
 		return nil, refusal.New(refusal.BadRequest,
 			"a model may have at most %d pinned rounds; free one with 'sealedsum round pin --undo'", MaxPins)

@@ -71,8 +71,13 @@ func (c *Course) CheckLeadsTo(p *Pin, last round.Number, atHand func(round.Numbe
 	case p.Round == 0 && !c.hasDigest:
 		return errors.New("the snapshot has initial weights that no digest pins, and banks do not take those")
 	}
-	n := last
-	for n >= p.Round {
+	// After a revert, the round that pinned the snapshot need not be on the way to the result that the snapshot is.
+	x, _ := ParseIndex(p.Index)
+	isSnapshot := func(n round.Number, key round.Key) bool { return x != nil && x.Round == n && x.Key == key.ID }
+	if r := atHand(last); r != nil && isSnapshot(last, r.Key) {
+		return nil
+	}
+	for n := last; n >= p.Round || x != nil && n > x.Round; {
 		r := atHand(n)
 		if r == nil || r.Previous >= n {
 			return fmt.Errorf("the snapshot of the base needs the sum of round %d, which is lacking", n)
@@ -81,14 +86,9 @@ func (c *Course) CheckLeadsTo(p *Pin, last round.Number, atHand func(round.Numbe
 			return nil
 		}
 		n = c.baseOf(r)
-		if err := c.checkFollows(r); err != nil || n == 0 && p.Round == 0 {
+		if err := c.checkFollows(r); err != nil || n == 0 && p.Round == 0 || isSnapshot(n, r.Key) {
 			return err
 		}
-	}
-	// A revert may have passed over the round that pinned it, to the very result that the snapshot is.
-	if pinning := atHand(p.Round); pinning != nil && c.baseOf(pinning) == n && c.checkFollows(pinning) == nil &&
-		(n != last || atHand(n) != nil) {
-		return nil
 	}
 	return fmt.Errorf("the snapshot of the base is pinned by round %d, which does not lead to round %d", p.Round, last)
 }
