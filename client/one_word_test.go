@@ -16,6 +16,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/admin/operate"
 	"github.com/sealedsum/sealedsum/internal/node/ledger"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
+	"github.com/sealedsum/sealedsum/internal/shared/knownbug"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
@@ -145,6 +146,33 @@ func TestARoundThatWasFetchedIsNotCalledAbandonedAfterItsLoss(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The same, but the order goes to the forger, which files it without asking the other nodes.
+func TestARoundThatWasFetchedIsNotCalledAbandonedIfTheForgerFilesTheOrder(t *testing.T) {
+	if knownbug.Stands(t, "bug 437", "a round that one bank has fetched is called abandoned") {
+		return
+	}
+	inMemory(t, specOf(3, 6, 0), func(w *world) {
+		w.goingBack(func() { w.play(1, 0, 1, 2); time.Sleep(time.Second) }, nodeName(0), nodeName(1), nodeName(2))
+		w.within(wait, "the rounds stop", func(s *rules.State) bool { return s.Stopped() != nil })
+		abandon := must.Get(w.state().Tip().Sign(w.operator.Credentials(), time.Now(),
+			policy.Instruction{Abandon: &policy.Abandonment{Round: 1, Reason: "the ledger lost it"}}))
+		must.Get(w.ledger.Update(w.Context(), func(s *rules.State) (*rules.Change, error) {
+			return s.CarryOut(abandon, time.Now(), rules.Handover{})
+		}))
+		w.within(wait, "round 2 opens", func(s *rules.State) bool { return s.Newest == 2 })
+		w.submit(2, 3, 4, 5)
+		time.Sleep(time.Minute)
+		for i := range 3 {
+			w.stop(nodeName(i))
+			w.start(nodeName(i))
+		}
+		time.Sleep(time.Minute)
+		if errors.Is(w.fetch(3, 1), client.ErrAbandoned) {
+			w.Error("promise 4: a round that one bank has fetched is called abandoned")
+		}
+	})
 }
 
 func TestOneNodeCannotPassOffAnOlderRoundAsTheLatest(t *testing.T) {

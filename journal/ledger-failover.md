@@ -57,3 +57,6 @@ The floor for a pause is the hold, the patience and the first turn, or 0.3 s, an
 No probe can tell that from a pause. It costs about as much as the last row.
 
 **Wrong guesses.** The first version kept a leader's times while the follower led in its place. That leader came back with its own pause on record, and the next took 1.64 s. With ten answers needed before the patience fell, a leader of one second's standing still cost 0.68 s.
+
+**Whole rounds.** These are single runs of eight quick rounds with only six banks, on six nodes in three sites 20 ms apart, on the same three busy cores. Signers skipped the last node, and spares stood in.
+Healthy rounds added 0.8 to 1.9 s there. The round with the fault added 1.7 s when the leader was paused at the close, 2.3 s when it was killed at the peak, and 2.2 s when its site fell silent at the close. Each run had that one election and no other.

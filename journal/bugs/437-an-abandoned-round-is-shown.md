@@ -25,7 +25,7 @@ and writes those rounds' records again from their vouched manifests (`httpapi/re
 If no manifest can be had, the order is still refused, and the way on is a recovery or a restore. It costs such an order one survey of the nodes.
 The nodes could do this by themselves at their start. That was not chosen, because a ledger that has gone back may have lost more than rounds, and an operator should see that.
 
-**What is left.** The check is made by the node that gets the order, so a liar that gets it first can file it. And one node's word is not enough, or a liar could keep any round from being abandoned.
+**What is left.** The check is made by the node that gets the order, so a liar that gets it first can file it (`TestARoundThatWasFetchedIsNotCalledAbandonedIfTheForgerFilesTheOrder`, which is expected to fail). And one node's word is not enough, or a liar could keep any round from being abandoned.
 We had first thought that such a node could sign later rounds, and still never call that one abandoned. We tried it, as one more condition in `hearGivenUp`. The test then passed, and so did the others in `client` in which the ledger goes back.
 It was not kept. The node forgets it at its next restart, which the forger can cause. Kept on the disk, it would make the round `unavailable` for good after every true loss, and a bank that waits for that round would never go on. Both are by reading.
 What a node has told readers is kept only in memory, so one that crashes before it has noted the publication counts as out of reach.
