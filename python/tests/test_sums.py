@@ -96,3 +96,11 @@ def test_the_status_names_the_banks_that_a_sum_awaits() -> None:
         assert first.status().awaited == []
         first.submit(counts, round=1)
         assert first.status().awaited == [bank.name for bank in others]
+
+
+def test_a_model_for_trees_takes_no_statistics() -> None:
+    with sealedsum.local_cluster({"trees": np.zeros(100, np.int64)}, banks=1) as cluster:
+        (bank,) = cluster.banks()
+        with pytest.raises(sealedsum.BadRequest, match="only for trees"):
+            sealedsum.Statistics(bank, round=1).sum([1])
+        assert bank.status().receipts == 0
