@@ -31,6 +31,7 @@ To keep the whole base there would add a write of the model to every round, and 
 | What is a new base compared with? | The score that the last base had when it was adopted | The bank's own trained model fits its rows better than any average, so every base would look bad. Scoring the last base again needs a second load, and in Flower a second download |
 | Does it add to the default, or replace it? | It replaces it, and is told `is_far` | A bank could otherwise not take a sound base that is far |
 | What does `exchange` do? | It returns, with the last good base loaded. The next call waits | To raise would end a loop that somebody wrote before this existed. To wait at once would keep `run(until_round=6)` from ever returning if round 6 is the bad one |
+| Which ranks call it? | All, and the first one's verdict counts | At first only the first did. That ruled out FSDP2, and `trainer.evaluate()` would have hung under DDP |
 | Is a revert judged? | No | The base to compare with is the discarded one, from which the good one is wildly far |
 
 ## A revert
@@ -52,6 +53,5 @@ It also ends the program before and after each write of a revert.
 ## What is left
 
 - A bank that first joins at a bad round has nothing to compare it with. After the revert it keeps its head, and says so.
-- `accept` does not work with FSDP2, where all ranks would have to run it.
 - The status names only recent discarded rounds. A bank that adopted one, and was away for longer than that, keeps the head that it trained there.
 - Poison that comes in small steps passes both rules, since each base is compared with the last.

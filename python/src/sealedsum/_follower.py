@@ -1,9 +1,8 @@
 """Takes a model from one base to the next. It may decline a base, and it obeys the operators' reverts."""
 
 from collections.abc import Callable
-from contextlib import AbstractContextManager, suppress
+from contextlib import suppress
 from dataclasses import dataclass, replace
-from typing import Any
 
 from sealedsum._judge import Accept, Judge
 from sealedsum._member import Member
@@ -11,7 +10,7 @@ from sealedsum._records import Aggregate, Manifest, Model, Status
 from sealedsum._standing import carry_over
 from sealedsum._tensors import Tensors
 from sealedsum._waiting import Deadline, log
-from sealedsum.errors import Abandoned, Declined, Expired, SealedSumError
+from sealedsum.errors import Abandoned, BadRequest, Declined, Expired, SealedSumError
 
 
 @dataclass(frozen=True)
@@ -20,14 +19,16 @@ class Holder:
 
     tensors: Callable[[], Tensors]
     load: Callable[[Model], object]
-    for_judging: Callable[[], AbstractContextManager[Any]]
-    """Gives the model in a form in which scoring does not change it."""
+    accept: Accept | None
+    """Gives the candidate the model, and has the caller's function judge it."""
     forget_momentum: Callable[[], object] = lambda: None
 
 
 class Follower:
     def __init__(self, member: Member, accept: Accept | None) -> None:
-        self._member, self._bank, self._judge = member, member.bank, Judge(member, accept)
+        if not (accept is None or callable(accept)):
+            raise BadRequest(f"accept is a function, such as NoWorse(loss), and not {accept!r}")
+        self._member, self._bank, self._judge = member, member.bank, Judge(member)
         self.declined, self.why = 0, ""
         """The round that the bank has declined since it last adopted one, or 0."""
 
@@ -54,14 +55,13 @@ class Follower:
             self._decline(manifest.round, held, str(declined), holder, deadline)
 
     def _load_if_approved(self, manifest: Manifest, tensors: Model, holder: Holder) -> None:
-        if self._judge.accept is None:
+        if holder.accept is None:
             note = self._judge.approve(manifest, tensors, None)
             holder.load(tensors)
             return note()
         try:
             holder.load(tensors)
-            with holder.for_judging() as model:
-                self._judge.approve(manifest, tensors, model)()
+            self._judge.approve(manifest, tensors, holder.accept)()
         except BaseException:  # If the caller goes on, it must not train from a base that nobody has judged.
             member, last = self._member, self._member.last_update()
             own = last.tensors if last.round == member.round else {}

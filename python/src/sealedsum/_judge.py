@@ -78,10 +78,8 @@ class _Adopted(LastUpdate):
 class Judge:
     """Remembers the last base that the bank adopted, in the state folder, so that a restart judges alike."""
 
-    def __init__(self, member: Member, accept: Accept | None) -> None:
-        if not (accept is None or callable(accept)):
-            raise BadRequest(f"accept is a function, such as NoWorse(loss), and not {accept!r}")
-        self._member, self.accept, self._file = member, accept, _Adopted(member.bank)
+    def __init__(self, member: Member) -> None:
+        self._member, self._file = member, _Adopted(member.bank)
         self.round, self._sample = 0, np.zeros(0, np.float32)
         self._notes: dict[str, Any] = {}
         with suppress(CheckpointError):  # The next base is then judged as a newcomer's first is.
@@ -97,7 +95,7 @@ class Judge:
         weighed = (part * math.sqrt(size / max(len(part), 1)) for part, size in parts)
         return np.concatenate([np.zeros(0), *weighed]).astype(np.float32)
 
-    def approve(self, manifest: Manifest, tensors: Tensors, model: Any) -> Callable[[], None]:
+    def approve(self, manifest: Manifest, tensors: Tensors, accept: Accept | None) -> Callable[[], None]:
         """Raises `Declined`, or returns the function to call once the tensors of that base are loaded."""
         new, rounds = self._sample_of(tensors), self._notes.get("rounds") or manifest.round - self.round
         is_first = not (self.round or manifest.previous)
@@ -109,9 +107,9 @@ class Judge:
         far = f"it is {distance:.3g} away from the last base, whose weights have a norm of only {size:.3g}"
         if is_far and is_first and size:  # No revert goes back to the initial weights.
             log.warning("%s: round %d may be spoiled, since %s", self._member.bank.name, manifest.round, far)
-        candidate = Candidate(manifest, model, is_far and not is_first, self._notes.get("scores", {}))
+        candidate = Candidate(manifest, None, is_far and not is_first, self._notes.get("scores", {}))
         try:
-            verdict = not candidate.is_far if self.accept is None else self.accept(candidate)
+            verdict = not candidate.is_far if accept is None else accept(candidate)
             if verdict is None:
                 raise BadRequest("accept returns nothing: have it return True to adopt the base, or False")
             if not verdict:

@@ -192,7 +192,7 @@ def test_held_out_rows_show_a_base_that_is_near_and_bad(cluster: LocalCluster) -
 
     (shared, model), (own, other) = play(cluster, 2, accept=NoWorse(loss)), cluster.banks()
     send(other, 3, 2, -12)
-    shared._follower._judge.accept = fail
+    shared._accept = fail
     with pytest.raises(sealedsum.BadRequest, match="returns nothing"):
         shared.exchange(weight=model.step(), wait=PATIENCE_S)
     assert model.is_after(3) and model.training

@@ -19,7 +19,7 @@ from torch.utils.data import DataLoader, TensorDataset
 import sealedsum
 from sealedsum import BadRequest, BadUpdate, Bank, _carried, _ranks
 from sealedsum.torch import SharedBase, proximal_term, shared_tensors
-from support import PATIENCE_S
+from support import PATIENCE_S, command, eventually
 
 
 class Sum(nn.Module):
@@ -141,6 +141,37 @@ def trains_a_head_that_ddp_ignores(rank: int, kit: Path) -> None:
         shared.exchange(weight=1)
 
 
+def judges_on_shards_and_goes_back(rank: int, kit: Path) -> None:
+    other = Bank(kit.with_name("bank-0002"))
+    model: Any = fully_shard(Sum())
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.25, momentum=0.5)
+    shared = SharedBase(Bank(kit), model, shared="base", accept=sealedsum.NoWorse(lambda m: 10 - m(1.0)))
+
+    def play(round: int, value: float) -> str:
+        optimizer.zero_grad()
+        model(-1.0).backward()
+        optimizer.step()
+        if rank:
+            other.submit(
+                {"base": np.full(4, value)}, round=round, after=shared.round, weight=1, wait=PATIENCE_S
+            )
+        return shared.exchange(weight=1, wait=PATIENCE_S).declined
+
+    def has_round_1() -> bool:
+        return shared.round == 1 and np.allclose(model.base.full_tensor().data, 0.5, rtol=0, atol=1e-4)
+
+    assert not play(1, 0.75) and not play(2, 1.0)
+    if rank == 0:
+        eventually(lambda: other.status().open_round == 3)
+        command("round", "revert", "--kit", kit.parents[1] / "operator", "--to", 1)
+    shared.catch_up()
+    assert has_round_1() and not optimizer.state[model.base]["momentum_buffer"].to_local().any()
+    assert not play(4, 1.25)
+    base = model.base.full_tensor().data
+    assert "held-out" in play(5, -8.0) and shared.declined == 5
+    assert torch.equal(model.base.full_tensor().data, base)
+
+
 def pays_once(rank: int, kit: Path) -> None:
     """Bug 404. Opacus takes seconds to import, which the other programs' ranks are spared."""
     from opacus import PrivacyEngine
@@ -177,6 +208,7 @@ def pays_once(rank: int, kit: Path) -> None:
         adds_fedprox_to_shards,
         trains_a_head_of_its_own,
         trains_a_head_that_ddp_ignores,
+        judges_on_shards_and_goes_back,
         pays_once,
     ],
 )
