@@ -276,3 +276,24 @@ func TestOperatorsSeeHowManyBanksHaveDeclinedAndNotWhich(t *testing.T) {
 		}
 	})
 }
+
+// With so many banks, a small update goes by the short way, with no call to begin.
+func TestARevertHoldsInSmallRounds(t *testing.T) {
+	inMemory(t, specOf(3, 8, 0), func(w *world) {
+		all := []int{0, 1, 2, 3, 4, 5, 6, 7}
+		w.play(1, all...)
+		w.play(2, all...)
+		must.Do(w.revert(1))
+		for _, i := range all {
+			bank, ctx := w.bank(i), client.WithNote(w.Context(), bankName(i))
+			if _, err := bank.SubmitAfter(ctx, 4, 2, uint64(i+1), constant(bank, -8)); !errors.Is(err, client.ErrStale) {
+				w.Fatalf("an update from the discarded round gives %v", err)
+			}
+			must.Get(bank.SubmitAfter(ctx, 4, 1, uint64(i+1), constant(bank, float32(i)+0.04)))
+		}
+		w.expect(4, all...)
+		if m := must.Get(w.bank(1).FetchBase(w.Context(), 0)).Manifest; m.Base != 1 || m.Banks[7].Note != bankName(7) {
+			w.Fatalf("the manifest is %+v", m)
+		}
+	})
+}
