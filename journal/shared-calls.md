@@ -27,10 +27,13 @@ They are the nodes' core-seconds for two rounds on three nodes, in two alternati
 | with its first form (272bd4b6) | 22.7, 22.2 | 16.3, 15.8 |
 | that, and the pushed third copy | 21.6, 21.7 | |
 
-That is 0.94 for the pacing and 0.86 in all, **so the target of 0.6 is not shown**. The workload of the target, 900 banks in 5 s, saturates those cores and has yet to be run on an idle machine.
+That is 0.94 for the pacing by itself.
+
+The target is for three rounds of 900 banks in 5 s, which saturate those cores. In three alternating runs c092c165 took 44.7, 42.6 and 52.4 core-seconds. Commit b04e9796 took 36.0, 33.4 and 37.5,
+with the present pacing and that day's changes to the banks' calls and the third copy. That is 0.80, 0.78 and 0.71, **so the target of 0.6 is missed** there. It has yet to be run on an idle machine.
 
 The first form paced from 16 calls a second, and downloads too. With 400 banks it made the median receipt 0.07 s later, and the added wait rose from 0.8 to 1.3 s to between 1.0 and 1.5. That was too much for 6%, hence the present limits.
-The runs with 600 banks, on starved nodes, had no election.
+The runs with 600 and 900 banks, on starved nodes, had no election.
 
 ## What is left
 
