@@ -60,3 +60,6 @@ No probe can tell that from a pause. It costs about as much as the last row.
 
 **Whole rounds.** These are single runs of eight quick rounds with only six banks, on six nodes in three sites 20 ms apart, on the same three busy cores. Signers skipped the last node, and spares stood in.
 Healthy rounds added 0.8 to 1.9 s there. The round with the fault added 1.7 s when the leader was paused at the close, 2.3 s when it was killed at the peak, and 2.2 s when its site fell silent at the close. Each run had that one election and no other.
+
+**What stands in the way.** On six machines of two cores, commit 43a2d28a still had one election with no fault, in a rush of downloads. By the logs, the leader's own reads had stalled a second after the publication, and every other node's call had waited 4 s in vain.
+A follower then took over by the rule for a very slow leader. So the ledger had really stopped, and more patience would only have made that longer. We did not find whether the leader lacked processor time or room on its link. It should serve fewer downloads, or Raft's messages should go first.
