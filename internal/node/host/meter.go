@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"runtime"
 	"runtime/metrics"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -22,8 +23,10 @@ const (
 	sampleEvery, leastSamples, spanSamples = time.Second, 4, 10
 	// With less than leastBytes in leanSamples, a node's time goes to other things than the pieces.
 	leastBytes, leanSamples = 8 << 20, 3
-	// A disk counts as wholly busy while it has so many writes under way. One that keeps up has fewer.
-	diskLanes = 6
+	// No more than mostWrites count as under way, since a checkpoint begins dozens at once.
+	mostWrites = 8
+	// A shorter copy than leastCopyBytes may pass a limit on the link's rate in one burst.
+	leastCopyBytes = 256 << 10
 )
 
 // Meter measures what a node gets done, and how much of its machine that takes. It needs to know nothing of the
@@ -38,9 +41,12 @@ type Meter struct {
 
 // sample has totals since the process began.
 type sample struct {
-	at       time.Time
-	bytes    int64
-	diskBusy time.Duration
+	at    time.Time
+	bytes int64
+	// writing adds up the times of the writes.
+	writing time.Duration
+	// quickest is the rate of the quickest copy since the sample before, in bytes a second, or 0.
+	quickest float64
 	// threads is for all those that may run Go code at once, and machine is for its cores, if they are all this node's.
 	threads, machine processorTime
 }
@@ -65,11 +71,20 @@ func (m *Meter) note(writes, bytes int) sample {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	now := time.Now()
-	if m.writes > 0 {
-		m.totals.diskBusy += now.Sub(m.totals.at) * time.Duration(min(m.writes, diskLanes)) / diskLanes
-	}
+	m.totals.writing += now.Sub(m.totals.at) * time.Duration(min(m.writes, mostWrites))
 	m.totals.at, m.totals.bytes, m.writes = now, m.totals.bytes+int64(bytes), m.writes+writes
 	return m.totals
+}
+
+// Arrived is told how long a copy took on its way from another node, apart from the distance. The quickest
+// shows what this node's link can carry, whatever has held up the others. A nil Meter ignores it.
+func (m *Meter) Arrived(bytes int64, took time.Duration) {
+	if m == nil || bytes < leastCopyBytes {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.totals.quickest = max(m.totals.quickest, float64(bytes)/max(took, time.Microsecond).Seconds())
 }
 
 // Run takes samples until ctx ends.
@@ -95,7 +110,7 @@ func (m *Meter) sample(read func(stale processorTime) (threads, machine processo
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.samples = append(samples, now)
+	m.samples, m.totals.quickest = append(samples, now), 0
 }
 
 // readMachineTime also counts what the node causes outside its process, such as the carrying of its packets. It returns
@@ -148,9 +163,26 @@ func (m *Meter) Load() *api.Load {
 		first = m.samples[1]
 	}
 	span := last.at.Sub(first.at).Seconds()
-	return &api.Load{
+	writes := (last.writing - first.writing).Seconds() / span
+	load := &api.Load{
 		BytesPerSecond: float64(last.bytes-first.bytes) / span,
 		Processor:      max(last.threads.busySince(first.threads), last.machine.busySince(first.machine)),
-		Disk:           (last.diskBusy - first.diskBusy).Seconds() / span,
+		Disk:           writes / (1 + writes), // A queue that is so long on average is in use for that part of the time.
 	}
+	if quickest := m.quickest(); quickest > 0 {
+		load.Link = min(load.BytesPerSecond/quickest, 1)
+	}
+	return load
+}
+
+// quickest leaves out the best quarter of the samples' rates. A copy may have waited in the kernel, and seem quick.
+func (m *Meter) quickest() float64 {
+	rates := []float64{0}
+	for _, s := range m.samples[1:] {
+		if s.quickest > 0 {
+			rates = append(rates, s.quickest)
+		}
+	}
+	slices.Sort(rates)
+	return rates[len(rates)*3/4]
 }

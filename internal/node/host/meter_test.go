@@ -1,7 +1,6 @@
 package host
 
 import (
-	"math"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,9 +14,11 @@ func TestALoadIsKnownOnlyWhileThereIsWork(t *testing.T) {
 		var spent processorTime
 		second := func(bytes int) *api.Load {
 			var ends []func()
-			for range diskLanes / 2 {
+			for range 2 {
 				ends = append(ends, m.Writing(bytes))
 			}
+			m.Arrived(10e6, time.Second/10)
+			m.Arrived(10e6, time.Second)
 			time.Sleep(sampleEvery / 2)
 			for _, end := range ends {
 				end()
@@ -32,7 +33,7 @@ func TestALoadIsKnownOnlyWhileThereIsWork(t *testing.T) {
 			if (load != nil) != (i >= leastSamples) {
 				t.Fatalf("after %d s the load is %+v", i, load)
 			}
-			if load != nil && (load.Processor != 0.5 || math.Abs(load.Disk-0.25) > 1e-6 || math.Abs(load.Speed()-diskLanes*10e6) > 1) {
+			if want := (api.Load{BytesPerSecond: 20e6, Processor: 0.5, Disk: 0.5, Link: 0.2}); load != nil && *load != want {
 				t.Fatalf("the load is %+v", load)
 			}
 		}

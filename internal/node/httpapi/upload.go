@@ -103,6 +103,7 @@ func (s *Server) acceptRun(c *call) (_ []record.Ack, err error) {
 }
 
 func (s *Server) copyPiece(c *call) error {
+	began := time.Now()
 	announced, err := s.readHeaders(c)
 	if err != nil {
 		return err
@@ -119,6 +120,7 @@ func (s *Server) copyPiece(c *call) error {
 		return err
 	}
 	defer s.Node.Control.HearRun(c.round, announced.headers)()
+	s.Node.Speed.NoteCopy(round.NodeName(c.caller.Name), c.ContentLength, time.Since(began))
 	stored := s.Admission.NoteCopy(announced.headers[0].Bank, s.loadOf(c.round), announced.sizes[0])
 	ack, err := s.Node.Ingest.KeepCopy(c.Context(), run)
 	stored(err == nil)

@@ -26,6 +26,11 @@ const (
 	restPerNode = time.Second / 4
 )
 
+// NoteCopy is told how long a copy of some pieces took to arrive from another node.
+func (j *Judge) NoteCopy(from round.NodeName, bytes int64, took time.Duration) {
+	j.Meter.Arrived(bytes, took-j.Pace.Distance(from))
+}
+
 // compare is told a neighbour's load, which is nil if it has next to no work.
 func (j *Judge) compare(other *api.Load) {
 	if isUneven(j.Meter.Load(), other) {
