@@ -11,7 +11,7 @@ import (
 )
 
 // spareFor is how long a buffer is kept without being used. The cache may have borrowed gigabytes for one round.
-const spareFor = 10 * time.Second
+const spareFor = time.Minute
 
 // spareBuffers keeps the buffers that come back, because memory that the kernel
 // must map afresh costs more than the piece that is read into it.
