@@ -14,6 +14,10 @@ import (
 // upload that takes longer is a straggler's, or was given up.
 const abandonedAfter = 10 * time.Second
 
+// The cache grows only for uploads that will end within worthBorrowing. In a virtual machine the first touch of
+// memory can cost five times a read from the disk, so a buffer must serve many pieces (journal/cost-of-memory.md).
+const worthBorrowing = 20 * time.Second
+
 // pieceCache holds pieces between their arrival and their receipts, in the buffers into which they were
 // received. A piece that does not fit is read from the disk later. Room goes to the uploads that will end
 // soonest, since it is then soon free again (journal/cost-of-a-byte.md).
@@ -73,9 +77,12 @@ func (c *pieceCache) put(id uploadID, expected int, hash round.Hash, data []byte
 		c.uploads[id] = u
 	}
 	u.arrived, u.expected = u.arrived+len(data), expected
-	for c.room < len(data) && !c.surplus.Borrow(len(data)) {
-		other := c.holderAfter(u.secondsLeft(now), now)
-		if other == nil {
+	for left := u.secondsLeft(now); c.room < len(data); {
+		other := c.holderAfter(left, now)
+		isWorthMore := left < worthBorrowing.Seconds() && (other == nil || other.secondsLeft(now) < worthBorrowing.Seconds())
+		if isWorthMore && c.surplus.Borrow(len(data)) {
+			break
+		} else if other == nil {
 			release()
 			return
 		}

@@ -120,3 +120,23 @@ func TestAFullCacheBorrowsWhatTheMachineCanSpareAndReturnsIt(t *testing.T) {
 		c.dropRounds(func(round.Number) bool { return true })
 	}
 }
+
+func TestTheCacheDoesNotGrowForAStraggler(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		total := fmt.Appendf(nil, "MemTotal: %d kB\nMemAvailable: %[1]d kB\n", int(host.PlannedBytes))
+		c, piece := newPieceCache(20, host.NewSurplus(fstest.MapFS{"proc/meminfo": {Data: total}})), make([]byte, 10)
+		for i := range byte(10) {
+			c.put(uploadID{1, "slow"}, 1000, round.Hash{1, i}, piece, func() {})
+			time.Sleep(time.Second)
+		}
+		if len(c.pieces) != 2 {
+			t.Errorf("the cache has room for 2 pieces, and has %d of a straggler's", len(c.pieces))
+		}
+		for i := range byte(5) {
+			c.put(uploadID{1, "quick"}, 50, round.Hash{2, i}, piece, func() {})
+		}
+		if quick := c.uploads[uploadID{1, "quick"}].cached; len(c.pieces) != 5 || len(quick) != 5 {
+			t.Errorf("the cache has %d pieces, and %d of the 5 of a quick upload", len(c.pieces), len(quick))
+		}
+	})
+}
