@@ -37,8 +37,10 @@ func TestALoadIsKnownOnlyWhileThereIsWork(t *testing.T) {
 				t.Fatalf("the load is %+v", load)
 			}
 		}
-		if second(0) == nil || second(0) == nil || second(0) != nil {
-			t.Error("the load must outlast two seconds without work, and not three")
+		for i := 1; i <= leanSamples; i++ {
+			if load := second(0); (load == nil) != (i == leanSamples) {
+				t.Errorf("after %d s without work the load is %+v", i, load)
+			}
 		}
 	})
 }

@@ -12,7 +12,8 @@ import (
 const (
 	// A node's word for its speed counts only within this factor of the middle node's.
 	believedFactor = 3
-	// A speed is worth a change of the head by itself if it is off by this factor.
+	// A speed is worth a change of the head by itself if it is off by this factor. If none is, only half of each
+	// difference is believed, since a virtual machine's speed wavers by a tenth from one measurement to the next.
 	newsFactor = 1.3
 	// A shard's new replica must first fetch the latest pieces, which does not pay once this part of the banks is in.
 	nearlyDone = 0.85
@@ -38,12 +39,21 @@ func (s *State) NoteSpeeds(measured map[round.NodeName]float64) *Change {
 			before, now = before+n.RelativeSpeed(), now+measured[n.Name]
 		}
 	}
-	c, isNews := s.edit(), false
+	factors, isNews := make([]float64, len(s.Nodes)), false
 	for i, n := range s.Nodes {
 		if speed, isMeasured := measured[n.Name]; isMeasured {
-			c.Head.Nodes[i].Speed = int(math.Ceil(round.UsualSpeed * speed * before / now))
-			factor := c.Head.Nodes[i].RelativeSpeed() / n.RelativeSpeed()
-			isNews = isNews || max(factor, 1/factor) >= newsFactor
+			measure := round.Node{Speed: int(math.Ceil(round.UsualSpeed * speed * before / now))}
+			factors[i] = measure.RelativeSpeed() / n.RelativeSpeed()
+			isNews = isNews || max(factors[i], 1/factors[i]) >= newsFactor
+		}
+	}
+	c := s.edit()
+	for i, factor := range factors {
+		if !isNews {
+			factor = math.Sqrt(factor)
+		}
+		if factor > 0 {
+			c.Head.Nodes[i].Speed = int(math.Round(round.UsualSpeed * s.Nodes[i].RelativeSpeed() * factor))
 		}
 	}
 	if !s.balanceOpenRound(c) && !isNews {

@@ -104,7 +104,7 @@ func TestNoiseMovesNothingBackAndForth(t *testing.T) {
 		for range 100 {
 			noisy := slices.Clone(speeds)
 			for i := range noisy {
-				noisy[i] *= 0.96 + 0.08*random.Float64()
+				noisy[i] *= 0.92 + 0.16*random.Float64()
 			}
 			if noteSpeeds(s, noisy...) {
 				t.Fatalf("shards have moved for the speeds %v, after %v", noisy, speeds)
