@@ -80,6 +80,7 @@ func (k taker) PutRun(ctx context.Context, _ round.Number, _ string, run []api.P
 func (k *takers) upload(t *testing.T, inRuns bool) time.Duration {
 	const ciphertexts = 45
 	k.Credentials, k.info = roundtest.New().Bank("bank"), infoFor(4, 1, ciphertexts)
+	k.info.PieceReplicas = slices.Repeat(k.info.PieceReplicas[:4], 9)
 	k.running, k.mostAtOneNode = map[round.NodeName]int{}, map[round.NodeName]int{}
 	k.info.Key.Residue.Ciphertexts, k.info.UpdateBytes = 10*len(k.info.PieceReplicas), ciphertexts*327_680
 	for i := range k.info.Nodes {
