@@ -256,6 +256,29 @@ func TestNoNodeCanSendABankBackByItself(t *testing.T) {
 	})
 }
 
+func TestNoNodeCanHideARevertByItself(t *testing.T) {
+	inMemory(t, specOf(3, 3, 0), func(w *world) {
+		w.play(1, 0, 1, 2)
+		w.play(2, 0, 1, 2)
+		must.Do(w.revert(1))
+		w.intercept(func(e *exchange) { // The status is any one node's, and the latest round is that of two.
+			e.deliver()
+			var status api.Status
+			if strings.HasSuffix(e.URL.Path, "/status") && json.Unmarshal(e.answer, &status) == nil {
+				status.BaseRound, status.Discarded = 2, nil
+				e.answer = must.Get(json.Marshal(status))
+			} else if e.URL.Hostname() == "node-0" {
+				e.answer = bytes.ReplaceAll(e.answer, []byte(`"recent_revert":true`), []byte(`"recent_revert":false`))
+			}
+		})
+		for i := range 3 {
+			if a := must.Get(w.bank(i).FetchBase(w.Context(), 0)); a.Manifest.Round != 1 {
+				w.Fatalf("the bank takes round %d for its base", a.Manifest.Round)
+			}
+		}
+	})
+}
+
 func TestOperatorsSeeHowManyBanksHaveDeclinedAndNotWhich(t *testing.T) {
 	inMemory(t, specOf(3, 4, 0), func(w *world) {
 		w.play(1, 0, 1, 2, 3)

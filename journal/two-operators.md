@@ -41,6 +41,8 @@ A node or an operator cannot be suspended. One operator who could suspend the ot
 
 `client/two_operators_test.go` gives each order with no approval and with four false ones, to a node and to a view, and shows some to a bank. `two-operators.txtar` has the commands, and a lost kit.
 
+Outside scripts that deal a federation with two operators, and then have one of them revoke, drain, restore or publish a key, now see that order only proposed. They need `allow_one_operator_to_act_alone` in their cluster files.
+
 ## What is open
 
 - `recover` needs only one operator, and the authority's permit if it gives up rounds. The ledger has stopped then, so there is nowhere to file a proposal. The second operator would have to sign the request itself.

@@ -11,7 +11,7 @@ import (
 
 // Reversion returns the order to revert to round n, unless banks could not work out its result any more.
 func Reversion(ctx context.Context, c *remote.Cluster, n round.Number) (policy.Instruction, error) {
-	if c.Federation().Plan.Summed {
+	if c.First == nil && c.Federation().Plan.Summed { // Nodes know that only of an added model.
 		return policy.Instruction{}, policy.ErrRevertsASum
 	}
 	if n == 0 {

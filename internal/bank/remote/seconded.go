@@ -124,7 +124,7 @@ func (c *Cluster) Latest(ctx context.Context) (*api.RoundInfo, error) {
 			return info, info.Check(0)
 		},
 		learn:   func(from round.NodeName, info *api.RoundInfo) { c.learnFromInfo(ctx, from, info) },
-		areSame: func(a, b *api.RoundInfo) bool { return a.Round == b.Round },
+		areSame: func(a, b *api.RoundInfo) bool { return a.Round == b.Round && a.IsRevertRecent == b.IsRevertRecent },
 	}.run(ctx, c)
 }
 

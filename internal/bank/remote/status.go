@@ -13,10 +13,14 @@ import (
 // published meanwhile or the node lies, and s is replaced. It fails if no two nodes agree.
 // It takes a revert only from the signed orders.
 func (c *Cluster) ConfirmLatest(ctx context.Context, s *api.Status) error {
-	if err := c.confirmLatest(ctx, s); err != nil {
-		return err
+	isConfirmed, latest, err := c.agreeOnLatest(ctx, s)
+	if err != nil {
+		return refusal.New(refusal.From(err).Code, "%s. One node's status says: %s", refusal.From(err).Message, s.Why)
 	}
-	if s.Discarded == nil {
+	if !isConfirmed {
+		c.replaceStatus(ctx, s, latest.Round)
+	}
+	if s.Discarded == nil && !latest.IsRevertRecent {
 		s.BaseRound = s.LatestPublished
 		return nil
 	}
@@ -35,15 +39,8 @@ func (c *Cluster) ConfirmLatest(ctx context.Context, s *api.Status) error {
 	return nil
 }
 
-func (c *Cluster) confirmLatest(ctx context.Context, s *api.Status) error {
-	isConfirmed, latest, err := c.agreeOnLatest(ctx, s)
-	if err != nil {
-		return refusal.New(refusal.From(err).Code, "%s. One node's status says: %s", refusal.From(err).Message, s.Why)
-	}
-	if isConfirmed {
-		return nil
-	}
-	// The rest of the status should fit the round, if one of the first few nodes has such a status.
+// replaceStatus makes the rest of a status fit the latest round, if one of the first few nodes has such a status.
+func (c *Cluster) replaceStatus(ctx context.Context, s *api.Status, latest round.Number) {
 	tries, disks := 0, s.Disks
 	for name := range c.Nodes() {
 		soon, cancel := context.WithTimeout(ctx, statusWithin)
@@ -62,25 +59,24 @@ func (c *Cluster) confirmLatest(ctx context.Context, s *api.Status) error {
 	if s.OpenRound <= latest {
 		s.OpenRound = 0
 	}
-	return nil
 }
 
-// agreeOnLatest reports whether two nodes say what a status does, and otherwise returns the round that they name.
-func (c *Cluster) agreeOnLatest(ctx context.Context, s *api.Status) (isSame bool, latest round.Number, err error) {
+// agreeOnLatest reports whether two nodes say what a status does, and returns the round that they name, if any.
+func (c *Cluster) agreeOnLatest(ctx context.Context, s *api.Status) (isSame bool, latest api.RoundInfo, err error) {
 	if s.LatestUnknown { // No node names a round after a restore.
 		isSame, err = agreeOn(ctx, c, "restore", func(conn *api.Conn, ctx context.Context) (bool, error) {
 			other, err := conn.Status(ctx)
 			return err == nil && other.LatestUnknown, err
 		})
 		if isSame || err != nil {
-			return isSame, 0, err
+			return isSame, latest, err
 		}
 	}
 	info, err := c.Latest(ctx)
 	if err == nil {
-		latest = info.Round
+		latest = *info
 	} else if !refusal.Is(err, refusal.NotPublished) {
-		return false, 0, err
+		return false, latest, err
 	}
-	return !s.LatestUnknown && latest == s.LatestPublished, latest, nil
+	return !s.LatestUnknown && latest.Round == s.LatestPublished, latest, nil
 }

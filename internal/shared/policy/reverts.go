@@ -77,7 +77,13 @@ func (all Reverts) Discarded() (runs []Rounds) {
 	return runs
 }
 
-// IsDiscarded reports whether round n is among those.
+// RecentlyDiscarded leaves out the runs that are so far before the latest round that no bank remembers them.
+func (all Reverts) RecentlyDiscarded(latest round.Number) []Rounds {
+	const remembered = 256
+	return slices.DeleteFunc(all.Discarded(), func(r Rounds) bool { return r.Last+remembered < latest })
+}
+
+// IsDiscarded reports whether the model no longer descends from round n.
 func (all Reverts) IsDiscarded(n round.Number) bool {
 	return slices.ContainsFunc(all.Discarded(), func(r Rounds) bool { return r.First <= n && n <= r.Last })
 }
