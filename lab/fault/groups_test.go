@@ -1,8 +1,11 @@
 package fault_test
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -15,6 +18,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/kit"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/residue"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/lab/fault"
@@ -88,17 +92,34 @@ func TestUpdatesSurviveTwoWipedDisks(t *testing.T) {
 	}
 }
 
-// pieceCounter counts the pieces that a bank sends.
+// pieceCounter counts the pieces that a bank sends. Of three acks it takes away one, so that the bank needs the victim's.
 type pieceCounter struct {
-	next http.RoundTripper
-	sent *atomic.Int64
+	next   http.RoundTripper
+	sent   *atomic.Int64
+	victim round.NodeName
 }
 
 func (c pieceCounter) RoundTrip(req *http.Request) (*http.Response, error) {
-	if req.Method == http.MethodPut {
-		c.sent.Add(1)
+	if req.Method != http.MethodPut {
+		return c.next.RoundTrip(req)
 	}
-	return c.next.RoundTrip(req)
+	c.sent.Add(1)
+	resp, err := c.next.RoundTrip(req)
+	if err != nil || resp.StatusCode != http.StatusOK {
+		return resp, err
+	}
+	defer resp.Body.Close()
+	var answer api.Acks
+	if err := json.NewDecoder(resp.Body).Decode(&answer); err != nil {
+		return nil, err
+	}
+	if len(answer.Acks) == round.Replicas {
+		other := slices.IndexFunc(answer.Acks, func(a record.Ack) bool { return a.Node != c.victim })
+		answer.Acks = slices.Delete(answer.Acks, other, other+1)
+	}
+	trimmed, body := *resp, must.Get(json.Marshal(answer))
+	trimmed.Body, trimmed.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+	return &trimmed, nil
 }
 
 // zeros is an update that needs no encryption. To a node it is as good as any.
@@ -118,8 +139,10 @@ func TestLostDiskMakesNoBankSendAgainWhatAnotherReplicaHolds(t *testing.T) {
 			w.settled()
 			var sent atomic.Int64
 			bankKit := must.Get(kit.Open(w.cluster.BankKit(0)))
-			bank := remote.New(bankKit, func(next http.RoundTripper) http.RoundTripper { return pieceCounter{next, &sent} })
 			key, victim := must.Get(ckks.ParseKey(must.Get(bankKit.SecretKeys())[0])), string(w.groups(1)[0][0][seat])
+			bank := remote.New(bankKit, func(next http.RoundTripper) http.RoundTripper {
+				return pieceCounter{next, &sent, round.NodeName(victim)}
+			})
 			commits := 0
 			_, err := bank.Send(w.ctx,
 				remote.Upload{Round: 1, Key: key.ID(), Weight: 1000, Source: zeros{key.Params()}, BeforeCommit: func() error {
