@@ -12,8 +12,8 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 )
 
-// A large round's result is written once, and not three times. Its sum is a second name of the last partial
-// sum, and the file of its aggregate is a recipe, by which Load shrinks that sum. journal/large-rounds.md has the gain.
+// A result's sum is a second name of the last partial sum, if that has the same bytes. In a large round the file of its
+// aggregate is only a recipe, by which Load shrinks that sum. journal/large-rounds.md has the gain.
 
 // IsLarge reports whether a round's sums are too large to be stored and copied within seconds.
 func (s *Store) IsLarge(r *round.Round) bool { return r != nil && s.SumBytesPerNode(r) > s.largeBytes }
@@ -42,14 +42,19 @@ func Link(d Disk, name, existing string) error {
 }
 
 // WritesOnce reports whether a round's results are for PutResultOnce.
-func (s *Store) WritesOnce(n round.Number) bool {
-	_, canLink := s.disk.Disk.(Linker)
-	return canLink && s.IsLarge(s.state().Rounds[n])
+func (s *Store) WritesOnce(n round.Number) bool { return s.canLink() && s.IsLarge(s.state().Rounds[n]) }
+
+func (s *Store) canLink() bool {
+	_, isLinker := s.disk.Disk.(Linker)
+	return isLinker
 }
 
 // linkSum stores a result's sum. The caller has just written or read any partial sum with the same bytes.
 // To replace a sound one would be to delete it on the strength of that earlier read, so it stays.
 func (s *Store) linkSum(f File, sum []byte) error {
+	if !s.canLink() {
+		return s.Put(f, sum)
+	}
 	if _, err := s.Load(f, nil); err == nil && s.Holds(f) {
 		return nil
 	}
@@ -63,7 +68,7 @@ func (s *Store) linkSum(f File, sum []byte) error {
 
 // doubtTwins takes damage under one name for damage under the other.
 func (s *Store) doubtTwins(f File) {
-	if (f.kind == partial || f.kind == result) && s.WritesOnce(f.Round) {
+	if (f.kind == partial || f.kind == result) && s.canLink() {
 		s.inventory.noteFailedRead(f.Partial(f.hash))
 		if s.inventory.noteFailedRead(f.Result(f.hash)) {
 			s.damageFound.Raise()

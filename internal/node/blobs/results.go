@@ -65,10 +65,17 @@ func (s *Store) IsMadeFrom(id Shard, r round.Result, basis round.Hash) bool {
 // PutResult stores a result that this node has folded. It keeps the aggregate's bytes,
 // and the sum's unless the round is large, so the caller must not change them.
 func (s *Store) PutResult(id Shard, r round.Result, basis round.Hash, aggregate, sum []byte) error {
+	return s.PutResultBeside(func() {}, id, r, basis, aggregate, sum)
+}
+
+// PutResultBeside is PutResult while a partial sum with the same bytes is being written, which awaitTwin waits for.
+func (s *Store) PutResultBeside(
+	awaitTwin func(), id Shard, r round.Result, basis round.Hash, aggregate, sum []byte,
+) error {
 	var g errgroup.Group
 	g.Go(func() error { return s.Put(id.Result(r.Aggregate), aggregate) })
-	g.Go(func() error { return s.Put(id.Result(r.Sum), sum) })
-	if err := g.Wait(); err != nil {
+	awaitTwin()
+	if err := errors.Join(s.linkSum(id.Result(r.Sum), sum), g.Wait()); err != nil {
 		return err
 	}
 	if !s.IsLarge(s.state().Rounds[id.Round]) {
