@@ -21,7 +21,8 @@ func (o *oracle) relist() (*rules.State, error) {
 }
 
 // checkMarks checks the entries that a mark has just saved. Each must be on enough disks in a form that no
-// strike can void: as its piece, or in a sum of saved entries alone.
+// strike can void: as its piece, or in a sum of saved entries alone. An entry that needs no mark is checked at its
+// commit, and again if a later entry's mark passes it.
 func (o *oracle) checkMarks(n round.Number) {
 	h, r := o.history(n), o.state.Rounds[n]
 	if r == nil || r.Phase != round.Open {
@@ -42,16 +43,24 @@ func (o *oracle) checkMarks(n round.Number) {
 		needed = 2
 	}
 	for group := range r.Groups {
-		saved := o.state.Saved(round.GroupID{Round: n, Group: group})
+		id := round.GroupID{Round: n, Group: group}
+		saved := o.state.Saved(id)
+		entries, _ := o.state.ReceiptsOf(id)
+		marked := saved
+		for marked > 0 && !entries[marked-1].NeedsMark {
+			marked--
+		}
 		for index, u := range h.groups[group] {
 			if u.isSaved && index >= saved {
 				o.w.violate("pending again: %s in round %d", u.header.Bank, n)
 			}
-			if u.isSaved || index >= saved {
-				continue
-			}
+			isNew := !entries[index].NeedsMark && u.checkedAt != entries[index].Revision
+			u.checkedAt = entries[index].Revision
 			for shard, p := range u.pieces {
-				forms := append([]*item{o.items[p.Hash]}, o.sumsCovering(o.items[p.Hash])[:saved-index]...)
+				if !isNew && (u.isSaved || index >= marked) {
+					break
+				}
+				forms := append([]*item{o.items[p.Hash]}, o.sumsCovering(o.items[p.Hash])[:max(marked-index, 0)]...)
 				holders := slices.DeleteFunc(slices.Clone(nodes), func(node round.NodeName) bool {
 					return !slices.ContainsFunc(forms, func(form *item) bool {
 						return o.promised(form.hash, []round.NodeName{node}) > 0
@@ -61,8 +70,10 @@ func (o *oracle) checkMarks(n round.Number) {
 					o.w.violate("saved too early: shard %d of %s in round %d is on %v", shard, u.header.Bank, n, holders)
 				}
 			}
-			u.isSaved, u.hasSlack = true, o.w.isHealthy()
-			o.w.note("entry saved", "oracle", string(u.header.Bank))
+			if !u.isSaved && index < saved {
+				u.isSaved, u.hasSlack = true, o.w.isHealthy()
+				o.w.note("entry saved", "oracle", string(u.header.Bank))
+			}
 		}
 	}
 }

@@ -26,6 +26,8 @@ type update struct {
 	hasSlack bool
 	// isSaved is set once a mark has reached its entry.
 	isSaved bool
+	// checkedAt is the revision of its entry, once the oracle has seen that.
+	checkedAt int64
 	// sealed is nil without key holders.
 	*sealed
 }
