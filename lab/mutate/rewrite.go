@@ -55,7 +55,7 @@ var topics = []struct {
 
 // deletes matches the functions that decide what is deleted.
 var deletes = regexp.MustCompile(
-	`(?i)retire|expire$|remove|delete|prune|sweep|discard|StillNeeded|lacking$|manifestCopies|` +
+	`(?i)retire|expire$|remove|delete|prune|sweep|discard|StillNeeded|lacking$|reporters|` +
 		`drop(Spools|Offers|Beliefs)|forgetBefore|keepNewest|isUnneeded|isGone|takeEarlier|endRound`)
 
 var (

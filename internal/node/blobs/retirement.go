@@ -108,12 +108,9 @@ func (s *Store) arePiecesSpare(state *rules.State, r *round.Round, copies []cust
 	results, isVouchedFor := s.vouchedResults(context.Background(), state, r.Number)
 	own := r.ShardsOf(s.self)
 	for index, result := range results {
-		needed := round.VouchersNeeded
-		if slices.Contains(own, index) {
-			needed = round.Replicas
-		}
 		isLacking := slices.ContainsFunc(Shard{r.Number, index}.resultFiles(result), func(f File) bool { return !s.Holds(f) })
-		if isLacking && (index >= len(copies) || len(copies[index]) < needed) {
+		if isLacking && (index >= len(copies) || !copies[index].MayReplace() &&
+			(slices.Contains(own, index) || !copies[index].SurviveOneLoss())) {
 			return false
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
+	"github.com/sealedsum/sealedsum/internal/shared/custody"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
 )
@@ -56,7 +57,8 @@ func (s *Service) safeReceipts(state *rules.State) map[round.GroupID]int {
 			receipts, _ := state.ReceiptsOf(t.GroupID)
 			safe[t.GroupID] = len(receipts)
 		}
-		if replicas := state.Rounds[t.Round].ReplicasOf(t.GroupShard); slices.ContainsFunc(replicas[:], isDown) {
+		replicas := state.Rounds[t.Round].ReplicasOf(t.GroupShard)
+		if !custody.Of(custody.OnThree, slices.DeleteFunc(replicas[:], isDown)...).AreSafe() {
 			safe[t.GroupID] = 0
 		}
 		safe[t.GroupID] = min(s.Files.HeldPrefix(state, t.GroupShard), safe[t.GroupID])

@@ -154,7 +154,7 @@ func TestAReplicaFoldsNothingOfAForgedRoundOrReceipt(t *testing.T) {
 	})
 }
 
-func TestAfterTheCloseAStandbyTakesOverSoonerAndAsksLittle(t *testing.T) {
+func TestAStandbyTakesOverAtOnceFromAQuietNodeAndAsksLittle(t *testing.T) {
 	withCluster(t, func(t *testing.T, x *cluster) {
 		x.work(x.c)
 		time.Sleep(time.Minute / 2)
@@ -164,23 +164,15 @@ func TestAfterTheCloseAStandbyTakesOverSoonerAndAsksLittle(t *testing.T) {
 		x.upload(1, x.a, x.b)
 		x.close()
 		x.work(x.c)
-		time.Sleep(afterClose.beforeProbe)
-		x.work(x.c, x.c)
-		if x.c.sum().Receipts > 0 || x.probes.Load() != 2 {
+		time.Sleep(afterClose.total - time.Millisecond)
+		if x.work(x.c, x.c); x.c.sum().Receipts > 0 || x.probes.Load() > 0 {
 			t.Errorf("of two working replicas it made %d probes, and has the sum %v", x.probes.Load(), x.c.sum())
 		}
-		x.a.problem = "its disk hangs"
-		time.Sleep(2 * timing.RoundTrip)
+		x.markQuiet(x.a)
 		x.work(x.c)
 		x.expectSums(1, x.c)
 		if x.requests.Load() != 1 {
 			t.Errorf("it asked %d times for one piece, and should ask the working replica first", x.requests.Load())
-		}
-		order := func() []round.NodeName { return x.c.prober.answeringFirst([]round.NodeName{"a", "b", "d"}) }
-		soon := order()
-		time.Sleep(timing.Transfer)
-		if !slices.Equal(soon, []round.NodeName{"b", "d", "a"}) || order()[0] != "a" {
-			t.Errorf("it asks in the order %v, and later %v", soon, order())
 		}
 	})
 }

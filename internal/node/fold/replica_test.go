@@ -1,6 +1,7 @@
 package fold
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -119,7 +120,6 @@ func TestStandbyTakesOverOnlyWhenItMust(t *testing.T) {
 		prepare func(x *cluster)
 		waits   time.Duration
 	}{
-		"one is dead":             {func(x *cluster) { x.b.dead.Store(true) }, whileOpen.beforeProbe},
 		"one lags":                {func(x *cluster) { x.work(x.a) }, whileOpen.afterFirst},
 		"both answer and neither": {func(*cluster) {}, whileOpen.total},
 	} {
@@ -140,14 +140,24 @@ func TestStandbyTakesOverOnlyWhenItMust(t *testing.T) {
 	}
 }
 
+// markQuiet stops a node, and leaves it in its place, as a cluster with no spare does.
+func (x *cluster) markQuiet(n *testNode) {
+	n.dead.Store(true)
+	x.commit(func(s *rules.State) (*rules.Change, error) {
+		head := s.Head
+		head.Nodes = slices.Clone(head.Nodes)
+		i, _ := s.IndexOf(n.name)
+		head.Nodes[i].Quiet = true
+		return &rules.Change{Head: &head}, nil
+	})
+}
+
 func TestStandbyStandsDownOnceBothOthersAgreeAgain(t *testing.T) {
 	withCluster(t, func(t *testing.T, x *cluster) {
-		x.b.dead.Store(true)
+		x.markQuiet(x.b)
 		x.upload(1, x.a)
 		x.checkpoint()
-		x.work(x.a, x.c)
-		time.Sleep(whileOpen.beforeProbe)
-		x.work(x.c, x.c)
+		x.work(x.a, x.c, x.c)
 		if x.c.running == nil {
 			t.Fatal("promise 10, that a fault costs only time: the standby stopped folding while a replica was dead")
 		}

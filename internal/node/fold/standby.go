@@ -1,12 +1,8 @@
 package fold
 
 import (
-	"context"
 	"slices"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/singleflight"
 
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -17,25 +13,14 @@ import (
 // To take over, it must fetch and add the pieces since the last agreed sum. Doing that
 // without need would add load just when the nodes may be busy.
 type patience struct {
-	// beforeProbe is how long it waits before it asks whether they are alive,
-	// and probe is how long they may take to answer.
-	beforeProbe, probe time.Duration
 	// afterFirst is how far one may lag behind the other, and total bounds the whole wait.
 	afterFirst, total time.Duration
 }
 
 var (
-	whileOpen = patience{
-		beforeProbe: time.Second, probe: timing.ProbeTimeout, afterFirst: 3 * time.Second, total: 10 * time.Second,
-	}
+	whileOpen = patience{afterFirst: 3 * time.Second, total: 10 * time.Second}
 	// After the close every bank is waiting for the result, so the standby takes over sooner.
-	// With these, it takes over from a paused replica after 0.65 s (journal/round-trips.md).
-	afterClose = patience{
-		beforeProbe: 125 * time.Millisecond,
-		probe:       500 * time.Millisecond,
-		afterFirst:  time.Second,
-		total:       4 * time.Second,
-	}
+	afterClose = patience{afterFirst: time.Second, total: 4 * time.Second}
 )
 
 // standby is what the third replica of a shard remembers in order to know when to take over.
@@ -49,9 +34,7 @@ type standby struct {
 
 // shouldFold reports whether this replica should add up pieces now, and when to ask again.
 // The first two always do. The third does if it has been given them, or while one of the others fails to.
-func (r *replica) shouldFold(
-	ctx context.Context, state *rules.State, theRound *round.Round, due int,
-) (bool, time.Duration) {
+func (r *replica) shouldFold(state *rules.State, theRound *round.Round, due int) (bool, time.Duration) {
 	replicas := theRound.ReplicasOf(r.id)
 	first, s := replicas.Active(), &r.standby
 	if slices.Contains(first, r.self) || r.hasEveryPiece(state, theRound) {
@@ -76,16 +59,19 @@ func (r *replica) shouldFold(
 	if s.firstReportAt.IsZero() && state.IsReported(r.id, due) {
 		s.firstReportAt = time.Now()
 	}
-	waited := time.Since(s.waitingSince)
-	waitedTooLong, mayProbe := waited >= wait.total, waited >= wait.beforeProbe
-	oneIsFarBehind := !s.firstReportAt.IsZero() && time.Since(s.firstReportAt) >= wait.afterFirst
-	isCutOff := func(name round.NodeName) bool { node, _ := state.Node(name); return node.Quiet }
-	s.takenOver = s.takenOver || slices.ContainsFunc(first, isCutOff)
-	if !s.takenOver {
-		s.isForLag = waitedTooLong || oneIsFarBehind
-		s.takenOver = s.isForLag || mayProbe && !r.prober.allAnswer(ctx, state, first, wait.probe)
+	left := wait.total - time.Since(s.waitingSince)
+	if !s.firstReportAt.IsZero() {
+		left = min(left, wait.afterFirst-time.Since(s.firstReportAt))
 	}
-	return s.takenOver, 125 * time.Millisecond
+	isAway := func(name round.NodeName) bool { node, _ := state.Node(name); return node.Quiet || node.Down }
+	if !s.takenOver {
+		hasFailed := slices.ContainsFunc(first, isAway)
+		s.takenOver, s.isForLag = hasFailed || left <= 0, !hasFailed
+	}
+	if s.takenOver {
+		return true, timing.Idle
+	}
+	return false, left
 }
 
 // hasEveryPiece reports whether a standby can add up what its sum lacks, which is quicker than to copy the others'.
@@ -107,70 +93,4 @@ func (s *standby) mayStandDown(self round.NodeName, signers, first []round.NodeN
 
 func containsAll(nodes, wanted []round.NodeName) bool {
 	return !slices.ContainsFunc(wanted, func(name round.NodeName) bool { return !slices.Contains(nodes, name) })
-}
-
-// prober asks other nodes whether they are working. A node's standbys share its answers.
-type prober struct {
-	peers Peers
-	calls singleflight.Group
-
-	mu      sync.Mutex
-	answers map[round.NodeName]answer
-}
-
-type answer struct {
-	reached, working bool
-	at               time.Time
-}
-
-func newProber(peers Peers) *prober {
-	return &prober{peers: peers, answers: map[round.NodeName]answer{}}
-}
-
-func (p *prober) last(name round.NodeName) answer {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.answers[name]
-}
-
-// allAnswer reports whether each of some nodes says, in time, that it is working.
-func (p *prober) allAnswer(
-	ctx context.Context, state *rules.State, names []round.NodeName, timeout time.Duration,
-) bool {
-	var wg sync.WaitGroup
-	for _, name := range names {
-		if time.Since(p.last(name).at) > timing.RoundTrip {
-			node, _ := state.Node(name)
-			wg.Go(func() { p.calls.Do(string(name), func() (any, error) { p.probe(ctx, node, timeout); return nil, nil }) })
-		}
-	}
-	wg.Wait()
-	return !slices.ContainsFunc(names, func(name round.NodeName) bool { return !p.last(name).working })
-}
-
-func (p *prober) probe(ctx context.Context, node round.Node, timeout time.Duration) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
-	defer cancel()
-	health, err := p.peers.Health(ctx, node)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.answers[node.Name] = answer{err == nil, err == nil && health.Problem == "", time.Now()}
-}
-
-func (p *prober) hasFailed(name round.NodeName) bool {
-	a := p.last(name)
-	return !a.working && time.Since(a.at) < timing.Transfer
-}
-
-// answeringFirst puts last the nodes that have just failed a probe.
-func (p *prober) answeringFirst(names []round.NodeName) []round.NodeName {
-	var first, last []round.NodeName
-	for _, name := range names {
-		if p.hasFailed(name) {
-			last = append(last, name)
-		} else {
-			first = append(first, name)
-		}
-	}
-	return append(first, last...)
 }

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sealedsum/sealedsum/internal/node/peers"
+	"github.com/sealedsum/sealedsum/internal/shared/api"
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -54,10 +56,12 @@ func (s *Service) noteFailedFetch(ctx context.Context, asked []round.NodeName) {
 		node, known := state.Node(name)
 		return !known || node.Down || name == s.self
 	})
-	if len(up) < round.AcksNeeded || ctx.Err() != nil || s.prober.allAnswer(ctx, state, up, timing.ProbeTimeout) {
+	if len(up) < round.AcksNeeded {
 		return
 	}
-	if !slices.ContainsFunc(up, func(name round.NodeName) bool { return s.prober.last(name).reached }) {
+	nodes := slices.DeleteFunc(slices.Clone(state.Nodes), func(node round.Node) bool { return !slices.Contains(up, node.Name) })
+	answers := peers.Survey(ctx, nodes, timing.ProbeTimeout, s.Peers.Health)
+	if ctx.Err() == nil && !slices.ContainsFunc(answers, func(h *api.Health) bool { return h != nil }) {
 		s.Failures.note(cannotCall)
 		s.unreached.Store(&up)
 		s.callFailed.Raise()

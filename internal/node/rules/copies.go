@@ -2,6 +2,7 @@ package rules
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/shared/custody"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
@@ -40,10 +41,8 @@ func (s *State) awaitedOf(
 func (s *State) UnsafeResult(r *round.Round) (shard int, awaited round.NodeName, found bool) {
 	for shard, replicas := range r.ResultReplicas {
 		agreed, _ := s.Agreement(r, shard)
-		awaited, found = s.awaitedOf(r, replicas, func(name round.NodeName) bool {
-			result, isReported := s.CurrentReport(r.Number, name).Results[shard]
-			return isReported && result == agreed
-		})
+		holders := s.holdersOfResult(r, shard, agreed)
+		awaited, found = s.awaitedOf(r, replicas, func(name round.NodeName) bool { return slices.Contains(holders, name) })
 		if found {
 			return shard, awaited, true
 		}

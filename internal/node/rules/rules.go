@@ -201,16 +201,21 @@ func (s *State) retire() *Change {
 		if r.Phase != round.Published {
 			continue
 		}
-		needed := round.Replicas
-		if isCrowded && s.Outlook(r) == custody.OnTwo {
-			needed = round.VouchersNeeded
+		outlook := custody.OnThree
+		if isCrowded {
+			outlook = s.Outlook(r)
 		}
-		whole := s.manifestCopies(r) >= needed
+		areSafe := func(holders []round.NodeName) bool { return custody.Of(outlook, holders...).AreSafe() }
+		whole := areSafe(s.reporters(r, func(report Report) bool { return report.HasManifest }))
 		for shard := 0; whole && shard < len(r.Results); shard++ {
-			result, agreeing := s.Agreement(r, shard)
-			whole = agreeing >= needed && result == r.Results[shard]
+			whole = areSafe(s.holdersOfResult(r, shard, r.Results[shard]))
 		}
-		if whole && s.areConsentsKept(r, needed) {
+		for group := 0; whole && group < len(r.Groups); group++ {
+			whole = areSafe(s.reporters(r, func(report Report) bool {
+				return slices.Contains(report.Consents, group) && slices.Contains(r.GroupsOf(report.Node), group)
+			}))
+		}
+		if whole {
 			c := s.edit()
 			retired := c.editRound(r)
 			retired.Phase, retired.KeySums = round.Retired, nil
@@ -221,27 +226,14 @@ func (s *State) retire() *Change {
 	return nil
 }
 
-func (s *State) manifestCopies(r *round.Round) int {
-	copies := 0
+// reporters names the nodes whose current report of a round says something.
+func (s *State) reporters(r *round.Round, says func(Report) bool) (names []round.NodeName) {
 	for name := range s.Reports[r.Number] {
-		if s.CurrentReport(r.Number, name).HasManifest {
-			copies++
+		if says(s.CurrentReport(r.Number, name)) {
+			names = append(names, name)
 		}
 	}
-	return copies
-}
-
-// areConsentsKept reports whether so many replicas of every group hold its banks' signatures.
-func (s *State) areConsentsKept(r *round.Round, needed int) bool {
-	copies := make([]int, len(r.Groups))
-	for name := range s.Reports[r.Number] {
-		for _, group := range r.GroupsOf(name) {
-			if slices.Contains(s.CurrentReport(r.Number, name).Consents, group) {
-				copies[group]++
-			}
-		}
-	}
-	return !slices.ContainsFunc(copies, func(n int) bool { return n < needed })
+	return names
 }
 
 // expire drops the oldest round beyond retention. Its manifest stays.
@@ -251,7 +243,8 @@ func (s *State) expire() *Change {
 		return nil
 	}
 	oldest := overdue[0]
-	if oldest.Phase != round.Retired && s.manifestCopies(oldest) < round.VouchersNeeded {
+	keepers := s.reporters(oldest, func(report Report) bool { return report.HasManifest })
+	if oldest.Phase != round.Retired && !custody.Of(custody.OnThree, keepers...).SurviveOneLoss() {
 		return nil
 	}
 	c := s.edit()

@@ -63,3 +63,6 @@ func (d Disks) AreSafe() bool {
 
 // MayReplace reports whether other files may be deleted because of the thing. That always takes three disks.
 func (d Disks) MayReplace() bool { return len(d) >= round.Replicas }
+
+// SurviveOneLoss reports whether the thing is on two disks. That is enough only for a disk that would otherwise fill.
+func (d Disks) SurviveOneLoss() bool { return len(d) >= round.AcksNeeded }
