@@ -60,7 +60,7 @@ func (o *oracle) checkMarks(n round.Number) {
 				if !isNew && (u.isSaved || index >= marked) {
 					break
 				}
-				forms := append([]*item{o.items[p.Hash]}, o.sumsCovering(o.items[p.Hash])[:max(marked-index, 0)]...)
+				forms := append([]*item{o.items[p.Hash]}, o.sumsCovering(o.items[p.Hash])[:max(saved-index, 0)]...)
 				holders := slices.DeleteFunc(slices.Clone(nodes), func(node round.NodeName) bool {
 					return !slices.ContainsFunc(forms, func(form *item) bool {
 						return o.promised(form.hash, []round.NodeName{node}) > 0
