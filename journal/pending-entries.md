@@ -90,6 +90,8 @@ We did not trace why; the 250 ms between checkpoints is the first suspect. The l
 
 ## What is left
 
+The first two were closed with [the third copy](third-copy.md#three-holes-that-were-closed-on-the-way).
+
 - A bank that needs over 10 s for one piece is struck out while it sends that again. It enters anew, unless the round closes first.
 - A drain, and the word that a disk may be taken away, count a replica's newest sum even if it has a pending entry. If that disk and two more go before the entry is saved, a strike could void the only copy of saved entries. No run has shown it. `blobs/holding.go` should count only sums whose entries are saved.
 - Whether five nodes stay is read from the ledger's list. A liar can forge that list and its marks, and so get a receipt given from two disks. It could do that anyway, by signing for a disk that has nothing.
@@ -103,7 +105,7 @@ We did not trace why; the 250 ms between checkpoints is the first suspect. The l
 
 ## What comes next
 
-These are not built. They are in the order in which each leaves a working product.
+This was the plan. [The third copy](third-copy.md) and [stand-ins](stand-ins.md) say what was built. The steps are in the order in which each leaves a working product.
 
 **Push the third copy** (step 3).
 

@@ -1,0 +1,18 @@
+# Tests changed for the third copy
+
+[The design](../third-copy.md) has the reasons. Nobody else has checked these yet.
+
+| test | change | why |
+| --- | --- | --- |
+| `ingest`: the fixture | Its nodes count as busy | Its tests are about two copies. Two new ones are about three |
+| `aggregator`: `TestRoundWithAQuorumPublishesAfterItsPiecesHaveFilledTheDisks`, `TestCopiesThatDoNotArriveShowInTheHealthAndHoldAReceiptUntilTheyDo` | Their nodes count as busy | The first sizes its disks for two copies of each piece, and the second slows only fetches |
+| `aggregator`: `TestASumWhoseOnlyTwoSignersAreRevokedIsMadeAgain`, `TestASumWithOneSignerLeftAndNoPiecesWaitsForItsBanks` | Three banks commit together | They need one sum of all three, and the first pending entry now has its checkpoint at once |
+| `fold`: `TestStandbyTakesOverOnlyWhenItMust`, `TestStandbyStandsDownOnceBothOthersAgreeAgain` | A dead replica is marked quiet, and the second test keeps the piece from the standby | The standby has no probes of its own, and always adds up pieces that it was given |
+| `fold`: `TestAfterTheCloseAStandbyTakesOverSoonerAndAsksLittle` | It became `TestAStandbyTakesOverAtOnceFromAQuietNodeAndAsksLittle` | The same |
+| `rules`: `pending.txt`, and `save` in `ledger` | A node's word is for all the entries that were asked about. The case of a sum uses a real checkpoint | `Cover` is gone |
+| `client`: `slowFiles`, `TestTwoDisksThatAreLostAsFetchReturnsTakeNothing` | Pushes to the standby are slow too, and the last bank tries for 2 s and not 1 s | The third copy would otherwise be made at once. A late push takes 1 s, after which the bank commits |
+| `client`: `TestOneNodeThatCollectsNothingDoesNotKeepABankWaiting` | The commit's answer loses its statements | The bank would otherwise ask nobody |
+| `httpapi`: `TestRunIsCheckedPieceByPieceAndAckedAsAWhole`; `lab/fault`: `TestLostDiskMakesNoBankSendAgainWhatAnotherReplicaHolds` | The claim keeps two of three acks | The third would stand in for the one that the test spoils |
+| `httpapi`: `opaqueFields` | It allows the hashes in `asked` | Each is of a digest with 96 secret bits |
+| `lab/simulation`: `checkMarks` | An entry that needs no mark is checked at its commit, and again only if a later entry's mark passes it | That is when the rule judges its acks. A third of the seeds leave every third copy to a sum |
+| `lab/simulation`: `planted.txtar` | "nothing is gathered" became "nothing is pushed", "two acks save an entry" is new, and three patches follow their lines | The same bugs |
