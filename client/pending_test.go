@@ -22,7 +22,7 @@ import (
 // leavePending has bank i's update counted on the first two replicas, and the bank go away for good.
 func (w *world) leavePending(i int) {
 	w.Helper()
-	w.keepFrom(w.replicas()[2], nil)
+	w.keepOnTwo()
 	if err := w.submitWithin(3*time.Second, i); err == nil {
 		w.Fatal("promise 11: a bank has a receipt from two disks")
 	}
@@ -76,7 +76,7 @@ func TestABankThatWasStruckOutIsNamedAndCanEnterAgain(t *testing.T) {
 
 func TestAWaitingSubmitThatIsStruckOutEntersAgainByItself(t *testing.T) {
 	inMemory(t, specOf(5, 3, 0), func(w *world) {
-		w.keepFrom(w.replicas()[2], nil)
+		w.keepOnTwo()
 		var waiting sync.WaitGroup
 		waiting.Go(func() { w.submit(1, 1) })
 		time.Sleep(2 * time.Second)
@@ -193,7 +193,7 @@ func TestManyLostEntriesHoldUpTheNextBankNoLongerThanOne(t *testing.T) {
 	spec := specOf(5, lost+1, 0)
 	spec.Federation.Deadline = time.Hour
 	inMemory(t, spec, func(w *world) {
-		w.keepFrom(w.replicas()[2], nil)
+		w.keepOnTwo()
 		var all sync.WaitGroup
 		for i := range lost {
 			all.Go(func() {

@@ -59,6 +59,17 @@ func (w *world) keepFrom(node string, also func(*exchange)) {
 	})
 }
 
+// keepOnTwo lets no piece, sum or result get to any node but the first two replicas, and so to no spare either.
+func (w *world) keepOnTwo() {
+	two := w.replicas()[:2]
+	w.intercept(func(e *exchange) {
+		isPush := strings.Contains(e.URL.Path, "/pieces/") && !slices.Contains(two, e.URL.Hostname())
+		if isPull := strings.Contains(e.URL.Path, "/files/") && !slices.Contains(two, e.from.Name); !isPush && !isPull {
+			e.deliver()
+		}
+	})
+}
+
 // destroy takes some disks at one instant, and starts their nodes with empty ones.
 func (w *world) destroy(nodes ...string) {
 	w.intercept(func(*exchange) {}) // Nothing gets out while they stop.

@@ -13,6 +13,9 @@
 | `client`: `slowFiles`, `TestTwoDisksThatAreLostAsFetchReturnsTakeNothing` | Pushes to the standby are slow too, and the last bank tries for 2 s and not 1 s | The third copy would otherwise be made at once. A late push takes 1 s, after which the bank commits |
 | `client`: `TestOneNodeThatCollectsNothingDoesNotKeepABankWaiting` | The commit's answer loses its statements | The bank would otherwise ask nobody |
 | `httpapi`: `TestRunIsCheckedPieceByPieceAndAckedAsAWhole`; `lab/fault`: `TestLostDiskMakesNoBankSendAgainWhatAnotherReplicaHolds` | The claim keeps two of three acks | The third would stand in for the one that the test spoils |
+| `client`: the tests of `pending_test.go` | No node but the first two replicas gets the update | A spare would otherwise take the standby's place, and save the entry |
+| `aggregator`: `TestRoundWithAQuorumPublishesAfterItsPiecesHaveFilledTheDisks` again | Its disks hold 30 updates, and not 24 | Its round is now one shard, so two disks take every piece |
+| `aggregator`: `TestThePlannedDiskIsEnoughWithAReplicaDeadAndAFifthLessIsNot` | Its disks have no links, unless the round is large | With links, a fifth less than the plan is enough. The plan still allows for a result that is copied |
 | `httpapi`: `opaqueFields` | It allows the hashes in `asked` | Each is of a digest with 96 secret bits |
 | `lab/simulation`: `checkMarks` | An entry that needs no mark is checked at its commit, and again only if a later entry's mark passes it | That is when the rule judges its acks. A third of the seeds leave every third copy to a sum |
 | `lab/simulation`: `planted.txtar` | "nothing is gathered" became "nothing is pushed", "two acks save an entry" is new, and three patches follow their lines | The same bugs |

@@ -26,10 +26,10 @@ func firstBanks(count int) (banks []int) {
 	return banks
 }
 
-// The disks have room for the pieces of about 36 of the 40 banks, and the quorum is 20. It is right that the
+// The disks have room for the pieces of most of the 40 banks, and the quorum is 20. It is right that the
 // last banks are refused. But those that got receipts must get their round.
 func TestRoundWithAQuorumPublishesAfterItsPiecesHaveFilledTheDisks(t *testing.T) {
-	shape := clusterShape{nodes: 3, banks: 40, quorum: 20, diskBytes: 24 * updateBytes, before: asBusy}
+	shape := clusterShape{nodes: 3, banks: 40, quorum: 20, diskBytes: 30 * updateBytes, before: asBusy}
 	withWholeNodes(t, shape, func(x *wholeNodes) {
 		receipts := 0
 		for bank := range 40 {

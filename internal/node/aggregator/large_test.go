@@ -2,7 +2,9 @@ package aggregator
 
 import (
 	"fmt"
+	"path"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -79,4 +81,29 @@ func TestALargeResultIsMendedFromAnyOneDiskAndStaysSmall(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAResultsSumSharesItsFileWithTheLastPartialSum(t *testing.T) {
+	withWholeNodes(t, clusterShape{nodes: 3, banks: 2, quorum: 2, diskBytes: ampleDisk}, func(x *wholeNodes) {
+		x.mustSubmit(1, 0)
+		var written sync.Map
+		for _, disk := range x.disks {
+			disk.failWith(func(write bool, name string) error {
+				if write && strings.Contains(name, "results") {
+					written.Store(path.Base(name), true)
+				}
+				return nil
+			})
+		}
+		x.mustSubmit(1, 1)
+		x.mustRetire(1)
+		for _, result := range x.state().Rounds[1].Results {
+			if _, isWritten := written.Load(result.Sum.String()); isWritten && result.Sum != result.Aggregate {
+				x.Errorf("the sum %s was written a second time", result.Sum)
+			}
+			if _, isWritten := written.Load(result.Aggregate.String()); !isWritten {
+				x.Errorf("the aggregate %s was not written", result.Aggregate)
+			}
+		}
+	})
 }

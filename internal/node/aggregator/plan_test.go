@@ -23,6 +23,7 @@ func TestThePlannedDiskIsEnoughWithAReplicaDeadAndAFifthLessIsNot(t *testing.T) 
 					all := float64(p.Ciphertexts())
 					for _, disk := range x.disks {
 						disk.capacity = int64(part*sizing.Load{Params: p}.StoreBytes(banks, all, all, all, isLarge)) + smallFiles
+						disk.lacksLinks = !isLarge // The plan allows for a result that is copied, or cannot share its file.
 					}
 					if isLarge {
 						asLarge(0)(x)

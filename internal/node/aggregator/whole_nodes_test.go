@@ -42,6 +42,8 @@ type boundedDisk struct {
 	slowdown, sumSlowdown atomic.Int64
 	// readTime is how long it takes to read a piece.
 	readTime time.Duration
+	// lacksLinks is true of some file systems.
+	lacksLinks bool
 	// fails, if set, may refuse a read or a write of a name.
 	fails func(write bool, name string) error
 }
@@ -94,6 +96,9 @@ func (d *boundedDisk) Put(name string, data []byte) error {
 func (d *boundedDisk) Link(name, existing string) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if d.lacksLinks {
+		return errors.ErrUnsupported
+	}
 	if d.files[existing] == nil {
 		return fs.ErrNotExist
 	}
@@ -356,6 +361,7 @@ func (x *wholeNodes) submit(n round.Number, i int) error {
 		body := make([]byte, r.Params.UploadBytes())
 		row := slices.Repeat([]uint64{uint64(1000*int(n) + 10*i + shard)}, r.Key.Residue.Degree)
 		r.Params.PackUpload(body, [][]uint64{row, row})
+		body = slices.Repeat(body, h.Count)
 		h.Fingerprint = must.Get(r.Params.Check(h.First, body))
 		data := append(h.Bytes(), body...)
 		piece := record.PieceClaim{Hash: round.HashOf(data), Fingerprint: h.Fingerprint}

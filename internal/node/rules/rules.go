@@ -206,13 +206,13 @@ func (s *State) retire() *Change {
 			outlook = s.Outlook(r)
 		}
 		areSafe := func(holders []round.NodeName) bool { return custody.Of(outlook, holders...).AreSafe() }
-		whole := areSafe(s.reporters(r, func(report Report) bool { return report.HasManifest }))
+		whole := areSafe(s.reporters(r, hasManifest))
 		for shard := 0; whole && shard < len(r.Results); shard++ {
 			whole = areSafe(s.holdersOfResult(r, shard, r.Results[shard]))
 		}
 		for group := 0; whole && group < len(r.Groups); group++ {
-			whole = areSafe(s.reporters(r, func(report Report) bool {
-				return slices.Contains(report.Consents, group) && slices.Contains(r.GroupsOf(report.Node), group)
+			whole = areSafe(s.reporters(r, func(name round.NodeName, report Report) bool {
+				return slices.Contains(report.Consents, group) && slices.Contains(r.GroupsOf(name), group)
 			}))
 		}
 		if whole {
@@ -227,14 +227,16 @@ func (s *State) retire() *Change {
 }
 
 // reporters names the nodes whose current report of a round says something.
-func (s *State) reporters(r *round.Round, says func(Report) bool) (names []round.NodeName) {
+func (s *State) reporters(r *round.Round, says func(round.NodeName, Report) bool) (names []round.NodeName) {
 	for name := range s.Reports[r.Number] {
-		if says(s.CurrentReport(r.Number, name)) {
+		if says(name, s.CurrentReport(r.Number, name)) {
 			names = append(names, name)
 		}
 	}
 	return names
 }
+
+func hasManifest(_ round.NodeName, report Report) bool { return report.HasManifest }
 
 // expire drops the oldest round beyond retention. Its manifest stays.
 func (s *State) expire() *Change {
@@ -243,7 +245,7 @@ func (s *State) expire() *Change {
 		return nil
 	}
 	oldest := overdue[0]
-	keepers := s.reporters(oldest, func(report Report) bool { return report.HasManifest })
+	keepers := s.reporters(oldest, hasManifest)
 	if oldest.Phase != round.Retired && !custody.Of(custody.OnThree, keepers...).SurviveOneLoss() {
 		return nil
 	}
