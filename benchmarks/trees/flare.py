@@ -46,10 +46,14 @@ def main() -> None:
         recipe.export(name)
         SimulatorRunner(f"{name}/trees", f"{name}/work", clients=",".join(ranks), threads=args.banks).run()
         models = list(folder.glob("work/**/model.json"))
-        ended, began = (max(path.stat().st_mtime for path in paths) for paths in (models, folder.glob("*.ready")))
+        ended, began = (
+            max(path.stat().st_mtime for path in paths) for paths in (models, folder.glob("*.ready"))
+        )
         booster = xgboost.Booster(model_file=models[0])
     area = round(average_precision_score(y, booster.inplace_predict(as_numbers(x))), 4)
-    print(json.dumps({"trees": booster.num_boosted_rounds(), "seconds": round(ended - began, 1), "area": area}))
+    print(
+        json.dumps({"trees": booster.num_boosted_rounds(), "seconds": round(ended - began, 1), "area": area})
+    )
 
 
 if __name__ == "__main__":

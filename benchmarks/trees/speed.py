@@ -13,7 +13,7 @@ import resource
 import signal
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 from typing import Any
 
@@ -37,7 +37,11 @@ def at_a_bank(kit: Path, book: tables.Table, args: Any, ready: Any, rounds: Any,
     )
     own, kernel = map(resource.getrusage, (resource.RUSAGE_SELF, resource.RUSAGE_CHILDREN))
     clients = sum(sum(child.cpu_times()[:2]) for child in psutil.Process().children())
-    seconds = {"python": own.ru_utime + own.ru_stime, "kernel": kernel.ru_utime + kernel.ru_stime, "client": clients}
+    seconds = {
+        "python": own.ru_utime + own.ru_stime,
+        "kernel": kernel.ru_utime + kernel.ru_stime,
+        "client": clients,
+    }
     models.put((booster, seconds, own.ru_maxrss >> 10))
 
 
@@ -95,15 +99,28 @@ def new_cluster(args: Any) -> Iterator[Path]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    defaults = {"banks": 10, "nodes": 3, "trees": 100, "depth": 6, "rows": 240_000, "features": 30, "threads": 1}
+    defaults = {
+        "banks": 10,
+        "nodes": 3,
+        "trees": 100,
+        "depth": 6,
+        "rows": 240_000,
+        "features": 30,
+        "threads": 1,
+    }
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=int, default=default, help=f"default: {default}")
-    parser.add_argument("--ratio", type=float, default=50, help="of the largest bank's rows to the smallest's")
+    parser.add_argument(
+        "--ratio", type=float, default=50, help="of the largest bank's rows to the smallest's"
+    )
     parser.add_argument("--holders", type=int)
     parser.add_argument("--faults", action="store_true")
+    parser.add_argument("--cluster", help="the folder of a running cluster, as lab/nearsites gives it")
     args = parser.parse_args()
-    books, test = tables.deal(tables.payments(0, args.rows * 5 // 3, args.features), args.banks, 0, args.ratio)
-    with new_cluster(args) as cluster:
+    books, test = tables.deal(
+        tables.payments(0, args.rows * 5 // 3, args.features), args.banks, 0, args.ratio
+    )
+    with nullcontext(Path(args.cluster)) if args.cluster else new_cluster(args) as cluster:
         print(json.dumps(vars(args) | run(cluster, books, test, args)))
 
 

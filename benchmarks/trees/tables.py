@@ -69,6 +69,9 @@ def deal(table: Table, banks: int, seed: int, ratio: float = 50) -> tuple[list[T
     """
     x, y = table
     held_out, kept = np.split(np.random.default_rng(seed).permutation(len(y)), [len(y) * 2 // 5])
-    kept, sizes = kept[np.argsort(x.iloc[kept, 0].to_numpy(), kind="stable")], np.geomspace(1, ratio, banks).cumsum()
+    kept, sizes = (
+        kept[np.argsort(x.iloc[kept, 0].to_numpy(), kind="stable")],
+        np.geomspace(1, ratio, banks).cumsum(),
+    )
     books = np.split(kept, (sizes[:-1] / sizes[-1] * len(kept)).astype(int))
     return [(x.iloc[rows], y[rows]) for rows in books], (x.iloc[held_out], y[held_out])
