@@ -50,9 +50,7 @@ def main() -> None:
     parser.add_argument("--scale-pos-weight", type=float, default=1)
     args = parser.parse_args()
     params = PARAMS | {"scale_pos_weight": args.scale_pos_weight}
-    print(
-        "| rows | SealedSum | pooled | pooled, min_child_weight=10 | largest bank alone | gap to pooled, by seed |"
-    )
+    print("| rows | SealedSum | pooled | pooled, min_child_weight=10 | largest bank | gaps to pooled |")
     print("|" + " --- |" * 6)
     for name in args.tables:
         found = np.array([areas(name, seed, params, args.noise) for seed in args.seeds])
