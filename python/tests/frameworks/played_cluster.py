@@ -20,7 +20,10 @@ class Crash(BaseException):
 
 
 class PlayedCluster:
-    """A round closes once all banks are in, or a quorum and the deadline has passed."""
+    """A round closes once it has a quorum and the deadline has passed.
+
+    To save time, it does not wait for a bank that has been in no round for as long as the deadline.
+    """
 
     def __init__(
         self,
@@ -28,7 +31,7 @@ class PlayedCluster:
         banks: int,
         layout: Any = None,
         quorum: int = 0,
-        deadline: float = 0.05,
+        deadline: float = 1,
         bits: int = 39,
     ) -> None:
         self.cells = len((layout or sealedsum.trees.layout(8, 64, 4))["trees"])
@@ -41,8 +44,10 @@ class PlayedCluster:
         self.watch: Callable[[Manifest, dict[str, Any]], object] = lambda manifest, sent: None
 
     def close_if_due(self) -> None:
-        is_late = time.monotonic() > self.opened + self.deadline
-        if len(self.entries) < (self.quorum if is_late else len(self.banks)):
+        since = time.monotonic() - self.deadline
+        if len(self.entries) < self.quorum or (
+            self.opened > since and any(b.seen > since and b.name not in self.entries for b in self.banks)
+        ):
             return
         groups: dict[str, list[str]] = {}
         for bank, (question, _) in sorted(self.entries.items()):
@@ -53,6 +58,8 @@ class PlayedCluster:
             self.open, len(self.entries), dict.fromkeys(self.entries, 1), self.open - 1, bases, missing
         )
         sent = {bank: cells for bank, (_, cells) in self.entries.items()}
+        for one in self.banks:
+            one.seen = time.monotonic() if one.name in self.entries else one.seen
         self.published[self.open] = manifest, sum(sent.values())
         self.published.pop(self.open - RETAINED, None)
         self.open, self.opened, self.entries = self.open + 1, time.monotonic(), {}
@@ -69,6 +76,7 @@ class PlayedBank:
         self._cluster, self.name = cluster, name
         self.layout, self.bound = {"trees": (cluster.cells,)}, cluster.bound
         self.checkpoint = folder / name / "checkpoints" / "trees.safetensors"
+        self.seen = -float("inf")
         self.before: Callable[[str, int], object] = lambda call, round: None
         """Is called before each submit and fetch, and may wait or raise."""
 
@@ -78,6 +86,7 @@ class PlayedBank:
         assert np.abs(tensors["trees"]).max() <= self.bound
         with cluster.changed:
             assert round <= cluster.open
+            self.seen = time.monotonic()
             if round < cluster.open:
                 raise errors.RoundClosed
             if self.name in cluster.entries:
@@ -92,7 +101,7 @@ class PlayedBank:
             while round >= cluster.open:
                 if time.monotonic() > end:
                     raise errors.NotPublished
-                cluster.changed.wait(cluster.deadline)
+                cluster.changed.wait(min(cluster.deadline / 4, wait))
                 cluster.close_if_due()
             if round not in cluster.published:
                 raise errors.Expired

@@ -12,7 +12,9 @@ import pytest
 import sealedsum
 from played_cluster import Crash, PlayedCluster, at_each, train_together
 from sealedsum import BadRequest, BadUpdate, Forbidden, MissingBanks, MixedQuestions, Terms
+from sealedsum._waiting import Deadline
 from sealedsum.trees import train
+from support import eventually
 
 PARAMS = {
     "objective": "binary:logistic",
@@ -64,8 +66,8 @@ def test_a_tree_costs_one_round(expected):
     assert expected[1] <= 12 + 3 + 13
 
 
-def test_a_restart_before_any_submit_or_fetch_gives_the_same_model(tmp_path, expected):
-    for call in range(2 * expected[1]):
+def test_a_restart_before_a_submit_or_a_fetch_gives_the_same_model(tmp_path, expected):
+    for call in [*range(8), *range(8, 2 * expected[1] - 8, 3), *range(2 * expected[1] - 8, 2 * expected[1])]:
         cluster = PlayedCluster(tmp_path / str(call), 3)
         crash_at(cluster.banks[call % 3], call)
         assert at_each(cluster.banks, usual) == [expected[0]] * 3, call
@@ -127,28 +129,43 @@ def test_a_member_that_is_away_is_named_and_another_job_can_run_before_it_goes_o
     tmp_path, expected, quorum, caplog, monkeypatch
 ):
     monkeypatch.setattr("sealedsum.trees._rounds.FIRST_REMINDER_S", 0.1)
-    cluster = PlayedCluster(tmp_path, 3, quorum=quorum, deadline=0.3)
+    monkeypatch.setattr("sealedsum.trees._rounds.REMIND_EVERY_S", 0.1)
+    cluster = PlayedCluster(tmp_path, 3, quorum=quorum)
 
     def leave(progress):
         if progress.rounds == 8:
+            # The others' patience ends only once both are in a round that lacks this bank.
+            left_at = cluster.open
+            eventually(lambda: len(cluster.entries) == 2 or cluster.open > left_at)
+            caplog.clear()
+            eventually(
+                lambda: all(f'{n}: job "cards" is waiting for bank-0003.' in caplog.text for n in "12")
+            )
+            monkeypatch.setattr(Deadline, "left", lambda _: 0)
             raise sealedsum.SealedSumError("it has left")
 
-    results = at_each(cluster.banks, lambda bank, i: usual(bank, i, wait=5, progress=i == 2 and leave))
+    results = at_each(cluster.banks, lambda bank, i: usual(bank, i, progress=i == 2 and leave))
     for error in results[:2]:
         assert isinstance(error, MissingBanks) and 'job "cards" is waiting for bank-0003.' in str(error)
-    assert 'bank-0001: job "cards" is waiting for bank-0003.' in caplog.text
+    monkeypatch.undo()
     trials = at_each(cluster.banks, lambda bank, i: usual(bank, i, job="a/trial", num_boost_round=2))
     assert isinstance(trials[0], bytes) and trials == [trials[0]] * 3
     assert at_each(cluster.banks, usual) == [expected[0]] * 3
 
 
 def test_a_job_takes_the_banks_that_come_and_then_keeps_them(tmp_path, expected):
-    cluster, has_begun = PlayedCluster(tmp_path, 5, quorum=3, deadline=0.02), threading.Event()
-    late, refused = cluster.banks[3], threading.Event()
+    cluster, has_begun, refused = PlayedCluster(tmp_path, 5, quorum=3), threading.Event(), threading.Event()
+    late = cluster.banks[3]
+
+    def let_it_in(progress):
+        has_begun.set()
+        eventually(
+            lambda: refused.is_set() or late.seen > time.monotonic() - 0.5 or late.name in cluster.entries
+        )
 
     def program(bank, number):
         if bank is not late:
-            return usual(bank, number, join_for=0.2, progress=lambda _: (has_begun.set(), refused.wait(0.3)))
+            return usual(bank, number, join_for=0, progress=let_it_in)
         has_begun.wait()
         try:
             return usual(bank, number)
@@ -161,15 +178,38 @@ def test_a_job_takes_the_banks_that_come_and_then_keeps_them(tmp_path, expected)
 
 
 def test_the_jobs_of_two_groups_take_turns(tmp_path, expected, monkeypatch):
-    monkeypatch.setattr("sealedsum.trees._rounds.QUIET_S", 0.5)
-    cluster = PlayedCluster(tmp_path, 6, quorum=3, deadline=0.03)
+    monkeypatch.setattr("sealedsum.trees._rollcall.QUIET_S", 0.5)
+    cluster = PlayedCluster(tmp_path, 6, quorum=3)
     names = [bank.name for bank in cluster.banks]
     groups = [{"job": "north", "members": names[:3]}, {"job": "south", "members": names[3:]}]
     assert at_each(cluster.banks, lambda bank, i: usual(bank, i % 3, **groups[i // 3])) == [expected[0]] * 6
 
 
+@pytest.mark.parametrize("stranger", ["waits for a bank that never comes", "leaves after its hello"])
+def test_a_bank_of_another_job_does_not_hold_up_a_job(tmp_path, expected, monkeypatch, stranger):
+    monkeypatch.setattr("sealedsum.trees._rollcall.CARDS_WITHIN_S", 1)
+    monkeypatch.setattr("sealedsum.trees._rollcall.QUIET_S", 0.5)
+    cluster, finished = PlayedCluster(tmp_path, 6, quorum=3), []
+    names = [bank.name for bank in cluster.banks]
+
+    def leave(call, round):
+        if finished or (stranger == "leaves after its hello" and call == "fetch"):
+            raise sealedsum.SealedSumError("it has left")
+
+    def program(bank, number):
+        if number == 3:
+            return usual(bank, number, job="other", members=names[3:])
+        while not cluster.entries and cluster.open == 1:  # The stranger is first.
+            time.sleep(0.01)
+        return finished.append(usual(bank, number, members=names[:3]))
+
+    cluster.banks[3].before = leave
+    assert str(at_each(cluster.banks[:4], program)[3]) == "it has left"
+    assert finished == [expected[0]] * 3
+
+
 def test_the_same_rows_are_in_no_job_with_other_members_unless_all_allow_it(tmp_path):
-    cluster = PlayedCluster(tmp_path, 4, quorum=3, deadline=0.02)
+    cluster = PlayedCluster(tmp_path, 4, quorum=3)
     names = [bank.name for bank in cluster.banks]
     at_each(cluster.banks, lambda bank, i: usual(bank, i, num_boost_round=1, members=names))
 

@@ -16,7 +16,7 @@ import xgboost
 import sealedsum
 from example_apps import EXAMPLES
 from played_cluster import PlayedCluster, at_each
-from support import PATIENCE_S, command, run_guide, stopped
+from support import PATIENCE_S, command, eventually, run_guide, stopped
 
 LAYOUT = sealedsum.trees.layout(features=3, max_depth=2)
 
@@ -62,6 +62,7 @@ def test_a_killed_bank_killed_nodes_and_an_abandoned_round_change_nothing(tmp_pa
         assert doomed.exitcode == -signal.SIGKILL
         with stopped(cluster):
             pass
+        eventually(lambda: first.status().open_round)
         command(
             "round",
             "abandon",

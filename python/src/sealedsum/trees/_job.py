@@ -67,6 +67,7 @@ class Job:
             setbacks, furthest = 0, 0
             while True:
                 agreement = _rollcall.meet(self._rounds, self._call())
+                self._check_quorum(agreement.sums.members)
                 try:
                     return self._train(agreement, kernel, report)
                 except Interrupted as interrupted:

@@ -3,6 +3,7 @@
 First they say hello, round after round, until one round has all the banks that are wanted. Then each of those
 shows a card with a new key, digests of its settings, and its checkpoints. Neither says anything about a row.
 A bank that is not ready for the cards says hello again. That mixes the round, which brings all back to hello.
+There the others say that they are ready, so that it cannot hold up a job which does not need it.
 """
 
 import hashlib
@@ -10,6 +11,7 @@ import time
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
+from itertools import compress
 
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
@@ -29,8 +31,14 @@ from sealedsum.trees._rounds import (
     to_cells,
 )
 
+Cards = dict[str, np.void]
+
 TERM_BYTES = 5
 MOST_MIXED_HELLOS = 8
+QUIET_S = 10
+"""A model whose rounds stand still for so long seems to have no job."""
+CARDS_WITHIN_S = 20
+"""A bank that has said hello may have left for good, and need not be a member."""
 MOST_COLUMNS = 1024
 """The first column that differs is named if it is among so many."""
 
@@ -63,22 +71,23 @@ class Agreement:
 
 def meet(rounds: Rounds, call: Call) -> Agreement:
     """Returns once all members are there and agree. Raises at every member if they do not."""
-    deadline, hello = Deadline(rounds.wait), _Hello(rounds, call)
+    deadline, hello, quiet_s = Deadline(rounds.wait), _Hello(rounds, call), QUIET_S
     while True:
-        present = hello.until_all_are_there(deadline)
+        present = hello.until_cards(deadline)
         key = X25519PrivateKey.generate()
         try:
-            cards = _show_cards(rounds, call, present, key.public_key().public_bytes_raw())
-            if agreement := _agree(rounds, call, cards, key):
-                return agreement
+            cards = _show_cards(rounds, call, present, hello.is_ready, key.public_key().public_bytes_raw())
+            if members := _members(rounds, call, cards):
+                return _agree(rounds, call, {bank: cards[bank] for bank in members}, key)
         except Interrupted:
             continue
         busy = f'model "{rounds.bank.model}" is busy with a job of other banks'
         log.warning("%s waits, because %s", rounds.bank.name, busy)
-        rounds.await_quiet(deadline)
+        rounds.await_quiet(quiet_s, deadline)
         if not deadline.left():
             raise Overloaded(f"{busy}: try again later, or have an operator add a second model for trees")
         rounds.catch_up()
+        hello, quiet_s = _Hello(rounds, call), 2 * quiet_s  # That job's steps may be slower than it seemed.
 
 
 class _Hello:
@@ -86,38 +95,41 @@ class _Hello:
         self._rounds, self._call = rounds, call
         self._began = time.monotonic()
         self._reminder = self._began + FIRST_REMINDER_S
+        self.is_ready = False
+        """Whether the last hello had all the banks that this one waits for. Its next hello says so."""
 
-    def until_all_are_there(self, deadline: Deadline) -> list[str]:
-        rounds, wanted, mixed = self._rounds, set(self._call.wanted or ()), 0
+    def until_cards(self, deadline: Deadline) -> list[str]:
+        """Returns the banks of the first hello after which this bank is ready, or that another is."""
+        rounds, wanted = self._rounds, set(self._call.wanted or ())
         while True:
-            try:
-                manifest, knowing = rounds.exchange(
-                    f"hello {FORMAT}", np.array([len(wanted) > 0], np.int64), wanted
-                )
-            except Interrupted as interrupted:
-                if interrupted.manifest and rounds.bank.name in interrupted.manifest.banks:
-                    mixed += 1
-                    self._check_mix(interrupted.manifest, mixed)
-                else:
-                    rounds.catch_up()
-                if not deadline.left():
-                    rounds.remind([], deadline)
-                continue
-            mixed = 0
+            manifest, is_any_ready = self._say(wanted, deadline)
             away = sorted(wanted - manifest.banks.keys()) if wanted else manifest.missing
             if strangers := sorted(set(away) - set(manifest.missing)):
                 raise MissingBanks(
                     f'job "{rounds.job}" needs {listed(strangers)}, which the roster of model '
                     f'"{rounds.bank.model}" lacks: check the names, or have an operator enrol them'
                 )
-            has_waited = knowing[0] > 0 or time.monotonic() - self._began >= self._call.join_for
-            is_ready = rounds.bank.name in manifest.banks and (not away or (not wanted and has_waited))
-            if not deadline.left() or (not is_ready and time.monotonic() > self._reminder):
+            has_waited = not wanted and time.monotonic() - self._began >= self._call.join_for
+            self.is_ready = not away or has_waited
+            if away and (not deadline.left() or time.monotonic() > self._reminder):
                 self._reminder = time.monotonic() + REMIND_EVERY_S
-                if not is_ready or away:
-                    rounds.remind(away, deadline)
-            if is_ready:
+                rounds.remind(away, deadline)
+            if rounds.bank.name in manifest.banks and (self.is_ready or is_any_ready):
                 return sorted(manifest.banks)
+
+    def _say(self, wanted: set[str], deadline: Deadline) -> tuple[Manifest, bool]:
+        rounds, mixed = self._rounds, 0
+        while True:
+            try:
+                manifest, ready = rounds.exchange(f"hello {FORMAT}", np.array([int(self.is_ready)]), wanted)
+                return manifest, bool(ready[0])
+            except Interrupted as interrupted:
+                if interrupted.manifest and rounds.bank.name in interrupted.manifest.banks:
+                    self._check_mix(interrupted.manifest, mixed := mixed + 1)
+                else:
+                    rounds.catch_up()
+            if not deadline.left():
+                rounds.remind([], deadline)
 
     def _check_mix(self, manifest: Manifest, times: int) -> None:
         if times >= MOST_MIXED_HELLOS:
@@ -130,13 +142,14 @@ class _Hello:
             )
 
 
-def _show_cards(rounds: Rounds, call: Call, present: list[str], key: bytes) -> dict[str, np.void]:
+def _show_cards(rounds: Rounds, call: Call, present: list[str], is_ready: bool, key: bytes) -> Cards:
     """Each bank writes its card in its own part of a sum, and leaves the rest zero."""
     form = np.dtype(
         [
             ("key", "V32"),
             ("terms", f"V{TERM_BYTES}", len(call.terms)),
             ("has_begun", "?"),
+            ("is_ready", "?"),
             ("objects", "?"),
             ("steps", "<i4", 2),
             ("all_rows", "<i8"),
@@ -146,12 +159,12 @@ def _show_cards(rounds: Rounds, call: Call, present: list[str], key: bytes) -> d
     card, place = np.zeros((), form), present.index(rounds.bank.name)
     card["key"], card["terms"] = key, [bytes.fromhex(digest)[:TERM_BYTES] for digest in call.terms.values()]
     card["has_begun"], card["objects"] = call.has_begun, bool(_objection(call, call.wanted or present))
-    card["steps"], card["all_rows"] = [-1, -1, *call.steps][-2:], call.all_rows
+    card["is_ready"], card["steps"], card["all_rows"] = is_ready, [-1, -1, *call.steps][-2:], call.all_rows
     card["wanted"] = np.packbits(np.isin(present, call.wanted or []))
     own = to_cells(card.tobytes())
     cells = np.zeros((len(present), len(own)), np.int64)
     cells[place] = own
-    totals = rounds.gather(f"cards of {present}", cells.ravel(), present).reshape(cells.shape)
+    totals = rounds.gather(f"cards of {present}", cells.ravel(), present, CARDS_WITHIN_S).reshape(cells.shape)
     if not np.array_equal(totals[place], own):  # This is the card that it showed before a restart.
         raise Interrupted
     return {
@@ -159,22 +172,33 @@ def _show_cards(rounds: Rounds, call: Call, present: list[str], key: bytes) -> d
     }
 
 
-def _agree(rounds: Rounds, call: Call, cards: dict[str, np.void], key: X25519PrivateKey) -> Agreement | None:
-    """Returns None if the model is busy with a job of other banks. All banks see the same cards."""
-    me, job = rounds.bank.name, list(call.terms).index("job")
-    leader = min(
-        cards, key=lambda bank: (not cards[bank]["has_begun"], not cards[bank]["wanted"].any(), bank)
-    )
-    is_wanted = np.unpackbits(cards[leader]["wanted"])
-    members = [bank for bank, wanted in zip(cards, is_wanted, strict=False) if wanted] or list(cards)
-    if me not in members:
-        if cards[me]["terms"][job] != cards[leader]["terms"][job]:
-            return None
+def _members(rounds: Rounds, call: Call, cards: Cards) -> list[str]:
+    """Chooses one job, as all banks do from the same cards. Returns its members, if this bank is one.
+
+    A job that has begun goes first, and then one whose members are named. Any other has all the banks that
+    have named none, so that one which has mistyped the job's name is told so.
+    """
+    place = list(call.terms).index("job")
+    jobs = {bank: card["terms"][place].tobytes() for bank, card in cards.items()}
+    naming = sorted((not card["has_begun"], bank) for bank, card in cards.items() if card["wanted"].any())
+    named_jobs = {jobs[bank] for _, bank in naming}
+    members = [bank for bank in cards if jobs[bank] not in named_jobs]
+    if leader := next((bank for _, bank in naming if cards[bank]["is_ready"]), None):
+        members = list(compress(cards, np.unpackbits(cards[leader]["wanted"])))
+    elif not any(cards[bank]["is_ready"] for bank in members):
+        raise Interrupted
+    if rounds.bank.name in members:
+        return members
+    if leader and jobs[rounds.bank.name] == jobs[leader]:
         raise Forbidden(
-            f'job "{rounds.job}" keeps the members that it began with, and {me} is not one of them: '
+            f'job "{rounds.job}" has its members, and {rounds.bank.name} is not one of them: '
             "have all banks start a job with another name"
         )
-    cards = {bank: cards[bank] for bank in members}
+    return []
+
+
+def _agree(rounds: Rounds, call: Call, cards: Cards, key: X25519PrivateKey) -> Agreement:
+    members = list(cards)
     _compare(rounds, call, cards)
     objection = _objection(call, members)
     if (objecting := [bank for bank in members if cards[bank]["objects"]]) or objection:
@@ -198,7 +222,7 @@ def _objection(call: Call, members: Sequence[str]) -> str:
     return ""
 
 
-def _compare(rounds: Rounds, call: Call, cards: dict[str, np.void]) -> None:
+def _compare(rounds: Rounds, call: Call, cards: Cards) -> None:
     differences = []
     for place, name in enumerate(call.terms):
         digests = {bank: card["terms"][place].tobytes() for bank, card in cards.items()}

@@ -1,6 +1,7 @@
 """A bank's way through the rounds of the model in which trees are grown."""
 
 import hashlib
+import math
 import time
 from collections.abc import Sequence
 from contextlib import suppress
@@ -29,7 +30,7 @@ Cells = NDArray[np.int64]
 TENSOR = "trees"
 TAG_CELLS, CELL_BYTES = 2, 3  # Every plan takes values of three bytes.
 FIRST_REMINDER_S, REMIND_EVERY_S = 20, 120
-QUIET_S = 10
+SLOW_ROUND_S = 10
 WAITS = (NotPublished, *OUTAGES)
 
 
@@ -47,6 +48,7 @@ class Rounds:
         self.bank, self.job, self.wait = bank, job, wait
         self.round = 0
         """The round of the next exchange."""
+        self._has_explained = False
         self._take_shape(bank.layout, bank.bound)
 
     def _take_shape(self, layout: dict[str, tuple[int, ...]], bound: float) -> None:
@@ -67,13 +69,15 @@ class Rounds:
             self.round, status.open_round or (status.latest_published or status.restored_from) + 1
         )
 
-    def await_quiet(self, deadline: Deadline) -> None:
-        """Returns once no job seems to use the model, or at the deadline."""
+    def await_quiet(self, seconds: float, deadline: Deadline) -> None:
+        """Returns once no round has published for so long, or at the deadline."""
         latest = -1
         while latest != (latest := self.status().latest_published) and deadline.left():
-            time.sleep(min(QUIET_S, deadline.left()))
+            time.sleep(min(seconds, deadline.left()))
 
-    def gather(self, question: str, cells: Cells, members: Sequence[str]) -> Cells:
+    def gather(
+        self, question: str, cells: Cells, members: Sequence[str], patience: float = math.inf
+    ) -> Cells:
         """Returns the total of the members' cells, each counted once, in as many rounds as that takes."""
         totals = np.zeros_like(cells)
         for start in range(0, len(cells), self.room):
@@ -82,13 +86,26 @@ class Rounds:
                 # Those who have given their part send zeros, so that a late member's round has its quorum.
                 if self.bank.name not in owing:
                     own = np.zeros_like(own)
-                    self._await_a_late_member(owing)
+                    self._await_a_late_member(owing, time.monotonic() + patience)
+                began = time.monotonic()
                 manifest, more = self.exchange(f"{question} {start} of {len(cells)}", own, owing)
                 if not manifest.banks.keys() <= set(members):
                     raise Interrupted(manifest)
                 totals[start : start + len(own)] += more
                 owing -= manifest.banks.keys()
+                if manifest.missing and not owing and time.monotonic() - began > SLOW_ROUND_S:
+                    self._explain_deadline()
         return totals
+
+    def _explain_deadline(self) -> None:
+        if not self._has_explained:
+            self._has_explained = True
+            log.warning(
+                'job "%s" lacks some banks of the roster, so each of its sums waits for the deadline. An '
+                "operator can shorten that with 'sealedsum settings --model %s --deadline 1s'",
+                self.job,
+                self.bank.model,
+            )
 
     def exchange(self, question: str, cells: Cells, owing: set[str]) -> tuple[Manifest, Cells]:
         """Sends to one round if that still takes uploads, and returns its totals."""
@@ -145,7 +162,7 @@ class Rounds:
                 away = [bank for bank in status.awaited if bank in owing] or status.awaited
                 self.remind(away, deadline, status.why)
 
-    def _await_a_late_member(self, owing: set[str]) -> None:
+    def _await_a_late_member(self, owing: set[str], give_up_at: float) -> None:
         deadline, reminder = Deadline(self.wait), time.monotonic() + FIRST_REMINDER_S
         while True:
             status = self.status()
@@ -153,6 +170,8 @@ class Rounds:
                 return
             if status.open_round == self.round and status.receipts:
                 return
+            if time.monotonic() > give_up_at:
+                raise Interrupted
             if time.monotonic() > reminder or not deadline.left():
                 reminder = time.monotonic() + REMIND_EVERY_S
                 self.remind(sorted(owing), deadline)
