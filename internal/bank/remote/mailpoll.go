@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/shared/api"
+	"github.com/sealedsum/sealedsum/internal/shared/quorum"
 	"github.com/sealedsum/sealedsum/internal/shared/refusal"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/transport"
@@ -23,233 +26,191 @@ const (
 	busyAskAfter, retryAskAfter, crowdedAskAfter = 2 * time.Second, 4 * time.Second, 15 * time.Second
 )
 
-// manner is how a node is asked for the mail. Until a bank is let in, it waits at one node. It asks the others at
-// the same time, so that an idle cluster costs it no round trip, but a busy one refuses that almost for nothing.
-type manner int
-
-const (
-	plainly manner = iota
-	inQueue
-	ifNoQueue
-)
-
-type mailAnswer struct {
-	from round.NodeName
-	how  manner
-	took time.Duration
-	mail *api.Mail
-	err  error
-}
-
-func (a mailAnswer) wasTurnedAway() bool {
-	return a.how == ifNoQueue && refusal.Is(a.err, refusal.Overloaded)
-}
-
-// mailPoll is one attempt at a mailQuery.
+// mailPoll is one attempt at a mailQuery. Until a bank is let in, it waits at one node. It asks others at the same
+// time, so that an idle cluster costs it no round trip, but a busy one turns it away almost for nothing.
 type mailPoll struct {
-	*Cluster
-	*mailQuery
+	*poll[mailAnswer]
 	*keyCount
 	unasked []round.NodeName
-	answers chan mailAnswer
-	awaited int
+	// asking has the mailCall for each node that is asked.
+	asking sync.Map
+	// width is how many calls are kept under way, and lateAfter when another begins beside one.
+	width     int
+	lateAfter time.Duration
 	// endsAt is when no more nodes are asked. It counts only once the bank is in.
 	endsAt time.Time
-	// late ticks when another node should be asked, which is after each pause.
-	late    *time.Ticker
-	pause   time.Duration
-	askedAt time.Time
 
-	// leaveQueue ends the call that waits in a queue. It is nil if there is none.
+	// queueAt is the node at which the bank waits, if any, and leaveQueue ends that call.
+	queueAt    round.NodeName
 	leaveQueue context.CancelCauseFunc
+	// holdFor is the pause that follows once a node has turned the bank away.
+	holdFor time.Duration
+	isHeld  bool
 	// A node has had time to say that it has a queue, or has not even had that. hasMoved is set once the bank has
 	// left a silent node for that.
 	sawQueue, sawCrowd, hasMoved bool
 
+	key      round.KeyID
 	answered round.NodeName
-	failure  error
+	blame    error
 }
 
-func (c *Cluster) newMailPoll(q *mailQuery) *mailPoll {
-	return &mailPoll{
-		Cluster: c, mailQuery: q, keyCount: c.newKeyCount(q), unasked: slices.Collect(c.nodes.healthyFirst(c.unrevoked())),
-		answers: make(chan mailAnswer, mailNodes),
-		endsAt:  c.env.Now().Add(q.limit), late: time.NewTicker(askAnotherAfter), pause: askAnotherAfter,
-	}
+// mailAnswer has the mail, or else why the bank was turned away.
+type mailAnswer struct {
+	mail       *api.Mail
+	turnedAway error
 }
 
-// run asks nodes until two name the same key, or three if they say that it takes three.
-func (p *mailPoll) run(ctx context.Context) (key round.KeyID, isAgreed bool) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer p.late.Stop()
-	p.askAnother(ctx)
-	if p.isRetry && p.mustQueue {
-		p.setPause(retryAskAfter) // After an outage, thousands of banks come back at once.
-	} else if !p.mustQueue || p.dealtBanks < manyBanks {
-		// To hear first how many it takes would cost a round trip.
-		for range p.askedAtFirst() - 1 {
-			p.askAnother(ctx)
-		}
-	}
-	for p.awaited > 0 {
-		select {
-		case <-p.late.C:
-			p.whenLate(ctx)
-		case a := <-p.answers:
-			if p.take(ctx, a) {
-				return a.mail.Key, true
-			}
-		}
-	}
-	return key, false
-}
+type mailCall func(context.Context, *api.Conn) (mailAnswer, error)
 
-// askedAtFirst is at least how many nodes will probably have to agree, by the size of the cluster.
-func (p *mailPoll) askedAtFirst() int {
-	if len(p.nodes.names()) >= round.NodesForMostWitnesses {
-		return round.MostWitnesses
+// agreeOnMail makes one attempt to have two nodes name the same key for the round, or three if they say so.
+func (c *Cluster) agreeOnMail(ctx context.Context, q *mailQuery) (round.KeyID, error) {
+	p := &mailPoll{
+		keyCount: c.newKeyCount(q), unasked: slices.Collect(c.nodes.healthyFirst(c.unrevoked())),
+		width: round.VouchersNeeded, lateAfter: askAnotherAfter, endsAt: c.env.Now().Add(q.limit),
 	}
-	return round.VouchersNeeded
-}
-
-func (p *mailPoll) setPause(d time.Duration) {
-	p.pause = d
-	p.late.Reset(d)
-}
-
-func (p *mailPoll) askAnother(ctx context.Context) {
-	isOver := p.failure != nil && ctx.Err() != nil || !p.mustQueue && p.env.Now().After(p.endsAt)
-	if len(p.unasked) == 0 || p.awaited == mailNodes || isOver {
-		return
-	}
-	name, how, query := p.unasked[0], plainly, *p.mailQuery
-	if p.mustQueue && p.leaveQueue == nil {
-		how = inQueue
-		ctx, p.leaveQueue = context.WithCancelCause(ctx)
-	} else if p.mustQueue {
-		how = ifNoQueue
-	}
-	p.unasked, p.awaited, p.askedAt = p.unasked[1:], p.awaited+1, p.env.Now()
-	go func() { p.answers <- p.askForMail(ctx, name, how, query) }()
-}
-
-func (p *mailPoll) whenLate(ctx context.Context) {
-	isUnheard := p.leaveQueue != nil && !p.tickets.of(p.n).hasWaited
 	switch {
-	case p.leaveQueue != nil && p.sawCrowd && p.pause < crowdedAskAfter:
-		if isUnheard {
-			p.noteWaiting(p.n, api.Pulse{}) // A crowded node gives no position before the handshake.
+	case q.mustQueue && q.isRetry: // After an outage, thousands of banks come back at once.
+		p.width, p.lateAfter = 1, retryAskAfter
+	case q.mustQueue && c.dealtBanks >= manyBanks:
+		p.width = 1
+	case len(p.unasked) >= round.NodesForMostWitnesses: // To hear first how many it takes would cost a round trip.
+		p.width = round.MostWitnesses
+	}
+	ask := func(ctx context.Context, name round.NodeName, node Node) (mailAnswer, error) {
+		call, _ := p.asking.Load(name)
+		a, err := call.(mailCall)(ctx, node.(*api.Conn))
+		return a, cmp.Or(expiryOf(name, err), err)
+	}
+	p.poll = newPoll(c, ask, nil, func() int { return p.width })
+	p.AtOnce, p.leavesNothing, p.Take, p.Pause, p.TimeLeft = mailNodes, true, p.take, p.pause, p.timeLeft
+	p.Order = func() iter.Seq[round.NodeName] { return p.draw }
+	if p.run(ctx) == nil {
+		p.settle(ctx, p.key)
+		if p.queueAt != "" { // It has a queue, and the others have none.
+			c.nodes.prefer(func(name round.NodeName) bool { return name == p.answered })
 		}
-		p.setPause(crowdedAskAfter)
-	case isUnheard && p.sawQueue && !p.hasMoved:
+		return p.key, nil
+	}
+	if p.answered == "" {
+		return round.KeyID{}, cmp.Or(p.blame, ctx.Err(), errNoNodes())
+	}
+	// The kit may name only one node that still runs. Its status names the others, for the next attempt.
+	c.learnNodes(ctx, p.answered)
+	return round.KeyID{}, refusal.New(refusal.Unavailable,
+		"no second node confirms what %s says of the round's key (%v)", p.answered, cmp.Or[any](p.blame, "no other agrees"))
+}
+
+func (p *mailPoll) mayAsk() bool {
+	isOver := !p.query.mustQueue && p.cluster.env.Now().After(p.endsAt)
+	return len(p.unasked) > 0 && len(p.awaited) < mailNodes && !isOver && !(p.isHeld && p.queueAt != "")
+}
+
+// draw yields each node once, and again after it has turned the bank away.
+func (p *mailPoll) draw(yield func(round.NodeName) bool) {
+	for p.mayAsk() {
+		name := p.unasked[0]
+		p.unasked, p.awaited[name] = p.unasked[1:], false
+		if p.asking.Store(name, p.callOn(name)); !yield(name) {
+			return
+		}
+	}
+}
+
+func (p *mailPoll) callOn(name round.NodeName) mailCall {
+	c, q := p.cluster, *p.query
+	if q.mustQueue && p.queueAt == "" {
+		var waiting context.Context
+		waiting, p.leaveQueue = context.WithCancelCause(p.calls)
+		p.queueAt = name
+		return func(_ context.Context, conn *api.Conn) (a mailAnswer, _ error) {
+			err := c.waitAt(waiting, conn, q.n, transport.NewcomerWait,
+				func(ctx context.Context, token string, heard func(api.Pulse)) (err error) {
+					a.mail, err = conn.MailInQueue(ctx, q.after, q.n, token, heard)
+					return err
+				})
+			return a, err
+		}
+	}
+	return func(ctx context.Context, conn *api.Conn) (a mailAnswer, err error) {
+		ctx, cancel := context.WithTimeout(ctx, q.limit)
+		defer cancel()
+		if !q.mustQueue {
+			a.mail, err = conn.Mail(ctx, q.after, q.n)
+		} else if a.mail, err = conn.MailIfNoQueue(ctx, q.after, q.n); refusal.Is(err, refusal.Overloaded) {
+			return mailAnswer{turnedAway: err}, nil // That is no fault of the node's.
+		}
+		return a, err
+	}
+}
+
+func (p *mailPoll) timeLeft(_ round.NodeName, waited time.Duration) time.Duration {
+	return max(p.lateAfter, p.cluster.allowance(0, 0)) - waited
+}
+
+// pause ends the attempt once there is nobody left to ask or to wait for.
+func (p *mailPoll) pause(ctx context.Context) error {
+	c, n := p.cluster, p.query.n
+	isUnheard := func() bool { return p.queueAt != "" && !c.tickets.of(n).hasWaited }
+	switch {
+	case p.mayAsk():
+		return nil
+	case len(p.awaited) == 0:
+		return quorum.ErrTooFew
+	case !c.env.Sleep(ctx, max(p.holdFor, askAnotherAfter)):
+		return ctx.Err()
+	case p.sawCrowd && p.queueAt != "" && p.holdFor < crowdedAskAfter:
+		if p.holdFor = crowdedAskAfter; isUnheard() {
+			c.noteWaiting(n, api.Pulse{}) // A crowded node gives no position before the handshake.
+		}
+	case p.sawQueue && !p.hasMoved && isUnheard():
 		// Where one node has time to say that it has a queue, so has the bank's own, unless it has stopped.
 		p.hasMoved = true
 		p.leaveQueue(errLate)
-	case p.env.Now().Sub(p.askedAt) < p.allowance(0, 0):
 	default:
-		if p.sawQueue && p.mustQueue {
-			p.setPause(min(2*p.pause, crowdedAskAfter))
-		}
-		// If some node has answered, the others are not late from load. They may share a silent site, and so may the next.
-		more := 1
-		if p.answered != "" && p.pause == askAnotherAfter {
-			more += p.awaited
-		}
-		for range more {
-			p.askAnother(ctx)
-		}
+		p.isHeld, p.holdFor = false, min(2*p.holdFor, crowdedAskAfter)
 	}
+	return nil
 }
 
-// take reports whether an answer is the last that is needed to name its key.
-func (p *mailPoll) take(ctx context.Context, a mailAnswer) (isAgreed bool) {
-	p.awaited--
-	if a.how == inQueue {
-		p.leaveQueue = nil
-		if a.err == nil || refusal.Is(a.err, refusal.Overloaded) {
-			p.queued += a.took
+func (p *mailPoll) take(from round.NodeName, a timed[mailAnswer], err error) error {
+	c, q, m, hasQueued := p.cluster, p.query, a.value.mail, from == p.queueAt
+	delete(p.awaited, from)
+	if hasQueued {
+		if p.queueAt = ""; err == nil || refusal.Is(err, refusal.Overloaded) {
+			q.queued += a.took
 		}
 	}
 	switch {
-	case a.wasTurnedAway():
-		p.noteTurnedAway(a)
-		if p.leaveQueue == nil {
-			p.askAnother(ctx)
-		}
-	case a.err != nil:
-		p.learnOthersFrom(a.err)
+	case err != nil:
 		// A refusal says more than a failure to reach some node that is gone.
-		if isRefusal(a.err) || p.failure == nil {
-			p.failure = a.err
+		if isRefusal(err) || p.blame == nil {
+			p.blame = err
 		}
-		p.askAnother(ctx)
-	default:
-		if p.count(a) {
-			return true
+		return nil
+	case m == nil:
+		isCrowded := errors.Is(a.value.turnedAway, transport.ErrCrowded)
+		p.unasked, p.sawQueue, p.sawCrowd = append(p.unasked, from), p.sawQueue || !isCrowded, p.sawCrowd || isCrowded
+		if q.mustQueue {
+			p.isHeld, p.holdFor, p.width = true, max(p.holdFor, busyAskAfter), 1
 		}
-		more := p.votes[a.mail.Key].lacking() - p.awaited
-		if len(p.votes) > 1 {
-			more = 1
+		return nil
+	case hasQueued:
+		q.mustQueue, p.endsAt, p.info, p.infoFrom = false, c.env.Now().Add(q.limit), m.Info, from
+		if p.sawQueue || p.sawCrowd || q.isRetry {
+			p.lateAfter = busyAskAfter
 		}
-		for range more {
-			p.askAnother(ctx)
-		}
-	}
-	return false
-}
-
-func (p *mailPoll) noteTurnedAway(a mailAnswer) {
-	isCrowded := errors.Is(a.err, transport.ErrCrowded)
-	p.unasked, p.sawQueue, p.sawCrowd = append(p.unasked, a.from), p.sawQueue || !isCrowded, p.sawCrowd || isCrowded
-	p.setPause(max(p.pause, busyAskAfter))
-}
-
-// count takes in a node's mail, and reports whether that settles the key.
-func (p *mailPoll) count(a mailAnswer) bool {
-	if a.how == inQueue {
-		p.mustQueue, p.endsAt = false, p.env.Now().Add(p.limit)
-		p.setPause(min(p.pause, busyAskAfter))
-		p.tickets.letIn(p.n, a.mail.Ticket)
-		p.info, p.infoFrom = a.mail.Info, a.from
+		c.tickets.letIn(q.n, m.Ticket)
 		// A node that takes none of the bank's pieces has said where to ask for a ticket.
-		p.nodes.prefer(func(name round.NodeName) bool { return slices.Contains(a.mail.Replicas, name) })
+		c.nodes.prefer(func(name round.NodeName) bool { return slices.Contains(m.Replicas, name) })
 	}
-	p.answered = a.from
-	isAgreed := p.add(a.from, a.mail)
-	if isAgreed { // Those that work, and to which the bank has connections, will also confirm its receipt.
-		p.nodes.prefer(func(name round.NodeName) bool { _, agrees := p.votes[a.mail.Key][name]; return agrees })
+	p.add(from, m)
+	p.answered, p.key, p.width = from, m.Key, p.votes[m.Key].lacking()
+	// The others are not late from load, if this one has answered. They may share a silent site, and so may the next.
+	if p.lateAfter == askAnotherAfter && !q.mustQueue {
+		p.Spare = 1
 	}
-	if isAgreed && p.leaveQueue != nil {
-		p.nodes.prefer(func(name round.NodeName) bool { return name == a.from }) // It has no queue.
-	}
-	return isAgreed
-}
-
-func (c *Cluster) askForMail(ctx context.Context, name round.NodeName, how manner, q mailQuery) (a mailAnswer) {
-	node, began := c.nodes.conn(name), c.env.Now()
-	conn := node.(*api.Conn)
-	limited, cancel := context.WithTimeout(ctx, q.limit)
-	defer cancel()
-	switch how {
-	case plainly:
-		a.mail, a.err = conn.Mail(limited, q.after, q.n)
-	case ifNoQueue:
-		a.mail, a.err = conn.MailIfNoQueue(limited, q.after, q.n)
-	case inQueue:
-		a.err = c.waitAt(ctx, node, q.n, transport.NewcomerWait,
-			func(ctx context.Context, token string, heard func(api.Pulse)) (err error) {
-				a.mail, err = conn.MailInQueue(ctx, q.after, q.n, token, heard)
-				return err
-			})
-	}
-	a.from, a.how, a.took, a.err = name, how, c.env.Now().Sub(began), cmp.Or(expiryOf(name, a.err), a.err)
-	// The next attempt begins with other nodes. A call that is no longer needed says nothing of its node.
-	isNeeded := context.Cause(ctx) != context.Canceled && !a.wasTurnedAway()
-	if a.err != nil && refusal.From(a.err).Retry && isNeeded {
-		c.nodes.failed(name, node, isRefusal(a.err) && a.err != errLate)
-	}
-	return a
+	return nil
 }
 
 func isRefusal(err error) bool {

@@ -83,7 +83,6 @@ func (c *Cluster) surveyOnce(ctx context.Context, q *mailQuery, fromViews bool) 
 		}
 		infos = append(infos, info)
 	}
-	c.nodes.prefer(func(name round.NodeName) bool { _, agrees := count.votes[key][name]; return agrees })
-	count.settle(ctx)
+	count.settle(ctx, key)
 	return key, true
 }
