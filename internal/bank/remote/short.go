@@ -175,7 +175,7 @@ func (s *uploader) putSmall(ctx context.Context, node Node, piece api.Piece) ([]
 	began := s.env.Now()
 	acks, err := node.PutRun(ctx, s.Round, s.ticket, []api.Piece{piece})
 	if err == nil {
-		s.noteOneCopy(s.env.Now().Sub(began) - 2*node.RoundTrip())
+		s.noteOneCopy(s.env.Now().Sub(began)/2 - node.RoundTrip()) // It has made two hops.
 	}
 	return acks, err
 }
