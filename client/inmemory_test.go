@@ -335,22 +335,26 @@ func (w *world) within(limit time.Duration, what string, holds func(*rules.State
 }
 
 // intercept has a function stand in the way of every later call, or with nil ends that.
-// No node then calls a round over when it names the key, so a bank asks, and meets what tamper says of the round.
+// No node then sends more than the key with its mail, or a shard with a manifest. So a bank asks for the rest, and
+// meets what tamper says of that.
 func (w *world) intercept(tamper func(*exchange)) {
 	if tamper == nil {
 		w.interceptOnly(nil)
 		return
 	}
 	w.interceptOnly(func(e *exchange) {
+		query := e.URL.Query()
+		query.Del("with")
+		e.URL.RawQuery = query.Encode()
 		tamper(e)
-		e.callNoRoundOver()
+		e.sayOnlyTheKey()
 	})
 }
 
-func (e *exchange) callNoRoundOver() {
+func (e *exchange) sayOnlyTheKey() {
 	var m api.Mail
-	if strings.HasSuffix(e.URL.Path, "/mail") && json.Unmarshal(e.answer, &m) == nil && m.Retired != nil {
-		m.Retired = nil
+	if strings.HasSuffix(e.URL.Path, "/mail") && json.Unmarshal(e.answer, &m) == nil && (m.Retired != nil || m.Info != nil) {
+		m.Retired, m.Info = nil, nil
 		e.answer = must.Get(json.Marshal(m))
 	}
 }

@@ -117,7 +117,12 @@ func TestASecondNodeConfirmsAReceiptWhateverHasBecomeOfItsRound(t *testing.T) {
 						e.deliver()
 						var receipt api.Receipt
 						if strings.HasSuffix(e.URL.Path, "/commit") && json.Unmarshal(e.answer, &receipt) == nil {
-							w.intercept(nil)
+							w.intercept(func(e *exchange) { // A second commit must not overtake the answer that is held.
+								for isOfFirstBank(e) && !hasHappened.Load() {
+									time.Sleep(100 * time.Millisecond)
+								}
+								e.deliver()
+							})
 							c.meanwhile(w, e.URL.Hostname())
 							hasHappened.Store(true)
 						}

@@ -114,7 +114,7 @@ func TestABankAsksAboutItsLastRoundUnlessTwoNodesCalledItOverWithTheKey(t *testi
 				w.interceptOnly(func(e *exchange) {
 					e.deliver()
 					if e.URL.Hostname() >= nodeName(sure) {
-						e.callNoRoundOver()
+						e.sayOnlyTheKey()
 					}
 					if e.URL.Path == "/v1/rounds/1" {
 						asked.Store(true)

@@ -15,7 +15,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/identity"
 )
 
-// residents are the fewest banks that make a round short. They keep their clients from round to round.
+// residents are banks that keep their clients from round to round.
 type residents struct {
 	*world
 	banks []*client.Bank
@@ -23,7 +23,7 @@ type residents struct {
 }
 
 func withResidents(t *testing.T, test func(*residents)) {
-	const banks = 8
+	const banks = 4
 	spec := specOf(5, banks, 0)
 	spec.Federation.Quorum = banks
 	inMemory(t, spec, func(w *world) {
@@ -44,7 +44,7 @@ func (r *residents) playAll() (submit, fetch time.Duration) {
 	var all sync.WaitGroup
 	for i, bank := range r.banks {
 		all.Go(func() {
-			began, want := time.Now(), 3.5+float32(r.round)/100
+			began, want := time.Now(), 1.5+float32(r.round)/100
 			if _, err := bank.Submit(r.Context(), r.round, 1, constant(bank, float32(i)+float32(r.round)/100)); err != nil {
 				r.Errorf("%s has no receipt for round %d: %v", bank.Name(), r.round, err)
 			}

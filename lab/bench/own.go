@@ -32,7 +32,7 @@ func FederationOf(w *workload.Workload) dealer.Federation {
 		Name: "bench", Model: model.Flat(f.ModelParameters()), Profile: plan.Profile(f.Profile),
 		Bound: f.Bound, Tolerance: f.Tolerance, NormLimit: f.NormLimit, Differences: f.Differences, Bits: f.Bits,
 		Quorum: f.Quorum, Deadline: f.Deadline.Duration(), Manual: true,
-		RetainRounds: retainRounds, GroupBanks: w.Cluster.GroupBanks,
+		RetainRounds: retainRounds, GroupBanks: w.Cluster.GroupBanks, AlwaysCut: w.Cluster.AlwaysCut,
 	}
 }
 

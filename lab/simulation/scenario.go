@@ -94,7 +94,8 @@ func NewScenario(seed uint64) Scenario {
 		format.Primes = append(format.Primes, otherPrime)
 	}
 	s.Settings = policy.Settings{
-		Key: round.Key{ID: round.KeyID(d.bytes(len(round.KeyID{}))), Residue: format}, Quorum: 1 + d.IntN(banks),
+		AlwaysCut: seed%8 != 7,
+		Key:       round.Key{ID: round.KeyID(d.bytes(len(round.KeyID{}))), Residue: format}, Quorum: 1 + d.IntN(banks),
 		Deadline: 200*time.Millisecond + d.upTo(pick[time.Duration](d, 1, 3, 3, 12)*time.Second),
 		Cadence:  pick(d, 0, 0, d.upTo(5*time.Second)), Manual: d.chance(0.1),
 		RetainRounds: pick(d, 1, 2, 12), ReplaceAfter: pick[time.Duration](d, 1, 3, 20) * time.Second,

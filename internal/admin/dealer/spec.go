@@ -86,6 +86,7 @@ type Federation struct {
 	ReplaceAfter time.Duration
 	GroupBanks   int
 	LowBits      int
+	AlwaysCut    bool
 }
 
 // Bank is a member of the first roster.
@@ -238,7 +239,7 @@ func (s Spec) genesis(key *ckks.Key) policy.Genesis {
 		Cadence:      f.Cadence,
 		Manual:       f.Manual,
 		RetainRounds: f.RetainRounds,
-		ReplaceAfter: f.ReplaceAfter, GroupBanks: f.GroupBanks, LowBits: f.LowBits,
+		ReplaceAfter: f.ReplaceAfter, GroupBanks: f.GroupBanks, LowBits: f.LowBits, AlwaysCut: f.AlwaysCut,
 		NoWaitForWeight: f.NoWaitForWeight,
 	}}
 	for _, bank := range s.Banks {

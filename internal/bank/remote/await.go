@@ -86,7 +86,9 @@ func (c *Cluster) AwaitAndMend(
 			}
 		}
 		if err == nil {
-			c.past.notePublished(w.Publication.Manifest.Round, c.env.Now())
+			if !w.HasRetired() {
+				c.past.notePublished(w.Publication.Manifest.Round, c.env.Now())
+			}
 			return &w.Publication, nil
 		}
 		if !refusal.Is(err, refusal.NotPublished) || isOver {

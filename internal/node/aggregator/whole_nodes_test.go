@@ -231,7 +231,8 @@ func withWholeNodes(t *testing.T, shape clusterShape, test func(x *wholeNodes)) 
 			signers: map[round.NodeName]round.Signer{}, running: map[round.NodeName]*Node{}, stops: map[round.NodeName]func(){},
 		}
 		x.genesis.Settings = policy.Settings{
-			Quorum: shape.quorum, Deadline: time.Minute, GroupBanks: shape.groupBanks,
+			AlwaysCut: true,
+			Quorum:    shape.quorum, Deadline: time.Minute, GroupBanks: shape.groupBanks,
 			Key: round.Key{Residue: residue.Literal{
 				Degree: 4096, Primes: []uint64{1099511480321}, BodyBits: 16, MaskBits: 24, Ciphertexts: 3, MaxWeight: 1000,
 			}},

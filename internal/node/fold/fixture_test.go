@@ -57,7 +57,7 @@ func withCluster(t *testing.T, test func(t *testing.T, x *cluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		g := policy.Genesis{
 			Nodes: []round.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}},
-			Settings: policy.Settings{Quorum: 1, Deadline: time.Minute, Key: round.Key{Residue: residue.Literal{
+			Settings: policy.Settings{AlwaysCut: true, Quorum: 1, Deadline: time.Minute, Key: round.Key{Residue: residue.Literal{
 				Degree: 16, Primes: []uint64{1099511480321}, BodyBits: 16, MaskBits: 24, Ciphertexts: 1, MaxWeight: 1000,
 			}}},
 		}

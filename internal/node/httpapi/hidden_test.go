@@ -52,7 +52,7 @@ func (n showsOrder) RoundTrip(r *http.Request) (*http.Response, error) {
 func startBeside(t *testing.T, kits *roundtest.Federation, showing ...round.NodeName) *Server {
 	p := must.Get(plan.New(plan.Request{Profile: plan.Compact, Parameters: 9, Bound: 1, TotalWeight: 9}))
 	log, g := slog.New(slog.DiscardHandler), policy.Genesis{
-		Settings: policy.Settings{Key: round.Key{Residue: p.Residue}, Quorum: 1, Deadline: time.Minute},
+		Settings: policy.Settings{AlwaysCut: true, Key: round.Key{Residue: p.Residue}, Quorum: 1, Deadline: time.Minute},
 		Members:  []policy.Member{{Bank: "x", Cap: 1}, {Bank: "y", Cap: 1}},
 		Nodes:    []round.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}},
 	}

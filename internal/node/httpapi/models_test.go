@@ -58,7 +58,7 @@ func TestADrainWaitsForEveryAddedModel(t *testing.T) {
 			Plan:   must.Get(plan.New(plan.Request{Profile: plan.Compact, Parameters: 9, Bound: 1, TotalWeight: 9})),
 		}
 		g := policy.Genesis{
-			Settings: policy.Settings{Key: round.Key{Residue: shape.Plan.Residue}, Quorum: 1, Deadline: time.Minute},
+			Settings: policy.Settings{AlwaysCut: true, Key: round.Key{Residue: shape.Plan.Residue}, Quorum: 1, Deadline: time.Minute},
 			Members:  []policy.Member{{Bank: "x", Cap: 1}},
 			Nodes:    []round.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}},
 		}

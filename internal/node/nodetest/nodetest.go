@@ -51,7 +51,7 @@ type Cluster struct {
 // WithCluster has two shards, eight banks, a quorum of one and a deadline of a minute, unless change says otherwise.
 func WithCluster(t *testing.T, nodes int, change func(*policy.Settings), test func(x *Cluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		g := policy.Genesis{Settings: policy.Settings{Quorum: 1, Deadline: time.Minute, Key: round.Key{
+		g := policy.Genesis{Settings: policy.Settings{AlwaysCut: true, Quorum: 1, Deadline: time.Minute, Key: round.Key{
 			Residue: residue.Literal{
 				Degree: 16, Primes: []uint64{1099511480321}, BodyBits: 16, MaskBits: 24, Ciphertexts: 2, MaxWeight: 1000,
 			},

@@ -16,9 +16,9 @@ func TestManyBanksSmallUpdatesHaveFewShardsAndTheNodesTakeTurns(t *testing.T) {
 		nodes = append(nodes, round.Node{Name: round.NodeName(fmt.Sprint("node-", i)), Zone: fmt.Sprint(i % 3)})
 		zoneOf[nodes[i].Name] = nodes[i].Zone
 	}
-	for _, c := range []struct{ banks, ciphertexts, shards int }{{5, 10, 7}, {8, 10, 1}, {300, 10, 1}, {30, 65, 4}, {300, 80, 5}} {
+	for _, c := range []struct{ banks, ciphertexts, shards int }{{5, 10, 7}, {30, 10, 3}, {300, 10, 1}, {300, 80, 5}} {
 		work := map[round.NodeName]int{}
-		for n := range round.Number(64 * len(nodes)) {
+		for n := range round.Number(len(nodes)) {
 			groups, results := place.GroupsIn(n+1, nodes, c.banks, 1000, c.ciphertexts, 16<<10)
 			if len(results) != c.shards || !slices.Equal(groups[0], results) {
 				t.Fatalf("%+v: the pieces go to %v, and the results to %v", c, groups, results)

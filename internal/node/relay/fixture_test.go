@@ -66,7 +66,7 @@ func withFederation(t *testing.T, test func(x *federation)) {
 		g := policy.Genesis{
 			Nodes:   []round.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}},
 			Members: []policy.Member{{Bank: "bank", Cap: 1}},
-			Settings: policy.Settings{Quorum: 1, Deadline: time.Minute, Key: round.Key{
+			Settings: policy.Settings{AlwaysCut: true, Quorum: 1, Deadline: time.Minute, Key: round.Key{
 				Holders: x.charter.Holders(),
 				Residue: residue.Literal{
 					Degree: 16, Primes: []uint64{prime}, BodyBits: 16, MaskBits: 24, Ciphertexts: 1, MaxWeight: 1000,

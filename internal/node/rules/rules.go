@@ -93,6 +93,10 @@ func (s *State) open(c *Change, now time.Time) error {
 	r.Shortcuts = record.ShortcutsOf(r.Number, r.Previous, c.Head.LatestLinks)
 	r.Groups, r.ResultReplicas = place.GroupsIn(r.Number, withQuietDown(c.Head.Nodes), s.banksIn(r.Number),
 		set.GroupBanks, params.Ciphertexts(), params.UploadBytes())
+	if r.Small = !set.AlwaysCut && len(r.Groups) == 1 && params.WholeUpdateBytes() <= round.SmallUpdateBytes; r.Small {
+		r.Groups[0] = place.OneShard(r.Number, withQuietDown(c.Head.Nodes))
+		r.ResultReplicas = slices.Clone(r.Groups[0])
+	}
 	balanceNewRound(c.Head.Nodes, r)
 	s.setSchedule(r)
 	c.Rounds = append(c.Rounds, r)

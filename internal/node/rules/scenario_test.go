@@ -92,7 +92,7 @@ var testKey = round.Key{ID: round.KeyID{1}, Residue: residue.Literal{
 // rounds have two shards, a quorum of two and a deadline of a minute.
 func testGenesis() policy.Genesis {
 	return policy.Genesis{
-		Settings: policy.Settings{Key: testKey, Quorum: 2, Deadline: time.Minute, RetainRounds: 1},
+		Settings: policy.Settings{AlwaysCut: true, Key: testKey, Quorum: 2, Deadline: time.Minute, RetainRounds: 1},
 		Members:  []policy.Member{{Bank: "x", Cap: 10}, {Bank: "y", Cap: 10}, {Bank: "z", Cap: 10}},
 		Nodes:    []round.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}},
 	}

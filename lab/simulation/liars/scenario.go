@@ -93,6 +93,7 @@ func NewScenario(seed uint64) Scenario {
 	}
 	s.Federation = dealer.Federation{
 		Name:         "simulated",
+		AlwaysCut:    seed%4 != 3,
 		Model:        model.Flat(pick(d, 4000, 4000, 8000, 48000)),
 		Profile:      plan.Compact,
 		Bound:        2,

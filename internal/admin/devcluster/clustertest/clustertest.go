@@ -34,12 +34,13 @@ const Patience = 3 * time.Minute
 
 // Small returns a cluster that is quick to test with: 3 nodes, and 4 banks with
 // a cap of 1,000 and 10,000 parameters. A round closes when all 4 are in.
+// Its updates are cut into shards, as those of a real network are.
 func Small() devcluster.Spec {
 	return devcluster.Spec{
 		Nodes: 3,
 		Caps:  slices.Repeat([]uint64{1000}, 4),
 		Federation: dealer.Federation{
-			Model: model.Flat(10_000), Profile: plan.Compact, Bound: 8, Quorum: 3, Deadline: time.Hour,
+			Model: model.Flat(10_000), Profile: plan.Compact, Bound: 8, Quorum: 3, Deadline: time.Hour, AlwaysCut: true,
 		},
 	}
 }
