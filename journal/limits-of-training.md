@@ -18,7 +18,7 @@ If not, there is something to look at, and so a fix. If they do, no code can be 
 The second condition spares noise that training adds and takes off again. In a later round it is refused if the weights had gone three quarters of the way back to those that the average replaced.
 To refuse any change before a gradient was simpler, and would have stopped pruning, and methods that mix the average with the bank's own weights on purpose.
 To take the late weights for the start would break nobody, and needs one more copy of the model. A hook on a tensor is not pickled or copied with the model, which was the objection to a hook on `load_state_dict`.
-FSDP2 computes gradients for other tensors than the model's, so it is not covered.
+FSDP2 computes gradients for other tensors than the model's, so there the optimizer's first step counts.
 
 **Buffers.** To record all of them would refuse every bank's own scaler and class weights. Exact digests would refuse a table of sines that another processor has computed, so only signs count.
 A queue of random vectors looks like a projection at founding, which is why a buffer that changes is not compared. For the same reason a plain `submit`, which cannot see a change, compares none.
@@ -35,11 +35,12 @@ A queue of random vectors looks like a projection at founding, which is why a bu
 | The statistics of a whole normalization layer are trained ([286](bugs/286-a-trained-tensor-named-like-a-statistic.md)) | PyTorch's `InstanceNorm1d`, [byte for byte](trials/same_bytes.py) | `test_the_statistics_of_a_whole_layer_are_averaged_only_if_they_are_stated_to_be_trained` |
 | Updates leave out a trained mask ([273](bugs/273-a-trained-mask-is-never-averaged.md)) | A causal mask that the library does not save | `test_an_update_may_leave_out_a_mask_unless_that_is_stated_to_be_trained` |
 | `untied=True` is false, and only copies are shown ([202](bugs/202-a-transposed-tie.md)) | A script that copies its trained base into a target network | `test_a_hidden_tie_returns_just_what_an_untied_script_may` |
+| A program with no gradients, or a script in Flower or FLARE, puts other weights in place of those that it was given | Training that ends at the same values | |
 | A constant looks like trained weights, and takes noise | A tensor that training moves by less than the noise | |
 | Adapters lie on two releases with one name, or on a folder that is on another machine | The same folders, on one release | |
 | Banks differ in a random private vector, or in a buffer that `state_dict()` leaves out | Each bank's own mean of its features | |
 
-The last three have no test of their own, since the two runs are the same program. A heuristic for 202 [existed](bugs/202-a-transposed-tie.md#tensors-that-move-as-one), and it did refuse the right run.
+The last four have no test of their own, since the product is given the same values in both runs. A heuristic for 202 [existed](bugs/202-a-transposed-tie.md#tensors-that-move-as-one), and it did refuse the right run.
 
 **A checkpoint of 51b61273 has no marks** ([253](bugs/253-a-backbone-that-is-not-marked-frozen.md)). A tensor in it that differs from the program's is an old pretrained layer, or a trained one. Even one that is frozen now may have been trained before.
 It must open whole, as `test_a_checkpoint_without_marks_opens_whole_since_all_of_it_may_be_trained` shows. Training tells the two apart, and the refusal then comes before anything is sent.

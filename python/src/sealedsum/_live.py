@@ -3,13 +3,14 @@
 A model that is given to a second `SharedBase`, as by a second `Trainer.train()`, may no longer be untrained.
 """
 
-from collections.abc import Container, Iterable
+from collections.abc import Callable, Container, Iterable
+from functools import partial
 from pathlib import Path
 from typing import Any
 from weakref import ref
 
 import torch
-from torch.optim.optimizer import register_optimizer_step_post_hook
+from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 from torch.utils.hooks import unserializable_hook
 from torch.utils.weak import WeakIdKeyDictionary
 
@@ -43,16 +44,21 @@ class LiveBase:
     def watch(self, replaced: torch.Tensor | None = None) -> None:
         """Samples the weights now, and at training's first gradient. Those now may have replaced others."""
 
-        @unserializable_hook  # type: ignore[untyped-decorator]
-        def note(_: object) -> None:
-            if (base := own()) and base._hooks:
-                base._unhook()
-                base._at_first_gradient = base.sample()
-
         self._unhook()
         own, trained = ref(self), [one for one in self.parameters() if one.requires_grad]
         self._replaced, self._given, self._at_first_gradient = replaced, self.sample(), torch.zeros(0)
-        self._hooks = [one.register_hook(note) for one in trained if not hasattr(one, "to_local")]
+
+        @unserializable_hook  # type: ignore[untyped-decorator]
+        def hook(_: object) -> None:
+            if base := own():
+                base.note_gradient()
+
+        self._hooks = [one.register_hook(hook) for one in trained if not hasattr(one, "to_local")]
+
+    def note_gradient(self) -> None:
+        if not len(self._at_first_gradient):
+            self._unhook()
+            self._at_first_gradient = self.sample()
 
     def _unhook(self) -> None:
         while self._hooks:
@@ -97,13 +103,15 @@ class LiveBase:
         return self._writes != self._count_writes() and not self.is_overwritten
 
 
-def _note_step(optimizer: torch.optim.Optimizer, *_: object) -> None:
+def _tell_bases(tell: Callable[[LiveBase], None], optimizer: torch.optim.Optimizer, *_: object) -> None:
     stepped = (one for group in optimizer.param_groups for one in group["params"])
     for base in {base for one in stepped for base in _uses.get(one, {}).values() if base}:
-        base.note_training()
+        tell(base)
 
 
-register_optimizer_step_post_hook(_note_step)
+# FSDP2 computes its gradients for other tensors, so only a step shows that they have come.
+register_optimizer_step_pre_hook(partial(_tell_bases, LiveBase.note_gradient))
+register_optimizer_step_post_hook(partial(_tell_bases, LiveBase.note_training))
 
 
 class Uses:

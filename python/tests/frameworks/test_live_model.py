@@ -235,6 +235,16 @@ def test_weights_that_are_loaded_after_catching_up_are_no_training(bank: Bank) -
     assert bank.status().receipts == 0
 
 
+def test_a_step_shows_such_weights_if_no_gradient_does(bank: Bank) -> None:
+    """FSDP2 too gives the model's tensors their gradients by assignment."""
+    (shared := SharedBase(bank, model := make())).catch_up()
+    model.base.load_state_dict(nn.Linear(4, 4).state_dict())
+    model.base.bias.grad = torch.ones(4)
+    torch.optim.SGD(model.parameters(), lr=0.01).step()
+    with pytest.raises(BadRequest, match="other weights were loaded"):
+        shared.exchange(weight=1)
+
+
 def test_noise_that_training_takes_off_again_is_no_other_start(bank: Bank) -> None:
     (shared := SharedBase(bank, model := make())).catch_up()
     model.base.weight.data += (noise := torch.randn(4, 4))
