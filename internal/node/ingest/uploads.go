@@ -68,7 +68,9 @@ func (s *Service) IsArriving(n round.Number, bank round.Bank) bool {
 // pushesThird reports whether a bank's pieces go to all three replicas. A large round's always do, since its sums
 // would take too long.
 func (s *Service) pushesThird(r *round.Round, bank round.Bank) bool {
+	if isLarge := s.Blobs.IsLarge(r); isLarge || r.Phase != round.Open || s.PushBytes < 0 {
+		return isLarge
+	}
 	isSmall := int64(r.Banks/len(r.Groups))*(r.Params.WholeUpdateBytes()+bankBytes) <= s.PushBytes
-	isQuiet := s.PushBytes > 0 && !s.uploads.hear(r.Number, bank)
-	return r.Phase == round.Open && (isSmall || isQuiet) || s.Blobs.IsLarge(r)
+	return isSmall || !s.uploads.hear(r.Number, bank)
 }
