@@ -28,6 +28,8 @@ type takers struct {
 	serve      func(ctx context.Context, node round.NodeName, pieces int) error
 	info       *api.RoundInfo
 	askedAgain atomic.Int64
+	// marked is the nodes that the cluster has found slow.
+	marked []round.NodeName
 
 	mu                     sync.Mutex
 	requests, longest      int
@@ -45,6 +47,15 @@ func (k taker) RoundTrip() time.Duration  { return k.roundTrip }
 
 func (k *takers) Ciphertexts(context.Context, round.Span) ([]byte, residue.Fingerprint, error) {
 	return nil, residue.Fingerprint{}, nil
+}
+
+func (k taker) Placement(context.Context, round.Number) (*api.RoundInfo, error) {
+	info := *k.info
+	info.Round, info.Nodes = 1, slices.Clone(info.Nodes)
+	for i, node := range info.Nodes {
+		info.Nodes[i].Slow = slices.Contains(k.marked, node.Name)
+	}
+	return &info, nil
 }
 
 func (k taker) AckAgain(context.Context, round.Number, int, round.Hash, string) ([]record.Ack, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net/http"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -68,6 +69,22 @@ func TestAQuickBankSendsItsPiecesOnAtOnceFromAPausedNode(t *testing.T) {
 		k := uploadThrough(t, silences{length: time.Hour, isSilent: func(node string) bool { return node == "node-001" }})
 		if asked := k.askedAgain.Load(); asked > 0 || k.requests == len(k.info.PieceReplicas) {
 			t.Errorf("it made %d requests, and asked for acks %d times", k.requests, asked)
+		}
+	})
+}
+
+// Half of the nodes are slow, so the bank cannot tell that it is not its own link.
+func TestABankLeavesTheNodesThatTheClusterHasMarked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := &takers{marked: []round.NodeName{"node-001", "node-003"}}
+		k.serve = func(ctx context.Context, node round.NodeName, _ int) error {
+			if clock.Sleep(ctx, 50*time.Millisecond); slices.Contains(k.marked, node) {
+				clock.Sleep(ctx, time.Minute)
+			}
+			return ctx.Err()
+		}
+		if took := k.upload(t, false); took > lateUpload.least {
+			t.Errorf("the upload took %v", took)
 		}
 	})
 }

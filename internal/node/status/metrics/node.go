@@ -135,6 +135,8 @@ func (s sink) cluster(state *rules.State) {
 	for _, node := range state.Nodes {
 		s.labelled("slow_node", "1 if the labelled node is marked as much slower than the others.",
 			"peer", string(node.Name), oneIf(node.Slow))
+		s.labelled("quiet_node", "1 if the labelled node sits out the rounds, since it is or has lately been away.",
+			"peer", string(node.Name), oneIf(node.Quiet))
 		s.labelled("node_speed", "The speed by which the labelled node gets its share; 1 is the mean.",
 			"peer", string(node.Name), node.RelativeSpeed())
 		switch {
