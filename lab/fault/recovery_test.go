@@ -408,6 +408,9 @@ func TestNodeWhoseDiskHangsIsReplacedAndComesBack(t *testing.T) {
 			w.check(1)
 			mend()
 			w.settled()
+			w.until("its probation is over", func(s *api.Status) bool {
+				return !slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Quiet })
+			})
 			w.wholeRound(2)
 			if !slices.ContainsFunc(w.placement(3), holds) {
 				t.Errorf("%s is back, and has no shard", victim)

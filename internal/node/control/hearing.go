@@ -1,8 +1,10 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"time"
 
@@ -125,14 +127,16 @@ func (c *Controller) examine(ctx context.Context, nodes []round.Node) ([]api.Fin
 	for answer := range peers.All(ctx, nodes, unlessSilent(c, c.Peers.Health)) {
 		if answer.Err != nil {
 			isOnlyLate := canListen && answer.Err != errSilent && ctx.Err() != nil
-			findings[answer.Index] = api.Finding{IsAway: !isOnlyLate, IsUnfit: true}
+			findings[answer.Index] = api.Finding{IsAway: !isOnlyLate, IsUnfit: true, Why: answer.Err.Error()}
 			continue
 		}
 		h := answer.Value
-		// Nodes may share their storage.
-		isStalled := h.DiskSilence > diskStall && c.Blobs.Silence() < diskStall/4
-		findings[answer.Index] = api.Finding{IsAway: h.Problem != "" || isStalled, IsUnfit: h.Problem != "", IsFull: h.IsFull}
-		healths[answer.Index] = h
+		f := api.Finding{IsUnfit: h.Problem != "", IsFull: h.IsFull, Why: h.Problem}
+		f.IsAway = f.IsUnfit && !strings.HasPrefix(h.Problem, outOfTouchProblem)
+		if h.DiskSilence > diskStall && c.Blobs.Silence() < diskStall/4 { // Nodes may share their storage.
+			f.IsAway, f.Why = true, cmp.Or(f.Why, "its disk has stalled")
+		}
+		findings[answer.Index], healths[answer.Index] = f, h
 	}
 	return findings, healths
 }

@@ -74,6 +74,16 @@ func (v *verdict) accusers(s *rules.State, node round.Node) (count int) {
 	return count
 }
 
+// why is some juror's reason to find the first of the accused away.
+func (v *verdict) why() (reason string) {
+	for _, findings := range v.findings {
+		if f := findings[v.accused[0].Name]; f.IsAway {
+			reason = max(reason, f.Why)
+		}
+	}
+	return reason
+}
+
 // those returns the accused of which something is true, or none unless it is true of the first.
 func (v *verdict) those(is func(round.Node) bool) []round.Node {
 	if !is(v.accused[0]) {

@@ -114,7 +114,7 @@ func (c *Controller) setAside(ctx context.Context, v *verdict, isCut bool) bool 
 		}
 		return s.MarkQuiet(nodes, c.View.AgreedNow()), nil
 	})
-	c.logMarks(change, nodes, "quiet", true)
+	c.logMarks(change, nodes, "quiet", true, "why", v.why())
 	return nodes != nil
 }
 
@@ -138,10 +138,10 @@ func (c *Controller) mark(ctx context.Context, nodes []round.Node, down bool) {
 	c.logMarks(change, nodes, "down", down)
 }
 
-func (c *Controller) logMarks(change *rules.Change, nodes []round.Node, mark string, isSet bool) {
+func (c *Controller) logMarks(change *rules.Change, nodes []round.Node, marks ...any) {
 	for _, node := range nodes {
 		if change != nil {
-			c.Log.Warn("marked a node", "other", node.Name, mark, isSet)
+			c.Log.Warn("marked a node", append([]any{"other", node.Name}, marks...)...)
 		}
 	}
 }

@@ -237,6 +237,15 @@ func TestNoNodeIsSetAsideForBeingBusyOrOnOneNodesWord(t *testing.T) {
 	})
 }
 
+func TestANodeThatIsOnlyOutOfTouchWithTheLedgerKeepsItsWorkUntilItIsDown(t *testing.T) {
+	withWatching(t, 6, replaceAfter, func(x *watching) {
+		n, _ := x.nodes.Load(round.NodeName("c"))
+		n.(*node).Line.IsCut.Store(true)
+		x.expect(replaceAfter, "", "")
+		x.expect(replaceAfter, "", "c")
+	})
+}
+
 func TestOneSideOfACutSitsOutAndNobodyIsMarkedDown(t *testing.T) {
 	withWatching(t, 9, replaceAfter, func(x *watching) {
 		isCut := func(from, to round.NodeName) bool {

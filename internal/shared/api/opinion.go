@@ -10,11 +10,14 @@ import (
 // Finding is what one node has just found by calling another. The zero value says that the other is fit.
 type Finding struct {
 	// IsAway says that it does no work: it is silent, refuses calls, reports a problem, or its disk has stalled.
+	// To be out of touch with the ledger does not count, since load can do that to several nodes at once.
 	IsAway bool `json:"is_away,omitempty"`
 	// IsUnfit says that it reports a problem, or has not said in time how it is. It may be only busy.
 	IsUnfit bool `json:"is_unfit,omitempty"`
 	// IsFull says that its problem is only a lack of room.
 	IsFull bool `json:"is_full,omitempty"`
+	// Why is for the log.
+	Why string `json:"why,omitempty"`
 }
 
 // Opinion has a node's findings. It leaves out the nodes that it cannot judge.
