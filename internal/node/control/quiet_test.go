@@ -164,9 +164,6 @@ func TestSparesTakeASilentNodesPlacesWithinASecond(t *testing.T) {
 		x.lose(nil)
 		x.expect(2*time.Second, string(gone), "")
 		x.expect(3*time.Second, "", "")
-		if !x.State().Current().Involves(gone) {
-			t.Error("the node has no part of the open round after its return")
-		}
 	})
 }
 

@@ -100,23 +100,34 @@ func (s *State) Save(id round.GroupID, strikes, entries int, words []Word) *Chan
 	return &Change{Save: g.receipts[entries-1]}
 }
 
-// Awaited names the replicas for which a mark or the publication waits, in shards that two others have reported.
+// Awaited names the replicas for which a mark or the publication waits, in shards that others have reported.
+// A standby is not among them until two have, since it copies what they agree on.
 func (s *State) Awaited() (names []round.NodeName) {
 	r := s.Current()
 	if r == nil {
 		return nil
 	}
 	note := func(replicas round.ReplicaSet, holders []round.NodeName) {
-		if len(holders) >= round.VouchersNeeded && !custody.Of(s.Outlook(r), holders...).AreSafe() {
+		due := replicas[:]
+		if len(holders) < round.VouchersNeeded {
+			due = due[:round.ActiveReplicas]
+		}
+		if len(holders) > 0 && !custody.Of(s.Outlook(r), holders...).AreSafe() {
 			isHolder := func(name round.NodeName) bool { return slices.Contains(holders, name) }
-			names = append(names, slices.DeleteFunc(replicas[:], isHolder)...)
+			names = append(names, slices.DeleteFunc(due, isHolder)...)
 		}
 	}
 	for id, g := range s.groups {
 		isWaiting := id.Round == r.Number && id.Group < len(r.Groups) && g.Checkpoint > s.Saved(id)
 		for shard := 0; isWaiting && shard < r.Shards(); shard++ {
 			id := round.GroupShard{GroupID: id, Shard: shard}
-			note(r.ReplicasOf(id), s.holdersOfAgreed(id, g.Checkpoint))
+			holders := s.holdersOfAgreed(id, g.Checkpoint)
+			for _, h := range s.signedSums(id) {
+				if holders == nil && h.Receipts == g.Checkpoint && s.showsDisk(h) {
+					holders = append(holders, h.Report.Node)
+				}
+			}
+			note(r.ReplicasOf(id), holders)
 		}
 	}
 	for shard := 0; r.Phase == round.Closed && shard < r.Shards(); shard++ {
