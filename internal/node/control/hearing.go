@@ -13,6 +13,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/shared/clock"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/timing"
+	"github.com/sealedsum/sealedsum/internal/shared/transport"
 )
 
 // Busy is not dead. Any word from a node, in any call, counts as life, and a node waits longer for one
@@ -24,6 +25,8 @@ const (
 	leastPatience, lagFactor = 200 * time.Millisecond, 3
 	// It also has the time in which a spare would get its sums, at so many bytes a second.
 	movedPerSecond = 100_000_000
+	// mostPatience outlasts the queue of a full link, and ends a probe before the node would seem to have been paused.
+	mostPatience = 3 * time.Second
 	// lagHalfLife is how soon a slow answer is forgotten.
 	lagHalfLife = 5 * time.Second
 	// diskStall is how long a disk may finish no write before other nodes, whose own disks work, take over.
@@ -38,7 +41,7 @@ type Listener interface {
 	RoundTrip() time.Duration
 }
 
-var errSilent = errors.New("the node is silent")
+var errSilent, errBusy = errors.New("it is silent"), errors.New("it is too busy to answer")
 
 // lag is the longest that a working node has lately taken to answer.
 type lag struct {
@@ -68,7 +71,7 @@ func (c *Controller) patience() time.Duration {
 	if state, _ := c.View.Head(); state.Rounds[state.Newest] != nil {
 		patience += c.timeToMove(state.Rounds[state.Newest])
 	}
-	return min(patience, timing.ProbeTimeout)
+	return min(patience, mostPatience)
 }
 
 // timeToMove is how long a spare would take to get a node's sums of a round.
@@ -96,23 +99,30 @@ func (c *Controller) isHeard(ctx context.Context, l Listener, node round.Node, q
 	return false
 }
 
-// unlessSilent makes a call that ends with errSilent as soon as its node is, and goes on while that is only busy.
-func unlessSilent[T any](c *Controller, call peers.Call[T]) peers.Call[T] {
+// unlessSilent makes a call that ends with errSilent as soon as its node is. One that is only busy has until a timeout.
+func unlessSilent[T any](c *Controller, timeout time.Duration, call peers.Call[T]) peers.Call[T] {
 	l, canListen := c.Peers.(Listener)
 	return func(ctx context.Context, node round.Node) (T, error) {
+		calling, end := context.WithTimeout(ctx, timeout)
+		defer end()
 		if !canListen || node.Name == c.self {
-			return call(ctx, node)
+			return call(calling, node)
 		}
-		ctx, end := context.WithCancelCause(ctx)
-		defer end(nil)
+		wasSilent := make(chan bool, 1)
 		go func() {
-			for clock.Sleep(ctx, pingEvery/2) && c.isHeard(ctx, l, node, 4) {
+			isSilent := false
+			for !isSilent && clock.Sleep(calling, pingEvery/2) {
+				isSilent = !c.isHeard(ctx, l, node, 4)
 			}
-			end(errSilent)
+			end()
+			wasSilent <- isSilent
 		}()
-		value, err := call(ctx, node)
-		if err != nil && context.Cause(ctx) == errSilent {
+		value, err := call(calling, node)
+		isLate := calling.Err() != nil || errors.Is(err, transport.ErrStopped)
+		if end(); err != nil && <-wasSilent {
 			err = errSilent
+		} else if err != nil && isLate {
+			err = errBusy
 		}
 		return value, err
 	}
@@ -120,14 +130,10 @@ func unlessSilent[T any](c *Controller, call peers.Call[T]) peers.Call[T] {
 
 // examine asks some nodes how they are. One that does not say gets no health.
 func (c *Controller) examine(ctx context.Context, nodes []round.Node) ([]api.Finding, []*api.Health) {
-	ctx, cancel := context.WithTimeout(ctx, timing.ProbeTimeout)
-	defer cancel()
 	findings, healths := make([]api.Finding, len(nodes)), make([]*api.Health, len(nodes))
-	_, canListen := c.Peers.(Listener)
-	for answer := range peers.All(ctx, nodes, unlessSilent(c, c.Peers.Health)) {
+	for answer := range peers.All(ctx, nodes, unlessSilent(c, timing.ProbeTimeout, c.Peers.Health)) {
 		if answer.Err != nil {
-			isOnlyLate := canListen && answer.Err != errSilent && ctx.Err() != nil
-			findings[answer.Index] = api.Finding{IsAway: !isOnlyLate, IsUnfit: true, Why: answer.Err.Error()}
+			findings[answer.Index] = api.Finding{IsAway: answer.Err != errBusy, IsUnfit: true, Why: answer.Err.Error()}
 			continue
 		}
 		h := answer.Value

@@ -119,9 +119,7 @@ func (c *Controller) poll(ctx context.Context, s *rules.State, accused []round.N
 		asked = append(asked, me)
 	}
 	// A call that is still under way is left to end, since to cut it short would cost its connection.
-	ask := unlessSilent(c, func(ctx context.Context, juror round.Node) (*api.Opinion, error) {
-		ctx, cancel := context.WithTimeout(ctx, timing.ProbeTimeout+2*timing.RoundTrip)
-		defer cancel()
+	ask := unlessSilent(c, mostPatience+4*timing.RoundTrip, func(ctx context.Context, juror round.Node) (*api.Opinion, error) {
 		if juror.Name == c.self {
 			return c.Opinion(ctx, namesOf(accused)), nil
 		}

@@ -55,13 +55,11 @@ type heardAccount struct {
 
 // inquire asks the nodes what they owe the banks, and reports whether the close must wait.
 func (c *Controller) inquire(ctx context.Context, s *rules.State, heard map[round.NodeName]heardAccount) bool {
-	ctx, cancel := context.WithTimeout(ctx, timing.ProbeTimeout)
-	defer cancel()
 	nodes := slices.DeleteFunc(slices.Clone(s.Nodes), func(n round.Node) bool {
 		return n.Down || n.Quiet || n.Name == c.self
 	})
 	silent := len(nodes)
-	for answer := range peers.All(ctx, nodes, unlessSilent(c, c.Peers.Health)) {
+	for answer := range peers.All(ctx, nodes, unlessSilent(c, timing.ProbeTimeout, c.Peers.Health)) {
 		if answer.Err != nil {
 			continue
 		}

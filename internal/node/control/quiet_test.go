@@ -27,6 +27,8 @@ type watching struct {
 	isLost atomic.Pointer[func(from, to round.NodeName) bool]
 	// busyFor delays each answer but those to pings.
 	busyFor atomic.Int64
+	// lag delays those too.
+	lag atomic.Int64
 	// steps has the names of the quiet nodes, each time that those changed.
 	steps chan string
 }
@@ -124,7 +126,9 @@ func (l line) AwaitWord(ctx context.Context, of round.Node, _ time.Time) bool {
 			return false
 		}
 	}
-	return true
+	// An answer is on its way however often the caller stops waiting for it.
+	lag := time.Duration(l.x.lag.Load())
+	return lag == 0 || clock.Sleep(ctx, lag-time.Duration(time.Now().UnixNano())%lag)
 }
 
 func (l line) reach(ctx context.Context, of round.Node) (*node, error) {
@@ -231,6 +235,16 @@ func TestNoNodeIsSetAsideForBeingBusyOrOnOneNodesWord(t *testing.T) {
 		x.lose(func(from, _ round.NodeName) bool { return from == "a" })
 		x.expect(3*replaceAfter, "", "")
 		x.expectSteps()
+	})
+}
+
+func TestWhereAllAnswersAreSlowOnlyASilentNodeIsSetAside(t *testing.T) {
+	withWatching(t, 6, replaceAfter, func(x *watching) {
+		x.lag.Store(int64(time.Second))
+		x.expect(replaceAfter, "", "")
+		x.pause("c")
+		x.expect(2*mostPatience, "c", "")
+		x.expectSteps("c")
 	})
 }
 
