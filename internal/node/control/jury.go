@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/sealedsum/sealedsum/internal/node/peers"
@@ -163,9 +164,15 @@ func (c *Controller) Opinion(ctx context.Context, about []round.NodeName) *api.O
 	nodes := slices.DeleteFunc(slices.Clone(state.Nodes), func(n round.Node) bool {
 		return !slices.Contains(about, n.Name)
 	})
+	began := time.Now()
 	findings, _ := c.examine(ctx, nodes)
+	hearsOthers := sync.OnceValue(func() bool { return c.hearsOthers(ctx, state, about) })
 	opinion := &api.Opinion{Findings: map[round.NodeName]api.Finding{}}
 	for i, node := range nodes {
+		// When load comes suddenly, all seem silent. It tells only if others answer at once, and this one still has not.
+		if findings[i].Why == errSilent.Error() && (!hearsOthers() || c.hasSpoken(node, began)) {
+			findings[i].IsAway = false
+		}
 		if node.Name == c.self || c.isJudge() {
 			opinion.Findings[node.Name] = findings[i]
 		}
@@ -176,6 +183,34 @@ func (c *Controller) Opinion(ctx context.Context, about []round.NodeName) *api.O
 		}
 	}
 	return opinion
+}
+
+// hearsOthers reports whether half of the unmarked jurors, apart from this node and the accused, answer a ping promptly.
+func (c *Controller) hearsOthers(ctx context.Context, s *rules.State, accused []round.NodeName) bool {
+	others, _ := c.jurors(s)
+	others = slices.DeleteFunc(others, func(n round.Node) bool {
+		return n.IsShunned() || n.Name == c.self || slices.Contains(accused, n.Name)
+	})
+	ping := func(ctx context.Context, n round.Node) (bool, error) {
+		return c.isHeard(ctx, c.Peers.(Listener), n, 2), nil
+	}
+	heard := 0
+	for answer := range peers.All(ctx, others, ping) {
+		if answer.Value {
+			heard++
+		}
+		if 2*heard >= len(others) {
+			break
+		}
+	}
+	return 2*heard >= len(others)
+}
+
+// hasSpoken waits for nothing.
+func (c *Controller) hasSpoken(node round.Node, since time.Time) bool {
+	ended, end := context.WithCancel(context.Background())
+	end()
+	return c.Peers.(Listener).AwaitWord(ended, node, since)
 }
 
 // isJudge is false while this node is out of touch with the ledger or its disk hangs, since that may be so for all.

@@ -120,19 +120,19 @@ type line struct {
 
 func (l line) RoundTrip() time.Duration { return 0 }
 
-func (l line) AwaitWord(ctx context.Context, of round.Node, _ time.Time) bool {
+func (l line) AwaitWord(ctx context.Context, of round.Node, since time.Time) bool {
 	for of.Name != l.from && (*l.x.isLost.Load())(l.from, of.Name) {
 		if !clock.Sleep(ctx, timing.QuickRetry) {
 			return false
 		}
 	}
-	// An answer is on its way however often the caller stops waiting for it.
+	// Answers come only at each multiple of the lag.
 	lag := time.Duration(l.x.lag.Load())
-	return lag == 0 || clock.Sleep(ctx, lag-time.Duration(time.Now().UnixNano())%lag)
+	return lag == 0 || time.Now().Truncate(lag).After(since) || clock.Sleep(ctx, time.Until(time.Now().Truncate(lag).Add(lag)))
 }
 
 func (l line) reach(ctx context.Context, of round.Node) (*node, error) {
-	if !l.AwaitWord(ctx, of, time.Time{}) || !clock.Sleep(ctx, time.Duration(l.x.busyFor.Load())) {
+	if !l.AwaitWord(ctx, of, time.Now()) || !clock.Sleep(ctx, time.Duration(l.x.busyFor.Load())) {
 		return nil, ctx.Err()
 	}
 	n, _ := l.x.nodes.Load(of.Name)
