@@ -94,9 +94,10 @@ func printFailure(stdout, stderr io.Writer, asJSON bool, err error) {
 	}
 	object["error"], _ = json.Marshal(struct {
 		*refusal.Error
-		LacksBase  bool `json:"lacks_base,omitempty"`
-		SameValues bool `json:"same_values,omitempty"`
-	}{failure, failure.LacksBase, failure.SameValues})
+		LacksBase  bool     `json:"lacks_base,omitempty"`
+		SameValues bool     `json:"same_values,omitempty"`
+		Awaited    []string `json:"awaited,omitempty"`
+	}{failure, failure.LacksBase, failure.SameValues, failure.Awaited})
 	printJSON(stdout, object)
 }
 

@@ -10,7 +10,7 @@ from safetensors.numpy import save_file
 
 import sealedsum
 from sealedsum._command import run
-from support import PATIENCE_S, make_base
+from support import PATIENCE_S, eventually, make_base
 
 COUNTS = {"cells": np.zeros((3, 3000), np.int64), "rows": np.zeros((), np.int64)}
 
@@ -89,13 +89,19 @@ def test_mistakes_are_refused_with_their_remedy(cluster: sealedsum.LocalCluster,
     assert bank.status().receipts == 0
 
 
-def test_the_status_names_the_banks_that_a_sum_awaits() -> None:
+def test_a_bank_that_is_in_a_sum_is_told_which_banks_it_awaits() -> None:
     counts = {"counts": np.ones(3, np.int64)}
+
+    def awaited(bank: sealedsum.Bank) -> tuple[str, ...]:
+        with pytest.raises(sealedsum.NotPublished) as refusal:
+            bank.fetch(1)
+        return refusal.value.awaited
+
     with sealedsum.local_cluster(counts, banks=3) as cluster:
-        first, *others = cluster.banks()
-        assert first.status().awaited == []
+        first, second, third = cluster.banks()
         first.submit(counts, round=1)
-        assert first.status().awaited == [bank.name for bank in others]
+        eventually(lambda: awaited(first) == (second.name, third.name))
+        assert awaited(second) == ()
 
 
 def test_a_model_for_trees_takes_no_statistics() -> None:

@@ -32,3 +32,26 @@ func (c *Cluster) Missing(ctx context.Context, p *Publication) (names []string, 
 	}
 	return names, nil
 }
+
+// NameAwaited adds to a fetch's refusal the banks that summed round n still lacks, if a node says so at once.
+func (c *Cluster) NameAwaited(ctx context.Context, n round.Number, err error) error {
+	if n == 0 || !refusal.Is(err, refusal.NotPublished) {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	info, unknown := c.roundInfo(ctx, n, answerWithin, func(ctx context.Context, node Node) (*api.RoundInfo, error) {
+		return node.Round(ctx, n)
+	})
+	if unknown != nil || len(info.Awaited) == 0 {
+		return err
+	}
+	var names []string
+	for _, bank := range info.Awaited[:min(len(info.Awaited), api.MostAwaited)] {
+		names = append(names, string(bank))
+	}
+	named := refusal.New(refusal.NotPublished, "round %d has not published, and lacks the numbers of %q; "+
+		"wait for them", n, names)
+	named.Awaited = names
+	return named
+}

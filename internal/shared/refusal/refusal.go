@@ -105,6 +105,8 @@ type Error struct {
 	LacksBase bool `json:"-"`
 	// SameValues says, with Duplicate, that the receipt is for the very values of this call. No node can set it.
 	SameValues bool `json:"-"`
+	// Awaited names, with NotPublished, banks that a summed round lacks. A bank's client asks for them separately.
+	Awaited []string `json:"-"`
 	// Ticket keeps the place of a bank that is told Overloaded while it waits to begin an upload.
 	// ProbeBytes then asks it for a probe of that size, by which the node measures its link.
 	Ticket     string `json:"ticket,omitempty"`

@@ -39,6 +39,8 @@ class NotPublished(SealedSumError):
     """The round has no aggregate yet."""
 
     code, retry = "not_published", True
+    awaited: tuple[str, ...] = ()
+    """Up to 20 banks that a summed round lacks, if this bank is in it. That is one node's word."""
 
 
 class Abandoned(SealedSumError):
@@ -169,6 +171,8 @@ def from_json(fields: dict[str, Any]) -> SealedSumError:
     error = kind(fields["message"])
     if not error.code:  # It has no class of its own.
         error.code, error.retry = fields["code"], bool(fields.get("retry"))
+    if isinstance(error, NotPublished):
+        error.awaited = tuple(fields.get("awaited", ()))
     if isinstance(error, Stale):
         error.lacks_base = bool(fields.get("lacks_base"))
     if isinstance(error, Duplicate):

@@ -100,7 +100,9 @@ class PlayedBank:
         with cluster.changed:
             while round >= cluster.open:
                 if time.monotonic() > end:
-                    raise errors.NotPublished
+                    error = errors.NotPublished()
+                    error.awaited = tuple(b.name for b in cluster.banks if b.name not in cluster.entries)
+                    raise error
                 cluster.changed.wait(min(cluster.deadline / 4, wait))
                 cluster.close_if_due()
             if round not in cluster.published:
@@ -116,12 +118,7 @@ class PlayedBank:
         cluster = self._cluster
         with cluster.changed:
             cluster.close_if_due()
-            awaited = [
-                bank.name for bank in cluster.banks if cluster.entries and bank.name not in cluster.entries
-            ]
-            return Status(
-                cluster.open, cluster.open - 1, len(cluster.entries), cluster.quorum, "", awaited=awaited
-            )
+            return Status(cluster.open, cluster.open - 1, len(cluster.entries), cluster.quorum, "")
 
 
 def at_each(banks: Sequence[Any], work: Callable[[Any, int], Any]) -> list[Any]:

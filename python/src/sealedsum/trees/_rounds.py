@@ -31,7 +31,6 @@ TENSOR = "trees"
 TAG_CELLS, CELL_BYTES = 2, 3  # Every plan takes values of three bytes.
 FIRST_REMINDER_S, REMIND_EVERY_S = 20, 120
 SLOW_ROUND_S = 10
-WAITS = (NotPublished, *OUTAGES)
 
 
 class Interrupted(Exception):
@@ -155,12 +154,13 @@ class Rounds:
             try:
                 aggregate = self.bank.fetch(self.round, wait=min(patience, deadline.left()))
                 return aggregate.manifest, aggregate.tensors[TENSOR]
-            except WAITS:
-                patience = REMIND_EVERY_S
-            status = deadline.persist(self.bank.name, self.bank.status)
-            if status.latest_published < self.round or not deadline.left():
-                away = [bank for bank in status.awaited if bank in owing] or status.awaited
-                self.remind(away, deadline, status.why)
+            except NotPublished as error:
+                away = [bank for bank in error.awaited if bank in owing] or error.awaited
+                self.remind(away, deadline, deadline.persist(self.bank.name, self.bank.status).why)
+            except OUTAGES:
+                if not deadline.left():
+                    raise
+            patience = REMIND_EVERY_S
 
     def _await_a_late_member(self, owing: set[str], give_up_at: float) -> None:
         deadline, reminder = Deadline(self.wait), time.monotonic() + FIRST_REMINDER_S
