@@ -9,3 +9,4 @@ Nobody else has checked these yet.
 | `training.expectAll` in `client` | It skips the check for exact zeros if the model has whole weights | New tests use it for those too. Its old callers keep the check |
 | the last check of a file's metadata in `test_files.py` | Two rounds' files must now differ in `sealedsum.manifest` too | A fetched file names its manifest |
 | the oracle of `TestLiars` | It counts the round that a revert abandons as given up | A lying operator invents orders of every kind, and so now reverts. The oracle knew only `abandon` |
+| `plans-of-differences.txtar` | The disks are 60 and 80 GB, in place of 52 and 64 | A node keeps two more snapshots, of 4 or 8 GB |
