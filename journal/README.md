@@ -127,6 +127,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [gathered-testimony](gathered-testimony.md) | why a large cluster's signers may take the word of two gatherers |
 | [departures](departures.md) | how a round keeps the testimony of a node that is revoked or drained |
 | [quick-rounds](quick-rounds.md) | what a small round waits for, and what was taken out |
+| [short-rounds](short-rounds.md) | a bank's five steps in a small round, and its second calls |
 | [damaged-notes](damaged-notes.md) | what a node does when one of its own small files is damaged |
 | [all-but-one](all-but-one.md) | why a signer need not wait for the last node to answer, and when it still must |
 | [attack-on-the-witnesses](attack-on-the-witnesses.md) | what broke and what held when three witnesses, the damaged notes and the deadline were attacked |

@@ -91,3 +91,4 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed tests: pending entries](pending-entries.md)
 - [Changed tests: the operators' orders](operators-orders.md)
 - [Changed tests: the third copy](third-copy.md)
+- [Changed tests: short rounds](short-rounds.md)

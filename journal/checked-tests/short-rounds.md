@@ -1,0 +1,15 @@
+# Changed tests: short rounds
+
+These changed with [short rounds](../short-rounds.md). No test was renamed or removed. Nobody else has checked them yet.
+
+| test | change | reason |
+| --- | --- | --- |
+| `clustertest.Small`, the campaign, and the fixtures of `internal/node` | They set `AlwaysCut` | Their small models would now be one shard, and they are about several. With the setting, their rounds are placed and sent as before |
+| The scenarios of `lab/simulation` and of its liars | They set `AlwaysCut`, except in one seed of eight and one of four | Both kinds of round need their faults. The choice draws no random number, so the other seeds play as before |
+| `world.intercept` in `client` | It also takes the placement out of the mail, and the shard out of the manifest's answer | Any node may leave those out. Otherwise a bank would not make the calls that these tests tamper with. `short_test.go` tampers with the shard that comes with a manifest |
+| `TestANodeCannotAskForCiphertextThatWasNeverSentWhileTheBankDownloadsItsRound` | The download takes 20 s, not 8 | A bank asks what is lacking only after 18 s without progress. The lie that the test counted was in the second word on the publication, so it never reached its subject. It does now |
+| `TestASecondNodeConfirmsAReceiptWhateverHasBecomeOfItsRound` | The bank's other calls are held too, while the commit's answer is | The bank now commits at a second node beside the late one, and had its receipt before the test's event |
+| `TestACancelledCallBlamesNoNode`, `TestAWaitingBankLeavesANodeOnlyWhenItsPulsesStop`, and the callers of `FreshOrdersForKey` and `LatestIfOver` | They call the functions that replaced those | They check the same |
+| The liars' `checkToldOver` | It checks each round in the list | `retired` was one round |
+| `TestEveryOpaqueFieldThatBanksGetIsAccountedFor` | It takes `Mail.Info` for the `RoundInfo` that it is | The reasons are the same |
+| `ConnectThrough` in `client` | It binds `AfterOutage` to the bank | It copied a closure that looked for the old cluster, so `TestABankThatOnlyWaitsShowsItsReceiptAfterAnOutage` failed |
