@@ -156,7 +156,8 @@ const mostAsksForTicket = 8
 func (c *Cluster) awaitAdmission(ctx context.Context, n round.Number, b api.Begin) (*api.RoundInfo, error) {
 	var known *api.RoundInfo
 	c.tickets.update(n, func(t *ticket) { b.Head, known, t.head, t.info = t.head, t.info, 0, nil })
-	if known != nil && known.Key.ID == b.Key && !b.GivesWay {
+	// Whatever would be refused is put to a node, before any of it is encrypted.
+	if known != nil && known.Key.ID == b.Key && max(known.LeastWeight, 1) <= b.Weight && b.Weight <= known.Cap {
 		known.Ticket = c.tickets.of(n).token
 		return known, nil
 	}

@@ -37,8 +37,8 @@ func (s *Service) Begin(
 	return s.View.RoundInfo(state, r, bank), nil
 }
 
-// Invite is Begin for a small update, by the view as it is. It returns nil in place of any refusal. It cannot check the
-// key and the weight, which the header of the first piece has too.
+// Invite is Begin for a small update, by the view as it is. It returns nil in place of any refusal. The bank itself
+// compares its key and its weight, which the header of its piece has too.
 func (s *Service) Invite(number round.Number, bank round.Bank) *api.RoundInfo {
 	state, _ := s.View.State()
 	r, err := state.OpenTo(number, bank)
@@ -50,6 +50,7 @@ func (s *Service) Invite(number round.Number, bank round.Bank) *api.RoundInfo {
 	}
 	info := s.View.RoundInfo(state, r, bank)
 	info.UpdateBytes = r.Params.WholeUpdateBytes()
+	info.LeastWeight, info.Cap = state.Members[bank].LeastIn(number), state.Members[bank].CapIn(number)
 	return info
 }
 
