@@ -18,4 +18,5 @@
 | `aggregator`: `TestThePlannedDiskIsEnoughWithAReplicaDeadAndAFifthLessIsNot` | Its disks have no links, unless the round is large | With links, a fifth less than the plan is enough. The plan still allows for a result that is copied |
 | `httpapi`: `opaqueFields` | It allows the hashes in `asked` | Each is of a digest with 96 secret bits |
 | `lab/simulation`: `checkMarks` | An entry that needs no mark is checked at its commit, and again only if a later entry's mark passes it | That is when the rule judges its acks. A third of the seeds leave every third copy to a sum |
+| `lab/simulation`: `TestFingerprintStopsMiscounts` | It pushes every third piece | The oracle knows only true sums, so it would stop at a mark that rests on a miscounted one |
 | `lab/simulation`: `planted.txtar` | "nothing is gathered" became "nothing is pushed", "two acks save an entry" is new, and three patches follow their lines | The same bugs |

@@ -192,7 +192,7 @@ func TestFingerprintStopsMiscounts(t *testing.T) {
 				s := NewScenario(seed)
 				s.Faults, s.Handicap, s.MishapRate, s.Mischief, s.DoubleLoss = nil, nil, 0, 0, false
 				s.Weights, s.Settings.Quorum, s.Miscounts = []uint64{1, 1 << 31, 1<<31 - 1}, 3, c.bugs != "none"
-				s.Settings.Deadline = time.Second
+				s.Settings.Deadline, s.PushBytes = time.Second, 0 // A miscounted sum must not be the third copy.
 				if strings.HasPrefix(c.bugs, "group") {
 					// The light bank is all of group 1.
 					s.Nodes, s.Settings.GroupBanks, s.Weights = 6, 1, []uint64{1 << 31, 1, 1<<31 - 1}

@@ -19,7 +19,9 @@ type Scenario struct {
 	CacheBytes   int
 	// SumBytes is a machine's memory for sums, or 0 for the usual amount. With less, some or all live on its disk.
 	SumBytes int
-	Settings policy.Settings
+	// PushBytes says when a third copy is pushed: never if it is -1, always if 0, and while few banks send if 1.
+	PushBytes int64
+	Settings  policy.Settings
 	// UsedRounds are round numbers that were used up before the run.
 	UsedRounds round.Number
 	// Weights has the weight of each bank, which is also its cap.
@@ -140,7 +142,7 @@ func NewScenario(seed uint64) Scenario {
 	} else if seed >= FirstRunSeed {
 		s.enlarge(d)
 	}
-	s.SumBytes = pick(d, 0, 0, 1, 2<<10)
+	s.SumBytes, s.PushBytes = pick(d, 0, 0, 1, 2<<10), int64(seed/4%3)-1
 	return s
 }
 
