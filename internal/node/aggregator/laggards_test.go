@@ -32,3 +32,20 @@ func TestNoReplicaIsSetAsideIfAllAreSlow(t *testing.T) {
 		}
 	})
 }
+
+func TestRoundsRetireWithoutANodeThatIsOnlyQuiet(t *testing.T) {
+	for i := range 4 {
+		shape := clusterShape{nodes: 4, banks: 2, quorum: 2, diskBytes: ampleDisk, before: func(x *wholeNodes) {
+			x.genesis.Settings.ReplaceAfter = 24 * time.Hour
+		}}
+		withWholeNodes(t, shape, func(x *wholeNodes) {
+			time.Sleep(5 * time.Second)
+			x.stop(nodeName(i))
+			x.mustSubmit(1, 0, 1)
+			x.mustRetire(1)
+			if node, _ := x.state().Node(nodeName(i)); node.Down || !node.Quiet {
+				x.Errorf("the node is %+v", node)
+			}
+		})
+	}
+}

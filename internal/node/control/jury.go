@@ -164,6 +164,10 @@ func (c *Controller) Opinion(ctx context.Context, about []round.NodeName) *api.O
 	nodes := slices.DeleteFunc(slices.Clone(state.Nodes), func(n round.Node) bool {
 		return !slices.Contains(about, n.Name)
 	})
+	// A signer gives a silent witness its full time from the first question, so that is asked as soon as one is late.
+	if slices.ContainsFunc(nodes, mayBecomeQuiet) {
+		defer time.AfterFunc(c.patience()/3, c.callRoll).Stop()
+	}
 	began := time.Now()
 	findings, _ := c.examine(ctx, nodes)
 	hearsOthers := sync.OnceValue(func() bool { return c.hearsOthers(ctx, state, about) })
@@ -176,13 +180,16 @@ func (c *Controller) Opinion(ctx context.Context, about []round.NodeName) *api.O
 		if node.Name == c.self || c.isJudge() {
 			opinion.Findings[node.Name] = findings[i]
 		}
-		// A signer gives a silent witness its full time from the first question, so that should be asked now.
-		if last := c.rollCalledAt.Load(); findings[i].IsAway && mayBecomeQuiet(node) &&
-			(last == nil || time.Since(*last) > longestHoldUp) && c.rollCalledAt.CompareAndSwap(last, new(time.Now())) {
-			c.Witness.CallRoll()
-		}
 	}
 	return opinion
+}
+
+// callRoll does so only now and then, since a busy cluster has many late answers.
+func (c *Controller) callRoll() {
+	last := c.rollCalledAt.Load()
+	if (last == nil || time.Since(*last) > timing.MaxStaleness) && c.rollCalledAt.CompareAndSwap(last, new(time.Now())) {
+		c.Witness.CallRoll()
+	}
 }
 
 // hearsOthers reports whether half of the unmarked jurors, apart from this node and the accused, answer a ping promptly.
