@@ -149,6 +149,9 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [wake-ups](wake-ups.md) | waking a busy node once for a batch, and once for all its waiting banks |
 | [cost-of-a-byte](cost-of-a-byte.md) | checks as bytes arrive, huge pages, and an allowance at the door that lost; what is left above the roofline |
 | [account-of-a-byte](account-of-a-byte.md) | where the processor time of a byte goes; fewer uploads at once, and runs for slow banks and downloads |
+| [cost-of-memory](cost-of-memory.md) | a cache that follows the machine's memory, what fresh pages cost, and a door that keeps pace |
+| [larger-shards](larger-shards.md) | 18 pieces in place of 36, and why a byte still costs more than half of what it did |
+| [three-prototypes](three-prototypes.md) | our own cipher, added pairs and lazy writing: their gains, and why none is shipped |
 | [durable-sums](durable-sums.md) | a receipt for a durable sum in place of durable pieces, which is faster and was not shipped |
 | [idle-nodes](idle-nodes.md) | polling rarely while nothing happens, without noticing a failure later |
 | [copies](copies.md) | three at once, or two and a hedge |
@@ -171,6 +174,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [shared-calls](shared-calls.md) | a crowd's reads and writes of the ledger wait for a common tick, and a quick round's do not |
 | [cheaper-receipts](cheaper-receipts.md) | the witness's log, receipts in batches, few shards and kept connections, and why a bank still costs 11 ms |
 | [placement](placement.md) | rings, triples and random sets |
+| [shares-by-speed](shares-by-speed.md) | measuring a node's processor, disk and link, and moving shards within a round |
 | [equal-shares](equal-shares.md) | why seven nodes did the work of five, and what the gate costs near the limit |
 | **Using it** | |
 | [real-files](real-files.md) | seven public models with no flags: local tensors, a bound that fits, and a node's memory |

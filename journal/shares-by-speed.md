@@ -1,0 +1,66 @@
+# Shares by speed
+
+## The problem
+
+Every node got the same number of shards. On six separate machines, the slowest was 6% idle and the fastest 36%, and each wrote the same 31 GB.
+A prototype that was told the speeds carried 1.9 times as much. What was missing was a way to measure them, within a round, with no knowledge of the hardware.
+
+## What we built
+
+**A speed is work over busyness.** Each node counts the bytes of pieces that it has stored in the last 4 to 10 s, and how busy three things were (`host/meter.go`):
+
+| part | how it is measured | what that catches |
+| --- | --- | --- |
+| processor | the part of the clock's time in which Go's threads were not idle. If all the machine's cores are the node's, the machine's own idle time counts too | a slower processor, a host's steal, a container's quota, other programs, the network's own work, and the ledger's |
+| disk | with L writes under way on average, L / (1 + L) | any limit on its rate |
+| link | the node's intake, over the rate of the quickest copies that arrive | a full link, and not a slow sender |
+
+Voters and the leader need no rule of their own, because their extra work makes them slower by this measure.
+
+**A busy node asks.** Every probe of a neighbour carries its load. A node that is over 70% busy, beside one that is a fifth less so, asks all the nodes, and one transaction records the speeds and moves the shards.
+An idle or evenly loaded cluster makes no further call. Nor does a model with small updates, whose nodes store too little to be measured.
+
+**A move is small.** A shard keeps both nodes that have its pieces. One of them becomes the standby, and the standby may be replaced by another node, as long as the shard keeps its zones.
+So no speed, true or false, brings two copies to one node or zone. A node's word counts only within three times the middle node's, and a share only between 0.25 and 2.5 times the mean.
+The most that a liar gets is to be one of the two active replicas of every shard in its group. The search lowers the sum of work² / speed, with a small price for each move.
+
+**Groups get equal speed, and not unequal numbers of banks.** A bank's group is its index modulo the number of groups, and the witnesses' proof that no receipt is lost relies on that. To swap nodes of one zone between the groups, when a round opens, has the same effect and touches none of it.
+
+## What it gave
+
+These ran once each, on four cores of a machine with a load average of 60 to 130, whose host took a third of its time. Every sum was checked. Each is a single first round, so it includes the time to find the speeds.
+
+| six nodes | unequal | equal, with the same total | ratio of throughputs |
+| --- | --: | --: | --: |
+| processor: `cores = [0.25, 0.5]` against `[0.375]`; 130 banks of 40 MB | 66.5 s | 62.2 s | 0.94 |
+| disks of 10 and 20 MB/s against 15; 100 banks of 20 MB | 78.2 s | 78.5 s | 1.00 |
+
+Equal shares would use 0.67 of such a cluster; we did not time that. For the first row the rule that marks a starved node was off, since it acts below 0.3 cores. For the second, a patch made each write wait.
+Before the first move, the slow processors showed as 1.00 busy and the quick ones as 0.38 to 0.44. The slow disks showed as 0.86 to 0.89, and the quick ones as 0.58 to 0.79, and one move was enough.
+A link of 10 MB/s showed as 1.00, beside 0.06 to 0.08 at the others. That node was marked slow a moment later, so we have no run in which links alone decided the shares.
+
+In the brief's round on six separate machines, the nodes took between 17 and 26 GB each, and were all 10 to 17% idle. In the second round one host took up to half of a machine's time, and that node's intake fell to a quarter of the others' within 30 s.
+
+## What went wrong first
+
+- **We counted every byte written as work.** A checkpoint writes dozens of sums at once, so speeds wavered by a quarter, and shards moved every 6 s. Only pieces count now, over up to 10 s.
+- **The threads' time alone would have missed the real machines.** There the node used 30% of two cores, and the network's tunnel 37%, so a full machine looked half idle.
+- **The disk first counted as busy by its writes over six.** That is far from proportional to its load, so a move would have overshot. It also followed the processor's stalls, and read 0.96 on a disk that was idle.
+- **On the separate machines, shards still moved about every 13 s in the second round.** A machine's busyness wavers by a tenth. A new replica fetches the pieces of all uploads under way, and 1.19 and 1.32 bytes went between nodes for each uploaded, where 1.1 would do; the second round also had a kill.
+  Unless some speed is off by 30%, only half of each difference is now believed. In a test, noise of 8% then moves nothing.
+
+## What we did not choose
+
+| option | why not |
+| --- | --- |
+| Time the hash of each piece, as a fixed piece of work | It needs no load, but misses the ledger's work, and overrates a difference in vector instructions |
+| Time the copies between nodes | A copy is as slow as the slower end. If slow and quick nodes take turns in the ring, all copies are alike |
+| Have each node write its own speed | Each write would move shards onto a node that is about to give some away |
+| Balance at every change of the ledger | It could fight the rules that replace nodes. It runs only when speeds are recorded, and when a round opens |
+
+## What stands in the way
+
+- **A whole group that is slow gets no help from this within a round,** because a node must read all the receipts of a group that it serves. So [the trial of a group that is behind](groups-behind.md) stays.
+- **A node that gets almost no processor time stores too little to be measured,** so the mark for starved nodes stays too.
+- In a group of three, a node can be active for at most every shard, which is 1.5 times the mean.
+- A large round's standby gets the pieces too, so little can move once it has begun. Its next round is dealt by speed.
