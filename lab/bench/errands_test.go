@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sealedsum/sealedsum/client"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster"
 	"github.com/sealedsum/sealedsum/internal/admin/devcluster/clustertest"
 	"github.com/sealedsum/sealedsum/internal/shared/api"
@@ -110,10 +111,11 @@ func (p *pair) play(fetches bool) (real, played map[string]int) {
 	turn := p.played.NewTurn(&actor.Round{Recorder: &actor.Recorder{Began: time.Now()}, Number: p.number, Key: key},
 		workload.Part{Behaviour: workload.Ordinary})
 	turn.First = update
+	banks := map[int]*client.Bank{0: clustertest.Bank(p.t, p.cluster, 0), 2: clustertest.Bank(p.t, p.cluster, 2)}
 	submit := func(bank int) {
 		values := make([]float32, p.w.Federation.Parameters)
 		p.w.Update(int(p.number), bank, 0).Fill(values, 0)
-		must.Get(clustertest.Bank(p.t, p.cluster, bank).Submit(ctx, uint64(p.number), 1, values))
+		must.Get(banks[bank].Submit(ctx, uint64(p.number), 1, values))
 	}
 	real = callsDuring(p.cluster, func() { submit(0) })
 	played = callsDuring(p.cluster, func() { turn.BehaveInFull(ctx) })
@@ -125,7 +127,7 @@ func (p *pair) play(fetches bool) (real, played map[string]int) {
 	if !fetches {
 		return real, played
 	}
-	real = callsDuring(p.cluster, func() { must.Get(clustertest.Bank(p.t, p.cluster, 0).Fetch(ctx, uint64(p.number), 0)) })
+	real = callsDuring(p.cluster, func() { must.Get(banks[0].Fetch(ctx, uint64(p.number), time.Hour)) })
 	played = callsDuring(p.cluster, func() { turn.Download(ctx, turn.Await(ctx)) })
 	// Whether a bank has the last average decides which part it asks for, but not how often.
 	return byKind(real), byKind(played)
