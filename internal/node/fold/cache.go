@@ -47,7 +47,7 @@ type uploadID struct {
 
 // upload is what has come of one to this node.
 type upload struct {
-	began             time.Time
+	began, heardAt    time.Time
 	arrived, expected int          // bytes
 	cached            []round.Hash // the oldest first
 }
@@ -56,6 +56,11 @@ type upload struct {
 func (u *upload) secondsLeft(now time.Time) float64 {
 	const firstPiece = 0.1 // a guess, without which a new upload would seem the quickest of all
 	return (now.Sub(u.began).Seconds() + firstPiece) * float64(max(u.expected-u.arrived, 0)) / float64(u.arrived)
+}
+
+// endsSoon is also false for pieces that this node will never add up, as when it has become their standby.
+func (u *upload) endsSoon(now time.Time) bool {
+	return u.secondsLeft(now) < worthBorrowing.Seconds() && now.Sub(u.heardAt) < worthBorrowing
 }
 
 func newPieceCache(bytes int, surplus *host.Surplus) *pieceCache {
@@ -76,11 +81,12 @@ func (c *pieceCache) put(id uploadID, expected int, hash round.Hash, data []byte
 		u = &upload{began: now}
 		c.uploads[id] = u
 	}
-	u.arrived, u.expected = u.arrived+len(data), expected
-	for left := u.secondsLeft(now); c.room < len(data); {
-		other := c.holderAfter(left, now)
-		isWorthMore := left < worthBorrowing.Seconds() && (other == nil || other.secondsLeft(now) < worthBorrowing.Seconds())
-		if isWorthMore && c.surplus.Borrow(len(data)) {
+	u.arrived, u.expected, u.heardAt = u.arrived+len(data), expected, now
+	for c.room < len(data) {
+		other := c.holderAfter(u.secondsLeft(now), now)
+		if i := slices.IndexFunc(c.holders, func(h *upload) bool { return !h.endsSoon(now) }); i >= 0 && u.endsSoon(now) {
+			other = c.holders[i]
+		} else if u.endsSoon(now) && c.surplus.Borrow(len(data)) {
 			break
 		} else if other == nil {
 			release()

@@ -121,7 +121,7 @@ func TestAFullCacheBorrowsWhatTheMachineCanSpareAndReturnsIt(t *testing.T) {
 	}
 }
 
-func TestTheCacheDoesNotGrowForAStraggler(t *testing.T) {
+func TestTheCacheGrowsNeitherForAStragglerNorForPiecesThatNobodyTakes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		total := fmt.Appendf(nil, "MemTotal: %d kB\nMemAvailable: %[1]d kB\n", int(host.PlannedBytes))
 		c, piece := newPieceCache(20, host.NewSurplus(fstest.MapFS{"proc/meminfo": {Data: total}})), make([]byte, 10)
@@ -137,6 +137,13 @@ func TestTheCacheDoesNotGrowForAStraggler(t *testing.T) {
 		}
 		if quick := c.uploads[uploadID{1, "quick"}].cached; len(c.pieces) != 5 || len(quick) != 5 {
 			t.Errorf("the cache has %d pieces, and %d of the 5 of a quick upload", len(c.pieces), len(quick))
+		}
+		time.Sleep(worthBorrowing)
+		for i := range byte(5) {
+			c.put(uploadID{1, "next"}, 50, round.Hash{3, i}, piece, func() {})
+		}
+		if len(c.pieces) != 5 || c.has(round.Hash{2, 4}) {
+			t.Errorf("the cache has grown to %d pieces, and kept those that nobody took", len(c.pieces))
 		}
 	})
 }
