@@ -25,7 +25,8 @@ In the profile of those six machines, copying had grown from 8% of a node's time
 On our own machine a GB cost 0.6 core-seconds in one run, and over 3 in others. To read a GB back and hash it costs about 0.5.
 
 So a buffer pays only if it serves several pieces. Two things kept the cache growing all through the round: it kept the pieces of stragglers, which wait for minutes, and it freed spare buffers after 10 s.
-Now it grows only for an upload that will end within 20 s, a straggler's pieces give way first, and spare buffers stay for a minute. We have not measured those two changes by themselves.
+With all 300 banks at once, one node reached the cache's limit, and had 3.5 GB. Pieces that it would never add up, such as those of shards that had moved, stayed until the round ended.
+Now the cache grows only for an upload that will end within 20 s. A straggler's pieces give way first, and so do those of an upload that has sent nothing for 20 s. Spare buffers stay for a minute. Tests show the three changes, but we have not timed them.
 
 **A short run on a fresh node can still lose by the cache.** With 24 banks at the brief's rate, each of three nodes touched 900 MB once, which was 13% of its time. It did not allocate any of it twice.
 
@@ -44,4 +45,30 @@ In a test, a door that is shut for good lets in 85 to 100% as many banks as each
 ## What stands in the way
 
 The door does not see the time that a piece spends on its way in, so that slow banks keep nobody out. Where the node's own network is the bottleneck, it therefore lets in too many: an upload that needs 4 s took about 16.
-That costs memory, and some pieces that move to scratch files, but the machines were 83 to 90% busy, so a better door would gain a tenth at most.
+That costs memory, and some pieces move to scratch files. With all banks at once, each also sent 6% more than its update, as it did at c092c165, probably pieces that it took for late.
+The machines were 83 to 90% busy, so a better door would gain perhaps a sixth. The next thing to try is to shut it while the processor is short and three quarters of the memory for pieces are in use. Since doors keep pace, that must hold at the least busy node too.
+
+## Overload
+
+`make overload` ran in part, on a machine with a load average of 80 to 350. **It shows neither a gain nor the promised 85%,** so [the known issue](bugs/200-a-burst-starves-the-ledger.md#goodput-at-ten-times-the-load) stays open.
+
+| receipts by the deadline | 1x | 2x | 10x |
+| --- | --: | --: | --: |
+| slow disks | 31 | 31 | 36 |
+| the same at c092c165 | 37 | | |
+| narrow links | 2 | 1 | not run |
+
+Starved processors were not run. Narrow links gave 16 to 19 receipts when they were [last measured](account-of-a-byte.md#overload), so we looked for the cause at 1x, with five or six runs side by side:
+
+| build | receipts within 30 s | within 60 s | bytes between sites for each uploaded |
+| --- | --- | --- | --- |
+| c092c165 | 4, 8 | 25, 26 | 2.4, 2.8 |
+| with pending entries, and before the third copy was pushed | 6 | 18 | 2.6 |
+| with pushed copies, stand-ins and shares by speed | 5, 5, 5 | 14, 5, 11 | 2.9, 2.6, 3.0 |
+| that, with no pushed copy | 1 | 1 | 2.1 |
+| with no stand-in | 2 | 4 | 2.6 |
+| with neither | 1 | 15 | 2.1 |
+| with neither, and checkpoints 8 s apart | 1, 5 | 17, 22 | 1.9, 1.8 |
+
+So every build did badly on that machine, and today's did worse than c092c165 in the first minute. No one change explains it. In every run the nodes often could not serve a bank, and the logs that we read said that they could not reach the ledger.
+The likely cause is that copies fill the links' queues of 12 kB, so that the ledger's messages are lost, and a receipt now needs more of those in a row. To pace copies a little below a link's rate is still the thing to try.

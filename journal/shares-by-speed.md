@@ -39,7 +39,7 @@ Equal shares would use 0.67 of such a cluster; we did not time that. For the fir
 Before the first move, the slow processors showed as 1.00 busy and the quick ones as 0.38 to 0.44. The slow disks showed as 0.86 to 0.89, and the quick ones as 0.58 to 0.79, and one move was enough.
 A link of 10 MB/s showed as 1.00, beside 0.06 to 0.08 at the others. That node was marked slow a moment later, so we have no run in which links alone decided the shares.
 
-In the brief's round on six separate machines, the nodes took between 17 and 26 GB each, and were all 10 to 17% idle. In the second round one host took up to half of a machine's time, and that node's intake fell to a quarter of the others' within 30 s.
+In the brief's round on six separate machines, the nodes took between 17 and 26 GB each, and were all 10 to 17% idle. In the second round one host took up to half of a machine's time, and that node's intake fell to a third of the others' within 30 s.
 
 ## What went wrong first
 
