@@ -123,7 +123,12 @@ func TestAPinnedRoundCanBeRevertedToTwice(t *testing.T) {
 		good := w.round(3, 0, 1, 2)
 		w.round(4, 0, 1, 2)
 		time.Sleep(5 * time.Second)
+		must.Get(operate.Order(w.Context(), w.operator, policy.Instruction{Pin: &policy.Pin{Round: 3}})) // It is of no use.
 		w.pin(3)
+		w.pin(3)
+		if pins := w.state().Pins; len(pins) != 2 {
+			w.Fatalf("the pins are %v", pins)
+		}
 		for _, first := range []uint64{6, 17} {
 			must.Do(w.revert(3))
 			must.Do(os.RemoveAll(w.stateOf(2, "")))

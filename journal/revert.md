@@ -40,6 +40,7 @@ A step cannot be subtracted exactly, and the keepers had only their newest snaps
 No round expires while the newest snapshot is one of a discarded round. A backup then takes the older one.
 
 A pin first named its snapshot by the round that had pinned it. That was wrong: the first round after a revert pins the same bytes again, under its own number. A pin now has the snapshot's tag.
+A tester, which is a model, found that one operator could then spoil a pin by pinning the round first with no snapshot. So a round may have several pins.
 Keepers scrub such a snapshot and copy it from each other, a drain waits for that, and backups have it.
 
 ## Declines

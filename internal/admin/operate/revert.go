@@ -2,6 +2,7 @@ package operate
 
 import (
 	"context"
+	"slices"
 
 	"github.com/sealedsum/sealedsum/internal/bank/remote"
 	"github.com/sealedsum/sealedsum/internal/shared/policy"
@@ -42,6 +43,13 @@ func snapshotFor(ctx context.Context, c *remote.Cluster, n round.Number) (*remot
 	kept, silent, err := c.KeptBases(ctx)
 	if err != nil {
 		return nil, err
+	}
+	// One that is pinned already comes first, so that to repeat a pin changes nothing.
+	isForRound := func(k *remote.KeptBase) bool {
+		return slices.ContainsFunc(ledger.Pins, func(pin policy.Pin) bool { return pin.Round == n && pin.Snapshot == k.Pin.Tag() })
+	}
+	if i := slices.IndexFunc(kept, isForRound); i > 0 {
+		kept = slices.Concat(kept[i:i+1], kept)
 	}
 	leading, err := c.LeadingTo(ctx, kept, ledger, n)
 	switch {

@@ -45,7 +45,7 @@ func (s *Store) isProvenGone(state *rules.State, n round.Number) bool {
 	if _, isGivenUp := state.Gaps.Of(n); isGivenUp {
 		return true
 	}
-	return !state.IsPinned(n) && s.vouchedAfter(state, n) >= max(state.Settings.RetainRounds, 1)
+	return !state.Spares(n, state.Latest) && s.vouchedAfter(state, n) >= max(state.Settings.RetainRounds, 1)
 }
 
 // vouchedAfter counts the rounds after n for which two nodes have vouched.

@@ -7,6 +7,7 @@ import (
 	"github.com/sealedsum/sealedsum/internal/node/blobs/blobstest"
 	"github.com/sealedsum/sealedsum/internal/node/rules"
 	"github.com/sealedsum/sealedsum/internal/shared/must"
+	"github.com/sealedsum/sealedsum/internal/shared/policy"
 	"github.com/sealedsum/sealedsum/internal/shared/record"
 	"github.com/sealedsum/sealedsum/internal/shared/round"
 	"github.com/sealedsum/sealedsum/internal/shared/round/roundtest"
@@ -97,5 +98,17 @@ func TestAHealthCheckPassesOverOldManifestsOnlyWhileTheyAreSound(t *testing.T) {
 	want("once those have gone", latest-kept)
 	if kept == latest {
 		t.Error("it kept every manifest all along, so this shows nothing")
+	}
+}
+
+func TestLaterRoundsAreNoProofThatAPinnedRoundIsGone(t *testing.T) {
+	x := newFixtureOn(blobstest.New(), round.Retired)
+	x.ledger.Settings.RetainRounds = 1
+	x.publishLater(9)
+	x.ledger.Pins, x.ledger.Reverts = []policy.Pin{{From: 3, Round: 4}}, policy.Reverts{{To: 6, From: 11}}
+	for n, isGone := range map[round.Number]bool{2: true, 3: false, 4: false, 5: true, 6: false} {
+		if x.isProvenGone(x.ledger, n) != isGone {
+			t.Errorf("round %d counts as gone: %t", n, !isGone)
+		}
 	}
 }

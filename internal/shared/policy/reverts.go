@@ -134,14 +134,11 @@ func PinsNeed(pins []Pin, tag round.Hash) bool {
 	return slices.ContainsFunc(pins, func(pin Pin) bool { return pin.Snapshot == tag })
 }
 
-func (p *Policy) pinOf(n round.Number) int {
-	return slices.IndexFunc(p.Pins, func(pin Pin) bool { return pin.Round == n })
-}
-
+// decidePin lets a round have several pins, or one operator could spoil it with a pin that names no snapshot.
 func (p *Policy) decidePin(o *Order) (effect, error) {
 	pin := *o.Pin
 	switch err := p.checkHasPublished(pin.Round, o.At); {
-	case err != nil || p.pinOf(pin.Round) >= 0:
+	case err != nil || slices.Contains(p.Pins, pin):
 		return nil, err
 	case pin.From > pin.Round:
 		return nil, refusal.New(refusal.BadRequest, "round %d cannot lead to round %d", pin.From, pin.Round)
@@ -153,15 +150,18 @@ func (p *Policy) decidePin(o *Order) (effect, error) {
 }
 
 func (p *Policy) unpin(n round.Number) effect {
-	i := p.pinOf(n)
-	if i < 0 {
+	if !p.IsPinned(n) {
 		return nil
 	}
-	return func(p *Policy) { p.Pins = slices.Delete(slices.Clone(p.Pins), i, i+1) }
+	return func(p *Policy) {
+		p.Pins = slices.DeleteFunc(slices.Clone(p.Pins), func(pin Pin) bool { return pin.Round == n })
+	}
 }
 
 // IsPinned reports whether an order has pinned round n, which was retained then.
-func (p *Policy) IsPinned(n round.Number) bool { return p.pinOf(n) >= 0 }
+func (p *Policy) IsPinned(n round.Number) bool {
+	return slices.ContainsFunc(p.Pins, func(pin Pin) bool { return pin.Round == n })
+}
 
 // Spares reports whether round n must not expire, however old it is, while some round is the latest.
 func (p *Policy) Spares(n, latest round.Number) bool {
