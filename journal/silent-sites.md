@@ -1,5 +1,7 @@
 # A silent site is one failure
 
+The watch of zones and the rule for cuts, below, have since given way to [a jury](stand-ins.md).
+
 ## The problem
 
 On twelve machines in three sites, the loss of a site cost receipts up to 12.7 s, and once cost a round 25.9 s. On one machine, with

@@ -32,3 +32,20 @@ that has no receipt, it asks the others for their accounts (`control/putoff.go`)
 - An overloaded round lasts up to twice its deadline.
 - Once a second node has seen any delay, a lying node or a bank that stalls can use the whole bound.
 - A node that restarts forgets its account. The restart counts as a fault, which may be less than a bank had waited there.
+
+## Only time that a bank really lost
+
+The first accounts were far too generous, and three workloads showed it.
+
+| what counted for every bank | what it cost | what counts now |
+| --- | --- | --- |
+| Each second in which any neighbour was unfit, and 5 s more. By elimination, that included the nodes' start | A healthy cluster with three stalled banks took 12 s for a deadline of 6 s. With a kill, `one-machine.toml` waited 15 s for banks that could never finish | 2 s for each replica that fails during the upload, and the time for one more piece. Two other replicas take the pieces meanwhile |
+| Each second in which a door turned callers away | On six machines, the brief's round stayed open for 53 s, for ten banks that needed 200 s and had been let in at once | Only a bank that is first heard during such a spell has waited, from the start of the spell |
+| Each wait of over a second for an ack | It was not measured apart from the row above | Only what exceeds the time that the bank's link takes for a piece, since the link carries the next one meanwhile |
+
+The mistake fed itself: time that counted as lost was also taken off the upload's duration, so a hopeless bank seemed quick enough to wait for.
+
+After the first row's change, the stalled banks' round added 0.9 s in place of 6.5 s, on a busy machine. After all three, the brief's round on six machines closed at its deadline, and added 6.3 s in place of 58 s.
+Other changes had lowered that cluster's load too.
+
+One option was not built. Each node could tell in which seconds it was receiving from a bank, and the closing node join those. That gives the link's true speed, but a quick bank at a saturated node is receiving in every second too, and would be left out.

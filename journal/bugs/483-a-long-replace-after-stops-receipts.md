@@ -17,7 +17,7 @@ A drain ends the long wait too.
 
 ## The test
 
-`TestALongReplaceAfterHoldsOnlyWhileNobodyWaits`.
+`TestALongReplaceAfterHoldsOnlyWhileNothingWaitsForTheNode`.
 
 ## What it cost
 
@@ -28,4 +28,4 @@ The health has one more field. While a node is away under a long `replace_after`
 An independent tester of the fixes found no fault in it, or in the fixes of bugs 484 to 486.
 
 An earlier tester's script then did. The question to all nodes waited for the silent one, so the watcher took itself to have been paused, and began its count again.
-While no bank waited, a silent node was so never marked. That time no longer counts as a pause (`TestASilentNodeIsMarkedDownAfterALongReplaceAfter`).
+While no bank waited, a silent node was so never marked. That time no longer counts as a pause (`TestALongReplaceAfterHoldsOnlyWhileNothingWaitsForTheNode`).

@@ -12,4 +12,4 @@ If a node's watchers share a zone, the next node from another zone now watches i
 
 Another independent tester of the core showed the same stop on five nodes, in three runs of three. The second zone that watched the dead node was its own, which reached only two of five voters.
 
-While two zones are cut from each other, the nodes of a third now watch every node of both. That costs each of them one probe a second for each such node, until the cut heals. The test is `TestTheThirdSiteMarksAnyNodeThatDiesBesideACut`.
+While two zones are cut from each other, the nodes of a third now watch every node of both. That costs each of them one probe a second for each such node, until the cut heals. [A jury](../stand-ins.md) has since replaced that, and the test is `TestOneSideOfACutSitsOutAndNobodyIsMarkedDown`.

@@ -17,7 +17,7 @@ To mark it down would not have worked, since the third site clears that mark.
 
 ## The test
 
-`TestOneSideOfACutSitsOutARoundThatNoThirdZoneBridges`.
+`TestOneSideOfACutSitsOutAndNobodyIsMarkedDown`. [A jury](../stand-ins.md) has since replaced this rule.
 
 ## What it cost
 

@@ -12,7 +12,7 @@ Status: partly fixed.
 
 **What is left.** That takes up to a second. A node with room for less than such a share stays marked until it is given shards again. And with three of five marked, a shard can have two marked replicas, and take no upload.
 
-**The tests** are `TestANodeThatSatOutACutIsTheThirdDiskOnceAnotherDies` and `TestANodeWhoseShardsHaveMovedCountsAgainOnceItHasRoom`. The tester's two scripts for the loss gave the right average, once each.
+**The tests** are `TestANodeOnProbationWorksAtOnceIfItIsNeeded` and `TestANodeWhoseShardsHaveMovedCountsAgainOnceItHasRoom`. The tester's two scripts for the loss gave the right average, once each.
 
 **The cost** is one optional field in a round's record.
 

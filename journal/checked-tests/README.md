@@ -5,6 +5,7 @@ A test that was wrong may be replaced only by one as strict, and somebody else m
 - [Changed tests: revocations, and two operators](undo.md)
 - [Changed tests: whole sums, and FLARE's sites](sums-and-flare.md)
 - [Changed tests: the resident client, and the limits of training](resident-client-and-limits.md)
+- [Changed tests: stand-ins, and the close that is put off](stand-ins.md)
 - [Changed checks: the fault campaign](campaign.md)
 - [Changed tests: zones, the asking of nodes, and shares](zones-quorums-and-shares.md)
 - [Changed tests: certificates, late keys and the changelog](ci.md)

@@ -258,6 +258,12 @@ func TestANodeThatIsOnlyOutOfTouchWithTheLedgerKeepsItsWorkUntilItIsDown(t *test
 }
 
 func TestOneSideOfACutSitsOutAndNobodyIsMarkedDown(t *testing.T) {
+	for _, dead := range []round.NodeName{"a", "b", "d", "e", "g", "h"} {
+		cutTwoZones(t, dead)
+	}
+}
+
+func cutTwoZones(t *testing.T, dead round.NodeName) {
 	withWatching(t, 9, replaceAfter, func(x *watching) {
 		isCut := func(from, to round.NodeName) bool {
 			return zoneOf(from) != zoneOf(to) && zoneOf(from) != "2" && zoneOf(to) != "2"
@@ -268,11 +274,12 @@ func TestOneSideOfACutSitsOutAndNobodyIsMarkedDown(t *testing.T) {
 		if side != "adg" && side != "beh" {
 			t.Fatalf("%q sit out", side)
 		}
-		x.expect(5*replaceAfter, side, "")
+		x.expect(2*replaceAfter, side, "")
 		// A node that dies beside the cut is marked all the same.
-		dead := round.NodeName(side[2:])
 		x.lose(func(from, to round.NodeName) bool { return isCut(from, to) || from == dead || to == dead })
-		x.expect(2*replaceAfter, side, string(dead))
+		if pass(2 * replaceAfter); marked(x.State(), isMarkedDown) != string(dead) {
+			t.Errorf("%s is dead, and %q are marked down", dead, marked(x.State(), isMarkedDown))
+		}
 		x.lose(nil)
 		x.expect(replaceAfter, "", "")
 	})
