@@ -18,3 +18,4 @@
 | the two times in `TestAFaultBuysNoTimeForABankThatWouldBeLateAnyway` | the same test | A fault now adds one piece's time, in place of 5 s that the test did not see |
 | `awaits []` after one report, in the scenario `pending.txt` | `awaits [b c]` | A replica is now awaited once another has reported |
 | `TestNodeWhoseDiskHangsIsReplacedAndComesBack` | the same test | It waits for the probation of 2 s before it opens the round in which the node must have a shard |
+| `TestNodeWhoseFsyncFailsSignsNothing` | the same test | It killed a second replica, so that the piece needed the failing one, and a spare now replaces that. It sends the piece to the failing node three times, and wants no ack of that node's, and its word that it cannot write |

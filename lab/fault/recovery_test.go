@@ -353,35 +353,45 @@ func TestRoundsSurviveFailedFsyncs(t *testing.T) {
 // A false ack does no harm while two other replicas have the piece, so this test
 // leaves only one, and asks for the acks itself.
 func TestNodeWhoseFsyncFailsSignsNothing(t *testing.T) {
-	w := newWorldWith(t, 6, time.Hour, fault.FailFsync, workload.Kill)
+	w := newWorldWith(t, 6, time.Hour, fault.FailFsync)
 	failing := round.NodeName(w.settled().WithLedgerRole("none")[0]) // a voter would just exit
 	bankKit := must.Get(kit.Open(w.cluster.BankKit(0)))
 	bank, key := remote.New(bankKit, nil), must.Get(ckks.ParseKey(must.Get(bankKit.SecretKeys())[0]))
 	n, heldBy := round.Number(1), func(rs round.ReplicaSet) bool { return rs.Has(failing) }
-	for ; !slices.ContainsFunc(w.placement(n), heldBy); n++ {
-		w.must(operate.Abandon(w.ctx, w.operator, n, "to get another placement"))
-		w.until("the next round is open", func(s *api.Status) bool { return s.OpenRound == n+1 })
-	}
-	info := must.Get(w.operator.Round(w.ctx, n))
-	h := record.Header{
-		Key: key.ID(), Round: n, Bank: bank.Bank(), Weight: 1, Shard: slices.IndexFunc(info.PieceReplicas, heldBy),
-	}
-	h.Span = info.Span(h.Shard)
-	zeros := make([]byte, h.Count*key.Params().UploadBytes())
-	h.Fingerprint = must.Get(key.Params().Check(h.First, zeros))
-
-	w.apply(fault.FailFsync, string(failing))
-	healthy := slices.DeleteFunc(slices.Clone(info.PieceReplicas[h.Shard][:]), func(name round.NodeName) bool {
-		return name == failing
-	})
-	w.apply(workload.Kill, string(healthy[0]))
-	w.until("the ledger has a leader", func(s *api.Status) bool { return len(s.WithLedgerRole("leader")) == 1 })
-	piece := append(h.Bytes(), zeros...)
-	for range 3 { // a second fsync of the same bytes may succeed, and means nothing
-		acks, err := bank.Conn(healthy[1]).PutPiece(w.ctx, n, round.HashOf(piece), "", piece)
-		if !strings.Contains(fmt.Sprint(err), "cannot write") {
-			t.Fatalf("got the acks %+v, and %v", acks, err)
+	isFailing := func(is func(api.NodeStatus) bool) func(*api.Status) bool {
+		return func(s *api.Status) bool {
+			return slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Name == failing && is(n) })
 		}
+	}
+	// A spare soon takes the node's place. If that comes before the third attempt, all are made again.
+	for attempts := 0; attempts < 3; {
+		w.until("it works", isFailing(func(n api.NodeStatus) bool { return !n.Quiet && !n.Down }))
+		for ; !slices.ContainsFunc(w.placement(n), heldBy); n++ {
+			w.must(operate.Abandon(w.ctx, w.operator, n, "to get another placement"))
+			w.until("the next round is open", func(s *api.Status) bool { return s.OpenRound == n+1 })
+		}
+		info := must.Get(w.operator.Round(w.ctx, n))
+		h := record.Header{
+			Key: key.ID(), Round: n, Bank: bank.Bank(), Weight: 1, Shard: slices.IndexFunc(info.PieceReplicas, heldBy),
+		}
+		h.Span = info.Span(h.Shard)
+		zeros := make([]byte, h.Count*key.Params().UploadBytes())
+		h.Fingerprint = must.Get(key.Params().Check(h.First, zeros))
+
+		mend, piece := w.apply(fault.FailFsync, string(failing)), append(h.Bytes(), zeros...)
+		for attempts = 0; attempts < 3; attempts++ { // a second fsync of the same bytes may succeed, and means nothing
+			acks, err := bank.Conn(failing).PutPiece(w.ctx, n, round.HashOf(piece), "", piece)
+			if slices.ContainsFunc(acks, func(a record.Ack) bool { return a.Node == failing }) {
+				t.Fatalf("got the acks %+v", acks)
+			} else if err != nil {
+				t.Log(err)
+				break
+			}
+		}
+		w.until("it says that it cannot write", isFailing(func(n api.NodeStatus) bool {
+			return n.Health != nil && strings.Contains(n.Health.Problem, "cannot write")
+		}))
+		mend()
 	}
 }
 
