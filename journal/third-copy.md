@@ -58,6 +58,14 @@ Later changes were steered by counts on a busy machine, and each figure is from 
 - 90 `compact` banks in 12 s had a checkpoint every 0.5 s, each of 108 files. With 1.5 s between them, the nodes took 23.5 core-seconds for a GB and not 30.8, and receipts waited no longer. So each shard now adds 80 ms, up to 1.25 s.
 - Every result's sum is now a second name of the last partial sum, as a large round's was. By count, a `standard` round of six nodes then writes 100 MB after its close, and not 400.
 
+On six machines of two cores, [the brief's round](where-the-time-goes.md) then moved 1.19 bytes between nodes for each uploaded, wrote 2.40 and read 0.16. It had been 1.75 between nodes.
+With a node killed for a minute those were 1.32, 2.54 and 0.34, and the nodes took 11.0 core-seconds for a GB in place of 9.2. That was one run of each, with stand-ins and the larger cache too.
+
+## What was checked
+
+740 new seeds of the simulation passed, with 12 strikes and 41 losses of two disks among the last 500. It still catches its planted bugs, and a new one in which two acks save an entry.
+On five real nodes, the script that showed the loss of a round still ends with a published one. No new seeds were run with key holders or liars.
+
 ## Options
 
 | option | verdict |
@@ -87,3 +95,5 @@ Later changes were steered by counts on a busy machine, and each figure is from 
 - The end of a busy round is serial: the checkpoint, the standby's copy, the mark, the close, the results and the publication. The results could be made from the last checkpoint's sum while the standby copies it.
 - A late replica is replaced, and not raced. Its sums still count for the mark, but a publication and a bank count only the nodes that the round's record names.
 - Nodes choose between pieces and a sum each for itself. In the first second of a rush, a few banks have some pieces pushed in vain.
+- The main path did not become shorter. `fold` lost 160 lines against commit c092c165, and the rule of covers went. But pending entries had added 340 to `copies`, and stand-ins and small rounds have added more to `control`, `rules` and `remote`.
+  The next deletions would be `fold/stuck.go`, which the rule for late replicas nearly covers, and the bank's second way of adding up the disks' answers.
