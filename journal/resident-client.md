@@ -30,9 +30,24 @@ The model now leaves through the socket by which it came, so the pipe for that i
 
 ## What it gains
 
-The figures follow.
+`benchmarks/python_banks/run.py` plays rounds of 60,000 values with 30 banks in Go and 30 in Python, in turns, on one cluster of six nodes.
+These turns had 12 rounds each. All ran on three cores of a busy machine, with no distance between them, and before small rounds became one shard.
+
+| banks | the median round of each turn | a bank's processor time in a round |
+| --- | --- | --- |
+| Go, all in one process | 0.91, 1.23 and 1.07 s | 30 to 35 ms |
+| Python, one program and one resident process each | 1.17, 1.20 and 1.23 s | 69 to 74 ms, with the start of the process |
+
+The medians are as 1.12 to 1, and the target is 1.15. But the turns' own ratios were 1.29, 0.98 and 1.14, so this needs an idle machine. The package from before this change was not timed in this way.
+A call that only describes the model now takes 1.7 ms in the resident process, and 0.8 ms in Python. A round takes 5.7 ms in Python.
+Collecting garbage less often, with `GOGC=400`, took a round in the resident process from 48 and 60 ms to 46 and 49, for three times the memory, and was left out.
 
 A profile then showed a cost that Go's banks paid too. Each fetch parsed every kept receipt, which was 7% of the client's time over the first 80 rounds, and grows until there are 256. It now parses only those whose files have changed.
+
+## The length of the source
+
+The package's older files were to become shorter, and have grown by about 250 lines, beside 400 in four new ones. Nearly every branch that is left has a test for a bug behind it.
+Three parts repeat what the command does, and could move there: the reader of folders in `_initial.py`, the clipping in `_ranges.py`, and the messages in `_progress.py`. That would save about 150 lines, and add some in Go.
 
 ## A small sum in a large model
 
