@@ -12,7 +12,7 @@ A wrong decline stops a bank until somebody acts, so the default must be sure. A
 | yardstick | what it alone would decline wrongly |
 | --- | --- |
 | the norm of the last base | weights that start near zero, and grow fast |
-| 8 times the last round's step | the first round after a warm-up, or after a large bank has joined |
+| 8 times the step to the last base | the first round after a warm-up, or after a large bank has joined |
 | 8 times the step of the bank's own last update | every round at a small bank that takes few steps |
 
 Each is multiplied by the number of rounds between the two bases. That number is fixed at the first decline, or later rounds that build on the bad one would excuse it.
@@ -23,6 +23,7 @@ The distances come from 256 values of each trained tensor. They are kept encrypt
 To keep the whole base there would add a write of the model to every round, and to fetch it again would double the download.
 
 **A wrong guess.** The first rule did not scale the norm, and used the bank's own step only if that began at the last base. Two of the existing tests then declined a true round after a restore, in which the bank had trained on from a lost round.
+A third declined one that followed a restore and a new shape, where the last base was all zeros and the bank had taken no step. So a base is now far only if some step is known.
 
 ## The callback
 

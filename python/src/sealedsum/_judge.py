@@ -101,9 +101,11 @@ class Judge:
         is_first = not (self.round or manifest.previous)
         last = self._sample_of(self._member.base, is_base=True) if is_first else self._sample
         distance, size = _distance(new, last), float(np.linalg.norm(last))
-        is_far = distance > rounds * max(size, FAR * self._notes.get("step", 0))
+        usual = self._notes.get("step", 0)
+        is_far = distance > rounds * max(size, FAR * usual)
         if is_far and (own := self._member.last_update()).round >= self.round:
-            is_far = distance > FAR * rounds * _distance(self._sample_of(own.tensors, is_base=True), last)
+            usual = max(usual, _distance(self._sample_of(own.tensors, is_base=True), last))
+        is_far = is_far and distance > rounds * FAR * usual > 0  # With no step to go by, nothing is unusual.
         far = f"it is {distance:.3g} away from the last base, whose weights have a norm of only {size:.3g}"
         if is_far and is_first and size:  # No revert goes back to the initial weights.
             log.warning("%s: round %d may be spoiled, since %s", self._member.bank.name, manifest.round, far)
@@ -115,10 +117,10 @@ class Judge:
             if not verdict:
                 raise Declined(far if candidate.is_far else "the function accept has turned it down")
         except Declined:  # Rounds that build on a bad one must not excuse the distance.
-            self._keep(self.round, self._sample, self._notes | {"rounds": rounds})
+            self._keep(self.round, self._sample, self._notes | {"rounds": rounds, "step": usual})
             raise
         scores = {str(name): float(score) for name, score in candidate.scores.items()}
-        return lambda: self._keep(manifest.round, new, {"step": distance / rounds, "scores": scores})
+        return lambda: self._keep(manifest.round, new, {"step": distance, "scores": scores})
 
     def take(self, round: int, tensors: Tensors) -> None:
         """Notes a base that is not judged, as after a revert or a restore."""

@@ -201,6 +201,16 @@ def test_held_out_rows_show_a_base_that_is_near_and_bad(cluster: LocalCluster) -
     assert "held-out rows is 0.32" in restarted._follower.why
 
 
+def test_a_bank_that_has_seen_no_step_calls_no_base_far(cluster: LocalCluster) -> None:
+    own, other = cluster.banks()
+    for round, steps in enumerate([1, 2, 400], 1):
+        for bank in own, other:
+            send(bank, round, round - 1, steps)
+        other.fetch(round, wait=PATIENCE_S)
+        if round > 1:  # It joins at round 2.
+            assert SharedBase(own, Model(), restore_head=False).catch_up() == own.fetch(round).manifest
+
+
 def test_a_program_may_die_at_each_write_of_a_revert(cluster: LocalCluster, monkeypatch: Any) -> None:
     (shared, model), (own, other) = play(cluster, 2, accept=lambda _: True), cluster.banks()
     poison(other, 3)
