@@ -17,7 +17,7 @@ Each figure is one run, in core-seconds for a GB, on four cores of a machine wit
 | 18, with checkpoints 1.5 s apart in place of 0.5 | 23.6 | 29 | | | |
 | c092c165, with 36 | 30.0 | 62 | 14.4 | 24 | |
 
-We chose 18. Twelve gain little more, and leave six nodes too few shards to [share by speed](shares-by-speed.md). Pieces still have at least 256 KB and at most 4 MB, so `standard` and small models are as they were.
+We chose 18. Twelve gain little more, and leave six nodes too few shards to [share by speed](shares-by-speed.md). The least and the largest size of a piece are unchanged, so `standard` and small models are as they were. [One fixture](checked-tests/larger-shards.md) changed.
 
 **A piece that can be resumed was not built.** What a bank loses is the piece on its way into a node that dies, and the start of that piece dies with the node. To resume it elsewhere, the first replica would have to pass on bytes that it has not checked, and the second would have to keep them.
 

@@ -26,10 +26,10 @@ const (
 	doorPoll = 50 * time.Millisecond
 )
 
-// Every upload reaches all of its group's nodes, whichever door let it in. So the other doors can keep the slowest node's
-// work overdue for good, and the banks at its door would wait while later ones went in. A door therefore keeps pace: it
-// lets in nearly its part of the uploads that begin, however busy its node is, and the other doors then let in fewer.
-// journal/cost-of-memory.md has the options.
+// Every upload reaches all of its group's nodes, whichever door let it in. So the other doors can keep the slowest
+// node's work overdue for good, and the banks at its door would wait while later ones went in. A door therefore keeps
+// pace: it lets in nearly its part of the uploads that begin, however busy its node is, and the other doors then let
+// in fewer. journal/cost-of-memory.md has the options.
 const (
 	// pacePart is below 1, so that doors which only keep pace with each other soon stop.
 	pacePart = 0.95

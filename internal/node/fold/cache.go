@@ -64,7 +64,9 @@ func (u *upload) endsSoon(now time.Time) bool {
 }
 
 func newPieceCache(bytes int, surplus *host.Surplus) *pieceCache {
-	return &pieceCache{room: bytes, surplus: surplus, pieces: map[round.Hash]cachedPiece{}, uploads: map[uploadID]*upload{}}
+	return &pieceCache{
+		room: bytes, surplus: surplus, pieces: map[round.Hash]cachedPiece{}, uploads: map[uploadID]*upload{},
+	}
 }
 
 // put keeps a piece of an upload of so many expected bytes, if it can

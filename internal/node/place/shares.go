@@ -127,7 +127,7 @@ func (d *dealer) deal(groups [][]round.ReplicaSet, mayReplace bool) [][]round.Re
 	return dealt
 }
 
-// sparesFor returns a group's own nodes and its part of the idle ones, since a node must follow each group that it serves.
+// sparesFor returns a group's own nodes and its part of the idle ones, since each further group costs a node.
 func (d *dealer) sparesFor(placement []round.ReplicaSet, group, groups int) []round.NodeName {
 	spares := slices.Clone(d.idle[group*len(d.idle)/groups : (group+1)*len(d.idle)/groups])
 	for _, replicas := range placement {

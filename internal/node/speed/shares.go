@@ -71,7 +71,9 @@ func (j *Judge) isSettled(state *rules.State) bool {
 }
 
 func haveSameShares(a, b []round.Node) bool {
-	return slices.EqualFunc(a, b, func(x, y round.Node) bool { return x.Speed == y.Speed && x.TakesWork() == y.TakesWork() })
+	return slices.EqualFunc(a, b, func(x, y round.Node) bool {
+		return x.Speed == y.Speed && x.TakesWork() == y.TakesWork()
+	})
 }
 
 // survey reports whether it has changed anything.
