@@ -11,3 +11,4 @@ Nobody else has checked these yet.
 | the oracle of `TestLiars` | It counts the round that a revert abandons as given up | A lying operator invents orders of every kind, and so now reverts. The oracle knew only `abandon` |
 | `plans-of-differences.txtar` | The disks are 60 and 80 GB, in place of 52 and 64 | A node keeps two more snapshots, of 4 or 8 GB |
 | §X15 of the promises | It now allows a revert by an operator who may act alone | That is the new order. It is weaker for a federation with one operator, or from before the rule. Banks still get only a true sum, so §X2 stands |
+| `TestWeakerTermsTakeTwoOperatorsAndEachBanksConsent` | The second operator gives `--allow-minority-quorum` | Its terms have a quorum of three banks of six, which now needs that flag outside a trial |

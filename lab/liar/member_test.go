@@ -102,7 +102,7 @@ func TestWeakerTermsTakeTwoOperatorsAndEachBanksConsent(t *testing.T) {
 	must.Do(must.Get(dealer.Open(v.AuthorityDir())).OperatorKit(second, dealer.Operator{Name: "oscar"}))
 	const terms = " --quorum 3 --largest-portion 0"
 	v.wantOutput("terms propose"+terms, v.OperatorKit(), "a second operator")
-	v.wantOutput("terms propose"+terms, second, "next_round")
+	v.wantOutput("terms propose --allow-minority-quorum"+terms, second, "next_round")
 	for bank := 1; bank <= 3; bank++ {
 		v.wantOutput("terms accept"+terms, v.BankKit(bank), `"quorum":3`)
 	}

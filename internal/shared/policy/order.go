@@ -274,15 +274,15 @@ func (o *Order) revocation() (round.Revocation, bool) {
 
 // Action is an order as the log shows it.
 type Action struct {
-	Sequence uint64    `json:"sequence"`
-	Time     time.Time `json:"time"`
-	Operator string    `json:"operator"`
+	Sequence uint64     `json:"sequence"`
+	Time     time.Time  `json:"time"`
+	Operator string     `json:"operator"`
+	What     string     `json:"what"`
+	Hash     round.Hash `json:"hash"`
 	// NewestRound is the last round that had opened by then.
 	NewestRound round.Number `json:"newest_round"`
 	// Approver is the other operator, if the order took two.
-	Approver string     `json:"approver,omitempty"`
-	What     string     `json:"what"`
-	Hash     round.Hash `json:"hash"`
+	Approver string `json:"approver,omitempty"`
 }
 
 // Log is a chain of orders that has been checked as far as it goes.
