@@ -129,7 +129,7 @@ Entries are not updated when later work changes a figure or [a word](places.md#o
 | [quick-rounds](quick-rounds.md) | what a small round waits for, and what was taken out |
 | [short-rounds](short-rounds.md) | a bank's five steps in a small round, and its second calls |
 | [damaged-notes](damaged-notes.md) | what a node does when one of its own small files is damaged |
-| [all-but-one](all-but-one.md) | why a signer need not wait for the last node to answer, and when it still must |
+| [all-but-one](all-but-one.md) | a signer that does not wait for the last node to answer, and the two holes for which that was taken out |
 | [attack-on-the-witnesses](attack-on-the-witnesses.md) | what broke and what held when three witnesses, the damaged notes and the deadline were attacked |
 | [five-thousand-rounds](five-thousand-rounds.md) | memory, disk and health checks over 5,000 rounds with a slow key holder |
 | [simulated-holders](simulated-holders.md) | key holders in the simulation, and the bugs that it found |

@@ -1,4 +1,6 @@
-# A signer does not wait for the last node
+# A signer that does not wait for the last node
+
+**This rule was built, and taken out again,** because a tester found [two holes](#why-it-was-taken-out) in the argument below. [The patch](trials/all-but-one.patch) keeps its code.
 
 ## The problem
 
@@ -52,3 +54,18 @@ With two honest nodes out of reach and a liar, which the fault model does not co
 
 `witness/skip_test.go` has each condition in simulated time. With one node silent the voucher comes after one round trip, where it took 2 s.
 The liars' simulation passed 120 seeds, and 30 among five nodes, in which honest nodes were down 300 times and no receipt of 330 was left out. We did not plant a fault in this rule to see whether those seeds would find it.
+
+## Why it was taken out
+
+A model that wrote none of this attacked it. In both cases a liar drops a receipt on five nodes, with fewer than the two nodes out of reach that the fault model asks for.
+The result is still a true sum. `witness/slowest_test.go` has both. They fail with the rule, and pass without it.
+
+- **A crash.** D confirms a receipt, and the liar hides it. S hears X, skips D and signs. X writes down what it has heard only a second later. If it crashes before that, and starts while S is out of reach,
+  it confirms the receipt too. The argument for a late receipt took it that a node which has answered stays told. Without the rule, D's answer stops S.
+- **A node that runs twice.** One process of X confirms the receipt with D. The other collected D's deposition earlier, and answers S. Condition 3 does not cover that way of forgetting.
+  The liar must also hide the second process from the first, which would otherwise exit.
+
+So the receipt that "only one honest node has noted" did matter: it can still be confirmed afterwards.
+
+The first hole could be closed by a write to the disk before each answer at a close, or by a second question when only one node is unheard. We found no such remedy for the second.
+A node that is paused or cut off just before a close therefore costs that close up to 2 s, as before. One that has been killed refuses the call at once.

@@ -42,8 +42,8 @@ type depositions struct {
 	saved     atomic.Pointer[map[round.NodeName]deposition] // is never changed, only replaced
 	due       clock.Signal
 	areAllDue atomic.Bool
-	// sinceStart has the nodes that have given one to this process, each with its ResumedAt. It too is only replaced.
-	sinceStart atomic.Pointer[map[round.NodeName]round.Number]
+	// sinceStart has the nodes that have given one to this process. Only collectDepositions uses it.
+	sinceStart map[round.NodeName]bool
 	// These two are for noteLeavingFew.
 	leftFew        map[round.NodeName]round.Revocation
 	revokedAtStart round.Revocations
@@ -58,18 +58,6 @@ type depositions struct {
 func (d *depositions) askAll() {
 	d.areAllDue.Store(true)
 	d.due.Raise()
-}
-
-// collected names the nodes that have given one since this process started, and since the last restore or override.
-// Before that they may have taken this node for gone, and so have confirmed receipts with only two witnesses.
-func (d *depositions) collected(state *rules.State) (names []round.NodeName) {
-	for name, resumedAt := range *d.sinceStart.Load() {
-		if resumedAt == state.ResumedAt {
-			names = append(names, name)
-		}
-	}
-	slices.Sort(names)
-	return names
 }
 
 func (d deposition) follows(causes []string) bool {
@@ -156,7 +144,7 @@ func (w *Service) collectOnce(ctx context.Context) (isIdle bool) {
 	nodes, causes := w.dueToDepose(areAllDue)
 	kept, hasChanged := w.depositionsToKeep()
 	hasChanged = hasChanged || areAllDue
-	sinceStart, heard := maps.Clone(*w.depositions.sinceStart.Load()), 0
+	var heard []round.NodeName
 	if len(nodes) > 0 {
 		question := &api.Inquiry{Word: w.ownWord(), Orders: w.Orders.End(), WantsHandover: true}
 		answers := w.ask(ctx, nodes, question)
@@ -165,7 +153,7 @@ func (w *Service) collectOnce(ctx context.Context) (isIdle bool) {
 			if answer == nil || answer.IsInDoubt || isTooLarge(answer.Handover) {
 				continue
 			}
-			sinceStart[nodes[i].Name], heard = answer.ResumedAt, heard+1
+			heard = append(heard, nodes[i].Name)
 			d := deposition{Seen: answer.Handover[w.modelID()], By: answer.Commitment.By, After: causes}
 			if !d.isEmpty() {
 				kept[nodes[i].Name], hasChanged = d, true
@@ -181,8 +169,10 @@ func (w *Service) collectOnce(ctx context.Context) (isIdle bool) {
 		w.depositions.saved.Store(&kept)
 		w.Blobs.Stored.Raise() // which wakes the loop that vouches
 	}
-	w.depositions.sinceStart.Store(&sinceStart)
-	return heard == len(nodes)
+	for _, name := range heard {
+		w.depositions.sinceStart[name] = true
+	}
+	return len(heard) == len(nodes)
 }
 
 // widestRoll also counts the nodes that only the ledger lists. This one may meet them once it is too late to ask.
@@ -216,13 +206,12 @@ func (w *Service) dueToDepose(areAllDue bool) (nodes []round.Node, causes []stri
 	if areAllDue {
 		return nodes, causes
 	}
-	state, _ := w.View.State()
-	collected, in := w.depositions.collected(state), &w.inquiries
+	in := &w.inquiries
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	return slices.DeleteFunc(nodes, func(node round.Node) bool {
 		last := saved[node.Name]
-		isDueForStart := in.answering[node.Name] && !slices.Contains(collected, node.Name)
+		isDueForStart := in.answering[node.Name] && !w.depositions.sinceStart[node.Name]
 		return !isDueForStart && last.follows(causes) && last.DrainOrder >= first.DrainOrder(node.Name)
 	}), causes
 }

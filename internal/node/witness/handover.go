@@ -237,7 +237,7 @@ func (w *Service) HandOverEarly(ctx context.Context) {
 		return
 	}
 	own, _ := w.handovers.own()
-	w.poll(ctx, w.toAsk(), &api.Inquiry{Word: w.ownWord(), Handover: own}, nil)
+	w.poll(ctx, w.toAsk(), &api.Inquiry{Word: w.ownWord(), Handover: own})
 }
 
 // saveHeard keeps a liar that stops nodes from making them forget what they have just heard. The disk may hang.

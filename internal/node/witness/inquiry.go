@@ -23,7 +23,6 @@ import (
 // it signs for a closed round, it asks all the others what they have witnessed. The question also tells them
 // what it is about to sign, and they then confirm no receipt which that leaves out. A node that
 // does not answer in time is passed over, since the rounds must go on if it is dead. But see handover.go.
-// With three witnesses, the last node to answer is not waited for at all (poll.go).
 // Package decide has the rules, and says how many must answer. In a large cluster, see clearance.go.
 
 // keptInquiries bounds the questions whose findings are remembered.
@@ -151,9 +150,6 @@ func (w *Service) Testify(from round.NodeName, q *api.Inquiry) (*api.Testimony, 
 	})
 	t := decide.Answer(seen, heard, word.Commitment.Round, state, q)
 	t.Word, t.IsInDoubt, t.Settled = word, w.isInDoubt(), settled
-	if q.About.Round != 0 {
-		t.Collected = w.depositions.collected(state)
-	}
 	t.Hearsay = w.hearsay(state, q.About) // This is read last, since the doubt may end meanwhile.
 	t.NextOrder, t.ResumedAt = w.Orders.After(q.Orders), state.ResumedAt
 	t.Chain = state.PositionAt(min(q.Orders.Count, uint64(len(state.Orders))))
@@ -192,30 +188,17 @@ func (w *Service) survey(
 }
 
 func (w *Service) ask(ctx context.Context, nodes []round.Node, question *api.Inquiry) []*api.Testimony {
-	return w.askShowing(ctx, nodes, question, nil)
-}
-
-func (w *Service) hearAll(nodes []round.Node, answers []*api.Testimony) {
-	for i, answer := range answers {
-		if answer != nil {
-			w.hear(nodes[i].Name, answer.Word)
-		}
-	}
-}
-
-// askShowing takes soFar as poll does.
-func (w *Service) askShowing(
-	ctx context.Context, nodes []round.Node, question *api.Inquiry, soFar func([]*api.Testimony),
-) []*api.Testimony {
 	state, wordsBefore := w.View.FirstState(), w.inquiries.words.Load()
-	answers := w.poll(ctx, nodes, question, soFar)
-	w.hearAll(nodes, answers)
+	answers := w.poll(ctx, nodes, question)
 	missed := map[round.NodeName]bool{}
 	for _, node := range nodes {
 		missed[node.Name] = true
 	}
 	for i, answer := range answers {
-		if answer != nil {
+		if answer != nil && state.Revoked.Bars(answer.Commitment.By) {
+			answers[i] = nil // a thief still answers at the address that it gave
+		} else if answer != nil {
+			w.hear(nodes[i].Name, answer.Word)
 			delete(missed, nodes[i].Name)
 		}
 	}
@@ -276,7 +259,7 @@ func (w *Service) conduct(ctx context.Context, state *rules.State, q *Inquiry) {
 	}
 	for asked := 1; ; asked++ {
 		nodes := w.toAsk()
-		answers := w.canvass(ctx, nodes, q)
+		answers := w.survey(ctx, nodes, q.about, q.orders)
 		if roll := w.roll(nodes, answers); roll.MaySign() {
 			maps.DeleteFunc(roll, func(_ round.NodeName, p decide.Peer) bool { return !p.HasAnswered })
 			q.answered, q.settled = roll, map[round.NodeName][]round.NodeName{}

@@ -82,8 +82,7 @@ func New(c Config) *Service {
 	w.inquiries.losses = map[round.NodeName]saidLoss{}
 	w.inquiries.lastWord, w.inquiries.rollDue = map[round.NodeName]uint64{}, clock.NewSignal()
 	w.forwarded.reports, w.forwarded.arrived = map[round.NodeName]*rules.Report{}, clock.NewSignal()
-	w.depositions.due = clock.NewSignal()
-	w.depositions.sinceStart.Store(&map[round.NodeName]round.Number{})
+	w.depositions.due, w.depositions.sinceStart = clock.NewSignal(), map[round.NodeName]bool{}
 	w.depositions.leftFew = map[round.NodeName]round.Revocation{}
 	w.depositions.saved.Store(new(map[round.NodeName]deposition))
 	w.fates.givenUpBy = map[round.NodeName]givenUp{}

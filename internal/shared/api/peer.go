@@ -171,8 +171,6 @@ type Testimony struct {
 	Receipts map[round.Bank]round.Hash `json:"receipts,omitempty"`
 	// Hearsay has more of those, by the node that told it of them.
 	Hearsay map[round.NodeName]map[round.Bank]round.Hash `json:"hearsay,omitempty"`
-	// Collected names the nodes that have told it all that they had witnessed, since it started and since ResumedAt.
-	Collected []round.NodeName `json:"collected,omitempty"`
 	// Settled names the nodes that have left in this round, if it has since heard all that it must.
 	Settled []round.NodeName `json:"settled,omitempty"`
 	// IsOver says that the node has done with the round, and may have forgotten its receipts.

@@ -108,23 +108,6 @@ func (r Roll) MayStopWaiting() bool {
 	return unheard == lost && r.Witnesses() == round.MostWitnesses && r.hasHeardEnough()
 }
 
-// Skippable names the only node that has not answered, if the others make up for it. Of a receipt's three witnesses,
-// one may lie and one be that node, so the third has been heard. The caller must check that none of those
-// has lost a disk without hearing that node since, and that no node has left in this round.
-func (r Roll) Skippable() (last round.NodeName) {
-	for name, p := range r {
-		if p.IsInDoubt || p.IsInTransit || !p.HasAnswered && last != "" {
-			return ""
-		} else if !p.HasAnswered {
-			last = name
-		}
-	}
-	if r.Witnesses() < round.MostWitnesses {
-		return ""
-	}
-	return last
-}
-
 // HasRelearnt reports whether the answers make up for a damaged note. If all have answered, nobody knows more.
 func (r Roll) HasRelearnt() bool {
 	return r.hasHeardEnough() || r.count(func(p Peer) bool { return !p.HasAnswered && !p.IsGone }) == 0
