@@ -71,3 +71,28 @@ Six slower machines, where plain TCP cost 2.2 to 2.7 core-seconds a GB, took 226
 The nodes' samples of those two rounds were lost, because they could not be fetched, probably for their size, and the machines had been given back before we noticed.
 
 **So the order of work is:** the rule for putting off a close, the bytes between nodes, the reading back, a fair door, shares by speed, and the download.
+
+## After the third copy was pushed (commit 43a2d28a)
+
+That commit also has stand-ins, shares by speed, the new rule for putting off a close, and the larger cache. These were slower machines, where plain TCP cost 2.7 core-seconds a GB, so the hardware's floor was 61 to 63 s.
+The samples were lost when our own machine was shut down, so only these totals are left.
+
+| | the round, s | added wait: typical; slowest 1% | receipt wait | between nodes; written; read | nodes' core-seconds a GB |
+| --- | --: | --: | --: | --: | --: |
+| healthy | 157.3 | 4.1; 6.3 | 13.7; 47 | 1.19; 2.40; 0.16 | 9.2 |
+| the busiest node killed for 60 s | 192.9 | slowest 42 | 37; 74 | 1.32; 2.54; 0.34 | 11.0 |
+| all 300 banks at once | 171.4, at 369 MB/s | | | 1.32; 2.53; 0.35 | 10.2 |
+| the same at c092c165, on those machines | 222.6, at 280 MB/s | | | 1.96; 3.10; 2.22 | 12.8 |
+
+The machines spent 19% of their time computing, 12% in the node's system calls, 37% carrying packets and 2% on disk. The hosts took 16%, and 14% was idle. Copying was 21% of the node's own time, system calls 20%, and the cipher 15%.
+The healthy round's added wait was all in the download. With a kill, five nodes could not keep up, and the close was put off for their queue.
+
+## The questions for more machines
+
+Each target of the design needs nodes with cores, disks and links of their own, and gets the smallest cluster that it names.
+
+| question | machines |
+| --- | --- |
+| What does a silent site cost a busy round, at the peak, at the close and in the download? If twelve nodes pass, do nine? | 12 nodes in three sites, and 8 generators of 4 cores |
+| Do 15 nodes carry 10,000 banks, and what grows with the number of banks? | 15 nodes, and 14 generators, which hold 160 GB |
+| Where does a round of a billion parameters wait, now that shares follow speed? | 12 nodes, and generators that hold 64 GB |
