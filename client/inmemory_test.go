@@ -59,6 +59,8 @@ import (
 type world struct {
 	// restoredAt is for the nodes that start. Without it they believe the head, so a test can write a restore there.
 	restoredAt func() (round.Number, error)
+	// pushBytes is for them too. With -1 they leave every third copy to a sum, as busy nodes do.
+	pushBytes int64
 
 	*testing.T
 	dir      string
@@ -228,6 +230,7 @@ func (w *world) start(name string) {
 	disk := &breakableDisk{Store: must.Get(store.Open(w.diskOf(name), 0))}
 	machine := aggregator.NewMachine(aggregator.MachineConfig{
 		Self: config.Record(), AckKey: ackKey, Ledger: view, Peers: peers, Log: discard, RestoredAt: w.restoredAt,
+		PushBytes: w.pushBytes,
 	})
 	n := &memoryNode{breakableDisk: disk, kv: kv, Node: machine.NewNode(aggregator.Config{
 		Signer: k.Credentials, Ledger: view, Disk: disk, Peers: peers, Workers: 2, CacheBytes: 1 << 20,

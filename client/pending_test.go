@@ -113,10 +113,16 @@ func TestAStrikeVoidsTheSumsWithItsEntryAndNoSavedPiece(t *testing.T) {
 	spec := specOf(5, 6, 0)
 	spec.Federation.Model, spec.Federation.Deadline = model.Flat(1_500_000), time.Minute
 	inMemory(t, spec, func(w *world) {
+		w.pushBytes = -1
+		for i := range 5 {
+			w.stop(nodeName(i))
+			w.start(nodeName(i))
+		}
+		time.Sleep(10 * time.Second)
 		w.submit(1, 0, 1)
-		standby := w.replicas()[2]
+		two := w.replicas()[:2]
 		w.intercept(func(e *exchange) {
-			if isPull := strings.Contains(e.URL.Path, "/shards/0/files/") && e.from.Name == standby; !isPull {
+			if isPull := strings.Contains(e.URL.Path, "/shards/0/files/") && !slices.Contains(two, e.from.Name); !isPull {
 				e.deliver()
 			}
 		})
@@ -126,12 +132,13 @@ func TestAStrikeVoidsTheSumsWithItsEntryAndNoSavedPiece(t *testing.T) {
 			return slices.ContainsFunc(s.AgreedSums(id, 3), func(sum record.PartialSum) bool { return s.IsLasting(id, sum) })
 		})
 		time.Sleep(2 * time.Second)
-		w.destroy(w.replicas()[:2]...)
+		w.destroy(two...)
 		for i := range 3 {
 			must.Do(os.RemoveAll(w.stateOf(i, "outbox")))
 		}
-		w.submit(1, 3)
-		w.expect(1, 0, 1, 3)
+		w.awaitStrike()
+		w.submit(1, 4)
+		w.expect(1, 0, 1, 4)
 	})
 }
 

@@ -1,6 +1,6 @@
 # Changed tests: short rounds
 
-These changed with [short rounds](../short-rounds.md). No test was renamed or removed. Nobody else has checked them yet.
+These changed with [short rounds](../short-rounds.md). No test was renamed or removed.
 
 | test | change | reason |
 | --- | --- | --- |
@@ -15,3 +15,13 @@ These changed with [short rounds](../short-rounds.md). No test was renamed or re
 | `ConnectThrough` in `client` | It binds `AfterOutage` to the bank | It copied a closure that looked for the old cluster, so `TestABankThatOnlyWaitsShowsItsReceiptAfterAnOutage` failed |
 | `TestEveryQueryIsSearchedForLeaks` | It has the four new parameters | The search must try them |
 | `TestBanksMakeTheCallsOfRealOnes` | The real bank keeps its client from the submit to the fetch, and fetches with a wait | The played one always did both, and that now changes the calls |
+
+## The verdict
+
+A model that wrote none of these changes has read them. **Each is as strict as before, for the path that it takes.**
+
+- With `AlwaysCut` and the new `intercept`, the old tests of lies play the long path. The short one, which small models now take, meets lies only in `short_test.go`, `survey_test.go` and a quarter of the liars' seeds.
+  A false placement in the mail passes the same `RoundInfo.Check` as one from `begin`.
+- The commands' scripts and Python's tests have no such setting, so their small models are now one shard. Several shards are left to the tests in Go.
+- The download of 20 s and the held second commit make two tests reach their subjects, and so are stricter.
+- The bench's banks now keep their connections, so its figures from before and after that change are of different work. [The entry](../short-rounds.md#figures) says so.

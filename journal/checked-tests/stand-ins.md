@@ -19,3 +19,14 @@
 | `awaits []` after one report, in the scenario `pending.txt` | `awaits [b c]` | A replica is now awaited once another has reported |
 | `TestNodeWhoseDiskHangsIsReplacedAndComesBack` | the same test | It waits for the probation of 2 s before it opens the round in which the node must have a shard |
 | `TestNodeWhoseFsyncFailsSignsNothing` | the same test | It killed a second replica, so that the piece needed the failing one, and a spare now replaces that. It sends the piece to the failing node three times, and wants no ack of that node's, and its word that it cannot write |
+
+## The verdict
+
+A model that wrote none of these changes has read them. **One is weaker in part, and the rest are as strict as before.**
+
+- **`TestNodeWhoseFsyncFailsSignsNothing` no longer tries a copy.** The piece used to reach the failing node from another replica, and now comes from the bank. Both ways should be tried.
+- The new tests of the jury run every node's loops, and pin each step of the marks, which the scripted ones did not.
+- The cut is now played only on nine nodes, where the rule's old test had five. On five, in one run by hand, one side sat out and nobody was marked down. A node of either side that then died was marked.
+- The changed times in `putoff_test.go` follow the new rule, and are still exact.
+
+The table leaves out §N33 of the promises. Trials may now mark a whole zone as slow while three other nodes work, where they could mark only a third of the nodes. That is the mend of the slow site.

@@ -1,6 +1,6 @@
 # Changed tests: revocations, and two operators
 
-Nobody else has checked these yet.
+[The verdict](#the-verdict) follows the table.
 
 | test | change | reason |
 | --- | --- | --- |
@@ -12,3 +12,9 @@ Nobody else has checked these yet.
 | `plans-of-differences.txtar` | The disks are 60 and 80 GB, in place of 52 and 64 | A node keeps two more snapshots, of 4 or 8 GB |
 | §X15 of the promises | It now allows a revert by an operator who may act alone | That is the new order. It is weaker for a federation with one operator, or from before the rule. Banks still get only a true sum, so §X2 stands |
 | `TestWeakerTermsTakeTwoOperatorsAndEachBanksConsent` | The second operator gives `--allow-minority-quorum` | Its terms have a quorum of three banks of six, which now needs that flag outside a trial |
+
+## The verdict
+
+A model that wrote none of these changes has read them. **The tests are as strict as before. §X15 is weaker, as the table says.**
+
+A federation from before the rule gains an order with which one operator can choose the base, among the retained rounds, until it orders that two are needed. Another revert undoes that while the discarded round is retained.
