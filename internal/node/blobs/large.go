@@ -58,12 +58,11 @@ func (s *Store) linkSum(f File, sum []byte) error {
 	if _, err := s.Load(f, nil); err == nil && s.Holds(f) {
 		return nil
 	}
-	return s.put([]File{f}, func() error {
-		if twin := f.Partial(f.hash); s.Holds(twin) && Link(s.disk.Disk, f.name(), twin.name()) == nil {
-			return nil
-		}
-		return s.disk.write(f.name(), sum)
-	})
+	twin := f.Partial(f.hash)
+	if s.Holds(twin) && s.put([]File{f}, func() error { return Link(s.disk.Disk, f.name(), twin.name()) }) == nil {
+		return nil
+	}
+	return s.Put(f, sum)
 }
 
 // doubtTwins takes damage under one name for damage under the other.
