@@ -140,6 +140,9 @@ type exchange struct {
 	answer  []byte
 }
 
+// wasGivenUp reports whether a call that has been delivered has no answer, since its caller no longer waits.
+func (e *exchange) wasGivenUp() bool { return e.status == 0 && e.Context().Err() != nil }
+
 // wait is how long a test waits on the jumping clock.
 const wait = 2 * time.Minute
 

@@ -52,10 +52,14 @@ func (w *world) fetch(bank int, n uint64) error {
 }
 
 // answerWith has every node answer banks' and operators' calls whose path has some text in it.
+// A bank asks several nodes at once, so the lies take turns. A call that it has given up gets none.
 func (w *world) answerWith(path string, lie func(e *exchange)) {
+	turn := make(chan struct{}, 1)
 	w.intercept(func(e *exchange) {
 		e.deliver()
-		if e.from.Role != identity.Node && strings.Contains(e.URL.Path, path) {
+		if e.from.Role != identity.Node && strings.Contains(e.URL.Path, path) && !e.wasGivenUp() {
+			turn <- struct{}{}
+			defer func() { <-turn }()
 			lie(e)
 		}
 	})

@@ -285,7 +285,7 @@ func TestAReceiptForADistantRoundDoesNotLetABankGoBackToTheOldKey(t *testing.T) 
 				w.Errorf("%s: a bank that has used the new key begins an upload under the old one", promise)
 			}
 			e.deliver()
-			if e.URL.Path == "/v1/mail" {
+			if e.URL.Path == "/v1/mail" && !e.wasGivenUp() {
 				var m api.Mail
 				must.Do(json.Unmarshal(e.answer, &m))
 				m.Key = old.ID()

@@ -29,7 +29,7 @@ func TestALostPieceIsNoticedThoughTheFirstTwoNodesLackNothing(t *testing.T) {
 		content := map[string]bool{}
 		w.intercept(func(e *exchange) {
 			e.deliver()
-			if !strings.HasSuffix(e.URL.Path, "/rounds/1") {
+			if !strings.HasSuffix(e.URL.Path, "/rounds/1") || e.wasGivenUp() {
 				return
 			}
 			mu.Lock()
