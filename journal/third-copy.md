@@ -89,6 +89,13 @@ On five real nodes, the script that showed the loss of a round still ends with a
 - An entry could land while its round was abandoned as empty, and a node that did not follow a group could overlook that group's entries. The transaction now fails if any group has one.
 - A bank that needed over 10 s for one piece was struck out while it sent that again. A piece that is arriving now puts the strike off, for up to 2 minutes.
 
+## Two more, found when the pieces were reviewed together
+
+- **A receipt could rest on a sum that a strike could void.** A bank's entry is saved, but it misses the answer. A replica dies, and its spare copies the newest sum, which also has a pending entry.
+  The spare signed for that, and the bank got its receipt. Two more disks then went, the pending entry was struck out, and the round could never publish. Stand-ins made this likely, since they bring a new replica within a second.
+  A sum now shows a saved entry only if all its entries are saved, as for a drain. Reading found it, and so did a tester, whose `TestNoReceiptRestsOnASumThatAStrikeCouldVoid` failed in five runs of eight before.
+- **A result's sum that had no twin to link to was written with no check for room.** Only large rounds took that way before. A node with no room for one model then filled its disk, and was unfit for all.
+
 ## What stands in the way
 
 - The second copy is 1.0 of the 1.1 to 1.3 bytes between nodes. Only a smaller upload makes that less.

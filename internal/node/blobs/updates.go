@@ -11,10 +11,14 @@ import (
 // This file says what of an update would be left if this were the only disk.
 
 // FileOfUpdates names a piece or a sum, if this disk has one shard of the updates with some indexes among their
-// group's receipts. Otherwise it is zero.
+// group's receipts. Otherwise it is zero. A sum with a pending entry shows no saved one, since a strike could void it.
 func (s *Store) FileOfUpdates(state *rules.State, id round.GroupShard, indexes ...int) (f File) {
 	receipts, _ := state.ReceiptsOf(id.GroupID)
-	sum := s.agreedSum(state, id)
+	most := len(receipts)
+	if saved := state.Saved(id.GroupID); slices.Min(indexes) < saved {
+		most = saved
+	}
+	sum := s.agreedSum(state, id, most)
 	for _, index := range indexes {
 		switch {
 		case index < len(receipts) && s.Holds(pieceFile(id, receipts[index])):
@@ -30,7 +34,8 @@ func (s *Store) FileOfUpdates(state *rules.State, id round.GroupShard, indexes .
 
 // HeldPrefix is how many of a group's first updates this disk has of one shard.
 func (s *Store) HeldPrefix(state *rules.State, id round.GroupShard) int {
-	return s.PiecesEnd(state, id, s.agreedSum(state, id).Receipts)
+	receipts, _ := state.ReceiptsOf(id.GroupID)
+	return s.PiecesEnd(state, id, s.agreedSum(state, id, len(receipts)).Receipts)
 }
 
 // PiecesEnd is the first index from from on whose piece this disk lacks.
@@ -50,10 +55,12 @@ func pieceFile(id round.GroupShard, receipt *record.Receipt) File {
 	return Shard{id.Round, id.Shard}.Piece(receipt.Pieces[id.Shard])
 }
 
-// agreedSum is this disk's newest sum that two nodes have signed. No node would take up any other after a restart.
-func (s *Store) agreedSum(state *rules.State, id round.GroupShard) (newest record.PartialSum) {
+// agreedSum is this disk's newest sum of at most so many entries that two nodes have signed. No node would take up
+// any other after a restart.
+func (s *Store) agreedSum(state *rules.State, id round.GroupShard, most int) (newest record.PartialSum) {
 	for _, sum := range slices.Backward(s.partials.list(id)) {
-		if sum.Receipts > newest.Receipts && s.Holds(partialFile(id, sum)) && state.IsAgreed(id, sum) {
+		isNewer := sum.Receipts > newest.Receipts && sum.Receipts <= most
+		if isNewer && s.Holds(partialFile(id, sum)) && state.IsAgreed(id, sum) {
 			newest = sum
 		}
 	}
