@@ -96,3 +96,65 @@ Each target of the design needs nodes with cores, disks and links of their own, 
 | What does a silent site cost a busy round, at the peak, at the close and in the download? If twelve nodes pass, do nine? | 12 nodes in three sites, and 8 generators of 4 cores |
 | Do 15 nodes carry 10,000 banks, and what grows with the number of banks? | 15 nodes, and 14 generators, which hold 160 GB |
 | Where does a round of a billion parameters wait, now that shares follow speed? | 12 nodes, and generators that hold 64 GB |
+
+## Three sites on twelve nodes (commit dfc09839)
+
+Plain TCP cost these machines 2.9 core-seconds a GB, so the round's bytes need 31 s of the 21.8 cores that the hosts left. The round's own floor is 150.7 s, and the download's bytes put the least added wait at about 0.7 s.
+A site was silenced by dropping all its nodes' packets. Nobody was left out, and every sum was right.
+
+| the leader's site | the round, s | added wait: typical; slowest 1% | target | receipt wait | between nodes; written; read |
+| --- | --: | --: | --: | --: | --: |
+| works | 156.7 | 3.3; 5.6 | 5 | 3.8; 15.0 | 1.23; 2.52; 0.31 |
+| is silent from the peak | 156.4 | 4.3; 5.6 | 8 | 3.7; 13.2 | 1.25; 2.51; 0.38 |
+| from the close | 161.0 | 6.8; 9.5 | 8 | 3.1; 16.5 | 1.24; 2.54; 0.40 |
+| in the download | 159.1 | 4.9; 7.4 | 8 | 3.4; 15.1 | 1.31; 2.58; 0.46 |
+
+This is the healthy round.
+
+| seconds from the opening until | half | 90% | the last | long tail |
+| --- | --: | --: | --: | --: |
+| banks had the key | 54.0 | 106.5 | 119.8 | 13.3 |
+| banks had sent their last byte | 60.9 | 117.1 | 141.3 | 24.2 |
+| banks had a receipt | 65.7 | 119.7 | 143.8 | 24.1 |
+| banks had the manifest | 150.9 | 151.3 | 152.0 | 0.7 |
+| banks had the result | 154.0 | 155.4 | 156.7 | 1.3 |
+| nodes had taken 95% of their bytes | 119.5 | 121.5 | 122.5 | 1.0 |
+| nodes had written 95% of theirs | 121.5 | 123.5 | 124.5 | 1.0 |
+| nodes had served 95% of the result | 154.5 | 155.0 | 155.0 | 0.0 |
+
+| a bank's wait in seconds | typical | slowest 1% |
+| --- | --: | --: |
+| receipt | 3.8 | 15.0 |
+| added | 3.3 | 5.6 |
+
+| until 120 s | computing | its system calls | carrying packets | on disk | taken by the host | idle | banks queued for | GB in; out; written; read, in the round |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| node-1 | 11% | 6% | 28% | 2% | 4% | 50% | nothing | 11.1; 6.6; 12.5; 1.0 |
+| node-2 | 11% | 5% | 26% | 2% | 5% | 52% | nothing | 11.1; 7.7; 12.5; 1.6 |
+| node-3 | 12% | 6% | 23% | 1% | 19% | 39% | nothing | 6.7; 4.9; 7.5; 1.4 |
+| node-4 | 11% | 5% | 29% | 2% | 2% | 51% | nothing | 14.0; 8.4; 15.8; 1.3 |
+| node-5 | 12% | 6% | 27% | 2% | 6% | 46% | nothing | 9.6; 6.6; 10.7; 1.4 |
+| node-6 | 9% | 4% | 25% | 1% | 12% | 49% | nothing | 10.0; 7.1; 11.0; 1.9 |
+| node-7 | 10% | 5% | 28% | 2% | 7% | 48% | nothing | 14.2; 7.3; 15.9; 1.1 |
+| node-8 | 7% | 5% | 19% | 1% | 31% | 38% | nothing | 5.5; 3.8; 6.1; 0.7 |
+| node-9 | 9% | 5% | 24% | 2% | 17% | 43% | nothing | 11.0; 7.8; 12.2; 2.2 |
+| node-10 | 11% | 5% | 29% | 2% | 3% | 50% | nothing | 12.6; 7.1; 14.2; 1.1 |
+| node-11 | 10% | 5% | 30% | 2% | 2% | 52% | nothing | 15.4; 9.0; 17.2; 2.1 |
+| node-12 | 9% | 5% | 27% | 1% | 10% | 48% | nothing | 9.7; 7.6; 10.9; 2.3 |
+
+290 banks were in, and 0 left out. For each byte uploaded, 1.23 went between nodes, 2.52 were written and 0.31 read. The nodes spent 9.2 core-seconds on a GB.
+
+**The machines mostly waited,** for banks to arrive. Shares followed their speed: the one that lost 31% to its host took a third of the bytes of the one that lost 2%.
+
+- *The added wait is the download.* Even the quickest tenth of the banks needed 1.9 s for it, where their links allow 0.7 s.
+- *The slowest receipts were the stragglers',* whose links stood idle for a tenth of the time. They need 125 s, and took 135 to 142 s.
+- *At the close,* the silent site was marked after 1.9 s, and the signers then waited 1.7 s more for its witnesses.
+
+## The hard cases (commit d5b86c8c)
+
+**10,000 banks on 15 nodes collapsed.** The first round published after 324 s with 9,094 banks of 9,670, and the run was ended there. After 60 s the nodes were 85% busy, mostly with pieces.
+After 220 s, some took only 10 to 25 MB/s with no idle time. Handshakes then took 18% of their own time, collecting garbage 13%, and answering probes of health 11%.
+The saturated leader answered slowly, so nodes refused banks as `unavailable`, and thousands of waiting banks called again on new connections. One node refused 14,120 calls for the manifest.
+
+**A billion parameters** closed after 156 s, where the links allow about 131 s. The nodes were 10 to 40% idle at the peak, and 60% in the last 30 s, so the banks did not keep their links full.
+That run has no report, because its generators had 16 GB each and ran out of memory in the download.
